@@ -1,0 +1,65 @@
+package record
+
+// Operation is the kind of a batch. The values are stored.
+type Operation uint8
+
+const (
+	// OperationAdd inserts absent records and ignores present ones.
+	OperationAdd Operation = iota + 1
+	// OperationUpsert inserts absent records and merges into present ones.
+	OperationUpsert
+	// OperationUpdate merges into present records and ignores absent ones.
+	OperationUpdate
+	// OperationDelete removes records by ID.
+	OperationDelete
+	// OperationDeleteWhere removes the records that match the batch's filter at the batch's offset. If
+	// the batch lists records, only those IDs are candidates.
+	OperationDeleteWhere
+)
+
+// Effect is what one operation does to one record ID.
+type Effect uint8
+
+const (
+	// EffectNone leaves the ID as it was.
+	EffectNone Effect = iota
+	// EffectInsert creates a row, whose insertion offset is the operation's offset.
+	EffectInsert
+	// EffectReplace replaces the row, which keeps its insertion offset.
+	EffectReplace
+	// EffectRemove deletes the row.
+	EffectRemove
+)
+
+// GetEffect returns the effect of operation on an ID that is present or absent. For
+// OperationDeleteWhere, isPresent also means that the row matches the filter.
+func GetEffect(operation Operation, isPresent bool) Effect {
+	switch {
+	case !isPresent && (operation == OperationAdd || operation == OperationUpsert):
+		return EffectInsert
+	case !isPresent || operation == OperationAdd:
+		return EffectNone
+	case operation == OperationUpsert || operation == OperationUpdate:
+		return EffectReplace
+	default:
+		return EffectRemove
+	}
+}
+
+// MergeRecord returns the row that results from writing operand over current, which is the zero Record
+// for an insert. Only the fields of current that operand lacks, and its metadata, are read. The result
+// aliases both arguments, and its metadata is appended to metadataBuffer[:0].
+func MergeRecord(current, operand *Record, metadataBuffer []byte) Record {
+	merged := *operand
+	if merged.Vector == nil {
+		merged.Vector = current.Vector
+	}
+	if merged.Document == nil {
+		merged.Document = current.Document
+	}
+	if merged.URI == nil {
+		merged.URI = current.URI
+	}
+	merged.Metadata = mergeMetadata(metadataBuffer[:0], current.Metadata, operand.Metadata)
+	return merged
+}

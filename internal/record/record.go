@@ -1,0 +1,63 @@
+// Package record defines records, the logged operations on them, and the fold that applies one to the other.
+package record
+
+import "github.com/nerola/logvec/internal/wire"
+
+// Record is a stored row, or the operand of an operation. A nil field is absent, which for Document
+// and URI differs from empty. Decoded records alias their input.
+type Record struct {
+	ID       []byte
+	Vector   []float32
+	Document []byte
+	URI      []byte
+	Metadata Metadata
+}
+
+// A record is encoded as a flags byte and then the present fields, each length-prefixed, in the order
+// of these flags. Flags of zero mark a record that FilterBatches removed.
+const (
+	flagID = 1 << iota
+	flagVector
+	flagDocument
+	flagURI
+	flagMetadata
+)
+
+// AppendRecord appends the encoding of record.
+func AppendRecord(destination []byte, record *Record) []byte {
+	flagsIndex := len(destination)
+	destination = append(destination, 0)
+	var vector []byte
+	if len(record.Vector) > 0 {
+		vector = wire.CastToBytes(record.Vector)
+	}
+	for fieldIndex, field := range [...][]byte{record.ID, vector, record.Document, record.URI, record.Metadata} {
+		if field != nil {
+			destination[flagsIndex] |= 1 << fieldIndex
+			destination = wire.AppendBytes(destination, field)
+		}
+	}
+	return destination
+}
+
+// ReadRecord decodes a record written by AppendRecord.
+func ReadRecord(reader *wire.Reader) Record {
+	var record Record
+	flags := reader.ReadUint8()
+	if flags&flagID != 0 {
+		record.ID = reader.ReadBytes()
+	}
+	if flags&flagVector != 0 {
+		record.Vector = wire.CastFromBytes[float32](reader.ReadBytes())
+	}
+	if flags&flagDocument != 0 {
+		record.Document = reader.ReadBytes()
+	}
+	if flags&flagURI != 0 {
+		record.URI = reader.ReadBytes()
+	}
+	if flags&flagMetadata != 0 {
+		record.Metadata = reader.ReadBytes()
+	}
+	return record
+}

@@ -1,0 +1,188 @@
+// Package statemachine is the contract between replicated services and the log that hosts them.
+//
+// A shard is one Raft group. It hosts one Machine per Service, and gives each of them ordered commands,
+// at-most-once retries, linearizable reads, checkpoints and snapshots. A Machine does no I/O and reads
+// no clock, so every replica computes the same state.
+package statemachine
+
+import (
+	"context"
+	"math/bits"
+	"time"
+)
+
+// ShardID identifies a Raft group: SystemShard, or a data shard from 1 to the shard count.
+type ShardID uint32
+
+// SystemShard holds membership, placement, tenants and keys.
+const SystemShard ShardID = 0
+
+// SelectShard returns the data shard whose hash range contains hash.
+func SelectShard(hash uint64, shardCount int) ShardID {
+	index, _ := bits.Mul64(hash, uint64(shardCount))
+	return ShardID(index) + 1
+}
+
+// ServiceID identifies a Machine within a shard. The values are stored.
+type ServiceID uint8
+
+const (
+	// ServiceCollections holds collection logs, manifests and jobs, on data shards.
+	ServiceCollections ServiceID = iota + 1
+	// ServiceCatalog holds database and collection names, on data shards.
+	ServiceCatalog
+	// ServiceMembership holds nodes and shard placement, on the system shard.
+	ServiceMembership
+	// ServiceTenants holds tenants, API keys and quotas, on the system shard.
+	ServiceTenants
+)
+
+// Kind selects a command or a read within a service. Command kinds are stored.
+type Kind uint8
+
+// RaftIndex is the index of an entry in a shard's Raft log.
+type RaftIndex uint64
+
+// Time is a shard's replicated clock. Leaders stamp it on entries from their monotonic clocks. It never
+// decreases and never runs faster than real time, but it loses the time between a leader's last entry
+// and the start of the next leader.
+type Time time.Duration
+
+// PayloadLocation is a byte range of a Raft entry. It is the same on every replica.
+type PayloadLocation struct {
+	Index            RaftIndex
+	Position, Length uint32
+}
+
+// Command is a state change. Body is valid only during the call that receives it.
+type Command struct {
+	Kind Kind
+	Body []byte
+	Time Time
+	// Location is where Body can be read again while GetRetainedIndex <= Location.Index. It is set only for Apply.
+	Location PayloadLocation
+}
+
+// LogStatus describes the local replica's log. It differs between replicas, so only reads and admission receive it.
+type LogStatus struct {
+	// FirstIndex is the oldest entry that a PayloadReader can still read.
+	FirstIndex RaftIndex
+	// ReclaimIndex asks the machine to stop retaining entries below it soon, because a replica needs the disk space.
+	ReclaimIndex RaftIndex
+	// DiskUsage is the share of the WAL budget, from 0 to 1, that cannot be deleted yet, on the fullest replica needed for a quorum.
+	DiskUsage float64
+}
+
+// Query is a read. Body is valid until its Reply is complete.
+type Query struct {
+	Kind Kind
+	Body []byte
+	Time Time
+	Log  LogStatus
+}
+
+// PayloadReader reads byte ranges of retained Raft entries.
+type PayloadReader interface {
+	// AppendPayload appends the range to destination, or returns errcode.Truncated or errcode.Corruption.
+	AppendPayload(destination []byte, location PayloadLocation) ([]byte, error)
+}
+
+// Reply is the answer to a Query.
+type Reply struct {
+	Body []byte
+	// Complete, if not nil, receives Body after the machine's lock is released and returns the final body.
+	// It must not touch the machine's mutable state.
+	Complete func(body []byte, payloads PayloadReader) ([]byte, error)
+	// PayloadBytes estimates what Complete reads, so that the host runs large reads on another goroutine.
+	PayloadBytes int
+}
+
+// ChangeWriter receives the keys of a checkpoint. It copies its arguments.
+type ChangeWriter interface {
+	SetKey(key, value []byte)
+	DeleteKey(key []byte)
+}
+
+// Machine is the in-memory state of one service on one replica. Read may run concurrently with Read and
+// Admit; every other method has exclusive access.
+type Machine interface {
+	// Apply executes a committed command. An error must leave the state unchanged. The host records the
+	// result or error, and returns it to every retry of the request.
+	Apply(command *Command) ([]byte, error)
+	// Read answers a query without changing replicated state.
+	Read(query *Query) (Reply, error)
+	// WriteChanges writes the keys changed since its previous call. The host stores them atomically with
+	// the applied index. All stored keys together are the snapshot.
+	WriteChanges(writer ChangeWriter)
+	// LoadKey restores one stored key into a new machine. Keys arrive in ascending order, and the
+	// arguments are valid only during the call.
+	LoadKey(key, value []byte) error
+	// FinishLoad is called once on every new machine, after its last LoadKey.
+	FinishLoad() error
+}
+
+// Retainer is a Machine that keeps PayloadLocations.
+type Retainer interface {
+	// GetRetainedIndex returns the oldest Raft index whose payload the state needs, and false if it needs
+	// none. The host keeps the entries from that index on, and includes them in snapshots.
+	GetRetainedIndex() (RaftIndex, bool)
+}
+
+// Admission is the decision to accept a command.
+type Admission struct {
+	// Delay paces the client: the host waits this long and then proposes the command.
+	Delay time.Duration
+	// Retry makes the host call Admit again after Delay, instead of proposing. At the command's deadline
+	// the host returns errcode.Overloaded.
+	Retry bool
+	// Release, if not nil, is called exactly once when the command was applied or abandoned, possibly
+	// concurrently with any method of the machine.
+	Release func()
+}
+
+// Admitter is a Machine with admission control. The leader calls Admit, after deduplication and before
+// it proposes a command. An error rejects the command without a log entry.
+type Admitter interface {
+	// Admit may run concurrently with Admit and Read, so it guards its in-flight counters itself.
+	Admit(command *Command, log LogStatus) (Admission, error)
+}
+
+// Service describes a kind of Machine to a log node.
+type Service struct {
+	ID ServiceID
+	// IsSystem places the service on SystemShard instead of on every data shard.
+	IsSystem   bool
+	NewMachine func(shard ShardID) Machine
+	// RunLeader, if not nil, runs while this node leads shard, and must return when ctx is canceled. A
+	// deposed leader's call may overlap with its successor's, so it changes state only through client.
+	RunLeader func(ctx context.Context, shard ShardID, client Client)
+}
+
+// Address selects the machine and the operation of a request.
+type Address struct {
+	Shard   ShardID
+	Service ServiceID
+	Kind    Kind
+}
+
+// Client reaches the machines of a cluster. It finds leaders and retries until the deadline of ctx, or
+// for RequestTimeout if that is sooner. It does not retain a body after returning, and the caller owns the result.
+type Client interface {
+	// Propose applies a command at most once. It returns the result of Apply or the error of Admit;
+	// errcode.Unavailable if the command was not applied and never will be; or errcode.UnknownOutcome if
+	// it may have been, in which case it is never ordered after a command that starts later.
+	Propose(ctx context.Context, address Address, body []byte) ([]byte, error)
+	// Read is linearizable: it reflects every command that completed before the call. Without a quorum it
+	// returns errcode.Unavailable.
+	Read(ctx context.Context, address Address, body []byte) ([]byte, error)
+	// ReadBulk is Read for large replies, on a connection that does not delay small requests.
+	ReadBulk(ctx context.Context, address Address, body []byte) ([]byte, error)
+	// ReadHint asks the presumed leader without a quorum round. The result may be stale, so it may only
+	// decide when to do work.
+	ReadHint(ctx context.Context, address Address, body []byte) ([]byte, error)
+	// GetShardCount returns the number of data shards, which is fixed when the cluster is created.
+	GetShardCount() int
+}
+
+// RequestTimeout bounds a client request, including all internal retries.
+const RequestTimeout = 10 * time.Second
