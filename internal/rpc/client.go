@@ -1,0 +1,120 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+)
+
+// DefaultSilenceTimeout leaves time for an election within the 2 s that a collection may be unavailable.
+const DefaultSilenceTimeout = 750 * time.Millisecond
+
+// redialDelay is the minimum time between a failed connection and the next attempt.
+const redialDelay = 25 * time.Millisecond
+
+// ClientOptions configures a Client.
+type ClientOptions struct {
+	// SilenceTimeout ends a connection whose peer answers nothing, not even a ping, for this long. A slow
+	// handler does not count as silence. The default is DefaultSilenceTimeout.
+	SilenceTimeout time.Duration
+}
+
+// Client keeps one connection per address. It is safe for concurrent use.
+type Client struct {
+	network        Network
+	silenceTimeout time.Duration
+	ctx            context.Context
+	cancel         context.CancelFunc
+	goroutines     sync.WaitGroup
+
+	mutex       sync.RWMutex // guards connections, and orders new connections before Close
+	connections map[string]*clientConnection
+}
+
+// NewClient returns a client that connects on first use.
+func NewClient(network Network, options ClientOptions) *Client {
+	if options.SilenceTimeout == 0 {
+		options.SilenceTimeout = DefaultSilenceTimeout
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Client{
+		network: network, silenceTimeout: options.SilenceTimeout, ctx: ctx, cancel: cancel,
+		connections: map[string]*clientConnection{},
+	}
+}
+
+// Close fails outstanding calls and ends every connection.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.cancel()
+	c.mutex.Unlock()
+	c.goroutines.Wait()
+}
+
+// Call sends the concatenation of parts, which it copies, and waits for the reply, which the caller
+// owns. A handler's error keeps its errcode. Any other error matches ErrNotSent or ErrNoReply.
+func (c *Client) Call(ctx context.Context, address string, method Method, parts ...[]byte) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, wrapTransportError(ErrNotSent, address, err)
+	}
+	header := frameHeader{frameType: frameCall, method: method}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		header.timeout = max(time.Until(deadline), time.Millisecond)
+	}
+	connection := c.getConnection(address)
+	if connection == nil {
+		return nil, wrapTransportError(ErrNotSent, address, net.ErrClosed)
+	}
+	return connection.sendCall(ctx, header, parts)
+}
+
+// Send queues a one-way message and never blocks. Messages to one address arrive in order, but any of
+// them may be lost.
+func (c *Client) Send(address string, method Method, parts ...[]byte) error {
+	connection := c.getConnection(address)
+	if connection == nil {
+		return wrapTransportError(ErrNotSent, address, net.ErrClosed)
+	}
+	return connection.sendMessage(method, parts)
+}
+
+// IsReachable is false from a failed connection to address until a new one is established, which it
+// starts in the background. It is true for an address that was never used.
+func (c *Client) IsReachable(address string) bool {
+	connection := c.getConnection(address)
+	return connection != nil && !connection.isSuspect.Load()
+}
+
+// getConnection returns the open or connecting connection to address, or nil after Close.
+func (c *Client) getConnection(address string) *clientConnection {
+	c.mutex.RLock()
+	connection := c.connections[address]
+	c.mutex.RUnlock()
+	if connection != nil && !connection.hasFailed.Load() {
+		return connection
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previous := c.connections[address]
+	if previous != nil && !previous.hasFailed.Load() {
+		return previous
+	}
+	if c.ctx.Err() != nil {
+		return nil
+	}
+	connection = newClientConnection(c, address)
+	var dialDelay time.Duration
+	if previous != nil {
+		dialDelay = redialDelay - time.Since(previous.failedAt)
+		connection.isSuspect.Store(true)
+	}
+	c.connections[address] = connection
+	c.goroutines.Go(func() { connection.runConnection(dialDelay) })
+	return connection
+}
+
+func wrapTransportError(class error, address string, cause error) error {
+	return fmt.Errorf("%w: address=%s: %w", class, address, cause)
+}

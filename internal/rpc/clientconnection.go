@@ -1,0 +1,207 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/wire"
+)
+
+// silentCheckLimit is the number of consecutive checks without progress that end a connection. Counting
+// checks, not elapsed time, keeps a pause of this process from being blamed on the peer.
+const silentCheckLimit = 5
+
+type callResult struct {
+	body []byte
+	err  error
+}
+
+// clientConnection is one attempt to connect to a peer, and its lifetime. Frames queue while it connects.
+type clientConnection struct {
+	client  *Client
+	address string
+	queue   *sendQueue
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	// activity wakes the silence monitor after a send.
+	activity    chan struct{}
+	hasProgress atomic.Bool
+	isSuspect   atomic.Bool
+	// hasFailed publishes failedAt.
+	hasFailed atomic.Bool
+	failedAt  time.Time
+
+	mutex      sync.Mutex // guards the fields below
+	lastCallID uint64
+	pending    map[uint64]chan callResult
+}
+
+func newClientConnection(client *Client, address string) *clientConnection {
+	ctx, cancel := context.WithCancelCause(client.ctx)
+	return &clientConnection{
+		client: client, address: address, queue: newSendQueue(), ctx: ctx, cancel: cancel,
+		activity: make(chan struct{}, 1), pending: map[uint64]chan callResult{},
+	}
+}
+
+func (c *clientConnection) sendCall(ctx context.Context, header frameHeader, parts [][]byte) ([]byte, error) {
+	results := make(chan callResult, 1)
+	c.mutex.Lock()
+	c.lastCallID++
+	header.callID = c.lastCallID
+	c.pending[header.callID] = results
+	c.mutex.Unlock()
+	if err := c.pushFrame(header, parts); err != nil {
+		c.takePending(header.callID)
+		return nil, err
+	}
+	select {
+	case result := <-results:
+		return result.body, result.err
+	case <-ctx.Done():
+		c.takePending(header.callID)
+		return nil, wrapTransportError(ErrNoReply, c.address, ctx.Err())
+	}
+}
+
+func (c *clientConnection) sendMessage(method Method, parts [][]byte) error {
+	return c.pushFrame(frameHeader{frameType: frameMessage, method: method}, parts)
+}
+
+func (c *clientConnection) pushFrame(header frameHeader, parts [][]byte) error {
+	if err := c.queue.pushFrame(header, parts...); err != nil {
+		return wrapTransportError(ErrNotSent, c.address, err)
+	}
+	select {
+	case c.activity <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (c *clientConnection) takePending(callID uint64) chan callResult {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	results := c.pending[callID]
+	delete(c.pending, callID)
+	return results
+}
+
+func (c *clientConnection) hasPendingCalls() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.pending) > 0
+}
+
+// runConnection connects, serves until the first failure, and then fails the outstanding calls.
+func (c *clientConnection) runConnection(dialDelay time.Duration) {
+	class := ErrNotSent
+	socket, err := c.connectToPeer(dialDelay)
+	if err == nil {
+		class = ErrNoReply
+		c.isSuspect.Store(false)
+		c.client.goroutines.Go(func() { c.cancel(c.queue.runWriter(socket, func() { c.hasProgress.Store(true) })) })
+		c.client.goroutines.Go(func() { c.cancel(c.readReplies(socket)) })
+		err = c.monitorSilence()
+	}
+	c.cancel(err)
+	c.isSuspect.Store(true)
+	c.failedAt = time.Now()
+	c.hasFailed.Store(true)
+	// A call that registers after this point finds the queue closed.
+	c.queue.closeQueue()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, results := range c.pending {
+		results <- callResult{err: wrapTransportError(class, c.address, err)}
+	}
+	clear(c.pending)
+}
+
+func (c *clientConnection) connectToPeer(dialDelay time.Duration) (io.ReadWriter, error) {
+	if dialDelay > 0 && !c.sleepWhileOpen(dialDelay) {
+		return nil, context.Cause(c.ctx)
+	}
+	deadline := time.Now().Add(c.client.silenceTimeout)
+	dialContext, cancel := context.WithDeadline(c.ctx, deadline)
+	defer cancel()
+	socket, err := c.client.network.Dial(dialContext, c.address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
+	return socket, exchangePreambles(socket, deadline)
+}
+
+func (c *clientConnection) sleepWhileOpen(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-c.ctx.Done():
+		return false
+	}
+}
+
+// monitorSilence returns when the connection fails. It has no timer while the connection is idle.
+func (c *clientConnection) monitorSilence() error {
+	for {
+		if !c.hasPendingCalls() {
+			select {
+			case <-c.activity:
+			case <-c.ctx.Done():
+				return context.Cause(c.ctx)
+			}
+		}
+		for checkCount := 1; ; checkCount++ {
+			if !c.sleepWhileOpen(c.client.silenceTimeout / silentCheckLimit) {
+				return context.Cause(c.ctx)
+			}
+			if c.hasProgress.Swap(false) {
+				break
+			}
+			if checkCount == silentCheckLimit {
+				return fmt.Errorf("peer was silent for %s", c.client.silenceTimeout)
+			}
+			if checkCount == 1 {
+				_ = c.queue.pushFrame(frameHeader{frameType: framePing})
+			}
+		}
+	}
+}
+
+// progressReader records that bytes arrived, also within a large frame.
+type progressReader struct {
+	source      io.Reader
+	hasProgress *atomic.Bool
+}
+
+func (r progressReader) Read(destination []byte) (int, error) {
+	length, err := r.source.Read(destination)
+	r.hasProgress.Store(true)
+	return length, err
+}
+
+func (c *clientConnection) readReplies(socket io.Reader) error {
+	reader := frameReader{source: progressReader{socket, &c.hasProgress}}
+	for {
+		header, body, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		results := c.takePending(header.callID)
+		if results == nil {
+			continue
+		}
+		if header.frameType == frameError {
+			errorReader := wire.NewReader(body)
+			results <- callResult{err: errcode.ReadError(&errorReader)}
+		} else {
+			results <- callResult{body: body}
+		}
+	}
+}

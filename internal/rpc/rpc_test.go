@@ -1,0 +1,152 @@
+package rpc_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/rpc"
+	"github.com/nerola/logvec/internal/rpc/rpctest"
+)
+
+const (
+	methodEcho rpc.Method = iota + 1
+	methodReject
+	methodSleep
+)
+
+func startServer(t testing.TB, network rpc.Network, address string) (*rpc.Server, string) {
+	server := rpc.NewServer()
+	server.Handle(methodEcho, func(call *rpc.ServerCall) { call.Reply(nil, call.Body) })
+	server.Handle(methodReject, func(call *rpc.ServerCall) {
+		call.Reply(&errcode.Error{Code: errcode.Overloaded, Message: "backlog is full", RetryAfter: time.Second})
+	})
+	server.HandleBlocking(methodSleep, func(ctx context.Context, _ []byte) ([]byte, error) {
+		select {
+		case <-time.After(5 * time.Second):
+			return []byte("done"), nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	})
+	listener, err := network.Listen(address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server.Serve(listener)
+	t.Cleanup(server.Close)
+	return server, listener.Addr().String()
+}
+
+func createClient(t testing.TB, network rpc.Network, silenceTimeout time.Duration) *rpc.Client {
+	client := rpc.NewClient(network, rpc.ClientOptions{SilenceTimeout: silenceTimeout})
+	t.Cleanup(client.Close)
+	return client
+}
+
+func createTLSNetwork() rpc.Network {
+	certificateSource := httptest.NewTLSServer(http.NotFoundHandler())
+	defer certificateSource.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(certificateSource.Certificate())
+	return rpc.NewTLSNetwork(&tls.Config{Certificates: certificateSource.TLS.Certificates, RootCAs: roots, ServerName: "example.com"})
+}
+
+func TestConcurrentCallsOverTLSGetTheirOwnReplies(t *testing.T) {
+	network := createTLSNetwork()
+	_, address := startServer(t, network, "127.0.0.1:0")
+	client := createClient(t, network, time.Minute)
+	var callers sync.WaitGroup
+	for callerIndex := range 24 {
+		callers.Go(func() {
+			body := bytes.Repeat([]byte{byte(callerIndex)}, 1<<callerIndex/2)
+			reply, err := client.Call(t.Context(), address, methodEcho, body[:len(body)/2], body[len(body)/2:])
+			if err != nil || !bytes.Equal(reply, body) {
+				t.Errorf("echo of %d bytes returned %d bytes, error %v", len(body), len(reply), err)
+			}
+		})
+	}
+	callers.Wait()
+	_, err := client.Call(t.Context(), address, methodReject)
+	if coded, ok := errors.AsType[*errcode.Error](err); !ok || coded.Code != errcode.Overloaded || coded.RetryAfter != time.Second {
+		t.Errorf("handler error arrived as %#v", err)
+	}
+}
+
+func TestFailuresAreClassifiedAndPeerRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := rpctest.NewNetwork()
+		client := createClient(t, network.GetHost("client"), 0)
+		if _, err := client.Call(t.Context(), "server:1", methodEcho); !errors.Is(err, rpc.ErrNotSent) {
+			t.Fatalf("call without a listener returned %v, expected ErrNotSent", err)
+		}
+		startServer(t, network, "server:1")
+		if reply, err := client.Call(t.Context(), "server:1", methodSleep); string(reply) != "done" {
+			t.Fatalf("a slow handler was treated as silence: %v", err)
+		}
+
+		network.Block("server", "client")
+		start := time.Now()
+		if _, err := client.Call(t.Context(), "server:1", methodEcho); !errors.Is(err, rpc.ErrNoReply) {
+			t.Fatalf("call with blocked replies returned %v, expected ErrNoReply", err)
+		}
+		if elapsed := time.Since(start); elapsed > time.Second || client.IsReachable("server:1") {
+			t.Fatalf("after %s of virtual time, reachable=%t", elapsed, client.IsReachable("server:1"))
+		}
+		if _, err := client.Call(t.Context(), "server:1", methodEcho); !errors.Is(err, rpc.ErrNotSent) {
+			t.Fatalf("call during a failed handshake returned %v, expected ErrNotSent", err)
+		}
+
+		network.Heal()
+		client.IsReachable("server:1")
+		time.Sleep(time.Second)
+		if !client.IsReachable("server:1") {
+			t.Fatal("peer is unreachable after the network healed")
+		}
+	})
+}
+
+func TestMessagesArriveInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := rpctest.NewNetwork()
+		server, address := startServer(t, network, "server:1")
+		var received, expected []byte
+		server.Handle(100, func(call *rpc.ServerCall) { received = append(received, call.Body...) })
+		client := createClient(t, network, 0)
+		for value := range byte(200) {
+			expected = append(expected, value)
+			if err := client.Send(address, 100, []byte{value}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		synctest.Wait()
+		if !bytes.Equal(received, expected) {
+			t.Fatalf("received %v", received)
+		}
+	})
+}
+
+func BenchmarkCall8KiB(b *testing.B) {
+	network := createTLSNetwork()
+	_, address := startServer(b, network, "127.0.0.1:0")
+	client := createClient(b, network, time.Minute)
+	body := make([]byte, 8<<10)
+	b.SetParallelism(16)
+	b.ReportAllocs()
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			if _, err := client.Call(b.Context(), address, methodEcho, body); err != nil {
+				b.Error(err)
+			}
+		}
+	})
+}
