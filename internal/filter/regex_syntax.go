@@ -1,0 +1,118 @@
+package filter
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"regexp/syntax"
+	"strings"
+	"sync"
+)
+
+// The members of Rust's Unicode-aware \d, \s and \w, as the body of a Go character class. The
+// explicit ranges of wordClass are Join_Control and the Alphabetic symbols.
+const (
+	digitClass = `\p{Nd}`
+	spaceClass = `\t-\r\x{85}\p{Z}`
+	wordClass  = `\pL\pM\p{Nd}\p{Nl}\p{Pc}\x{200C}-\x{200D}\x{24B6}-\x{24E9}\x{1F130}-\x{1F149}\x{1F150}-\x{1F169}\x{1F170}-\x{1F189}`
+)
+
+// Go cannot nest a negated class in a class, so the complements are lists of ranges.
+var (
+	getNonSpaceClass = sync.OnceValue(func() string { return formatComplementClass(spaceClass) })
+	getNonWordClass  = sync.OnceValue(func() string { return formatComplementClass(wordClass) })
+)
+
+var (
+	posixClassPattern    = regexp.MustCompile(`^\[:\^?[a-z]+:\]`)
+	unicodeEscapePattern = regexp.MustCompile(`^\\(?:u([0-9A-Fa-f]{4})|U([0-9A-Fa-f]{8})|[uU]\{([0-9A-Fa-f]+)\})`)
+)
+
+// parseClass returns the sorted pairs of first and last runes of a constant character class.
+func parseClass(class string) []rune {
+	parsed, err := syntax.Parse(class, syntax.Perl)
+	if err != nil {
+		panic(err)
+	}
+	return parsed.Rune
+}
+
+func formatComplementClass(classBody string) string {
+	var output strings.Builder
+	for bounds := parseClass("[^" + classBody + "]"); len(bounds) > 0; bounds = bounds[2:] {
+		fmt.Fprintf(&output, `\x{%X}-\x{%X}`, bounds[0], bounds[1])
+	}
+	return output.String()
+}
+
+// translatePattern rewrites a Rust pattern in Go syntax. It rejects the constructs that Go would
+// accept with another meaning; Go's parser rejects the remaining differences.
+func translatePattern(pattern string) (string, error) {
+	var output strings.Builder
+	isInClass := false
+	for len(pattern) > 0 {
+		length := 1
+		switch {
+		case pattern[0] == '\\' && len(pattern) > 1:
+			replacement, escapeLength, err := translateEscape(pattern, isInClass)
+			if err != nil {
+				return "", err
+			}
+			output.WriteString(replacement)
+			pattern = pattern[escapeLength:]
+			continue
+		case !isInClass && pattern[0] == '[':
+			isInClass = true
+			length = len(pattern) - len(strings.TrimPrefix(strings.TrimPrefix(pattern[1:], "^"), "]"))
+		case !isInClass:
+		case pattern[0] == '[':
+			if length = len(posixClassPattern.FindString(pattern)); length == 0 {
+				return "", errors.New(`nested character classes are not supported; write \[ for a bracket`)
+			}
+		case pattern[0] == ']':
+			isInClass = false
+		case strings.HasPrefix(pattern, "&&"), strings.HasPrefix(pattern, "--"), strings.HasPrefix(pattern, "~~"):
+			return "", fmt.Errorf("the character class operator %s is not supported", pattern[:2])
+		}
+		output.WriteString(pattern[:length])
+		pattern = pattern[length:]
+	}
+	return output.String(), nil
+}
+
+// translateEscape returns the Go form and the length of the escape sequence that starts pattern.
+func translateEscape(pattern string, isInClass bool) (string, int, error) {
+	var classBody string
+	switch pattern[1] {
+	case 'd':
+		classBody = digitClass
+	case 'D':
+		classBody = `\P{Nd}`
+	case 's':
+		classBody = spaceClass
+	case 'S':
+		classBody = getNonSpaceClass()
+	case 'w':
+		classBody = wordClass
+	case 'W':
+		classBody = getNonWordClass()
+	case 'u', 'U':
+		if match := unicodeEscapePattern.FindStringSubmatch(pattern); match != nil {
+			return `\x{` + match[1] + match[2] + match[3] + `}`, len(match[0]), nil
+		}
+	case 'b':
+		if strings.HasPrefix(pattern, `\b{`) {
+			return "", 0, errors.New(`the escape sequence \b{...} is not supported`)
+		}
+	case '0', '1', '2', '3', '4', '5', '6', '7', '8', '9', 'Q', '<', '>':
+		return "", 0, fmt.Errorf("the escape sequence %s is not supported", pattern[:2])
+	}
+	switch {
+	case classBody == "":
+		return pattern[:2], 2, nil
+	case isInClass:
+		return classBody, 2, nil
+	default:
+		return "[" + classBody + "]", 2, nil
+	}
+}
