@@ -1,0 +1,207 @@
+// Package blobcache keeps immutable blob ranges on a local disk, in front of the object store.
+//
+// Small ranges are appended to a log of cache files, and each large segment is a sparse memory-mapped
+// file. Nothing is synced: the cache survives a restart, and readers verify checksums, so damage after a
+// crash costs only a fetch. Data that is not used leaves the disk within MaxAge.
+package blobcache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/objectstore"
+)
+
+// Defaults of Config.
+const (
+	DefaultCapacityBytes    = 16 << 30
+	DefaultMaxAge           = 24 * time.Hour
+	DefaultFetchConcurrency = 512
+)
+
+const (
+	// formatDirectoryName carries the version of the layout. The cache is disposable, so a new version starts empty.
+	formatDirectoryName = "blobs-v1"
+	// expiryChecksPerMaxAge also sets the longest time for which one log file receives ranges.
+	expiryChecksPerMaxAge = 24
+)
+
+// Config configures a Cache.
+type Config struct {
+	// Directory holds the cache. If it is empty, small ranges are not cached and files are on the heap.
+	Directory     string
+	CapacityBytes int64
+	MaxAge        time.Duration
+	// FetchConcurrency limits the requests for small ranges, hedges included.
+	FetchConcurrency int
+	Store            objectstore.Store
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
+}
+
+// rangeKey identifies the bytes of one segment.
+type rangeKey struct {
+	object           collection.ObjectID
+	position, length int64
+}
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	config       Config
+	directory    string
+	ctx          context.Context
+	cancel       context.CancelFunc
+	goroutines   sync.WaitGroup
+	rangeFetches singleflight.Group
+	fetcher      *hedgedFetcher
+	// bulkRequests limits the part-sized requests of files, and so their buffers.
+	bulkRequests *semaphore.Weighted
+	reads        *prometheus.CounterVec
+
+	mutex     sync.Mutex // guards the fields below, and the accounting fields of rangeFile and sharedFile
+	usedBytes int64
+	ranges    map[rangeKey]rangeLocation
+	// rangeFiles is ordered by age, and only the last one grows.
+	rangeFiles       []*rangeFile
+	lastFileSequence int64
+	files            map[rangeKey]*sharedFile
+}
+
+// Open loads what Directory holds from an earlier run.
+func Open(config Config) (*Cache, error) {
+	if config.CapacityBytes == 0 {
+		config.CapacityBytes = DefaultCapacityBytes
+	}
+	if config.MaxAge == 0 {
+		config.MaxAge = DefaultMaxAge
+	}
+	if config.FetchConcurrency == 0 {
+		config.FetchConcurrency = DefaultFetchConcurrency
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	metrics := promauto.With(config.Registerer)
+	cache := &Cache{
+		config: config, fetcher: newHedgedFetcher(config, metrics), bulkRequests: semaphore.NewWeighted(bulkRequestLimit),
+		ranges: map[rangeKey]rangeLocation{}, files: map[rangeKey]*sharedFile{},
+		reads: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "logvec_blob_cache_reads_total", Help: "Reads of small ranges, by source.",
+		}, []string{"source"}),
+	}
+	cache.ctx, cache.cancel = context.WithCancel(context.Background())
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_blob_cache_bytes", Help: "Bytes in the disk cache."}, func() float64 {
+		usedBytes, _ := cache.GetUsage()
+		return float64(usedBytes)
+	})
+	if config.Directory == "" {
+		return cache, nil
+	}
+	cache.directory = filepath.Join(config.Directory, formatDirectoryName)
+	if err := errors.Join(os.MkdirAll(cache.directory, 0o700), cache.loadRangeFiles(), cache.loadSharedFiles()); err != nil {
+		return nil, errors.Join(fmt.Errorf("open blob cache directory=%s: %w", config.Directory, err), cache.Close())
+	}
+	cache.goroutines.Go(cache.runExpiry)
+	return cache, nil
+}
+
+// Close stops background work. Every File must be closed first.
+func (c *Cache) Close() error {
+	c.mutex.Lock()
+	c.cancel()
+	c.mutex.Unlock()
+	c.goroutines.Wait()
+	var err error
+	for _, file := range c.rangeFiles {
+		err = errors.Join(err, file.data.Close(), file.index.Close())
+	}
+	return err
+}
+
+// GetUsage returns the bytes on disk and their limit, which is zero without a directory.
+func (c *Cache) GetUsage() (usedBytes, capacityBytes int64) {
+	if c.config.Directory == "" {
+		return 0, 0
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.usedBytes, c.config.CapacityBytes
+}
+
+// ContainsRange reports whether the disk holds the range, from ReadRange, or the file, from OpenFile.
+func (c *Cache) ContainsRange(object collection.ObjectID, position, length int64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	key := rangeKey{object, position, length}
+	_, hasRange := c.ranges[key]
+	file := c.files[key]
+	return hasRange || file != nil && file.storedBytes >= length
+}
+
+// reserveBytesLocked accounts for byteCount more bytes, evicting what is needed. It fails if open files fill the cache.
+func (c *Cache) reserveBytesLocked(byteCount int64) error {
+	for c.usedBytes+byteCount > c.config.CapacityBytes {
+		oldestFile, closedBytes := c.findOldestClosedFileLocked()
+		switch {
+		// Most closed files belong to merged segments, so they get at most a quarter of the capacity.
+		case oldestFile != nil && (len(c.rangeFiles) == 0 || closedBytes > c.config.CapacityBytes/4 ||
+			oldestFile.closedAt.Before(c.rangeFiles[0].createdAt)):
+			c.removeSharedFileLocked(oldestFile)
+		case len(c.rangeFiles) > 0:
+			c.removeOldestRangeFileLocked()
+		default:
+			return &errcode.Error{Code: errcode.Overloaded, RetryAfter: time.Second, Message: fmt.Sprintf(
+				"disk cache is full of open segments: used_bytes=%d capacity_bytes=%d", c.usedBytes, c.config.CapacityBytes)}
+		}
+	}
+	c.usedBytes += byteCount
+	return nil
+}
+
+// removePathsLocked unlinks paths at once, so that their names can be reused, and frees their blocks in the background.
+func (c *Cache) removePathsLocked(paths ...string) {
+	for _, path := range paths {
+		file, openErr := os.Open(path)
+		if err := os.Remove(path); err != nil {
+			c.config.Logger.Warn("cannot remove cache file", "error", err)
+		}
+		if openErr == nil {
+			c.goroutines.Go(func() { _ = file.Close() })
+		}
+	}
+}
+
+func (c *Cache) runExpiry() {
+	interval := c.config.MaxAge / expiryChecksPerMaxAge
+	for {
+		c.mutex.Lock()
+		cutoff := time.Now().Add(interval - c.config.MaxAge)
+		for len(c.rangeFiles) > 0 && c.rangeFiles[0].createdAt.Before(cutoff) {
+			c.removeOldestRangeFileLocked()
+		}
+		for _, file := range c.files {
+			if file.referenceCount == 0 && file.closedAt.Before(cutoff) {
+				c.removeSharedFileLocked(file)
+			}
+		}
+		c.mutex.Unlock()
+		select {
+		case <-time.After(interval):
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}

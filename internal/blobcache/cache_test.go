@@ -1,0 +1,179 @@
+package blobcache_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/objectstore"
+)
+
+var object = collection.ObjectID{Epoch: 7, Shard: 3, Sequence: 1}
+
+type fixture struct {
+	*testing.T
+	config   blobcache.Config
+	cache    *blobcache.Cache
+	blob     []byte
+	getCount atomic.Int64
+	// firstGetDelay delays the first GET.
+	firstGetDelay time.Duration
+}
+
+func createFixture(t *testing.T, capacityBytes int64) *fixture {
+	store := objectstore.NewMemory()
+	f := &fixture{T: t, blob: make([]byte, 10<<20), config: blobcache.Config{Directory: t.TempDir(), CapacityBytes: capacityBytes, Store: store}}
+	_, _ = rand.Read(f.blob)
+	writer := objectstore.NewBlobWriter(t.Context(), store, object.FormatKey())
+	_, err := writer.Write(f.blob)
+	f.requireSuccess(errors.Join(err, writer.Close()))
+	store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, _ string, execute func() error) error {
+		delay := time.Millisecond
+		if f.getCount.Add(1) == 1 {
+			delay += f.firstGetDelay
+		}
+		select {
+		case <-time.After(delay):
+			return execute()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	f.reopenCache()
+	t.Cleanup(func() { f.requireSuccess(f.cache.Close()) })
+	return f
+}
+
+func (f *fixture) requireSuccess(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) reopenCache() {
+	if f.cache != nil {
+		f.requireSuccess(f.cache.Close())
+	}
+	var err error
+	f.cache, err = blobcache.Open(f.config)
+	f.requireSuccess(err)
+}
+
+func (f *fixture) readRange(position, length int64) {
+	expected := f.blob[position:][:length]
+	data, err := f.cache.ReadRange(f.Context(), object, position, length, func(data []byte) error {
+		if !bytes.Equal(data, expected) {
+			return errors.New("checksum mismatch")
+		}
+		return nil
+	})
+	if err != nil || !bytes.Equal(data, expected) {
+		f.Errorf("range at position=%d is wrong: %v", position, err)
+	}
+}
+
+func (f *fixture) requireGetCount(expected int64) {
+	f.Helper()
+	if count := f.getCount.Load(); count != expected {
+		f.Fatalf("object store received %d GETs, expected %d", count, expected)
+	}
+}
+
+func (f *fixture) listFiles(pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(f.config.Directory, "*", pattern))
+	f.requireSuccess(err)
+	return paths
+}
+
+func TestRangeIsFetchedOnceAndRepairedAfterDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createFixture(t, 0)
+		var readers sync.WaitGroup
+		for range 20 {
+			readers.Go(func() { f.readRange(100, 5000) })
+		}
+		readers.Wait()
+		f.reopenCache()
+		f.readRange(100, 5000)
+		f.requireGetCount(1)
+		f.requireSuccess(os.WriteFile(f.listFiles("*.ranges")[0], make([]byte, 5000), 0o600))
+		f.readRange(100, 5000)
+		f.readRange(100, 5000)
+		f.requireGetCount(2)
+	})
+}
+
+func TestSlowRequestIsHedged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createFixture(t, 0)
+		f.firstGetDelay = 5 * time.Second
+		start := time.Now()
+		f.readRange(0, 100)
+		if elapsed := time.Since(start); elapsed > 100*time.Millisecond {
+			t.Fatalf("read took %s of virtual time", elapsed)
+		}
+		f.requireGetCount(2)
+	})
+}
+
+func TestEvictionKeepsUsedRangeAndExpiryRemovesAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createFixture(t, 1<<20)
+		for index := range int64(500) {
+			f.readRange(index*10_000, 10_000)
+			f.readRange(0, 10_000)
+		}
+		f.requireGetCount(500)
+		if usedBytes, capacityBytes := f.cache.GetUsage(); usedBytes > capacityBytes || f.cache.ContainsRange(object, 10_000, 10_000) {
+			t.Fatalf("nothing was evicted: used_bytes=%d", usedBytes)
+		}
+		time.Sleep(blobcache.DefaultMaxAge)
+		synctest.Wait()
+		if paths := f.listFiles("*"); len(paths) != 0 {
+			t.Fatalf("files remain after MaxAge: %v", paths)
+		}
+	})
+}
+
+func TestFileFetchesLazilySurvivesReopeningAndIsPinned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const position, length = 1000, 9<<20 + 17
+		f := createFixture(t, 12<<20)
+		file, err := f.cache.OpenFile(object, position, length)
+		f.requireSuccess(err)
+		f.requireSuccess(file.FetchRange(t.Context(), 3<<20, 100))
+		f.requireGetCount(1)
+		f.requireSuccess(errors.Join(file.FetchAll(t.Context()), file.Close()))
+		getCount := f.getCount.Load()
+
+		f.reopenCache()
+		file, err = f.cache.OpenFile(object, position, length)
+		f.requireSuccess(err)
+		file.DiscardRange(length-1, 1)
+		f.requireSuccess(file.FetchAll(t.Context()))
+		f.requireGetCount(getCount + 1)
+
+		other, err := f.cache.OpenFile(object, 0, length)
+		f.requireSuccess(err)
+		if err := other.FetchAll(t.Context()); errcode.GetCode(err) != errcode.Overloaded {
+			t.Fatalf("fetch beyond the capacity returned %v", err)
+		}
+		if !bytes.Equal(file.GetBytes(), f.blob[position:][:length]) {
+			t.Fatal("mapped bytes differ from the blob")
+		}
+		f.requireSuccess(file.Close())
+		f.requireSuccess(errors.Join(other.FetchAll(t.Context()), other.Close()))
+	})
+}
