@@ -1,0 +1,99 @@
+package index
+
+import (
+	"fmt"
+	"math/bits"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/nerola/logvec/internal/collection"
+)
+
+// maxChunkBytes bounds the unused vector storage of a Set.
+const maxChunkBytes = 8 << 10
+
+// Set is an append-only vector set, for small collections and log tails.
+//
+// One goroutine at a time may call Append. Every other method, and Search, may run concurrently with
+// it. There is no delete: exclude rows through Part.AllowedBitmap.
+type Set struct {
+	space      collection.Space
+	chunkShift uint8 // a chunk holds 1<<chunkShift rows
+	dimension  int
+	// aliasedVectors holds the first aliasedRowCount rows; chunks hold the others.
+	aliasedVectors  []float32
+	aliasedRowCount uint32
+	// Append writes a row, then storage if an array was replaced, then rowCount.
+	rowCount atomic.Uint32
+	storage  atomic.Pointer[setStorage]
+}
+
+// setStorage holds the arrays of a Set. The slice headers are immutable once published; Append writes
+// only elements that belong to unpublished rows.
+type setStorage struct {
+	chunks []*float32
+}
+
+// NewSet returns an empty Set.
+func NewSet(space collection.Space, dimension int) *Set {
+	return NewSetFromVectors(space, dimension, nil)
+}
+
+// NewSetFromVectors returns a Set whose first rows alias the row-major array vectors, which must
+// stay valid and unchanged.
+func NewSetFromVectors(space collection.Space, dimension int, vectors []float32) *Set {
+	rowsPerChunk := max(1, maxChunkBytes/(4*max(dimension, 1)))
+	s := &Set{space: space, dimension: dimension, aliasedVectors: vectors, chunkShift: uint8(bits.Len(uint(rowsPerChunk)) - 1)}
+	if len(vectors) > 0 {
+		s.aliasedRowCount = uint32(len(vectors) / dimension)
+	}
+	s.storage.Store(&setStorage{})
+	s.rowCount.Store(s.aliasedRowCount)
+	return s
+}
+
+// Append copies values into a new row and returns its number.
+func (s *Set) Append(values []float32) uint32 {
+	if len(values) != s.dimension {
+		panic(fmt.Sprintf("index: append of length=%d to a set of dimension=%d", len(values), s.dimension))
+	}
+	row, storage := s.rowCount.Load(), s.storage.Load()
+	chunkIndex := int((row - s.aliasedRowCount) >> s.chunkShift)
+	if chunkIndex == len(storage.chunks) {
+		grown := *storage
+		grown.chunks = make([]*float32, max(4, 2*chunkIndex))
+		copy(grown.chunks, storage.chunks)
+		storage = &grown
+		s.storage.Store(storage)
+	}
+	if storage.chunks[chunkIndex] == nil {
+		storage.chunks[chunkIndex] = unsafe.SliceData(make([]float32, s.dimension<<s.chunkShift))
+	}
+	copy(s.GetVector(row), values)
+	s.rowCount.Store(row + 1)
+	return row
+}
+
+// GetVector returns the vector of row, bit for bit. The result is read-only and stays valid.
+func (s *Set) GetVector(row uint32) []float32 {
+	rows := s.aliasedVectors
+	if row >= s.aliasedRowCount {
+		row -= s.aliasedRowCount
+		rows = unsafe.Slice(s.storage.Load().chunks[row>>s.chunkShift], s.dimension<<s.chunkShift)
+		row &= 1<<s.chunkShift - 1
+	}
+	start := int(row) * s.dimension
+	return rows[start : start+s.dimension : start+s.dimension]
+}
+
+// GetRowCount returns the number of rows.
+func (s *Set) GetRowCount() int { return int(s.rowCount.Load()) }
+
+// GetMemorySize returns the heap bytes that the Set references, aliased vectors included.
+func (s *Set) GetMemorySize() int64 {
+	chunkCount := (s.GetRowCount() - int(s.aliasedRowCount) + 1<<s.chunkShift - 1) >> s.chunkShift
+	storage := s.storage.Load()
+	size := int(unsafe.Sizeof(*s)+unsafe.Sizeof(*storage)) + 8*len(storage.chunks)
+	size += 4 * (len(s.aliasedVectors) + chunkCount*s.dimension<<s.chunkShift)
+	return int64(size)
+}
