@@ -1,0 +1,172 @@
+package tenant
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/wire"
+)
+
+// Config holds the dependencies of a Client.
+type Config struct {
+	Client statemachine.Client
+	// GetStoredBytes measures a tenant. If it is nil, Quota.MaxStoredBytes is not enforced.
+	GetStoredBytes func(ctx context.Context, tenant string) (int64, error)
+	Logger         *slog.Logger
+}
+
+// Client changes tenants through the system shard, and answers lookups from a copy of all tenants.
+type Client struct {
+	config           Config
+	cache            *cache
+	measurementQueue chan *Tenant
+	cancel           context.CancelFunc
+	goroutines       sync.WaitGroup
+}
+
+// NewClient starts loading the tenants in the background. The caller must call Close.
+func NewClient(config Config) *Client {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	client := &Client{
+		config:           config,
+		cache:            newCache(config.Client, config.Logger),
+		measurementQueue: make(chan *Tenant, maxQueuedMeasurements),
+		cancel:           cancel,
+	}
+	client.goroutines.Go(func() { client.cache.runRefreshes(ctx) })
+	if config.GetStoredBytes != nil {
+		for range measurementConcurrency {
+			client.goroutines.Go(func() { client.runMeasurements(ctx) })
+		}
+	}
+	return client
+}
+
+// Close stops the background goroutines.
+func (c *Client) Close() {
+	c.cancel()
+	c.goroutines.Wait()
+}
+
+// IsLoaded reports whether the first load has succeeded.
+func (c *Client) IsLoaded() bool { return c.cache.version.Load() != 0 }
+
+// Authenticate returns the principal of an API key, or errcode.Unauthenticated.
+func (c *Client) Authenticate(ctx context.Context, secret string) (Principal, error) {
+	if hash, isWellFormed := hashSecret(secret); isWellFormed {
+		principal, exists := c.cache.lookUpKey(hash)
+		if !exists {
+			if err := c.cache.waitForRefresh(ctx); err != nil {
+				return Principal{}, err
+			}
+			principal, exists = c.cache.lookUpKey(hash)
+		}
+		if exists {
+			return principal, nil
+		}
+	}
+	return Principal{}, errcode.Errorf(errcode.Unauthenticated, "API key is missing, unknown or revoked")
+}
+
+// GetTenant returns a tenant from the cache, and falls back to ReadTenant.
+func (c *Client) GetTenant(ctx context.Context, name string) (*Tenant, error) {
+	if tenant := c.cache.lookUpTenant(name); tenant != nil {
+		return tenant, nil
+	}
+	return c.ReadTenant(ctx, name)
+}
+
+// ReadTenant returns a tenant as of a linearizable read.
+func (c *Client) ReadTenant(ctx context.Context, name string) (*Tenant, error) {
+	if err := c.cache.waitForRefresh(ctx); err != nil {
+		return nil, err
+	}
+	if tenant := c.cache.lookUpTenant(name); tenant != nil {
+		return tenant, nil
+	}
+	return nil, NewNotFoundError(name)
+}
+
+// ListTenants returns a page of the tenants in name order. A negative limit means all.
+func (c *Client) ListTenants(ctx context.Context, offset, limit int) ([]*Tenant, error) {
+	return decodeTenants(c.config.Client.ReadBulk(ctx, getAddress(readPage), wire.Marshal(request{Offset: offset, Limit: limit})))
+}
+
+// CreateTenant creates a tenant without keys, databases or quotas.
+func (c *Client) CreateTenant(ctx context.Context, name string) error {
+	_, err := c.propose(ctx, commandCreate, request{Name: name})
+	return err
+}
+
+// SetResourceName sets Chroma's resource_name of a tenant.
+func (c *Client) SetResourceName(ctx context.Context, name, resourceName string) error {
+	_, err := c.proposeAndRefresh(ctx, commandSetResourceName, request{Name: name, ResourceName: resourceName})
+	return err
+}
+
+// SetQuota replaces all quotas of a tenant.
+func (c *Client) SetQuota(ctx context.Context, name string, quota Quota) error {
+	if min(quota.RequestsPerSecond, quota.MaxCollections, quota.MaxStoredBytes) < 0 {
+		return errcode.Errorf(errcode.InvalidArgument,
+			"quotas must not be negative: requests_per_second=%d max_collections=%d max_stored_bytes=%d",
+			quota.RequestsPerSecond, quota.MaxCollections, quota.MaxStoredBytes)
+	}
+	_, err := c.proposeAndRefresh(ctx, commandSetQuota, request{Name: name, Quota: quota})
+	return err
+}
+
+// CreateKey adds an API key to a tenant. The secret cannot be retrieved again.
+func (c *Client) CreateKey(ctx context.Context, name string, isReadOnly bool) (Key, string, error) {
+	key, secret := generateKey(generateRandomHex(keyIDRandomBytes), isReadOnly)
+	if _, err := c.propose(ctx, commandCreateKey, request{Name: name, Key: key}); err != nil {
+		return Key{}, "", err
+	}
+	return key, secret, nil
+}
+
+// RotateKey replaces the secret of a key, and keeps its ID and access. The old secret stops working.
+func (c *Client) RotateKey(ctx context.Context, name, keyID string) (Key, string, error) {
+	key, secret := generateKey(keyID, false)
+	result, err := c.proposeAndRefresh(ctx, commandRotateKey, request{Name: name, Key: key})
+	if err == nil {
+		err = wire.Unmarshal(result, &key)
+	}
+	if err != nil {
+		return Key{}, "", err
+	}
+	return key, secret, nil
+}
+
+// RevokeKey deletes a key. Other nodes refuse it after their next refresh.
+func (c *Client) RevokeKey(ctx context.Context, name, keyID string) error {
+	_, err := c.proposeAndRefresh(ctx, commandRevokeKey, request{Name: name, Key: Key{ID: keyID}})
+	return err
+}
+
+func (c *Client) propose(ctx context.Context, kind statemachine.Kind, arguments request) ([]byte, error) {
+	return c.config.Client.Propose(ctx, getAddress(kind), wire.Marshal(arguments))
+}
+
+// proposeAndRefresh is for changes that a cache hit would hide.
+func (c *Client) proposeAndRefresh(ctx context.Context, kind statemachine.Kind, arguments request) ([]byte, error) {
+	result, err := c.propose(ctx, kind, arguments)
+	if err == nil {
+		// The change is committed even if this refresh fails; the periodic one then delivers it.
+		_ = c.cache.waitForRefresh(ctx)
+	}
+	return result, err
+}
+
+func decodeTenants(body []byte, err error) ([]*Tenant, error) {
+	var tenants []*Tenant
+	if err == nil {
+		err = wire.Unmarshal(body, &tenants)
+	}
+	return tenants, err
+}
