@@ -1,0 +1,197 @@
+package shard
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/record"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// The numbers are explained in journal/backpressure.md.
+const (
+	// pacingThreshold is the share of a limit above which appends are delayed.
+	pacingThreshold = 0.8
+	// pacedRecordDelay is the delay per record at the limit. It falls quadratically to zero at pacingThreshold.
+	pacedRecordDelay = 200 * time.Microsecond
+	// maxPacingDelay leaves most of statemachine.RequestTimeout for the append itself.
+	maxPacingDelay = 3 * time.Second
+	// deleteHeadroom lets deletes pass a collection or tenant limit that refuses other writes.
+	deleteHeadroom = 1.1
+
+	// At a limit, maxWaiters appends of a collection wait for room, for at most maxWaitTime, which outlasts the
+	// replacement of a failed compactor. Others are refused at once.
+	maxWaiters        = 4
+	maxWaitTime       = statemachine.Time(7 * time.Second)
+	waitPollInterval  = 50 * time.Millisecond
+	refusalRetryAfter = time.Second
+	// maxBlockedWriters bounds the collections that are remembered as being at a limit.
+	maxBlockedWriters = 1 << 14
+
+	// A tenant with a quarter of the shard's tail is stopped at offenderDiskUsage of the WAL budget, all others at
+	// maxDiskUsage, and deletes at deleteDiskUsage. The rest is left for the commits that free the log.
+	offenderDiskUsage = 0.85
+	maxDiskUsage      = 0.93
+	deleteDiskUsage   = 0.96
+)
+
+// writerState exists while a collection has appends in flight or is at a limit.
+type writerState struct {
+	inFlight logSize
+
+	isBlocked   bool
+	blockedTime statemachine.Time
+	// A waiting append calls Admit once per waitPollInterval, so the calls in one interval count the waiters.
+	intervalStart statemachine.Time
+	waiterCount   int
+}
+
+type admissionState struct {
+	metrics *metrics
+
+	mutex   sync.Mutex // guards writers and blockedCount
+	writers map[collection.ID]writerState
+	// blockedCount counts the writers with isBlocked.
+	blockedCount int
+}
+
+// limitUsage is the share of one limit that an append would bring into use.
+type limitUsage struct {
+	name       string
+	used, size float64
+}
+
+func (u limitUsage) getShare() float64 { return u.used / u.size }
+
+// findTightestLimit returns the limit of the collection or tenant that is closest to being exceeded.
+func (m *machine) findTightestLimit(c *collectionState, pending logSize, requestBytes uint64, isDelete bool, diskUsage float64) limitUsage {
+	headroom := 1.0
+	if isDelete {
+		headroom = deleteHeadroom
+	}
+	backlog, tenant := c.getBacklog().addSize(pending), c.database.tenant
+	tenantBytes := tenant.logBytes + uint64(tenant.inFlightBytes.Load()) + requestBytes
+	tightest := limitUsage{"backlog_records", float64(backlog.records), headroom * float64(m.config.MaxBacklogRecords)}
+	disk := limitUsage{"wal_usage", diskUsage, maxDiskUsage}
+	switch {
+	case isDelete:
+		disk.size = deleteDiskUsage
+	case 4*tenant.logBytes >= m.logBytes && tenant.logBytes >= uint64(m.config.LargeBytes):
+		disk.size = offenderDiskUsage
+	}
+	if disk.size != offenderDiskUsage && disk.used <= disk.size {
+		disk.used = 0 // Only the offender is paced.
+	}
+	for _, usage := range [...]limitUsage{
+		{"backlog_bytes", float64(backlog.bytes), headroom * float64(m.config.MaxBacklogBytes)},
+		{"tenant_log_bytes", float64(tenantBytes), headroom * float64(m.config.MaxTenantLogBytes)},
+		disk,
+	} {
+		if usage.getShare() > tightest.getShare() {
+			tightest = usage
+		}
+	}
+	return tightest
+}
+
+// Admit implements statemachine.Admitter. Only appends are limited.
+func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+	if command.Kind != commandAppend {
+		return statemachine.Admission{}, nil
+	}
+	decoded, err := m.decodeAppend(command.Body)
+	if err != nil {
+		return statemachine.Admission{}, err
+	}
+	size := logSize{uint64(decoded.batch.GetOffsetCount()), uint64(decoded.batchLength)}
+	if maxBytes := min(m.config.MaxBacklogBytes, m.config.MaxTenantLogBytes); size.records > uint64(m.config.MaxBacklogRecords) || size.bytes > uint64(maxBytes) {
+		return statemachine.Admission{}, errcode.Errorf(errcode.TooLarge,
+			"a write of %d records and %d bytes exceeds the backlog limit of %d records and %d bytes",
+			size.records, size.bytes, m.config.MaxBacklogRecords, maxBytes)
+	}
+	isDelete := decoded.batch.Operation == record.OperationDelete || decoded.batch.Operation == record.OperationDeleteWhere
+	id, tenant, state := decoded.target.id, decoded.target.database.tenant, &m.admission
+
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	writer := state.writers[id]
+	limit := m.findTightestLimit(decoded.target, writer.inFlight.addSize(size), size.bytes, isDelete, log.DiskUsage)
+	if limit.getShare() > 1 {
+		return state.blockAppendLocked(id, limit, command.Time)
+	}
+	if writer.isBlocked && !isDelete {
+		writer.isBlocked = false
+		state.blockedCount--
+	}
+	writer.inFlight = writer.inFlight.addSize(size)
+	state.storeWriterLocked(id, writer)
+	tenant.inFlightBytes.Add(int64(size.bytes))
+	delay := m.getPacingDelay(size.records, limit.getShare())
+	if delay > 0 {
+		state.metrics.pacingSeconds.Add(delay.Seconds())
+	}
+	return statemachine.Admission{Delay: delay, Release: func() { state.releaseAppend(id, tenant, size) }}, nil
+}
+
+// getPacingDelay is a proportional controller: a writer settles at the share where it matches the drain rate.
+func (m *machine) getPacingDelay(recordCount uint64, share float64) time.Duration {
+	if share <= pacingThreshold {
+		return 0
+	}
+	pressure := (share - pacingThreshold) / (1 - pacingThreshold)
+	delayAtLimit := max(time.Duration(recordCount)*pacedRecordDelay, 2*time.Duration(m.config.getIndexingTime(recordCount)))
+	return min(time.Duration(pressure*pressure*float64(delayAtLimit)), maxPacingDelay)
+}
+
+func (s *admissionState) blockAppendLocked(id collection.ID, limit limitUsage, now statemachine.Time) (statemachine.Admission, error) {
+	if s.blockedCount >= maxBlockedWriters {
+		s.forgetBlockedWritersLocked()
+	}
+	writer := s.writers[id]
+	if !writer.isBlocked {
+		writer.isBlocked, writer.blockedTime = true, now
+		s.blockedCount++
+	}
+	if now-writer.intervalStart >= statemachine.Time(waitPollInterval) {
+		writer.intervalStart, writer.waiterCount = now, 0
+	}
+	writer.waiterCount++
+	s.writers[id] = writer
+	if writer.waiterCount <= maxWaiters && now-writer.blockedTime < maxWaitTime {
+		return statemachine.Admission{Delay: waitPollInterval, Retry: true}, nil
+	}
+	s.metrics.refusedAppends.WithLabelValues(limit.name).Inc()
+	return statemachine.Admission{}, &errcode.Error{
+		Code: errcode.Overloaded, RetryAfter: refusalRetryAfter,
+		Message: fmt.Sprintf("Collection [%s] is waiting for compaction: this write would bring %s to %.10g, above the limit of %.10g",
+			id, limit.name, limit.used, limit.size),
+	}
+}
+
+func (s *admissionState) forgetBlockedWritersLocked() {
+	for id, writer := range s.writers {
+		writer.isBlocked = false
+		s.storeWriterLocked(id, writer)
+	}
+	s.blockedCount = 0
+}
+
+func (s *admissionState) storeWriterLocked(id collection.ID, writer writerState) {
+	if writer.isBlocked || writer.inFlight.bytes > 0 {
+		s.writers[id] = writer
+	} else {
+		delete(s.writers, id)
+	}
+}
+
+func (s *admissionState) releaseAppend(id collection.ID, tenant *tenantState, size logSize) {
+	tenant.inFlightBytes.Add(-int64(size.bytes))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	writer := s.writers[id]
+	writer.inFlight = logSize{writer.inFlight.records - size.records, writer.inFlight.bytes - size.bytes}
+	s.storeWriterLocked(id, writer)
+}

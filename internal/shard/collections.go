@@ -1,0 +1,299 @@
+package shard
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/google/btree"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+const btreeDegree = 32
+
+type tenantState struct {
+	name     string
+	usage    Usage
+	logBytes uint64
+	isDirty  bool
+	// inFlightBytes belongs to admission.
+	inFlightBytes atomic.Int64
+}
+
+type databaseState struct {
+	id     collection.DatabaseID
+	name   string
+	tenant *tenantState
+	// firstSlot heads the list of the database's collections, whose order differs between replicas.
+	firstSlot slot
+	isDeleted bool
+}
+
+// slot is the index of a collection in its collectionTable. Zero is no collection.
+type slot uint32
+
+// collectionState is all that an idle collection costs, beside its encoded manifest entries.
+type collectionState struct {
+	database *databaseState // nil in a free slot
+	activity *activityState // nil while idle
+	// entries is replaced, never modified, so replies may alias it.
+	entries []byte
+
+	id              collection.ID
+	headOffset      collection.Offset
+	compactedOffset collection.Offset
+	version         collection.ManifestVersion
+	lastFlushTime   statemachine.Time
+
+	// Derived from entries.
+	segmentBytes uint64
+	deltaSize    logSize
+
+	// Scheduling state, which is not stored.
+	queueKeys [queueCount]uint64
+	retryTime statemachine.Time
+	// indexedUntil is the time up to which Config.CompactionRate has been spent.
+	indexedUntil statemachine.Time
+
+	slot, previousSlot, nextSlot slot
+	dimension                    uint32
+	space                        collection.Space
+	partitionBits                uint8
+	failureCount                 uint8
+	isDirty                      bool
+}
+
+// isVisible is false from the deletion of the collection or of its database.
+func (c *collectionState) isVisible() bool { return c.database != nil && !c.database.isDeleted }
+
+func (c *collectionState) getBacklog() logSize {
+	return c.getTailSize(c.compactedOffset).addSize(c.deltaSize)
+}
+
+const slotsPerChunk = 256
+
+// collectionTable stores collections in chunks, so that the garbage collector marks one object per
+// slotsPerChunk collections, and both indexes are free of pointers.
+type collectionTable struct {
+	chunks    []*[slotsPerChunk]collectionState
+	slotCount slot
+	freeSlots []slot
+	byID      map[collection.ID]slot
+	ordered   *btree.BTreeG[collection.ID]
+}
+
+func (t *collectionTable) initialize() {
+	t.slotCount = 1
+	t.byID = map[collection.ID]slot{}
+	t.ordered = btree.NewG(btreeDegree, func(left, right collection.ID) bool { return bytes.Compare(left[:], right[:]) < 0 })
+}
+
+func (t *collectionTable) getSlot(index slot) *collectionState {
+	return &t.chunks[index/slotsPerChunk][index%slotsPerChunk]
+}
+
+// findCollection returns nil for an unknown ID.
+func (t *collectionTable) findCollection(id collection.ID) *collectionState {
+	if index, exists := t.byID[id]; exists {
+		return t.getSlot(index)
+	}
+	return nil
+}
+
+func (t *collectionTable) insertCollection(id collection.ID, database *databaseState) *collectionState {
+	index := t.slotCount
+	if last := len(t.freeSlots) - 1; last >= 0 {
+		index, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
+	} else {
+		if int(index/slotsPerChunk) == len(t.chunks) {
+			t.chunks = append(t.chunks, new([slotsPerChunk]collectionState))
+		}
+		t.slotCount++
+	}
+	c := t.getSlot(index)
+	*c = collectionState{id: id, slot: index, database: database, nextSlot: database.firstSlot, version: 1}
+	if c.nextSlot != 0 {
+		t.getSlot(c.nextSlot).previousSlot = index
+	}
+	database.firstSlot = index
+	database.tenant.usage.CollectionCount++
+	t.byID[id] = index
+	t.ordered.ReplaceOrInsert(id)
+	return c
+}
+
+func (t *collectionTable) removeCollection(c *collectionState) {
+	if c.previousSlot != 0 {
+		t.getSlot(c.previousSlot).nextSlot = c.nextSlot
+	} else {
+		c.database.firstSlot = c.nextSlot
+	}
+	if c.nextSlot != 0 {
+		t.getSlot(c.nextSlot).previousSlot = c.previousSlot
+	}
+	c.database.tenant.usage.CollectionCount--
+	delete(t.byID, c.id)
+	t.ordered.Delete(c.id)
+	t.freeSlots = append(t.freeSlots, c.slot)
+	*c = collectionState{}
+}
+
+func (m *machine) findVisible(id collection.ID) *collectionState {
+	if c := m.collections.findCollection(id); c != nil && c.isVisible() {
+		return c
+	}
+	return nil
+}
+
+// encodedReference is a collection.Reference that aliases a message.
+type encodedReference struct {
+	id               collection.ID
+	tenant, database []byte
+}
+
+func (m *machine) resolveReference(reference *encodedReference) (*collectionState, error) {
+	c := m.findVisible(reference.id)
+	if c == nil || c.database.name != string(reference.database) || c.database.tenant.name != string(reference.tenant) {
+		return nil, NewNotFoundError(reference.id)
+	}
+	return c, nil
+}
+
+// NewNotFoundError returns Chroma's error for a missing collection.
+func NewNotFoundError(id collection.ID) error {
+	return errcode.Errorf(errcode.NotFound, "Collection [%s] does not exist", id)
+}
+
+func (m *machine) ensureTenant(name string) *tenantState {
+	tenant := m.tenants[name]
+	if tenant == nil {
+		tenant = &tenantState{name: name}
+		m.tenants[name] = tenant
+	}
+	return tenant
+}
+
+func (m *machine) createCollection(spec CollectionSpec, _ statemachine.Time) (empty, error) {
+	reference := spec.Reference
+	if _, isDeleted := m.deletedCollections[reference.ID]; isDeleted {
+		return empty{}, NewNotFoundError(reference.ID)
+	}
+	if _, isDeleted := m.deletedDatabases[spec.DatabaseID]; isDeleted {
+		return empty{}, errcode.Errorf(errcode.NotFound, "Database [%s] does not exist", reference.Database)
+	}
+	database := m.databases[spec.DatabaseID]
+	if database != nil && (database.name != reference.Database || database.tenant.name != reference.Tenant) {
+		return empty{}, errcode.Errorf(errcode.InvalidArgument,
+			"create collection: database_id=%s is not database=%q of tenant=%q", spec.DatabaseID, reference.Database, reference.Tenant)
+	}
+	if c := m.collections.findCollection(reference.ID); c != nil {
+		if c.database != database {
+			return empty{}, errcode.Errorf(errcode.AlreadyExists, "Collection [%s] already exists", reference.ID)
+		}
+		return empty{}, nil
+	}
+	if database == nil {
+		database = &databaseState{id: spec.DatabaseID, name: reference.Database, tenant: m.ensureTenant(reference.Tenant)}
+		m.databases[database.id] = database
+		m.changes.databases = append(m.changes.databases, database.id)
+	}
+	c := m.collections.insertCollection(reference.ID, database)
+	c.space = spec.Space
+	m.markCollection(c)
+	return empty{}, nil
+}
+
+func (m *machine) deleteCollection(id collection.ID, now statemachine.Time) (empty, error) {
+	if c := m.collections.findCollection(id); c != nil {
+		m.removeCollection(c, now)
+	}
+	m.deletedCollections[id] = struct{}{}
+	m.changes.removedCollections = append(m.changes.removedCollections, id)
+	return empty{}, nil
+}
+
+// removeCollection releases the tail and the segments. Running jobs find the collection missing when they commit.
+func (m *machine) removeCollection(c *collectionState, now statemachine.Time) {
+	database := c.database
+	m.addLogBytes(c, -int64(c.getTailSize(c.compactedOffset).bytes))
+	m.replaceEntries(c, nil, now)
+	for queue := range queueCount {
+		m.setQueueKey(c, queue, notQueued)
+	}
+	m.collections.removeCollection(c)
+	m.releaseDatabase(database)
+}
+
+// deleteDatabase hides the collections of a database in constant time. Maintenance removes them.
+func (m *machine) deleteDatabase(id collection.DatabaseID, _ statemachine.Time) (empty, error) {
+	m.deletedDatabases[id] = struct{}{}
+	m.changes.databases = append(m.changes.databases, id)
+	if database := m.databases[id]; database != nil {
+		database.isDeleted = true
+		m.drainingDatabases[id] = database
+		m.releaseDatabase(database)
+	}
+	return empty{}, nil
+}
+
+func (m *machine) releaseDatabase(database *databaseState) {
+	if database.isDeleted && database.firstSlot == 0 {
+		delete(m.databases, database.id)
+		delete(m.drainingDatabases, database.id)
+		m.changes.databases = append(m.changes.databases, database.id)
+	}
+}
+
+func (m *machine) describeCollections(references []collection.Reference, _ *statemachine.Query) ([]Description, error) {
+	descriptions := make([]Description, len(references))
+	for index, reference := range references {
+		c, err := m.resolveReference(&encodedReference{reference.ID, []byte(reference.Tenant), []byte(reference.Database)})
+		if err == nil {
+			descriptions[index] = Description{
+				Exists: true, Space: c.space, Dimension: int(c.dimension), Version: c.version,
+				HeadOffset: c.headOffset, CompactedOffset: c.compactedOffset, BacklogRecords: c.getBacklog().records,
+				StoredBytes: c.segmentBytes + c.getTailSize(c.compactedOffset).bytes,
+			}
+		}
+	}
+	return descriptions, nil
+}
+
+func (m *machine) getUsage(tenantName string, _ *statemachine.Query) (Usage, error) {
+	if tenant := m.tenants[tenantName]; tenant != nil {
+		return tenant.usage, nil
+	}
+	return Usage{}, nil
+}
+
+// maxPageLength bounds the time for which a scan holds the machine's lock.
+const maxPageLength = 1024
+
+type pageRequest struct {
+	After collection.ID
+	Limit int
+}
+
+type pageEntry struct {
+	Spec       CollectionSpec
+	Dimension  int
+	HeadOffset collection.Offset
+	Manifest   []byte
+}
+
+func (m *machine) scanCollections(request pageRequest, _ *statemachine.Query) ([]pageEntry, error) {
+	var page []pageEntry
+	m.collections.ordered.AscendGreaterOrEqual(request.After, func(id collection.ID) bool {
+		if c := m.findVisible(id); c != nil && id != request.After {
+			reference := collection.Reference{Tenant: c.database.tenant.name, Database: c.database.name, ID: id}
+			page = append(page, pageEntry{
+				Spec:      CollectionSpec{Reference: reference, DatabaseID: c.database.id, Space: c.space},
+				Dimension: int(c.dimension), HeadOffset: c.headOffset, Manifest: c.appendManifest(nil),
+			})
+		}
+		return len(page) < min(request.Limit, maxPageLength)
+	})
+	return page, nil
+}

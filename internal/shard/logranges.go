@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/wire"
+)
+
+const (
+	// logPageBytes is the size of one reply of a job's log read.
+	logPageBytes = 4 << 20
+	// logPageConcurrency overlaps the log node's disk reads with the transfer.
+	logPageConcurrency = 4
+)
+
+// logRange is a part of one task's log input. It ends at the first batch that reaches logPageBytes.
+type logRange struct {
+	_         struct{} `cbor:",toarray"`
+	TaskIndex int
+	ID        collection.ID
+	Offsets   collection.OffsetRange
+	ByteCount int
+}
+
+// appendLogRanges appends the ranges that cover [c.compactedOffset, endOffset).
+func (c *collectionState) appendLogRanges(ranges []logRange, taskIndex int, endOffset collection.Offset) []logRange {
+	for offset := c.compactedOffset; offset < endOffset; {
+		batches, _ := c.findBatches(offset)
+		batches, nextOffset := c.cutBatches(batches, logSize{uint64(endOffset - offset), logPageBytes})
+		ranges = append(ranges, logRange{
+			TaskIndex: taskIndex, ID: c.id, ByteCount: int(sumBatchBytes(batches)),
+			Offsets: collection.OffsetRange{Start: offset, End: nextOffset},
+		})
+		offset = nextOffset
+	}
+	return ranges
+}
+
+// readLogRanges replies, per range, with a boolean and then, if that is true, ByteCount bytes. One
+// unreadable range does not fail the others.
+func (m *machine) readLogRanges(query *statemachine.Query) (statemachine.Reply, error) {
+	var ranges []logRange
+	if err := decodeRequest(query.Body, &ranges); err != nil {
+		return statemachine.Reply{}, err
+	}
+	batchLists := make([][]tailBatch, len(ranges))
+	payloadBytes := 0
+	for index, requested := range ranges {
+		c := m.findVisible(requested.ID)
+		if c == nil {
+			continue
+		}
+		if batches, isReadable := c.findReadableBatches(requested.Offsets.Start, query.Log); isReadable {
+			batches, endOffset := c.cutBatches(batches, logSize{uint64(requested.Offsets.End - requested.Offsets.Start), logPageBytes})
+			if endOffset == requested.Offsets.End {
+				batchLists[index] = batches
+				payloadBytes += int(sumBatchBytes(batches))
+			}
+		}
+	}
+	complete := func(body []byte, payloads statemachine.PayloadReader) ([]byte, error) {
+		body = slices.Grow(body, payloadBytes+len(batchLists))
+		for _, batches := range batchLists {
+			if extended, err := appendPayloads(wire.AppendBool(body, len(batches) > 0), batches, payloads); err == nil {
+				body = extended
+			} else {
+				body = wire.AppendBool(body, false)
+			}
+		}
+		return body, nil
+	}
+	return statemachine.Reply{Complete: complete, PayloadBytes: payloadBytes}, nil
+}
+
+// ReadJobLog sets Input.Batches of every flush task of job. It sets Input.Err instead if the task's
+// range is no longer readable.
+func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
+	parts := make([][]byte, len(job.logRanges))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(logPageConcurrency)
+	for start, end, pageBytes := 0, 0, 0; end < len(parts); {
+		pageBytes += job.logRanges[end].ByteCount
+		if end++; pageBytes >= logPageBytes || end == len(parts) {
+			pageRanges, pageParts := job.logRanges[start:end], parts[start:end]
+			group.Go(func() error { return c.readLogPage(ctx, job.Shard, pageRanges, pageParts) })
+			start, pageBytes = end, 0
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for start, end := 0, 1; end <= len(parts); end++ {
+		first := job.logRanges[start]
+		if end < len(parts) && job.logRanges[end].TaskIndex == first.TaskIndex {
+			continue
+		}
+		input := &job.Inputs[first.TaskIndex]
+		switch {
+		case slices.ContainsFunc(parts[start:end], func(part []byte) bool { return part == nil }):
+			input.Err = errcode.Errorf(errcode.Truncated, "read log: collection_id=%s is not readable from offset=%d", first.ID, first.Offsets.Start)
+		case end == start+1:
+			input.Batches = parts[start]
+		default:
+			input.Batches = slices.Concat(parts[start:end]...)
+		}
+		start = end
+	}
+	return nil
+}
+
+func (c *Client) readLogPage(ctx context.Context, shardID statemachine.ShardID, ranges []logRange, parts [][]byte) error {
+	reply, err := c.log.ReadBulk(ctx, getAddress(shardID, readLogRanges), wire.Marshal(ranges))
+	if err != nil {
+		return err
+	}
+	reader := wire.NewReader(reply)
+	for index := range ranges {
+		if reader.ReadBool() {
+			parts[index] = reader.ReadFixed(ranges[index].ByteCount)
+		}
+	}
+	if reader.Err() != nil || reader.Len() > 0 {
+		return errcode.Errorf(errcode.Corruption, "read log: a reply of %d bytes does not match range_count=%d", len(reply), len(ranges))
+	}
+	return nil
+}

@@ -1,0 +1,232 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+const (
+	// maxPackTasks bounds the time for which a commit holds the machine's lock.
+	maxPackTasks = 2048
+	// maxPackBytes bounds the input of a pack job, which the compactor holds in memory.
+	maxPackBytes = 32 << 20
+	// maxPackSegments bounds the GETs of a pack job whose inputs cannot be coalesced.
+	maxPackSegments = 8192
+	// drainGracePeriod is how long an overdue large tail waits for a ClassDrain job before it is flushed as a delta.
+	drainGracePeriod = statemachine.Time(5 * time.Second)
+)
+
+// planner builds one jobPlan from the queues. It only reads the machine.
+type planner struct {
+	*machine
+	now          statemachine.Time
+	reclaimIndex statemachine.RaftIndex
+	maxTasks     int
+
+	tasks        []Task
+	byteCount    uint64
+	segmentCount int
+}
+
+func (m *machine) buildPlan(class JobClass, query *statemachine.Query, maxTasks int) jobPlan {
+	p := planner{machine: m, now: query.Time, reclaimIndex: query.Log.ReclaimIndex, maxTasks: maxTasks}
+	plan := jobPlan{Class: class, LeaseDuration: m.config.LeaseDuration, PartitionRows: m.config.PartitionRows}
+	switch class {
+	case ClassFlush:
+		p.planPackFlush()
+	case ClassDrain:
+		p.planDrain()
+	case ClassPackMerge:
+		p.planPackMerge()
+	case ClassLargeMerge:
+		p.maxTasks = 1
+		p.visitQueue(queueLargeMerge, makeQueueKey(p.now), func(c *collectionState) bool { return p.addDueMerges(c, queueLargeMerge) })
+	case ClassDelete:
+		plan.DeleteBefore = m.planDeletions(p.now)
+	case ClassCount:
+	}
+	plan.Tasks = p.tasks
+	return plan
+}
+
+func (m *machine) planJob(class JobClass, query *statemachine.Query) (jobPlan, error) {
+	return m.buildPlan(class, query, maxPackTasks), nil
+}
+
+func (m *machine) getDueClasses(_ empty, query *statemachine.Query) (DueClasses, error) {
+	due := DueClasses{PollDelay: m.config.getPollDelay()}
+	for class := range ClassCount {
+		if plan := m.buildPlan(class, query, 1); !plan.isEmpty() {
+			due.Classes = append(due.Classes, class)
+		}
+	}
+	isDraining := m.queues[queueLargeTail].Len() > 0
+	for _, job := range m.jobs {
+		isDraining = isDraining || job.Plan.Class == ClassDrain
+	}
+	if isDraining {
+		due.PollDelay = urgentPollDelay
+	}
+	return due, nil
+}
+
+func (p *planner) hasRoom() bool {
+	return len(p.tasks) < p.maxTasks && p.byteCount < maxPackBytes && p.segmentCount < maxPackSegments
+}
+
+// isFlushDue leaves one poll interval, so that the flush starts within FlushAge.
+func (p *planner) isFlushDue(oldest *tailBatch) bool {
+	return oldest.location.Index < p.reclaimIndex || p.now-oldest.time >= statemachine.Time(p.config.FlushAge-p.config.getPollDelay())
+}
+
+func newFlush(c *collectionState, kind TaskKind, batches []tailBatch, limit logSize) (Task, uint64) {
+	batches, endOffset := c.cutBatches(batches, limit)
+	return Task{ID: c.id, Kind: kind, Offsets: collection.OffsetRange{Start: batches[0].startOffset, End: endOffset}}, sumBatchBytes(batches)
+}
+
+// canIndexTail is false for a failing or throttled collection, whose flushes are deltas.
+func (p *planner) canIndexTail(c *collectionState) bool {
+	return c.failureCount == 0 && p.config.CompactionRate <= 0
+}
+
+func (p *planner) getDeltaLimit() logSize {
+	limit := p.config.getDrainSize()
+	limit.bytes = min(limit.bytes, maxPackBytes)
+	return limit
+}
+
+// planPackFlush starts when the oldest tail is due, and then also takes the tails of at least half that
+// age. Packs are therefore large, and few.
+func (p *planner) planPackFlush() {
+	p.visitQueue(queueFlush, math.MaxUint64, func(c *collectionState) bool {
+		batches, _ := c.findBatches(c.compactedOffset)
+		age := p.now - batches[0].time
+		if !p.isFlushDue(&batches[0]) && (len(p.tasks) == 0 || age < statemachine.Time(p.config.FlushAge/2)) {
+			return false
+		}
+		if p.now < c.activity.flushRetryTime {
+			return true
+		}
+		if c.queueKeys[queueLargeTail] != notQueued && age < statemachine.Time(p.config.FlushAge)+drainGracePeriod {
+			return true
+		}
+		kind := TaskFlushDelta
+		if c.compactedOffset == 0 && p.canIndexTail(c) {
+			// With no older segment, indexing reads no object either, and saves a merge.
+			kind = TaskFlushIndexed
+		}
+		task, byteCount := newFlush(c, kind, batches, p.getDeltaLimit())
+		p.tasks = append(p.tasks, task)
+		p.byteCount += byteCount
+		return p.hasRoom()
+	})
+}
+
+// planDrain plans one large flush, or else the indexing of one collection's deltas in all partitions.
+func (p *planner) planDrain() {
+	var flush Task
+	flushKey := uint64(math.MaxUint64)
+	p.visitQueue(queueLargeTail, math.MaxUint64, func(c *collectionState) bool {
+		task, oldest, isPlanned := p.planLargeFlush(c)
+		if isPlanned {
+			flush, flushKey = task, makeQueueKey(oldest)
+		}
+		return !isPlanned
+	})
+	// The older work goes first, so that busy tails cannot starve the deltas of another collection.
+	p.visitQueue(queueDrain, min(makeQueueKey(p.now), flushKey), func(c *collectionState) bool {
+		if c.id != flush.ID || flush.Kind != TaskFlushIndexed {
+			p.addDueMerges(c, queueDrain)
+		}
+		return len(p.tasks) == 0
+	})
+	if len(p.tasks) == 0 && flush.Kind != 0 {
+		p.tasks = append(p.tasks, flush)
+	}
+}
+
+// planLargeFlush also returns the time of the task's oldest batch.
+func (p *planner) planLargeFlush(c *collectionState) (Task, statemachine.Time, bool) {
+	offset, flushCount, _ := c.getFlushProgress()
+	batches, _ := c.findBatches(offset)
+	isOld := flushCount == 0 && p.isFlushDue(&batches[0])
+	if !isOld && !c.getTailSize(offset).reachesLimit(p.config.getDrainSize()) {
+		return Task{}, 0, false
+	}
+	if p.canIndexTail(c) {
+		task, _ := newFlush(c, TaskFlushIndexed, batches, p.config.getDrainSize())
+		if canStart := c.canStartTask(&task, c.getEntries()); canStart || !isOld {
+			// While a merge holds deltas, a young tail waits for it: more deltas would have to be indexed in turn.
+			return task, batches[0].time, canStart
+		}
+	}
+	task, _ := newFlush(c, TaskFlushDelta, batches, p.getDeltaLimit())
+	return task, batches[0].time, flushCount == 0 && p.now >= c.activity.flushRetryTime
+}
+
+// addDueMerges adds the collection's due merges of one queue, and reports whether the job has room for more.
+func (p *planner) addDueMerges(c *collectionState, queue queueID) bool {
+	firstIndex := len(p.tasks)
+	for _, merge := range p.listMerges(c, c.getEntries()) {
+		isSamePartition := func(task Task) bool { return task.Hashes == merge.task.Hashes }
+		if merge.queue == queue && merge.dueTime <= p.now && len(p.tasks) < p.maxTasks && !slices.ContainsFunc(p.tasks[firstIndex:], isSamePartition) {
+			p.addMerge(c, &merge)
+		}
+	}
+	return p.hasRoom()
+}
+
+func (p *planner) addMerge(c *collectionState, merge *plannedMerge) {
+	p.tasks = append(p.tasks, merge.task)
+	p.byteCount += merge.byteCount
+	p.segmentCount += merge.segmentCount
+	if merge.queue == queuePackMerge {
+		// Each failure shrinks the job, which isolates a collection that crashes compactors.
+		p.maxTasks = min(p.maxTasks, max(1, maxPackTasks>>(2*c.failureCount)))
+	}
+}
+
+// planPackMerge serves the merge queue and the rewrite queue, starting with the one that is more overdue.
+func (p *planner) planPackMerge() {
+	merge, hasMerge := p.queues[queuePackMerge].Min()
+	pack, hasPack := p.rewriteQueue.Min()
+	if hasPack && (!hasMerge || pack.rewriteKey < merge.key) {
+		p.planRewrites()
+	}
+	if len(p.tasks) == 0 {
+		p.visitQueue(queuePackMerge, makeQueueKey(p.now), func(c *collectionState) bool { return p.addDueMerges(c, queuePackMerge) })
+	}
+	if len(p.tasks) == 0 {
+		p.planRewrites()
+	}
+}
+
+// planRewrites copies the live segments out of packs that are under half live or hold old dead rows.
+func (p *planner) planRewrites() {
+	p.rewriteQueue.Ascend(func(pack *objectState) bool {
+		if pack.rewriteKey > makeQueueKey(p.now) {
+			return false
+		}
+		for _, member := range pack.members {
+			c := p.collections.getSlot(member)
+			if !c.isVisible() || p.now < c.retryTime {
+				continue
+			}
+			entries := c.getEntries()
+			for index := range entries {
+				// A shared segment is not copied once per partition: the merges that replace it are already planned.
+				if entry := &entries[index]; entry.Object == pack.id && entry.sharedBits == 0 && !c.isClaimed(entry) {
+					p.addMerge(c, new(newMerge(c, TaskCopy, entries[index:index+1], queuePackMerge, 0)))
+				}
+			}
+			if !p.hasRoom() {
+				return false
+			}
+		}
+		return true
+	})
+}
