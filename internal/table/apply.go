@@ -1,0 +1,232 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/filter"
+	"github.com/nerola/logvec/internal/record"
+	"github.com/nerola/logvec/internal/segment"
+)
+
+const (
+	// maxGroupOperationCount ends a group of batches. A group shares one round of fetches and one publication.
+	maxGroupOperationCount = 8192
+	maxRemovedCountEntries = 1024
+)
+
+// removedCount is the outcome of the DeleteWhere batch at offset.
+type removedCount struct {
+	offset   collection.Offset
+	rowCount int
+}
+
+// stagedOperation is one validated record of a batch.
+type stagedOperation struct {
+	operand   record.Record
+	operation record.Operation
+	offset    collection.Offset
+	hash      uint64
+	// segmentRow is the live row that a segment had for the ID before the group, if isInSegment.
+	segmentRow  rowLocation
+	isInSegment bool
+}
+
+// ApplyBatches folds concatenated batches, the first at startOffset. Batches that are already applied
+// are skipped, and a gap is an error. After an error the table is at a batch boundary, and the call can
+// be repeated. batches is not retained.
+func (t *Table) ApplyBatches(ctx context.Context, startOffset collection.Offset, batches []byte) error {
+	if len(batches) == 0 && startOffset <= t.GetOffset() {
+		return nil
+	}
+	locked, err := t.lockWriter(ctx)
+	if err != nil {
+		return err
+	}
+	defer t.unlockWriter(locked)
+	if batches, err = skipAppliedBatches(batches, startOffset, locked.offset); err != nil {
+		return err
+	}
+	for current := locked; len(batches) > 0; {
+		next := current.cloneVersion()
+		if batches, err = next.applyGroup(ctx, &t.config, batches); err != nil {
+			return err
+		}
+		if err := t.publishVersion(current, next); err != nil {
+			return err
+		}
+		current = next
+	}
+	return nil
+}
+
+// GetRemovedCount returns how many rows the DeleteWhere batch at offset removed. It knows the latest
+// 1,024 such batches that this table folded, and not those resolved in an indexed segment.
+func (t *Table) GetRemovedCount(offset collection.Offset) (rowCount int, isKnown bool) {
+	if v := t.current.Load(); v != nil {
+		if index, isFound := slices.BinarySearchFunc(v.removedCounts, offset, func(entry removedCount, offset collection.Offset) int {
+			return cmp.Compare(entry.offset, offset)
+		}); isFound {
+			return v.removedCounts[index].rowCount, true
+		}
+	}
+	return 0, false
+}
+
+// skipAppliedBatches returns the batches from tableOffset on.
+func skipAppliedBatches(batches []byte, startOffset, tableOffset collection.Offset) ([]byte, error) {
+	offset := startOffset
+	for offset < tableOffset && len(batches) > 0 {
+		batch, remaining, err := record.ReadBatch(batches)
+		if err != nil {
+			return nil, err
+		}
+		offset, batches = offset+batch.GetOffsetCount(), remaining
+	}
+	if offset > tableOffset {
+		return nil, errcode.Errorf(errcode.Internal, "apply batches: start_offset=%d has no batch boundary at table_offset=%d", startOffset, tableOffset)
+	}
+	return batches, nil
+}
+
+// applyGroup applies a non-empty prefix of batches and returns the rest. After an error it has appended
+// nothing to the arrays that v shares.
+func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte) ([]byte, error) {
+	s := acquireScratch()
+	defer s.releaseScratch()
+	endOffset := v.offset
+	for len(batches) > 0 && len(s.operations) < maxGroupOperationCount {
+		batch, remaining, err := record.ReadBatch(batches)
+		if err != nil {
+			return nil, err
+		}
+		if batch.Operation == record.OperationDeleteWhere {
+			if endOffset == v.offset {
+				return remaining, v.applyDeleteWhere(ctx, config, s, &batch)
+			}
+			break
+		}
+		if err := v.stageBatch(config, s, &batch, endOffset); err != nil {
+			return nil, err
+		}
+		endOffset, batches = endOffset+batch.GetOffsetCount(), remaining
+	}
+	if err := v.fetchReplacedRows(ctx, s); err != nil {
+		return nil, err
+	}
+	for index := range s.operations {
+		v.applyOperation(config, s, &s.operations[index])
+	}
+	v.offset = endOffset
+	return batches, nil
+}
+
+func (v *version) stageBatch(config *Config, s *scratch, batch *record.Batch, startOffset collection.Offset) error {
+	needsVector := record.GetEffect(batch.Operation, false) == record.EffectInsert
+	for recordIndex, operand := range batch.IterateRecords() {
+		offset := startOffset + collection.Offset(recordIndex)
+		if needsVector || operand.Vector != nil {
+			if err := v.adoptDimension(len(operand.Vector)); err != nil {
+				return fmt.Errorf("apply record: offset=%d: %w", offset, err)
+			}
+		}
+		if hash := collection.HashRecordID(operand.ID); config.Hashes.ContainsHash(hash) {
+			s.operations = append(s.operations, stagedOperation{operand: operand, operation: batch.Operation, offset: offset, hash: hash})
+		}
+	}
+	return nil
+}
+
+// fetchReplacedRows locates the staged IDs in the segments, and fetches the values that merges inherit.
+func (v *version) fetchReplacedRows(ctx context.Context, s *scratch) error {
+	if v.segmentCount == 0 {
+		return nil
+	}
+	for index := range s.operations {
+		staged := &s.operations[index]
+		staged.segmentRow, staged.isInSegment = v.findLiveRow(staged.hash, staged.operand.ID, 0, v.segmentCount)
+		if record.GetEffect(staged.operation, staged.isInSegment) == record.EffectReplace {
+			s.requests = v.parts[staged.segmentRow.partIndex].appendRowRequest(s.requests, staged.segmentRow.row, getInheritedColumns(&staged.operand))
+		}
+	}
+	return s.fetchRequests(ctx)
+}
+
+// getInheritedColumns returns the columns of the current row that record.MergeRecord reads.
+func getInheritedColumns(operand *record.Record) segment.Columns {
+	columns := segment.ColumnMetadata.GetMask()
+	if operand.Vector == nil {
+		columns |= segment.ColumnVector.GetMask()
+	}
+	if operand.Document == nil {
+		columns |= segment.ColumnDocument.GetMask()
+	}
+	if operand.URI == nil {
+		columns |= segment.ColumnURI.GetMask()
+	}
+	return columns
+}
+
+func (v *version) applyOperation(config *Config, s *scratch, staged *stagedOperation) {
+	location, isPresent := staged.segmentRow, staged.isInSegment
+	if !isPresent || v.parts[location.partIndex].dead.containsRow(location.row) {
+		location, isPresent = v.findLiveRow(staged.hash, staged.operand.ID, v.segmentCount, len(v.parts))
+	}
+	var current record.Record
+	insertionOffset := staged.offset
+	switch record.GetEffect(staged.operation, isPresent) {
+	case record.EffectNone:
+		return
+	case record.EffectRemove:
+		v.deleteRow(config, location, staged.offset)
+		return
+	case record.EffectReplace:
+		p := &v.parts[location.partIndex]
+		current, insertionOffset = p.getRecord(location.row, getInheritedColumns(&staged.operand)), p.getInsertionOffset(location.row)
+		p.removeRow(location.row, staged.offset, config.HistoryDuration > 0)
+	case record.EffectInsert:
+	}
+	merged := record.MergeRecord(&current, &staged.operand, s.metadata)
+	if merged.Metadata != nil {
+		s.metadata = merged.Metadata
+	}
+	v.appendRow(config.Space, &merged, staged.hash, insertionOffset, staged.offset)
+}
+
+func (v *version) deleteRow(config *Config, location rowLocation, offset collection.Offset) {
+	p := &v.parts[location.partIndex]
+	p.removeRow(location.row, offset, config.HistoryDuration > 0)
+	v.logDeletion(offset, p.getValue(location.row, segment.ColumnID))
+}
+
+func (v *version) applyDeleteWhere(ctx context.Context, config *Config, s *scratch, batch *record.Batch) error {
+	var selector Selector
+	var err error
+	if selector.Filter, err = filter.Decode(batch.Filter); err != nil {
+		return err
+	}
+	if batch.RecordCount > 0 {
+		selector.IDs = make([][]byte, 0, batch.RecordCount)
+		for _, candidate := range batch.IterateRecords() {
+			selector.IDs = append(selector.IDs, candidate.ID)
+		}
+	}
+	selections, err := v.selectRows(ctx, s, &selector)
+	if err != nil {
+		return err
+	}
+	outcome := removedCount{offset: v.offset}
+	for partIndex := range selections {
+		for row := range selections[partIndex].iterateRows() {
+			v.deleteRow(config, rowLocation{uint32(partIndex), row}, v.offset)
+			outcome.rowCount++
+		}
+	}
+	v.removedCounts = append(v.removedCounts[max(0, len(v.removedCounts)+1-maxRemovedCountEntries):], outcome)
+	v.offset++
+	return nil
+}

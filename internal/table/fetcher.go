@@ -1,0 +1,191 @@
+package table
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/index"
+	"github.com/nerola/logvec/internal/segment"
+)
+
+// Fetcher reads segment bytes. It is called from several goroutines.
+type Fetcher interface {
+	// ReadRange returns a byte range that passed verify. The table may keep the bytes, and never modifies them.
+	ReadRange(ctx context.Context, object collection.ObjectID, position, length int64, verify func([]byte) error) ([]byte, error)
+	// OpenFile opens a byte range that is fetched on demand.
+	OpenFile(object collection.ObjectID, position, length int64) (File, error)
+}
+
+// File is a large segment.
+type File interface {
+	segment.Source
+	Close() error
+}
+
+// CacheFetcher is the Fetcher of a blobcache.
+type CacheFetcher struct{ Cache *blobcache.Cache }
+
+// ReadRange implements Fetcher.
+func (f CacheFetcher) ReadRange(ctx context.Context, object collection.ObjectID, position, length int64, verify func([]byte) error) ([]byte, error) {
+	return f.Cache.ReadRange(ctx, object, position, length, verify)
+}
+
+// OpenFile implements Fetcher.
+func (f CacheFetcher) OpenFile(object collection.ObjectID, position, length int64) (File, error) {
+	file, err := f.Cache.OpenFile(object, position, length)
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+// maxConcurrentLoads exceeds the segment count of a partition, so that a load takes one round.
+const maxConcurrentLoads = 128
+
+// openSegment is an indexed segment shared by versions. Its file is closed with the last reference.
+type openSegment struct {
+	*segment.Indexed
+	entry          collection.Segment
+	file           File
+	referenceCount atomic.Int64
+	// vectors is set if the segment was opened for search and has rows.
+	vectors           index.Part
+	vectorMemoryBytes int64
+}
+
+func (s *openSegment) holdsEntry(entry *collection.Segment) bool {
+	return s.entry.Object == entry.Object && s.entry.Position == entry.Position && s.entry.Checksum == entry.Checksum
+}
+
+// retainReference fails if the last reference has been released.
+func (s *openSegment) retainReference() bool {
+	for {
+		count := s.referenceCount.Load()
+		if count == 0 {
+			return false
+		}
+		if s.referenceCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+}
+
+func (s *openSegment) releaseReference() {
+	if s.referenceCount.Add(-1) == 0 && s.file != nil {
+		_ = s.file.Close() // The file is a read-only cache entry: a failure loses nothing.
+	}
+}
+
+// retainSegments adds a reference to the segment of every part, or of none.
+func retainSegments(parts []part) bool {
+	for partIndex := range parts {
+		if !parts[partIndex].segment.retainReference() {
+			releaseSegments(parts[:partIndex])
+			return false
+		}
+	}
+	return true
+}
+
+func releaseSegments(parts []part) {
+	for partIndex := range parts {
+		if s := parts[partIndex].segment; s != nil {
+			s.releaseReference()
+		}
+	}
+}
+
+// runParallel calls run for each index below count, and waits for all. One call runs on the calling goroutine.
+func runParallel(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
+	switch count {
+	case 0:
+		return nil
+	case 1:
+		return run(ctx, 0)
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentLoads)
+	for index := range count {
+		group.Go(func() error { return run(groupContext, index) })
+	}
+	return group.Wait()
+}
+
+func readSmallSegment(ctx context.Context, fetcher Fetcher, entry *collection.Segment) ([]byte, error) {
+	return fetcher.ReadRange(ctx, entry.Object, int64(entry.Position), int64(entry.Length),
+		func(data []byte) error { return segment.Verify(entry, data) })
+}
+
+func readDelta(ctx context.Context, fetcher Fetcher, entry *collection.Segment) ([]byte, error) {
+	data, err := readSmallSegment(ctx, fetcher, entry)
+	if err != nil {
+		return nil, err
+	}
+	return segment.ReadDelta(entry, data)
+}
+
+// openIndexed returns the segment with one reference.
+func openIndexed(ctx context.Context, fetcher Fetcher, entry *collection.Segment) (*openSegment, error) {
+	s := &openSegment{entry: *entry}
+	s.referenceCount.Store(1)
+	var err error
+	if segment.IsSmall(entry) {
+		var data []byte
+		if data, err = readSmallSegment(ctx, fetcher, entry); err == nil {
+			s.Indexed, err = segment.OpenBytes(entry, data)
+		}
+	} else {
+		var file File
+		if file, err = fetcher.OpenFile(entry.Object, int64(entry.Position), int64(entry.Length)); err == nil {
+			s.file = file
+			s.Indexed, err = segment.OpenSource(ctx, entry, file)
+		}
+	}
+	if err != nil {
+		s.releaseReference()
+		return nil, err
+	}
+	return s, nil
+}
+
+// segmentLoad is one round of fetches.
+type segmentLoad struct {
+	indexed, deltas []collection.Segment
+	// parts is parallel to indexed. loadSegments fills those without a segment, and the caller releases them all.
+	parts []part
+	// deltaBatches is parallel to deltas.
+	deltaBatches [][]byte
+}
+
+// loadSegments reads the deltas, and opens the missing indexed segments and passes each to prepare, all in parallel.
+func (l *segmentLoad) loadSegments(ctx context.Context, fetcher Fetcher, prepare func(context.Context, *openSegment) error) error {
+	l.deltaBatches = make([][]byte, len(l.deltas))
+	return runParallel(ctx, len(l.indexed)+len(l.deltas), func(ctx context.Context, index int) error {
+		if deltaIndex := index - len(l.indexed); deltaIndex >= 0 {
+			var err error
+			l.deltaBatches[deltaIndex], err = readDelta(ctx, fetcher, &l.deltas[deltaIndex])
+			return wrapLoadError(&l.deltas[deltaIndex], err)
+		}
+		if l.parts[index].segment != nil {
+			return nil
+		}
+		s, err := openIndexed(ctx, fetcher, &l.indexed[index])
+		if err == nil {
+			l.parts[index] = part{segment: s, rowCount: s.GetRowCount()}
+			err = prepare(ctx, s)
+		}
+		return wrapLoadError(&l.indexed[index], err)
+	})
+}
+
+func wrapLoadError(entry *collection.Segment, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("load segment: object=%s offsets=%v: %w", entry.Object.FormatKey(), entry.Offsets, err)
+}

@@ -1,0 +1,177 @@
+package table
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nerola/logvec/internal/filter"
+	"github.com/nerola/logvec/internal/segment"
+)
+
+const (
+	// maxDirectMatchRowCount is the number of candidates up to which postings are not consulted.
+	maxDirectMatchRowCount = 32
+	// postingsPerRowMatch is the number of postings that cost as much as matching one row's metadata.
+	postingsPerRowMatch = 64
+	// columnFetchRatio is the number of rows per candidate below which a whole column is fetched.
+	columnFetchRatio = 16
+	// cancellationCheckInterval is the number of rows matched between checks of the context.
+	cancellationCheckInterval = 1024
+)
+
+// applyFilter removes from selection the rows that do not match node.
+func (p *part) applyFilter(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) error {
+	isList := selection.list != nil
+	if isList && (len(selection.list) <= maxDirectMatchRowCount || p.memtable != nil) {
+		return p.matchRows(ctx, s, selection, node)
+	}
+	if node.Kind == filter.KindAnd {
+		return p.applyConjunction(ctx, s, selection, node.Children)
+	}
+	s.postings, s.chainRows = resetSlice(s.postings), s.chainRows[:0]
+	isIndexed, err := p.collectPostings(ctx, s, node, selection.rowCount)
+	if err != nil {
+		return err
+	}
+	s.postings = append(s.postings, s.chainRows)
+	switch {
+	case isIndexed && (!isList || len(selection.list)*postingsPerRowMatch > countPostings(s.postings)):
+		selection.intersectPostings(s, s.postings, node.IsNegated)
+		return nil
+	case node.Kind == filter.KindOr && !isList && p.segment != nil:
+		return p.applyDisjunction(ctx, s, selection, node.Children)
+	default:
+		return p.matchRows(ctx, s, selection, node)
+	}
+}
+
+// rankPredicate orders the terms of a conjunction: equality is usually selective, and text is expensive.
+func rankPredicate(node *filter.Filter) int {
+	switch {
+	case node.NeedsDocument():
+		return 2
+	case !node.IsNegated && (node.Kind == filter.KindEquals || node.Kind == filter.KindArrayContains):
+		return 0
+	default:
+		return 1
+	}
+}
+
+func (p *part) applyConjunction(ctx context.Context, s *scratch, selection *rowSet, children []*filter.Filter) error {
+	for rank := range 3 {
+		for _, child := range children {
+			if rankPredicate(child) == rank {
+				if err := p.applyFilter(ctx, s, selection, child); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (p *part) applyDisjunction(ctx context.Context, s *scratch, selection *rowSet, children []*filter.Filter) error {
+	selection.convertToBitmap(s)
+	unmatched := s.words.allocateSlice(len(selection.bitmap))
+	copy(unmatched, selection.bitmap)
+	// Each child has its own scratch, so that memory does not grow with the number of children.
+	for _, child := range children {
+		childScratch := acquireScratch()
+		matches := rowSet{rowCount: selection.rowCount, bitmap: childScratch.words.allocateSlice(len(unmatched))}
+		copy(matches.bitmap, unmatched)
+		if err := p.applyFilter(ctx, childScratch, &matches, child); err != nil {
+			return err
+		}
+		matches.convertToBitmap(childScratch)
+		for wordIndex, word := range matches.bitmap {
+			unmatched[wordIndex] &^= word
+		}
+		childScratch.releaseScratch()
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	for wordIndex, word := range unmatched {
+		selection.bitmap[wordIndex] &^= word
+	}
+	return nil
+}
+
+// collectPostings appends to s.postings and s.chainRows the rows below rowCount that match node,
+// disregarding its own IsNegated. It reports false if node is not a union of indexed predicates.
+func (p *part) collectPostings(ctx context.Context, s *scratch, node *filter.Filter, rowCount int) (isIndexed bool, err error) {
+	switch {
+	case node.NeedsDocument() || node.Kind == filter.KindAnd:
+		return false, nil
+	case node.Kind == filter.KindOr:
+		for _, child := range node.Children {
+			if child.IsNegated || len(s.chainRows) > rowCount {
+				return false, nil
+			}
+			if isIndexed, err = p.collectPostings(ctx, s, child, rowCount); !isIndexed {
+				return false, err
+			}
+		}
+		return true, nil
+	case p.segment != nil:
+		lists, isIndexed, err := p.segment.AppendPostings(ctx, s.postings, node)
+		if isIndexed {
+			s.postings = lists
+		}
+		return isIndexed, err
+	case node.Kind == filter.KindRange:
+		return false, nil
+	}
+	rows := s.chainRows
+	for _, value := range node.Values {
+		for row := range p.memtable.chains.iterateRows(p.memtable.hashTerm(node.Kind, node.Key, value), rowCount) {
+			rows = append(rows, row)
+		}
+	}
+	slices.Reverse(rows[len(s.chainRows):])
+	s.chainRows = rows
+	return true, nil
+}
+
+// matchRows evaluates node on the stored values of each selected row.
+func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) error {
+	var columns segment.Columns
+	if node.NeedsMetadata() {
+		columns |= segment.ColumnMetadata.GetMask()
+	}
+	if node.NeedsDocument() {
+		columns |= segment.ColumnDocument.GetMask()
+	}
+	if err := p.fetchSelection(ctx, s, selection, columns); err != nil {
+		return err
+	}
+	var err error
+	matchedCount := 0
+	selection.removeRows(s, func(row uint32) bool {
+		if matchedCount++; err == nil && matchedCount%cancellationCheckInterval == 0 {
+			err = ctx.Err()
+		}
+		var metadata, document []byte
+		if columns.HasColumn(segment.ColumnMetadata) {
+			metadata = p.getValue(row, segment.ColumnMetadata)
+		}
+		if columns.HasColumn(segment.ColumnDocument) {
+			document = p.getValue(row, segment.ColumnDocument)
+		}
+		return err != nil || !node.MatchRecord(metadata, document)
+	})
+	return err
+}
+
+func (p *part) fetchSelection(ctx context.Context, s *scratch, selection *rowSet, columns segment.Columns) error {
+	if p.segment == nil || p.segment.GetMissingColumns(columns) == 0 {
+		return nil
+	}
+	if selection.countRows()*columnFetchRatio > selection.rowCount {
+		return p.segment.FetchColumns(ctx, columns)
+	}
+	for row := range selection.iterateRows() {
+		s.requests = p.appendRowRequest(s.requests, row, columns)
+	}
+	return s.fetchRequests(ctx)
+}
