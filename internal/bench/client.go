@@ -1,0 +1,173 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	// clientTimeout exceeds the server's 10 s deadline, so that the server's answer arrives first.
+	clientTimeout        = 15 * time.Second
+	connectTimeout       = time.Second
+	totalConnectionLimit = 8192
+	// endpointRetryDelay is how long a failed endpoint gets no requests, as behind a load balancer.
+	endpointRetryDelay = 2 * time.Second
+	setupTimeout       = 5 * time.Minute
+	setupRetryDelay    = 200 * time.Millisecond
+)
+
+var errNotSent = errors.New("request was not sent")
+
+type endpoint struct {
+	client    *fasthttp.HostClient
+	baseURL   string
+	downUntil atomic.Int64
+}
+
+// apiClient spreads requests over the endpoints. Like the official clients, it never repeats a write that was sent.
+type apiClient struct{ endpoints []*endpoint }
+
+func newAPIClient(baseURLs []string) (*apiClient, error) {
+	client := &apiClient{}
+	for _, baseURL := range baseURLs {
+		parsed, err := url.Parse(baseURL)
+		if err != nil || parsed.Host == "" {
+			return nil, fmt.Errorf("endpoint %q is not a URL such as http://127.0.0.1:8000", baseURL)
+		}
+		isTLS := parsed.Scheme == "https"
+		client.endpoints = append(client.endpoints, &endpoint{baseURL: parsed.Scheme + "://" + parsed.Host + "/api/v2", client: &fasthttp.HostClient{
+			Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS,
+			MaxConns: totalConnectionLimit / len(baseURLs), MaxConnWaitTimeout: clientTimeout, MaxIdemponentCallAttempts: 1,
+			MaxIdleConnDuration: 30 * time.Second, ConnPoolStrategy: fasthttp.LIFO,
+			ReadBufferSize: 16 << 10, WriteBufferSize: 32 << 10, DisablePathNormalizing: true,
+			Dial: func(address string) (net.Conn, error) {
+				connection, err := fasthttp.DialDualStackTimeout(address, connectTimeout)
+				if err != nil {
+					return nil, fmt.Errorf("%w: %w", errNotSent, err)
+				}
+				return connection, nil
+			},
+		}})
+	}
+	if len(client.endpoints) == 0 {
+		return nil, errors.New("no endpoint was given")
+	}
+	return client, nil
+}
+
+func (c *apiClient) closeConnections() {
+	for _, endpoint := range c.endpoints {
+		endpoint.client.CloseIdleConnections()
+	}
+}
+
+// selectEndpoint returns a random endpoint, other than avoidedIndex and recently failed ones where possible.
+func (c *apiClient) selectEndpoint(avoidedIndex int) int {
+	first, now := rand.IntN(len(c.endpoints)), time.Now().UnixNano()
+	for step := range c.endpoints {
+		if index := (first + step) % len(c.endpoints); index != avoidedIndex && c.endpoints[index].downUntil.Load() < now {
+			return index
+		}
+	}
+	return max(avoidedIndex, 0)
+}
+
+// apiRequest is one POST, or a GET if body is nil.
+type apiRequest struct {
+	path, key string
+	body      []byte
+	// isRepeatable allows another endpoint to be tried after a broken connection.
+	isRepeatable bool
+	// endpointIndex is the endpoint to avoid, or -1. sendRequest sets it to the one that it used.
+	endpointIndex int
+}
+
+// statusError is a response other than 2xx.
+type statusError struct {
+	status int
+	body   string
+}
+
+func (e *statusError) Error() string { return fmt.Sprintf("status %d: %s", e.status, e.body) }
+
+func getStatus(err error) int {
+	if failure, ok := errors.AsType[*statusError](err); ok {
+		return failure.status
+	}
+	return 0
+}
+
+func classifyOutcome(err error) outcome {
+	status := getStatus(err)
+	switch {
+	case err == nil:
+		return outcomeAcknowledged
+	case status/100 == 4, status == http.StatusServiceUnavailable, errors.Is(err, errNotSent), errors.Is(err, fasthttp.ErrNoFreeConns):
+		return outcomeRejected
+	}
+	return outcomeUnknown
+}
+
+func (c *apiClient) sendRequest(call *apiRequest, response *fasthttp.Response) (err error) {
+	request := fasthttp.AcquireRequest()
+	defer fasthttp.ReleaseRequest(request)
+	request.Header.Set("X-Chroma-Token", call.key)
+	if call.body != nil {
+		request.Header.SetMethod(http.MethodPost)
+		request.Header.SetContentType("application/json")
+		request.SetBodyRaw(call.body)
+	}
+	for range len(c.endpoints) + 1 {
+		call.endpointIndex = c.selectEndpoint(call.endpointIndex)
+		selected := c.endpoints[call.endpointIndex]
+		request.SetRequestURI(selected.baseURL + call.path)
+		if err = selected.client.DoTimeout(request, response, clientTimeout); err == nil {
+			if status := response.StatusCode(); status/100 != 2 {
+				return &statusError{status, string(response.Body())}
+			}
+			return nil
+		}
+		selected.downUntil.Store(time.Now().Add(endpointRetryDelay).UnixNano())
+		if !errors.Is(err, errNotSent) && (!call.isRepeatable || errors.Is(err, fasthttp.ErrTimeout)) {
+			break
+		}
+	}
+	return err
+}
+
+// retrySetup repeats an idempotent step outside the measurement until it succeeds, fails for good, or setupTimeout passes.
+func retrySetup(step func() error) error {
+	for deadline := time.Now().Add(setupTimeout); ; time.Sleep(setupRetryDelay) {
+		err := step()
+		if status := getStatus(err); err == nil || time.Now().After(deadline) || status/100 == 4 && status != http.StatusTooManyRequests {
+			return err
+		}
+	}
+}
+
+// callSetup sends an idempotent request with retries, and decodes the answer into result unless that is nil.
+// It treats acceptedStatuses as success.
+func (c *apiClient) callSetup(path, key string, body []byte, result any, acceptedStatuses ...int) error {
+	response := fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseResponse(response)
+	err := retrySetup(func() error {
+		return c.sendRequest(&apiRequest{path: path, key: key, body: body, isRepeatable: true, endpointIndex: -1}, response)
+	})
+	if err == nil && result != nil {
+		err = json.Unmarshal(response.Body(), result)
+	}
+	if err != nil && !slices.Contains(acceptedStatuses, getStatus(err)) {
+		return fmt.Errorf("request to %s: %w", path, err)
+	}
+	return nil
+}

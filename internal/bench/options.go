@@ -1,0 +1,106 @@
+// Package bench is an open-loop load generator for the public HTTP API that checks every answer.
+//
+// A record's content is a function of the seed, its collection, its key and its version, so the model of
+// the database is one version number per key. Several copies split the tenants, and the keys of the
+// large collections, between them.
+package bench
+
+import (
+	"fmt"
+	"io"
+	"time"
+)
+
+// Workload names.
+const (
+	WorkloadAgents = "agents"
+	WorkloadBulk   = "bulk"
+	WorkloadWake   = "wake"
+)
+
+// Sizes and rates of the workloads at scale 1 and rate 1.
+const (
+	tenantCount           = 40_000
+	smallCollectionCount  = 3_000_000
+	smallCollectionCap    = 1_000
+	mediumCollectionCount = 1_000
+	mediumCollectionMin   = 5_000
+	mediumCollectionCap   = 50_000
+	writesPerSecond       = 50_000
+	queriesPerSecond      = 50_000
+	followUpShare         = 0.25
+	largeCollectionShare  = 0.02
+	zipfExponent          = 0.9
+	wakeCollectionCount   = 100_000
+	wakeDuration          = 10 * time.Second
+	bulkBackgroundShare   = 0.1
+	// DefaultBulkRecordCount is the size of the bulk workload's collection.
+	DefaultBulkRecordCount = 20_000_000
+)
+
+var largeCollectionSizes = [...]int{10_000_000, 50_000_000}
+
+// Options describes a run.
+type Options struct {
+	Workload string
+	// Scale multiplies the numbers of tenants and collections. LargeScale multiplies the sizes of the two
+	// large collections, which do not exist at zero.
+	Scale, LargeScale float64
+	Rate              float64
+	Seed              uint64
+	// MeanSize is the mean initial size of a small collection.
+	MeanSize      float64
+	Distribution  string
+	FilteredShare float64
+	ResultCount   int
+
+	Warmup, Duration time.Duration
+	// BulkRecordCount records are loaded into one more collection during the measurement, at BulkRate per
+	// second, or as fast as possible at zero.
+	BulkRecordCount int
+	BulkRate        float64
+	BulkQueryRate   float64
+	// WakeFactor multiplies the number of collections that the wake workload queries.
+	WakeFactor float64
+
+	CopyIndex, CopyCount int
+	// LoadConcurrency is the number of requests in flight while loading and auditing.
+	LoadConcurrency int
+	// AuditShare is the share of collections, and of the key ranges of large ones, that the final audit reads.
+	AuditShare float64
+	// StatePath, if not empty, keeps the model between runs, so that a later run skips the load.
+	StatePath string
+
+	Endpoints []string
+	AdminKey  string
+	// MetricsURLs maps a role to its nodes' Prometheus endpoints.
+	MetricsURLs map[string][]string
+	// ClearCaches, if not nil, empties the query nodes' caches.
+	ClearCaches func() error `json:"-"`
+	Progress    io.Writer    `json:"-"`
+}
+
+func (o *Options) validateOptions() error {
+	switch {
+	case o.Workload != WorkloadAgents && o.Workload != WorkloadBulk && o.Workload != WorkloadWake:
+		return fmt.Errorf("workload %q is not one of agents, bulk, wake", o.Workload)
+	case o.Distribution != distributionUniform && o.Distribution != distributionClustered:
+		return fmt.Errorf("distribution %q is not one of uniform, clustered", o.Distribution)
+	case o.CopyIndex < 0 || o.CopyIndex >= o.CopyCount:
+		return fmt.Errorf("copy=%d is not between 0 and copies=%d - 1", o.CopyIndex, o.CopyCount)
+	case min(o.Scale, o.LargeScale, o.Rate, o.BulkRate, o.BulkQueryRate, o.WakeFactor, float64(o.BulkRecordCount)) < 0:
+		return fmt.Errorf("scale=%g, large-scale=%g, rate=%g and the bulk and wake settings must not be negative", o.Scale, o.LargeScale, o.Rate)
+	case o.Duration <= 0 || o.MeanSize < 1 || o.ResultCount < 1 || o.LoadConcurrency < 1:
+		return fmt.Errorf("duration=%s must be positive, and mean-size=%g, results=%d and load-concurrency=%d at least 1",
+			o.Duration, o.MeanSize, o.ResultCount, o.LoadConcurrency)
+	}
+	return nil
+}
+
+// getBackgroundShare returns the factor on the size and rate of the agents traffic.
+func (o *Options) getBackgroundShare() float64 {
+	if o.Workload == WorkloadBulk {
+		return bulkBackgroundShare
+	}
+	return 1
+}

@@ -1,0 +1,163 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// Names of latency series. A request can belong to several.
+const (
+	seriesQuery           = "query"
+	seriesSmallQuery      = "query_small_and_medium"
+	seriesLargeQuery      = "query_large"
+	seriesFirstTouchQuery = "query_first_touch"
+	seriesTierPrefix      = "query_from_"
+	seriesWrite           = "write"
+	seriesLookup          = "get_or_create"
+	seriesBulkQuery       = "bulk_query"
+	seriesBulkWrite       = "bulk_write"
+	seriesWakeQuery       = "wake_query"
+)
+
+const (
+	// failedLatency is recorded for a refused or failed request, so that it counts as late.
+	failedLatency      = 10 * time.Second
+	maxRecordedLatency = 10 * time.Minute
+	significantDigits  = 2
+)
+
+// Series is the latency distribution of one kind of request.
+type Series struct {
+	histogram *hdrhistogram.Histogram
+	// Failures counts the failed requests by HTTP status or transport error.
+	Failures map[string]int64
+}
+
+func newSeries() *Series {
+	return &Series{histogram: hdrhistogram.New(1, maxRecordedLatency.Microseconds(), significantDigits), Failures: map[string]int64{}}
+}
+
+// getPercentile returns a latency in milliseconds.
+func (s *Series) getPercentile(percentile float64) float64 {
+	return float64(s.histogram.ValueAtPercentile(percentile)) / 1000
+}
+
+func (s *Series) getFailureCount() (failureCount int64) {
+	for _, count := range s.Failures {
+		failureCount += count
+	}
+	return failureCount
+}
+
+type seriesJSON struct {
+	Count     int64            `json:"count"`
+	Failures  map[string]int64 `json:"failures"`
+	P50       float64          `json:"p50_ms"`
+	P99       float64          `json:"p99_ms"`
+	P999      float64          `json:"p999_ms"`
+	Max       float64          `json:"max_ms"`
+	Histogram string           `json:"hdr_histogram_microseconds"`
+}
+
+// MarshalJSON writes the percentiles, and the histogram so that reports can be merged.
+func (s *Series) MarshalJSON() ([]byte, error) {
+	histogram, err := s.histogram.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(seriesJSON{
+		s.histogram.TotalCount(), s.Failures, s.getPercentile(50), s.getPercentile(99), s.getPercentile(99.9), s.getPercentile(100), string(histogram),
+	})
+}
+
+// UnmarshalJSON reads what MarshalJSON wrote.
+func (s *Series) UnmarshalJSON(data []byte) (err error) {
+	var decoded seriesJSON
+	if err = json.Unmarshal(data, &decoded); err == nil {
+		s.Failures = decoded.Failures
+		s.histogram, err = hdrhistogram.Decode([]byte(decoded.Histogram))
+	}
+	return err
+}
+
+type seriesSet map[string]*Series
+
+func (set seriesSet) getSeries(name string) *Series {
+	if set[name] == nil {
+		set[name] = newSeries()
+	}
+	return set[name]
+}
+
+// recorder collects latencies for the whole measurement and for the current progress interval.
+type recorder struct {
+	// Only requests scheduled from startTime on are part of the measurement.
+	startTime time.Time
+
+	mutex           sync.Mutex // guards the fields below
+	total, interval seriesSet
+	recordCounts    map[string]int64
+	firstFailure    error
+}
+
+func newRecorder(startTime time.Time) *recorder {
+	return &recorder{startTime: startTime, total: seriesSet{}, interval: seriesSet{}, recordCounts: map[string]int64{}}
+}
+
+func describeFailure(err error) string {
+	switch {
+	case getStatus(err) != 0:
+		return fmt.Sprint(getStatus(err))
+	case errors.Is(err, errGeneratorFull):
+		return "generator_full"
+	}
+	return "connection"
+}
+
+func (r *recorder) recordLatency(scheduledTime time.Time, err error, names ...string) {
+	latency := min(time.Since(scheduledTime), maxRecordedLatency)
+	if err != nil {
+		latency = max(latency, failedLatency)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	sets := []seriesSet{r.interval, r.total}
+	if scheduledTime.Before(r.startTime) {
+		sets = sets[:1]
+	}
+	if r.firstFailure == nil {
+		r.firstFailure = err
+	}
+	for _, set := range sets {
+		for _, name := range names {
+			series := set.getSeries(name)
+			// The latency was clamped to the histogram's range.
+			_ = series.histogram.RecordValue(latency.Microseconds())
+			if err != nil {
+				series.Failures[describeFailure(err)]++
+			}
+		}
+	}
+}
+
+func (r *recorder) recordWrittenRecords(scheduledTime time.Time, name string, recordCount int) {
+	if !scheduledTime.Before(r.startTime) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.recordCounts[name] += int64(recordCount)
+	}
+}
+
+// takeInterval returns the latencies since its previous call, and their first failure.
+func (r *recorder) takeInterval() (seriesSet, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	interval, firstFailure := r.interval, r.firstFailure
+	r.interval, r.firstFailure = seriesSet{}, nil
+	return interval, firstFailure
+}
