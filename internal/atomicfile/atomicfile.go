@@ -1,0 +1,56 @@
+// Package atomicfile writes small private files so that a reader or a crash sees all of a write or none of it.
+package atomicfile
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
+
+// WriteFile replaces path with a durable file of mode 0600. Only one process may write path at a time.
+func WriteFile(path string, data []byte) error {
+	temporaryPath := path + ".tmp"
+	if err := os.WriteFile(temporaryPath, data, 0o600); err != nil {
+		return err
+	}
+	return renameDurably(temporaryPath, path)
+}
+
+// WriteDirectory creates path, which must be absent or empty, with mode 0700 and the given files.
+func WriteDirectory(path string, files map[string][]byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	temporaryPath, err := os.MkdirTemp(filepath.Dir(path), filepath.Base(path)+".tmp")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(temporaryPath)
+	for name, data := range files {
+		if err := WriteFile(filepath.Join(temporaryPath, name), data); err != nil {
+			return err
+		}
+	}
+	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return renameDurably(temporaryPath, path)
+}
+
+func renameDurably(oldPath, newPath string) error {
+	if err := syncPath(oldPath); err != nil {
+		return err
+	}
+	if err := os.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return syncPath(filepath.Dir(newPath))
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

@@ -1,0 +1,70 @@
+package process
+
+import (
+	"crypto/subtle"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// The paths of the diagnostics port.
+const (
+	MetricsPath   = "/metrics"
+	ReadinessPath = "/readyz"
+	LivenessPath  = "/healthz"
+)
+
+// NewRegistry returns a registry with the Go runtime's and the process's metrics.
+func NewRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+// IsLoopback reports whether only this host can connect to a listener's address.
+func IsLoopback(address net.Addr) bool {
+	tcpAddress, isTCP := address.(*net.TCPAddr)
+	return isTCP && tcpAddress.IP.IsLoopback()
+}
+
+// NewDiagnosticsServer returns the server for a listener on address. Liveness and readiness are open.
+// Metrics need adminKey unless address is loopback, and profiles always need it.
+func NewDiagnosticsServer(address net.Addr, gatherer prometheus.Gatherer, adminKey string, isReady func() bool) *http.Server {
+	mux := http.NewServeMux()
+	mux.HandleFunc(LivenessPath, func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc(ReadinessPath, func(writer http.ResponseWriter, _ *http.Request) {
+		if !isReady() {
+			http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		}
+	})
+	metricsHandler := promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{})
+	if !IsLoopback(address) {
+		metricsHandler = requireKey(adminKey, metricsHandler.ServeHTTP)
+	}
+	mux.Handle(MetricsPath, metricsHandler)
+	mux.Handle("/debug/pprof/", requireKey(adminKey, pprof.Index))
+	mux.Handle("/debug/pprof/profile", requireKey(adminKey, pprof.Profile))
+	mux.Handle("/debug/pprof/trace", requireKey(adminKey, pprof.Trace))
+	return &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+}
+
+// requireKey accepts the key as a bearer token or, for `go tool pprof`, as the password of basic authentication.
+func requireKey(expected string, handler http.HandlerFunc) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, key, isBasic := request.BasicAuth()
+		if !isBasic {
+			key = strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")
+		}
+		if expected == "" || subtle.ConstantTimeCompare([]byte(key), []byte(expected)) != 1 {
+			http.Error(writer, "this path needs the admin key: Authorization: Bearer KEY", http.StatusUnauthorized)
+			return
+		}
+		handler(writer, request)
+	})
+}

@@ -1,0 +1,79 @@
+// Package process holds what a node needs only when it is its own process: Go runtime settings, and the
+// port for metrics, readiness and profiles.
+package process
+
+import (
+	"math"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"strconv"
+	"strings"
+)
+
+const (
+	// minHeapGrowthBytes is the least allocation between two collections. With Go's default, a node with
+	// a 10 MiB heap under load collects hundreds of times per second.
+	minHeapGrowthBytes = 256 << 20
+	// runtimeMinHeapBytes is the heap size from which the runtime derives its smallest goal.
+	runtimeMinHeapBytes = 4 << 20
+	// memoryLimitPercent of the available memory is the soft limit of the Go heap.
+	memoryLimitPercent = 85
+	// fallbackMemoryBytes is assumed where the system does not report its memory.
+	fallbackMemoryBytes = 8 << 30
+)
+
+// ConfigureRuntime lets the heap grow between collections by growthPercent of its live size, and at
+// least by minHeapGrowthBytes, within a soft limit below the available memory. The variables GOGC and
+// GOMEMLIMIT each override their part.
+func ConfigureRuntime(growthPercent int) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(GetMemoryBytes() / 100 * memoryLimitPercent)
+	}
+	if os.Getenv("GOGC") == "" {
+		adjustGCPercent(growthPercent)
+	}
+}
+
+// adjustGCPercent sets the next heap goal, and runs again after the next collection.
+func adjustGCPercent(growthPercent int) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	metrics.Read(samples)
+	debug.SetGCPercent(computeGCPercent(samples[0].Value.Uint64()+samples[1].Value.Uint64(), growthPercent))
+	// The sentinel has a pointer, so that the allocator does not batch it with a live object.
+	runtime.AddCleanup(new(*byte), adjustGCPercent, growthPercent)
+}
+
+func computeGCPercent(liveBytes uint64, growthPercent int) int {
+	return max(growthPercent, int(100*minHeapGrowthBytes/max(liveBytes, runtimeMinHeapBytes)))
+}
+
+// GetMemoryBytes returns the memory of the machine, or the limit of the container if that is lower.
+func GetMemoryBytes() int64 {
+	memoryBytes := int64(math.MaxInt64)
+	if kibibytes, found := readNumber("/proc/meminfo", "MemTotal:"); found {
+		memoryBytes = kibibytes << 10
+	}
+	for _, path := range []string{"/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"} {
+		if limit, found := readNumber(path, ""); found {
+			memoryBytes = min(memoryBytes, limit)
+		}
+	}
+	if memoryBytes == math.MaxInt64 {
+		return fallbackMemoryBytes
+	}
+	return memoryBytes
+}
+
+// readNumber returns the integer that follows label in a file.
+func readNumber(path, label string) (int64, bool) {
+	data, _ := os.ReadFile(path) // An unreadable file has no label.
+	_, rest, _ := strings.Cut(string(data), label)
+	fields := strings.Fields(rest)
+	if len(fields) == 0 {
+		return 0, false
+	}
+	value, err := strconv.ParseInt(fields[0], 10, 64)
+	return value, err == nil
+}
