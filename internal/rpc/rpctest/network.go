@@ -89,6 +89,11 @@ func (n *Network) Isolate(address string) {
 	n.changeFaults(func() { n.isolated[parseHost(address)] = true })
 }
 
+// Reconnect ends the Isolate of one host.
+func (n *Network) Reconnect(address string) {
+	n.changeFaults(func() { delete(n.isolated, parseHost(address)) })
+}
+
 // Heal ends every Block and Isolate.
 func (n *Network) Heal() {
 	n.changeFaults(func() {

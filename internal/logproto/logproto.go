@@ -1,0 +1,148 @@
+// Package logproto defines the messages between logclient and lognode. The rpc preamble carries their version.
+//
+// A read request is a RequestHeader and the body. A proposal is a RequestHeader, an Envelope and the
+// body. Every reply to either is a ReplyHeader and a payload.
+package logproto
+
+import (
+	"math/rand/v2"
+
+	"github.com/nerola/logvec/internal/rpc"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/wire"
+)
+
+const (
+	// MethodPropose applies a command at most once.
+	MethodPropose rpc.Method = 0x0200 + iota
+	// MethodRead answers a query after a read barrier.
+	MethodRead
+	// MethodReadHint answers a query from the presumed leader's state.
+	MethodReadHint
+	// MethodGetRoute takes a request header and returns a Route. Any log node answers it, without a quorum.
+	MethodGetRoute
+)
+
+// MaxCommandBytes bounds the body of one command, so that it fits in a Raft entry.
+const MaxCommandBytes = 47 << 20
+
+// RequestID identifies all attempts of one command.
+type RequestID [16]byte
+
+// NewRequestID returns 128 random bits.
+func NewRequestID() RequestID {
+	var id RequestID
+	wire.AppendUint64(wire.AppendUint64(id[:0], rand.Uint64()), rand.Uint64())
+	return id
+}
+
+// ReadRequestID decodes the 16 bytes of a RequestID.
+func ReadRequestID(reader *wire.Reader) RequestID {
+	var id RequestID
+	copy(id[:], reader.ReadFixed(len(id)))
+	return id
+}
+
+// RequestHeaderBytes is the size of: uint32 shard, uint8 service, uint8 kind.
+const RequestHeaderBytes = 6
+
+// AppendRequestHeader appends the encoding of address.
+func AppendRequestHeader(destination []byte, address statemachine.Address) []byte {
+	return append(wire.AppendUint32(destination, uint32(address.Shard)), byte(address.Service), byte(address.Kind))
+}
+
+// ReadRequestHeader decodes the output of AppendRequestHeader.
+func ReadRequestHeader(reader *wire.Reader) statemachine.Address {
+	return statemachine.Address{
+		Shard:   statemachine.ShardID(reader.ReadUint32()),
+		Service: statemachine.ServiceID(reader.ReadUint8()),
+		Kind:    statemachine.Kind(reader.ReadUint8()),
+	}
+}
+
+// Stamp is a reading of the clock of the leader of Term.
+type Stamp struct {
+	Term uint64
+	Time statemachine.Time
+}
+
+func appendStamp(destination []byte, stamp Stamp) []byte {
+	return wire.AppendUint64(wire.AppendUint64(destination, stamp.Term), uint64(stamp.Time))
+}
+
+func readStamp(reader *wire.Reader) Stamp {
+	return Stamp{Term: reader.ReadUint64(), Time: statemachine.Time(reader.ReadUint64())}
+}
+
+// Envelope makes a command safe to retry and safe to abandon.
+type Envelope struct {
+	ID RequestID
+	// Deadline names the only leader that may append this attempt, and the time on its clock from which it may not.
+	Deadline Stamp
+	// FirstAttemptTime selects the deduplication bucket. It is equal in all attempts that can have been appended.
+	FirstAttemptTime statemachine.Time
+}
+
+// EnvelopeBytes is the size of: 16 bytes ID, uint64 term, uint64 deadline, uint64 first attempt time.
+const EnvelopeBytes = 40
+
+// AppendEnvelope appends the encoding of envelope.
+func AppendEnvelope(destination []byte, envelope *Envelope) []byte {
+	destination = appendStamp(append(destination, envelope.ID[:]...), envelope.Deadline)
+	return wire.AppendUint64(destination, uint64(envelope.FirstAttemptTime))
+}
+
+// ReadEnvelope decodes the output of AppendEnvelope.
+func ReadEnvelope(reader *wire.Reader) Envelope {
+	return Envelope{ID: ReadRequestID(reader), Deadline: readStamp(reader), FirstAttemptTime: statemachine.Time(reader.ReadUint64())}
+}
+
+// Status is the outcome of one attempt. StatusSucceeded and StatusFailed are stored in the deduplication table.
+type Status uint8
+
+const (
+	// StatusSucceeded is final. The payload is the machine's result.
+	StatusSucceeded Status = iota + 1
+	// StatusFailed is final. The payload is the machine's error, encoded by errcode.AppendError.
+	StatusFailed
+	// StatusRejected means that this attempt was not appended. The payload is the reason, encoded by errcode.AppendError.
+	StatusRejected
+	// StatusNotLeader means that this attempt was not appended, because the node does not lead the shard.
+	StatusNotLeader
+	// StatusStaleEnvelope means that this attempt was not appended, because its term is not the
+	// leader's, its deadline has passed or its deduplication bucket has expired.
+	StatusStaleEnvelope
+	// StatusAmbiguous means that the command may be appended, and that this node will not report its result.
+	StatusAmbiguous
+)
+
+// ReplyHeader starts every reply. Stamp is zero unless the node leads the shard.
+type ReplyHeader struct {
+	Status Status
+	Stamp  Stamp
+}
+
+// ReplyHeaderBytes is the size of: uint8 status, uint64 term, uint64 time.
+const ReplyHeaderBytes = 17
+
+// AppendReplyHeader appends the encoding of header.
+func AppendReplyHeader(destination []byte, header ReplyHeader) []byte {
+	return appendStamp(append(destination, byte(header.Status)), header.Stamp)
+}
+
+// ReadReplyHeader decodes the output of AppendReplyHeader.
+func ReadReplyHeader(reader *wire.Reader) ReplyHeader {
+	return ReplyHeader{Status: Status(reader.ReadUint8()), Stamp: readStamp(reader)}
+}
+
+// Route is what one log node knows about a shard. It is encoded by wire.Marshal.
+type Route struct {
+	// ShardCount is zero if the node has not learned it yet.
+	ShardCount int `cbor:"1,keyasint"`
+	// Stamp is zero unless the answering node leads the shard.
+	Stamp Stamp `cbor:"2,keyasint"`
+	// Replicas holds the addresses of the shard's replicas.
+	Replicas []string `cbor:"3,keyasint"`
+	// LogNodes holds the addresses of all known log nodes.
+	LogNodes []string `cbor:"4,keyasint"`
+}
