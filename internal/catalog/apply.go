@@ -1,0 +1,207 @@
+package catalog
+
+import (
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/wire"
+)
+
+const (
+	// maxUnfinishedIntents rejects creations while a data shard is unavailable for long. It is ten
+	// seconds of creations at the design rate of the whole cluster.
+	maxUnfinishedIntents = 200_000
+	// maxPurgedEntries and maxDeletedDatabases bound the work of one command, which delays the shard's appends.
+	maxPurgedEntries    = 4096
+	maxDeletedDatabases = 64
+)
+
+// Apply implements statemachine.Machine.
+func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
+	var arguments request
+	if err := wire.Unmarshal(command.Body, &arguments); err != nil {
+		return nil, err
+	}
+	result := reply{Count: m.finishIntents(arguments.FinishedIntents)}
+	switch command.Kind {
+	case commandCreateDatabase:
+		result.setError(m.createDatabase(&arguments))
+	case commandDeleteDatabase:
+		database, err := m.findDatabase(&arguments)
+		if result.setError(err); err == nil {
+			m.deleteDatabase(database)
+		}
+	case commandDeleteTenant:
+		m.deleteTenant(arguments.Incarnation)
+	case commandCreateCollection:
+		result.setError(m.createCollection(&arguments, &result))
+	case commandUpdateCollection:
+		result.setError(m.updateCollection(&arguments))
+	case commandDeleteCollection:
+		result.setError(m.deleteCollection(&arguments))
+	case commandFinishIntents:
+	default:
+		result.setError(errcode.Errorf(errcode.Internal, "unknown catalog command kind=%d", command.Kind))
+	}
+	result.Intents = m.selectDeletions(&arguments, command.Kind == commandDeleteTenant)
+	return wire.Marshal(&result), nil
+}
+
+func (m *machine) createDatabase(arguments *request) error {
+	state, err := m.findTenant(arguments)
+	if err != nil {
+		return err
+	}
+	if _, exists := state.databases.Get(arguments.Database); exists || m.databases[arguments.DatabaseID] != nil {
+		return errcode.Errorf(errcode.AlreadyExists, "Database [%s] already exists", arguments.Database)
+	}
+	m.insertDatabase(&databaseState{
+		Database:   Database{ID: arguments.DatabaseID, Name: arguments.Database},
+		tenantName: arguments.Tenant, incarnation: arguments.Incarnation,
+	})
+	m.markDirty(keyDatabase, arguments.DatabaseID)
+	return nil
+}
+
+// deleteDatabase frees the name. The entries stay, unreachable, until the intent finishes.
+func (m *machine) deleteDatabase(database *databaseState) {
+	state := m.tenants[database.incarnation]
+	state.databases.Delete(database.Name)
+	state.collectionCount -= int64(database.entries.Len())
+	database.isDeleted = true
+	m.markDirty(keyDatabase, database.ID)
+	m.recordIntent(intentDeleteDatabase, database, nil)
+}
+
+// deleteTenant refuses the incarnation from now on, and deletes some of its databases. The caller
+// repeats it until the tenant has no deletion intent.
+func (m *machine) deleteTenant(incarnation uint64) {
+	m.deletedTenants[incarnation] = struct{}{}
+	m.markDirty(keyDeletedTenant, encodeKeyNumber(incarnation))
+	state := m.getOrCreateTenant(incarnation)
+	for state.databases.Len() > 0 && state.deletions.Len() < maxDeletedDatabases {
+		_, database, _ := state.databases.Min()
+		m.deleteDatabase(database)
+	}
+	if state.deletions.Len() == 0 {
+		delete(m.tenants, incarnation)
+	}
+}
+
+func (m *machine) createCollection(arguments *request, result *reply) error {
+	database, err := m.findDatabase(arguments)
+	if err != nil {
+		return err
+	}
+	result.DatabaseID = database.ID
+	created := &arguments.Collection
+	existing, exists := database.entries.Get(created.Name)
+	switch {
+	case exists && arguments.GetOrCreate:
+		result.Collections = []Collection{existing.toCollection()}
+		return nil
+	case exists || m.entries[created.ID] != nil:
+		return newCollectionExistsError(created.Name)
+	case arguments.MaxCollections > 0 && m.tenants[database.incarnation].collectionCount >= arguments.MaxCollections:
+		return errcode.Errorf(errcode.Overloaded,
+			"Quota exceeded: tenant [%s] has reached max_collections=%d", arguments.Tenant, arguments.MaxCollections)
+	case m.intents.Len() >= maxUnfinishedIntents:
+		return errcode.Errorf(errcode.Overloaded, "catalog has unfinished_intents=%d, which is its limit", m.intents.Len())
+	}
+	inserted := &entry{
+		id: created.ID, name: created.Name, metadata: string(created.Metadata), space: created.Space,
+		database: database, configuration: m.internConfiguration(created.Configuration),
+	}
+	m.insertEntry(inserted)
+	m.markDirty(keyEntry, inserted.id)
+	result.Sequence = m.recordIntent(intentCreateCollection, database, inserted)
+	return nil
+}
+
+func (m *machine) updateCollection(arguments *request) error {
+	current, err := m.findEntry(arguments)
+	if err != nil {
+		return err
+	}
+	updated, changes := *current, &arguments.Collection
+	if changes.Name != "" && changes.Name != current.name {
+		if _, exists := current.database.entries.Get(changes.Name); exists {
+			return newCollectionExistsError(changes.Name)
+		}
+		updated.name = changes.Name
+	}
+	if len(changes.Metadata) > 0 {
+		updated.metadata = string(changes.Metadata)
+	}
+	if expected := arguments.ExpectedConfiguration; expected != nil {
+		if *expected != current.configuration.hash {
+			return errcode.Errorf(errcode.Fenced, "configuration of collection [%s] changed concurrently", current.id)
+		}
+		updated.configuration = m.internConfiguration(changes.Configuration)
+	}
+	m.unlinkEntry(current)
+	m.insertEntry(&updated)
+	m.releaseConfiguration(current.configuration)
+	return nil
+}
+
+func (m *machine) deleteCollection(arguments *request) error {
+	deleted, err := m.findEntry(arguments)
+	if err != nil {
+		return err
+	}
+	m.removeEntry(deleted)
+	m.recordIntent(intentDeleteCollection, deleted.database, deleted)
+	return nil
+}
+
+// recordIntent adds an intent for a database, or for one of its entries if target is not nil.
+func (m *machine) recordIntent(kind intentKind, database *databaseState, target *entry) intentSequence {
+	recorded := &intent{
+		Sequence: m.nextIntent, Kind: kind,
+		Tenant: database.tenantName, Incarnation: database.incarnation, Database: database.Database,
+	}
+	if target != nil {
+		recorded.CollectionID, recorded.CollectionName, recorded.Space = target.id, target.name, target.space
+	}
+	m.nextIntent++
+	m.insertIntent(recorded)
+	m.markDirty(keyIntent, encodeKeyNumber(recorded.Sequence))
+	return recorded.Sequence
+}
+
+func (m *machine) insertIntent(inserted *intent) {
+	m.intents.Set(inserted.Sequence, inserted)
+	if inserted.Kind != intentCreateCollection {
+		m.getOrCreateTenant(inserted.Incarnation).deletions.Set(inserted.Sequence, inserted)
+	}
+}
+
+// finishIntents removes intents that the data shards have applied. The intent of a deleted database
+// stays until repeated calls have purged all its entries; the result counts such intents.
+func (m *machine) finishIntents(sequences []intentSequence) (remainingCount int) {
+	purgeBudget := maxPurgedEntries
+	for _, sequence := range sequences {
+		finished, exists := m.intents.Get(sequence)
+		if !exists {
+			continue
+		}
+		if database := m.databases[finished.Database.ID]; finished.Kind == intentDeleteDatabase && database != nil {
+			for ; purgeBudget > 0 && database.entries.Len() > 0; purgeBudget-- {
+				_, purged, _ := database.entries.Max()
+				m.removeEntry(purged)
+			}
+			if database.entries.Len() > 0 {
+				remainingCount++
+				continue
+			}
+			delete(m.databases, database.ID)
+			m.markDirty(keyDatabase, database.ID)
+		}
+		m.intents.Delete(sequence)
+		m.markDirty(keyIntent, encodeKeyNumber(sequence))
+		if finished.Kind != intentCreateCollection {
+			m.tenants[finished.Incarnation].deletions.Delete(sequence)
+		}
+	}
+	return remainingCount
+}

@@ -1,0 +1,119 @@
+package catalog
+
+import (
+	"github.com/tidwall/btree"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/wire"
+)
+
+// maxPageBytes bounds a listing, which is one reply. A larger one is refused, never truncated.
+const maxPageBytes = 48 << 20
+
+// Read implements statemachine.Machine.
+func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
+	var arguments request
+	if err := wire.Unmarshal(query.Body, &arguments); err != nil {
+		return statemachine.Reply{}, err
+	}
+	var result reply
+	result.Intents = m.selectDeletions(&arguments, query.Kind == readCollectionPage || query.Kind == readCollectionCount)
+	switch query.Kind {
+	case readCollection:
+		found, err := m.findEntry(&arguments)
+		if result.setError(err); err == nil {
+			result.DatabaseID, result.Collections = found.database.ID, []Collection{found.toCollection()}
+		}
+	case readDatabase, readCollectionCount, readCollectionPage:
+		database, err := m.findDatabase(&arguments)
+		if result.setError(err); err != nil {
+			break
+		}
+		result.DatabaseID, result.Count = database.ID, database.entries.Len()
+		if query.Kind == readCollectionPage {
+			return readEntryPage(database, &arguments, result)
+		}
+	case readDatabasePage, readTenantCollectionCount:
+		state, err := m.findTenant(&arguments)
+		if result.setError(err); err != nil {
+			break
+		}
+		result.Count = int(state.collectionCount)
+		scanPage(&state.databases, &arguments, func(database *databaseState) bool {
+			result.Databases = append(result.Databases, database.Database)
+			return true
+		})
+	case readIntents:
+		result.Sequence = m.nextIntent
+		m.intents.Ascend(arguments.StartIntent, func(sequence intentSequence, unfinished *intent) bool {
+			if sequence >= arguments.EndIntent || len(result.Intents) >= arguments.Limit {
+				return false
+			}
+			result.Intents = append(result.Intents, unfinished)
+			return true
+		})
+	default:
+		return statemachine.Reply{}, errcode.Errorf(errcode.Internal, "unknown catalog read kind=%d", query.Kind)
+	}
+	return statemachine.Reply{Body: wire.Marshal(&result)}, nil
+}
+
+// readEntryPage collects only pointers under the machine's lock, and encodes the page afterwards.
+func readEntryPage(database *databaseState, arguments *request, result reply) (statemachine.Reply, error) {
+	const entryOverheadBytes = 40
+	var page []*entry
+	pageBytes := 0
+	scanPage(&database.entries, arguments, func(listed *entry) bool {
+		page = append(page, listed)
+		pageBytes += entryOverheadBytes + len(listed.name) + len(listed.metadata) + len(listed.configuration.data)
+		return pageBytes <= maxPageBytes
+	})
+	if pageBytes > maxPageBytes {
+		return statemachine.Reply{}, errcode.Errorf(errcode.TooLarge,
+			"listing of database [%s] exceeds %d bytes; use offset and a limit below %d", database.Name, maxPageBytes, len(page))
+	}
+	return statemachine.Reply{
+		PayloadBytes: pageBytes,
+		Complete: func([]byte, statemachine.PayloadReader) ([]byte, error) {
+			result.Collections = make([]Collection, len(page))
+			for index, listed := range page {
+				result.Collections[index] = listed.toCollection()
+			}
+			return wire.Marshal(&result), nil
+		},
+	}, nil
+}
+
+// scanPage visits the request's page of tree until visit returns false. A negative limit means all.
+func scanPage[Value any](tree *btree.Map[string, Value], arguments *request, visit func(Value) bool) {
+	firstName, _, exists := tree.GetAt(arguments.Offset)
+	remaining := arguments.Limit
+	if !exists || remaining == 0 {
+		return
+	}
+	tree.Ascend(firstName, func(_ string, value Value) bool {
+		remaining--
+		return visit(value) && remaining != 0
+	})
+}
+
+// selectDeletions returns the unfinished deletions that the answer to a request can reveal: those of
+// its database (any database if it names none), and those of its collection (any collection of that
+// database if includesAllCollections).
+func (m *machine) selectDeletions(arguments *request, includesAllCollections bool) (selected []*intent) {
+	state := m.tenants[arguments.Incarnation]
+	if state == nil {
+		return nil
+	}
+	state.deletions.Scan(func(_ intentSequence, deletion *intent) bool {
+		matchesDatabase := arguments.Database == "" || deletion.Database.Name == arguments.Database
+		matchesCollection := deletion.Kind == intentDeleteDatabase || includesAllCollections ||
+			deletion.CollectionName == arguments.Collection.Name || deletion.CollectionID == arguments.Collection.ID
+		if matchesDatabase && matchesCollection {
+			selected = append(selected, deletion)
+		}
+		return true
+	})
+	return selected
+}

@@ -1,0 +1,182 @@
+package catalog
+
+import (
+	"crypto/sha256"
+
+	"github.com/tidwall/btree"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/tenant"
+)
+
+// machine is the catalog of one shard.
+type machine struct {
+	// tenants is keyed by incarnation. An entry is created by its first database.
+	tenants        map[uint64]*tenantState
+	deletedTenants map[uint64]struct{}
+	// databases and entries include those of deleted databases, until finishIntents purges them.
+	databases      map[collection.DatabaseID]*databaseState
+	entries        map[collection.ID]*entry
+	configurations map[configurationHash]*configuration
+	intents        btree.Map[intentSequence, *intent]
+	// nextIntent is zero only before the load.
+	nextIntent intentSequence
+	dirtyKeys  map[checkpointKey]struct{}
+}
+
+type tenantState struct {
+	// databases holds the live databases by name.
+	databases       btree.Map[string, *databaseState]
+	collectionCount int64
+	// deletions holds the tenant's unfinished deletion intents.
+	deletions btree.Map[intentSequence, *intent]
+}
+
+type databaseState struct {
+	Database
+	tenantName  string
+	incarnation uint64
+	isDeleted   bool
+	// entries is ordered by name, and finds an offset in logarithmic time.
+	entries btree.Map[string, *entry]
+}
+
+// entry is a collection. It is never modified once inserted, so a Reply may encode it after the lock is released.
+type entry struct {
+	id             collection.ID
+	name, metadata string
+	database       *databaseState
+	configuration  *configuration
+	space          collection.Space
+}
+
+// configurationHash is the first half of the SHA-256 hash of a configuration.
+type configurationHash [16]byte
+
+// configuration is shared by all entries with equal configuration bytes.
+type configuration struct {
+	hash           configurationHash
+	data           string
+	referenceCount int
+}
+
+func newMachine() *machine {
+	return &machine{
+		tenants:        map[uint64]*tenantState{},
+		deletedTenants: map[uint64]struct{}{},
+		databases:      map[collection.DatabaseID]*databaseState{},
+		entries:        map[collection.ID]*entry{},
+		configurations: map[configurationHash]*configuration{},
+		dirtyKeys:      map[checkpointKey]struct{}{},
+	}
+}
+
+func hashConfiguration(data []byte) configurationHash {
+	sum := sha256.Sum256(data)
+	return configurationHash(sum[:len(configurationHash{})])
+}
+
+// internConfiguration returns the shared copy of data. The caller must insert an entry that uses it.
+func (m *machine) internConfiguration(data []byte) *configuration {
+	hash := hashConfiguration(data)
+	shared := m.configurations[hash]
+	if shared == nil {
+		shared = &configuration{hash: hash, data: string(data)}
+		m.configurations[hash] = shared
+		m.markDirty(keyConfiguration, hash)
+	}
+	return shared
+}
+
+func (m *machine) releaseConfiguration(shared *configuration) {
+	if shared.referenceCount--; shared.referenceCount == 0 {
+		delete(m.configurations, shared.hash)
+		m.markDirty(keyConfiguration, shared.hash)
+	}
+}
+
+func (m *machine) getOrCreateTenant(incarnation uint64) *tenantState {
+	state := m.tenants[incarnation]
+	if state == nil {
+		state = &tenantState{}
+		m.tenants[incarnation] = state
+	}
+	return state
+}
+
+func (m *machine) insertDatabase(database *databaseState) {
+	m.databases[database.ID] = database
+	if !database.isDeleted {
+		m.getOrCreateTenant(database.incarnation).databases.Set(database.Name, database)
+	}
+}
+
+func (m *machine) insertEntry(inserted *entry) {
+	m.entries[inserted.id] = inserted
+	inserted.database.entries.Set(inserted.name, inserted)
+	inserted.configuration.referenceCount++
+	if !inserted.database.isDeleted {
+		m.tenants[inserted.database.incarnation].collectionCount++
+	}
+}
+
+// unlinkEntry reverses insertEntry, except for the configuration's reference count.
+func (m *machine) unlinkEntry(unlinked *entry) {
+	delete(m.entries, unlinked.id)
+	unlinked.database.entries.Delete(unlinked.name)
+	if !unlinked.database.isDeleted {
+		m.tenants[unlinked.database.incarnation].collectionCount--
+	}
+	m.markDirty(keyEntry, unlinked.id)
+}
+
+func (m *machine) removeEntry(removed *entry) {
+	m.unlinkEntry(removed)
+	m.releaseConfiguration(removed.configuration)
+}
+
+// findTenant returns an empty state for a tenant that has no database yet.
+func (m *machine) findTenant(arguments *request) (*tenantState, error) {
+	if _, isDeleted := m.deletedTenants[arguments.Incarnation]; isDeleted {
+		return nil, tenant.NewNotFoundError(arguments.Tenant)
+	}
+	if state := m.tenants[arguments.Incarnation]; state != nil {
+		return state, nil
+	}
+	return &tenantState{}, nil
+}
+
+func (m *machine) findDatabase(arguments *request) (*databaseState, error) {
+	state, err := m.findTenant(arguments)
+	if err != nil {
+		return nil, err
+	}
+	database, exists := state.databases.Get(arguments.Database)
+	if !exists {
+		return nil, errcode.Errorf(errcode.NotFound, "Database [%s] not found for tenant [%s]", arguments.Database, arguments.Tenant)
+	}
+	return database, nil
+}
+
+// findEntry looks up the request's collection by its ID if it has one, and otherwise by its name.
+func (m *machine) findEntry(arguments *request) (*entry, error) {
+	database, err := m.findDatabase(arguments)
+	if err != nil {
+		return nil, err
+	}
+	if id := arguments.Collection.ID; id != (collection.ID{}) || arguments.Collection.Name == "" {
+		if found := m.entries[id]; found != nil && found.database == database {
+			return found, nil
+		}
+		return nil, newCollectionNotFoundError(id.String())
+	}
+	if found, exists := database.entries.Get(arguments.Collection.Name); exists {
+		return found, nil
+	}
+	return nil, newCollectionNotFoundError(arguments.Collection.Name)
+}
+
+func (e *entry) toCollection() Collection {
+	return Collection{ID: e.id, Name: e.name, Space: e.space, Metadata: []byte(e.metadata), Configuration: []byte(e.configuration.data)}
+}
