@@ -73,7 +73,9 @@ func (w delayedWriter) WriteHeader(status int) {
 }
 
 // ReadFrom keeps the sendfile path of the wrapped writer.
-func (w delayedWriter) ReadFrom(source io.Reader) (int64, error) { return io.Copy(w.ResponseWriter, source) }
+func (w delayedWriter) ReadFrom(source io.Reader) (int64, error) {
+	return io.Copy(w.ResponseWriter, source)
+}
 
 // FaultsKey is the key to which a signed PUT of Faults, as JSON, changes the injected faults.
 const FaultsKey = ".faults"

@@ -15,7 +15,7 @@ import (
 // Network connects hosts. The host of an address is the text before its last colon, or all of it.
 // Network itself is the rpc.Network of a host named "", and GetHost returns that of any other.
 type Network struct {
-	mutex sync.Mutex // guards the fields below and every stream
+	mutex        sync.Mutex // guards the fields below and every stream
 	listeners    map[string]*listener
 	streams      map[*stream]struct{}
 	blockedLinks map[link]bool

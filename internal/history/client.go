@@ -1,0 +1,194 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const (
+	collectionsPath = "/api/v2/tenants/default_tenant/databases/default_database/collections"
+	// clientTimeout exceeds the server's deadline, so it ends only requests to a paused or isolated gateway.
+	clientTimeout = 15 * time.Second
+	// writerRadix splits a writer ID into two numbers that float32 holds exactly.
+	writerRadix = 1 << 16
+)
+
+// errMalformedAnswer marks a response that no state of the database explains.
+var errMalformedAnswer = errors.New("malformed answer")
+
+type jsonObject = map[string]any
+
+// sendRequest decodes a successful response into answer, unless that is nil. The error explains any other outcome.
+func (r *Recorder) sendRequest(endpoint, method, path string, body, answer any) (outcome, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), clientTimeout)
+	defer cancel()
+	var requestBody io.Reader
+	if body != nil {
+		encoded, err := json.Marshal(body)
+		if err != nil {
+			return outcomeRejected, err
+		}
+		requestBody = bytes.NewReader(encoded)
+	}
+	request, err := http.NewRequestWithContext(ctx, method, endpoint+collectionsPath+path, requestBody)
+	if err != nil {
+		return outcomeRejected, err
+	}
+	// Without GetBody, the transport never repeats a request.
+	request.GetBody = nil
+	request.Header.Set("X-Chroma-Token", r.config.Key)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := r.config.Transport.RoundTrip(request)
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
+		return outcomeRejected, err
+	}
+	if err != nil {
+		return outcomeDisconnected, err
+	}
+	data, err := io.ReadAll(response.Body)
+	if err := errors.Join(err, response.Body.Close()); err != nil {
+		return outcomeDisconnected, err
+	}
+	if response.StatusCode/100 == 2 {
+		if answer != nil && json.Unmarshal(data, answer) != nil {
+			return outcomeDisconnected, fmt.Errorf("%w: %s", errMalformedAnswer, data)
+		}
+		return outcomeSuccess, nil
+	}
+	failure := &statusError{response.StatusCode, string(data)}
+	switch response.StatusCode {
+	case http.StatusNotFound:
+		return outcomeNotFound, failure
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusConflict:
+		return outcomeRejected, failure
+	case http.StatusGatewayTimeout:
+		return outcomeTimedOut, failure
+	}
+	return outcomeDisconnected, fmt.Errorf("%w: unexpected %w", errMalformedAnswer, failure)
+}
+
+type statusError struct {
+	status int
+	body   string
+}
+
+func (e *statusError) Error() string { return fmt.Sprintf("status %d: %s", e.status, e.body) }
+
+func formatRecordID(groupIndex int, member uint8) string {
+	return fmt.Sprintf("g%d-%d", groupIndex, member)
+}
+
+func listRecordIDs(groupIndex int, members uint8) (ids []string) {
+	for member := range uint8(groupSize) {
+		if members&(1<<member) != 0 {
+			ids = append(ids, formatRecordID(groupIndex, member))
+		}
+	}
+	return ids
+}
+
+func (r *Recorder) createVector(writer uint32) []float32 {
+	vector := make([]float32, r.config.Dimension)
+	vector[0], vector[1] = float32(writer/writerRadix), float32(writer%writerRadix)
+	return vector
+}
+
+func (r *Recorder) createWriteBody(groupIndex int, op *operation) jsonObject {
+	ids := listRecordIDs(groupIndex, op.members)
+	metadata := jsonObject{"group": groupIndex}
+	body := jsonObject{"ids": ids, "metadatas": slices.Repeat([]jsonObject{metadata}, len(ids))}
+	if op.fields&(1<<fieldVector) != 0 {
+		body["embeddings"] = slices.Repeat([][]float32{r.createVector(op.writer)}, len(ids))
+	}
+	if op.fields&(1<<fieldDocument) != 0 {
+		body["documents"] = slices.Repeat([]string{fmt.Sprint(op.writer)}, len(ids))
+	}
+	if op.fields&(1<<fieldFirstKey) != 0 {
+		metadata["first"], metadata["odd"] = op.writer, isOdd(op.writer)
+	}
+	if op.fields&(1<<fieldSecondKey) != 0 {
+		metadata["second"] = op.writer
+	}
+	if op.removesSecondKey {
+		metadata["second"] = nil
+	}
+	return body
+}
+
+type rowMetadata struct{ First, Second uint32 }
+
+type getAnswer struct {
+	IDs        []string
+	Embeddings [][]float32
+	Documents  []json.Number
+	Metadatas  []rowMetadata
+}
+
+type queryAnswer struct {
+	IDs        [1][]string
+	Embeddings [1][][]float32
+	Documents  [1][]json.Number
+	Metadatas  [1][]rowMetadata
+}
+
+func (a *getAnswer) convertToRows(groupIndex int) (list rowList, err error) {
+	rowCount, ids := len(a.IDs), listRecordIDs(groupIndex, allMembers)
+	if rowCount > groupSize || len(a.Embeddings) != rowCount || len(a.Documents) != rowCount || len(a.Metadatas) != rowCount {
+		return list, fmt.Errorf("%w: columns of %+v", errMalformedAnswer, a)
+	}
+	for index, id := range a.IDs {
+		member, vector := slices.Index(ids, id), a.Embeddings[index]
+		if member < 0 || len(vector) < 2 {
+			return list, fmt.Errorf("%w: id=%q with vector %v in group=%d", errMalformedAnswer, id, vector, groupIndex)
+		}
+		// An absent document is the empty number, which converts to zero.
+		document, _ := a.Documents[index].Int64()
+		list.addRow(row{uint8(member), [fieldCount]uint32{
+			uint32(vector[0])*writerRadix + uint32(vector[1]), uint32(document), a.Metadatas[index].First, a.Metadatas[index].Second,
+		}})
+	}
+	return list, nil
+}
+
+// sendOperation sends a request on one group and stores the response in op.
+func (r *Recorder) sendOperation(endpoint, collectionID string, groupIndex int, op *operation) (err error) {
+	post := func(route string, body jsonObject, answer any) {
+		op.outcome, err = r.sendRequest(endpoint, http.MethodPost, "/"+collectionID+"/"+route, body, answer)
+	}
+	include, inGroup := []string{"embeddings", "documents", "metadatas"}, jsonObject{"group": groupIndex}
+	var rows getAnswer
+	switch op.kind {
+	case kindDelete:
+		post("delete", jsonObject{"ids": listRecordIDs(groupIndex, op.members)}, nil)
+	case kindDeleteWhere:
+		var answer struct{ Deleted int }
+		post("delete", jsonObject{"where": jsonObject{"$and": []jsonObject{inGroup, {"odd": true}}}}, &answer)
+		op.count = answer.Deleted
+	case kindCount:
+		op.outcome, err = r.sendRequest(endpoint, http.MethodGet, "/"+collectionID+"/count", nil, &op.count)
+	case kindGet:
+		if isOdd(op.writer) {
+			post("get", jsonObject{"where": inGroup, "include": include}, &rows)
+		} else {
+			post("get", jsonObject{"ids": listRecordIDs(groupIndex, allMembers), "include": include}, &rows)
+		}
+	case kindQuery:
+		var answer queryAnswer
+		post("query", jsonObject{"query_embeddings": [][]float32{r.createVector(op.writer)}, "where": inGroup, "include": include}, &answer)
+		rows = getAnswer{answer.IDs[0], answer.Embeddings[0], answer.Documents[0], answer.Metadatas[0]}
+	default:
+		post(op.kind.String(), r.createWriteBody(groupIndex, op), nil)
+	}
+	if err == nil {
+		op.returned, err = rows.convertToRows(groupIndex)
+	}
+	return err
+}

@@ -1,0 +1,175 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const maxListedViolations = 5
+
+// Config describes the clients.
+type Config struct {
+	Endpoints []string
+	// Key must give access to default_tenant.
+	Key string
+	// Transport defaults to one that keeps a connection per client. Its dial errors must be *net.OpError with Op "dial".
+	Transport http.RoundTripper
+	// Seed determines the clients' choices and the collection names, so each run on a cluster needs its own.
+	Seed uint64
+	// ClientCount defaults to 32, CollectionCount to 9 and Dimension, at least 2, to 8.
+	ClientCount, CollectionCount, Dimension int
+	// ThinkTime is the mean pause of a client between requests.
+	ThinkTime time.Duration
+	// FillerCount is the number of unchecked records that a third of the collections grow to, so that they are indexed and split.
+	FillerCount int
+	// RecreateInterval is the mean lifetime of the other collections; the default is 20 s.
+	RecreateInterval time.Duration
+	// CheckTimeout bounds the check of one group; the default is 5 minutes.
+	CheckTimeout time.Duration
+}
+
+// Recorder runs the clients and keeps their history. Call Run, then Audit once the faults have ended, then Check.
+type Recorder struct {
+	config     Config
+	startTime  time.Time
+	lastWriter atomic.Uint32
+	names      []*collectionName
+
+	mutex  sync.Mutex // guards result
+	result Result
+}
+
+// Result summarizes a checked history.
+type Result struct {
+	// CheckedCount is the number of operations that took part in the linearizability check.
+	CheckedCount int `json:"checked_operations"`
+	// Outcomes counts all requests by HTTP status, or as "connection".
+	Outcomes map[string]int `json:"outcomes"`
+	// SlowestAnswer is the highest latency of a request that got an HTTP response.
+	SlowestAnswer  time.Duration `json:"slowest_answer_ns"`
+	ViolationCount int           `json:"violation_count"`
+	Violations     []string      `json:"first_violations"`
+}
+
+// operationLog is the history of one group or name.
+type operationLog struct {
+	mutex      sync.Mutex // guards operations
+	operations []*operation
+}
+
+// NewRecorder returns a recorder that has sent nothing.
+func NewRecorder(config Config) *Recorder {
+	setDefault(&config.ClientCount, 32)
+	setDefault(&config.CollectionCount, 9)
+	setDefault(&config.Dimension, 8)
+	setDefault(&config.RecreateInterval, 20*time.Second)
+	setDefault(&config.CheckTimeout, 5*time.Minute)
+	if config.Transport == nil {
+		config.Transport = &http.Transport{MaxIdleConnsPerHost: config.ClientCount + 2*config.CollectionCount, IdleConnTimeout: 30 * time.Second}
+	}
+	recorder := &Recorder{config: config, startTime: time.Now(), result: Result{Outcomes: map[string]int{}}}
+	for index := range config.CollectionCount {
+		recorder.names = append(recorder.names, &collectionName{name: fmt.Sprintf("history-%d-%d", config.Seed, index), shape: collectionShape(index % shapeCount)})
+	}
+	return recorder
+}
+
+func setDefault[T comparable](setting *T, value T) {
+	var zero T
+	if *setting == zero {
+		*setting = value
+	}
+}
+
+func (r *Recorder) getTime() int64 { return int64(time.Since(r.startTime)) }
+
+func (r *Recorder) reportViolation(subject string, violation error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.result.ViolationCount++; r.result.ViolationCount <= maxListedViolations {
+		r.result.Violations = append(r.result.Violations, fmt.Sprintf("%s: %v", subject, violation))
+	}
+}
+
+// recordOperation times send, which sets the response of op, and adds op to log unless it certainly had no effect and saw nothing.
+func (r *Recorder) recordOperation(log *operationLog, op *operation, send func() error) {
+	op.startTime = r.getTime()
+	err := send()
+	op.endTime = r.getTime()
+	if errors.Is(err, errMalformedAnswer) {
+		r.reportViolation(op.String(), err)
+	}
+	label := "connection"
+	if failure, ok := errors.AsType[*statusError](err); ok {
+		label = fmt.Sprint(failure.status)
+	} else if err == nil {
+		label = "success"
+	}
+	r.mutex.Lock()
+	if r.result.Outcomes[label]++; label != "connection" {
+		r.result.SlowestAnswer = max(r.result.SlowestAnswer, time.Duration(op.endTime-op.startTime))
+	}
+	r.mutex.Unlock()
+	if op.outcome <= outcomeNotFound || op.outcome != outcomeRejected && op.kind.isRecordWrite() {
+		log.addOperation(op)
+	}
+}
+
+func (l *operationLog) addOperation(op *operation) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.operations = append(l.operations, op)
+}
+
+func (l *operationLog) getLength() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.operations)
+}
+
+// TakeProgress returns the outcomes and the slowest answer since its previous call. They are then missing from the result of Check.
+func (r *Recorder) TakeProgress() (map[string]int, time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	outcomes, slowestAnswer := r.result.Outcomes, r.result.SlowestAnswer
+	r.result.Outcomes, r.result.SlowestAnswer = map[string]int{}, 0
+	return outcomes, slowestAnswer
+}
+
+// Check verifies every group and name.
+func (r *Recorder) Check() Result {
+	var checks errgroup.Group
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	checkedCount := 0
+	startCheck := func(subject string, operations []*operation) {
+		checkedCount += len(operations)
+		checks.Go(func() error {
+			if err := checkOperations(operations, r.config.CheckTimeout); err != nil {
+				r.reportViolation(subject, err)
+			}
+			return nil
+		})
+	}
+	for _, name := range r.names {
+		startCheck("name "+name.name, name.log.operations)
+		for _, collection := range name.incarnations {
+			for groupIndex, group := range collection.groups {
+				operations := group.operations
+				if collection.drop != nil {
+					operations = append(operations, collection.drop)
+				}
+				startCheck(fmt.Sprintf("collection %s id=%s group=%d", name.name, collection.id, groupIndex), operations)
+			}
+		}
+	}
+	_ = checks.Wait()
+	r.result.CheckedCount = checkedCount
+	return r.result
+}
