@@ -1,0 +1,159 @@
+package query
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/filter"
+	"github.com/nerola/logvec/internal/query/admission"
+	"github.com/nerola/logvec/internal/query/prefetch"
+	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/table"
+)
+
+const (
+	// maxResolveCount bounds the barriers of one operation. Each retry needs a new compaction, deletion or
+	// split to fail again, unless a segment is permanently unreadable.
+	maxResolveCount = 5
+
+	// An operation that reads less than scanUnitBytes of a view takes well under a millisecond, and is not
+	// queued. Each further scanUnitBytes costs one unit, and each core has unitsPerCore.
+	scanUnitBytes = 16 << 20
+	unitsPerCore  = 16
+	// A search of one vector costs at most maxSharedScanCost, because concurrent searches share one pass on
+	// the Searcher's bounded workers. Other scans occupy their own goroutine, and at most half of the cores.
+	maxSharedScanCost = 2
+	maxScanCost       = 2 * unitsPerCore
+	// rowReadBytes is the cost of returning one row, in bytes of a scan.
+	rowReadBytes       = 16 << 10
+	maxScanQueueLength = 2048
+	scanQueueTimeout   = 2 * time.Second
+)
+
+func newScanLimiter() *admission.Limiter {
+	return admission.NewLimiter(admission.LimiterConfig{
+		Name: "large scans", Capacity: unitsPerCore * runtime.GOMAXPROCS(0),
+		MaxQueueLength: maxScanQueueLength, QueueTimeout: scanQueueTimeout,
+	})
+}
+
+// executeOperation answers op from this node's view. errcode.Truncated asks for a new barrier, and
+// errcode.Fenced reports a partition that was split. Only a coordinator can act on either, so a partition
+// returns them.
+func (s *Service) executeOperation(ctx context.Context, op *operation) (answer, error) {
+	now := time.Now()
+	slowestTier := TierWarm
+	for attemptCount := 1; ; attemptCount++ {
+		cached, isBusy := s.views.AcquireQueriedView(op.key, now)
+		if isBusy {
+			s.sendHint(s.router.SelectStandby(op.key.Collection.ID, op.key.Hashes), prefetch.Hint{Kind: prefetch.HintStandby, Key: op.key})
+		}
+		if op.key.Hashes.Bits > 0 {
+			defer cached.Release()
+			return s.executePartition(ctx, cached, op)
+		}
+		answered, err := s.executeCollection(ctx, cached, op)
+		cached.Release()
+		slowestTier = max(slowestTier, answered.tier)
+		if code := errcode.GetCode(err); (code != errcode.Truncated && code != errcode.Fenced) || attemptCount == maxResolveCount {
+			answered.tier = slowestTier
+			return answered, err
+		}
+		s.metrics.resolveCount.Inc()
+	}
+}
+
+func (s *Service) executeCollection(ctx context.Context, root *view.View, op *operation) (answered answer, err error) {
+	state, err := root.Synchronize(ctx)
+	if err != nil {
+		return answer{}, err
+	}
+	if partitionBits := s.selectPartitionBits(root, &state); partitionBits == 0 {
+		answered, err = s.readTable(ctx, root, state.Table, op)
+	} else {
+		answered, err = s.coordinateOperation(ctx, op, partitionBits, state.HeadOffset)
+		if errcode.GetCode(err) == errcode.Fenced {
+			root.RaiseServingBits(state.PartitionBits)
+		}
+	}
+	answered.tier = max(answered.tier, state.Tier)
+	return answered, err
+}
+
+func (s *Service) executePartition(ctx context.Context, partition *view.View, op *operation) (answer, error) {
+	state, err := partition.AdvanceToOffset(ctx, op.atOffset)
+	if err != nil {
+		return answer{}, err
+	}
+	if state.Table == nil {
+		return answer{}, errcode.Errorf(errcode.Fenced, "partition %+v of collection %v was split: partition_bits=%d",
+			op.key.Hashes, op.key.Collection.ID, state.PartitionBits)
+	}
+	answered, err := s.readTable(ctx, partition, state.Table, op)
+	answered.tier = state.Tier
+	return answered, err
+}
+
+// estimateScanCost returns the admission cost of op on a table of tableBytes, or 0 if it is cheap.
+func estimateScanCost(op *operation, tableBytes int64) int {
+	scannedBytes, returnedBytes := tableBytes, tableBytes
+	if op.IDs != nil {
+		scannedBytes = min(tableBytes, int64(len(op.IDs))*rowReadBytes)
+		returnedBytes = scannedBytes
+	} else if op.kind != kindSearch && len(op.Filter) == 0 {
+		scannedBytes = 0
+	}
+	if op.limit != NoLimit {
+		returnedBytes = min(returnedBytes, int64(min(op.limit, MaxResultBytes))*rowReadBytes)
+	}
+	cost := int((scannedBytes + returnedBytes) * int64(max(1, len(op.vectors))) / scanUnitBytes)
+	if len(op.vectors) == 1 && returnedBytes < scanUnitBytes {
+		return min(cost, maxSharedScanCost)
+	}
+	return min(cost, maxScanCost)
+}
+
+// readTable answers op from rows, the table of cached.
+func (s *Service) readTable(ctx context.Context, cached *view.View, rows *table.Table, op *operation) (answered answer, err error) {
+	selector := table.Selector{IDs: op.IDs, InsertionOffsets: op.insertionOffsets, AtOffset: op.atOffset, HasOffset: op.key.Hashes.Bits > 0}
+	if selector.Filter, err = filter.Decode(op.Filter); err != nil {
+		return answer{}, errcode.Errorf(errcode.InvalidArgument, "decode filter: %v", err)
+	}
+	if cost := estimateScanCost(op, rows.GetMemoryBytes()); cost > 0 {
+		release, err := s.scanLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, cost)
+		if err != nil {
+			return answer{}, err
+		}
+		defer release()
+	}
+	// A partition may return four times an even share, which bounds the coordinator's memory.
+	maxResultBytes := min(MaxResultBytes, max(MaxResultBytes/8, 4*MaxResultBytes>>op.key.Hashes.Bits))
+	switch op.kind {
+	case kindSearch:
+		request := table.SearchRequest{
+			Selector: selector, Vectors: op.vectors, ResultCount: op.limit, Include: op.include, MaxResultBytes: maxResultBytes,
+		}
+		if answered.lists, err = rows.Search(ctx, &request); err == nil {
+			s.sampleRecall(rows, &request)
+		}
+	case kindGet:
+		answered.lists = make([]table.Rows, 1)
+		answered.lists[0], err = rows.Get(ctx, &table.GetRequest{
+			Selector: selector, SkipCount: op.skipCount, Limit: op.limit, Include: op.include, MaxResultBytes: maxResultBytes,
+		})
+	case kindCount:
+		answered.count, err = rows.Count(ctx, &selector)
+	case kindCountRemoved:
+		var isKnown bool
+		if answered.count, isKnown = rows.GetRemovedCount(op.deleteOffset); !isKnown {
+			err = errcode.Errorf(errcode.Unavailable, "the delete at offset=%d was compacted before this node read it", op.deleteOffset)
+		}
+	case kindLoad:
+	}
+	if err != nil {
+		return answer{}, cached.ConvertTableError(err)
+	}
+	return answered, nil
+}

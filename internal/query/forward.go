@@ -1,0 +1,150 @@
+package query
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/query/routing"
+)
+
+const (
+	// maxNodeAttemptCount bounds the nodes that one operation tries in sequence.
+	maxNodeAttemptCount = 3
+	// Hedges at Config.HedgeDelay are limited to hedgeRate per second, so that they add little to an
+	// overload. A call beyond that budget is hedged after lateHedgeDelay.
+	hedgeRate      = 200
+	hedgeBurst     = 400
+	lateHedgeDelay = time.Second
+
+	maxPooledBodyBytes = 64 << 10
+)
+
+var bodyPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// routeOperation runs op on the calling goroutine if this node is the first of route, and otherwise forwards it.
+func (s *Service) routeOperation(ctx context.Context, route routing.Route, op *operation) (answer, error) {
+	node := route.SelectNode()
+	if node.IsLocal {
+		return s.executeOperation(ctx, op)
+	}
+	return s.forwardOperation(ctx, route, node, op)
+}
+
+// forwardOperation asks node, and the following nodes of route if it fails.
+func (s *Service) forwardOperation(ctx context.Context, route routing.Route, node *routing.Node, op *operation) (answer, error) {
+	body := bodyPool.Get().(*[]byte)
+	defer func() {
+		if cap(*body) <= maxPooledBodyBytes {
+			bodyPool.Put(body)
+		}
+	}()
+	*body = appendOperation((*body)[:0], op)
+	var failedNodes []*routing.Node
+	for {
+		answered, err := s.callWithHedge(ctx, route, node, *body)
+		if !isNodeFailure(err) || ctx.Err() != nil {
+			return answered, err
+		}
+		failedNodes = append(failedNodes, node)
+		if node = route.SelectNode(failedNodes...); node == nil || len(failedNodes) == maxNodeAttemptCount {
+			return answer{}, err
+		}
+		s.metrics.failoverCount.Inc()
+	}
+}
+
+// isNodeFailure reports whether another node may succeed: after a transport error, which has no code, or
+// if the node cannot reach the log or the object store.
+func isNodeFailure(err error) bool {
+	code := errcode.GetCode(err)
+	return code == errcode.Internal || code == errcode.Unavailable
+}
+
+// callWithHedge calls node on the calling goroutine. If that is slow, a timer also calls the next node of
+// route, and cancels the first call if it gets an answer.
+func (s *Service) callWithHedge(ctx context.Context, route routing.Route, node *routing.Node, body []byte) (answer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var hedge struct {
+		running    sync.WaitGroup
+		answered   answer
+		err        error
+		isAnswered bool
+	}
+	hedge.running.Add(1)
+	timer := time.AfterFunc(s.config.HedgeDelay, func() {
+		defer hedge.running.Done()
+		next := route.SelectNode(node)
+		if next == nil || !s.waitForHedgeBudget(ctx) {
+			return
+		}
+		s.metrics.hedgeCount.Inc()
+		hedge.answered, hedge.err = s.callNode(ctx, next, body)
+		code := errcode.GetCode(hedge.err)
+		if hedge.isAnswered = code == errcode.OK || code == errcode.NotFound || code == errcode.InvalidArgument; hedge.isAnswered {
+			cancel()
+		}
+	})
+	answered, err := s.callNode(ctx, node, body)
+	if !timer.Stop() {
+		cancel()
+		hedge.running.Wait()
+		if err != nil && hedge.isAnswered {
+			node.ReportSlowCall()
+			return hedge.answered, hedge.err
+		}
+	}
+	if err == nil {
+		node.ReportAnswer()
+	}
+	return answered, err
+}
+
+func (s *Service) waitForHedgeBudget(ctx context.Context) bool {
+	if s.hedgeBudget.Allow() {
+		return true
+	}
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(lateHedgeDelay - s.config.HedgeDelay):
+		return true
+	}
+}
+
+// callNode does not use body after it returns.
+func (s *Service) callNode(ctx context.Context, node *routing.Node, body []byte) (answer, error) {
+	if node.IsLocal {
+		op, err := decodeOperation(body)
+		if err != nil {
+			return answer{}, err
+		}
+		return s.executeOperation(ctx, &op)
+	}
+	reply, err := s.config.Peers.Call(ctx, node.Address, methodExecute, body)
+	if err != nil {
+		return answer{}, err
+	}
+	return decodeAnswer(reply)
+}
+
+// handleExecute runs another node's operation here, whether or not this node is its owner.
+func (s *Service) handleExecute(ctx context.Context, body []byte) ([]byte, error) {
+	op, err := decodeOperation(body)
+	if err != nil {
+		return nil, err
+	}
+	ticket, err := s.gate.AdmitRequest(op.key.Collection.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	startTime := time.Now()
+	answered, err := s.executeOperation(ctx, &op)
+	s.finishRequest(ticket, startTime, answered.tier, err)
+	if err != nil {
+		return nil, err
+	}
+	return encodeAnswer(&answered), nil
+}

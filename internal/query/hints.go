@@ -1,0 +1,82 @@
+package query
+
+import (
+	"context"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/query/prefetch"
+	"github.com/nerola/logvec/internal/query/routing"
+	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// NotifyWrite tells the collection's owner about an acknowledged append of byteCount bytes. It never blocks.
+func (s *Service) NotifyWrite(reference collection.Reference, byteCount int) {
+	s.notifyOwner(prefetch.Hint{Kind: prefetch.HintWrite, Key: view.Key{Collection: reference}, ByteCount: byteCount})
+}
+
+// NotifyLookup tells the collection's owner about a lookup by name. It never blocks.
+func (s *Service) NotifyLookup(reference collection.Reference) {
+	s.notifyOwner(prefetch.Hint{Kind: prefetch.HintLookup, Key: view.Key{Collection: reference}})
+}
+
+func (s *Service) notifyOwner(hint prefetch.Hint) {
+	if s.hints.AdmitHint(&hint) {
+		s.sendHint(s.router.RouteCollection(hint.Key.Collection.ID).SelectNode(), hint)
+	}
+}
+
+// sendPartitionHints sends a root view's hint to the owner of every partition, with an even share of its bytes.
+func (s *Service) sendPartitionHints(hint prefetch.Hint, partitionBits uint8) {
+	if partitionBits == 0 {
+		return
+	}
+	for prefix, route := range s.router.RoutePartitions(hint.Key.Collection.ID, partitionBits) {
+		partitionHint := hint
+		partitionHint.Key.Hashes = collection.HashRange{Prefix: uint32(prefix), Bits: partitionBits}
+		partitionHint.ByteCount >>= partitionBits
+		if s.hints.AdmitHint(&partitionHint) {
+			s.sendHint(route.SelectNode(), partitionHint)
+		}
+	}
+}
+
+// sendHint does nothing if node is nil.
+func (s *Service) sendHint(node *routing.Node, hint prefetch.Hint) {
+	switch {
+	case node == nil:
+	case node.IsLocal:
+		s.handleHint(hint)
+	default:
+		s.hints.EnqueueHint(node.Address, &hint)
+	}
+}
+
+// sendHints ignores a failure, because a lost hint only makes a later query slower.
+func (s *Service) sendHints(address string, message []byte) {
+	_ = s.config.Peers.Send(address, methodHints, message)
+}
+
+func (s *Service) handleHint(hint prefetch.Hint) {
+	if hint.Kind == prefetch.HintRelease {
+		s.views.RemoveView(hint.Key)
+	} else {
+		s.refreshes.AddHint(hint)
+	}
+}
+
+// refreshView acts on a hint. The root view of a partitioned collection passes it on, except for a standby:
+// each busy partition chooses its own.
+func (s *Service) refreshView(ctx context.Context, hint prefetch.Hint) {
+	ctx, cancel := context.WithTimeout(ctx, statemachine.RequestTimeout)
+	defer cancel()
+	cached := s.views.AcquireView(hint.Key)
+	defer cached.Release()
+	s.metrics.refreshCount.Inc()
+	state, err := cached.Refresh(ctx)
+	if err == nil && hint.Key.Hashes.Bits == 0 {
+		if partitionBits := s.selectPartitionBits(cached, &state); hint.Kind != prefetch.HintStandby {
+			s.sendPartitionHints(hint, partitionBits)
+		}
+	}
+}

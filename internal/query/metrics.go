@@ -1,0 +1,83 @@
+package query
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/query/view"
+)
+
+type metrics struct {
+	latencies    [view.TierCount]prometheus.Observer
+	answerCounts [view.TierCount]atomic.Uint64
+	recall       prometheus.Histogram
+
+	overloadedCount, unavailableCount                     prometheus.Counter
+	hedgeCount, failoverCount, resolveCount, refreshCount prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	created := &metrics{
+		recall: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "logvec_query_recall", Help: "Recall of sampled live searches against exact search.",
+			Buckets: []float64{0.5, 0.8, 0.89, 0.95, 0.99},
+		}),
+		overloadedCount:  newCounter("logvec_query_overloaded_total", "Reads refused by admission control."),
+		unavailableCount: newCounter("logvec_query_unavailable_total", "Reads that failed or timed out."),
+		hedgeCount:       newCounter("logvec_query_hedges_total", "Slow calls that were also sent to the next owner."),
+		failoverCount:    newCounter("logvec_query_failovers_total", "Failed calls that were sent to the next owner."),
+		resolveCount:     newCounter("logvec_query_resolves_total", "Reads repeated after a missing object, a bad checksum or a split."),
+		refreshCount:     newCounter("logvec_query_prefetches_total", "Barriers sent because of a hint."),
+	}
+	latencies := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "logvec_query_duration_seconds", Help: "Duration of answered reads on the node that received them, by storage tier.",
+		Buckets: []float64{0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.12, 0.25, 1, 2, 10},
+	}, []string{"tier"})
+	for tier := range view.TierCount {
+		created.latencies[tier] = latencies.WithLabelValues(tier.String())
+	}
+	return created
+}
+
+func (m *metrics) observeAnswer(tier Tier, latency time.Duration) {
+	m.latencies[tier].Observe(latency.Seconds())
+	m.answerCounts[tier].Add(1)
+}
+
+func (m *metrics) observeError(err error) {
+	if code := errcode.GetCode(err); code == errcode.Overloaded {
+		m.overloadedCount.Inc()
+	} else if code == errcode.Unavailable {
+		m.unavailableCount.Inc()
+	}
+}
+
+// Status summarizes a Service since its start.
+type Status struct {
+	ViewCount                      int
+	MemoryBytes, MemoryBudgetBytes int64
+	// These count the answered reads that this node received, by tier.
+	WarmCount, DiskCount, ColdCount uint64
+	// Recall is zero while RecallSampleCount is.
+	Recall            float64
+	RecallSampleCount uint64
+}
+
+// GetStatus returns the current Status.
+func (s *Service) GetStatus() Status {
+	usage, counts := s.views.GetUsage(), &s.metrics.answerCounts
+	return Status{
+		ViewCount: usage.ViewCount, MemoryBytes: usage.MemoryBytes, MemoryBudgetBytes: s.config.MemoryBytes,
+		WarmCount: counts[TierWarm].Load(), DiskCount: counts[TierDisk].Load(), ColdCount: counts[TierCold].Load(),
+		RecallSampleCount: s.recall.sampleCount.Load(),
+		Recall:            min(1, float64(s.recall.foundCount.Load())/float64(max(1, s.recall.expectedCount.Load()))),
+	}
+}

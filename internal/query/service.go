@@ -1,0 +1,218 @@
+// Package query answers searches, gets and counts on any query node.
+//
+// A request goes to the owner of its collection, which takes a read barrier and reads its view. For a
+// partitioned collection that owner is the coordinator: it asks every partition at the barrier's offset, and
+// merges the answers.
+//
+// Invariants:
+//  1. An answer reflects one log prefix, which contains every write acknowledged before the request arrived.
+//  2. Routing, hedging and prefetching change only where data is cached. Any node gives the same answer.
+//  3. An answer is complete or an error: a missing partition, object or log range never shortens it.
+package query
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/index"
+	"github.com/nerola/logvec/internal/query/admission"
+	"github.com/nerola/logvec/internal/query/prefetch"
+	"github.com/nerola/logvec/internal/query/routing"
+	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/rpc"
+	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// NodeLister gives the live query nodes. It is called on every request.
+type NodeLister interface {
+	// GetQueryAddresses returns their RPC addresses, as the same immutable slice until the set changes. An
+	// address is also the node's identity in rendezvous hashing, so it should survive a restart.
+	GetQueryAddresses() []string
+}
+
+// Config holds the dependencies and limits of a Service. Zero limits get their defaults.
+type Config struct {
+	// Address is this node's RPC address, as Nodes reports it.
+	Address string
+	// Nodes is nil for a node that owns everything. Such a node needs neither Server nor Peers.
+	Nodes  NodeLister
+	Shards *shard.Client
+	Blobs  *blobcache.Cache
+	// Server receives the query methods. Peers calls them on other nodes; close it after the Service.
+	Server *rpc.Server
+	Peers  *rpc.Client
+	// MemoryBytes is the budget of all views. The default is 1 GiB.
+	MemoryBytes int64
+	// MaxInFlightCount bounds the requests in flight. The default, 16,384, is 2 s of log failover at 8,000 per second.
+	MaxInFlightCount int
+	// MaxLoadCount bounds the concurrent loads of small collections from the object store, and separately
+	// from the disk cache. The default, 512, sustains 8,000 loads per second at 60 ms each.
+	MaxLoadCount int
+	// PrefetchRate bounds the views loaded per second because of hints. The default is 2,000.
+	PrefetchRate int
+	// FillRate bounds the segments copied to the disk cache per second in the background. The default is 200.
+	FillRate int
+	// HotReadRate is the reads per second of one collection above which it spreads to another node. The default is 2,000.
+	HotReadRate int
+	// HedgeDelay is how long a call may take before it is also sent to the next owner. The default, 150 ms,
+	// exceeds the p99 of a load from the object store.
+	HedgeDelay time.Duration
+	// SweepInterval is half of the time within which a deleted collection leaves memory. The default is 5 minutes.
+	SweepInterval time.Duration
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+}
+
+// Service is the query role of one node. It is safe for concurrent use, and retains no request after a method
+// returns. Every method ends within statemachine.RequestTimeout, and returns errcode.NotFound for a collection
+// of another tenant or database.
+type Service struct {
+	config      Config
+	router      *routing.Router
+	views       *view.Cache
+	searcher    *index.Searcher
+	gate        *admission.Gate
+	scanLimiter *admission.Limiter
+	hedgeBudget *rate.Limiter
+	hints       *prefetch.Sender
+	refreshes   *prefetch.Scheduler
+	recall      recallSampler
+	metrics     *metrics
+}
+
+// NewService starts a Service and registers its methods with config.Server.
+func NewService(config Config) *Service {
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, 1<<30)
+	config.HedgeDelay = cmp.Or(config.HedgeDelay, 150*time.Millisecond)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	getAddresses := func() []string { return nil }
+	if config.Nodes != nil {
+		getAddresses = config.Nodes.GetQueryAddresses
+	}
+	s := &Service{
+		config: config,
+		router: routing.NewRouter(routing.Config{
+			LocalAddress: config.Address, GetAddresses: getAddresses, IsReachable: config.Peers.IsReachable,
+			HotReadRate: cmp.Or(config.HotReadRate, 2000),
+		}),
+		searcher:    index.NewSearcher(index.SearcherConfig{}),
+		gate:        admission.NewGate(cmp.Or(config.MaxInFlightCount, 16384)),
+		scanLimiter: newScanLimiter(),
+		hedgeBudget: rate.NewLimiter(hedgeRate, hedgeBurst),
+		metrics:     newMetrics(config.Registerer),
+	}
+	s.views = view.NewCache(view.Config{
+		Shards: config.Shards, Blobs: config.Blobs, Searcher: s.searcher, MemoryBytes: config.MemoryBytes,
+		MaxLoadCount: cmp.Or(config.MaxLoadCount, 512), SweepInterval: cmp.Or(config.SweepInterval, 5*time.Minute),
+		Logger: config.Logger, Registerer: config.Registerer,
+	})
+	s.hints = prefetch.NewSender(s.sendHints)
+	s.refreshes = prefetch.NewScheduler(prefetch.SchedulerConfig{
+		RefreshView: s.refreshView, GetBarrierTime: s.views.GetBarrierTime, StartTask: s.views.StartTask,
+		LoadRate: cmp.Or(config.PrefetchRate, 2000),
+	})
+	filler := prefetch.NewFiller(prefetch.FillerConfig{
+		Shards: config.Shards, Blobs: config.Blobs, Router: s.router, FetchRate: cmp.Or(config.FillRate, 200), Logger: config.Logger,
+	})
+	s.views.StartTask(s.hints.RunSender)
+	s.views.StartTask(s.refreshes.RunScheduler)
+	s.views.StartTask(filler.RunFiller)
+	if config.Server != nil {
+		config.Server.HandleBlocking(methodExecute, s.handleExecute)
+		config.Server.Handle(methodHints, func(call *rpc.ServerCall) { prefetch.DecodeHints(call.Body, s.handleHint) })
+	}
+	return s
+}
+
+// Close stops all background work and releases the views.
+func (s *Service) Close() {
+	s.views.Close()
+	s.searcher.Close()
+}
+
+// Search returns the nearest records of each vector.
+func (s *Service) Search(ctx context.Context, request *SearchRequest, result *Result) error {
+	return s.readRows(ctx, &operation{
+		kind: kindSearch, key: view.Key{Collection: request.Collection}, Selector: request.Selector,
+		vectors: request.Vectors, limit: min(request.ResultCount, maxRowCount), include: request.Include,
+	}, result)
+}
+
+// Get returns a page of records in insertion order.
+func (s *Service) Get(ctx context.Context, request *GetRequest, result *Result) error {
+	return s.readRows(ctx, &operation{
+		kind: kindGet, key: view.Key{Collection: request.Collection}, Selector: request.Selector,
+		skipCount: min(request.Offset, maxRowCount), limit: min(request.Limit, maxRowCount), include: request.Include,
+	}, result)
+}
+
+// Count returns the exact number of records.
+func (s *Service) Count(ctx context.Context, reference collection.Reference) (int, Tier, error) {
+	answered, err := s.serveRead(ctx, &operation{kind: kindCount, key: view.Key{Collection: reference}})
+	return answered.count, answered.tier, err
+}
+
+func (s *Service) readRows(ctx context.Context, op *operation, result *Result) error {
+	result.Reset()
+	answered, err := s.serveRead(ctx, op)
+	if err == nil {
+		result.setAnswer(&answered)
+	}
+	return err
+}
+
+func (s *Service) serveRead(ctx context.Context, op *operation) (answer, error) {
+	now := time.Now()
+	ctx, cancel := context.WithDeadline(ctx, now.Add(statemachine.RequestTimeout))
+	defer cancel()
+	return s.admitAndRouteOperation(ctx, s.router.RouteRead(op.key.Collection.ID, now), op)
+}
+
+// admitAndRouteOperation runs and measures a client's read.
+func (s *Service) admitAndRouteOperation(ctx context.Context, route routing.Route, op *operation) (answer, error) {
+	ticket, err := s.gate.AdmitRequest(op.key.Collection.Tenant)
+	if err != nil {
+		s.metrics.observeError(err)
+		return answer{}, err
+	}
+	startTime := time.Now()
+	answered, err := s.routeOperation(ctx, route, op)
+	latency := s.finishRequest(ticket, startTime, answered.tier, err)
+	if err != nil {
+		err = convertToClientError(op, err)
+		s.metrics.observeError(err)
+		return answer{}, err
+	}
+	s.metrics.observeAnswer(answered.tier, latency)
+	return answered, nil
+}
+
+func (s *Service) finishRequest(ticket admission.Ticket, startTime time.Time, tier Tier, err error) (latency time.Duration) {
+	latency = time.Since(startTime)
+	warmLatency := latency
+	if err != nil || tier != TierWarm {
+		warmLatency = -1
+	}
+	s.gate.FinishRequest(ticket, startTime.Add(latency), warmLatency)
+	return latency
+}
+
+// convertToClientError keeps the errors that describe the request. Any other failure of a read, such as a
+// timeout or an unreadable segment, is errcode.Unavailable.
+func convertToClientError(op *operation, err error) error {
+	switch errcode.GetCode(err) {
+	case errcode.OK, errcode.NotFound, errcode.InvalidArgument, errcode.TooLarge, errcode.Overloaded, errcode.Unavailable:
+		return err
+	default:
+		return errcode.Errorf(errcode.Unavailable, "collection %v is unavailable: %v", op.key.Collection.ID, err)
+	}
+}

@@ -1,0 +1,323 @@
+// Package view keeps the tables of recently used collections and partitions in memory, and brings one up
+// to date with the log before it is read.
+//
+// Invariants:
+//  1. Synchronize returns only after a read barrier that was sent after the call began.
+//  2. A view is keyed by tenant, database and collection ID, and every barrier carries all three. A request
+//     that names another tenant therefore shares neither a table nor a barrier with the collection's owner.
+//  3. A table holds exactly the log prefix [0, offset). A truncated log, a missing object or a bad checksum
+//     makes the view resolve the manifest again, or fail.
+//  4. Views exceed the memory budget only while they are in use.
+//  5. An idle view has no goroutine and no timer.
+package view
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/index"
+	"github.com/nerola/logvec/internal/query/admission"
+	"github.com/nerola/logvec/internal/shard"
+)
+
+const (
+	// viewOverheadBytes covers a View, its key and its map entry.
+	viewOverheadBytes = 768
+	// probationDivisor gives views that were used at most once a tenth of the budget, as in S3-FIFO.
+	probationDivisor = 10
+	maxUseCount      = 3
+	// A view is busy if it gets busyQueryRate queries per second for busyWindow. A view of
+	// slowReloadBytes or more is busy at any rate above one query per maxBusyInterval.
+	busyWindow      = 2 * time.Second
+	busyQueryRate   = 10
+	slowReloadBytes = 16 << 20
+	maxBusyInterval = 30 * time.Second
+)
+
+// Config holds the dependencies and limits of a Cache. Only Registerer may be zero.
+type Config struct {
+	Shards      *shard.Client
+	Blobs       *blobcache.Cache
+	Searcher    *index.Searcher
+	MemoryBytes int64
+	// MaxLoadCount bounds the concurrent loads of small collections from each tier.
+	MaxLoadCount int
+	// SweepInterval is the period of the check for deleted collections.
+	SweepInterval time.Duration
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+}
+
+// Cache holds views within a memory budget. A new view enters the probation queue, and moves to the
+// protected queue only if it is queried again before it reaches the front. A scan over many collections, or
+// a prefetch, therefore evicts only other views on probation.
+type Cache struct {
+	config        Config
+	loadLimiters  [TierCount]*admission.Limiter
+	downloadSlots chan struct{}
+	evictionCount prometheus.Counter
+	ctx           context.Context
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+
+	mutex                sync.Mutex // guards the fields below and every residency, and orders new goroutines before Close
+	views                map[Key]*View
+	probation, protected viewQueue
+	// mappedViews have open files, which the disk cache cannot evict.
+	mappedViews map[*View]struct{}
+}
+
+// residency is the part of a View that the Cache's mutex guards.
+type residency struct {
+	// queue is nil once the view is removed from the cache.
+	queue          *viewQueue
+	previous, next *View
+	chargedBytes   int64
+	pinCount       int
+	// useCount is -1 until the first query, so that a prefetch followed by one query counts as one use.
+	useCount         int8
+	lastUseTime      time.Time
+	windowStartTime  time.Time
+	windowQueryCount int
+}
+
+// NewCache returns an empty cache.
+func NewCache(config Config) *Cache {
+	metrics := promauto.With(config.Registerer)
+	cache := &Cache{
+		config: config, views: map[Key]*View{}, mappedViews: map[*View]struct{}{},
+		downloadSlots: make(chan struct{}, maxDownloadCount),
+		evictionCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "logvec_query_view_evictions_total", Help: "Views evicted to stay within the memory budget.",
+		}),
+	}
+	cache.ctx, cache.cancel = context.WithCancel(context.Background())
+	for _, tier := range []Tier{TierDisk, TierCold} {
+		cache.loadLimiters[tier] = newLoadLimiter(tier, config.MaxLoadCount)
+	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_query_views", Help: "Views in memory."},
+		func() float64 { return float64(cache.GetUsage().ViewCount) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_query_view_bytes", Help: "Memory charged to views."},
+		func() float64 { return float64(cache.GetUsage().MemoryBytes) })
+	cache.StartTask(cache.runSweeper)
+	return cache
+}
+
+// Close stops the background tasks and removes every view.
+func (c *Cache) Close() {
+	c.mutex.Lock()
+	c.cancel()
+	for _, view := range c.views {
+		c.removeLocked(view)
+	}
+	c.mutex.Unlock()
+	c.goroutines.Wait()
+}
+
+// StartTask runs task on a goroutine that Close cancels and waits for. After Close it returns false.
+func (c *Cache) StartTask(task func(ctx context.Context)) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() != nil {
+		return false
+	}
+	c.goroutines.Go(func() { task(c.ctx) })
+	return true
+}
+
+// Usage is the content of a Cache.
+type Usage struct {
+	ViewCount   int
+	MemoryBytes int64
+}
+
+// GetUsage returns the current content of the cache.
+func (c *Cache) GetUsage() Usage {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return Usage{ViewCount: len(c.views), MemoryBytes: c.probation.sizeBytes + c.protected.sizeBytes}
+}
+
+// AcquireView returns the pinned view of key, which is empty if it is new. The caller must call Release.
+func (c *Cache) AcquireView(key Key) *View {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pinLocked(key, time.Now())
+}
+
+// AcquireQueriedView is AcquireView for a query that arrived at now. isBusy is true, once per measurement
+// window, for a view that should be kept warm on a second node.
+func (c *Cache) AcquireQueriedView(key Key, now time.Time) (view *View, isBusy bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	view = c.pinLocked(key, now)
+	view.useCount = min(view.useCount+1, maxUseCount)
+	view.windowQueryCount++
+	if elapsed := now.Sub(view.windowStartTime); elapsed >= busyWindow {
+		isBusy = float64(view.windowQueryCount) >= busyQueryRate*elapsed.Seconds() ||
+			(view.chargedBytes >= slowReloadBytes && elapsed < maxBusyInterval)
+		view.windowStartTime, view.windowQueryCount = now, 0
+	}
+	return view, isBusy
+}
+
+func (c *Cache) pinLocked(key Key, now time.Time) *View {
+	view := c.views[key]
+	if view == nil {
+		view = &View{cache: c, key: key.Clone(), residency: residency{useCount: -1, windowStartTime: now}}
+		c.views[view.key] = view
+		c.probation.pushView(view)
+	}
+	view.pinCount++
+	view.lastUseTime = now
+	return view
+}
+
+// Release removes one pin.
+func (v *View) Release() { v.updateCharge(-1) }
+
+// updateCharge charges the view's present size to the budget, and evicts views that no longer fit.
+func (v *View) updateCharge(pinCountChange int) {
+	cache := v.cache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	v.pinCount += pinCountChange
+	if v.queue == nil {
+		if v.pinCount == 0 {
+			v.closeTable()
+		}
+		return
+	}
+	sizeBytes := v.reservedBytes.Load()
+	if rows := v.table.Load(); rows != nil {
+		sizeBytes = max(sizeBytes, rows.GetMemoryBytes())
+	}
+	sizeBytes += viewOverheadBytes
+	v.queue.sizeBytes += sizeBytes - v.chargedBytes
+	v.chargedBytes = sizeBytes
+	cache.evictLocked()
+}
+
+func (c *Cache) evictLocked() {
+	// These counts stop the loop when a queue holds only pinned views.
+	var pinnedProbationCount, pinnedProtectedCount int
+	for c.probation.sizeBytes+c.protected.sizeBytes > c.config.MemoryBytes {
+		hasProbation, hasProtected := pinnedProbationCount < c.probation.length, pinnedProtectedCount < c.protected.length
+		queue, pinnedCount := &c.protected, &pinnedProtectedCount
+		if hasProbation && (!hasProtected || c.probation.sizeBytes > c.config.MemoryBytes/probationDivisor) {
+			queue, pinnedCount = &c.probation, &pinnedProbationCount
+		} else if !hasProtected {
+			return
+		}
+		switch view := queue.front; {
+		case view.useCount > 0:
+			view.useCount--
+			queue.removeView(view)
+			c.protected.pushView(view)
+		case view.pinCount > 0:
+			*pinnedCount++
+			queue.removeView(view)
+			queue.pushView(view)
+		default:
+			c.removeLocked(view)
+			c.evictionCount.Inc()
+		}
+	}
+}
+
+func (c *Cache) markMapped(view *View) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if view.queue != nil {
+		c.mappedViews[view] = struct{}{}
+	}
+}
+
+// evictMappedView evicts the least recently used idle view with open files, and reports whether there was one.
+func (c *Cache) evictMappedView() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var oldest *View
+	for view := range c.mappedViews {
+		if view.pinCount == 0 && (oldest == nil || view.lastUseTime.Before(oldest.lastUseTime)) {
+			oldest = view
+		}
+	}
+	if oldest != nil {
+		c.removeLocked(oldest)
+		c.evictionCount.Inc()
+	}
+	return oldest != nil
+}
+
+// RemoveView removes the view of key, if there is one. Requests that use it finish normally.
+func (c *Cache) RemoveView(key Key) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if view := c.views[key]; view != nil {
+		c.removeLocked(view)
+	}
+}
+
+func (c *Cache) removeLocked(view *View) {
+	delete(c.views, view.key)
+	delete(c.mappedViews, view)
+	view.queue.removeView(view)
+	if view.pinCount == 0 {
+		view.closeTable()
+	}
+}
+
+// GetBarrierTime returns when the last successful barrier of key's view was sent, and false if there is no view.
+func (c *Cache) GetBarrierTime(key Key) (barrierTime time.Time, isResident bool) {
+	c.mutex.Lock()
+	view := c.views[key]
+	c.mutex.Unlock()
+	if view == nil {
+		return time.Time{}, false
+	}
+	view.mutex.Lock()
+	defer view.mutex.Unlock()
+	return view.barrierTime, true
+}
+
+// viewQueue is an intrusive FIFO queue.
+type viewQueue struct {
+	front, back *View
+	length      int
+	sizeBytes   int64
+}
+
+func (q *viewQueue) pushView(view *View) {
+	view.queue, view.previous = q, q.back
+	if q.back == nil {
+		q.front = view
+	} else {
+		q.back.next = view
+	}
+	q.back = view
+	q.length++
+	q.sizeBytes += view.chargedBytes
+}
+
+func (q *viewQueue) removeView(view *View) {
+	if view.previous == nil {
+		q.front = view.next
+	} else {
+		view.previous.next = view.next
+	}
+	if view.next == nil {
+		q.back = view.previous
+	} else {
+		view.next.previous = view.previous
+	}
+	view.queue, view.previous, view.next = nil, nil, nil
+	q.length--
+	q.sizeBytes -= view.chargedBytes
+}

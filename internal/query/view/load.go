@@ -1,0 +1,207 @@
+package view
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/query/admission"
+	"github.com/nerola/logvec/internal/segment"
+	"github.com/nerola/logvec/internal/table"
+)
+
+const (
+	// A load costs one unit per loadUnitBytes, so that MaxLoadCount also bounds the memory of running loads.
+	loadUnitBytes = 1 << 20
+	// maxLoadCostDivisor caps the cost of one load, so that a large one does not stop small ones.
+	maxLoadCostDivisor = 8
+	loadQueueFactor    = 4
+	loadQueueTimeout   = time.Second
+	// loadTimeout ends a load that makes no progress. A load outlives the request that started it, so that a
+	// partition that takes longer than one deadline is ready for a later request.
+	loadTimeout = 2 * time.Minute
+	// residentFractionDivisor is the share of a large segment that its index keeps in memory: about 250 of
+	// 2,100 bytes per row at 384 dimensions.
+	residentFractionDivisor = 8
+	// maxPrefetchDivisor is the share of the budget that one prefetch may take from other views.
+	maxPrefetchDivisor = 8
+	prefetchRetryDelay = 10 * time.Second
+	updateRetryDelay   = time.Second
+	// maxSwapDelay is how long a view downloads new segments before it swaps to them. Until then its queries
+	// read no object, but its mutable rows grow: by 260,000 rows at 130,000 records per second.
+	maxSwapDelay = 2 * time.Second
+	// maxDownloadCount bounds the views that copy whole segments to the disk cache after a swap.
+	maxDownloadCount = 4
+)
+
+var errPrefetchSkipped = errors.New("prefetch exceeds its share of the memory budget")
+
+// manifestLoad is a running ApplyManifest. A view has at most one.
+type manifestLoad struct {
+	manifest *collection.Manifest
+	done     chan struct{}
+	// tier and err are valid once done is closed.
+	tier Tier
+	err  error
+}
+
+func newLoadLimiter(tier Tier, maxLoadCount int) *admission.Limiter {
+	return admission.NewLimiter(admission.LimiterConfig{
+		Name: tier.String() + " loads", Capacity: maxLoadCount,
+		MaxQueueLength: loadQueueFactor * maxLoadCount, QueueTimeout: loadQueueTimeout,
+	})
+}
+
+func estimateMemoryBytes(segments []collection.Segment) (sizeBytes int64) {
+	for index := range segments {
+		if entry := &segments[index]; segment.IsSmall(entry) {
+			sizeBytes += int64(entry.Length)
+		} else {
+			sizeBytes += int64(entry.Length) / residentFractionDivisor
+		}
+	}
+	return sizeBytes
+}
+
+// admitPrefetch reports whether the view may load manifest without a query that needs it.
+func (v *View) admitPrefetch(manifest *collection.Manifest) bool {
+	budgetBytes := v.cache.config.MemoryBytes
+	allowedBytes := max(budgetBytes/maxPrefetchDivisor, budgetBytes-v.cache.GetUsage().MemoryBytes)
+	if estimateMemoryBytes(manifest.SelectSegments(v.key.Hashes)) <= allowedBytes {
+		return true
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.loadRetryTime = time.Now().Add(prefetchRetryDelay)
+	return false
+}
+
+// loadManifest waits until rows has applied manifest or a later one.
+func (v *View) loadManifest(ctx context.Context, rows *table.Table, manifest *collection.Manifest) (Tier, error) {
+	for {
+		load, isStarted := v.startLoad(rows, manifest, v.applyNow)
+		select {
+		case <-load.done:
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+		if isStarted || (load.err == nil && load.manifest.Version >= manifest.Version) {
+			return load.tier, load.err
+		}
+	}
+}
+
+// updateManifest applies manifest in the background. If another load is running, a later barrier repeats the call.
+func (v *View) updateManifest(rows *table.Table, manifest *collection.Manifest) {
+	v.mutex.Lock()
+	isDelayed := time.Now().Before(v.loadRetryTime)
+	v.mutex.Unlock()
+	if !isDelayed {
+		v.startLoad(rows, manifest, v.applyAfterDownload)
+	}
+}
+
+type applyFunc func(ctx context.Context, rows *table.Table, manifest *collection.Manifest) (Tier, error)
+
+// startLoad returns the running load, or else starts one.
+func (v *View) startLoad(rows *table.Table, manifest *collection.Manifest, apply applyFunc) (load *manifestLoad, isStarted bool) {
+	v.mutex.Lock()
+	if running := v.load; running != nil {
+		v.mutex.Unlock()
+		return running, false
+	}
+	load = &manifestLoad{manifest: manifest, done: make(chan struct{})}
+	v.load = load
+	v.mutex.Unlock()
+
+	if !v.startPinnedTask(func(ctx context.Context) {
+		loadContext, cancel := context.WithTimeout(ctx, loadTimeout)
+		defer cancel()
+		tier, err := apply(loadContext, rows, manifest)
+		if err == nil {
+			v.knownVersion.Store(uint64(manifest.Version))
+			v.startDownload(rows, manifest)
+		}
+		v.finishLoad(load, tier, err)
+	}) {
+		v.finishLoad(load, 0, errcode.Errorf(errcode.Unavailable, "query node is shutting down"))
+	}
+	return load, true
+}
+
+func (v *View) finishLoad(load *manifestLoad, tier Tier, err error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if err != nil {
+		v.loadRetryTime = time.Now().Add(updateRetryDelay)
+	}
+	v.load, load.tier, load.err = nil, tier, err
+	close(load.done)
+}
+
+// applyNow applies a manifest that a request waits for. Each tier has its own limiter, so that a load from
+// the disk cache does not wait behind the object store.
+func (v *View) applyNow(ctx context.Context, rows *table.Table, manifest *collection.Manifest) (Tier, error) {
+	config := &v.cache.config
+	segments, tier, cursor := manifest.SelectSegments(v.key.Hashes), TierDisk, rows.GetOffset()
+	for _, entry := range segments {
+		if entry.Offsets.End > cursor && !config.Blobs.ContainsRange(entry.Object, int64(entry.Position), int64(entry.Length)) {
+			tier = TierCold
+			break
+		}
+	}
+	sizeBytes := estimateMemoryBytes(segments)
+	cost := 1 + min(int(sizeBytes/loadUnitBytes), config.MaxLoadCount/maxLoadCostDivisor)
+	release, err := v.cache.loadLimiters[tier].AcquireCapacity(ctx, v.key.Collection.Tenant, cost)
+	if err != nil {
+		return tier, err
+	}
+	defer release()
+	v.reservedBytes.Store(sizeBytes)
+	defer v.reservedBytes.Store(0)
+	v.updateCharge(0)
+	return tier, v.ConvertTableError(rows.ApplyManifest(ctx, manifest))
+}
+
+// applyAfterDownload applies a manifest to a table that is serving queries. If the download fails or takes
+// too long, the table swaps without it, and queries fetch the blocks that they lack.
+func (v *View) applyAfterDownload(ctx context.Context, rows *table.Table, manifest *collection.Manifest) (Tier, error) {
+	downloadContext, cancel := context.WithTimeout(ctx, maxSwapDelay)
+	defer cancel()
+	err := rows.PrefetchAndApplyManifest(downloadContext, manifest)
+	if err != nil {
+		err = rows.ApplyManifest(ctx, manifest)
+	}
+	return TierCold, v.ConvertTableError(err)
+}
+
+// startDownload copies the rest of the table's large segments to the disk cache, so that searches stop
+// reading the object store. It replaces the download of the previous manifest, and does not pin the view.
+func (v *View) startDownload(rows *table.Table, manifest *collection.Manifest) {
+	if !slices.ContainsFunc(manifest.SelectSegments(v.key.Hashes), func(entry collection.Segment) bool { return !segment.IsSmall(&entry) }) {
+		return
+	}
+	v.cache.markMapped(v)
+	ctx, cancel := context.WithCancel(v.cache.ctx)
+	v.mutex.Lock()
+	if v.cancelDownload != nil {
+		v.cancelDownload()
+	}
+	v.cancelDownload = cancel
+	v.mutex.Unlock()
+	v.cache.StartTask(func(context.Context) {
+		defer cancel()
+		select {
+		case v.cache.downloadSlots <- struct{}{}:
+			defer func() { <-v.cache.downloadSlots }()
+		case <-ctx.Done():
+			return
+		}
+		if err := rows.Prefetch(ctx); err != nil && ctx.Err() == nil {
+			v.cache.config.Logger.Warn("segment download failed", "collection_id", v.key.Collection.ID, "error", err)
+		}
+	})
+}

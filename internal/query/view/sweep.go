@@ -1,0 +1,70 @@
+package view
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/collection"
+)
+
+const (
+	// maxIdleDuration bounds how long an unused view keeps deleted records, or a partition that moved to
+	// another node, in memory.
+	maxIdleDuration = time.Hour
+	sweepBatchSize  = 1024
+)
+
+func (c *Cache) runSweeper(ctx context.Context) {
+	ticker := time.NewTicker(c.config.SweepInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			c.sweepViews(ctx)
+		}
+	}
+}
+
+// sweepViews removes the views of deleted collections. A view that was used during the last interval is
+// skipped, because its own barrier detects a deletion. The work is proportional to the cache, not to the cluster.
+func (c *Cache) sweepViews(ctx context.Context) {
+	for keys := range slices.Chunk(c.collectIdleKeys(), sweepBatchSize) {
+		references := make([]collection.Reference, len(keys))
+		for index, key := range keys {
+			references[index] = key.Collection
+		}
+		descriptions, err := c.config.Shards.DescribeCollections(ctx, references)
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			c.config.Logger.Warn("check for deleted collections failed", "view_count", len(keys), "error", err)
+			continue
+		}
+		for index, description := range descriptions {
+			if !description.Exists {
+				c.RemoveView(keys[index])
+			}
+		}
+	}
+}
+
+// collectIdleKeys removes the views that were unused for maxIdleDuration, and returns the keys of the
+// others that were unused for one interval.
+func (c *Cache) collectIdleKeys() []Key {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	var keys []Key
+	for key, view := range c.views {
+		if idleDuration := now.Sub(view.lastUseTime); idleDuration >= maxIdleDuration {
+			c.removeLocked(view)
+		} else if idleDuration >= c.config.SweepInterval {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}

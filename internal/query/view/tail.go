@@ -1,0 +1,118 @@
+package view
+
+import (
+	"context"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/table"
+)
+
+const (
+	// firstPageBytes bounds a barrier reply, which shares its connection with other barriers. Later pages
+	// use the bulk connection.
+	firstPageBytes = 1 << 20
+	// maxReplayRecordCount is how far a view may be behind the manifest and still replay the log. Further
+	// behind, it is cheaper to open the indexed segments than to encode their rows again.
+	maxReplayRecordCount = 32768
+)
+
+// readLog sends a barrier and folds the log up to its head. partitionBits is from the previous barrier.
+func (v *View) readLog(ctx context.Context, partitionBits uint8, isPrefetch bool) (State, error) {
+	if v.GetServingBits() > 0 && v.table.Load() != nil {
+		v.closeTable()
+	}
+	isStale := v.isManifestStale.Swap(false)
+	request := shard.TailRequest{Reference: v.key.Collection, Hashes: v.key.Hashes, MaxBytes: firstPageBytes}
+	rows := v.table.Load()
+	if rows != nil {
+		request.Cursor = rows.GetOffset()
+		if !isStale {
+			request.KnownVersion = collection.ManifestVersion(v.knownVersion.Load())
+		}
+	} else if partitionBits > v.key.Hashes.Bits {
+		request.OmitBatches, request.OmitManifest = true, true
+	}
+	tail, err := v.cache.config.Shards.ReadTail(ctx, request)
+	if err != nil {
+		return State{}, err
+	}
+
+	state := State{HeadOffset: tail.HeadOffset}
+	for {
+		state.PartitionBits = tail.PartitionBits
+		needsSegments := tail.Manifest != nil && (isStale || shouldSkipToManifest(&tail, request.Cursor))
+		// A table that was serving before a split continues from the log alone, until the new partitions
+		// are ready. It cannot use their segments.
+		isSplit := tail.PartitionBits > v.key.Hashes.Bits
+		if isSplit && (rows == nil || needsSegments) {
+			v.closeTable()
+			return state, nil
+		}
+		if rows == nil {
+			if isPrefetch && needsSegments && !v.admitPrefetch(tail.Manifest) {
+				return State{}, errPrefetchSkipped
+			}
+			rows, state.Tier = v.createTable(&tail), TierDisk
+			v.table.Store(rows)
+		}
+		if needsSegments {
+			tier, err := v.loadManifest(ctx, rows, tail.Manifest)
+			if err != nil {
+				return State{}, err
+			}
+			state.Tier, isStale = max(state.Tier, tier), false
+		}
+		if len(tail.Batches) > 0 {
+			if err := rows.ApplyBatches(ctx, tail.Offsets.Start, tail.Batches); err != nil {
+				return State{}, v.ConvertTableError(err)
+			}
+		}
+		// The manifest is applied only once the log is folded up to it, so that the table sees every
+		// delete by filter and can report its count.
+		cursor := rows.GetOffset()
+		if tail.Manifest != nil && cursor >= tail.CompactedOffset {
+			if isSplit || needsSegments || !rows.NeedsManifest(tail.Manifest) {
+				v.knownVersion.Store(uint64(tail.Version))
+			} else {
+				v.updateManifest(rows, tail.Manifest)
+			}
+		}
+		if cursor >= state.HeadOffset {
+			state.Table = rows
+			return state, nil
+		}
+		if cursor <= request.Cursor {
+			return State{}, errcode.Errorf(errcode.Internal, "read log of collection %v: no progress at cursor=%d, head_offset=%d",
+				v.key.Collection.ID, cursor, state.HeadOffset)
+		}
+		v.updateCharge(0)
+		request.Cursor, request.KnownVersion = cursor, collection.ManifestVersion(v.knownVersion.Load())
+		request.MaxBytes, request.IsBulk = 0, true
+		if tail, err = v.cache.config.Shards.ReadTail(ctx, request); err != nil {
+			return State{}, err
+		}
+	}
+}
+
+// shouldSkipToManifest reports whether a view at cursor loads segments instead of replaying the log. An
+// empty view reads a young collection from the log, without any object, if one page reaches the manifest.
+func shouldSkipToManifest(tail *shard.Tail, cursor collection.Offset) bool {
+	if cursor == 0 {
+		return tail.IsReset || tail.Offsets.End < tail.CompactedOffset
+	}
+	return tail.IsReset || tail.Offsets.End+maxReplayRecordCount < tail.CompactedOffset
+}
+
+func (v *View) createTable(tail *shard.Tail) *table.Table {
+	config := table.Config{
+		Space: tail.Space, Dimension: tail.Dimension, Hashes: v.key.Hashes,
+		Fetcher: table.CacheFetcher{Cache: v.cache.config.Blobs}, Searcher: v.cache.config.Searcher,
+	}
+	if v.key.Hashes.Bits > 0 {
+		config.HistoryDuration = statemachine.RequestTimeout
+	}
+	return table.New(config)
+}

@@ -1,0 +1,229 @@
+package view
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/table"
+)
+
+// Tier is the slowest storage tier that an answer had to read.
+type Tier uint8
+
+const (
+	// TierWarm means that the view was in memory. The log tail does not count.
+	TierWarm Tier = iota
+	// TierDisk means that the view was loaded from the disk cache or the log.
+	TierDisk
+	// TierCold means that the view was loaded from the object store.
+	TierCold
+	// TierCount is the number of tiers.
+	TierCount
+)
+
+func (t Tier) String() string { return [...]string{"warm", "disk", "cold"}[t] }
+
+// State is the result of a barrier.
+type State struct {
+	// Table holds at least [0, HeadOffset). It is nil if the view's hash range is split into narrower
+	// partitions, and the view has stopped serving it.
+	Table         *table.Table
+	HeadOffset    collection.Offset
+	PartitionBits uint8
+	Tier          Tier
+}
+
+// View is the cached state of one hash range of a collection. It has at most one barrier in flight.
+// Requests that arrive meanwhile share the next one, so that no part of the log is transferred twice.
+type View struct {
+	cache *Cache
+	key   Key
+	residency
+
+	// table is replaced only by the goroutine that runs a barrier, or once the view is removed and unpinned.
+	table atomic.Pointer[table.Table]
+	// reservedBytes is the expected size of a table that is loading.
+	reservedBytes atomic.Int64
+	// knownVersion is the newest manifest that the table has applied or does not need.
+	knownVersion atomic.Uint64
+	// isManifestStale makes the next barrier apply the current manifest before it returns.
+	isManifestStale atomic.Bool
+	servingBits     atomic.Uint32
+	isSplitting     atomic.Bool
+
+	mutex sync.Mutex // guards the fields below; acquired after the Cache's mutex
+	// Barriers are numbered from 1. state and barrierErr are the result of barrier finishedNumber.
+	sentNumber, finishedNumber uint64
+	state                      State
+	barrierErr                 error
+	barrierTime                time.Time
+	isBarrierRunning           bool
+	// barrierDone is created by the first request that waits for the running barrier.
+	barrierDone chan struct{}
+	load        *manifestLoad
+	// loadRetryTime delays background loads after a failure, or after a prefetch that did not fit.
+	loadRetryTime  time.Time
+	cancelDownload context.CancelFunc
+}
+
+// GetKey returns the view's key.
+func (v *View) GetKey() Key { return v.key }
+
+// Synchronize returns a state that reflects every write acknowledged before the call. It returns
+// errcode.NotFound only if the collection does not exist under the key's tenant and database.
+func (v *View) Synchronize(ctx context.Context) (State, error) {
+	v.mutex.Lock()
+	arrivalNumber := v.sentNumber
+	var tier Tier
+	for v.isBarrierRunning && v.finishedNumber <= arrivalNumber {
+		if err := v.waitForBarrierLocked(ctx); err != nil {
+			v.mutex.Unlock()
+			return State{}, err
+		}
+		if v.finishedNumber >= arrivalNumber {
+			tier = max(tier, v.state.Tier)
+		}
+	}
+	state, err := v.state, v.barrierErr
+	if v.finishedNumber > arrivalNumber {
+		v.mutex.Unlock()
+	} else {
+		state, err = v.runBarrierAndUnlock(ctx, false)
+	}
+	state.Tier = max(state.Tier, tier)
+	return state, err
+}
+
+// Refresh is Synchronize for a prefetch. It does not load a table that would displace much of the cache.
+func (v *View) Refresh(ctx context.Context) (State, error) {
+	v.mutex.Lock()
+	for v.isBarrierRunning {
+		if err := v.waitForBarrierLocked(ctx); err != nil {
+			v.mutex.Unlock()
+			return State{}, err
+		}
+	}
+	if v.table.Load() == nil && time.Now().Before(v.loadRetryTime) {
+		v.mutex.Unlock()
+		return State{}, errPrefetchSkipped
+	}
+	return v.runBarrierAndUnlock(ctx, true)
+}
+
+// AdvanceToOffset returns a state that holds at least [0, offset), where offset came from a barrier that
+// the caller took for the same tenant and database. Logged records are immutable, so a table that already
+// holds them needs no barrier. Only Table and Tier are valid in the result.
+func (v *View) AdvanceToOffset(ctx context.Context, offset collection.Offset) (State, error) {
+	if rows := v.table.Load(); rows != nil && rows.GetOffset() >= offset && !v.isManifestStale.Load() {
+		return State{Table: rows}, nil
+	}
+	return v.Synchronize(ctx)
+}
+
+func (v *View) waitForBarrierLocked(ctx context.Context) error {
+	if v.barrierDone == nil {
+		v.barrierDone = make(chan struct{})
+	}
+	done := v.barrierDone
+	v.mutex.Unlock()
+	defer v.mutex.Lock()
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// runBarrierAndUnlock runs the next barrier on the calling goroutine.
+func (v *View) runBarrierAndUnlock(ctx context.Context, isPrefetch bool) (State, error) {
+	v.isBarrierRunning = true
+	v.sentNumber++
+	previous := v.state
+	v.mutex.Unlock()
+
+	startTime := time.Now()
+	state, err := v.readLog(ctx, previous.PartitionBits, isPrefetch)
+	if errcode.GetCode(err) == errcode.NotFound {
+		v.cache.RemoveView(v.key)
+	}
+
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	// A failure that is due to this caller's context or priority is not the answer for other requests.
+	if err == nil {
+		v.finishedNumber, v.state, v.barrierErr, v.barrierTime = v.sentNumber, state, nil, startTime
+	} else if ctx.Err() == nil && !isPrefetch {
+		v.finishedNumber, v.barrierErr = v.sentNumber, err
+	}
+	v.isBarrierRunning = false
+	if v.barrierDone != nil {
+		close(v.barrierDone)
+		v.barrierDone = nil
+	}
+	return state, err
+}
+
+// ConvertTableError returns errcode.Truncated for an error of the view's table that a retry from a new
+// barrier can resolve, and any other error unchanged. After a missing object or a bad checksum, that barrier
+// applies the current manifest. After a full disk cache, another view has released its files.
+func (v *View) ConvertTableError(err error) error {
+	switch code := errcode.GetCode(err); {
+	case code == errcode.NotFound || code == errcode.Corruption:
+		v.isManifestStale.Store(true)
+	case code == errcode.Overloaded && v.cache.evictMappedView():
+	case errors.Is(err, table.ErrClosed) || errors.Is(err, table.ErrOffsetNotRetained):
+	default:
+		return err
+	}
+	return errcode.Errorf(errcode.Truncated, "read collection %v: %v", v.key.Collection.ID, err)
+}
+
+// GetServingBits returns the partition bits with which a root view's queries are scattered. They trail the
+// manifest's while the owners of new partitions load them.
+func (v *View) GetServingBits() uint8 { return uint8(v.servingBits.Load()) }
+
+// RaiseServingBits switches a root view to narrower partitions. Its next barrier releases its own table.
+func (v *View) RaiseServingBits(partitionBits uint8) {
+	for current := v.servingBits.Load(); current < uint32(partitionBits); current = v.servingBits.Load() {
+		v.servingBits.CompareAndSwap(current, uint32(partitionBits))
+	}
+}
+
+// StartSplit runs prepare in the background, unless an earlier call is still running.
+func (v *View) StartSplit(prepare func(ctx context.Context)) {
+	if v.isSplitting.CompareAndSwap(false, true) {
+		v.startPinnedTask(func(ctx context.Context) {
+			defer v.isSplitting.Store(false)
+			prepare(ctx)
+		})
+	}
+}
+
+func (v *View) startPinnedTask(task func(ctx context.Context)) bool {
+	v.updateCharge(1)
+	isStarted := v.cache.StartTask(func(ctx context.Context) {
+		defer v.Release()
+		task(ctx)
+	})
+	if !isStarted {
+		v.Release()
+	}
+	return isStarted
+}
+
+func (v *View) closeTable() {
+	if rows := v.table.Swap(nil); rows != nil {
+		rows.Close()
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.cancelDownload != nil {
+		v.cancelDownload()
+	}
+}
