@@ -1,0 +1,195 @@
+package compactor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/record"
+	"github.com/nerola/logvec/internal/segment"
+	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/table"
+)
+
+// segmentPlan is one output segment of a task.
+type segmentPlan struct {
+	input      *shard.Input
+	inputIndex int
+	hashes     collection.HashRange
+}
+
+// planSegments returns one segment per partition of each task that can run. A task has several partitions
+// if it is an indexed flush, or if the collection split after it was planned.
+func planSegments(inputs []shard.Input) []segmentPlan {
+	var plans []segmentPlan
+	for inputIndex := range inputs {
+		input := &inputs[inputIndex]
+		switch {
+		case input.Err != nil:
+		case input.Kind == shard.TaskFlushDelta || input.Kind == shard.TaskCopy:
+			plans = append(plans, segmentPlan{input, inputIndex, input.Hashes})
+		default:
+			extraBits := input.Manifest.PartitionBits - input.Hashes.Bits
+			for index := range uint32(1) << extraBits {
+				hashes := collection.HashRange{Prefix: input.Hashes.Prefix<<extraBits + index, Bits: input.Manifest.PartitionBits}
+				plans = append(plans, segmentPlan{input, inputIndex, hashes})
+			}
+		}
+	}
+	return plans
+}
+
+// selectSegments returns the partition's segments from the oldest through the last that the output
+// replaces, and the index of the first that it replaces.
+func (p *segmentPlan) selectSegments() (segments []collection.Segment, firstReplaced int) {
+	input := p.input
+	segments = slices.DeleteFunc(input.Manifest.SelectSegments(p.hashes), func(entry collection.Segment) bool {
+		return entry.Offsets.End > input.Offsets.End
+	})
+	replacesDeltas := input.Kind == shard.TaskFlushIndexed && input.Offsets.Start == input.Manifest.CompactedOffset
+	for index, entry := range segments {
+		if entry.Offsets.Start >= input.Offsets.Start || (replacesDeltas && entry.Kind == collection.SegmentDelta) {
+			return segments, index
+		}
+	}
+	return segments, len(segments)
+}
+
+// writeSegment returns an entry without Object and Position.
+func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, output io.Writer) (entry collection.Segment, err error) {
+	input := p.input
+	segments, firstReplaced := p.selectSegments()
+	replaced := segments[firstReplaced:]
+	startOffset := input.Offsets.Start
+	if len(replaced) > 0 {
+		startOffset = replaced[0].Offsets.Start
+	} else if !input.IsFlush() {
+		return entry, errcode.Errorf(errcode.Internal, "collection_id=%s has no segment in offsets=%v", input.ID, input.Offsets)
+	}
+	switch input.Kind {
+	case shard.TaskFlushDelta:
+		entry, err = segment.WriteDelta(output, startOffset, input.Batches)
+	case shard.TaskFlushIndexed, shard.TaskMerge:
+		entry, err = table.Compact(ctx, &table.Compaction{
+			Config:   table.Config{Space: input.Space, Dimension: input.Dimension, Hashes: p.hashes, Fetcher: fetcher},
+			Segments: segments, Batches: input.Batches, BatchOffset: input.Manifest.CompactedOffset, StartOffset: startOffset,
+		}, output)
+	case shard.TaskConcatenate:
+		entry, err = concatenateDeltas(ctx, fetcher, replaced, p.hashes, output)
+	case shard.TaskCopy:
+		var data []byte
+		entry = replaced[0]
+		if data, err = readSegment(ctx, fetcher, &entry); err == nil {
+			_, err = output.Write(data)
+		}
+	default:
+		err = errcode.Errorf(errcode.Internal, "unknown task kind=%d", input.Kind)
+	}
+	if err != nil {
+		return entry, fmt.Errorf("write segment: collection_id=%s kind=%d offsets=%v: %w", input.ID, input.Kind, input.Offsets, err)
+	}
+	entry.Hashes = p.hashes
+	return entry, nil
+}
+
+func readSegment(ctx context.Context, fetcher table.Fetcher, entry *collection.Segment) ([]byte, error) {
+	return fetcher.ReadRange(ctx, entry.Object, int64(entry.Position), int64(entry.Length),
+		func(data []byte) error { return segment.Verify(entry, data) })
+}
+
+func concatenateDeltas(
+	ctx context.Context, fetcher table.Fetcher, deltas []collection.Segment, hashes collection.HashRange, output io.Writer,
+) (collection.Segment, error) {
+	var joined []byte
+	for index := range deltas {
+		data, err := readSegment(ctx, fetcher, &deltas[index])
+		if err == nil {
+			data, err = segment.ReadDelta(&deltas[index], data)
+		}
+		if err == nil {
+			joined, err = record.FilterBatches(joined, data, hashes)
+		}
+		if err != nil {
+			return collection.Segment{}, err
+		}
+	}
+	return segment.WriteDelta(output, deltas[0].Offsets.Start, joined)
+}
+
+// writePack writes all segments into one blob. A task that fails has no output, and does not affect the others.
+func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
+	object := r.getObjectID(0)
+	pack := objectstore.NewBlobWriter(ctx, r.config.Store, object.FormatKey())
+	for _, plan := range planSegments(r.job.Inputs) {
+		if plan.input.Err != nil || ctx.Err() != nil {
+			continue
+		}
+		position := pack.GetSize()
+		entry, err := plan.writeSegment(ctx, fetcher, pack)
+		entry.Object, entry.Position = object, uint64(position)
+		segments := &r.output.Segments[plan.inputIndex]
+		if *segments = append(*segments, entry); err != nil {
+			*segments, plan.input.Err = nil, err
+		}
+	}
+	if pack.GetSize() > 0 {
+		r.output.BlobSizes = []uint64{uint64(pack.GetSize())}
+	}
+	if err := pack.Close(); err != nil {
+		return fmt.Errorf("upload pack: key=%s: %w", object.FormatKey(), err)
+	}
+	r.logTaskFailures()
+	return nil
+}
+
+// writeBlobs streams each segment into its own blob, in parallel. Any failure fails the job, so that the
+// revocation deletes partial uploads.
+func (r *jobRun) writeBlobs(ctx context.Context, fetcher table.Fetcher) error {
+	plans := planSegments(r.job.Inputs)
+	entries := make([]collection.Segment, len(plans))
+	r.output.BlobSizes = make([]uint64, len(plans))
+	group, ctx := errgroup.WithContext(ctx)
+	// A segment also waits for its upload, so twice the cores keeps them busy.
+	group.SetLimit(2 * r.config.Concurrency)
+	for sequence, plan := range plans {
+		group.Go(func() error {
+			object := r.getObjectID(sequence)
+			blob := objectstore.NewBlobWriter(ctx, r.config.Store, object.FormatKey())
+			entry, err := plan.writeSegment(ctx, fetcher, blob)
+			entry.Object, entry.Position = object, 0
+			entries[sequence], r.output.BlobSizes[sequence] = entry, uint64(blob.GetSize())
+			return errors.Join(err, blob.Close())
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for sequence, plan := range plans {
+		r.output.Segments[plan.inputIndex] = append(r.output.Segments[plan.inputIndex], entries[sequence])
+	}
+	r.logTaskFailures()
+	return nil
+}
+
+// logTaskFailures writes one line per job. A deleted collection is not a failure.
+func (r *jobRun) logTaskFailures() {
+	var firstError error
+	failedCount := 0
+	for index := range r.job.Inputs {
+		if err := r.job.Inputs[index].Err; err != nil && errcode.GetCode(err) != errcode.Fenced {
+			if failedCount++; firstError == nil {
+				firstError = err
+			}
+		}
+	}
+	if failedCount > 0 {
+		r.config.Logger.Warn("tasks failed", "shard", r.job.Shard, "epoch", r.job.Epoch, "failed_count", failedCount, "first_error", firstError)
+	}
+}

@@ -1,0 +1,182 @@
+package compactor
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/shard"
+)
+
+const (
+	// A job that runs this long is stuck, although it still renews its lease.
+	flushTimeout = 2 * time.Minute
+	mergeTimeout = 2 * time.Hour
+	// cleanupTimeout bounds the revocation of a failed job, and so the duration of Close.
+	cleanupTimeout = time.Second
+	// renewalsPerLease lets a few renewals be lost.
+	renewalsPerLease = 5
+	// maxCommitRetryDelay bounds the exponential backoff of a commit, each attempt of which is a log entry.
+	maxCommitRetryDelay = 100 * time.Millisecond
+	deletionConcurrency = 16
+)
+
+// jobRun is the state of one running job.
+type jobRun struct {
+	*Compactor
+	job      *shard.Job
+	output   shard.JobOutput
+	isPaused atomic.Bool
+}
+
+// runJob reports whether the job committed.
+func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
+	startTime, timeout := time.Now(), mergeTimeout
+	if job.Class == shard.ClassFlush {
+		timeout = flushTimeout
+	}
+	ctx, cancel := context.WithTimeout(parent, timeout)
+	defer cancel()
+	ctx, abort := context.WithCancelCause(ctx)
+	run := &jobRun{Compactor: c, job: job}
+	var renewal sync.WaitGroup
+	renewal.Go(func() { run.renewLease(ctx, abort) })
+	result, err := run.executeSteps(ctx)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	abort(nil)
+	renewal.Wait()
+
+	c.metrics.recordJob(job, &run.output, result, err, time.Since(startTime))
+	if err != nil {
+		if parent.Err() == nil {
+			c.config.Logger.Warn("job failed", "shard", job.Shard, "epoch", job.Epoch, "class", job.Class, "error", err)
+		}
+		run.abandonJob(parent, errcode.GetCode(err) == errcode.Fenced)
+	}
+	return err == nil
+}
+
+func (r *jobRun) reachStep(step Step) {
+	if r.config.OnStep != nil {
+		r.isPaused.Store(true)
+		r.config.OnStep(step, r.job)
+		r.isPaused.Store(false)
+	}
+}
+
+func (r *jobRun) renewLease(ctx context.Context, abort context.CancelCauseFunc) {
+	for sleepFor(ctx, r.job.LeaseDuration/renewalsPerLease) {
+		if r.isPaused.Load() {
+			continue
+		}
+		if err := r.shards.RenewJob(ctx, r.job); errcode.GetCode(err) == errcode.Fenced {
+			abort(err)
+		}
+	}
+}
+
+func (r *jobRun) executeSteps(ctx context.Context) (shard.CommitResult, error) {
+	r.reachStep(StepAcquired)
+	if err := r.readInputs(ctx); err != nil {
+		return shard.CommitResult{}, fmt.Errorf("read inputs: %w", err)
+	}
+	fetcher := r.prefetchSegments(ctx)
+	r.reachStep(StepRead)
+
+	r.output.Segments = make([][]collection.Segment, len(r.job.Inputs))
+	var err error
+	switch r.job.Class {
+	case shard.ClassFlush, shard.ClassPackMerge:
+		err = r.writePack(ctx, fetcher)
+	case shard.ClassDelete:
+		err = r.deleteObjects(ctx)
+	default:
+		err = r.writeBlobs(ctx, fetcher)
+	}
+	if err != nil {
+		return shard.CommitResult{}, err
+	}
+	r.reachStep(StepUploaded)
+
+	result, err := r.commitJob(ctx)
+	if err == nil {
+		r.reachStep(StepCommitted)
+	}
+	return result, err
+}
+
+func (r *jobRun) readInputs(ctx context.Context) error {
+	for attempt := 1; ; attempt++ {
+		if err := r.shards.ReadJob(ctx, r.job); err != nil {
+			return err
+		}
+		if err := r.shards.ReadJobLog(ctx, r.job); err != nil {
+			return err
+		}
+		// A flush also reads the ranges of the flushes before it. Once they commit, the log may drop those
+		// ranges, and the new manifest has them.
+		isBehind := r.job.Class == shard.ClassDrain && errcode.GetCode(r.job.Inputs[0].Err) == errcode.Truncated
+		if !isBehind || attempt == 3 {
+			return nil
+		}
+	}
+}
+
+// commitJob repeats the commit until its outcome is known. The shard returns the first result to a repetition.
+func (r *jobRun) commitJob(ctx context.Context) (shard.CommitResult, error) {
+	for delay := maxCommitRetryDelay / 16; ; delay = min(2*delay, maxCommitRetryDelay) {
+		r.reachStep(StepBeforeCommit)
+		result, err := r.shards.CommitJob(ctx, r.job, &r.output)
+		code := errcode.GetCode(err)
+		isRetryable := code == errcode.Overloaded || code == errcode.Unavailable || code == errcode.UnknownOutcome
+		if !isRetryable || !sleepFor(ctx, delay) {
+			return result, err
+		}
+	}
+}
+
+// abandonJob never deletes an upload itself, because an earlier commit attempt may have succeeded. If
+// these requests fail, the lease and the sweep have the same effect.
+func (r *jobRun) abandonJob(parent context.Context, isFenced bool) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(parent), cleanupTimeout)
+	defer cancel()
+	err := r.shards.RevokeJob(ctx, r.job)
+	if err == nil && isFenced && len(r.output.BlobSizes) > 0 {
+		// The job was revoked earlier, so its prefix may have been deleted before these uploads arrived.
+		objects := make([]collection.ObjectID, len(r.output.BlobSizes))
+		for sequence := range objects {
+			objects[sequence] = r.getObjectID(sequence)
+		}
+		_, err = r.shards.QueueOrphans(ctx, r.job.Shard, objects)
+	}
+	if err != nil {
+		r.config.Logger.Debug("cleanup failed", "shard", r.job.Shard, "epoch", r.job.Epoch, "error", err)
+	}
+}
+
+func (r *jobRun) getObjectID(sequence int) collection.ObjectID {
+	return collection.ObjectID{Epoch: r.job.Epoch, Shard: uint32(r.job.Shard), Sequence: uint32(sequence)}
+}
+
+func (r *jobRun) deleteObjects(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(deletionConcurrency)
+	for _, deletion := range r.job.Deletions {
+		group.Go(func() error {
+			if deletion.IsPrefix {
+				return objectstore.DeletePrefix(ctx, r.config.Store, deletion.Key)
+			}
+			return objectstore.DeleteBlob(ctx, r.config.Store, deletion.Key, deletion.Size)
+		})
+	}
+	return group.Wait()
+}

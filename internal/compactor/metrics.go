@@ -1,0 +1,63 @@
+package compactor
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/shard"
+)
+
+type metrics struct {
+	jobs, tasks, writtenBytes *prometheus.CounterVec
+	jobSeconds                *prometheus.HistogramVec
+	logReadBytes, orphans     prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	return &metrics{
+		jobs: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "logvec_compactor_jobs_total", Help: "Ended jobs, by class and outcome: committed, fenced or failed.",
+		}, []string{"class", "outcome"}),
+		tasks: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "logvec_compactor_tasks_total", Help: "Tasks of committed jobs, by class and outcome: accepted or rejected.",
+		}, []string{"class", "outcome"}),
+		writtenBytes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "logvec_compactor_written_bytes_total", Help: "Bytes of committed blobs, by class.",
+		}, []string{"class"}),
+		jobSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "logvec_compactor_job_seconds", Help: "Duration of committed jobs, by class.", Buckets: prometheus.ExponentialBuckets(0.025, 2, 14),
+		}, []string{"class"}),
+		logReadBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "logvec_compactor_log_read_bytes_total", Help: "Log bytes read by committed jobs.",
+		}),
+		orphans: factory.NewCounter(prometheus.CounterOpts{
+			Name: "logvec_compactor_orphans_total", Help: "Blobs that the sweep found and a shard queued for deletion.",
+		}),
+	}
+}
+
+func (m *metrics) recordJob(job *shard.Job, output *shard.JobOutput, result shard.CommitResult, err error, duration time.Duration) {
+	class := job.Class.String()
+	switch {
+	case errcode.GetCode(err) == errcode.Fenced:
+		m.jobs.WithLabelValues(class, "fenced").Inc()
+		return
+	case err != nil:
+		m.jobs.WithLabelValues(class, "failed").Inc()
+		return
+	}
+	m.jobs.WithLabelValues(class, "committed").Inc()
+	m.jobSeconds.WithLabelValues(class).Observe(duration.Seconds())
+	m.tasks.WithLabelValues(class, "accepted").Add(float64(result.AcceptedCount))
+	m.tasks.WithLabelValues(class, "rejected").Add(float64(result.RejectedCount))
+	for _, size := range output.BlobSizes {
+		m.writtenBytes.WithLabelValues(class).Add(float64(size))
+	}
+	for index := range job.Inputs {
+		m.logReadBytes.Add(float64(len(job.Inputs[index].Batches)))
+	}
+}
