@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"runtime"
 	"sync"
@@ -42,8 +43,9 @@ type Recorder struct {
 	lastWriter atomic.Uint32
 	names      []*collectionName
 
-	mutex  sync.Mutex // guards result
-	result Result
+	mutex               sync.Mutex // guards the fields below
+	result              Result
+	slowestRecentAnswer time.Duration
 }
 
 // Result summarizes a checked history.
@@ -114,7 +116,8 @@ func (r *Recorder) recordOperation(log *operationLog, op *operation, send func()
 	}
 	r.mutex.Lock()
 	if r.result.Outcomes[label]++; label != "connection" {
-		r.result.SlowestAnswer = max(r.result.SlowestAnswer, time.Duration(op.endTime-op.startTime))
+		r.slowestRecentAnswer = max(r.slowestRecentAnswer, time.Duration(op.endTime-op.startTime))
+		r.result.SlowestAnswer = max(r.result.SlowestAnswer, r.slowestRecentAnswer)
 	}
 	r.mutex.Unlock()
 	if op.outcome <= outcomeNotFound || op.outcome != outcomeRejected && op.kind.isRecordWrite() {
@@ -134,13 +137,13 @@ func (l *operationLog) getLength() int {
 	return len(l.operations)
 }
 
-// TakeProgress returns the outcomes and the slowest answer since its previous call. They are then missing from the result of Check.
+// TakeProgress returns the outcomes so far, and the slowest answer since its previous call.
 func (r *Recorder) TakeProgress() (map[string]int, time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	outcomes, slowestAnswer := r.result.Outcomes, r.result.SlowestAnswer
-	r.result.Outcomes, r.result.SlowestAnswer = map[string]int{}, 0
-	return outcomes, slowestAnswer
+	slowestAnswer := r.slowestRecentAnswer
+	r.slowestRecentAnswer = 0
+	return maps.Clone(r.result.Outcomes), slowestAnswer
 }
 
 // Check verifies every group and name.
