@@ -73,7 +73,7 @@ func (s *Service) executeCollection(ctx context.Context, root *view.View, op *op
 	if partitionBits := s.selectPartitionBits(root, &state); partitionBits == 0 {
 		answered, err = s.readTable(ctx, root, state.Table, op)
 	} else {
-		answered, err = s.coordinateOperation(ctx, op, partitionBits, state.HeadOffset)
+		answered, err = s.coordinateOperation(ctx, op, partitionBits, state.Snapshot)
 		if errcode.GetCode(err) == errcode.Fenced {
 			root.RaiseServingBits(state.PartitionBits)
 		}
@@ -83,7 +83,7 @@ func (s *Service) executeCollection(ctx context.Context, root *view.View, op *op
 }
 
 func (s *Service) executePartition(ctx context.Context, partition *view.View, op *operation) (answer, error) {
-	state, err := partition.AdvanceToOffset(ctx, op.atOffset)
+	state, err := partition.AdvanceToSnapshot(ctx, &op.snapshot)
 	if err != nil {
 		return answer{}, err
 	}
@@ -117,7 +117,9 @@ func estimateScanCost(op *operation, tableBytes int64) int {
 
 // readTable answers op from rows, the table of cached.
 func (s *Service) readTable(ctx context.Context, cached *view.View, rows *table.Table, op *operation) (answered answer, err error) {
-	selector := table.Selector{IDs: op.IDs, InsertionOffsets: op.insertionOffsets, AtOffset: op.atOffset, HasOffset: op.key.Hashes.Bits > 0}
+	selector := table.Selector{
+		IDs: op.IDs, InsertionOffsets: op.insertionOffsets, AtOffset: op.snapshot.HeadOffset, HasOffset: op.key.Hashes.Bits > 0,
+	}
 	if selector.Filter, err = filter.Decode(op.Filter); err != nil {
 		return answer{}, errcode.Errorf(errcode.InvalidArgument, "decode filter: %v", err)
 	}

@@ -33,9 +33,9 @@ const (
 // operation is a read of a collection or of one partition. It has no effect, so it may be repeated on any node.
 type operation struct {
 	kind operationKind
-	// key has the zero Hashes for the whole collection. A partition answers at atOffset.
+	// key has the zero Hashes for the whole collection. A partition answers at snapshot.HeadOffset.
 	key      view.Key
-	atOffset collection.Offset
+	snapshot view.Snapshot
 	Selector
 	insertionOffsets collection.OffsetRange
 	vectors          [][]float32
@@ -55,14 +55,19 @@ type answer struct {
 // appendOperation appends:
 //
 //	uint8 kind, uint8 include, the view key
-//	uvarints: atOffset, insertion start and end, deleteOffset, skipCount, limit + 1
+//	the snapshot: uvarint head offset, manifest version and batch offset; length-prefixed batches
+//	uvarints: insertion start and end, deleteOffset, skipCount, limit + 1
 //	length-prefixed filter
 //	bool has IDs, uvarint count, length-prefixed IDs
 //	uvarint count, length-prefixed float32 vectors
 func appendOperation(destination []byte, op *operation) []byte {
 	destination = view.AppendKey(append(destination, byte(op.kind), byte(op.include)), &op.key)
+	for _, value := range [...]uint64{uint64(op.snapshot.HeadOffset), uint64(op.snapshot.Version), uint64(op.snapshot.BatchOffset)} {
+		destination = wire.AppendUvarint(destination, value)
+	}
+	destination = wire.AppendBytes(destination, op.snapshot.Batches)
 	for _, value := range [...]uint64{
-		uint64(op.atOffset), uint64(op.insertionOffsets.Start), uint64(op.insertionOffsets.End), uint64(op.deleteOffset),
+		uint64(op.insertionOffsets.Start), uint64(op.insertionOffsets.End), uint64(op.deleteOffset),
 		uint64(op.skipCount), uint64(op.limit + 1),
 	} {
 		destination = wire.AppendUvarint(destination, value)
@@ -88,9 +93,12 @@ func decodeOperation(body []byte) (operation, error) {
 	readOffset := func() collection.Offset { return collection.Offset(reader.ReadUvarint()) }
 	op := operation{
 		kind: operationKind(reader.ReadUint8()), include: Include(reader.ReadUint8()), key: view.ReadKey(&reader),
-		atOffset: readOffset(), insertionOffsets: collection.OffsetRange{Start: readOffset(), End: readOffset()},
-		deleteOffset: readOffset(),
-		skipCount:    int(min(reader.ReadUvarint(), maxRowCount)), limit: int(min(reader.ReadUvarint(), maxRowCount+1)) - 1,
+		snapshot: view.Snapshot{
+			HeadOffset: readOffset(), Version: collection.ManifestVersion(reader.ReadUvarint()), BatchOffset: readOffset(), Batches: reader.ReadBytes(),
+		},
+		insertionOffsets: collection.OffsetRange{Start: readOffset(), End: readOffset()},
+		deleteOffset:     readOffset(),
+		skipCount:        int(min(reader.ReadUvarint(), maxRowCount)), limit: int(min(reader.ReadUvarint(), maxRowCount+1)) - 1,
 		Selector: Selector{Filter: reader.ReadBytes()},
 	}
 	if hasIDs, idCount := reader.ReadBool(), reader.ReadCount(); hasIDs {

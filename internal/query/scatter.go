@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/record"
 	"github.com/nerola/logvec/internal/table"
 )
 
@@ -36,7 +37,7 @@ func (s *Service) selectPartitionBits(root *view.View, state *view.State) uint8 
 	root.StartSplit(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, splitTimeout)
 		defer cancel()
-		load := operation{kind: kindLoad, key: root.GetKey(), atOffset: headOffset}
+		load := operation{kind: kindLoad, key: root.GetKey(), snapshot: view.Snapshot{HeadOffset: headOffset}}
 		var loads errgroup.Group
 		for prefix, route := range s.router.RoutePartitions(load.key.Collection.ID, manifestBits) {
 			load.key.Hashes = collection.HashRange{Prefix: uint32(prefix), Bits: manifestBits}
@@ -60,15 +61,15 @@ type scatter struct {
 	service       *Service
 	routes        []routing.Route
 	partitionBits uint8
-	atOffset      collection.Offset
+	snapshot      view.Snapshot
 	// tier is the slowest tier of any answer so far.
 	tier Tier
 }
 
-// coordinateOperation answers op from all partitions at atOffset.
-func (s *Service) coordinateOperation(ctx context.Context, op *operation, partitionBits uint8, atOffset collection.Offset) (answer, error) {
+// coordinateOperation answers op from all partitions at snapshot.
+func (s *Service) coordinateOperation(ctx context.Context, op *operation, partitionBits uint8, snapshot view.Snapshot) (answer, error) {
 	partitions := scatter{
-		service: s, routes: s.router.RoutePartitions(op.key.Collection.ID, partitionBits), partitionBits: partitionBits, atOffset: atOffset,
+		service: s, routes: s.router.RoutePartitions(op.key.Collection.ID, partitionBits), partitionBits: partitionBits, snapshot: snapshot,
 	}
 	partitionOperation, skipCount := *op, op.skipCount
 	if op.kind == kindGet {
@@ -119,7 +120,7 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]answer, e
 	for prefix, route := range s.routes {
 		partitionOperation := *op
 		partitionOperation.key.Hashes = collection.HashRange{Prefix: uint32(prefix), Bits: s.partitionBits}
-		partitionOperation.atOffset = s.atOffset
+		partitionOperation.snapshot = s.snapshot
 		if op.IDs != nil {
 			if partitionOperation.IDs = idsByPrefix[prefix]; partitionOperation.IDs == nil {
 				answers[prefix].lists = make([]table.Rows, op.getListCount())
@@ -127,6 +128,9 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]answer, e
 			}
 		}
 		calls.Go(func() (err error) {
+			if partitionOperation.snapshot.Batches, err = record.FilterBatches(nil, s.snapshot.Batches, partitionOperation.key.Hashes); err != nil {
+				return err
+			}
 			answers[prefix], err = s.service.forwardOperation(ctx, route, route.SelectNode(), &partitionOperation)
 			return err
 		})
@@ -159,7 +163,7 @@ type rankedOffset struct {
 // locatePage returns a range of insertion offsets that holds the page of the get op and few other rows, and
 // the number of rows to skip within it. Only counts cross the network, however deep the page is.
 func (s *scatter) locatePage(ctx context.Context, op *operation) (offsets collection.OffsetRange, skipCount int, err error) {
-	if op.IDs != nil || (op.skipCount <= pageSlackRowCount && op.limit <= pageSlackRowCount) || s.atOffset == 0 {
+	if op.IDs != nil || (op.skipCount <= pageSlackRowCount && op.limit <= pageSlackRowCount) || s.snapshot.HeadOffset == 0 {
 		return collection.OffsetRange{}, op.skipCount, nil
 	}
 	countRows := func(end collection.Offset) (int, error) {
@@ -168,7 +172,7 @@ func (s *scatter) locatePage(ctx context.Context, op *operation) (offsets collec
 		})
 		return sumCounts(answers), err
 	}
-	end := rankedOffset{offset: s.atOffset}
+	end := rankedOffset{offset: s.snapshot.HeadOffset}
 	if end.rank, err = countRows(end.offset); err != nil {
 		return offsets, 0, err
 	}

@@ -94,14 +94,15 @@ func (v *View) loadManifest(ctx context.Context, rows *table.Table, manifest *co
 	}
 }
 
-// updateManifest applies manifest in the background. If another load is running, a later barrier repeats the call.
-func (v *View) updateManifest(rows *table.Table, manifest *collection.Manifest) {
+// updateManifest applies manifest in the background. If it cannot start yet, a later barrier repeats the call.
+func (v *View) updateManifest(rows *table.Table, manifest *collection.Manifest) (isStarted bool) {
 	v.mutex.Lock()
 	isDelayed := time.Now().Before(v.loadRetryTime)
 	v.mutex.Unlock()
 	if !isDelayed {
-		v.startLoad(rows, manifest, v.applyAfterDownload)
+		_, isStarted = v.startLoad(rows, manifest, v.applyAfterDownload)
 	}
+	return isStarted
 }
 
 type applyFunc func(ctx context.Context, rows *table.Table, manifest *collection.Manifest) (Tier, error)
@@ -137,6 +138,7 @@ func (v *View) finishLoad(load *manifestLoad, tier Tier, err error) {
 	defer v.mutex.Unlock()
 	if err != nil {
 		v.loadRetryTime = time.Now().Add(updateRetryDelay)
+		v.seenVersion.Store(0)
 	}
 	v.load, load.tier, load.err = nil, tier, err
 	close(load.done)

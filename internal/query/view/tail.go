@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"time"
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
@@ -17,10 +18,13 @@ const (
 	// maxReplayRecordCount is how far a view may be behind the manifest and still replay the log. Further
 	// behind, it is cheaper to open the indexed segments than to encode their rows again.
 	maxReplayRecordCount = 32768
+	// maxSnapshotBytes bounds the batches that a coordinator passes to its partitions.
+	maxSnapshotBytes   = 128 << 10
+	snapshotRetryDelay = time.Second
 )
 
-// readLog sends a barrier and folds the log up to its head. partitionBits is from the previous barrier.
-func (v *View) readLog(ctx context.Context, partitionBits uint8, isPrefetch bool) (State, error) {
+// readLog sends a barrier and folds the log up to its head. previous is the result of the previous barrier.
+func (v *View) readLog(ctx context.Context, previous *State, isPrefetch bool) (State, error) {
 	if v.GetServingBits() > 0 && v.table.Load() != nil {
 		v.closeTable()
 	}
@@ -32,15 +36,15 @@ func (v *View) readLog(ctx context.Context, partitionBits uint8, isPrefetch bool
 		if !isStale {
 			request.KnownVersion = collection.ManifestVersion(v.knownVersion.Load())
 		}
-	} else if partitionBits > v.key.Hashes.Bits {
-		request.OmitBatches, request.OmitManifest = true, true
+	} else if previous.PartitionBits > v.key.Hashes.Bits {
+		return v.readSnapshot(ctx, previous, isPrefetch)
 	}
 	tail, err := v.cache.config.Shards.ReadTail(ctx, request)
 	if err != nil {
 		return State{}, err
 	}
 
-	state := State{HeadOffset: tail.HeadOffset}
+	state := State{Snapshot: Snapshot{HeadOffset: tail.HeadOffset, Version: tail.Version}}
 	for {
 		state.PartitionBits = tail.PartitionBits
 		needsSegments := tail.Manifest != nil && (isStale || shouldSkipToManifest(&tail, request.Cursor))
@@ -76,8 +80,9 @@ func (v *View) readLog(ctx context.Context, partitionBits uint8, isPrefetch bool
 		if tail.Manifest != nil && cursor >= tail.CompactedOffset {
 			if isSplit || needsSegments || !rows.NeedsManifest(tail.Manifest) {
 				v.knownVersion.Store(uint64(tail.Version))
-			} else {
-				v.updateManifest(rows, tail.Manifest)
+				v.seenVersion.Store(uint64(tail.Version))
+			} else if v.updateManifest(rows, tail.Manifest) {
+				v.seenVersion.Store(uint64(tail.Version))
 			}
 		}
 		if cursor >= state.HeadOffset {
@@ -95,6 +100,27 @@ func (v *View) readLog(ctx context.Context, partitionBits uint8, isPrefetch bool
 			return State{}, err
 		}
 	}
+}
+
+// readSnapshot is the barrier of a view without a table. While batches are too large to pass on, it stops
+// asking for them, and the partitions read the log themselves.
+func (v *View) readSnapshot(ctx context.Context, previous *State, isPrefetch bool) (State, error) {
+	now := time.Now()
+	tail, err := v.cache.config.Shards.ReadTail(ctx, shard.TailRequest{
+		Reference: v.key.Collection, Cursor: previous.HeadOffset, MaxBytes: maxSnapshotBytes, OmitManifest: true,
+		OmitBatches: isPrefetch || v.key.Hashes.Bits > 0 || now.Before(v.snapshotRetryTime),
+	})
+	if err != nil {
+		return State{}, err
+	}
+	state := State{Snapshot: Snapshot{HeadOffset: tail.HeadOffset, Version: tail.Version}, PartitionBits: tail.PartitionBits}
+	if len(tail.Batches) >= maxSnapshotBytes {
+		v.snapshotRetryTime = now.Add(snapshotRetryDelay)
+	} else {
+		state.BatchOffset, state.Batches = tail.Offsets.Start, tail.Batches
+	}
+	v.reservedBytes.Store(int64(len(state.Batches)))
+	return state, nil
 }
 
 // shouldSkipToManifest reports whether a view at cursor loads segments instead of replaying the log. An

@@ -32,10 +32,20 @@ func (t Tier) String() string { return [...]string{"warm", "disk", "cold"}[t] }
 type State struct {
 	// Table holds at least [0, HeadOffset). It is nil if the view's hash range is split into narrower
 	// partitions, and the view has stopped serving it.
-	Table         *table.Table
-	HeadOffset    collection.Offset
+	Table *table.Table
+	Snapshot
 	PartitionBits uint8
 	Tier          Tier
+}
+
+// Snapshot is what a coordinator's barrier tells the partitions.
+type Snapshot struct {
+	HeadOffset collection.Offset
+	Version    collection.ManifestVersion
+	// Batches is the log from BatchOffset to HeadOffset, or empty. It holds the writes since the coordinator's
+	// previous barrier if they are small, so that a partition that has kept up needs no barrier of its own.
+	BatchOffset collection.Offset
+	Batches     []byte
 }
 
 // View is the cached state of one hash range of a collection. It has at most one barrier in flight.
@@ -47,14 +57,17 @@ type View struct {
 
 	// table is replaced only by the goroutine that runs a barrier, or once the view is removed and unpinned.
 	table atomic.Pointer[table.Table]
-	// reservedBytes is the expected size of a table that is loading.
+	// reservedBytes is the expected size of a table that is loading, or the size of a coordinator's Snapshot.
 	reservedBytes atomic.Int64
-	// knownVersion is the newest manifest that the table has applied or does not need.
-	knownVersion atomic.Uint64
+	// knownVersion is the newest manifest that the table has applied or does not need, and seenVersion the
+	// newest that it has also started to apply.
+	knownVersion, seenVersion atomic.Uint64
 	// isManifestStale makes the next barrier apply the current manifest before it returns.
 	isManifestStale atomic.Bool
 	servingBits     atomic.Uint32
 	isSplitting     atomic.Bool
+	// snapshotRetryTime belongs to the goroutine that runs a barrier.
+	snapshotRetryTime time.Time
 
 	mutex sync.Mutex // guards the fields below; acquired after the Cache's mutex
 	// Barriers are numbered from 1. state and barrierErr are the result of barrier finishedNumber.
@@ -115,14 +128,23 @@ func (v *View) Refresh(ctx context.Context) (State, error) {
 	return v.runBarrierAndUnlock(ctx, true)
 }
 
-// AdvanceToOffset returns a state that holds at least [0, offset), where offset came from a barrier that
-// the caller took for the same tenant and database. Logged records are immutable, so a table that already
-// holds them needs no barrier. Only Table and Tier are valid in the result.
-func (v *View) AdvanceToOffset(ctx context.Context, offset collection.Offset) (State, error) {
-	if rows := v.table.Load(); rows != nil && rows.GetOffset() >= offset && !v.isManifestStale.Load() {
-		return State{Table: rows}, nil
+// AdvanceToSnapshot returns a state that holds at least [0, snapshot.HeadOffset). snapshot must come from a
+// barrier for the same tenant and database. Logged records are immutable, so the view sends its own barrier
+// only if it lacks records or a manifest.
+func (v *View) AdvanceToSnapshot(ctx context.Context, snapshot *Snapshot) (State, error) {
+	rows := v.table.Load()
+	if rows == nil || v.isManifestStale.Load() || v.seenVersion.Load() < uint64(snapshot.Version) {
+		return v.Synchronize(ctx)
 	}
-	return v.Synchronize(ctx)
+	if len(snapshot.Batches) > 0 && rows.GetOffset() >= snapshot.BatchOffset {
+		if err := rows.ApplyBatches(ctx, snapshot.BatchOffset, snapshot.Batches); err != nil {
+			return State{}, v.ConvertTableError(err)
+		}
+	}
+	if rows.GetOffset() < snapshot.HeadOffset {
+		return v.Synchronize(ctx)
+	}
+	return State{Table: rows}, nil
 }
 
 func (v *View) waitForBarrierLocked(ctx context.Context) error {
@@ -148,7 +170,7 @@ func (v *View) runBarrierAndUnlock(ctx context.Context, isPrefetch bool) (State,
 	v.mutex.Unlock()
 
 	startTime := time.Now()
-	state, err := v.readLog(ctx, previous.PartitionBits, isPrefetch)
+	state, err := v.readLog(ctx, &previous, isPrefetch)
 	if errcode.GetCode(err) == errcode.NotFound {
 		v.cache.RemoveView(v.key)
 	}

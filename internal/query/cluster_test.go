@@ -1,0 +1,230 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/compactor"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/rpc"
+	"github.com/nerola/logvec/internal/rpc/rpctest"
+	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
+)
+
+type clusterOptions struct {
+	nodeCount int
+	shard     shard.Config
+	query     Config
+	// diskCacheBytes is zero for no disk cache.
+	diskCacheBytes int64
+}
+
+// testCluster runs query nodes, the collections service and a compactor on an in-memory network and object store.
+type testCluster struct {
+	t         testing.TB
+	options   clusterOptions
+	log       *statemachinetest.Cluster
+	shards    *shard.Client
+	store     *objectstore.Memory
+	network   *rpctest.Network
+	nodes     []*testNode
+	addresses atomic.Pointer[[]string]
+	// These count the requests of the query nodes, without those of the compactor and the test.
+	barrierCount, fetchCount atomic.Int64
+	// interceptBarrier runs after the log has answered a query node's read, and interceptFetch before its GET.
+	interceptBarrier, interceptFetch atomic.Pointer[interceptor]
+	collectionCount                  int
+}
+
+type interceptor func(ctx context.Context) error
+
+type testNode struct {
+	*Service
+	address, cacheDirectory string
+	stopNode                func()
+}
+
+func runInterceptor(ctx context.Context, pointer *atomic.Pointer[interceptor]) error {
+	if intercept := pointer.Load(); intercept != nil {
+		return (*intercept)(ctx)
+	}
+	return nil
+}
+
+func createDelay(duration time.Duration) *interceptor {
+	return new(interceptor(func(ctx context.Context) error {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(duration):
+			return nil
+		}
+	}))
+}
+
+type interceptedLog struct {
+	statemachine.Client
+	cluster *testCluster
+}
+
+func (l interceptedLog) Read(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	l.cluster.barrierCount.Add(1)
+	reply, err := l.Client.Read(ctx, address, body)
+	if interceptorErr := runInterceptor(ctx, &l.cluster.interceptBarrier); interceptorErr != nil {
+		return nil, interceptorErr
+	}
+	return reply, err
+}
+
+type interceptedStore struct {
+	objectstore.Store
+	cluster *testCluster
+}
+
+func (s interceptedStore) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
+	s.cluster.fetchCount.Add(1)
+	if err := runInterceptor(ctx, &s.cluster.interceptFetch); err != nil {
+		return err
+	}
+	return s.Store.ReadRange(ctx, key, position, destination)
+}
+
+// runClusterTest runs test in virtual time.
+func runClusterTest(t *testing.T, options clusterOptions, test func(t *testing.T, cluster *testCluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { test(t, startCluster(t, options)) })
+}
+
+func startCluster(t testing.TB, options clusterOptions) *testCluster {
+	if options.shard.FlushAge == 0 {
+		options.shard.FlushAge = time.Second
+	}
+	options.shard.DeletionDelay = shard.NoDelay
+	cluster := &testCluster{
+		t: t, options: options, store: objectstore.NewMemory(), network: rpctest.NewNetwork(),
+		log: statemachinetest.NewCluster(2, shard.NewService(options.shard)),
+	}
+	cluster.shards = shard.NewClient(cluster.log)
+	cluster.addresses.Store(new([]string))
+	blobs, err := blobcache.Open(blobcache.Config{Store: cluster.store})
+	requireNoError(t, err)
+	running := compactor.Start(compactor.Config{Log: cluster.log, Store: cluster.store, Cache: blobs, Concurrency: 2})
+	t.Cleanup(func() {
+		for _, node := range cluster.nodes {
+			node.stopNode()
+		}
+		running.Close()
+		requireNoError(t, blobs.Close())
+		cluster.log.Close()
+	})
+	for range max(1, options.nodeCount) {
+		cluster.addNode()
+	}
+	return cluster
+}
+
+func (c *testCluster) GetQueryAddresses() []string { return *c.addresses.Load() }
+
+func (c *testCluster) addNode() *testNode {
+	node := &testNode{address: fmt.Sprintf("query%d:1", len(c.nodes))}
+	if c.options.diskCacheBytes > 0 {
+		node.cacheDirectory = c.t.TempDir()
+	}
+	c.startNode(node)
+	c.nodes = append(c.nodes, node)
+	c.addresses.Store(new(append(slices.Clone(c.GetQueryAddresses()), node.address)))
+	return node
+}
+
+func (c *testCluster) startNode(node *testNode) {
+	host := c.network.GetHost(node.address)
+	listener, err := host.Listen(node.address)
+	requireNoError(c.t, err)
+	config := c.options.query
+	config.Address, config.Nodes, config.Shards = node.address, c, shard.NewClient(interceptedLog{c.log, c})
+	config.Server, config.Peers = rpc.NewServer(), rpc.NewClient(host, rpc.ClientOptions{})
+	config.Blobs, err = blobcache.Open(blobcache.Config{
+		Store: interceptedStore{c.store, c}, Directory: node.cacheDirectory, CapacityBytes: c.options.diskCacheBytes,
+	})
+	requireNoError(c.t, err)
+	node.Service = NewService(config)
+	config.Server.Serve(listener)
+	node.stopNode = func() {
+		node.stopNode = func() {}
+		config.Server.Close()
+		node.Close()
+		config.Peers.Close()
+		requireNoError(c.t, config.Blobs.Close())
+	}
+}
+
+// restartNodes empties the memory of every node.
+func (c *testCluster) restartNodes() {
+	for _, node := range c.nodes {
+		node.stopNode()
+	}
+	for _, node := range c.nodes {
+		c.startNode(node)
+	}
+}
+
+// truncateLog waits until the compactor has flushed every record, and then drops them from the log.
+func (c *testCluster) truncateLog() {
+	time.Sleep(c.options.shard.FlushAge + time.Second)
+	c.log.Truncate()
+}
+
+// findOwner returns the owner of the collection, and a node that is neither the owner nor, with three or
+// more nodes, its standby.
+func (c *testCluster) findOwner(model *modelCollection) (owner, other *testNode) {
+	route := c.nodes[0].router.RouteCollection(model.reference.ID)
+	standby := route.SelectNode(route.Owner)
+	for _, node := range c.nodes {
+		if node.address == route.Owner.Address {
+			owner = node
+		} else if len(c.nodes) < 3 || node.address != standby.Address {
+			other = node
+		}
+	}
+	return owner, other
+}
+
+func (c *testCluster) countHolders(model *modelCollection, hashes collection.HashRange) (holderCount int) {
+	for _, node := range c.nodes {
+		if _, isResident := node.views.GetBarrierTime(view.Key{Collection: model.reference, Hashes: hashes}); isResident {
+			holderCount++
+		}
+	}
+	return holderCount
+}
+
+func (c *testCluster) getManifest(model *modelCollection) *collection.Manifest {
+	tail, err := c.shards.ReadTail(context.Background(), shard.TailRequest{Reference: model.reference, OmitBatches: true})
+	requireNoError(c.t, err)
+	return tail.Manifest
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireCode(t testing.TB, err error, expected errcode.Code) {
+	t.Helper()
+	if code := errcode.GetCode(err); code != expected {
+		t.Fatalf("error = %v with code %d, expected code %d", err, code, expected)
+	}
+}

@@ -1,0 +1,92 @@
+package query
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+)
+
+func TestFailedOwnerIsReplacedByItsWarmStandby(t *testing.T) {
+	for name, injectFault := range map[string]func(cluster *testCluster, owner *testNode){
+		"killed": func(_ *testCluster, owner *testNode) { owner.stopNode() },
+		"paused": func(cluster *testCluster, owner *testNode) { cluster.network.Isolate(owner.address) },
+		"slow": func(cluster *testCluster, owner *testNode) {
+			cluster.network.SetDelay(func(from, _ string) time.Duration {
+				if strings.HasPrefix(owner.address, from) {
+					return 300 * time.Millisecond
+				}
+				return 0
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runClusterTest(t, clusterOptions{nodeCount: 3}, func(t *testing.T, cluster *testCluster) {
+				model := cluster.createColdCollections("tenant", 1, 20)[0]
+				owner, other := cluster.findOwner(model)
+				for range 60 {
+					model.checkCount(other)
+					time.Sleep(50 * time.Millisecond)
+				}
+				injectFault(cluster, owner)
+				delayedCount := 0
+				for range 100 {
+					model.insertRows(1)
+					startTime := time.Now()
+					model.checkTier(other, TierWarm)
+					if elapsed := time.Since(startTime); elapsed > owner.config.HedgeDelay {
+						t.Fatalf("a query took %v", elapsed)
+					} else if elapsed > 0 {
+						delayedCount++
+					}
+					time.Sleep(20 * time.Millisecond)
+				}
+				if delayedCount > 10 {
+					t.Errorf("%d of 100 queries waited for the failed owner, expected at most 10", delayedCount)
+				}
+			})
+		})
+	}
+}
+
+func TestHotCollectionSpreadsOverNodes(t *testing.T) {
+	runClusterTest(t, clusterOptions{nodeCount: 4, query: Config{HotReadRate: 100}}, func(t *testing.T, cluster *testCluster) {
+		models := cluster.createColdCollections("tenant", 2, 5)
+		for index := range 400 {
+			models[0].checkCount(cluster.nodes[index%4])
+			if index%20 == 0 {
+				models[1].checkCount(cluster.nodes[index/20%4])
+			}
+			time.Sleep(2 * time.Millisecond)
+		}
+		hotCount, quietCount := cluster.countHolders(models[0], collection.HashRange{}), cluster.countHolders(models[1], collection.HashRange{})
+		if hotCount < 3 || quietCount != 1 {
+			t.Errorf("the hot collection is on %d nodes and the quiet one on %d, expected at least 3 and 1", hotCount, quietCount)
+		}
+	})
+}
+
+func TestRequestsBeyondTheInFlightLimitAreRefusedAtOnce(t *testing.T) {
+	runClusterTest(t, clusterOptions{nodeCount: 2, query: Config{MaxInFlightCount: 20}}, func(t *testing.T, cluster *testCluster) {
+		flooding, quiet := cluster.createCollection("flooding", 4), cluster.createCollection("quiet", 4)
+		_, other := cluster.findOwner(flooding)
+		cluster.interceptBarrier.Store(createDelay(10 * time.Millisecond))
+		var queries sync.WaitGroup
+		codes := make(chan errcode.Code, 100)
+		for range cap(codes) {
+			queries.Go(func() {
+				_, _, err := other.Count(t.Context(), flooding.reference)
+				codes <- errcode.GetCode(err)
+			})
+		}
+		time.Sleep(time.Millisecond)
+		if len(codes) != 90 || <-codes != errcode.Overloaded {
+			t.Errorf("%d requests were refused, expected 90", len(codes)+1)
+		}
+		quiet.checkCount(other)
+		queries.Wait()
+	})
+}

@@ -1,0 +1,40 @@
+package query
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/table"
+)
+
+func FuzzDecodeOperation(f *testing.F) {
+	key := view.Key{Collection: collection.Reference{Tenant: "tenant", Database: "database"}, Hashes: collection.HashRange{Prefix: 2, Bits: 2}}
+	f.Add(appendOperation(nil, &operation{kind: kindSearch, key: key, snapshot: view.Snapshot{HeadOffset: 7}, vectors: [][]float32{{1, 2}}, limit: 10}))
+	f.Add(appendOperation(nil, &operation{kind: kindGet, Selector: Selector{IDs: [][]byte{{1}}, Filter: createGroupFilter(1)}, limit: NoLimit}))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		op, err := decodeOperation(body)
+		if err != nil {
+			return
+		}
+		encoded := appendOperation(nil, &op)
+		if decoded, err := decodeOperation(encoded); err != nil || !bytes.Equal(appendOperation(nil, &decoded), encoded) {
+			t.Errorf("operation %+v changed to %+v, error = %v", op, decoded, err)
+		}
+	})
+}
+
+func FuzzDecodeAnswer(f *testing.F) {
+	f.Add(encodeAnswer(&answer{tier: TierCold, count: 3, lists: []table.Rows{nil, table.AppendRow(nil, &Row{Distance: 1})}}))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		answered, err := decodeAnswer(body)
+		if err != nil {
+			return
+		}
+		var result Result
+		if result.setAnswer(&answered); len(result.Lists) != len(answered.lists) {
+			t.Errorf("%d lists became %d", len(answered.lists), len(result.Lists))
+		}
+	})
+}

@@ -1,0 +1,147 @@
+package query
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/record"
+	"github.com/nerola/logvec/internal/shard"
+)
+
+var partitionedOptions = clusterOptions{nodeCount: 3, shard: shard.Config{PartitionRows: 200, LargeBytes: 4 << 10, MaxBacklogRecords: 2000}}
+
+func (c *testCluster) growUntilSplit(model *modelCollection, partitionBits uint8, afterWrite func()) {
+	for c.getManifest(model).PartitionBits < partitionBits {
+		if len(model.rows) > 10000 {
+			c.t.Fatalf("the collection has %d rows, but fewer than %d partition bits", len(model.rows), partitionBits)
+		}
+		model.insertRows(25)
+		afterWrite()
+		time.Sleep(500 * time.Millisecond)
+	}
+}
+
+// Each batch inserts 20 rows over all partitions, so a count that mixes offsets is not a multiple of 20.
+func TestPartitionsAnswerAtOneOffset(t *testing.T) {
+	const batchSize = 20
+	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
+		model, random := cluster.createCollection("tenant", 4), rand.New(rand.NewPCG(1, 1))
+		cluster.network.SetDelay(func(_, _ string) time.Duration { return time.Duration(random.IntN(20)) * time.Millisecond })
+		var acknowledgedCount, queryCount atomic.Int64
+		var isDone atomic.Bool
+		var readers sync.WaitGroup
+		for _, node := range append(cluster.nodes[:3:3], cluster.nodes...) {
+			readers.Go(func() {
+				for ; !isDone.Load(); time.Sleep(30 * time.Millisecond) {
+					minCount := int(acknowledgedCount.Load())
+					if count, _, err := node.Count(t.Context(), model.reference); err != nil || count%batchSize != 0 || count < minCount {
+						t.Errorf("count = %d, error = %v; expected a multiple of %d that is at least %d", count, err, batchSize, minCount)
+						return
+					}
+					queryCount.Add(1)
+				}
+			})
+		}
+		for batchIndex := range 150 {
+			model.insertRows(batchSize)
+			acknowledgedCount.Add(batchSize)
+			model.writeRows(record.OperationUpdate, model.sampleIDs(batchSize, len(model.rows)))
+			if time.Sleep(40 * time.Millisecond); batchIndex%10 == 0 {
+				cluster.log.Truncate()
+			}
+		}
+		isDone.Store(true)
+		readers.Wait()
+		if partitionBits := cluster.getManifest(model).PartitionBits; partitionBits < 2 || queryCount.Load() < 100 {
+			t.Errorf("the test covered partition_bits=%d and %d queries", partitionBits, queryCount.Load())
+		}
+	})
+}
+
+func TestSplitDoesNotMakeQueriesWaitForTheObjectStore(t *testing.T) {
+	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
+		model, node := cluster.createCollection("tenant", 4), cluster.nodes[0]
+		model.checkCount(node)
+		cluster.interceptFetch.Store(createDelay(100 * time.Millisecond))
+		checkWarm := func() {
+			startTime := time.Now()
+			model.checkTier(node, TierWarm)
+			if elapsed := time.Since(startTime); elapsed > 0 {
+				t.Fatalf("a query waited for %v", elapsed)
+			}
+			cluster.log.Truncate()
+		}
+		cluster.growUntilSplit(model, 2, checkWarm)
+		for range 3 {
+			checkWarm()
+			time.Sleep(500 * time.Millisecond)
+		}
+		partitionBits := cluster.getManifest(model).PartitionBits
+		if cluster.countHolders(model, collection.HashRange{Bits: partitionBits}) != 1 || cluster.countHolders(model, collection.HashRange{Bits: partitionBits - 1}) != 0 {
+			t.Errorf("the nodes did not replace their views with partitions of %d bits", partitionBits)
+		}
+	})
+}
+
+func TestOneMissingPartitionFailsTheQuery(t *testing.T) {
+	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 4)
+		cluster.growUntilSplit(model, 2, func() {})
+		cluster.truncateLog()
+		model.checkCount(cluster.nodes[0])
+		owner, other := cluster.findOwner(model)
+		other.stopNode()
+		cluster.interceptFetch.Store(new(interceptor(func(context.Context) error { return errcode.Errorf(errcode.Unavailable, "injected failure") })))
+		_, _, err := owner.Count(t.Context(), model.reference)
+		requireCode(t, err, errcode.Unavailable)
+		cluster.interceptFetch.Store(nil)
+		model.checkGet(owner, allGroups, nil, 0, NoLimit)
+	})
+}
+
+func TestFindOffsetByRankNeedsFewProbes(t *testing.T) {
+	const endOffset = 50_000_000
+	for name, test := range map[string]struct {
+		getRank       func(offset collection.Offset) int
+		maxProbeCount int
+	}{
+		"uniform":   {func(offset collection.Offset) int { return int(offset / 3) }, 1},
+		"clustered": {func(offset collection.Offset) int { return max(0, int(offset)-endOffset+100_000) }, 2 * 26},
+	} {
+		rowCount := test.getRank(endOffset)
+		for _, minRank := range []int{-5, 1, rowCount / 7, rowCount - 1, rowCount + 1000} {
+			probeCount := 0
+			found, err := findOffsetByRank(rankedOffset{}, rankedOffset{endOffset, rowCount}, minRank, func(end collection.Offset) (int, error) {
+				probeCount++
+				return test.getRank(end), nil
+			})
+			if err != nil || found.rank != test.getRank(found.offset) || found.rank < min(minRank, rowCount) ||
+				found.rank > minRank+pageSlackRowCount || probeCount > test.maxProbeCount {
+				t.Errorf("%s, min_rank=%d: found %+v in %d probes, error = %v", name, minRank, found, probeCount, err)
+			}
+		}
+	}
+}
+
+func TestPartitionsReceiveSmallWritesFromTheCoordinator(t *testing.T) {
+	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
+		model, node := cluster.createCollection("tenant", 4), cluster.nodes[0]
+		cluster.growUntilSplit(model, 3, func() {})
+		cluster.truncateLog()
+		model.checkCount(node)
+		cluster.barrierCount.Store(0)
+		for range 100 {
+			model.insertRows(4)
+			model.checkCount(node)
+		}
+		if barrierCount := cluster.barrierCount.Load(); barrierCount != 100 {
+			t.Errorf("100 queries on %d partitions sent %d barriers, expected 100", 1<<cluster.getManifest(model).PartitionBits, barrierCount)
+		}
+	})
+}
