@@ -145,7 +145,9 @@ func (i *faultInjector) drawNumber(limit int) int {
 	return i.random.IntN(limit)
 }
 
-func (i *faultInjector) drawFault(oneIn int) bool { return i.isEnabled.Load() && i.drawNumber(oneIn) == 0 }
+func (i *faultInjector) drawFault(oneIn int) bool {
+	return i.isEnabled.Load() && i.drawNumber(oneIn) == 0
+}
 
 func (i *faultInjector) pauseJob(Step, *shard.Job) {
 	if i.drawFault(60) {

@@ -129,7 +129,7 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	writer.inFlight = writer.inFlight.addSize(size)
 	state.storeWriterLocked(id, writer)
 	tenant.inFlightBytes.Add(int64(size.bytes))
-	delay := m.getPacingDelay(size.records, limit.getShare())
+	delay := m.getPacingDelay(writer.inFlight.records, limit.getShare())
 	if delay > 0 {
 		state.metrics.pacingSeconds.Add(delay.Seconds())
 	}
@@ -137,6 +137,7 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 }
 
 // getPacingDelay is a proportional controller: a writer settles at the share where it matches the drain rate.
+// recordCount includes the other appends in flight, so the resulting rate does not depend on the number of writers.
 func (m *machine) getPacingDelay(recordCount uint64, share float64) time.Duration {
 	if share <= pacingThreshold {
 		return 0

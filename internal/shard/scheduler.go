@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// maxPackTasks bounds the time for which a commit holds the machine's lock.
-	maxPackTasks = 2048
 	// maxPackBytes bounds the input of a pack job, which the compactor holds in memory.
 	maxPackBytes = 32 << 20
 	// maxPackSegments bounds the GETs of a pack job whose inputs cannot be coalesced.
@@ -54,7 +52,11 @@ func (m *machine) buildPlan(class JobClass, query *statemachine.Query, maxTasks 
 }
 
 func (m *machine) planJob(class JobClass, query *statemachine.Query) (jobPlan, error) {
-	return m.buildPlan(class, query, maxPackTasks), nil
+	maxTasks := m.config.MaxPackCollections
+	if class == ClassDrain {
+		maxTasks = 1 << maxPartitionBits
+	}
+	return m.buildPlan(class, query, maxTasks), nil
 }
 
 func (m *machine) getDueClasses(_ empty, query *statemachine.Query) (DueClasses, error) {
@@ -186,7 +188,7 @@ func (p *planner) addMerge(c *collectionState, merge *plannedMerge) {
 	p.segmentCount += merge.segmentCount
 	if merge.queue == queuePackMerge {
 		// Each failure shrinks the job, which isolates a collection that crashes compactors.
-		p.maxTasks = min(p.maxTasks, max(1, maxPackTasks>>(2*c.failureCount)))
+		p.maxTasks = min(p.maxTasks, max(1, p.config.MaxPackCollections>>(2*c.failureCount)))
 	}
 }
 
@@ -213,7 +215,9 @@ func (p *planner) planRewrites() {
 		}
 		for _, member := range pack.members {
 			c := p.collections.getSlot(member)
-			if !c.isVisible() || p.now < c.retryTime {
+			// Polls repeat this scan while the copies run, so it skips busy small collections without decoding them.
+			isBusy := len(c.getTasks()) > 0 && c.segmentBytes < uint64(p.config.LargeBytes)
+			if !c.isVisible() || p.now < c.retryTime || isBusy {
 				continue
 			}
 			entries := c.getEntries()
