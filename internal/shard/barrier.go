@@ -111,7 +111,7 @@ func decodeTail(reply []byte) (Tail, error) {
 		CompactedOffset: collection.Offset(reader.ReadUvarint()),
 		Version:         collection.ManifestVersion(reader.ReadUvarint()),
 		Dimension:       int(reader.ReadUvarint()),
-		Offsets:         collection.OffsetRange{Start: collection.Offset(reader.ReadUvarint()), End: collection.Offset(reader.ReadUvarint())},
+		Offsets:         readOffsets(&reader),
 		PartitionBits:   reader.ReadUint8(),
 		Space:           collection.Space(reader.ReadUint8()),
 		IsReset:         reader.ReadBool(),

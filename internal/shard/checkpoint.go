@@ -243,9 +243,7 @@ func (m *machine) loadDatabase(id collection.DatabaseID, value []byte) error {
 
 func (m *machine) loadCollection(id collection.ID, value []byte) error {
 	reader := wire.NewReader(value)
-	var databaseID collection.DatabaseID
-	copy(databaseID[:], reader.ReadFixed(len(databaseID)))
-	database := m.databases[databaseID]
+	database := m.databases[collection.DatabaseID(readID(&reader))]
 	if database == nil {
 		return errInconsistentKey
 	}

@@ -57,10 +57,21 @@ func appendReference(destination []byte, reference collection.Reference) []byte 
 	return wire.AppendString(wire.AppendString(append(destination, reference.ID[:]...), reference.Tenant), reference.Database)
 }
 
-func readReference(reader *wire.Reader) (reference encodedReference) {
-	copy(reference.id[:], reader.ReadFixed(len(reference.id)))
-	reference.tenant, reference.database = reader.ReadBytes(), reader.ReadBytes()
-	return reference
+func readReference(reader *wire.Reader) encodedReference {
+	return encodedReference{id: readID(reader), tenant: reader.ReadBytes(), database: reader.ReadBytes()}
+}
+
+func readID(reader *wire.Reader) (id collection.ID) {
+	copy(id[:], reader.ReadFixed(len(id)))
+	return id
+}
+
+func appendOffsets(destination []byte, offsets collection.OffsetRange) []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(destination, uint64(offsets.Start)), uint64(offsets.End))
+}
+
+func readOffsets(reader *wire.Reader) collection.OffsetRange {
+	return collection.OffsetRange{Start: collection.Offset(reader.ReadUvarint()), End: collection.Offset(reader.ReadUvarint())}
 }
 
 // CollectionSpec is the immutable part of a collection.
@@ -104,8 +115,8 @@ func (c *Client) Append(ctx context.Context, reference collection.Reference, bat
 		return collection.OffsetRange{}, err
 	}
 	reader := wire.NewReader(reply)
-	start := collection.Offset(reader.ReadUvarint())
-	return collection.OffsetRange{Start: start, End: start + collection.Offset(reader.ReadUvarint())}, reader.Err()
+	offsets := readOffsets(&reader)
+	return offsets, reader.Err()
 }
 
 // Description is the mutable part of a collection.

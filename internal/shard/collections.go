@@ -218,7 +218,7 @@ func (m *machine) deleteCollection(id collection.ID, now statemachine.Time) (emp
 func (m *machine) removeCollection(c *collectionState, now statemachine.Time) {
 	database := c.database
 	m.addLogBytes(c, -int64(c.getTailSize(c.compactedOffset).bytes))
-	m.replaceEntries(c, nil, now)
+	m.replaceEntries(c, c.getEntries(), nil, now)
 	for queue := range queueCount {
 		m.setQueueKey(c, queue, notQueued)
 	}

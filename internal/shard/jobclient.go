@@ -51,11 +51,35 @@ const (
 
 // Task is a job's exclusive claim on a range of one collection.
 type Task struct {
-	_       struct{} `cbor:",toarray"`
 	ID      collection.ID
 	Kind    TaskKind
 	Hashes  collection.HashRange
 	Offsets collection.OffsetRange
+}
+
+// taskList is encoded by hand inside control messages, because replicas decode thousands of tasks in one
+// Apply. A task is 16 bytes of ID, uint8 kind and hash bits, and the uvarints hash prefix, start and end offset.
+type taskList []Task
+
+func (l taskList) MarshalBinary() ([]byte, error) {
+	encoded := make([]byte, 0, 24*len(l))
+	for _, task := range l {
+		encoded = append(append(encoded, task.ID[:]...), byte(task.Kind), task.Hashes.Bits)
+		encoded = appendOffsets(wire.AppendUvarint(encoded, uint64(task.Hashes.Prefix)), task.Offsets)
+	}
+	return encoded, nil
+}
+
+func (l *taskList) UnmarshalBinary(encoded []byte) error {
+	*l = make(taskList, 0, len(encoded)/20)
+	reader := wire.NewReader(encoded)
+	for reader.Len() > 0 {
+		*l = append(*l, Task{
+			ID: readID(&reader), Kind: TaskKind(reader.ReadUint8()),
+			Hashes: collection.HashRange{Bits: reader.ReadUint8(), Prefix: uint32(reader.ReadUvarint())}, Offsets: readOffsets(&reader),
+		})
+	}
+	return reader.Err()
 }
 
 // IsFlush reports whether the task reads the tail.
@@ -90,7 +114,7 @@ type Job struct {
 	// Inputs and Deletions are set by ReadJob.
 	Inputs    []Input
 	Deletions []Deletion
-	logRanges []logRange
+	logRanges logRangeList
 }
 
 // DueClasses is the answer to a poll.

@@ -33,7 +33,7 @@ const (
 // jobPlan is the leader's proposal for a job, with the policy that replicas need to apply it.
 type jobPlan struct {
 	Class         JobClass
-	Tasks         []Task
+	Tasks         taskList
 	LeaseDuration time.Duration
 	PartitionRows int
 	// DeleteBefore makes the job delete the queued entries with lower sequence numbers.
@@ -77,11 +77,18 @@ func (m *machine) acquireJob(plan jobPlan, now statemachine.Time) (collection.Fe
 		if c == nil {
 			continue
 		}
-		if entries := c.getEntries(); c.canStartTask(&task, entries) {
+		// A delta flush claims no segment, so it changes no merge.
+		var entries []manifestEntry
+		if task.Kind != TaskFlushDelta {
+			entries = c.getEntries()
+		}
+		if c.canStartTask(&task, entries) {
 			plan.Tasks = append(plan.Tasks, task)
 			activity := c.ensureActivity()
 			activity.tasks = append(activity.tasks, &plan.Tasks[len(plan.Tasks)-1])
-			m.updateQueues(c, entries)
+			if m.updateTailQueues(c); task.Kind != TaskFlushDelta {
+				m.updateMergeQueues(c, entries)
+			}
 		}
 	}
 	if plan.isEmpty() {
@@ -109,7 +116,7 @@ func (m *machine) revokeJob(epoch collection.FencingEpoch, now statemachine.Time
 		return empty{}, nil
 	}
 	for index := range job.Plan.Tasks {
-		m.endTask(&job.Plan.Tasks[index], false, now)
+		m.endTask(&job.Plan.Tasks[index], nil, now)
 	}
 	if job.Plan.Class != ClassDelete {
 		m.queueDeletion(deletionEntry{Scope: scopeJob, Object: collection.ObjectID{Shard: uint32(m.shardID), Epoch: epoch}}, now)
@@ -119,8 +126,9 @@ func (m *machine) revokeJob(epoch collection.FencingEpoch, now statemachine.Time
 	return empty{}, nil
 }
 
-// endTask releases a task's claim. A failure delays only its own collection.
-func (m *machine) endTask(task *Task, isSuccess bool, now statemachine.Time) {
+// endTask releases a task's claim. installed is the manifest that the task produced, or nil after a failure,
+// which delays only its own collection.
+func (m *machine) endTask(task *Task, installed []manifestEntry, now statemachine.Time) {
 	c := m.collections.findCollection(task.ID)
 	if c == nil {
 		return
@@ -128,7 +136,8 @@ func (m *machine) endTask(task *Task, isSuccess bool, now statemachine.Time) {
 	c.activity.tasks = slices.DeleteFunc(c.activity.tasks, func(running *Task) bool { return running == task })
 	backoff := min(minBackoff<<min(c.failureCount, 16), maxBackoff)
 	switch {
-	case !isSuccess:
+	case installed == nil:
+		installed = c.getEntries()
 		c.failureCount = min(c.failureCount+1, 16)
 		c.retryTime = now + statemachine.Time(backoff)
 		if task.Kind == TaskFlushDelta {
@@ -137,7 +146,7 @@ func (m *machine) endTask(task *Task, isSuccess bool, now statemachine.Time) {
 	case task.Kind != TaskFlushDelta:
 		c.failureCount = 0
 	}
-	m.updateQueues(c, c.getEntries())
+	m.updateQueues(c, installed)
 	c.releaseActivity()
 }
 
@@ -198,13 +207,13 @@ func (m *machine) commitJob(request commitRequest, now statemachine.Time) (Commi
 	}
 	var result CommitResult
 	for index := range tasks {
-		isAccepted := m.installOutput(&tasks[index], outputs[index], job.Plan.PartitionRows, now)
-		if isAccepted {
+		installed := m.installOutput(&tasks[index], outputs[index], job.Plan.PartitionRows, now)
+		if installed != nil {
 			result.AcceptedCount++
 		} else {
 			result.RejectedCount++
 		}
-		m.endTask(&tasks[index], isAccepted, now)
+		m.endTask(&tasks[index], installed, now)
 	}
 	for _, object := range objects {
 		m.reviewObject(object, now, now)
@@ -218,46 +227,45 @@ func (m *machine) commitJob(request commitRequest, now statemachine.Time) (Commi
 	return result, nil
 }
 
-// installOutput replaces the task's inputs with outputs, if the result is a valid manifest. The inputs are
-// still in the manifest, because only the task that claims an entry can remove it.
-func (m *machine) installOutput(task *Task, outputs []collection.Segment, partitionRows int, now statemachine.Time) bool {
+// installOutput replaces the task's inputs with outputs, and returns the new manifest, or nil if it would be
+// invalid. The inputs are still in the manifest, because only the task that claims an entry can remove it.
+func (m *machine) installOutput(task *Task, outputs []collection.Segment, partitionRows int, now statemachine.Time) []manifestEntry {
 	c := m.findVisible(task.ID)
 	if c == nil || len(outputs) == 0 || (task.IsFlush() && task.Offsets.Start != c.compactedOffset) {
-		return false
+		return nil
 	}
 	compactedOffset, tailTime := c.compactedOffset, now
 	if task.IsFlush() {
 		batches, _ := c.findBatches(c.compactedOffset)
 		compactedOffset, tailTime = task.Offsets.End, batches[0].time
 	}
-	var entries, inputs []manifestEntry
-	for _, entry := range c.getEntries() {
-		if task.claimsEntry(&entry) {
-			inputs = append(inputs, entry)
-		} else {
-			entries = append(entries, entry)
+	oldEntries := c.getEntries()
+	entries := make([]manifestEntry, 0, len(oldEntries)+1)
+	for index := range oldEntries {
+		if !task.claimsEntry(&oldEntries[index]) {
+			entries = append(entries, oldEntries[index])
 		}
 	}
 	for _, output := range outputs {
 		if output.Hashes.Bits > c.partitionBits || !task.Hashes.ContainsRange(output.Hashes) {
-			return false
+			return nil
 		}
 		entry := manifestEntry{Segment: output, writeTime: tailTime}
-		for index := range inputs {
-			if inputs[index].Hashes.OverlapsRange(output.Hashes) {
-				entry.writeTime = min(entry.writeTime, inputs[index].writeTime)
+		for index := range oldEntries {
+			if input := &oldEntries[index]; input.Hashes.OverlapsRange(output.Hashes) && task.claimsEntry(input) {
+				entry.writeTime = min(entry.writeTime, input.writeTime)
 			}
 		}
 		entries = appendPerPartition(entries, entry, c.partitionBits)
 	}
 	sortEntries(entries)
 	if validateEntries(entries, c.partitionBits, compactedOffset) != nil {
-		return false
+		return nil
 	}
 
 	oldBacklog := c.deltaSize.records
 	entries, c.partitionBits = splitPartitions(entries, c.partitionBits, partitionRows)
-	m.replaceEntries(c, entries, now)
+	m.replaceEntries(c, oldEntries, entries, now)
 	if task.IsFlush() {
 		m.advanceCompactedOffset(c, compactedOffset, now)
 	} else if c.deltaSize.records < oldBacklog {
@@ -265,14 +273,14 @@ func (m *machine) installOutput(task *Task, outputs []collection.Segment, partit
 	}
 	c.version++
 	m.markCollection(c)
-	return true
+	return entries
 }
 
 type jobReply struct {
-	Tasks []Task
+	Tasks taskList
 	// Collections holds, per task, a boolean and then, if that is true, uint8 space, uvarint dimension and the manifest.
 	Collections []byte
-	LogRanges   []logRange
+	LogRanges   logRangeList
 	Deletions   []Deletion
 }
 

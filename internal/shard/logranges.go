@@ -21,11 +21,33 @@ const (
 
 // logRange is a part of one task's log input. It ends at the first batch that reaches logPageBytes.
 type logRange struct {
-	_         struct{} `cbor:",toarray"`
 	TaskIndex int
 	ID        collection.ID
 	Offsets   collection.OffsetRange
 	ByteCount int
+}
+
+// logRangeList is encoded by hand inside control messages, like taskList.
+type logRangeList []logRange
+
+func (l logRangeList) MarshalBinary() ([]byte, error) {
+	encoded := make([]byte, 0, 28*len(l))
+	for _, part := range l {
+		encoded = appendOffsets(append(wire.AppendUvarint(encoded, uint64(part.TaskIndex)), part.ID[:]...), part.Offsets)
+		encoded = wire.AppendUvarint(encoded, uint64(part.ByteCount))
+	}
+	return encoded, nil
+}
+
+func (l *logRangeList) UnmarshalBinary(encoded []byte) error {
+	*l = make(logRangeList, 0, len(encoded)/20)
+	reader := wire.NewReader(encoded)
+	for reader.Len() > 0 {
+		*l = append(*l, logRange{
+			TaskIndex: int(reader.ReadUvarint()), ID: readID(&reader), Offsets: readOffsets(&reader), ByteCount: int(reader.ReadUvarint()),
+		})
+	}
+	return reader.Err()
 }
 
 // appendLogRanges appends the ranges that cover [c.compactedOffset, endOffset).
@@ -45,7 +67,7 @@ func (c *collectionState) appendLogRanges(ranges []logRange, taskIndex int, endO
 // readLogRanges replies, per range, with a boolean and then, if that is true, ByteCount bytes. One
 // unreadable range does not fail the others.
 func (m *machine) readLogRanges(query *statemachine.Query) (statemachine.Reply, error) {
-	var ranges []logRange
+	var ranges logRangeList
 	if err := decodeRequest(query.Body, &ranges); err != nil {
 		return statemachine.Reply{}, err
 	}
@@ -114,7 +136,7 @@ func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
 	return nil
 }
 
-func (c *Client) readLogPage(ctx context.Context, shardID statemachine.ShardID, ranges []logRange, parts [][]byte) error {
+func (c *Client) readLogPage(ctx context.Context, shardID statemachine.ShardID, ranges logRangeList, parts [][]byte) error {
 	reply, err := c.log.ReadBulk(ctx, getAddress(shardID, readLogRanges), wire.Marshal(ranges))
 	if err != nil {
 		return err

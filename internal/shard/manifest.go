@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/nerola/logvec/internal/collection"
@@ -56,8 +57,10 @@ func readEntry(reader *wire.Reader) manifestEntry {
 	}
 }
 
+const minEntryBytes = 20
+
 func decodeEntries(encoded []byte) ([]manifestEntry, error) {
-	var entries []manifestEntry
+	entries := make([]manifestEntry, 0, len(encoded)/minEntryBytes)
 	reader := wire.NewReader(encoded)
 	for reader.Len() > 0 {
 		entries = append(entries, readEntry(&reader))
@@ -137,9 +140,17 @@ func appendPerPartition(entries []manifestEntry, entry manifestEntry, partitionB
 }
 
 func sortEntries(entries []manifestEntry) {
-	slices.SortFunc(entries, func(left, right manifestEntry) int {
-		return cmp.Or(cmp.Compare(left.Hashes.Prefix, right.Hashes.Prefix), cmp.Compare(left.Offsets.Start, right.Offsets.Start))
-	})
+	slices.SortFunc(entries, func(left, right manifestEntry) int { return compareEntries(&left, &right) })
+}
+
+func compareEntries(left, right *manifestEntry) int {
+	return cmp.Or(cmp.Compare(left.Hashes.Prefix, right.Hashes.Prefix), cmp.Compare(left.Offsets.Start, right.Offsets.Start))
+}
+
+// containsEntry searches sorted entries.
+func containsEntry(entries []manifestEntry, entry *manifestEntry) bool {
+	index := sort.Search(len(entries), func(index int) bool { return compareEntries(&entries[index], entry) >= 0 })
+	return index < len(entries) && entries[index].Segment == entry.Segment
 }
 
 // validateEntries checks invariant 2, before a commit and after a load.
@@ -209,21 +220,11 @@ func findDeadRowTime(partition []manifestEntry) (statemachine.Time, bool) {
 	return 0, false
 }
 
-// replaceEntries installs entries, and moves the object references and the derived sizes from the old ones.
-func (m *machine) replaceEntries(c *collectionState, entries []manifestEntry, now statemachine.Time) {
-	oldEntries := c.getEntries()
-	// Entries that stay must not touch their blobs: that would move a pack's deadline or list a member twice.
-	added := make(map[collection.Segment]struct{}, len(entries))
+// replaceEntries installs entries, and moves the object references and the derived sizes from oldEntries.
+// An entry in both lists does not touch its blob.
+func (m *machine) replaceEntries(c *collectionState, oldEntries, entries []manifestEntry, now statemachine.Time) {
 	for index := range entries {
-		added[entries[index].Segment] = struct{}{}
-	}
-	kept := make([]bool, len(oldEntries))
-	for index := range oldEntries {
-		_, kept[index] = added[oldEntries[index].Segment]
-		delete(added, oldEntries[index].Segment)
-	}
-	for index := range entries {
-		if _, isAdded := added[entries[index].Segment]; isAdded {
+		if !containsEntry(oldEntries, &entries[index]) {
 			m.addReference(c, &entries[index])
 		}
 	}
@@ -233,11 +234,10 @@ func (m *machine) replaceEntries(c *collectionState, entries []manifestEntry, no
 			deadRowTime = now
 		}
 		for index := range partition {
-			if !kept[index] {
+			if !containsEntry(entries, &partition[index]) {
 				m.removeReference(&partition[index], deadRowTime, now)
 			}
 		}
-		kept = kept[len(partition):]
 	}
 	c.entries = encodeEntries(entries)
 	c.updateSizes(entries)

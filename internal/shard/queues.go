@@ -82,6 +82,10 @@ func (m *machine) updateTailQueues(c *collectionState) {
 // updateQueues runs when a collection's entries or claims have changed.
 func (m *machine) updateQueues(c *collectionState, entries []manifestEntry) {
 	m.updateTailQueues(c)
+	m.updateMergeQueues(c, entries)
+}
+
+func (m *machine) updateMergeQueues(c *collectionState, entries []manifestEntry) {
 	var keys [queueCount]uint64
 	for _, merge := range m.listMerges(c, entries) {
 		if key := makeQueueKey(merge.dueTime); keys[merge.queue] == notQueued || key < keys[merge.queue] {

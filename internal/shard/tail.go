@@ -139,7 +139,7 @@ func (m *machine) applyAppend(command *statemachine.Command) ([]byte, error) {
 		return nil, err
 	}
 	c, offsetCount := decoded.target, decoded.batch.GetOffsetCount()
-	result := wire.AppendUvarint(wire.AppendUvarint(make([]byte, 0, 8), uint64(c.headOffset)), uint64(offsetCount))
+	result := appendOffsets(make([]byte, 0, 8), collection.OffsetRange{Start: c.headOffset, End: c.headOffset + offsetCount})
 	if offsetCount == 0 {
 		return result, nil
 	}
