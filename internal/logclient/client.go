@@ -75,6 +75,10 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		return nil, errcode.Errorf(errcode.Unavailable, "no log node answered at seeds=%v: %v", config.Seeds, ctx.Err())
 	}
 	client.shards = make([]shardRouting, probe.route.ShardCount+1)
+	// The first discovery of each shard starts at the node that is known to answer.
+	for shard := range client.shards {
+		client.shards[shard].replicas = []string{probe.address}
+	}
 	factory := promauto.With(config.Registerer)
 	client.retryCount = factory.NewCounter(prometheus.CounterOpts{
 		Name: "logvec_log_client_retries_total", Help: "Attempts repeated after a redirect, a stale envelope or a transport failure.",
