@@ -50,19 +50,33 @@ func (s *Service) executeOperation(ctx context.Context, op *operation) (answer, 
 		if isBusy {
 			s.sendHint(s.router.SelectStandby(op.key.Collection.ID, op.key.Hashes), prefetch.Hint{Kind: prefetch.HintStandby, Key: op.key})
 		}
-		if op.key.Hashes.Bits > 0 {
-			defer cached.Release()
-			return s.executePartition(ctx, cached, op)
-		}
-		answered, err := s.executeCollection(ctx, cached, op)
+		answered, err := s.executeOnView(ctx, cached, op)
 		cached.Release()
 		slowestTier = max(slowestTier, answered.tier)
-		if code := errcode.GetCode(err); (code != errcode.Truncated && code != errcode.Fenced) || attemptCount == maxResolveCount {
+		code := errcode.GetCode(err)
+		if (code != errcode.Truncated && code != errcode.Fenced) || op.key.Hashes.Bits > 0 || attemptCount == maxResolveCount {
 			answered.tier = slowestTier
 			return answered, err
 		}
 		s.metrics.resolveCount.Inc()
 	}
+}
+
+func (s *Service) executeOnView(ctx context.Context, cached *view.View, op *operation) (answered answer, err error) {
+	// A hedge loads like a prefetch. Otherwise overload would add second copies, which evict the first ones.
+	var loaded view.State
+	if op.isHedge && !cached.HasTable() {
+		if loaded, err = cached.Refresh(ctx); err != nil {
+			return answer{}, err
+		}
+	}
+	if op.key.Hashes.Bits > 0 {
+		answered, err = s.executePartition(ctx, cached, op)
+	} else {
+		answered, err = s.executeCollection(ctx, cached, op)
+	}
+	answered.tier = max(answered.tier, loaded.Tier)
+	return answered, err
 }
 
 func (s *Service) executeCollection(ctx context.Context, root *view.View, op *operation) (answered answer, err error) {

@@ -90,3 +90,15 @@ func TestRequestsBeyondTheInFlightLimitAreRefusedAtOnce(t *testing.T) {
 		queries.Wait()
 	})
 }
+
+func TestHedgeDoesNotLoadAViewThatExceedsTheBudget(t *testing.T) {
+	runClusterTest(t, clusterOptions{nodeCount: 2, query: Config{MemoryBytes: 100 << 10}}, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createColdCollections("tenant", 1, 1000)[0]
+		_, other := cluster.findOwner(model)
+		cluster.network.SetDelay(func(_, _ string) time.Duration { return 100 * time.Millisecond })
+		model.checkCount(other)
+		if barrierCount, fetchCount := cluster.barrierCount.Load(), cluster.fetchCount.Load(); barrierCount != 2 || fetchCount != 1 {
+			t.Errorf("%d barriers and %d GETs, expected a barrier from both nodes and a GET from the owner", barrierCount, fetchCount)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/query/routing"
+	"github.com/nerola/logvec/internal/rpc"
 )
 
 const (
@@ -81,13 +82,13 @@ func (s *Service) callWithHedge(ctx context.Context, route routing.Route, node *
 			return
 		}
 		s.metrics.hedgeCount.Inc()
-		hedge.answered, hedge.err = s.callNode(ctx, next, body)
+		hedge.answered, hedge.err = s.callNode(ctx, next, methodHedge, body)
 		code := errcode.GetCode(hedge.err)
 		if hedge.isAnswered = code == errcode.OK || code == errcode.NotFound || code == errcode.InvalidArgument; hedge.isAnswered {
 			cancel()
 		}
 	})
-	answered, err := s.callNode(ctx, node, body)
+	answered, err := s.callNode(ctx, node, methodExecute, body)
 	if !timer.Stop() {
 		cancel()
 		hedge.running.Wait()
@@ -115,15 +116,16 @@ func (s *Service) waitForHedgeBudget(ctx context.Context) bool {
 }
 
 // callNode does not use body after it returns.
-func (s *Service) callNode(ctx context.Context, node *routing.Node, body []byte) (answer, error) {
+func (s *Service) callNode(ctx context.Context, node *routing.Node, method rpc.Method, body []byte) (answer, error) {
 	if node.IsLocal {
 		op, err := decodeOperation(body)
 		if err != nil {
 			return answer{}, err
 		}
+		op.isHedge = method == methodHedge
 		return s.executeOperation(ctx, &op)
 	}
-	reply, err := s.config.Peers.Call(ctx, node.Address, methodExecute, body)
+	reply, err := s.config.Peers.Call(ctx, node.Address, method, body)
 	if err != nil {
 		return answer{}, err
 	}
@@ -131,11 +133,12 @@ func (s *Service) callNode(ctx context.Context, node *routing.Node, body []byte)
 }
 
 // handleExecute runs another node's operation here, whether or not this node is its owner.
-func (s *Service) handleExecute(ctx context.Context, body []byte) ([]byte, error) {
+func (s *Service) handleExecute(ctx context.Context, method rpc.Method, body []byte) ([]byte, error) {
 	op, err := decodeOperation(body)
 	if err != nil {
 		return nil, err
 	}
+	op.isHedge = method == methodHedge
 	ticket, err := s.gate.AdmitRequest(op.key.Collection.Tenant)
 	if err != nil {
 		return nil, err

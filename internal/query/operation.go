@@ -15,6 +15,8 @@ import (
 const (
 	methodExecute rpc.Method = 0x0401
 	methodHints   rpc.Method = 0x0402
+	// methodHedge is methodExecute for an operation that another node is also running.
+	methodHedge rpc.Method = 0x0403
 )
 
 // operationKind values are transmitted.
@@ -43,6 +45,8 @@ type operation struct {
 	// limit is the result count of a search, or the limit of a get.
 	skipCount, limit int
 	deleteOffset     collection.Offset
+	// isHedge is transmitted as the RPC method.
+	isHedge bool
 }
 
 // answer is the result of an operation.

@@ -43,7 +43,7 @@ func (s *Service) selectPartitionBits(root *view.View, state *view.State) uint8 
 			load.key.Hashes = collection.HashRange{Prefix: uint32(prefix), Bits: manifestBits}
 			body := appendOperation(nil, &load)
 			loads.Go(func() error {
-				_, err := s.callNode(ctx, route.SelectNode(), body)
+				_, err := s.callNode(ctx, route.SelectNode(), methodExecute, body)
 				return err
 			})
 		}

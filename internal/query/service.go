@@ -127,7 +127,9 @@ func NewService(config Config) *Service {
 	s.views.StartTask(s.refreshes.RunScheduler)
 	s.views.StartTask(filler.RunFiller)
 	if config.Server != nil {
-		config.Server.HandleBlocking(methodExecute, s.handleExecute)
+		for _, method := range []rpc.Method{methodExecute, methodHedge} {
+			config.Server.HandleBlocking(method, func(ctx context.Context, body []byte) ([]byte, error) { return s.handleExecute(ctx, method, body) })
+		}
 		config.Server.Handle(methodHints, func(call *rpc.ServerCall) { prefetch.DecodeHints(call.Body, s.handleHint) })
 	}
 	return s

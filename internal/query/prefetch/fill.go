@@ -2,6 +2,7 @@ package prefetch
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	scanPageSize     = 512
 	scanPageInterval = 100 * time.Millisecond
 	fillConcurrency  = 32
+	// A segment counts as one more fetch per fetchUnitBytes: 200 fetches per second are at most 50 MiB/s.
+	fetchUnitBytes = 256 << 10
 	// passInterval is the pause between passes. A change of the node set ends it within nodeSetPollInterval.
 	passInterval        = 10 * time.Minute
 	nodeSetPollInterval = 10 * time.Second
@@ -38,8 +41,7 @@ type FillerConfig struct {
 	Logger    *slog.Logger
 }
 
-// Filler copies the small segments of the unpartitioned collections that this node owns to the disk cache.
-// Large segments are copied when their view loads.
+// Filler copies the segments of the collections and partitions that this node owns to the disk cache.
 type Filler struct {
 	config    FillerConfig
 	fetchRate *rate.Limiter
@@ -68,16 +70,16 @@ func (f *Filler) RunFiller(ctx context.Context) {
 	}
 }
 
-func (f *Filler) hasSpace() bool {
+func (f *Filler) hasSpace(sizeBytes int64) bool {
 	usedBytes, capacityBytes := f.config.Blobs.GetUsage()
-	return float64(usedBytes) < maxFillUsage*float64(capacityBytes)
+	return float64(usedBytes+sizeBytes) < maxFillUsage*float64(capacityBytes)
 }
 
 func (f *Filler) fillShard(ctx context.Context, shardID statemachine.ShardID) error {
 	var fetches errgroup.Group
 	fetches.SetLimit(fillConcurrency)
 	defer func() { _ = fetches.Wait() }()
-	for after := (collection.ID{}); f.hasSpace() && waitForDuration(ctx, scanPageInterval); {
+	for after := (collection.ID{}); f.hasSpace(0) && waitForDuration(ctx, scanPageInterval); {
 		page, err := f.config.Shards.ScanCollections(ctx, shardID, after, scanPageSize)
 		if err != nil || len(page) == 0 {
 			return err
@@ -92,23 +94,39 @@ func (f *Filler) fillShard(ctx context.Context, shardID statemachine.ShardID) er
 	return nil
 }
 
-// fillCollection ignores failed fetches: a merge may have deleted the object since the scan.
+// fillCollection ignores failed fetches, because a merge may have deleted the object since the scan.
 func (f *Filler) fillCollection(ctx context.Context, info *shard.CollectionInfo, fetches *errgroup.Group) error {
-	if info.Manifest.PartitionBits > 0 || !f.config.Router.RouteCollection(info.Reference.ID).Owner.IsLocal {
-		return nil
-	}
-	for _, entry := range info.Manifest.Segments {
-		position, length := int64(entry.Position), int64(entry.Length)
-		if !segment.IsSmall(&entry) || f.config.Blobs.ContainsRange(entry.Object, position, length) || !f.hasSpace() {
+	manifest := &info.Manifest
+	for prefix, route := range f.config.Router.RoutePartitions(info.Reference.ID, manifest.PartitionBits) {
+		if !route.Owner.IsLocal {
 			continue
 		}
-		if err := f.fetchRate.Wait(ctx); err != nil {
-			return err
+		for _, entry := range manifest.SelectSegments(collection.HashRange{Prefix: uint32(prefix), Bits: manifest.PartitionBits}) {
+			length := int64(entry.Length)
+			if f.config.Blobs.ContainsRange(entry.Object, int64(entry.Position), length) || !f.hasSpace(length) {
+				continue
+			}
+			for range 1 + length/fetchUnitBytes {
+				if err := f.fetchRate.Wait(ctx); err != nil {
+					return err
+				}
+			}
+			fetches.Go(func() error { return f.fetchSegment(ctx, &entry) })
 		}
-		fetches.Go(func() error {
-			_, err := f.config.Blobs.ReadRange(ctx, entry.Object, position, length, func(data []byte) error { return segment.Verify(&entry, data) })
-			return err
-		})
 	}
 	return nil
+}
+
+// fetchSegment stores a segment in the form in which a table reads it.
+func (f *Filler) fetchSegment(ctx context.Context, entry *collection.Segment) error {
+	position, length := int64(entry.Position), int64(entry.Length)
+	if segment.IsSmall(entry) {
+		_, err := f.config.Blobs.ReadRange(ctx, entry.Object, position, length, func(data []byte) error { return segment.Verify(entry, data) })
+		return err
+	}
+	file, err := f.config.Blobs.OpenFile(entry.Object, position, length)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.FetchAll(ctx), file.Close())
 }

@@ -26,8 +26,8 @@ const (
 	// residentFractionDivisor is the share of a large segment that its index keeps in memory: about 250 of
 	// 2,100 bytes per row at 384 dimensions.
 	residentFractionDivisor = 8
-	// maxPrefetchDivisor is the share of the budget that one prefetch may take from other views.
-	maxPrefetchDivisor = 8
+	// A prefetch may displace protected views only up to smallPrefetchBytes.
+	smallPrefetchBytes = 4 << 20
 	prefetchRetryDelay = 10 * time.Second
 	updateRetryDelay   = time.Second
 	// maxSwapDelay is how long a view downloads new segments before it swaps to them. Until then its queries
@@ -68,8 +68,10 @@ func estimateMemoryBytes(segments []collection.Segment) (sizeBytes int64) {
 
 // admitPrefetch reports whether the view may load manifest without a query that needs it.
 func (v *View) admitPrefetch(manifest *collection.Manifest) bool {
-	budgetBytes := v.cache.config.MemoryBytes
-	allowedBytes := max(budgetBytes/maxPrefetchDivisor, budgetBytes-v.cache.GetUsage().MemoryBytes)
+	cache := v.cache
+	cache.mutex.Lock()
+	allowedBytes := max(cache.config.MemoryBytes-cache.protected.sizeBytes, min(smallPrefetchBytes, cache.config.MemoryBytes/probationDivisor))
+	cache.mutex.Unlock()
 	if estimateMemoryBytes(manifest.SelectSegments(v.key.Hashes)) <= allowedBytes {
 		return true
 	}

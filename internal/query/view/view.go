@@ -112,7 +112,10 @@ func (v *View) Synchronize(ctx context.Context) (State, error) {
 	return state, err
 }
 
-// Refresh is Synchronize for a prefetch. It does not load a table that would displace much of the cache.
+// HasTable reports whether the view has begun to load its rows.
+func (v *View) HasTable() bool { return v.table.Load() != nil }
+
+// Refresh is Synchronize for optional work. It fails instead of loading a table that would displace views in use.
 func (v *View) Refresh(ctx context.Context) (State, error) {
 	v.mutex.Lock()
 	for v.isBarrierRunning {
