@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"strings"
+
+	"github.com/nerola/logvec/internal/catalog"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/tenant"
+)
+
+// access is what a route requires. Routes up to accessRead change nothing.
+type access uint8
+
+const (
+	accessPublic access = iota
+	// accessRead needs any key of the path's tenant, or any valid key if the path has no tenant.
+	accessRead
+	// accessReadOrCreate is accessRead for a handler that itself refuses changes by a read-only key.
+	accessReadOrCreate
+	// accessWrite needs a key of the path's tenant that is not read-only.
+	accessWrite
+	accessAdmin
+)
+
+// authorizeRequest checks the key against the route, resolves the path's tenant, and charges its rate quota.
+func (g *Gateway) authorizeRequest(ctx context.Context, e *exchange) (err error) {
+	if e.route.access == accessPublic {
+		return nil
+	}
+	if e.principal, err = g.authenticateRequest(ctx, e); err != nil {
+		return err
+	}
+	switch e.owner = e.principal.Tenant; {
+	case e.owner == nil:
+		if e.route.hasTenant {
+			e.owner, err = g.config.Tenants.GetTenant(ctx, e.reference.Tenant)
+		}
+	case e.route.hasTenant && e.owner.Name != e.reference.Tenant:
+		err = errcode.Errorf(errcode.PermissionDenied, "the API key does not belong to tenant [%s]", e.reference.Tenant)
+	case e.route.access == accessAdmin:
+		err = errcode.Errorf(errcode.PermissionDenied, "%s requires the admin key", e.route.name)
+	case e.route.access == accessWrite && e.principal.IsReadOnly:
+		err = e.newReadOnlyError()
+	}
+	// Administration is exempt, so that a quota can be changed while the tenant exhausts it.
+	if err != nil || e.owner == nil || e.route.access == accessAdmin {
+		return err
+	}
+	return g.config.Tenants.AdmitRequest(e.owner)
+}
+
+func (e *exchange) newReadOnlyError() error {
+	return errcode.Errorf(errcode.PermissionDenied, "%s requires write access, but API key [%s] is read-only", e.route.name, e.principal.KeyID)
+}
+
+// authenticateRequest returns the zero Principal for the admin key.
+func (g *Gateway) authenticateRequest(ctx context.Context, e *exchange) (tenant.Principal, error) {
+	if g.config.NoAuth {
+		return tenant.Principal{}, nil
+	}
+	secret := e.chromaToken
+	if scheme, token, _ := strings.Cut(e.authorization, " "); secret == "" && strings.EqualFold(scheme, "Bearer") {
+		secret = strings.TrimSpace(token)
+	}
+	if secret == "" {
+		return tenant.Principal{}, errcode.Errorf(errcode.Unauthenticated,
+			"the request has no API key; send one in x-chroma-token or in Authorization: Bearer")
+	}
+	var buffer [128]byte
+	if hash := sha256.Sum256(append(buffer[:0], secret...)); subtle.ConstantTimeCompare(hash[:], g.adminKeyHash[:]) == 1 {
+		return tenant.Principal{}, nil
+	}
+	return g.config.Tenants.Authenticate(ctx, secret)
+}
+
+// getIdentity reports "*" where the key is not restricted. A client that finds one name there refuses all others.
+func (g *Gateway) getIdentity(_ context.Context, e *exchange) error {
+	identity := struct {
+		UserID    string   `json:"user_id"`
+		Tenant    string   `json:"tenant"`
+		Databases []string `json:"databases"`
+	}{UserID: "admin", Tenant: "*", Databases: []string{"*"}}
+	if g.config.NoAuth {
+		identity.UserID, identity.Tenant, identity.Databases[0] = "", tenant.DefaultName, catalog.DefaultDatabaseName
+	} else if e.owner != nil {
+		identity.UserID, identity.Tenant = e.principal.KeyID, e.owner.Name
+	}
+	return e.setJSONResponse(identity)
+}

@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/nerola/logvec/internal/catalog"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/gateway/payload"
+)
+
+// createCollection lets a read-only key use get_or_create on an existing collection, because
+// frameworks call it before every read.
+func (g *Gateway) createCollection(ctx context.Context, e *exchange) error {
+	request, err := e.parser.ParseCreateCollection(e.requestBody)
+	if err != nil {
+		return err
+	}
+	if e.principal.IsReadOnly {
+		if e.resourceName = request.Name; request.GetOrCreate {
+			if err := g.getCollection(ctx, e); errcode.GetCode(err) != errcode.NotFound {
+				return err
+			}
+		}
+		return e.newReadOnlyError()
+	}
+	entry, err := g.config.Catalog.CreateCollection(ctx, e.owner, e.reference.Database, request)
+	if err == nil {
+		g.setCollectionResponse(e, &entry)
+	}
+	return err
+}
+
+func (g *Gateway) getCollection(ctx context.Context, e *exchange) error {
+	entry, err := g.config.Catalog.GetCollection(ctx, e.owner, e.reference.Database, e.resourceName)
+	if err == nil {
+		g.setCollectionResponse(e, &entry)
+	}
+	return err
+}
+
+func (g *Gateway) getCollectionByID(ctx context.Context, e *exchange) error {
+	entry, err := g.config.Catalog.GetCollectionByID(ctx, e.owner, e.reference.Database, e.reference.ID)
+	if err == nil {
+		g.setCollectionResponse(e, &entry)
+	}
+	return err
+}
+
+// setCollectionResponse also sends the prefetch hint, unless the collection never had a record.
+func (g *Gateway) setCollectionResponse(e *exchange, entry *catalog.Collection) {
+	if e.reference.ID = entry.ID; entry.Dimension > 0 {
+		g.config.Queries.NotifyLookup(e.reference)
+	}
+	e.responseBody = payload.AppendCollection(e.responseBody, e.reference.Tenant, e.reference.Database, entry)
+}
+
+func (g *Gateway) listCollections(ctx context.Context, e *exchange) error {
+	offset, limit, err := e.parsePage()
+	if err != nil {
+		return err
+	}
+	entries, err := g.config.Catalog.ListCollections(ctx, e.owner, e.reference.Database, offset, limit)
+	if err != nil {
+		return err
+	}
+	e.responseBody = payload.AppendCollections(e.responseBody, e.reference.Tenant, e.reference.Database, entries)
+	return g.memory.reserveBytes(ctx, &e.reservation, e.reference.Tenant, len(e.responseBody))
+}
+
+func (g *Gateway) countCollections(ctx context.Context, e *exchange) error {
+	collectionCount, err := g.config.Catalog.CountCollections(ctx, e.owner, e.reference.Database)
+	if err != nil {
+		return err
+	}
+	return e.setJSONResponse(collectionCount)
+}
+
+func (g *Gateway) updateCollection(ctx context.Context, e *exchange) error {
+	request, err := e.parser.ParseUpdateCollection(e.requestBody)
+	if err != nil {
+		return err
+	}
+	return g.config.Catalog.UpdateCollection(ctx, e.owner, e.reference.Database, e.reference.ID, request)
+}
+
+func (g *Gateway) deleteCollection(ctx context.Context, e *exchange) error {
+	return g.config.Catalog.DeleteCollection(ctx, e.owner, e.reference.Database, e.resourceName)
+}

@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/gateway/jsoncodec"
+)
+
+// statusError is a rejection that only HTTP has a status for.
+type statusError struct {
+	status  int
+	message string
+}
+
+func (e *statusError) Error() string { return e.message }
+
+var statusesByCode = map[errcode.Code]int{
+	errcode.InvalidArgument:  http.StatusBadRequest,
+	errcode.Unauthenticated:  http.StatusUnauthorized,
+	errcode.PermissionDenied: http.StatusForbidden,
+	errcode.NotFound:         http.StatusNotFound,
+	errcode.AlreadyExists:    http.StatusConflict,
+	errcode.TooLarge:         http.StatusRequestEntityTooLarge,
+	errcode.Overloaded:       http.StatusTooManyRequests,
+	errcode.Unavailable:      http.StatusServiceUnavailable,
+	errcode.UnknownOutcome:   http.StatusGatewayTimeout,
+}
+
+// errorNamesByStatus holds the names by which the Python client selects its exception class.
+var errorNamesByStatus = map[int]string{
+	http.StatusBadRequest:            "InvalidArgumentError",
+	http.StatusUnauthorized:          "AuthorizationError",
+	http.StatusForbidden:             "AuthError",
+	http.StatusNotFound:              "NotFoundError",
+	http.StatusConflict:              "UniqueConstraintError",
+	http.StatusRequestEntityTooLarge: "BatchSizeExceededError",
+	http.StatusTooManyRequests:       "RateLimitError",
+	http.StatusInternalServerError:   "InternalError",
+}
+
+// classifyError returns the status and the client's message for err.
+func (e *exchange) classifyError(err error) (int, string) {
+	if rejection, ok := errors.AsType[*statusError](err); ok {
+		return rejection.status, rejection.message
+	}
+	if status, ok := statusesByCode[errcode.GetCode(err)]; ok {
+		return status, err.Error()
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		// 503 promises that nothing was written, which an unclassified timeout of a write cannot.
+		if e.route.access <= accessRead {
+			return http.StatusServiceUnavailable, "the request timed out"
+		}
+		return http.StatusGatewayTimeout, "the request timed out, and may have been applied"
+	}
+	return http.StatusInternalServerError, "internal error; the server log has details for request_id=" + string(e.requestID[:])
+}
+
+func (e *exchange) setErrorResponse(err error) {
+	var message string
+	e.status, message = e.classifyError(err)
+	e.responseBody = appendErrorBody(e.responseBody[:0], e.status, message)
+	if e.status == http.StatusTooManyRequests || e.status == http.StatusServiceUnavailable {
+		e.retryAfter = time.Second
+		if coded, ok := errors.AsType[*errcode.Error](err); ok {
+			e.retryAfter = max(e.retryAfter, (coded.RetryAfter + time.Second - 1).Truncate(time.Second))
+		}
+	}
+}
+
+func appendErrorBody(destination []byte, status int, message string) []byte {
+	name, ok := errorNamesByStatus[status]
+	if !ok {
+		name = "ChromaError"
+	}
+	destination = append(append(append(destination, `{"error":"`...), name...), `","message":`...)
+	return append(jsoncodec.AppendString(destination, []byte(strings.ToValidUTF8(message, "?"))), '}')
+}
+
+// logExchange logs server errors as warnings, and all other requests at the debug level.
+func (g *Gateway) logExchange(e *exchange, duration time.Duration, err error) {
+	level := slog.LevelDebug
+	if e.status == http.StatusInternalServerError {
+		level = slog.LevelError
+	} else if e.status > http.StatusNotImplemented && e.route.access != accessPublic {
+		level = slog.LevelWarn
+	}
+	if !g.config.Logger.Enabled(context.Background(), level) || (level > slog.LevelDebug && !g.logLimiter.Allow()) {
+		return
+	}
+	g.config.Logger.LogAttrs(context.Background(), level, "request",
+		slog.String("request_id", string(e.requestID[:])), slog.String("route", e.route.name), slog.String("path", e.path),
+		slog.String("key_id", e.principal.KeyID), slog.Int("status", e.status), slog.Duration("duration", duration), slog.Any("error", err))
+}

@@ -1,0 +1,178 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/query"
+	"github.com/nerola/logvec/internal/tenant"
+)
+
+// largeBodyBytes separates bulk transfers from ordinary requests. The buffers of a larger request or
+// response are not pooled, and its upload time does not count against the request timeout.
+const largeBodyBytes = 1 << 20
+
+// unknownContentLength is the length of a chunked body.
+const unknownContentLength = -1
+
+// exchange is one request and its response, independent of the HTTP library.
+type exchange struct {
+	request
+	response
+	scope
+
+	// These buffers survive in the pool.
+	requestBody, responseBody []byte
+	parser                    payload.Parser
+	result                    query.Result
+}
+
+// request is filled in by the server. Its strings alias the server's buffers, except for path, whose
+// segments are passed to code that may retain them.
+type request struct {
+	method, path, rawQuery     string
+	chromaToken, authorization string
+	contentLength              int
+	bodyReader                 io.Reader
+}
+
+// response is the part of a response that is not its body.
+type response struct {
+	status     int
+	requestID  [16]byte
+	retryAfter time.Duration
+	// cacheTier is the x-logvec-cache header, or empty.
+	cacheTier string
+}
+
+// scope is what routing, authorization and admission established.
+type scope struct {
+	route *route
+	// reference has the path's tenant, database and collection ID, as far as the route has them.
+	reference collection.Reference
+	// resourceName is the path's collection name or key ID.
+	resourceName string
+	// principal is the zero value for the admin key.
+	principal   tenant.Principal
+	owner       *tenant.Tenant
+	reservation reservation
+	isBodyRead  bool
+}
+
+func (g *Gateway) acquireExchange() *exchange {
+	return g.exchanges.Get().(*exchange)
+}
+
+// releaseExchange is called after the response was written or abandoned.
+func (g *Gateway) releaseExchange(e *exchange) {
+	g.memory.releaseBytes(&e.reservation)
+	if max(cap(e.requestBody), cap(e.responseBody)) > largeBodyBytes {
+		return
+	}
+	e.request, e.response, e.scope = request{}, response{}, scope{}
+	e.requestBody, e.responseBody = e.requestBody[:0], e.responseBody[:0]
+	e.result.Reset()
+	g.exchanges.Put(e)
+}
+
+// handleExchange fills in the response of e.
+func (g *Gateway) handleExchange(e *exchange) {
+	startTime := time.Now()
+	var randomBytes [len(e.requestID) / 2]byte
+	binary.LittleEndian.PutUint64(randomBytes[:], rand.Uint64())
+	hex.Encode(e.requestID[:], randomBytes[:])
+	e.route, e.status = &g.unknownRoute, http.StatusOK
+
+	err := g.dispatchRequest(e, startTime)
+	if err != nil {
+		e.setErrorResponse(err)
+	} else if len(e.responseBody) == 0 {
+		e.responseBody = append(e.responseBody, "{}"...)
+	}
+	duration := time.Since(startTime)
+	e.route.metrics.observeResponse(e.status, duration)
+	g.logExchange(e, duration, err)
+}
+
+func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) {
+	// One tenant's request must not stop the node that serves the others.
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
+		}
+	}()
+	collectionID, err := g.matchRoute(e)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), startTime.Add(g.config.RequestTimeout))
+	defer cancel()
+	if err := g.authorizeRequest(ctx, e); err != nil {
+		return err
+	}
+	if e.route.hasCollectionID {
+		if e.reference.ID, err = parseCollectionID(collectionID); err != nil {
+			return err
+		}
+	}
+	if e.route.hasBody {
+		if err := g.readBody(ctx, e); err != nil {
+			return err
+		}
+	}
+	if len(e.requestBody) > largeBodyBytes {
+		ctx, cancel = context.WithTimeout(context.Background(), g.config.RequestTimeout)
+		defer cancel()
+	}
+	return e.route.handleRequest(ctx, e)
+}
+
+// readBody reserves memory for the request body and what is decoded from it, and then reads it.
+func (g *Gateway) readBody(ctx context.Context, e *exchange) error {
+	// A chunked body is read in steps that double in size.
+	const firstChunkBytes = 16 << 10
+	isChunked := e.contentLength == unknownContentLength
+	for !e.isBodyRead {
+		readCount, stepBytes := len(e.requestBody), e.contentLength
+		if isChunked {
+			stepBytes = max(1, min(max(readCount, firstChunkBytes), payload.MaxBodyBytes-readCount))
+		}
+		if max(readCount, e.contentLength) > payload.MaxBodyBytes {
+			return errcode.Errorf(errcode.TooLarge, "the request body exceeds the limit of %d bytes", payload.MaxBodyBytes)
+		}
+		if err := g.memory.reserveBytes(ctx, &e.reservation, e.reference.Tenant, requestExpansionFactor*stepBytes); err != nil {
+			return err
+		}
+		e.requestBody = slices.Grow(e.requestBody, stepBytes)
+		count, err := io.ReadFull(e.bodyReader, e.requestBody[readCount:readCount+stepBytes])
+		e.requestBody = e.requestBody[:readCount+count]
+		if isChunked && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) {
+			e.isBodyRead = true
+		} else if err != nil {
+			return errcode.Errorf(errcode.InvalidArgument, "read the request body: failed after %d bytes: %v", len(e.requestBody), err)
+		} else {
+			e.isBodyRead = !isChunked
+		}
+	}
+	return nil
+}
+
+// setJSONResponse renders the response of a route that is not on a hot path.
+func (e *exchange) setJSONResponse(value any) error {
+	text, err := json.Marshal(value)
+	e.responseBody = append(e.responseBody[:0], text...)
+	return err
+}

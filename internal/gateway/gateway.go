@@ -1,0 +1,101 @@
+// Package gateway serves the Chroma v2 HTTP API: routing, authentication, limits and error mapping.
+//
+// Invariants: a request is authenticated, authorized for the tenant in its path and charged to the
+// memory budget before its body is read. A write is validated completely before it is appended.
+// Every response has a JSON body. Only server.go knows the HTTP library.
+package gateway
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/nerola/logvec/internal/catalog"
+	"github.com/nerola/logvec/internal/query"
+	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/tenant"
+)
+
+const (
+	defaultMaxInFlightBytes = 1 << 30
+	// defaultMaxConnections bounds connection buffers at about 640 MiB.
+	defaultMaxConnections = 16_384
+	// maxLogsPerSecond keeps an outage, in which every request fails, from filling the disk.
+	maxLogsPerSecond = 50
+)
+
+// Config configures a Gateway. The four clients are required; other zero fields get defaults.
+type Config struct {
+	Tenants *tenant.Client
+	Catalog *catalog.Client
+	Shards  *shard.Client
+	Queries *query.Service
+
+	// AdminKey may act for any tenant. It is required unless NoAuth is set.
+	AdminKey string
+	// NoAuth gives every request the admin key's access, and AllowReset enables POST /reset. Both
+	// serve local test suites, and the caller must refuse them on any address but loopback.
+	NoAuth, AllowReset bool
+	// TLS, if not nil, secures every accepted connection.
+	TLS *tls.Config
+	// IsReady, if not nil, reports whether the node can serve requests.
+	IsReady func() bool
+
+	RequestTimeout time.Duration
+	// MaxInFlightBytes bounds the memory of requests in progress. One tenant may use half of it.
+	MaxInFlightBytes int64
+	// MaxConnections bounds open connections. Further ones wait in the listener's backlog.
+	MaxConnections int
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Gateway is the HTTP front end of a query node.
+type Gateway struct {
+	config       Config
+	adminKeyHash [sha256.Size]byte
+	routes       []route
+	// unknownRoute labels the metrics of requests that match no route.
+	unknownRoute route
+	memory       memoryBudget
+	metrics      *metrics
+	logLimiter   *rate.Limiter
+	exchanges    sync.Pool
+	server       server
+}
+
+// New returns a Gateway that is ready for Serve.
+func New(config Config) (*Gateway, error) {
+	if config.Tenants == nil || config.Catalog == nil || config.Shards == nil || config.Queries == nil {
+		return nil, errors.New("create gateway: Tenants, Catalog, Shards and Queries must not be nil")
+	}
+	if config.AdminKey == "" && !config.NoAuth {
+		return nil, errors.New("create gateway: AdminKey is empty and NoAuth is false")
+	}
+	config.RequestTimeout = cmp.Or(config.RequestTimeout, statemachine.RequestTimeout)
+	config.MaxInFlightBytes = cmp.Or(config.MaxInFlightBytes, defaultMaxInFlightBytes)
+	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	g := &Gateway{
+		config:       config,
+		adminKeyHash: sha256.Sum256([]byte(config.AdminKey)),
+		unknownRoute: route{name: "unknown"},
+		logLimiter:   rate.NewLimiter(maxLogsPerSecond, maxLogsPerSecond),
+		exchanges:    sync.Pool{New: func() any { return &exchange{} }},
+	}
+	g.memory.initialize(config.MaxInFlightBytes)
+	g.server.initialize(g)
+	g.metrics = newMetrics(g)
+	g.routes = g.createRoutes()
+	g.unknownRoute.metrics = g.metrics.createRouteMetrics(g.unknownRoute.name)
+	return g, nil
+}

@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	requests  *prometheus.CounterVec
+	durations *prometheus.HistogramVec
+}
+
+// routeMetrics holds the series of one route, so that the common case needs no label lookup.
+type routeMetrics struct {
+	requests  *prometheus.CounterVec
+	successes prometheus.Counter
+	durations prometheus.Observer
+}
+
+func newMetrics(g *Gateway) *metrics {
+	factory := promauto.With(g.config.Registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "logvec_http_in_flight_bytes", Help: "Memory reserved by HTTP requests in progress.",
+	}, func() float64 { return float64(g.memory.usedBytes.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "logvec_http_connections", Help: "Open HTTP connections.",
+	}, func() float64 { return float64(len(g.server.connectionSlots)) })
+	return &metrics{
+		requests: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "logvec_http_requests_total", Help: "HTTP responses by route and status.",
+		}, []string{"route", "status"}),
+		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "logvec_http_request_duration_seconds", Help: "Time from the request header to the rendered response.",
+			Buckets: []float64{0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10},
+		}, []string{"route"}),
+	}
+}
+
+func (m *metrics) createRouteMetrics(routeName string) routeMetrics {
+	requests := m.requests.MustCurryWith(prometheus.Labels{"route": routeName})
+	return routeMetrics{requests: requests, successes: requests.WithLabelValues("200"), durations: m.durations.WithLabelValues(routeName)}
+}
+
+func (m *routeMetrics) observeResponse(status int, duration time.Duration) {
+	m.durations.Observe(duration.Seconds())
+	if status == http.StatusOK {
+		m.successes.Inc()
+	} else {
+		m.requests.WithLabelValues(strconv.Itoa(status)).Inc()
+	}
+}

@@ -1,0 +1,140 @@
+package payload
+
+import (
+	"bytes"
+	"strconv"
+
+	"github.com/nerola/logvec/internal/catalog"
+	"github.com/nerola/logvec/internal/gateway/jsoncodec"
+	"github.com/nerola/logvec/internal/record"
+)
+
+// ParseCreateCollection decodes the body that creates a collection. The catalog stores the metadata and
+// the configuration as the JSON text that responses contain.
+func (p *Parser) ParseCreateCollection(body []byte) (catalog.CreateRequest, error) {
+	var request catalog.CreateRequest
+	var metadata record.Metadata
+	var fromConfiguration, fromSchema indexSettings
+	hasSchema := false
+	err := p.parseSettings(body, func(name []byte) bool {
+		switch string(name) {
+		case "name":
+			request.Name = p.readName()
+		case "get_or_create":
+			request.GetOrCreate = p.decoder.ReadBool()
+		case "metadata":
+			metadata = p.readCollectionMetadata(metadataRules{})
+		case "configuration":
+			p.readConfiguration(&fromConfiguration)
+		case "schema":
+			p.readSchema(&fromSchema)
+			hasSchema = true
+		default:
+			return false
+		}
+		return true
+	})
+	if err != nil {
+		return request, err
+	}
+	if request.Name == "" {
+		return request, newInvalidError("name: the field is required")
+	}
+	fromMetadata, err := convertLegacySettings(metadata)
+	if err != nil {
+		return request, err
+	}
+	if hasSchema && (fromMetadata.hasIndex || fromConfiguration.hasIndex) {
+		return request, newInvalidError("schema: cannot be combined with configuration.hnsw, configuration.spann or hnsw:* metadata")
+	}
+	settings := defaultSettings
+	for _, source := range []*indexSettings{&fromMetadata, &fromSchema, &fromConfiguration} {
+		settings.applyOverrides(source)
+	}
+	request.Space, request.Configuration = settings.getSpace(), settings.encodeConfiguration()
+	if metadata != nil {
+		request.Metadata = appendMetadata(nil, metadata)
+	}
+	return request, nil
+}
+
+// ParseUpdateCollection decodes the body that modifies a collection.
+func (p *Parser) ParseUpdateCollection(body []byte) (catalog.UpdateRequest, error) {
+	var request catalog.UpdateRequest
+	err := p.parseSettings(body, func(name []byte) bool {
+		switch string(name) {
+		case "new_name":
+			request.Name = p.readName()
+		case "new_metadata":
+			request.Metadata = appendMetadata(nil, p.readCollectionMetadata(metadataRules{allowsNull: true}))
+		case "new_configuration":
+			changes := &indexSettings{}
+			p.readConfiguration(changes)
+			request.UpdateConfiguration = changes.updateConfiguration
+		default:
+			return false
+		}
+		return true
+	})
+	return request, err
+}
+
+func (p *Parser) readCollectionMetadata(rules metadataRules) record.Metadata {
+	metadata := p.readMetadata(rules)
+	if metadata == nil {
+		p.decoder.Failf("the object is empty; omit it or send null")
+	}
+	return metadata
+}
+
+// convertLegacySettings returns the index settings that hnsw:* metadata keys give.
+func convertLegacySettings(metadata record.Metadata) (indexSettings, error) {
+	var settings indexSettings
+	for key, value := range metadata.IterateFields() {
+		legacyName, isSetting := bytes.CutPrefix(key, []byte("hnsw:"))
+		if !isSetting {
+			continue
+		}
+		index := findSetting(func(candidate *setting) bool { return candidate.legacyName == string(legacyName) })
+		if index < 0 {
+			return settings, newInvalidError("metadata.%.40s: unknown index setting", key)
+		}
+		settings.values[index], settings.hasIndex = string(appendScalar(nil, value)), true
+		if err := checkSetting(index, settings.values[index]); err != nil {
+			return settings, newInvalidError("metadata.%s: %v", key, err)
+		}
+	}
+	return settings, nil
+}
+
+// AppendCollection appends the JSON form of a collection.
+func AppendCollection(destination []byte, tenantName, databaseName string, entry *catalog.Collection) []byte {
+	destination = append(append(destination, `{"id":"`...), entry.ID.String()...)
+	destination = jsoncodec.AppendString(append(destination, `","name":`...), []byte(entry.Name))
+	destination = jsoncodec.AppendString(append(destination, `,"tenant":`...), []byte(tenantName))
+	destination = jsoncodec.AppendString(append(destination, `,"database":`...), []byte(databaseName))
+	destination = appendStoredJSON(append(destination, `,"metadata":`...), entry.Metadata, "null")
+	destination = appendStoredJSON(append(destination, `,"configuration_json":`...), entry.Configuration, "{}")
+	if destination = append(destination, `,"dimension":`...); entry.Dimension == 0 {
+		destination = append(destination, "null"...)
+	} else {
+		destination = strconv.AppendInt(destination, int64(entry.Dimension), 10)
+	}
+	return append(destination, `,"version":0,"log_position":0}`...)
+}
+
+// AppendCollections appends a JSON array of collections.
+func AppendCollections(destination []byte, tenantName, databaseName string, entries []catalog.Collection) []byte {
+	destination = append(destination, '[')
+	for index := range entries {
+		destination = append(AppendCollection(destination, tenantName, databaseName, &entries[index]), ',')
+	}
+	return closeArray(destination)
+}
+
+func appendStoredJSON(destination, stored []byte, fallback string) []byte {
+	if len(stored) == 0 {
+		return append(destination, fallback...)
+	}
+	return append(destination, stored...)
+}

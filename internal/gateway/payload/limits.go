@@ -1,0 +1,40 @@
+package payload
+
+// The limits lie well above what the official clients and agent frameworks send. docs/api.md lists them.
+const (
+	// MaxBodyBytes holds a batch of MaxBatchBytes in base64.
+	MaxBodyBytes = 64 << 20
+	// MaxBatchBytes bounds an encoded write, which must fit in one Raft entry.
+	MaxBatchBytes = 40 << 20
+	// AdvertisedBatchSize is the max_batch_size by which clients split their writes. It is Chroma's value.
+	AdvertisedBatchSize = 5461
+
+	// maxRecordCount bounds the records of a write and the IDs of a selector. It is below the default
+	// backlog limit, so a collection can always admit one batch.
+	maxRecordCount = 100_000
+	maxDimension   = 16_384
+	maxIDBytes     = 4 << 10
+	maxURIBytes    = 64 << 10
+	// maxDocumentBytes leaves room for two such records in a batch.
+	maxDocumentBytes = 16 << 20
+
+	maxMetadataKeyCount   = 4096
+	maxMetadataKeyBytes   = 1 << 10
+	maxMetadataValueBytes = 1 << 20
+
+	maxQueryVectorCount = 4096
+	// maxResultCount bounds n_results times the number of query vectors.
+	maxResultCount = 1_000_000
+
+	// A filter is evaluated on every row, so its size bounds the cost of a scan. A $in list is a hash set.
+	maxFilterDepth      = 64
+	maxFilterNodeCount  = 4096
+	maxFilterValueCount = 100_000
+	maxFilterRegexCount = 16
+	maxFilterBytes      = 8 << 20
+
+	minNameLength = 3
+	maxNameLength = 512
+	// maxSettingsBytes bounds a body that has no records: collection, database and tenant requests.
+	maxSettingsBytes = 1 << 20
+)

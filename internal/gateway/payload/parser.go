@@ -1,0 +1,109 @@
+// Package payload converts between the JSON bodies of the Chroma v2 API and logvec's types.
+//
+// Invariant: a request that parses without an error is completely valid, except for its dimension,
+// which only the collection knows. No operation that this package encodes can fail when it is folded.
+package payload
+
+import (
+	"slices"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/gateway/jsoncodec"
+	"github.com/nerola/logvec/internal/record"
+)
+
+// Parser decodes request bodies into buffers that it reuses. A result aliases the Parser and the
+// body, and is valid until the next Parse call. The zero value is ready.
+type Parser struct {
+	decoder    jsoncodec.Decoder
+	fieldNames [][]byte
+
+	records []record.Record
+	ids     [][]byte
+	vectors [][]float32
+	// These arenas only grow during a parse, so earlier slices of them stay valid.
+	vectorArena   []float32
+	metadataArena []byte
+
+	// Scratch space for one metadata object or one filter leaf.
+	fields     []record.Field
+	values     []record.Value
+	valueArena []byte
+
+	filterSize    filterSize
+	encodedFilter []byte
+	batch         []byte
+}
+
+// maxFieldCount bounds the top-level fields, which are compared with each other.
+const maxFieldCount = 64
+
+// parseBody calls readField for each top-level field that is not null. readField consumes the value,
+// or returns false for an unknown field, which is ignored.
+func (p *Parser) parseBody(body []byte, readField func(name []byte) bool) error {
+	p.decoder.Reset(body)
+	p.fieldNames, p.records, p.ids, p.vectors = p.fieldNames[:0], p.records[:0], p.ids[:0], p.vectors[:0]
+	p.vectorArena, p.metadataArena, p.filterSize = p.vectorArena[:0], p.metadataArena[:0], filterSize{}
+	for name := range p.decoder.IterateObject() {
+		switch {
+		case slices.ContainsFunc(p.fieldNames, func(earlier []byte) bool { return string(earlier) == string(name) }):
+			p.decoder.Failf("the field occurs twice")
+		case len(p.fieldNames) == maxFieldCount:
+			p.decoder.Failf("the request has more than %d fields", maxFieldCount)
+		case !p.decoder.SkipNull() && !readField(name):
+			p.decoder.SkipValue()
+		}
+		p.fieldNames = append(p.fieldNames, name)
+	}
+	return p.decoder.Finish()
+}
+
+// readText reads a string of at most maxBytes.
+func (p *Parser) readText(maxBytes int) []byte {
+	text := p.decoder.ReadString()
+	if len(text) > maxBytes {
+		p.decoder.Failf("the length %d of %.40q exceeds the limit of %d bytes", len(text), text, maxBytes)
+	}
+	return text
+}
+
+// readVector reads an embedding in either encoding. All embeddings of a request have one dimension.
+func (p *Parser) readVector(dimension *int) []float32 {
+	startIndex := len(p.vectorArena)
+	if p.decoder.PeekKind() == jsoncodec.KindString {
+		p.vectorArena = p.decoder.ReadBase64Vector(p.vectorArena, maxDimension)
+	} else {
+		p.vectorArena = p.decoder.ReadNumberVector(p.vectorArena, maxDimension)
+	}
+	vector := slices.Clip(p.vectorArena[startIndex:])
+	if *dimension == 0 {
+		*dimension = len(vector)
+	} else if len(vector) != *dimension {
+		p.decoder.Failf("dimension mismatch: got %d, but earlier embeddings of the request have %d", len(vector), *dimension)
+	}
+	p.checkEncodedSize()
+	return vector
+}
+
+// checkEncodedSize stops a body whose binary form, which can be five times its text, is too large.
+func (p *Parser) checkEncodedSize() {
+	if 4*len(p.vectorArena)+len(p.metadataArena) > MaxBatchBytes {
+		p.decoder.Fail(newBatchSizeError())
+	}
+}
+
+func newBatchSizeError() error {
+	return errcode.Errorf(errcode.TooLarge, "the encoded request exceeds the limit of %d bytes; send smaller batches", MaxBatchBytes)
+}
+
+// checkRecordIndex reports whether a column may have an element at index.
+func (p *Parser) checkRecordIndex(index int) bool {
+	if index == maxRecordCount {
+		p.decoder.Fail(errcode.Errorf(errcode.TooLarge, "the request exceeds the limit of %d records", maxRecordCount))
+	}
+	return index < maxRecordCount
+}
+
+func newInvalidError(format string, arguments ...any) error {
+	return errcode.Errorf(errcode.InvalidArgument, format, arguments...)
+}

@@ -1,0 +1,184 @@
+package payload
+
+import (
+	"math"
+	"slices"
+
+	"github.com/nerola/logvec/internal/filter"
+	"github.com/nerola/logvec/internal/query"
+)
+
+// Include is a set of response columns. Bit i stands for includeNames[i].
+type Include uint8
+
+const (
+	includeEmbeddings Include = 1 << iota
+	includeDocuments
+	includeURIs
+	includeMetadatas
+	includeDistances
+)
+
+var includeNames = [...]string{"embeddings", "documents", "uris", "metadatas", "distances"}
+
+// GetStoredColumns returns the columns that the query service must read.
+func (i Include) GetStoredColumns() query.Include {
+	var columns query.Include
+	for bit, column := range [...]query.Include{query.IncludeVector, query.IncludeDocument, query.IncludeURI, query.IncludeMetadata} {
+		if i&(1<<bit) != 0 {
+			columns |= column
+		}
+	}
+	return columns
+}
+
+// Selection is the body of a get, query or delete.
+type Selection struct {
+	query.Selector
+	Include Include
+	// Limit is n_results for a query, and otherwise limit or query.NoLimit.
+	Limit   int
+	Offset  int
+	Vectors [][]float32
+}
+
+// defaultResultCount is the n_results of a query that has none.
+const defaultResultCount = 10
+
+// ParseGet decodes the body of a get.
+func (p *Parser) ParseGet(body []byte) (Selection, error) {
+	selection := Selection{Include: includeDocuments | includeMetadatas, Limit: query.NoLimit}
+	err := p.parseSelection(body, &selection.Selector, func(name []byte) bool {
+		switch string(name) {
+		case "include":
+			selection.Include = p.readInclude()
+		case "limit":
+			selection.Limit = p.readRowCount()
+		case "offset":
+			selection.Offset = p.readRowCount()
+		default:
+			return false
+		}
+		return true
+	})
+	return selection, err
+}
+
+// ParseQuery decodes the body of a query.
+func (p *Parser) ParseQuery(body []byte) (Selection, error) {
+	selection := Selection{Include: includeDocuments | includeMetadatas | includeDistances, Limit: defaultResultCount}
+	hasVectors := false
+	err := p.parseSelection(body, &selection.Selector, func(name []byte) bool {
+		switch string(name) {
+		case "include":
+			selection.Include = p.readInclude()
+		case "n_results":
+			selection.Limit = p.decoder.ReadCount(maxResultCount)
+		case "query_embeddings":
+			selection.Vectors, hasVectors = p.readQueryVectors(), true
+		default:
+			return false
+		}
+		return true
+	})
+	switch {
+	case err != nil:
+	case !hasVectors:
+		err = newInvalidError("query_embeddings: the field is required")
+	case selection.Limit*len(selection.Vectors) > maxResultCount:
+		err = newInvalidError("n_results: %d results for each of %d query vectors exceed the limit of %d in total",
+			selection.Limit, len(selection.Vectors), maxResultCount)
+	}
+	return selection, err
+}
+
+// ParseDelete decodes the body of a delete.
+func (p *Parser) ParseDelete(body []byte) (Selection, error) {
+	selection := Selection{Limit: query.NoLimit}
+	err := p.parseSelection(body, &selection.Selector, func(name []byte) bool {
+		if string(name) == "limit" {
+			selection.Limit = p.readRowCount()
+		}
+		return string(name) == "limit"
+	})
+	switch {
+	case err != nil:
+	case len(selection.Filter) == 0 && selection.Limit != query.NoLimit:
+		err = newInvalidError("limit: %d requires where or where_document", selection.Limit)
+	case len(selection.Filter) == 0 && selection.IDs != nil && len(selection.IDs) == 0:
+		err = newInvalidError("ids: the array is empty")
+	}
+	return selection, err
+}
+
+// parseSelection decodes ids, where and where_document into selector, and passes other fields to readField.
+func (p *Parser) parseSelection(body []byte, selector *query.Selector, readField func(name []byte) bool) error {
+	var where, whereDocument *filter.Filter
+	err := p.parseBody(body, func(name []byte) bool {
+		switch string(name) {
+		case "ids":
+			selector.IDs = p.readSelectorIDs()
+		case "where":
+			where = p.readFilter(false, 1)
+		case "where_document":
+			whereDocument = p.readFilter(true, 1)
+		default:
+			return readField(name)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	p.encodedFilter = filter.AppendFilter(p.encodedFilter[:0], filter.NewAnd(where, whereDocument))
+	if selector.Filter = p.encodedFilter; len(selector.Filter) > maxFilterBytes {
+		return newInvalidError("where and where_document: %d encoded bytes exceed the limit of %d", len(selector.Filter), maxFilterBytes)
+	}
+	return nil
+}
+
+// readSelectorIDs never returns nil, which would select every record.
+func (p *Parser) readSelectorIDs() [][]byte {
+	sizeBytes := 0
+	for index := range p.decoder.IterateArray() {
+		if p.checkRecordIndex(index) {
+			p.ids = append(p.ids, p.readID())
+			// A delete logs its IDs beside its filter.
+			if sizeBytes += len(p.ids[index]); sizeBytes > MaxBatchBytes-maxFilterBytes {
+				p.decoder.Fail(newBatchSizeError())
+			}
+		}
+	}
+	if p.ids == nil {
+		return [][]byte{}
+	}
+	return p.ids
+}
+
+// readRowCount reads a limit or an offset. No collection has enough rows for the clamp to matter, and
+// it keeps their sum from overflowing.
+func (p *Parser) readRowCount() int { return min(p.decoder.ReadCount(math.MaxInt), math.MaxInt32) }
+
+func (p *Parser) readQueryVectors() [][]float32 {
+	dimension := 0
+	for index := range p.decoder.IterateArray() {
+		if index == maxQueryVectorCount {
+			p.decoder.Failf("the request exceeds the limit of %d query vectors", maxQueryVectorCount)
+		}
+		p.vectors = append(p.vectors, p.readVector(&dimension))
+	}
+	return p.vectors
+}
+
+func (p *Parser) readInclude() Include {
+	var include Include
+	for range p.decoder.IterateArray() {
+		name := p.decoder.ReadString()
+		if bit := slices.Index(includeNames[:], string(name)); bit >= 0 {
+			include |= 1 << bit
+		} else {
+			p.decoder.Failf("expected one of %v, got %.40q", includeNames, name)
+		}
+	}
+	return include
+}

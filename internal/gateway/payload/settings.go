@@ -1,0 +1,114 @@
+package payload
+
+import (
+	"math"
+	"net/netip"
+	"strings"
+	"unicode"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/tenant"
+)
+
+// parseSettings is parseBody for a request without records.
+func (p *Parser) parseSettings(body []byte, readField func(name []byte) bool) error {
+	if len(body) > maxSettingsBytes {
+		return errcode.Errorf(errcode.TooLarge, "the request body of %d bytes exceeds the limit of %d", len(body), maxSettingsBytes)
+	}
+	return p.parseBody(body, readField)
+}
+
+// parseRequiredField decodes a body whose only known field is fieldName.
+func (p *Parser) parseRequiredField(body []byte, fieldName string, readValue func() string) (string, error) {
+	var value string
+	isPresent := false
+	err := p.parseSettings(body, func(name []byte) bool {
+		if string(name) == fieldName {
+			value, isPresent = readValue(), true
+		}
+		return string(name) == fieldName
+	})
+	if err == nil && !isPresent {
+		err = newInvalidError("%s: the field is required", fieldName)
+	}
+	return value, err
+}
+
+// ParseTenantName decodes the body that creates a tenant.
+func (p *Parser) ParseTenantName(body []byte) (string, error) {
+	return p.parseRequiredField(body, "name", func() string {
+		name := string(p.readText(maxNameLength))
+		if len(name) < minNameLength || strings.Contains(name, "/") || strings.ContainsFunc(name, unicode.IsControl) {
+			p.decoder.Failf("expected at least %d characters without a slash or a control character, got %.40q", minNameLength, name)
+		}
+		return name
+	})
+}
+
+// ParseDatabaseName decodes the body that creates a database.
+func (p *Parser) ParseDatabaseName(body []byte) (string, error) {
+	return p.parseRequiredField(body, "name", p.readName)
+}
+
+// ParseResourceName decodes the body that updates a tenant.
+func (p *Parser) ParseResourceName(body []byte) (string, error) {
+	return p.parseRequiredField(body, "resource_name", func() string { return string(p.readText(maxNameLength)) })
+}
+
+// readName reads the name of a collection or a database.
+func (p *Parser) readName() string {
+	name := string(p.readText(maxNameLength))
+	if !isValidName(name) {
+		p.decoder.Failf("expected %d to %d characters from [A-Za-z0-9._-] that start and end with a letter or digit, "+
+			`contain no ".." and are not an IPv4 address, got %.40q`, minNameLength, maxNameLength, name)
+	}
+	return name
+}
+
+func isValidName(name string) bool {
+	for index, character := range []byte(name) {
+		isAlphanumeric := character-'0' <= 9 || (character|0x20)-'a' < 26
+		isInterior := index > 0 && index < len(name)-1
+		if !isAlphanumeric && (!isInterior || (character != '.' && character != '_' && character != '-')) {
+			return false
+		}
+	}
+	_, addressErr := netip.ParseAddr(name)
+	return len(name) >= minNameLength && !strings.Contains(name, "..") && addressErr != nil
+}
+
+// ParseKeyOptions decodes the optional body that creates an API key. An unknown field is an error,
+// because a misspelled read_only would otherwise grant write access.
+func (p *Parser) ParseKeyOptions(body []byte) (isReadOnly bool, err error) {
+	if len(body) == 0 {
+		return false, nil
+	}
+	err = p.parseSettings(body, func(name []byte) bool {
+		if string(name) != "read_only" {
+			p.decoder.Failf("unknown field; expected read_only")
+		}
+		isReadOnly = p.decoder.ReadBool()
+		return true
+	})
+	return isReadOnly, err
+}
+
+// ParseQuota decodes the body that replaces a tenant's quota. An unknown field is an error, because
+// a misspelled one would otherwise remove a limit.
+func (p *Parser) ParseQuota(body []byte) (tenant.Quota, error) {
+	var quota tenant.Quota
+	err := p.parseSettings(body, func(name []byte) bool {
+		switch string(name) {
+		case "requests_per_second":
+			quota.RequestsPerSecond = int64(p.decoder.ReadCount(math.MaxInt32))
+		case "max_collections":
+			quota.MaxCollections = int64(p.decoder.ReadCount(math.MaxInt))
+		case "max_stored_bytes":
+			quota.MaxStoredBytes = int64(p.decoder.ReadCount(math.MaxInt))
+		default:
+			p.decoder.Failf("unknown field; expected requests_per_second, max_collections or max_stored_bytes")
+		}
+		return true
+	})
+	return quota, err
+}

@@ -1,0 +1,197 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/google/uuid"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/record"
+)
+
+const (
+	apiPath        = "/api/v2"
+	tenantPath     = apiPath + "/tenants/{tenant}"
+	databasePath   = tenantPath + "/databases/{database}"
+	collectionPath = databasePath + "/collections/{collection_id}"
+	// anyMethod as a route's method matches every method, and every path that starts with its pattern.
+	anyMethod = "*"
+	// maxSegmentCount exceeds the segments of every pattern.
+	maxSegmentCount = 12
+)
+
+type handlerFunc func(ctx context.Context, e *exchange) error
+
+type route struct {
+	method, pattern string
+	// name labels metrics and logs.
+	name          string
+	access        access
+	handleRequest handlerFunc
+
+	segments                            []string
+	hasTenant, hasCollectionID, hasBody bool
+	metrics                             routeMetrics
+}
+
+// createRoutes returns the routes in matching order, which starts with the most frequent.
+func (g *Gateway) createRoutes() []route {
+	var routes []route
+	addRoute := func(method, pattern, name string, required access, handleRequest handlerFunc) {
+		routes = append(routes, route{
+			method: method, pattern: pattern, name: name, access: required, handleRequest: handleRequest,
+			segments:  strings.Split(pattern[1:], "/"),
+			hasTenant: strings.HasPrefix(pattern, tenantPath), hasCollectionID: strings.Contains(pattern, "{collection_id}"),
+			hasBody: method == http.MethodPost || method == http.MethodPut || method == http.MethodPatch,
+			metrics: g.metrics.createRouteMetrics(name),
+		})
+	}
+	addRoute("POST", collectionPath+"/query", "query", accessRead, g.queryRecords)
+	addRoute("POST", collectionPath+"/upsert", "upsert", accessWrite, g.createWriteHandler(record.OperationUpsert, http.StatusOK))
+	addRoute("POST", collectionPath+"/add", "add", accessWrite, g.createWriteHandler(record.OperationAdd, http.StatusCreated))
+	addRoute("POST", collectionPath+"/update", "update", accessWrite, g.createWriteHandler(record.OperationUpdate, http.StatusOK))
+	addRoute("POST", collectionPath+"/delete", "delete", accessWrite, g.deleteRecords)
+	addRoute("POST", collectionPath+"/get", "get", accessRead, g.getRecords)
+	addRoute("GET", collectionPath+"/count", "count", accessRead, g.countRecords)
+	addRoute("GET", collectionPath+"/indexing_status", "indexing_status", accessRead, g.getIndexingStatus)
+
+	addRoute("POST", databasePath+"/collections", "create_collection", accessReadOrCreate, g.createCollection)
+	addRoute("GET", databasePath+"/collections", "list_collections", accessRead, g.listCollections)
+	addRoute("GET", databasePath+"/collections_count", "count_collections", accessRead, g.countCollections)
+	addRoute("GET", databasePath+"/collections/{name}", "get_collection", accessRead, g.getCollection)
+	addRoute("GET", databasePath+"/collections/by-id/{collection_id}", "get_collection_by_id", accessRead, g.getCollectionByID)
+	addRoute("PUT", collectionPath, "update_collection", accessWrite, g.updateCollection)
+	addRoute("DELETE", databasePath+"/collections/{name}", "delete_collection", accessWrite, g.deleteCollection)
+
+	addRoute("GET", databasePath, "get_database", accessRead, g.getDatabase)
+	addRoute("DELETE", databasePath, "delete_database", accessWrite, g.deleteDatabase)
+	addRoute("POST", tenantPath+"/databases", "create_database", accessWrite, g.createDatabase)
+	addRoute("GET", tenantPath+"/databases", "list_databases", accessRead, g.listDatabases)
+
+	addRoute("GET", apiPath+"/auth/identity", "identity", accessRead, g.getIdentity)
+	addRoute("GET", tenantPath, "get_tenant", accessRead, g.getTenant)
+	addRoute("PATCH", tenantPath, "update_tenant", accessWrite, g.updateTenant)
+	addRoute("DELETE", tenantPath, "delete_tenant", accessAdmin, g.deleteTenant)
+	addRoute("POST", apiPath+"/tenants", "create_tenant", accessAdmin, g.createTenant)
+	addRoute("GET", apiPath+"/tenants", "list_tenants", accessAdmin, g.listTenants)
+	addRoute("POST", tenantPath+"/keys", "create_key", accessAdmin, g.createKey)
+	addRoute("GET", tenantPath+"/keys", "list_keys", accessAdmin, g.listKeys)
+	addRoute("POST", tenantPath+"/keys/{key_id}/rotate", "rotate_key", accessAdmin, g.rotateKey)
+	addRoute("DELETE", tenantPath+"/keys/{key_id}", "revoke_key", accessAdmin, g.revokeKey)
+	addRoute("GET", tenantPath+"/quota", "get_quota", accessRead, g.getQuota)
+	addRoute("PUT", tenantPath+"/quota", "set_quota", accessAdmin, g.setQuota)
+	addRoute("GET", tenantPath+"/usage", "get_usage", accessRead, g.getUsage)
+
+	addRoute("GET", apiPath+"/heartbeat", "heartbeat", accessPublic, getHeartbeat)
+	addRoute("GET", apiPath+"/version", "version", accessPublic, getVersion)
+	addRoute("GET", apiPath+"/pre-flight-checks", "pre_flight_checks", accessPublic, getPreFlightChecks)
+	addRoute("GET", apiPath+"/healthcheck", "readiness", accessPublic, g.checkReadiness)
+	addRoute("GET", "/readyz", "readiness", accessPublic, g.checkReadiness)
+	addRoute("GET", "/healthz", "heartbeat", accessPublic, getHeartbeat)
+	addRoute("POST", apiPath+"/reset", "reset", accessAdmin, g.resetCluster)
+
+	for _, operation := range []string{"search", "fork", "fork_count", "conditional", "functions", "attached_functions"} {
+		addRoute(anyMethod, collectionPath+"/"+operation, "not_implemented", accessRead, rejectCloudRoute)
+	}
+	addRoute(anyMethod, apiPath+"/collections/{name}", "not_implemented", accessRead, rejectCloudRoute)
+	addRoute(anyMethod, "/api/v1", "api_v1", accessPublic, rejectVersion1)
+	return routes
+}
+
+// matchRoute sets the route and the path parameters of e. It returns the collection ID as text, which
+// is validated after authentication.
+func (g *Gateway) matchRoute(e *exchange) (collectionID string, err error) {
+	var segmentStorage [maxSegmentCount]string
+	segments := segmentStorage[:0]
+	for segment := range strings.SplitSeq(strings.TrimSuffix(strings.TrimPrefix(e.path, "/"), "/"), "/") {
+		if strings.Contains(segment, "%") {
+			if segment, err = url.PathUnescape(segment); err != nil {
+				return "", errcode.Errorf(errcode.InvalidArgument, "path %.200q: %v", e.path, err)
+			}
+		}
+		if len(segments) < maxSegmentCount {
+			segments = append(segments, segment)
+		}
+	}
+	isPathKnown := false
+	for index := range g.routes {
+		if candidate := &g.routes[index]; candidate.matchPath(segments) {
+			if isPathKnown = true; candidate.method == e.method || candidate.method == anyMethod {
+				e.route = candidate
+				return e.bindParameters(segments), nil
+			}
+		}
+	}
+	if isPathKnown {
+		return "", &statusError{http.StatusMethodNotAllowed, fmt.Sprintf("path %.200q does not support the method %.20s", e.path, e.method)}
+	}
+	return "", errcode.Errorf(errcode.NotFound, "no route matches the path %.200q", e.path)
+}
+
+func (r *route) matchPath(segments []string) bool {
+	if len(segments) < len(r.segments) || (len(segments) > len(r.segments) && r.method != anyMethod) {
+		return false
+	}
+	for index := len(r.segments) - 1; index >= 0; index-- {
+		if expected := r.segments[index]; expected[0] != '{' && expected != segments[index] {
+			return false
+		}
+	}
+	return true
+}
+
+func (e *exchange) bindParameters(segments []string) (collectionID string) {
+	for index, pattern := range e.route.segments {
+		switch pattern {
+		case "{tenant}":
+			e.reference.Tenant = segments[index]
+		case "{database}":
+			e.reference.Database = segments[index]
+		case "{collection_id}":
+			collectionID = segments[index]
+		case "{name}", "{key_id}":
+			e.resourceName = segments[index]
+		}
+	}
+	return collectionID
+}
+
+func parseCollectionID(text string) (collection.ID, error) {
+	id, err := uuid.Parse(text)
+	if err != nil {
+		return collection.ID{}, errcode.Errorf(errcode.InvalidArgument, "collection ID %.60q is not a valid UUID", text)
+	}
+	return collection.ID(id), nil
+}
+
+// getQueryParameter returns the first value of name in the query string, or "".
+func (e *exchange) getQueryParameter(name string) string {
+	for pair := range strings.SplitSeq(e.rawQuery, "&") {
+		if key, value, _ := strings.Cut(pair, "="); key == name {
+			return value
+		}
+	}
+	return ""
+}
+
+// parsePage returns the offset and limit parameters of a listing. An absent limit is -1.
+func (e *exchange) parsePage() (offset, limit int, err error) {
+	values := [...]int{0, -1}
+	for index, name := range [...]string{"offset", "limit"} {
+		if text := e.getQueryParameter(name); text != "" {
+			value, err := strconv.ParseUint(text, 10, 64)
+			if err != nil {
+				return 0, 0, errcode.Errorf(errcode.InvalidArgument, "%s: expected an integer that is not negative, got %.40q", name, text)
+			}
+			values[index] = int(min(value, math.MaxInt32))
+		}
+	}
+	return values[0], values[1], nil
+}
