@@ -1,7 +1,6 @@
 package table
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 	"sort"
@@ -94,18 +93,22 @@ func (v *version) openCursors(s *scratch, selections []rowSet, offsets collectio
 func (p *part) sortMemtableRows(s *scratch, selection *rowSet) (inserted, replaced []uint32) {
 	selection.convertToList(s)
 	rows := p.memtable.rows
-	inserted, replaced = selection.list[:0], s.rows.allocateSlice(len(selection.list))[:0]
+	// A sort key is the insertion offset and then the row, which fits 16 bits.
+	var sortKeys []uint64
+	inserted, sortKeys = selection.list[:0], s.words.allocateSlice(len(selection.list))[:0]
 	var lastOffset collection.Offset
 	for _, row := range selection.list {
 		if offset := rows[row].insertionOffset; offset >= lastOffset {
 			inserted, lastOffset = append(inserted, row), offset
 		} else {
-			replaced = append(replaced, row)
+			sortKeys = append(sortKeys, uint64(offset)<<16|uint64(row))
 		}
 	}
-	slices.SortFunc(replaced, func(left, right uint32) int {
-		return cmp.Compare(rows[left].insertionOffset, rows[right].insertionOffset)
-	})
+	slices.Sort(sortKeys)
+	replaced = selection.list[len(inserted):]
+	for index, sortKey := range sortKeys {
+		replaced[index] = uint32(uint16(sortKey))
+	}
 	return inserted, replaced
 }
 

@@ -21,6 +21,13 @@ type Fetcher interface {
 	OpenFile(object collection.ObjectID, position, length int64) (File, error)
 }
 
+// LocalFetcher is a Fetcher that can tell which ranges it reads without a request to the object store.
+// Those are read on the calling goroutine, which saves a small load most of its CPU time.
+type LocalFetcher interface {
+	Fetcher
+	ContainsRange(object collection.ObjectID, position, length int64) bool
+}
+
 // File is a large segment.
 type File interface {
 	segment.Source
@@ -33,6 +40,11 @@ type CacheFetcher struct{ Cache *blobcache.Cache }
 // ReadRange implements Fetcher.
 func (f CacheFetcher) ReadRange(ctx context.Context, object collection.ObjectID, position, length int64, verify func([]byte) error) ([]byte, error) {
 	return f.Cache.ReadRange(ctx, object, position, length, verify)
+}
+
+// ContainsRange implements LocalFetcher.
+func (f CacheFetcher) ContainsRange(object collection.ObjectID, position, length int64) bool {
+	return f.Cache.ContainsRange(object, position, length)
 }
 
 // OpenFile implements Fetcher.
@@ -100,20 +112,11 @@ func releaseSegments(parts []part) {
 	}
 }
 
-// runParallel calls run for each index below count, and waits for all. One call runs on the calling goroutine.
-func runParallel(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
-	switch count {
-	case 0:
-		return nil
-	case 1:
-		return run(ctx, 0)
-	}
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentLoads)
-	for index := range count {
-		group.Go(func() error { return run(groupContext, index) })
-	}
-	return group.Wait()
+// isLocalEntry reports whether entry takes less time to read than a goroutine takes to start.
+func isLocalEntry(fetcher Fetcher, entry *collection.Segment) bool {
+	const maxInlineSize = 1 << 20
+	local, isLocalFetcher := fetcher.(LocalFetcher)
+	return isLocalFetcher && entry.Length <= maxInlineSize && local.ContainsRange(entry.Object, int64(entry.Position), int64(entry.Length))
 }
 
 func readSmallSegment(ctx context.Context, fetcher Fetcher, entry *collection.Segment) ([]byte, error) {
@@ -162,25 +165,55 @@ type segmentLoad struct {
 	deltaBatches [][]byte
 }
 
-// loadSegments reads the deltas, and opens the missing indexed segments and passes each to prepare, all in parallel.
+func (l *segmentLoad) getEntry(entryIndex int) *collection.Segment {
+	if entryIndex < len(l.indexed) {
+		return &l.indexed[entryIndex]
+	}
+	return &l.deltas[entryIndex-len(l.indexed)]
+}
+
+// loadSegments reads the deltas, and opens the missing indexed segments and passes each to prepare.
+// Entries that are not local are fetched in parallel.
 func (l *segmentLoad) loadSegments(ctx context.Context, fetcher Fetcher, prepare func(context.Context, *openSegment) error) error {
 	l.deltaBatches = make([][]byte, len(l.deltas))
-	return runParallel(ctx, len(l.indexed)+len(l.deltas), func(ctx context.Context, index int) error {
-		if deltaIndex := index - len(l.indexed); deltaIndex >= 0 {
-			var err error
-			l.deltaBatches[deltaIndex], err = readDelta(ctx, fetcher, &l.deltas[deltaIndex])
-			return wrapLoadError(&l.deltas[deltaIndex], err)
+	var remoteIndexes []int
+	for entryIndex := range len(l.indexed) + len(l.deltas) {
+		switch {
+		case entryIndex < len(l.parts) && l.parts[entryIndex].segment != nil:
+		case !isLocalEntry(fetcher, l.getEntry(entryIndex)):
+			remoteIndexes = append(remoteIndexes, entryIndex)
+		default:
+			if err := l.loadEntry(ctx, fetcher, entryIndex, prepare); err != nil {
+				return err
+			}
 		}
-		if l.parts[index].segment != nil {
-			return nil
-		}
-		s, err := openIndexed(ctx, fetcher, &l.indexed[index])
-		if err == nil {
-			l.parts[index] = part{segment: s, rowCount: s.GetRowCount()}
-			err = prepare(ctx, s)
-		}
-		return wrapLoadError(&l.indexed[index], err)
-	})
+	}
+	switch len(remoteIndexes) {
+	case 0:
+		return nil
+	case 1:
+		return l.loadEntry(ctx, fetcher, remoteIndexes[0], prepare)
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentLoads)
+	for _, entryIndex := range remoteIndexes {
+		group.Go(func() error { return l.loadEntry(groupContext, fetcher, entryIndex, prepare) })
+	}
+	return group.Wait()
+}
+
+func (l *segmentLoad) loadEntry(ctx context.Context, fetcher Fetcher, entryIndex int, prepare func(context.Context, *openSegment) error) (err error) {
+	entry := l.getEntry(entryIndex)
+	if entry.Kind == collection.SegmentDelta {
+		l.deltaBatches[entryIndex-len(l.indexed)], err = readDelta(ctx, fetcher, entry)
+		return wrapLoadError(entry, err)
+	}
+	s, err := openIndexed(ctx, fetcher, entry)
+	if err == nil {
+		l.parts[entryIndex] = part{segment: s, rowCount: s.GetRowCount()}
+		err = prepare(ctx, s)
+	}
+	return wrapLoadError(entry, err)
 }
 
 func wrapLoadError(entry *collection.Segment, err error) error {

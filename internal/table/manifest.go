@@ -277,6 +277,9 @@ func (v *version) adoptSegments(space collection.Space, parts []part) error {
 // copySegmentsToMemtable replaces all parts with the live rows of small segments that end at v.offset.
 func (v *version) copySegmentsToMemtable(space collection.Space, segmentParts []part) {
 	v.parts, v.segmentCount = nil, 0
+	if rowCount := (&version{parts: segmentParts}).getRowCount(); rowCount > 0 {
+		v.parts = []part{{memtable: newMemtable(space, v.dimension, rowCount)}}
+	}
 	for partIndex := range segmentParts {
 		p := &segmentParts[partIndex]
 		for row := range uint32(p.rowCount) {

@@ -7,7 +7,6 @@ import (
 	"unsafe"
 
 	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/filter"
 	"github.com/nerola/logvec/internal/index"
 	"github.com/nerola/logvec/internal/record"
 	"github.com/nerola/logvec/internal/segment"
@@ -30,9 +29,9 @@ type memtable struct {
 	// arena holds the ID, metadata, document and URI of each row, contiguously and in that order.
 	arena                     [][]byte
 	arenaSize, lastBlockBytes int
-	// chains maps ID hashes and term hashes to rows.
-	chains   hashChains
-	termSeed maphash.Seed
+	// rows, ids and keyColumns have the same capacity.
+	ids        idTable
+	keyColumns keyColumns
 }
 
 type memtableRow struct {
@@ -43,14 +42,19 @@ type memtableRow struct {
 	documentSize, uriSize int32
 }
 
-func newMemtable(space collection.Space, dimension int) *memtable {
-	return &memtable{vectors: index.NewSet(space, dimension), termSeed: maphash.MakeSeed()}
+// newMemtable returns an empty memtable with room for about expectedRowCount rows.
+func newMemtable(space collection.Space, dimension, expectedRowCount int) *memtable {
+	m := &memtable{vectors: index.NewSet(space, dimension), keyColumns: keyColumns{seed: maphash.MakeSeed()}}
+	m.reserveRows(expectedRowCount)
+	return m
 }
 
-// reserveRows sizes an empty memtable.
-func (m *memtable) reserveRows(rowCount, entryCount int) {
-	m.rows = make([]memtableRow, 0, rowCount+rowCount/4)
-	m.chains.reserveEntries(entryCount + entryCount/4 + 1)
+// reserveRows makes room for rowCount rows and some growth.
+func (m *memtable) reserveRows(rowCount int) {
+	rowCapacity := min(rowCount+rowCount/2+8, maxMemtableRowCount)
+	m.ids = m.ids.copyTable(len(m.rows), rowCapacity)
+	m.keyColumns.resizeColumns(rowCapacity)
+	m.rows = append(make([]memtableRow, 0, rowCapacity), m.rows...)
 }
 
 func getOptionalSize(value []byte) int32 {
@@ -68,6 +72,9 @@ func (m *memtable) appendRow(stored *record.Record, hash uint64, insertionOffset
 		m.arena = append(m.arena, make([]byte, blockSize))
 		m.arenaSize, m.lastBlockBytes = m.arenaSize+blockSize, 0
 	}
+	if len(m.rows) == cap(m.rows) {
+		m.reserveRows(len(m.rows))
+	}
 	block := m.arena[len(m.arena)-1]
 	m.rows = append(m.rows, memtableRow{
 		insertionOffset: insertionOffset, writeOffset: writeOffset,
@@ -79,31 +86,16 @@ func (m *memtable) appendRow(stored *record.Record, hash uint64, insertionOffset
 		m.lastBlockBytes += copy(block[m.lastBlockBytes:], value)
 	}
 	row := m.vectors.Append(stored.Vector)
-	m.chains.insertRow(hash, row)
-	for key, value := range stored.Metadata.IterateFields() {
-		if value.GetType() != record.TypeArray {
-			m.chains.insertRow(m.hashTerm(filter.KindEquals, key, value), row)
-			continue
-		}
-		for element := range value.IterateElements() {
-			m.chains.insertRow(m.hashTerm(filter.KindArrayContains, key, element), row)
-		}
-	}
+	m.ids.insertRow(hash, row)
+	m.keyColumns.setRow(row, stored.Metadata)
 }
 
-// hashTerm hashes the predicate "key equals value" or "key contains value". Equal hashes are taken as
-// equal terms, so that a filter reads no metadata: the seed is random and private, which leaves a
-// probability of about 2^-64 per pair of terms.
-func (m *memtable) hashTerm(kind filter.Kind, key []byte, value record.Value) uint64 {
-	var buffer [16]byte
-	if value.GetType() == record.TypeFloat {
-		value = filter.AppendCanonicalValue(buffer[:0], value)
-	}
-	return maphash.Bytes(m.termSeed, key)*(0x9e3779b97f4a7c13+4*uint64(kind)) + maphash.Bytes(m.termSeed, value)
+func (m *memtable) getMetadata(row uint32) record.Metadata {
+	return m.getValue(row, segment.ColumnMetadata)
 }
 
-// GetValue has the contract of segment.Indexed.GetValue.
-func (m *memtable) GetValue(row uint32, column segment.Column) []byte {
+// getValue has the contract of segment.Indexed.GetValue.
+func (m *memtable) getValue(row uint32, column segment.Column) []byte {
 	if column == segment.ColumnVector {
 		return wire.CastToBytes(m.vectors.GetVector(row))
 	}
@@ -128,8 +120,8 @@ func (m *memtable) GetValue(row uint32, column segment.Column) []byte {
 
 // findRow returns the newest row of id below rowCount.
 func (m *memtable) findRow(hash uint64, id []byte, rowCount int) (uint32, bool) {
-	for row := range m.chains.iterateRows(hash, rowCount) {
-		if bytes.Equal(m.GetValue(row, segment.ColumnID), id) {
+	for row := range m.ids.iterateRows(hash, rowCount) {
+		if bytes.Equal(m.getValue(row, segment.ColumnID), id) {
 			return row, true
 		}
 	}
@@ -143,5 +135,5 @@ func (m *memtable) countRowsBefore(offset collection.Offset) int {
 
 func (m *memtable) getMemoryBytes() int64 {
 	return m.vectors.GetMemorySize() + int64(int(unsafe.Sizeof(*m))+cap(m.rows)*int(unsafe.Sizeof(memtableRow{}))+
-		24*cap(m.arena)+m.arenaSize+m.chains.getMemoryBytes())
+		24*cap(m.arena)+m.arenaSize+m.ids.getMemoryBytes()+8*len(m.keyColumns.cells)+cap(m.keyColumns.keys))
 }

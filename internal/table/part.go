@@ -32,7 +32,7 @@ func (p *part) getLiveCount() int { return p.rowCount - p.dead.rowCount }
 
 func (p *part) getValue(row uint32, column segment.Column) []byte {
 	if p.memtable != nil {
-		return p.memtable.GetValue(row, column)
+		return p.memtable.getValue(row, column)
 	}
 	return p.segment.GetValue(row, column)
 }
@@ -106,8 +106,8 @@ func (p *part) removeRowsBefore(offset collection.Offset) {
 
 // rewriteMemtable returns the part without the dead rows that no read can see.
 func (p *part) rewriteMemtable(space collection.Space, dimension int) part {
-	rewritten := part{memtable: newMemtable(space, dimension), rowCount: p.getLiveCount() + len(p.history), history: slices.Clone(p.history)}
-	rewritten.memtable.reserveRows(rewritten.rowCount, p.memtable.chains.entryCount*rewritten.rowCount/p.rowCount)
+	rowCount := p.getLiveCount() + len(p.history)
+	rewritten := part{memtable: newMemtable(space, dimension, rowCount), rowCount: rowCount, history: slices.Clone(p.history)}
 	historyIndexes := make(map[uint32]int, len(p.history))
 	for historyIndex, removal := range p.history {
 		historyIndexes[removal.row] = historyIndex

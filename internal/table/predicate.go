@@ -2,7 +2,6 @@ package table
 
 import (
 	"context"
-	"slices"
 
 	"github.com/nerola/logvec/internal/filter"
 	"github.com/nerola/logvec/internal/segment"
@@ -12,7 +11,7 @@ const (
 	// maxDirectMatchRowCount is the number of candidates up to which postings are not consulted.
 	maxDirectMatchRowCount = 32
 	// postingsPerRowMatch is the number of postings that cost as much as matching one row's metadata.
-	postingsPerRowMatch = 64
+	postingsPerRowMatch = 128
 	// columnFetchRatio is the number of rows per candidate below which a whole column is fetched.
 	columnFetchRatio = 16
 	// cancellationCheckInterval is the number of rows matched between checks of the context.
@@ -21,28 +20,40 @@ const (
 
 // applyFilter removes from selection the rows that do not match node.
 func (p *part) applyFilter(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) error {
-	isList := selection.list != nil
-	if isList && (len(selection.list) <= maxDirectMatchRowCount || p.memtable != nil) {
+	if selection.list != nil && len(selection.list) <= maxDirectMatchRowCount {
 		return p.matchRows(ctx, s, selection, node)
 	}
 	if node.Kind == filter.KindAnd {
 		return p.applyConjunction(ctx, s, selection, node.Children)
 	}
-	s.postings, s.chainRows = resetSlice(s.postings), s.chainRows[:0]
-	isIndexed, err := p.collectPostings(ctx, s, node, selection.rowCount)
-	if err != nil {
+	if isApplied, err := p.applyIndexedFilter(ctx, s, selection, node); isApplied || err != nil {
 		return err
 	}
-	s.postings = append(s.postings, s.chainRows)
-	switch {
-	case isIndexed && (!isList || len(selection.list)*postingsPerRowMatch > countPostings(s.postings)):
-		selection.intersectPostings(s, s.postings, node.IsNegated)
-		return nil
-	case node.Kind == filter.KindOr && !isList && p.segment != nil:
+	if node.Kind == filter.KindOr && selection.list == nil {
 		return p.applyDisjunction(ctx, s, selection, node.Children)
-	default:
-		return p.matchRows(ctx, s, selection, node)
 	}
+	return p.matchRows(ctx, s, selection, node)
+}
+
+// applyIndexedFilter applies node through key columns or postings, if they cover it and are cheaper than matchRows.
+func (p *part) applyIndexedFilter(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) (isApplied bool, err error) {
+	if p.memtable != nil {
+		if node.Kind == filter.KindOr || node.NeedsDocument() {
+			return false, nil
+		}
+		matches := p.memtable.matchColumn(s, node, selection.rowCount)
+		if matches != nil {
+			selection.intersectBitmap(s, matches, node.IsNegated)
+		}
+		return matches != nil, nil
+	}
+	s.postings = resetSlice(s.postings)
+	isIndexed, err := p.collectPostings(ctx, s, node)
+	if !isIndexed || (selection.list != nil && len(selection.list)*postingsPerRowMatch < countPostings(s.postings)) {
+		return false, err
+	}
+	selection.intersectPostings(s, s.postings, node.IsNegated)
+	return true, nil
 }
 
 // rankPredicate orders the terms of a conjunction: equality is usually selective, and text is expensive.
@@ -97,40 +108,28 @@ func (p *part) applyDisjunction(ctx context.Context, s *scratch, selection *rowS
 	return nil
 }
 
-// collectPostings appends to s.postings and s.chainRows the rows below rowCount that match node,
-// disregarding its own IsNegated. It reports false if node is not a union of indexed predicates.
-func (p *part) collectPostings(ctx context.Context, s *scratch, node *filter.Filter, rowCount int) (isIndexed bool, err error) {
-	switch {
-	case node.NeedsDocument() || node.Kind == filter.KindAnd:
+// collectPostings appends to s.postings the rows of a segment that match node, disregarding its own
+// IsNegated. It reports false if node is not a union of indexed predicates.
+func (p *part) collectPostings(ctx context.Context, s *scratch, node *filter.Filter) (isIndexed bool, err error) {
+	if node.NeedsDocument() || node.Kind == filter.KindAnd {
 		return false, nil
-	case node.Kind == filter.KindOr:
+	}
+	if node.Kind == filter.KindOr {
 		for _, child := range node.Children {
-			if child.IsNegated || len(s.chainRows) > rowCount {
+			if child.IsNegated {
 				return false, nil
 			}
-			if isIndexed, err = p.collectPostings(ctx, s, child, rowCount); !isIndexed {
+			if isIndexed, err = p.collectPostings(ctx, s, child); !isIndexed {
 				return false, err
 			}
 		}
 		return true, nil
-	case p.segment != nil:
-		lists, isIndexed, err := p.segment.AppendPostings(ctx, s.postings, node)
-		if isIndexed {
-			s.postings = lists
-		}
-		return isIndexed, err
-	case node.Kind == filter.KindRange:
-		return false, nil
 	}
-	rows := s.chainRows
-	for _, value := range node.Values {
-		for row := range p.memtable.chains.iterateRows(p.memtable.hashTerm(node.Kind, node.Key, value), rowCount) {
-			rows = append(rows, row)
-		}
+	lists, isIndexed, err := p.segment.AppendPostings(ctx, s.postings, node)
+	if isIndexed {
+		s.postings = lists
 	}
-	slices.Reverse(rows[len(s.chainRows):])
-	s.chainRows = rows
-	return true, nil
+	return isIndexed, err
 }
 
 // matchRows evaluates node on the stored values of each selected row.

@@ -148,7 +148,11 @@ func (r *rowSet) intersectPostings(s *scratch, lists [][]uint32, isNegated bool)
 		r.list, r.bitmap = slices.Compact(list), nil
 		return
 	}
-	matches := makeBitmap(s, r.rowCount, lists...)
+	r.intersectBitmap(s, makeBitmap(s, r.rowCount, lists...), isNegated)
+}
+
+// intersectBitmap keeps the rows that are in matches or, if isNegated, that are not. It may retain matches.
+func (r *rowSet) intersectBitmap(s *scratch, matches []uint64, isNegated bool) {
 	switch {
 	case r.list != nil:
 		r.removeRows(s, func(row uint32) bool { return hasBit(matches, row) == isNegated })

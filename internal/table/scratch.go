@@ -15,7 +15,6 @@ type scratch struct {
 	selections  []rowSet
 	hashes      []uint64
 	postings    [][]uint32
-	chainRows   []uint32
 	requests    []segment.RowRequest
 	operations  []stagedOperation
 	metadata    []byte

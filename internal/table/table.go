@@ -73,13 +73,10 @@ func (t *Table) GetOffset() collection.Offset { return collection.Offset(t.offse
 
 // GetRowCount returns the number of live rows, or 0 after Close.
 func (t *Table) GetRowCount() int {
-	rowCount := 0
 	if v := t.current.Load(); v != nil {
-		for partIndex := range v.parts {
-			rowCount += v.parts[partIndex].getLiveCount()
-		}
+		return v.getRowCount()
 	}
-	return rowCount
+	return 0
 }
 
 // GetMemoryBytes returns the heap size plus the mapped bytes that every search reads, or 0 after Close.

@@ -45,6 +45,14 @@ type rowLocation struct{ partIndex, row uint32 }
 func (v *version) getSegmentParts() []part  { return v.parts[:v.segmentCount] }
 func (v *version) getMemtableParts() []part { return v.parts[v.segmentCount:] }
 
+func (v *version) getRowCount() int {
+	rowCount := 0
+	for partIndex := range v.parts {
+		rowCount += v.parts[partIndex].getLiveCount()
+	}
+	return rowCount
+}
+
 func (v *version) cloneVersion() *version {
 	next := *v
 	next.parts = slices.Clone(v.parts)
@@ -83,7 +91,7 @@ func (v *version) adoptDimension(dimension int) error {
 
 func (v *version) appendRow(space collection.Space, stored *record.Record, hash uint64, insertionOffset, writeOffset collection.Offset) {
 	if len(v.parts) == v.segmentCount || v.parts[len(v.parts)-1].rowCount >= maxMemtableRowCount {
-		v.parts = append(v.parts, part{memtable: newMemtable(space, v.dimension)})
+		v.parts = append(v.parts, part{memtable: newMemtable(space, v.dimension, min(v.getRowCount(), maxMemtableRowCount/8))})
 	}
 	last := &v.parts[len(v.parts)-1]
 	last.memtable.appendRow(stored, hash, insertionOffset, writeOffset)

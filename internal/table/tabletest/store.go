@@ -72,6 +72,9 @@ func (s *Store) ReadRange(_ context.Context, object collection.ObjectID, positio
 	return data, verify(data)
 }
 
+// ContainsRange implements table.LocalFetcher.
+func (s *Store) ContainsRange(collection.ObjectID, int64, int64) bool { return true }
+
 // OpenFile implements table.Fetcher.
 func (s *Store) OpenFile(object collection.ObjectID, position, length int64) (table.File, error) {
 	s.OpenFileCount.Add(1)
