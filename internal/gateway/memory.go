@@ -36,10 +36,14 @@ func (b *memoryBudget) initialize(limitBytes int64) {
 	b.limitBytes, b.tenantLimitBytes, b.seed = limitBytes, limitBytes/2, maphash.MakeSeed()
 }
 
+func (b *memoryBudget) getTenantCounter(tenantName string) *atomic.Int64 {
+	return &b.tenantUsedBytes[maphash.String(b.seed, tenantName)%tenantBucketCount]
+}
+
 // reserveBytes adds sizeBytes to held, or returns Overloaded. A reservation is capped at the tenant
 // limit, so that every valid request can run when it is its tenant's only one.
 func (b *memoryBudget) reserveBytes(ctx context.Context, held *reservation, tenantName string, sizeBytes int) error {
-	held.tenantCounter = &b.tenantUsedBytes[maphash.String(b.seed, tenantName)%tenantBucketCount]
+	held.tenantCounter = b.getTenantCounter(tenantName)
 	addedBytes := min(int64(sizeBytes), b.tenantLimitBytes-held.sizeBytes)
 	for addedBytes > 0 {
 		tenantUsedBytes, usedBytes := held.tenantCounter.Add(addedBytes), b.usedBytes.Add(addedBytes)

@@ -66,7 +66,7 @@ func (s *server) initialize(g *Gateway) {
 // Serve accepts connections until Shutdown, and then returns nil. It closes listener.
 func (g *Gateway) Serve(listener net.Listener) error {
 	s := &g.server
-	defer listener.Close()
+	defer func() { _ = listener.Close() }()
 	if !s.runUnlessDraining(func() { s.listeners = append(s.listeners, listener) }) {
 		return nil
 	}

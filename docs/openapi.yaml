@@ -1,0 +1,630 @@
+openapi: 3.1.0
+info:
+  title: logvec
+  version: "2"
+  description: >-
+    The Chroma v2 HTTP API, plus tenant administration. api.md has the semantics and the limits.
+    x-access is the least access that a route needs. A null request field equals an absent one.
+servers:
+  - url: http://127.0.0.1:8000
+security:
+  - chromaToken: []
+  - bearer: []
+paths:
+  /healthz:
+    get:
+      operationId: checkLiveness
+      summary: Liveness probe
+      x-access: public
+      security: []
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Heartbeat"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Readiness probe; 503 during startup and shutdown
+      x-access: public
+      security: []
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/heartbeat:
+    get:
+      operationId: getHeartbeat
+      summary: Server time
+      x-access: public
+      security: []
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Heartbeat"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/healthcheck:
+    get:
+      operationId: checkHealth
+      summary: The same as /readyz
+      x-access: public
+      security: []
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/version:
+    get:
+      operationId: getVersion
+      summary: Version of the Chroma API
+      x-access: public
+      security: []
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/pre-flight-checks:
+    get:
+      operationId: getPreFlightChecks
+      summary: Batch size and encodings for clients
+      x-access: public
+      security: []
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/PreFlightChecks"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/auth/identity:
+    get:
+      operationId: getIdentity
+      summary: Scope of the API key
+      x-access: read
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Identity"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/reset:
+    post:
+      operationId: resetCluster
+      summary: Delete all data; needs --allow-reset
+      x-access: admin
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {type: boolean}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants:
+    post:
+      operationId: createTenant
+      summary: Create a tenant, without a database
+      x-access: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Name"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listTenants
+      summary: List tenants by name
+      x-access: admin
+      parameters:
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Tenant"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    get:
+      operationId: getTenant
+      summary: Get a tenant
+      x-access: read
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Tenant"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: updateTenant
+      summary: Set the resource name
+      x-access: write
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/UpdateTenant"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteTenant
+      summary: Delete a tenant with its keys and data
+      x-access: admin
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/keys:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    post:
+      operationId: createKey
+      summary: Create an API key
+      x-access: admin
+      requestBody: {required: false, content: {application/json: {schema: {$ref: "#/components/schemas/CreateKey"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listKeys
+      summary: List API keys, without their secrets
+      x-access: admin
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Key"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/keys/{key_id}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/key_id"
+    delete:
+      operationId: revokeKey
+      summary: Revoke an API key
+      x-access: admin
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/keys/{key_id}/rotate:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/key_id"
+    post:
+      operationId: rotateKey
+      summary: Replace the secret of an API key
+      x-access: admin
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/quota:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    get:
+      operationId: getQuota
+      summary: Get the quota
+      x-access: read
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Quota"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setQuota
+      summary: Replace the quota
+      x-access: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Quota"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/usage:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    get:
+      operationId: getUsage
+      summary: Get usage for billing
+      x-access: read
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    post:
+      operationId: createDatabase
+      summary: Create a database
+      x-access: write
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Name"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listDatabases
+      summary: List databases by name
+      x-access: read
+      parameters:
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Database"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+    get:
+      operationId: getDatabase
+      summary: Get a database
+      x-access: read
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Database"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteDatabase
+      summary: Delete a database with its collections
+      x-access: write
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+    post:
+      operationId: createCollection
+      summary: Create a collection, or get it with get_or_create
+      x-access: write
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CreateCollection"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Collection"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listCollections
+      summary: List collections by name
+      x-access: read
+      parameters:
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Collection"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections_count:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+    get:
+      operationId: countCollections
+      summary: Count collections
+      x-access: read
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {type: integer}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection"
+    get:
+      operationId: getCollection
+      summary: Get a collection by name
+      x-access: read
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Collection"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: updateCollection
+      summary: Modify a collection by UUID
+      x-access: write
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/UpdateCollection"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteCollection
+      summary: Delete a collection by name
+      x-access: write
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/by-id/{collection_id}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    get:
+      operationId: getCollectionByID
+      summary: Get a collection by UUID
+      x-access: read
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Collection"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/add:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    post:
+      operationId: addRecords
+      summary: Insert records, skipping present IDs
+      x-access: write
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Insert"}}}}
+      responses:
+        "201": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/upsert:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    post:
+      operationId: upsertRecords
+      summary: Insert records, merging into present IDs
+      x-access: write
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Insert"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/update:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    post:
+      operationId: updateRecords
+      summary: Merge into records, skipping absent IDs
+      x-access: write
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Write"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/delete:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    post:
+      operationId: deleteRecords
+      summary: Delete the records that match every selector
+      x-access: write
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Delete"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Deleted"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/get:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    post:
+      operationId: getRecords
+      summary: Get records in insertion order
+      x-access: read
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Get"}}}}
+      responses:
+        "200":
+          description: Success
+          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/GetResult"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/query:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    post:
+      operationId: queryRecords
+      summary: Find the nearest records for each vector
+      x-access: read
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
+      responses:
+        "200":
+          description: Success
+          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/QueryResult"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/count:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    get:
+      operationId: countRecords
+      summary: Count records exactly
+      x-access: read
+      parameters:
+        - $ref: "#/components/parameters/read_level"
+      responses:
+        "200":
+          description: Success
+          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
+          content: {application/json: {schema: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/indexing_status:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    get:
+      operationId: getIndexingStatus
+      summary: Get the unindexed backlog
+      x-access: read
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/IndexingStatus"}}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    chromaToken: {type: apiKey, in: header, name: x-chroma-token}
+    bearer: {type: http, scheme: bearer}
+  parameters:
+    tenant: {name: tenant, in: path, required: true, schema: {type: string}}
+    database: {name: database, in: path, required: true, schema: {type: string}}
+    collection: {name: collection, in: path, required: true, schema: {type: string}, description: The name for GET and DELETE; the UUID for PUT}
+    collection_id: {name: collection_id, in: path, required: true, schema: {type: string, format: uuid}}
+    key_id: {name: key_id, in: path, required: true, schema: {type: string}}
+    offset: {name: offset, in: query, schema: {type: integer, minimum: 0}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 0}}
+    read_level:
+      name: read_level
+      in: query
+      description: Accepted and ignored, because every read is current
+      schema: {enum: [index_and_wal, index_only, index_and_bounded_wal]}
+  headers:
+    CacheTier:
+      description: The slowest storage tier that the answer needed
+      schema: {enum: [memory, disk, object-store]}
+  responses:
+    Error:
+      description: 4xx and 503 mean that nothing was written. After 504 the outcome is unknown.
+      headers:
+        chroma-trace-id: {description: The request_id in the server log, schema: {type: string}}
+        Retry-After: {description: Seconds; sent with 429 and 503, schema: {type: integer}}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error, message]
+            properties: {error: {type: string}, message: {type: string}}
+  schemas:
+    Empty: {type: object, maxProperties: 0}
+    Heartbeat:
+      type: object
+      properties: {nanosecond heartbeat: {type: integer}}
+    Health:
+      type: object
+      properties: {is_executor_ready: {type: boolean}, is_log_client_ready: {type: boolean}}
+    PreFlightChecks:
+      type: object
+      properties: {max_batch_size: {type: integer}, supports_base64_encoding: {type: boolean}}
+    Identity:
+      type: object
+      properties:
+        user_id: {type: string}
+        tenant: {type: string, description: '"*" for the admin key'}
+        databases: {type: array, items: {type: string}}
+    Name:
+      type: object
+      required: [name]
+      properties: {name: {type: string, minLength: 3, maxLength: 512}}
+    Tenant:
+      type: object
+      properties: {name: {type: string}, resource_name: {type: [string, "null"]}}
+    UpdateTenant:
+      type: object
+      required: [resource_name]
+      properties: {resource_name: {type: string, maxLength: 512}}
+    CreateKey:
+      type: object
+      additionalProperties: false
+      properties: {read_only: {type: boolean, default: false}}
+    Key:
+      type: object
+      properties:
+        id: {type: string}
+        key: {type: string, description: The secret; returned only on creation and rotation}
+        read_only: {type: boolean}
+        created_at: {type: string, format: date-time}
+    Quota:
+      type: object
+      description: Zero or absent means unlimited
+      additionalProperties: false
+      properties:
+        requests_per_second: {type: integer, minimum: 0, description: Per query node}
+        max_collections: {type: integer, minimum: 0}
+        max_stored_bytes: {type: integer, minimum: 0}
+    Usage:
+      type: object
+      properties: {collection_count: {type: integer}, stored_bytes: {type: integer}, records_written: {type: integer}}
+    Database:
+      type: object
+      properties: {id: {type: string, format: uuid}, name: {type: string}, tenant: {type: string}}
+    Scalar: {type: [string, number, boolean]}
+    CollectionMetadata:
+      type: [object, "null"]
+      minProperties: 1
+      additionalProperties: {$ref: "#/components/schemas/Scalar"}
+    IndexSettings:
+      type: [object, "null"]
+      description: Only the space has an effect, and it cannot change
+      properties: {space: {enum: [l2, cosine, ip]}}
+    Configuration:
+      type: object
+      properties:
+        hnsw: {$ref: "#/components/schemas/IndexSettings"}
+        spann: {$ref: "#/components/schemas/IndexSettings"}
+        embedding_function: {type: [object, "null"], description: Stored and returned}
+    CreateCollection:
+      allOf: [{$ref: "#/components/schemas/Name"}]
+      properties:
+        metadata: {$ref: "#/components/schemas/CollectionMetadata"}
+        configuration: {$ref: "#/components/schemas/Configuration"}
+        schema: {type: object, description: Only the settings of the vector index are read}
+        get_or_create: {type: boolean, default: false}
+    UpdateCollection:
+      type: object
+      properties:
+        new_name: {type: string}
+        new_metadata: {$ref: "#/components/schemas/CollectionMetadata"}
+        new_configuration: {$ref: "#/components/schemas/Configuration"}
+    Collection:
+      type: object
+      properties:
+        id: {type: string, format: uuid}
+        name: {type: string}
+        tenant: {type: string}
+        database: {type: string}
+        metadata: {$ref: "#/components/schemas/CollectionMetadata"}
+        configuration_json: {$ref: "#/components/schemas/Configuration"}
+        dimension: {type: [integer, "null"]}
+        version: {const: 0}
+        log_position: {const: 0}
+    IDs: {type: array, items: {type: string, minLength: 1}}
+    Vector: {type: array, minItems: 1, items: {type: number, format: float}}
+    Embedding:
+      oneOf:
+        - {$ref: "#/components/schemas/Vector"}
+        - {type: string, contentEncoding: base64, description: Little-endian float32 values}
+    Vectors: {type: [array, "null"], items: {$ref: "#/components/schemas/Vector"}}
+    Texts: {type: [array, "null"], items: {type: [string, "null"]}}
+    Metadatas:
+      type: [array, "null"]
+      items:
+        type: [object, "null"]
+        additionalProperties:
+          oneOf:
+            - {$ref: "#/components/schemas/Scalar"}
+            - {type: array, minItems: 1, items: {$ref: "#/components/schemas/Scalar"}}
+            - {type: "null", description: Removes the key in upsert and update}
+    Write:
+      type: object
+      required: [ids]
+      properties:
+        ids: {$ref: "#/components/schemas/IDs"}
+        embeddings: {type: array, items: {oneOf: [{$ref: "#/components/schemas/Embedding"}, {type: "null"}]}}
+        documents: {$ref: "#/components/schemas/Texts"}
+        uris: {$ref: "#/components/schemas/Texts"}
+        metadatas: {$ref: "#/components/schemas/Metadatas"}
+    Insert:
+      allOf: [{$ref: "#/components/schemas/Write"}]
+      required: [embeddings]
+      properties:
+        embeddings: {type: array, items: {$ref: "#/components/schemas/Embedding"}}
+    Selector:
+      type: object
+      properties:
+        ids: {$ref: "#/components/schemas/IDs"}
+        where: {type: object, minProperties: 1, maxProperties: 1, description: See "Filters" in api.md}
+        where_document: {type: object, minProperties: 1, maxProperties: 1, description: See "Filters" in api.md}
+    Include: {type: array, items: {enum: [documents, metadatas, embeddings, uris, distances]}}
+    Delete:
+      allOf: [{$ref: "#/components/schemas/Selector"}]
+      properties: {limit: {type: integer, minimum: 0, description: Requires a filter}}
+    Deleted:
+      type: object
+      properties: {deleted: {type: integer}}
+    Get:
+      allOf: [{$ref: "#/components/schemas/Selector"}]
+      properties:
+        limit: {type: integer, minimum: 0}
+        offset: {type: integer, minimum: 0}
+        include: {$ref: "#/components/schemas/Include"}
+    Query:
+      allOf: [{$ref: "#/components/schemas/Selector"}]
+      required: [query_embeddings]
+      properties:
+        query_embeddings: {type: array, items: {$ref: "#/components/schemas/Embedding"}}
+        n_results: {type: integer, minimum: 0, default: 10}
+        include: {$ref: "#/components/schemas/Include"}
+    GetResult:
+      type: object
+      description: A column that is not included is null
+      properties:
+        ids: {$ref: "#/components/schemas/IDs"}
+        embeddings: {$ref: "#/components/schemas/Vectors"}
+        documents: {$ref: "#/components/schemas/Texts"}
+        uris: {$ref: "#/components/schemas/Texts"}
+        metadatas: {$ref: "#/components/schemas/Metadatas"}
+        include: {$ref: "#/components/schemas/Include"}
+    QueryResult:
+      type: object
+      description: Each column has one list per query vector, in ascending distance
+      properties:
+        ids: {type: array, items: {$ref: "#/components/schemas/IDs"}}
+        embeddings: {type: [array, "null"], items: {$ref: "#/components/schemas/Vectors"}}
+        documents: {type: [array, "null"], items: {$ref: "#/components/schemas/Texts"}}
+        uris: {type: [array, "null"], items: {$ref: "#/components/schemas/Texts"}}
+        metadatas: {type: [array, "null"], items: {$ref: "#/components/schemas/Metadatas"}}
+        distances: {type: [array, "null"], items: {type: array, items: {type: number}}}
+        include: {$ref: "#/components/schemas/Include"}
+    IndexingStatus:
+      type: object
+      properties:
+        num_indexed_ops: {type: integer}
+        num_unindexed_ops: {type: integer}
+        total_ops: {type: integer}
+        op_indexing_progress: {type: number}

@@ -1,0 +1,107 @@
+"""Provide the server for the conformance tests.
+
+Environment:
+    LOGVEC_URL     base URL of a running server, without the /api/v2 suffix.
+    LOGVEC_TOKEN   API key for LOGVEC_URL; optional.
+    LOGVEC_BINARY  used if LOGVEC_URL is unset; the default is bin/logvec. The tests
+                   then run once per entry of FLAG_SETS, each on a temporary cluster.
+"""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+
+DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "bin" / "logvec"
+FLAG_SETS = {"default": [], "flush-age-50ms": ["--flush-age", "50ms"]}
+# `logvec up` uses this many consecutive ports. The range is below the ephemeral ports.
+PORT_COUNT = 100
+BASE_PORTS = range(20000, 32000, PORT_COUNT)
+START_TIMEOUT_SECONDS = 120
+STOP_TIMEOUT_SECONDS = 60
+IS_EXTERNAL_SERVER = bool(os.environ.get("LOGVEC_URL"))
+
+
+class Server(NamedTuple):
+    endpoints: list[str]
+    auth_headers: dict[str, str]
+
+
+def pytest_configure(config):
+    config.addinivalue_line(
+        "markers",
+        "differs_from_chroma: single-node Chroma returns a wrong result (see docs/api.md)",
+    )
+
+
+def find_free_base_port():
+    for base_port in random.sample(BASE_PORTS, len(BASE_PORTS)):
+        with contextlib.suppress(OSError):
+            for port in range(base_port, base_port + PORT_COUNT):
+                socket.create_server(("127.0.0.1", port)).close()
+            return base_port
+    pytest.fail(f"no {PORT_COUNT} consecutive free ports in {BASE_PORTS}")
+
+
+def wait_for_cluster(process, cluster_path, log_path):
+    """Return the content of cluster_path, which `logvec up` writes when it is ready."""
+    deadline = time.monotonic() + START_TIMEOUT_SECONDS
+    while not cluster_path.exists():
+        if process.poll() is not None or time.monotonic() > deadline:
+            pytest.fail(
+                f"logvec up is not ready, exit_code={process.returncode}:\n"
+                f"{log_path.read_text()}"
+            )
+        time.sleep(0.1)
+    return json.loads(cluster_path.read_text())
+
+
+def stop_cluster(process):
+    process.terminate()
+    try:
+        process.wait(STOP_TIMEOUT_SECONDS)
+    except subprocess.TimeoutExpired:
+        os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+        raise
+
+
+@contextlib.contextmanager
+def run_cluster(flags):
+    """Run `logvec up` with flags in a temporary directory, and yield its cluster.json."""
+    binary = os.environ.get("LOGVEC_BINARY", DEFAULT_BINARY)
+    with tempfile.TemporaryDirectory(prefix="logvec-conformance-") as directory:
+        data_directory, log_path = Path(directory, "data"), Path(directory, "up.log")
+        # --no-restart turns the crash of a node into test failures.
+        command = [binary, "up", "--data-dir", data_directory, "--no-restart", *flags]
+        command += ["--port", str(find_free_base_port())]
+        with log_path.open("w") as log_file:
+            process = subprocess.Popen(
+                command, stdout=log_file, stderr=log_file, start_new_session=True
+            )
+        try:
+            yield wait_for_cluster(process, data_directory / "cluster.json", log_path)
+        finally:
+            stop_cluster(process)
+
+
+@pytest.fixture(
+    scope="session", params=["external"] if IS_EXTERNAL_SERVER else list(FLAG_SETS)
+)
+def server(request):
+    if IS_EXTERNAL_SERVER:
+        token = os.environ.get("LOGVEC_TOKEN")
+        headers = {"x-chroma-token": token} if token else {}
+        yield Server([os.environ["LOGVEC_URL"].rstrip("/")], headers)
+        return
+    with run_cluster(FLAG_SETS[request.param]) as cluster:
+        yield Server(cluster["endpoints"], {"x-chroma-token": cluster["admin_key"]})
