@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
 )
 
@@ -30,7 +31,8 @@ type Part struct {
 }
 
 func (p *Part) validate(query *Query) error {
-	space, dimension := query.Space, 0
+	var space collection.Space
+	var dimension int
 	switch {
 	case p.AllowedBitmap != nil && p.AllowedRows != nil:
 		return errcode.Errorf(errcode.Internal, "search: part has both AllowedBitmap and AllowedRows")
@@ -71,10 +73,7 @@ func newRowFilter(part *Part) rowFilter {
 		filter.rows = part.AllowedRows[:filter.allowedCount]
 	case part.AllowedBitmap != nil:
 		fullWordCount := min(len(filter.bitmap), filter.rowCount/64)
-		for _, word := range filter.bitmap[:fullWordCount] {
-			filter.allowedCount += bits.OnesCount64(word)
-		}
-		filter.allowedCount += bits.OnesCount64(filter.getWord(fullWordCount))
+		filter.allowedCount = countSetBits(filter.bitmap[:fullWordCount]) + bits.OnesCount64(filter.getWord(fullWordCount))
 	default:
 		filter.allowedCount = filter.rowCount
 	}
@@ -120,4 +119,11 @@ func appendSetBits(destination []uint32, word uint64, base int) []uint32 {
 		destination = append(destination, uint32(base+bits.TrailingZeros64(word)))
 	}
 	return destination
+}
+
+func countSetBits(words []uint64) (count int) {
+	for _, word := range words {
+		count += bits.OnesCount64(word)
+	}
+	return count
 }

@@ -1,25 +1,55 @@
-// Package index answers nearest-neighbour queries over mutable vector sets and immutable indexes.
+// Package index answers nearest-neighbour queries over append-only vector sets and immutable indexes.
+//
+// Every search has two phases. A scan of compact codes gives each allowed row a lower and an upper
+// bound on its distance; the k-th smallest upper bound is a threshold that all parts share. A rerank
+// then reads float32 vectors by ascending lower bound, until no bound is below the k-th exact distance.
+//
+//	rows of a part   codes
+//	below 128        none: float32 scan
+//	below 4,096      int8, with strict bounds: the result is exact
+//	more             1-bit scan and 4-bit refinement, with statistical bounds; an Index adds IVF lists
+//	                 if calibration shows that they prune
+//
+// Invariants:
+//   - A search returns exactly min(k, allowed rows) distinct allowed rows, with exact distances.
+//   - For l2 and cosine, the lower bound of a row for its own vector is at most 0, the threshold is at
+//     least 0, and the row's IVF list is probed. A query for a stored vector therefore returns it, unless
+//     k other rows are at distance 0.
 package index
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/vector"
+)
+
+const (
+	// maxInlineCost, in rows of a 1-bit scan, is the most that a search scans on the calling goroutine:
+	// about 0.3 ms.
+	maxInlineCost = 1 << 17
+	// maxPooledRowCount bounds the candidate buffer that an idle search state retains.
+	maxPooledRowCount = 1 << 16
+	// exactPrefetchRowCount is how many float32 rows ahead the exact scan of a Set prefetches.
+	exactPrefetchRowCount = 3
 )
 
 var infinity = math.Inf(1)
 
 // Query is a nearest-neighbour query.
 type Query struct {
+	// Space must be that of every part.
 	Space  collection.Space
 	Vector []float32
 	// Count is the number of results.
 	Count int
-	// Exact computes the float32 distance of every allowed row, for measuring recall.
+	// Exact computes the float32 distance of every allowed row. It gives recall 1 at 30 times the cost or
+	// more, so it is meant for measuring recall (journal/search-cascade.md).
 	Exact bool
 }
 
@@ -31,62 +61,208 @@ type Result struct {
 	Distance float32
 }
 
-// SearcherConfig configures a Searcher.
-type SearcherConfig struct{ WorkerCount int }
-
-// Searcher runs searches. A nil Searcher is valid.
-type Searcher struct{}
-
-// NewSearcher returns a Searcher.
-func NewSearcher(SearcherConfig) *Searcher { return &Searcher{} }
-
-// Close releases the Searcher.
-func (s *Searcher) Close() {}
-
+// search is the state of one query. It is pooled, so a query on the calling goroutine does not allocate.
 type search struct {
-	nearest nearestRows
-	rows    [256]uint32
-	vectors []float32
+	query      Query
+	parts      []Part
+	candidates candidateSet
+	nearest    nearestRows
+	// scannedRowCount counts the allowed rows of the first 1-bit scans.
+	scannedRowCount atomic.Int64
+	scans           []*codeScan
+	// pendingUnitCount and done are guarded by the mutex of the Searcher.
+	pendingUnitCount int
+	done             chan struct{}
+
+	scratch              scanScratch
+	paddedQuery, fetched []float32
 }
 
 var searchPool = sync.Pool{New: func() any { return new(search) }}
 
-// Search appends the min(query.Count, allowed rows) nearest rows to destination, by ascending distance.
+// Search appends the min(query.Count, allowed rows) nearest rows of parts to destination, by ascending
+// distance. No worker reads the parts after it returns, also on cancellation.
 func (s *Searcher) Search(ctx context.Context, query Query, parts []Part, destination []Result) ([]Result, error) {
-	state := searchPool.Get().(*search)
-	defer searchPool.Put(state)
-	state.nearest.reset(query.Count)
-	dimension := len(query.Vector)
-	for partIndex := range parts {
-		part := &parts[partIndex]
-		if err := part.validate(&query); err != nil || query.Count <= 0 {
+	for index := range parts {
+		if err := parts[index].validate(&query); err != nil {
 			return destination, err
 		}
-		filter, cursor := newRowFilter(part), 0
-		for rows := filter.readBatch(&cursor, state.rows[:]); len(rows) > 0; rows = filter.readBatch(&cursor, state.rows[:]) {
-			if err := ctx.Err(); err != nil {
-				return destination, err
-			}
-			if part.Index != nil {
-				state.vectors = slices.Grow(state.vectors[:0], len(rows)*dimension)[:len(rows)*dimension]
-				if err := part.Fetch(ctx, rows, state.vectors); err != nil {
-					return destination, err
-				}
-			}
-			for index, row := range rows {
-				var values []float32
-				if part.Index != nil {
-					values = state.vectors[index*dimension:][:dimension]
-				} else {
-					values = part.Set.GetVector(row)
-				}
-				state.nearest.addRow(scoredRow{float64(vector.ComputeDistance(query.Space, query.Vector, values)), int32(partIndex), row})
-			}
-		}
+	}
+	if query.Count <= 0 {
+		return destination, nil
+	}
+	state := searchPool.Get().(*search)
+	defer state.release()
+	if err := state.collectCandidates(ctx, s, query, parts); err != nil {
+		return destination, err
+	}
+	if err := state.rerankCandidates(ctx); err != nil {
+		return destination, err
 	}
 	slices.SortFunc(state.nearest.rows, compareDistances)
 	for _, row := range state.nearest.rows {
 		destination = append(destination, Result{int(row.partIndex), row.row, float32(row.distance)})
 	}
 	return destination, nil
+}
+
+// release drops the references to the caller's memory, and returns the state to the pool.
+func (s *search) release() {
+	for _, scan := range s.scans {
+		scan.scanTarget = scanTarget{}
+	}
+	clear(s.parts)
+	s.query, s.scans, s.done = Query{}, s.scans[:0], nil
+	if cap(s.candidates.rows) <= maxPooledRowCount {
+		searchPool.Put(s)
+	}
+}
+
+func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, query Query, parts []Part) error {
+	queryNorm, minDistance := vector.ComputeNorm(query.Vector), 0.0
+	if query.Space != collection.SpaceL2 && queryNorm == 0 {
+		minDistance = 1
+	} else if query.Space == collection.SpaceInnerProduct {
+		minDistance = -math.MaxFloat32
+	}
+	// No search has 2^31 rows; the bound keeps arithmetic on the count from overflowing.
+	query.Count = min(query.Count, math.MaxInt32)
+	s.query, s.parts = query, append(s.parts[:0], parts...)
+	s.nearest.reset(query.Count)
+	s.candidates.reset(query.Count, minDistance)
+	s.scannedRowCount.Store(0)
+	totalCost := 0
+	for partIndex := range parts {
+		cost, err := s.planPart(ctx, partIndex, queryNorm)
+		if err != nil {
+			return err
+		}
+		totalCost += cost
+	}
+	if totalCost > maxInlineCost && searcher != nil && searcher.submitScans(s) {
+		return searcher.waitForScans(ctx, s)
+	}
+	for _, scan := range s.scans {
+		for step := range scan.getStepCount() {
+			if step%unitStepCount == 0 && ctx.Err() != nil {
+				return ctx.Err()
+			}
+			scan.runStep(step, &s.scratch)
+		}
+	}
+	return nil
+}
+
+// planPart searches a small part at once. For a part with 1-bit codes it adds a scan, and returns its cost.
+func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64) (cost int, err error) {
+	part := &s.parts[partIndex]
+	target := scanTarget{search: s, partIndex: partIndex, filter: newRowFilter(part), index: part.Index}
+	// A rerank would read most of so few rows anyway.
+	if s.query.Exact || target.filter.allowedCount <= 2*s.query.Count+16 {
+		return 0, s.scanExactly(ctx, partIndex, &target.filter)
+	}
+	if part.Index != nil {
+		target.quantizer = part.Index.quantizer
+	} else {
+		storage := part.Set.storage.Load()
+		if storage.byteRecords != nil && minByteCodedNorm <= queryNorm && queryNorm <= maxByteCodedNorm {
+			s.scanByteRecords(partIndex, &target.filter, storage.byteRecords, queryNorm)
+			return 0, nil
+		}
+		target.quantizer, target.tiles = storage.quantizer, storage.tiles
+	}
+	if target.quantizer != nil {
+		scan := s.addScan(target)
+		if cost = scan.chooseMethod(); scan.query.prepare(scan.quantizer, s.query.Vector, scan.method != gatherAllowedRows) {
+			return cost, nil
+		}
+		scan.scanTarget, s.scans = scanTarget{}, s.scans[:len(s.scans)-1]
+	}
+	return 0, s.scanExactly(ctx, partIndex, &target.filter)
+}
+
+// addScan appends a scan, reusing the buffers of an earlier search.
+func (s *search) addScan(target scanTarget) *codeScan {
+	s.scans = slices.Grow(s.scans, 1)[:len(s.scans)+1]
+	scan := &s.scans[len(s.scans)-1]
+	if *scan == nil {
+		*scan = new(codeScan)
+	}
+	(*scan).scanTarget = target
+	return *scan
+}
+
+func (s *search) scanExactly(ctx context.Context, partIndex int, filter *rowFilter) error {
+	for cursor := 0; s.nearest.limit > s.candidates.minDistance; {
+		rows := filter.readBatch(&cursor, s.scratch.rows[:])
+		if len(rows) == 0 {
+			break
+		}
+		if err := s.computeExactDistances(ctx, partIndex, rows); err != nil {
+			return err
+		}
+	}
+	s.candidates.lowerThresholdLocked(s.nearest.limit)
+	return nil
+}
+
+// rerankCandidates computes exact distances by ascending lower bound, while a candidate can improve the result.
+func (s *search) rerankCandidates(ctx context.Context) error {
+	s.candidates.pruneRowsLocked()
+	candidates := s.candidates.rows
+	slices.SortFunc(candidates, compareDistances)
+	// The first batch holds most of the result, and its last distance excludes most other candidates.
+	maxBatchLength := min(s.query.Count+s.query.Count/4+1, batchRowCount)
+	for s.nearest.limit > s.candidates.minDistance {
+		length := 0
+		for length < min(len(candidates), maxBatchLength) && candidates[length].distance < s.nearest.limit {
+			length++
+		}
+		if length == 0 {
+			break
+		}
+		batch := candidates[:length]
+		candidates, maxBatchLength = candidates[length:], batchRowCount
+		slices.SortFunc(batch, func(a, b scoredRow) int {
+			return cmp.Compare(int64(a.partIndex)<<32|int64(a.row), int64(b.partIndex)<<32|int64(b.row))
+		})
+		for len(batch) > 0 {
+			partIndex, rows := batch[0].partIndex, s.scratch.rows[:0]
+			for ; len(batch) > 0 && batch[0].partIndex == partIndex; batch = batch[1:] {
+				rows = append(rows, batch[0].row)
+			}
+			if err := s.computeExactDistances(ctx, int(partIndex), rows); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// computeExactDistances offers the ascending rows of one part to the result.
+func (s *search) computeExactDistances(ctx context.Context, partIndex int, rows []uint32) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	part, dimension := &s.parts[partIndex], len(s.query.Vector)
+	if part.Index != nil {
+		s.fetched = resizeSlice(s.fetched, len(rows)*dimension)
+		if err := part.Fetch(ctx, rows, s.fetched); err != nil {
+			return err
+		}
+	}
+	prefetchedCount := 0
+	for index, row := range rows {
+		var values []float32
+		if part.Index != nil {
+			values = s.fetched[index*dimension:][:dimension]
+		} else {
+			for ; prefetchedCount < min(len(rows), index+exactPrefetchRowCount); prefetchedCount++ {
+				vector.Prefetch(part.Set.GetVector(rows[prefetchedCount]))
+			}
+			values = part.Set.GetVector(row)
+		}
+		s.nearest.addRow(scoredRow{float64(vector.ComputeDistance(s.query.Space, s.query.Vector, values)), int32(partIndex), row})
+	}
+	return nil
 }

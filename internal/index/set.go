@@ -23,15 +23,21 @@ type Set struct {
 	// aliasedVectors holds the first aliasedRowCount rows; chunks hold the others.
 	aliasedVectors  []float32
 	aliasedRowCount uint32
-	// Append writes a row, then storage if an array was replaced, then rowCount.
+	// Append stores rowCount last, so a storage loaded after it holds the vectors and codes of all its rows.
 	rowCount atomic.Uint32
 	storage  atomic.Pointer[setStorage]
+	// encoder is used by Append only. It is nil below MinIndexedRowCount rows.
+	encoder *rowEncoder
 }
 
 // setStorage holds the arrays of a Set. The slice headers are immutable once published; Append writes
 // only elements that belong to unpublished rows.
 type setStorage struct {
 	chunks []*float32
+	// byteRecords is non-nil from minByteCodedRowCount rows, until quantizer and tiles replace it.
+	byteRecords []byte
+	quantizer   *quantizer
+	tiles       []codeTile
 }
 
 // NewSet returns an empty Set.
@@ -48,6 +54,7 @@ func NewSetFromVectors(space collection.Space, dimension int, vectors []float32)
 		s.aliasedRowCount = uint32(len(vectors) / dimension)
 	}
 	s.storage.Store(&setStorage{})
+	s.encodeRows(0, int(s.aliasedRowCount))
 	s.rowCount.Store(s.aliasedRowCount)
 	return s
 }
@@ -70,6 +77,7 @@ func (s *Set) Append(values []float32) uint32 {
 		storage.chunks[chunkIndex] = unsafe.SliceData(make([]float32, s.dimension<<s.chunkShift))
 	}
 	copy(s.GetVector(row), values)
+	s.encodeRows(int(row), int(row)+1)
 	s.rowCount.Store(row + 1)
 	return row
 }
@@ -95,5 +103,10 @@ func (s *Set) GetMemorySize() int64 {
 	storage := s.storage.Load()
 	size := int(unsafe.Sizeof(*s)+unsafe.Sizeof(*storage)) + 8*len(storage.chunks)
 	size += 4 * (len(s.aliasedVectors) + chunkCount*s.dimension<<s.chunkShift)
+	size += len(storage.byteRecords)
+	if q := storage.quantizer; q != nil {
+		tile := &storage.tiles[0]
+		size += q.getMemorySize() + len(storage.tiles)*(len(tile.blocks)+len(tile.records)+4*len(tile.centroid))
+	}
 	return int64(size)
 }

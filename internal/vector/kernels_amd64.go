@@ -12,6 +12,15 @@ func computeSquaredDistanceAVX2(a *float32, b *float32, count int) (distance flo
 func computeCosineTermsAVX2(a *float32, b *float32, count int) (ab float32, aa float32, bb float32)
 
 //go:noescape
+func computeByteProductsAVX2(products *float32, query *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+
+//go:noescape
+func scanSignBlocksAVX2(blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, step float32, offset float32, limit float32)
+
+//go:noescape
+func searchPanelAVX2(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
+
+//go:noescape
 func computeDotProductAVX512(a *float32, b *float32, count int) (product float32)
 
 //go:noescape
@@ -19,6 +28,33 @@ func computeSquaredDistanceAVX512(a *float32, b *float32, count int) (distance f
 
 //go:noescape
 func computeCosineTermsAVX512(a *float32, b *float32, count int) (ab float32, aa float32, bb float32)
+
+//go:noescape
+func computeByteProductsAVX512(products *float32, query *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+
+//go:noescape
+func scanSignBlocksAVX512(blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, step float32, offset float32, limit float32)
+
+//go:noescape
+func searchPanelAVX512(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
+
+//go:noescape
+func scaleAndSubtractAVX2(destination *float32, values *float32, offsets *float32, count int, scale float32)
+
+//go:noescape
+func applyRotationRoundAVX2(destination *float32, values *float32, signs *float32, count int)
+
+//go:noescape
+func findMaxMagnitudeAVX2(values *float32, count int) float32
+
+//go:noescape
+func quantizeToBytesAVX2(codes *int8, values *float32, count int, inverseStep float32) (squaredError float32)
+
+//go:noescape
+func encodeResidualAVX2(signs *byte, nibbles *byte, residual *float32, centroid *float32, count int, inverseStep float32) (signResidual float32, signCentroid float32, nibbleResidual float32, nibbleCentroid float32)
+
+//go:noescape
+func computeNibbleProductsAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
 
 //go:noescape
 func prefetchMemory(data *byte, length int)

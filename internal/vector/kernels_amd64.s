@@ -3,7 +3,7 @@
 #include "textflag.h"
 
 // func computeDotProductAVX2(a *float32, b *float32, count int) (product float32)
-// Requires: AVX, FMA3, SSE
+// Requires: AVX, FMA3
 TEXT ·computeDotProductAVX2(SB), NOSPLIT, $0-28
 	MOVQ   a+0(FP), AX
 	MOVQ   b+8(FP), CX
@@ -58,12 +58,12 @@ registers1_end:
 	VADDPS       X1, X0, X0
 	VPERMILPS    $0xb1, X0, X1
 	VADDPS       X1, X0, X0
-	MOVSS        X0, product+24(FP)
+	VMOVSS       X0, product+24(FP)
 	VZEROUPPER
 	RET
 
 // func computeSquaredDistanceAVX2(a *float32, b *float32, count int) (distance float32)
-// Requires: AVX, FMA3, SSE
+// Requires: AVX, FMA3
 TEXT ·computeSquaredDistanceAVX2(SB), NOSPLIT, $0-28
 	MOVQ   a+0(FP), AX
 	MOVQ   b+8(FP), CX
@@ -123,12 +123,12 @@ registers1_end:
 	VADDPS       X1, X0, X0
 	VPERMILPS    $0xb1, X0, X1
 	VADDPS       X1, X0, X0
-	MOVSS        X0, distance+24(FP)
+	VMOVSS       X0, distance+24(FP)
 	VZEROUPPER
 	RET
 
 // func computeCosineTermsAVX2(a *float32, b *float32, count int) (ab float32, aa float32, bb float32)
-// Requires: AVX, FMA3, SSE
+// Requires: AVX, FMA3
 TEXT ·computeCosineTermsAVX2(SB), NOSPLIT, $0-36
 	MOVQ   a+0(FP), AX
 	MOVQ   b+8(FP), CX
@@ -201,7 +201,7 @@ registers1_end:
 	VADDPS       X3, X0, X0
 	VPERMILPS    $0xb1, X0, X3
 	VADDPS       X3, X0, X0
-	MOVSS        X0, ab+24(FP)
+	VMOVSS       X0, ab+24(FP)
 	VADDPS       Y4, Y1, Y1
 	VADDPS       Y7, Y1, Y1
 	VADDPS       Y10, Y1, Y1
@@ -211,7 +211,7 @@ registers1_end:
 	VADDPS       X0, X1, X1
 	VPERMILPS    $0xb1, X1, X0
 	VADDPS       X0, X1, X1
-	MOVSS        X1, aa+28(FP)
+	VMOVSS       X1, aa+28(FP)
 	VADDPS       Y5, Y2, Y2
 	VADDPS       Y8, Y2, Y2
 	VADDPS       Y11, Y2, Y2
@@ -221,12 +221,710 @@ registers1_end:
 	VADDPS       X0, X2, X2
 	VPERMILPS    $0xb1, X2, X0
 	VADDPS       X0, X2, X2
-	MOVSS        X2, bb+32(FP)
+	VMOVSS       X2, bb+32(FP)
+	VZEROUPPER
+	RET
+
+// func computeByteProductsAVX2(products *float32, query *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·computeByteProductsAVX2(SB), NOSPLIT, $0-56
+	MOVQ products+0(FP), AX
+	MOVQ query+8(FP), CX
+	MOVQ dimension+16(FP), DX
+	MOVQ records+24(FP), BX
+	MOVQ stride+32(FP), SI
+	MOVQ rows+40(FP), DI
+	MOVQ rowCount+48(FP), R8
+	MOVQ $-12, R9
+
+row:
+	LEAQ  12(R9), R10
+	CMPQ  R10, R8
+	JGE   compute
+	MOVL  48(DI)(R9*4), R10
+	IMULQ SI, R10
+	ADDQ  BX, R10
+	LEAQ  (R10)(SI*1), R11
+	ANDQ  $-64, R10
+
+prefetch:
+	PREFETCHT0 (R10)
+	ADDQ       $0x00000040, R10
+	CMPQ       R10, R11
+	JB         prefetch
+
+compute:
+	TESTQ  R9, R9
+	JS     next_row
+	MOVQ   CX, R10
+	MOVL   (DI)(R9*4), R11
+	IMULQ  SI, R11
+	ADDQ   BX, R11
+	MOVQ   DX, R12
+	VXORPS Y0, Y0, Y0
+	VXORPS Y1, Y1, Y1
+	VXORPS Y2, Y2, Y2
+	VXORPS Y3, Y3, Y3
+	CMPQ   R12, $0x00000020
+	JL     registers4_end
+
+registers4:
+	VPMOVSXBD   (R11), Y4
+	VCVTDQ2PS   Y4, Y4
+	VFMADD231PS (R10), Y4, Y0
+	VPMOVSXBD   8(R11), Y4
+	VCVTDQ2PS   Y4, Y4
+	VFMADD231PS 32(R10), Y4, Y1
+	VPMOVSXBD   16(R11), Y4
+	VCVTDQ2PS   Y4, Y4
+	VFMADD231PS 64(R10), Y4, Y2
+	VPMOVSXBD   24(R11), Y4
+	VCVTDQ2PS   Y4, Y4
+	VFMADD231PS 96(R10), Y4, Y3
+	ADDQ        $0x00000020, R11
+	ADDQ        $0x00000080, R10
+	SUBQ        $0x00000020, R12
+	CMPQ        R12, $0x00000020
+	JGE         registers4
+
+registers4_end:
+	CMPQ R12, $0x00000008
+	JL   registers1_end
+
+registers1:
+	VPMOVSXBD   (R11), Y4
+	VCVTDQ2PS   Y4, Y4
+	VFMADD231PS (R10), Y4, Y0
+	ADDQ        $0x00000008, R11
+	ADDQ        $0x00000020, R10
+	SUBQ        $0x00000008, R12
+	CMPQ        R12, $0x00000008
+	JGE         registers1
+
+registers1_end:
+	VADDPS       Y1, Y0, Y0
+	VADDPS       Y2, Y0, Y0
+	VADDPS       Y3, Y0, Y0
+	VEXTRACTF128 $0x01, Y0, X1
+	VADDPS       X1, X0, X0
+	VPERMILPS    $0x4e, X0, X1
+	VADDPS       X1, X0, X0
+	VPERMILPS    $0xb1, X0, X1
+	VADDPS       X1, X0, X0
+	VMOVSS       X0, (AX)(R9*4)
+
+next_row:
+	INCQ R9
+	CMPQ R9, R8
+	JL   row
+	VZEROUPPER
+	RET
+
+// func scanSignBlocksAVX2(blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, step float32, offset float32, limit float32)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·scanSignBlocksAVX2(SB), NOSPLIT, $0-52
+	MOVQ         blocks+0(FP), AX
+	MOVQ         tables+8(FP), CX
+	MOVQ         dimension+16(FP), DX
+	MOVQ         masks+24(FP), BX
+	VBROADCASTSS step+40(FP), Y0
+	VBROADCASTSS offset+44(FP), Y1
+	VBROADCASTSS limit+48(FP), Y2
+	MOVL         $0x0000ffff, SI
+	VMOVD        SI, X3
+	VPBROADCASTD X3, Y3
+	MOVL         $0x0f0f0f0f, SI
+	VMOVD        SI, X4
+	VPBROADCASTD X4, Y4
+	MOVQ         blockCount+32(FP), SI
+	CMPQ         SI, $0x00000001
+	JL           block_end
+
+block:
+	LEAQ       (AX)(DX*8), DI
+	CMPQ       (BX), $0x00
+	JE         next_block
+	XORQ       R8, R8
+	PREFETCHT0 8192(DI)
+	PREFETCHT0 8256(DI)
+	PREFETCHT0 8320(DI)
+	PREFETCHT0 8384(DI)
+	MOVQ       AX, R9
+	MOVQ       CX, R10
+	VXORPS     Y5, Y5, Y5
+	VXORPS     Y6, Y6, Y6
+	MOVQ       DX, R11
+	CMPQ       R11, $0x00000040
+	JL         dimensions0_end
+
+dimensions0:
+	PREFETCHT0     8192(R9)
+	VMOVUPS        (R9), Y7
+	VPSRLW         $0x04, Y7, Y8
+	VBROADCASTI128 (R10), Y9
+	VPAND          Y4, Y7, Y7
+	VPSHUFB        Y7, Y9, Y9
+	VBROADCASTI128 16(R10), Y7
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y7, Y7
+	PREFETCHT0     8256(R9)
+	VMOVUPS        64(R9), Y8
+	VPSRLW         $0x04, Y8, Y10
+	VBROADCASTI128 32(R10), Y11
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y11, Y11
+	VBROADCASTI128 48(R10), Y8
+	VPAND          Y4, Y10, Y10
+	VPSHUFB        Y10, Y8, Y8
+	VPADDB         Y7, Y9, Y9
+	VPADDB         Y8, Y11, Y11
+	VPADDB         Y11, Y9, Y9
+	VPADDW         Y9, Y5, Y5
+	VPSRLW         $0x08, Y9, Y9
+	VPADDW         Y9, Y6, Y6
+	PREFETCHT0     8320(R9)
+	VMOVUPS        128(R9), Y7
+	VPSRLW         $0x04, Y7, Y8
+	VBROADCASTI128 64(R10), Y9
+	VPAND          Y4, Y7, Y7
+	VPSHUFB        Y7, Y9, Y9
+	VBROADCASTI128 80(R10), Y7
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y7, Y7
+	PREFETCHT0     8384(R9)
+	VMOVUPS        192(R9), Y8
+	VPSRLW         $0x04, Y8, Y10
+	VBROADCASTI128 96(R10), Y11
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y11, Y11
+	VBROADCASTI128 112(R10), Y8
+	VPAND          Y4, Y10, Y10
+	VPSHUFB        Y10, Y8, Y8
+	VPADDB         Y7, Y9, Y9
+	VPADDB         Y8, Y11, Y11
+	VPADDB         Y11, Y9, Y9
+	VPADDW         Y9, Y5, Y5
+	VPSRLW         $0x08, Y9, Y9
+	VPADDW         Y9, Y6, Y6
+	PREFETCHT0     8448(R9)
+	VMOVUPS        256(R9), Y7
+	VPSRLW         $0x04, Y7, Y8
+	VBROADCASTI128 128(R10), Y9
+	VPAND          Y4, Y7, Y7
+	VPSHUFB        Y7, Y9, Y9
+	VBROADCASTI128 144(R10), Y7
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y7, Y7
+	PREFETCHT0     8512(R9)
+	VMOVUPS        320(R9), Y8
+	VPSRLW         $0x04, Y8, Y10
+	VBROADCASTI128 160(R10), Y11
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y11, Y11
+	VBROADCASTI128 176(R10), Y8
+	VPAND          Y4, Y10, Y10
+	VPSHUFB        Y10, Y8, Y8
+	VPADDB         Y7, Y9, Y9
+	VPADDB         Y8, Y11, Y11
+	VPADDB         Y11, Y9, Y9
+	VPADDW         Y9, Y5, Y5
+	VPSRLW         $0x08, Y9, Y9
+	VPADDW         Y9, Y6, Y6
+	PREFETCHT0     8576(R9)
+	VMOVUPS        384(R9), Y7
+	VPSRLW         $0x04, Y7, Y8
+	VBROADCASTI128 192(R10), Y9
+	VPAND          Y4, Y7, Y7
+	VPSHUFB        Y7, Y9, Y9
+	VBROADCASTI128 208(R10), Y7
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y7, Y7
+	PREFETCHT0     8640(R9)
+	VMOVUPS        448(R9), Y8
+	VPSRLW         $0x04, Y8, Y10
+	VBROADCASTI128 224(R10), Y11
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y11, Y11
+	VBROADCASTI128 240(R10), Y8
+	VPAND          Y4, Y10, Y10
+	VPSHUFB        Y10, Y8, Y8
+	VPADDB         Y7, Y9, Y9
+	VPADDB         Y8, Y11, Y11
+	VPADDB         Y11, Y9, Y9
+	VPADDW         Y9, Y5, Y5
+	VPSRLW         $0x08, Y9, Y9
+	VPADDW         Y9, Y6, Y6
+	ADDQ           $0x00000200, R9
+	ADDQ           $0x00000100, R10
+	SUBQ           $0x00000040, R11
+	CMPQ           R11, $0x00000040
+	JGE            dimensions0
+
+dimensions0_end:
+	VPSLLW       $0x08, Y6, Y7
+	VPSUBW       Y7, Y5, Y5
+	VANDPS       Y3, Y5, Y7
+	VCVTDQ2PS    Y7, Y7
+	VFMADD213PS  Y1, Y0, Y7
+	VMOVUPS      (DI), Y8
+	VANDNPS      Y8, Y3, Y9
+	VPSLLD       $0x10, Y8, Y8
+	VFNMADD231PS Y7, Y8, Y9
+	VCMPPS       $0x0a, Y2, Y9, Y9
+	VMOVMSKPS    Y9, R9
+	SHLQ         $0x00, R9
+	ORQ          R9, R8
+	VPSRLD       $0x10, Y5, Y5
+	VCVTDQ2PS    Y5, Y5
+	VFMADD213PS  Y1, Y0, Y5
+	VMOVUPS      128(DI), Y7
+	VANDNPS      Y7, Y3, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VFNMADD231PS Y5, Y7, Y8
+	VCMPPS       $0x0a, Y2, Y8, Y8
+	VMOVMSKPS    Y8, R9
+	SHLQ         $0x20, R9
+	ORQ          R9, R8
+	VANDPS       Y3, Y6, Y5
+	VCVTDQ2PS    Y5, Y5
+	VFMADD213PS  Y1, Y0, Y5
+	VMOVUPS      64(DI), Y7
+	VANDNPS      Y7, Y3, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VFNMADD231PS Y5, Y7, Y8
+	VCMPPS       $0x0a, Y2, Y8, Y8
+	VMOVMSKPS    Y8, R9
+	SHLQ         $0x10, R9
+	ORQ          R9, R8
+	VPSRLD       $0x10, Y6, Y6
+	VCVTDQ2PS    Y6, Y6
+	VFMADD213PS  Y1, Y0, Y6
+	VMOVUPS      192(DI), Y5
+	VANDNPS      Y5, Y3, Y7
+	VPSLLD       $0x10, Y5, Y5
+	VFNMADD231PS Y6, Y5, Y7
+	VCMPPS       $0x0a, Y2, Y7, Y7
+	VMOVMSKPS    Y7, R9
+	SHLQ         $0x30, R9
+	ORQ          R9, R8
+	MOVQ         CX, R9
+	VXORPS       Y5, Y5, Y5
+	VXORPS       Y6, Y6, Y6
+	MOVQ         DX, R10
+	CMPQ         R10, $0x00000040
+	JL           dimensions1_end
+
+dimensions1:
+	VMOVUPS        32(AX), Y7
+	VPSRLW         $0x04, Y7, Y8
+	VBROADCASTI128 (R9), Y9
+	VPAND          Y4, Y7, Y7
+	VPSHUFB        Y7, Y9, Y9
+	VBROADCASTI128 16(R9), Y7
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y7, Y7
+	VMOVUPS        96(AX), Y8
+	VPSRLW         $0x04, Y8, Y10
+	VBROADCASTI128 32(R9), Y11
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y11, Y11
+	VBROADCASTI128 48(R9), Y8
+	VPAND          Y4, Y10, Y10
+	VPSHUFB        Y10, Y8, Y8
+	VPADDB         Y7, Y9, Y9
+	VPADDB         Y8, Y11, Y11
+	VPADDB         Y11, Y9, Y9
+	VPADDW         Y9, Y5, Y5
+	VPSRLW         $0x08, Y9, Y9
+	VPADDW         Y9, Y6, Y6
+	VMOVUPS        160(AX), Y7
+	VPSRLW         $0x04, Y7, Y8
+	VBROADCASTI128 64(R9), Y9
+	VPAND          Y4, Y7, Y7
+	VPSHUFB        Y7, Y9, Y9
+	VBROADCASTI128 80(R9), Y7
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y7, Y7
+	VMOVUPS        224(AX), Y8
+	VPSRLW         $0x04, Y8, Y10
+	VBROADCASTI128 96(R9), Y11
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y11, Y11
+	VBROADCASTI128 112(R9), Y8
+	VPAND          Y4, Y10, Y10
+	VPSHUFB        Y10, Y8, Y8
+	VPADDB         Y7, Y9, Y9
+	VPADDB         Y8, Y11, Y11
+	VPADDB         Y11, Y9, Y9
+	VPADDW         Y9, Y5, Y5
+	VPSRLW         $0x08, Y9, Y9
+	VPADDW         Y9, Y6, Y6
+	VMOVUPS        288(AX), Y7
+	VPSRLW         $0x04, Y7, Y8
+	VBROADCASTI128 128(R9), Y9
+	VPAND          Y4, Y7, Y7
+	VPSHUFB        Y7, Y9, Y9
+	VBROADCASTI128 144(R9), Y7
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y7, Y7
+	VMOVUPS        352(AX), Y8
+	VPSRLW         $0x04, Y8, Y10
+	VBROADCASTI128 160(R9), Y11
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y11, Y11
+	VBROADCASTI128 176(R9), Y8
+	VPAND          Y4, Y10, Y10
+	VPSHUFB        Y10, Y8, Y8
+	VPADDB         Y7, Y9, Y9
+	VPADDB         Y8, Y11, Y11
+	VPADDB         Y11, Y9, Y9
+	VPADDW         Y9, Y5, Y5
+	VPSRLW         $0x08, Y9, Y9
+	VPADDW         Y9, Y6, Y6
+	VMOVUPS        416(AX), Y7
+	VPSRLW         $0x04, Y7, Y8
+	VBROADCASTI128 192(R9), Y9
+	VPAND          Y4, Y7, Y7
+	VPSHUFB        Y7, Y9, Y9
+	VBROADCASTI128 208(R9), Y7
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y7, Y7
+	VMOVUPS        480(AX), Y8
+	VPSRLW         $0x04, Y8, Y10
+	VBROADCASTI128 224(R9), Y11
+	VPAND          Y4, Y8, Y8
+	VPSHUFB        Y8, Y11, Y11
+	VBROADCASTI128 240(R9), Y8
+	VPAND          Y4, Y10, Y10
+	VPSHUFB        Y10, Y8, Y8
+	VPADDB         Y7, Y9, Y9
+	VPADDB         Y8, Y11, Y11
+	VPADDB         Y11, Y9, Y9
+	VPADDW         Y9, Y5, Y5
+	VPSRLW         $0x08, Y9, Y9
+	VPADDW         Y9, Y6, Y6
+	ADDQ           $0x00000200, AX
+	ADDQ           $0x00000100, R9
+	SUBQ           $0x00000040, R10
+	CMPQ           R10, $0x00000040
+	JGE            dimensions1
+
+dimensions1_end:
+	VPSLLW       $0x08, Y6, Y7
+	VPSUBW       Y7, Y5, Y5
+	VANDPS       Y3, Y5, Y7
+	VCVTDQ2PS    Y7, Y7
+	VFMADD213PS  Y1, Y0, Y7
+	VMOVUPS      32(DI), Y8
+	VANDNPS      Y8, Y3, Y9
+	VPSLLD       $0x10, Y8, Y8
+	VFNMADD231PS Y7, Y8, Y9
+	VCMPPS       $0x0a, Y2, Y9, Y9
+	VMOVMSKPS    Y9, AX
+	SHLQ         $0x08, AX
+	ORQ          AX, R8
+	VPSRLD       $0x10, Y5, Y5
+	VCVTDQ2PS    Y5, Y5
+	VFMADD213PS  Y1, Y0, Y5
+	VMOVUPS      160(DI), Y7
+	VANDNPS      Y7, Y3, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VFNMADD231PS Y5, Y7, Y8
+	VCMPPS       $0x0a, Y2, Y8, Y8
+	VMOVMSKPS    Y8, AX
+	SHLQ         $0x28, AX
+	ORQ          AX, R8
+	VANDPS       Y3, Y6, Y5
+	VCVTDQ2PS    Y5, Y5
+	VFMADD213PS  Y1, Y0, Y5
+	VMOVUPS      96(DI), Y7
+	VANDNPS      Y7, Y3, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VFNMADD231PS Y5, Y7, Y8
+	VCMPPS       $0x0a, Y2, Y8, Y8
+	VMOVMSKPS    Y8, AX
+	SHLQ         $0x18, AX
+	ORQ          AX, R8
+	VPSRLD       $0x10, Y6, Y6
+	VCVTDQ2PS    Y6, Y6
+	VFMADD213PS  Y1, Y0, Y6
+	VMOVUPS      224(DI), Y5
+	VANDNPS      Y5, Y3, Y7
+	VPSLLD       $0x10, Y5, Y5
+	VFNMADD231PS Y6, Y5, Y7
+	VCMPPS       $0x0a, Y2, Y7, Y7
+	VMOVMSKPS    Y7, AX
+	SHLQ         $0x38, AX
+	ORQ          AX, R8
+	ANDQ         R8, (BX)
+
+next_block:
+	LEAQ 256(DI), AX
+	ADDQ $0x00000008, BX
+	SUBQ $0x00000001, SI
+	CMPQ SI, $0x00000001
+	JGE  block
+
+block_end:
+	VZEROUPPER
+	RET
+
+// func searchPanelAVX2(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
+// Requires: AVX, FMA3
+TEXT ·searchPanelAVX2(SB), NOSPLIT, $0-44
+	MOVQ    bestScores+0(FP), AX
+	MOVQ    bestPanels+8(FP), CX
+	MOVQ    dimension+32(FP), DX
+	SHLQ    $0x02, DX
+	MOVQ    panel+24(FP), BX
+	MOVQ    rows+16(FP), SI
+	LEAQ    (SI)(DX*2), DI
+	ADDQ    DX, DI
+	VMOVUPS (BX), Y0
+	VMOVUPS 32(BX), Y1
+	VMOVUPS (BX), Y2
+	VMOVUPS 32(BX), Y3
+	VMOVUPS (BX), Y4
+	VMOVUPS 32(BX), Y5
+	VMOVUPS (BX), Y6
+	VMOVUPS 32(BX), Y7
+	VMOVUPS (BX), Y8
+	VMOVUPS 32(BX), Y9
+	VMOVUPS (BX), Y10
+	VMOVUPS 32(BX), Y11
+	MOVQ    dimension+32(FP), R8
+	CMPQ    R8, $0x00000001
+	JL      component0_end
+
+component0:
+	ADDQ         $0x00000080, BX
+	VMOVUPS      (BX), Y12
+	VMOVUPS      32(BX), Y13
+	VBROADCASTSS (SI), Y14
+	VFNMADD231PS Y12, Y14, Y0
+	VFNMADD231PS Y13, Y14, Y1
+	VBROADCASTSS (SI)(DX*1), Y14
+	VFNMADD231PS Y12, Y14, Y2
+	VFNMADD231PS Y13, Y14, Y3
+	VBROADCASTSS (SI)(DX*2), Y14
+	VFNMADD231PS Y12, Y14, Y4
+	VFNMADD231PS Y13, Y14, Y5
+	VBROADCASTSS (DI), Y14
+	VFNMADD231PS Y12, Y14, Y6
+	VFNMADD231PS Y13, Y14, Y7
+	VBROADCASTSS (DI)(DX*1), Y14
+	VFNMADD231PS Y12, Y14, Y8
+	VFNMADD231PS Y13, Y14, Y9
+	VBROADCASTSS (DI)(DX*2), Y14
+	VFNMADD231PS Y12, Y14, Y10
+	VFNMADD231PS Y13, Y14, Y11
+	ADDQ         $0x00000004, SI
+	ADDQ         $0x00000004, DI
+	SUBQ         $0x00000001, R8
+	CMPQ         R8, $0x00000001
+	JGE          component0
+
+component0_end:
+	VBROADCASTSS panelIndex+40(FP), Y12
+	VCMPPS       $0x01, (AX), Y0, Y13
+	VMOVUPS      (CX), Y14
+	VBLENDVPS    Y13, Y12, Y14, Y14
+	VMOVUPS      Y14, (CX)
+	VMINPS       (AX), Y0, Y0
+	VMOVUPS      Y0, (AX)
+	VCMPPS       $0x01, 32(AX), Y1, Y0
+	VMOVUPS      32(CX), Y13
+	VBLENDVPS    Y0, Y12, Y13, Y13
+	VMOVUPS      Y13, 32(CX)
+	VMINPS       32(AX), Y1, Y1
+	VMOVUPS      Y1, 32(AX)
+	VCMPPS       $0x01, 128(AX), Y2, Y0
+	VMOVUPS      128(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 128(CX)
+	VMINPS       128(AX), Y2, Y2
+	VMOVUPS      Y2, 128(AX)
+	VCMPPS       $0x01, 160(AX), Y3, Y0
+	VMOVUPS      160(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 160(CX)
+	VMINPS       160(AX), Y3, Y3
+	VMOVUPS      Y3, 160(AX)
+	VCMPPS       $0x01, 256(AX), Y4, Y0
+	VMOVUPS      256(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 256(CX)
+	VMINPS       256(AX), Y4, Y4
+	VMOVUPS      Y4, 256(AX)
+	VCMPPS       $0x01, 288(AX), Y5, Y0
+	VMOVUPS      288(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 288(CX)
+	VMINPS       288(AX), Y5, Y5
+	VMOVUPS      Y5, 288(AX)
+	VCMPPS       $0x01, 384(AX), Y6, Y0
+	VMOVUPS      384(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 384(CX)
+	VMINPS       384(AX), Y6, Y6
+	VMOVUPS      Y6, 384(AX)
+	VCMPPS       $0x01, 416(AX), Y7, Y0
+	VMOVUPS      416(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 416(CX)
+	VMINPS       416(AX), Y7, Y7
+	VMOVUPS      Y7, 416(AX)
+	VCMPPS       $0x01, 512(AX), Y8, Y0
+	VMOVUPS      512(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 512(CX)
+	VMINPS       512(AX), Y8, Y8
+	VMOVUPS      Y8, 512(AX)
+	VCMPPS       $0x01, 544(AX), Y9, Y0
+	VMOVUPS      544(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 544(CX)
+	VMINPS       544(AX), Y9, Y9
+	VMOVUPS      Y9, 544(AX)
+	VCMPPS       $0x01, 640(AX), Y10, Y0
+	VMOVUPS      640(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 640(CX)
+	VMINPS       640(AX), Y10, Y10
+	VMOVUPS      Y10, 640(AX)
+	VCMPPS       $0x01, 672(AX), Y11, Y0
+	VMOVUPS      672(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 672(CX)
+	VMINPS       672(AX), Y11, Y11
+	VMOVUPS      Y11, 672(AX)
+	MOVQ         panel+24(FP), BX
+	MOVQ         rows+16(FP), SI
+	LEAQ         (SI)(DX*2), DI
+	ADDQ         DX, DI
+	VMOVUPS      64(BX), Y0
+	VMOVUPS      96(BX), Y1
+	VMOVUPS      64(BX), Y2
+	VMOVUPS      96(BX), Y3
+	VMOVUPS      64(BX), Y4
+	VMOVUPS      96(BX), Y5
+	VMOVUPS      64(BX), Y6
+	VMOVUPS      96(BX), Y7
+	VMOVUPS      64(BX), Y8
+	VMOVUPS      96(BX), Y9
+	VMOVUPS      64(BX), Y10
+	VMOVUPS      96(BX), Y11
+	MOVQ         dimension+32(FP), R8
+	CMPQ         R8, $0x00000001
+	JL           component64_end
+
+component64:
+	ADDQ         $0x00000080, BX
+	VMOVUPS      64(BX), Y12
+	VMOVUPS      96(BX), Y13
+	VBROADCASTSS (SI), Y14
+	VFNMADD231PS Y12, Y14, Y0
+	VFNMADD231PS Y13, Y14, Y1
+	VBROADCASTSS (SI)(DX*1), Y14
+	VFNMADD231PS Y12, Y14, Y2
+	VFNMADD231PS Y13, Y14, Y3
+	VBROADCASTSS (SI)(DX*2), Y14
+	VFNMADD231PS Y12, Y14, Y4
+	VFNMADD231PS Y13, Y14, Y5
+	VBROADCASTSS (DI), Y14
+	VFNMADD231PS Y12, Y14, Y6
+	VFNMADD231PS Y13, Y14, Y7
+	VBROADCASTSS (DI)(DX*1), Y14
+	VFNMADD231PS Y12, Y14, Y8
+	VFNMADD231PS Y13, Y14, Y9
+	VBROADCASTSS (DI)(DX*2), Y14
+	VFNMADD231PS Y12, Y14, Y10
+	VFNMADD231PS Y13, Y14, Y11
+	ADDQ         $0x00000004, SI
+	ADDQ         $0x00000004, DI
+	SUBQ         $0x00000001, R8
+	CMPQ         R8, $0x00000001
+	JGE          component64
+
+component64_end:
+	VBROADCASTSS panelIndex+40(FP), Y12
+	VCMPPS       $0x01, 64(AX), Y0, Y13
+	VMOVUPS      64(CX), Y14
+	VBLENDVPS    Y13, Y12, Y14, Y14
+	VMOVUPS      Y14, 64(CX)
+	VMINPS       64(AX), Y0, Y0
+	VMOVUPS      Y0, 64(AX)
+	VCMPPS       $0x01, 96(AX), Y1, Y0
+	VMOVUPS      96(CX), Y13
+	VBLENDVPS    Y0, Y12, Y13, Y13
+	VMOVUPS      Y13, 96(CX)
+	VMINPS       96(AX), Y1, Y1
+	VMOVUPS      Y1, 96(AX)
+	VCMPPS       $0x01, 192(AX), Y2, Y0
+	VMOVUPS      192(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 192(CX)
+	VMINPS       192(AX), Y2, Y2
+	VMOVUPS      Y2, 192(AX)
+	VCMPPS       $0x01, 224(AX), Y3, Y0
+	VMOVUPS      224(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 224(CX)
+	VMINPS       224(AX), Y3, Y3
+	VMOVUPS      Y3, 224(AX)
+	VCMPPS       $0x01, 320(AX), Y4, Y0
+	VMOVUPS      320(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 320(CX)
+	VMINPS       320(AX), Y4, Y4
+	VMOVUPS      Y4, 320(AX)
+	VCMPPS       $0x01, 352(AX), Y5, Y0
+	VMOVUPS      352(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 352(CX)
+	VMINPS       352(AX), Y5, Y5
+	VMOVUPS      Y5, 352(AX)
+	VCMPPS       $0x01, 448(AX), Y6, Y0
+	VMOVUPS      448(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 448(CX)
+	VMINPS       448(AX), Y6, Y6
+	VMOVUPS      Y6, 448(AX)
+	VCMPPS       $0x01, 480(AX), Y7, Y0
+	VMOVUPS      480(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 480(CX)
+	VMINPS       480(AX), Y7, Y7
+	VMOVUPS      Y7, 480(AX)
+	VCMPPS       $0x01, 576(AX), Y8, Y0
+	VMOVUPS      576(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 576(CX)
+	VMINPS       576(AX), Y8, Y8
+	VMOVUPS      Y8, 576(AX)
+	VCMPPS       $0x01, 608(AX), Y9, Y0
+	VMOVUPS      608(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 608(CX)
+	VMINPS       608(AX), Y9, Y9
+	VMOVUPS      Y9, 608(AX)
+	VCMPPS       $0x01, 704(AX), Y10, Y0
+	VMOVUPS      704(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 704(CX)
+	VMINPS       704(AX), Y10, Y10
+	VMOVUPS      Y10, 704(AX)
+	VCMPPS       $0x01, 736(AX), Y11, Y0
+	VMOVUPS      736(CX), Y1
+	VBLENDVPS    Y0, Y12, Y1, Y1
+	VMOVUPS      Y1, 736(CX)
+	VMINPS       736(AX), Y11, Y11
+	VMOVUPS      Y11, 736(AX)
 	VZEROUPPER
 	RET
 
 // func computeDotProductAVX512(a *float32, b *float32, count int) (product float32)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512VL, SSE
+// Requires: AVX, AVX512DQ, AVX512F, AVX512VL
 TEXT ·computeDotProductAVX512(SB), NOSPLIT, $0-28
 	MOVQ   a+0(FP), AX
 	MOVQ   b+8(FP), CX
@@ -283,12 +981,12 @@ registers1_end:
 	VADDPS        X1, X0, X0
 	VPERMILPS     $0xb1, X0, X1
 	VADDPS        X1, X0, X0
-	MOVSS         X0, product+24(FP)
+	VMOVSS        X0, product+24(FP)
 	VZEROUPPER
 	RET
 
 // func computeSquaredDistanceAVX512(a *float32, b *float32, count int) (distance float32)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512VL, SSE
+// Requires: AVX, AVX512DQ, AVX512F, AVX512VL
 TEXT ·computeSquaredDistanceAVX512(SB), NOSPLIT, $0-28
 	MOVQ   a+0(FP), AX
 	MOVQ   b+8(FP), CX
@@ -350,12 +1048,12 @@ registers1_end:
 	VADDPS        X1, X0, X0
 	VPERMILPS     $0xb1, X0, X1
 	VADDPS        X1, X0, X0
-	MOVSS         X0, distance+24(FP)
+	VMOVSS        X0, distance+24(FP)
 	VZEROUPPER
 	RET
 
 // func computeCosineTermsAVX512(a *float32, b *float32, count int) (ab float32, aa float32, bb float32)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512VL, SSE
+// Requires: AVX, AVX512DQ, AVX512F, AVX512VL
 TEXT ·computeCosineTermsAVX512(SB), NOSPLIT, $0-36
 	MOVQ   a+0(FP), AX
 	MOVQ   b+8(FP), CX
@@ -430,7 +1128,7 @@ registers1_end:
 	VADDPS        X3, X0, X0
 	VPERMILPS     $0xb1, X0, X3
 	VADDPS        X3, X0, X0
-	MOVSS         X0, ab+24(FP)
+	VMOVSS        X0, ab+24(FP)
 	VADDPS        Z4, Z1, Z1
 	VADDPS        Z7, Z1, Z1
 	VADDPS        Z10, Z1, Z1
@@ -442,7 +1140,7 @@ registers1_end:
 	VADDPS        X0, X1, X1
 	VPERMILPS     $0xb1, X1, X0
 	VADDPS        X0, X1, X1
-	MOVSS         X1, aa+28(FP)
+	VMOVSS        X1, aa+28(FP)
 	VADDPS        Z5, Z2, Z2
 	VADDPS        Z8, Z2, Z2
 	VADDPS        Z11, Z2, Z2
@@ -454,7 +1152,1007 @@ registers1_end:
 	VADDPS        X0, X2, X2
 	VPERMILPS     $0xb1, X2, X0
 	VADDPS        X0, X2, X2
-	MOVSS         X2, bb+32(FP)
+	VMOVSS        X2, bb+32(FP)
+	VZEROUPPER
+	RET
+
+// func computeByteProductsAVX512(products *float32, query *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+// Requires: AVX, AVX512DQ, AVX512F, AVX512VL, MMX+
+TEXT ·computeByteProductsAVX512(SB), NOSPLIT, $0-56
+	MOVQ products+0(FP), AX
+	MOVQ query+8(FP), CX
+	MOVQ dimension+16(FP), DX
+	MOVQ records+24(FP), BX
+	MOVQ stride+32(FP), SI
+	MOVQ rows+40(FP), DI
+	MOVQ rowCount+48(FP), R8
+	MOVQ $-12, R9
+
+row:
+	LEAQ  12(R9), R10
+	CMPQ  R10, R8
+	JGE   compute
+	MOVL  48(DI)(R9*4), R10
+	IMULQ SI, R10
+	ADDQ  BX, R10
+	LEAQ  (R10)(SI*1), R11
+	ANDQ  $-64, R10
+
+prefetch:
+	PREFETCHT0 (R10)
+	ADDQ       $0x00000040, R10
+	CMPQ       R10, R11
+	JB         prefetch
+
+compute:
+	TESTQ  R9, R9
+	JS     next_row
+	MOVQ   CX, R10
+	MOVL   (DI)(R9*4), R11
+	IMULQ  SI, R11
+	ADDQ   BX, R11
+	MOVQ   DX, R12
+	VXORPS Z0, Z0, Z0
+	VXORPS Z1, Z1, Z1
+	VXORPS Z2, Z2, Z2
+	VXORPS Z3, Z3, Z3
+	CMPQ   R12, $0x00000040
+	JL     registers4_end
+
+registers4:
+	VPMOVSXBD   (R11), Z4
+	VCVTDQ2PS   Z4, Z4
+	VFMADD231PS (R10), Z4, Z0
+	VPMOVSXBD   16(R11), Z4
+	VCVTDQ2PS   Z4, Z4
+	VFMADD231PS 64(R10), Z4, Z1
+	VPMOVSXBD   32(R11), Z4
+	VCVTDQ2PS   Z4, Z4
+	VFMADD231PS 128(R10), Z4, Z2
+	VPMOVSXBD   48(R11), Z4
+	VCVTDQ2PS   Z4, Z4
+	VFMADD231PS 192(R10), Z4, Z3
+	ADDQ        $0x00000040, R11
+	ADDQ        $0x00000100, R10
+	SUBQ        $0x00000040, R12
+	CMPQ        R12, $0x00000040
+	JGE         registers4
+
+registers4_end:
+	CMPQ R12, $0x00000010
+	JL   registers1_end
+
+registers1:
+	VPMOVSXBD   (R11), Z4
+	VCVTDQ2PS   Z4, Z4
+	VFMADD231PS (R10), Z4, Z0
+	ADDQ        $0x00000010, R11
+	ADDQ        $0x00000040, R10
+	SUBQ        $0x00000010, R12
+	CMPQ        R12, $0x00000010
+	JGE         registers1
+
+registers1_end:
+	VADDPS        Z1, Z0, Z0
+	VADDPS        Z2, Z0, Z0
+	VADDPS        Z3, Z0, Z0
+	VEXTRACTF64X4 $0x01, Z0, Y1
+	VADDPS        Y1, Y0, Y0
+	VEXTRACTF32X4 $0x01, Y0, X1
+	VADDPS        X1, X0, X0
+	VPERMILPS     $0x4e, X0, X1
+	VADDPS        X1, X0, X0
+	VPERMILPS     $0xb1, X0, X1
+	VADDPS        X1, X0, X0
+	VMOVSS        X0, (AX)(R9*4)
+
+next_row:
+	INCQ R9
+	CMPQ R9, R8
+	JL   row
+	VZEROUPPER
+	RET
+
+// func scanSignBlocksAVX512(blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, step float32, offset float32, limit float32)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, MMX+
+TEXT ·scanSignBlocksAVX512(SB), NOSPLIT, $0-52
+	MOVQ         blocks+0(FP), AX
+	MOVQ         tables+8(FP), CX
+	MOVQ         dimension+16(FP), DX
+	MOVQ         masks+24(FP), BX
+	VBROADCASTSS step+40(FP), Z0
+	VBROADCASTSS offset+44(FP), Z1
+	VBROADCASTSS limit+48(FP), Z2
+	MOVL         $0x0000ffff, SI
+	VMOVD        SI, X3
+	VPBROADCASTD X3, Z3
+	MOVL         $0x0f0f0f0f, SI
+	VMOVD        SI, X4
+	VPBROADCASTD X4, Z4
+	MOVQ         blockCount+32(FP), SI
+	CMPQ         SI, $0x00000001
+	JL           block_end
+
+block:
+	LEAQ       (AX)(DX*8), DI
+	CMPQ       (BX), $0x00
+	JE         next_block
+	XORQ       R8, R8
+	PREFETCHT0 8192(DI)
+	PREFETCHT0 8256(DI)
+	PREFETCHT0 8320(DI)
+	PREFETCHT0 8384(DI)
+	MOVQ       CX, R9
+	VXORPS     Z4, Z4, Z4
+	VXORPS     Z5, Z5, Z5
+	MOVQ       DX, R10
+	CMPQ       R10, $0x00000040
+	JL         dimensions0_end
+
+dimensions0:
+	PREFETCHT0      8192(AX)
+	VMOVUPS         (AX), Z6
+	VPSRLW          $0x04, Z6, Z7
+	VBROADCASTI32X4 (R9), Z8
+	VPERMB          Z8, Z6, Z8
+	VBROADCASTI32X4 16(R9), Z6
+	VPERMB          Z6, Z7, Z6
+	PREFETCHT0      8256(AX)
+	VMOVUPS         64(AX), Z7
+	VPSRLW          $0x04, Z7, Z9
+	VBROADCASTI32X4 32(R9), Z10
+	VPERMB          Z10, Z7, Z10
+	VBROADCASTI32X4 48(R9), Z7
+	VPERMB          Z7, Z9, Z7
+	VPADDB          Z6, Z8, Z8
+	VPADDB          Z7, Z10, Z10
+	VPADDB          Z10, Z8, Z8
+	VPADDW          Z8, Z4, Z4
+	VPSRLW          $0x08, Z8, Z8
+	VPADDW          Z8, Z5, Z5
+	PREFETCHT0      8320(AX)
+	VMOVUPS         128(AX), Z6
+	VPSRLW          $0x04, Z6, Z7
+	VBROADCASTI32X4 64(R9), Z8
+	VPERMB          Z8, Z6, Z8
+	VBROADCASTI32X4 80(R9), Z6
+	VPERMB          Z6, Z7, Z6
+	PREFETCHT0      8384(AX)
+	VMOVUPS         192(AX), Z7
+	VPSRLW          $0x04, Z7, Z9
+	VBROADCASTI32X4 96(R9), Z10
+	VPERMB          Z10, Z7, Z10
+	VBROADCASTI32X4 112(R9), Z7
+	VPERMB          Z7, Z9, Z7
+	VPADDB          Z6, Z8, Z8
+	VPADDB          Z7, Z10, Z10
+	VPADDB          Z10, Z8, Z8
+	VPADDW          Z8, Z4, Z4
+	VPSRLW          $0x08, Z8, Z8
+	VPADDW          Z8, Z5, Z5
+	PREFETCHT0      8448(AX)
+	VMOVUPS         256(AX), Z6
+	VPSRLW          $0x04, Z6, Z7
+	VBROADCASTI32X4 128(R9), Z8
+	VPERMB          Z8, Z6, Z8
+	VBROADCASTI32X4 144(R9), Z6
+	VPERMB          Z6, Z7, Z6
+	PREFETCHT0      8512(AX)
+	VMOVUPS         320(AX), Z7
+	VPSRLW          $0x04, Z7, Z9
+	VBROADCASTI32X4 160(R9), Z10
+	VPERMB          Z10, Z7, Z10
+	VBROADCASTI32X4 176(R9), Z7
+	VPERMB          Z7, Z9, Z7
+	VPADDB          Z6, Z8, Z8
+	VPADDB          Z7, Z10, Z10
+	VPADDB          Z10, Z8, Z8
+	VPADDW          Z8, Z4, Z4
+	VPSRLW          $0x08, Z8, Z8
+	VPADDW          Z8, Z5, Z5
+	PREFETCHT0      8576(AX)
+	VMOVUPS         384(AX), Z6
+	VPSRLW          $0x04, Z6, Z7
+	VBROADCASTI32X4 192(R9), Z8
+	VPERMB          Z8, Z6, Z8
+	VBROADCASTI32X4 208(R9), Z6
+	VPERMB          Z6, Z7, Z6
+	PREFETCHT0      8640(AX)
+	VMOVUPS         448(AX), Z7
+	VPSRLW          $0x04, Z7, Z9
+	VBROADCASTI32X4 224(R9), Z10
+	VPERMB          Z10, Z7, Z10
+	VBROADCASTI32X4 240(R9), Z7
+	VPERMB          Z7, Z9, Z7
+	VPADDB          Z6, Z8, Z8
+	VPADDB          Z7, Z10, Z10
+	VPADDB          Z10, Z8, Z8
+	VPADDW          Z8, Z4, Z4
+	VPSRLW          $0x08, Z8, Z8
+	VPADDW          Z8, Z5, Z5
+	ADDQ            $0x00000200, AX
+	ADDQ            $0x00000100, R9
+	SUBQ            $0x00000040, R10
+	CMPQ            R10, $0x00000040
+	JGE             dimensions0
+
+dimensions0_end:
+	VPSLLW       $0x08, Z5, Z6
+	VPSUBW       Z6, Z4, Z4
+	VANDPS       Z3, Z4, Z6
+	VCVTDQ2PS    Z6, Z6
+	VFMADD213PS  Z1, Z0, Z6
+	VMOVUPS      (DI), Z7
+	VANDNPS      Z7, Z3, Z8
+	VPSLLD       $0x10, Z7, Z7
+	VFNMADD231PS Z6, Z7, Z8
+	VCMPPS       $0x0a, Z2, Z8, K1
+	KMOVW        K1, AX
+	SHLQ         $0x00, AX
+	ORQ          AX, R8
+	VPSRLD       $0x10, Z4, Z4
+	VCVTDQ2PS    Z4, Z4
+	VFMADD213PS  Z1, Z0, Z4
+	VMOVUPS      128(DI), Z6
+	VANDNPS      Z6, Z3, Z7
+	VPSLLD       $0x10, Z6, Z6
+	VFNMADD231PS Z4, Z6, Z7
+	VCMPPS       $0x0a, Z2, Z7, K1
+	KMOVW        K1, AX
+	SHLQ         $0x20, AX
+	ORQ          AX, R8
+	VANDPS       Z3, Z5, Z4
+	VCVTDQ2PS    Z4, Z4
+	VFMADD213PS  Z1, Z0, Z4
+	VMOVUPS      64(DI), Z6
+	VANDNPS      Z6, Z3, Z7
+	VPSLLD       $0x10, Z6, Z6
+	VFNMADD231PS Z4, Z6, Z7
+	VCMPPS       $0x0a, Z2, Z7, K1
+	KMOVW        K1, AX
+	SHLQ         $0x10, AX
+	ORQ          AX, R8
+	VPSRLD       $0x10, Z5, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z1, Z0, Z5
+	VMOVUPS      192(DI), Z4
+	VANDNPS      Z4, Z3, Z6
+	VPSLLD       $0x10, Z4, Z4
+	VFNMADD231PS Z5, Z4, Z6
+	VCMPPS       $0x0a, Z2, Z6, K1
+	KMOVW        K1, AX
+	SHLQ         $0x30, AX
+	ORQ          AX, R8
+	ANDQ         R8, (BX)
+
+next_block:
+	LEAQ 256(DI), AX
+	ADDQ $0x00000008, BX
+	SUBQ $0x00000001, SI
+	CMPQ SI, $0x00000001
+	JGE  block
+
+block_end:
+	VZEROUPPER
+	RET
+
+// func searchPanelAVX512(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
+// Requires: AVX, AVX512F
+TEXT ·searchPanelAVX512(SB), NOSPLIT, $0-44
+	MOVQ    bestScores+0(FP), AX
+	MOVQ    bestPanels+8(FP), CX
+	MOVQ    dimension+32(FP), DX
+	SHLQ    $0x02, DX
+	MOVQ    panel+24(FP), BX
+	MOVQ    rows+16(FP), SI
+	LEAQ    (SI)(DX*2), DI
+	ADDQ    DX, DI
+	VMOVUPS (BX), Z0
+	VMOVUPS 64(BX), Z1
+	VMOVUPS (BX), Z2
+	VMOVUPS 64(BX), Z3
+	VMOVUPS (BX), Z4
+	VMOVUPS 64(BX), Z5
+	VMOVUPS (BX), Z6
+	VMOVUPS 64(BX), Z7
+	VMOVUPS (BX), Z8
+	VMOVUPS 64(BX), Z9
+	VMOVUPS (BX), Z10
+	VMOVUPS 64(BX), Z11
+	MOVQ    dimension+32(FP), R8
+	CMPQ    R8, $0x00000001
+	JL      component0_end
+
+component0:
+	ADDQ         $0x00000080, BX
+	VMOVUPS      (BX), Z12
+	VMOVUPS      64(BX), Z13
+	VBROADCASTSS (SI), Z14
+	VFNMADD231PS Z12, Z14, Z0
+	VFNMADD231PS Z13, Z14, Z1
+	VBROADCASTSS (SI)(DX*1), Z14
+	VFNMADD231PS Z12, Z14, Z2
+	VFNMADD231PS Z13, Z14, Z3
+	VBROADCASTSS (SI)(DX*2), Z14
+	VFNMADD231PS Z12, Z14, Z4
+	VFNMADD231PS Z13, Z14, Z5
+	VBROADCASTSS (DI), Z14
+	VFNMADD231PS Z12, Z14, Z6
+	VFNMADD231PS Z13, Z14, Z7
+	VBROADCASTSS (DI)(DX*1), Z14
+	VFNMADD231PS Z12, Z14, Z8
+	VFNMADD231PS Z13, Z14, Z9
+	VBROADCASTSS (DI)(DX*2), Z14
+	VFNMADD231PS Z12, Z14, Z10
+	VFNMADD231PS Z13, Z14, Z11
+	ADDQ         $0x00000004, SI
+	ADDQ         $0x00000004, DI
+	SUBQ         $0x00000001, R8
+	CMPQ         R8, $0x00000001
+	JGE          component0
+
+component0_end:
+	VBROADCASTSS panelIndex+40(FP), Z12
+	VCMPPS       $0x01, (AX), Z0, K1
+	VMOVUPS      Z12, K1, (CX)
+	VMINPS       (AX), Z0, Z0
+	VMOVUPS      Z0, (AX)
+	VCMPPS       $0x01, 64(AX), Z1, K1
+	VMOVUPS      Z12, K1, 64(CX)
+	VMINPS       64(AX), Z1, Z1
+	VMOVUPS      Z1, 64(AX)
+	VCMPPS       $0x01, 128(AX), Z2, K1
+	VMOVUPS      Z12, K1, 128(CX)
+	VMINPS       128(AX), Z2, Z2
+	VMOVUPS      Z2, 128(AX)
+	VCMPPS       $0x01, 192(AX), Z3, K1
+	VMOVUPS      Z12, K1, 192(CX)
+	VMINPS       192(AX), Z3, Z3
+	VMOVUPS      Z3, 192(AX)
+	VCMPPS       $0x01, 256(AX), Z4, K1
+	VMOVUPS      Z12, K1, 256(CX)
+	VMINPS       256(AX), Z4, Z4
+	VMOVUPS      Z4, 256(AX)
+	VCMPPS       $0x01, 320(AX), Z5, K1
+	VMOVUPS      Z12, K1, 320(CX)
+	VMINPS       320(AX), Z5, Z5
+	VMOVUPS      Z5, 320(AX)
+	VCMPPS       $0x01, 384(AX), Z6, K1
+	VMOVUPS      Z12, K1, 384(CX)
+	VMINPS       384(AX), Z6, Z6
+	VMOVUPS      Z6, 384(AX)
+	VCMPPS       $0x01, 448(AX), Z7, K1
+	VMOVUPS      Z12, K1, 448(CX)
+	VMINPS       448(AX), Z7, Z7
+	VMOVUPS      Z7, 448(AX)
+	VCMPPS       $0x01, 512(AX), Z8, K1
+	VMOVUPS      Z12, K1, 512(CX)
+	VMINPS       512(AX), Z8, Z8
+	VMOVUPS      Z8, 512(AX)
+	VCMPPS       $0x01, 576(AX), Z9, K1
+	VMOVUPS      Z12, K1, 576(CX)
+	VMINPS       576(AX), Z9, Z9
+	VMOVUPS      Z9, 576(AX)
+	VCMPPS       $0x01, 640(AX), Z10, K1
+	VMOVUPS      Z12, K1, 640(CX)
+	VMINPS       640(AX), Z10, Z10
+	VMOVUPS      Z10, 640(AX)
+	VCMPPS       $0x01, 704(AX), Z11, K1
+	VMOVUPS      Z12, K1, 704(CX)
+	VMINPS       704(AX), Z11, Z11
+	VMOVUPS      Z11, 704(AX)
+	VZEROUPPER
+	RET
+
+// func scaleAndSubtractAVX2(destination *float32, values *float32, offsets *float32, count int, scale float32)
+// Requires: AVX
+TEXT ·scaleAndSubtractAVX2(SB), NOSPLIT, $0-36
+	MOVQ         destination+0(FP), AX
+	MOVQ         values+8(FP), CX
+	MOVQ         offsets+16(FP), DX
+	VBROADCASTSS scale+32(FP), Y0
+	MOVQ         count+24(FP), BX
+	CMPQ         BX, $0x00000008
+	JL           register_end
+
+register:
+	VMULPS  (CX), Y0, Y1
+	VSUBPS  (DX), Y1, Y1
+	VMOVUPS Y1, (AX)
+	ADDQ    $0x00000020, AX
+	ADDQ    $0x00000020, CX
+	ADDQ    $0x00000020, DX
+	SUBQ    $0x00000008, BX
+	CMPQ    BX, $0x00000008
+	JGE     register
+
+register_end:
+	VZEROUPPER
+	RET
+
+// func applyRotationRoundAVX2(destination *float32, values *float32, signs *float32, count int)
+// Requires: AVX, FMA3
+TEXT ·applyRotationRoundAVX2(SB), NOSPLIT, $0-32
+	MOVQ destination+0(FP), AX
+	MOVQ values+8(FP), CX
+	MOVQ signs+16(FP), DX
+	MOVQ count+24(FP), BX
+	MOVQ BX, SI
+	SHRQ $0x01, SI
+	CMPQ BX, $0x00000040
+	JL   block_end
+
+block:
+	VMOVUPS     (CX), Y0
+	VMULPS      (DX), Y0, Y0
+	VPERMILPS   $0xb1, Y0, Y1
+	VFMADD132PS butterfly1<>+0(SB), Y1, Y0
+	VPERMILPS   $0x4e, Y0, Y1
+	VFMADD132PS butterfly2<>+0(SB), Y1, Y0
+	VPERM2F128  $0x01, Y0, Y0, Y1
+	VFMADD132PS butterfly4<>+0(SB), Y1, Y0
+	VMOVUPS     32(CX), Y1
+	VMULPS      32(DX), Y1, Y1
+	VPERMILPS   $0xb1, Y1, Y2
+	VFMADD132PS butterfly1<>+0(SB), Y2, Y1
+	VPERMILPS   $0x4e, Y1, Y2
+	VFMADD132PS butterfly2<>+0(SB), Y2, Y1
+	VPERM2F128  $0x01, Y1, Y1, Y2
+	VFMADD132PS butterfly4<>+0(SB), Y2, Y1
+	VMOVUPS     64(CX), Y2
+	VMULPS      64(DX), Y2, Y2
+	VPERMILPS   $0xb1, Y2, Y3
+	VFMADD132PS butterfly1<>+0(SB), Y3, Y2
+	VPERMILPS   $0x4e, Y2, Y3
+	VFMADD132PS butterfly2<>+0(SB), Y3, Y2
+	VPERM2F128  $0x01, Y2, Y2, Y3
+	VFMADD132PS butterfly4<>+0(SB), Y3, Y2
+	VMOVUPS     96(CX), Y3
+	VMULPS      96(DX), Y3, Y3
+	VPERMILPS   $0xb1, Y3, Y4
+	VFMADD132PS butterfly1<>+0(SB), Y4, Y3
+	VPERMILPS   $0x4e, Y3, Y4
+	VFMADD132PS butterfly2<>+0(SB), Y4, Y3
+	VPERM2F128  $0x01, Y3, Y3, Y4
+	VFMADD132PS butterfly4<>+0(SB), Y4, Y3
+	VMOVUPS     128(CX), Y4
+	VMULPS      128(DX), Y4, Y4
+	VPERMILPS   $0xb1, Y4, Y5
+	VFMADD132PS butterfly1<>+0(SB), Y5, Y4
+	VPERMILPS   $0x4e, Y4, Y5
+	VFMADD132PS butterfly2<>+0(SB), Y5, Y4
+	VPERM2F128  $0x01, Y4, Y4, Y5
+	VFMADD132PS butterfly4<>+0(SB), Y5, Y4
+	VMOVUPS     160(CX), Y5
+	VMULPS      160(DX), Y5, Y5
+	VPERMILPS   $0xb1, Y5, Y6
+	VFMADD132PS butterfly1<>+0(SB), Y6, Y5
+	VPERMILPS   $0x4e, Y5, Y6
+	VFMADD132PS butterfly2<>+0(SB), Y6, Y5
+	VPERM2F128  $0x01, Y5, Y5, Y6
+	VFMADD132PS butterfly4<>+0(SB), Y6, Y5
+	VMOVUPS     192(CX), Y6
+	VMULPS      192(DX), Y6, Y6
+	VPERMILPS   $0xb1, Y6, Y7
+	VFMADD132PS butterfly1<>+0(SB), Y7, Y6
+	VPERMILPS   $0x4e, Y6, Y7
+	VFMADD132PS butterfly2<>+0(SB), Y7, Y6
+	VPERM2F128  $0x01, Y6, Y6, Y7
+	VFMADD132PS butterfly4<>+0(SB), Y7, Y6
+	VMOVUPS     224(CX), Y7
+	VMULPS      224(DX), Y7, Y7
+	VPERMILPS   $0xb1, Y7, Y8
+	VFMADD132PS butterfly1<>+0(SB), Y8, Y7
+	VPERMILPS   $0x4e, Y7, Y8
+	VFMADD132PS butterfly2<>+0(SB), Y8, Y7
+	VPERM2F128  $0x01, Y7, Y7, Y8
+	VFMADD132PS butterfly4<>+0(SB), Y8, Y7
+	VSUBPS      Y1, Y0, Y8
+	VADDPS      Y1, Y0, Y0
+	VSUBPS      Y3, Y2, Y1
+	VADDPS      Y3, Y2, Y2
+	VSUBPS      Y5, Y4, Y3
+	VADDPS      Y5, Y4, Y4
+	VSUBPS      Y7, Y6, Y5
+	VADDPS      Y7, Y6, Y6
+	VSUBPS      Y2, Y0, Y7
+	VADDPS      Y2, Y0, Y0
+	VSUBPS      Y1, Y8, Y2
+	VADDPS      Y1, Y8, Y8
+	VSUBPS      Y6, Y4, Y1
+	VADDPS      Y6, Y4, Y4
+	VSUBPS      Y5, Y3, Y6
+	VADDPS      Y5, Y3, Y3
+	VSUBPS      Y4, Y0, Y5
+	VADDPS      Y4, Y0, Y0
+	VSUBPS      Y3, Y8, Y4
+	VADDPS      Y3, Y8, Y8
+	VSUBPS      Y1, Y7, Y3
+	VADDPS      Y1, Y7, Y7
+	VSUBPS      Y6, Y2, Y1
+	VADDPS      Y6, Y2, Y2
+	MOVQ        AX, DI
+	VMOVUPS     Y0, (DI)
+	ADDQ        SI, DI
+	VMOVUPS     Y8, (DI)
+	ADDQ        SI, DI
+	VMOVUPS     Y7, (DI)
+	ADDQ        SI, DI
+	VMOVUPS     Y2, (DI)
+	ADDQ        SI, DI
+	VMOVUPS     Y5, (DI)
+	ADDQ        SI, DI
+	VMOVUPS     Y4, (DI)
+	ADDQ        SI, DI
+	VMOVUPS     Y3, (DI)
+	ADDQ        SI, DI
+	VMOVUPS     Y1, (DI)
+	ADDQ        SI, DI
+	ADDQ        $0x00000100, CX
+	ADDQ        $0x00000100, DX
+	ADDQ        $0x00000020, AX
+	SUBQ        $0x00000040, BX
+	CMPQ        BX, $0x00000040
+	JGE         block
+
+block_end:
+	VZEROUPPER
+	RET
+
+DATA butterfly1<>+0(SB)/4, $(1.0)
+DATA butterfly1<>+4(SB)/4, $(-1.0)
+DATA butterfly1<>+8(SB)/4, $(1.0)
+DATA butterfly1<>+12(SB)/4, $(-1.0)
+DATA butterfly1<>+16(SB)/4, $(1.0)
+DATA butterfly1<>+20(SB)/4, $(-1.0)
+DATA butterfly1<>+24(SB)/4, $(1.0)
+DATA butterfly1<>+28(SB)/4, $(-1.0)
+GLOBL butterfly1<>(SB), RODATA|NOPTR, $32
+
+DATA butterfly2<>+0(SB)/4, $(1.0)
+DATA butterfly2<>+4(SB)/4, $(1.0)
+DATA butterfly2<>+8(SB)/4, $(-1.0)
+DATA butterfly2<>+12(SB)/4, $(-1.0)
+DATA butterfly2<>+16(SB)/4, $(1.0)
+DATA butterfly2<>+20(SB)/4, $(1.0)
+DATA butterfly2<>+24(SB)/4, $(-1.0)
+DATA butterfly2<>+28(SB)/4, $(-1.0)
+GLOBL butterfly2<>(SB), RODATA|NOPTR, $32
+
+DATA butterfly4<>+0(SB)/4, $(1.0)
+DATA butterfly4<>+4(SB)/4, $(1.0)
+DATA butterfly4<>+8(SB)/4, $(1.0)
+DATA butterfly4<>+12(SB)/4, $(1.0)
+DATA butterfly4<>+16(SB)/4, $(-1.0)
+DATA butterfly4<>+20(SB)/4, $(-1.0)
+DATA butterfly4<>+24(SB)/4, $(-1.0)
+DATA butterfly4<>+28(SB)/4, $(-1.0)
+GLOBL butterfly4<>(SB), RODATA|NOPTR, $32
+
+// func findMaxMagnitudeAVX2(values *float32, count int) float32
+// Requires: AVX, AVX2
+TEXT ·findMaxMagnitudeAVX2(SB), NOSPLIT, $0-20
+	MOVQ         values+0(FP), AX
+	MOVL         $0x7fffffff, CX
+	VMOVD        CX, X0
+	VPBROADCASTD X0, Y0
+	VXORPS       Y1, Y1, Y1
+	VXORPS       Y2, Y2, Y2
+	MOVQ         count+8(FP), CX
+	CMPQ         CX, $0x00000010
+	JL           pair_end
+
+pair:
+	VANDPS (AX), Y0, Y3
+	VMAXPS Y3, Y1, Y1
+	VANDPS 32(AX), Y0, Y3
+	VMAXPS Y3, Y2, Y2
+	ADDQ   $0x00000040, AX
+	SUBQ   $0x00000010, CX
+	CMPQ   CX, $0x00000010
+	JGE    pair
+
+pair_end:
+	VMAXPS       Y2, Y1, Y1
+	VEXTRACTF128 $0x01, Y1, X0
+	VMAXPS       X0, X1, X1
+	VPERMILPS    $0x4e, X1, X0
+	VMAXPS       X0, X1, X1
+	VPERMILPS    $0xb1, X1, X0
+	VMAXPS       X0, X1, X1
+	VMOVSS       X1, ret+16(FP)
+	VZEROUPPER
+	RET
+
+// func quantizeToBytesAVX2(codes *int8, values *float32, count int, inverseStep float32) (squaredError float32)
+// Requires: AVX, AVX2, FMA3
+TEXT ·quantizeToBytesAVX2(SB), NOSPLIT, $0-36
+	MOVQ         codes+0(FP), AX
+	MOVQ         values+8(FP), CX
+	VBROADCASTSS inverseStep+24(FP), Y0
+	VXORPS       Y1, Y1, Y1
+	VXORPS       Y2, Y2, Y2
+	MOVQ         count+16(FP), DX
+	CMPQ         DX, $0x00000010
+	JL           pair_end
+
+pair:
+	VMULPS       (CX), Y0, Y4
+	VCVTPS2DQ    Y4, Y3
+	VCVTDQ2PS    Y3, Y5
+	VSUBPS       Y5, Y4, Y4
+	VFMADD231PS  Y4, Y4, Y1
+	VMULPS       32(CX), Y0, Y5
+	VCVTPS2DQ    Y5, Y4
+	VCVTDQ2PS    Y4, Y6
+	VSUBPS       Y6, Y5, Y5
+	VFMADD231PS  Y5, Y5, Y2
+	VPACKSSDW    Y4, Y3, Y3
+	VPERMQ       $0xd8, Y3, Y3
+	VEXTRACTI128 $0x01, Y3, X4
+	VPACKSSWB    X4, X3, X4
+	VMOVDQU      X4, (AX)
+	ADDQ         $0x00000040, CX
+	ADDQ         $0x00000010, AX
+	SUBQ         $0x00000010, DX
+	CMPQ         DX, $0x00000010
+	JGE          pair
+
+pair_end:
+	VADDPS       Y2, Y1, Y1
+	VEXTRACTF128 $0x01, Y1, X0
+	VADDPS       X0, X1, X1
+	VPERMILPS    $0x4e, X1, X0
+	VADDPS       X0, X1, X1
+	VPERMILPS    $0xb1, X1, X0
+	VADDPS       X0, X1, X1
+	VMOVSS       X1, squaredError+32(FP)
+	VZEROUPPER
+	RET
+
+// func encodeResidualAVX2(signs *byte, nibbles *byte, residual *float32, centroid *float32, count int, inverseStep float32) (signResidual float32, signCentroid float32, nibbleResidual float32, nibbleCentroid float32)
+// Requires: AVX, AVX2, FMA3
+TEXT ·encodeResidualAVX2(SB), NOSPLIT, $0-64
+	MOVQ         signs+0(FP), AX
+	MOVQ         nibbles+8(FP), CX
+	MOVQ         residual+16(FP), DX
+	MOVQ         centroid+24(FP), BX
+	VBROADCASTSS inverseStep+40(FP), Y0
+	VXORPS       Y1, Y1, Y1
+	VXORPS       Y2, Y2, Y2
+	VXORPS       Y3, Y3, Y3
+	VXORPS       Y4, Y4, Y4
+	MOVQ         count+32(FP), SI
+	CMPQ         SI, $0x00000040
+	JL           block_end
+
+block:
+	VMOVUPS     (DX), Y5
+	VMOVMSKPS   Y5, DI
+	MOVB        DI, (AX)
+	VANDPS      signMask<>+0(SB), Y5, Y6
+	VXORPS      Y5, Y6, Y7
+	VADDPS      Y7, Y1, Y1
+	VXORPS      (BX), Y6, Y7
+	VADDPS      Y7, Y2, Y2
+	VMULPS      Y0, Y5, Y7
+	VADDPS      eight<>+0(SB), Y7, Y7
+	VMAXPS      zero<>+0(SB), Y7, Y7
+	VMINPS      fifteen<>+0(SB), Y7, Y7
+	VCVTTPS2DQ  Y7, Y6
+	VCVTDQ2PS   Y6, Y7
+	VSUBPS      midpoint<>+0(SB), Y7, Y7
+	VFMADD231PS Y5, Y7, Y3
+	VFMADD231PS (BX), Y7, Y4
+	VMOVUPS     128(DX), Y5
+	VMOVMSKPS   Y5, DI
+	MOVB        DI, 256(AX)
+	VANDPS      signMask<>+0(SB), Y5, Y7
+	VXORPS      Y5, Y7, Y8
+	VADDPS      Y8, Y1, Y1
+	VXORPS      128(BX), Y7, Y8
+	VADDPS      Y8, Y2, Y2
+	VMULPS      Y0, Y5, Y8
+	VADDPS      eight<>+0(SB), Y8, Y8
+	VMAXPS      zero<>+0(SB), Y8, Y8
+	VMINPS      fifteen<>+0(SB), Y8, Y8
+	VCVTTPS2DQ  Y8, Y7
+	VCVTDQ2PS   Y7, Y8
+	VSUBPS      midpoint<>+0(SB), Y8, Y8
+	VFMADD231PS Y5, Y8, Y3
+	VFMADD231PS 128(BX), Y8, Y4
+	VPSLLD      $0x04, Y7, Y7
+	VPOR        Y7, Y6, Y6
+	VMOVUPS     32(DX), Y5
+	VMOVMSKPS   Y5, DI
+	MOVB        DI, 64(AX)
+	VANDPS      signMask<>+0(SB), Y5, Y7
+	VXORPS      Y5, Y7, Y8
+	VADDPS      Y8, Y1, Y1
+	VXORPS      32(BX), Y7, Y8
+	VADDPS      Y8, Y2, Y2
+	VMULPS      Y0, Y5, Y8
+	VADDPS      eight<>+0(SB), Y8, Y8
+	VMAXPS      zero<>+0(SB), Y8, Y8
+	VMINPS      fifteen<>+0(SB), Y8, Y8
+	VCVTTPS2DQ  Y8, Y7
+	VCVTDQ2PS   Y7, Y8
+	VSUBPS      midpoint<>+0(SB), Y8, Y8
+	VFMADD231PS Y5, Y8, Y3
+	VFMADD231PS 32(BX), Y8, Y4
+	VMOVUPS     160(DX), Y5
+	VMOVMSKPS   Y5, DI
+	MOVB        DI, 320(AX)
+	VANDPS      signMask<>+0(SB), Y5, Y8
+	VXORPS      Y5, Y8, Y9
+	VADDPS      Y9, Y1, Y1
+	VXORPS      160(BX), Y8, Y9
+	VADDPS      Y9, Y2, Y2
+	VMULPS      Y0, Y5, Y9
+	VADDPS      eight<>+0(SB), Y9, Y9
+	VMAXPS      zero<>+0(SB), Y9, Y9
+	VMINPS      fifteen<>+0(SB), Y9, Y9
+	VCVTTPS2DQ  Y9, Y8
+	VCVTDQ2PS   Y8, Y9
+	VSUBPS      midpoint<>+0(SB), Y9, Y9
+	VFMADD231PS Y5, Y9, Y3
+	VFMADD231PS 160(BX), Y9, Y4
+	VPSLLD      $0x04, Y8, Y8
+	VPOR        Y8, Y7, Y7
+	VMOVUPS     64(DX), Y5
+	VMOVMSKPS   Y5, DI
+	MOVB        DI, 128(AX)
+	VANDPS      signMask<>+0(SB), Y5, Y8
+	VXORPS      Y5, Y8, Y9
+	VADDPS      Y9, Y1, Y1
+	VXORPS      64(BX), Y8, Y9
+	VADDPS      Y9, Y2, Y2
+	VMULPS      Y0, Y5, Y9
+	VADDPS      eight<>+0(SB), Y9, Y9
+	VMAXPS      zero<>+0(SB), Y9, Y9
+	VMINPS      fifteen<>+0(SB), Y9, Y9
+	VCVTTPS2DQ  Y9, Y8
+	VCVTDQ2PS   Y8, Y9
+	VSUBPS      midpoint<>+0(SB), Y9, Y9
+	VFMADD231PS Y5, Y9, Y3
+	VFMADD231PS 64(BX), Y9, Y4
+	VMOVUPS     192(DX), Y5
+	VMOVMSKPS   Y5, DI
+	MOVB        DI, 384(AX)
+	VANDPS      signMask<>+0(SB), Y5, Y9
+	VXORPS      Y5, Y9, Y10
+	VADDPS      Y10, Y1, Y1
+	VXORPS      192(BX), Y9, Y10
+	VADDPS      Y10, Y2, Y2
+	VMULPS      Y0, Y5, Y10
+	VADDPS      eight<>+0(SB), Y10, Y10
+	VMAXPS      zero<>+0(SB), Y10, Y10
+	VMINPS      fifteen<>+0(SB), Y10, Y10
+	VCVTTPS2DQ  Y10, Y9
+	VCVTDQ2PS   Y9, Y10
+	VSUBPS      midpoint<>+0(SB), Y10, Y10
+	VFMADD231PS Y5, Y10, Y3
+	VFMADD231PS 192(BX), Y10, Y4
+	VPSLLD      $0x04, Y9, Y9
+	VPOR        Y9, Y8, Y8
+	VMOVUPS     96(DX), Y5
+	VMOVMSKPS   Y5, DI
+	MOVB        DI, 192(AX)
+	VANDPS      signMask<>+0(SB), Y5, Y9
+	VXORPS      Y5, Y9, Y10
+	VADDPS      Y10, Y1, Y1
+	VXORPS      96(BX), Y9, Y10
+	VADDPS      Y10, Y2, Y2
+	VMULPS      Y0, Y5, Y10
+	VADDPS      eight<>+0(SB), Y10, Y10
+	VMAXPS      zero<>+0(SB), Y10, Y10
+	VMINPS      fifteen<>+0(SB), Y10, Y10
+	VCVTTPS2DQ  Y10, Y9
+	VCVTDQ2PS   Y9, Y10
+	VSUBPS      midpoint<>+0(SB), Y10, Y10
+	VFMADD231PS Y5, Y10, Y3
+	VFMADD231PS 96(BX), Y10, Y4
+	VMOVUPS     224(DX), Y5
+	VMOVMSKPS   Y5, DI
+	MOVB        DI, 448(AX)
+	VANDPS      signMask<>+0(SB), Y5, Y10
+	VXORPS      Y5, Y10, Y11
+	VADDPS      Y11, Y1, Y1
+	VXORPS      224(BX), Y10, Y11
+	VADDPS      Y11, Y2, Y2
+	VMULPS      Y0, Y5, Y11
+	VADDPS      eight<>+0(SB), Y11, Y11
+	VMAXPS      zero<>+0(SB), Y11, Y11
+	VMINPS      fifteen<>+0(SB), Y11, Y11
+	VCVTTPS2DQ  Y11, Y10
+	VCVTDQ2PS   Y10, Y11
+	VSUBPS      midpoint<>+0(SB), Y11, Y11
+	VFMADD231PS Y5, Y11, Y3
+	VFMADD231PS 224(BX), Y11, Y4
+	VPSLLD      $0x04, Y10, Y10
+	VPOR        Y10, Y9, Y9
+	VPACKUSDW   Y7, Y6, Y6
+	VPACKUSDW   Y9, Y8, Y8
+	VPACKUSWB   Y8, Y6, Y6
+	VMOVDQU     packOrder<>+0(SB), Y7
+	VPERMD      Y6, Y7, Y6
+	VMOVDQU     Y6, (CX)
+	ADDQ        $0x00000100, DX
+	ADDQ        $0x00000100, BX
+	ADDQ        $0x00000200, AX
+	ADDQ        $0x00000020, CX
+	SUBQ        $0x00000040, SI
+	CMPQ        SI, $0x00000040
+	JGE         block
+
+block_end:
+	VEXTRACTF128 $0x01, Y1, X0
+	VADDPS       X0, X1, X1
+	VPERMILPS    $0x4e, X1, X0
+	VADDPS       X0, X1, X1
+	VPERMILPS    $0xb1, X1, X0
+	VADDPS       X0, X1, X1
+	VMOVSS       X1, signResidual+48(FP)
+	VEXTRACTF128 $0x01, Y2, X0
+	VADDPS       X0, X2, X2
+	VPERMILPS    $0x4e, X2, X0
+	VADDPS       X0, X2, X2
+	VPERMILPS    $0xb1, X2, X0
+	VADDPS       X0, X2, X2
+	VMOVSS       X2, signCentroid+52(FP)
+	VEXTRACTF128 $0x01, Y3, X0
+	VADDPS       X0, X3, X3
+	VPERMILPS    $0x4e, X3, X0
+	VADDPS       X0, X3, X3
+	VPERMILPS    $0xb1, X3, X0
+	VADDPS       X0, X3, X3
+	VMOVSS       X3, nibbleResidual+56(FP)
+	VEXTRACTF128 $0x01, Y4, X0
+	VADDPS       X0, X4, X4
+	VPERMILPS    $0x4e, X4, X0
+	VADDPS       X0, X4, X4
+	VPERMILPS    $0xb1, X4, X0
+	VADDPS       X0, X4, X4
+	VMOVSS       X4, nibbleCentroid+60(FP)
+	VZEROUPPER
+	RET
+
+DATA signMask<>+0(SB)/4, $0x80000000
+DATA signMask<>+4(SB)/4, $0x80000000
+DATA signMask<>+8(SB)/4, $0x80000000
+DATA signMask<>+12(SB)/4, $0x80000000
+DATA signMask<>+16(SB)/4, $0x80000000
+DATA signMask<>+20(SB)/4, $0x80000000
+DATA signMask<>+24(SB)/4, $0x80000000
+DATA signMask<>+28(SB)/4, $0x80000000
+GLOBL signMask<>(SB), RODATA|NOPTR, $32
+
+DATA zero<>+0(SB)/4, $(0.0)
+DATA zero<>+4(SB)/4, $(0.0)
+DATA zero<>+8(SB)/4, $(0.0)
+DATA zero<>+12(SB)/4, $(0.0)
+DATA zero<>+16(SB)/4, $(0.0)
+DATA zero<>+20(SB)/4, $(0.0)
+DATA zero<>+24(SB)/4, $(0.0)
+DATA zero<>+28(SB)/4, $(0.0)
+GLOBL zero<>(SB), RODATA|NOPTR, $32
+
+DATA eight<>+0(SB)/4, $(8.0)
+DATA eight<>+4(SB)/4, $(8.0)
+DATA eight<>+8(SB)/4, $(8.0)
+DATA eight<>+12(SB)/4, $(8.0)
+DATA eight<>+16(SB)/4, $(8.0)
+DATA eight<>+20(SB)/4, $(8.0)
+DATA eight<>+24(SB)/4, $(8.0)
+DATA eight<>+28(SB)/4, $(8.0)
+GLOBL eight<>(SB), RODATA|NOPTR, $32
+
+DATA fifteen<>+0(SB)/4, $(15.0)
+DATA fifteen<>+4(SB)/4, $(15.0)
+DATA fifteen<>+8(SB)/4, $(15.0)
+DATA fifteen<>+12(SB)/4, $(15.0)
+DATA fifteen<>+16(SB)/4, $(15.0)
+DATA fifteen<>+20(SB)/4, $(15.0)
+DATA fifteen<>+24(SB)/4, $(15.0)
+DATA fifteen<>+28(SB)/4, $(15.0)
+GLOBL fifteen<>(SB), RODATA|NOPTR, $32
+
+DATA midpoint<>+0(SB)/4, $(7.5)
+DATA midpoint<>+4(SB)/4, $(7.5)
+DATA midpoint<>+8(SB)/4, $(7.5)
+DATA midpoint<>+12(SB)/4, $(7.5)
+DATA midpoint<>+16(SB)/4, $(7.5)
+DATA midpoint<>+20(SB)/4, $(7.5)
+DATA midpoint<>+24(SB)/4, $(7.5)
+DATA midpoint<>+28(SB)/4, $(7.5)
+GLOBL midpoint<>(SB), RODATA|NOPTR, $32
+
+DATA packOrder<>+0(SB)/4, $0x00000000
+DATA packOrder<>+4(SB)/4, $0x00000004
+DATA packOrder<>+8(SB)/4, $0x00000001
+DATA packOrder<>+12(SB)/4, $0x00000005
+DATA packOrder<>+16(SB)/4, $0x00000002
+DATA packOrder<>+20(SB)/4, $0x00000006
+DATA packOrder<>+24(SB)/4, $0x00000003
+DATA packOrder<>+28(SB)/4, $0x00000007
+GLOBL packOrder<>(SB), RODATA|NOPTR, $32
+
+// func computeNibbleProductsAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+// Requires: AVX, AVX2, MMX+
+TEXT ·computeNibbleProductsAVX2(SB), NOSPLIT, $0-56
+	MOVQ products+0(FP), AX
+	MOVQ query+8(FP), CX
+	MOVQ dimension+16(FP), DX
+	MOVQ records+24(FP), BX
+	MOVQ stride+32(FP), SI
+	MOVQ rows+40(FP), DI
+	MOVQ rowCount+48(FP), R8
+	MOVQ $-12, R9
+
+row:
+	LEAQ  12(R9), R10
+	CMPQ  R10, R8
+	JGE   compute
+	MOVL  48(DI)(R9*4), R10
+	IMULQ SI, R10
+	ADDQ  BX, R10
+	LEAQ  (R10)(SI*1), R11
+	ANDQ  $-64, R10
+
+prefetch:
+	PREFETCHT0 (R10)
+	ADDQ       $0x00000040, R10
+	CMPQ       R10, R11
+	JB         prefetch
+
+compute:
+	TESTQ        R9, R9
+	JS           next_row
+	MOVQ         CX, R10
+	MOVL         (DI)(R9*4), R11
+	IMULQ        SI, R11
+	ADDQ         BX, R11
+	MOVQ         DX, R12
+	MOVL         $0x0f0f0f0f, R13
+	VMOVD        R13, X0
+	VPBROADCASTD X0, Y0
+	MOVL         $0x00010001, R13
+	VMOVD        R13, X1
+	VPBROADCASTD X1, Y1
+	VXORPS       Y2, Y2, Y2
+	CMPQ         R12, $0x00000040
+	JL           dimensions_end
+
+dimensions:
+	VMOVDQU    (R11), Y3
+	VPSRLW     $0x04, Y3, Y4
+	VPAND      Y0, Y3, Y3
+	VPMADDUBSW (R10), Y3, Y3
+	VPAND      Y0, Y4, Y4
+	VPMADDUBSW 32(R10), Y4, Y4
+	VPADDW     Y4, Y3, Y3
+	VPMADDWD   Y1, Y3, Y3
+	VPADDD     Y3, Y2, Y2
+	ADDQ       $0x00000020, R11
+	ADDQ       $0x00000040, R10
+	SUBQ       $0x00000040, R12
+	CMPQ       R12, $0x00000040
+	JGE        dimensions
+
+dimensions_end:
+	VEXTRACTF128 $0x01, Y2, X0
+	VPADDD       X0, X2, X2
+	VPERMILPS    $0x4e, X2, X0
+	VPADDD       X0, X2, X2
+	VPERMILPS    $0xb1, X2, X0
+	VPADDD       X0, X2, X2
+	VCVTDQ2PS    X2, X2
+	VMOVSS       X2, (AX)(R9*4)
+
+next_row:
+	INCQ R9
+	CMPQ R9, R8
+	JL   row
 	VZEROUPPER
 	RET
 
@@ -463,7 +2161,7 @@ registers1_end:
 TEXT ·prefetchMemory(SB), NOSPLIT, $0-16
 	MOVQ data+0(FP), AX
 	MOVQ length+8(FP), CX
-	ADDQ AX, CX
+	LEAQ (AX)(CX*1), CX
 	ANDQ $-64, AX
 
 line:

@@ -47,8 +47,8 @@ func generateReduction(set instructionSet, name string, results []string, accumu
 			advancePointers(registerCount*set.registerBytes, a, b)
 		})
 	}
-	for index, result := range results {
-		Store(set.reduceLanes(VADDPS, sums[0][index], sums[1][index], sums[2][index], sums[3][index]), Return(result))
+	for index := range results {
+		storeResult(set.reduceLanes(VADDPS, sums[0][index], sums[1][index], sums[2][index], sums[3][index]), index)
 	}
 	emitReturn()
 }

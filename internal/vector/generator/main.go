@@ -4,6 +4,7 @@ package main
 
 import (
 	. "github.com/mmcloughlin/avo/build"
+	"github.com/mmcloughlin/avo/gotypes"
 	. "github.com/mmcloughlin/avo/operand"
 	. "github.com/mmcloughlin/avo/reg"
 )
@@ -25,7 +26,18 @@ var (
 func main() {
 	for _, set := range []instructionSet{avx2, avx512} {
 		generateDistanceKernels(set)
+		generateByteProducts(set)
+		generateSignScan(set)
+		generatePanelSearch(set)
 	}
+	// These kernels are bound by memory latency or are a small share of their caller, so AVX-512 CPUs
+	// run the AVX2 version too.
+	generateScaleAndSubtract()
+	generateRotationRound()
+	generateMaxMagnitude()
+	generateByteQuantizer()
+	generateResidualEncoder()
+	generateNibbleProducts()
 	generatePrefetch()
 	Generate()
 }
@@ -36,6 +48,25 @@ func declareFunction(name, signature string) {
 }
 
 func loadParameter(name string) Register { return Load(Param(name), GP64()) }
+
+func resolveAddress(component gotypes.Component) Mem {
+	resolved, err := component.Resolve()
+	if err != nil {
+		panic(err)
+	}
+	return resolved.Addr
+}
+
+// storeResult replaces avo's Store, whose SSE encoding stalls Intel CPUs between AVX instructions.
+func storeResult(value Register, resultIndex int) {
+	VMOVSS(value, resolveAddress(ReturnIndex(resultIndex)))
+}
+
+func copyRegister(source Register) Register {
+	destination := GP64()
+	MOVQ(source, destination)
+	return destination
+}
 
 func formAddress(base Register, displacement int) Mem { return Mem{Base: base, Disp: displacement} }
 
@@ -92,15 +123,45 @@ func (set instructionSet) reduceLanes(operation func(...Op), registers ...VecVir
 	return total.AsX()
 }
 
-func generatePrefetch() {
-	declareFunction("prefetchMemory", "func(data *byte, length int)")
-	data, end := loadParameter("data"), loadParameter("length")
-	ADDQ(data, end)
+// declareConstant declares a 32-byte constant that repeats the pattern of 32-bit values.
+func declareConstant(name string, pattern ...Constant) Mem {
+	address := GLOBL(name, RODATA|NOPTR)
+	for index := range 8 {
+		DATA(4*index, pattern[index%len(pattern)])
+	}
+	return address
+}
+
+// broadcastParameter returns a register with the float32 parameter in every lane.
+func (set instructionSet) broadcastParameter(name string) VecVirtual {
+	register := set.newRegister()
+	VBROADCASTSS(resolveAddress(Param(name)), register)
+	return register
+}
+
+// broadcastWord returns a register with word in every 32-bit lane.
+func (set instructionSet) broadcastWord(word uint32) VecVirtual {
+	scalar, register := GP32(), set.newRegister()
+	MOVL(U32(word), scalar)
+	VMOVD(scalar, register.AsX())
+	VPBROADCASTD(register.AsX(), register)
+	return register
+}
+
+// emitPrefetch prefetches the length > 0 bytes at data, and overwrites data.
+func emitPrefetch(label string, data, length Register) {
+	end := GP64()
+	LEAQ(Mem{Base: data, Index: length, Scale: 1}, end)
 	ANDQ(I8(-cacheLineBytes), data)
-	Label("line")
+	Label(label)
 	PREFETCHT0(formAddress(data, 0))
 	advancePointers(cacheLineBytes, data)
 	CMPQ(data, end)
-	JB(LabelRef("line"))
+	JB(LabelRef(label))
+}
+
+func generatePrefetch() {
+	declareFunction("prefetchMemory", "func(data *byte, length int)")
+	emitPrefetch("line", loadParameter("data"), loadParameter("length"))
 	RET()
 }

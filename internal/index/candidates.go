@@ -1,0 +1,88 @@
+package index
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// maxCandidateCount, plus 4 per requested result, bounds the float32 rows that a query reads. It is
+	// reached only if that many rows are within the 4-bit error of the last result.
+	maxCandidateCount = 1 << 15
+	// maxMatchCandidateCount is the bound for rows that may equal the query vector.
+	maxMatchCandidateCount = 1 << 20
+	minPruneLength         = 1024
+)
+
+// boundedRow is a row whose distance is in [lower, upper].
+type boundedRow struct {
+	lower, upper float64
+	row          uint32
+}
+
+// candidateSet collects the rows that may belong to the result, and maintains the threshold that all
+// parts of a search share. At least min(count, rows added) rows are at or below the threshold.
+type candidateSet struct {
+	// threshold holds the bits of an upper bound on the distance of the last result. It only decreases.
+	threshold atomic.Uint64
+	// minDistance is the smallest distance that any row can have.
+	minDistance float64
+
+	// mutex guards the fields below while workers scan. A search without workers owns them.
+	mutex       sync.Mutex
+	upperBounds nearestRows
+	rows        []scoredRow // with lower bounds
+	pruneLength int
+}
+
+func (c *candidateSet) reset(count int, minDistance float64) {
+	c.upperBounds.reset(count)
+	c.rows, c.pruneLength, c.minDistance = c.rows[:0], minPruneLength, minDistance
+	c.threshold.Store(math.Float64bits(infinity))
+}
+
+func (c *candidateSet) getThreshold() float64 { return math.Float64frombits(c.threshold.Load()) }
+
+func (c *candidateSet) lowerThresholdLocked(distance float64) {
+	if distance < c.getThreshold() {
+		c.threshold.Store(math.Float64bits(max(distance, c.minDistance)))
+	}
+}
+
+func (c *candidateSet) addRows(partIndex int, rows []boundedRow) {
+	if len(rows) == 0 {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, row := range rows {
+		if row.lower <= c.getThreshold() {
+			c.addRowLocked(partIndex, row)
+		}
+	}
+}
+
+func (c *candidateSet) addRowLocked(partIndex int, row boundedRow) {
+	c.rows = append(c.rows, scoredRow{row.lower, int32(partIndex), row.row})
+	c.upperBounds.addRow(scoredRow{row.upper, int32(partIndex), row.row})
+	c.lowerThresholdLocked(c.upperBounds.limit)
+	if len(c.rows) >= c.pruneLength {
+		c.pruneRowsLocked()
+		c.pruneLength = max(2*len(c.rows), minPruneLength)
+	}
+}
+
+// pruneRowsLocked removes the rows above the threshold, and then those beyond the size bounds.
+func (c *candidateSet) pruneRowsLocked() {
+	threshold := c.getThreshold()
+	c.rows = slices.DeleteFunc(c.rows, func(row scoredRow) bool { return row.distance > threshold })
+	if keptCount := maxCandidateCount + 4*c.upperBounds.capacity; len(c.rows) > keptCount {
+		slices.SortFunc(c.rows, compareDistances)
+		for keptCount < min(len(c.rows), maxMatchCandidateCount) && c.rows[keptCount].distance <= c.minDistance {
+			keptCount++
+		}
+		c.rows = c.rows[:keptCount]
+	}
+}

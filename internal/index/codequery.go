@@ -1,0 +1,128 @@
+package index
+
+import (
+	"math"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/vector"
+)
+
+// The error model. For a Gaussian residual, the standard deviation of the estimated score is the row's
+// scale times |query - centroid| times one of the first two constants. See journal/search-cascade.md.
+const (
+	signErrorFactor   = 0.603
+	nibbleErrorFactor = 0.323
+	// nibbleMagnitude is the root mean square of a decoded 4-bit code.
+	nibbleMagnitude = 2.97
+
+	// A row is refined if its 1-bit estimate is within this many standard deviations of the threshold,
+	// and reranked if its 4-bit estimate is. These two set recall.
+	signDeviationCount   = 1.6
+	nibbleDeviationCount = 2.2
+	// The only error in the estimate of a row for its own vector is the quantization of the query. A
+	// margin of 7 standard deviations of that error misses the row with probability 1e-12.
+	queryDeviationCount = 7
+	// relativeRoundingError bounds the float32 rounding of a sum over one vector.
+	relativeRoundingError = 2e-6
+)
+
+// codeQuery is a query in the code space of one quantizer. It is read-only after prepare.
+type codeQuery struct {
+	isInnerProduct bool
+	transformed    []float32
+	// uncentered is transformed + origin, and originProduct its dot product with origin (inner product only).
+	uncentered    []float32
+	originProduct float64
+	// distance = distanceOffset + distanceScale*score
+	distanceOffset, distanceScale float64
+
+	tables vector.SignTables
+	bytes  []int8
+	// The dot product with a decoded 4-bit code is byteStep*(product of bytes and nibbles) - nibbleOffset.
+	byteStep, nibbleOffset, byteErrorDeviation float64
+}
+
+// prepare transforms values. It returns false if the query cannot be represented in the code space.
+func (c *codeQuery) prepare(q *quantizer, values []float32, needsTables bool) bool {
+	scale := getRowScale(q.space, q.inputScale, values)
+	c.isInnerProduct, c.distanceOffset, c.distanceScale = q.space == collection.SpaceInnerProduct, 0, 1
+	switch q.space {
+	case collection.SpaceL2:
+		c.distanceScale = 2 / (scale * scale)
+	case collection.SpaceInnerProduct:
+		// The ranking does not depend on the query's norm, and the error is least near that of the rows.
+		scale = getRowScale(collection.SpaceCosine, 1, values) * max(q.rowNorm, minResidualNorm)
+		c.distanceOffset, c.distanceScale = 1, 1/(scale*q.inputScale)
+	case collection.SpaceCosine:
+	}
+	c.transformed, c.uncentered = resizeSlice(c.transformed, q.paddedDimension), resizeSlice(c.uncentered, q.paddedDimension)
+	if scale == 0 || !q.transformVector(c.transformed, c.uncentered, values, scale) {
+		return false
+	}
+	if c.isInnerProduct {
+		for index, value := range c.transformed {
+			c.uncentered[index] = value + q.origin[index]
+		}
+		c.originProduct = float64(vector.ComputeDotProduct(c.uncentered, q.origin))
+	}
+	if needsTables {
+		c.tables.Build(c.transformed)
+	}
+	c.bytes = resizeSlice(c.bytes, q.paddedDimension)
+	step, errorNorm := vector.QuantizeToBytes(c.bytes, c.transformed)
+	byteSum := 0
+	for _, value := range c.bytes {
+		byteSum += int(value)
+	}
+	c.byteStep, c.byteErrorDeviation = float64(step), float64(errorNorm)*nibbleMagnitude
+	c.nibbleOffset = c.byteStep * vector.NibbleMidpoint * float64(byteSum)
+	return true
+}
+
+// scoreCentroid returns the score that a row equal to centroid would have.
+func (c *codeQuery) scoreCentroid(centroid []float32) float64 {
+	if c.isInnerProduct {
+		return -c.originProduct - float64(vector.ComputeDotProduct(c.uncentered, centroid))
+	}
+	return float64(vector.ComputeSquaredDistance(c.transformed, centroid)) / 2
+}
+
+func (c *codeQuery) convertToScore(distance float64) float64 {
+	return (distance - c.distanceOffset) / c.distanceScale
+}
+
+// centroidTerms are the parts of a row's score bounds that depend only on the query and the centroid.
+type centroidTerms struct {
+	base, roundingError float64
+	// The error bounds of the two estimates, per unit of the row's scale.
+	signMargin, nibbleMargin float64
+}
+
+func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
+	base := c.scoreCentroid(centroid)
+	squaredDistance := 2 * base
+	if c.isInnerProduct {
+		squaredDistance = float64(vector.ComputeSquaredDistance(c.transformed, centroid))
+	}
+	computeMargin := func(deviationCount, errorFactor, queryDeviation float64) float64 {
+		deviation := math.Sqrt(errorFactor*errorFactor*squaredDistance + queryDeviation*queryDeviation)
+		return max(deviationCount*deviation, queryDeviationCount*queryDeviation)
+	}
+	return centroidTerms{
+		base:          base,
+		roundingError: relativeRoundingError*math.Abs(base) + minResidualNorm*(minResidualNorm+math.Sqrt(squaredDistance)),
+		signMargin:    computeMargin(signDeviationCount, signErrorFactor, c.tables.GetErrorDeviation()),
+		nibbleMargin:  computeMargin(nibbleDeviationCount, nibbleErrorFactor, c.byteErrorDeviation),
+	}
+}
+
+// boundDistance returns bounds on the distance of a row from its factors and its nibble product.
+func (c *codeQuery) boundDistance(terms *centroidTerms, factors []byte, product float32) (lower, upper float64) {
+	scale, bias := readFloat(factors), readFloat(factors[4:])
+	if bias < -math.MaxFloat32 {
+		return -infinity, infinity
+	}
+	distance := c.distanceOffset + c.distanceScale*(terms.base+bias-scale*(c.byteStep*float64(product)-c.nibbleOffset))
+	margin := c.distanceScale * (scale*terms.nibbleMargin + terms.roundingError)
+	return distance - margin, distance + margin
+}

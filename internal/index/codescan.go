@@ -1,0 +1,235 @@
+package index
+
+import (
+	"math"
+
+	"github.com/nerola/logvec/internal/vector"
+)
+
+const (
+	// tileRowCount rows are scanned between threshold updates. Their sign blocks (104 KiB at 384
+	// dimensions) stay in the L2 cache while the queries of a shared pass scan them in turn.
+	tileRowCount   = 2048
+	tileBlockCount = tileRowCount / vector.BlockRowCount
+	// gatherCostRatio is the cost of scoring one 4-bit record at a random address, in rows of a 1-bit scan.
+	gatherCostRatio = 16
+	// batchRowCount bounds the rows of one gather or fetch.
+	batchRowCount = 256
+)
+
+// scanScratch holds the buffers of one scanning goroutine.
+type scanScratch struct {
+	masks     [tileBlockCount]uint64
+	rows      [batchRowCount]uint32
+	positions [tileRowCount]uint32
+	products  [tileRowCount]float32
+	bounded   []boundedRow
+	lists     listQueue
+	listTerms []centroidTerms
+}
+
+type scanMethod uint8
+
+const (
+	// scanAllTiles scans the 1-bit codes of every row. Concurrent queries can share its pass.
+	scanAllTiles scanMethod = iota
+	// scanNearestLists scans the 1-bit codes of the IVF lists nearest to the query.
+	scanNearestLists
+	// gatherAllowedRows scores the 4-bit codes of the allowed rows.
+	gatherAllowedRows
+)
+
+// codeScan is the work of one search on one part that has 1-bit and 4-bit codes.
+type codeScan struct {
+	scanTarget
+	query codeQuery
+	// bitmap is the storage for an allowed-row list converted to a bitmap.
+	bitmap []uint64
+	// remainingUnitCount is guarded by the mutex of the Searcher.
+	remainingUnitCount int
+}
+
+// scanTarget holds the fields of a codeScan that reference the caller's memory.
+type scanTarget struct {
+	search    *search
+	partIndex int
+	filter    rowFilter
+	method    scanMethod
+	quantizer *quantizer
+	// Either index or tiles is set.
+	index *Index
+	tiles []codeTile
+}
+
+// chooseMethod selects the cheapest method, and returns its cost in rows of a 1-bit scan.
+func (c *codeScan) chooseMethod() (cost int) {
+	filter := &c.filter
+	c.method, cost = scanAllTiles, filter.rowCount
+	if c.index != nil && c.index.listCount > 1 {
+		probedShare := float64(c.index.getProbeRowCount(c.search.query.Count)) / float64(filter.allowedCount)
+		c.method, cost = scanNearestLists, int(min(probedShare, 1)*float64(filter.rowCount))
+	}
+	if gatherCost := gatherCostRatio * filter.allowedCount; gatherCost <= cost {
+		c.method, cost = gatherAllowedRows, gatherCost
+	} else if filter.rows != nil {
+		c.bitmap = resizeSlice(c.bitmap, (filter.rowCount+63)/64)
+		clear(c.bitmap)
+		for _, row := range filter.rows {
+			c.bitmap[row/64] |= 1 << (row % 64)
+		}
+		filter.bitmap, filter.rows = c.bitmap, nil
+	}
+	return cost
+}
+
+// getStepCount returns the number of independent steps of the scan: one per tile, or one in all.
+func (c *codeScan) getStepCount() int {
+	if c.method == scanAllTiles {
+		return (c.filter.rowCount + tileRowCount - 1) / tileRowCount
+	}
+	return 1
+}
+
+// runStep runs one step. Steps may run concurrently and in any order.
+func (c *codeScan) runStep(step int, scratch *scanScratch) {
+	switch {
+	case c.method == scanAllTiles:
+		list := c.getTile(step)
+		c.scanList(&list, scratch)
+	case c.method == scanNearestLists:
+		c.scanNearestLists(scratch)
+	case c.index != nil:
+		c.gatherIndexRows(scratch)
+	default:
+		c.gatherSetRows(scratch)
+	}
+}
+
+// codeList is a range of positions in a code array that share a centroid.
+type codeList struct {
+	codeArray
+	centroid   []float32
+	start, end int
+	// The row at a position is rows[position], or firstRow+position if rows is nil.
+	rows     []uint32
+	firstRow int
+}
+
+func (c *codeScan) getTile(tileIndex int) codeList {
+	start := tileIndex * tileRowCount
+	end := min(start+tileRowCount, c.filter.rowCount)
+	if c.index != nil {
+		return codeList{codeArray: c.index.codeArray, centroid: c.index.getCentroid(0), start: start, end: end}
+	}
+	tile := &c.tiles[tileIndex]
+	return codeList{codeArray: tile.codeArray, centroid: tile.centroid, end: end - start, firstRow: start}
+}
+
+// getAllowedMask returns the allowed positions of list within one sign block.
+func (c *codeScan) getAllowedMask(list *codeList, blockIndex int) uint64 {
+	blockStart := blockIndex * vector.BlockRowCount
+	if list.rows == nil {
+		return c.filter.getWord((list.firstRow + blockStart) / 64)
+	}
+	mask := getLowBits(list.end-blockStart) &^ getLowBits(list.start-blockStart)
+	bitmap := c.filter.bitmap
+	if bitmap == nil {
+		return mask
+	}
+	var allowed uint64
+	for bit, row := range list.rows[blockStart:min(blockStart+vector.BlockRowCount, list.end)] {
+		if wordIndex := int(row / 64); wordIndex < len(bitmap) {
+			allowed |= (bitmap[wordIndex] >> (row % 64) & 1) << (bit & 63)
+		}
+	}
+	return mask & allowed
+}
+
+// scanList scans the 1-bit codes of list, refines the rows that pass, and returns the number of allowed rows.
+func (c *codeScan) scanList(list *codeList, scratch *scanScratch) (allowedCount int) {
+	terms, blockSize := c.query.computeCentroidTerms(list.centroid), c.quantizer.getBlockSize()
+	endBlock := (list.end + vector.BlockRowCount - 1) / vector.BlockRowCount
+	for blockIndex := list.start / vector.BlockRowCount; blockIndex < endBlock; {
+		// The threshold falls fastest at the start of a search, so the first batches are short.
+		scannedCount := int(c.search.scannedRowCount.Load())
+		masks := scratch.masks[:min(endBlock-blockIndex, 1+scannedCount/(2*vector.BlockRowCount), tileBlockCount)]
+		for index := range masks {
+			masks[index] = c.getAllowedMask(list, blockIndex+index)
+		}
+		batchAllowedCount := countSetBits(masks)
+		if scannedCount < 2*tileRowCount {
+			c.search.scannedRowCount.Add(int64(batchAllowedCount))
+		}
+		limit := c.query.convertToScore(c.search.candidates.getThreshold()) - terms.base + terms.roundingError
+		c.query.tables.ScanBlocks(masks, list.blocks[blockIndex*blockSize:][:len(masks)*blockSize],
+			float32(terms.signMargin), math.Nextafter32(float32(limit), float32(infinity)))
+		positions := scratch.positions[:0]
+		for index, mask := range masks {
+			positions = appendSetBits(positions, mask, (blockIndex+index)*vector.BlockRowCount)
+		}
+		c.refinePositions(list, &terms, positions, scratch)
+		blockIndex, allowedCount = blockIndex+len(masks), allowedCount+batchAllowedCount
+	}
+	return allowedCount
+}
+
+// refinePositions bounds the distances at positions of list with the 4-bit codes.
+func (c *codeScan) refinePositions(list *codeList, terms *centroidTerms, positions []uint32, scratch *scanScratch) {
+	products, recordSize := scratch.products[:len(positions)], c.quantizer.getRecordSize()
+	vector.ComputeNibbleProducts(products, c.query.bytes, list.records, recordSize, positions)
+	bounded, threshold := scratch.bounded[:0], c.search.candidates.getThreshold()
+	for index, position := range positions {
+		factors := list.records[(int(position)+1)*recordSize-recordFactorBytes:]
+		if lower, upper := c.query.boundDistance(terms, factors, products[index]); lower <= threshold {
+			row := uint32(list.firstRow) + position
+			if list.rows != nil {
+				row = list.rows[position]
+			}
+			bounded = append(bounded, boundedRow{lower, upper, row})
+		}
+	}
+	c.search.candidates.addRows(c.partIndex, bounded)
+	scratch.bounded = bounded
+}
+
+func (c *codeScan) gatherSetRows(scratch *scanScratch) {
+	cursor := 0
+	for rows := c.filter.readBatch(&cursor, scratch.rows[:]); len(rows) > 0; rows = c.filter.readBatch(&cursor, scratch.rows[:]) {
+		for len(rows) > 0 {
+			list, positions := c.getTile(int(rows[0])/tileRowCount), scratch.positions[:0]
+			for ; len(rows) > 0 && int(rows[0]) < list.firstRow+tileRowCount; rows = rows[1:] {
+				positions = append(positions, rows[0]%tileRowCount)
+			}
+			terms := c.query.computeCentroidTerms(list.centroid)
+			c.refinePositions(&list, &terms, positions, scratch)
+		}
+	}
+}
+
+// gatherIndexRows gathers across lists, because a selective filter leaves too few rows per list to prefetch.
+func (c *codeScan) gatherIndexRows(scratch *scanScratch) {
+	x, recordSize, cursor := c.index, c.quantizer.getRecordSize(), 0
+	scratch.listTerms = resizeSlice(scratch.listTerms, x.listCount)
+	clear(scratch.listTerms)
+	for rows := c.filter.readBatch(&cursor, scratch.rows[:]); len(rows) > 0; rows = c.filter.readBatch(&cursor, scratch.rows[:]) {
+		positions, products := scratch.positions[:len(rows)], scratch.products[:len(rows)]
+		for index, row := range rows {
+			positions[index] = x.getPosition(row)
+		}
+		vector.ComputeNibbleProducts(products, c.query.bytes, x.records, recordSize, positions)
+		bounded, threshold := scratch.bounded[:0], c.search.candidates.getThreshold()
+		for index, position := range positions {
+			listIndex := x.findList(position)
+			terms := &scratch.listTerms[listIndex]
+			if terms.roundingError == 0 { // positive once computed
+				*terms = c.query.computeCentroidTerms(x.getCentroid(listIndex))
+			}
+			factors := x.records[(int(position)+1)*recordSize-recordFactorBytes:]
+			if lower, upper := c.query.boundDistance(terms, factors, products[index]); lower <= threshold {
+				bounded = append(bounded, boundedRow{lower, upper, rows[index]})
+			}
+		}
+		c.search.candidates.addRows(c.partIndex, bounded)
+		scratch.bounded = bounded
+	}
+}
