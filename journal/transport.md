@@ -1,0 +1,29 @@
+# Transport between nodes
+
+## Problem
+
+A query costs two internal calls (gateway to owner, owner to log leader), and a write costs one plus Raft's
+messages. The CPU budget for one query and one write together is about 0.4 ms. A unary gRPC call with an 8 KiB
+body was measured at 78 to 153 µs of server CPU alone (`peerbench floor-rpc`), so three of them use up the budget.
+
+The transport also has to tell "never sent" from "sent, no reply", because that decides between 503 and 504, and it
+has to notice a paused peer in under a second without treating a slow handler as a failure.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Unary gRPC | Rejected on the figure above. |
+| gRPC streams carrying batches | Not built. Call IDs, batching, error classes and liveness would still be ours, on top of HTTP/2 framing and one more copy and goroutine per direction. |
+| Own frames on `crypto/tls` | Chosen; about 840 lines. `BenchmarkCall8KiB` (8 KiB each way, TLS, 64 callers, client and server on the same 4 cores of a shared machine): 24.9 µs per call, 5 allocations. |
+
+The two figures are not a like-for-like comparison: the gRPC figure is the server's CPU with a small reply and no TLS.
+
+## Details that mattered
+
+- `crypto/tls` makes one write system call per 16 KiB record. A buffer below it sends a whole batch at once.
+- Silence is counted in checks, not in elapsed time. A process that wakes from a pause would otherwise blame every peer.
+- A write into the socket buffer is no proof of life, because a paused peer's kernel accepts it. Only received bytes and
+  full 512 KiB chunks count.
+- Frames queue while a connection is being made. If the handshake fails, none of them left the process, which is what
+  makes a refused connection a definite rejection.
