@@ -40,11 +40,12 @@ func BenchmarkWarmSearch(b *testing.B) {
 }
 
 // BenchmarkSearchDuringBulkLoad writes b.N batches of 1,000 rows at 130,000 rows per second, and searches
-// 100 times per second. Run it with -benchtime 1000x, which needs about 10 GB of memory.
+// 100 times per second. Run it with -benchtime 1000x, which needs about 20 GB of memory.
 func BenchmarkSearchDuringBulkLoad(b *testing.B) {
 	const batchSize, batchInterval, searchInterval = 1000, time.Second / 130, 10 * time.Millisecond
 	cluster := startCluster(b, clusterOptions{
-		nodeCount: 2, diskCacheBytes: 16 << 30, shard: shard.Config{FlushAge: time.Minute, PartitionRows: 400_000}, query: Config{MemoryBytes: 4 << 30},
+		nodeCount: 2, diskCacheBytes: 16 << 30, query: Config{MemoryBytes: 4 << 30},
+		shard: shard.Config{FlushAge: time.Minute, DeletionDelay: time.Minute, PartitionRows: 400_000},
 	})
 	model, node := cluster.createCollection("tenant", 384), cluster.nodes[0]
 	request := &SearchRequest{Collection: model.reference, Vectors: [][]float32{model.createVector()}, ResultCount: 10, Include: IncludeDocument}
@@ -85,9 +86,7 @@ func BenchmarkSearchDuringBulkLoad(b *testing.B) {
 			b.Error(err)
 			break
 		}
-		if node.NotifyWrite(model.reference, len(batch)); batchIndex%500 == 499 {
-			cluster.log.Truncate()
-		}
+		node.NotifyWrite(model.reference, len(batch))
 	}
 	b.StopTimer()
 	isDone.Store(true)

@@ -1,8 +1,10 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -34,6 +36,7 @@ type clusterOptions struct {
 type testCluster struct {
 	t         testing.TB
 	options   clusterOptions
+	directory string
 	log       *statemachinetest.Cluster
 	shards    *shard.Client
 	store     *objectstore.Memory
@@ -107,19 +110,17 @@ func runClusterTest(t *testing.T, options clusterOptions, test func(t *testing.T
 }
 
 func startCluster(t testing.TB, options clusterOptions) *testCluster {
-	if options.shard.FlushAge == 0 {
-		options.shard.FlushAge = time.Second
-	}
-	options.shard.DeletionDelay = shard.NoDelay
+	options.shard.FlushAge = cmp.Or(options.shard.FlushAge, time.Second)
+	options.shard.DeletionDelay = cmp.Or(options.shard.DeletionDelay, shard.NoDelay)
 	cluster := &testCluster{
-		t: t, options: options, store: objectstore.NewMemory(), network: rpctest.NewNetwork(),
+		t: t, options: options, directory: t.TempDir(), store: objectstore.NewMemory(), network: rpctest.NewNetwork(),
 		log: statemachinetest.NewCluster(2, shard.NewService(options.shard)),
 	}
 	cluster.shards = shard.NewClient(cluster.log)
 	cluster.addresses.Store(new([]string))
 	blobs, err := blobcache.Open(blobcache.Config{Store: cluster.store})
 	requireNoError(t, err)
-	running := compactor.Start(compactor.Config{Log: cluster.log, Store: cluster.store, Cache: blobs, Concurrency: 2})
+	running := compactor.Start(compactor.Config{Log: cluster.log, Store: cluster.store, Cache: blobs, Concurrency: 8})
 	t.Cleanup(func() {
 		for _, node := range cluster.nodes {
 			node.stopNode()
@@ -139,7 +140,7 @@ func (c *testCluster) GetQueryAddresses() []string { return *c.addresses.Load() 
 func (c *testCluster) addNode() *testNode {
 	node := &testNode{address: fmt.Sprintf("query%d:1", len(c.nodes))}
 	if c.options.diskCacheBytes > 0 {
-		node.cacheDirectory = c.t.TempDir()
+		node.cacheDirectory = filepath.Join(c.directory, fmt.Sprint(len(c.nodes)))
 	}
 	c.startNode(node)
 	c.nodes = append(c.nodes, node)

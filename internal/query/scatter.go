@@ -2,59 +2,19 @@ package query
 
 import (
 	"context"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/record"
 	"github.com/nerola/logvec/internal/table"
 )
 
-const (
-	// pageSlackRowCount is how many rows outside a page the partitions may send, per end of the page.
-	pageSlackRowCount = 256
-	// splitTimeout is how long a coordinator keeps the old partitions while the new ones load. The old ones
-	// cannot use new segments, so their mutable rows grow meanwhile.
-	splitTimeout = 15 * time.Second
-)
-
-// selectPartitionBits returns the partitioning with which to answer. After a split it keeps the previous
-// one, which is warm, until the owners of the new partitions have loaded them.
-func (s *Service) selectPartitionBits(root *view.View, state *view.State) uint8 {
-	servingBits, manifestBits, headOffset := root.GetServingBits(), state.PartitionBits, state.HeadOffset
-	if servingBits >= manifestBits {
-		return servingBits
-	}
-	if servingBits == 0 && state.Table == nil {
-		root.RaiseServingBits(manifestBits)
-		return manifestBits
-	}
-	root.StartSplit(func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, splitTimeout)
-		defer cancel()
-		load := operation{kind: kindLoad, key: root.GetKey(), snapshot: view.Snapshot{HeadOffset: headOffset}}
-		var loads errgroup.Group
-		for prefix, route := range s.router.RoutePartitions(load.key.Collection.ID, manifestBits) {
-			load.key.Hashes = collection.HashRange{Prefix: uint32(prefix), Bits: manifestBits}
-			body := appendOperation(nil, &load)
-			loads.Go(func() error {
-				_, err := s.callNode(ctx, route.SelectNode(), methodExecute, body)
-				return err
-			})
-		}
-		if err := loads.Wait(); err != nil {
-			s.config.Logger.Warn("switching to partitions that are not loaded", "collection_id", load.key.Collection.ID, "error", err)
-		}
-		root.RaiseServingBits(manifestBits)
-		s.sendPartitionHints(prefetch.Hint{Kind: prefetch.HintRelease, Key: root.GetKey()}, servingBits)
-	})
-	return servingBits
-}
+// pageSlackRowCount is how many rows outside a page the partitions may send, per end of the page.
+const pageSlackRowCount = 256
 
 // scatter is one query's connection to all partitions, at one offset.
 type scatter struct {

@@ -43,6 +43,8 @@ var errPrefetchSkipped = errors.New("prefetch exceeds its share of the memory bu
 type manifestLoad struct {
 	manifest *collection.Manifest
 	done     chan struct{}
+	// skipDownload makes a background load swap without further delay, because a request waits for it.
+	skipDownload context.CancelFunc
 	// tier and err are valid once done is closed.
 	tier Tier
 	err  error
@@ -84,7 +86,8 @@ func (v *View) admitPrefetch(manifest *collection.Manifest) bool {
 // loadManifest waits until rows has applied manifest or a later one.
 func (v *View) loadManifest(ctx context.Context, rows *table.Table, manifest *collection.Manifest) (Tier, error) {
 	for {
-		load, isStarted := v.startLoad(rows, manifest, v.applyNow)
+		load, isStarted := v.startLoad(rows, manifest, false)
+		load.skipDownload()
 		select {
 		case <-load.done:
 		case <-ctx.Done():
@@ -102,28 +105,33 @@ func (v *View) updateManifest(rows *table.Table, manifest *collection.Manifest) 
 	isDelayed := time.Now().Before(v.loadRetryTime)
 	v.mutex.Unlock()
 	if !isDelayed {
-		_, isStarted = v.startLoad(rows, manifest, v.applyAfterDownload)
+		_, isStarted = v.startLoad(rows, manifest, true)
 	}
 	return isStarted
 }
 
-type applyFunc func(ctx context.Context, rows *table.Table, manifest *collection.Manifest) (Tier, error)
-
 // startLoad returns the running load, or else starts one.
-func (v *View) startLoad(rows *table.Table, manifest *collection.Manifest, apply applyFunc) (load *manifestLoad, isStarted bool) {
+func (v *View) startLoad(rows *table.Table, manifest *collection.Manifest, isBackground bool) (load *manifestLoad, isStarted bool) {
 	v.mutex.Lock()
 	if running := v.load; running != nil {
 		v.mutex.Unlock()
 		return running, false
 	}
-	load = &manifestLoad{manifest: manifest, done: make(chan struct{})}
+	downloadContext, skipDownload := context.WithTimeout(v.cache.ctx, maxSwapDelay)
+	load = &manifestLoad{manifest: manifest, done: make(chan struct{}), skipDownload: skipDownload}
 	v.load = load
 	v.mutex.Unlock()
 
 	if !v.startPinnedTask(func(ctx context.Context) {
 		loadContext, cancel := context.WithTimeout(ctx, loadTimeout)
 		defer cancel()
-		tier, err := apply(loadContext, rows, manifest)
+		tier, err := TierCold, error(nil)
+		if !isBackground {
+			tier, err = v.applyNow(loadContext, rows, manifest)
+		} else if rows.PrefetchAndApplyManifest(downloadContext, manifest) != nil {
+			// The table swaps without the whole download, and queries fetch the blocks that they lack.
+			err = v.ConvertTableError(rows.ApplyManifest(loadContext, manifest))
+		}
 		if err == nil {
 			v.knownVersion.Store(uint64(manifest.Version))
 			v.startDownload(rows, manifest)
@@ -136,6 +144,7 @@ func (v *View) startLoad(rows *table.Table, manifest *collection.Manifest, apply
 }
 
 func (v *View) finishLoad(load *manifestLoad, tier Tier, err error) {
+	load.skipDownload()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if err != nil {
@@ -168,18 +177,6 @@ func (v *View) applyNow(ctx context.Context, rows *table.Table, manifest *collec
 	defer v.reservedBytes.Store(0)
 	v.updateCharge(0)
 	return tier, v.ConvertTableError(rows.ApplyManifest(ctx, manifest))
-}
-
-// applyAfterDownload applies a manifest to a table that is serving queries. If the download fails or takes
-// too long, the table swaps without it, and queries fetch the blocks that they lack.
-func (v *View) applyAfterDownload(ctx context.Context, rows *table.Table, manifest *collection.Manifest) (Tier, error) {
-	downloadContext, cancel := context.WithTimeout(ctx, maxSwapDelay)
-	defer cancel()
-	err := rows.PrefetchAndApplyManifest(downloadContext, manifest)
-	if err != nil {
-		err = rows.ApplyManifest(ctx, manifest)
-	}
-	return TierCold, v.ConvertTableError(err)
 }
 
 // startDownload copies the rest of the table's large segments to the disk cache, so that searches stop

@@ -1,8 +1,11 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
@@ -69,14 +72,13 @@ func (v *View) readLog(ctx context.Context, previous *State, isPrefetch bool) (S
 			}
 			state.Tier, isStale = max(state.Tier, tier), false
 		}
-		if len(tail.Batches) > 0 {
-			if err := rows.ApplyBatches(ctx, tail.Offsets.Start, tail.Batches); err != nil {
-				return State{}, v.ConvertTableError(err)
-			}
+		cursor := max(rows.GetOffset(), tail.Offsets.End)
+		nextTail, err := v.foldPage(ctx, rows, &tail, cursor, state.HeadOffset)
+		if err != nil {
+			return State{}, err
 		}
 		// The manifest is applied only once the log is folded up to it, so that the table sees every
 		// delete by filter and can report its count.
-		cursor := rows.GetOffset()
 		if tail.Manifest != nil && cursor >= tail.CompactedOffset {
 			if isSplit || needsSegments || !rows.NeedsManifest(tail.Manifest) {
 				v.knownVersion.Store(uint64(tail.Version))
@@ -94,12 +96,27 @@ func (v *View) readLog(ctx context.Context, previous *State, isPrefetch bool) (S
 				v.key.Collection.ID, cursor, state.HeadOffset)
 		}
 		v.updateCharge(0)
-		request.Cursor, request.KnownVersion = cursor, collection.ManifestVersion(v.knownVersion.Load())
-		request.MaxBytes, request.IsBulk = 0, true
-		if tail, err = v.cache.config.Shards.ReadTail(ctx, request); err != nil {
-			return State{}, err
-		}
+		request.Cursor, tail = cursor, *nextTail
 	}
+}
+
+// foldPage applies the batches of tail. If cursor, the offset after them, is below headOffset, it reads the
+// next page meanwhile and returns it.
+func (v *View) foldPage(ctx context.Context, rows *table.Table, tail *shard.Tail, cursor, headOffset collection.Offset) (*shard.Tail, error) {
+	if cursor >= headOffset {
+		return nil, v.ConvertTableError(rows.ApplyBatches(ctx, tail.Offsets.Start, tail.Batches))
+	}
+	var nextTail shard.Tail
+	var read errgroup.Group
+	read.Go(func() (err error) {
+		nextTail, err = v.cache.config.Shards.ReadTail(ctx, shard.TailRequest{
+			Reference: v.key.Collection, Hashes: v.key.Hashes, Cursor: cursor, IsBulk: true,
+			KnownVersion: collection.ManifestVersion(v.knownVersion.Load()),
+		})
+		return err
+	})
+	err := v.ConvertTableError(rows.ApplyBatches(ctx, tail.Offsets.Start, tail.Batches))
+	return &nextTail, cmp.Or(read.Wait(), err)
 }
 
 // readSnapshot is the barrier of a view without a table. While batches are too large to pass on, it stops
