@@ -1,0 +1,114 @@
+// Package waltest is an in-memory disk with faults. It works inside a testing/synctest bubble.
+package waltest
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// Disk is a crashable file system whose faults can be switched at any time.
+type Disk struct {
+	vfs.FS
+	memory *vfs.MemFS
+	// IsFull fails every write and file creation with ENOSPC.
+	IsFull atomic.Bool
+	// FailsSync fails every fdatasync of a WAL file with EIO.
+	FailsSync atomic.Bool
+	// SyncDelay is the time.Duration that every fdatasync of a WAL file takes.
+	SyncDelay atomic.Int64
+}
+
+// NewDisk returns an empty disk.
+func NewDisk() *Disk { return wrapMemory(vfs.NewCrashableMem()) }
+
+func wrapMemory(memory *vfs.MemFS) *Disk {
+	d := &Disk{memory: memory}
+	d.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		switch operation.Kind {
+		case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
+			if d.IsFull.Load() {
+				return syscall.ENOSPC
+			}
+		default:
+		}
+		return nil
+	}))
+	return d
+}
+
+// OpenReadWrite is how the WAL opens its files.
+func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(name, category, options...)
+	if err != nil {
+		return nil, err
+	}
+	return walFile{File: file, disk: d}, nil
+}
+
+type walFile struct {
+	vfs.File
+	disk *Disk
+}
+
+func (f walFile) SyncData() error {
+	time.Sleep(time.Duration(f.disk.SyncDelay.Load()))
+	if f.disk.FailsSync.Load() {
+		return syscall.EIO
+	}
+	return f.Sync()
+}
+
+// CloneAfterPowerLoss returns a disk with the synced data, and unsyncedPercent of the other blocks.
+func (d *Disk) CloneAfterPowerLoss(random *rand.Rand, unsyncedPercent int) *Disk {
+	clone := wrapMemory(d.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: random}))
+	clone.SyncDelay.Store(d.SyncDelay.Load())
+	return clone
+}
+
+// ReadFiles returns the contents of the files under directory, by path.
+func (d *Disk) ReadFiles(directory string) map[string][]byte {
+	files := map[string][]byte{}
+	names, _ := d.memory.List(directory) // a missing directory has no files
+	for _, name := range names {
+		path := d.PathJoin(directory, name)
+		if info, err := d.memory.Stat(path); err == nil && info.IsDir() {
+			maps.Copy(files, d.ReadFiles(path))
+			continue
+		}
+		file, err := d.memory.Open(path)
+		if err != nil {
+			continue // deleted meanwhile
+		}
+		var contents bytes.Buffer
+		if _, err := contents.ReadFrom(file); err == nil {
+			files[path] = contents.Bytes()
+		}
+		_ = file.Close()
+	}
+	return files
+}
+
+// FlipBit durably inverts the lowest bit of the byte at offset.
+func (d *Disk) FlipBit(t testing.TB, path string, offset int) {
+	t.Helper()
+	file, err := d.memory.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var value [1]byte
+	if _, err := file.ReadAt(value[:], int64(offset)); err != nil {
+		t.Fatal(err)
+	}
+	value[0] ^= 1
+	_, _ = file.WriteAt(value[:], int64(offset)) // a memory file does not fail
+	_ = file.Sync()
+	_ = file.Close()
+}
