@@ -1,0 +1,266 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nerola/logvec/internal/wire"
+)
+
+const (
+	// maxCaughtUpLag is how many entries a replica may have left to apply when it becomes a voter or the
+	// leader. Its reports are up to a heartbeat old, so under load the lag is never zero.
+	maxCaughtUpLag = 2048
+	// transferBackoffTicks separates leadership transfers, each of which pauses proposals.
+	transferBackoffTicks = 3 * electionTicks
+	// preferenceDelayTicks is how long the preferred leader must be healthy before it gets leadership back.
+	preferenceDelayTicks = 40
+	membershipQueryTicks = 2 * electionTicks
+)
+
+// member is a replica in a stored configuration.
+type member struct {
+	Node
+	ReplicaID   uint64
+	Incarnation incarnation
+	IsLearner   bool
+}
+
+// groupConfig is an immutable configuration. A configuration change entry carries the whole new one.
+type groupConfig struct {
+	Members       []member
+	NextReplicaID uint64
+}
+
+func (c groupConfig) findMember(id uint64) *member {
+	for i := range c.Members {
+		if c.Members[i].ReplicaID == id {
+			return &c.Members[i]
+		}
+	}
+	return nil
+}
+
+func (c groupConfig) isRemoved(id uint64) bool {
+	return id < c.NextReplicaID && c.findMember(id) == nil
+}
+
+func (c groupConfig) addMember(node Node, incarnation incarnation, isLearner bool) groupConfig {
+	added := member{Node: node, ReplicaID: c.NextReplicaID, Incarnation: incarnation, IsLearner: isLearner}
+	return groupConfig{Members: append(slices.Clone(c.Members), added), NextReplicaID: c.NextReplicaID + 1}
+}
+
+func (c groupConfig) promoteMember(id uint64) groupConfig {
+	c.Members = slices.Clone(c.Members)
+	c.findMember(id).IsLearner = false
+	return c
+}
+
+func (c groupConfig) removeMember(id uint64) groupConfig {
+	c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(m member) bool { return m.ReplicaID == id })
+	return c
+}
+
+func (c groupConfig) getConfState() *raftpb.ConfState {
+	state := &raftpb.ConfState{AutoLeave: new(false)}
+	for _, m := range c.Members {
+		if m.IsLearner {
+			state.Learners = append(state.Learners, m.ReplicaID)
+		} else {
+			state.Voters = append(state.Voters, m.ReplicaID)
+		}
+	}
+	return state
+}
+
+func (r *Replica) proposeConfigChange(changeType raftpb.ConfChangeType, id uint64, config groupConfig) {
+	change := &raftpb.ConfChange{Type: &changeType, NodeId: &id, Context: wire.Marshal(config)}
+	if r.node.ProposeConfChange(change) == nil { // refused during a leadership transfer
+		r.session.logger.Info("changing configuration", "group", r.group, "change", changeType.String(), "replica_id", id)
+		r.configChangeIndex = r.log.getLastIndex() + 1
+		r.processReady() // buildProposal expects every entry to be in the log
+	}
+}
+
+func (r *Replica) applyConfigChange(entry *raftpb.Entry) {
+	var config groupConfig
+	change := &raftpb.ConfChange{}
+	err := proto.Unmarshal(entry.Data, change)
+	if err == nil {
+		err = wire.Unmarshal(change.Context, &config)
+	}
+	if err != nil {
+		panic(storageFailure{fmt.Errorf("apply configuration change: group=%d index=%d: %w", r.group, entry.GetIndex(), err)})
+	}
+	r.config, r.configChangeIndex = config, entry.GetIndex()
+	r.updateMembers()
+	r.node.ApplyConfChange(change)
+	r.session.checkpointSignal.send() // a removed replica is told so only from a stored configuration
+}
+
+// reconcileMembers takes the next step from the group's configuration toward its desired nodes.
+func (r *Replica) reconcileMembers() {
+	desired := r.session.host.getDesiredNodes(r.group)
+	isSettled := r.appliedIndex >= r.configChangeIndex
+	if isSettled && (r.addMissingReplica(desired) || r.changeExistingReplica(desired)) {
+		return
+	}
+	r.transferLeadership(desired)
+}
+
+// isDesired reports whether the group should have a replica on the named node.
+func isDesired(desired []Node, name string) bool {
+	return len(desired) == 0 || slices.ContainsFunc(desired, func(node Node) bool { return node.Name == name })
+}
+
+// isLost reports whether the node of m has since announced a newer disk.
+func (r *Replica) isLost(m member) bool {
+	return m.ReplicaID != r.id && r.remotes[m.ReplicaID].peer.Incarnation > m.Incarnation
+}
+
+func (r *Replica) findIntactMember(name string) *member {
+	for i, m := range r.config.Members {
+		if m.Name == name && !r.isLost(m) {
+			return &r.config.Members[i]
+		}
+	}
+	return nil
+}
+
+// addMissingReplica adds a learner on a desired node that has no replica, or has lost it.
+func (r *Replica) addMissingReplica(desired []Node) bool {
+	s := r.session
+	addLearner := func(node Node) bool {
+		if node.Name == s.config.Node.Name || r.findIntactMember(node.Name) != nil {
+			return false
+		}
+		p := s.getPeer(node)
+		if !s.isRecent(p.lastHeardTick) {
+			s.queuePeer(p, flagReplyRequested) // the reply has its incarnation
+			return false
+		}
+		r.proposeConfigChange(raftpb.ConfChangeAddLearnerNode, r.config.NextReplicaID,
+			r.config.addMember(Node{Name: p.name, Address: p.Address}, p.Incarnation, true))
+		return true
+	}
+	if len(desired) == 0 {
+		return slices.ContainsFunc(r.members, func(m Member) bool { return addLearner(m.Node) })
+	}
+	for _, node := range desired {
+		if p := s.peers[node.Name]; p != nil && !s.isRecent(p.lastHeardTick) {
+			p.Address = node.Address // a silent node may have moved
+		}
+	}
+	return slices.ContainsFunc(desired, addLearner)
+}
+
+func (r *Replica) changeExistingReplica(desired []Node) bool {
+	for _, m := range r.config.Members {
+		isKept := isDesired(desired, m.Name)
+		var isRemovable bool
+		switch {
+		case m.ReplicaID == r.id:
+		case r.isLost(m):
+			// Its successor goes first, because without a desired placement only a member records the node.
+			isRemovable = !isKept || r.findIntactMember(m.Name) != nil
+		case m.IsLearner && isKept && r.isCaughtUp(m.ReplicaID):
+			r.proposeConfigChange(raftpb.ConfChangeAddNode, m.ReplicaID, r.config.promoteMember(m.ReplicaID))
+			return true
+		case !isKept:
+			isRemovable = m.IsLearner || r.hasAllVoters(desired)
+		}
+		if isRemovable && r.hasLiveQuorumWithout(m.ReplicaID) {
+			r.proposeConfigChange(raftpb.ConfChangeRemoveNode, m.ReplicaID, r.config.removeMember(m.ReplicaID))
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Replica) hasAllVoters(nodes []Node) bool {
+	return !slices.ContainsFunc(nodes, func(node Node) bool {
+		m := r.findIntactMember(node.Name)
+		return m == nil || m.IsLearner
+	})
+}
+
+func (r *Replica) hasLiveQuorumWithout(id uint64) bool {
+	voterCount, liveCount := 0, 0
+	for _, m := range r.config.Members {
+		if m.ReplicaID != id && !m.IsLearner {
+			voterCount++
+			if m.ReplicaID == r.id || r.session.isRecent(r.remotes[m.ReplicaID].lastHeardTick) {
+				liveCount++
+			}
+		}
+	}
+	return liveCount > voterCount/2
+}
+
+func (r *Replica) getProgress(id uint64) (found tracker.Progress) {
+	r.node.WithProgress(func(progressID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progressID == id {
+			found = progress
+		}
+	})
+	return found
+}
+
+// isCaughtUp reports whether a replica is live, has applied the current configuration and is near the commit index.
+func (r *Replica) isCaughtUp(id uint64) bool {
+	remote := r.remotes[id]
+	return r.session.isRecent(remote.lastHeardTick) && remote.report.appliedIndex >= r.configChangeIndex &&
+		remote.report.appliedIndex+maxCaughtUpLag >= r.commitIndex && r.getProgress(id).State == tracker.StateReplicate
+}
+
+// transferLeadership leaves a node that should not lead, or returns to the preferred one.
+func (r *Replica) transferLeadership(desired []Node) {
+	s := r.session
+	if s.tickCount < r.nextTransferTick {
+		return
+	}
+	isLeaving := !isDesired(desired, s.config.Node.Name) && r.hasAllVoters(desired)
+	mustTransfer := isLeaving || s.host.isDraining.Load() || s.wal.IsFull()
+	var targetID uint64
+	for _, m := range r.config.Members {
+		if m.ReplicaID == r.id || m.IsLearner || !isDesired(desired, m.Name) {
+			continue
+		}
+		healthyTicks := s.tickCount - r.remotes[m.ReplicaID].peer.lastRefusalTick
+		isPreferred := len(desired) > 0 && desired[0].Name == m.Name
+		// A stalled leader yields only to a follower that is ahead of it, because they may share the cause.
+		isUseful := mustTransfer || (isPreferred && healthyTicks >= preferenceDelayTicks) ||
+			(s.isWALStalled() && r.getProgress(m.ReplicaID).Match > r.getProgress(r.id).Match)
+		if isUseful && healthyTicks > 2*heartbeatTicks && (targetID == raft.None || isPreferred) && r.isCaughtUp(m.ReplicaID) {
+			targetID = m.ReplicaID
+		}
+	}
+	if targetID != raft.None {
+		r.nextTransferTick = s.tickCount + transferBackoffTicks
+		r.node.TransferLeader(targetID)
+	}
+}
+
+// queryMembership asks whether a replica that hears no leader was removed, because a leader stops
+// replicating to a replica before that has learned of its removal.
+func (r *Replica) queryMembership() {
+	s := r.session
+	if leader := r.remotes[r.leaderID]; s.tickCount%membershipQueryTicks != 0 || (leader != nil && s.isRecent(leader.lastHeardTick)) {
+		return
+	}
+	query := &raftpb.Message{Type: messageMembershipQuery.Enum(), From: &r.id}
+	nodes := slices.Clone(s.host.getDesiredNodes(r.group))
+	for _, m := range r.members {
+		nodes = append(nodes, m.Node)
+	}
+	for _, node := range nodes {
+		if node.Name != s.config.Node.Name {
+			s.queueMessage(s.getPeer(node), r.group, query, replicaReport{})
+		}
+	}
+}

@@ -1,0 +1,227 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+const (
+	maxMessageBytes = 512 << 10
+	// maxInflightBytes bounds what a leader reads and queues per group for a follower that catches up.
+	maxInflightBytes    = 2 << 20
+	maxInflightMessages = 1024
+	// maxApplyBytes bounds one Ready, so that replaying a long log does not delay other groups.
+	maxApplyBytes = 1 << 20
+	// maxReadyCount per iteration lets a single voter propose, commit and apply without yielding.
+	maxReadyCount = 3
+	// maxUncommittedBytes postpones proposals, so that commands wait where they can still be rejected.
+	maxUncommittedBytes = 16 << 20
+	// uncommittedOverheadBytes is charged per uncommitted entry, which also bounds their number.
+	uncommittedOverheadBytes = maxUncommittedBytes / maxInflightMessages
+)
+
+func (r *Replica) start() {
+	r.commitIndex = min(r.commitIndex, r.log.getLastIndex())
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: r.id, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
+		Storage: raftStorage{r}, Applied: r.appliedIndex, AsyncStorageWrites: true,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyBytes,
+		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		CheckQuorum: true, PreVote: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+		ReadOnlyOption: raft.ReadOnlySafe,
+		Logger:         libraryLogger{r.session.logger.With("group", r.group)},
+	})
+	if err != nil {
+		panic(fmt.Sprintf("start group=%d: %v", r.group, err))
+	}
+	r.node, r.isActive = node, true
+	r.updateMembers()
+	r.publishLogStatus()
+	r.publishStatus()
+	r.application.Start()
+	r.markDirty()
+}
+
+func (r *Replica) stop() {
+	if !r.isActive {
+		return
+	}
+	r.isActive = false
+	if r.leadership.IsLeader {
+		r.setLeadership(Leadership{Term: r.term})
+	}
+	r.application.Stop()
+}
+
+func (r *Replica) markDirty() {
+	if !r.isDirty {
+		r.isDirty = true
+		r.session.dirtyReplicas = append(r.session.dirtyReplicas, r)
+	}
+}
+
+func (r *Replica) stepMessage(m *raftpb.Message) {
+	_ = r.node.Step(m) // fails only for a response from a replica that was removed
+	r.markDirty()
+}
+
+// canVote is false while the replica cannot store a vote, or has yet to catch up after a restart.
+func (r *Replica) canVote() bool {
+	return !r.session.wal.IsFull() && r.commitIndex >= r.session.voteFloors[r.group]
+}
+
+func (r *Replica) tick() {
+	if r.leaderID == r.id || r.canVote() {
+		r.node.Tick()
+		// Nothing is gained by waiting for a timeout in a new group, or as the only replica.
+		isFounder := r.term == 1 && r.id == r.config.Members[0].ReplicaID
+		if r.leaderID == raft.None && r.deferredCount == 0 && (isFounder || len(r.config.Members) == 1) {
+			_ = r.node.Campaign() // a replica that cannot campaign ignores it
+		}
+	}
+	r.markDirty()
+	if r.leadership.IsLeader {
+		r.reconcileMembers()
+	} else {
+		r.queryMembership()
+	}
+	r.publishLogStatus()
+	r.publishStatus()
+}
+
+// advance runs one loop iteration for the replica.
+func (r *Replica) advance() {
+	if r.isActive {
+		r.issueReads()
+		r.buildProposal()
+		for i := 0; i < maxReadyCount && r.node.HasReady(); i++ {
+			r.processReady()
+			if i == maxReadyCount-1 {
+				r.isDirty = false
+				r.markDirty()
+				return
+			}
+		}
+	}
+	r.isDirty = false
+}
+
+func (r *Replica) buildProposal() {
+	// A postponed proposal is tried again at the next message or tick.
+	if !r.leadership.IsLeader || !r.hasProposal.Load() || r.uncommittedBytes >= maxUncommittedBytes || r.session.isWALBlocked() {
+		return
+	}
+	// A message of this iteration may have deposed the leader.
+	if status := r.node.BasicStatus(); status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None {
+		return
+	}
+	r.hasProposal.Store(false)
+	data := r.application.BuildProposal(r.term, statemachine.RaftIndex(r.log.getLastIndex()+1))
+	if len(data) == 0 {
+		return
+	}
+	if len(data) > MaxEntryBytes {
+		panic(fmt.Sprintf("propose in group=%d: length=%d exceeds MaxEntryBytes=%d", r.group, len(data), MaxEntryBytes))
+	}
+	if err := r.node.Propose(data); err != nil {
+		panic(fmt.Sprintf("propose in group=%d as its leader: %v", r.group, err))
+	}
+	r.uncommittedBytes += len(data) + uncommittedOverheadBytes
+}
+
+func (r *Replica) processReady() {
+	ready := r.node.Ready()
+	if ready.SoftState != nil {
+		r.leaderID = ready.Lead
+	}
+	r.appendRecords(&ready)
+	r.updateLeadership()
+	for _, m := range ready.Messages {
+		switch m.GetType() {
+		case raftpb.MsgStorageAppend:
+			for _, response := range m.Responses {
+				if response.GetType() == raftpb.MsgStorageAppendResp {
+					// The entries are readable from the log now. Confirming that before the sync lets a leader
+					// apply what its followers have committed, however slow its own disk is.
+					r.stepMessage(response)
+				} else {
+					r.sendAfterSync(response)
+				}
+			}
+		case raftpb.MsgStorageApply:
+			r.applyEntries(m.Entries)
+			r.stepMessage(m.Responses[0])
+			r.updateLeadership()
+		case raftpb.MsgVote:
+			// A candidate that won on the votes of others and then lost its term in a crash could lead
+			// that term twice.
+			r.sendAfterSync(m)
+		default:
+			r.sendMessage(m)
+		}
+	}
+	r.completeReads(ready.ReadStates)
+}
+
+func (r *Replica) appendRecords(ready *raft.Ready) {
+	s := r.session
+	if state := ready.HardState; !raft.IsEmptyHardState(state) {
+		r.commitIndex = state.GetCommit()
+		if state.GetTerm() != r.term || state.GetVote() != r.vote {
+			r.term, r.vote = state.GetTerm(), state.GetVote()
+			record := walRecord{kind: recordVote, instance: r.instance, term: r.term, vote: r.vote}
+
+			_, r.walSequence = s.wal.Append(record.appendPrefix(nil), nil)
+			s.hasAppendedRecords = true
+		}
+	}
+	for _, entry := range ready.Entries {
+		r.log.appendEntry(entry, r.writeEntry(entry))
+		s.hasAppendedRecords = true
+	}
+}
+
+func (r *Replica) applyEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		r.appliedIndex, r.appliedTerm = entry.GetIndex(), entry.GetTerm()
+		data := entry.Data
+		if entry.GetType() != raftpb.EntryNormal {
+			r.applyConfigChange(entry)
+			data = nil
+		}
+		if len(data) > 0 && r.leadership.IsLeader {
+			r.uncommittedBytes -= len(data) + uncommittedOverheadBytes
+		}
+		r.application.Apply(Entry{Index: statemachine.RaftIndex(r.appliedIndex), Term: r.appliedTerm, Data: data})
+	}
+	if r.leadership.IsLeader && r.hasProposal.Load() {
+		r.notifyLoop() // a postponed proposal may fit now
+	}
+	r.session.host.metrics.appliedEntries.Add(float64(len(entries)))
+}
+
+func (r *Replica) updateLeadership() {
+	leadership := Leadership{Term: r.term, IsLeader: r.leaderID == r.id && r.appliedTerm == r.term, Leader: r.getNode(r.leaderID)}
+	if leadership != r.leadership {
+		r.setLeadership(leadership)
+	}
+}
+
+func (r *Replica) setLeadership(leadership Leadership) {
+	if leadership.IsLeader {
+		r.session.logger.Info("became leader", "group", r.group, "term", r.term)
+		r.session.host.metrics.electionsWon.Inc()
+		r.configChangeIndex = r.appliedIndex
+	}
+	r.leadership, r.uncommittedBytes = leadership, 0
+	r.publishStatus()
+	failedReads := r.reads.reset(leadership.IsLeader)
+	r.application.SetLeadership(leadership)
+	for _, done := range failedReads {
+		done(ErrNotLeader)
+	}
+}

@@ -1,0 +1,220 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/wire"
+)
+
+// peer is another node. It is guarded by the loopLock.
+type peer struct {
+	name string
+	peerRecord
+	lastHeardTick     int64 // 0 if not in this session
+	lastRefusalTick   int64 // when it last refused leadership, or returned from silence
+	diskUsage         float64
+	frame             frameBuilder
+	flags             uint8
+	isQueuedForOutput bool
+}
+
+// getPeer returns the peer named like node. The address of node is used only for a new peer, because a
+// stored configuration can be older than the address that the peer has announced.
+func (s *session) getPeer(node Node) *peer {
+	p := s.peers[node.Name]
+	if p == nil {
+		p = &peer{name: node.Name, peerRecord: peerRecord{Address: node.Address}}
+		s.peers[node.Name] = p
+	}
+	return p
+}
+
+// isRecent reports whether tick is within the last election timeout.
+func (s *session) isRecent(tick int64) bool { return tick != 0 && s.tickCount-tick < electionTicks }
+
+func (s *session) queuePeer(p *peer, flags uint8) {
+	p.flags |= flags
+	if !p.isQueuedForOutput {
+		p.isQueuedForOutput = true
+		s.outputPeers = append(s.outputPeers, p)
+	}
+}
+
+func (s *session) queueMessage(p *peer, group statemachine.ShardID, m *raftpb.Message, report replicaReport) {
+	p.frame.appendMessage(group, m, report)
+	s.queuePeer(p, 0)
+}
+
+// sendFrames sends one frame to each peer with queued output.
+func (s *session) sendFrames() {
+	var flags uint8
+	if s.host.isDraining.Load() || s.wal.IsFull() || s.isWALStalled() {
+		flags = flagRefusesLeadership
+	}
+	for _, p := range s.outputPeers {
+		s.headerBuffer = appendFrameHeader(s.headerBuffer[:0], flags|p.flags,
+			uint8(s.retention.diskUsage*diskUsageScale), s.config.Node, s.getIdentity())
+		if s.host.client.Send(p.Address, methodFrame, p.frame.finishFrame(s.headerBuffer)...) != nil {
+			s.host.metrics.droppedFrames.Inc() // Raft repeats what matters
+		}
+		p.frame.reset()
+		p.flags, p.isQueuedForOutput = 0, false
+	}
+	s.outputPeers = s.outputPeers[:0]
+}
+
+func (s *session) receiveFrame(frame []byte) {
+	if !s.isRunning.Load() {
+		return
+	}
+	if !s.inbox.addFrame(frame) {
+		s.host.metrics.droppedFrames.Inc()
+	}
+	s.runIterationOrSignal()
+}
+
+func (s *session) processFrame(frame []byte) {
+	reader := wire.NewReader(frame)
+	header := readFrameHeader(&reader)
+	if reader.Err() != nil {
+		s.logger.Warn("dropped a frame with a malformed header", "length", len(frame))
+		return
+	}
+	p := s.peers[string(header.name)]
+	if p == nil {
+		p = s.getPeer(Node{Name: string(header.name)})
+	}
+	if !p.acceptIdentity(header.nodeIdentity) {
+		s.sendRejection(string(header.address), p, header.BootID)
+		return
+	}
+	if p.Address != string(header.address) {
+		p.Address = string(header.address)
+	}
+	if header.flags&flagRefusesLeadership != 0 || !s.isRecent(p.lastHeardTick) {
+		p.lastRefusalTick = s.tickCount
+	}
+	p.lastHeardTick, p.diskUsage = s.tickCount, float64(header.diskUsage)/diskUsageScale
+	if header.flags&flagReplyRequested != 0 {
+		s.queuePeer(p, 0)
+	}
+	for reader.Len() > 0 && s.ctx.Err() == nil {
+		received := readMessage(&reader)
+		if reader.Err() != nil {
+			s.logger.Warn("dropped the rest of a malformed frame", "peer", p.name, "length", len(frame))
+			return
+		}
+		s.routeMessage(p, received)
+	}
+}
+
+func (s *session) routeMessage(p *peer, m *receivedMessage) {
+	r := s.replicas[m.group]
+	switch {
+	case m.messageType == messageMembershipQuery:
+		// Only a stored configuration may answer: after a restart this replica must not need the sender's vote.
+		if r != nil && r.checkpoint.Config.isRemoved(m.from) {
+			s.queueMessage(p, m.group, &raftpb.Message{Type: messageRemoved.Enum(), To: &m.from}, replicaReport{})
+		}
+	case r != nil && r.id == m.to:
+		r.receiveMessage(p, m)
+	case (r == nil || r.id < m.to) && m.to > s.destroyedReplicas[m.group] && !s.replacedGroups[m.group]:
+		s.requestSnapshot(p, m)
+	}
+}
+
+// requestSnapshot answers for a replica that does not exist yet like one with an empty log, which makes
+// the leader send a snapshot. The leader ignores the answer if the ID belongs to an earlier incarnation.
+func (s *session) requestSnapshot(p *peer, m *receivedMessage) {
+	response := &raftpb.Message{From: &m.to, To: &m.from, Term: &m.term}
+	switch m.messageType {
+	case raftpb.MsgHeartbeat:
+		response.Type = raftpb.MsgHeartbeatResp.Enum()
+	case raftpb.MsgApp:
+		response.Type, response.Index, response.Reject = raftpb.MsgAppResp.Enum(), &m.index, new(true)
+	default:
+		return
+	}
+	s.queueMessage(p, m.group, response, replicaReport{})
+}
+
+// remoteReplica is another replica of a group. It is guarded by the loopLock.
+type remoteReplica struct {
+	peer                          *peer
+	report                        replicaReport
+	lastHeardTick, lastAppendTick int64
+	isReceivingSnapshot           bool
+}
+
+// getRemote returns the route to a replica, which a lagging configuration may not have yet.
+func (r *Replica) getRemote(id uint64, p *peer) *remoteReplica {
+	remote := r.remotes[id]
+	if remote == nil {
+		remote = &remoteReplica{peer: p}
+		r.remotes[id] = remote
+	}
+	return remote
+}
+
+func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
+	s := r.session
+	if m.messageType == messageRemoved {
+		r.isRemoved = true
+		s.checkpointSignal.send()
+		return
+	}
+	if sender := r.config.findMember(m.from); sender != nil && (sender.Name != p.name || sender.Incarnation != p.Incarnation) {
+		return
+	}
+	remote := r.getRemote(m.from, p)
+	remote.report, remote.lastHeardTick = m.report, s.tickCount
+	switch m.messageType {
+	case raftpb.MsgHeartbeat:
+		if m.commitIndex > r.log.getLastIndex() {
+			s.fail(errcode.Errorf(errcode.Corruption, "group=%d has last_index=%d, but has acknowledged index=%d to node=%s",
+				r.group, r.log.getLastIndex(), m.commitIndex, p.name))
+			return
+		}
+	case raftpb.MsgApp:
+		if s.isWALBlocked() {
+			return
+		}
+	case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgTimeoutNow:
+		if !r.canVote() {
+			return
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	default:
+		return
+	}
+	r.stepMessage(&m.message)
+}
+
+func (r *Replica) sendMessage(m *raftpb.Message) {
+	s := r.session
+	if m.GetTo() == r.id {
+		r.stepMessage(m)
+		return
+	}
+	remote := r.remotes[m.GetTo()]
+	if remote == nil {
+		return
+	}
+	switch m.GetType() {
+	case raftpb.MsgSnap:
+		r.startSnapshotSend(m.GetTo(), remote)
+		return
+	case raftpb.MsgApp:
+		// The library follows each commit with an empty append, which would double the frames per entry.
+		// The next append or heartbeat carries the commit index instead. An empty append still passes once
+		// per heartbeat interval, because it detects that the last append was lost.
+		if len(m.Entries) == 0 && remote.lastAppendTick != 0 && s.tickCount-remote.lastAppendTick < heartbeatTicks {
+			return
+		}
+		remote.lastAppendTick = s.tickCount
+	default:
+	}
+	s.queueMessage(remote.peer, r.group, m, replicaReport{reclaimIndex: r.reclaimIndex, appliedIndex: r.appliedIndex})
+}
