@@ -40,7 +40,7 @@ func requireSuccess(b *testing.B, err error) {
 
 // startSocketCluster runs three nodes with three data shards, on the real disk and on loopback TCP with
 // mutual TLS. It returns a function that connects a client.
-func startSocketCluster(b *testing.B) func() *logclient.Client {
+func startSocketCluster(b *testing.B, barrierInterval time.Duration) func() *logclient.Client {
 	directory, store := b.TempDir(), objectstore.NewMemory()
 	requireSuccess(b, credentials.Generate(filepath.Join(directory, "credentials")))
 	tlsConfig, err := credentials.LoadNodeTLS(filepath.Join(directory, "credentials"))
@@ -60,7 +60,7 @@ func startSocketCluster(b *testing.B) func() *logclient.Client {
 	for _, founder := range cluster.LogNodes {
 		node, err := lognode.Start(lognode.Config{
 			Name: founder.Name, Address: founder.Address, Directory: filepath.Join(directory, founder.Name),
-			Network: boundNetwork{network, listeners}, ObjectStore: store, InitialCluster: cluster,
+			Network: boundNetwork{network, listeners}, ObjectStore: store, InitialCluster: cluster, BarrierInterval: barrierInterval,
 			Services: []statemachine.Service{{
 				ID: statemachine.ServiceCollections, NewMachine: func(statemachine.ShardID) statemachine.Machine { return emptyMachine{} },
 			}},
@@ -105,9 +105,13 @@ func BenchmarkRequests(b *testing.B) {
 	read := func(client *logclient.Client, shard statemachine.ShardID) ([]byte, error) {
 		return client.Read(context.Background(), getAddress(shard, kindList), cursor)
 	}
-	for name, sendRequest := range map[string]func(*logclient.Client, statemachine.ShardID) ([]byte, error){"propose": propose, "read": read} {
-		b.Run(name, func(b *testing.B) {
-			client, latencies := startSocketCluster(b)(), make([]time.Duration, b.N)
+	for _, variant := range []struct {
+		name            string
+		sendRequest     func(*logclient.Client, statemachine.ShardID) ([]byte, error)
+		barrierInterval time.Duration
+	}{{"propose", propose, 0}, {"read", read, 0}, {"read_with_barrier_interval", read, time.Millisecond}} {
+		b.Run(variant.name, func(b *testing.B) {
+			client, latencies := startSocketCluster(b, variant.barrierInterval)(), make([]time.Duration, b.N)
 			var requests sync.WaitGroup
 			b.ReportAllocs()
 			b.ResetTimer()
@@ -116,7 +120,7 @@ func BenchmarkRequests(b *testing.B) {
 				scheduledTime := startTime.Add(time.Duration(index) * requestInterval)
 				time.Sleep(time.Until(scheduledTime))
 				requests.Go(func() {
-					if _, err := sendRequest(client, statemachine.ShardID(index%3+1)); err != nil {
+					if _, err := variant.sendRequest(client, statemachine.ShardID(index%3+1)); err != nil {
 						b.Error(err)
 					}
 					latencies[index] = time.Since(scheduledTime)
@@ -137,7 +141,7 @@ func BenchmarkRequests(b *testing.B) {
 func BenchmarkHeartbeats(b *testing.B) {
 	for _, memberCount := range []int{0, 200} {
 		b.Run(fmt.Sprintf("query_nodes=%d", memberCount), func(b *testing.B) {
-			connectClient := startSocketCluster(b)
+			connectClient := startSocketCluster(b, 0)
 			for index := range memberCount {
 				member := membership.StartMember(membership.MemberConfig{
 					Node:   membership.Node{Name: fmt.Sprintf("query-%d", index), Role: membership.RoleQuery, Address: fmt.Sprintf("query-%d:1", index)},

@@ -20,15 +20,19 @@ type leadership struct {
 	startShardTime statemachine.Time
 	startTime      time.Time
 	// ctx is canceled when the leadership ends.
-	ctx    context.Context
-	cancel context.CancelFunc
-	reads  readQueue
+	ctx      context.Context
+	cancel   context.CancelFunc
+	reads    readQueue
+	barriers barrierQueue
 
 	mutex sync.Mutex // guards the fields below and the mutable fields of the proposals
 	// proposals holds each command from its arrival until it is answered. It is nil after the leadership has ended.
 	proposals map[logproto.RequestID]*proposal
 	// queue holds admitted proposals in the order in which they enter the log.
-	queue []*proposal
+	queue       []*proposal
+	queuedBytes int
+	// unappliedEntryCount is the number of built entries that are not applied yet.
+	unappliedEntryCount int
 	// expiryTimer is set while a call of expireQueue is scheduled.
 	expiryTimer *time.Timer
 }

@@ -61,6 +61,10 @@ type Config struct {
 	CheckpointInterval, RetentionPeriod time.Duration
 	// ReplacementDelay is the silence after which a log node's replicas move. The default is 5 minutes.
 	ReplacementDelay time.Duration
+	// BarrierInterval is the minimum time between the ReadIndex rounds of a shard while reads share them.
+	// At 10,000 reads/s, 1 ms halves their CPU time and adds 2 ms to their median latency. It is off by
+	// default because of that latency; set it when CPU limits the query rate. See journal/log-batching.md.
+	BarrierInterval time.Duration
 	// GetStatistics returns values that the node's heartbeats add to the cluster status.
 	GetStatistics func() map[string]float64
 	Logger        *slog.Logger

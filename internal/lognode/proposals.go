@@ -10,8 +10,12 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// queueExpiryInterval is how late a command is rejected if Raft takes no entries. It is below the client's reply margin.
-const queueExpiryInterval = 100 * time.Millisecond
+const (
+	// queueExpiryInterval is how late a command is rejected if Raft takes no entries. It is below the client's reply margin.
+	queueExpiryInterval = 100 * time.Millisecond
+	// pipelineBytes is the queue size at which an entry is built without waiting for the previous one.
+	pipelineBytes = 256 << 10
+)
 
 // proposal is a command on its way through the leader: deduplication, admission, an optional delay,
 // the queue, the Raft log, and Apply. One goroutine at a time advances it, but endLeadership may finish it at any step.
@@ -157,11 +161,22 @@ func (l *leadership) delayProposalLocked(pending *proposal, delay time.Duration,
 
 func (l *leadership) enqueueProposalLocked(pending *proposal) {
 	l.queue = append(l.queue, pending)
-	if len(l.queue) == 1 {
-		l.replica.handle.NotifyProposal()
-	}
+	l.queuedBytes += len(pending.command.Body)
+	l.requestEntryLocked()
 	if l.expiryTimer == nil {
 		l.expiryTimer = time.AfterFunc(queueExpiryInterval, l.expireQueue)
+	}
+}
+
+// isEntryDueLocked lets small commands accumulate while the previous entry is in flight, because most of
+// an entry's cost is its messages and system calls. A large backlog is pipelined.
+func (l *leadership) isEntryDueLocked() bool {
+	return len(l.queue) > 0 && (l.unappliedEntryCount == 0 || l.queuedBytes >= pipelineBytes)
+}
+
+func (l *leadership) requestEntryLocked() {
+	if l.isEntryDueLocked() {
+		l.replica.handle.NotifyProposal()
 	}
 }
 
@@ -181,6 +196,9 @@ func (l *leadership) rejectExpiredLocked(now statemachine.Time) {
 		if now >= pending.envelope.Deadline.Time {
 			l.rejectProposalLocked(pending, errcode.Errorf(errcode.Unavailable, "shard=%d could not replicate the request before its deadline", l.replica.handle.GetGroup()))
 		}
+		if pending.isFinished {
+			l.queuedBytes -= len(pending.command.Body)
+		}
 		return pending.isFinished
 	})
 }
@@ -191,28 +209,29 @@ func (l *leadership) buildEntry() []byte {
 	now := l.getTime()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.rejectExpiredLocked(now)
+	if l.rejectExpiredLocked(now); !l.isEntryDueLocked() {
+		return nil
+	}
 	commandCount, entryBytes := 0, maxShardHeaderBytes
 	for _, pending := range l.queue {
 		commandBytes := maxCommandOverheadBytes + len(pending.command.Body)
 		if commandCount > 0 && entryBytes+commandBytes > targetEntryBytes {
-			l.replica.handle.NotifyProposal()
 			break
 		}
 		commandCount, entryBytes = commandCount+1, entryBytes+commandBytes
 	}
-	if commandCount == 0 {
-		return nil
-	}
 	entry := appendShardHeader(make([]byte, 0, entryBytes), shardHeader{time: now, shardCount: int(l.replica.node.shardCount.Load())})
 	for _, pending := range l.queue[:commandCount] {
 		pending.isAppended = true
+		l.queuedBytes -= len(pending.command.Body)
 		entry = appendLoggedCommand(entry, loggedCommand{
 			id: pending.envelope.ID, bucket: getBucketNumber(pending.envelope.FirstAttemptTime),
 			service: pending.service, kind: pending.command.Kind, body: pending.command.Body,
 		})
 	}
 	l.queue = slices.Delete(l.queue, 0, commandCount)
+	l.unappliedEntryCount++
+	l.requestEntryLocked()
 	l.replica.node.metrics.entryCount.Inc()
 	return entry
 }
@@ -222,6 +241,8 @@ func (l *leadership) completeProposals(commands []appliedCommand) {
 	stamp := l.getStamp()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.unappliedEntryCount--
+	l.requestEntryLocked()
 	for _, applied := range commands {
 		if pending := l.proposals[applied.id]; pending != nil {
 			l.replica.node.metrics.proposalSeconds.Observe(time.Duration(stamp.Time - pending.arrivalTime).Seconds())

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/logproto"
 	"github.com/nerola/logvec/internal/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -71,16 +70,7 @@ func (l *leadership) submitRead(pending *read, needsBarrier bool) {
 		return
 	}
 	pending.arrivalTime, pending.hasBarrier = l.getTime(), true
-	l.replica.handle.ReadIndex(func(err error) {
-		switch {
-		case err == nil:
-			l.enqueueRead(pending)
-		case errcode.GetCode(err) == errcode.Overloaded:
-			l.finishRead(pending, nil, err)
-		default:
-			l.redirectRead(pending)
-		}
-	})
+	l.joinBarrier(pending)
 }
 
 func (l *leadership) enqueueRead(pending *read) {

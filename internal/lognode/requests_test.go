@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/lognode"
 	"github.com/nerola/logvec/internal/lognode/lognodetest"
 	"github.com/nerola/logvec/internal/logproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -44,6 +45,40 @@ func TestConcurrentCommandsReceiveTheirOwnResults(t *testing.T) {
 					t.Errorf("read returned %d bytes and error=%v", len(body), err)
 				}
 			}
+		})
+	}
+}
+
+func TestReadsThatShareBarriersSeeEveryAcknowledgedWrite(t *testing.T) {
+	for _, barrierInterval := range []time.Duration{0, 50 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := startCluster(t, lognodetest.Options{Configure: func(config *lognode.Config) { config.BarrierInterval = barrierInterval }})
+			cluster.Network.SetDelay(func(_, _ string) time.Duration { return 10 * time.Millisecond })
+			var acknowledgedCount atomic.Int64
+			var readers sync.WaitGroup
+			for index := range 3 {
+				// Each reader has its own cached route, which still names the old leader after the election.
+				client := cluster.NewClient(fmt.Sprintf("reader-%d", index))
+				readers.Go(func() {
+					for minimumCount := 0; minimumCount < 20; minimumCount = int(acknowledgedCount.Load()) {
+						body, err := client.Read(t.Context(), getAddress(dataShard, kindList), nil)
+						if valueCount := len(strings.Fields(string(body))); err != nil || valueCount < minimumCount {
+							t.Errorf("read value_count=%d after %d acknowledged writes: error=%v", valueCount, minimumCount, err)
+							return
+						}
+					}
+				})
+			}
+			for index := range 20 {
+				if index == 10 {
+					leader := cluster.FindLeader(dataShard)
+					cluster.separateFromPeers(leader)
+					cluster.Network.Block("client", cluster.GetAddress(leader))
+				}
+				cluster.appendValue("value")
+				acknowledgedCount.Add(1)
+			}
+			readers.Wait()
 		})
 	}
 }
