@@ -1,0 +1,172 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/nerola/logvec/internal/localcluster"
+	"github.com/nerola/logvec/internal/logclient"
+	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+const statusPollInterval = 250 * time.Millisecond
+
+// connectionFlags locates a cluster for a command that talks to its log nodes.
+type connectionFlags struct {
+	dataDirectory, credentialsDirectory string
+	seeds                               []string
+}
+
+func (c *connectionFlags) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.dataDirectory, "data-dir", defaultDataDirectory, "directory of a running 'logvec up'; ignored with --seeds")
+	flags.StringSliceVar(&c.seeds, "seeds", nil, "HOST:PORT of some log nodes of a multi-host cluster")
+	flags.StringVar(&c.credentialsDirectory, "credentials-dir", "", "directory written by 'logvec init'; needed with --seeds")
+}
+
+// connectToLog returns a client that the caller must close.
+func (c *connectionFlags) connectToLog(ctx context.Context) (*logclient.Client, error) {
+	if len(c.seeds) == 0 {
+		description, err := localcluster.ReadDescription(c.dataDirectory)
+		if err != nil {
+			return nil, fmt.Errorf("no cluster is running in --data-dir=%s, and --seeds is not set: %w", c.dataDirectory, err)
+		}
+		c.seeds, c.credentialsDirectory = description.Seeds, description.CredentialsDirectory
+	}
+	network, err := loadNetwork(c.credentialsDirectory)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, statemachine.RequestTimeout)
+	defer cancel()
+	return logclient.Connect(ctx, logclient.Config{Seeds: c.seeds, Network: network})
+}
+
+func newClusterCommand() *cobra.Command {
+	var connection connectionFlags
+	var timeout time.Duration
+	var isJSON bool
+	cluster := &cobra.Command{Use: "cluster", Short: "Show and change the membership of a running cluster"}
+	connection.addFlags(cluster.PersistentFlags())
+	cluster.PersistentFlags().DurationVar(&timeout, "timeout", time.Hour, "limit on waiting for replicas to move")
+	addSubcommand := func(use, summary string, run func(ctx context.Context, client *membership.Client, name string, output io.Writer) error) *cobra.Command {
+		command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(strings.Count(use, "NAME"))}
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			log, err := connection.connectToLog(ctx)
+			if err != nil {
+				return err
+			}
+			defer log.Close()
+			return run(ctx, membership.NewClient(log), strings.Join(arguments, ""), command.OutOrStdout())
+		}
+		cluster.AddCommand(command)
+		return command
+	}
+	addSubcommand("status", "List the nodes and the shards", func(ctx context.Context, client *membership.Client, _ string, output io.Writer) error {
+		status, err := client.GetStatus(ctx)
+		switch {
+		case err != nil:
+			return err
+		case isJSON:
+			return json.NewEncoder(output).Encode(status)
+		default:
+			return writeStatusTables(output, status)
+		}
+	}).Flags().BoolVar(&isJSON, "json", false, "print JSON, with each node's statistics")
+	addSubcommand("add NAME", "Wait until a new log node has its replicas, or return a drained one to service", addLogNode)
+	addSubcommand("drain NAME", "Move every replica off a log node, and wait until it can be stopped", drainLogNode)
+	addSubcommand("remove NAME", "Forget a drained or replaced log node", func(ctx context.Context, client *membership.Client, name string, _ io.Writer) error {
+		return client.RemoveNode(ctx, name)
+	})
+	return cluster
+}
+
+func addLogNode(ctx context.Context, client *membership.Client, name string, output io.Writer) error {
+	err := waitForNode(ctx, client, name, output, "registered; start it with 'logvec log --name "+name+" --seeds ...'",
+		func(node membership.NodeStatus, _ *membership.Status) bool { return node.IsLive })
+	if err == nil {
+		err = client.ResumeNode(ctx, name)
+	}
+	if err != nil {
+		return err
+	}
+	return waitForNode(ctx, client, name, output, "in service", func(node membership.NodeStatus, status *membership.Status) bool {
+		isMoving := func(shard membership.ShardStatus) bool {
+			return !slices.Equal(slices.Sorted(slices.Values(shard.Replicas)), slices.Sorted(slices.Values(shard.Target)))
+		}
+		return node.State == membership.StateActive && node.ReplicaCount > 0 && !slices.ContainsFunc(status.Shards, isMoving)
+	})
+}
+
+func drainLogNode(ctx context.Context, client *membership.Client, name string, output io.Writer) error {
+	if err := client.DrainNode(ctx, name); err != nil {
+		return err
+	}
+	return waitForNode(ctx, client, name, output, "drained", func(node membership.NodeStatus, _ *membership.Status) bool {
+		return node.State == membership.StateDrained
+	})
+}
+
+// waitForNode polls the status, and prints a line whenever the log node's progress changes.
+func waitForNode(
+	ctx context.Context, client *membership.Client, name string, output io.Writer,
+	goal string, isReached func(membership.NodeStatus, *membership.Status) bool,
+) error {
+	for printedLine := ""; ; {
+		line := fmt.Sprintf("waiting until %s is %s", name, goal)
+		status, err := client.GetStatus(ctx)
+		if err == nil {
+			index := slices.IndexFunc(status.Nodes, func(node membership.NodeStatus) bool { return node.Role == membership.RoleLog && node.Name == name })
+			if index >= 0 {
+				node := status.Nodes[index]
+				line = fmt.Sprintf("%s is %s, with %d replicas", name, node.State, node.ReplicaCount)
+				if isReached(node, status) {
+					_, err := fmt.Fprintln(output, line)
+					return err
+				}
+			}
+		}
+		if line != printedLine {
+			printedLine = line
+			_, _ = fmt.Fprintln(output, line) // Progress is optional.
+		}
+		select {
+		case <-ctx.Done():
+			return errors.Join(fmt.Errorf("wait until %s is %s: %w", name, goal, ctx.Err()), err)
+		case <-time.After(statusPollInterval):
+		}
+	}
+}
+
+func writeStatusTables(output io.Writer, status *membership.Status) error {
+	var rows strings.Builder
+	rows.WriteString("NODE\tROLE\tADDRESS\tZONE\tSTATE\tLIVE\tREPLICAS\tLEADERS\n")
+	for _, node := range status.Nodes {
+		fmt.Fprintf(&rows, "%s\t%s\t%s\t%s\t%s\t%t\t%d\t%d\n",
+			node.Name, node.Role, node.Address, node.Zone, node.State, node.IsLive, node.ReplicaCount, node.LeaderCount)
+	}
+	rows.WriteString("\nSHARD\tLEADER\tVOTERS\tLEARNERS\tTARGET\n")
+	for _, shard := range status.Shards {
+		label := fmt.Sprint(shard.Shard)
+		if shard.Shard == statemachine.SystemShard {
+			label = "system"
+		}
+		fmt.Fprintf(&rows, "%s\t%s\t%s\t%s\t%s\n",
+			label, shard.Leader, strings.Join(shard.Replicas, ","), strings.Join(shard.Learners, ","), strings.Join(shard.Target, ","))
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	_, err := io.WriteString(table, rows.String())
+	return errors.Join(err, table.Flush())
+}

@@ -1,0 +1,27 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nerola/logvec/internal/localcluster"
+	"github.com/nerola/logvec/internal/node"
+)
+
+func newCompactorCommand() *cobra.Command {
+	// The heap is mostly large buffers without pointers, so frequent collections are cheap.
+	const heapGrowthPercent = 50
+	var member memberFlags
+	var config node.CompactorConfig
+	command := newRoleCommand(localcluster.RoleCompactor, "Run a compactor, which moves records from the log to the object store", heapGrowthPercent,
+		func(ctx context.Context, p *roleProcess) (_ runningRole, err error) {
+			if config.Config, err = member.createClientConfig(p); err != nil {
+				return nil, err
+			}
+			return node.StartCompactor(ctx, config)
+		})
+	member.addFlags(command.Flags(), "")
+	addSizeFlag(command.Flags(), &config.DiskCacheBytes, "disk-cache-bytes", "disk for the inputs of merges (default 16GiB)")
+	return command
+}

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/nerola/logvec/internal/node"
+)
+
+func TestCommandLineOverridesEnvironmentAndBothArePassedOn(t *testing.T) {
+	t.Setenv("LOGVEC_FLUSH_AGE", "5s")
+	t.Setenv("LOGVEC_WAL_BYTES", "1073741824")
+	flags := newLogPolicyFlags(&node.LogConfig{})
+	if err := flags.Parse([]string{"--flush-age=50ms"}); err != nil {
+		t.Fatal(err)
+	}
+	if err := applyEnvironment(flags); err != nil {
+		t.Fatal(err)
+	}
+	if arguments, expected := formatChangedFlags(flags), []string{"--flush-age=50ms", "--wal-bytes=1GiB"}; !slices.Equal(arguments, expected) {
+		t.Fatalf("arguments = %v, expected %v", arguments, expected)
+	}
+	t.Setenv("LOGVEC_PURGE_AGE", "soon")
+	if err := applyEnvironment(flags); err == nil || !strings.Contains(err.Error(), "LOGVEC_PURGE_AGE") {
+		t.Fatalf("error = %v, expected the variable's name", err)
+	}
+}
+
+func TestUnauthenticatedModesNeedLoopback(t *testing.T) {
+	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
+		if _, err := listenForClients(address, true); err == nil || !strings.Contains(err.Error(), "not a loopback address") {
+			t.Errorf("listenForClients(%q) error = %v", address, err)
+		}
+	}
+	listener, err := listenForClients("127.0.0.1:0", true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+}
+
+func FuzzByteSize(f *testing.F) {
+	for _, text := range []string{"0", "1025", "2GiB", "-1", "9223372036854775807TiB", "GiB"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		var size, parsedAgain byteSize
+		if size.Set(text) == nil && (size < 0 || parsedAgain.Set(size.String()) != nil || parsedAgain != size) {
+			t.Fatalf("%q parses as %d, which formats as %q", text, size, size.String())
+		}
+	})
+}

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/nerola/logvec/internal/localcluster"
+	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/shard"
+)
+
+func newLogCommand() *cobra.Command {
+	// The heap is mostly collection tables with pointers, which are expensive to mark.
+	const heapGrowthPercent = 100
+	var member memberFlags
+	var config node.LogConfig
+	var founders []string
+	command := newRoleCommand(localcluster.RoleLog, "Run a log node", heapGrowthPercent, func(_ context.Context, p *roleProcess) (_ runningRole, err error) {
+		if len(founders) == 0 && len(member.seeds) == 0 {
+			return nil, errors.New("set --initial-cluster on a founding node, or --seeds on a node that joins later")
+		}
+		if config.InitialCluster.LogNodes, err = parseFounders(founders); err != nil {
+			return nil, err
+		}
+		if len(founders) > 0 {
+			index := slices.IndexFunc(config.InitialCluster.LogNodes, func(founder membership.Node) bool { return founder.Name == p.name })
+			if index < 0 {
+				return nil, fmt.Errorf("--initial-cluster does not list --name=%s; a node that joins later sets --seeds instead", p.name)
+			}
+			founder := config.InitialCluster.LogNodes[index]
+			member.advertisedAddress, member.zone = cmp.Or(member.advertisedAddress, founder.Address), cmp.Or(member.zone, founder.Zone)
+		}
+		if config.Config, err = member.createConfig(p); err != nil {
+			return nil, err
+		}
+		config.Policy.DeletionDelay = cmp.Or(config.Policy.DeletionDelay, shard.NoDelay)
+		return node.StartLog(config)
+	})
+	flags := command.Flags()
+	member.addFlags(flags, "127.0.0.1:7000")
+	flags.StringSliceVar(&founders, "initial-cluster", nil, "NAME=HOST:PORT[@ZONE] of every founding log node; equal on all of them, at every start")
+	addShardFlags(flags, &config.InitialCluster.ShardCount, &config.InitialCluster.ReplicationFactor)
+	flags.AddFlagSet(newLogPolicyFlags(&config))
+	return command
+}
+
+func addShardFlags(flags *pflag.FlagSet, shardCount, replicationFactor *int) {
+	flags.IntVar(shardCount, "shards", 0, "number of data shards, fixed at creation (default: by the number of log nodes)")
+	flags.IntVar(replicationFactor, "replication-factor", 0, "replicas per shard, fixed at creation: 1, 3 or 5 (default 3, or 1 with fewer than 3 log nodes)")
+}
+
+// newLogPolicyFlags returns the flags of `log` that `up` passes on.
+func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
+	flags, policy := pflag.NewFlagSet("log policy", pflag.ContinueOnError), &config.Policy
+	flags.SortFlags = false
+	flags.DurationVar(&policy.FlushAge, "flush-age", time.Minute, "longest time that a record waits for a flush")
+	flags.DurationVar(&policy.DeletionDelay, "deletion-delay", 10*time.Minute, "time for which an unreferenced object is kept")
+	flags.DurationVar(&policy.PurgeAge, "purge-age", 0, "time within which deleted records leave the object store (default 24h)")
+	flags.DurationVar(&policy.LeaseDuration, "job-lease", 0, "silence after which a compactor's job is revoked (default 5s)")
+	flags.IntVar(&policy.CompactionRate, "compaction-rate", 0, "records per second compacted for one collection, to reproduce a slow compactor (default unlimited)")
+	flags.IntVar(&policy.MaxBacklogRecords, "max-backlog-records", 0, "unindexed records of one collection at which writes get 429 (default 250000)")
+	addSizeFlag(flags, &policy.MaxBacklogBytes, "max-backlog-bytes", "the same limit in bytes (default 1GiB)")
+	addSizeFlag(flags, &policy.MaxTenantLogBytes, "max-tenant-log-bytes", "unflushed bytes of one tenant in one shard at which writes get 429 (default 2GiB)")
+	flags.IntVar(&policy.PartitionRows, "partition-rows", 0, "rows above which a collection's partitions split (default 2000000)")
+	addSizeFlag(flags, &policy.LargeBytes, "large-collection-bytes", "size from which a collection gets its own objects instead of a share of a pack (default 16MiB)")
+	addSizeFlag(flags, &config.WALBytes, "wal-bytes", "disk budget of a log node's write-ahead log; flushes come sooner as it fills (default 2GiB)")
+	flags.DurationVar(&config.ReplacementDelay, "replacement-delay", 0, "silence after which a log node's replicas move to other nodes (default 5m)")
+	return flags
+}
+
+func parseFounders(entries []string) ([]membership.Node, error) {
+	var founders []membership.Node
+	for _, entry := range entries {
+		name, location, _ := strings.Cut(entry, "=")
+		address, zone, _ := strings.Cut(location, "@")
+		if name == "" || !strings.Contains(address, ":") {
+			return nil, fmt.Errorf("--initial-cluster entry %q is not NAME=HOST:PORT or NAME=HOST:PORT@ZONE", entry)
+		}
+		founders = append(founders, membership.Node{Name: name, Address: address, Zone: zone})
+	}
+	return founders, nil
+}

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/nerola/logvec/internal/credentials"
+	"github.com/nerola/logvec/internal/localcluster"
+	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/process"
+)
+
+// defaultCachePercent of the memory leaves room for heap growth, requests and mapped segments.
+const defaultCachePercent = 40
+
+func newQueryCommand() *cobra.Command {
+	// The heap is mostly vectors without pointers, so frequent collections are cheap and save much memory.
+	const heapGrowthPercent = 40
+	var member memberFlags
+	var config node.QueryConfig
+	var httpAddress, certificatePath, keyPath string
+	command := newRoleCommand(localcluster.RoleQuery, "Run a query node, which serves the HTTP API", heapGrowthPercent,
+		func(ctx context.Context, p *roleProcess) (_ runningRole, err error) {
+			if config.Config, err = member.createClientConfig(p); err != nil {
+				return nil, err
+			}
+			if config.Gateway.AdminKey, err = credentials.LoadSecret(p.credentialsDirectory, credentials.AdminKey); err != nil {
+				return nil, err
+			}
+			if certificatePath != "" || keyPath != "" {
+				certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+				if err != nil {
+					return nil, fmt.Errorf("--tls-cert=%s --tls-key=%s: %w", certificatePath, keyPath, err)
+				}
+				config.Gateway.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+			}
+			if config.HTTPListener, err = listenForClients(httpAddress, config.Gateway.NoAuth || config.Gateway.AllowReset); err != nil {
+				return nil, err
+			}
+			config.Query.MemoryBytes = cmp.Or(config.Query.MemoryBytes, process.GetMemoryBytes()/100*defaultCachePercent)
+			return node.StartQuery(ctx, config)
+		})
+	flags := command.Flags()
+	flags.StringVar(&httpAddress, "http-listen", "127.0.0.1:8000", "HOST:PORT of the public HTTP API")
+	flags.StringVar(&certificatePath, "tls-cert", "", "PEM certificate chain that makes the public API use HTTPS")
+	flags.StringVar(&keyPath, "tls-key", "", "PEM private key of --tls-cert")
+	member.addFlags(flags, "127.0.0.1:7001")
+	flags.AddFlagSet(newQueryPolicyFlags(&config))
+	return command
+}
+
+// newQueryPolicyFlags returns the flags of `query` that `up` passes on.
+func newQueryPolicyFlags(config *node.QueryConfig) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("query policy", pflag.ContinueOnError)
+	flags.SortFlags = false
+	addSizeFlag(flags, &config.Query.MemoryBytes, "query-cache-bytes", "memory of a query node for collections (default 40% of the memory; under up, 25% shared by all)")
+	addSizeFlag(flags, &config.DiskCacheBytes, "disk-cache-bytes", "disk of a query node for segments (default 16GiB)")
+	flags.BoolVar(&config.Gateway.NoAuth, "no-auth", false, "accept requests without an API key; only on loopback")
+	flags.BoolVar(&config.Gateway.AllowReset, "allow-reset", false, "enable POST /reset, which deletes all data; only on loopback")
+	return flags
+}
+
+// listenForClients checks the resolved address before it binds it.
+func listenForClients(address string, needsLoopback bool) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("--http-listen: %w", err)
+	}
+	if needsLoopback && !process.IsLoopback(resolved) {
+		return nil, errors.New("--no-auth and --allow-reset are refused with --http-listen=" + address + ", which is not a loopback address")
+	}
+	listener, err := net.ListenTCP("tcp", resolved)
+	if err != nil {
+		return nil, fmt.Errorf("--http-listen: %w", err)
+	}
+	return listener, nil
+}

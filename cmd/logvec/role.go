@@ -1,0 +1,210 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/nerola/logvec/internal/credentials"
+	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/process"
+	"github.com/nerola/logvec/internal/rpc"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+const (
+	// shutdownTimeout lets a request in flight reach its own deadline.
+	shutdownTimeout = statemachine.RequestTimeout + 2*time.Second
+	defaultBucket   = "logvec"
+)
+
+// runningRole is what a role's process supervises.
+type runningRole interface {
+	IsReady() bool
+	WaitForFailure(ctx context.Context) error
+	Shutdown(ctx context.Context) error
+}
+
+// roleProcess holds the flags and the environment that the processes of all roles share.
+type roleProcess struct {
+	name, dataDirectory, credentialsDirectory, metricsAddress string
+	logLevel, logFormat                                       string
+
+	// These are set before the role starts.
+	logger   *slog.Logger
+	registry *prometheus.Registry
+}
+
+// newRoleCommand returns the command that runs start's role until a signal or a fatal error.
+// heapGrowthPercent is the growth of a large heap between two garbage collections.
+func newRoleCommand(role, summary string, heapGrowthPercent int, start func(context.Context, *roleProcess) (runningRole, error)) *cobra.Command {
+	var p roleProcess
+	command := &cobra.Command{Use: role, Short: summary, Args: cobra.NoArgs}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&p.name, "name", "", "unique and stable name of this node (default ROLE-HOSTNAME)")
+	flags.StringVar(&p.dataDirectory, "data-dir", "", "directory of this node's data (required)")
+	flags.StringVar(&p.credentialsDirectory, "credentials-dir", "", "directory written by 'logvec init'")
+	flags.StringVar(&p.metricsAddress, "metrics-listen", "", "HOST:PORT for /metrics, /readyz, /healthz and /debug/pprof (default none)")
+	flags.StringVar(&p.logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.StringVar(&p.logFormat, "log-format", "text", "text or json")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := errors.Join(rejectNegativeFlags(flags), p.prepareEnvironment(role)); err != nil {
+			return err
+		}
+		process.ConfigureRuntime(heapGrowthPercent)
+		return p.runRole(command.Context(), start)
+	}
+	return command
+}
+
+func (p *roleProcess) prepareEnvironment(role string) error {
+	if p.dataDirectory == "" {
+		return errors.New("--data-dir is required")
+	}
+	if p.name == "" {
+		hostname, err := os.Hostname()
+		if err != nil {
+			return fmt.Errorf("--name is required: %w", err)
+		}
+		p.name = role + "-" + hostname
+	}
+	var level slog.Level
+	if level.UnmarshalText([]byte(p.logLevel)) != nil {
+		return fmt.Errorf("--log-level=%s: expected debug, info, warn or error", p.logLevel)
+	}
+	var handler slog.Handler
+	switch options := (&slog.HandlerOptions{Level: level}); p.logFormat {
+	case "text":
+		handler = slog.NewTextHandler(os.Stderr, options)
+	case "json":
+		handler = slog.NewJSONHandler(os.Stderr, options)
+	default:
+		return fmt.Errorf("--log-format=%s: expected text or json", p.logFormat)
+	}
+	p.logger, p.registry = slog.New(handler).With("node", p.name), process.NewRegistry()
+	return nil
+}
+
+func (p *roleProcess) runRole(ctx context.Context, start func(context.Context, *roleProcess) (runningRole, error)) error {
+	// The diagnostics port answers liveness probes during a long recovery.
+	var started atomic.Pointer[runningRole]
+	if p.metricsAddress != "" {
+		listener, err := net.Listen("tcp", p.metricsAddress)
+		if err != nil {
+			return fmt.Errorf("--metrics-listen: %w", err)
+		}
+		// Without an admin key, every path that needs one is refused.
+		adminKey, _ := credentials.LoadSecret(p.credentialsDirectory, credentials.AdminKey)
+		server := process.NewDiagnosticsServer(listener.Addr(), p.registry, adminKey, func() bool {
+			role := started.Load()
+			return role != nil && (*role).IsReady()
+		})
+		defer server.Close()
+		go func() { _ = server.Serve(listener) }()
+	}
+	p.logger.Info("node is starting", "pid", os.Getpid())
+	role, err := start(ctx, p)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	started.Store(&role)
+	p.logger.Info("node has started")
+	if err := role.WaitForFailure(ctx); err != nil {
+		// After a failed write, nothing more may be written: recovery starts from what is on disk.
+		return fmt.Errorf("node %s failed: %w", p.name, err)
+	}
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	err = role.Shutdown(shutdownContext)
+	p.logger.Info("node has stopped")
+	return err
+}
+
+func (p *roleProcess) loadObjectStoreKeys() (accessKey, secretKey string, err error) {
+	if accessKey, err = credentials.LoadSecret(p.credentialsDirectory, credentials.S3AccessKey); err == nil {
+		secretKey, err = credentials.LoadSecret(p.credentialsDirectory, credentials.S3SecretKey)
+	}
+	return accessKey, secretKey, err
+}
+
+// memberFlags configures a node that is a member of the cluster.
+type memberFlags struct {
+	zone, listenAddress, advertisedAddress string
+	seeds                                  []string
+	store                                  objectstore.S3Config
+}
+
+// addFlags omits the RPC address if defaultAddress is empty.
+func (m *memberFlags) addFlags(flags *pflag.FlagSet, defaultAddress string) {
+	if defaultAddress != "" {
+		flags.StringVar(&m.listenAddress, "listen", defaultAddress, "HOST:PORT for other nodes, with mutual TLS")
+		flags.StringVar(&m.advertisedAddress, "advertise", "", "HOST:PORT at which other nodes reach this one (default --listen)")
+	}
+	flags.StringVar(&m.zone, "zone", "", "failure domain of this node")
+	flags.StringSliceVar(&m.seeds, "seeds", nil, "HOST:PORT of some log nodes")
+	flags.StringSliceVar(&m.store.Endpoints, "s3-endpoints", nil, "URLs of the object store (required); keys are striped over several, so the list is fixed")
+	flags.StringVar(&m.store.Bucket, "s3-bucket", defaultBucket, "existing bucket")
+	flags.StringVar(&m.store.Region, "s3-region", objectstore.DefaultRegion, "region of the bucket")
+	flags.StringVar(&m.store.Prefix, "s3-prefix", "", "prefix of every key, so that clusters can share a bucket")
+}
+
+func (m *memberFlags) createConfig(p *roleProcess) (config node.Config, err error) {
+	config = node.Config{
+		Name: p.name, Zone: m.zone, Address: cmp.Or(m.advertisedAddress, m.listenAddress), ListenAddress: m.listenAddress,
+		Seeds: m.seeds, Directory: p.dataDirectory, Logger: p.logger, Registerer: p.registry,
+	}
+	if config.Address != "" {
+		host, _, err := net.SplitHostPort(config.Address)
+		if err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+			return config, fmt.Errorf("other nodes cannot reach address %q: set --advertise to HOST:PORT", config.Address)
+		}
+	}
+	if len(m.store.Endpoints) == 0 {
+		return config, errors.New("--s3-endpoints is required")
+	}
+	if config.Network, err = loadNetwork(p.credentialsDirectory); err != nil {
+		return config, err
+	}
+	if m.store.AccessKey, m.store.SecretKey, err = p.loadObjectStoreKeys(); err != nil {
+		return config, err
+	}
+	store, err := objectstore.NewS3(m.store)
+	if err == nil {
+		config.Store = objectstore.WithMetrics(store, p.registry)
+	}
+	return config, err
+}
+
+// createClientConfig is createConfig for a role that finds the log through seeds.
+func (m *memberFlags) createClientConfig(p *roleProcess) (node.Config, error) {
+	if len(m.seeds) == 0 {
+		return node.Config{}, errors.New("--seeds is required")
+	}
+	return m.createConfig(p)
+}
+
+func loadNetwork(credentialsDirectory string) (rpc.Network, error) {
+	if credentialsDirectory == "" {
+		return nil, errors.New("--credentials-dir is required; 'logvec init' creates it")
+	}
+	config, err := credentials.LoadNodeTLS(credentialsDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return rpc.NewTLSNetwork(config), nil
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nerola/logvec/internal/localcluster"
+	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/objectstore/server"
+)
+
+const defaultDataDirectory = "logvec-data"
+
+func newUpCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "up",
+		Short: "Run a whole cluster on this machine",
+		Long: "Starts every node as a child process on loopback, restarts a node that exits, and stops them all on\n" +
+			"SIGINT or SIGTERM. It reopens an existing --data-dir, and describes the running cluster in its cluster.json.",
+		Args: cobra.NoArgs,
+	}
+	var options localcluster.Options
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&options.DataDirectory, "data-dir", defaultDataDirectory, "directory of all data, logs and credentials")
+	flags.IntVar(&options.Port, "port", 8000, "first of 100 ports; query nodes listen on it and the following ones (0 selects a free range)")
+	flags.IntVar(&options.LogNodeCount, "log-nodes", 0, "number of log nodes; it can grow later (default 3)")
+	flags.IntVar(&options.QueryNodeCount, "query-nodes", localcluster.DefaultQueryNodeCount, "number of query nodes")
+	flags.IntVar(&options.CompactorCount, "compactors", localcluster.DefaultCompactorCount, "number of compactors")
+	flags.IntVar(&options.ObjectStoreCount, "object-stores", 0, "number of object-store processes to stripe over, fixed at creation (default 1)")
+	flags.StringVar(&options.ObjectLatency, "object-latency", localcluster.DefaultObjectLatency, "latency of the object store: s3, express or none")
+	flags.IntVar(&options.ZoneCount, "zones", 0, "number of zones that the log nodes alternate between, fixed at creation (default one per node)")
+	addShardFlags(flags, &options.ShardCount, &options.ReplicationFactor)
+	flags.BoolVar(&options.NoRestart, "no-restart", false, "leave a node that exits stopped")
+	logFlags, queryFlags := newLogPolicyFlags(&node.LogConfig{}), newQueryPolicyFlags(&node.QueryConfig{})
+	flags.AddFlagSet(queryFlags)
+	flags.AddFlagSet(logFlags)
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		_, latencyErr := server.ParseLatencyProfile(options.ObjectLatency)
+		if err := errors.Join(latencyErr, rejectNegativeFlags(flags)); err != nil {
+			return err
+		}
+		if options.QueryNodeCount == 0 || flags.Changed("log-nodes") && options.LogNodeCount == 0 {
+			return errors.New("--log-nodes and --query-nodes must be at least 1")
+		}
+		options.NoCompactors = options.CompactorCount == 0
+		options.LogArguments, options.QueryArguments = formatChangedFlags(logFlags), formatChangedFlags(queryFlags)
+		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		cluster, err := localcluster.Start(command.Context(), options)
+		if err != nil {
+			if command.Context().Err() != nil {
+				return nil
+			}
+			return err
+		}
+		_, _ = fmt.Fprint(command.OutOrStdout(), formatGreeting(cluster.GetDescription())) // A closed output does not stop the cluster.
+		<-command.Context().Done()
+		return cluster.Close()
+	}
+	return command
+}
+
+// formatGreeting ends with a Python program. It reads the admin key from a file, to keep it out of logs.
+func formatGreeting(description localcluster.Description) string {
+	dataDirectory := filepath.Dir(description.CredentialsDirectory)
+	endpoint, _ := url.Parse(description.Endpoints[0]) // localcluster formatted it.
+	return fmt.Sprintf(`logvec is ready at %s with %d nodes. Ctrl-C stops it.
+Data and logs are in %s.
+After "pip install chromadb", paste this into Python:
+
+import json, chromadb
+key = json.load(open(%q))["admin_key"]
+client = chromadb.HttpClient(host=%q, port=%s, headers={"x-chroma-token": key})
+memories = client.get_or_create_collection("memories", embedding_function=None)
+memories.upsert(ids=["tea", "bike"], embeddings=[[1.0, 0.0], [0.0, 1.0]], documents=["likes tea", "cycles to work"])
+print(memories.query(query_embeddings=[[0.9, 0.1]], n_results=1)["documents"])
+
+`, strings.Join(description.Endpoints, " and "), len(description.Nodes), dataDirectory,
+		filepath.Join(dataDirectory, localcluster.DescriptionFile), endpoint.Hostname(), endpoint.Port())
+}

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerola/logvec/internal/catalog"
+	"github.com/nerola/logvec/internal/lognode"
+	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/tenant"
+)
+
+// LogConfig configures a log node. Zero fields get the defaults of lognode.Config and shard.Config.
+type LogConfig struct {
+	Config
+	FS vfs.FS
+	// InitialCluster is equal on every founding node, at every start. A node that joins later sets Seeds instead.
+	InitialCluster                       membership.InitialCluster
+	WALBytes                             int64
+	CheckpointInterval, ReplacementDelay time.Duration
+	Policy                               shard.Config
+}
+
+// StartLog recovers a log node and starts serving. It does not wait for a quorum.
+func StartLog(config LogConfig) (*Node, error) {
+	config.applyDefaults()
+	config.Policy.Registerer = config.Registerer
+	logNode, err := lognode.Start(lognode.Config{
+		Name: config.Name, Zone: config.Zone, Address: config.Address, ListenAddress: config.ListenAddress,
+		InitialCluster: config.InitialCluster, Seeds: config.Seeds,
+		Directory: config.Directory, FS: config.FS, Network: config.Network, ObjectStore: config.Store,
+		Services: []statemachine.Service{shard.NewService(config.Policy), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData)},
+		WALBytes: config.WALBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
+		Logger: config.Logger, Registerer: config.Registerer,
+	})
+	if err != nil {
+		return nil, err
+	}
+	node := &Node{isReady: logNode.IsReady, failed: logNode.Failed(), getFailure: logNode.Err}
+	node.addStop(logNode.Shutdown)
+	return node, nil
+}

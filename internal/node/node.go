@@ -1,0 +1,168 @@
+// Package node assembles the log, query and compactor roles from their parts.
+//
+// Every dependency is injected, so the same code runs as a process and, with in-memory disks, network
+// and object store, inside a testing/synctest bubble. Parts stop in the reverse order of their start.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/logclient"
+	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/rpc"
+)
+
+// leaveTimeout bounds deregistration. Without it the node is removed after a few seconds of silence.
+const leaveTimeout = time.Second
+
+// Config is what every role needs.
+type Config struct {
+	// Name is stable and unique in the cluster.
+	Name, Zone string
+	// Address is the advertised RPC address, and the default of ListenAddress. A compactor has neither.
+	Address, ListenAddress string
+	// Seeds holds the RPC addresses of some log nodes.
+	Seeds []string
+	// Directory holds a log node's WAL and checkpoints, or another role's disk cache. A query node or a
+	// compactor without one caches in memory only.
+	Directory string
+
+	Network rpc.Network
+	Store   objectstore.Store
+	// Logger and Registerer may be nil.
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+func (c *Config) applyDefaults() {
+	c.ListenAddress = cmp.Or(c.ListenAddress, c.Address)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+}
+
+// Node is a running role.
+type Node struct {
+	isReady    func() bool
+	isStopping atomic.Bool
+	// failed and getFailure are nil for a role without fatal errors.
+	failed     <-chan struct{}
+	getFailure func() error
+
+	stopFunctions []func(context.Context) error
+	stopOnce      sync.Once
+	stopErr       error
+}
+
+// IsReady reports whether the node has joined the cluster and serves its role.
+func (n *Node) IsReady() bool { return !n.isStopping.Load() && n.isReady() }
+
+// WaitForFailure returns the fatal error after which the node must be restarted, or nil when ctx ends.
+func (n *Node) WaitForFailure(ctx context.Context) error {
+	select {
+	case <-n.failed:
+		return n.getFailure()
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// Shutdown stops the node and all its goroutines. Until ctx ends, it finishes requests in flight, hands
+// over leaderships and leaves the cluster. Later calls return the first result.
+func (n *Node) Shutdown(ctx context.Context) error {
+	n.stopOnce.Do(func() {
+		n.isStopping.Store(true)
+		for _, stop := range slices.Backward(n.stopFunctions) {
+			if err := stop(ctx); !errors.Is(err, context.Canceled) {
+				n.stopErr = errors.Join(n.stopErr, err)
+			}
+		}
+	})
+	return n.stopErr
+}
+
+// Close is Shutdown without any graceful step.
+func (n *Node) Close() error {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return n.Shutdown(ctx)
+}
+
+func (n *Node) addStop(stop func(context.Context) error) {
+	n.stopFunctions = append(n.stopFunctions, stop)
+}
+
+func (n *Node) addClose(closePart func()) {
+	n.addStop(func(context.Context) error {
+		closePart()
+		return nil
+	})
+}
+
+// abortStart stops the parts that have started, and returns err.
+func (n *Node) abortStart(err error) (*Node, error) { return nil, errors.Join(err, n.Close()) }
+
+// openClients opens the disk cache and connects to the log. It waits until a seed answers or ctx ends.
+func (n *Node) openClients(ctx context.Context, config *Config, diskCacheBytes int64) (*logclient.Client, *blobcache.Cache, error) {
+	cache, err := blobcache.Open(blobcache.Config{
+		Directory: config.Directory, CapacityBytes: diskCacheBytes, Store: config.Store, Logger: config.Logger, Registerer: config.Registerer,
+	})
+	if err != nil {
+		return nil, nil, fmt.Errorf("open the disk cache in directory=%s: %w", config.Directory, err)
+	}
+	n.addStop(func(context.Context) error { return cache.Close() })
+	client, err := logclient.Connect(ctx, logclient.Config{
+		Seeds: config.Seeds, Network: config.Network, Logger: config.Logger, Registerer: config.Registerer,
+	})
+	if err != nil {
+		return nil, nil, fmt.Errorf("connect to seeds=%v: %w", config.Seeds, err)
+	}
+	n.addClose(client.Close)
+	return client, cache, nil
+}
+
+// joinCluster registers the node in the background. The returned flag is set once that has succeeded.
+func (n *Node) joinCluster(
+	config *Config, role membership.Role, client *logclient.Client, getStatistics func() map[string]float64,
+) (*membership.Member, *atomic.Bool) {
+	member := membership.StartMember(membership.MemberConfig{
+		Node:   membership.Node{Name: config.Name, Role: role, Address: config.Address, Zone: config.Zone},
+		Client: client, GetStatistics: getStatistics, Logger: config.Logger,
+	})
+	var hasJoined atomic.Bool
+	var waiter sync.WaitGroup
+	ctx, cancel := context.WithCancel(context.Background())
+	waiter.Go(func() { hasJoined.Store(member.WaitUntilJoined(ctx) == nil) })
+	n.addClose(func() {
+		cancel()
+		waiter.Wait()
+		// Closing the client interrupts a heartbeat that waits for a quorum.
+		client.Close()
+		member.Close()
+	})
+	return member, &hasJoined
+}
+
+// addLeave deregisters the node at this point of a graceful shutdown.
+func (n *Node) addLeave(member *membership.Member, logger *slog.Logger) {
+	n.addStop(func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
+		defer cancel()
+		if ctx.Err() == nil {
+			if err := member.Leave(ctx); err != nil {
+				logger.Warn("deregistration failed; the cluster removes this node after its heartbeats stop", "error", err)
+			}
+		}
+		return nil
+	})
+}

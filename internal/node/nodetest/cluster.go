@@ -1,0 +1,239 @@
+// Package nodetest runs a whole cluster in one process, on in-memory disks, network and object store. It
+// works inside and outside a testing/synctest bubble.
+package nodetest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerola/logvec/internal/gateway"
+	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/rpc/rpctest"
+)
+
+const (
+	// AdminKey is the admin key of every test cluster.
+	AdminKey = "test-admin-key"
+
+	rpcPort, httpPort = ":7000", ":80"
+	walBytes          = 16 << 20
+	waitTimeout       = time.Minute
+	pollInterval      = 10 * time.Millisecond
+)
+
+// Options configures a Cluster.
+type Options struct {
+	// The defaults are 3 log nodes, 2 query nodes, 1 compactor and 2 data shards.
+	LogNodeCount, QueryNodeCount, CompactorCount, ShardCount int
+	// Each Configure function that is not nil edits a node's configuration before every start.
+	ConfigureLog       func(*node.LogConfig)
+	ConfigureQuery     func(*node.QueryConfig)
+	ConfigureCompactor func(*node.CompactorConfig)
+	Logger             *slog.Logger
+}
+
+// Cluster is a set of nodes named log-0, query-0, compactor-0 and so on. A name is also the node's host
+// in Network. Methods fail the test on an error, and may run concurrently for different nodes.
+type Cluster struct {
+	Network *rpctest.Network
+	Store   *objectstore.Memory
+	// HTTPClient reaches Endpoints from the host "client".
+	HTTPClient *http.Client
+	// Endpoints holds the base URL of each query node.
+	Endpoints []string
+	// Names lists the nodes, log nodes first.
+	Names []string
+
+	t       testing.TB
+	options Options
+	initial membership.InitialCluster
+	hosts   map[string]*host
+}
+
+// host is a machine, which outlives the nodes that run on it.
+type host struct {
+	role    membership.Role
+	running atomic.Pointer[node.Node]
+	disk    *vfs.MemFS
+	store   *revocableStore
+}
+
+// revocableStore refuses the changes of a crashed node.
+type revocableStore struct {
+	objectstore.Store
+	isRevoked atomic.Bool
+}
+
+func (s *revocableStore) PutObject(ctx context.Context, key string, data []byte) error {
+	if s.isRevoked.Load() {
+		return fmt.Errorf("put key=%q: the node has crashed", key)
+	}
+	return s.Store.PutObject(ctx, key, data)
+}
+
+// Start returns when every node is ready. The cluster stops when the test ends.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	c := &Cluster{Network: rpctest.NewNetwork(), Store: objectstore.NewMemory(), t: t, options: options, hosts: map[string]*host{}}
+	c.HTTPClient = &http.Client{Transport: &http.Transport{
+		MaxIdleConnsPerHost: 64,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return c.Network.GetHost("client").Dial(ctx, address)
+		},
+	}}
+	c.initial.ShardCount = cmp.Or(options.ShardCount, 2)
+	for index := range cmp.Or(options.LogNodeCount, 3) {
+		name := c.addHost(membership.RoleLog, index)
+		c.initial.LogNodes = append(c.initial.LogNodes, membership.Node{Name: name, Address: name + rpcPort, Zone: name})
+	}
+	for index := range cmp.Or(options.QueryNodeCount, 2) {
+		c.Endpoints = append(c.Endpoints, "http://"+c.addHost(membership.RoleQuery, index))
+	}
+	for index := range cmp.Or(options.CompactorCount, 1) {
+		c.addHost(membership.RoleCompactor, index)
+	}
+	t.Cleanup(func() {
+		c.HTTPClient.CloseIdleConnections()
+		var stops sync.WaitGroup
+		for _, name := range c.Names {
+			stops.Go(func() { c.stopNode(name, (*node.Node).Close) })
+		}
+		stops.Wait()
+	})
+	for _, name := range c.Names {
+		c.StartNode(name)
+	}
+	c.WaitUntilReady()
+	return c
+}
+
+func (c *Cluster) addHost(role membership.Role, index int) string {
+	name := fmt.Sprintf("%s-%d", role, index)
+	c.Names, c.hosts[name] = append(c.Names, name), &host{role: role, disk: vfs.NewCrashableMem()}
+	return name
+}
+
+// GetSeeds returns the RPC addresses of the log nodes.
+func (c *Cluster) GetSeeds() (seeds []string) {
+	for _, founder := range c.initial.LogNodes {
+		seeds = append(seeds, founder.Address)
+	}
+	return seeds
+}
+
+// StartNode starts a stopped node: a log node on its disk, any other with empty caches. It does not wait
+// until the node is ready, but a query node or compactor waits until it reaches a log node.
+func (c *Cluster) StartNode(name string) {
+	c.t.Helper()
+	machine := c.hosts[name]
+	machine.store = &revocableStore{Store: c.Store}
+	started, err := c.startRole(machine, node.Config{
+		Name: name, Zone: name, Address: name + rpcPort, Seeds: c.GetSeeds(),
+		Network: c.Network.GetHost(name), Store: machine.store, Logger: c.options.Logger.With("node", name),
+	})
+	if err != nil {
+		c.t.Fatalf("start node=%s: %v", name, err)
+	}
+	machine.running.Store(started)
+}
+
+func (c *Cluster) startRole(machine *host, common node.Config) (*node.Node, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
+	defer cancel()
+	switch machine.role {
+	case membership.RoleLog:
+		common.Directory = "data"
+		return node.StartLog(applyEdit(node.LogConfig{Config: common, FS: machine.disk, InitialCluster: c.initial, WALBytes: walBytes}, c.options.ConfigureLog))
+	case membership.RoleQuery:
+		listener, err := common.Network.Listen(common.Name + httpPort)
+		if err != nil {
+			return nil, err
+		}
+		config := node.QueryConfig{Config: common, HTTPListener: listener, Gateway: gateway.Config{AdminKey: AdminKey}}
+		return node.StartQuery(ctx, applyEdit(config, c.options.ConfigureQuery))
+	default:
+		common.Address = ""
+		return node.StartCompactor(ctx, applyEdit(node.CompactorConfig{Config: common}, c.options.ConfigureCompactor))
+	}
+}
+
+func applyEdit[Config any](config Config, edit func(*Config)) Config {
+	if edit != nil {
+		edit(&config)
+	}
+	return config
+}
+
+func (c *Cluster) stopNode(name string, stop func(*node.Node) error) {
+	if running := c.hosts[name].running.Swap(nil); running != nil {
+		if err := stop(running); err != nil {
+			c.t.Errorf("stop node=%s: %v", name, err)
+		}
+	}
+}
+
+// IsRunning reports whether a node has been started and not stopped.
+func (c *Cluster) IsRunning(name string) bool { return c.hosts[name].running.Load() != nil }
+
+// ShutDownNode stops a node gracefully.
+func (c *Cluster) ShutDownNode(name string) {
+	c.stopNode(name, func(running *node.Node) error { return running.Shutdown(context.Background()) })
+}
+
+// CrashNode stops a node as a power loss does: its connections break, and its unsynced writes are lost.
+// It also ends the node's isolation from the network.
+func (c *Cluster) CrashNode(name string) {
+	// The node is isolated before the disk image is taken, so it neither acknowledges nor publishes anything that the image lacks.
+	machine := c.hosts[name]
+	machine.store.isRevoked.Store(true)
+	c.Network.Isolate(name)
+	c.Network.ResetConnections(name)
+	image := machine.disk.CrashClone(vfs.CrashCloneCfg{})
+	c.stopNode(name, (*node.Node).Close)
+	machine.disk = image
+	c.Network.ResetConnections(name)
+	c.Network.Reconnect(name)
+}
+
+// EraseDisk gives a stopped log node an empty disk.
+func (c *Cluster) EraseDisk(name string) { c.hosts[name].disk = vfs.NewCrashableMem() }
+
+// WaitUntilReady waits until every running node is ready.
+func (c *Cluster) WaitUntilReady() {
+	c.t.Helper()
+	WaitUntil(c.t, "every running node is ready", func() bool {
+		return !slices.ContainsFunc(c.Names, func(name string) bool {
+			running := c.hosts[name].running.Load()
+			return running != nil && !running.IsReady()
+		})
+	})
+}
+
+// GetAPI returns a client of one query node, with the admin key.
+func (c *Cluster) GetAPI(queryNodeIndex int) API {
+	return API{HTTPClient: c.HTTPClient, Endpoint: c.Endpoints[queryNodeIndex], Key: AdminKey}
+}
+
+// WaitUntil polls isSatisfied, and fails the test if it is still false after a minute.
+func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !isSatisfied(); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout=%s passed while waiting until %s", waitTimeout, description)
+		}
+	}
+}

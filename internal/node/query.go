@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+
+	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/catalog"
+	"github.com/nerola/logvec/internal/gateway"
+	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/query"
+	"github.com/nerola/logvec/internal/rpc"
+	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/tenant"
+)
+
+// QueryConfig configures a query node: the query service and the HTTP gateway.
+type QueryConfig struct {
+	Config
+	// HTTPListener is the public port. The node closes it, also if it fails to start.
+	HTTPListener   net.Listener
+	DiskCacheBytes int64
+	// Query and Gateway hold the optional settings. StartQuery sets their dependencies.
+	Query   query.Config
+	Gateway gateway.Config
+}
+
+// StartQuery starts serving. It waits until a seed answers; ctx bounds only that wait.
+func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
+	config.applyDefaults()
+	node := &Node{}
+	node.addClose(func() { _ = config.HTTPListener.Close() }) // The gateway has usually closed it already.
+	client, cache, err := node.openClients(ctx, &config.Config, config.DiskCacheBytes)
+	if err != nil {
+		return node.abortStart(err)
+	}
+	listener, err := config.Network.Listen(config.ListenAddress)
+	if err != nil {
+		return node.abortStart(fmt.Errorf("listen on address=%s: %w", config.ListenAddress, err))
+	}
+
+	// The service needs the member's node list, and the member's heartbeats report the service's status.
+	var startedService atomic.Pointer[query.Service]
+	member, hasJoined := node.joinCluster(&config.Config, membership.RoleQuery, client, func() map[string]float64 {
+		return collectQueryStatistics(startedService.Load(), cache)
+	})
+	shards, server, peers := shard.NewClient(client), rpc.NewServer(), rpc.NewClient(config.Network, rpc.ClientOptions{})
+	node.addClose(peers.Close)
+	settings := config.Query
+	settings.Address, settings.Nodes, settings.Server, settings.Peers = config.Address, &addressLister{member: member}, server, peers
+	settings.Shards, settings.Blobs, settings.Logger, settings.Registerer = shards, cache, config.Logger, config.Registerer
+	service := query.NewService(settings)
+	startedService.Store(service)
+	node.addClose(service.Close)
+	server.Serve(listener)
+	node.addClose(server.Close)
+
+	tenants := tenant.NewClient(tenant.Config{
+		Client: client, Logger: config.Logger,
+		GetStoredBytes: func(ctx context.Context, name string) (int64, error) {
+			usage, err := shards.GetTenantUsage(ctx, name)
+			return int64(usage.StoredBytes), err
+		},
+	})
+	node.addClose(tenants.Close)
+	node.isReady = func() bool { return hasJoined.Load() && tenants.IsLoaded() }
+
+	api := config.Gateway
+	api.Tenants, api.Catalog, api.Shards, api.Queries = tenants, catalog.NewClient(client), shards, service
+	api.IsReady, api.Logger, api.Registerer = node.IsReady, config.Logger, config.Registerer
+	if err := node.serveGateway(api, config.HTTPListener); err != nil {
+		return node.abortStart(err)
+	}
+	// Leaving comes first in a shutdown, so that peers stop routing here while the gateway drains.
+	node.addLeave(member, config.Logger)
+	return node, nil
+}
+
+func (n *Node) serveGateway(config gateway.Config, listener net.Listener) error {
+	server, err := gateway.New(config)
+	if err != nil {
+		return err
+	}
+	stopped := make(chan struct{})
+	var serveErr error
+	go func() {
+		defer close(stopped)
+		serveErr = server.Serve(listener)
+	}()
+	n.failed, n.getFailure = stopped, func() error { return serveErr }
+	n.addStop(func(ctx context.Context) error {
+		err := server.Shutdown(ctx)
+		_ = listener.Close() // Ends a Serve that began only after Shutdown.
+		<-stopped
+		return err
+	})
+	return nil
+}
+
+func collectQueryStatistics(service *query.Service, cache *blobcache.Cache) map[string]float64 {
+	if service == nil {
+		return nil
+	}
+	status := service.GetStatus()
+	diskBytes, diskCapacityBytes := cache.GetUsage()
+	return map[string]float64{
+		"view_count": float64(status.ViewCount), "memory_bytes": float64(status.MemoryBytes), "memory_budget_bytes": float64(status.MemoryBudgetBytes),
+		"disk_cache_bytes": float64(diskBytes), "disk_cache_capacity_bytes": float64(diskCapacityBytes),
+		"warm_read_count": float64(status.WarmCount), "disk_read_count": float64(status.DiskCount), "cold_read_count": float64(status.ColdCount),
+		"recall": status.Recall, "recall_sample_count": float64(status.RecallSampleCount),
+	}
+}
+
+// addressLister is the query.NodeLister of a member. It converts each version of the node list once.
+type addressLister struct {
+	member *membership.Member
+	latest atomic.Pointer[addressList]
+}
+
+type addressList struct {
+	source    *membership.QueryNodes
+	addresses []string
+}
+
+// GetQueryAddresses implements query.NodeLister.
+func (l *addressLister) GetQueryAddresses() []string {
+	source, list := l.member.GetQueryNodes(), l.latest.Load()
+	if list == nil || list.source != source {
+		list = &addressList{source: source}
+		for _, node := range source.Nodes {
+			list.addresses = append(list.addresses, node.Address)
+		}
+		l.latest.Store(list)
+	}
+	return list.addresses
+}
