@@ -50,7 +50,7 @@ type Config struct {
 	IsReady func() bool
 
 	RequestTimeout time.Duration
-	// MaxInFlightBytes bounds the memory of requests in progress. One tenant may use half of it.
+	// MaxInFlightBytes bounds the memory of requests in progress. One tenant may use at most half of it.
 	MaxInFlightBytes int64
 	// MaxConnections bounds open connections. Further ones wait in the listener's backlog.
 	MaxConnections int

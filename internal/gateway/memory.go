@@ -18,12 +18,13 @@ const (
 	memoryPollInterval = 10 * time.Millisecond
 )
 
-// memoryBudget bounds the bytes that requests in progress hold, in total and per tenant.
+// memoryBudget bounds the bytes that requests in progress hold. A tenant may hold no more than remains
+// free, so one tenant gets half of the limit, two get a third each, and some is always left for the next.
 type memoryBudget struct {
-	limitBytes, tenantLimitBytes int64
-	seed                         maphash.Seed
-	usedBytes                    atomic.Int64
-	tenantUsedBytes              [tenantBucketCount]atomic.Int64
+	limitBytes      int64
+	seed            maphash.Seed
+	usedBytes       atomic.Int64
+	tenantUsedBytes [tenantBucketCount]atomic.Int64
 }
 
 // reservation is one request's part of a memoryBudget.
@@ -33,21 +34,21 @@ type reservation struct {
 }
 
 func (b *memoryBudget) initialize(limitBytes int64) {
-	b.limitBytes, b.tenantLimitBytes, b.seed = limitBytes, limitBytes/2, maphash.MakeSeed()
+	b.limitBytes, b.seed = limitBytes, maphash.MakeSeed()
 }
 
 func (b *memoryBudget) getTenantCounter(tenantName string) *atomic.Int64 {
 	return &b.tenantUsedBytes[maphash.String(b.seed, tenantName)%tenantBucketCount]
 }
 
-// reserveBytes adds sizeBytes to held, or returns Overloaded. A reservation is capped at the tenant
-// limit, so that every valid request can run when it is its tenant's only one.
+// reserveBytes adds sizeBytes to held, or returns Overloaded. A reservation is capped at a quarter of
+// the limit, so that the largest valid request can run on a node that is half full.
 func (b *memoryBudget) reserveBytes(ctx context.Context, held *reservation, tenantName string, sizeBytes int) error {
 	held.tenantCounter = b.getTenantCounter(tenantName)
-	addedBytes := min(int64(sizeBytes), b.tenantLimitBytes-held.sizeBytes)
+	addedBytes := min(int64(sizeBytes), b.limitBytes/4-held.sizeBytes)
 	for addedBytes > 0 {
 		tenantUsedBytes, usedBytes := held.tenantCounter.Add(addedBytes), b.usedBytes.Add(addedBytes)
-		if tenantUsedBytes <= b.tenantLimitBytes && usedBytes <= b.limitBytes {
+		if tenantUsedBytes <= b.limitBytes-usedBytes {
 			held.sizeBytes += addedBytes
 			break
 		}
@@ -55,8 +56,8 @@ func (b *memoryBudget) reserveBytes(ctx context.Context, held *reservation, tena
 		b.usedBytes.Add(-addedBytes)
 		if held.sizeBytes > 0 || sizeBytes <= requestExpansionFactor*largeBodyBytes || ctx.Err() != nil {
 			return errcode.Errorf(errcode.Overloaded,
-				"too many bytes in flight: the tenant needs %d of at most %d, and the node %d of at most %d",
-				tenantUsedBytes, b.tenantLimitBytes, usedBytes, b.limitBytes)
+				"too many bytes in flight: the tenant would hold %d, and only %d of the node's %d would be free",
+				tenantUsedBytes, max(0, b.limitBytes-usedBytes), b.limitBytes)
 		}
 		time.Sleep(memoryPollInterval)
 	}

@@ -138,15 +138,16 @@ func TestMemoryBudgetLimitsOneTenant(t *testing.T) {
 			other = s.createTenant(other.name + "x")
 		}
 		largeWrite := formatDocumentWrite(2 << 20)
-		responses := s.startSlowWrite(busy, largeWrite, 3*time.Second)
+		first, second := s.startSlowWrite(busy, largeWrite, 3*time.Second), s.startSlowWrite(busy, largeWrite, 3*time.Second)
 		s.requireResponse(busy.key, "POST", busy.collectionPath+"/upsert", formatDocumentWrite(1), 429, "bytes in flight")
 		s.requireResponse(other.key, "POST", other.collectionPath+"/upsert", formatDocumentWrite(1), 200)
 		startTime := time.Now()
 		s.requireResponse(busy.key, "POST", busy.collectionPath+"/upsert", largeWrite, 200)
 		if duration := time.Since(startTime); duration < 3*time.Second {
-			t.Errorf("the second large write waited %v, expected until the first ended", duration)
+			t.Errorf("the third large write waited %v, expected until the others ended", duration)
 		}
-		(<-responses).requireContent(t, "first write", 200)
+		(<-first).requireContent(t, "first write", 200)
+		(<-second).requireContent(t, "second write", 200)
 	})
 }
 

@@ -124,6 +124,7 @@ func TestLimitsAreExact(t *testing.T) {
 		{"get", `{"where":%}`, func(size int) string {
 			return strings.Repeat(`{"$and":[{"k":1},`, size-1) + `{"k":1}` + strings.Repeat("]}", size-1)
 		}, maxFilterDepth, 51},
+		{"get", `{"where":{"#document":{"$regex":"a"}},"where_document":{"$regex":%}}`, formatText, filter.MaxPatternBytes - 1, 0},
 		{"query", `{"query_embeddings":[%]}`, func(size int) string { return repeatElements("[1]", size) }, maxQueryVectorCount, 0},
 		{"create", `{"name":%}`, formatText, maxNameLength, 512},
 	} {

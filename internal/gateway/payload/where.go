@@ -6,7 +6,7 @@ import (
 )
 
 // filterSize counts the parts of where and where_document together.
-type filterSize struct{ nodeCount, valueCount, regexCount int }
+type filterSize struct{ nodeCount, valueCount, regexCount, patternBytes int }
 
 // readSingleField reads an object with exactly one key. It returns nil after a failure.
 func (p *Parser) readSingleField(readValue func(key []byte) *filter.Filter) *filter.Filter {
@@ -108,10 +108,15 @@ func (p *Parser) readDocumentOperand(operator []byte) *filter.Filter {
 	case "$not_contains":
 		return filter.Negate(filter.NewDocumentContains(p.decoder.ReadString()))
 	case "$regex", "$not_regex":
-		if p.filterSize.regexCount++; p.filterSize.regexCount > maxFilterRegexCount {
-			p.decoder.Failf("the filter exceeds the limit of %d regular expressions", maxFilterRegexCount)
+		pattern := p.decoder.ReadString()
+		p.filterSize.regexCount++
+		p.filterSize.patternBytes += len(pattern)
+		if p.filterSize.regexCount > maxFilterRegexCount || p.filterSize.patternBytes > filter.MaxPatternBytes {
+			p.decoder.Failf("the filter has %d regular expressions of %d bytes in total; the limits are %d and %d",
+				p.filterSize.regexCount, p.filterSize.patternBytes, maxFilterRegexCount, filter.MaxPatternBytes)
+			return nil
 		}
-		leaf, err := filter.NewDocumentRegex(p.decoder.ReadString())
+		leaf, err := filter.NewDocumentRegex(pattern)
 		if err != nil {
 			p.decoder.Fail(err)
 		} else if string(operator) == "$not_regex" {
