@@ -1,0 +1,164 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nerola/logvec/internal/bench"
+	"github.com/nerola/logvec/internal/localcluster"
+)
+
+func newBenchCommand() *cobra.Command {
+	var options bench.Options
+	var cluster localcluster.Options
+	var clusterDirectory, jsonPath string
+	var metricsURLs []string
+	command := &cobra.Command{
+		Use:   "bench [agents|bulk|wake]",
+		Short: "Send a workload through the HTTP API and check every answer",
+		Long: "Loads a data set, sends open-loop traffic, measures recall and audits the result. Without --endpoint or\n" +
+			"--cluster-dir it starts a temporary cluster. The exit status is not zero after a wrong answer.",
+		Args: cobra.MaximumNArgs(1),
+	}
+	flags := command.Flags()
+	flags.Float64Var(&options.Scale, "scale", 0.001, "size of the data set; 1 is 3 million collections")
+	flags.Float64Var(&options.LargeScale, "large-scale", 0, "size of the two large collections; 1 is 10 and 50 million records (default: --scale)")
+	flags.Float64Var(&options.Rate, "rate", 0.01, "traffic; 1 is 200,000 records and 50,000 queries per second")
+	flags.Uint64Var(&options.Seed, "seed", 1, "determines the data; each data set on a cluster needs its own")
+	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the measurement")
+	flags.DurationVar(&options.Warmup, "warmup", 10*time.Second, "traffic before the measurement")
+	flags.Float64Var(&options.MeanSize, "mean-size", 60, "mean number of records in a small collection")
+	flags.StringVar(&options.Distribution, "distribution", "uniform", "vectors: uniform or clustered")
+	flags.Float64Var(&options.FilteredShare, "filtered-share", 0.6, "share of queries with a filter on user_id")
+	flags.IntVar(&options.ResultCount, "results", 10, "n_results of each query")
+	flags.IntVar(&options.BulkRecordCount, "bulk-records", 0, "records loaded into one more collection during the measurement (default for bulk: 20 million times --scale)")
+	flags.Float64Var(&options.BulkRate, "bulk-rate", 30_000, "records per second of that load; 0 is as fast as possible")
+	flags.Float64Var(&options.BulkQueryRate, "bulk-query-rate", 100, "queries per second on that collection")
+	flags.Float64Var(&options.WakeFactor, "wake-factor", 1, "multiplies the 100,000 times --scale collections that wake queries within 10 s")
+	flags.IntVar(&options.CopyIndex, "copy", 0, "index of this copy, from 0")
+	flags.IntVar(&options.CopyCount, "copies", 1, "number of copies that share the workload; all get the same flags")
+	flags.IntVar(&options.LoadConcurrency, "load-concurrency", 64, "requests in flight while loading and auditing")
+	flags.Float64Var(&options.AuditShare, "audit-share", 1, "share of the data that the final audit reads; 0 also skips recall")
+	flags.StringVar(&options.StatePath, "state", "", "file that keeps the expected data between runs, so that later runs skip the load")
+	flags.StringSliceVar(&options.Endpoints, "endpoint", nil, "URLs of query nodes")
+	flags.StringVar(&options.AdminKey, "admin-key", "", "admin key for --endpoint; prefer LOGVEC_ADMIN_KEY")
+	flags.StringSliceVar(&metricsURLs, "metrics", nil, "ROLE=URL of Prometheus endpoints, to report the servers' CPU and memory")
+	flags.StringVar(&clusterDirectory, "cluster-dir", "", "data directory of a running `logvec up`, instead of --endpoint, --admin-key and --metrics")
+	flags.StringVar(&jsonPath, "json", "-", "file for the JSON report; - is standard output, with the table on standard error")
+	flags.StringArrayVar(&cluster.LogArguments, "log-flag", []string{"--flush-age=20s", "--deletion-delay=20s"}, "flag for the temporary cluster's log nodes")
+	flags.StringArrayVar(&cluster.QueryArguments, "query-flag", nil, "flag for the temporary cluster's query nodes")
+	flags.IntVar(&cluster.QueryNodeCount, "query-nodes", 2, "query nodes of the temporary cluster")
+	flags.StringVar(&cluster.ObjectLatency, "object-latency", "s3", "latency of the temporary cluster's object store: s3, express or none")
+
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		options.Workload, options.Progress = append(arguments, bench.WorkloadAgents)[0], command.ErrOrStderr()
+		if !flags.Changed("large-scale") {
+			options.LargeScale = options.Scale
+		}
+		if options.Workload == bench.WorkloadBulk && !flags.Changed("bulk-records") {
+			options.BulkRecordCount = int(bench.DefaultBulkRecordCount * options.Scale)
+		}
+		options.MetricsURLs = map[string][]string{}
+		for _, entry := range metricsURLs {
+			role, url, isValid := strings.Cut(entry, "=")
+			if !isValid {
+				return fmt.Errorf("--metrics %q is not ROLE=URL", entry)
+			}
+			options.MetricsURLs[role] = append(options.MetricsURLs[role], url)
+		}
+		var report *bench.Report
+		switch {
+		case len(options.Endpoints) > 0:
+			report, err = bench.Run(command.Context(), &options)
+		case clusterDirectory != "":
+			var description localcluster.Description
+			if description, err = localcluster.ReadDescription(clusterDirectory); err == nil {
+				report, err = runBenchOnCluster(command.Context(), &options, description)
+			}
+		default:
+			report, err = runBenchOnTemporaryCluster(command.Context(), &options, cluster)
+		}
+		if err != nil {
+			return err
+		}
+		return writeBenchReport(command, report, jsonPath)
+	}
+	command.AddCommand(newBenchMergeCommand())
+	return command
+}
+
+func runBenchOnCluster(ctx context.Context, options *bench.Options, description localcluster.Description) (*bench.Report, error) {
+	options.Endpoints, options.AdminKey = description.Endpoints, description.AdminKey
+	for _, node := range description.Nodes {
+		options.MetricsURLs[node.Role] = append(options.MetricsURLs[node.Role], node.MetricsURL)
+	}
+	return bench.Run(ctx, options)
+}
+
+func runBenchOnTemporaryCluster(ctx context.Context, options *bench.Options, clusterOptions localcluster.Options) (report *bench.Report, err error) {
+	if clusterOptions.DataDirectory, err = os.MkdirTemp("", "logvec-bench-"); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(clusterOptions.DataDirectory)) }()
+	cluster, err := localcluster.Start(ctx, clusterOptions)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+	options.ClearCaches = func() error { return clearQueryCaches(ctx, cluster) }
+	return runBenchOnCluster(ctx, options, cluster.GetDescription())
+}
+
+// clearQueryCaches makes the supervisor restart every query node with an empty data directory.
+func clearQueryCaches(ctx context.Context, cluster *localcluster.Cluster) error {
+	for _, node := range cluster.GetDescription().Nodes {
+		if node.Role == localcluster.RoleQuery {
+			if err := errors.Join(syscall.Kill(node.PID, syscall.SIGSTOP), os.RemoveAll(node.DataDirectory), syscall.Kill(node.PID, syscall.SIGKILL)); err != nil {
+				return fmt.Errorf("clear the cache of %s: %w", node.Name, err)
+			}
+		}
+	}
+	return cluster.WaitUntilReady(ctx)
+}
+
+func writeBenchReport(command *cobra.Command, report *bench.Report, jsonPath string) error {
+	encoded, err := json.Marshal(report)
+	if err != nil {
+		return err
+	}
+	if jsonPath == "-" {
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%s\n", encoded)
+		return errors.Join(err, report.WriteTable(command.ErrOrStderr()), report.CheckAnswers())
+	}
+	return errors.Join(report.WriteTable(command.OutOrStdout()), os.WriteFile(jsonPath, encoded, 0o644), report.CheckAnswers())
+}
+
+func newBenchMergeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "merge REPORT...", Short: "Combine the JSON reports of several copies", Args: cobra.MinimumNArgs(1)}
+	jsonPath := command.Flags().String("json", "-", "file for the combined report; - is standard output, with the table on standard error")
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		reports := make([]bench.Report, len(paths))
+		for index, path := range paths {
+			data, err := os.ReadFile(path)
+			if err == nil {
+				err = json.Unmarshal(data, &reports[index])
+			}
+			if err != nil {
+				return fmt.Errorf("read report %s: %w", path, err)
+			}
+			if index > 0 {
+				reports[0].MergeReport(&reports[index])
+			}
+		}
+		return writeBenchReport(command, &reports[0], *jsonPath)
+	}
+	return command
+}
