@@ -50,7 +50,7 @@ func (x *idIndex) openIndex(entries []uint64) bool {
 // findEntries returns the entries whose high 32 bits equal those of hash.
 func (x *idIndex) findEntries(hash uint64) []uint64 {
 	entries, firstEntry := x.entries, makeIDEntry(hash, 0)
-	start := 0
+	var start int
 	if x.bucketStarts == nil {
 		start, _ = slices.BinarySearch(entries, firstEntry)
 	} else {

@@ -32,7 +32,7 @@ type Compaction struct {
 func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (collection.Segment, error) {
 	config, startOffset := compaction.Config, compaction.StartOffset
 	config.HistoryDuration = 0
-	chain, err := selectChain(compaction.Segments, config.Hashes)
+	chain, err := selectChain(compaction.Segments, &config)
 	if err != nil {
 		return collection.Segment{}, err
 	}
@@ -49,7 +49,7 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (col
 	}
 	load.parts = make([]part, len(load.indexed))
 	defer releaseSegments(load.parts)
-	if err := load.loadSegments(ctx, config.Fetcher, func(ctx context.Context, s *openSegment) error {
+	if err := load.loadSegments(ctx, &config, func(ctx context.Context, s *openSegment) error {
 		if s.entry.Offsets.Start < startOffset {
 			return nil
 		}

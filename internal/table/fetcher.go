@@ -133,18 +133,18 @@ func readDelta(ctx context.Context, fetcher Fetcher, entry *collection.Segment) 
 }
 
 // openIndexed returns the segment with one reference.
-func openIndexed(ctx context.Context, fetcher Fetcher, entry *collection.Segment) (*openSegment, error) {
+func openIndexed(ctx context.Context, config *Config, entry *collection.Segment) (*openSegment, error) {
 	s := &openSegment{entry: *entry}
 	s.referenceCount.Store(1)
 	var err error
-	if segment.IsSmall(entry) {
+	if config.isReadWhole(entry) {
 		var data []byte
-		if data, err = readSmallSegment(ctx, fetcher, entry); err == nil {
+		if data, err = readSmallSegment(ctx, config.Fetcher, entry); err == nil {
 			s.Indexed, err = segment.OpenBytes(entry, data)
 		}
 	} else {
 		var file File
-		if file, err = fetcher.OpenFile(entry.Object, int64(entry.Position), int64(entry.Length)); err == nil {
+		if file, err = config.Fetcher.OpenFile(entry.Object, int64(entry.Position), int64(entry.Length)); err == nil {
 			s.file = file
 			s.Indexed, err = segment.OpenSource(ctx, entry, file)
 		}
@@ -174,16 +174,16 @@ func (l *segmentLoad) getEntry(entryIndex int) *collection.Segment {
 
 // loadSegments reads the deltas, and opens the missing indexed segments and passes each to prepare.
 // Entries that are not local are fetched in parallel.
-func (l *segmentLoad) loadSegments(ctx context.Context, fetcher Fetcher, prepare func(context.Context, *openSegment) error) error {
+func (l *segmentLoad) loadSegments(ctx context.Context, config *Config, prepare func(context.Context, *openSegment) error) error {
 	l.deltaBatches = make([][]byte, len(l.deltas))
 	var remoteIndexes []int
 	for entryIndex := range len(l.indexed) + len(l.deltas) {
 		switch {
 		case entryIndex < len(l.parts) && l.parts[entryIndex].segment != nil:
-		case !isLocalEntry(fetcher, l.getEntry(entryIndex)):
+		case !isLocalEntry(config.Fetcher, l.getEntry(entryIndex)):
 			remoteIndexes = append(remoteIndexes, entryIndex)
 		default:
-			if err := l.loadEntry(ctx, fetcher, entryIndex, prepare); err != nil {
+			if err := l.loadEntry(ctx, config, entryIndex, prepare); err != nil {
 				return err
 			}
 		}
@@ -192,23 +192,23 @@ func (l *segmentLoad) loadSegments(ctx context.Context, fetcher Fetcher, prepare
 	case 0:
 		return nil
 	case 1:
-		return l.loadEntry(ctx, fetcher, remoteIndexes[0], prepare)
+		return l.loadEntry(ctx, config, remoteIndexes[0], prepare)
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLoads)
 	for _, entryIndex := range remoteIndexes {
-		group.Go(func() error { return l.loadEntry(groupContext, fetcher, entryIndex, prepare) })
+		group.Go(func() error { return l.loadEntry(groupContext, config, entryIndex, prepare) })
 	}
 	return group.Wait()
 }
 
-func (l *segmentLoad) loadEntry(ctx context.Context, fetcher Fetcher, entryIndex int, prepare func(context.Context, *openSegment) error) (err error) {
+func (l *segmentLoad) loadEntry(ctx context.Context, config *Config, entryIndex int, prepare func(context.Context, *openSegment) error) (err error) {
 	entry := l.getEntry(entryIndex)
 	if entry.Kind == collection.SegmentDelta {
-		l.deltaBatches[entryIndex-len(l.indexed)], err = readDelta(ctx, fetcher, entry)
+		l.deltaBatches[entryIndex-len(l.indexed)], err = readDelta(ctx, config.Fetcher, entry)
 		return wrapLoadError(entry, err)
 	}
-	s, err := openIndexed(ctx, fetcher, entry)
+	s, err := openIndexed(ctx, config, entry)
 	if err == nil {
 		l.parts[entryIndex] = part{segment: s, rowCount: s.GetRowCount()}
 		err = prepare(ctx, s)

@@ -3,6 +3,7 @@ package table
 import (
 	"hash/maphash"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/nerola/logvec/internal/filter"
@@ -115,10 +116,10 @@ func (k *keyColumns) computeCell(value record.Value) uint64 {
 }
 
 func computeNumberCell(number float64) uint64 {
-	bits := math.Float64bits(math.Abs(number))
-	magnitude := bits >> 2
+	floatBits := math.Float64bits(math.Abs(number))
+	magnitude := floatBits >> 2
 	// From 2^53 on, the conversion of an integer to float64 may have rounded.
-	if bits&3 != 0 || math.Abs(number) >= 1<<53 {
+	if floatBits&3 != 0 || math.Abs(number) >= 1<<53 {
 		magnitude |= 1
 	}
 	if number < 0 {
@@ -139,19 +140,26 @@ func (k *keyColumns) computeElementBits(element record.Value) uint64 {
 	return cellArray | 1<<(hash>>48%62) | 1<<(hash>>32%62)
 }
 
-// markInterval sets the bit of each cell in [low, high].
+// markInterval sets, in the empty bitmap, the bit of each cell in [low, high].
 func markInterval(bitmap, cells []uint64, low, high uint64) {
-	for start := 0; start < len(cells); start += 64 {
+	width := high - low + 1
+	// shiftIn compiles to a subtraction and an add with carry.
+	shiftIn := func(word, cell uint64) uint64 {
+		_, isInside := bits.Sub64(cell-low, width, 0)
+		word, _ = bits.Add64(word, word, isInside)
+		return word
+	}
+	fullWordCount := len(cells) / 64
+	for wordIndex := range fullWordCount {
+		wordCells := (*[64]uint64)(cells[wordIndex*64:])
 		var word uint64
-		wordCells := cells[start:min(start+64, len(cells))]
-		for index := len(wordCells) - 1; index >= 0; index-- {
-			var bit uint64
-			if wordCells[index]-low <= high-low {
-				bit = 1
-			}
-			word = word*2 + bit
+		for index := 60; index >= 0; index -= 4 {
+			word = shiftIn(shiftIn(shiftIn(shiftIn(word, wordCells[index+3]), wordCells[index+2]), wordCells[index+1]), wordCells[index])
 		}
-		bitmap[start/64] |= word
+		bitmap[wordIndex] = word
+	}
+	for row := len(cells) - 1; row >= fullWordCount*64; row-- {
+		bitmap[fullWordCount] = shiftIn(bitmap[fullWordCount], cells[row])
 	}
 }
 

@@ -16,11 +16,14 @@ type segmentChain struct {
 	indexed, deltas []collection.Segment
 	// indexedOffset is the end of the indexed segments.
 	indexedOffset, endOffset collection.Offset
+	// fitsMemtable is set if the indexed segments are small enough to be copied into one memtable, after
+	// which the table needs no later manifest.
+	fitsMemtable bool
 }
 
-// selectChain returns the segments that overlap hashes, after checking the invariant of a manifest.
-func selectChain(segments []collection.Segment, hashes collection.HashRange) (segmentChain, error) {
-	var chain segmentChain
+// selectChain returns the segments that overlap config.Hashes, after checking the invariant of a manifest.
+func selectChain(segments []collection.Segment, config *Config) (segmentChain, error) {
+	chain, hashes, rowCount := segmentChain{fitsMemtable: true}, config.Hashes, 0
 	for _, entry := range segments {
 		switch {
 		case !entry.Hashes.OverlapsRange(hashes):
@@ -31,6 +34,8 @@ func selectChain(segments []collection.Segment, hashes collection.HashRange) (se
 			chain.deltas = append(chain.deltas, entry)
 		case entry.Offsets.Start == chain.endOffset && entry.Kind == collection.SegmentIndexed && len(chain.deltas) == 0:
 			chain.indexed, chain.indexedOffset = append(chain.indexed, entry), entry.Offsets.End
+			rowCount += int(entry.RowCount)
+			chain.fitsMemtable = chain.fitsMemtable && config.isReadWhole(&entry) && rowCount < index.MinIndexedRowCount
 		default:
 			return segmentChain{}, errcode.Errorf(errcode.Corruption, "segment kind=%d offsets=%v cannot follow end_offset=%d with delta_count=%d",
 				entry.Kind, entry.Offsets, chain.endOffset, len(chain.deltas))
@@ -40,26 +45,13 @@ func selectChain(segments []collection.Segment, hashes collection.HashRange) (se
 	return chain, nil
 }
 
-// fitsMemtable reports whether the indexed segments are small enough to be copied into one memtable,
-// after which the table needs no later manifest.
-func (c *segmentChain) fitsMemtable() bool {
-	rowCount := 0
-	for entryIndex := range c.indexed {
-		if !segment.IsSmall(&c.indexed[entryIndex]) {
-			return false
-		}
-		rowCount += int(c.indexed[entryIndex].RowCount)
-	}
-	return rowCount < index.MinIndexedRowCount
-}
-
 // needsSegments reports whether v should replace its parts with the indexed segments of chain.
 func (v *version) needsSegments(chain *segmentChain) bool {
 	switch {
 	case v.offset < chain.indexedOffset:
 		return true
 	case v.segmentCount == 0:
-		return !chain.fitsMemtable() && v.deletionLogOffset <= chain.indexedOffset
+		return !chain.fitsMemtable && v.deletionLogOffset <= chain.indexedOffset
 	default:
 		return !slices.EqualFunc(v.getSegmentParts(), chain.indexed, func(p part, entry collection.Segment) bool { return p.segment.holdsEntry(&entry) })
 	}
@@ -72,8 +64,8 @@ func (t *Table) NeedsManifest(manifest *collection.Manifest) bool {
 	if v == nil || manifest.Version < v.manifestVersion {
 		return false
 	}
-	chain, err := selectChain(manifest.Segments, t.config.Hashes)
-	return err != nil || ((v.segmentCount > 0 || !chain.fitsMemtable()) && v.needsSegments(&chain))
+	chain, err := selectChain(manifest.Segments, &t.config)
+	return err != nil || ((v.segmentCount > 0 || !chain.fitsMemtable) && v.needsSegments(&chain))
 }
 
 // ApplyManifest moves the table to a newer manifest while reads and ApplyBatches continue. It fetches
@@ -90,7 +82,7 @@ func (t *Table) PrefetchAndApplyManifest(ctx context.Context, manifest *collecti
 }
 
 func (t *Table) applyManifest(ctx context.Context, manifest *collection.Manifest, shouldPrefetch bool) error {
-	chain, err := selectChain(manifest.Segments, t.config.Hashes)
+	chain, err := selectChain(manifest.Segments, &t.config)
 	if err != nil {
 		return err
 	}
@@ -152,7 +144,7 @@ func (c *manifestChange) prepareChange(ctx context.Context, shouldPrefetch bool)
 		}
 	}
 	isCopied := c.isCopiedToMemtable()
-	err := c.loadSegments(ctx, c.config.Fetcher, func(ctx context.Context, s *openSegment) (err error) {
+	err := c.loadSegments(ctx, c.config, func(ctx context.Context, s *openSegment) (err error) {
 		if shouldPrefetch {
 			err = s.Prefetch(ctx)
 		}
@@ -175,7 +167,7 @@ func (c *manifestChange) prepareChange(ctx context.Context, shouldPrefetch bool)
 }
 
 func (c *manifestChange) isCopiedToMemtable() bool {
-	return c.base.segmentCount == 0 && c.chain.fitsMemtable()
+	return c.base.segmentCount == 0 && c.chain.fitsMemtable
 }
 
 func (v *version) findSegmentPart(entry *collection.Segment) *part {

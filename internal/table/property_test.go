@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -43,27 +44,39 @@ type scenario struct {
 
 func TestRandomOperationsMatchModel(t *testing.T) {
 	for _, size := range []struct {
-		name                                                    string
-		seedCount, stepCount, idCount, batchSize, documentBytes int
+		name                                                   string
+		seedCount, stepCount, idCount, batchSize, documentSize int
+		maxWholeReadBytes                                      uint64
 	}{
-		{"small", 40, 150, 60, 8, 10},
-		{"lazy", 3, 60, 2500, 1000, 5000},
-		{"indexed", 2, 50, 12000, 5000, 10},
+		{"memtable", 18, 120, 60, 8, 10, 0},
+		{"segments", 18, 120, 60, 8, 10, 1000},
+		{"postings", 6, 50, 2000, 900, 100, 50_000},
+		{"codes", 3, 20, 10_000, 6000, 0, 500_000},
 	} {
-		for seed := range size.seedCount * *seedMultiplier {
+		seedCount := size.seedCount * *seedMultiplier
+		if isRaceEnabled() {
+			seedCount /= 3
+		}
+		for seed := range seedCount {
 			t.Run(fmt.Sprintf("%s/seed=%d", size.name, seed), func(t *testing.T) {
 				t.Parallel()
 				synctest.Test(t, func(t *testing.T) {
 					s := &scenario{
-						generator:        generator{rand.New(rand.NewPCG(uint64(seed), 1)), size.idCount, 3 + seed%14, size.documentBytes},
+						generator:        generator{rand.New(rand.NewPCG(uint64(seed), 1)), size.idCount, 3 + seed%14, size.documentSize},
 						storedCollection: newStoredCollection(), t: t, maxBatchSize: size.batchSize, log: []loggedBatch{{state: model{}}},
 					}
 					s.config.Space, s.config.HistoryDuration = collection.Space(seed%3), time.Duration(1-seed%2)*10*time.Second
+					s.config.SetMaxWholeReadBytes(size.maxWholeReadBytes)
 					s.runSteps(size.stepCount)
 				})
 			})
 		}
 	}
+}
+
+func isRaceEnabled() bool {
+	information, isAvailable := debug.ReadBuildInfo()
+	return isAvailable && slices.Contains(information.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 func (s *scenario) runSteps(stepCount int) {

@@ -17,6 +17,7 @@ import (
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/index"
+	"github.com/nerola/logvec/internal/segment"
 )
 
 var (
@@ -38,6 +39,13 @@ type Config struct {
 	Fetcher         Fetcher
 	// Searcher may be nil, which runs every scan on the calling goroutine.
 	Searcher *index.Searcher
+	// maxWholeReadBytes, if not 0, lets tests read smaller indexed segments on demand.
+	maxWholeReadBytes uint64
+}
+
+// isReadWhole reports whether an indexed segment is read with Fetcher.ReadRange.
+func (c *Config) isReadWhole(entry *collection.Segment) bool {
+	return segment.IsSmall(entry) && (c.maxWholeReadBytes == 0 || entry.Length <= c.maxWholeReadBytes)
 }
 
 // Table is the state of one hash range of a collection. It is safe for concurrent use.
