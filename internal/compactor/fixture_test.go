@@ -2,6 +2,7 @@ package compactor
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -25,7 +26,7 @@ import (
 
 // fixture is one shard and an object store in virtual time.
 type fixture struct {
-	*testing.T
+	testing.TB
 	cluster *statemachinetest.Cluster
 	client  *shard.Client
 	store   *objectstore.Memory
@@ -35,7 +36,7 @@ func runWithFixture(t *testing.T, config shard.Config, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := statemachinetest.NewCluster(1, shard.NewService(config))
 		t.Cleanup(cluster.Close)
-		test(&fixture{T: t, cluster: cluster, client: shard.NewClient(cluster), store: objectstore.NewMemory()})
+		test(&fixture{TB: t, cluster: cluster, client: shard.NewClient(cluster), store: objectstore.NewMemory()})
 	})
 }
 
@@ -46,20 +47,20 @@ func (f *fixture) expectSuccess(err error) {
 	}
 }
 
-func (f *fixture) openCache() *blobcache.Cache {
-	cache, err := blobcache.Open(blobcache.Config{Store: f.store})
+func (f *fixture) openCache(store objectstore.Store) *blobcache.Cache {
+	cache, err := blobcache.Open(blobcache.Config{Store: store})
 	f.expectSuccess(err)
 	return cache
 }
 
-func (f *fixture) startCompactor(config Config) *Compactor {
-	config.Log, config.Store, config.Cache, config.Concurrency = f.cluster, f.store, f.openCache(), 4
+func (f *fixture) startCompactor(config Config) {
+	config.Store, config.Concurrency = cmp.Or[objectstore.Store](config.Store, f.store), cmp.Or(config.Concurrency, 4)
+	config.Log, config.Cache = f.cluster, f.openCache(config.Store)
 	compactor := Start(config)
 	f.Cleanup(func() {
 		compactor.Close()
 		f.expectSuccess(config.Cache.Close())
 	})
-	return compactor
 }
 
 func (f *fixture) createCollection(number int) collection.Reference {
@@ -116,7 +117,7 @@ func (f *fixture) readRows(reference collection.Reference) []table.Row {
 }
 
 func (f *fixture) loadRows(ctx context.Context, reference collection.Reference) (table.Rows, error) {
-	cache := f.openCache()
+	cache := f.openCache(f.store)
 	defer func() { f.expectSuccess(cache.Close()) }()
 	tail, err := f.client.ReadTail(ctx, shard.TailRequest{Reference: reference, StartAtManifest: true, MaxBytes: math.MaxInt32})
 	if err != nil {

@@ -155,14 +155,17 @@ func BenchmarkIdleCollections(b *testing.B) {
 				driver, _ := createIdleCollections(collectionCount, collectionsPerTenant)
 				keys := storedKeys{}
 				driver.WriteChanges(keys)
-				sorted := slices.Sorted(maps.Keys(keys))
+				var stream []byte
+				for _, key := range slices.Sorted(maps.Keys(keys)) {
+					stream = wire.AppendBytes(wire.AppendString(stream, key), keys[key])
+				}
 				withMachine := measureHeapBytes()
 				runtime.KeepAlive(driver)
 				b.ReportMetric((withMachine-measureHeapBytes())/collectionCount, "bytes/collection")
 				startTime := time.Now()
 				loaded := requireResult(loadMachine(Config{}, nil))
-				for _, key := range sorted {
-					requireResult(empty{}, loaded.LoadKey([]byte(key), keys[key]))
+				for reader := wire.NewReader(stream); reader.Len() > 0; {
+					requireResult(empty{}, loaded.LoadKey(reader.ReadBytes(), reader.ReadBytes()))
 				}
 				b.ReportMetric(time.Since(startTime).Seconds(), "load-s")
 			}
