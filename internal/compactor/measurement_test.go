@@ -61,7 +61,7 @@ func (g *recordGenerator) appendBatch(destination []byte, operation record.Opera
 // countingStore counts requests and bytes, and optionally adds the median latency and the bandwidth of S3.
 type countingStore struct {
 	objectstore.Store
-	hasLatency                               bool
+	hasLatency                              bool
 	putCount, putBytes, getCount, readBytes atomic.Int64
 }
 

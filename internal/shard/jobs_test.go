@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/record"
 )
 
 func (f *fixture) getManifest(reference collection.Reference) *collection.Manifest {
@@ -225,6 +227,31 @@ func TestBusyCollectionHasFewSegmentsAndIsRarelyRewritten(t *testing.T) {
 		}
 		if rewriteCount != 1 {
 			f.Fatalf("rewrite_count=%d while the collection grew by 60%%, expected 1", rewriteCount)
+		}
+	})
+}
+
+func TestJobReadsLogAcrossPages(t *testing.T) {
+	runWithFixture(t, Config{}, func(f *fixture) {
+		expected := make([][]byte, 3)
+		for index, batchCount := range []int{1, 12, 2} {
+			reference := f.createCollection(index+1, "a")
+			for recordCount := 200; recordCount < 200+batchCount; recordCount++ {
+				batch := makeBatch(record.OperationAdd, recordCount, 1024)
+				expected[index] = append(expected[index], batch...)
+				_, err := f.client.Append(f.Context(), reference, batch)
+				f.expectCode(err, errcode.OK)
+			}
+		}
+		time.Sleep(time.Minute)
+		job := f.requireJob(ClassFlush)
+		f.expectCode(f.client.DeleteCollection(f.Context(), job.Inputs[0].ID), errcode.OK)
+		f.expectCode(f.client.ReadJobLog(f.Context(), job), errcode.OK)
+		f.expectCode(job.Inputs[0].Err, errcode.Truncated)
+		for index := 1; index < 3; index++ {
+			if input := job.Inputs[index]; input.Err != nil || !bytes.Equal(input.Batches, expected[index]) {
+				f.Fatalf("task_index=%d read %d bytes with error=%v, expected %d", index, len(input.Batches), input.Err, len(expected[index]))
+			}
 		}
 	})
 }

@@ -100,10 +100,17 @@ func (m *machine) readLogRanges(query *statemachine.Query) (statemachine.Reply, 
 	return statemachine.Reply{Complete: complete, PayloadBytes: payloadBytes}, nil
 }
 
+// logPart is the result of reading one logRange.
+type logPart struct {
+	// data aliases the reply, unless it was preallocated as a part of a task's buffer.
+	data   []byte
+	isRead bool
+}
+
 // ReadJobLog sets Input.Batches of every flush task of job. It sets Input.Err instead if the task's
 // range is no longer readable.
 func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
-	parts := make([][]byte, len(job.logRanges))
+	parts := allocateLogParts(job)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(logPageConcurrency)
 	for start, end, pageBytes := 0, 0, 0; end < len(parts); {
@@ -117,34 +124,52 @@ func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for start, end := 0, 1; end <= len(parts); end++ {
-		first := job.logRanges[start]
-		if end < len(parts) && job.logRanges[end].TaskIndex == first.TaskIndex {
-			continue
+	for index, requested := range job.logRanges {
+		if input := &job.Inputs[requested.TaskIndex]; !parts[index].isRead {
+			input.Err = errcode.Errorf(errcode.Truncated, "read log: collection_id=%s is not readable from offset=%d", requested.ID, requested.Offsets.Start)
+		} else if input.Batches == nil {
+			input.Batches = parts[index].data
 		}
-		input := &job.Inputs[first.TaskIndex]
-		switch {
-		case slices.ContainsFunc(parts[start:end], func(part []byte) bool { return part == nil }):
-			input.Err = errcode.Errorf(errcode.Truncated, "read log: collection_id=%s is not readable from offset=%d", first.ID, first.Offsets.Start)
-		case end == start+1:
-			input.Batches = parts[start]
-		default:
-			input.Batches = slices.Concat(parts[start:end]...)
-		}
-		start = end
 	}
 	return nil
 }
 
-func (c *Client) readLogPage(ctx context.Context, shardID statemachine.ShardID, ranges logRangeList, parts [][]byte) error {
+// allocateLogParts gives each task of several ranges one buffer, which the pages fill in parallel.
+func allocateLogParts(job *Job) []logPart {
+	ranges := job.logRanges
+	parts := make([]logPart, len(ranges))
+	for start, end, taskBytes := 0, 0, 0; end < len(ranges); {
+		taskBytes += ranges[end].ByteCount
+		if end++; end < len(ranges) && ranges[end].TaskIndex == ranges[start].TaskIndex {
+			continue
+		}
+		if end > start+1 {
+			buffer := make([]byte, taskBytes)
+			job.Inputs[ranges[start].TaskIndex].Batches = buffer
+			for index := start; index < end; index++ {
+				parts[index].data, buffer = buffer[:ranges[index].ByteCount], buffer[ranges[index].ByteCount:]
+			}
+		}
+		start, taskBytes = end, 0
+	}
+	return parts
+}
+
+func (c *Client) readLogPage(ctx context.Context, shardID statemachine.ShardID, ranges logRangeList, parts []logPart) error {
 	reply, err := c.log.ReadBulk(ctx, getAddress(shardID, readLogRanges), wire.Marshal(ranges))
 	if err != nil {
 		return err
 	}
 	reader := wire.NewReader(reply)
-	for index := range ranges {
-		if reader.ReadBool() {
-			parts[index] = reader.ReadFixed(ranges[index].ByteCount)
+	for index := range parts {
+		part := &parts[index]
+		if part.isRead = reader.ReadBool(); !part.isRead {
+			continue
+		}
+		if data := reader.ReadFixed(ranges[index].ByteCount); part.data == nil {
+			part.data = data
+		} else {
+			copy(part.data, data)
 		}
 	}
 	if reader.Err() != nil || reader.Len() > 0 {
