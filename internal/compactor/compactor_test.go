@@ -156,7 +156,7 @@ func TestRequestsFollowPacksNotCollections(t *testing.T) {
 		for _, reference := range references[:300] {
 			f.expectSuccess(f.client.DeleteCollection(f.Context(), reference.ID))
 		}
-		f.waitUntil(20*time.Second, "the pack under half live is rewritten", func() bool {
+		f.waitUntil(30*time.Second, "the pack under half live is rewritten", func() bool {
 			storedBytes, liveBytes, _ := f.measureStorage()
 			return storedBytes == liveBytes
 		})

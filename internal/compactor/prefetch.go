@@ -56,6 +56,11 @@ func (f *jobFetcher) ReadRange(ctx context.Context, object collection.ObjectID, 
 	return prefetched.data, nil
 }
 
+// ContainsRange implements table.LocalFetcher, so that prefetched segments are read without goroutines.
+func (f *jobFetcher) ContainsRange(object collection.ObjectID, position, length int64) bool {
+	return f.segments[segmentLocation{object, position, length}] != nil || f.CacheFetcher.ContainsRange(object, position, length)
+}
+
 // prefetchSegments reads the inputs that are used whole, with one GET for neighbours in a pack.
 func (r *jobRun) prefetchSegments(ctx context.Context) *jobFetcher {
 	fetcher := &jobFetcher{CacheFetcher: table.CacheFetcher{Cache: r.config.Cache}, segments: map[segmentLocation]*prefetchedSegment{}}

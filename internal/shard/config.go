@@ -92,6 +92,12 @@ func (c *Config) getIndexingTime(recordCount uint64) statemachine.Time {
 // getIdleDelay returns the time after its last flush at which a collection's burst is taken to be over.
 func (c *Config) getIdleDelay() statemachine.Time { return statemachine.Time(5 * c.FlushAge) }
 
+// getMaxIdleMultiple caps the idle time, in units of getIdleDelay, of a collection whose changes are small
+// beside its size: one hour by default. A FlushAge of seconds asks for prompt compaction, and gets no extension.
+func (c *Config) getMaxIdleMultiple() uint64 {
+	return uint64(min(max(c.FlushAge/(5*time.Second), 1), 12))
+}
+
 // getPollDelay returns the interval at which compactors poll a shard without urgent work.
 func (c *Config) getPollDelay() time.Duration {
 	return min(max(c.FlushAge/8, urgentPollDelay), 250*time.Millisecond)

@@ -14,8 +14,6 @@ const (
 	maxSmallSegments = 8
 	// tierRatio is how many times larger than its largest input a tiered merge's total input must be.
 	tierRatio = 6
-	// maxIdleMultiple caps the extra idle time of a collection whose changes are small beside its size.
-	maxIdleMultiple = 12
 )
 
 // plannedMerge is a task on existing segments, and the time from which it is worth its cost.
@@ -42,13 +40,18 @@ func newMerge(c *collectionState, kind TaskKind, run []manifestEntry, queue queu
 	return merge
 }
 
+// isSmall reports whether all of the collection's segments fit a share of a pack.
+func (m *machine) isSmall(c *collectionState) bool {
+	return c.partitionBits == 0 && c.segmentBytes < uint64(m.config.LargeBytes)
+}
+
 // listMerges returns the merges that a collection will need if it does not change, on unclaimed segments,
 // in order of preference. They may overlap.
 func (m *machine) listMerges(c *collectionState, entries []manifestEntry) []plannedMerge {
 	if len(entries) == 0 {
 		return nil
 	}
-	if c.partitionBits == 0 && c.segmentBytes < uint64(m.config.LargeBytes) && !c.deltaSize.reachesLimit(m.config.getDrainSize()) {
+	if m.isSmall(c) && !c.deltaSize.reachesLimit(m.config.getDrainSize()) {
 		return m.listSmallMerges(c, entries)
 	}
 	var merges []plannedMerge
@@ -99,7 +102,7 @@ func (m *machine) listSmallMerges(c *collectionState, entries []manifestEntry) [
 	indexed, deltas := splitByKind(entries)
 	baseBytes := sumByteShares(indexed[:min(1, len(indexed))])
 	changedBytes := max(1, c.segmentBytes-baseBytes)
-	idleMultiple := statemachine.Time(min(1+baseBytes/(4*changedBytes), maxIdleMultiple))
+	idleMultiple := statemachine.Time(min(1+baseBytes/changedBytes, m.config.getMaxIdleMultiple()))
 	dueTime := min(c.lastFlushTime+idleMultiple*m.config.getIdleDelay(), m.getPurgeTime(deadRowTime))
 	hasManySegments := len(entries) > maxSmallSegments
 	if hasManySegments && (2*changedBytes >= baseBytes || len(indexed) > 1) {

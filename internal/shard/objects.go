@@ -71,7 +71,7 @@ func (m *machine) updateRewriteQueue(object *objectState) {
 		dueTime := object.deadRowTime + statemachine.Time(m.config.PurgeAge/5*4)
 		if object.liveBytes*2 < object.size {
 			// Most segments of a young pack are about to be merged, and copying them first would be wasted.
-			dueTime = min(dueTime, object.createTime+2*m.config.getIdleDelay())
+			dueTime = min(dueTime, object.createTime+4*m.config.getIdleDelay())
 		}
 		key = makeQueueKey(dueTime)
 	}

@@ -90,8 +90,8 @@ func newFlush(c *collectionState, kind TaskKind, batches []tailBatch, limit logS
 	return Task{ID: c.id, Kind: kind, Offsets: collection.OffsetRange{Start: batches[0].startOffset, End: endOffset}}, sumBatchBytes(batches)
 }
 
-// canIndexTail is false for a failing or throttled collection, whose flushes are deltas.
-func (p *planner) canIndexTail(c *collectionState) bool {
+// canIndex is false for a failing or throttled collection, whose log and segments are moved without indexing.
+func (p *planner) canIndex(c *collectionState) bool {
 	return c.failureCount == 0 && p.config.CompactionRate <= 0
 }
 
@@ -117,7 +117,7 @@ func (p *planner) planPackFlush() {
 			return true
 		}
 		kind := TaskFlushDelta
-		if c.compactedOffset == 0 && p.canIndexTail(c) {
+		if c.compactedOffset == 0 && p.canIndex(c) {
 			// With no older segment, indexing reads no object either, and saves a merge.
 			kind = TaskFlushIndexed
 		}
@@ -159,7 +159,7 @@ func (p *planner) planLargeFlush(c *collectionState) (Task, statemachine.Time, b
 	if !isOld && !c.getTailSize(offset).reachesLimit(p.config.getDrainSize()) {
 		return Task{}, 0, false
 	}
-	if p.canIndexTail(c) {
+	if p.canIndex(c) {
 		task, _ := newFlush(c, TaskFlushIndexed, batches, p.config.getDrainSize())
 		if canStart := c.canStartTask(&task, c.getEntries()); canStart || !isOld {
 			// While a merge holds deltas, a young tail waits for it: more deltas would have to be indexed in turn.
@@ -216,21 +216,33 @@ func (p *planner) planRewrites() {
 		for _, member := range pack.members {
 			c := p.collections.getSlot(member)
 			// Polls repeat this scan while the copies run, so it skips busy small collections without decoding them.
-			isBusy := len(c.getTasks()) > 0 && c.segmentBytes < uint64(p.config.LargeBytes)
+			isBusy := len(c.getTasks()) > 0 && p.isSmall(c)
 			if !c.isVisible() || p.now < c.retryTime || isBusy {
 				continue
 			}
-			entries := c.getEntries()
-			for index := range entries {
-				// A shared segment is not copied once per partition: the merges that replace it are already planned.
-				if entry := &entries[index]; entry.Object == pack.id && entry.sharedBits == 0 && !c.isClaimed(entry) {
-					p.addMerge(c, new(newMerge(c, TaskCopy, entries[index:index+1], queuePackMerge, 0)))
-				}
-			}
+			p.addRewrites(c, pack.id)
 			if !p.hasRoom() {
 				return false
 			}
 		}
 		return true
 	})
+}
+
+// addRewrites moves a collection's segments out of a pack. If that would copy most of a collection that
+// needs a merge later, the merge runs now instead.
+func (p *planner) addRewrites(c *collectionState, pack collection.ObjectID) {
+	entries := c.getEntries()
+	for index := range entries {
+		// A shared segment is not copied once per partition: the merges that replace it are already planned.
+		entry := &entries[index]
+		if entry.Object != pack || entry.sharedBits > 0 || c.isClaimed(entry) {
+			continue
+		}
+		if len(entries) > 1 && 2*entry.Length >= c.segmentBytes && p.isSmall(c) && p.canIndex(c) {
+			p.addMerge(c, new(newMerge(c, TaskMerge, entries, queuePackMerge, 0)))
+			return
+		}
+		p.addMerge(c, new(newMerge(c, TaskCopy, entries[index:index+1], queuePackMerge, 0)))
+	}
 }
