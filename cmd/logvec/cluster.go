@@ -87,9 +87,7 @@ func newClusterCommand() *cobra.Command {
 	}).Flags().BoolVar(&isJSON, "json", false, "print JSON, with each node's statistics")
 	addSubcommand("add NAME", "Wait until a new log node has its replicas, or return a drained one to service", addLogNode)
 	addSubcommand("drain NAME", "Move every replica off a log node, and wait until it can be stopped", drainLogNode)
-	addSubcommand("remove NAME", "Forget a drained or replaced log node", func(ctx context.Context, client *membership.Client, name string, _ io.Writer) error {
-		return client.RemoveNode(ctx, name)
-	})
+	addSubcommand("remove NAME", "Forget a drained or replaced log node whose process has stopped", removeLogNode)
 	return cluster
 }
 
@@ -117,6 +115,20 @@ func drainLogNode(ctx context.Context, client *membership.Client, name string, o
 	return waitForNode(ctx, client, name, output, "drained", func(node membership.NodeStatus, _ *membership.Status) bool {
 		return node.State == membership.StateDrained
 	})
+}
+
+func removeLogNode(ctx context.Context, client *membership.Client, name string, output io.Writer) error {
+	// A node that has just stopped still counts as live. If the wait fails, RemoveNode states the reason.
+	waitContext, cancel := context.WithTimeout(ctx, 2*membership.LivenessTimeout)
+	defer cancel()
+	_ = waitForNode(waitContext, client, name, io.Discard, "stopped", func(node membership.NodeStatus, _ *membership.Status) bool {
+		return !node.IsLive || node.State == membership.StateActive
+	})
+	if err := client.RemoveNode(ctx, name); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintln(output, name, "is removed")
+	return err
 }
 
 // waitForNode polls the status, and prints a line whenever the log node's progress changes.

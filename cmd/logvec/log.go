@@ -54,7 +54,7 @@ func newLogCommand() *cobra.Command {
 }
 
 func addShardFlags(flags *pflag.FlagSet, shardCount, replicationFactor *int) {
-	flags.IntVar(shardCount, "shards", 0, "number of data shards, fixed at creation (default: by the number of log nodes)")
+	flags.IntVar(shardCount, "shards", 0, "number of data shards, fixed at creation (default: one per founding log node)")
 	flags.IntVar(replicationFactor, "replication-factor", 0, "replicas per shard, fixed at creation: 1, 3 or 5 (default 3, or 1 with fewer than 3 log nodes)")
 }
 
@@ -74,6 +74,8 @@ func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
 	addSizeFlag(flags, &policy.LargeBytes, "large-collection-bytes", "size from which a collection gets its own objects instead of a share of a pack (default 16MiB)")
 	addSizeFlag(flags, &config.WALBytes, "wal-bytes", "disk budget of a log node's write-ahead log; flushes come sooner as it fills (default 2GiB)")
 	flags.DurationVar(&config.ReplacementDelay, "replacement-delay", 0, "silence after which a log node's replicas move to other nodes (default 5m)")
+	// Off by default because it adds latency; it saves CPU at high query rates. See journal/log-batching.md.
+	flags.DurationVar(&config.BarrierInterval, "barrier-interval", 0, "least time between a shard's read barriers; 1ms saves CPU at high query rates and adds latency")
 	return flags
 }
 

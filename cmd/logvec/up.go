@@ -62,6 +62,7 @@ func newUpCommand() *cobra.Command {
 		}
 		_, _ = fmt.Fprint(command.OutOrStdout(), formatGreeting(cluster.GetDescription())) // A closed output does not stop the cluster.
 		<-command.Context().Done()
+		options.Logger.Info("stopping the cluster")
 		return cluster.Close()
 	}
 	return command

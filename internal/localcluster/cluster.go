@@ -278,12 +278,14 @@ func (c *Cluster) stopChildren() error {
 	c.isPublished = false
 	c.mutex.Unlock()
 	err := c.removeDescription()
-	for _, roles := range [][]string{{RoleQuery, RoleCompactor}, {RoleLog}, {RoleObjectStore}} {
-		var stops sync.WaitGroup
-		for _, child := range c.selectChildren(roles...) {
-			stops.Go(func() { child.stopProcess(stopTimeout) })
-		}
-		stops.Wait()
+	var stops sync.WaitGroup
+	for _, child := range c.selectChildren(RoleQuery, RoleCompactor) {
+		stops.Go(func() { child.stopProcess(stopTimeout) })
+	}
+	stops.Wait()
+	// Log nodes that stop together refuse each other's leaderships, and wait for the handover's timeout.
+	for _, child := range append(c.selectChildren(RoleLog), c.selectChildren(RoleObjectStore)...) {
+		child.stopProcess(stopTimeout)
 	}
 	return errors.Join(err, c.lock.Close())
 }

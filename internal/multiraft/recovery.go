@@ -62,6 +62,14 @@ func (s *session) recoverState() (err error) {
 	for name, record := range s.state.Peers {
 		s.peers[name] = &peer{name: name, peerRecord: record}
 	}
+	// A configured address overrides a stored one: if every node has moved, none can announce its new address.
+	for _, nodes := range s.config.InitialGroups {
+		for _, node := range nodes {
+			if node.Name != s.config.Node.Name {
+				s.getPeer(node).Address = node.Address
+			}
+		}
+	}
 	instances := map[instanceID]*Replica{}
 	for group, state := range s.state.Replicas {
 		s.replicas[group] = s.newReplica(group, state)
