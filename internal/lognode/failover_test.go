@@ -171,6 +171,28 @@ func TestCommandHeldPastItsDeadlineIsNeverApplied(t *testing.T) {
 	})
 }
 
+func TestCommandHeldAcrossTermsIsNeverApplied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, lognodetest.Options{})
+		client, leader := cluster.NewClient("writer"), cluster.FindLeader(dataShard)
+		// The next term's clock lacks this idle time, so the deadline alone would still be in its future.
+		time.Sleep(30 * time.Second)
+		_, err := client.Read(t.Context(), getAddress(dataShard, kindList), nil)
+		checkCode(t, err, errcode.OK)
+		cluster.Network.Isolate("writer")
+		_, err = proposeValue(client, "held")
+		checkCode(t, err, errcode.UnknownOutcome)
+
+		cluster.Network.Isolate(cluster.GetAddress(leader))
+		cluster.appendValue("later")
+		cluster.Network.Reconnect(cluster.GetAddress(leader))
+		cluster.WaitUntil("the first leader leads again", func() bool { return cluster.FindLeader(dataShard) == leader })
+		cluster.Network.Heal()
+		time.Sleep(time.Second)
+		cluster.checkValues("later")
+	})
+}
+
 func TestWithoutQuorumRequestsFailAndThenResume(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, lognodetest.Options{})

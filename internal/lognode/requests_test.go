@@ -152,6 +152,31 @@ func TestAdmissionDelaysRetriesAndReleases(t *testing.T) {
 	})
 }
 
+func TestDelayedCommandsCannotDisplaceOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, lognodetest.Options{})
+		leader, large := cluster.GetNode(cluster.FindLeader(dataShard)), strings.Repeat("x", 60_000)
+		leader.SetPacedBytesLimit(100_000)
+		cluster.hooks.setAdmit(func(command *statemachine.Command, _ int) (statemachine.Admission, error) {
+			if string(command.Body) == large {
+				return statemachine.Admission{Delay: time.Second}, nil
+			}
+			return statemachine.Admission{}, nil
+		})
+		outcome := startProposal(cluster.Client, large)
+		synctest.Wait()
+		_, err := proposeValue(cluster.Client, large)
+		checkCode(t, err, errcode.Overloaded)
+		cluster.appendValue("small")
+		checkCode(t, (<-outcome).err, errcode.OK)
+		cluster.checkValues("small", large)
+		synctest.Wait()
+		if byteCount := leader.GetBytesInFlight(); byteCount != 0 {
+			t.Errorf("%d bytes remain reserved", byteCount)
+		}
+	})
+}
+
 func TestDeposedLeaderDoesNotRejectFromStaleState(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, lognodetest.Options{})
