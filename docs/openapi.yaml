@@ -540,6 +540,7 @@ components:
         database: {type: string}
         metadata: {$ref: "#/components/schemas/CollectionMetadata"}
         configuration_json: {$ref: "#/components/schemas/Configuration"}
+        schema: {type: object, description: Lists only the vector index and its space}
         dimension: {type: [integer, "null"]}
         version: {const: 0}
         log_position: {const: 0}

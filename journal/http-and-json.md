@@ -63,3 +63,9 @@ Reading fasthttp's source showed four behaviours that `server.go` has to handle:
 The first version gave each tenant half of the node's budget. Review showed that two tenants that announce large
 bodies and send them slowly would then block all others for a minute. Now a tenant may hold no more than remains
 free: one gets a half, two a third each, and a newcomer always finds room. This was not measured under load.
+
+## The collection's `schema` field
+
+The first version omitted `schema`, which both clients parse without. A test with the official Python client then showed
+that `modify(configuration=...)` raises after the request succeeds, unless the schema has a vector index. The response now
+has a constant schema per space with only that index; nothing more is stored per collection.

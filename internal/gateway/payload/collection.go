@@ -2,6 +2,7 @@ package payload
 
 import (
 	"bytes"
+	"fmt"
 	"strconv"
 
 	"github.com/nerola/logvec/internal/catalog"
@@ -107,6 +108,17 @@ func convertLegacySettings(metadata record.Metadata) (indexSettings, error) {
 	return settings, nil
 }
 
+// schemaTexts holds the schema of each space. It has only the vector index, without which the Python
+// client raises after it modifies a configuration. Clients take the embedding function from
+// configuration_json, and "legacy" keeps them from substituting their default one.
+var schemaTexts = func() (texts []string) {
+	const indexFormat = `{"float_list":{"vector_index":{"enabled":%t,"config":{"space":%s,"embedding_function":{"type":"legacy"},"hnsw":{}}}}}`
+	for _, space := range spaceTexts {
+		texts = append(texts, fmt.Sprintf(`{"defaults":`+indexFormat+`,"keys":{"#embedding":`+indexFormat+`}}`, false, space, true, space))
+	}
+	return texts
+}()
+
 // AppendCollection appends the JSON form of a collection.
 func AppendCollection(destination []byte, tenantName, databaseName string, entry *catalog.Collection) []byte {
 	destination = append(append(destination, `{"id":"`...), entry.ID.String()...)
@@ -115,6 +127,7 @@ func AppendCollection(destination []byte, tenantName, databaseName string, entry
 	destination = jsoncodec.AppendString(append(destination, `,"database":`...), []byte(databaseName))
 	destination = appendStoredJSON(append(destination, `,"metadata":`...), entry.Metadata, "null")
 	destination = appendStoredJSON(append(destination, `,"configuration_json":`...), entry.Configuration, "{}")
+	destination = append(append(destination, `,"schema":`...), schemaTexts[entry.Space]...)
 	if destination = append(destination, `,"dimension":`...); entry.Dimension == 0 {
 		destination = append(destination, "null"...)
 	} else {
