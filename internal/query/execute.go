@@ -167,6 +167,8 @@ func (s *Service) readTable(ctx context.Context, cached *view.View, rows *table.
 			err = errcode.Errorf(errcode.Unavailable, "the delete at offset=%d was compacted before this node read it", op.deleteOffset)
 		}
 	case kindLoad:
+		// Without the download the view still answers, so a failure is not reported.
+		_ = rows.Prefetch(ctx)
 	}
 	if err != nil {
 		return answer{}, cached.ConvertTableError(err)

@@ -28,7 +28,7 @@ const (
 	kindCount
 	// kindCountRemoved asks how many records the delete by filter at deleteOffset removed.
 	kindCountRemoved
-	// kindLoad only brings a view up to date.
+	// kindLoad brings a view up to date, and downloads its segments.
 	kindLoad
 )
 
