@@ -23,23 +23,25 @@ type segmentPlan struct {
 	input      *shard.Input
 	inputIndex int
 	hashes     collection.HashRange
+	// earlierBatches is the log between the compacted offset and the start of a flush.
+	earlierBatches [][]byte
 }
 
 // planSegments returns one segment per partition of each task that can run. A task has several partitions
 // if it is an indexed flush, or if the collection split after it was planned.
-func planSegments(inputs []shard.Input) []segmentPlan {
+func (r *jobRun) planSegments() []segmentPlan {
 	var plans []segmentPlan
-	for inputIndex := range inputs {
-		input := &inputs[inputIndex]
+	for inputIndex := range r.job.Inputs {
+		input := &r.job.Inputs[inputIndex]
 		switch {
 		case input.Err != nil:
 		case input.Kind == shard.TaskFlushDelta || input.Kind == shard.TaskCopy:
-			plans = append(plans, segmentPlan{input, inputIndex, input.Hashes})
+			plans = append(plans, segmentPlan{input, inputIndex, input.Hashes, nil})
 		default:
 			extraBits := input.Manifest.PartitionBits - input.Hashes.Bits
 			for index := range uint32(1) << extraBits {
 				hashes := collection.HashRange{Prefix: input.Hashes.Prefix<<extraBits + index, Bits: input.Manifest.PartitionBits}
-				plans = append(plans, segmentPlan{input, inputIndex, hashes})
+				plans = append(plans, segmentPlan{input, inputIndex, hashes, r.earlierBatches})
 			}
 		}
 	}
@@ -79,7 +81,8 @@ func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, o
 	case shard.TaskFlushIndexed, shard.TaskMerge:
 		entry, err = table.Compact(ctx, &table.Compaction{
 			Config:   table.Config{Space: input.Space, Dimension: input.Dimension, Hashes: p.hashes, Fetcher: fetcher},
-			Segments: segments, Batches: input.Batches, BatchOffset: input.Manifest.CompactedOffset, StartOffset: startOffset,
+			Segments: segments, EarlierBatches: p.earlierBatches, Batches: input.Batches,
+			BatchOffset: input.Manifest.CompactedOffset, StartOffset: startOffset,
 		}, output)
 	case shard.TaskConcatenate:
 		entry, err = concatenateDeltas(ctx, fetcher, replaced, p.hashes, output)
@@ -127,7 +130,7 @@ func concatenateDeltas(
 func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
 	object := r.getObjectID(0)
 	pack := objectstore.NewBlobWriter(ctx, r.config.Store, object.FormatKey())
-	for _, plan := range planSegments(r.job.Inputs) {
+	for _, plan := range r.planSegments() {
 		if plan.input.Err != nil || ctx.Err() != nil {
 			continue
 		}
@@ -152,7 +155,7 @@ func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
 // writeBlobs streams each segment into its own blob, in parallel. Any failure fails the job, so that the
 // revocation deletes partial uploads.
 func (r *jobRun) writeBlobs(ctx context.Context, fetcher table.Fetcher) error {
-	plans := planSegments(r.job.Inputs)
+	plans := r.planSegments()
 	entries := make([]collection.Segment, len(plans))
 	r.output.BlobSizes = make([]uint64, len(plans))
 	group, ctx := errgroup.WithContext(ctx)

@@ -71,6 +71,7 @@ type Compactor struct {
 	config  Config
 	shards  *shard.Client
 	metrics *metrics
+	held    heldRanges
 	// slots holds one semaphore per class, so that a long merge never delays a flush. Waiting shards are served in order.
 	slots      [shard.ClassCount]chan struct{}
 	cancel     context.CancelFunc
@@ -78,13 +79,13 @@ type Compactor struct {
 }
 
 // getSlotCount bounds the jobs of a class, and so the memory: a pack job holds up to 64 MiB, and a drain
-// job up to three fifths of the backlog limit. Pack jobs mostly wait for the network, so they exceed the cores.
+// job a fifth of the backlog limit. Pack jobs mostly wait for the network, so they exceed the cores.
 func getSlotCount(class shard.JobClass, concurrency int) int {
 	switch class {
 	case shard.ClassFlush, shard.ClassPackMerge:
 		return min(2+2*concurrency, 12)
 	case shard.ClassDrain:
-		return min(2+concurrency/2, 6)
+		return min(3+concurrency/2, 8)
 	case shard.ClassLargeMerge:
 		return min(1+concurrency/2, 8)
 	default:
@@ -148,7 +149,7 @@ func (p *shardPoller) pollShard(ctx context.Context) {
 		case <-p.wakeup:
 		}
 		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
-		due, err := p.shards.GetDueClasses(pollContext, p.shardID)
+		due, err := p.shards.GetDueClasses(pollContext, p.shardID, p.held.listEnds()...)
 		cancel()
 		if err != nil {
 			p.config.Logger.Debug("poll failed", "shard", p.shardID, "error", err)
@@ -179,7 +180,7 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
 	}
 	defer func() { <-p.slots[class] }()
 	// If the outcome is unknown, the job's lease expires.
-	job, err := p.shards.AcquireJob(ctx, p.shardID, class)
+	job, err := p.shards.AcquireJob(ctx, p.shardID, class, p.held.listEnds()...)
 	p.isAcquiring[class].Store(false)
 	if job == nil {
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/filter"
 	"github.com/nerola/logvec/internal/objectstore"
 	"github.com/nerola/logvec/internal/record"
 	"github.com/nerola/logvec/internal/shard"
@@ -236,5 +237,33 @@ func TestClientWithoutRetriesFinishesThrottledLoad(t *testing.T) {
 			f.Fatalf("the load took %v of virtual time, expected about 84 s", elapsed)
 		}
 		f.expectRowCount(reference, batchCount*batchLength)
+	})
+}
+
+func TestParallelFlushesResolveAgainstUncommittedRanges(t *testing.T) {
+	runWithFixture(t, shard.Config{MaxBacklogRecords: 500}, func(f *fixture) {
+		reference := f.createCollection(0)
+		f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 100, "first"))
+		f.appendBatch(reference, makeBatch(record.OperationDelete, 0, 10, ""))
+		f.appendBatch(reference, makeBatch(record.OperationAdd, 50, 90, "second"))
+		f.appendBatch(reference, makeBatch(record.OperationUpdate, 5, 99, "third"))
+		deleteSecond := record.StartBatch(nil, record.OperationDeleteWhere, filter.AppendFilter(nil, filter.NewDocumentContains([]byte("second"))))
+		f.appendBatch(reference, deleteSecond.FinishBatch())
+		var uploadCount atomic.Int64
+		f.startCompactor(Config{OnStep: func(step Step, _ *shard.Job) {
+			if step == StepUploaded {
+				uploadCount.Add(1)
+				time.Sleep(time.Second)
+			}
+		}})
+		time.Sleep(time.Second / 2)
+		if uploadCount.Load() != 3 {
+			f.Fatalf("upload_count=%d before the first commit, expected 3", uploadCount.Load())
+		}
+		f.waitUntilIndexed(2*time.Second, reference)
+		rows := f.readRows(reference)
+		if len(rows) != 94 || string(rows[0].ID) != "id-10" || rows[0].InsertionOffset != 10 || string(rows[93].Document) != "third" {
+			f.Fatalf("row_count=%d, first=%+v, expected id-10 to id-103", len(rows), rows[0])
+		}
 	})
 }

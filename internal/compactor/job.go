@@ -34,6 +34,9 @@ type jobRun struct {
 	job      *shard.Job
 	output   shard.JobOutput
 	isPaused atomic.Bool
+	// ownRange and earlierBatches are set for a large indexed flush.
+	ownRange       *heldRange
+	earlierBatches [][]byte
 }
 
 // runJob reports whether the job committed.
@@ -53,6 +56,7 @@ func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
 		err = context.Cause(ctx)
 	}
 	abort(nil)
+	c.held.removeRange(run.ownRange)
 	renewal.Wait()
 
 	c.metrics.recordJob(job, &run.output, result, err, time.Since(startTime))
@@ -115,20 +119,13 @@ func (r *jobRun) executeSteps(ctx context.Context) (shard.CommitResult, error) {
 }
 
 func (r *jobRun) readInputs(ctx context.Context) error {
-	for attempt := 1; ; attempt++ {
-		if err := r.shards.ReadJob(ctx, r.job); err != nil {
-			return err
-		}
-		if err := r.shards.ReadJobLog(ctx, r.job); err != nil {
-			return err
-		}
-		// A flush also reads the ranges of the flushes before it. Once they commit, the log may drop those
-		// ranges, and the new manifest has them.
-		isBehind := r.job.Class == shard.ClassDrain && errcode.GetCode(r.job.Inputs[0].Err) == errcode.Truncated
-		if !isBehind || attempt == 3 {
-			return nil
-		}
+	if err := r.shards.ReadJob(ctx, r.job); err != nil {
+		return err
 	}
+	if r.job.Class == shard.ClassDrain && r.job.Inputs[0].Kind == shard.TaskFlushIndexed && r.job.Inputs[0].Err == nil {
+		return r.readPipelinedFlush(ctx)
+	}
+	return r.shards.ReadJobLog(ctx, r.job)
 }
 
 // commitJob repeats the commit until its outcome is known. The shard returns the first result to a repetition.

@@ -65,7 +65,7 @@ func (f *jobFetcher) ContainsRange(object collection.ObjectID, position, length 
 func (r *jobRun) prefetchSegments(ctx context.Context) *jobFetcher {
 	fetcher := &jobFetcher{CacheFetcher: table.CacheFetcher{Cache: r.config.Cache}, segments: map[segmentLocation]*prefetchedSegment{}}
 	var pending []*prefetchedSegment
-	for _, plan := range planSegments(r.job.Inputs) {
+	for _, plan := range r.planSegments() {
 		segments, firstReplaced := plan.selectSegments()
 		for _, entry := range segments[firstReplaced:] {
 			location := segmentLocation{entry.Object, int64(entry.Position), int64(entry.Length)}

@@ -110,6 +110,11 @@ func (b *Batch) IterateRecords() iter.Seq2[int, Record] {
 // FilterBatches appends batches without the records outside hashes. A removed record leaves one byte,
 // so that record counts and offsets do not change.
 func FilterBatches(destination, batches []byte, hashes collection.HashRange) ([]byte, error) {
+	return SelectRecords(destination, batches, hashes.ContainsHash)
+}
+
+// SelectRecords is FilterBatches for any set of record ID hashes.
+func SelectRecords(destination, batches []byte, containsHash func(hash uint64) bool) ([]byte, error) {
 	for len(batches) > 0 {
 		batch, remaining, err := ReadBatch(batches)
 		if err != nil {
@@ -120,7 +125,7 @@ func FilterBatches(destination, batches []byte, hashes collection.HashRange) ([]
 		reader := wire.NewReader(batch.records)
 		for range batch.RecordCount {
 			encoded := reader.PeekRemaining()
-			if record := ReadRecord(&reader); record.ID != nil && hashes.ContainsHash(collection.HashRecordID(record.ID)) {
+			if record := ReadRecord(&reader); record.ID != nil && containsHash(collection.HashRecordID(record.ID)) {
 				destination = append(destination, encoded[:len(encoded)-reader.Len()]...)
 			} else {
 				destination = append(destination, 0)

@@ -6,7 +6,7 @@ import (
 	"github.com/nerola/logvec/internal/collection"
 )
 
-// maxParallelFlushes bounds the flushes of one collection. Each also reads the ranges of those before it.
+// maxParallelFlushes bounds the flushes of one collection. They run on one compactor.
 const maxParallelFlushes = 3
 
 // claimsEntry reports whether the task's output replaces entry.

@@ -17,6 +17,7 @@ type fixture struct {
 	*testing.T
 	cluster *statemachinetest.Cluster
 	client  *Client
+	held    []HeldLog
 }
 
 func runWithFixture(t *testing.T, config Config, test func(f *fixture)) {
@@ -80,10 +81,13 @@ func (f *fixture) describeCollection(reference collection.Reference) Description
 // acquireJob returns nil if no job of class is due.
 func (f *fixture) acquireJob(class JobClass) *Job {
 	f.Helper()
-	job, err := f.client.AcquireJob(f.Context(), 1, class)
+	job, err := f.client.AcquireJob(f.Context(), 1, class, f.held...)
 	f.expectCode(err, errcode.OK)
 	if job != nil {
 		f.expectCode(f.client.ReadJob(f.Context(), job), errcode.OK)
+		if class == ClassDrain {
+			f.held = append(f.held, HeldLog{job.Inputs[0].ID, job.Inputs[0].Offsets.End})
+		}
 	}
 	return job
 }

@@ -92,7 +92,7 @@ type Input struct {
 	Dimension int
 	// Manifest has no segments for TaskFlushDelta.
 	Manifest collection.Manifest
-	// Batches is the log from Manifest.CompactedOffset to the end of a flush, after ReadJobLog.
+	// Batches is the log range of a flush, after ReadJobLog.
 	Batches []byte
 	// Err is set if the task cannot run, for example because its collection was deleted.
 	Err error
@@ -124,14 +124,26 @@ type DueClasses struct {
 	PollDelay time.Duration
 }
 
+// HeldLog says that a compactor has a collection's log in memory, from the compacted offset to EndOffset.
+// Only that compactor is offered the flush that starts there before the earlier ones have committed.
+type HeldLog struct {
+	ID        collection.ID
+	EndOffset collection.Offset
+}
+
+type planRequest struct {
+	Class JobClass
+	Held  []HeldLog
+}
+
 // GetDueClasses asks a shard, without a quorum round, for which classes it has work.
-func (c *Client) GetDueClasses(ctx context.Context, shardID statemachine.ShardID) (DueClasses, error) {
-	return callControl[DueClasses](ctx, c.log.ReadHint, shardID, readDueClasses, empty{})
+func (c *Client) GetDueClasses(ctx context.Context, shardID statemachine.ShardID, held ...HeldLog) (DueClasses, error) {
+	return callControl[DueClasses](ctx, c.log.ReadHint, shardID, readDueClasses, held)
 }
 
 // AcquireJob starts a job of class, or returns nil if there is no work or another compactor took it.
-func (c *Client) AcquireJob(ctx context.Context, shardID statemachine.ShardID, class JobClass) (*Job, error) {
-	plan, err := callControl[jobPlan](ctx, c.log.ReadHint, shardID, readPlan, class)
+func (c *Client) AcquireJob(ctx context.Context, shardID statemachine.ShardID, class JobClass, held ...HeldLog) (*Job, error) {
+	plan, err := callControl[jobPlan](ctx, c.log.ReadHint, shardID, readPlan, planRequest{class, held})
 	if err != nil || plan.isEmpty() {
 		return nil, err
 	}

@@ -302,7 +302,7 @@ func (m *machine) getJob(epoch collection.FencingEpoch, _ *statemachine.Query) (
 		}
 		reply.Collections = described.appendManifest(wire.AppendUvarint(append(reply.Collections, byte(c.space)), uint64(c.dimension)))
 		if task.IsFlush() {
-			reply.LogRanges = c.appendLogRanges(reply.LogRanges, index, task.Offsets.End)
+			reply.LogRanges = c.appendLogRanges(reply.LogRanges, index, task.Offsets)
 		}
 	}
 	return reply, nil

@@ -113,7 +113,11 @@ func TestParallelFlushesCommitInOrder(t *testing.T) {
 		for range 4 {
 			f.appendRecords(reference, 100)
 		}
-		first, second, third := f.requireJob(ClassDrain), f.requireJob(ClassDrain), f.requireJob(ClassDrain)
+		first := f.requireJob(ClassDrain)
+		if job, err := f.client.AcquireJob(f.Context(), 1, ClassDrain); job != nil || err != nil {
+			f.Fatalf("job=%+v, error=%v for a compactor without the first range, expected neither", job, err)
+		}
+		second, third := f.requireJob(ClassDrain), f.requireJob(ClassDrain)
 		f.cluster.Restart()
 		f.expectNoJob(ClassDrain)
 		_, err := f.client.CommitJob(f.Context(), second, simulateOutput(second))

@@ -50,11 +50,11 @@ func (l *logRangeList) UnmarshalBinary(encoded []byte) error {
 	return reader.Err()
 }
 
-// appendLogRanges appends the ranges that cover [c.compactedOffset, endOffset).
-func (c *collectionState) appendLogRanges(ranges []logRange, taskIndex int, endOffset collection.Offset) []logRange {
-	for offset := c.compactedOffset; offset < endOffset; {
+// appendLogRanges appends the ranges that cover offsets, a part of the tail.
+func (c *collectionState) appendLogRanges(ranges []logRange, taskIndex int, offsets collection.OffsetRange) []logRange {
+	for offset := offsets.Start; offset < offsets.End; {
 		batches, _ := c.findBatches(offset)
-		batches, nextOffset := c.cutBatches(batches, logSize{uint64(endOffset - offset), logPageBytes})
+		batches, nextOffset := c.cutBatches(batches, logSize{uint64(offsets.End - offset), logPageBytes})
 		ranges = append(ranges, logRange{
 			TaskIndex: taskIndex, ID: c.id, ByteCount: int(sumBatchBytes(batches)),
 			Offsets: collection.OffsetRange{Start: offset, End: nextOffset},

@@ -23,6 +23,7 @@ type planner struct {
 	*machine
 	now          statemachine.Time
 	reclaimIndex statemachine.RaftIndex
+	held         []HeldLog
 	maxTasks     int
 
 	tasks        []Task
@@ -30,8 +31,8 @@ type planner struct {
 	segmentCount int
 }
 
-func (m *machine) buildPlan(class JobClass, query *statemachine.Query, maxTasks int) jobPlan {
-	p := planner{machine: m, now: query.Time, reclaimIndex: query.Log.ReclaimIndex, maxTasks: maxTasks}
+func (m *machine) buildPlan(class JobClass, held []HeldLog, query *statemachine.Query, maxTasks int) jobPlan {
+	p := planner{machine: m, now: query.Time, reclaimIndex: query.Log.ReclaimIndex, held: held, maxTasks: maxTasks}
 	plan := jobPlan{Class: class, LeaseDuration: m.config.LeaseDuration, PartitionRows: m.config.PartitionRows}
 	switch class {
 	case ClassFlush:
@@ -51,18 +52,18 @@ func (m *machine) buildPlan(class JobClass, query *statemachine.Query, maxTasks 
 	return plan
 }
 
-func (m *machine) planJob(class JobClass, query *statemachine.Query) (jobPlan, error) {
+func (m *machine) planJob(request planRequest, query *statemachine.Query) (jobPlan, error) {
 	maxTasks := m.config.MaxPackCollections
-	if class == ClassDrain {
+	if request.Class == ClassDrain {
 		maxTasks = 1 << maxPartitionBits
 	}
-	return m.buildPlan(class, query, maxTasks), nil
+	return m.buildPlan(request.Class, request.Held, query, maxTasks), nil
 }
 
-func (m *machine) getDueClasses(_ empty, query *statemachine.Query) (DueClasses, error) {
+func (m *machine) getDueClasses(held []HeldLog, query *statemachine.Query) (DueClasses, error) {
 	due := DueClasses{PollDelay: m.config.getPollDelay()}
 	for class := range ClassCount {
-		if plan := m.buildPlan(class, query, 1); !plan.isEmpty() {
+		if plan := m.buildPlan(class, held, query, 1); !plan.isEmpty() {
 			due.Classes = append(due.Classes, class)
 		}
 	}
@@ -154,6 +155,9 @@ func (p *planner) planDrain() {
 // planLargeFlush also returns the time of the task's oldest batch.
 func (p *planner) planLargeFlush(c *collectionState) (Task, statemachine.Time, bool) {
 	offset, flushCount, _ := c.getFlushProgress()
+	if flushCount > 0 && !slices.Contains(p.held, HeldLog{c.id, offset}) {
+		return Task{}, 0, false
+	}
 	batches, _ := c.findBatches(offset)
 	isOld := flushCount == 0 && p.isFlushDue(&batches[0])
 	if !isOld && !c.getTailSize(offset).reachesLimit(p.config.getDrainSize()) {

@@ -19,9 +19,11 @@ type Compaction struct {
 	// Segments are the manifest's entries from the oldest through the last input. Those that end at or
 	// before StartOffset only resolve later operations, and the others are the inputs.
 	Segments []collection.Segment
-	// Batches are the log records from BatchOffset, which is the end of Segments. They may be empty.
-	Batches     []byte
-	BatchOffset collection.Offset
+	// EarlierBatches and then Batches are the log records from BatchOffset, which is the end of Segments. Both
+	// may be empty. EarlierBatches end at or before StartOffset, and need only the records that Batches affect.
+	EarlierBatches [][]byte
+	Batches        []byte
+	BatchOffset    collection.Offset
 	// StartOffset is where the output begins: a batch boundary that is not inside an indexed segment.
 	// Tombstones are dropped only if it is 0.
 	StartOffset collection.Offset
@@ -86,6 +88,11 @@ func resolveCompaction(ctx context.Context, config *Config, compaction *Compacti
 	}
 	if len(compaction.Batches) > 0 && compaction.BatchOffset != v.offset {
 		return nil, errcode.Errorf(errcode.Internal, "compact: batch_offset=%d, but segments end at offset=%d", compaction.BatchOffset, v.offset)
+	}
+	for _, batches := range compaction.EarlierBatches {
+		if err := v.applyAllGroups(ctx, config, batches); err != nil {
+			return nil, err
+		}
 	}
 	if err := v.applyAllGroups(ctx, config, compaction.Batches); err != nil {
 		return nil, err

@@ -1,0 +1,136 @@
+package compactor
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/record"
+	"github.com/nerola/logvec/internal/shard"
+)
+
+// Indexed flushes of consecutive ranges build in parallel, so each must resolve its operations against the
+// uncommitted ranges before it. A shard gives such a flush only to the compactor that holds those ranges
+// in memory, and the log is therefore read once (journal/bulk-flushes.md).
+
+// heldRange is the log input of a running indexed flush.
+type heldRange struct {
+	id      collection.ID
+	offsets collection.OffsetRange
+	// batches is set before isRead is closed, and stays nil if the read failed.
+	batches []byte
+	isRead  chan struct{}
+}
+
+// heldRanges has at most one element per ClassDrain slot.
+type heldRanges struct {
+	mutex  sync.Mutex // guards ranges
+	ranges []*heldRange
+}
+
+func (h *heldRanges) addRange(task *shard.Task) *heldRange {
+	held := &heldRange{id: task.ID, offsets: task.Offsets, isRead: make(chan struct{})}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.ranges = append(h.ranges, held)
+	return held
+}
+
+func (h *heldRanges) removeRange(held *heldRange) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.ranges = slices.DeleteFunc(h.ranges, func(other *heldRange) bool { return other == held })
+}
+
+func (h *heldRanges) listEnds() []shard.HeldLog {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var ends []shard.HeldLog
+	for _, held := range h.ranges {
+		ends = append(ends, shard.HeldLog{ID: held.id, EndOffset: held.offsets.End})
+	}
+	return ends
+}
+
+// findPredecessors returns the ranges from the compacted offset to the start of a flush, oldest first.
+func (h *heldRanges) findPredecessors(input *shard.Input) ([]*heldRange, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var chain []*heldRange
+	offset := input.Offsets.Start
+	for _, held := range slices.Backward(h.ranges) {
+		if held.id == input.ID && held.offsets.End == offset && held.offsets.Start >= input.Manifest.CompactedOffset {
+			chain, offset = append(chain, held), held.offsets.Start
+		}
+	}
+	if offset != input.Manifest.CompactedOffset {
+		return nil, errcode.Errorf(errcode.Truncated, "collection_id=%s: no running flush ends at offset=%d", input.ID, offset)
+	}
+	slices.Reverse(chain)
+	return chain, nil
+}
+
+// readPipelinedFlush reads the log of a large indexed flush, offers it to later flushes, and sets r.earlierBatches.
+func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
+	predecessors, err := r.held.findPredecessors(&r.job.Inputs[0])
+	// A predecessor that has just committed is in the next manifest. There are at most two.
+	for attempt := 0; err != nil && attempt < 2; attempt++ {
+		if err := r.shards.ReadJob(ctx, r.job); err != nil || r.job.Inputs[0].Err != nil {
+			return err
+		}
+		predecessors, err = r.held.findPredecessors(&r.job.Inputs[0])
+	}
+	if err != nil {
+		return err
+	}
+	input := &r.job.Inputs[0]
+	r.ownRange = r.held.addRange(&input.Task)
+	if err = r.shards.ReadJobLog(ctx, r.job); err == nil && input.Err == nil {
+		r.ownRange.batches = input.Batches
+	}
+	close(r.ownRange.isRead)
+	if r.ownRange.batches == nil || len(predecessors) == 0 {
+		return err
+	}
+
+	for _, held := range predecessors {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-held.isRead:
+		}
+		if held.batches == nil {
+			return errcode.Errorf(errcode.Truncated, "collection_id=%s: the flush of offsets=%v could not read the log", held.id, held.offsets)
+		}
+		r.earlierBatches = append(r.earlierBatches, held.batches)
+	}
+	return removeUnrelatedRecords(r.earlierBatches, input.Batches)
+}
+
+// removeUnrelatedRecords replaces each element of earlier with a copy that has only the IDs that batches
+// names. A delete by filter alone may affect any ID, so it keeps everything.
+func removeUnrelatedRecords(earlier [][]byte, batches []byte) error {
+	hashes := map[uint64]struct{}{}
+	for len(batches) > 0 {
+		batch, remaining, err := record.ReadBatch(batches)
+		if err != nil || batch.RecordCount == 0 {
+			return err
+		}
+		for _, operand := range batch.IterateRecords() {
+			hashes[collection.HashRecordID(operand.ID)] = struct{}{}
+		}
+		batches = remaining
+	}
+	for index := range earlier {
+		var err error
+		if earlier[index], err = record.SelectRecords(nil, earlier[index], func(hash uint64) bool {
+			_, isNamed := hashes[hash]
+			return isNamed
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
