@@ -74,7 +74,7 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (col
 
 // resolveCompaction returns the unpublished version that results from the loaded segments and the batches.
 func resolveCompaction(ctx context.Context, config *Config, compaction *Compaction, load *segmentLoad, indexedOffset collection.Offset) (*version, error) {
-	v := &version{offset: indexedOffset, dimension: config.Dimension, parts: slices.Clone(load.parts), segmentCount: len(load.parts)}
+	v := &version{offset: indexedOffset, dimension: config.Dimension, parts: slices.Clone(load.parts), segmentCount: len(load.parts), borrowsVectors: true}
 	if err := v.adoptSegments(config.Space, v.parts); err != nil {
 		return nil, err
 	}

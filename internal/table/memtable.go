@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	// maxMemtableRowCount bounds the pause of rewriting one memtable, and the memory that a new manifest
-	// cannot free at once.
+	// maxMemtableRowCount bounds the memory that a new manifest covers but cannot free.
 	maxMemtableRowCount = 32768
 	minArenaBlockSize   = 1 << 10
 	maxArenaBlockSize   = 1 << 20
@@ -24,8 +23,10 @@ const (
 // memtable holds rows in memory, in ascending write offset. It is append-only: a copy of the struct is
 // a snapshot, and the writer appends through its own copy.
 type memtable struct {
-	vectors *index.Set
-	rows    []memtableRow
+	// vectors is nil if borrowedVectors holds the vectors instead.
+	vectors         *index.Set
+	borrowedVectors [][]float32
+	rows            []memtableRow
 	// arena holds the ID, metadata, document and URI of each row, contiguously and in that order.
 	arena                     [][]byte
 	arenaSize, lastBlockBytes int
@@ -43,8 +44,8 @@ type memtableRow struct {
 }
 
 // newMemtable returns an empty memtable with room for about expectedRowCount rows.
-func newMemtable(space collection.Space, dimension, expectedRowCount int) *memtable {
-	m := &memtable{vectors: index.NewSet(space, dimension), keyColumns: keyColumns{seed: maphash.MakeSeed()}}
+func newMemtable(vectors *index.Set, expectedRowCount int) *memtable {
+	m := &memtable{vectors: vectors, keyColumns: keyColumns{seed: maphash.MakeSeed()}}
 	m.reserveRows(expectedRowCount)
 	return m
 }
@@ -85,7 +86,12 @@ func (m *memtable) appendRow(stored *record.Record, hash uint64, insertionOffset
 	for _, value := range [...][]byte{stored.ID, stored.Metadata, stored.Document, stored.URI} {
 		m.lastBlockBytes += copy(block[m.lastBlockBytes:], value)
 	}
-	row := m.vectors.Append(stored.Vector)
+	if m.vectors != nil {
+		m.vectors.Append(stored.Vector)
+	} else {
+		m.borrowedVectors = append(m.borrowedVectors, stored.Vector)
+	}
+	row := uint32(len(m.rows) - 1)
 	m.ids.insertRow(hash, row)
 	m.keyColumns.setRow(row, stored.Metadata)
 }
@@ -97,6 +103,9 @@ func (m *memtable) getMetadata(row uint32) record.Metadata {
 // getValue has the contract of segment.Indexed.GetValue.
 func (m *memtable) getValue(row uint32, column segment.Column) []byte {
 	if column == segment.ColumnVector {
+		if m.vectors == nil {
+			return wire.CastToBytes(m.borrowedVectors[row])
+		}
 		return wire.CastToBytes(m.vectors.GetVector(row))
 	}
 	stored := &m.rows[row]

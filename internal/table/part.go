@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/index"
 	"github.com/nerola/logvec/internal/record"
 	"github.com/nerola/logvec/internal/segment"
 	"github.com/nerola/logvec/internal/wire"
@@ -29,6 +30,14 @@ type rowRemoval struct {
 }
 
 func (p *part) getLiveCount() int { return p.rowCount - p.dead.rowCount }
+
+// forkPart returns a copy of a published segment part that can change independently of later versions.
+func (p *part) forkPart() part {
+	forked := *p
+	forked.dead.markShared()
+	forked.history = slices.Clip(p.history)
+	return forked
+}
 
 func (p *part) getValue(row uint32, column segment.Column) []byte {
 	if p.memtable != nil {
@@ -107,7 +116,7 @@ func (p *part) removeRowsBefore(offset collection.Offset) {
 // rewriteMemtable returns the part without the dead rows that no read can see.
 func (p *part) rewriteMemtable(space collection.Space, dimension int) part {
 	rowCount := p.getLiveCount() + len(p.history)
-	rewritten := part{memtable: newMemtable(space, dimension, rowCount), rowCount: rowCount, history: slices.Clone(p.history)}
+	rewritten := part{memtable: newMemtable(index.NewSet(space, dimension), rowCount), rowCount: rowCount, history: slices.Clone(p.history)}
 	historyIndexes := make(map[uint32]int, len(p.history))
 	for historyIndex, removal := range p.history {
 		historyIndexes[removal.row] = historyIndex

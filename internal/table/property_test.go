@@ -272,7 +272,7 @@ func (s *scenario) checkGet(state model, selector table.Selector) {
 
 func (s *scenario) checkSearch(state model, selector table.Selector) {
 	query := makeVector(s.Rand, s.dimension)
-	request := table.SearchRequest{Selector: selector, Vectors: [][]float32{query, query}, ResultCount: s.IntN(20), Include: includeAll}
+	request := table.SearchRequest{Selector: selector, Vectors: [][]float32{query, query}, ResultCount: s.IntN(20), IsExact: s.IntN(2) == 0, Include: includeAll}
 	selected := map[string]table.Row{}
 	var distances []float32
 	for _, row := range state.selectRows(s.config.Hashes, &selector) {
@@ -296,7 +296,8 @@ func (s *scenario) checkSearch(state model, selector table.Selector) {
 			foundCount++
 		}
 	}
-	if s.idCount >= index.MinIndexedRowCount/2 {
+	// A part reaches the row count of an approximate search, dead rows included, only with large batches.
+	if !request.IsExact && s.maxBatchSize*len(s.log) >= index.MinIndexedRowCount {
 		s.approximateFound, s.approximateExpected = s.approximateFound+foundCount, s.approximateExpected+len(distances)
 	} else if foundCount != len(distances) {
 		s.t.Fatalf("search found %d of the %d nearest rows", foundCount, len(distances))

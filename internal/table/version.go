@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/index"
 	"github.com/nerola/logvec/internal/record"
 	"github.com/nerola/logvec/internal/wire"
 )
@@ -31,6 +32,8 @@ type version struct {
 	deletionLog       []byte
 	deletionLogOffset collection.Offset
 	removedCounts     []removedCount
+	// borrowsVectors is set in a compaction, whose inputs outlive the version and which never searches.
+	borrowsVectors bool
 }
 
 // historyMark records that the table had reached offset at time.
@@ -91,7 +94,11 @@ func (v *version) adoptDimension(dimension int) error {
 
 func (v *version) appendRow(space collection.Space, stored *record.Record, hash uint64, insertionOffset, writeOffset collection.Offset) {
 	if len(v.parts) == v.segmentCount || v.parts[len(v.parts)-1].rowCount >= maxMemtableRowCount {
-		v.parts = append(v.parts, part{memtable: newMemtable(space, v.dimension, min(v.getRowCount(), maxMemtableRowCount/8))})
+		var vectors *index.Set
+		if !v.borrowsVectors {
+			vectors = index.NewSet(space, v.dimension)
+		}
+		v.parts = append(v.parts, part{memtable: newMemtable(vectors, 0)})
 	}
 	last := &v.parts[len(v.parts)-1]
 	last.memtable.appendRow(stored, hash, insertionOffset, writeOffset)
@@ -153,13 +160,21 @@ func (v *version) expireHistory(duration time.Duration) {
 
 // reclaimRows drops empty memtables, and rewrites those in which a third of the rows are unreadable,
 // which copies at most two rows per removed row.
+//
+// A rewrite delays the writer by about 2 microseconds per kept row, so it is limited to a few thousand.
+// Larger memtables are dropped whole when a manifest covers them.
 func (v *version) reclaimRows(space collection.Space) {
 	const minReclaimedRowCount = 8
+	maxKeptRowCount := index.MinIndexedRowCount
+	if v.segmentCount > 0 {
+		maxKeptRowCount /= 4
+	}
 	for partIndex := len(v.parts) - 1; partIndex >= v.segmentCount; partIndex-- {
 		p := &v.parts[partIndex]
-		if unreadableCount := p.dead.rowCount - len(p.history); unreadableCount == p.rowCount {
+		keptCount := p.getLiveCount() + len(p.history)
+		if keptCount == 0 {
 			v.parts = slices.Delete(v.parts, partIndex, partIndex+1)
-		} else if unreadableCount >= minReclaimedRowCount && 3*unreadableCount >= p.rowCount {
+		} else if keptCount <= maxKeptRowCount && p.rowCount-keptCount >= max(minReclaimedRowCount, keptCount/2) {
 			*p = p.rewriteMemtable(space, v.dimension)
 		}
 	}
