@@ -23,18 +23,34 @@ var seedMultiplier = flag.Int("seed-multiplier", 1, "multiplies the number of se
 
 type fetchDelayKey struct{}
 
-// withFetchDelay makes each ReadRange of a delayingFetcher take one millisecond.
+// withFetchDelay makes each fetch of a delayingFetcher take one millisecond.
 func withFetchDelay(ctx context.Context) context.Context {
 	return context.WithValue(ctx, fetchDelayKey{}, true)
+}
+
+func delayFetch(ctx context.Context) {
+	if ctx.Value(fetchDelayKey{}) != nil {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+type delayingFile struct{ table.File }
+
+func (f delayingFile) FetchRange(ctx context.Context, position, length int64) error {
+	delayFetch(ctx)
+	return f.File.FetchRange(ctx, position, length)
 }
 
 type delayingFetcher struct{ table.Fetcher }
 
 func (f delayingFetcher) ReadRange(ctx context.Context, object collection.ObjectID, position, length int64, verify func([]byte) error) ([]byte, error) {
-	if ctx.Value(fetchDelayKey{}) != nil {
-		time.Sleep(time.Millisecond)
-	}
+	delayFetch(ctx)
 	return f.Fetcher.ReadRange(ctx, object, position, length, verify)
+}
+
+func (f delayingFetcher) OpenFile(object collection.ObjectID, position, length int64) (table.File, error) {
+	file, err := f.Fetcher.OpenFile(object, position, length)
+	return delayingFile{file}, err
 }
 
 func requireNoError(t testing.TB, err error) {
