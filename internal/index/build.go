@@ -125,7 +125,7 @@ func (b *builder) allocateIndex(listCount int) (*Index, func() ([]byte, error)) 
 		RowCount: uint32(b.RowCount), ListCount: uint32(listCount), InputScale: b.encoder.inputScale, RowNorm: b.encoder.rowNorm,
 		ProbeRowCounts: [...]uint32{uint32(b.RowCount), uint32(b.RowCount)},
 	}
-	data := make([]byte, header.getSectionOffsets()[7])
+	data := make([]byte, header.getSectionOffsets()[sectionCount])
 	x := mapIndex(&header, data)
 	copy(x.center, b.encoder.center)
 	x.quantizer = b.encoder.quantizer
@@ -150,14 +150,15 @@ func (b *builder) buildPartitioned(ctx context.Context) ([]byte, error) {
 	if b.RowCount < minPartitionedRowCount {
 		return nil, nil
 	}
-	centroids, queries, err := b.trainCentroids(ctx)
-	if centroids == nil || err != nil {
+	lists, queries, err := b.trainCentroids(ctx)
+	if lists == nil || err != nil {
 		return nil, err
 	}
-	x, serialize := b.allocateIndex(len(centroids) / b.encoder.paddedDimension)
-	copy(x.centroids, centroids)
+	x, serialize := b.allocateIndex(len(lists.spreads))
+	copy(x.centroids, lists.centroids)
+	copy(x.spreads, lists.spreads)
 	// positions holds each row's list until the row is encoded.
-	if err = b.assignLists(ctx, centroids, x.positions); err != nil {
+	if err = b.assignLists(ctx, lists.centroids, x.positions); err != nil {
 		return nil, err
 	}
 	for _, listIndex := range x.positions {
@@ -183,8 +184,8 @@ func (b *builder) buildPartitioned(ctx context.Context) ([]byte, error) {
 }
 
 // trainCentroids runs k-means on a sample. It also returns rows outside that sample, as calibration
-// queries. centroids is nil if the sample shows that lists would not prune.
-func (b *builder) trainCentroids(ctx context.Context) (centroids []float32, queries []calibrationQuery, err error) {
+// queries. lists is nil if the sample shows that lists would not prune.
+func (b *builder) trainCentroids(ctx context.Context) (lists *listCentroids, queries []calibrationQuery, err error) {
 	dimension := b.encoder.paddedDimension
 	listCount := min(int(math.Sqrt(float64(b.RowCount))), maxListCount, maxTrainingSampleBytes/(4*dimension*trainingRowsPerList))
 	rows := b.chooseSampleRows(listCount*trainingRowsPerList + calibrationQueryCount)
@@ -200,10 +201,17 @@ func (b *builder) trainCentroids(ctx context.Context) (centroids []float32, quer
 		return nil, nil, err
 	}
 	centroids, sampleLists, err := runKMeans(ctx, b.random, sample, dimension, listCount)
-	if err != nil || estimateProbedShare(b.encoder.quantizer, centroids, sample, sampleLists, queries) > maxSampleProbedShare {
+	if err != nil {
 		return nil, nil, err
 	}
-	return centroids, queries, nil
+	lists = &listCentroids{centroids, make([]float32, listCount)}
+	if b.Space == collection.SpaceInnerProduct {
+		computeSpreads(lists, sample, sampleLists)
+	}
+	if estimateProbedShare(b.encoder.quantizer, lists, sample, sampleLists, queries) > maxSampleProbedShare {
+		return nil, nil, nil
+	}
+	return lists, queries, nil
 }
 
 // assignLists sets lists[row] to the index of the row's nearest centroid.

@@ -37,9 +37,9 @@ type calibrationQuery struct {
 }
 
 // countPrecedingRows returns, for each list, the number of rows in the lists that query probes before it.
-func countPrecedingRows(query *codeQuery, centroids []float32, listRowCounts []int) []int {
+func countPrecedingRows(query *codeQuery, lists *listCentroids, listRowCounts []int) []int {
 	var queue listQueue
-	queue.rankLists(query, centroids)
+	queue.rankLists(query, lists)
 	counts, total := make([]int, len(listRowCounts)), 0
 	for queue.Len() > 0 {
 		listIndex, _ := queue.popNearestList()
@@ -58,8 +58,8 @@ func computeQuantile(values []int, quantile float64, fallback int) int {
 }
 
 // estimateProbedShare returns the share of the sample that queries must probe to find their nearest sample rows.
-func estimateProbedShare(q *quantizer, centroids, sample []float32, sampleLists []uint32, queries []calibrationQuery) float64 {
-	listRowCounts := make([]int, len(centroids)/q.paddedDimension)
+func estimateProbedShare(q *quantizer, lists *listCentroids, sample []float32, sampleLists []uint32, queries []calibrationQuery) float64 {
+	listRowCounts := make([]int, len(lists.spreads))
 	for _, listIndex := range sampleLists {
 		listRowCounts[listIndex]++
 	}
@@ -74,7 +74,7 @@ func estimateProbedShare(q *quantizer, centroids, sample []float32, sampleLists 
 		for row := range sampleLists {
 			nearest.addRow(scoredRow{distance: query.scoreCentroid(sample[row*q.paddedDimension:][:q.paddedDimension]), row: uint32(row)})
 		}
-		precedingRowCounts := countPrecedingRows(&query, centroids, listRowCounts)
+		precedingRowCounts := countPrecedingRows(&query, lists, listRowCounts)
 		for _, neighbor := range nearest.rows {
 			depths = append(depths, precedingRowCounts[sampleLists[neighbor.row]])
 		}
@@ -105,7 +105,7 @@ func calibrateProbes(ctx context.Context, x *Index, queries []calibrationQuery) 
 		if err := state.collectCandidates(ctx, nil, Query{Space: x.space, Vector: query.values, Count: slices.Max(calibratedCounts[:])}, parts); err != nil {
 			return probeRowCounts, err
 		}
-		neighbors, precedingRowCounts := state.candidates.upperBounds.rows, countPrecedingRows(&prepared, x.centroids, listRowCounts)
+		neighbors, precedingRowCounts := state.candidates.upperBounds.rows, countPrecedingRows(&prepared, &x.listCentroids, listRowCounts)
 		slices.SortFunc(neighbors, compareDistances)
 		for index, count := range calibratedCounts {
 			for _, neighbor := range neighbors[:min(count, len(neighbors))] {

@@ -17,7 +17,7 @@ const (
 
 	// A row is refined if its 1-bit estimate is within this many standard deviations of the threshold,
 	// and reranked if its 4-bit estimate is. These two set recall.
-	signDeviationCount   = 1.6
+	signDeviationCount   = 1.35
 	nibbleDeviationCount = 2.2
 	// The only error in the estimate of a row for its own vector is the quantization of the query. A
 	// margin of 7 standard deviations of that error misses the row with probability 1e-12.
@@ -114,6 +114,13 @@ func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
 		signMargin:    computeMargin(signDeviationCount, signErrorFactor, c.tables.GetErrorDeviation()),
 		nibbleMargin:  computeMargin(nibbleDeviationCount, nibbleErrorFactor, c.byteErrorDeviation),
 	}
+}
+
+// getScoreLimit returns the value that bias - scale*(product+margin) does not exceed for a row whose
+// lower bound is at most threshold.
+func (c *codeQuery) getScoreLimit(terms *centroidTerms, threshold float64) float32 {
+	limit := c.convertToScore(threshold) - terms.base + terms.roundingError
+	return float32(limit + relativeRoundingError*math.Abs(limit))
 }
 
 // boundDistance returns bounds on the distance of a row from its factors and its nibble product.

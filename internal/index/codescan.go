@@ -125,63 +125,66 @@ func (c *codeScan) getTile(tileIndex int) codeList {
 	return codeList{codeArray: tile.codeArray, centroid: tile.centroid, end: end - start, firstRow: start}
 }
 
-// getAllowedMask returns the allowed positions of list within one sign block.
-func (c *codeScan) getAllowedMask(list *codeList, blockIndex int) uint64 {
-	blockStart := blockIndex * vector.BlockRowCount
-	if list.rows == nil {
-		return c.filter.getWord((list.firstRow + blockStart) / 64)
-	}
-	mask := getLowBits(list.end-blockStart) &^ getLowBits(list.start-blockStart)
-	bitmap := c.filter.bitmap
-	if bitmap == nil {
-		return mask
-	}
-	var allowed uint64
-	for bit, row := range list.rows[blockStart:min(blockStart+vector.BlockRowCount, list.end)] {
-		if wordIndex := int(row / 64); wordIndex < len(bitmap) {
-			allowed |= (bitmap[wordIndex] >> (row % 64) & 1) << (bit & 63)
+// fillAllowedMasks sets masks to the allowed positions of list in the sign blocks from firstBlock on.
+func (c *codeScan) fillAllowedMasks(masks []uint64, list *codeList, firstBlock int) {
+	start, bitmap := firstBlock*vector.BlockRowCount, c.filter.bitmap
+	switch {
+	case bitmap == nil:
+		for index := range masks {
+			masks[index] = math.MaxUint64
+		}
+	case list.rows == nil:
+		clear(masks[copy(masks, bitmap[min((list.firstRow+start)/64, len(bitmap)):]):])
+	default:
+		for index := range masks {
+			var mask uint64
+			for bit, row := range list.rows[start+64*index : min(start+64*index+64, list.end)] {
+				if wordIndex := int(row / 64); wordIndex < len(bitmap) {
+					mask |= (bitmap[wordIndex] >> (row % 64) & 1) << (bit & 63)
+				}
+			}
+			masks[index] = mask
 		}
 	}
-	return mask & allowed
+	masks[0] &^= getLowBits(list.start - start)
+	masks[len(masks)-1] &= getLowBits(list.end - start - 64*(len(masks)-1))
 }
 
 // scanList scans the 1-bit codes of list, refines the rows that pass, and returns the number of allowed rows.
 func (c *codeScan) scanList(list *codeList, scratch *scanScratch) (allowedCount int) {
-	terms, blockSize := c.query.computeCentroidTerms(list.centroid), c.quantizer.getBlockSize()
+	terms, blockSize, recordSize := c.query.computeCentroidTerms(list.centroid), c.quantizer.getBlockSize(), c.quantizer.getRecordSize()
 	endBlock := (list.end + vector.BlockRowCount - 1) / vector.BlockRowCount
 	for blockIndex := list.start / vector.BlockRowCount; blockIndex < endBlock; {
 		// The threshold falls fastest at the start of a search, so the first batches are short.
 		scannedCount := int(c.search.scannedRowCount.Load())
 		masks := scratch.masks[:min(endBlock-blockIndex, 1+scannedCount/(2*vector.BlockRowCount), tileBlockCount)]
-		for index := range masks {
-			masks[index] = c.getAllowedMask(list, blockIndex+index)
-		}
+		c.fillAllowedMasks(masks, list, blockIndex)
 		batchAllowedCount := countSetBits(masks)
 		if scannedCount < 2*tileRowCount {
 			c.search.scannedRowCount.Add(int64(batchAllowedCount))
 		}
-		limit := c.query.convertToScore(c.search.candidates.getThreshold()) - terms.base + terms.roundingError
-		c.query.tables.ScanBlocks(masks, list.blocks[blockIndex*blockSize:][:len(masks)*blockSize],
-			float32(terms.signMargin), math.Nextafter32(float32(limit), float32(infinity)))
-		positions := scratch.positions[:0]
-		for index, mask := range masks {
-			positions = appendSetBits(positions, mask, (blockIndex+index)*vector.BlockRowCount)
-		}
-		c.refinePositions(list, &terms, positions, scratch)
+		firstPosition, limit := blockIndex*vector.BlockRowCount, c.query.getScoreLimit(&terms, c.search.candidates.getThreshold())
+		positions := c.query.tables.ScanBlocks(scratch.positions[:], masks, list.blocks[blockIndex*blockSize:][:len(masks)*blockSize],
+			list.records[firstPosition*recordSize:], recordSize, float32(terms.signMargin), limit)
+		c.refinePositions(list, &terms, firstPosition, positions, scratch)
 		blockIndex, allowedCount = blockIndex+len(masks), allowedCount+batchAllowedCount
 	}
 	return allowedCount
 }
 
-// refinePositions bounds the distances at positions of list with the 4-bit codes.
-func (c *codeScan) refinePositions(list *codeList, terms *centroidTerms, positions []uint32, scratch *scanScratch) {
-	products, recordSize := scratch.products[:len(positions)], c.quantizer.getRecordSize()
-	vector.ComputeNibbleProducts(products, c.query.bytes, list.records, recordSize, positions)
-	bounded, threshold := scratch.bounded[:0], c.search.candidates.getThreshold()
-	for index, position := range positions {
-		factors := list.records[(int(position)+1)*recordSize-recordFactorBytes:]
-		if lower, upper := c.query.boundDistance(terms, factors, products[index]); lower <= threshold {
-			row := uint32(list.firstRow) + position
+// refinePositions bounds the distances at the positions firstPosition+offsets[i] of list with the 4-bit codes.
+func (c *codeScan) refinePositions(list *codeList, terms *centroidTerms, firstPosition int, offsets []uint32, scratch *scanScratch) {
+	products, recordSize := scratch.products[:len(offsets)], c.quantizer.getRecordSize()
+	records := list.records[firstPosition*recordSize:]
+	vector.ComputeNibbleProducts(products, c.query.bytes, records, recordSize, offsets)
+	bounded, limit := scratch.bounded[:0], float64(c.query.getScoreLimit(terms, c.search.candidates.getThreshold()))
+	step, productOffset := c.query.byteStep, terms.nibbleMargin-c.query.nibbleOffset
+	for index, offset := range offsets {
+		factors := (*[recordFactorBytes]byte)(records[(int(offset)+1)*recordSize-recordFactorBytes:])[:]
+		if readFloat(factors[4:])-readFloat(factors)*(step*float64(products[index])+productOffset) <= limit {
+			lower, upper := c.query.boundDistance(terms, factors, products[index])
+			position := firstPosition + int(offset)
+			row := uint32(list.firstRow + position)
 			if list.rows != nil {
 				row = list.rows[position]
 			}
@@ -201,7 +204,7 @@ func (c *codeScan) gatherSetRows(scratch *scanScratch) {
 				positions = append(positions, rows[0]%tileRowCount)
 			}
 			terms := c.query.computeCentroidTerms(list.centroid)
-			c.refinePositions(&list, &terms, positions, scratch)
+			c.refinePositions(&list, &terms, 0, positions, scratch)
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 //	header     the fields of indexHeader, in order
 //	center     dimension float32
 //	centroids  listCount x P float32, in the code space
+//	spreads    listCount float32: see listCentroids
 //	listEnds   listCount uint32: the end position of each list, ascending; the last is rowCount
 //	rows       rowCount uint32: the row at each position    (absent with one list, where
 //	positions  rowCount uint32: the position of each row     position and row are equal)
@@ -27,7 +28,8 @@ const (
 	formatMagic      = 0x5849564c // "LVIX"
 	formatVersion    = 1
 	sectionAlignment = 64
-	// maxDimension keeps a sum of sign table entries within 16 bits.
+	sectionCount     = 8
+	// maxDimension keeps a dot product of int8 codes within 32 bits.
 	maxDimension = 1 << 17
 )
 
@@ -38,7 +40,7 @@ type indexHeader struct {
 }
 
 // getSectionOffsets returns the start of each section after the header, and then the total size.
-func (h *indexHeader) getSectionOffsets() (offsets [8]int) {
+func (h *indexHeader) getSectionOffsets() (offsets [sectionCount + 1]int) {
 	rowCount, listCount, paddedDimension := int(h.RowCount), int(h.ListCount), vector.PadDimension(int(h.Dimension))
 	mapSize := 0
 	if listCount > 1 {
@@ -46,7 +48,7 @@ func (h *indexHeader) getSectionOffsets() (offsets [8]int) {
 	}
 	offsets[0] = sectionAlignment
 	for index, size := range [...]int{
-		4 * int(h.Dimension), 4 * listCount * paddedDimension, 4 * listCount, mapSize, mapSize,
+		4 * int(h.Dimension), 4 * listCount * paddedDimension, 4 * listCount, 4 * listCount, mapSize, mapSize,
 		(rowCount + vector.BlockRowCount - 1) / vector.BlockRowCount * vector.GetSignBlockSize(paddedDimension),
 		rowCount * (paddedDimension/2 + recordFactorBytes),
 	} {
@@ -59,10 +61,10 @@ func (h *indexHeader) getSectionOffsets() (offsets [8]int) {
 type Index struct {
 	*quantizer
 	codeArray
+	listCentroids
 	rowCount, listCount int
 	// probeRowCounts holds, for each of calibratedCounts, the rows to scan for the calibrated recall.
 	probeRowCounts            [len(calibratedCounts)]uint32
-	centroids                 []float32
 	listEnds, rows, positions []uint32
 }
 
@@ -73,14 +75,14 @@ func mapIndex(header *indexHeader, data []byte) *Index {
 	center := wire.CastFromBytes[float32](getSection(0))[:header.Dimension]
 	x := &Index{
 		quantizer: newQuantizer(collection.Space(header.Space), header.InputScale, header.RowNorm, center),
-		codeArray: codeArray{blocks: getSection(5), records: getSection(6)},
+		codeArray: codeArray{blocks: getSection(6), records: getSection(7)},
 		rowCount:  int(header.RowCount), listCount: int(header.ListCount), probeRowCounts: header.ProbeRowCounts,
-		centroids: wire.CastFromBytes[float32](getSection(1)),
-		listEnds:  wire.CastFromBytes[uint32](getSection(2))[:header.ListCount],
+		listCentroids: listCentroids{wire.CastFromBytes[float32](getSection(1)), wire.CastFromBytes[float32](getSection(2))[:header.ListCount]},
+		listEnds:      wire.CastFromBytes[uint32](getSection(3))[:header.ListCount],
 	}
 	if x.listCount > 1 {
-		x.rows = wire.CastFromBytes[uint32](getSection(3))[:x.rowCount]
-		x.positions = wire.CastFromBytes[uint32](getSection(4))[:x.rowCount]
+		x.rows = wire.CastFromBytes[uint32](getSection(4))[:x.rowCount]
+		x.positions = wire.CastFromBytes[uint32](getSection(5))[:x.rowCount]
 	}
 	return x
 }
@@ -97,7 +99,7 @@ func Open(data []byte) (*Index, error) {
 	}
 	if header.Space > uint32(collection.SpaceInnerProduct) || header.Dimension == 0 || header.Dimension > maxDimension ||
 		header.ListCount == 0 || header.ListCount > header.RowCount || slices.Contains(header.ProbeRowCounts[:], 0) ||
-		!(header.InputScale > 0 && header.InputScale <= math.MaxFloat64) || header.getSectionOffsets()[7] != len(data) {
+		!(header.InputScale > 0 && header.InputScale <= math.MaxFloat64) || header.getSectionOffsets()[sectionCount] != len(data) {
 		return nil, errcode.Errorf(errcode.Corruption, "open index: header=%+v is invalid for size_bytes=%d", header, len(data))
 	}
 	x := mapIndex(&header, data)

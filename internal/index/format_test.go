@@ -33,7 +33,7 @@ func TestBuildIsDeterministicAndOpenChecksTheSize(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	f.Add(newDataset("uniform", 70, 3, 0).serializeIndex(f, collection.SpaceInnerProduct))
 	header := indexHeader{formatMagic, formatVersion, 0, 3, 70, 2, [...]uint32{1, 2}, 1, 1}
-	partitioned := make([]byte, header.getSectionOffsets()[7])
+	partitioned := make([]byte, header.getSectionOffsets()[sectionCount])
 	copy(mapIndex(&header, partitioned).listEnds, []uint32{30, 70})
 	if _, err := binary.Encode(partitioned, binary.LittleEndian, &header); err != nil {
 		f.Fatal(err)

@@ -45,3 +45,13 @@ func runKMeans(ctx context.Context, random *rand.Rand, sample []float32, dimensi
 	}
 	return centroids, assignments, nil
 }
+
+// computeSpreads sets each list's spread to half the mean squared distance of its sample rows from its centroid.
+func computeSpreads(lists *listCentroids, sample []float32, assignments []uint32) {
+	dimension, rowCounts := len(sample)/len(assignments), make([]float32, len(lists.spreads))
+	for row, index := range assignments {
+		spread := vector.ComputeSquaredDistance(sample[row*dimension:][:dimension], lists.centroids[int(index)*dimension:][:dimension]) / 2
+		rowCounts[index]++
+		lists.spreads[index] += (spread - lists.spreads[index]) / rowCounts[index]
+	}
+}

@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// minProbedListCount lists of mean size cost as much as ranking the centroids, and cover calibration noise.
+	minProbedListCount = 4
 	// probeMarginRatio: beyond the calibrated rows, a list is probed if its centroid's score exceeds
 	// that of the nearest list by at most this share of the last result's half squared distance. It
 	// covers queries from another distribution than the rows.
@@ -16,6 +18,15 @@ const (
 	// squared norms, so that a row's own list is always probed for its vector.
 	assignmentRoundingError = 1e-5
 )
+
+// listCentroids ranks the IVF lists.
+type listCentroids struct {
+	centroids []float32 // row-major, in the code space
+	// spreads holds, for inner product only, half the mean squared norm of a list's rows less that of its
+	// centroid. Averaging shortens the centroid of a wide list, whose best rows beat those of a narrow one.
+	// Subtracting the spread from the score ranks the lists of unit vectors as l2 does.
+	spreads []float32
+}
 
 // listQueue is a min-heap of IVF lists: distance is the centroid's score, and row the list index.
 type listQueue struct{ lists []scoredRow }
@@ -31,12 +42,13 @@ func (q *listQueue) Pop() any {
 	return nil
 }
 
-// rankLists fills the queue with the lists of the row-major centroids.
-func (q *listQueue) rankLists(query *codeQuery, centroids []float32) {
+// rankLists fills the queue with all lists.
+func (q *listQueue) rankLists(query *codeQuery, lists *listCentroids) {
 	dimension := len(query.transformed)
-	q.lists = resizeSlice(q.lists, len(centroids)/dimension)
-	for listIndex := range q.lists {
-		q.lists[listIndex] = scoredRow{distance: query.scoreCentroid(centroids[listIndex*dimension:][:dimension]), row: uint32(listIndex)}
+	q.lists = resizeSlice(q.lists, len(lists.spreads))
+	for listIndex, spread := range lists.spreads {
+		score := query.scoreCentroid(lists.centroids[listIndex*dimension:][:dimension]) - float64(spread)
+		q.lists[listIndex] = scoredRow{distance: score, row: uint32(listIndex)}
 	}
 	heap.Init(q)
 }
@@ -53,7 +65,7 @@ func (x *Index) getProbeRowCount(count int) int {
 	low, high := float64(x.probeRowCounts[0]), float64(x.probeRowCounts[1])
 	exponent := math.Log(max(high/low, 1.5)) / math.Log(float64(calibratedCounts[1])/float64(calibratedCounts[0]))
 	rowCount := low * math.Pow(max(float64(count)/float64(calibratedCounts[0]), 1), exponent)
-	return max(int(min(rowCount, float64(x.rowCount))), 4*count)
+	return max(int(min(rowCount, float64(x.rowCount))), 4*count, minProbedListCount*x.rowCount/x.listCount)
 }
 
 // scanNearestLists scans lists by ascending centroid score until they held the calibrated number of
@@ -61,7 +73,7 @@ func (x *Index) getProbeRowCount(count int) int {
 // when it is correlated with the vectors.
 func (c *codeScan) scanNearestLists(scratch *scanScratch) {
 	x, queue := c.index, &scratch.lists
-	queue.rankLists(&c.query, x.centroids)
+	queue.rankLists(&c.query, &x.listCentroids)
 	remainingRowCount, nearestScore := x.getProbeRowCount(c.search.query.Count), infinity
 	squaredNorm := float64(vector.ComputeDotProduct(c.query.transformed, c.query.transformed))
 	for queue.Len() > 0 {

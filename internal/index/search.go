@@ -74,8 +74,9 @@ type search struct {
 	pendingUnitCount int
 	done             chan struct{}
 
-	scratch              scanScratch
-	paddedQuery, fetched []float32
+	scratch    scanScratch
+	queryBytes []int8
+	fetched    []float32
 }
 
 var searchPool = sync.Pool{New: func() any { return new(search) }}

@@ -16,7 +16,7 @@ import (
 
 func TestSmallSetsAreSearchedExactly(t *testing.T) {
 	for index, name := range distributionNames {
-		rowCount, dimension := []int{1, 60, 128, 700}[index%4], []int{384, 33, 1, 100, 1030}[index%5]
+		rowCount, dimension := []int{1, 60, 128, 700}[index%4], []int{384, 41, 1, 100, 1030}[index%5]
 		data := newDataset(name, rowCount, dimension, 5)
 		for _, space := range allSpaces {
 			scenarios := data.getRecallScenarios(space)
@@ -177,7 +177,7 @@ func TestMemorySizes(t *testing.T) {
 	}
 	for listCount, maxBytesPerRow := range map[uint32]float64{1: 253, maxListCount: 262} {
 		header := indexHeader{Dimension: 384, RowCount: 1_000_000, ListCount: listCount}
-		if bytesPerRow := float64(header.getSectionOffsets()[7]) / 1e6; bytesPerRow > maxBytesPerRow {
+		if bytesPerRow := float64(header.getSectionOffsets()[sectionCount]) / 1e6; bytesPerRow > maxBytesPerRow {
 			t.Errorf("list_count=%d: an index takes %.1f bytes per row", listCount, bytesPerRow)
 		}
 	}

@@ -1,8 +1,6 @@
 package index
 
 import (
-	"math"
-
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/vector"
 	"github.com/nerola/logvec/internal/wire"
@@ -11,7 +9,7 @@ import (
 const (
 	// Below these sizes a float32 scan is as fast as byte codes plus a rerank, and needs 20% less memory.
 	minByteCodedRowCount  = 128
-	minByteCodedDimension = 32
+	minByteCodedDimension = 40
 	// byteFactorBytes follow the codes in a byte record: float32 step, error norm and row norm.
 	byteFactorBytes = 12
 	// Byte codes bound the distances of vectors with a norm in this range, or 0.
@@ -38,7 +36,7 @@ func (s *Set) encodeRows(startRow, endRow int) {
 }
 
 func getByteRecordSize(dimension int) int {
-	return vector.PadByteDimension(dimension) + byteFactorBytes
+	return vector.PadDimension(dimension) + byteFactorBytes
 }
 
 func (s *Set) encodeByteRecords(startRow, endRow int) {
@@ -109,8 +107,10 @@ func (s *Set) sampleRows(startRow, endRow, count int) [][]float32 {
 // Cauchy-Schwarz inequality, so the result after the rerank is that of an exact search.
 // queryNorm is in [minByteCodedNorm, maxByteCodedNorm].
 func (s *search) scanByteRecords(partIndex int, filter *rowFilter, records []byte, queryNorm float64) {
-	s.paddedQuery = resizeSlice(s.paddedQuery, vector.PadByteDimension(len(s.query.Vector)))
-	clear(s.paddedQuery[copy(s.paddedQuery, s.query.Vector):])
+	dimension := len(s.query.Vector)
+	s.queryBytes = resizeSlice(s.queryBytes, vector.PadDimension(dimension))
+	clear(s.queryBytes[dimension:])
+	queryStep, queryErrorNorm := vector.QuantizeToBytes(s.queryBytes[:dimension], s.query.Vector)
 	// distance = offset + squareWeight*|row|^2 - productWeight*query.row
 	offset, squareWeight, productWeight := 1.0, 0.0, 1.0
 	switch s.query.Space {
@@ -120,16 +120,20 @@ func (s *search) scanByteRecords(partIndex int, filter *rowFilter, records []byt
 		productWeight = 1 / queryNorm
 	case collection.SpaceInnerProduct:
 	}
-	recordSize, cursor, scratch := getByteRecordSize(len(s.query.Vector)), 0, &s.scratch
+	// The error of a product is at most |quantized query|*|row error| + |query error|*|row|.
+	errorNormWeight := productWeight * (queryNorm + float64(queryErrorNorm))
+	normWeight := productWeight * (float64(queryErrorNorm) + relativeRoundingError*queryNorm)
+	productWeight *= float64(queryStep)
+	recordSize, cursor, scratch := getByteRecordSize(dimension), 0, &s.scratch
 	for rows := filter.readBatch(&cursor, scratch.rows[:]); len(rows) > 0; rows = filter.readBatch(&cursor, scratch.rows[:]) {
 		products := scratch.products[:len(rows)]
-		vector.ComputeByteProducts(products, s.paddedQuery, records, recordSize, rows)
+		vector.ComputeByteProducts(products, s.queryBytes, records, recordSize, rows)
 		for index, row := range rows {
 			factors := records[(int(row)+1)*recordSize-byteFactorBytes:][:byteFactorBytes]
 			step, errorNorm, norm := readFloat(factors), readFloat(factors[4:]), readFloat(factors[8:])
 			constant := offset + squareWeight*norm*norm
 			distance := constant - productWeight*step*float64(products[index])
-			margin := productWeight*queryNorm*(errorNorm+relativeRoundingError*norm) + relativeRoundingError*math.Abs(constant)
+			margin := errorNormWeight*errorNorm + normWeight*norm + relativeRoundingError*constant
 			if lower := distance - margin; lower <= s.candidates.getThreshold() {
 				s.candidates.addRowLocked(partIndex, boundedRow{lower, distance + margin, row})
 			}

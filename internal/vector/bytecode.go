@@ -8,9 +8,6 @@ import (
 // minQuantizedMagnitude keeps the inverse of a quantization step finite.
 const minQuantizedMagnitude = 1e-30
 
-// PadByteDimension returns the length of the query and the codes in ComputeByteProducts.
-func PadByteDimension(dimension int) int { return (dimension + laneCount - 1) &^ (laneCount - 1) }
-
 // QuantizeToBytes sets codes so that step*codes[i] approximates values[i], and returns step and the
 // Euclidean norm of the error.
 func QuantizeToBytes(codes []int8, values []float32) (step, errorNorm float32) {
@@ -44,9 +41,9 @@ func findMaxMagnitude(values []float32) (magnitude float32) {
 
 // ComputeByteProducts sets products[i] to the dot product of query and the signed bytes at the start
 // of record rows[i]. Records are stride bytes long, and are prefetched whole. len(query) is a
-// result of PadByteDimension.
-func ComputeByteProducts(products, query []float32, records []byte, stride int, rows []uint32) {
-	checkLength(len(query), PadByteDimension(len(query)))
+// result of PadDimension.
+func ComputeByteProducts(products []float32, query []int8, records []byte, stride int, rows []uint32) {
+	checkLength(len(query), PadDimension(len(query)))
 	if !checkGather(products, records, len(query), stride, rows) {
 		return
 	}
@@ -57,9 +54,9 @@ func ComputeByteProducts(products, query []float32, records []byte, stride int, 
 		computeByteProductsAVX2(&products[0], &query[0], len(query), &records[0], stride, &rows[0], len(rows))
 	case portable:
 		for index, row := range rows {
-			var product float64
+			var product int32
 			for component, code := range records[int(row)*stride:][:len(query)] {
-				product += float64(query[component]) * float64(int8(code))
+				product += int32(query[component]) * int32(int8(code))
 			}
 			products[index] = float32(product)
 		}

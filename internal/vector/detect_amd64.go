@@ -8,7 +8,8 @@ func detectInstructionSet() instructionSet {
 	switch {
 	case !features.HasAVX2 || !features.HasFMA:
 		return portable
-	case features.HasAVX512F && features.HasAVX512BW && features.HasAVX512DQ && features.HasAVX512VL && features.HasAVX512VBMI:
+	case features.HasAVX512F && features.HasAVX512BW && features.HasAVX512DQ && features.HasAVX512VL &&
+		features.HasAVX512VBMI && features.HasAVX512VNNI:
 		return avx512
 	default:
 		return avx2

@@ -12,10 +12,10 @@ func computeSquaredDistanceAVX2(a *float32, b *float32, count int) (distance flo
 func computeCosineTermsAVX2(a *float32, b *float32, count int) (ab float32, aa float32, bb float32)
 
 //go:noescape
-func computeByteProductsAVX2(products *float32, query *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+func computeByteProductsAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
 
 //go:noescape
-func scanSignBlocksAVX2(blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, step float32, offset float32, limit float32)
+func scanSignBlocksAVX2(positions *uint32, blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, records *byte, stride int, step float32, offset float32, limit float32) (positionCount int)
 
 //go:noescape
 func searchPanelAVX2(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
@@ -30,10 +30,10 @@ func computeSquaredDistanceAVX512(a *float32, b *float32, count int) (distance f
 func computeCosineTermsAVX512(a *float32, b *float32, count int) (ab float32, aa float32, bb float32)
 
 //go:noescape
-func computeByteProductsAVX512(products *float32, query *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+func computeByteProductsAVX512(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
 
 //go:noescape
-func scanSignBlocksAVX512(blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, step float32, offset float32, limit float32)
+func scanSignBlocksAVX512(positions *uint32, blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, records *byte, stride int, step float32, offset float32, limit float32) (positionCount int)
 
 //go:noescape
 func searchPanelAVX512(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
@@ -55,6 +55,9 @@ func encodeResidualAVX2(signs *byte, nibbles *byte, residual *float32, centroid 
 
 //go:noescape
 func computeNibbleProductsAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+
+//go:noescape
+func fillSignTablesAVX2(tables *byte, query *float32, count int, inverseStep float32, midpoint float32)
 
 //go:noescape
 func prefetchMemory(data *byte, length int)

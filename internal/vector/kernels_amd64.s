@@ -2,6 +2,36 @@
 
 #include "textflag.h"
 
+DATA butterfly1<>+0(SB)/4, $(1.0)
+DATA butterfly1<>+4(SB)/4, $(-1.0)
+DATA butterfly1<>+8(SB)/4, $(1.0)
+DATA butterfly1<>+12(SB)/4, $(-1.0)
+DATA butterfly1<>+16(SB)/4, $(1.0)
+DATA butterfly1<>+20(SB)/4, $(-1.0)
+DATA butterfly1<>+24(SB)/4, $(1.0)
+DATA butterfly1<>+28(SB)/4, $(-1.0)
+GLOBL butterfly1<>(SB), RODATA|NOPTR, $32
+
+DATA butterfly2<>+0(SB)/4, $(1.0)
+DATA butterfly2<>+4(SB)/4, $(1.0)
+DATA butterfly2<>+8(SB)/4, $(-1.0)
+DATA butterfly2<>+12(SB)/4, $(-1.0)
+DATA butterfly2<>+16(SB)/4, $(1.0)
+DATA butterfly2<>+20(SB)/4, $(1.0)
+DATA butterfly2<>+24(SB)/4, $(-1.0)
+DATA butterfly2<>+28(SB)/4, $(-1.0)
+GLOBL butterfly2<>(SB), RODATA|NOPTR, $32
+
+DATA butterfly4<>+0(SB)/4, $(1.0)
+DATA butterfly4<>+4(SB)/4, $(1.0)
+DATA butterfly4<>+8(SB)/4, $(1.0)
+DATA butterfly4<>+12(SB)/4, $(1.0)
+DATA butterfly4<>+16(SB)/4, $(-1.0)
+DATA butterfly4<>+20(SB)/4, $(-1.0)
+DATA butterfly4<>+24(SB)/4, $(-1.0)
+DATA butterfly4<>+28(SB)/4, $(-1.0)
+GLOBL butterfly4<>(SB), RODATA|NOPTR, $32
+
 // func computeDotProductAVX2(a *float32, b *float32, count int) (product float32)
 // Requires: AVX, FMA3
 TEXT ·computeDotProductAVX2(SB), NOSPLIT, $0-28
@@ -225,8 +255,8 @@ registers1_end:
 	VZEROUPPER
 	RET
 
-// func computeByteProductsAVX2(products *float32, query *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)
-// Requires: AVX, AVX2, FMA3, MMX+
+// func computeByteProductsAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+// Requires: AVX, AVX2, MMX+
 TEXT ·computeByteProductsAVX2(SB), NOSPLIT, $0-56
 	MOVQ products+0(FP), AX
 	MOVQ query+8(FP), CX
@@ -254,64 +284,45 @@ prefetch:
 	JB         prefetch
 
 compute:
-	TESTQ  R9, R9
-	JS     next_row
-	MOVQ   CX, R10
-	MOVL   (DI)(R9*4), R11
-	IMULQ  SI, R11
-	ADDQ   BX, R11
-	MOVQ   DX, R12
-	VXORPS Y0, Y0, Y0
-	VXORPS Y1, Y1, Y1
-	VXORPS Y2, Y2, Y2
-	VXORPS Y3, Y3, Y3
-	CMPQ   R12, $0x00000020
-	JL     registers4_end
+	TESTQ        R9, R9
+	JS           next_row
+	MOVQ         CX, R10
+	MOVL         (DI)(R9*4), R11
+	IMULQ        SI, R11
+	ADDQ         BX, R11
+	MOVQ         DX, R12
+	MOVL         $0x00010001, R13
+	VMOVD        R13, X0
+	VPBROADCASTD X0, Y0
+	VXORPS       Y1, Y1, Y1
+	VXORPS       Y2, Y2, Y2
+	CMPQ         R12, $0x00000020
+	JL           dimensions_end
 
-registers4:
-	VPMOVSXBD   (R11), Y4
-	VCVTDQ2PS   Y4, Y4
-	VFMADD231PS (R10), Y4, Y0
-	VPMOVSXBD   8(R11), Y4
-	VCVTDQ2PS   Y4, Y4
-	VFMADD231PS 32(R10), Y4, Y1
-	VPMOVSXBD   16(R11), Y4
-	VCVTDQ2PS   Y4, Y4
-	VFMADD231PS 64(R10), Y4, Y2
-	VPMOVSXBD   24(R11), Y4
-	VCVTDQ2PS   Y4, Y4
-	VFMADD231PS 96(R10), Y4, Y3
-	ADDQ        $0x00000020, R11
-	ADDQ        $0x00000080, R10
-	SUBQ        $0x00000020, R12
-	CMPQ        R12, $0x00000020
-	JGE         registers4
+dimensions:
+	VMOVUPS    (R11), Y3
+	VMOVUPS    (R10), Y4
+	VPSIGNB    Y4, Y3, Y3
+	VPABSB     Y4, Y4
+	VPMADDUBSW Y3, Y4, Y3
+	VPMADDWD   Y0, Y3, Y3
+	VPADDD     Y3, Y1, Y1
+	ADDQ       $0x00000020, R11
+	ADDQ       $0x00000020, R10
+	SUBQ       $0x00000020, R12
+	CMPQ       R12, $0x00000020
+	JGE        dimensions
 
-registers4_end:
-	CMPQ R12, $0x00000008
-	JL   registers1_end
-
-registers1:
-	VPMOVSXBD   (R11), Y4
-	VCVTDQ2PS   Y4, Y4
-	VFMADD231PS (R10), Y4, Y0
-	ADDQ        $0x00000008, R11
-	ADDQ        $0x00000020, R10
-	SUBQ        $0x00000008, R12
-	CMPQ        R12, $0x00000008
-	JGE         registers1
-
-registers1_end:
-	VADDPS       Y1, Y0, Y0
-	VADDPS       Y2, Y0, Y0
-	VADDPS       Y3, Y0, Y0
-	VEXTRACTF128 $0x01, Y0, X1
-	VADDPS       X1, X0, X0
-	VPERMILPS    $0x4e, X0, X1
-	VADDPS       X1, X0, X0
-	VPERMILPS    $0xb1, X0, X1
-	VADDPS       X1, X0, X0
-	VMOVSS       X0, (AX)(R9*4)
+dimensions_end:
+	VPSUBD       Y2, Y1, Y1
+	VEXTRACTF128 $0x01, Y1, X0
+	VPADDD       X0, X1, X1
+	VPERMILPS    $0x4e, X1, X0
+	VPADDD       X0, X1, X1
+	VPERMILPS    $0xb1, X1, X0
+	VPADDD       X0, X1, X1
+	VCVTDQ2PS    X1, X1
+	VMOVSS       X1, (AX)(R9*4)
 
 next_row:
 	INCQ R9
@@ -320,145 +331,141 @@ next_row:
 	VZEROUPPER
 	RET
 
-// func scanSignBlocksAVX2(blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, step float32, offset float32, limit float32)
-// Requires: AVX, AVX2, FMA3, MMX+
-TEXT ·scanSignBlocksAVX2(SB), NOSPLIT, $0-52
-	MOVQ         blocks+0(FP), AX
-	MOVQ         tables+8(FP), CX
-	MOVQ         dimension+16(FP), DX
-	MOVQ         masks+24(FP), BX
-	VBROADCASTSS step+40(FP), Y0
-	VBROADCASTSS offset+44(FP), Y1
-	VBROADCASTSS limit+48(FP), Y2
-	MOVL         $0x0000ffff, SI
-	VMOVD        SI, X3
+// func scanSignBlocksAVX2(positions *uint32, blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, records *byte, stride int, step float32, offset float32, limit float32) (positionCount int)
+// Requires: AVX, AVX2, BMI, FMA3, MMX+
+TEXT ·scanSignBlocksAVX2(SB), NOSPLIT, $0-88
+	MOVQ         positions+0(FP), AX
+	MOVQ         blocks+8(FP), CX
+	MOVQ         masks+32(FP), DX
+	VBROADCASTSS step+64(FP), Y0
+	VBROADCASTSS offset+68(FP), Y1
+	VBROADCASTSS limit+72(FP), Y2
+	MOVL         $0x0000ffff, BX
+	VMOVD        BX, X3
 	VPBROADCASTD X3, Y3
-	MOVL         $0x0f0f0f0f, SI
-	VMOVD        SI, X4
+	MOVL         $0x0f0f0f0f, BX
+	VMOVD        BX, X4
 	VPBROADCASTD X4, Y4
-	MOVQ         blockCount+32(FP), SI
-	CMPQ         SI, $0x00000001
+	XORQ         BX, BX
+	MOVQ         $-64, SI
+	MOVQ         blockCount+40(FP), DI
+	CMPQ         DI, $0x00000001
 	JL           block_end
 
 block:
-	LEAQ       (AX)(DX*8), DI
-	CMPQ       (BX), $0x00
+	MOVQ       dimension+24(FP), R8
+	LEAQ       (CX)(R8*8), R8
+	XORQ       R9, R9
+	CMPQ       (DX), $0x00
 	JE         next_block
-	XORQ       R8, R8
-	PREFETCHT0 8192(DI)
-	PREFETCHT0 8256(DI)
-	PREFETCHT0 8320(DI)
-	PREFETCHT0 8384(DI)
-	MOVQ       AX, R9
+	PREFETCHT0 8192(R8)
+	PREFETCHT0 8256(R8)
+	PREFETCHT0 8320(R8)
+	PREFETCHT0 8384(R8)
 	MOVQ       CX, R10
+	MOVQ       tables+16(FP), R11
 	VXORPS     Y5, Y5, Y5
 	VXORPS     Y6, Y6, Y6
-	MOVQ       DX, R11
-	CMPQ       R11, $0x00000040
+	MOVQ       dimension+24(FP), R12
+	CMPQ       R12, $0x00000040
 	JL         dimensions0_end
 
 dimensions0:
-	PREFETCHT0     8192(R9)
-	VMOVUPS        (R9), Y7
-	VPSRLW         $0x04, Y7, Y8
-	VBROADCASTI128 (R10), Y9
-	VPAND          Y4, Y7, Y7
-	VPSHUFB        Y7, Y9, Y9
-	VBROADCASTI128 16(R10), Y7
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y7, Y7
-	PREFETCHT0     8256(R9)
-	VMOVUPS        64(R9), Y8
-	VPSRLW         $0x04, Y8, Y10
-	VBROADCASTI128 32(R10), Y11
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y11, Y11
-	VBROADCASTI128 48(R10), Y8
-	VPAND          Y4, Y10, Y10
-	VPSHUFB        Y10, Y8, Y8
-	VPADDB         Y7, Y9, Y9
-	VPADDB         Y8, Y11, Y11
-	VPADDB         Y11, Y9, Y9
-	VPADDW         Y9, Y5, Y5
-	VPSRLW         $0x08, Y9, Y9
-	VPADDW         Y9, Y6, Y6
-	PREFETCHT0     8320(R9)
-	VMOVUPS        128(R9), Y7
-	VPSRLW         $0x04, Y7, Y8
-	VBROADCASTI128 64(R10), Y9
-	VPAND          Y4, Y7, Y7
-	VPSHUFB        Y7, Y9, Y9
-	VBROADCASTI128 80(R10), Y7
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y7, Y7
-	PREFETCHT0     8384(R9)
-	VMOVUPS        192(R9), Y8
-	VPSRLW         $0x04, Y8, Y10
-	VBROADCASTI128 96(R10), Y11
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y11, Y11
-	VBROADCASTI128 112(R10), Y8
-	VPAND          Y4, Y10, Y10
-	VPSHUFB        Y10, Y8, Y8
-	VPADDB         Y7, Y9, Y9
-	VPADDB         Y8, Y11, Y11
-	VPADDB         Y11, Y9, Y9
-	VPADDW         Y9, Y5, Y5
-	VPSRLW         $0x08, Y9, Y9
-	VPADDW         Y9, Y6, Y6
-	PREFETCHT0     8448(R9)
-	VMOVUPS        256(R9), Y7
-	VPSRLW         $0x04, Y7, Y8
-	VBROADCASTI128 128(R10), Y9
-	VPAND          Y4, Y7, Y7
-	VPSHUFB        Y7, Y9, Y9
-	VBROADCASTI128 144(R10), Y7
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y7, Y7
-	PREFETCHT0     8512(R9)
-	VMOVUPS        320(R9), Y8
-	VPSRLW         $0x04, Y8, Y10
-	VBROADCASTI128 160(R10), Y11
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y11, Y11
-	VBROADCASTI128 176(R10), Y8
-	VPAND          Y4, Y10, Y10
-	VPSHUFB        Y10, Y8, Y8
-	VPADDB         Y7, Y9, Y9
-	VPADDB         Y8, Y11, Y11
-	VPADDB         Y11, Y9, Y9
-	VPADDW         Y9, Y5, Y5
-	VPSRLW         $0x08, Y9, Y9
-	VPADDW         Y9, Y6, Y6
-	PREFETCHT0     8576(R9)
-	VMOVUPS        384(R9), Y7
-	VPSRLW         $0x04, Y7, Y8
-	VBROADCASTI128 192(R10), Y9
-	VPAND          Y4, Y7, Y7
-	VPSHUFB        Y7, Y9, Y9
-	VBROADCASTI128 208(R10), Y7
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y7, Y7
-	PREFETCHT0     8640(R9)
-	VMOVUPS        448(R9), Y8
-	VPSRLW         $0x04, Y8, Y10
-	VBROADCASTI128 224(R10), Y11
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y11, Y11
-	VBROADCASTI128 240(R10), Y8
-	VPAND          Y4, Y10, Y10
-	VPSHUFB        Y10, Y8, Y8
-	VPADDB         Y7, Y9, Y9
-	VPADDB         Y8, Y11, Y11
-	VPADDB         Y11, Y9, Y9
-	VPADDW         Y9, Y5, Y5
-	VPSRLW         $0x08, Y9, Y9
-	VPADDW         Y9, Y6, Y6
-	ADDQ           $0x00000200, R9
-	ADDQ           $0x00000100, R10
-	SUBQ           $0x00000040, R11
-	CMPQ           R11, $0x00000040
-	JGE            dimensions0
+	PREFETCHT0 8192(R10)
+	VMOVUPS    (R10), Y7
+	VPSRLW     $0x04, Y7, Y8
+	VMOVDQU    (R11), Y9
+	VPAND      Y4, Y7, Y7
+	VPSHUFB    Y7, Y9, Y9
+	VMOVDQU    64(R11), Y7
+	VPAND      Y4, Y8, Y8
+	VPSHUFB    Y8, Y7, Y7
+	PREFETCHT0 8256(R10)
+	VMOVUPS    64(R10), Y8
+	VPSRLW     $0x04, Y8, Y10
+	VMOVDQU    128(R11), Y11
+	VPAND      Y4, Y8, Y8
+	VPSHUFB    Y8, Y11, Y11
+	VMOVDQU    192(R11), Y8
+	VPAND      Y4, Y10, Y10
+	VPSHUFB    Y10, Y8, Y8
+	VPADDB     Y7, Y9, Y9
+	VPADDB     Y8, Y11, Y11
+	VPADDB     Y11, Y9, Y9
+	PREFETCHT0 8320(R10)
+	VMOVUPS    128(R10), Y7
+	VPSRLW     $0x04, Y7, Y8
+	VMOVDQU    256(R11), Y10
+	VPAND      Y4, Y7, Y7
+	VPSHUFB    Y7, Y10, Y10
+	VMOVDQU    320(R11), Y7
+	VPAND      Y4, Y8, Y8
+	VPSHUFB    Y8, Y7, Y7
+	PREFETCHT0 8384(R10)
+	VMOVUPS    192(R10), Y8
+	VPSRLW     $0x04, Y8, Y11
+	VMOVDQU    384(R11), Y12
+	VPAND      Y4, Y8, Y8
+	VPSHUFB    Y8, Y12, Y12
+	VMOVDQU    448(R11), Y8
+	VPAND      Y4, Y11, Y11
+	VPSHUFB    Y11, Y8, Y8
+	VPADDB     Y7, Y10, Y10
+	VPADDB     Y8, Y12, Y12
+	VPADDB     Y12, Y10, Y10
+	PREFETCHT0 8448(R10)
+	VMOVUPS    256(R10), Y7
+	VPSRLW     $0x04, Y7, Y8
+	VMOVDQU    512(R11), Y11
+	VPAND      Y4, Y7, Y7
+	VPSHUFB    Y7, Y11, Y11
+	VMOVDQU    576(R11), Y7
+	VPAND      Y4, Y8, Y8
+	VPSHUFB    Y8, Y7, Y7
+	PREFETCHT0 8512(R10)
+	VMOVUPS    320(R10), Y8
+	VPSRLW     $0x04, Y8, Y12
+	VMOVDQU    640(R11), Y13
+	VPAND      Y4, Y8, Y8
+	VPSHUFB    Y8, Y13, Y13
+	VMOVDQU    704(R11), Y8
+	VPAND      Y4, Y12, Y12
+	VPSHUFB    Y12, Y8, Y8
+	VPADDB     Y7, Y11, Y11
+	VPADDB     Y8, Y13, Y13
+	VPADDB     Y13, Y11, Y11
+	PREFETCHT0 8576(R10)
+	VMOVUPS    384(R10), Y7
+	VPSRLW     $0x04, Y7, Y8
+	VMOVDQU    768(R11), Y12
+	VPAND      Y4, Y7, Y7
+	VPSHUFB    Y7, Y12, Y12
+	VMOVDQU    832(R11), Y7
+	VPAND      Y4, Y8, Y8
+	VPSHUFB    Y8, Y7, Y7
+	PREFETCHT0 8640(R10)
+	VMOVUPS    448(R10), Y8
+	VPSRLW     $0x04, Y8, Y13
+	VMOVDQU    896(R11), Y14
+	VPAND      Y4, Y8, Y8
+	VPSHUFB    Y8, Y14, Y14
+	VMOVDQU    960(R11), Y8
+	VPAND      Y4, Y13, Y13
+	VPSHUFB    Y13, Y8, Y8
+	VPADDB     Y7, Y12, Y12
+	VPADDB     Y8, Y14, Y14
+	VPADDB     Y14, Y12, Y12
+	VPAVGB     Y10, Y9, Y9
+	VPAVGB     Y12, Y11, Y11
+	VPAVGB     Y11, Y9, Y9
+	VPADDW     Y9, Y5, Y5
+	VPSRLW     $0x08, Y9, Y9
+	VPADDW     Y9, Y6, Y6
+	ADDQ       $0x00000200, R10
+	ADDQ       $0x00000400, R11
+	SUBQ       $0x00000040, R12
+	CMPQ       R12, $0x00000040
+	JGE        dimensions0
 
 dimensions0_end:
 	VPSLLW       $0x08, Y6, Y7
@@ -466,148 +473,142 @@ dimensions0_end:
 	VANDPS       Y3, Y5, Y7
 	VCVTDQ2PS    Y7, Y7
 	VFMADD213PS  Y1, Y0, Y7
-	VMOVUPS      (DI), Y8
+	VMOVUPS      (R8), Y8
 	VANDNPS      Y8, Y3, Y9
 	VPSLLD       $0x10, Y8, Y8
 	VFNMADD231PS Y7, Y8, Y9
 	VCMPPS       $0x0a, Y2, Y9, Y9
-	VMOVMSKPS    Y9, R9
-	SHLQ         $0x00, R9
-	ORQ          R9, R8
+	VMOVMSKPS    Y9, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, R9
 	VPSRLD       $0x10, Y5, Y5
 	VCVTDQ2PS    Y5, Y5
 	VFMADD213PS  Y1, Y0, Y5
-	VMOVUPS      128(DI), Y7
+	VMOVUPS      128(R8), Y7
 	VANDNPS      Y7, Y3, Y8
 	VPSLLD       $0x10, Y7, Y7
 	VFNMADD231PS Y5, Y7, Y8
 	VCMPPS       $0x0a, Y2, Y8, Y8
-	VMOVMSKPS    Y8, R9
-	SHLQ         $0x20, R9
-	ORQ          R9, R8
+	VMOVMSKPS    Y8, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, R9
 	VANDPS       Y3, Y6, Y5
 	VCVTDQ2PS    Y5, Y5
 	VFMADD213PS  Y1, Y0, Y5
-	VMOVUPS      64(DI), Y7
+	VMOVUPS      64(R8), Y7
 	VANDNPS      Y7, Y3, Y8
 	VPSLLD       $0x10, Y7, Y7
 	VFNMADD231PS Y5, Y7, Y8
 	VCMPPS       $0x0a, Y2, Y8, Y8
-	VMOVMSKPS    Y8, R9
-	SHLQ         $0x10, R9
-	ORQ          R9, R8
+	VMOVMSKPS    Y8, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, R9
 	VPSRLD       $0x10, Y6, Y6
 	VCVTDQ2PS    Y6, Y6
 	VFMADD213PS  Y1, Y0, Y6
-	VMOVUPS      192(DI), Y5
+	VMOVUPS      192(R8), Y5
 	VANDNPS      Y5, Y3, Y7
 	VPSLLD       $0x10, Y5, Y5
 	VFNMADD231PS Y6, Y5, Y7
 	VCMPPS       $0x0a, Y2, Y7, Y7
-	VMOVMSKPS    Y7, R9
-	SHLQ         $0x30, R9
-	ORQ          R9, R8
-	MOVQ         CX, R9
+	VMOVMSKPS    Y7, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, R9
+	MOVQ         tables+16(FP), R10
 	VXORPS       Y5, Y5, Y5
 	VXORPS       Y6, Y6, Y6
-	MOVQ         DX, R10
-	CMPQ         R10, $0x00000040
+	MOVQ         dimension+24(FP), R11
+	CMPQ         R11, $0x00000040
 	JL           dimensions1_end
 
 dimensions1:
-	VMOVUPS        32(AX), Y7
-	VPSRLW         $0x04, Y7, Y8
-	VBROADCASTI128 (R9), Y9
-	VPAND          Y4, Y7, Y7
-	VPSHUFB        Y7, Y9, Y9
-	VBROADCASTI128 16(R9), Y7
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y7, Y7
-	VMOVUPS        96(AX), Y8
-	VPSRLW         $0x04, Y8, Y10
-	VBROADCASTI128 32(R9), Y11
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y11, Y11
-	VBROADCASTI128 48(R9), Y8
-	VPAND          Y4, Y10, Y10
-	VPSHUFB        Y10, Y8, Y8
-	VPADDB         Y7, Y9, Y9
-	VPADDB         Y8, Y11, Y11
-	VPADDB         Y11, Y9, Y9
-	VPADDW         Y9, Y5, Y5
-	VPSRLW         $0x08, Y9, Y9
-	VPADDW         Y9, Y6, Y6
-	VMOVUPS        160(AX), Y7
-	VPSRLW         $0x04, Y7, Y8
-	VBROADCASTI128 64(R9), Y9
-	VPAND          Y4, Y7, Y7
-	VPSHUFB        Y7, Y9, Y9
-	VBROADCASTI128 80(R9), Y7
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y7, Y7
-	VMOVUPS        224(AX), Y8
-	VPSRLW         $0x04, Y8, Y10
-	VBROADCASTI128 96(R9), Y11
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y11, Y11
-	VBROADCASTI128 112(R9), Y8
-	VPAND          Y4, Y10, Y10
-	VPSHUFB        Y10, Y8, Y8
-	VPADDB         Y7, Y9, Y9
-	VPADDB         Y8, Y11, Y11
-	VPADDB         Y11, Y9, Y9
-	VPADDW         Y9, Y5, Y5
-	VPSRLW         $0x08, Y9, Y9
-	VPADDW         Y9, Y6, Y6
-	VMOVUPS        288(AX), Y7
-	VPSRLW         $0x04, Y7, Y8
-	VBROADCASTI128 128(R9), Y9
-	VPAND          Y4, Y7, Y7
-	VPSHUFB        Y7, Y9, Y9
-	VBROADCASTI128 144(R9), Y7
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y7, Y7
-	VMOVUPS        352(AX), Y8
-	VPSRLW         $0x04, Y8, Y10
-	VBROADCASTI128 160(R9), Y11
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y11, Y11
-	VBROADCASTI128 176(R9), Y8
-	VPAND          Y4, Y10, Y10
-	VPSHUFB        Y10, Y8, Y8
-	VPADDB         Y7, Y9, Y9
-	VPADDB         Y8, Y11, Y11
-	VPADDB         Y11, Y9, Y9
-	VPADDW         Y9, Y5, Y5
-	VPSRLW         $0x08, Y9, Y9
-	VPADDW         Y9, Y6, Y6
-	VMOVUPS        416(AX), Y7
-	VPSRLW         $0x04, Y7, Y8
-	VBROADCASTI128 192(R9), Y9
-	VPAND          Y4, Y7, Y7
-	VPSHUFB        Y7, Y9, Y9
-	VBROADCASTI128 208(R9), Y7
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y7, Y7
-	VMOVUPS        480(AX), Y8
-	VPSRLW         $0x04, Y8, Y10
-	VBROADCASTI128 224(R9), Y11
-	VPAND          Y4, Y8, Y8
-	VPSHUFB        Y8, Y11, Y11
-	VBROADCASTI128 240(R9), Y8
-	VPAND          Y4, Y10, Y10
-	VPSHUFB        Y10, Y8, Y8
-	VPADDB         Y7, Y9, Y9
-	VPADDB         Y8, Y11, Y11
-	VPADDB         Y11, Y9, Y9
-	VPADDW         Y9, Y5, Y5
-	VPSRLW         $0x08, Y9, Y9
-	VPADDW         Y9, Y6, Y6
-	ADDQ           $0x00000200, AX
-	ADDQ           $0x00000100, R9
-	SUBQ           $0x00000040, R10
-	CMPQ           R10, $0x00000040
-	JGE            dimensions1
+	VMOVUPS 32(CX), Y7
+	VPSRLW  $0x04, Y7, Y8
+	VMOVDQU (R10), Y9
+	VPAND   Y4, Y7, Y7
+	VPSHUFB Y7, Y9, Y9
+	VMOVDQU 64(R10), Y7
+	VPAND   Y4, Y8, Y8
+	VPSHUFB Y8, Y7, Y7
+	VMOVUPS 96(CX), Y8
+	VPSRLW  $0x04, Y8, Y10
+	VMOVDQU 128(R10), Y11
+	VPAND   Y4, Y8, Y8
+	VPSHUFB Y8, Y11, Y11
+	VMOVDQU 192(R10), Y8
+	VPAND   Y4, Y10, Y10
+	VPSHUFB Y10, Y8, Y8
+	VPADDB  Y7, Y9, Y9
+	VPADDB  Y8, Y11, Y11
+	VPADDB  Y11, Y9, Y9
+	VMOVUPS 160(CX), Y7
+	VPSRLW  $0x04, Y7, Y8
+	VMOVDQU 256(R10), Y10
+	VPAND   Y4, Y7, Y7
+	VPSHUFB Y7, Y10, Y10
+	VMOVDQU 320(R10), Y7
+	VPAND   Y4, Y8, Y8
+	VPSHUFB Y8, Y7, Y7
+	VMOVUPS 224(CX), Y8
+	VPSRLW  $0x04, Y8, Y11
+	VMOVDQU 384(R10), Y12
+	VPAND   Y4, Y8, Y8
+	VPSHUFB Y8, Y12, Y12
+	VMOVDQU 448(R10), Y8
+	VPAND   Y4, Y11, Y11
+	VPSHUFB Y11, Y8, Y8
+	VPADDB  Y7, Y10, Y10
+	VPADDB  Y8, Y12, Y12
+	VPADDB  Y12, Y10, Y10
+	VMOVUPS 288(CX), Y7
+	VPSRLW  $0x04, Y7, Y8
+	VMOVDQU 512(R10), Y11
+	VPAND   Y4, Y7, Y7
+	VPSHUFB Y7, Y11, Y11
+	VMOVDQU 576(R10), Y7
+	VPAND   Y4, Y8, Y8
+	VPSHUFB Y8, Y7, Y7
+	VMOVUPS 352(CX), Y8
+	VPSRLW  $0x04, Y8, Y12
+	VMOVDQU 640(R10), Y13
+	VPAND   Y4, Y8, Y8
+	VPSHUFB Y8, Y13, Y13
+	VMOVDQU 704(R10), Y8
+	VPAND   Y4, Y12, Y12
+	VPSHUFB Y12, Y8, Y8
+	VPADDB  Y7, Y11, Y11
+	VPADDB  Y8, Y13, Y13
+	VPADDB  Y13, Y11, Y11
+	VMOVUPS 416(CX), Y7
+	VPSRLW  $0x04, Y7, Y8
+	VMOVDQU 768(R10), Y12
+	VPAND   Y4, Y7, Y7
+	VPSHUFB Y7, Y12, Y12
+	VMOVDQU 832(R10), Y7
+	VPAND   Y4, Y8, Y8
+	VPSHUFB Y8, Y7, Y7
+	VMOVUPS 480(CX), Y8
+	VPSRLW  $0x04, Y8, Y13
+	VMOVDQU 896(R10), Y14
+	VPAND   Y4, Y8, Y8
+	VPSHUFB Y8, Y14, Y14
+	VMOVDQU 960(R10), Y8
+	VPAND   Y4, Y13, Y13
+	VPSHUFB Y13, Y8, Y8
+	VPADDB  Y7, Y12, Y12
+	VPADDB  Y8, Y14, Y14
+	VPADDB  Y14, Y12, Y12
+	VPAVGB  Y10, Y9, Y9
+	VPAVGB  Y12, Y11, Y11
+	VPAVGB  Y11, Y9, Y9
+	VPADDW  Y9, Y5, Y5
+	VPSRLW  $0x08, Y9, Y9
+	VPADDW  Y9, Y6, Y6
+	ADDQ    $0x00000200, CX
+	ADDQ    $0x00000400, R10
+	SUBQ    $0x00000040, R11
+	CMPQ    R11, $0x00000040
+	JGE     dimensions1
 
 dimensions1_end:
 	VPSLLW       $0x08, Y6, Y7
@@ -615,57 +616,110 @@ dimensions1_end:
 	VANDPS       Y3, Y5, Y7
 	VCVTDQ2PS    Y7, Y7
 	VFMADD213PS  Y1, Y0, Y7
-	VMOVUPS      32(DI), Y8
+	VMOVUPS      32(R8), Y8
 	VANDNPS      Y8, Y3, Y9
 	VPSLLD       $0x10, Y8, Y8
 	VFNMADD231PS Y7, Y8, Y9
 	VCMPPS       $0x0a, Y2, Y9, Y9
-	VMOVMSKPS    Y9, AX
-	SHLQ         $0x08, AX
-	ORQ          AX, R8
+	VMOVMSKPS    Y9, CX
+	SHLQ         $0x08, CX
+	ORQ          CX, R9
 	VPSRLD       $0x10, Y5, Y5
 	VCVTDQ2PS    Y5, Y5
 	VFMADD213PS  Y1, Y0, Y5
-	VMOVUPS      160(DI), Y7
+	VMOVUPS      160(R8), Y7
 	VANDNPS      Y7, Y3, Y8
 	VPSLLD       $0x10, Y7, Y7
 	VFNMADD231PS Y5, Y7, Y8
 	VCMPPS       $0x0a, Y2, Y8, Y8
-	VMOVMSKPS    Y8, AX
-	SHLQ         $0x28, AX
-	ORQ          AX, R8
+	VMOVMSKPS    Y8, CX
+	SHLQ         $0x28, CX
+	ORQ          CX, R9
 	VANDPS       Y3, Y6, Y5
 	VCVTDQ2PS    Y5, Y5
 	VFMADD213PS  Y1, Y0, Y5
-	VMOVUPS      96(DI), Y7
+	VMOVUPS      96(R8), Y7
 	VANDNPS      Y7, Y3, Y8
 	VPSLLD       $0x10, Y7, Y7
 	VFNMADD231PS Y5, Y7, Y8
 	VCMPPS       $0x0a, Y2, Y8, Y8
-	VMOVMSKPS    Y8, AX
-	SHLQ         $0x18, AX
-	ORQ          AX, R8
+	VMOVMSKPS    Y8, CX
+	SHLQ         $0x18, CX
+	ORQ          CX, R9
 	VPSRLD       $0x10, Y6, Y6
 	VCVTDQ2PS    Y6, Y6
 	VFMADD213PS  Y1, Y0, Y6
-	VMOVUPS      224(DI), Y5
+	VMOVUPS      224(R8), Y5
 	VANDNPS      Y5, Y3, Y7
 	VPSLLD       $0x10, Y5, Y5
 	VFNMADD231PS Y6, Y5, Y7
 	VCMPPS       $0x0a, Y2, Y7, Y7
-	VMOVMSKPS    Y7, AX
-	SHLQ         $0x38, AX
-	ORQ          AX, R8
-	ANDQ         R8, (BX)
+	VMOVMSKPS    Y7, CX
+	SHLQ         $0x38, CX
+	ORQ          CX, R9
+	ANDQ         (DX), R9
 
 next_block:
-	LEAQ 256(DI), AX
-	ADDQ $0x00000008, BX
-	SUBQ $0x00000001, SI
-	CMPQ SI, $0x00000001
+	TESTQ BX, BX
+	JZ    row_end
+
+row:
+	MOVQ   stride+56(FP), R10
+	TZCNTQ BX, CX
+	ADDQ   SI, CX
+	MOVL   CX, (AX)
+	ADDQ   $0x00000004, AX
+	IMULQ  R10, CX
+	ADDQ   records+48(FP), CX
+	LEAQ   (CX)(R10*1), R10
+	ANDQ   $-64, CX
+
+row_prefetch:
+	PREFETCHT0 (CX)
+	ADDQ       $0x00000040, CX
+	CMPQ       CX, R10
+	JB         row_prefetch
+	LEAQ       -1(BX), CX
+	ANDQ       CX, BX
+	JNZ        row
+
+row_end:
+	MOVQ R9, BX
+	ADDQ $0x40, SI
+	LEAQ 256(R8), CX
+	ADDQ $0x00000008, DX
+	SUBQ $0x00000001, DI
+	CMPQ DI, $0x00000001
 	JGE  block
 
 block_end:
+	TESTQ BX, BX
+	JZ    last_row_end
+
+last_row:
+	MOVQ   stride+56(FP), DX
+	TZCNTQ BX, CX
+	ADDQ   SI, CX
+	MOVL   CX, (AX)
+	ADDQ   $0x00000004, AX
+	IMULQ  DX, CX
+	ADDQ   records+48(FP), CX
+	LEAQ   (CX)(DX*1), DX
+	ANDQ   $-64, CX
+
+last_row_prefetch:
+	PREFETCHT0 (CX)
+	ADDQ       $0x00000040, CX
+	CMPQ       CX, DX
+	JB         last_row_prefetch
+	LEAQ       -1(BX), CX
+	ANDQ       CX, BX
+	JNZ        last_row
+
+last_row_end:
+	SUBQ positions+0(FP), AX
+	SHRQ $0x02, AX
+	MOVQ AX, positionCount+80(FP)
 	VZEROUPPER
 	RET
 
@@ -1156,8 +1210,8 @@ registers1_end:
 	VZEROUPPER
 	RET
 
-// func computeByteProductsAVX512(products *float32, query *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512VL, MMX+
+// func computeByteProductsAVX512(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+// Requires: AVX, AVX2, AVX512DQ, AVX512F, AVX512VL, AVX512VNNI, MMX+
 TEXT ·computeByteProductsAVX512(SB), NOSPLIT, $0-56
 	MOVQ products+0(FP), AX
 	MOVQ query+8(FP), CX
@@ -1185,66 +1239,45 @@ prefetch:
 	JB         prefetch
 
 compute:
-	TESTQ  R9, R9
-	JS     next_row
-	MOVQ   CX, R10
-	MOVL   (DI)(R9*4), R11
-	IMULQ  SI, R11
-	ADDQ   BX, R11
-	MOVQ   DX, R12
-	VXORPS Z0, Z0, Z0
-	VXORPS Z1, Z1, Z1
-	VXORPS Z2, Z2, Z2
-	VXORPS Z3, Z3, Z3
-	CMPQ   R12, $0x00000040
-	JL     registers4_end
+	TESTQ        R9, R9
+	JS           next_row
+	MOVQ         CX, R10
+	MOVL         (DI)(R9*4), R11
+	IMULQ        SI, R11
+	ADDQ         BX, R11
+	MOVQ         DX, R12
+	MOVL         $0x80808080, R13
+	VMOVD        R13, X0
+	VPBROADCASTD X0, Z0
+	VXORPS       Z1, Z1, Z1
+	VXORPS       Z2, Z2, Z2
+	CMPQ         R12, $0x00000040
+	JL           dimensions_end
 
-registers4:
-	VPMOVSXBD   (R11), Z4
-	VCVTDQ2PS   Z4, Z4
-	VFMADD231PS (R10), Z4, Z0
-	VPMOVSXBD   16(R11), Z4
-	VCVTDQ2PS   Z4, Z4
-	VFMADD231PS 64(R10), Z4, Z1
-	VPMOVSXBD   32(R11), Z4
-	VCVTDQ2PS   Z4, Z4
-	VFMADD231PS 128(R10), Z4, Z2
-	VPMOVSXBD   48(R11), Z4
-	VCVTDQ2PS   Z4, Z4
-	VFMADD231PS 192(R10), Z4, Z3
-	ADDQ        $0x00000040, R11
-	ADDQ        $0x00000100, R10
-	SUBQ        $0x00000040, R12
-	CMPQ        R12, $0x00000040
-	JGE         registers4
+dimensions:
+	VMOVUPS  (R11), Z3
+	VMOVUPS  (R10), Z4
+	VXORPS   Z0, Z3, Z3
+	VPDPBUSD Z4, Z3, Z1
+	VPDPBUSD Z4, Z0, Z2
+	ADDQ     $0x00000040, R11
+	ADDQ     $0x00000040, R10
+	SUBQ     $0x00000040, R12
+	CMPQ     R12, $0x00000040
+	JGE      dimensions
 
-registers4_end:
-	CMPQ R12, $0x00000010
-	JL   registers1_end
-
-registers1:
-	VPMOVSXBD   (R11), Z4
-	VCVTDQ2PS   Z4, Z4
-	VFMADD231PS (R10), Z4, Z0
-	ADDQ        $0x00000010, R11
-	ADDQ        $0x00000040, R10
-	SUBQ        $0x00000010, R12
-	CMPQ        R12, $0x00000010
-	JGE         registers1
-
-registers1_end:
-	VADDPS        Z1, Z0, Z0
-	VADDPS        Z2, Z0, Z0
-	VADDPS        Z3, Z0, Z0
-	VEXTRACTF64X4 $0x01, Z0, Y1
-	VADDPS        Y1, Y0, Y0
-	VEXTRACTF32X4 $0x01, Y0, X1
-	VADDPS        X1, X0, X0
-	VPERMILPS     $0x4e, X0, X1
-	VADDPS        X1, X0, X0
-	VPERMILPS     $0xb1, X0, X1
-	VADDPS        X1, X0, X0
-	VMOVSS        X0, (AX)(R9*4)
+dimensions_end:
+	VPSUBD        Z2, Z1, Z1
+	VEXTRACTF64X4 $0x01, Z1, Y0
+	VPADDD        Y0, Y1, Y1
+	VEXTRACTF32X4 $0x01, Y1, X0
+	VPADDD        X0, X1, X1
+	VPERMILPS     $0x4e, X1, X0
+	VPADDD        X0, X1, X1
+	VPERMILPS     $0xb1, X1, X0
+	VPADDD        X0, X1, X1
+	VCVTDQ2PS     X1, X1
+	VMOVSS        X1, (AX)(R9*4)
 
 next_row:
 	INCQ R9
@@ -1253,128 +1286,108 @@ next_row:
 	VZEROUPPER
 	RET
 
-// func scanSignBlocksAVX512(blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, step float32, offset float32, limit float32)
-// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, MMX+
-TEXT ·scanSignBlocksAVX512(SB), NOSPLIT, $0-52
-	MOVQ         blocks+0(FP), AX
-	MOVQ         tables+8(FP), CX
-	MOVQ         dimension+16(FP), DX
-	MOVQ         masks+24(FP), BX
-	VBROADCASTSS step+40(FP), Z0
-	VBROADCASTSS offset+44(FP), Z1
-	VBROADCASTSS limit+48(FP), Z2
-	MOVL         $0x0000ffff, SI
-	VMOVD        SI, X3
+// func scanSignBlocksAVX512(positions *uint32, blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, records *byte, stride int, step float32, offset float32, limit float32) (positionCount int)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, BMI, MMX+
+TEXT ·scanSignBlocksAVX512(SB), NOSPLIT, $0-88
+	MOVQ         positions+0(FP), AX
+	MOVQ         blocks+8(FP), CX
+	MOVQ         masks+32(FP), DX
+	VBROADCASTSS step+64(FP), Z0
+	VBROADCASTSS offset+68(FP), Z1
+	VBROADCASTSS limit+72(FP), Z2
+	MOVL         $0x0000ffff, BX
+	VMOVD        BX, X3
 	VPBROADCASTD X3, Z3
-	MOVL         $0x0f0f0f0f, SI
-	VMOVD        SI, X4
+	MOVL         $0x0f0f0f0f, BX
+	VMOVD        BX, X4
 	VPBROADCASTD X4, Z4
-	MOVQ         blockCount+32(FP), SI
-	CMPQ         SI, $0x00000001
+	XORQ         BX, BX
+	MOVQ         $-64, SI
+	MOVQ         blockCount+40(FP), DI
+	CMPQ         DI, $0x00000001
 	JL           block_end
 
 block:
-	LEAQ       (AX)(DX*8), DI
-	CMPQ       (BX), $0x00
+	MOVQ       dimension+24(FP), R8
+	LEAQ       (CX)(R8*8), R8
+	XORQ       R9, R9
+	CMPQ       (DX), $0x00
 	JE         next_block
-	XORQ       R8, R8
-	PREFETCHT0 8192(DI)
-	PREFETCHT0 8256(DI)
-	PREFETCHT0 8320(DI)
-	PREFETCHT0 8384(DI)
-	MOVQ       CX, R9
+	PREFETCHT0 8192(R8)
+	PREFETCHT0 8256(R8)
+	PREFETCHT0 8320(R8)
+	PREFETCHT0 8384(R8)
+	MOVQ       tables+16(FP), R10
 	VXORPS     Z4, Z4, Z4
 	VXORPS     Z5, Z5, Z5
-	MOVQ       DX, R10
-	CMPQ       R10, $0x00000040
+	MOVQ       dimension+24(FP), R11
+	CMPQ       R11, $0x00000040
 	JL         dimensions0_end
 
 dimensions0:
-	PREFETCHT0      8192(AX)
-	VMOVUPS         (AX), Z6
-	VPSRLW          $0x04, Z6, Z7
-	VBROADCASTI32X4 (R9), Z8
-	VPERMB          Z8, Z6, Z8
-	VBROADCASTI32X4 16(R9), Z6
-	VPERMB          Z6, Z7, Z6
-	PREFETCHT0      8256(AX)
-	VMOVUPS         64(AX), Z7
-	VPSRLW          $0x04, Z7, Z9
-	VBROADCASTI32X4 32(R9), Z10
-	VPERMB          Z10, Z7, Z10
-	VBROADCASTI32X4 48(R9), Z7
-	VPERMB          Z7, Z9, Z7
-	VPADDB          Z6, Z8, Z8
-	VPADDB          Z7, Z10, Z10
-	VPADDB          Z10, Z8, Z8
-	VPADDW          Z8, Z4, Z4
-	VPSRLW          $0x08, Z8, Z8
-	VPADDW          Z8, Z5, Z5
-	PREFETCHT0      8320(AX)
-	VMOVUPS         128(AX), Z6
-	VPSRLW          $0x04, Z6, Z7
-	VBROADCASTI32X4 64(R9), Z8
-	VPERMB          Z8, Z6, Z8
-	VBROADCASTI32X4 80(R9), Z6
-	VPERMB          Z6, Z7, Z6
-	PREFETCHT0      8384(AX)
-	VMOVUPS         192(AX), Z7
-	VPSRLW          $0x04, Z7, Z9
-	VBROADCASTI32X4 96(R9), Z10
-	VPERMB          Z10, Z7, Z10
-	VBROADCASTI32X4 112(R9), Z7
-	VPERMB          Z7, Z9, Z7
-	VPADDB          Z6, Z8, Z8
-	VPADDB          Z7, Z10, Z10
-	VPADDB          Z10, Z8, Z8
-	VPADDW          Z8, Z4, Z4
-	VPSRLW          $0x08, Z8, Z8
-	VPADDW          Z8, Z5, Z5
-	PREFETCHT0      8448(AX)
-	VMOVUPS         256(AX), Z6
-	VPSRLW          $0x04, Z6, Z7
-	VBROADCASTI32X4 128(R9), Z8
-	VPERMB          Z8, Z6, Z8
-	VBROADCASTI32X4 144(R9), Z6
-	VPERMB          Z6, Z7, Z6
-	PREFETCHT0      8512(AX)
-	VMOVUPS         320(AX), Z7
-	VPSRLW          $0x04, Z7, Z9
-	VBROADCASTI32X4 160(R9), Z10
-	VPERMB          Z10, Z7, Z10
-	VBROADCASTI32X4 176(R9), Z7
-	VPERMB          Z7, Z9, Z7
-	VPADDB          Z6, Z8, Z8
-	VPADDB          Z7, Z10, Z10
-	VPADDB          Z10, Z8, Z8
-	VPADDW          Z8, Z4, Z4
-	VPSRLW          $0x08, Z8, Z8
-	VPADDW          Z8, Z5, Z5
-	PREFETCHT0      8576(AX)
-	VMOVUPS         384(AX), Z6
-	VPSRLW          $0x04, Z6, Z7
-	VBROADCASTI32X4 192(R9), Z8
-	VPERMB          Z8, Z6, Z8
-	VBROADCASTI32X4 208(R9), Z6
-	VPERMB          Z6, Z7, Z6
-	PREFETCHT0      8640(AX)
-	VMOVUPS         448(AX), Z7
-	VPSRLW          $0x04, Z7, Z9
-	VBROADCASTI32X4 224(R9), Z10
-	VPERMB          Z10, Z7, Z10
-	VBROADCASTI32X4 240(R9), Z7
-	VPERMB          Z7, Z9, Z7
-	VPADDB          Z6, Z8, Z8
-	VPADDB          Z7, Z10, Z10
-	VPADDB          Z10, Z8, Z8
-	VPADDW          Z8, Z4, Z4
-	VPSRLW          $0x08, Z8, Z8
-	VPADDW          Z8, Z5, Z5
-	ADDQ            $0x00000200, AX
-	ADDQ            $0x00000100, R9
-	SUBQ            $0x00000040, R10
-	CMPQ            R10, $0x00000040
-	JGE             dimensions0
+	PREFETCHT0 8192(CX)
+	VMOVUPS    (CX), Z6
+	VPSRLW     $0x04, Z6, Z7
+	VPERMB     (R10), Z6, Z6
+	VPERMB     64(R10), Z7, Z7
+	PREFETCHT0 8256(CX)
+	VMOVUPS    64(CX), Z8
+	VPSRLW     $0x04, Z8, Z9
+	VPERMB     128(R10), Z8, Z8
+	VPERMB     192(R10), Z9, Z9
+	VPADDB     Z7, Z6, Z6
+	VPADDB     Z9, Z8, Z8
+	VPADDB     Z8, Z6, Z6
+	PREFETCHT0 8320(CX)
+	VMOVUPS    128(CX), Z7
+	VPSRLW     $0x04, Z7, Z8
+	VPERMB     256(R10), Z7, Z7
+	VPERMB     320(R10), Z8, Z8
+	PREFETCHT0 8384(CX)
+	VMOVUPS    192(CX), Z9
+	VPSRLW     $0x04, Z9, Z10
+	VPERMB     384(R10), Z9, Z9
+	VPERMB     448(R10), Z10, Z10
+	VPADDB     Z8, Z7, Z7
+	VPADDB     Z10, Z9, Z9
+	VPADDB     Z9, Z7, Z7
+	PREFETCHT0 8448(CX)
+	VMOVUPS    256(CX), Z8
+	VPSRLW     $0x04, Z8, Z9
+	VPERMB     512(R10), Z8, Z8
+	VPERMB     576(R10), Z9, Z9
+	PREFETCHT0 8512(CX)
+	VMOVUPS    320(CX), Z10
+	VPSRLW     $0x04, Z10, Z11
+	VPERMB     640(R10), Z10, Z10
+	VPERMB     704(R10), Z11, Z11
+	VPADDB     Z9, Z8, Z8
+	VPADDB     Z11, Z10, Z10
+	VPADDB     Z10, Z8, Z8
+	PREFETCHT0 8576(CX)
+	VMOVUPS    384(CX), Z9
+	VPSRLW     $0x04, Z9, Z10
+	VPERMB     768(R10), Z9, Z9
+	VPERMB     832(R10), Z10, Z10
+	PREFETCHT0 8640(CX)
+	VMOVUPS    448(CX), Z11
+	VPSRLW     $0x04, Z11, Z12
+	VPERMB     896(R10), Z11, Z11
+	VPERMB     960(R10), Z12, Z12
+	VPADDB     Z10, Z9, Z9
+	VPADDB     Z12, Z11, Z11
+	VPADDB     Z11, Z9, Z9
+	VPAVGB     Z7, Z6, Z6
+	VPAVGB     Z9, Z8, Z8
+	VPAVGB     Z8, Z6, Z6
+	VPADDW     Z6, Z4, Z4
+	VPSRLW     $0x08, Z6, Z6
+	VPADDW     Z6, Z5, Z5
+	ADDQ       $0x00000200, CX
+	ADDQ       $0x00000400, R10
+	SUBQ       $0x00000040, R11
+	CMPQ       R11, $0x00000040
+	JGE        dimensions0
 
 dimensions0_end:
 	VPSLLW       $0x08, Z5, Z6
@@ -1382,57 +1395,110 @@ dimensions0_end:
 	VANDPS       Z3, Z4, Z6
 	VCVTDQ2PS    Z6, Z6
 	VFMADD213PS  Z1, Z0, Z6
-	VMOVUPS      (DI), Z7
+	VMOVUPS      (R8), Z7
 	VANDNPS      Z7, Z3, Z8
 	VPSLLD       $0x10, Z7, Z7
 	VFNMADD231PS Z6, Z7, Z8
 	VCMPPS       $0x0a, Z2, Z8, K1
-	KMOVW        K1, AX
-	SHLQ         $0x00, AX
-	ORQ          AX, R8
+	KMOVW        K1, CX
+	SHLQ         $0x00, CX
+	ORQ          CX, R9
 	VPSRLD       $0x10, Z4, Z4
 	VCVTDQ2PS    Z4, Z4
 	VFMADD213PS  Z1, Z0, Z4
-	VMOVUPS      128(DI), Z6
+	VMOVUPS      128(R8), Z6
 	VANDNPS      Z6, Z3, Z7
 	VPSLLD       $0x10, Z6, Z6
 	VFNMADD231PS Z4, Z6, Z7
 	VCMPPS       $0x0a, Z2, Z7, K1
-	KMOVW        K1, AX
-	SHLQ         $0x20, AX
-	ORQ          AX, R8
+	KMOVW        K1, CX
+	SHLQ         $0x20, CX
+	ORQ          CX, R9
 	VANDPS       Z3, Z5, Z4
 	VCVTDQ2PS    Z4, Z4
 	VFMADD213PS  Z1, Z0, Z4
-	VMOVUPS      64(DI), Z6
+	VMOVUPS      64(R8), Z6
 	VANDNPS      Z6, Z3, Z7
 	VPSLLD       $0x10, Z6, Z6
 	VFNMADD231PS Z4, Z6, Z7
 	VCMPPS       $0x0a, Z2, Z7, K1
-	KMOVW        K1, AX
-	SHLQ         $0x10, AX
-	ORQ          AX, R8
+	KMOVW        K1, CX
+	SHLQ         $0x10, CX
+	ORQ          CX, R9
 	VPSRLD       $0x10, Z5, Z5
 	VCVTDQ2PS    Z5, Z5
 	VFMADD213PS  Z1, Z0, Z5
-	VMOVUPS      192(DI), Z4
+	VMOVUPS      192(R8), Z4
 	VANDNPS      Z4, Z3, Z6
 	VPSLLD       $0x10, Z4, Z4
 	VFNMADD231PS Z5, Z4, Z6
 	VCMPPS       $0x0a, Z2, Z6, K1
-	KMOVW        K1, AX
-	SHLQ         $0x30, AX
-	ORQ          AX, R8
-	ANDQ         R8, (BX)
+	KMOVW        K1, CX
+	SHLQ         $0x30, CX
+	ORQ          CX, R9
+	ANDQ         (DX), R9
 
 next_block:
-	LEAQ 256(DI), AX
-	ADDQ $0x00000008, BX
-	SUBQ $0x00000001, SI
-	CMPQ SI, $0x00000001
+	TESTQ BX, BX
+	JZ    row_end
+
+row:
+	MOVQ   stride+56(FP), R10
+	TZCNTQ BX, CX
+	ADDQ   SI, CX
+	MOVL   CX, (AX)
+	ADDQ   $0x00000004, AX
+	IMULQ  R10, CX
+	ADDQ   records+48(FP), CX
+	LEAQ   (CX)(R10*1), R10
+	ANDQ   $-64, CX
+
+row_prefetch:
+	PREFETCHT0 (CX)
+	ADDQ       $0x00000040, CX
+	CMPQ       CX, R10
+	JB         row_prefetch
+	LEAQ       -1(BX), CX
+	ANDQ       CX, BX
+	JNZ        row
+
+row_end:
+	MOVQ R9, BX
+	ADDQ $0x40, SI
+	LEAQ 256(R8), CX
+	ADDQ $0x00000008, DX
+	SUBQ $0x00000001, DI
+	CMPQ DI, $0x00000001
 	JGE  block
 
 block_end:
+	TESTQ BX, BX
+	JZ    last_row_end
+
+last_row:
+	MOVQ   stride+56(FP), DX
+	TZCNTQ BX, CX
+	ADDQ   SI, CX
+	MOVL   CX, (AX)
+	ADDQ   $0x00000004, AX
+	IMULQ  DX, CX
+	ADDQ   records+48(FP), CX
+	LEAQ   (CX)(DX*1), DX
+	ANDQ   $-64, CX
+
+last_row_prefetch:
+	PREFETCHT0 (CX)
+	ADDQ       $0x00000040, CX
+	CMPQ       CX, DX
+	JB         last_row_prefetch
+	LEAQ       -1(BX), CX
+	ANDQ       CX, BX
+	JNZ        last_row
+
+last_row_end:
+	SUBQ positions+0(FP), AX
+	SHRQ $0x02, AX
+	MOVQ AX, positionCount+80(FP)
 	VZEROUPPER
 	RET
 
@@ -1698,36 +1764,6 @@ block:
 block_end:
 	VZEROUPPER
 	RET
-
-DATA butterfly1<>+0(SB)/4, $(1.0)
-DATA butterfly1<>+4(SB)/4, $(-1.0)
-DATA butterfly1<>+8(SB)/4, $(1.0)
-DATA butterfly1<>+12(SB)/4, $(-1.0)
-DATA butterfly1<>+16(SB)/4, $(1.0)
-DATA butterfly1<>+20(SB)/4, $(-1.0)
-DATA butterfly1<>+24(SB)/4, $(1.0)
-DATA butterfly1<>+28(SB)/4, $(-1.0)
-GLOBL butterfly1<>(SB), RODATA|NOPTR, $32
-
-DATA butterfly2<>+0(SB)/4, $(1.0)
-DATA butterfly2<>+4(SB)/4, $(1.0)
-DATA butterfly2<>+8(SB)/4, $(-1.0)
-DATA butterfly2<>+12(SB)/4, $(-1.0)
-DATA butterfly2<>+16(SB)/4, $(1.0)
-DATA butterfly2<>+20(SB)/4, $(1.0)
-DATA butterfly2<>+24(SB)/4, $(-1.0)
-DATA butterfly2<>+28(SB)/4, $(-1.0)
-GLOBL butterfly2<>(SB), RODATA|NOPTR, $32
-
-DATA butterfly4<>+0(SB)/4, $(1.0)
-DATA butterfly4<>+4(SB)/4, $(1.0)
-DATA butterfly4<>+8(SB)/4, $(1.0)
-DATA butterfly4<>+12(SB)/4, $(1.0)
-DATA butterfly4<>+16(SB)/4, $(-1.0)
-DATA butterfly4<>+20(SB)/4, $(-1.0)
-DATA butterfly4<>+24(SB)/4, $(-1.0)
-DATA butterfly4<>+28(SB)/4, $(-1.0)
-GLOBL butterfly4<>(SB), RODATA|NOPTR, $32
 
 // func findMaxMagnitudeAVX2(values *float32, count int) float32
 // Requires: AVX, AVX2
@@ -2153,6 +2189,50 @@ next_row:
 	INCQ R9
 	CMPQ R9, R8
 	JL   row
+	VZEROUPPER
+	RET
+
+// func fillSignTablesAVX2(tables *byte, query *float32, count int, inverseStep float32, midpoint float32)
+// Requires: AVX, AVX2, FMA3
+TEXT ·fillSignTablesAVX2(SB), NOSPLIT, $0-32
+	MOVQ         tables+0(FP), AX
+	MOVQ         query+8(FP), CX
+	VBROADCASTSS midpoint+28(FP), Y0
+	VBROADCASTSS inverseStep+24(FP), Y1
+	VMULPS       butterfly1<>+0(SB), Y1, Y2
+	VMULPS       butterfly2<>+0(SB), Y1, Y3
+	VMULPS       butterfly4<>+0(SB), Y1, Y4
+	MOVQ         count+16(FP), DX
+	CMPQ         DX, $0x00000004
+	JL           table_end
+
+table:
+	VMOVUPS      Y0, Y5
+	VBROADCASTSS (CX), Y7
+	VFMADD231PS  Y7, Y2, Y5
+	VBROADCASTSS 4(CX), Y7
+	VFMADD231PS  Y7, Y3, Y5
+	VBROADCASTSS 8(CX), Y7
+	VFMADD231PS  Y7, Y4, Y5
+	VBROADCASTSS 12(CX), Y7
+	VMOVUPS      Y5, Y6
+	VFMADD231PS  Y7, Y1, Y5
+	VFNMADD231PS Y7, Y1, Y6
+	VCVTTPS2DQ   Y5, Y5
+	VCVTTPS2DQ   Y6, Y6
+	VPACKUSDW    Y6, Y5, Y5
+	VPERMQ       $0xd8, Y5, Y5
+	VPACKUSWB    Y5, Y5, Y5
+	VPERMQ       $0x88, Y5, Y5
+	VMOVDQU      Y5, (AX)
+	VMOVDQU      Y5, 32(AX)
+	ADDQ         $0x00000040, AX
+	ADDQ         $0x00000010, CX
+	SUBQ         $0x00000004, DX
+	CMPQ         DX, $0x00000004
+	JGE          table
+
+table_end:
 	VZEROUPPER
 	RET
 

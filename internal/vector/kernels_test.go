@@ -3,7 +3,6 @@ package vector
 import (
 	"bytes"
 	"math"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,7 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/wire"
 )
 
-var paddedDimensions = []int{64, 128, 384, 1600, 4096, 4160, 8192}
+var paddedDimensions = []int{64, 128, 384, 1600, 4096, 4160, 20480}
 
 func isClose[T float32 | float64](actual, expected, tolerance T) bool {
 	return math.Abs(float64(actual-expected)) <= float64(tolerance)
@@ -48,22 +47,26 @@ func TestByteProductsAreWithinTheErrorNorm(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 3))
 		for _, dimension := range []int{1, 15, 16, 17, 100, 384, 4099} {
 			const rowCount = 40
-			stride := PadByteDimension(dimension) + 3
-			query, records := make([]float32, stride-3), make([]byte, rowCount*stride)
-			ScaleAndSubtract(query[:dimension], generateValues(random, dimension), 2, generateValues(random, dimension))
+			stride := PadDimension(dimension) + 3
+			query, queryCodes, records := make([]float32, dimension), make([]int8, stride-3), make([]byte, rowCount*stride)
+			ScaleAndSubtract(query, generateValues(random, dimension), 2, generateValues(random, dimension))
+			QuantizeToBytes(queryCodes[:dimension], query)
+			for index := range query {
+				query[index] = float32(queryCodes[index])
+			}
 			var rows []uint32
 			var expected, steps, errorNorms []float32
 			for _, row := range random.Perm(rowCount) {
 				values := generateValues(random, dimension)
 				step, errorNorm := QuantizeToBytes(wire.CastFromBytes[int8](records[row*stride:][:dimension]), values)
 				rows, steps, errorNorms = append(rows, uint32(row)), append(steps, step), append(errorNorms, errorNorm)
-				expected = append(expected, ComputeDotProduct(query[:dimension], values))
+				expected = append(expected, ComputeDotProduct(query, values))
 			}
 			products := make([]float32, rowCount)
-			ComputeByteProducts(products, query, records, stride, rows)
+			ComputeByteProducts(products, queryCodes, records, stride, rows)
 			for index, product := range products {
 				if errorNorms[index] > 0.02*float32(math.Sqrt(float64(dimension))) ||
-					!isClose(product*steps[index], expected[index], errorNorms[index]*float32(ComputeNorm(query))+1e-5) {
+					!isClose(product*steps[index], expected[index], errorNorms[index]*float32(ComputeNorm(query))+1e-3) {
 					t.Fatalf("%s dimension=%d: product=%g error_norm=%g, expected %g", name, dimension, product*steps[index], errorNorms[index], expected[index])
 				}
 			}
@@ -119,17 +122,37 @@ func TestScanBlocksKeepsRowsBelowTheLimit(t *testing.T) {
 			var tables SignTables
 			tables.Build(query)
 			allowed := []uint64{math.MaxUint64, 0, random.Uint64()}
-			masks := slices.Clone(allowed)
-			tables.ScanBlocks(masks, blocks, margin, limit)
+			positions := tables.ScanBlocks(make([]uint32, len(scores)), allowed, blocks, blocks, 10, margin, limit)
 			for row, score := range scores {
-				isAllowed, isKept := allowed[row/64]>>(row%64)&1 == 1, masks[row/64]>>(row%64)&1 == 1
+				isAllowed, isKept := allowed[row/64]>>(row%64)&1 == 1, slices.Contains(positions, uint32(row))
 				if isKept != (isAllowed && score <= limit) && (!isAllowed || !isClose(float64(score), limit, 5*tables.GetErrorDeviation())) {
 					t.Errorf("%s dimension=%d row=%d: score=%g allowed=%t kept=%t", name, dimension, row, score, isAllowed, isKept)
 				}
 			}
-			if keptCount := bits.OnesCount64(masks[0]); keptCount < 16 || keptCount > 48 {
+			if keptCount, _ := slices.BinarySearch(positions, 64); keptCount < 16 || keptCount > 48 || !slices.IsSorted(positions) {
 				t.Errorf("%s dimension=%d: kept %d of 64 rows, expected about half", name, dimension, keptCount)
 			}
+		}
+	})
+}
+
+// The margin that makes a query find its own vector relies on this error model.
+func TestSignTableErrorMatchesItsDeviation(t *testing.T) {
+	const dimension, sampleCount = 384, 2000
+	runWithInstructionSets(func(name string) {
+		random, block := rand.New(rand.NewPCG(1, 8)), make([]byte, GetSignBlockSize(dimension))
+		var tables SignTables
+		var sum, squareSum float64
+		for range sampleCount {
+			query := generateValues(random, dimension)
+			tables.Build(query)
+			products := EncodeResidual(block, 0, make([]byte, dimension/2), query, query, 1)
+			SetSignFactors(block, 0, 1, 0)
+			deviations := float64(tables.scoreRow(block, 0, tables.offset)+products.SignCentroid) / tables.GetErrorDeviation()
+			sum, squareSum = sum+deviations, squareSum+deviations*deviations
+		}
+		if mean, meanSquare := sum/sampleCount, squareSum/sampleCount; !isClose(mean, 0, 0.15) || !isClose(meanSquare, 1, 0.15) {
+			t.Errorf("%s: normalized error has mean=%.3f mean_square=%.3f, expected 0 and 1", name, mean, meanSquare)
 		}
 	})
 }
@@ -163,7 +186,11 @@ func BenchmarkKernels(b *testing.B) {
 	blocks, records, products := make([]byte, len(masks)*blockSize), make([]byte, 64*400), make([]float32, 64)
 	rows, nearest := make([]uint32, 64), make([]uint32, panelBatchRowCount)
 	matrix, batch := NewCentroidMatrix(generateValues(random, 1024*dimension), dimension), generateValues(random, len(nearest)*dimension)
-	codes := make([]int8, dimension)
+	codes, positions := make([]int8, dimension), make([]uint32, rowCount)
+	for row := range rowCount { // also replaces the shared zero page, which aliases in the L1 cache
+		masks[row/64] = math.MaxUint64
+		EncodeResidual(blocks[row/64*blockSize:][:blockSize], row%64, records[:dimension/2], values, values, 20)
+	}
 	var tables SignTables
 	tables.Build(values)
 	runWithInstructionSets(func(name string) {
@@ -175,17 +202,12 @@ func BenchmarkKernels(b *testing.B) {
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowCount), "ns/row")
 			})
 		}
-		measure("scan", rowCount, func() {
-			for index := range masks {
-				masks[index] = math.MaxUint64
-			}
-			tables.ScanBlocks(masks, blocks, 0, 0)
-		})
+		measure("scan", rowCount, func() { tables.ScanBlocks(positions, masks, blocks, records, 200, 0, -1) })
 		measure("tables", 1, func() { tables.Build(values) })
 		measure("rotate", 2, func() { rotation.Rotate(output, values); rotation.Rotate(values, output) })
 		measure("encode", 1, func() { EncodeResidual(blocks[:blockSize], 0, records[:dimension/2], values, values, 20) })
 		measure("quantize", 1, func() { QuantizeToBytes(codes, values) })
-		measure("byte_products", len(rows), func() { ComputeByteProducts(products, values, records, 400, rows) })
+		measure("byte_products", len(rows), func() { ComputeByteProducts(products, codes, records, 400, rows) })
 		measure("nibble_products", len(rows), func() { ComputeNibbleProducts(products, codes, records, 200, rows) })
 		measure("assign_1024", len(nearest), func() { matrix.AssignRows(nearest, batch) })
 	})

@@ -1,6 +1,6 @@
 package vector
 
-// DimensionMultiple divides the dimension of every rotated vector, and so of sign and nibble codes.
+// DimensionMultiple divides the dimension of every rotated vector and of every code.
 const DimensionMultiple = 64
 
 // PadDimension returns dimension rounded up to DimensionMultiple.

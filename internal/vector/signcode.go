@@ -36,10 +36,23 @@ func SetSignFactors(block []byte, blockRow int, scale, bias float32) {
 	binary.LittleEndian.PutUint32(factors[4*blockRow:], math.Float32bits(-RoundUpToBfloat16(-bias))|math.Float32bits(scale)>>16)
 }
 
+const (
+	// A table has 16 entries and is stored four times: a broadcast load would compete with the lookups
+	// for the CPU's shuffle units.
+	tableBytes = 64
+	// maxTableEntry lets four entries be added in a byte. The four such sums of 64 components are then
+	// averaged pairwise, rounding up, and the averages are added in 16 bits.
+	maxTableEntry = 63
+	// The mean and the variance of the rounding error of 64 components, in table steps: 16 entries
+	// (variance 1/12 each), two averages of weight 2 and one of weight 4 (mean 1/4, variance 1/16).
+	roundingBias, roundingVariance = 2, 16.0/12 + 1.5
+)
+
 // SignTables holds, for each 4 components of a query, the quantized dot products with all 16 sign patterns.
 type SignTables struct {
-	entries []byte
-	// The dot product of the query and a sign code is about offset + step*(sum of entries).
+	entries   []byte
+	dimension int
+	// The dot product of the query and a sign code is about offset + step*(sum of averages).
 	step, offset float32
 }
 
@@ -47,31 +60,31 @@ type SignTables struct {
 func (t *SignTables) Build(query []float32) {
 	checkLength(len(query), PadDimension(len(query)))
 	tableCount := len(query) / 4
-	if cap(t.entries) < 16*tableCount {
-		t.entries = make([]byte, 16*tableCount)
+	if cap(t.entries) < tableBytes*tableCount {
+		t.entries = make([]byte, tableBytes*tableCount)
 	}
-	t.entries = t.entries[:16*tableCount]
-	var maxRange, rangeSum float32
+	t.entries, t.dimension = t.entries[:tableBytes*tableCount], len(query)
+	var maxProduct float32 = minQuantizedMagnitude
 	for start := 0; start < len(query); start += 4 {
-		halfRange := sumMagnitudes((*[4]float32)(query[start:]))
-		rangeSum += halfRange
-		if halfRange > maxRange {
-			maxRange = halfRange
+		if product := sumMagnitudes((*[4]float32)(query[start:])); product > maxProduct {
+			maxProduct = product
 		}
 	}
-	// The kernels add 4 entries in 8 bits and all entries in 16 bits.
-	maxEntry := min(63, math.MaxUint16/tableCount)
-	t.step, t.offset = 2*max(maxRange, minQuantizedMagnitude)/float32(maxEntry), -rangeSum
-	inverseStep := 1 / t.step
+	maxEntry := float32(min(maxTableEntry, 4*math.MaxUint16/tableCount))
+	entryStep := 2 * maxProduct / maxEntry
+	t.step, t.offset = 4*entryStep, -maxProduct*float32(tableCount)-roundingBias*entryStep*float32(len(query)/64)
+	inverseStep, midpoint := 1/entryStep, maxEntry/2+0.5
+	if activeInstructionSet != portable {
+		fillSignTablesAVX2(&t.entries[0], &query[0], len(query), inverseStep, midpoint)
+		return
+	}
 	for table := range tableCount {
-		components, entries := (*[4]float32)(query[4*table:]), (*[16]byte)(t.entries[16*table:])
-		sum, difference := (components[0]+components[1])*inverseStep, (components[0]-components[1])*inverseStep
-		highSum, highDifference := (components[2]+components[3])*inverseStep, (components[2]-components[3])*inverseStep
-		midpoint := sumMagnitudes(components)*inverseStep + 0.5
-		for index, high := range [4]float32{highSum, -highDifference, highDifference, -highSum} {
-			high += midpoint
-			entries[4*index], entries[4*index+1] = byte(high+sum), byte(high-difference)
-			entries[4*index+2], entries[4*index+3] = byte(high+difference), byte(high-sum)
+		for signs := range 16 { // the portable scan reads only the first copy
+			entry := midpoint
+			for bit, value := range query[4*table:][:4] {
+				entry += value * inverseStep * float32(1-2*(signs>>bit&1))
+			}
+			t.entries[tableBytes*table+signs] = byte(entry)
 		}
 	}
 }
@@ -85,41 +98,48 @@ func sumMagnitudes(values *[4]float32) (sum float32) {
 
 // GetErrorDeviation returns the standard deviation of the error that table quantization adds to a product.
 func (t *SignTables) GetErrorDeviation() float64 {
-	return float64(t.step) * math.Sqrt(float64(len(t.entries)/16)/12)
+	return float64(t.step) / 4 * math.Sqrt(roundingVariance*float64(t.dimension/64))
 }
 
-// ScanBlocks clears bit i of masks[j] if row i of block j has bias - scale*(product+margin) > limit,
-// where product is the dot product of the query and the row's signs. The contents of rows whose bit
-// is already clear do not affect the result, so they may be written concurrently.
-func (t *SignTables) ScanBlocks(masks []uint64, blocks []byte, margin, limit float32) {
-	dimension := len(t.entries) / 4
-	blockSize := GetSignBlockSize(dimension)
+// ScanBlocks lists, in ascending order, the position 64*j+i of each row i of block j whose bit is set in
+// masks[j] and that has bias - scale*(product+margin) <= limit, where product is the dot product of
+// the query and the row's signs. The result aliases buffer, which has room for every row. Rows whose
+// bit is clear do not affect the result, so they may be written concurrently.
+//
+// It also prefetches the stride bytes at records[position*stride] for each listed position, which
+// overlaps their memory latency with the scan.
+func (t *SignTables) ScanBlocks(buffer []uint32, masks []uint64, blocks, records []byte, stride int, margin, limit float32) []uint32 {
+	blockSize, offset := GetSignBlockSize(t.dimension), t.offset+margin
 	checkLength(len(blocks), len(masks)*blockSize)
-	if len(masks) == 0 {
-		return
+	buffer = buffer[:len(masks)*BlockRowCount]
+	switch {
+	case len(masks) == 0:
+	case activeInstructionSet == avx512:
+		return buffer[:scanSignBlocksAVX512(&buffer[0], &blocks[0], &t.entries[0], t.dimension, &masks[0], len(masks), &records[0], stride, t.step, offset, limit)]
+	case activeInstructionSet == avx2:
+		return buffer[:scanSignBlocksAVX2(&buffer[0], &blocks[0], &t.entries[0], t.dimension, &masks[0], len(masks), &records[0], stride, t.step, offset, limit)]
 	}
-	offset := t.offset + margin
-	switch activeInstructionSet {
-	case avx512:
-		scanSignBlocksAVX512(&blocks[0], &t.entries[0], dimension, &masks[0], len(masks), t.step, offset, limit)
-	case avx2:
-		scanSignBlocksAVX2(&blocks[0], &t.entries[0], dimension, &masks[0], len(masks), t.step, offset, limit)
-	case portable:
-		for blockIndex, mask := range masks {
-			for ; mask != 0; mask &= mask - 1 {
-				if row := bits.TrailingZeros64(mask); t.scoreRow(blocks[blockIndex*blockSize:], row, offset) > limit {
-					masks[blockIndex] &^= 1 << row
-				}
+	positions := buffer[:0]
+	for blockIndex, mask := range masks {
+		for ; mask != 0; mask &= mask - 1 {
+			if row := bits.TrailingZeros64(mask); t.scoreRow(blocks[blockIndex*blockSize:], row, offset) <= limit {
+				positions = append(positions, uint32(blockIndex*BlockRowCount+row))
 			}
 		}
 	}
+	return positions
 }
 
 func (t *SignTables) scoreRow(block []byte, blockRow int, offset float32) float32 {
-	lineCount, column, sum := len(t.entries)/32, getSignColumn(blockRow), 0
-	for line := range lineCount {
-		signs, entries := block[line*BlockRowCount+column], (*[32]byte)(t.entries[32*line:])
-		sum += int(entries[signs&15]) + int(entries[16+signs>>4])
+	lineCount, column, sum := t.dimension/8, getSignColumn(blockRow), 0
+	average := func(a, b int) int { return (a + b + 1) / 2 }
+	for firstLine := 0; firstLine < lineCount; firstLine += 8 {
+		var sums [4]int
+		for line := range 8 {
+			signs, tables := block[(firstLine+line)*BlockRowCount+column], (*[2 * tableBytes]byte)(t.entries[(firstLine+line)*2*tableBytes:])
+			sums[line/2] += int(tables[signs&15]) + int(tables[tableBytes+signs>>4])
+		}
+		sum += average(average(sums[0], sums[1]), average(sums[2], sums[3]))
 	}
 	factors := binary.LittleEndian.Uint32(block[lineCount*BlockRowCount+4*blockRow:])
 	return math.Float32frombits(factors&^0xffff) - math.Float32frombits(factors<<16)*(float32(sum)*t.step+offset)

@@ -6,6 +6,13 @@ import (
 	. "github.com/mmcloughlin/avo/reg"
 )
 
+// butterflySigns[bit] is -1 in the lanes whose index has that bit set, and 1 in the others.
+var butterflySigns = []Mem{
+	declareConstant("butterfly1", F32(1), F32(-1)),
+	declareConstant("butterfly2", F32(1), F32(1), F32(-1), F32(-1)),
+	declareConstant("butterfly4", F32(1), F32(1), F32(1), F32(1), F32(-1), F32(-1), F32(-1), F32(-1)),
+}
+
 func generateScaleAndSubtract() {
 	declareFunction("scaleAndSubtractAVX2", "func(destination, values, offsets *float32, count int, scale float32)")
 	destination, values, offsets := loadParameter("destination"), loadParameter("values"), loadParameter("offsets")
@@ -22,11 +29,6 @@ func generateScaleAndSubtract() {
 
 func generateRotationRound() {
 	declareFunction("applyRotationRoundAVX2", "func(destination, values, signs *float32, count int)")
-	laneSigns := []Mem{
-		declareConstant("butterfly1", F32(1), F32(-1)),
-		declareConstant("butterfly2", F32(1), F32(1), F32(-1), F32(-1)),
-		declareConstant("butterfly4", F32(1), F32(1), F32(1), F32(1), F32(-1), F32(-1), F32(-1), F32(-1)),
-	}
 	destination, values, signs := loadParameter("destination"), loadParameter("values"), loadParameter("signs")
 	count := loadParameter("count")
 	groupStride := copyRegister(count)
@@ -37,7 +39,7 @@ func generateRotationRound() {
 			group := YMM()
 			VMOVUPS(formAddress(values, 32*index), group)
 			VMULPS(formAddress(signs, 32*index), group, group)
-			for stage, laneSign := range laneSigns {
+			for stage, laneSign := range butterflySigns {
 				partner := YMM()
 				if stage < 2 {
 					VPERMILPS(U8([]uint8{0xb1, 0x4e}[stage]), group, partner)

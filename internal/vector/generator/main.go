@@ -38,6 +38,7 @@ func main() {
 	generateByteQuantizer()
 	generateResidualEncoder()
 	generateNibbleProducts()
+	generateSignTables()
 	generatePrefetch()
 	Generate()
 }

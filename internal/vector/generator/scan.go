@@ -10,6 +10,7 @@ import (
 
 const (
 	blockRowCount = 64
+	tableBytes    = 64
 	// scanPrefetchBytes covers the DRAM latency at the bandwidth of one core.
 	scanPrefetchBytes = 8192
 	// gatherPrefetchRowCount is how many records ahead a gather kernel prefetches.
@@ -24,18 +25,18 @@ const (
 // processes the two halves of a block in turn.
 func generateSignScan(set instructionSet) {
 	declareFunction("scanSignBlocks"+set.name,
-		"func(blocks, tables *byte, dimension int, masks *uint64, blockCount int, step, offset, limit float32)")
-	blocks, tables, dimension, masks := loadParameter("blocks"), loadParameter("tables"), loadParameter("dimension"), loadParameter("masks")
+		"func(positions *uint32, blocks, tables *byte, dimension int, masks *uint64, blockCount int, records *byte, stride int, "+
+			"step, offset, limit float32) (positionCount int)")
+	positions, blocks, masks := loadParameter("positions"), loadParameter("blocks"), loadParameter("masks")
 	step, offset, limit := set.broadcastParameter("step"), set.broadcastParameter("offset"), set.broadcastParameter("limit")
 	lowHalfMask, nibbleMask := set.broadcastWord(0xffff), set.broadcastWord(0x0f0f0f0f)
 
 	lookUp := func(table Mem, indexes VecVirtual) VecVirtual {
 		entries := set.newRegister()
 		if set.registerBytes == 64 {
-			VBROADCASTI32X4(table, entries)
-			VPERMB(entries, indexes, entries)
+			VPERMB(table, indexes, entries)
 		} else {
-			VBROADCASTI128(table, entries)
+			VMOVDQU(table, entries)
 			VPAND(nibbleMask, indexes, indexes)
 			VPSHUFB(indexes, entries, entries)
 		}
@@ -43,8 +44,9 @@ func generateSignScan(set instructionSet) {
 	}
 	// sumTableEntries returns the 16-bit sums of the even and the odd bytes.
 	sumTableEntries := func(half int) []VecVirtual {
-		codes, table, sums := copyRegister(blocks), copyRegister(tables), set.newZeroRegisters(2)
-		emitLoop(fmt.Sprint("dimensions", half), copyRegister(dimension), 64, func() {
+		codes, table, sums := copyRegister(blocks), loadParameter("tables"), set.newZeroRegisters(2)
+		emitLoop(fmt.Sprint("dimensions", half), loadParameter("dimension"), 64, func() {
+			var byteSums []VecVirtual
 			for pair := range 4 {
 				var entries []VecVirtual
 				for line := 2 * pair; line < 2*pair+2; line++ {
@@ -54,18 +56,22 @@ func generateSignScan(set instructionSet) {
 					}
 					VMOVUPS(formAddress(codes, blockRowCount*line+32*half), low)
 					VPSRLW(U8(4), low, high)
-					entries = append(entries, lookUp(formAddress(table, 32*line), low), lookUp(formAddress(table, 32*line+16), high))
+					entries = append(entries, lookUp(formAddress(table, 2*line*tableBytes), low), lookUp(formAddress(table, (2*line+1)*tableBytes), high))
 				}
 				// Four 6-bit entries fit in a byte.
 				VPADDB(entries[1], entries[0], entries[0])
 				VPADDB(entries[3], entries[2], entries[2])
 				VPADDB(entries[2], entries[0], entries[0])
-				VPADDW(entries[0], sums[0], sums[0])
-				VPSRLW(U8(8), entries[0], entries[0])
-				VPADDW(entries[0], sums[1], sums[1])
+				byteSums = append(byteSums, entries[0])
 			}
+			VPAVGB(byteSums[1], byteSums[0], byteSums[0])
+			VPAVGB(byteSums[3], byteSums[2], byteSums[2])
+			VPAVGB(byteSums[2], byteSums[0], byteSums[0])
+			VPADDW(byteSums[0], sums[0], sums[0])
+			VPSRLW(U8(8), byteSums[0], byteSums[0])
+			VPADDW(byteSums[0], sums[1], sums[1])
 			advancePointers(8*blockRowCount, codes)
-			advancePointers(8*32, table)
+			advancePointers(16*tableBytes, table)
 		})
 		carried := set.newRegister()
 		VPSLLW(U8(8), sums[1], carried)
@@ -93,12 +99,36 @@ func generateSignScan(set instructionSet) {
 		ORQ(bits, passed)
 	}
 
+	// listRows stores the positions of the previous block's rows that passed, and prefetches their
+	// records. Running one block late lets its mispredicted branches resolve while the vector units
+	// still work on the current block.
+	previousPassed, previousStart := GP64(), GP64()
+	XORQ(previousPassed, previousPassed)
+	MOVQ(I32(-blockRowCount), previousStart)
+	listRows := func(label string) {
+		TESTQ(previousPassed, previousPassed)
+		JZ(LabelRef(label + "_end"))
+		Label(label)
+		position, remaining, stride := GP64(), GP64(), loadParameter("stride")
+		TZCNTQ(previousPassed, position)
+		ADDQ(previousStart, position)
+		MOVL(position.As32(), formAddress(positions, 0))
+		advancePointers(4, positions)
+		IMULQ(stride, position)
+		ADDQ(resolveAddress(Param("records")), position)
+		emitPrefetch(label+"_prefetch", position, stride)
+		LEAQ(formAddress(previousPassed, -1), remaining)
+		ANDQ(remaining, previousPassed)
+		JNZ(LabelRef(label))
+		Label(label + "_end")
+	}
+
 	emitLoop("block", loadParameter("blockCount"), 1, func() {
 		factors, passed := GP64(), GP64()
-		LEAQ(Mem{Base: blocks, Index: dimension, Scale: 8}, factors)
+		LEAQ(Mem{Base: blocks, Index: loadParameter("dimension"), Scale: 8}, factors)
+		XORQ(passed, passed)
 		CMPQ(formAddress(masks, 0), U8(0))
 		JE(LabelRef("next_block"))
-		XORQ(passed, passed)
 		for line := range 4 {
 			PREFETCHT0(formAddress(factors, scanPrefetchBytes+cacheLineBytes*line))
 		}
@@ -111,18 +141,25 @@ func generateSignScan(set instructionSet) {
 				testRows(sums, 16*(parity+2)+8*half, factors, passed)
 			}
 		}
-		ANDQ(passed, formAddress(masks, 0))
+		ANDQ(formAddress(masks, 0), passed)
 		Label("next_block")
+		listRows("row")
+		MOVQ(passed, previousPassed)
+		ADDQ(U8(blockRowCount), previousStart)
 		LEAQ(formAddress(factors, 4*blockRowCount), blocks)
 		advancePointers(8, masks)
 	})
+	listRows("last_row")
+	SUBQ(resolveAddress(Param("positions")), positions)
+	SHRQ(U8(2), positions)
+	Store(positions, ReturnIndex(0))
 	emitReturn()
 }
 
 // generateGather generates a kernel that stores computeProduct of the query and the record of each
 // listed row, prefetching the records of later rows.
-func generateGather(name, queryType string, computeProduct func(query, record, dimension Register) Register) {
-	declareFunction(name, "func(products *float32, query *"+queryType+", dimension int, records *byte, stride int, rows *uint32, rowCount int)")
+func generateGather(name string, computeProduct func(query, record, dimension Register) Register) {
+	declareFunction(name, "func(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)")
 	products, query, dimension := loadParameter("products"), loadParameter("query"), loadParameter("dimension")
 	records, stride, rows, rowCount := loadParameter("records"), loadParameter("stride"), loadParameter("rows"), loadParameter("rowCount")
 	locateRecord := func(index Register, indexOffset int) Register {
@@ -153,26 +190,73 @@ func generateGather(name, queryType string, computeProduct func(query, record, d
 }
 
 func generateByteProducts(set instructionSet) {
-	generateGather("computeByteProducts"+set.name, "float32", func(query, record, dimension Register) Register {
-		laneCount, sums := set.registerBytes/4, set.newZeroRegisters(4)
-		for _, registerCount := range []int{len(sums), 1} {
-			emitLoop(fmt.Sprint("registers", registerCount), dimension, registerCount*laneCount, func() {
-				for index := range registerCount {
-					values := set.newRegister()
-					VPMOVSXBD(formAddress(record, index*laneCount), values)
-					VCVTDQ2PS(values, values)
-					VFMADD231PS(formAddress(query, index*set.registerBytes), values, sums[index])
-				}
-				advancePointers(registerCount*laneCount, record)
-				advancePointers(registerCount*set.registerBytes, query)
-			})
-		}
-		return set.reduceLanes(VADDPS, sums...)
+	generateGather("computeByteProducts"+set.name, func(query, record, dimension Register) Register {
+		// Both multiplications take one unsigned operand. AVX-512 adds 128 to the codes and subtracts the
+		// product of 128 and the query; AVX2 moves the query's signs to the codes.
+		constant := set.broadcastWord(map[int]uint32{64: 0x80808080, 32: 0x00010001}[set.registerBytes])
+		sums := set.newZeroRegisters(2)
+		emitLoop("dimensions", dimension, set.registerBytes, func() {
+			codes, queryBytes := set.newRegister(), set.newRegister()
+			VMOVUPS(formAddress(record, 0), codes)
+			VMOVUPS(formAddress(query, 0), queryBytes)
+			if set.registerBytes == 64 {
+				VXORPS(constant, codes, codes)
+				VPDPBUSD(queryBytes, codes, sums[0])
+				VPDPBUSD(queryBytes, constant, sums[1])
+			} else {
+				VPSIGNB(queryBytes, codes, codes)
+				VPABSB(queryBytes, queryBytes)
+				VPMADDUBSW(codes, queryBytes, codes)
+				VPMADDWD(constant, codes, codes)
+				VPADDD(codes, sums[0], sums[0])
+			}
+			advancePointers(set.registerBytes, record, query)
+		})
+		VPSUBD(sums[1], sums[0], sums[0])
+		total := set.reduceLanes(VPADDD, sums[0])
+		VCVTDQ2PS(total, total)
+		return total
 	})
 }
 
+func generateSignTables() {
+	declareFunction("fillSignTablesAVX2", "func(tables *byte, query *float32, count int, inverseStep, midpoint float32)")
+	tables, query := loadParameter("tables"), loadParameter("query")
+	midpoint, inverseStep := avx2.broadcastParameter("midpoint"), avx2.broadcastParameter("inverseStep")
+	// weights[bit] holds inverseStep times the sign of component bit in entries 0 to 7.
+	var weights []VecVirtual
+	for _, signs := range butterflySigns {
+		weight := YMM()
+		VMULPS(signs, inverseStep, weight)
+		weights = append(weights, weight)
+	}
+	emitLoop("table", loadParameter("count"), 4, func() {
+		low, high, component := YMM(), YMM(), YMM()
+		VMOVUPS(midpoint, low)
+		for bit, weight := range weights {
+			VBROADCASTSS(formAddress(query, 4*bit), component)
+			VFMADD231PS(component, weight, low)
+		}
+		VBROADCASTSS(formAddress(query, 12), component)
+		VMOVUPS(low, high)
+		VFMADD231PS(component, inverseStep, low)
+		VFNMADD231PS(component, inverseStep, high)
+		VCVTTPS2DQ(low, low)
+		VCVTTPS2DQ(high, high)
+		VPACKUSDW(high, low, low)
+		VPERMQ(U8(0xd8), low, low)
+		VPACKUSWB(low, low, low)
+		VPERMQ(U8(0x88), low, low)
+		VMOVDQU(low, formAddress(tables, 0))
+		VMOVDQU(low, formAddress(tables, 32))
+		advancePointers(tableBytes, tables)
+		advancePointers(16, query)
+	})
+	emitReturn()
+}
+
 func generateNibbleProducts() {
-	generateGather("computeNibbleProductsAVX2", "int8", func(query, record, dimension Register) Register {
+	generateGather("computeNibbleProductsAVX2", func(query, record, dimension Register) Register {
 		nibbleMask, ones, sums := avx2.broadcastWord(0x0f0f0f0f), avx2.broadcastWord(0x00010001), avx2.newZeroRegisters(1)
 		emitLoop("dimensions", dimension, 64, func() {
 			low, high := YMM(), YMM()
