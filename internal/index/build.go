@@ -20,6 +20,10 @@ const (
 	// minPartitionedRowCount is the size from which IVF lists are tried. Below it a full scan costs
 	// about as much as the rerank.
 	minPartitionedRowCount = 16384
+	// maxPartitionedNormRatio: an inner-product index has one list if a sampled norm exceeds the median by
+	// this factor. The few longest rows answer most queries, and a centroid among them is so far from
+	// every query that one row's quantization error would hide it from all (journal/search-ivf.md).
+	maxPartitionedNormRatio = 3
 	// maxListCount bounds the assignment cost, which is 3.3 ns per row and list at 384 dimensions.
 	maxListCount           = 1024
 	trainingRowsPerList    = 32
@@ -190,7 +194,9 @@ func (b *builder) trainCentroids(ctx context.Context) (lists *listCentroids, que
 	listCount := min(int(math.Sqrt(float64(b.RowCount))), maxListCount, maxTrainingSampleBytes/(4*dimension*trainingRowsPerList))
 	rows := b.chooseSampleRows(listCount*trainingRowsPerList + calibrationQueryCount)
 	sample, queryStride := make([]float32, 0, len(rows)*dimension), len(rows)/calibrationQueryCount
+	var maxNorm float64
 	if err = b.visitRows(ctx, rows, func(index int, values []float32) {
+		maxNorm = max(maxNorm, vector.ComputeNorm(values))
 		if index%queryStride == 0 && len(queries) < calibrationQueryCount {
 			queries = append(queries, calibrationQuery{rows[index], slices.Clone(values)})
 			return
@@ -199,6 +205,9 @@ func (b *builder) trainCentroids(ctx context.Context) (lists *listCentroids, que
 		b.encoder.transformRow(sample[len(sample)-dimension:], values)
 	}); err != nil || len(sample) < listCount*dimension {
 		return nil, nil, err
+	}
+	if b.Space == collection.SpaceInnerProduct && maxNorm*b.encoder.inputScale > maxPartitionedNormRatio*b.encoder.rowNorm {
+		return nil, nil, nil
 	}
 	centroids, sampleLists, err := runKMeans(ctx, b.random, sample, dimension, listCount)
 	if err != nil {

@@ -16,9 +16,11 @@ const (
 	nibbleMagnitude = 2.97
 
 	// A row is refined if its 1-bit estimate is within this many standard deviations of the threshold,
-	// and reranked if its 4-bit estimate is. These two set recall.
-	signDeviationCount   = 1.35
-	nibbleDeviationCount = 2.2
+	// and reranked if its 4-bit estimate is. These set recall. A part with at least largeRowCount allowed
+	// rows gives up about 0.01 of recall for a fifth of its CPU time.
+	signDeviationCount, largeSignDeviationCount = 1.7, 1.35
+	largeRowCount                               = 1 << 18
+	nibbleDeviationCount                        = 2.2
 	// The only error in the estimate of a row for its own vector is the quantization of the query. A
 	// margin of 7 standard deviations of that error misses the row with probability 1e-12.
 	queryDeviationCount = 7
@@ -98,7 +100,7 @@ type centroidTerms struct {
 	signMargin, nibbleMargin float64
 }
 
-func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
+func (c *codeQuery) computeCentroidTerms(centroid []float32, allowedCount int) centroidTerms {
 	base := c.scoreCentroid(centroid)
 	squaredDistance := 2 * base
 	if c.isInnerProduct {
@@ -108,10 +110,14 @@ func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
 		deviation := math.Sqrt(errorFactor*errorFactor*squaredDistance + queryDeviation*queryDeviation)
 		return max(deviationCount*deviation, queryDeviationCount*queryDeviation)
 	}
+	deviationCount := signDeviationCount
+	if allowedCount >= largeRowCount {
+		deviationCount = largeSignDeviationCount
+	}
 	return centroidTerms{
 		base:          base,
 		roundingError: relativeRoundingError*math.Abs(base) + minResidualNorm*(minResidualNorm+math.Sqrt(squaredDistance)),
-		signMargin:    computeMargin(signDeviationCount, signErrorFactor, c.tables.GetErrorDeviation()),
+		signMargin:    computeMargin(deviationCount, signErrorFactor, c.tables.GetErrorDeviation()),
 		nibbleMargin:  computeMargin(nibbleDeviationCount, nibbleErrorFactor, c.byteErrorDeviation),
 	}
 }

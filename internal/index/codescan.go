@@ -12,7 +12,7 @@ const (
 	tileRowCount   = 2048
 	tileBlockCount = tileRowCount / vector.BlockRowCount
 	// gatherCostRatio is the cost of scoring one 4-bit record at a random address, in rows of a 1-bit scan.
-	gatherCostRatio = 16
+	gatherCostRatio = 40
 	// batchRowCount bounds the rows of one gather or fetch.
 	batchRowCount = 256
 )
@@ -152,7 +152,8 @@ func (c *codeScan) fillAllowedMasks(masks []uint64, list *codeList, firstBlock i
 
 // scanList scans the 1-bit codes of list, refines the rows that pass, and returns the number of allowed rows.
 func (c *codeScan) scanList(list *codeList, scratch *scanScratch) (allowedCount int) {
-	terms, blockSize, recordSize := c.query.computeCentroidTerms(list.centroid), c.quantizer.getBlockSize(), c.quantizer.getRecordSize()
+	terms := c.query.computeCentroidTerms(list.centroid, c.filter.allowedCount)
+	blockSize, recordSize := c.quantizer.getBlockSize(), c.quantizer.getRecordSize()
 	endBlock := (list.end + vector.BlockRowCount - 1) / vector.BlockRowCount
 	for blockIndex := list.start / vector.BlockRowCount; blockIndex < endBlock; {
 		// The threshold falls fastest at the start of a search, so the first batches are short.
@@ -203,7 +204,7 @@ func (c *codeScan) gatherSetRows(scratch *scanScratch) {
 			for ; len(rows) > 0 && int(rows[0]) < list.firstRow+tileRowCount; rows = rows[1:] {
 				positions = append(positions, rows[0]%tileRowCount)
 			}
-			terms := c.query.computeCentroidTerms(list.centroid)
+			terms := c.query.computeCentroidTerms(list.centroid, c.filter.allowedCount)
 			c.refinePositions(&list, &terms, 0, positions, scratch)
 		}
 	}
@@ -225,7 +226,7 @@ func (c *codeScan) gatherIndexRows(scratch *scanScratch) {
 			listIndex := x.findList(position)
 			terms := &scratch.listTerms[listIndex]
 			if terms.roundingError == 0 { // positive once computed
-				*terms = c.query.computeCentroidTerms(x.getCentroid(listIndex))
+				*terms = c.query.computeCentroidTerms(x.getCentroid(listIndex), c.filter.allowedCount)
 			}
 			factors := x.records[(int(position)+1)*recordSize-recordFactorBytes:]
 			if lower, upper := c.query.boundDistance(terms, factors, products[index]); lower <= threshold {

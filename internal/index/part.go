@@ -107,9 +107,14 @@ func (f *rowFilter) readBatch(cursor *int, buffer []uint32) []uint32 {
 		return batch
 	}
 	batch := buffer[:0]
-	for ; *cursor*64 < f.rowCount && len(batch)+64 <= cap(buffer); *cursor++ {
-		batch = appendSetBits(batch, f.getWord(*cursor), *cursor*64)
+	wordIndex, wordCount := *cursor, (f.rowCount+63)/64
+	for ; wordIndex < wordCount && len(batch)+64 <= cap(buffer); wordIndex++ {
+		for wordIndex < len(f.bitmap) && f.bitmap[wordIndex] == 0 {
+			wordIndex++
+		}
+		batch = appendSetBits(batch, f.getWord(wordIndex), wordIndex*64)
 	}
+	*cursor = wordIndex
 	return batch
 }
 
