@@ -49,3 +49,7 @@ survived its removal; `TestCommandHeldAcrossTermsIsNeverApplied` was written for
 slowest write of a run had a median of 0.68 s and a maximum of 2.075 s, which misses the 2 s target. The slow
 runs matched split votes, after which both candidates wait for another election timeout. With the candidate of
 the lower replica ID campaigning again after 150 ms, the maximum over 1,200 runs was 1.175 s.
+
+One run with real processes under `logvec up`, before that change, with 12 HTTP clients that each add a record and
+count through another query node: the slowest request took 0.74 s when a log node was killed, 0.87 s when one was
+paused, and at most 0.06 s across SIGTERM, restart, add and drain. None of 20,561 writes failed and no count was stale.
