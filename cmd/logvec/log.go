@@ -19,8 +19,8 @@ import (
 )
 
 func newLogCommand() *cobra.Command {
-	// The heap is mostly collection tables with pointers, which are expensive to mark.
-	const heapGrowthPercent = 100
+	// About 500 bytes are live per collection, and this keeps the whole heap within 1 KiB per collection.
+	const heapGrowthPercent = 60
 	var member memberFlags
 	var config node.LogConfig
 	var founders []string

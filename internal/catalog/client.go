@@ -20,10 +20,18 @@ type Client struct {
 	log      statemachine.Client
 	data     *shard.Client
 	deferred deferredIntents
+	// dimensions is nil in a client that only executes intents.
+	dimensions *dimensionCache
 }
 
 // NewClient returns a Client. It has no goroutine.
 func NewClient(log statemachine.Client) *Client {
+	client := newIntentClient(log)
+	client.dimensions = &dimensionCache{}
+	return client
+}
+
+func newIntentClient(log statemachine.Client) *Client {
 	return &Client{log: log, data: shard.NewClient(log)}
 }
 
@@ -193,20 +201,26 @@ func (c *Client) Reset(ctx context.Context, tenants *tenant.Client) error {
 // describeCollections sets the dimensions of result.Collections, and executes their unfinished creations.
 // It reports whether one of them was deleted after the catalog was read.
 func (c *Client) describeCollections(ctx context.Context, arguments *request, result *reply) (isAnyDeleted bool, err error) {
-	if len(result.Collections) == 0 {
-		return false, nil
+	var uncached []*Collection
+	var references []collection.Reference
+	for index := range result.Collections {
+		listed := &result.Collections[index]
+		if listed.Dimension = c.dimensions.getDimension(listed.ID); listed.Dimension == 0 {
+			uncached = append(uncached, listed)
+			references = append(references, collection.Reference{Tenant: arguments.Tenant, Database: arguments.Database, ID: listed.ID})
+		}
 	}
-	references := make([]collection.Reference, len(result.Collections))
-	for index := range references {
-		references[index] = collection.Reference{Tenant: arguments.Tenant, Database: arguments.Database, ID: result.Collections[index].ID}
+	if len(uncached) == 0 {
+		return false, nil
 	}
 	descriptions, err := c.data.DescribeCollections(ctx, references)
 	if err != nil {
 		return false, err
 	}
 	for index, description := range descriptions {
-		described := &result.Collections[index]
+		described := uncached[index]
 		described.Dimension = description.Dimension
+		c.dimensions.storeDimension(described.ID, described.Dimension)
 		if !description.Exists {
 			database := Database{ID: result.DatabaseID, Name: arguments.Database}
 			exists, err := c.createInDataShard(ctx, arguments.Tenant, database, described.ID, described.Space)

@@ -60,7 +60,7 @@ func NewService() statemachine.Service {
 		ID:         statemachine.ServiceCatalog,
 		NewMachine: func(statemachine.ShardID) statemachine.Machine { return newMachine() },
 		RunLeader: func(ctx context.Context, shardID statemachine.ShardID, log statemachine.Client) {
-			client := NewClient(log)
+			client := newIntentClient(log)
 			var end intentSequence
 			for {
 				// Intents younger than one interval are left to their clients.
@@ -152,7 +152,7 @@ func (c *Client) createInDataShard(
 
 // DeleteTenantData is the tenant.DeleteDataFunc that deletes all databases of a tenant.
 func DeleteTenantData(ctx context.Context, log statemachine.Client, owner *tenant.Tenant) error {
-	client := NewClient(log)
+	client := newIntentClient(log)
 	for {
 		result, err := client.propose(ctx, commandDeleteTenant, newRequest(owner, ""))
 		if err != nil || len(result.Intents) == 0 {

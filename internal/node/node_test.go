@@ -57,6 +57,30 @@ func TestRecordsSurviveFlushAndPowerLossOfEveryNode(t *testing.T) {
 	})
 }
 
+func TestRecreatedNameHasNoDimension(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t)
+		writer, reader := cluster.GetAPI(0), cluster.GetAPI(1)
+		requireDimension := func(expected int) {
+			t.Helper()
+			// The second read is answered with a cached dimension.
+			for range 2 {
+				var described struct{ Dimension int }
+				if reader.RequireSuccess(t, http.MethodGet, nodetest.DefaultCollectionsPath+"/memories", nil, &described); described.Dimension != expected {
+					t.Fatalf("dimension = %d, expected %d", described.Dimension, expected)
+				}
+			}
+		}
+		for range 2 {
+			path := writer.GetOrCreateCollection(t, "memories")
+			requireDimension(0)
+			addRecord(t, writer, path, 0)
+			requireDimension(2)
+			writer.RequireSuccess(t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/memories", nil, nil)
+		}
+	})
+}
+
 func TestRollingRestartFailsNoRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t)

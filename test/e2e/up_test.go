@@ -55,8 +55,15 @@ func TestUpStopsAndReopens(t *testing.T) {
 	}
 	previous := c.Description
 	c.port = findFreePorts(t)
-	c.startSupervisor("--query-nodes=1")
+	c.startSupervisor("--query-nodes=1", "--log-nodes=4")
 	load.auditRecords(newAPI(c.Endpoints[0], previous.AdminKey))
+	requireCommand(t, "cluster", "add", "log-3", "--data-dir", c.dataDirectory)
+
+	// The added node also changes its address.
+	c.supervisor.stopProcess(syscall.SIGTERM)
+	c.port = findFreePorts(t)
+	c.startSupervisor()
+	load.auditRecords(c.getAPI(1))
 }
 
 func TestKillOfOneLogNodeAndThenOfEveryProcessLosesNoWrite(t *testing.T) {
@@ -83,7 +90,7 @@ func TestKillOfOneLogNodeAndThenOfEveryProcessLosesNoWrite(t *testing.T) {
 }
 
 func TestSupervisorRestartsEveryRole(t *testing.T) {
-	c := startCluster(t, frequentCompaction...)
+	c := startCluster(t, append(frequentCompaction, "--object-stores=2")...)
 	load := startLoad(t, c.getAPI)
 	for _, name := range []string{"log-1", "query-0", "compactor-0", "objectstore-0"} {
 		killedPID := c.getNode(name).PID
