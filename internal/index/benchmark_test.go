@@ -1,9 +1,13 @@
 package index
 
 import (
+	"bytes"
 	"context"
+	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -11,6 +15,11 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/collection"
+)
+
+var (
+	partCountFlag = flag.Int("index.parts", 2, "number of indexes in BenchmarkOpenLoop")
+	queryRateFlag = flag.Int("index.rate", 400, "queries per second in BenchmarkOpenLoop")
 )
 
 var benchmarkDistributionNames = []string{"uniform", "clustered", "weakly_clustered", "file"}
@@ -116,4 +125,63 @@ func measureSearch(b *testing.B, data *dataset, part Part, clientCount int) {
 	clients.Wait()
 	b.ReportMetric(float64((getProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-us/query")
 	b.ReportMetric(float64(fetchedRowCount.Load())/float64(b.N), "fetched/query")
+}
+
+// buildReflectedPart indexes the dataset with a fixed random half of its components negated, which
+// yields new uniform rows without storing them.
+func (d *dataset) buildReflectedPart(b *testing.B, seed uint64) Part {
+	signs := generateVectors(drawUnitVector, 1, d.dimension, 100+seed, false)
+	for index, value := range signs {
+		signs[index] = float32(math.Copysign(1, float64(value)))
+	}
+	fetch := func(_ context.Context, rows []uint32, destination []float32) error {
+		for index, row := range rows {
+			for component, value := range d.getVector(row) {
+				destination[index*d.dimension+component] = value * signs[component]
+			}
+		}
+		return nil
+	}
+	var output bytes.Buffer
+	_, buildError := Build(b.Context(), BuildInput{collection.SpaceCosine, d.dimension, d.rowCount, fetch}, &output)
+	x, err := Open(output.Bytes())
+	if err != nil {
+		b.Error(buildError, err)
+	}
+	return Part{Index: x, Fetch: fetch}
+}
+
+// BenchmarkOpenLoop sends top-10 queries over many uniform indexes to 12 workers at a fixed rate for
+// 5 seconds. Latency runs from the scheduled time. Run it with -benchtime 1x.
+func BenchmarkOpenLoop(b *testing.B) {
+	const recallQueryCount = 24
+	data, parts := newDataset("uniform", *rowCountFlag, *dimensionFlag, 5**queryRateFlag), make([]Part, *partCountFlag)
+	runInParallel(len(parts), func(index int) { parts[index] = data.buildReflectedPart(b, uint64(index)) })
+	searcher := NewSearcher(SearcherConfig{WorkerCount: 12})
+	defer searcher.Close()
+	latencies, results := make([]time.Duration, len(data.queries)), make([][]Result, len(data.queries))
+	var clients sync.WaitGroup
+	startTime, startCPUTime := time.Now(), getProcessCPUTime(b)
+	for index, values := range data.queries {
+		scheduledTime := startTime.Add(time.Duration(index) * time.Second / time.Duration(*queryRateFlag))
+		time.Sleep(time.Until(scheduledTime))
+		clients.Go(func() {
+			results[index] = searchParts(b, searcher, Query{Space: collection.SpaceCosine, Vector: values, Count: 10}, parts...)
+			latencies[index] = time.Since(scheduledTime)
+		})
+	}
+	clients.Wait()
+	b.ReportMetric((getProcessCPUTime(b)-startCPUTime).Seconds()*1000/float64(len(latencies)), "cpu-ms/query")
+	slices.Sort(latencies)
+	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
+	var foundCount atomic.Int64
+	runInParallel(recallQueryCount, func(index int) {
+		for _, expected := range searchParts(b, nil, Query{collection.SpaceCosine, data.queries[index], 10, true}, parts...) {
+			if slices.Contains(results[index], expected) {
+				foundCount.Add(1)
+			}
+		}
+	})
+	b.ReportMetric(float64(foundCount.Load())/(10*recallQueryCount), "recall")
 }

@@ -24,8 +24,10 @@ type scanScratch struct {
 	positions [tileRowCount]uint32
 	products  [tileRowCount]float32
 	bounded   []boundedRow
-	lists     listQueue
-	listTerms []centroidTerms
+	// hasImproved is set when a refined row lowers the threshold.
+	hasImproved bool
+	lists       listQueue
+	listTerms   []centroidTerms
 }
 
 type scanMethod uint8
@@ -178,12 +180,14 @@ func (c *codeScan) refinePositions(list *codeList, terms *centroidTerms, firstPo
 	products, recordSize := scratch.products[:len(offsets)], c.quantizer.getRecordSize()
 	records := list.records[firstPosition*recordSize:]
 	vector.ComputeNibbleProducts(products, c.query.bytes, records, recordSize, offsets)
-	bounded, limit := scratch.bounded[:0], float64(c.query.getScoreLimit(terms, c.search.candidates.getThreshold()))
+	bounded, threshold := scratch.bounded[:0], c.search.candidates.getThreshold()
+	limit := float64(c.query.getScoreLimit(terms, threshold))
 	step, productOffset := c.query.byteStep, terms.nibbleMargin-c.query.nibbleOffset
 	for index, offset := range offsets {
 		factors := (*[recordFactorBytes]byte)(records[(int(offset)+1)*recordSize-recordFactorBytes:])[:]
 		if readFloat(factors[4:])-readFloat(factors)*(step*float64(products[index])+productOffset) <= limit {
 			lower, upper := c.query.boundDistance(terms, factors, products[index])
+			scratch.hasImproved = scratch.hasImproved || upper < threshold
 			position := firstPosition + int(offset)
 			row := uint32(list.firstRow + position)
 			if list.rows != nil {

@@ -14,6 +14,9 @@ const (
 	// that of the nearest list by at most this share of the last result's half squared distance. It
 	// covers queries from another distribution than the rows.
 	probeMarginRatio = 0.2
+	// improvementRatio: a list that improves the result after n allowed rows extends the probe to this
+	// multiple of n. It covers filters whose rows are far from the query, where list order says little.
+	improvementRatio = 3
 	// assignmentRoundingError bounds the rounding of the build's nearest-centroid search, relative to the
 	// squared norms, so that a row's own list is always probed for its vector.
 	assignmentRoundingError = 1e-5
@@ -68,17 +71,17 @@ func (x *Index) getProbeRowCount(count int) int {
 	return max(int(min(rowCount, float64(x.rowCount))), 4*count, minProbedListCount*x.rowCount/x.listCount)
 }
 
-// scanNearestLists scans lists by ascending centroid score until they held the calibrated number of
-// allowed rows and the margin rule is met. Counting allowed rows makes a filter probe more lists, also
-// when it is correlated with the vectors.
+// scanNearestLists scans lists by ascending centroid score until three rules are met: the lists held the
+// calibrated number of allowed rows, the result has stopped improving, and the next list is outside the margin.
+// Counting allowed rows makes a filter probe more lists, also when it is correlated with the vectors.
 func (c *codeScan) scanNearestLists(scratch *scanScratch) {
 	x, queue := c.index, &scratch.lists
 	queue.rankLists(&c.query, &x.listCentroids)
-	remainingRowCount, nearestScore := x.getProbeRowCount(c.search.query.Count), infinity
+	scannedRowCount, requiredRowCount, nearestScore := 0, x.getProbeRowCount(c.search.query.Count), infinity
 	squaredNorm := float64(vector.ComputeDotProduct(c.query.transformed, c.query.transformed))
 	for queue.Len() > 0 {
 		listIndex, score := queue.popNearestList()
-		if remainingRowCount <= 0 {
+		if scannedRowCount >= requiredRowCount {
 			halfSquaredDistance := c.query.convertToScore(c.search.candidates.getThreshold())
 			if c.query.isInnerProduct {
 				halfSquaredDistance += x.rowNorm * x.rowNorm
@@ -88,8 +91,12 @@ func (c *codeScan) scanNearestLists(scratch *scanScratch) {
 			}
 		}
 		list := x.getList(listIndex)
+		scratch.hasImproved = false
 		if allowedCount := c.scanList(&list, scratch); allowedCount > 0 {
-			remainingRowCount, nearestScore = remainingRowCount-allowedCount, min(nearestScore, score)
+			if scratch.hasImproved {
+				requiredRowCount = max(requiredRowCount, improvementRatio*scannedRowCount)
+			}
+			scannedRowCount, nearestScore = scannedRowCount+allowedCount, min(nearestScore, score)
 		}
 	}
 }

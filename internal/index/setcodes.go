@@ -128,14 +128,16 @@ func (s *search) scanByteRecords(partIndex int, filter *rowFilter, records []byt
 	for rows := filter.readBatch(&cursor, scratch.rows[:]); len(rows) > 0; rows = filter.readBatch(&cursor, scratch.rows[:]) {
 		products := scratch.products[:len(rows)]
 		vector.ComputeByteProducts(products, s.queryBytes, records, recordSize, rows)
+		threshold := s.candidates.getThreshold()
 		for index, row := range rows {
-			factors := records[(int(row)+1)*recordSize-byteFactorBytes:][:byteFactorBytes]
+			factors := (*[byteFactorBytes]byte)(records[(int(row)+1)*recordSize-byteFactorBytes:])[:]
 			step, errorNorm, norm := readFloat(factors), readFloat(factors[4:]), readFloat(factors[8:])
 			constant := offset + squareWeight*norm*norm
 			distance := constant - productWeight*step*float64(products[index])
 			margin := errorNormWeight*errorNorm + normWeight*norm + relativeRoundingError*constant
-			if lower := distance - margin; lower <= s.candidates.getThreshold() {
+			if lower := distance - margin; lower <= threshold {
 				s.candidates.addRowLocked(partIndex, boundedRow{lower, distance + margin, row})
+				threshold = s.candidates.getThreshold()
 			}
 		}
 	}
