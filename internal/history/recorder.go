@@ -13,7 +13,12 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-const maxListedViolations = 5
+const (
+	maxListedViolations = 5
+	maxInFlightPerGroup = 5
+	// maxConcurrentPerGroup also counts the writes whose connection broke, which never end.
+	maxConcurrentPerGroup = 7
+)
 
 // Config describes the clients.
 type Config struct {
@@ -62,8 +67,10 @@ type Result struct {
 
 // operationLog is the history of one group or name.
 type operationLog struct {
-	mutex      sync.Mutex // guards operations
+	mutex      sync.Mutex // guards the fields below
 	operations []*operation
+	// inFlightCount counts running requests, and openCount the writes that may be applied at any later time.
+	inFlightCount, openCount int
 }
 
 // NewRecorder returns a recorder that has sent nothing.
@@ -129,6 +136,34 @@ func (l *operationLog) addOperation(op *operation) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.operations = append(l.operations, op)
+	if op.outcome == outcomeDisconnected {
+		l.openCount++
+	}
+}
+
+// startRequest admits a request unless the check, which is exponential in the number of concurrent
+// operations, would become too slow. The caller of an admitted request calls finishRequest.
+func (l *operationLog) startRequest() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.inFlightCount >= maxInFlightPerGroup || l.inFlightCount+l.openCount >= maxConcurrentPerGroup {
+		return false
+	}
+	l.inFlightCount++
+	return true
+}
+
+func (l *operationLog) finishRequest() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.inFlightCount--
+}
+
+// isFull reports whether the group should give way to a new one.
+func (l *operationLog) isFull(operationLimit int) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.operations) > operationLimit || l.openCount >= maxConcurrentPerGroup/2
 }
 
 func (l *operationLog) getLength() int {

@@ -139,7 +139,7 @@ func (r *Recorder) runLifecycle(ctx context.Context, random *rand.Rand, name *co
 		}
 		endTime := time.Now().Add(time.Duration((0.5 + random.Float64()) * float64(r.config.RecreateInterval)))
 		for sleepFor(ctx, retryDelay) && time.Now().Before(endTime) {
-			if name.shape == shapeSingleGroup && collection.groups[0].getLength() > singleGroupOperationLimit {
+			if name.shape == shapeSingleGroup && collection.groups[0].isFull(singleGroupOperationLimit) {
 				break
 			}
 		}
@@ -175,7 +175,7 @@ func (n *collectionName) selectGroup(random *rand.Rand) (*incarnation, int, *ope
 	collection := n.incarnations[len(n.incarnations)-1]
 	if random.Float64() < staleCollectionShare {
 		collection = n.incarnations[random.IntN(len(n.incarnations))]
-	} else if isFull := collection.groups[len(collection.groups)-1].getLength() > groupOperationTarget; isFull && n.shape != shapeSingleGroup {
+	} else if n.shape != shapeSingleGroup && collection.groups[len(collection.groups)-1].isFull(groupOperationTarget) {
 		collection.groups = append(collection.groups, &operationLog{})
 	}
 	groupIndex := len(collection.groups) - 1
@@ -196,11 +196,19 @@ var kindMix = [...]operationKind{
 
 // sendRandomRequest reports whether the server answered.
 func (r *Recorder) sendRandomRequest(random *rand.Rand) bool {
-	name, endpoint := r.names[random.IntN(len(r.names))], r.selectEndpoint(random)
-	collection, groupIndex, group := name.selectGroup(random)
-	if collection == nil {
-		return false
+	const selectionAttempts = 8
+	for range selectionAttempts {
+		name := r.names[random.IntN(len(r.names))]
+		if collection, groupIndex, group := name.selectGroup(random); collection != nil && group.startRequest() {
+			defer group.finishRequest()
+			return r.sendGroupRequest(random, name, collection, groupIndex, group)
+		}
 	}
+	return false
+}
+
+func (r *Recorder) sendGroupRequest(random *rand.Rand, name *collectionName, collection *incarnation, groupIndex int, group *operationLog) bool {
+	endpoint := r.selectEndpoint(random)
 	const lookupsPerName = 5000
 	if random.IntN(100) == 0 && name.log.getLength() < lookupsPerName {
 		return r.lookUpName(endpoint, name)
