@@ -35,7 +35,7 @@ type testApplication struct {
 	writtenCount, releasedCount int
 	isLeader, isStopped         bool
 	queue                       [][]byte
-	waiters                     map[uint64]chan error
+	waiters                     map[uint64]func(error)
 }
 
 func encodeCommand(id uint64, length int) []byte {
@@ -74,7 +74,7 @@ func (a *testApplication) Apply(entry Entry) {
 		id, length := binary.LittleEndian.Uint64(entry.Data[position:]), int(binary.LittleEndian.Uint64(entry.Data[position+8:]))
 		a.addCommand(appliedCommand{id, statemachine.PayloadLocation{Index: entry.Index, Position: uint32(position), Length: uint32(length)}})
 		if waiter := a.waiters[id]; waiter != nil {
-			waiter <- nil
+			waiter(nil)
 			delete(a.waiters, id)
 		}
 		position += length
@@ -93,9 +93,9 @@ func (a *testApplication) SetLeadership(leadership Leadership) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, waiter := range a.waiters {
-		waiter <- errUnknownOutcome
+		waiter(errUnknownOutcome)
 	}
-	a.isLeader, a.queue, a.waiters = leadership.IsLeader, nil, map[uint64]chan error{}
+	a.isLeader, a.queue, a.waiters = leadership.IsLeader, nil, map[uint64]func(error){}
 }
 
 func (a *testApplication) WriteChanges(writer statemachine.ChangeWriter) {
@@ -120,19 +120,25 @@ func (a *testApplication) Stop() {
 	a.isStopped = true
 }
 
-// submitCommand queues a command, and returns the channel of its result.
-func (a *testApplication) submitCommand(id uint64, length int) chan error {
-	result := make(chan error, 1)
+// startCommand queues a command, and calls done with its result.
+func (a *testApplication) startCommand(id uint64, length int, done func(error)) {
+	command := encodeCommand(id, length)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if err := a.replica.CheckWritable(); err != nil {
-		result <- err
-	} else if !a.isLeader {
-		result <- ErrNotLeader
-	} else {
-		a.queue, a.waiters[id] = append(a.queue, encodeCommand(id, length)), result
+	switch err := a.replica.CheckWritable(); {
+	case err != nil:
+		done(err)
+	case !a.isLeader || a.waiters[id] != nil:
+		done(ErrNotLeader)
+	default:
+		a.queue, a.waiters[id] = append(a.queue, command), done
 		a.replica.NotifyProposal()
 	}
+}
+
+func (a *testApplication) submitCommand(id uint64, length int) chan error {
+	result := make(chan error, 1)
+	a.startCommand(id, length, func(err error) { result <- err })
 	return result
 }
 

@@ -100,16 +100,18 @@ func newCluster(t testing.TB, nodeCount, replicaCount, groupCount int) *testClus
 			c.groups[group] = append(c.groups[group], c.nodes[(int(group)+i)%replicaCount].Node)
 		}
 	}
-	t.Cleanup(func() {
-		c.network.Heal()
-		for _, n := range c.nodes {
-			c.stopNode(n)
-			if len(n.fatalErrors) > 0 {
-				t.Errorf("node=%s failed: %v", n.Name, <-n.fatalErrors)
-			}
-		}
-	})
+	t.Cleanup(c.stopAllNodes)
 	return c
+}
+
+func (c *testCluster) stopAllNodes() {
+	c.network.Heal()
+	for _, n := range c.nodes {
+		c.stopNode(n)
+		if len(n.fatalErrors) > 0 {
+			c.t.Errorf("node=%s failed: %v", n.Name, <-n.fatalErrors)
+		}
+	}
 }
 
 // runCluster runs test in a bubble, on a started cluster in which every group has committed a command.
