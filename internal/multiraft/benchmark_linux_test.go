@@ -25,7 +25,7 @@ const (
 )
 
 // startLoopbackCluster runs three nodes in this process, over TLS and on the disk of the temporary directory.
-func startLoopbackCluster(b *testing.B, groupCount int) (*testCluster, []*testApplication) {
+func startLoopbackCluster(b *testing.B, groupCount int, isPaced bool) (*testCluster, []*testApplication) {
 	network := rpc.NewTLSNetwork(createTLSConfig(b))
 	c := newCluster(b, 3, 3, groupCount)
 	for _, n := range c.nodes {
@@ -41,7 +41,7 @@ func startLoopbackCluster(b *testing.B, groupCount int) (*testCluster, []*testAp
 	}
 	c.adjustConfig = func(config *Config) {
 		config.FS, config.Directory, config.Network = vfs.Default, b.TempDir(), network
-		config.WALBytes, config.CacheBytes = 512<<20, 0
+		config.WALBytes, config.CacheBytes, config.PaceBatches = 512<<20, 0, isPaced
 	}
 	c.startNodes(c.nodes...)
 	b.Cleanup(c.stopAllNodes) // before the directories are removed
@@ -104,11 +104,11 @@ func runOpenLoop(b *testing.B, startOperation func(index int, done func(error)))
 
 func BenchmarkAt10000PerSecond(b *testing.B) {
 	for _, mode := range []struct {
-		name                string
-		hasWrites, hasReads bool
-	}{{"proposal", true, false}, {"read", false, true}, {"both", true, true}} {
+		name                         string
+		hasWrites, hasReads, isPaced bool
+	}{{"proposal", true, false, false}, {"read", false, true, false}, {"both", true, true, false}, {"paced", true, true, true}} {
 		b.Run(mode.name, func(b *testing.B) {
-			c, leaders := startLoopbackCluster(b, 16)
+			c, leaders := startLoopbackCluster(b, 16, mode.isPaced)
 			runOpenLoop(b, func(index int, done func(error)) {
 				if index%5000 == 0 {
 					for _, leader := range leaders {
@@ -123,13 +123,20 @@ func BenchmarkAt10000PerSecond(b *testing.B) {
 					leaders[rand.IntN(len(leaders))].replica.ReadIndex(done)
 				}
 			})
+			var frameCount, syncCount float64
+			for _, n := range c.nodes {
+				frameCount += n.getCounter("logvec_raft_sent_frames_total")
+				syncCount += float64(n.host.session.Load().wal.GetSyncedSequence())
+			}
+			b.ReportMetric(frameCount/float64(b.N), "frames/op")
+			b.ReportMetric(syncCount/float64(b.N), "syncs/op")
 		})
 	}
 }
 
 // BenchmarkIdleNode reports the CPU use of one node with 64 idle groups.
 func BenchmarkIdleNode(b *testing.B) {
-	c, _ := startLoopbackCluster(b, 64)
+	c, _ := startLoopbackCluster(b, 64, false)
 	start, startCPUTime := time.Now(), getCPUTime(syscall.RUSAGE_SELF)
 	for b.Loop() {
 		time.Sleep(time.Second)

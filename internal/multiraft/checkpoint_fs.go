@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,13 +14,21 @@ import (
 // write to its manifest.
 type checkpointFS struct {
 	vfs.FS
-	ctx context.Context
+	ctx    context.Context
+	logger *slog.Logger
 	// hasBeenFull is set by each write that finds the disk full.
 	hasBeenFull atomic.Bool
 }
 
 func (c *checkpointFS) retryWhileFull(operation func() error) error {
-	return wal.RetryWhileFull(c.ctx, operation, func() { c.hasBeenFull.Store(true) })
+	isLogged := false
+	return wal.RetryWhileFull(c.ctx, operation, func() {
+		c.hasBeenFull.Store(true)
+		if !isLogged {
+			isLogged = true
+			c.logger.Warn("disk is full; the checkpoint store waits for space")
+		}
+	})
 }
 
 func (c *checkpointFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {

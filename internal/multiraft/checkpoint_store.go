@@ -77,7 +77,7 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 }
 
 func openCheckpointStore(ctx context.Context, baseFS vfs.FS, path string, logger *slog.Logger, fail func(error)) (*checkpointStore, error) {
-	store := &checkpointStore{ctx: ctx, fs: &checkpointFS{FS: baseFS, ctx: ctx}}
+	store := &checkpointStore{ctx: ctx, fs: &checkpointFS{FS: baseFS, ctx: ctx, logger: logger}}
 	var err error
 	store.db, err = pebble.Open(path, &pebble.Options{
 		FS: store.fs, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,

@@ -49,6 +49,11 @@ type Config struct {
 	// RetentionPeriod is how long entries that no replica needs stay readable, budget permitting. They are
 	// deleted within 1.5 times this period. The default is 5 minutes.
 	RetentionPeriod time.Duration
+	// PaceBatches makes a node with concurrent requests start a batch of proposals, and one of read rounds,
+	// only every 2 ms. At 10,000 writes and reads per second that saves about 30% of the log's CPU. It is off
+	// because it adds about 1.5 ms to the median write and delays reads too; turn it on where log CPU
+	// limits throughput (journal/raft-batching.md).
+	PaceBatches bool
 	// OnFatal reports that the host has stopped, for example after a failed fsync, and that the process
 	// should exit. The default panics.
 	OnFatal    func(error)

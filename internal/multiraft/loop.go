@@ -64,11 +64,16 @@ type deferredMessage struct {
 // loopState is the part of a session that only the Raft loop uses.
 type loopState struct {
 	tickCount int64
+	hasTicked bool // since the last iteration
 	// dirtyReplicas may have work for the current iteration.
 	dirtyReplicas, spareReplicas []*Replica
 	outputPeers                  []*peer
 	deferredMessages             []deferredMessage
 	hasAppendedRecords           bool
+
+	proposalGate, readGate batchGate
+	batchTimer             *time.Timer
+	isBatchTimerRunning    bool
 
 	lastSyncedSequence wal.Sequence
 	lastWALProgress    int64 // a tick
@@ -88,6 +93,8 @@ func (s *session) runLoop() {
 		case <-s.loopSignal:
 		case <-ticker.C:
 			s.runLocked(tick)
+		case <-s.batchTimer.C:
+			s.runLocked(s.handleBatchTimer)
 		case <-s.ctx.Done():
 			return
 		}
@@ -122,13 +129,12 @@ func (s *session) runIteration() {
 	}
 	s.sendDeferredMessages()
 
-	replicas := s.dirtyReplicas
-	s.dirtyReplicas = s.spareReplicas
-	for _, r := range replicas {
-		r.advance()
+	s.advanceReplicas()
+	if s.updateGates() {
+		s.advanceReplicas()
+		s.updateGates()
 	}
-	clear(replicas)
-	s.spareReplicas = replicas[:0]
+	s.hasTicked = false
 
 	if s.hasAppendedRecords {
 		s.hasAppendedRecords = false
@@ -140,11 +146,22 @@ func (s *session) runIteration() {
 	}
 }
 
+func (s *session) advanceReplicas() {
+	replicas := s.dirtyReplicas
+	s.dirtyReplicas = s.spareReplicas
+	for _, r := range replicas {
+		r.advance()
+	}
+	clear(replicas)
+	s.spareReplicas = replicas[:0]
+}
+
 func (s *session) runTick() {
 	if !s.isRunning.Load() {
 		return
 	}
 	s.tickCount++
+	s.hasTicked = true
 	if sequence := s.wal.GetSyncedSequence(); sequence != s.lastSyncedSequence || s.wal.GetPendingBytes() == 0 {
 		s.lastSyncedSequence, s.lastWALProgress = sequence, s.tickCount
 	}

@@ -250,7 +250,7 @@ func (r *Replica) transferLeadership(desired []Node) {
 // replicating to a replica before that has learned of its removal.
 func (r *Replica) queryMembership() {
 	s := r.session
-	if leader := r.remotes[r.leaderID]; s.tickCount%membershipQueryTicks != 0 || (leader != nil && s.isRecent(leader.lastHeardTick)) {
+	if s.tickCount%membershipQueryTicks != 0 || r.hasLiveLeader() {
 		return
 	}
 	query := &raftpb.Message{Type: messageMembershipQuery.Enum(), From: &r.id}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -16,11 +18,14 @@ const maxPendingReadCount = 1 << 16
 // issuedRead belongs to a ReadIndex round. index is 0 until a quorum has confirmed the round.
 type issuedRead struct {
 	round, index uint64
+	issueTime    time.Time
 	done         func(error)
 }
 
 // readQueue holds the reads of a leader.
 type readQueue struct {
+	hasWaiting atomic.Bool
+
 	mutex        sync.Mutex // guards the next three fields
 	isOpen       bool
 	waiting      []func(error) // for the next round
@@ -55,6 +60,7 @@ func (q *readQueue) add(done func(error)) error {
 	}
 	q.waiting = append(q.waiting, done)
 	q.pendingCount++
+	q.hasWaiting.Store(true)
 	return nil
 }
 
@@ -72,14 +78,16 @@ func (q *readQueue) reset(isOpen bool) []func(error) {
 
 // issueReads starts one round for all waiting reads.
 func (r *Replica) issueReads() {
-	if !r.leadership.IsLeader {
+	q := &r.reads
+	if !q.hasWaiting.Load() || !r.session.readGate.tryEnter() {
 		return
 	}
-	q := &r.reads
+	issueTime := time.Now()
 	q.mutex.Lock()
+	q.hasWaiting.Store(false)
 	readCount := len(q.waiting)
 	for _, done := range q.waiting {
-		q.issued = append(q.issued, issuedRead{round: q.round + 1, done: done})
+		q.issued = append(q.issued, issuedRead{round: q.round + 1, issueTime: issueTime, done: done})
 	}
 	clear(q.waiting)
 	q.waiting = q.waiting[:0]
@@ -95,6 +103,7 @@ func (r *Replica) issueReads() {
 func (r *Replica) completeReads(states []raft.ReadState) {
 	q := &r.reads
 	for _, state := range states {
+		r.session.readGate.recordCompletion()
 		round := binary.LittleEndian.Uint64(state.RequestCtx)
 		for ; q.confirmedCount < len(q.issued) && q.issued[q.confirmedCount].round <= round; q.confirmedCount++ {
 			q.issued[q.confirmedCount].index = state.Index

@@ -33,6 +33,7 @@ type Replica struct {
 	// The fields below are guarded by the session's loopLock.
 	node                         *raft.RawNode
 	isActive, isDirty, isRemoved bool
+	hasHeldHeartbeats            bool
 	term, vote, commitIndex      uint64 // as of the last Ready
 	appliedIndex, appliedTerm    uint64
 	leaderID                     uint64
@@ -46,8 +47,8 @@ type Replica struct {
 	uncommittedBytes             int          // proposed in this term
 	reclaimIndex                 uint64       // for the local disk only
 	// configChangeIndex is the index of the last configuration change that was proposed or applied.
-	configChangeIndex uint64
-	nextTransferTick  int64
+	configChangeIndex                 uint64
+	nextTransferTick, lastPreVoteTick int64
 }
 
 func (s *session) newReplica(group statemachine.ShardID, state replicaState) *Replica {

@@ -69,19 +69,10 @@ func (r *Replica) stepMessage(m *raftpb.Message) {
 	r.markDirty()
 }
 
-// canVote is false while the replica cannot store a vote, or has yet to catch up after a restart.
-func (r *Replica) canVote() bool {
-	return !r.session.wal.IsFull() && r.commitIndex >= r.session.voteFloors[r.group]
-}
-
 func (r *Replica) tick() {
 	if r.leaderID == r.id || r.canVote() {
 		r.node.Tick()
-		// Nothing is gained by waiting for a timeout in a new group, or as the only replica.
-		isFounder := r.term == 1 && r.id == r.config.Members[0].ReplicaID
-		if r.leaderID == raft.None && r.deferredCount == 0 && (isFounder || len(r.config.Members) == 1) {
-			_ = r.node.Campaign() // a replica that cannot campaign ignores it
-		}
+		r.campaignEarly()
 	}
 	r.markDirty()
 	if r.leadership.IsLeader {
@@ -112,7 +103,8 @@ func (r *Replica) advance() {
 
 func (r *Replica) buildProposal() {
 	// A postponed proposal is tried again at the next message or tick.
-	if !r.leadership.IsLeader || !r.hasProposal.Load() || r.uncommittedBytes >= maxUncommittedBytes || r.session.isWALBlocked() {
+	if !r.leadership.IsLeader || !r.hasProposal.Load() || r.uncommittedBytes >= maxUncommittedBytes ||
+		r.session.isWALBlocked() || !r.session.proposalGate.tryEnter() {
 		return
 	}
 	// A message of this iteration may have deposed the leader.
@@ -198,8 +190,8 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 		}
 		r.application.Apply(Entry{Index: statemachine.RaftIndex(r.appliedIndex), Term: r.appliedTerm, Data: data})
 	}
-	if r.leadership.IsLeader && r.hasProposal.Load() {
-		r.notifyLoop() // a postponed proposal may fit now
+	if r.leadership.IsLeader {
+		r.session.proposalGate.recordCompletion()
 	}
 	r.session.host.metrics.appliedEntries.Add(float64(len(entries)))
 }

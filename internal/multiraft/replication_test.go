@@ -5,12 +5,14 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
 )
 
@@ -250,6 +252,72 @@ func FuzzFrameRoundTrip(f *testing.F) {
 		readFrameHeader(&reader)
 		if second := readMessage(&reader); reader.Len() != 0 || !proto.Equal(&first.message, &second.message) {
 			t.Errorf("decoded %v, expected %v", &second.message, &first.message)
+		}
+	})
+}
+
+func TestSilentFollowerDelaysOnlyOneReadBriefly(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		node, leader := c.waitForLeader(0)
+		for _, follower := range c.getOtherNodes(node) {
+			c.network.Isolate(follower.Address)
+			start := time.Now()
+			for range 100 {
+				if err := c.checkRead(leader); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if duration := time.Since(start); duration > 2*batchTimeout {
+				t.Errorf("silent follower=%s: reads took %v", follower.Name, duration)
+			}
+			c.network.Heal()
+			time.Sleep(time.Second + tickInterval/3)
+		}
+	})
+}
+
+func TestGroupWithoutAQuorumDelaysOtherGroupsBriefly(t *testing.T) {
+	runCluster(t, 3, 3, 2, func(t *testing.T, c *testCluster) {
+		c.setPlacement(1, c.nodes[0])
+		c.checkConvergence()
+		c.network.Isolate(c.nodes[0].Address)
+		stuck, healthy := c.nodes[0].getApplication(0), c.nodes[0].getApplication(1)
+		stuck.submitCommand(c.lastCommandID.Add(1), 64)
+		stuck.replica.ReadIndex(func(error) {})
+		synctest.Wait()
+		start := time.Now()
+		if err := errors.Join(c.tryWrite(1, 64), c.checkRead(healthy)); err != nil || time.Since(start) > 2*batchTimeout {
+			t.Errorf("error=%v after %v", err, time.Since(start))
+		}
+		c.network.Heal()
+	})
+}
+
+// The nodes tick in phase here, which makes simultaneous campaigns as likely as they can be.
+func TestFailoverTakesOneElectionTimeout(t *testing.T) {
+	runCluster(t, 3, 3, 64, func(t *testing.T, c *testCluster) {
+		c.network.SetDelay(func(_, _ string) time.Duration { return 2 * time.Millisecond })
+		for _, n := range c.nodes {
+			// One follower misses the last entry, so that only the other can win.
+			c.network.Block(n.Address, c.getOtherNodes(n)[0].Address)
+			for group := range statemachine.ShardID(len(c.groups) / 2) {
+				n.getApplication(group).submitCommand(c.lastCommandID.Add(1), 64)
+			}
+			time.Sleep(5 * time.Millisecond)
+			c.network.Isolate(n.Address)
+			start := time.Now()
+			for group := range c.groups {
+				c.waitUntil("another node leads", 5*time.Second, func() bool {
+					leader, _ := c.findLeader(group)
+					return leader != nil && leader != n
+				})
+			}
+			t.Logf("failover took %v", time.Since(start))
+			if time.Since(start) > 2*electionTicks*tickInterval+tickInterval {
+				t.Error("failover took more than the longest election timeout")
+			}
+			c.network.Heal()
+			time.Sleep(time.Second)
 		}
 	})
 }

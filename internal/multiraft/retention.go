@@ -28,6 +28,7 @@ type retentionState struct {
 	replayFile wal.FileNumber
 	pins       map[*filePin]struct{}
 	diskUsage  float64
+	isWALFull  bool
 	// releaseTimes records since when each file has been unneeded.
 	releaseTimes           map[wal.FileNumber]time.Time
 	lastPressureCheckpoint time.Time
@@ -84,7 +85,11 @@ func (s *session) releaseFiles(files []wal.FileInfo) wal.FileNumber {
 	for pin := range state.pins {
 		neededFile = min(neededFile, pin.file)
 	}
-	isFull := s.store.fs.hasBeenFull.Swap(false) || s.wal.IsFull()
+	if isWALFull := s.wal.IsFull(); isWALFull != state.isWALFull {
+		state.isWALFull = isWALFull
+		s.logger.Warn("disk space for the WAL changed", "is_full", isWALFull)
+	}
+	isFull := s.store.fs.hasBeenFull.Swap(false) || state.isWALFull
 	s.updatePressure(files, neededFile, isFull)
 
 	totalBytes := sumFileBytes(files, 0)

@@ -89,6 +89,7 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 		snapshotSendSlots: make(semaphore, maxSnapshotSendCount),
 		lostIncarnation:   lostIncarnation, bootID: generateRandomID(),
 		storageLock: make(semaphore, 1), loopLock: make(semaphore, 1),
+		loopState:         loopState{batchTimer: time.NewTimer(batchTimeout)},
 		replicas:          map[statemachine.ShardID]*Replica{},
 		peers:             map[string]*peer{},
 		destroyedReplicas: map[statemachine.ShardID]uint64{},
@@ -97,6 +98,7 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 		stagedSnapshots:   map[instanceID]*stagedSnapshot{},
 		retention:         retentionState{pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}},
 	}
+	s.proposalGate.isPaced, s.readGate.isPaced = h.config.PaceBatches, h.config.PaceBatches
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	return s
 }
@@ -206,10 +208,11 @@ func (s *session) close() {
 	}
 	s.loopLock.release()
 	s.tasks.Wait()
-	if s.wal != nil {
-		s.wal.Close()
-	}
+	// The store goes first, because Pebble repeats a failed compaction without delay until it is closed.
 	if s.store != nil {
 		s.store.close()
+	}
+	if s.wal != nil {
+		s.wal.Close()
 	}
 }

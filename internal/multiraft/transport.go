@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nerola/logvec/internal/errcode"
@@ -14,6 +16,7 @@ type peer struct {
 	peerRecord
 	lastHeardTick     int64 // 0 if not in this session
 	lastRefusalTick   int64 // when it last refused leadership, or returned from silence
+	lastLateReadTime  time.Time
 	diskUsage         float64
 	frame             frameBuilder
 	flags             uint8
@@ -62,6 +65,7 @@ func (s *session) sendFrames() {
 		p.frame.reset()
 		p.flags, p.isQueuedForOutput = 0, false
 	}
+	s.host.metrics.sentFrames.Add(float64(len(s.outputPeers)))
 	s.outputPeers = s.outputPeers[:0]
 }
 
@@ -142,10 +146,12 @@ func (s *session) requestSnapshot(p *peer, m *receivedMessage) {
 
 // remoteReplica is another replica of a group. It is guarded by the loopLock.
 type remoteReplica struct {
-	peer                          *peer
-	report                        replicaReport
-	lastHeardTick, lastAppendTick int64
-	isReceivingSnapshot           bool
+	peer                                       *peer
+	report                                     replicaReport
+	lastHeardTick, lastAppendTick              int64
+	isReceivingSnapshot, isHeartbeatUnanswered bool
+	// heldHeartbeat belongs to the latest read round, and is sent only if that is late.
+	heldHeartbeat *raftpb.Message
 }
 
 // getRemote returns the route to a replica, which a lagging configuration may not have yet.
@@ -182,10 +188,12 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 			return
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgTimeoutNow:
-		if !r.canVote() {
+		if !r.canVote() || (m.messageType == raftpb.MsgPreVote && r.contestPreVote(m)) {
 			return
 		}
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	case raftpb.MsgHeartbeatResp:
+		remote.isHeartbeatUnanswered = false
+	case raftpb.MsgAppResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 	default:
 		return
 	}
@@ -203,6 +211,8 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 		return
 	}
 	switch m.GetType() {
+	case raftpb.MsgPreVote:
+		r.lastPreVoteTick = s.tickCount
 	case raftpb.MsgSnap:
 		r.startSnapshotSend(m.GetTo(), remote)
 		return
@@ -214,7 +224,17 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 			return
 		}
 		remote.lastAppendTick = s.tickCount
+	case raftpb.MsgHeartbeat:
+		// Periodic heartbeats carry the context of pending reads too, and go to everyone.
+		if len(m.Context) > 0 && !s.hasTicked && r.holdReadHeartbeat(m, remote) {
+			return
+		}
+		remote.heldHeartbeat, remote.isHeartbeatUnanswered = nil, true
 	default:
 	}
-	s.queueMessage(remote.peer, r.group, m, replicaReport{reclaimIndex: r.reclaimIndex, appliedIndex: r.appliedIndex})
+	r.queueToRemote(remote, m)
+}
+
+func (r *Replica) queueToRemote(remote *remoteReplica, m *raftpb.Message) {
+	r.session.queueMessage(remote.peer, r.group, m, replicaReport{reclaimIndex: r.reclaimIndex, appliedIndex: r.appliedIndex})
 }

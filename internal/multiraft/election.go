@@ -1,0 +1,44 @@
+package multiraft
+
+import (
+	"cmp"
+
+	"go.etcd.io/raft/v3"
+)
+
+// The rules in this file only drop pre-vote requests or start pre-votes, so they cannot affect safety.
+// They make an election succeed in its first round (journal/raft-failover.md).
+
+// canVote is false while the replica cannot store a vote, or has yet to catch up after a restart.
+func (r *Replica) canVote() bool {
+	return !r.session.wal.IsFull() && r.commitIndex >= r.session.voteFloors[r.group]
+}
+
+func (r *Replica) hasLiveLeader() bool {
+	leader := r.remotes[r.leaderID]
+	return r.leaderID == r.id || (leader != nil && r.session.isRecent(leader.lastHeardTick))
+}
+
+// campaignEarly skips the election timeout in a new group, and for an only replica.
+func (r *Replica) campaignEarly() {
+	isFounder := r.term == 1 && r.id == r.config.Members[0].ReplicaID
+	if r.leaderID == raft.None && r.deferredCount == 0 && (isFounder || len(r.config.Members) == 1) {
+		_ = r.node.Campaign() // a replica that cannot campaign ignores it
+	}
+}
+
+// contestPreVote campaigns if this replica has a longer log than the requester, which it would refuse
+// anyway. It returns true if the request must be dropped: of two equal replicas whose requests cross, only
+// the one with the lower ID proceeds, because otherwise each would vote for itself.
+func (r *Replica) contestPreVote(m *receivedMessage) (isDropped bool) {
+	if r.hasLiveLeader() || r.node.BasicStatus().RaftState == raft.StateCandidate {
+		return false
+	}
+	isCampaigning := r.lastPreVoteTick != 0 && r.session.tickCount-r.lastPreVoteTick < heartbeatTicks
+	lastIndex := r.log.getLastIndex()
+	logOrder := cmp.Or(cmp.Compare(r.log.getTerm(lastIndex), m.logTerm), cmp.Compare(lastIndex, m.index))
+	if logOrder > 0 && !isCampaigning {
+		_ = r.node.Campaign() // a learner ignores it
+	}
+	return logOrder == 0 && isCampaigning && r.id < m.from
+}
