@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// A job that runs this long is stuck, although it still renews its lease.
-	flushTimeout = 2 * time.Minute
+	// A job that runs this long is stuck, although it still renews its lease. A flush retains the shared log.
+	flushTimeout = 5 * time.Minute
 	mergeTimeout = 2 * time.Hour
 	// cleanupTimeout bounds the revocation of a failed job, and so the duration of Close.
 	cleanupTimeout = time.Second
@@ -42,7 +42,7 @@ type jobRun struct {
 // runJob reports whether the job committed.
 func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
 	startTime, timeout := time.Now(), mergeTimeout
-	if job.Class == shard.ClassFlush {
+	if job.Class == shard.ClassFlush || job.Class == shard.ClassDrain {
 		timeout = flushTimeout
 	}
 	ctx, cancel := context.WithTimeout(parent, timeout)

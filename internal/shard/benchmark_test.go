@@ -27,6 +27,7 @@ type machineDriver struct {
 	commands    []statemachine.Command
 	// applyTime and readTime are the time spent inside the machine.
 	applyTime, readTime time.Duration
+	writtenBytes        uint64
 }
 
 func requireResult[T any](result T, err error) T {
@@ -84,7 +85,11 @@ func (d *machineDriver) acquireJob(class JobClass) *Job {
 }
 
 func (d *machineDriver) commitJob(job *Job) {
-	requireResult(NewClient(d).CommitJob(context.Background(), job, simulateOutput(job)))
+	output := simulateOutput(job)
+	for _, size := range output.BlobSizes {
+		d.writtenBytes += size
+	}
+	requireResult(NewClient(d).CommitJob(context.Background(), job, output))
 }
 
 // runDueJobs advances the clock by duration, and runs every job that is then due.
@@ -143,6 +148,25 @@ func TestIdleCollectionFitsMemoryBudget(t *testing.T) {
 		if entries.Len() > 0 {
 			t.Errorf("queue=%d holds %d idle collections", queue, entries.Len())
 		}
+	}
+}
+
+// The simulated rows take 100 bytes instead of about 2,200, so LargeBytes is scaled by the same factor.
+func TestBulkLoadKeepsSegmentsAndRewritesBounded(t *testing.T) {
+	const rowCount, flushRows = 20_000_000, 50_000
+	driver := &machineDriver{machine: requireResult(loadMachine(Config{LargeBytes: 16 << 20 / 22}, nil))}
+	driver.createCollection(1, "a")
+	reference, batch := makeSpec(1, "a").Reference, makeBatch(record.OperationAdd, flushRows, 0)
+	c, maxSegmentCount := driver.findVisible(reference.ID), 0
+	for range rowCount / flushRows {
+		driver.appendBatch(reference, batch)
+		driver.runDueJobs(flushRows * time.Second / 30_000)
+		maxSegmentCount = max(maxSegmentCount, len(c.getEntries())>>c.partitionBits)
+	}
+	writeAmplification := float64(driver.writtenBytes) / (100 * rowCount)
+	t.Logf("partition_bits=%d max_segments_per_partition=%d write_amplification=%.2f", c.partitionBits, maxSegmentCount, writeAmplification)
+	if c.partitionBits != 4 || maxSegmentCount > 16 || writeAmplification > 5.5 {
+		t.Error("expected 16 partitions, at most 16 segments in each, and a write amplification of at most 5.5")
 	}
 }
 
