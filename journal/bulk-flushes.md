@@ -1,0 +1,39 @@
+# Draining a bulk load
+
+## Problem
+
+At 130,000 records/s a backlog limit of 250,000 allows a record about 1.5 s from append to commit. Reading, indexing and uploading
+50,000 records takes most of that, so flushes must overlap. But a flush resolves its operations against everything before it,
+including ranges that have not committed.
+
+## Measurements
+
+`logvec up --wal-bytes 1GiB --deletion-delay 2s`, and `logvec bench bulk --bulk-records 700000 --bulk-rate 0` with almost no other traffic:
+three replicas, S3 latency, one partition. Runs alternated. The 32 cores were shared and had a load of 37 to 63, so compare only within a table.
+
+The first version (commit 0fb2307) gave a later flush to any compactor, which read the earlier ranges from the log again and folded them.
+That has positive feedback: the slower the flushes, the more of them overlap, and the more each one reads.
+
+| | Records/s | Log read for 1.43 GB written | CPU of the leader | CPU of the compactors |
+|---|---|---|---|---|
+| Any compactor reads the earlier ranges | 86,689; 78,242; 96,777 | 3.7 to 3.8 GB | 15.7; 12.0; 14.1 s | 20.7; 18.4; 21.4 s |
+| **The compactor that holds them** | 100,647; 138,937; 119,658 | 1.43 GB | 11.1; 9.9; 11.3 s | 13.8; 14.6; 14.6 s |
+
+The second version has two changes, which were not timed separately. A poll names the ranges that the compactor has in memory, and only that
+compactor is offered the next one; this explains the leader's gain. And the earlier ranges are reduced to the IDs that the flush names
+before they are folded, which is nearly nothing in a load of new IDs. A delete by filter disables the reduction.
+
+The price is that one collection's flushes use one compactor's cores while they overlap. Its merges still spread.
+
+Whether overlap is needed at all, in a later and busier series:
+
+| Parallel flushes | Records/s |
+|---|---|
+| 1 | 37,954; 43,397; 48,111 |
+| **3** | 67,449; 51,644; 91,927 |
+
+## Not built
+
+- Flushing every large tail as a delta and indexing it later writes and reads each byte once more, and indexing is then the serial step.
+  It remains the path of a throttled or failing collection.
+- Building a flush as if no ID overlapped, and rebuilding on a conflict, fails for any load with overwrites of recent records.
