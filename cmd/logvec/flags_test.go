@@ -37,7 +37,7 @@ func TestUnauthenticatedModesNeedLoopback(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer listener.Close()
+	defer func() { _ = listener.Close() }()
 }
 
 func FuzzByteSize(f *testing.F) {

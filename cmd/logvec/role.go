@@ -111,7 +111,7 @@ func (p *roleProcess) runRole(ctx context.Context, start func(context.Context, *
 			role := started.Load()
 			return role != nil && (*role).IsReady()
 		})
-		defer server.Close()
+		defer func() { _ = server.Close() }()
 		go func() { _ = server.Serve(listener) }()
 	}
 	p.logger.Info("node is starting", "pid", os.Getpid())

@@ -25,7 +25,7 @@ func WriteDirectory(path string, files map[string][]byte) error {
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(temporaryPath)
+	defer func() { _ = os.RemoveAll(temporaryPath) }()
 	for name, data := range files {
 		if err := WriteFile(filepath.Join(temporaryPath, name), data); err != nil {
 			return err

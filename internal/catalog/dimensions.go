@@ -7,7 +7,7 @@ import (
 	"github.com/nerola/logvec/internal/collection"
 )
 
-// dimensionCacheSize covers the collections that are in a burst at one time, in at most 4 MiB.
+// dimensionCacheSize covers the collections that are in a burst at one time, in about 4 MiB.
 const dimensionCacheSize = 1 << 17
 
 // dimensionCache saves the data shard's read in a lookup by name. A dimension never changes once it is

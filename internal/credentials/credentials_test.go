@@ -2,10 +2,12 @@ package credentials
 
 import (
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -25,9 +27,9 @@ func generateConfig(t *testing.T) (string, *tls.Config) {
 // runHandshake returns the server's result.
 func runHandshake(serverConfig, clientConfig *tls.Config) error {
 	serverEnd, clientEnd := net.Pipe()
-	defer serverEnd.Close()
+	defer func() { _ = serverEnd.Close() }()
 	go func() {
-		defer clientEnd.Close()
+		defer func() { _ = clientEnd.Close() }()
 		_, _ = io.Copy(io.Discard, tls.Client(clientEnd, clientConfig))
 	}()
 	return tls.Server(serverEnd, serverConfig).Handshake()
@@ -45,6 +47,25 @@ func TestServerAcceptsOnlyItsOwnCluster(t *testing.T) {
 		if runHandshake(config, client) == nil {
 			t.Errorf("server accepted a client with %s", name)
 		}
+	}
+}
+
+func TestOldAndNewCertificatesConnectDuringRotation(t *testing.T) {
+	oldDirectory, _ := generateConfig(t)
+	newDirectory, _ := generateConfig(t)
+	oldAuthority, _ := os.ReadFile(filepath.Join(oldDirectory, authorityFile))
+	newAuthority, _ := os.ReadFile(filepath.Join(newDirectory, authorityFile))
+	var configs []*tls.Config
+	for _, directory := range []string{oldDirectory, newDirectory} {
+		writeErr := os.WriteFile(filepath.Join(directory, authorityFile), slices.Concat(oldAuthority, newAuthority), 0o600)
+		config, err := LoadNodeTLS(directory)
+		if err := errors.Join(writeErr, err); err != nil {
+			t.Fatal(err)
+		}
+		configs = append(configs, config)
+	}
+	if err := errors.Join(runHandshake(configs[0], configs[1]), runHandshake(configs[1], configs[0])); err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -76,7 +76,7 @@ func (c *child) spawnProcess(ctx context.Context) (*exec.Cmd, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer output.Close()
+	defer func() { _ = output.Close() }()
 	command := exec.CommandContext(ctx, c.node.Command[0], c.node.Command[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = output, output, createProcessAttributes()
 	// The supervisor's own flags and secrets must not configure a child, which has to restart the same way without them.
@@ -158,7 +158,7 @@ func (c *child) readLogTail() string {
 	if err != nil {
 		return err.Error()
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }()
 	_, _ = file.Seek(-logTailBytes, io.SeekEnd) // A shorter file is read from its start.
 	tail, _ := io.ReadAll(file)
 	return fmt.Sprintf("end of %s:\n%s", c.logPath, strings.TrimSpace(string(tail)))

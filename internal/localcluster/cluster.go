@@ -266,7 +266,7 @@ func probeReadiness(ctx context.Context, client *http.Client, node Node) bool {
 	if err != nil {
 		return false
 	}
-	defer response.Body.Close()
+	defer func() { _ = response.Body.Close() }()
 	return response.StatusCode == http.StatusOK
 }
 

@@ -14,7 +14,7 @@ import (
 
 const (
 	// minHeapGrowthBytes is the least allocation between two collections. With Go's default, a node with
-	// a 10 MiB heap under load collects hundreds of times per second.
+	// a small heap collects after every few MiB. See journal/runtime-settings.md.
 	minHeapGrowthBytes = 256 << 20
 	// runtimeMinHeapBytes is the heap size from which the runtime derives its smallest goal.
 	runtimeMinHeapBytes = 4 << 20

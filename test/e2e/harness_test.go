@@ -35,7 +35,7 @@ func installAndRun(m *testing.M) error {
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory)
+	defer func() { _ = os.RemoveAll(directory) }()
 	install := exec.Command("go", "install", "github.com/nerola/logvec/cmd/logvec")
 	install.Env = append(os.Environ(), "GOBIN="+directory, "CGO_ENABLED=0")
 	if output, err := install.CombinedOutput(); err != nil {
@@ -57,12 +57,15 @@ type childProcess struct {
 
 func startProcess(t *testing.T, arguments ...string) *childProcess {
 	t.Helper()
+	// This package cannot import the command. Reading its directory makes the test cache depend on it.
+	_, err := os.ReadDir(filepath.Join("..", "..", "cmd", "logvec"))
+	requireNoError(t, err)
 	p := &childProcess{Cmd: exec.Command(arguments[0], arguments[1:]...), exited: make(chan struct{})}
 	p.Dir = t.TempDir()
 	p.outputPath = filepath.Join(p.Dir, "output")
 	output, err := os.Create(p.outputPath)
 	requireNoError(t, err)
-	defer output.Close()
+	defer func() { _ = output.Close() }()
 	p.Stdout, p.Stderr = output, output
 	requireNoError(t, p.Start())
 	go func() {
@@ -212,6 +215,6 @@ func getStatus(t *testing.T, client *http.Client, url string) int {
 	if err != nil {
 		return 0
 	}
-	defer response.Body.Close()
+	defer func() { _ = response.Body.Close() }()
 	return response.StatusCode
 }

@@ -129,7 +129,7 @@ func TestInvalidInvocationsNameTheirCause(t *testing.T) {
 	port := strconv.Itoa(findFreePorts(t))
 	occupant, err := net.Listen("tcp", "127.0.0.1:"+port)
 	requireNoError(t, err)
-	defer occupant.Close()
+	defer func() { _ = occupant.Close() }()
 	for expected, arguments := range map[string][]string{
 		"choose another --port":         {"up", "--port", port},
 		"--log-nodes=40":                {"up", "--port", port, "--log-nodes=40"},

@@ -41,7 +41,7 @@ func (a API) SendRequest(ctx context.Context, method, path string, body, result 
 	if err != nil {
 		return 0, err
 	}
-	defer response.Body.Close()
+	defer func() { _ = response.Body.Close() }()
 	data, err := io.ReadAll(response.Body)
 	switch {
 	case err != nil:
