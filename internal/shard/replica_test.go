@@ -34,6 +34,8 @@ func loadMachine(config Config, keys storedKeys) (*machine, error) {
 	return m, m.FinishLoad()
 }
 
+func formatResult(result []byte, err error) string { return fmt.Sprintf("%x %v", result, err) }
+
 // commandRecorder is a machine that records what it applies.
 type commandRecorder struct {
 	*machine
@@ -45,7 +47,7 @@ func (r *commandRecorder) Apply(command *statemachine.Command) ([]byte, error) {
 	recorded := *command
 	recorded.Body = bytes.Clone(command.Body)
 	result, err := r.machine.Apply(command)
-	r.commands, r.results = append(r.commands, recorded), append(r.results, fmt.Sprint(result, err))
+	r.commands, r.results = append(r.commands, recorded), append(r.results, formatResult(result, err))
 	return result, err
 }
 
@@ -111,7 +113,7 @@ func TestReplicasAgreeDespiteConfigAndRestarts(t *testing.T) {
 			if err != nil {
 				t.Fatalf("seed=%d: %v", seed, err)
 			}
-			if result := fmt.Sprint(replica.Apply(&leader.commands[index])); result != leader.results[index] {
+			if result := formatResult(replica.Apply(&leader.commands[index])); result != leader.results[index] {
 				t.Fatalf("seed=%d, command_index=%d: result=%s, expected %s", seed, index, result, leader.results[index])
 			}
 		}
