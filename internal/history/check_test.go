@@ -46,3 +46,15 @@ func TestCheckerSeparatesValidFromInvalidHistories(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckerFinishesWithManyDisconnectedWrites(t *testing.T) {
+	// The final read shows that all 40 writes to member 1 were lost, which is one of 2^40 possibilities.
+	var operations []*operation
+	for index := range uint32(40) {
+		startTime := int64(100 * index)
+		operations = append(operations, createUpsert(startTime, 100+index, 2, outcomeDisconnected), createUpsert(startTime+10, 1+index, 1, outcomeSuccess))
+	}
+	if err := checkOperations(append(operations, createGet(5000, 40)), time.Minute); err != nil {
+		t.Error(err)
+	}
+}

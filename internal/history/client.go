@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -98,7 +100,39 @@ func listRecordIDs(groupIndex int, members uint8) (ids []string) {
 func (r *Recorder) createVector(writer uint32) []float32 {
 	vector := make([]float32, r.config.Dimension)
 	vector[0], vector[1] = float32(writer/writerRadix), float32(writer%writerRadix)
+	random := rand.NewPCG(uint64(writer), 0)
+	for index := 2; index < len(vector); index++ {
+		vector[index] = float32(random.Uint64() % writerRadix)
+	}
 	return vector
+}
+
+// decodeVector returns the writer of a vector, every component of which must be as written.
+func (r *Recorder) decodeVector(vector []float32) (uint32, error) {
+	if len(vector) == r.config.Dimension {
+		if writer := uint32(vector[0])*writerRadix + uint32(vector[1]); slices.Equal(vector, r.createVector(writer)) {
+			return writer, nil
+		}
+	}
+	return 0, fmt.Errorf("%w: no client wrote vector=%v", errMalformedAnswer, vector)
+}
+
+// checkDistances requires the ascending squared Euclidean distances from queryVector to vectors.
+func checkDistances(queryVector []float32, vectors [][]float32, distances []float64) error {
+	const relativeTolerance = 1e-4
+	isValid := len(distances) == len(vectors) && slices.IsSorted(distances)
+	for index := 0; isValid && index < len(vectors); index++ {
+		expected := 0.0
+		for component, value := range vectors[index] {
+			difference := float64(value - queryVector[component])
+			expected += difference * difference
+		}
+		isValid = math.Abs(distances[index]-expected) <= relativeTolerance*expected
+	}
+	if !isValid {
+		return fmt.Errorf("%w: distances=%v from query=%v to vectors=%v", errMalformedAnswer, distances, queryVector, vectors)
+	}
+	return nil
 }
 
 func (r *Recorder) createWriteBody(groupIndex int, op *operation) jsonObject {
@@ -137,22 +171,27 @@ type queryAnswer struct {
 	Embeddings [1][][]float32
 	Documents  [1][]json.Number
 	Metadatas  [1][]rowMetadata
+	Distances  [1][]float64
 }
 
-func (a *getAnswer) convertToRows(groupIndex int) (list rowList, err error) {
+func (r *Recorder) convertToRows(a *getAnswer, groupIndex int) (list rowList, err error) {
 	rowCount, ids := len(a.IDs), listRecordIDs(groupIndex, allMembers)
 	if rowCount > groupSize || len(a.Embeddings) != rowCount || len(a.Documents) != rowCount || len(a.Metadatas) != rowCount {
 		return list, fmt.Errorf("%w: columns of %+v", errMalformedAnswer, a)
 	}
 	for index, id := range a.IDs {
-		member, vector := slices.Index(ids, id), a.Embeddings[index]
-		if member < 0 || len(vector) < 2 {
-			return list, fmt.Errorf("%w: id=%q with vector %v in group=%d", errMalformedAnswer, id, vector, groupIndex)
+		member := slices.Index(ids, id)
+		if member < 0 {
+			return list, fmt.Errorf("%w: id=%q in group=%d", errMalformedAnswer, id, groupIndex)
+		}
+		vectorWriter, err := r.decodeVector(a.Embeddings[index])
+		if err != nil {
+			return list, err
 		}
 		// An absent document is the empty number, which converts to zero.
 		document, _ := a.Documents[index].Int64()
 		list.addRow(row{uint8(member), [fieldCount]uint32{
-			uint32(vector[0])*writerRadix + uint32(vector[1]), uint32(document), a.Metadatas[index].First, a.Metadatas[index].Second,
+			vectorWriter, uint32(document), a.Metadatas[index].First, a.Metadatas[index].Second,
 		}})
 	}
 	return list, nil
@@ -165,6 +204,7 @@ func (r *Recorder) sendOperation(endpoint, collectionID string, groupIndex int, 
 	}
 	include, inGroup := []string{"embeddings", "documents", "metadatas"}, jsonObject{"group": groupIndex}
 	var rows getAnswer
+	var distances []float64
 	switch op.kind {
 	case kindDelete:
 		post("delete", jsonObject{"ids": listRecordIDs(groupIndex, op.members)}, nil)
@@ -182,13 +222,18 @@ func (r *Recorder) sendOperation(endpoint, collectionID string, groupIndex int, 
 		}
 	case kindQuery:
 		var answer queryAnswer
+		include = append(include, "distances")
 		post("query", jsonObject{"query_embeddings": [][]float32{r.createVector(op.writer)}, "where": inGroup, "include": include}, &answer)
 		rows = getAnswer{answer.IDs[0], answer.Embeddings[0], answer.Documents[0], answer.Metadatas[0]}
+		distances = answer.Distances[0]
 	default:
 		post(op.kind.String(), r.createWriteBody(groupIndex, op), nil)
 	}
 	if err == nil {
-		op.returned, err = rows.convertToRows(groupIndex)
+		op.returned, err = r.convertToRows(&rows, groupIndex)
+	}
+	if err == nil && op.kind == kindQuery {
+		err = checkDistances(r.createVector(op.writer), rows.Embeddings, distances)
 	}
 	return err
 }

@@ -33,7 +33,7 @@ type Config struct {
 	ClientCount, CollectionCount, Dimension int
 	// ThinkTime is the mean pause of a client between requests.
 	ThinkTime time.Duration
-	// FillerCount is the number of unchecked records that a third of the collections grow to, so that they are indexed and split.
+	// FillerCount is the number of further records that a third of the collections grow to, so that they are indexed and split.
 	FillerCount int
 	// RecreateInterval is the mean lifetime of the other collections; the default is 20 s.
 	RecreateInterval time.Duration
@@ -181,7 +181,7 @@ func (r *Recorder) TakeProgress() (map[string]int, time.Duration) {
 	return maps.Clone(r.result.Outcomes), slowestAnswer
 }
 
-// Check verifies every group and name.
+// Check verifies every name, group and filler batch.
 func (r *Recorder) Check() Result {
 	var checks errgroup.Group
 	checks.SetLimit(runtime.GOMAXPROCS(0))
@@ -198,6 +198,10 @@ func (r *Recorder) Check() Result {
 	for _, name := range r.names {
 		startCheck("name "+name.name, name.log.operations)
 		for _, collection := range name.incarnations {
+			for batchIndex := range collection.fillerBatches {
+				subject := fmt.Sprintf("collection %s id=%s filler_batch=%d", name.name, collection.id, batchIndex)
+				startCheck(subject, collection.fillerBatches[batchIndex].operations)
+			}
 			for groupIndex, group := range collection.groups {
 				operations := group.operations
 				if collection.drop != nil {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -21,7 +22,6 @@ const (
 	oldGroupShare = 0.4
 	// staleCollectionShare of the requests go to a deleted collection.
 	staleCollectionShare = 0.02
-	fillerBatchSize      = 200
 	retryDelay           = 50 * time.Millisecond
 )
 
@@ -51,6 +51,8 @@ type incarnation struct {
 	groups []*operationLog
 	// drop is the deletion, from its first attempt to its first certain answer.
 	drop *operation
+	// fillerBatches holds the history of each batch of filler records.
+	fillerBatches []operationLog
 }
 
 func sleepFor(ctx context.Context, duration time.Duration) bool {
@@ -112,7 +114,10 @@ func (r *Recorder) runLifecycle(ctx context.Context, random *rand.Rand, name *co
 	isAbandoned := false
 	sendRequest := func(method, path string, body, answer any) outcome {
 		startTime := time.Now()
-		result, _ := r.sendRequest(r.selectEndpoint(random), method, path, body, answer)
+		result, err := r.sendRequest(r.selectEndpoint(random), method, path, body, answer)
+		if errors.Is(err, errMalformedAnswer) {
+			r.reportViolation(method+" "+name.name, err)
+		}
 		isAbandoned = isAbandoned || result == outcomeDisconnected && time.Since(startTime) >= clientTimeout
 		if result == outcomeDisconnected {
 			// A gateway that died may have forwarded the request, which is valid until its deadline.
@@ -151,17 +156,6 @@ func (r *Recorder) runLifecycle(ctx context.Context, random *rand.Rand, name *co
 		if name.log.addOperation(collection.drop); !isDropped {
 			return
 		}
-	}
-}
-
-// writeFiller inserts and then overwrites records that belong to no group.
-func (r *Recorder) writeFiller(ctx context.Context, random *rand.Rand, collection *incarnation) {
-	for firstIndex := 0; r.config.FillerCount > 0 && sleepFor(ctx, 2*retryDelay+r.config.ThinkTime); firstIndex += fillerBatchSize {
-		ids, vectors := make([]string, fillerBatchSize), make([][]float32, fillerBatchSize)
-		for index := range ids {
-			ids[index], vectors[index] = fmt.Sprint("filler-", (firstIndex+index)%r.config.FillerCount), r.createVector(random.Uint32N(r.lastWriter.Load()+1))
-		}
-		_, _ = r.sendRequest(r.selectEndpoint(random), http.MethodPost, "/"+collection.id+"/upsert", jsonObject{"ids": ids, "embeddings": vectors}, nil)
 	}
 }
 
@@ -239,7 +233,7 @@ func (r *Recorder) lookUpName(endpoint string, name *collectionName) bool {
 	return op.outcome <= outcomeNotFound
 }
 
-// Audit reads every name and group, also of deleted collections, retrying until ctx ends. The caller
+// Audit reads every name, group and filler batch, also of deleted collections, retrying until ctx ends. The caller
 // first empties the query nodes' caches, so that the answers come from the log and the object store.
 func (r *Recorder) Audit(ctx context.Context) error {
 	var reads errgroup.Group
@@ -257,6 +251,9 @@ func (r *Recorder) Audit(ctx context.Context) error {
 	for _, name := range r.names {
 		startRead(name.name, func(endpoint string) bool { return r.lookUpName(endpoint, name) })
 		for _, collection := range name.incarnations {
+			for batchIndex := range collection.fillerBatches {
+				startRead(collection.id, func(endpoint string) bool { return r.readFillerBatch(endpoint, collection, batchIndex) })
+			}
 			for groupIndex, group := range collection.groups {
 				startRead(collection.id, func(endpoint string) bool {
 					op := &operation{kind: kindGet}
