@@ -12,16 +12,20 @@ import (
 // DeleteWhere removes the matching records with one logged operation, and returns how many it removed.
 //
 // This node appends, and the owners only read, so a failover or a hedge cannot append twice:
-//  1. Get the first matches. This loads every view that step 3 needs, and chooses the IDs of a limited
+//  1. Wait for earlier writes with an unknown outcome, which must not take effect after this delete.
+//  2. Get the first matches. This loads every view that step 4 needs, and chooses the IDs of a limited
 //     delete. If nothing matches, the delete takes effect at this read, and needs no append.
-//  2. Append the filter, with the chosen IDs. Every fold evaluates the filter at that offset.
-//  3. Ask the owners what their fold removed. The delete is applied by now, so any failure is errcode.UnknownOutcome.
+//  3. Append the filter, with the chosen IDs. Every fold evaluates the filter at that offset.
+//  4. Ask the owners what their fold removed. The delete is applied by now, so any failure is errcode.UnknownOutcome.
 func (s *Service) DeleteWhere(ctx context.Context, request *DeleteRequest) (int, error) {
 	if len(request.Filter) == 0 {
 		return 0, errcode.Errorf(errcode.InvalidArgument, "delete by filter in collection %v has an empty filter", request.Collection.ID)
 	}
 	ctx, cancel := context.WithTimeout(ctx, statemachine.RequestTimeout)
 	defer cancel()
+	if err := s.config.Shards.WaitForEarlierWrites(ctx, request.Collection.ID); err != nil {
+		return 0, err
+	}
 	key := view.Key{Collection: request.Collection}
 	route := s.router.RouteCollection(request.Collection.ID)
 

@@ -119,6 +119,16 @@ func (c *Client) Append(ctx context.Context, reference collection.Reference, bat
 	return offsets, reader.Err()
 }
 
+// WaitForEarlierWrites returns when every earlier write to a collection whose outcome was unknown is either
+// applied or lost for good. A read barrier does not ensure that: it ignores uncommitted entries.
+func (c *Client) WaitForEarlierWrites(ctx context.Context, id collection.ID) error {
+	_, err := c.log.Propose(ctx, getAddress(c.SelectShard(id), commandNoOperation), nil)
+	if errcode.GetCode(err) == errcode.UnknownOutcome {
+		return errcode.Errorf(errcode.Unavailable, "shard=%d committed nothing before the request's deadline", c.SelectShard(id))
+	}
+	return err
+}
+
 // Description is the mutable part of a collection.
 type Description struct {
 	Exists bool

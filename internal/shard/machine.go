@@ -34,6 +34,7 @@ const (
 	commandRevokeJob
 	commandMaintain
 	commandQueueOrphans
+	commandNoOperation
 )
 
 const (
@@ -135,6 +136,8 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 		return applyControl(command, m.applyMaintenance)
 	case commandQueueOrphans:
 		return applyControl(command, m.queueOrphans)
+	case commandNoOperation:
+		return nil, nil
 	default:
 		return nil, errcode.Errorf(errcode.InvalidArgument, "unknown collections command: kind=%d", command.Kind)
 	}
