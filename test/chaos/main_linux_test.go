@@ -1,0 +1,158 @@
+package chaos
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+var (
+	seedFlag       = flag.Uint64("chaos.seed", 1, "seed of the fault schedule and the clients")
+	roundCountFlag = flag.Int("chaos.rounds", 0, "rounds of faults (default: one per kind of fault)")
+	faultNamesFlag = flag.String("chaos.faults", "", "comma-separated kinds of faults to draw from (default: all)")
+	replicasFlag   = flag.Int("chaos.replicas", 3, "replication factor: 3 or 5")
+	holdFlag       = flag.Duration("chaos.hold", 1500*time.Millisecond, "mean duration of a fault")
+	thinkTimeFlag  = flag.Duration("chaos.think-time", 20*time.Millisecond, "mean pause of a history client between requests")
+	benchFlag      = flag.Bool("chaos.bench", false, "also run 'logvec bench' during the faults")
+	pauseFlag      = flag.Duration("chaos.compactor-pause", 0, "minimum pause of a stale compactor; if set, every step of every job class is paused")
+	measureFlag    = flag.Int("chaos.measure", 0, "repetitions of the tests that assert durations, which need an idle machine")
+	clockSkewFlag  = flag.Bool("chaos.clock-skew", false, "build logvec with an adjustable wall clock; this recompiles the standard library")
+	raceFlag       = flag.Bool("chaos.race", false, "build logvec with the race detector")
+	artifactsFlag  = flag.String("chaos.artifacts", "", "directory that keeps the nodes' output after a failure")
+)
+
+const (
+	// namespaceVariable is set in the copy of the test binary that has its own mount namespace.
+	namespaceVariable = "CHAOS_HAS_MOUNT_NAMESPACE"
+	// clockVariable names a file that holds a node's wall-clock offset, as little-endian int32 seconds.
+	clockVariable = "CHAOS_CLOCK_FILE"
+)
+
+var logvecPath string
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	var err error
+	if encoded := os.Getenv(compactorVariable); encoded != "" {
+		err = runTestCompactor(encoded)
+	} else if canMount() || !runInMountNamespace() {
+		err = buildAndRunTests(m)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func canMount() bool { return os.Getenv(namespaceVariable) != "" }
+
+// runInMountNamespace repeats this process where it can mount small file systems that vanish with it.
+// It returns false if the kernel refuses the namespace.
+func runInMountNamespace() bool {
+	command := exec.Command(os.Args[0], os.Args[1:]...)
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), namespaceVariable+"=1"), os.Stdout, os.Stderr
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags: syscall.CLONE_NEWUSER, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+	}
+	if err := command.Start(); err != nil {
+		fmt.Fprintln(os.Stderr, "no mount namespace, so the full-disk faults are skipped:", err)
+		return false
+	}
+	if command.Wait() != nil {
+		os.Exit(1)
+	}
+	return true
+}
+
+func buildAndRunTests(m *testing.M) error {
+	directory, err := os.MkdirTemp("", "logvec-chaos-")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(directory) }()
+	logvecPath = filepath.Join(directory, "logvec")
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", logvecPath)
+	if *raceFlag {
+		build.Args = append(build.Args, "-race")
+	} else {
+		build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	}
+	if *clockSkewFlag {
+		overlayPath, err := writeClockOverlay(directory)
+		if err != nil {
+			return err
+		}
+		build.Args = append(build.Args, "-overlay", overlayPath)
+	}
+	build.Args = append(build.Args, "github.com/nerola/logvec/cmd/logvec")
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	if code := m.Run(); code != 0 {
+		return fmt.Errorf("tests ended with code=%d", code)
+	}
+	return nil
+}
+
+const clockOffsetSource = `package time
+
+import "syscall"
+
+var clockOffsetBytes = mapClockOffset()
+
+func mapClockOffset() []byte {
+	path, _ := syscall.Getenv("` + clockVariable + `")
+	descriptor, _ := syscall.Open(path, syscall.O_RDONLY, 0)
+	data, _ := syscall.Mmap(descriptor, 0, 4, syscall.PROT_READ, syscall.MAP_SHARED)
+	return data
+}
+
+func getClockOffset() int64 {
+	if data := clockOffsetBytes; len(data) == 4 {
+		return int64(int32(data[0]) | int32(data[1])<<8 | int32(data[2])<<16 | int32(data[3])<<24)
+	}
+	return 0
+}
+`
+
+// writeClockOverlay returns a build overlay with which time.Now adds the offset in the file named by
+// clockVariable. Go reads the clock without libc, and Linux has no namespace for the wall clock.
+func writeClockOverlay(directory string) (string, error) {
+	output, err := exec.Command("go", "env", "GOROOT").Output()
+	if err != nil {
+		return "", fmt.Errorf("go env GOROOT: %w", err)
+	}
+	packagePath := filepath.Join(strings.TrimSpace(string(output)), "src", "time")
+	source, err := os.ReadFile(filepath.Join(packagePath, "time.go"))
+	const reading = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
+	if err != nil || !strings.Contains(string(source), reading) {
+		return "", errors.Join(err, fmt.Errorf("time.Now of %s does not start with %q", runtime.Version(), reading))
+	}
+	replacements := map[string]string{}
+	for name, content := range map[string]string{
+		"time.go": strings.Replace(string(source), reading, reading+"\tsec += getClockOffset()\n", 1), "offset.go": clockOffsetSource,
+	} {
+		replacements[filepath.Join(packagePath, name)] = filepath.Join(directory, name)
+		err = errors.Join(err, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+	}
+	overlay, encodeErr := json.Marshal(map[string]any{"Replace": replacements})
+	overlayPath := filepath.Join(directory, "overlay.json")
+	return overlayPath, errors.Join(err, encodeErr, os.WriteFile(overlayPath, overlay, 0o600))
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,84 @@
+package chaos
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// TestFaultSchedule runs rounds of one or two overlapping faults. Every kind leads one round before any leads a second.
+func TestFaultSchedule(t *testing.T) {
+	t.Parallel()
+	faults := slices.DeleteFunc(slices.Clone(allFaults), func(candidate fault) bool {
+		isSelected := *faultNamesFlag == "" || slices.Contains(strings.Split(*faultNamesFlag, ","), candidate.name)
+		return !isSelected || candidate.isAvailable != nil && !candidate.isAvailable()
+	})
+	if len(faults) == 0 {
+		t.Fatalf("-chaos.faults=%s names no available fault", *faultNamesFlag)
+	}
+	c := startCluster(t, clusterOptions{
+		logNodeCount: *replicasFlag + 1, replicationFactor: *replicasFlag, compactorCount: 2, hasSmallDisks: canMount(),
+		logFlags: append([]string{"--replacement-delay=6s"}, churnFlags...),
+	})
+	finishBench := func() {}
+	if *benchFlag {
+		finishBench = c.startBench()
+	}
+	clients, random := c.startLoad(), rand.New(rand.NewPCG(*seedFlag, 0))
+	clients.waitForSuccesses(1000)
+
+	var pending []fault
+	faultCount := 0
+	for roundIndex := 0; roundIndex < cmp.Or(*roundCountFlag, len(faults)) && !t.Failed(); roundIndex++ {
+		if len(pending) == 0 {
+			pending = shuffleCopy(random, faults)
+		}
+		round := append([]fault{pending[0]}, selectSecondFault(random, faults, pending[0])...)
+		pending, faultCount = pending[1:], faultCount+len(round)
+		c.runRound(random, round)
+		clients.waitForSuccesses(200)
+	}
+	c.waitUntilHealthy()
+	finishBench()
+	c.logEvent("fault_count=%d", faultCount)
+	clients.finishAndCheck()
+}
+
+// selectSecondFault returns at most one fault that can overlap first.
+func selectSecondFault(random *rand.Rand, faults []fault, first fault) []fault {
+	candidates := slices.DeleteFunc(shuffleCopy(random, faults), func(second fault) bool {
+		needsStore := second.name == "store-errors" && first.class == classCluster
+		return needsStore || second.class > classProcess || second.class == classProcess && first.class == classCluster
+	})
+	return candidates[:min(len(candidates), random.IntN(3), 1)]
+}
+
+func (c *cluster) runRound(random *rand.Rand, round []fault) {
+	logNodes, queryNodes, compactors := shuffleCopy(random, c.logNodes), shuffleCopy(random, c.queryNodes), shuffleCopy(random, c.compactors)
+	holdFault := func(share float64) {
+		time.Sleep(time.Duration(min(random.ExpFloat64(), 4) * share * float64(*holdFlag)))
+	}
+	if round[0].class == classState {
+		c.waitUntilHealthy()
+	}
+	var undoFunctions []func()
+	for index, selected := range round {
+		c.logEvent("inject %s (targets: %s %s %s)", selected.name, logNodes[index], queryNodes[index], compactors[index])
+		undoFunctions = append(undoFunctions, selected.inject(&injection{c, random, logNodes[index], queryNodes[index], compactors[index]}))
+		holdFault(1 / float64(len(round)))
+	}
+	// The end of a membership change needs the other fault to have ended.
+	if isLastInFirstOut := random.IntN(2) == 0; isLastInFirstOut || round[0].name == "drain-log" || round[0].name == "replace-log" {
+		slices.Reverse(undoFunctions)
+	}
+	for index, undo := range undoFunctions {
+		if index > 0 {
+			holdFault(0.5)
+		}
+		undo()
+	}
+	c.logEvent("faults have ended")
+}
