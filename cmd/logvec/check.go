@@ -60,7 +60,7 @@ func printCheckProgress(ctx context.Context, command *cobra.Command, recorder *h
 		select {
 		case now := <-ticks:
 			outcomes, slowestAnswer := recorder.TakeProgress()
-			command.PrintErrf("%s outcomes so far: %v, slowest recent answer: %s\n", now.UTC().Format(time.TimeOnly), outcomes, slowestAnswer.Round(time.Millisecond))
+			command.PrintErrf("%s outcomes so far: %v, slowest recent answer: %s\n", now.UTC().Format(time.TimeOnly), outcomes, slowestAnswer)
 		case <-ctx.Done():
 			return
 		}

@@ -48,9 +48,9 @@ type Recorder struct {
 	lastWriter atomic.Uint32
 	names      []*collectionName
 
-	mutex               sync.Mutex // guards the fields below
-	result              Result
-	slowestRecentAnswer time.Duration
+	mutex         sync.Mutex // guards the fields below
+	result        Result
+	slowestRecent SlowAnswer
 }
 
 // Result summarizes a checked history.
@@ -60,9 +60,29 @@ type Result struct {
 	// Outcomes counts all requests by HTTP status, or as "connection".
 	Outcomes map[string]int `json:"outcomes"`
 	// SlowestAnswer is the highest latency of a request that got an HTTP response.
-	SlowestAnswer  time.Duration `json:"slowest_answer_ns"`
-	ViolationCount int           `json:"violation_count"`
-	Violations     []string      `json:"first_violations"`
+	SlowestAnswer time.Duration `json:"slowest_answer_ns"`
+	// SlowestOperation describes that request.
+	SlowestOperation string   `json:"slowest_operation"`
+	ViolationCount   int      `json:"violation_count"`
+	Violations       []string `json:"first_violations"`
+}
+
+// SlowAnswer is the slowest request of a period that got an HTTP response.
+type SlowAnswer struct {
+	Latency time.Duration
+	kind    operationKind
+	err     error
+}
+
+func (a SlowAnswer) String() string {
+	switch latency := a.Latency.Round(time.Millisecond); {
+	case a.Latency == 0:
+		return "none"
+	case a.err != nil:
+		return fmt.Sprintf("%s (%s, %v)", latency, a.kind, a.err)
+	default:
+		return fmt.Sprintf("%s (%s, success)", latency, a.kind)
+	}
 }
 
 // operationLog is the history of one group or name.
@@ -123,8 +143,12 @@ func (r *Recorder) recordOperation(log *operationLog, op *operation, send func()
 	}
 	r.mutex.Lock()
 	if r.result.Outcomes[label]++; label != "connection" {
-		r.slowestRecentAnswer = max(r.slowestRecentAnswer, time.Duration(op.endTime-op.startTime))
-		r.result.SlowestAnswer = max(r.result.SlowestAnswer, r.slowestRecentAnswer)
+		if latency := time.Duration(op.endTime - op.startTime); latency > r.slowestRecent.Latency {
+			r.slowestRecent = SlowAnswer{latency, op.kind, err}
+			if latency > r.result.SlowestAnswer {
+				r.result.SlowestAnswer, r.result.SlowestOperation = latency, r.slowestRecent.String()
+			}
+		}
 	}
 	r.mutex.Unlock()
 	if op.outcome <= outcomeNotFound || op.outcome != outcomeRejected && op.kind.isRecordWrite() {
@@ -173,11 +197,11 @@ func (l *operationLog) getLength() int {
 }
 
 // TakeProgress returns the outcomes so far, and the slowest answer since its previous call.
-func (r *Recorder) TakeProgress() (map[string]int, time.Duration) {
+func (r *Recorder) TakeProgress() (map[string]int, SlowAnswer) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	slowestAnswer := r.slowestRecentAnswer
-	r.slowestRecentAnswer = 0
+	slowestAnswer := r.slowestRecent
+	r.slowestRecent = SlowAnswer{}
 	return maps.Clone(r.result.Outcomes), slowestAnswer
 }
 

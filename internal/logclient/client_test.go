@@ -16,23 +16,28 @@ import (
 )
 
 // scriptedLeader answers the attempts of a command with a list of statuses, of which the last repeats.
-// Each attempt starts a new term whose clock is an hour ahead of the previous one.
+// Unless isTermFixed, each attempt starts a new term whose clock is an hour ahead of the previous one.
 type scriptedLeader struct {
 	statuses  []logproto.Status
 	startTime time.Time
 
-	mutex     sync.Mutex // guards envelopes
-	envelopes []logproto.Envelope
+	mutex       sync.Mutex // guards the fields below
+	errorCode   errcode.Code
+	isTermFixed bool
+	envelopes   []logproto.Envelope
 }
 
 func (l *scriptedLeader) getStampLocked() logproto.Stamp {
 	term := len(l.envelopes) + 1
+	if l.isTermFixed {
+		term = 1
+	}
 	return logproto.Stamp{Term: uint64(term), Time: statemachine.Time(time.Duration(term)*time.Hour + time.Since(l.startTime))}
 }
 
 func connectToScriptedLeader(t *testing.T, statuses ...logproto.Status) (*Client, *scriptedLeader) {
 	network, server := rpctest.NewNetwork(), rpc.NewServer()
-	leader := &scriptedLeader{statuses: statuses, startTime: time.Now()}
+	leader := &scriptedLeader{statuses: statuses, startTime: time.Now(), errorCode: errcode.Overloaded}
 	server.Handle(logproto.MethodGetRoute, func(call *rpc.ServerCall) {
 		leader.mutex.Lock()
 		defer leader.mutex.Unlock()
@@ -45,7 +50,7 @@ func connectToScriptedLeader(t *testing.T, statuses ...logproto.Status) (*Client
 		status := statuses[min(len(leader.envelopes), len(statuses)-1)]
 		leader.envelopes = append(leader.envelopes, logproto.ReadEnvelope(&reader))
 		call.Reply(nil, logproto.AppendReplyHeader(nil, logproto.ReplyHeader{Status: status, Stamp: leader.getStampLocked()}),
-			errcode.AppendError(nil, errcode.Errorf(errcode.Overloaded, "scripted error")))
+			errcode.AppendError(nil, errcode.Errorf(leader.errorCode, "scripted error")))
 	})
 	listener, err := network.Listen("log:1")
 	if err != nil {
@@ -85,6 +90,21 @@ func TestOutcomeDependsOnEarlierAmbiguity(t *testing.T) {
 					t.Errorf("the unknown outcome was reported after %s", elapsed)
 				}
 			})
+		})
+	}
+}
+
+// An attempt of the same term may still be in the network, so only a later leader can rule it out.
+func TestOnlyALaterTermRejectsAnAmbiguousCommand(t *testing.T) {
+	for isTermFixed, expected := range map[bool]errcode.Code{false: errcode.NotFound, true: errcode.UnknownOutcome} {
+		synctest.Test(t, func(t *testing.T) {
+			client, leader := connectToScriptedLeader(t, logproto.StatusAmbiguous, logproto.StatusRejected)
+			leader.mutex.Lock()
+			leader.errorCode, leader.isTermFixed = errcode.NotFound, isTermFixed
+			leader.mutex.Unlock()
+			if _, err := client.Propose(context.Background(), statemachine.Address{Shard: 1}, nil); errcode.GetCode(err) != expected {
+				t.Errorf("is_term_fixed=%t: error=%v, expected code=%d", isTermFixed, err, expected)
+			}
 		})
 	}
 }

@@ -45,7 +45,7 @@ func (c *Client) Propose(ctx context.Context, address statemachine.Address, body
 	if c.sendAttempts(ctx, &command) {
 		return command.result, command.err
 	}
-	if !command.isAmbiguous {
+	if !command.isAmbiguous() {
 		return nil, createUnavailableError(ctx, address.Shard)
 	}
 	detached, cancelDetached := context.WithDeadline(c.ctx, deadline)
@@ -63,10 +63,24 @@ type pendingCommand struct {
 	envelope logproto.Envelope
 	// appendDeadline is the local time from which no leader may append the command.
 	appendDeadline time.Time
-	// isAmbiguous is set once any attempt may have been appended.
-	isAmbiguous bool
-	result      []byte
-	err         error
+	// ambiguousTerm is the highest term whose leader may have appended an attempt, or zero.
+	ambiguousTerm uint64
+	result        []byte
+	err           error
+}
+
+func (p *pendingCommand) isAmbiguous() bool { return p.ambiguousTerm != 0 }
+
+func (p *pendingCommand) markAmbiguous() {
+	p.ambiguousTerm = max(p.ambiguousTerm, p.envelope.Deadline.Term)
+}
+
+// isRejectionFinal reports whether the rejection of the latest attempt ends the command. A leader has
+// applied all entries of earlier terms that will ever commit, and looks for the command among them first,
+// so its rejection also holds for the attempts of those terms. A temporary refusal is worth a retry.
+func (p *pendingCommand) isRejectionFinal() bool {
+	code := errcode.GetCode(p.err)
+	return !p.isAmbiguous() || p.envelope.Deadline.Term > p.ambiguousTerm && code != errcode.Overloaded && code != errcode.Unavailable
 }
 
 // sendAttempts returns true after it has set the final result or error of command, and false if ctx ends first.
@@ -82,7 +96,7 @@ func (c *Client) sendAttempts(ctx context.Context, command *pendingCommand) bool
 			c.invalidateLeader(shard, leader)
 			continue
 		}
-		if !command.isAmbiguous {
+		if !command.isAmbiguous() {
 			if !now.Before(command.appendDeadline) {
 				command.err = errcode.Errorf(errcode.Unavailable, "shard=%d had no reachable leader before the request's deadline", shard)
 				return true
@@ -102,7 +116,9 @@ func (c *Client) sendAttempt(ctx context.Context, leader *leaderRoute, command *
 	header := logproto.AppendEnvelope(logproto.AppendRequestHeader(buffer[:0], command.address), &command.envelope)
 	reply, err := c.transport.Call(ctx, leader.address, logproto.MethodPropose, header, command.body)
 	if isTransportError(err) {
-		command.isAmbiguous = command.isAmbiguous || errors.Is(err, rpc.ErrNoReply)
+		if errors.Is(err, rpc.ErrNoReply) {
+			command.markAmbiguous()
+		}
 		if ctx.Err() == nil {
 			c.invalidateLeader(command.address.Shard, leader)
 		}
@@ -110,7 +126,7 @@ func (c *Client) sendAttempt(ctx context.Context, leader *leaderRoute, command *
 	}
 	if err != nil {
 		command.err = err
-		return !command.isAmbiguous
+		return !command.isAmbiguous()
 	}
 	status, payload := c.decodeReply(command.address.Shard, leader, reply)
 	switch status {
@@ -122,11 +138,11 @@ func (c *Client) sendAttempt(ctx context.Context, leader *leaderRoute, command *
 		return true
 	case logproto.StatusRejected:
 		command.err = errcode.ReadError(&payload)
-		return !command.isAmbiguous
+		return command.isRejectionFinal()
 	case logproto.StatusNotLeader, logproto.StatusStaleEnvelope:
 		return false
 	default:
-		command.isAmbiguous = true
+		command.markAmbiguous()
 		return false
 	}
 }

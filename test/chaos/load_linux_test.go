@@ -72,7 +72,7 @@ func (l *load) finishAndCheck() {
 		l.t.Error(err)
 	}
 	result := l.recorder.Check()
-	l.logEvent("checked_operations=%d outcomes=%v violations=%d", result.CheckedCount, result.Outcomes, result.ViolationCount)
+	l.logEvent("checked_operations=%d outcomes=%v violations=%d slowest=%s", result.CheckedCount, result.Outcomes, result.ViolationCount, result.SlowestOperation)
 	if result.ViolationCount > 0 {
 		l.t.Errorf("%d violations with -chaos.seed=%d:\n%s", result.ViolationCount, *seedFlag, strings.Join(result.Violations, "\n"))
 	}
