@@ -52,6 +52,8 @@ type Segment struct {
 	// RowCount counts the operations of a delta segment, or the live rows of an indexed segment.
 	RowCount       uint32
 	TombstoneCount uint32
+	// OverwriteCount counts the rows of an indexed segment that were inserted before Offsets, and so replace an older row.
+	OverwriteCount uint32
 	// Checksum is defined by the segment format, and transitively covers all Length bytes.
 	Checksum uint32
 	Kind     SegmentKind
@@ -88,7 +90,7 @@ func AppendSegment(destination []byte, segment *Segment) []byte {
 		uint64(segment.Hashes.Prefix),
 		uint64(segment.Object.Epoch), uint64(segment.Object.Shard), uint64(segment.Object.Sequence),
 		segment.Position, segment.Length, uint64(segment.Offsets.Start), uint64(segment.Offsets.End),
-		uint64(segment.RowCount), uint64(segment.TombstoneCount),
+		uint64(segment.RowCount), uint64(segment.TombstoneCount), uint64(segment.OverwriteCount),
 	} {
 		destination = wire.AppendUvarint(destination, value)
 	}
@@ -108,6 +110,7 @@ func ReadSegment(reader *wire.Reader) Segment {
 		Offsets:        OffsetRange{Start: Offset(reader.ReadUvarint()), End: Offset(reader.ReadUvarint())},
 		RowCount:       uint32(reader.ReadUvarint()),
 		TombstoneCount: uint32(reader.ReadUvarint()),
+		OverwriteCount: uint32(reader.ReadUvarint()),
 		Checksum:       reader.ReadUint32(),
 	}
 }

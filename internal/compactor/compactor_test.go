@@ -193,6 +193,24 @@ func TestDeadRowsLeaveWithinPurgeAge(t *testing.T) {
 	})
 }
 
+func TestOnlyInsertsSplitPartitions(t *testing.T) {
+	runWithFixture(t, shard.Config{MaxBacklogRecords: 4000, LargeBytes: 1 << 10, PartitionRows: 1000}, func(f *fixture) {
+		f.startCompactor(Config{})
+		reference := f.createCollection(0)
+		writeAndCheck := func(firstNumber int, expectedBits uint8) {
+			f.appendBatch(reference, makeBatch(record.OperationUpsert, firstNumber, 900, "text"))
+			f.waitUntilIndexed(time.Minute, reference)
+			if bits := f.getManifest(reference).PartitionBits; bits != expectedBits {
+				f.Fatalf("partition_bits=%d, expected %d", bits, expectedBits)
+			}
+		}
+		for range 5 {
+			writeAndCheck(0, 0)
+		}
+		writeAndCheck(900, 1)
+	})
+}
+
 func TestSweepDeletesOnlyBlobsOfEndedJobs(t *testing.T) {
 	runWithFixture(t, shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay, LeaseDuration: time.Hour}, func(f *fixture) {
 		reference := f.createCollection(0)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
+	"sort"
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/index"
@@ -73,6 +74,7 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 	w.output.writeBytes(appendDirectory(directoryBuffer[:0], d))
 	return w.output.finishSegment(collection.Segment{
 		Kind: collection.SegmentIndexed, Offsets: d.offsets, RowCount: uint32(d.rowCount), TombstoneCount: uint32(d.tombstoneCount),
+		OverwriteCount: uint32(sort.Search(d.rowCount, func(row int) bool { return contents.Rows.GetInsertionOffset(uint32(row)) >= d.offsets.Start })),
 	})
 }
 

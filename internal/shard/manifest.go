@@ -180,11 +180,11 @@ func validateEntries(entries []manifestEntry, partitionBits uint8, compactedOffs
 	return nil
 }
 
-// estimateRowCount counts an overwritten row once per indexed segment that holds it.
+// estimateRowCount is inserts less tombstones. Overwrites do not count, because a split cannot be undone.
 func estimateRowCount(entries []manifestEntry) (rowCount int64) {
 	for index := range entries {
 		if entry := &entries[index]; entry.Kind == collection.SegmentIndexed {
-			rowCount += int64(entry.getShare(uint64(entry.RowCount))) - int64(entry.getShare(uint64(entry.TombstoneCount)))
+			rowCount += int64(entry.getShare(uint64(entry.RowCount-entry.OverwriteCount))) - int64(entry.getShare(uint64(entry.TombstoneCount)))
 		}
 	}
 	return rowCount
