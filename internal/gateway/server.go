@@ -15,6 +15,8 @@ import (
 	"unsafe"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/nerola/logvec/internal/rawsocket"
 )
 
 const (
@@ -106,6 +108,7 @@ func (s *server) startConnection(socket net.Conn) {
 		_ = socket.Close()
 		return
 	}
+	socket = rawsocket.Wrap(socket)
 	c := &connection{Conn: socket, socket: socket, gateway: s.gateway}
 	if s.gateway.config.TLS != nil {
 		c.Conn = tls.Server(socket, s.gateway.config.TLS)

@@ -6,6 +6,8 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+
+	"github.com/nerola/logvec/internal/rawsocket"
 )
 
 // Network creates connections. Tests substitute an in-memory implementation.
@@ -89,6 +91,7 @@ type bufferedSocket struct {
 }
 
 func newBufferedSocket(connection net.Conn) *bufferedSocket {
+	connection = rawsocket.Wrap(connection)
 	return &bufferedSocket{Conn: connection, reader: bufio.NewReaderSize(connection, socketReadBufferBytes)}
 }
 

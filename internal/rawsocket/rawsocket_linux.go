@@ -1,0 +1,99 @@
+//go:build amd64 || arm64
+
+package rawsocket
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+)
+
+// maxCallBytes bounds the duration of one system call, during which the garbage collector cannot stop the thread.
+const maxCallBytes = 256 << 10
+
+// Wrap returns a connection with the behavior of socket. It returns socket itself unless that is TCP.
+func Wrap(socket net.Conn) net.Conn {
+	tcpSocket, isTCP := socket.(*net.TCPConn)
+	if !isTCP {
+		return socket
+	}
+	rawSocket, err := tcpSocket.SyscallConn()
+	if err != nil {
+		return socket
+	}
+	c := &connection{TCPConn: tcpSocket, rawSocket: rawSocket}
+	c.reading.attempt, c.writing.attempt = c.reading.attemptRead, c.writing.attemptWrite
+	return c
+}
+
+type connection struct {
+	*net.TCPConn
+	rawSocket        syscall.RawConn
+	reading, writing transfer
+}
+
+// transfer is the state of one Read or Write. It is part of the connection so that a call does not allocate.
+type transfer struct {
+	mutex sync.Mutex
+	// attempt returns false to wait until the socket is ready.
+	attempt   func(descriptor uintptr) bool
+	remaining []byte
+	errno     syscall.Errno
+}
+
+func (c *connection) Read(destination []byte) (int, error) {
+	if len(destination) == 0 {
+		return 0, nil
+	}
+	length, err := c.reading.runTransfer("read", c.rawSocket.Read, destination)
+	if length == 0 && err == nil {
+		err = io.EOF
+	}
+	return length, err
+}
+
+func (c *connection) Write(data []byte) (int, error) {
+	return c.writing.runTransfer("write", c.rawSocket.Write, data)
+}
+
+func (t *transfer) runTransfer(name string, poll func(func(uintptr) bool) error, buffer []byte) (int, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.remaining, t.errno = buffer, 0
+	err := poll(t.attempt)
+	if err == nil && t.errno != 0 {
+		err = &net.OpError{Op: name, Net: "tcp", Err: os.NewSyscallError(name, t.errno)}
+	}
+	length := len(buffer) - len(t.remaining)
+	t.remaining = nil
+	return length, err
+}
+
+func (t *transfer) attemptRead(descriptor uintptr) bool {
+	t.callKernel(syscall.SYS_RECVFROM, descriptor, 0)
+	return t.errno != syscall.EAGAIN
+}
+
+func (t *transfer) attemptWrite(descriptor uintptr) bool {
+	for t.errno = 0; len(t.remaining) > 0 && t.errno == 0; {
+		t.callKernel(syscall.SYS_SENDTO, descriptor, syscall.MSG_NOSIGNAL)
+	}
+	return t.errno != syscall.EAGAIN
+}
+
+// callKernel makes one recvfrom or sendto call, which omit the file layer of read and write.
+func (t *transfer) callKernel(number, descriptor, flags uintptr) {
+	for {
+		length, _, errno := syscall.RawSyscall6(number, descriptor,
+			uintptr(unsafe.Pointer(unsafe.SliceData(t.remaining))), uintptr(min(len(t.remaining), maxCallBytes)), flags, 0, 0)
+		if t.errno = errno; errno == 0 {
+			t.remaining = t.remaining[length:]
+		}
+		if errno != syscall.EINTR {
+			return
+		}
+	}
+}
