@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 )
 
@@ -74,6 +75,9 @@ func (q *sendQueue) runWriter(connection io.Writer, onFullChunk func()) error {
 	var batch []byte
 	for {
 		<-q.wake
+		// The scheduler runs a woken goroutine next, which would send each frame alone. Yielding lets the
+		// goroutines that are ready add theirs, and returns at once on an idle node.
+		runtime.Gosched()
 		q.mutex.Lock()
 		batch, q.frames = q.frames, batch[:0]
 		isClosed := q.isClosed
