@@ -22,6 +22,9 @@ const (
 	MaxSpareCount = 2
 	// zeroingStepBytes is synced at once while zeroing, so that batch syncs do not queue behind more.
 	zeroingStepBytes = 1 << 20
+	// zeroingWriteBytes keeps the folios of the page cache small. ext4 visits every block of a folio for
+	// each later write to it, and again for each sync.
+	zeroingWriteBytes = 64 << 10
 )
 
 // file is a log file or a spare. The last group of fields is guarded by Log.mutex.

@@ -113,10 +113,12 @@ func (l *Log) writeZeros(f *file, offset, end int) error {
 		return errClosed
 	}
 	defer f.releaseHandle()
-	zeros := make([]byte, min(zeroingStepBytes, end-offset))
-	for ; offset < end; offset += len(zeros) {
-		if _, err := handle.WriteAt(zeros[:min(len(zeros), end-offset)], int64(offset)); err != nil {
-			return err
+	zeros := make([]byte, zeroingWriteBytes)
+	for offset < end {
+		for stepEnd := min(offset+zeroingStepBytes, end); offset < stepEnd; offset += len(zeros) {
+			if _, err := handle.WriteAt(zeros[:min(len(zeros), end-offset)], int64(offset)); err != nil {
+				return err
+			}
 		}
 		if err := cmp.Or(handle.SyncData(), l.ctx.Err()); err != nil {
 			return err
