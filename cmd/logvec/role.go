@@ -40,6 +40,7 @@ type runningRole interface {
 type roleProcess struct {
 	name, dataDirectory, credentialsDirectory, metricsAddress string
 	logLevel, logFormat                                       string
+	processorCount                                            int
 
 	// These are set before the role starts.
 	logger   *slog.Logger
@@ -59,11 +60,12 @@ func newRoleCommand(role, summary string, heapGrowthPercent int, start func(cont
 	flags.StringVar(&p.metricsAddress, "metrics-listen", "", "HOST:PORT for /metrics, /readyz, /healthz and /debug/pprof (default none)")
 	flags.StringVar(&p.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&p.logFormat, "log-format", "text", "text or json")
+	flags.IntVar(&p.processorCount, "processors", 0, "threads that run at once; set it where nodes share cores (default: all cores)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := errors.Join(rejectNegativeFlags(flags), p.prepareEnvironment(role)); err != nil {
 			return err
 		}
-		process.ConfigureRuntime(heapGrowthPercent)
+		process.ConfigureRuntime(heapGrowthPercent, p.processorCount)
 		return p.runRole(command.Context(), start)
 	}
 	return command

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -97,8 +98,24 @@ func (p *plan) addNode(role string, index, metricsOffset int, arguments ...strin
 		Command: append([]string{
 			p.options.Binary, role, "--name=" + name, "--data-dir=" + dataDirectory,
 			"--credentials-dir=" + p.description.CredentialsDirectory, "--metrics-listen=" + metricsAddress,
+			fmt.Sprint("--processors=", p.computeProcessorCount(role)),
 		}, arguments...),
 	})
+}
+
+// computeProcessorCount divides the cores among the nodes. A node with idle processors wakes a thread
+// for each request instead of batching, which takes CPU from the others (journal/hot-path.md).
+func (p *plan) computeProcessorCount(role string) int {
+	coreCount := runtime.GOMAXPROCS(0)
+	share := coreCount / 4
+	switch role {
+	case RoleLog:
+		share = coreCount / 2 / p.layout.LogNodeCount
+	case RoleQuery:
+		share = coreCount * 3 / 4 / cmp.Or(p.options.QueryNodeCount, DefaultQueryNodeCount)
+	}
+	// One processor would stop a node during each blocking system call.
+	return max(2, share)
 }
 
 func addDefaultArgument(arguments []string, flag string, value int64) []string {

@@ -20,14 +20,20 @@ const (
 	runtimeMinHeapBytes = 4 << 20
 	// memoryLimitPercent of the available memory is the soft limit of the Go heap.
 	memoryLimitPercent = 85
+	// maxHugePageBytes bounds the heap that uses huge pages, because preparing it costs 1 MiB of memory per GiB.
+	maxHugePageBytes = 16 << 30
 	// fallbackMemoryBytes is assumed where the system does not report its memory.
 	fallbackMemoryBytes = 8 << 30
 )
 
 // ConfigureRuntime lets the heap grow between collections by growthPercent of its live size, and at
 // least by minHeapGrowthBytes, within a soft limit below the available memory. The variables GOGC and
-// GOMEMLIMIT each override their part.
-func ConfigureRuntime(growthPercent int) {
+// GOMEMLIMIT each override their part. A processorCount above 0 is the default of GOMAXPROCS.
+func ConfigureRuntime(growthPercent, processorCount int) {
+	adviseHugePages(min(GetMemoryBytes()/2, maxHugePageBytes))
+	if os.Getenv("GOMAXPROCS") == "" && processorCount > 0 {
+		runtime.GOMAXPROCS(processorCount)
+	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(GetMemoryBytes() / 100 * memoryLimitPercent)
 	}
