@@ -6,12 +6,12 @@ PYTHON_BIN := $(abspath $(TOOLS))/python/bin
 PYTHON_READY := $(TOOLS)/python/installed
 GO_MODULES := $(dir $(shell git ls-files 'go.mod' '*/go.mod' 2>/dev/null || echo go.mod))
 
-.PHONY: build test lint test-go test-clients
+.PHONY: build test lint test-go test-simulation test-mutations test-clients
 
 build:
 	CGO_ENABLED=0 go build -o bin/logvec ./cmd/logvec
 
-test: lint test-go test-clients
+test: lint test-go test-simulation test-clients
 
 lint: $(GOLANGCI_LINT) $(PYTHON_READY)
 	set -e; for module in $(GO_MODULES); do (cd $$module && go vet ./... && $(GOLANGCI_LINT) run --allow-parallel-runners ./...); done
@@ -20,6 +20,14 @@ lint: $(GOLANGCI_LINT) $(PYTHON_READY)
 
 test-go:
 	go test -race -timeout 60m ./...
+
+# The race detector makes a seed about eight times slower, so test-go runs only a few.
+SEED_COUNT ?= 400
+test-simulation:
+	go test -count=1 -timeout 0 ./test/simulation -run '^TestSimulation$$' -seed-count $(SEED_COUNT)
+
+test-mutations:
+	go test -count=1 -timeout 0 -v ./test/simulation -run '^TestMutationsAreDetected$$' -mutations
 
 test-clients: build $(PYTHON_READY)
 	LOGVEC_BINARY=$(abspath bin/logvec) $(PYTHON_BIN)/pytest -q test/conformance

@@ -21,7 +21,7 @@ type LogConfig struct {
 	InitialCluster                       membership.InitialCluster
 	WALBytes                             int64
 	CheckpointInterval, ReplacementDelay time.Duration
-	BarrierInterval                      time.Duration
+	RetentionPeriod, BarrierInterval     time.Duration
 	Policy                               shard.Config
 }
 
@@ -35,7 +35,7 @@ func StartLog(config LogConfig) (*Node, error) {
 		Directory: config.Directory, FS: config.FS, Network: config.Network, ObjectStore: config.Store,
 		Services: []statemachine.Service{shard.NewService(config.Policy), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData)},
 		WALBytes: config.WALBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
-		BarrierInterval: config.BarrierInterval, Logger: config.Logger, Registerer: config.Registerer,
+		RetentionPeriod: config.RetentionPeriod, BarrierInterval: config.BarrierInterval, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if err != nil {
 		return nil, err

@@ -1,0 +1,194 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// checkTimeout bounds the requests of one check, which is then repeated.
+const checkTimeout = time.Second
+
+// queueGauges are 0 on a shard without work.
+var queueGauges = []string{"logvec_shard_tail_bytes", "logvec_shard_merge_lag_seconds", "logvec_shard_running_jobs", "logvec_shard_queued_deletions"}
+
+func (c *cluster) checkReadiness() error {
+	for _, h := range c.listHosts("") {
+		if !h.isReady() {
+			return fmt.Errorf("node=%s is not ready", h)
+		}
+	}
+	return nil
+}
+
+// checkReplication requires that every shard has exactly its target voters, all on ready nodes.
+func (c *cluster) checkReplication() error {
+	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
+	defer cancel()
+	status, err := c.membership.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	var readyNames []string
+	for _, h := range c.listHosts(membership.RoleLog) {
+		if !h.isReady() {
+			return fmt.Errorf("node=%s is not ready; shards=%+v", h, status.Shards)
+		}
+		readyNames = append(readyNames, h.name)
+	}
+	for _, reported := range status.Shards {
+		voters := slices.Sorted(slices.Values(reported.Replicas))
+		if len(reported.Learners) > 0 || len(voters) != c.ReplicationFactor || !slices.Equal(voters, slices.Sorted(slices.Values(reported.Target))) ||
+			slices.ContainsFunc(voters, func(name string) bool { return !slices.Contains(readyNames, name) }) {
+			return fmt.Errorf("shard is not fully replicated: %+v, nodes=%+v", reported, status.Nodes)
+		}
+	}
+	return nil
+}
+
+// scanCollections reads every manifest, and requires that its objects existed when the scan began.
+func (c *cluster) scanCollections() ([]shard.CollectionInfo, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
+	defer cancel()
+	startTime := time.Now()
+	var infos []shard.CollectionInfo
+	for index := range c.ShardCount {
+		for after := (collection.ID{}); ; after = infos[len(infos)-1].Reference.ID {
+			page, err := c.shards.ScanCollections(ctx, statemachine.ShardID(index+1), after, 100)
+			if err != nil {
+				return nil, err
+			}
+			if len(page) == 0 {
+				break
+			}
+			infos = append(infos, page...)
+		}
+	}
+	for _, info := range infos {
+		for _, segment := range info.Manifest.Segments {
+			if !c.store.isBlobReadable(segment.Object, startTime) && !c.t.Failed() {
+				c.reportViolation("collection_id=%s refers to the missing blob=%s", info.Reference.ID, segment.Object.FormatKey())
+			}
+		}
+	}
+	return infos, nil
+}
+
+// monitorManifests checks, until ctx ends, that offsets, versions and partition counts only grow.
+func (c *cluster) monitorManifests(ctx context.Context) {
+	latest := map[collection.ID]shard.CollectionInfo{}
+	for sleepFor(ctx, pollInterval) {
+		infos, _ := c.scanCollections() // A shard may have no quorum.
+		for _, info := range infos {
+			previous, manifest := latest[info.Reference.ID], info.Manifest
+			if info.HeadOffset < max(previous.HeadOffset, manifest.CompactedOffset) || manifest.CompactedOffset < previous.Manifest.CompactedOffset ||
+				manifest.Version < previous.Manifest.Version || manifest.PartitionBits < previous.Manifest.PartitionBits {
+				c.reportViolation("collection state went from %+v to %+v", previous, info)
+			}
+			c.counters.addCount("split", int(manifest.PartitionBits)-int(previous.Manifest.PartitionBits))
+			latest[info.Reference.ID] = info
+		}
+	}
+}
+
+// checkCompaction requires an empty backlog, empty queues, and exactly the referenced blobs in the store.
+func (c *cluster) checkCompaction() error {
+	if count := c.backgroundCount.Load(); count > 0 {
+		return fmt.Errorf("%d late requests or paused jobs remain", count)
+	}
+	infos, err := c.scanCollections()
+	if err != nil {
+		return err
+	}
+	isReferenced := map[string]bool{}
+	for _, info := range infos {
+		hasDelta := false
+		for _, segment := range info.Manifest.Segments {
+			isReferenced[segment.Object.FormatKey()] = true
+			hasDelta = hasDelta || segment.Kind == collection.SegmentDelta
+		}
+		if hasDelta || info.Manifest.CompactedOffset < info.HeadOffset {
+			return fmt.Errorf("collection has a backlog: %+v", info)
+		}
+	}
+	objects, err := c.store.memory.ListObjects(context.Background(), collection.SegmentKeyPrefix, "", 1<<20)
+	for _, object := range objects {
+		if !isReferenced[getBlobKey(object.Key)] {
+			return fmt.Errorf("key=%s has leaked", object.Key)
+		}
+	}
+	for _, h := range c.listHosts(membership.RoleLog) {
+		for name, value := range h.process.Load().sumMetrics(queueGauges...) {
+			if value != 0 {
+				return fmt.Errorf("node=%s has %s=%v", h, name, value)
+			}
+		}
+	}
+	return errors.Join(err, c.checkCatalog(infos))
+}
+
+// checkCatalog requires that the catalog names exactly the collections that the data shards hold.
+func (c *cluster) checkCatalog(infos []shard.CollectionInfo) error {
+	var listed []struct{ ID string }
+	if _, err := c.getAPI(c.noise).SendRequest(context.Background(), http.MethodGet, nodetest.DefaultCollectionsPath, nil, &listed); err != nil {
+		return err
+	}
+	namedIDs, storedIDs := map[string]bool{}, map[string]bool{}
+	for _, entry := range listed {
+		namedIDs[entry.ID] = true
+	}
+	for _, info := range infos {
+		storedIDs[info.Reference.ID.String()] = true
+	}
+	if !maps.Equal(namedIDs, storedIDs) {
+		return fmt.Errorf("the catalog has collections=%v, but the data shards have %v", namedIDs, storedIDs)
+	}
+	return nil
+}
+
+// listWALFiles returns the names of the WAL files, prefixed with their hosts' names.
+func (c *cluster) listWALFiles() (names []string) {
+	for _, h := range c.listHosts(membership.RoleLog) {
+		files, _ := h.process.Load().disk.List(walDirectory) // A node that discards its state briefly has none.
+		for _, name := range files {
+			if strings.HasSuffix(name, walSuffix) {
+				names = append(names, h.name+"/"+name)
+			}
+		}
+	}
+	return names
+}
+
+// waitForConvergence is called after the last write. It requires full replication, a finished compaction, and
+// the deletion of every WAL file but the newest of each node.
+func (c *cluster) waitForConvergence() {
+	c.t.Helper()
+	oldFiles := c.listWALFiles()
+	if len(oldFiles) == 0 {
+		c.t.Fatalf("directory=%s has no file with suffix=%s on any node", walDirectory, walSuffix)
+	}
+	c.waitUntil(c.checkReplication)
+	c.waitUntil(c.checkCompaction)
+	c.waitUntil(func() error {
+		files := c.listWALFiles()
+		slices.Sort(files)
+		for index := 1; index < len(files); index++ {
+			hostName, _, _ := strings.Cut(files[index], "/")
+			if strings.HasPrefix(files[index-1], hostName+"/") && slices.Contains(oldFiles, files[index-1]) {
+				return fmt.Errorf("WAL file=%s is not deleted; files=%v", files[index-1], files)
+			}
+		}
+		return nil
+	})
+}

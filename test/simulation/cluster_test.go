@@ -1,0 +1,226 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/logclient"
+	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/rpc/rpctest"
+	"github.com/nerola/logvec/internal/shard"
+)
+
+const (
+	rpcPort, httpPort = ":7000", ":80"
+	// clientHost is where clients and checks run. No fault affects its links.
+	clientHost = "client"
+	// convergenceTimeout exceeds the longest backoff of a failing job.
+	convergenceTimeout = 2 * time.Minute
+	pollInterval       = 250 * time.Millisecond
+)
+
+// cluster is the simulated deployment.
+type cluster struct {
+	scenario
+	t        *testing.T
+	counters *counters
+	logger   *slog.Logger
+	// noise draws latencies and per-request faults, in an order that depends on scheduling.
+	noise   *rand.Rand
+	network *rpctest.Network
+	store   *objectStore
+	initial membership.InitialCluster
+	seeds   []string
+
+	endpoints  []string
+	transport  *http.Transport
+	shards     *shard.Client
+	membership *membership.Client
+
+	// slowLinks holds an additional delay for what some hosts send.
+	slowLinks atomic.Pointer[map[string]time.Duration]
+	// jobPause, if not nil, pauses the next job that reaches its step.
+	jobPause atomic.Pointer[jobPause]
+	// backgroundCount counts delayed requests and paused jobs.
+	backgroundCount atomic.Int64
+
+	supervisors sync.WaitGroup
+	hostMutex   sync.Mutex // guards hosts
+	hosts       []*host
+}
+
+// runCluster calls run in a bubble, with a cluster whose nodes are ready. A failure prints the nodes' logs.
+func runCluster(t *testing.T, random *rand.Rand, totals *counters, run func(*cluster)) {
+	c := &cluster{scenario: generateScenario(random), counters: totals, noise: deriveRandom(random)}
+	var logs bytes.Buffer
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("scenario: %+v\n%s", c.scenario, &logs)
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		c.t, c.logger = t, createLogger(&logs, startTime)
+		defer func() {
+			c.removeHosts(c.listHosts(""))
+			c.supervisors.Wait()
+			c.store.lateRequests.Wait()
+			totals.addCount("virtual_seconds", int(time.Since(startTime).Seconds()))
+		}()
+		c.startHosts()
+		defer c.transport.CloseIdleConnections()
+		client, err := logclient.Connect(t.Context(), logclient.Config{Seeds: c.seeds, Network: c.network.GetHost(clientHost)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		c.shards, c.membership = shard.NewClient(client), membership.NewClient(client)
+		c.waitUntil(c.checkReadiness)
+		run(c)
+	})
+}
+
+func createLogger(output *bytes.Buffer, startTime time.Time) *slog.Logger {
+	options := &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey && attribute.Value.Kind() == slog.KindTime {
+			return slog.String(slog.TimeKey, fmt.Sprintf("%.4f", attribute.Value.Time().Sub(startTime).Seconds()))
+		}
+		return attribute
+	}}
+	if *debugLogsFlag {
+		options.Level = slog.LevelDebug
+	}
+	return slog.New(slog.NewTextHandler(output, options))
+}
+
+func (c *cluster) startHosts() {
+	c.network, c.store = rpctest.NewNetwork(), newObjectStore(c)
+	c.network.SetDelay(func(from, to string) time.Duration {
+		delay := drawDuration(c.noise, c.NetworkLatency)
+		if slowLinks := c.slowLinks.Load(); slowLinks != nil && to != clientHost {
+			delay += (*slowLinks)[from]
+		}
+		return delay
+	})
+	c.transport = &http.Transport{
+		MaxIdleConnsPerHost: 16, DisableCompression: true,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			connection, err := c.network.GetHost(clientHost).Dial(ctx, address)
+			if err != nil {
+				return nil, &net.OpError{Op: "dial", Err: err}
+			}
+			return connection, nil
+		},
+	}
+	c.initial = membership.InitialCluster{ShardCount: c.ShardCount, ReplicationFactor: c.ReplicationFactor}
+	for index := range c.LogNodeCount {
+		name := fmt.Sprintf("%s-%d", membership.RoleLog, index)
+		c.initial.LogNodes = append(c.initial.LogNodes, membership.Node{Name: name, Address: name + rpcPort, Zone: name})
+		c.seeds = append(c.seeds, name+rpcPort)
+	}
+	for range c.LogNodeCount {
+		c.addHost(membership.RoleLog)
+	}
+	for range c.QueryNodeCount {
+		c.endpoints = append(c.endpoints, "http://"+c.addHost(membership.RoleQuery).name)
+	}
+	for range c.CompactorCount {
+		c.addHost(membership.RoleCompactor)
+	}
+}
+
+func (c *cluster) addHost(role membership.Role) *host {
+	c.hostMutex.Lock()
+	defer c.hostMutex.Unlock()
+	index := 0
+	for _, existing := range c.hosts {
+		if existing.role == role {
+			index++
+		}
+	}
+	added := newHost(c, role, index)
+	c.hosts = append(c.hosts, added)
+	c.supervisors.Go(added.superviseProcesses)
+	return added
+}
+
+// listHosts returns the hosts of role, or of every role if it is empty, that have not been removed.
+func (c *cluster) listHosts(role membership.Role) []*host {
+	c.hostMutex.Lock()
+	defer c.hostMutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool { return h.lifetime.Err() != nil || role != "" && h.role != role })
+}
+
+// removeHosts stops hosts for good, and waits until their nodes have closed.
+func (c *cluster) removeHosts(hosts []*host) {
+	for _, h := range hosts {
+		h.remove()
+	}
+	for _, h := range hosts {
+		<-h.stopped
+	}
+}
+
+// restartHosts cuts the power of hosts at one instant, and waits until every node is ready.
+func (c *cluster) restartHosts(hosts []*host) {
+	for _, h := range hosts {
+		h.stopProcess(outage{unsyncedPercent: pickValue(c.noise, 0, 50)})
+	}
+	c.waitUntil(c.checkReadiness)
+}
+
+func (c *cluster) getAPI(random *rand.Rand) nodetest.API {
+	return nodetest.API{HTTPClient: &http.Client{Transport: c.transport}, Endpoint: pickValue(random, c.endpoints...), Key: nodetest.AdminKey}
+}
+
+// recordEvent counts an event, and logs it among the nodes' messages.
+func (c *cluster) recordEvent(name string, attributes ...any) {
+	c.counters.addCount(name, 1)
+	c.logger.Info("SIMULATION "+name, attributes...)
+}
+
+func (c *cluster) reportViolation(format string, arguments ...any) {
+	c.t.Helper()
+	c.logger.Error("SIMULATION violation")
+	c.t.Errorf("violation: "+format, arguments...)
+}
+
+// pollUntil repeats check until it returns nil or ctx ends, and returns its last error.
+func pollUntil(ctx context.Context, check func() error) error {
+	for {
+		if err := check(); err == nil || !sleepFor(ctx, pollInterval) {
+			return err
+		}
+	}
+}
+
+// waitUntil ends the run unless check returns nil within convergenceTimeout.
+func (c *cluster) waitUntil(check func() error) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), convergenceTimeout)
+	defer cancel()
+	if err := pollUntil(ctx, check); err != nil {
+		c.t.Fatalf("violation: no convergence within timeout=%s: %v", convergenceTimeout, err)
+	}
+}
+
+// sleepFor returns false if ctx has ended.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

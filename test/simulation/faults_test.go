@@ -1,0 +1,390 @@
+package simulation
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerola/logvec/internal/compactor"
+	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/wal/waltest"
+)
+
+const (
+	meanFaultDuration = time.Second
+	maxAddedLogNodes  = 2
+	// statusDelay is the time after which the cluster status reflects a change.
+	statusDelay = 2 * membership.HeartbeatInterval
+)
+
+// fault is one injection. It ends by itself, at the latest when ctx ends.
+type fault struct {
+	*injector
+	ctx      context.Context
+	random   *rand.Rand
+	name     string
+	duration time.Duration
+}
+
+type faultKind struct {
+	name   string
+	inject func(*fault)
+	// isExclusive faults run alone.
+	isExclusive bool
+}
+
+var faultKinds = []faultKind{
+	{name: "crash of a log node", inject: func(f *fault) { f.crashAtStep(f.pickHosts(membership.RoleLog, 1), 200) }},
+	{name: "crash of a majority", inject: func(f *fault) { f.crashAtStep(f.pickHosts(membership.RoleLog, f.ReplicationFactor/2+1), 200) }},
+	{name: "crash of all log nodes", inject: func(f *fault) { f.crashAtStep(f.pickHosts(membership.RoleLog, allHosts), 200) }},
+	{name: "crash of every node", inject: func(f *fault) { f.crashAtStep(f.pickHosts("", allHosts), 20) }},
+	{name: "crash of a query node", inject: func(f *fault) { f.crashAtStep(f.pickHosts(membership.RoleQuery, 1), 2) }},
+	{name: "crash of a compactor", inject: func(f *fault) { f.crashAtStep(f.pickHosts(membership.RoleCompactor, 1), 20) }},
+	{name: "crash during recovery", inject: (*fault).crashDuringRecovery},
+	{name: "graceful restart", inject: (*fault).restartGracefully},
+	{name: "empty disk", inject: (*fault).eraseDisk},
+	{name: "rolled-back disk", inject: (*fault).rollBackDisk},
+	{name: "corrupt disk", inject: (*fault).corruptDisk, isExclusive: true},
+	{name: "full disk", inject: (*fault).fillDisks},
+	{name: "slow disk", inject: (*fault).slowDownDisk},
+	{name: "failed fsync", inject: (*fault).failSync},
+	{name: "partition", inject: (*fault).partitionNetwork},
+	{name: "isolated leader", inject: (*fault).isolateLeader},
+	{name: "one-way partition", inject: (*fault).blockLinks},
+	{name: "slow network", inject: (*fault).delayLinks},
+	{name: "connection resets", inject: (*fault).resetConnections},
+	{name: "object store failures", inject: (*fault).failStoreRequests},
+	{name: "compactor pause", inject: (*fault).pauseJobs},
+	{name: "added log node", inject: func(f *fault) { f.addLogNode() }},
+	{name: "drained log node", inject: (*fault).drainLogNode},
+	{name: "destroyed log node", inject: (*fault).destroyLogNode},
+}
+
+// injector keeps the faults within the fault model: any number of nodes may be down or unreachable, but a
+// disk is lost only while every shard has all its replicas.
+type injector struct {
+	*cluster
+	// isDiskDamaged is set from the loss of a disk until its replicas have been replaced.
+	isDiskDamaged  atomic.Bool
+	addedNodeCount atomic.Int64
+}
+
+// injectFaults starts overlapping faults until ctx ends, and returns when all have ended. A seed uses only a
+// few kinds, so that each is frequent and is not masked by the others.
+func (c *cluster) injectFaults(ctx context.Context, random *rand.Rand) {
+	var kinds []faultKind
+	for range pickValue(random, 2, 4, 8, 16) {
+		kinds = append(kinds, pickValue(random, faultKinds...))
+	}
+	meanInterval := pickValue(random, 400*time.Millisecond, time.Second)
+	shared := &injector{cluster: c}
+	var running sync.WaitGroup
+	for sleepFor(ctx, drawDuration(random, meanInterval)) {
+		kind := pickValue(random, kinds...)
+		next := &fault{injector: shared, ctx: ctx, random: deriveRandom(random), name: kind.name, duration: drawDuration(random, meanFaultDuration)}
+		if kind.isExclusive {
+			running.Wait()
+			kind.inject(next)
+		} else {
+			running.Go(func() { kind.inject(next) })
+		}
+	}
+	running.Wait()
+	c.recordEvent("end of faults")
+	if c.counters.getCount("destroyed log node") > 0 {
+		// A drain may have counted on the destroyed node, which leaves too few nodes to replace it.
+		for _, h := range c.listHosts(membership.RoleLog) {
+			_ = c.membership.ResumeNode(context.Background(), h.name) // It fails for a node that has not joined, and so is not drained.
+		}
+	}
+}
+
+func (f *fault) recordFault(attributes ...any) {
+	f.recordEvent(f.name, append(attributes, "duration", f.duration)...)
+}
+
+const allHosts = 100
+
+// pickHosts returns at most count hosts of role, in random order.
+func (f *fault) pickHosts(role membership.Role, count int) []*host {
+	hosts := f.listHosts(role)
+	f.random.Shuffle(len(hosts), func(left, right int) { hosts[left], hosts[right] = hosts[right], hosts[left] })
+	return hosts[:min(count, len(hosts))]
+}
+
+func (f *fault) pickLogHost() *host { return f.pickHosts(membership.RoleLog, 1)[0] }
+
+func (f *fault) drawPowerLoss() outage {
+	return outage{unsyncedPercent: pickValue(f.random, 0, 0, 50, 100), duration: drawDuration(f.random, f.duration/2)}
+}
+
+// crashAtStep cuts the power of hosts at one of the next maxStepCount durable steps of the first, or after a
+// second without that step.
+func (f *fault) crashAtStep(hosts []*host, maxStepCount int64) {
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	var once sync.Once
+	trigger := &stepTrigger{run: func(step string) {
+		once.Do(func() {
+			f.recordFault("nodes", hosts, "step", step)
+			for _, h := range hosts {
+				h.stopProcess(f.drawPowerLoss())
+			}
+			cancel()
+		})
+	}}
+	trigger.remainingCount.Store(1 + f.random.Int64N(maxStepCount))
+	hosts[0].stepTrigger.Store(trigger)
+	defer hosts[0].stepTrigger.CompareAndSwap(trigger, nil)
+	if sleepFor(ctx, time.Second) {
+		trigger.run("none")
+	}
+}
+
+func (f *fault) crashDuringRecovery() {
+	h := f.pickLogHost()
+	h.stopProcess(outage{unsyncedPercent: 50})
+	for range 1 + f.random.IntN(3) {
+		f.duration = 0
+		f.crashAtStep([]*host{h}, 60)
+	}
+}
+
+func (f *fault) restartGracefully() {
+	if h := f.pickHosts("", 1)[0]; h.stopProcess(outage{isGraceful: true, duration: f.duration / 2}) {
+		f.recordFault("node", h)
+	}
+}
+
+// damageDisk calls damage once the cluster is fully replicated, and prevents other damage until it is again.
+// damage reports whether it did anything.
+func (f *fault) damageDisk(damage func(*host) bool) {
+	if !f.isDiskDamaged.CompareAndSwap(false, true) {
+		return
+	}
+	if pollUntil(f.ctx, f.checkReplication) != nil {
+		return
+	}
+	if h := f.pickLogHost(); damage(h) {
+		f.recordFault("node", h)
+		if !sleepFor(f.ctx, statusDelay) || pollUntil(f.ctx, f.checkReadiness) != nil || !sleepFor(f.ctx, statusDelay) {
+			return
+		}
+	}
+	f.isDiskDamaged.Store(false)
+}
+
+func (f *fault) replaceDisk(h *host, replace func(*waltest.Disk) *waltest.Disk) bool {
+	return h.stopProcess(outage{duration: f.duration / 2, replaceDisk: replace})
+}
+
+func (f *fault) eraseDisk() {
+	f.damageDisk(func(h *host) bool {
+		return f.replaceDisk(h, func(*waltest.Disk) *waltest.Disk { return waltest.NewDisk() })
+	})
+}
+
+// rollBackDisk restores an image that is older than the node's marker. A rollback that the marker cannot
+// expose, together with a second fault, is a failure of the majority.
+func (f *fault) rollBackDisk() {
+	f.damageDisk(func(h *host) bool {
+		p := h.process.Load()
+		if f.store.failurePercent.Load() > 0 || f.backgroundCount.Load() > 0 {
+			return false // A late upload could restore an older marker.
+		}
+		image, markerCount := p.disk.CloneAfterPowerLoss(f.random, 0), p.markerCount.Load()
+		if !sleepFor(f.ctx, time.Second+f.duration) || p.markerCount.Load() < markerCount+3 || f.backgroundCount.Load() > 0 {
+			return false
+		}
+		return f.replaceDisk(h, func(*waltest.Disk) *waltest.Disk { return image })
+	})
+}
+
+// corruptDisk flips one bit. It runs alone, because damage to the last WAL batch is a rollback that the marker
+// cannot expose. No disk is damaged after it, because the node may find the flipped bit much later.
+func (f *fault) corruptDisk() {
+	if f.isDiskDamaged.Swap(true) || pollUntil(f.ctx, f.checkReplication) != nil {
+		return
+	}
+	h := f.pickLogHost()
+	f.replaceDisk(h, func(disk *waltest.Disk) *waltest.Disk {
+		files := disk.ReadFiles(dataDirectory)
+		maps.DeleteFunc(files, func(_ string, contents []byte) bool { return len(contents) == 0 })
+		path := pickValue(f.random, slices.Sorted(maps.Keys(files))...)
+		offset := f.random.IntN(len(files[path]))
+		// Most of a WAL file is padding.
+		for offset > 0 && files[path][offset] == 0 {
+			offset--
+		}
+		f.recordFault("node", h, "path", path, "offset", offset)
+		disk.FlipBit(f.t, path, offset)
+		return disk
+	})
+	_ = pollUntil(f.ctx, f.checkReadiness) // The final checks report a node that does not recover.
+}
+
+func (f *fault) fillDisks() {
+	hosts := f.pickHosts(membership.RoleLog, pickValue(f.random, 1, 2, allHosts))
+	f.recordFault("nodes", hosts)
+	for _, h := range hosts {
+		disk := h.process.Load().disk
+		disk.IsFull.Store(true)
+		defer disk.IsFull.Store(false)
+	}
+	sleepFor(f.ctx, f.duration)
+}
+
+func (f *fault) slowDownDisk() {
+	h, delay := f.pickLogHost(), drawDuration(f.random, 400*time.Millisecond)
+	f.recordFault("node", h, "delay", delay)
+	disk := h.process.Load().disk
+	disk.SyncDelay.Store(int64(delay))
+	sleepFor(f.ctx, f.duration)
+	disk.SyncDelay.Store(int64(f.SyncLatency))
+}
+
+func (f *fault) failSync() {
+	h := f.pickLogHost()
+	p := h.process.Load()
+	f.recordFault("node", h)
+	p.disk.FailsSync.Store(true)
+	// An idle node has not noticed. The failing disk must not outlast the faults.
+	if sleepFor(p.ctx, time.Second) {
+		h.stopProcess(f.drawPowerLoss())
+	}
+}
+
+// blockPairs holds what each host of senders sends to each of receivers, and then heals the whole network.
+func (f *fault) blockPairs(senders, receivers []*host, isSymmetric bool) {
+	f.recordFault("senders", senders, "receivers", receivers)
+	for _, sender := range senders {
+		for _, receiver := range receivers {
+			if f.network.Block(sender.name, receiver.name); isSymmetric {
+				f.network.Block(receiver.name, sender.name)
+			}
+		}
+	}
+	sleepFor(f.ctx, 2*f.duration)
+	f.recordEvent("healed network")
+	f.network.Heal()
+}
+
+func (f *fault) partitionNetwork() {
+	hosts := f.pickHosts("", allHosts)
+	count := 1 + f.random.IntN(len(hosts)/2)
+	f.blockPairs(hosts[:count], hosts[count:], true)
+}
+
+// isolateLeader leaves a leader with one query node, while the other side elects its successor.
+func (f *fault) isolateLeader() {
+	status, err := f.membership.GetStatus(f.ctx)
+	if err != nil {
+		return
+	}
+	leader, queryHost := pickValue(f.random, status.Shards[1:]...).Leader, f.pickHosts(membership.RoleQuery, 1)[0]
+	var minority, majority []*host
+	for _, h := range f.listHosts("") {
+		if h.name == leader || h == queryHost {
+			minority = append(minority, h)
+		} else {
+			majority = append(majority, h)
+		}
+	}
+	f.duration += time.Second / 2
+	f.blockPairs(minority, majority, true)
+}
+
+func (f *fault) blockLinks() {
+	hosts := f.pickHosts("", allHosts)
+	one, others := hosts[:1], hosts[1:2+f.random.IntN(len(hosts)-1)]
+	if f.random.IntN(2) == 0 {
+		one, others = others, one
+	}
+	f.blockPairs(one, others, false)
+}
+
+func (f *fault) delayLinks() {
+	delays := map[string]time.Duration{}
+	for _, h := range f.pickHosts("", 1+f.random.IntN(3)) {
+		delays[h.name] = drawDuration(f.random, 200*time.Millisecond)
+	}
+	f.recordFault("delays", delays)
+	f.slowLinks.Store(&delays)
+	sleepFor(f.ctx, 2*f.duration)
+	f.slowLinks.CompareAndSwap(&delays, nil)
+}
+
+// resetConnections resets them right after an fdatasync, when replies are most likely to be lost.
+func (f *fault) resetConnections() {
+	h := f.pickLogHost()
+	f.recordFault("node", h)
+	for endTime := time.Now().Add(f.duration); time.Now().Before(endTime); {
+		trigger := &stepTrigger{run: func(string) { f.network.ResetConnections(h.name) }}
+		trigger.remainingCount.Store(3)
+		h.stepTrigger.CompareAndSwap(nil, trigger)
+		isRunning := sleepFor(f.ctx, drawDuration(f.random, 200*time.Millisecond))
+		if h.stepTrigger.CompareAndSwap(trigger, nil); !isRunning {
+			return
+		}
+	}
+}
+
+func (f *fault) failStoreRequests() {
+	percent := pickValue[int64](f.random, 20, 50, 100)
+	f.recordFault("percent", percent)
+	f.store.failurePercent.Store(percent)
+	sleepFor(f.ctx, 2*f.duration)
+	f.store.failurePercent.Store(0)
+}
+
+func (f *fault) pauseJobs() {
+	f.recordFault()
+	for range 3 {
+		pause := &jobPause{compactor.Step(f.random.IntN(int(compactor.StepCommitted) + 1)), f.Policy.LeaseDuration + drawDuration(f.random, time.Second)}
+		f.jobPause.Store(pause)
+		isRunning := sleepFor(f.ctx, 400*time.Millisecond)
+		if f.jobPause.CompareAndSwap(pause, nil); !isRunning {
+			return
+		}
+	}
+}
+
+func (f *fault) addLogNode() bool {
+	if f.addedNodeCount.Add(1) > maxAddedLogNodes {
+		return false
+	}
+	f.recordEvent("added log node", "node", f.addHost(membership.RoleLog))
+	return true
+}
+
+// drainLogNode ends the drain after a while in half of the cases, often in the middle of a move.
+func (f *fault) drainLogNode() {
+	h := f.pickLogHost()
+	if len(f.listHosts(membership.RoleLog)) == f.ReplicationFactor && f.addLogNode() {
+		sleepFor(f.ctx, time.Second)
+	}
+	if f.membership.DrainNode(f.ctx, h.name) != nil {
+		return
+	}
+	if f.recordFault("node", h); f.random.IntN(2) == 0 && sleepFor(f.ctx, f.duration) {
+		_ = f.membership.ResumeNode(f.ctx, h.name) // The checks accept either state.
+	}
+}
+
+func (f *fault) destroyLogNode() {
+	if f.ReplacementDelay > convergenceTimeout {
+		return
+	}
+	f.damageDisk(func(h *host) bool {
+		if !f.addLogNode() {
+			return false
+		}
+		h.stopProcess(outage{duration: time.Hour})
+		h.remove()
+		return true
+	})
+}

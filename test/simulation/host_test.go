@@ -1,0 +1,250 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/nerola/logvec/internal/compactor"
+	"github.com/nerola/logvec/internal/gateway"
+	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/query"
+	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/wal/waltest"
+)
+
+const (
+	dataDirectory   = "data"
+	shutdownTimeout = 5 * time.Second
+)
+
+// countedMetrics are added to the run's counters when a process ends.
+var countedMetrics = []string{
+	"logvec_raft_elections_won_total", "logvec_raft_snapshots_installed_total", "logvec_raft_state_discards_total",
+	"logvec_log_duplicates_total", "logvec_shard_refused_appends_total",
+}
+
+// host is a machine. Its supervisor restarts the process after every outage, until the host is removed.
+type host struct {
+	cluster   *cluster
+	name      string
+	role      membership.Role
+	isFounder bool
+	lifetime  context.Context
+	remove    context.CancelFunc
+	stopped   chan struct{}
+
+	process atomic.Pointer[process]
+	// stepTrigger, if not nil, runs at a later durable step, also of a later process.
+	stepTrigger atomic.Pointer[stepTrigger]
+}
+
+type stepTrigger struct {
+	remainingCount atomic.Int64
+	run            func(step string)
+}
+
+// outage describes the end of a process.
+type outage struct {
+	isGraceful bool
+	// unsyncedPercent of the unsynced blocks and directory entries survive a power loss.
+	unsyncedPercent int
+	duration        time.Duration
+	// replaceDisk, if not nil, returns the disk of the next process.
+	replaceDisk func(*waltest.Disk) *waltest.Disk
+}
+
+// process is one run of a node. Goroutines cannot be killed, so a crash disconnects the process from the
+// network and the object store and copies its disk, all before the step that it interrupts.
+type process struct {
+	host     *host
+	disk     *waltest.Disk
+	registry *prometheus.Registry
+	node     atomic.Pointer[node.Node]
+	// ctx ends when an outage is set.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	isCrashed atomic.Bool
+	// markerCount counts the acknowledged uploads of a log node's marker.
+	markerCount atomic.Int64
+
+	mutex    sync.Mutex // guards the fields below
+	outage   *outage
+	nextDisk *waltest.Disk
+}
+
+func newHost(c *cluster, role membership.Role, index int) *host {
+	h := &host{cluster: c, name: fmt.Sprintf("%s-%d", role, index), role: role, isFounder: index < c.LogNodeCount, stopped: make(chan struct{})}
+	h.lifetime, h.remove = context.WithCancel(context.Background())
+	h.createProcess(waltest.NewDisk())
+	return h
+}
+
+func (h *host) String() string { return h.name }
+
+func (h *host) createProcess(disk *waltest.Disk) {
+	disk.SyncDelay.Store(int64(drawDuration(h.cluster.noise, h.cluster.SyncLatency)))
+	p := &process{host: h, disk: disk, nextDisk: disk, registry: prometheus.NewRegistry()}
+	p.ctx, p.cancel = context.WithCancel(h.lifetime)
+	h.process.Store(p)
+}
+
+func (h *host) superviseProcesses() {
+	defer close(h.stopped)
+	for {
+		p := h.process.Load()
+		ended := p.runUntilOutage()
+		if ended.replaceDisk != nil {
+			p.nextDisk = ended.replaceDisk(p.nextDisk)
+		}
+		if !sleepFor(h.lifetime, ended.duration) {
+			return
+		}
+		h.createProcess(p.nextDisk)
+	}
+}
+
+// stopProcess returns false if an earlier outage has already ended the process.
+func (h *host) stopProcess(ended outage) bool {
+	p := h.process.Load()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.outage != nil {
+		return false
+	}
+	p.outage = &ended
+	if !ended.isGraceful {
+		p.isCrashed.Store(true)
+		p.nextDisk = p.disk.CloneAfterPowerLoss(h.cluster.noise, ended.unsyncedPercent)
+		p.disk.IsFull.Store(false)
+	}
+	p.cancel()
+	return true
+}
+
+func (h *host) isReady() bool {
+	p := h.process.Load()
+	running := p.node.Load()
+	return running != nil && p.ctx.Err() == nil && running.IsReady()
+}
+
+func (p *process) runUntilOutage() outage {
+	h, c := p.host, p.host.cluster
+	running, err := p.startNode()
+	if err == nil {
+		p.node.Store(running)
+		err = running.WaitForFailure(p.ctx)
+	}
+	if err != nil && p.ctx.Err() == nil {
+		if c.recordEvent("fatal error", "node", h.name, "error", err); !p.disk.FailsSync.Load() {
+			c.reportViolation("node=%s stopped without a failed fsync: %v", h.name, err)
+		}
+		h.stopProcess(outage{unsyncedPercent: 50, duration: time.Second})
+	}
+	// This sets the outage of a host that was removed.
+	h.stopProcess(outage{isGraceful: true})
+	if running != nil {
+		ctx, cancel := context.WithTimeout(h.lifetime, shutdownTimeout)
+		defer cancel()
+		if !p.outage.isGraceful {
+			cancel()
+		}
+		if err := running.Shutdown(ctx); err != nil && ctx.Err() == nil {
+			c.reportViolation("shutdown of node=%s: %v", h.name, err)
+		}
+	}
+	if h.role == membership.RoleLog {
+		for name, value := range p.sumMetrics(countedMetrics...) {
+			c.counters.addCount(name, int(value))
+		}
+	}
+	return *p.outage
+}
+
+func (p *process) startNode() (*node.Node, error) {
+	h, c := p.host, p.host.cluster
+	common := node.Config{
+		Name: h.name, Zone: h.name, Address: h.name + rpcPort, Seeds: c.seeds,
+		Network: processNetwork{c.network.GetHost(h.name), p}, Store: processStore{c.store, p}, Logger: c.logger.With("node", h.name),
+	}
+	switch h.role {
+	case membership.RoleLog:
+		common.Directory, common.Registerer = dataDirectory, p.registry
+		config := node.LogConfig{
+			Config: common, FS: newProcessFS(p), WALBytes: c.WALBytes, CheckpointInterval: c.CheckpointInterval,
+			RetentionPeriod: c.RetentionPeriod, ReplacementDelay: c.ReplacementDelay, BarrierInterval: c.BarrierInterval, Policy: c.Policy,
+		}
+		if h.isFounder {
+			config.InitialCluster = c.initial
+		}
+		return node.StartLog(config)
+	case membership.RoleQuery:
+		listener, err := common.Network.Listen(h.name + httpPort)
+		if err != nil {
+			return nil, err
+		}
+		return node.StartQuery(p.ctx, node.QueryConfig{
+			Config: common, HTTPListener: listener,
+			Query: query.Config{MemoryBytes: c.QueryMemoryBytes}, Gateway: gateway.Config{AdminKey: nodetest.AdminKey},
+		})
+	default:
+		common.Address = ""
+		return node.StartCompactor(p.ctx, node.CompactorConfig{
+			Config: common, Compactor: compactor.Config{Concurrency: 2, SweepInterval: 100 * time.Millisecond, OnStep: p.reachJobStep},
+		})
+	}
+}
+
+// reachStep is called between any two durable steps of the process.
+func (p *process) reachStep(step string) {
+	trigger := p.host.stepTrigger.Load()
+	if trigger != nil && !p.isCrashed.Load() && trigger.remainingCount.Add(-1) == 0 {
+		trigger.run(step)
+	}
+}
+
+// jobPause stops one job, with its lease renewals, at a step.
+type jobPause struct {
+	step     compactor.Step
+	duration time.Duration
+}
+
+func (p *process) reachJobStep(step compactor.Step, job *shard.Job) {
+	c := p.host.cluster
+	if step == compactor.StepCommitted {
+		c.counters.addCount(fmt.Sprint("commit of ", job.Class), 1)
+	}
+	p.reachStep(fmt.Sprint("job step ", step))
+	if pause := c.jobPause.Load(); pause != nil && pause.step == step && c.jobPause.CompareAndSwap(pause, nil) {
+		c.recordEvent(fmt.Sprint("job paused at step ", step), "node", p.host, "shard", job.Shard, "epoch", job.Epoch, "class", job.Class, "duration", pause.duration)
+		c.backgroundCount.Add(1)
+		sleepFor(p.ctx, pause.duration)
+		c.backgroundCount.Add(-1)
+	}
+}
+
+// sumMetrics returns the sum over all labels of each named counter or gauge.
+func (p *process) sumMetrics(names ...string) map[string]float64 {
+	families, err := p.registry.Gather()
+	if err != nil {
+		p.host.cluster.reportViolation("gather the metrics of node=%s: %v", p.host, err)
+	}
+	sums := map[string]float64{}
+	for _, family := range families {
+		for _, name := range names {
+			if family.GetName() != name {
+				continue
+			}
+			for _, metric := range family.GetMetric() {
+				sums[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			}
+		}
+	}
+	return sums
+}

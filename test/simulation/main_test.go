@@ -1,0 +1,140 @@
+package simulation
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// childVariable is set in the process that runs one seed.
+	childVariable  = "LOGVEC_SIMULATION_CHILD"
+	countersPrefix = "counters: "
+	// seedTimeout is real time. It ends a seed whose virtual time has stopped.
+	seedTimeout = 3 * time.Minute
+	// coverageSeedCount is the number of seeds that must reach every counter in requiredCounters.
+	coverageSeedCount = 200
+)
+
+var (
+	firstSeedFlag   = flag.Uint64("seed", 1, "the first seed")
+	seedCountFlag   = flag.Int("seed-count", 0, "the number of consecutive seeds; 0 selects it by the core count")
+	repeatCountFlag = flag.Int("repeat-count", 1, "the number of runs of each seed")
+	maxFailuresFlag = flag.Int("max-failures", 3, "the number of failures after which no further seed starts")
+	debugLogsFlag   = flag.Bool("debug-logs", false, "include the nodes' debug logs in a failure")
+)
+
+// counters records how often runs reached a fault or a code path.
+type counters struct {
+	mutex  sync.Mutex // guards values
+	values map[string]int
+}
+
+func (c *counters) addCount(name string, count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.values == nil {
+		c.values = map[string]int{}
+	}
+	c.values[name] += count
+}
+
+func (c *counters) getCount(name string) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.values[name]
+}
+
+// getSeedCount returns the flag's value, or seedsPerCore scaled to the machine and the race detector.
+func getSeedCount(seedsPerCore int) int {
+	if *seedCountFlag > 0 {
+		return *seedCountFlag
+	}
+	seedCount := seedsPerCore * min(runtime.GOMAXPROCS(0), 16)
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return max(seedCount/10, 2)
+	}
+	return seedCount
+}
+
+// runSeeds runs each seed in its own process, so that a panic or a deadlock is attributed to its seed too.
+// With at least coverageSeedCount seeds, every counter in requiredCounters must be reached.
+func runSeeds(t *testing.T, seedsPerCore int, requiredCounters []string, runSeed func(*testing.T, uint64, *counters)) {
+	var totals counters
+	if os.Getenv(childVariable) != "" {
+		runSeed(t, *firstSeedFlag, &totals)
+		encoded, _ := json.Marshal(totals.values) // A map of integers is always valid.
+		fmt.Printf("%s%s\n", countersPrefix, encoded)
+		return
+	}
+	seedCount := getSeedCount(seedsPerCore)
+	var children errgroup.Group
+	children.SetLimit(runtime.GOMAXPROCS(0))
+	for index := 0; index < seedCount**repeatCountFlag && totals.getCount("failures") < *maxFailuresFlag; index++ {
+		children.Go(func() error {
+			seed := *firstSeedFlag + uint64(index%seedCount)
+			if output, err := runChild(t, seed, &totals); err != nil {
+				totals.addCount("failures", 1)
+				t.Errorf("seed=%d failed (%v). Repeat its scenario with:\n"+
+					"go test ./test/simulation -run '^%s$' -seed %d -seed-count 1 -repeat-count 50\n%s", seed, err, t.Name(), seed, output)
+			}
+			return nil
+		})
+	}
+	_ = children.Wait() // Failures are reported through t.
+	for _, name := range slices.Sorted(maps.Keys(totals.values)) {
+		t.Logf("%12d %s", totals.values[name], name)
+	}
+	for _, name := range requiredCounters {
+		if seedCount >= coverageSeedCount && !t.Failed() && totals.values[name] == 0 {
+			t.Errorf("counter=%q is 0 after seed_count=%d", name, seedCount)
+		}
+	}
+}
+
+func runChild(t *testing.T, seed uint64, totals *counters) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), seedTimeout)
+	defer cancel()
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	child := exec.CommandContext(ctx, executable, "-test.run=^"+t.Name()+"$", fmt.Sprint("-seed=", seed), fmt.Sprint("-debug-logs=", *debugLogsFlag))
+	// One thread is the cheapest. Every fourth seed has two, for interleavings inside critical sections.
+	threadCount := 1
+	if seed%4 == 0 {
+		threadCount = 2
+	}
+	child.Env = append(os.Environ(), childVariable+"=1", fmt.Sprint("GOMAXPROCS=", threadCount), "GOGC=400", "GORACE=atexit_sleep_ms=0")
+	// SIGQUIT prints the goroutine stacks.
+	child.Cancel = func() error { return child.Process.Signal(syscall.SIGQUIT) }
+	output, err := child.CombinedOutput()
+	totals.addCount("runs", 1)
+	if err != nil {
+		return output, err
+	}
+	totals.addCount("cpu_milliseconds", int((child.ProcessState.UserTime() + child.ProcessState.SystemTime()).Milliseconds()))
+	_, encoded, _ := strings.Cut(string(output), countersPrefix)
+	var values map[string]int
+	if err := json.NewDecoder(strings.NewReader(encoded)).Decode(&values); err != nil {
+		return output, fmt.Errorf("decode counters: %w", err)
+	}
+	for name, count := range values {
+		totals.addCount(name, count)
+	}
+	return output, nil
+}

@@ -1,0 +1,110 @@
+package simulation
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var mutationsFlag = flag.Bool("mutations", false, "run TestMutationsAreDetected, which builds one binary per mutation")
+
+// mutation removes one safety mechanism from a file below internal. replacements holds pairs of old and new text.
+type mutation struct {
+	name, path   string
+	replacements []string
+}
+
+var mutations = []mutation{
+	// The map is shared by the replicas, so that the mutation does not make them diverge.
+	{"epoch_check", "shard/jobs.go", []string{
+		`"slices"`, `"slices"; "sync"`,
+		"type jobState struct {", "var revokedJobs sync.Map\ntype jobState struct {",
+		"\tdelete(m.jobs, epoch)\n", `if job.Plan.Class != ClassDelete { revokedJobs.Store([2]uint64{uint64(m.shardID), uint64(epoch)}, *job) }
+			delete(m.jobs, epoch)` + "\n",
+		"\tjob, err := m.findJob(request.Epoch)\n", `job, err := m.findJob(request.Epoch)
+			if revoked, exists := revokedJobs.Load([2]uint64{uint64(m.shardID), uint64(request.Epoch)}); exists && err != nil {
+				job, err = new(revoked.(jobState)), nil
+			}` + "\n",
+		"\tc.activity.tasks = slices.DeleteFunc(", "c.ensureActivity()\nc.activity.tasks = slices.DeleteFunc(",
+	}},
+	{"fsync", "wal/writer.go", []string{"err = f.handle.SyncData()", "err = nil"}},
+	{"read_barrier", "lognode/reads.go", []string{"if !needsBarrier {", "if true {"}},
+	{"retry_deduplication", "lognode/deduplication.go", []string{"position, isFound := bucket.positions[id]; isFound", "position := 0; false"}},
+	{"tombstone_rule", "table/compact.go", []string{"if startOffset == 0 {", "if true {"}},
+	{"truncation_bound", "multiraft/checkpoint.go", []string{"r.application.GetRetainedIndex(); ok", "r.application.GetRetainedIndex(); ok && false"}},
+
+	{"sync_before_acknowledgment", "multiraft/replica_raft.go", []string{"r.sendAfterSync(response)", "if response.GetTo() == r.id { r.sendAfterSync(response) } else { r.sendMessage(response) }"}},
+	{"sync_before_checkpoint", "multiraft/checkpoint.go", []string{
+		"replaySequence\n\t\tif s.state.SyncedSequence, err = s.wal.Sync(s.ctx); err != nil {", "replaySequence\nif false {",
+	}},
+	{"directory_sync", "wal/file.go", []string{"return f, l.directory.Sync()", "return f, nil"}},
+	{"new_incarnation", "multiraft/identity.go", []string{"previous := max(stored.Incarnation, s.lostIncarnation); previous != 0", "previous := stored.Incarnation; false"}},
+	{"barrier_after_arrival", "query/view/view.go", []string{"arrivalNumber := v.sentNumber", "arrivalNumber := v.finishedNumber"}},
+	{"orphan_of_ended_job", "shard/objects.go", []string{" && m.jobs[id.Epoch] == nil", ""}},
+	{"orphan_sweep", "compactor/sweep.go", []string{"if len(objects) > 0 {", "if false {"}},
+}
+
+// writeOverlay writes the mutated file, and returns the path for "go build -overlay".
+func (m mutation) writeOverlay(t *testing.T) string {
+	originalPath, err := filepath.Abs(filepath.Join("../../internal", m.path))
+	requireNoError(t, err)
+	original, err := os.ReadFile(originalPath)
+	requireNoError(t, err)
+	source := string(original)
+	for index := 0; index < len(m.replacements); index += 2 {
+		if count := strings.Count(source, m.replacements[index]); count != 1 {
+			t.Fatalf("path=%s contains text=%q %d times, expected once; update the mutation", m.path, m.replacements[index], count)
+		}
+		source = strings.Replace(source, m.replacements[index], m.replacements[index+1], 1)
+	}
+	mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
+	overlay, err := json.Marshal(jsonObject{"Replace": jsonObject{originalPath: mutatedPath}})
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(mutatedPath, []byte(source), 0o600))
+	requireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+var (
+	failurePattern  = regexp.MustCompile(`(?s)seed=(\d+) failed.*?((?:violation|panic): [^\n]{0,160})`)
+	runCountPattern = regexp.MustCompile(`(\d+) runs\n`)
+)
+
+// TestMutationsAreDetected requires that TestSimulation fails without each safety mechanism.
+func TestMutationsAreDetected(t *testing.T) {
+	if !*mutationsFlag {
+		t.Skip("run make test-mutations")
+	}
+	seedCount := *seedCountFlag
+	if seedCount == 0 {
+		seedCount = 2000
+	}
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-count=1", "-v", "-timeout=0",
+				"-run=^TestSimulation$", ".", fmt.Sprint("-seed=", *firstSeedFlag), fmt.Sprint("-seed-count=", seedCount),
+				fmt.Sprint("-max-failures=", *maxFailuresFlag)).CombinedOutput()
+			failures, runCount := failurePattern.FindAllSubmatch(output, -1), runCountPattern.FindSubmatch(output)
+			if len(failures) == 0 || runCount == nil {
+				t.Fatalf("the mutation was not detected with seed_count=%d:\n%s", seedCount, output)
+			}
+			t.Logf("detected in %d of %s runs", len(failures), runCount[1])
+			for _, failure := range failures[:min(3, len(failures))] {
+				t.Logf("seed=%s %s", failure[1], failure[2])
+			}
+		})
+	}
+}

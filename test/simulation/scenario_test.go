@@ -1,0 +1,78 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/nerola/logvec/internal/shard"
+)
+
+// scenario is the configuration that a seed selects. Sizes and ages are tiny, so that a few seconds of
+// traffic cause flushes, merges, splits, truncation, snapshots, eviction and backpressure.
+type scenario struct {
+	LogNodeCount, ReplicationFactor, ShardCount, QueryNodeCount, CompactorCount int
+
+	WALBytes                                                               int64
+	CheckpointInterval, RetentionPeriod, ReplacementDelay, BarrierInterval time.Duration
+	Policy                                                                 shard.Config
+	QueryMemoryBytes                                                       int64
+
+	// The latencies are means.
+	NetworkLatency, SyncLatency, StoreLatency time.Duration
+}
+
+func generateScenario(random *rand.Rand) scenario {
+	const ms = time.Millisecond
+	replicationFactor := pickValue(random, 3, 3, 3, 3, 5)
+	return scenario{
+		ReplicationFactor: replicationFactor, LogNodeCount: replicationFactor + pickValue(random, 0, 0, 0, 1),
+		ShardCount: pickValue(random, 1, 1, 2, 3), QueryNodeCount: pickValue(random, 2, 2, 3), CompactorCount: pickValue(random, 1, 2),
+		WALBytes:           pickValue[int64](random, 1<<20, 2<<20, 8<<20),
+		CheckpointInterval: pickValue(random, 500*ms, 2000*ms, 5000*ms),
+		RetentionPeriod:    pickValue(random, 400*ms, 1000*ms, 3000*ms),
+		ReplacementDelay:   pickValue(random, 6*time.Second, 6*time.Second, time.Hour),
+		BarrierInterval:    pickValue(random, 0, 0, 5*ms),
+		Policy: shard.Config{
+			FlushAge:           pickValue(random, 200*ms, 500*ms, 1500*ms),
+			DeletionDelay:      pickValue(random, shard.NoDelay, shard.NoDelay, time.Second),
+			PurgeAge:           pickValue(random, 5*time.Second, time.Hour),
+			LeaseDuration:      pickValue(random, 500*ms, 2000*ms),
+			CompactionRate:     pickValue(random, 0, 0, 0, 100),
+			MaxBacklogRecords:  pickValue(random, 200, 600, 100_000),
+			PartitionRows:      pickValue(random, 20, 50, 100_000),
+			LargeBytes:         pickValue[int64](random, 256, 4<<10, 16<<20),
+			MaxPackCollections: pickValue(random, 1, 2048, 2048),
+		},
+		QueryMemoryBytes: pickValue[int64](random, 16<<10, 64<<20, 64<<20),
+		NetworkLatency:   pickValue(random, ms/5, 2*ms),
+		SyncLatency:      pickValue(random, ms/2, 5*ms),
+		StoreLatency:     pickValue(random, 2*ms, 30*ms),
+	}
+}
+
+func pickValue[Value any](random *rand.Rand, values ...Value) Value {
+	return values[random.IntN(len(values))]
+}
+
+// drawDuration returns a duration from an exponential distribution, cut at five times its mean.
+func drawDuration(random *rand.Rand, mean time.Duration) time.Duration {
+	return time.Duration(min(random.ExpFloat64(), 5) * float64(mean))
+}
+
+// deriveRandom returns a generator whose numbers do not depend on later uses of parent.
+func deriveRandom(parent *rand.Rand) *rand.Rand {
+	return rand.New(&lockedSource{source: rand.NewPCG(parent.Uint64(), parent.Uint64())})
+}
+
+// lockedSource makes a rand.Rand safe for concurrent use.
+type lockedSource struct {
+	mutex  sync.Mutex
+	source rand.Source
+}
+
+func (s *lockedSource) Uint64() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.source.Uint64()
+}

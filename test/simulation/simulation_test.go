@@ -1,0 +1,148 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/compactor"
+	"github.com/nerola/logvec/internal/history"
+	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/shard"
+)
+
+const (
+	faultPeriod = 7 * time.Second
+	// recoveryPeriod is the time for which the clients continue after the faults.
+	recoveryPeriod = time.Second
+)
+
+func listCompactionCounters() []string {
+	names := []string{"split", "compared replicas", "model comparisons"}
+	for class := range shard.ClassCount {
+		names = append(names, fmt.Sprint("commit of ", class))
+	}
+	return names
+}
+
+// TestSimulation runs concurrent clients under overlapping faults, and then checks convergence and the history.
+func TestSimulation(t *testing.T) {
+	requiredCounters := append(listCompactionCounters(), "lost store reply", "late store request", "fatal error", "checked operations")
+	requiredCounters = append(requiredCounters, countedMetrics...)
+	for _, kind := range faultKinds {
+		requiredCounters = append(requiredCounters, kind.name)
+	}
+	for step := range compactor.StepCommitted + 1 {
+		requiredCounters = append(requiredCounters, fmt.Sprint("job paused at step ", step))
+	}
+	runSeeds(t, 20, requiredCounters, func(t *testing.T, seed uint64, totals *counters) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var recorder *history.Recorder
+		runCluster(t, random, totals, func(c *cluster) {
+			recorder = history.NewRecorder(history.Config{
+				Endpoints: c.endpoints, Key: nodetest.AdminKey, Transport: c.transport, Seed: seed, Dimension: 2,
+				ClientCount: 6, CollectionCount: pickValue(random, 1, 3), ThinkTime: 120 * time.Millisecond,
+				RecreateInterval: pickValue(random, 3*time.Second, time.Minute),
+			})
+			c.runSimulation(random, recorder)
+		})
+		if recorder == nil {
+			return
+		}
+		// The check runs outside the bubble, because its timeout is real time.
+		result := recorder.Check()
+		for _, violation := range result.Violations {
+			t.Errorf("violation: %s", violation)
+		}
+		totals.addCount("checked operations", result.CheckedCount)
+		for outcome, count := range result.Outcomes {
+			totals.addCount("outcome "+outcome, count)
+		}
+	})
+}
+
+func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
+	model := c.createModelClient(deriveRandom(random), "model", pickValue(random, 30, 120))
+	ctx, stopClients := context.WithCancel(c.t.Context())
+	var clients sync.WaitGroup
+	clients.Go(func() { recorder.Run(ctx) })
+	clients.Go(func() { c.monitorManifests(ctx) })
+	clients.Go(func() {
+		for sleepFor(ctx, drawDuration(model.random, 70*time.Millisecond)) {
+			_ = model.sendRandomRequest() // Requests may fail during faults.
+		}
+	})
+	faultContext, cancel := context.WithTimeout(ctx, faultPeriod)
+	defer cancel()
+	c.injectFaults(faultContext, deriveRandom(random))
+	time.Sleep(recoveryPeriod)
+	stopClients()
+	clients.Wait()
+
+	c.waitUntil(model.compareAllRows)
+	c.waitUntil(model.writeRandomBatch)
+	c.waitForConvergence()
+
+	// The audit reads only what has reached the object store, because the caches and the WAL are empty.
+	c.recordEvent("audit")
+	c.restartHosts(c.listHosts(membership.RoleQuery))
+	auditContext, cancel := context.WithTimeout(c.t.Context(), convergenceTimeout)
+	defer cancel()
+	if err := errors.Join(recorder.Audit(auditContext), pollUntil(auditContext, model.compareEveryRead)); err != nil {
+		c.reportViolation("%v", err)
+	}
+	c.compareReplicas()
+}
+
+// TestRandomOperationsMatchModel interleaves the writes of one client with flushes, merges, truncation and
+// restarts. No fault overlaps a request, so every request must succeed, and every read has empty caches.
+func TestRandomOperationsMatchModel(t *testing.T) {
+	runSeeds(t, 4, listCompactionCounters(), func(t *testing.T, seed uint64, totals *counters) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		runCluster(t, random, totals, func(c *cluster) {
+			ctx, cancel := context.WithCancel(c.t.Context())
+			var monitor sync.WaitGroup
+			monitor.Go(func() { c.monitorManifests(ctx) })
+			defer monitor.Wait()
+			defer cancel()
+			c.runRandomOperations(random)
+		})
+	})
+}
+
+func (c *cluster) runRandomOperations(random *rand.Rand) {
+	models := []*modelClient{c.createModelClient(random, "large", 150), c.createModelClient(random, "small", 8)}
+	compareWithEmptyCaches := func() {
+		c.restartHosts(c.listHosts(membership.RoleQuery))
+		for _, model := range models {
+			if err := model.compareEveryRead(); err != nil {
+				c.t.Fatalf("violation: a read failed without a fault: %v", err)
+			}
+		}
+	}
+	for range 150 {
+		switch draw := random.IntN(100); {
+		case draw < 70:
+			// Backpressure may refuse a write.
+			if err := pickValue(random, models...).writeRandomBatch(); err != nil && !errors.Is(err, errNoEffect) {
+				c.t.Fatalf("violation: a write has an unknown outcome without a fault: %v", err)
+			}
+		case draw < 88:
+			time.Sleep(drawDuration(random, c.Policy.FlushAge))
+		case draw < 96:
+			compareWithEmptyCaches()
+		case draw < 98:
+			c.restartHosts([]*host{pickValue(random, c.listHosts("")...)})
+		default:
+			c.restartHosts(c.listHosts(""))
+		}
+	}
+	c.waitForConvergence()
+	compareWithEmptyCaches()
+	c.compareReplicas()
+}
