@@ -57,6 +57,26 @@ func TestLeaderFailureIsAbsorbed(t *testing.T) {
 	}
 }
 
+// Each direction between two nodes has its own connection, so a leader can keep its followers from
+// campaigning although none of their answers reaches it.
+func TestLeaderThatOnlySendsIsReplacedInTime(t *testing.T) {
+	var longest time.Duration
+	for repetition := range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := startCluster(t, lognodetest.Options{})
+			time.Sleep(time.Second + time.Duration(repetition)*30*time.Millisecond)
+			cluster.listValues(dataShard)
+			cluster.Network.RefuseConnections(cluster.GetAddress(cluster.FindLeader(dataShard)))
+			startTime := time.Now()
+			cluster.listValues(dataShard)
+			longest = max(longest, time.Since(startTime))
+		})
+	}
+	if t.Logf("the slowest read took %s", longest); longest > maxUnavailableTime {
+		t.Fail()
+	}
+}
+
 func TestRollingRestartFailsNoWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, lognodetest.Options{ShardCount: 3})

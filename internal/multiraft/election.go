@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
-// The rules in this file only drop pre-vote requests or start pre-votes, so they cannot affect safety.
+// The rules in this file only drop messages or start pre-votes, so they cannot affect safety.
 // They make an election succeed in its first round (journal/raft-failover.md).
 
 // canVote is false while the replica cannot store a vote, or has yet to catch up after a restart.
@@ -17,6 +17,22 @@ func (r *Replica) canVote() bool {
 func (r *Replica) hasLiveLeader() bool {
 	leader := r.remotes[r.leaderID]
 	return r.leaderID == r.id || (leader != nil && r.session.isRecent(leader.lastHeardTick))
+}
+
+// hasHeardQuorum reports whether a majority of the voters has answered within the election timeout. The
+// library's own check takes up to two timeouts, during which the leader's messages would delay the election.
+func (r *Replica) hasHeardQuorum() bool {
+	margin := 0
+	for _, m := range r.config.Members {
+		switch remote := r.remotes[m.ReplicaID]; {
+		case m.IsLearner:
+		case m.ReplicaID == r.id || remote != nil && r.session.isRecent(remote.lastHeardTick):
+			margin++
+		default:
+			margin--
+		}
+	}
+	return margin > 0
 }
 
 // campaignEarly skips the election timeout in a new group, and for an only replica.

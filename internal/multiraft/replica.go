@@ -34,6 +34,7 @@ type Replica struct {
 	node                         *raft.RawNode
 	isActive, isDirty, isRemoved bool
 	hasHeldHeartbeats            bool
+	isSilenced                   bool   // a leader without hasHeardQuorum at the last tick
 	term, vote, commitIndex      uint64 // as of the last Ready
 	appliedIndex, appliedTerm    uint64
 	leaderID                     uint64

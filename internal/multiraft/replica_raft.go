@@ -70,6 +70,7 @@ func (r *Replica) stepMessage(m *raftpb.Message) {
 }
 
 func (r *Replica) tick() {
+	r.isSilenced = r.leaderID == r.id && !r.hasHeardQuorum()
 	if r.leaderID == r.id || r.canVote() {
 		r.node.Tick()
 		r.campaignEarly()

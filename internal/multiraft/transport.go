@@ -207,7 +207,7 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 		return
 	}
 	remote := r.remotes[m.GetTo()]
-	if remote == nil {
+	if remote == nil || r.isSilenced && (m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgApp) {
 		return
 	}
 	switch m.GetType() {

@@ -20,6 +20,7 @@ type Network struct {
 	streams      map[*stream]struct{}
 	blockedLinks map[link]bool
 	isolated     map[string]bool
+	refusing     map[string]bool
 	getDelay     func(from, to string) time.Duration
 }
 
@@ -29,7 +30,7 @@ type link struct{ from, to string }
 func NewNetwork() *Network {
 	return &Network{
 		listeners: map[string]*listener{}, streams: map[*stream]struct{}{},
-		blockedLinks: map[link]bool{}, isolated: map[string]bool{},
+		blockedLinks: map[link]bool{}, isolated: map[string]bool{}, refusing: map[string]bool{},
 	}
 }
 
@@ -57,7 +58,7 @@ func (n hostNetwork) Dial(_ context.Context, address string) (net.Conn, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	listener := n.listeners[address]
-	if listener == nil {
+	if listener == nil || n.refusing[parseHost(address)] && n.host != parseHost(address) {
 		return nil, fmt.Errorf("dial %s: connection refused", address)
 	}
 	outbound := n.createStreamLocked(link{n.host, parseHost(address)})
@@ -94,11 +95,19 @@ func (n *Network) Reconnect(address string) {
 	n.changeFaults(func() { delete(n.isolated, parseHost(address)) })
 }
 
-// Heal ends every Block and Isolate.
+// RefuseConnections breaks every connection of the host of address. Until Heal, it can connect to other
+// hosts, but they cannot connect to it.
+func (n *Network) RefuseConnections(address string) {
+	n.changeFaults(func() { n.refusing[parseHost(address)] = true })
+	n.ResetConnections(address)
+}
+
+// Heal ends every Block, Isolate and RefuseConnections.
 func (n *Network) Heal() {
 	n.changeFaults(func() {
 		clear(n.blockedLinks)
 		clear(n.isolated)
+		clear(n.refusing)
 	})
 }
 
