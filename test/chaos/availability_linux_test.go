@@ -40,6 +40,7 @@ func TestFailoverTime(t *testing.T) {
 		}{
 			{"kill", killNodes},
 			{"pause", pauseNodes},
+			{"slow", slowNodes},
 			{"isolate", c.isolateNodes},
 			{"block connections from", blockFlows(func(f flow, target *node) bool { return f.dialer == target })},
 			{"block connections to", blockFlows(func(f flow, target *node) bool {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -53,6 +54,8 @@ var allFaults = []fault{
 	{"pause-log", classProcess, func(i *injection) func() { return pauseNodes(i.logNode) }, nil},
 	{"pause-query", classProcess, func(i *injection) func() { return pauseNodes(i.queryNode) }, nil},
 	{"pause-compactor", classProcess, func(i *injection) func() { return pauseNodes(i.compactor) }, nil},
+	{"slow-log", classProcess, func(i *injection) func() { return slowNodes(i.logNode) }, nil},
+	{"slow-query", classProcess, func(i *injection) func() { return slowNodes(i.queryNode) }, nil},
 	{"corrupt-query-cache", classProcess, func(i *injection) func() { return i.corruptDisk(i.queryNode, 50) }, nil},
 	{"isolate-log", classEnvironment, func(i *injection) func() { return i.isolateNodes(i.logNode) }, nil},
 	{"isolate-query", classEnvironment, func(i *injection) func() { return i.isolateNodes(i.queryNode) }, nil},
@@ -98,6 +101,25 @@ func pauseNodes(targets ...*node) func() {
 	}
 	sendSignals(syscall.SIGSTOP)
 	return func() { sendSignals(syscall.SIGCONT) }
+}
+
+// slowNodes lets targets run for a twentieth of the time, in slices that are too frequent for a timeout.
+func slowNodes(targets ...*node) func() {
+	var isEnded atomic.Bool
+	var cycles sync.WaitGroup
+	cycles.Go(func() {
+		for ; !isEnded.Load(); time.Sleep(15 * time.Millisecond) {
+			resume := pauseNodes(targets...)
+			time.Sleep(285 * time.Millisecond)
+			resume()
+		}
+	})
+	stop := func() {
+		isEnded.Store(true)
+		cycles.Wait()
+	}
+	targets[0].cluster.t.Cleanup(stop)
+	return stop
 }
 
 // selectAllButMinority returns log nodes without which no shard has a quorum.

@@ -3,7 +3,6 @@ package chaos
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -23,12 +22,12 @@ func TestFullMajorityKeepsWriteOrder(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{logNodeCount: 3, compactorCount: 1, logFlags: churnFlags, hasSmallDisks: true})
 	api, paths := c.getAPI(c.queryNodes[0]), c.createProbeCollections()
-	sendToAll := func(route string, body nodetest.Object) []int {
+	sendToAll := func(route string, createBody func(index int) nodetest.Object) []int {
 		statuses := make([]int, len(paths))
 		var requests sync.WaitGroup
 		for index, path := range paths {
 			requests.Go(func() {
-				statuses[index], _ = api.SendRequest(context.Background(), http.MethodPost, path+route, body, nil)
+				statuses[index], _ = api.SendRequest(context.Background(), http.MethodPost, path+route, createBody(index), nil)
 			})
 		}
 		requests.Wait()
@@ -36,32 +35,44 @@ func TestFullMajorityKeepsWriteOrder(t *testing.T) {
 		return statuses
 	}
 
-	freeSpace := c.fillDisks(c.logNodes[1:]...)
-	var id string
-	var writeStatuses []int
+	freeSpace, id := c.fillDisks(c.logNodes[1:]...), ""
+	unknownIDs, refusedIDs := make([]string, len(paths)), make([]string, len(paths))
 	c.waitUntil("the preallocated space is used up", func() error {
 		id += "x"
-		writeStatuses = sendToAll("/upsert", nodetest.Object{
-			"ids": []string{id}, "embeddings": [][]int{{0, 0}}, "metadatas": []nodetest.Object{{"id": id}}, "documents": []string{strings.Repeat("d", 100_000)},
+		statuses := sendToAll("/upsert", func(int) nodetest.Object {
+			return nodetest.Object{
+				"ids": []string{id}, "embeddings": [][]int{{0, 0}}, "metadatas": []nodetest.Object{{"id": id}}, "documents": []string{strings.Repeat("d", 50_000)},
+			}
 		})
-		if slices.Contains(writeStatuses, http.StatusOK) {
+		for index, status := range statuses {
+			switch status {
+			case http.StatusOK:
+			case http.StatusGatewayTimeout:
+				unknownIDs[index] = id
+			case http.StatusServiceUnavailable, http.StatusTooManyRequests:
+				refusedIDs[index] = id
+			default:
+				t.Errorf("write has status=%d, expected 200, 429, 503 or 504", status)
+			}
+		}
+		if slices.Contains(statuses, http.StatusOK) {
 			return errors.New("a write has succeeded")
 		}
 		return nil
 	})
-	deleteStatuses := sendToAll("/delete", nodetest.Object{"where": nodetest.Object{"id": id}})
+	deleteStatuses := sendToAll("/delete", func(index int) nodetest.Object {
+		return nodetest.Object{"where": nodetest.Object{"id": unknownIDs[index]}}
+	})
 	freeSpace()
 
-	recovery := c.startProbes(paths, nil)()
-	c.logEvent("recovery after %s", recovery.longestGap)
+	c.logEvent("recovery after %s", c.startProbes(paths, nil)().longestGap)
 	for index, path := range paths {
-		outcomes := fmt.Sprintf("%s has write_status=%d and delete_status=%d", path, writeStatuses[index], deleteStatuses[index])
-		if !slices.Contains([]int{http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, writeStatuses[index]) {
-			t.Errorf("%s, expected an explicit refusal or 504", outcomes)
+		storedIDs := api.GetIDs(t, path)
+		if slices.Contains(storedIDs, refusedIDs[index]) {
+			t.Errorf("%s has id=%s, whose write was refused", path, refusedIDs[index])
 		}
-		mayExist := writeStatuses[index] == http.StatusGatewayTimeout && deleteStatuses[index] != http.StatusOK
-		if !mayExist && slices.Contains(api.GetIDs(t, path), id) {
-			t.Errorf("%s, but the record exists", outcomes)
+		if slices.Contains(storedIDs, unknownIDs[index]) && deleteStatuses[index] == http.StatusOK {
+			t.Errorf("%s has id=%s, which was deleted after its write got 504", path, unknownIDs[index])
 		}
 	}
 }
