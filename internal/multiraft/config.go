@@ -34,7 +34,8 @@ type Config struct {
 	Store objectstore.Store
 	// InitialGroups is the placement of a new cluster, and must be identical on all nodes that it names.
 	// It is used only if the disk is empty and Store has no marker for this node. The first node of a group
-	// campaigns at once. Every other replica is created by a snapshot from its group's leader.
+	// campaigns at once. Every other replica is created by a snapshot from its group's leader. At every
+	// start its addresses override the stored ones.
 	InitialGroups map[statemachine.ShardID][]Node
 	// NewApplication returns empty state for a replica: at startup, concurrently for different groups, and
 	// for every received snapshot, while the group's previous Application still runs. The result may be

@@ -214,14 +214,11 @@ func (h *Host) publishReplicas(replicas []*Replica) {
 }
 
 // TransferLeaderships prepares a shutdown: from now on this node hands every group that it leads to
-// another voter. It returns when no group with another voter is left, or when ctx ends.
+// another voter. It returns when no such group has a live voter that accepts leadership, or when ctx ends.
 func (h *Host) TransferLeaderships(ctx context.Context) {
 	h.isDraining.Store(true)
 	isTransferable := func(r *Replica) bool {
-		status := r.GetStatus()
-		return status.Leader.Name == h.config.Node.Name && slices.ContainsFunc(status.Members, func(m Member) bool {
-			return !m.IsLearner && m.ReplicaID != status.ReplicaID && h.client.IsReachable(m.Address)
-		})
+		return r.GetStatus().IsLeader && r.hasSuccessor.Load()
 	}
 	for slices.ContainsFunc(*h.replicas.Load(), isTransferable) {
 		if !sleepContext(ctx, tickInterval) {

@@ -66,6 +66,16 @@ func (s *session) getIdentity() nodeIdentity {
 	}
 }
 
+// announceSequence periodically sends a frame, whose header has the WAL sequence, to every other replica.
+// Raft alone would tell only the leader, and its successor could neither confirm nor expose a rollback.
+func (r *Replica) announceSequence() {
+	if r.session.tickCount%int64(publishInterval/tickInterval) == 0 {
+		for _, remote := range r.remotes {
+			r.session.queuePeer(remote.peer, 0)
+		}
+	}
+}
+
 // rollbackError reports that a witness has seen a later state of this node. It has errcode.Corruption.
 type rollbackError struct {
 	cause       error

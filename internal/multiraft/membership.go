@@ -106,6 +106,7 @@ func (r *Replica) applyConfigChange(entry *raftpb.Entry) {
 // reconcileMembers takes the next step from the group's configuration toward its desired nodes.
 func (r *Replica) reconcileMembers() {
 	desired := r.session.host.getDesiredNodes(r.group)
+	r.hasSuccessor.Store(slices.ContainsFunc(r.config.Members, r.acceptsLeadership))
 	isSettled := r.appliedIndex >= r.configChangeIndex
 	if isSettled && (r.addMissingReplica(desired) || r.changeExistingReplica(desired)) {
 		return
@@ -218,6 +219,15 @@ func (r *Replica) isCaughtUp(id uint64) bool {
 		remote.report.appliedIndex+maxCaughtUpLag >= r.commitIndex && r.getProgress(id).State == tracker.StateReplicate
 }
 
+// acceptsLeadership reports whether m is another live voter whose node has not refused leadership lately.
+func (r *Replica) acceptsLeadership(m member) bool {
+	if m.ReplicaID == r.id || m.IsLearner {
+		return false
+	}
+	remote := r.remotes[m.ReplicaID]
+	return r.session.isRecent(remote.lastHeardTick) && r.session.tickCount-remote.peer.lastRefusalTick > 2*heartbeatTicks
+}
+
 // transferLeadership leaves a node that should not lead, or returns to the preferred one.
 func (r *Replica) transferLeadership(desired []Node) {
 	s := r.session
@@ -228,7 +238,7 @@ func (r *Replica) transferLeadership(desired []Node) {
 	mustTransfer := isLeaving || s.host.isDraining.Load() || s.wal.IsFull()
 	var targetID uint64
 	for _, m := range r.config.Members {
-		if m.ReplicaID == r.id || m.IsLearner || !isDesired(desired, m.Name) {
+		if !r.acceptsLeadership(m) || !isDesired(desired, m.Name) {
 			continue
 		}
 		healthyTicks := s.tickCount - r.remotes[m.ReplicaID].peer.lastRefusalTick
@@ -236,7 +246,7 @@ func (r *Replica) transferLeadership(desired []Node) {
 		// A stalled leader yields only to a follower that is ahead of it, because they may share the cause.
 		isUseful := mustTransfer || (isPreferred && healthyTicks >= preferenceDelayTicks) ||
 			(s.isWALStalled() && r.getProgress(m.ReplicaID).Match > r.getProgress(r.id).Match)
-		if isUseful && healthyTicks > 2*heartbeatTicks && (targetID == raft.None || isPreferred) && r.isCaughtUp(m.ReplicaID) {
+		if isUseful && (targetID == raft.None || isPreferred) && r.isCaughtUp(m.ReplicaID) {
 			targetID = m.ReplicaID
 		}
 	}

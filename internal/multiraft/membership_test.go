@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -83,5 +85,21 @@ func TestTransferLeadershipsIsFasterThanAnElectionTimeout(t *testing.T) {
 			t.Errorf("writes resumed after %v", duration)
 		}
 		c.startNodes(n)
+	})
+}
+
+func TestTransferLeadershipsReturnsWhenAllNodesShutDown(t *testing.T) {
+	runCluster(t, 3, 3, 3, func(t *testing.T, c *testCluster) {
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		var transfers sync.WaitGroup
+		for _, n := range c.nodes {
+			transfers.Go(func() { n.host.TransferLeaderships(ctx) })
+		}
+		transfers.Wait()
+		if ctx.Err() != nil {
+			t.Error("the nodes waited for each other until the timeout")
+		}
 	})
 }

@@ -142,11 +142,11 @@ func TestPeersExposeARollbackThatTheMarkerMisses(t *testing.T) {
 		c.isStoreDown.Store(true)
 		c.writeToAllGroups(3, 64)
 		time.Sleep(time.Second)
-		c.stopNode(n)
+		c.stopAllNodes() // a new leader does not know what n has acknowledged, so only the sequence tells
 		c.isStoreDown.Store(false)
 		n.disk = oldDisk
 		c.network.Isolate(n.Address)
-		c.startNodes(n)
+		c.startNodes(c.nodes...)
 		c.waitUntil("the marker confirms the disk", 5*time.Second, func() bool { return len(n.host.GetReplicas()) == 1 })
 		c.network.Heal()
 		c.checkRejoined(n)
@@ -231,4 +231,25 @@ func TestLeaderWithAFullOrStalledDiskHandsOver(t *testing.T) {
 			time.Sleep(20 * time.Second)
 		})
 	}
+}
+
+func TestVoteSurvivesPowerLoss(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		time.Sleep(time.Second) // past the first checkpoint, so that only the WAL has the next vote
+		c.stopNode(c.nodes[0])
+		c.writeToAllGroups(1, 64)
+		n := c.nodes[1]
+		getVote := func() (termAndVote [2]uint64) {
+			s := n.host.session.Load()
+			s.runLocked(func() { termAndVote = [2]uint64{s.replicas[0].term, s.replicas[0].vote} })
+			return termAndVote
+		}
+		expected := getVote()
+		c.cutPower(n, newRandom())
+		c.startNodes(n)
+		if actual := getVote(); actual != expected || expected[1] == 0 {
+			t.Errorf("term and vote=%v, expected %v", actual, expected)
+		}
+		c.startNodes(c.nodes[0])
+	})
 }

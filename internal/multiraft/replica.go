@@ -26,7 +26,9 @@ type Replica struct {
 	reads       readQueue
 
 	isInInbox, hasProposal atomic.Bool
-	status                 atomic.Pointer[Status]
+	// hasSuccessor is set on a leader while another voter accepts leadership.
+	hasSuccessor atomic.Bool
+	status       atomic.Pointer[Status]
 	// The published LogStatus. diskUsageBits holds a float64.
 	statusFirstIndex, statusReclaimIndex, diskUsageBits atomic.Uint64
 

@@ -81,6 +81,7 @@ func (r *Replica) tick() {
 	} else {
 		r.queryMembership()
 	}
+	r.announceSequence()
 	r.publishLogStatus()
 	r.publishStatus()
 }

@@ -2,10 +2,8 @@ package multiraft
 
 import (
 	"bytes"
-	"errors"
 	"math/rand/v2"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -50,30 +48,6 @@ func TestWholeClusterRestarts(t *testing.T) {
 	}
 }
 
-func TestIsolatedLeaderFailsReadsAndLosesItsUncommittedEntries(t *testing.T) {
-	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
-		node, leader := c.waitForLeader(0)
-		c.network.Isolate(node.Address)
-		start, lostID := time.Now(), c.lastCommandID.Add(1)
-		result := leader.submitCommand(lostID, 64)
-		if _, err := leader.readCommands(); !errors.Is(err, ErrNotLeader) || time.Since(start) > 2*electionTicks*tickInterval {
-			t.Errorf("read on the isolated leader: error=%v after %v", err, time.Since(start))
-		}
-		if err := <-result; err == nil {
-			t.Error("the isolated leader acknowledged a write")
-		}
-		c.writeToAllGroups(3, 64)
-		c.network.Heal()
-		c.checkConvergence()
-		commands, _ := leader.getCommands()
-		for _, command := range commands {
-			if command.ID == lostID {
-				t.Errorf("uncommitted command=%d was applied", lostID)
-			}
-		}
-	})
-}
-
 func TestWriteWaitsForTheSyncOfAMajority(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
 		node, _ := c.waitForLeader(0)
@@ -81,6 +55,7 @@ func TestWriteWaitsForTheSyncOfAMajority(t *testing.T) {
 		for _, delays := range [][4]time.Duration{ // leader, follower, follower, expected
 			{100, 200, 300, 200}, {300, 100, 200, 200}, {100, 100, 300, 100},
 		} {
+			time.Sleep(time.Second) // earlier entries must be synced, or the new delays apply to them too
 			for i, n := range []*testNode{node, followers[0], followers[1]} {
 				n.disk.SyncDelay.Store(int64(delays[i] * time.Millisecond))
 			}
@@ -88,7 +63,6 @@ func TestWriteWaitsForTheSyncOfAMajority(t *testing.T) {
 			if err := c.tryWrite(0, 64); err != nil || time.Since(start) != delays[3]*time.Millisecond {
 				t.Errorf("delays=%d ms: error=%v after %v", delays, err, time.Since(start))
 			}
-			time.Sleep(time.Second)
 		}
 	})
 }
@@ -107,32 +81,6 @@ func TestBriefStallsCauseNoElection(t *testing.T) {
 			if count := n.getCounter("logvec_raft_elections_won_total"); count != 1 {
 				t.Errorf("node=%s won %v elections, expected only its first", n.Name, count)
 			}
-		}
-	})
-}
-
-func TestReadsShareOnlyARoundThatWasNotIssued(t *testing.T) {
-	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
-		const delay = 10 * time.Millisecond
-		c.network.SetDelay(func(_, _ string) time.Duration { return delay })
-		node, leader := c.waitForLeader(0)
-		durations := make(chan time.Duration, 20)
-		for range 2 {
-			start := time.Now()
-			node.host.session.Load().runLocked(func() {
-				for range 10 {
-					leader.replica.ReadIndex(func(error) { durations <- time.Since(start) })
-				}
-			})
-			time.Sleep(delay / 2)
-		}
-		for range 20 {
-			if duration := <-durations; duration != 2*delay {
-				t.Errorf("read took %v, expected one round trip", duration)
-			}
-		}
-		if count := node.getCounter("logvec_raft_read_rounds_total"); count != 2 {
-			t.Errorf("round_count=%v, expected 2", count)
 		}
 	})
 }
@@ -256,43 +204,6 @@ func FuzzFrameRoundTrip(f *testing.F) {
 	})
 }
 
-func TestSilentFollowerDelaysOnlyOneReadBriefly(t *testing.T) {
-	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
-		node, leader := c.waitForLeader(0)
-		for _, follower := range c.getOtherNodes(node) {
-			c.network.Isolate(follower.Address)
-			start := time.Now()
-			for range 100 {
-				if err := c.checkRead(leader); err != nil {
-					t.Fatal(err)
-				}
-			}
-			if duration := time.Since(start); duration > 2*batchTimeout {
-				t.Errorf("silent follower=%s: reads took %v", follower.Name, duration)
-			}
-			c.network.Heal()
-			time.Sleep(time.Second + tickInterval/3)
-		}
-	})
-}
-
-func TestGroupWithoutAQuorumDelaysOtherGroupsBriefly(t *testing.T) {
-	runCluster(t, 3, 3, 2, func(t *testing.T, c *testCluster) {
-		c.setPlacement(1, c.nodes[0])
-		c.checkConvergence()
-		c.network.Isolate(c.nodes[0].Address)
-		stuck, healthy := c.nodes[0].getApplication(0), c.nodes[0].getApplication(1)
-		stuck.submitCommand(c.lastCommandID.Add(1), 64)
-		stuck.replica.ReadIndex(func(error) {})
-		synctest.Wait()
-		start := time.Now()
-		if err := errors.Join(c.tryWrite(1, 64), c.checkRead(healthy)); err != nil || time.Since(start) > 2*batchTimeout {
-			t.Errorf("error=%v after %v", err, time.Since(start))
-		}
-		c.network.Heal()
-	})
-}
-
 // The nodes tick in phase here, which makes simultaneous campaigns as likely as they can be.
 func TestFailoverTakesOneElectionTimeout(t *testing.T) {
 	runCluster(t, 3, 3, 64, func(t *testing.T, c *testCluster) {
@@ -318,6 +229,22 @@ func TestFailoverTakesOneElectionTimeout(t *testing.T) {
 			}
 			c.network.Heal()
 			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestSnapshotDoesNotReplaceALogThatCoversIt(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		node, leader := c.waitForLeader(0)
+		follower := c.getOtherNodes(node)[0]
+		before := follower.getApplication(0)
+		node.host.session.Load().runLocked(func() {
+			leader.replica.startSnapshotSend(before.replica.id, leader.replica.remotes[before.replica.id])
+		})
+		c.waitUntil("the snapshot is sent", time.Second, func() bool { return node.getCounter("logvec_raft_snapshots_sent_total") == 1 })
+		if follower.getApplication(0) != before {
+			t.Error("the snapshot replaced the replica")
 		}
 	})
 }

@@ -1,0 +1,48 @@
+# The shared WAL, checkpoints and lost disks
+
+## Making fdatasync cheap
+
+A 16 KiB write and `fdatasync` on ext4, median of 500, three alternating runs on a shared machine:
+
+| File | µs |
+|---|---|
+| Growing | 971, 722, 670 |
+| Reserved with `fallocate` | 728, 641, 528 |
+| Already written | 364, 439, 415 |
+
+Only written blocks avoid the file system's journal. Zeroing every file would double the bytes written, so a busy log
+recycles deleted files and zeroes one only when none is ready. Recycling has two costs. Old batches look valid, so every
+checksum is salted per file and offset. And deleted data lingers, so spares expire and unused tails are zeroed.
+
+## Torn write or corruption
+
+Testing for a zero sector, as etcd does, fails on recycled files. Here a batch is written only after its predecessor is
+synced, so any valid later batch proves that an invalid one was durable. Damage to the very last batch cannot be classified
+locally; it lowers the sequence number, which peers and the marker then report as a rollback. `Open` writes nothing, because a
+node that restarts in a loop would otherwise count its way past the lost sequence.
+
+Entries can be megabytes while a read needs one request's bytes, so checksums cover 4 KiB chunks, not records.
+
+## Checkpoints
+
+Pebble runs without its own log, and a commit is a flush: the keys are written once, and there is no second log whose torn
+tail could silently roll a checkpoint back. The entry index is not checkpointed. Recovery rebuilds it by verifying every WAL
+file, which finds corruption before the node votes, at 0.37 s for 307 MiB in the page cache (one run). A WAL of tens of
+gigabytes would need a parallel scan or a stored index.
+
+## Lost disks
+
+A snapshot is built as a separate replica instance, and replaces the old one in one commit. The same path creates learners,
+so a node with an empty disk needs no special protocol: it announces a new incarnation, and leaders replace its replicas. Under
+about 4,000 writes/s with 16 groups, a node that had been down for 4 s caught up in 0.3 s, and an emptied one (214 MiB) was a voter
+again in 0.8 s; no write took more than 46 ms meanwhile (one run).
+
+## What testing found
+
+- Followers do not talk to each other in Raft, so only the leader knew a follower's sequence. If the marker was stale and the
+  other follower became leader, a rollback went unnoticed. Now every replica sends its sequence to all others four times a second.
+  We found this after disabling the peer check left every test passing, and the stricter test then failed on the real code.
+- Disabling three other checks (votes in the WAL, waiting for apply after ReadIndex, keeping a log that covers a snapshot) also went
+  unnoticed by 16 seeds of the random fault test. Each now has a scripted test.
+- Pebble repeats a compaction of a corrupt table without delay until it is closed. Under simulated time that loop kept a sleeping
+  WAL sync from ever finishing, in 3 of about 500 seeds. The store now closes first.
