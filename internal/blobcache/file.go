@@ -116,6 +116,27 @@ func (f *File) FetchAll(ctx context.Context) error {
 	return nil
 }
 
+// FetchFile copies a range to the disk, from which a later OpenFile reads it.
+func (c *Cache) FetchFile(ctx context.Context, object collection.ObjectID, position, length int64) error {
+	file, err := c.OpenFile(object, position, length)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.FetchAll(ctx), file.Close())
+}
+
+// GetOpenBytes returns the size that the open files have once they are fetched whole.
+func (c *Cache) GetOpenBytes() (sizeBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, file := range c.files {
+		if file.referenceCount > 0 {
+			sizeBytes += file.key.length
+		}
+	}
+	return sizeBytes
+}
+
 func (c *Cache) findOldestClosedFileLocked() (oldest *sharedFile, closedBytes int64) {
 	for _, file := range c.files {
 		if file.referenceCount == 0 {

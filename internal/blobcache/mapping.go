@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -67,6 +68,21 @@ func (m *mapping) getBlockStart(block int64) int64 { return min(block*blockBytes
 
 // GetBytes returns the whole segment, read-only. Only fetched ranges are valid.
 func (m *mapping) GetBytes() []byte { return m.data }
+
+// LoadPages maps a fetched range into memory. A page fault would read 4 KiB at a time from the disk, and
+// keep the goroutine's processor from other goroutines meanwhile; a system call does neither.
+func (m *mapping) LoadPages(position, length int64) {
+	// The kernel limits the readahead of one call, by default to this size.
+	const readaheadBytes = 128 << 10
+	if m.file == nil {
+		return
+	}
+	pages := m.data[position&^int64(os.Getpagesize()-1) : position+length]
+	for chunk := range slices.Chunk(pages, readaheadBytes) {
+		_ = unix.Madvise(chunk, unix.MADV_WILLNEED) // Advice only changes the speed.
+	}
+	populatePages(pages)
+}
 
 // DiscardRange makes the next FetchRange fetch the range again, after it failed its checksum.
 func (m *mapping) DiscardRange(position, length int64) {

@@ -66,7 +66,7 @@ func (s *Service) executeOnView(ctx context.Context, cached *view.View, op *oper
 	// A hedge loads like a prefetch. Otherwise overload would add second copies, which evict the first ones.
 	var loaded view.State
 	if op.isHedge && !cached.HasTable() {
-		if loaded, err = cached.Refresh(ctx); err != nil {
+		if loaded, err = cached.RefreshForHedge(ctx); err != nil {
 			return answer{}, err
 		}
 	}
@@ -84,12 +84,12 @@ func (s *Service) executeCollection(ctx context.Context, root *view.View, op *op
 	if err != nil {
 		return answer{}, err
 	}
-	if partitionBits := s.selectPartitionBits(root, &state); partitionBits == 0 {
+	if placement := s.selectPlacement(root, &state); placement == nil {
 		answered, err = s.readTable(ctx, root, state.Table, op)
 	} else {
-		answered, err = s.coordinateOperation(ctx, op, partitionBits, state.Snapshot)
+		answered, err = s.coordinateOperation(ctx, op, placement, state.Snapshot)
 		if errcode.GetCode(err) == errcode.Fenced {
-			root.RaiseServingBits(state.PartitionBits)
+			s.abandonPartitions(root, state.PartitionBits)
 		}
 	}
 	answered.tier = max(answered.tier, state.Tier)

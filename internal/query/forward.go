@@ -145,6 +145,9 @@ func (s *Service) handleExecute(ctx context.Context, method rpc.Method, body []b
 	}
 	startTime := time.Now()
 	answered, err := s.executeOperation(ctx, &op)
+	if op.kind == kindLoad {
+		answered.tier = TierCold // Its duration says nothing about overload.
+	}
 	s.finishRequest(ticket, startTime, answered.tier, err)
 	if err != nil {
 		return nil, err

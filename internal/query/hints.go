@@ -10,6 +10,9 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
+// maxHintShareBits makes a write of 1 MiB urgent for every partition, however many there are.
+const maxHintShareBits = 2
+
 // NotifyWrite tells the collection's owner about an acknowledged append of byteCount bytes. It never blocks.
 func (s *Service) NotifyWrite(reference collection.Reference, byteCount int) {
 	s.notifyOwner(prefetch.Hint{Kind: prefetch.HintWrite, Key: view.Key{Collection: reference}, ByteCount: byteCount})
@@ -26,15 +29,16 @@ func (s *Service) notifyOwner(hint prefetch.Hint) {
 	}
 }
 
-// sendPartitionHints sends a root view's hint to the owner of every partition, with an even share of its bytes.
-func (s *Service) sendPartitionHints(hint prefetch.Hint, partitionBits uint8) {
-	if partitionBits == 0 {
+// sendPartitionHints sends a root view's hint to the owner of every partition, with a share of its bytes.
+func (s *Service) sendPartitionHints(hint prefetch.Hint, placement *routing.Placement) {
+	if placement == nil {
 		return
 	}
-	for prefix, route := range s.router.RoutePartitions(hint.Key.Collection.ID, partitionBits) {
+	for prefix, route := range placement.Routes {
 		partitionHint := hint
-		partitionHint.Key.Hashes = collection.HashRange{Prefix: uint32(prefix), Bits: partitionBits}
-		partitionHint.ByteCount >>= partitionBits
+		partitionHint.Key.Hashes = placement.GetHashes(prefix)
+		// A partition follows a bulk load as promptly as a whole collection, so that it is never far behind.
+		partitionHint.ByteCount >>= min(placement.Bits, maxHintShareBits)
 		if s.hints.AdmitHint(&partitionHint) {
 			s.sendHint(route.SelectNode(), partitionHint)
 		}
@@ -74,9 +78,11 @@ func (s *Service) refreshView(ctx context.Context, hint prefetch.Hint) {
 	defer cached.Release()
 	s.metrics.refreshCount.Inc()
 	state, err := cached.Refresh(ctx)
-	if err == nil && hint.Key.Hashes.Bits == 0 {
-		if partitionBits := s.selectPartitionBits(cached, &state); hint.Kind != prefetch.HintStandby {
-			s.sendPartitionHints(hint, partitionBits)
-		}
+	switch {
+	case err != nil || hint.Key.Hashes.Bits > 0:
+	case hint.Kind != prefetch.HintStandby:
+		s.sendPartitionHints(hint, s.selectPlacement(cached, &state))
+	case state.PartitionBits > 0 && state.Table != nil:
+		s.views.RemoveView(hint.Key)
 	}
 }

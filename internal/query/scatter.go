@@ -27,10 +27,8 @@ type scatter struct {
 }
 
 // coordinateOperation answers op from all partitions at snapshot.
-func (s *Service) coordinateOperation(ctx context.Context, op *operation, partitionBits uint8, snapshot view.Snapshot) (answer, error) {
-	partitions := scatter{
-		service: s, routes: s.router.RoutePartitions(op.key.Collection.ID, partitionBits), partitionBits: partitionBits, snapshot: snapshot,
-	}
+func (s *Service) coordinateOperation(ctx context.Context, op *operation, placement *routing.Placement, snapshot view.Snapshot) (answer, error) {
+	partitions := scatter{service: s, routes: placement.Routes, partitionBits: placement.Bits, snapshot: snapshot}
 	partitionOperation, skipCount := *op, op.skipCount
 	if op.kind == kindGet {
 		var err error

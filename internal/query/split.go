@@ -9,63 +9,139 @@ import (
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/query/prefetch"
+	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
 )
+
+// A split takes two steps, so that no query waits for a download (journal/bulk-load-latency.md). First each
+// owner opens the halves of its partitions from its own disk. Then the halves that belong on other nodes
+// move, which can take minutes. A change of the node set is the second step alone.
 
 const (
 	// splitTimeout is how long a coordinator keeps the old partitions while the new ones load. The old ones
 	// cannot use new segments, so their mutable rows grow meanwhile.
-	splitTimeout = 15 * time.Second
-	// New partitions have caught up when one round of barriers takes less than caughtUpRoundDuration. On a
-	// network that is slower than that, maxCatchUpRoundCount ends the wait.
+	splitTimeout = 20 * time.Second
+	// moveTimeout bounds one attempt to move partitions. Their previous owners serve meanwhile.
+	moveTimeout    = 5 * time.Minute
+	moveRetryDelay = 5 * time.Second
+	// releaseDelay lets the requests that were routed before a move finish on the previous owner.
+	releaseDelay = time.Second
+	// New owners have caught up when one round of barriers takes less than caughtUpRoundDuration. The limit
+	// grows by that much with each round, for networks that are slower.
 	caughtUpRoundDuration = 25 * time.Millisecond
-	maxCatchUpRoundCount  = 16
 )
 
-// selectPartitionBits returns the partitioning with which to answer. After a split it keeps the previous
-// one, which is warm, until the owners of the new partitions have loaded them.
-func (s *Service) selectPartitionBits(root *view.View, state *view.State) uint8 {
-	servingBits, manifestBits := root.GetServingBits(), state.PartitionBits
-	if servingBits >= manifestBits {
-		return servingBits
+// selectPlacement returns the partitions with which to answer, or nil for the root view's own table.
+func (s *Service) selectPlacement(root *view.View, state *view.State) *routing.Placement {
+	current := root.GetPlacement()
+	switch {
+	case current == nil && state.PartitionBits == 0:
+	case current == nil && state.Table == nil:
+		return s.abandonPartitions(root, state.PartitionBits)
+	case current == nil || current.Bits < state.PartitionBits:
+		partitionBits := state.PartitionBits
+		root.StartPlacementChange(func(ctx context.Context) {
+			s.splitPartitions(ctx, root, partitionBits)
+			s.movePartitions(ctx, root)
+		})
+	case !s.router.IsBalanced(current):
+		root.StartPlacementChange(func(ctx context.Context) { s.movePartitions(ctx, root) })
 	}
-	if servingBits == 0 && state.Table == nil {
-		root.RaiseServingBits(manifestBits)
-		return manifestBits
-	}
-	root.StartSplit(func(ctx context.Context) {
-		key := root.GetKey()
-		if err := s.loadPartitions(ctx, key.Collection, manifestBits); err != nil && ctx.Err() == nil {
-			s.config.Logger.Warn("switching to partitions that are not loaded", "collection_id", key.Collection.ID, "error", err)
-		}
-		root.RaiseServingBits(manifestBits)
-		s.sendPartitionHints(prefetch.Hint{Kind: prefetch.HintRelease, Key: key}, servingBits)
-	})
-	return servingBits
+	return current
 }
 
-// loadPartitions returns once the owners of all partitions have loaded them and are close to the head of the
-// log. During a bulk load, each round folds what was written during the previous one.
-func (s *Service) loadPartitions(ctx context.Context, reference collection.Reference, partitionBits uint8) error {
-	ctx, cancel := context.WithTimeout(ctx, splitTimeout)
+// abandonPartitions switches to at least partitionBits at once, because the wider partitions cannot answer.
+func (s *Service) abandonPartitions(root *view.View, partitionBits uint8) *routing.Placement {
+	id := root.GetKey().Collection.ID
+	for {
+		switch current := root.GetPlacement(); {
+		case current == nil:
+			root.ReplacePlacement(nil, s.router.PlacePartitions(id, partitionBits))
+		case current.Bits < partitionBits:
+			if root.ReplacePlacement(current, current.SplitInPlace(id, partitionBits)) {
+				s.releasePartitions(root.GetKey().Collection, current, nil)
+			}
+		default:
+			return current
+		}
+	}
+}
+
+// splitPartitions replaces each partition with narrower ones on the same node.
+func (s *Service) splitPartitions(ctx context.Context, root *view.View, partitionBits uint8) {
+	reference, current := root.GetKey().Collection, root.GetPlacement()
+	parent := current
+	if parent == nil {
+		parent = s.router.PlaceLocally(reference.ID)
+	}
+	if parent.Bits >= partitionBits {
+		return
+	}
+	next := parent.SplitInPlace(reference.ID, partitionBits)
+	if err := s.loadPartitions(ctx, splitTimeout, reference, next, nil); err != nil && ctx.Err() == nil {
+		s.config.Logger.Warn("switching to partitions that are not loaded", "collection_id", reference.ID, "error", err)
+	}
+	if root.ReplacePlacement(current, next) && current != nil {
+		s.releasePartitions(reference, current, nil)
+	}
+}
+
+// movePartitions switches to the balanced placement once its owners have loaded their partitions.
+func (s *Service) movePartitions(ctx context.Context, root *view.View) {
+	reference, current := root.GetKey().Collection, root.GetPlacement()
+	next := s.router.PlacePartitions(reference.ID, current.Bits)
+	if err := s.loadPartitions(ctx, moveTimeout, reference, next, current); err != nil {
+		if ctx.Err() == nil {
+			s.config.Logger.Warn("partitions stay on their previous owners", "collection_id", reference.ID, "error", err)
+		}
+		prefetch.WaitForDuration(ctx, moveRetryDelay)
+	} else if root.ReplacePlacement(current, next) && prefetch.WaitForDuration(ctx, releaseDelay) {
+		s.releasePartitions(reference, current, next)
+	}
+}
+
+// listMovedPrefixes returns the partitions of placement that have another owner in other, or all if other is nil.
+func listMovedPrefixes(placement, other *routing.Placement) (prefixes []int) {
+	for prefix, route := range placement.Routes {
+		if other == nil || route.Owner.Address != other.Routes[prefix].Owner.Address {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	return prefixes
+}
+
+// releasePartitions frees the partitions of previous that moved in next. If next is nil they were split, and
+// their standbys are freed too.
+func (s *Service) releasePartitions(reference collection.Reference, previous, next *routing.Placement) {
+	for _, prefix := range listMovedPrefixes(previous, next) {
+		route := previous.Routes[prefix]
+		hint := prefetch.Hint{Kind: prefetch.HintRelease, Key: view.Key{Collection: reference, Hashes: previous.GetHashes(prefix)}}
+		if s.sendHint(route.Owner, hint); next == nil {
+			s.sendHint(route.SelectNode(route.Owner), hint)
+		}
+	}
+}
+
+// loadPartitions returns once the partitions of next that moved since previous are downloaded and close to
+// the head of the log. During a bulk load, each round folds what was written during the previous one.
+func (s *Service) loadPartitions(ctx context.Context, timeout time.Duration, reference collection.Reference, next, previous *routing.Placement) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for range maxCatchUpRoundCount {
+	for maxDuration := caughtUpRoundDuration; ; maxDuration += caughtUpRoundDuration {
 		startTime := time.Now()
 		var loads errgroup.Group
-		for prefix, route := range s.router.RoutePartitions(reference.ID, partitionBits) {
+		for _, prefix := range listMovedPrefixes(next, previous) {
 			// No table has reached this head offset, so each partition sends its own barrier.
 			body := appendOperation(nil, &operation{
-				kind: kindLoad, snapshot: view.Snapshot{HeadOffset: math.MaxUint64},
-				key: view.Key{Collection: reference, Hashes: collection.HashRange{Prefix: uint32(prefix), Bits: partitionBits}},
+				kind: kindLoad, snapshot: view.Snapshot{HeadOffset: math.MaxUint64}, key: view.Key{Collection: reference, Hashes: next.GetHashes(prefix)},
 			})
 			loads.Go(func() error {
-				_, err := s.callNode(ctx, route.SelectNode(), methodExecute, body)
+				_, err := s.callNode(ctx, next.Routes[prefix].SelectNode(), methodExecute, body)
 				return err
 			})
 		}
-		if err := loads.Wait(); err != nil || time.Since(startTime) < caughtUpRoundDuration {
+		if err := loads.Wait(); err != nil || time.Since(startTime) < maxDuration {
 			return err
 		}
 	}
-	return nil
 }

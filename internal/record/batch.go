@@ -136,3 +136,32 @@ func SelectRecords(destination, batches []byte, containsHash func(hash uint64) b
 	}
 	return destination, nil
 }
+
+// SplitBatch returns FilterBatches of one batch for each of the 2^partitionBits hash ranges, in one pass.
+func SplitBatch(data []byte, partitionBits uint8) ([][]byte, error) {
+	batch, remaining, err := ReadBatch(data)
+	if err != nil {
+		return nil, err
+	}
+	header, partitions := data[:len(data)-len(remaining)-len(batch.records)], make([][]byte, 1<<partitionBits)
+	expectedBytes := len(header) + batch.RecordCount + len(batch.records)>>partitionBits*5/4
+	// writtenCounts holds, per partition, the number of records and placeholders.
+	writtenCounts := make([]int, len(partitions))
+	for prefix := range partitions {
+		partitions[prefix] = append(make([]byte, 0, expectedBytes), header...)
+	}
+	reader := wire.NewReader(batch.records)
+	for index := range batch.RecordCount {
+		encoded := reader.PeekRemaining()
+		if record := ReadRecord(&reader); record.ID != nil {
+			prefix := collection.HashRecordID(record.ID) >> (64 - partitionBits)
+			padded := append(partitions[prefix], make([]byte, index-writtenCounts[prefix])...)
+			partitions[prefix], writtenCounts[prefix] = append(padded, encoded[:len(encoded)-reader.Len()]...), index+1
+		}
+	}
+	for prefix := range partitions {
+		partitions[prefix] = append(partitions[prefix], make([]byte, batch.RecordCount-writtenCounts[prefix])...)
+		binary.LittleEndian.PutUint32(partitions[prefix], uint32(len(partitions[prefix])))
+	}
+	return partitions, nil
+}

@@ -3,6 +3,7 @@ package segment
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -21,9 +22,17 @@ type Source interface {
 	DiscardRange(position, length int64)
 }
 
+// PageLoader is a Source in a mapped file.
+type PageLoader interface {
+	// LoadPages prepares a fetched range for reading.
+	LoadPages(position, length int64)
+}
+
 const (
 	// maxFetchBlockCount makes one fetch at most 8 MiB, so that a long range is fetched in parallel.
 	maxFetchBlockCount = 512
+	// maxVerifyBlockCount blocks take about 0.3 ms to map and verify.
+	maxVerifyBlockCount = 64
 	// maxFetchConcurrency covers the rerank rows of one query in one round.
 	maxFetchConcurrency = 32
 )
@@ -52,6 +61,9 @@ func (f *blockFile) fetchVerified(ctx context.Context, e extent, verify func() e
 		if err = f.source.FetchRange(ctx, int64(e.position), int64(e.length)); err != nil {
 			return err
 		}
+		if loader, isLoader := f.source.(PageLoader); isLoader {
+			loader.LoadPages(int64(e.position), int64(e.length))
+		}
 		if err = verify(); err == nil {
 			return nil
 		}
@@ -66,10 +78,19 @@ type blockRange struct {
 	start, end int
 }
 
+func (r blockRange) getExtent() extent {
+	return extent{r.start * blockSize, min(r.end*blockSize, len(r.file.body)) - r.start*blockSize}
+}
+
+// fetchUnverified makes the blocks present in the Source.
+func (r blockRange) fetchUnverified(ctx context.Context) error {
+	e := r.getExtent()
+	return r.file.source.FetchRange(ctx, int64(e.position), int64(e.length))
+}
+
 func (r blockRange) fetchBlocks(ctx context.Context) error {
 	file := r.file
-	position := r.start * blockSize
-	err := file.fetchVerified(ctx, extent{position, min(r.end*blockSize, len(file.body)) - position}, func() error {
+	err := file.fetchVerified(ctx, r.getExtent(), func() error {
 		return verifyBlocks(&file.entry, file.body, file.trailer, r.start, r.end)
 	})
 	if err != nil {
@@ -122,15 +143,36 @@ func (p *fetchPlan) runPlan(ctx context.Context) error {
 	}
 	ranges := p.ranges
 	p.ranges = nil
+	if !slices.ContainsFunc(ranges, func(r blockRange) bool { return r.end-r.start > maxVerifyBlockCount }) {
+		return visitRanges(ctx, ranges, blockRange.fetchBlocks)
+	}
+	// Whole sections are verified on one goroutine that yields. In parallel they would take every core for
+	// as long as 100 ms per segment, and delay all queries of the node.
+	if err := visitRanges(ctx, ranges, blockRange.fetchUnverified); err != nil {
+		return err
+	}
+	for _, r := range ranges {
+		for start := r.start; start < r.end; start += maxVerifyBlockCount {
+			if err := (blockRange{r.file, start, min(r.end, start+maxVerifyBlockCount)}).fetchBlocks(ctx); err != nil {
+				return err
+			}
+			runtime.Gosched()
+		}
+	}
+	return nil
+}
+
+// visitRanges calls visit for each range, in parallel.
+func visitRanges(ctx context.Context, ranges []blockRange, visit func(blockRange, context.Context) error) error {
 	if len(ranges) == 1 {
-		return ranges[0].fetchBlocks(ctx)
+		return visit(ranges[0], ctx)
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	var nextIndex atomic.Int64
 	for range min(len(ranges), maxFetchConcurrency) {
 		group.Go(func() error {
 			for index := nextIndex.Add(1) - 1; index < int64(len(ranges)); index = nextIndex.Add(1) - 1 {
-				if err := cmp.Or(groupContext.Err(), ranges[index].fetchBlocks(groupContext)); err != nil {
+				if err := cmp.Or(groupContext.Err(), visit(ranges[index], groupContext)); err != nil {
 					return err
 				}
 			}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/record"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
 )
@@ -182,7 +181,7 @@ func (m *machine) readTail(query *statemachine.Query) (statemachine.Reply, error
 	if len(batches) == 0 {
 		return statemachine.Reply{Body: body}, nil
 	}
-	return newBatchReply(body, batches, hashes), nil
+	return m.newBatchReply(body, batches, hashes), nil
 }
 
 func (c *collectionState) newCursorError(cursor collection.Offset) error {
@@ -194,20 +193,16 @@ func (c *collectionState) newCursorError(cursor collection.Offset) error {
 }
 
 // newBatchReply returns a reply that appends batches to body after the machine's lock is released.
-func newBatchReply(body []byte, batches []tailBatch, hashes collection.HashRange) statemachine.Reply {
+func (m *machine) newBatchReply(body []byte, batches []tailBatch, hashes collection.HashRange) statemachine.Reply {
 	payloadBytes := int(sumBatchBytes(batches))
 	complete := func(body []byte, payloads statemachine.PayloadReader) ([]byte, error) {
 		body = slices.Grow(body, payloadBytes>>hashes.Bits)
 		if hashes.Bits == 0 {
 			return appendPayloads(body, batches, payloads)
 		}
-		var batch []byte
 		var err error
 		for index := range batches {
-			if batch, err = payloads.AppendPayload(batch[:0], batches[index].location); err != nil {
-				return nil, err
-			}
-			if body, err = record.FilterBatches(body, batch, hashes); err != nil {
+			if body, err = m.splitBatches.appendFilteredBatch(body, payloads, batches[index].location, hashes); err != nil {
 				return nil, err
 			}
 		}

@@ -87,8 +87,9 @@ type machine struct {
 	history      compactedHistory
 	logBytes     uint64
 
-	changes   changeSet
-	admission admissionState
+	changes      changeSet
+	admission    admissionState
+	splitBatches splitCache
 }
 
 func newMachine(shardID statemachine.ShardID, config *Config, metrics *metrics) *machine {

@@ -113,3 +113,28 @@ func (t *Table) applyManifest(ctx context.Context, manifest *collection.Manifest
 	}
 	return nil
 }
+
+// PostponeMerges returns an equivalent of manifest in which the table's present segments stand for each merged
+// segment that is not ready, and those merged segments. Any gapless chain of segments yields the same rows.
+func (t *Table) PostponeMerges(manifest *collection.Manifest, isReady func(*collection.Segment) bool) (*collection.Manifest, []collection.Segment) {
+	v := t.current.Load()
+	if v == nil {
+		return manifest, nil
+	}
+	equivalent, parts := *manifest, v.getSegmentParts()
+	equivalent.Segments = nil
+	var postponed []collection.Segment
+	for _, entry := range manifest.SelectSegments(t.config.Hashes) {
+		first := slices.IndexFunc(parts, func(p part) bool { return p.segment.entry.Offsets.Start == entry.Offsets.Start })
+		last := slices.IndexFunc(parts, func(p part) bool { return p.segment.entry.Offsets.End == entry.Offsets.End })
+		if first < 0 || last < 0 || parts[first].segment.holdsEntry(&entry) || !entry.Hashes.ContainsRange(t.config.Hashes) || isReady(&entry) {
+			equivalent.Segments = append(equivalent.Segments, entry)
+			continue
+		}
+		for _, p := range parts[first : last+1] {
+			equivalent.Segments = append(equivalent.Segments, p.segment.entry)
+		}
+		postponed = append(postponed, entry)
+	}
+	return &equivalent, postponed
+}

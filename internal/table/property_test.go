@@ -178,6 +178,13 @@ func (s *scenario) compactRandomly() {
 
 // applyManifest changes the manifest, in half of the cases while the table applies more of the log.
 func (s *scenario) applyManifest() {
+	if len(s.log)%3 == 0 {
+		equivalent, _ := s.table.PostponeMerges(&s.manifest, func(entry *collection.Segment) bool { return entry.Checksum%4 == 0 })
+		requireNoError(s.t, s.table.ApplyManifest(s.t.Context(), equivalent))
+		if len(s.log)%2 == 0 {
+			return
+		}
+	}
 	if s.IntN(2) == 0 {
 		requireNoError(s.t, s.table.ApplyManifest(s.t.Context(), &s.manifest))
 	} else {

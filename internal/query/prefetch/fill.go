@@ -2,7 +2,6 @@ package prefetch
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"time"
 
@@ -56,7 +55,7 @@ func NewFiller(config FillerConfig) *Filler {
 func (f *Filler) RunFiller(ctx context.Context) {
 	var nodeSetVersion uint64
 	var nextPassTime time.Time
-	for waitForDuration(ctx, nodeSetPollInterval) {
+	for WaitForDuration(ctx, nodeSetPollInterval) {
 		version := f.config.Router.GetNodeSetVersion()
 		if version == nodeSetVersion && time.Now().Before(nextPassTime) {
 			continue
@@ -79,7 +78,7 @@ func (f *Filler) fillShard(ctx context.Context, shardID statemachine.ShardID) er
 	var fetches errgroup.Group
 	fetches.SetLimit(fillConcurrency)
 	defer func() { _ = fetches.Wait() }()
-	for after := (collection.ID{}); f.hasSpace(0) && waitForDuration(ctx, scanPageInterval); {
+	for after := (collection.ID{}); f.hasSpace(0) && WaitForDuration(ctx, scanPageInterval); {
 		page, err := f.config.Shards.ScanCollections(ctx, shardID, after, scanPageSize)
 		if err != nil || len(page) == 0 {
 			return err
@@ -97,7 +96,7 @@ func (f *Filler) fillShard(ctx context.Context, shardID statemachine.ShardID) er
 // fillCollection ignores failed fetches, because a merge may have deleted the object since the scan.
 func (f *Filler) fillCollection(ctx context.Context, info *shard.CollectionInfo, fetches *errgroup.Group) error {
 	manifest := &info.Manifest
-	for prefix, route := range f.config.Router.RoutePartitions(info.Reference.ID, manifest.PartitionBits) {
+	for prefix, route := range f.config.Router.PlacePartitions(info.Reference.ID, manifest.PartitionBits).Routes {
 		if !route.Owner.IsLocal {
 			continue
 		}
@@ -124,9 +123,5 @@ func (f *Filler) fetchSegment(ctx context.Context, entry *collection.Segment) er
 		_, err := f.config.Blobs.ReadRange(ctx, entry.Object, position, length, func(data []byte) error { return segment.Verify(entry, data) })
 		return err
 	}
-	file, err := f.config.Blobs.OpenFile(entry.Object, position, length)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.FetchAll(ctx), file.Close())
+	return f.config.Blobs.FetchFile(ctx, entry.Object, position, length)
 }

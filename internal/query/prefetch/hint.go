@@ -19,7 +19,7 @@ const (
 	HintLookup
 	// HintStandby asks the next owner of a busy view to keep a copy.
 	HintStandby
-	// HintRelease reports that a partition was split and gets no more queries.
+	// HintRelease reports that a partition was split or moved, and gets no more queries.
 	HintRelease
 )
 

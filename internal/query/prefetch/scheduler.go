@@ -132,7 +132,7 @@ func (s *Scheduler) startRefreshLocked(hinted *entry) {
 func (s *Scheduler) RunScheduler(ctx context.Context) {
 	for {
 		delay, hasEntries := s.processDueEntries()
-		if hasEntries && !waitForDuration(ctx, max(delay, pollInterval)) {
+		if hasEntries && !WaitForDuration(ctx, max(delay, pollInterval)) {
 			return
 		}
 		if !hasEntries {

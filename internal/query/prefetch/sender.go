@@ -96,12 +96,12 @@ func (s *Sender) RunSender(ctx context.Context) {
 			s.sendMessage(address, message)
 		}
 		clear(messages)
-		waitForDuration(ctx, sendInterval)
+		WaitForDuration(ctx, sendInterval)
 	}
 }
 
-// waitForDuration sleeps, and returns false if ctx ended first.
-func waitForDuration(ctx context.Context, duration time.Duration) bool {
+// WaitForDuration sleeps, and returns false if ctx ended first.
+func WaitForDuration(ctx context.Context, duration time.Duration) bool {
 	timer := time.NewTimer(duration)
 	defer timer.Stop()
 	select {

@@ -155,22 +155,6 @@ func (r *Router) RouteRead(id collection.ID, now time.Time) Route {
 	return r.createRoute(nodes, key, sequence%replicaCount)
 }
 
-// RoutePartitions returns the routes of all 2^partitionBits partitions, by prefix. A query is as slow as
-// its busiest node, so each partition goes to its best node that has less than an even share.
-func (r *Router) RoutePartitions(id collection.ID, partitionBits uint8) []Route {
-	nodes := r.getNodeSet()
-	routes := make([]Route, 1<<partitionBits)
-	assignedCounts := make([]int, len(nodes.nodes))
-	maxAssignedCount := (len(routes) + len(nodes.nodes) - 1) / len(nodes.nodes)
-	for prefix := range routes {
-		key := computeKey(id, collection.HashRange{Prefix: uint32(prefix), Bits: partitionBits})
-		ownerIndex := nodes.findBestNode(key, func(index int, _ uint64) bool { return assignedCounts[index] < maxAssignedCount })
-		assignedCounts[ownerIndex]++
-		routes[prefix] = Route{router: r, nodes: nodes, key: key, Owner: nodes.nodes[ownerIndex]}
-	}
-	return routes
-}
-
 // SelectStandby returns the node that takes over the partition if this node fails, or nil.
 func (r *Router) SelectStandby(id collection.ID, hashes collection.HashRange) *Node {
 	return r.createRoute(r.getNodeSet(), computeKey(id, hashes), 0).SelectNode(r.localNode)

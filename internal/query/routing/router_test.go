@@ -68,7 +68,7 @@ func TestPartitionsAreBalancedAndFailOverToTheStandby(t *testing.T) {
 	router, nodes := createRouter(4, "node0")
 	for number := range 100 {
 		ownedCounts := map[string]int{}
-		for prefix, route := range router.RoutePartitions(createID(number), 4) {
+		for prefix, route := range router.PlacePartitions(createID(number), 4).Routes {
 			if ownedCounts[route.Owner.Address]++; ownedCounts[route.Owner.Address] > 4 {
 				t.Fatalf("collection %d: %s owns more than 4 of 16 partitions", number, route.Owner.Address)
 			}

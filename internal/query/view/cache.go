@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/index"
 	"github.com/nerola/logvec/internal/query/admission"
 	"github.com/nerola/logvec/internal/shard"
@@ -38,6 +39,9 @@ const (
 	busyQueryRate   = 10
 	slowReloadBytes = 16 << 20
 	maxBusyInterval = 30 * time.Second
+	// A view whose collection gets more than maxStandbyWriteRate records per second is not busy: a standby
+	// would double the log reads and the downloads of a bulk load.
+	maxStandbyWriteRate = 4000
 )
 
 // Config holds the dependencies and limits of a Cache. Only Registerer may be zero.
@@ -81,10 +85,11 @@ type residency struct {
 	chargedBytes   int64
 	pinCount       int
 	// useCount is -1 until the first query, so that a prefetch followed by one query counts as one use.
-	useCount         int8
-	lastUseTime      time.Time
-	windowStartTime  time.Time
-	windowQueryCount int
+	useCount          int8
+	lastUseTime       time.Time
+	windowStartTime   time.Time
+	windowQueryCount  int
+	windowStartOffset collection.Offset
 }
 
 // NewCache returns an empty cache.
@@ -163,6 +168,11 @@ func (c *Cache) AcquireQueriedView(key Key, now time.Time) (view *View, isBusy b
 		isBusy = float64(view.windowQueryCount) >= busyQueryRate*elapsed.Seconds() ||
 			(view.chargedBytes >= slowReloadBytes && elapsed < maxBusyInterval)
 		view.windowStartTime, view.windowQueryCount = now, 0
+		if rows := view.table.Load(); rows != nil && view.chargedBytes >= slowReloadBytes {
+			offset := rows.GetOffset()
+			isBusy = isBusy && float64(offset-view.windowStartOffset) <= maxStandbyWriteRate*elapsed.Seconds()
+			view.windowStartOffset = offset
+		}
 	}
 	return view, isBusy
 }

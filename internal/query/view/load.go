@@ -3,7 +3,6 @@ package view
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/collection"
@@ -30,11 +29,18 @@ const (
 	smallPrefetchBytes = 4 << 20
 	prefetchRetryDelay = 10 * time.Second
 	updateRetryDelay   = time.Second
-	// maxSwapDelay is how long a view downloads new segments before it swaps to them. Until then its queries
-	// read no object, but its mutable rows grow: by 260,000 rows at 130,000 records per second.
-	maxSwapDelay = 2 * time.Second
-	// maxDownloadCount bounds the views that copy whole segments to the disk cache after a swap.
-	maxDownloadCount = 4
+	// maxSwapDelay is how long a view downloads flushed segments before it swaps to them. Until then its queries
+	// read no object, but its mutable rows grow: by 150,000 rows at 30,000 records per second.
+	maxSwapDelay = 5 * time.Second
+)
+
+// loadPriority is the reason for a barrier. It limits what the barrier may load.
+type loadPriority uint8
+
+const (
+	priorityQuery loadPriority = iota
+	priorityPrefetch
+	priorityHedge
 )
 
 var errPrefetchSkipped = errors.New("prefetch exceeds its share of the memory budget")
@@ -43,6 +49,8 @@ var errPrefetchSkipped = errors.New("prefetch exceeds its share of the memory bu
 type manifestLoad struct {
 	manifest *collection.Manifest
 	done     chan struct{}
+	// A background load may keep segments that the manifest has dropped, so it cannot repair a failed read.
+	isBackground bool
 	// skipDownload makes a background load swap without further delay, because a request waits for it.
 	skipDownload context.CancelFunc
 	// tier and err are valid once done is closed.
@@ -69,12 +77,16 @@ func estimateMemoryBytes(segments []collection.Segment) (sizeBytes int64) {
 }
 
 // admitPrefetch reports whether the view may load manifest without a query that needs it.
-func (v *View) admitPrefetch(manifest *collection.Manifest) bool {
-	cache := v.cache
+func (v *View) admitPrefetch(manifest *collection.Manifest, priority loadPriority) bool {
+	cache, segments := v.cache, manifest.SelectSegments(v.key.Hashes)
+	isLarge := hasLargeSegment(segments)
+	if isLarge && priority == priorityHedge {
+		return false
+	}
 	cache.mutex.Lock()
 	allowedBytes := max(cache.config.MemoryBytes-cache.protected.sizeBytes, min(smallPrefetchBytes, cache.config.MemoryBytes/probationDivisor))
 	cache.mutex.Unlock()
-	if estimateMemoryBytes(manifest.SelectSegments(v.key.Hashes)) <= allowedBytes {
+	if estimateMemoryBytes(segments) <= allowedBytes && (!isLarge || cache.hasDiskSpace(segments)) {
 		return true
 	}
 	v.mutex.Lock()
@@ -93,7 +105,7 @@ func (v *View) loadManifest(ctx context.Context, rows *table.Table, manifest *co
 		case <-ctx.Done():
 			return 0, ctx.Err()
 		}
-		if isStarted || (load.err == nil && load.manifest.Version >= manifest.Version) {
+		if isStarted || (load.err == nil && !load.isBackground && load.manifest.Version >= manifest.Version) {
 			return load.tier, load.err
 		}
 	}
@@ -118,7 +130,7 @@ func (v *View) startLoad(rows *table.Table, manifest *collection.Manifest, isBac
 		return running, false
 	}
 	downloadContext, skipDownload := context.WithTimeout(v.cache.ctx, maxSwapDelay)
-	load = &manifestLoad{manifest: manifest, done: make(chan struct{}), skipDownload: skipDownload}
+	load = &manifestLoad{manifest: manifest, done: make(chan struct{}), skipDownload: skipDownload, isBackground: isBackground}
 	v.load = load
 	v.mutex.Unlock()
 
@@ -126,15 +138,19 @@ func (v *View) startLoad(rows *table.Table, manifest *collection.Manifest, isBac
 		loadContext, cancel := context.WithTimeout(ctx, loadTimeout)
 		defer cancel()
 		tier, err := TierCold, error(nil)
+		applied, postponed := manifest, []collection.Segment(nil)
+		if isBackground {
+			applied, postponed = v.postponeMerges(rows, manifest)
+		}
 		if !isBackground {
 			tier, err = v.applyNow(loadContext, rows, manifest)
-		} else if rows.PrefetchAndApplyManifest(downloadContext, manifest) != nil {
+		} else if rows.PrefetchAndApplyManifest(downloadContext, applied) != nil {
 			// The table swaps without the whole download, and queries fetch the blocks that they lack.
-			err = v.ConvertTableError(rows.ApplyManifest(loadContext, manifest))
+			err = v.ConvertTableError(rows.ApplyManifest(loadContext, applied))
 		}
 		if err == nil {
 			v.knownVersion.Store(uint64(manifest.Version))
-			v.startDownload(rows, manifest)
+			v.startDownload(manifest, postponed)
 		}
 		v.finishLoad(load, tier, err)
 	}) {
@@ -177,32 +193,4 @@ func (v *View) applyNow(ctx context.Context, rows *table.Table, manifest *collec
 	defer v.reservedBytes.Store(0)
 	v.updateCharge(0)
 	return tier, v.ConvertTableError(rows.ApplyManifest(ctx, manifest))
-}
-
-// startDownload copies the rest of the table's large segments to the disk cache, so that searches stop
-// reading the object store. It replaces the download of the previous manifest, and does not pin the view.
-func (v *View) startDownload(rows *table.Table, manifest *collection.Manifest) {
-	if !slices.ContainsFunc(manifest.SelectSegments(v.key.Hashes), func(entry collection.Segment) bool { return !segment.IsSmall(&entry) }) {
-		return
-	}
-	v.cache.markMapped(v)
-	ctx, cancel := context.WithCancel(v.cache.ctx)
-	v.mutex.Lock()
-	if v.cancelDownload != nil {
-		v.cancelDownload()
-	}
-	v.cancelDownload = cancel
-	v.mutex.Unlock()
-	v.cache.StartTask(func(context.Context) {
-		defer cancel()
-		select {
-		case v.cache.downloadSlots <- struct{}{}:
-			defer func() { <-v.cache.downloadSlots }()
-		case <-ctx.Done():
-			return
-		}
-		if err := rows.Prefetch(ctx); err != nil && ctx.Err() == nil {
-			v.cache.config.Logger.Warn("segment download failed", "collection_id", v.key.Collection.ID, "error", err)
-		}
-	})
 }

@@ -18,6 +18,7 @@ const (
 	// firstPageBytes bounds a barrier reply, which shares its connection with other barriers. Later pages
 	// use the bulk connection.
 	firstPageBytes = 1 << 20
+	bulkPageBytes  = 4 << 20
 	// maxReplayRecordCount is how far a view may be behind the manifest and still replay the log. Further
 	// behind, it is cheaper to open the indexed segments than to encode their rows again.
 	maxReplayRecordCount = 32768
@@ -27,12 +28,13 @@ const (
 )
 
 // readLog sends a barrier and folds the log up to its head. previous is the result of the previous barrier.
-func (v *View) readLog(ctx context.Context, previous *State, isPrefetch bool) (State, error) {
-	if v.GetServingBits() > 0 && v.table.Load() != nil {
+func (v *View) readLog(ctx context.Context, previous *State, priority loadPriority) (State, error) {
+	isPrefetch := priority != priorityQuery
+	if v.GetPlacement() != nil && v.table.Load() != nil {
 		v.closeTable()
 	}
 	isStale := v.isManifestStale.Swap(false)
-	request := shard.TailRequest{Reference: v.key.Collection, Hashes: v.key.Hashes, MaxBytes: firstPageBytes}
+	request := shard.TailRequest{Reference: v.key.Collection, Hashes: v.key.Hashes, MaxBytes: firstPageBytes << v.key.Hashes.Bits}
 	rows := v.table.Load()
 	if rows != nil {
 		request.Cursor = rows.GetOffset()
@@ -59,7 +61,7 @@ func (v *View) readLog(ctx context.Context, previous *State, isPrefetch bool) (S
 			return state, nil
 		}
 		if rows == nil {
-			if isPrefetch && needsSegments && !v.admitPrefetch(tail.Manifest) {
+			if isPrefetch && needsSegments && !v.admitPrefetch(tail.Manifest, priority) {
 				return State{}, errPrefetchSkipped
 			}
 			rows, state.Tier = v.createTable(&tail), TierDisk
@@ -110,7 +112,7 @@ func (v *View) foldPage(ctx context.Context, rows *table.Table, tail *shard.Tail
 	var read errgroup.Group
 	read.Go(func() (err error) {
 		nextTail, err = v.cache.config.Shards.ReadTail(ctx, shard.TailRequest{
-			Reference: v.key.Collection, Hashes: v.key.Hashes, Cursor: cursor, IsBulk: true,
+			Reference: v.key.Collection, Hashes: v.key.Hashes, Cursor: cursor, IsBulk: true, MaxBytes: bulkPageBytes << v.key.Hashes.Bits,
 			KnownVersion: collection.ManifestVersion(v.knownVersion.Load()),
 		})
 		return err

@@ -3,12 +3,14 @@ package view
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/table"
 )
 
@@ -64,8 +66,9 @@ type View struct {
 	knownVersion, seenVersion atomic.Uint64
 	// isManifestStale makes the next barrier apply the current manifest before it returns.
 	isManifestStale atomic.Bool
-	servingBits     atomic.Uint32
-	isSplitting     atomic.Bool
+	// placement is set in the root view of a partitioned collection.
+	placement           atomic.Pointer[routing.Placement]
+	isPlacementChanging atomic.Bool
 	// snapshotRetryTime belongs to the goroutine that runs a barrier.
 	snapshotRetryTime time.Time
 
@@ -80,8 +83,9 @@ type View struct {
 	barrierDone chan struct{}
 	load        *manifestLoad
 	// loadRetryTime delays background loads after a failure, or after a prefetch that did not fit.
-	loadRetryTime  time.Time
-	cancelDownload context.CancelFunc
+	loadRetryTime time.Time
+	// download is nil without large segments.
+	download *download
 }
 
 // GetKey returns the view's key.
@@ -90,6 +94,11 @@ func (v *View) GetKey() Key { return v.key }
 // Synchronize returns a state that reflects every write acknowledged before the call. It returns
 // errcode.NotFound only if the collection does not exist under the key's tenant and database.
 func (v *View) Synchronize(ctx context.Context) (State, error) {
+	return v.synchronizeUntil(ctx, math.MaxUint64)
+}
+
+// synchronizeUntil is Synchronize, but also accepts an earlier barrier that reached sufficientOffset.
+func (v *View) synchronizeUntil(ctx context.Context, sufficientOffset collection.Offset) (State, error) {
 	v.mutex.Lock()
 	arrivalNumber := v.sentNumber
 	var tier Tier
@@ -101,12 +110,17 @@ func (v *View) Synchronize(ctx context.Context) (State, error) {
 		if v.finishedNumber >= arrivalNumber {
 			tier = max(tier, v.state.Tier)
 		}
+		if state := v.state; v.barrierErr == nil && state.Table != nil && state.HeadOffset >= sufficientOffset {
+			v.mutex.Unlock()
+			state.Tier = tier
+			return state, nil
+		}
 	}
 	state, err := v.state, v.barrierErr
 	if v.finishedNumber > arrivalNumber {
 		v.mutex.Unlock()
 	} else {
-		state, err = v.runBarrierAndUnlock(ctx, false)
+		state, err = v.runBarrierAndUnlock(ctx, priorityQuery)
 	}
 	state.Tier = max(state.Tier, tier)
 	return state, err
@@ -117,6 +131,15 @@ func (v *View) HasTable() bool { return v.table.Load() != nil }
 
 // Refresh is Synchronize for optional work. It fails instead of loading a table that would displace views in use.
 func (v *View) Refresh(ctx context.Context) (State, error) {
+	return v.refreshAtPriority(ctx, priorityPrefetch)
+}
+
+// RefreshForHedge is Refresh that loads no large segment: the slow node answers long before such a load ends.
+func (v *View) RefreshForHedge(ctx context.Context) (State, error) {
+	return v.refreshAtPriority(ctx, priorityHedge)
+}
+
+func (v *View) refreshAtPriority(ctx context.Context, priority loadPriority) (State, error) {
 	v.mutex.Lock()
 	for v.isBarrierRunning {
 		if err := v.waitForBarrierLocked(ctx); err != nil {
@@ -128,15 +151,15 @@ func (v *View) Refresh(ctx context.Context) (State, error) {
 		v.mutex.Unlock()
 		return State{}, errPrefetchSkipped
 	}
-	return v.runBarrierAndUnlock(ctx, true)
+	return v.runBarrierAndUnlock(ctx, priority)
 }
 
 // AdvanceToSnapshot returns a state that holds at least [0, snapshot.HeadOffset). snapshot must come from a
-// barrier for the same tenant and database. Logged records are immutable, so the view sends its own barrier
-// only if it lacks records or a manifest.
+// barrier for the same tenant and database. Logged records are immutable, so the caller waits for a barrier
+// of this view only if it lacks records.
 func (v *View) AdvanceToSnapshot(ctx context.Context, snapshot *Snapshot) (State, error) {
 	rows := v.table.Load()
-	if rows == nil || v.isManifestStale.Load() || v.seenVersion.Load() < uint64(snapshot.Version) {
+	if rows == nil || v.isManifestStale.Load() {
 		return v.Synchronize(ctx)
 	}
 	if len(snapshot.Batches) > 0 && rows.GetOffset() >= snapshot.BatchOffset {
@@ -145,9 +168,22 @@ func (v *View) AdvanceToSnapshot(ctx context.Context, snapshot *Snapshot) (State
 		}
 	}
 	if rows.GetOffset() < snapshot.HeadOffset {
-		return v.Synchronize(ctx)
+		return v.synchronizeUntil(ctx, snapshot.HeadOffset)
+	}
+	if v.seenVersion.Load() < uint64(snapshot.Version) {
+		v.startRefresh()
 	}
 	return State{Table: rows}, nil
+}
+
+// startRefresh fetches the manifest in the background, unless a barrier or a load is running.
+func (v *View) startRefresh() {
+	v.mutex.Lock()
+	isBusy := v.isBarrierRunning || v.load != nil || time.Now().Before(v.loadRetryTime)
+	v.mutex.Unlock()
+	if !isBusy {
+		v.startPinnedTask(func(ctx context.Context) { _, _ = v.Refresh(ctx) }) // A later query repeats it.
+	}
 }
 
 func (v *View) waitForBarrierLocked(ctx context.Context) error {
@@ -166,14 +202,14 @@ func (v *View) waitForBarrierLocked(ctx context.Context) error {
 }
 
 // runBarrierAndUnlock runs the next barrier on the calling goroutine.
-func (v *View) runBarrierAndUnlock(ctx context.Context, isPrefetch bool) (State, error) {
+func (v *View) runBarrierAndUnlock(ctx context.Context, priority loadPriority) (State, error) {
 	v.isBarrierRunning = true
 	v.sentNumber++
 	previous := v.state
 	v.mutex.Unlock()
 
 	startTime := time.Now()
-	state, err := v.readLog(ctx, &previous, isPrefetch)
+	state, err := v.readLog(ctx, &previous, priority)
 	if errcode.GetCode(err) == errcode.NotFound {
 		v.cache.RemoveView(v.key)
 	}
@@ -183,7 +219,7 @@ func (v *View) runBarrierAndUnlock(ctx context.Context, isPrefetch bool) (State,
 	// A failure that is due to this caller's context or priority is not the answer for other requests.
 	if err == nil {
 		v.finishedNumber, v.state, v.barrierErr, v.barrierTime = v.sentNumber, state, nil, startTime
-	} else if ctx.Err() == nil && !isPrefetch {
+	} else if ctx.Err() == nil && priority == priorityQuery {
 		v.finishedNumber, v.barrierErr = v.sentNumber, err
 	}
 	v.isBarrierRunning = false
@@ -209,23 +245,21 @@ func (v *View) ConvertTableError(err error) error {
 	return errcode.Errorf(errcode.Truncated, "read collection %v: %v", v.key.Collection.ID, err)
 }
 
-// GetServingBits returns the partition bits with which a root view's queries are scattered. They trail the
-// manifest's while the owners of new partitions load them.
-func (v *View) GetServingBits() uint8 { return uint8(v.servingBits.Load()) }
+// GetPlacement returns the partitions to which a root view's queries are scattered, or nil while it has none.
+// They trail the manifest and the node set while new owners load.
+func (v *View) GetPlacement() *routing.Placement { return v.placement.Load() }
 
-// RaiseServingBits switches a root view to narrower partitions. Its next barrier releases its own table.
-func (v *View) RaiseServingBits(partitionBits uint8) {
-	for current := v.servingBits.Load(); current < uint32(partitionBits); current = v.servingBits.Load() {
-		v.servingBits.CompareAndSwap(current, uint32(partitionBits))
-	}
+// ReplacePlacement fails if the placement is no longer previous. The view's next barrier releases its own table.
+func (v *View) ReplacePlacement(previous, next *routing.Placement) bool {
+	return v.placement.CompareAndSwap(previous, next)
 }
 
-// StartSplit runs prepare in the background, unless an earlier call is still running.
-func (v *View) StartSplit(prepare func(ctx context.Context)) {
-	if v.isSplitting.CompareAndSwap(false, true) {
+// StartPlacementChange runs change in the background, unless an earlier one is still running.
+func (v *View) StartPlacementChange(change func(ctx context.Context)) {
+	if v.isPlacementChanging.CompareAndSwap(false, true) {
 		v.startPinnedTask(func(ctx context.Context) {
-			defer v.isSplitting.Store(false)
-			prepare(ctx)
+			defer v.isPlacementChanging.Store(false)
+			change(ctx)
 		})
 	}
 }
@@ -248,7 +282,7 @@ func (v *View) closeTable() {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.cancelDownload != nil {
-		v.cancelDownload()
+	if v.download != nil && v.download.cancel != nil {
+		v.download.cancel()
 	}
 }

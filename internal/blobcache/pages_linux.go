@@ -1,0 +1,6 @@
+package blobcache
+
+import "golang.org/x/sys/unix"
+
+// populatePages waits until pages are mapped. Before Linux 5.14 it fails, and page faults map them instead.
+func populatePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_POPULATE_READ) }

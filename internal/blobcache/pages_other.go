@@ -1,0 +1,6 @@
+//go:build !linux
+
+package blobcache
+
+// populatePages leaves the mapping of pages to page faults.
+func populatePages([]byte) {}

@@ -1,0 +1,138 @@
+package view
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/segment"
+	"github.com/nerola/logvec/internal/table"
+)
+
+const (
+	// maxDownloadCount bounds the views that copy whole segments to the disk cache in the background.
+	maxDownloadCount = 4
+	// A prefetch or a standby may fill maxPrefetchDiskShare of the disk cache with open segments. The rest
+	// is for queried views, and for the merged segments that they download beside the inputs.
+	maxPrefetchDiskShare = 0.6
+)
+
+// download is the background copy of a view's large segments to the disk cache. The View's mutex guards it.
+type download struct {
+	// cancel is nil unless the download's goroutine runs.
+	cancel context.CancelFunc
+	// isTableChanged is set if the table may have segments that are not downloaded.
+	isTableChanged bool
+	// postponed holds the merged segments of the latest manifest whose inputs the table still uses.
+	postponed []collection.Segment
+	// finished holds those of them whose download has ended. A failure counts too: the table then opens
+	// the segment and releases the inputs, which frees their disk space.
+	finished []collection.Segment
+}
+
+func hasLargeSegment(segments []collection.Segment) bool {
+	return slices.ContainsFunc(segments, func(entry collection.Segment) bool { return !segment.IsSmall(&entry) })
+}
+
+// hasDiskSpace reports whether optional work may open segments.
+func (c *Cache) hasDiskSpace(segments []collection.Segment) bool {
+	_, capacityBytes := c.config.Blobs.GetUsage()
+	sizeBytes := c.config.Blobs.GetOpenBytes()
+	for index := range segments {
+		sizeBytes += int64(segments[index].Length)
+	}
+	return capacityBytes == 0 || float64(sizeBytes) <= maxPrefetchDiskShare*float64(capacityBytes)
+}
+
+// postponeMerges returns manifest with the table's present segments in place of the merged ones that the disk
+// cache lacks, and those merged segments. A merge can write gigabytes, and flushes must not wait for their download.
+func (v *View) postponeMerges(rows *table.Table, manifest *collection.Manifest) (*collection.Manifest, []collection.Segment) {
+	if _, capacityBytes := v.cache.config.Blobs.GetUsage(); capacityBytes == 0 {
+		return manifest, nil
+	}
+	var finished []collection.Segment
+	v.mutex.Lock()
+	if v.download != nil {
+		finished = v.download.finished
+	}
+	v.mutex.Unlock()
+	return rows.PostponeMerges(manifest, func(entry *collection.Segment) bool {
+		return segment.IsSmall(entry) || slices.Contains(finished, *entry)
+	})
+}
+
+// startDownload copies the table's large segments, and then the postponed ones, to the disk cache, so that
+// searches do not read the object store. It does not pin the view.
+func (v *View) startDownload(manifest *collection.Manifest, postponed []collection.Segment) {
+	if !hasLargeSegment(manifest.SelectSegments(v.key.Hashes)) {
+		return
+	}
+	v.cache.markMapped(v)
+	v.mutex.Lock()
+	if v.download == nil {
+		v.download = &download{}
+	}
+	state := v.download
+	state.isTableChanged, state.postponed = true, postponed
+	state.finished = slices.DeleteFunc(slices.Clone(state.finished), func(entry collection.Segment) bool { return !slices.Contains(postponed, entry) })
+	if len(state.finished) > 0 {
+		v.requestManifest()
+	}
+	if state.cancel != nil {
+		v.mutex.Unlock()
+		return
+	}
+	ctx, cancel := context.WithCancel(v.cache.ctx)
+	state.cancel = cancel
+	v.mutex.Unlock()
+	v.cache.StartTask(func(context.Context) {
+		defer cancel()
+		for v.runDownloadStep(ctx, state) {
+		}
+	})
+}
+
+// requestManifest makes the next barrier apply the current manifest in the background.
+func (v *View) requestManifest() {
+	v.knownVersion.Store(0)
+	v.seenVersion.Store(0)
+}
+
+// runDownloadStep downloads the table's segments or one postponed segment, and returns false if nothing is left.
+func (v *View) runDownloadStep(ctx context.Context, state *download) bool {
+	select {
+	case v.cache.downloadSlots <- struct{}{}:
+		defer func() { <-v.cache.downloadSlots }()
+	case <-ctx.Done():
+	}
+	v.mutex.Lock()
+	rows, isTableChanged, postponed := v.table.Load(), state.isTableChanged, state.postponed
+	// The newest merge is the smallest, and replaces the most segments per byte.
+	index := len(postponed) - 1
+	for index >= 0 && slices.Contains(state.finished, postponed[index]) {
+		index--
+	}
+	if state.isTableChanged = false; rows == nil || ctx.Err() != nil || (!isTableChanged && index < 0) {
+		state.cancel = nil
+		v.mutex.Unlock()
+		return false
+	}
+	v.mutex.Unlock()
+
+	var err error
+	if isTableChanged {
+		err = rows.Prefetch(ctx)
+	}
+	if index >= 0 {
+		err = errors.Join(err, v.cache.config.Blobs.FetchFile(ctx, postponed[index].Object, int64(postponed[index].Position), int64(postponed[index].Length)))
+		v.mutex.Lock()
+		state.finished = append(slices.Clip(state.finished), postponed[index])
+		v.mutex.Unlock()
+		v.requestManifest()
+	}
+	if err != nil && ctx.Err() == nil {
+		v.cache.config.Logger.Warn("segment download failed", "collection_id", v.key.Collection.ID, "error", err)
+	}
+	return true
+}
