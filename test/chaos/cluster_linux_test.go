@@ -43,8 +43,10 @@ var churnFlags = []string{
 type clusterOptions struct {
 	logNodeCount, replicationFactor, compactorCount int
 	logFlags                                        []string
-	// hasSmallDisks puts each log node on its own tmpfs, which can be filled.
+	// hasSmallDisks puts each node but the object store on its own tmpfs, which can be filled.
 	hasSmallDisks bool
+	// hasSmallCache makes one query node evict and reload its views all the time.
+	hasSmallCache bool
 }
 
 type cluster struct {
@@ -84,13 +86,16 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	for _, founder := range c.logNodes {
 		founder.arguments = append(founder.arguments, "--initial-cluster="+strings.Join(founders, ","))
 	}
-	for range 3 {
-		added := c.addNode(localcluster.RoleQuery, c.formatSeedsFlag(), "--query-cache-bytes=256MiB", "--disk-cache-bytes=256MiB")
+	for index := range 3 {
+		added := c.addNode(localcluster.RoleQuery, c.formatSeedsFlag(), "--query-cache-bytes=256MiB", "--disk-cache-bytes=128MiB")
+		if index == 0 && options.hasSmallCache {
+			added.arguments = append(added.arguments, "--query-cache-bytes=2MiB", "--disk-cache-bytes=32MiB")
+		}
 		added.arguments = append(added.arguments, "--http-listen="+added.formatAddress(httpPort))
 		c.queryNodes = append(c.queryNodes, added)
 	}
 	for range options.compactorCount {
-		c.compactors = append(c.compactors, c.addNode(localcluster.RoleCompactor, c.formatSeedsFlag(), "--disk-cache-bytes=256MiB"))
+		c.compactors = append(c.compactors, c.addNode(localcluster.RoleCompactor, c.formatSeedsFlag(), "--disk-cache-bytes=128MiB"))
 	}
 	for _, member := range c.nodes {
 		member.startProcess()
@@ -140,6 +145,9 @@ func (c *cluster) addNode(role string, flags ...string) *node {
 	added := &node{cluster: c, name: fmt.Sprint(role, "-", len(c.nodes)), role: role, host: fmt.Sprint(c.hostPrefix, len(c.nodes)+1)}
 	added.diskPath = filepath.Join(c.directory, added.name)
 	requireNoError(c.t, errors.Join(os.Mkdir(added.diskPath, 0o700), os.WriteFile(added.getClockPath(), make([]byte, 4), 0o600)))
+	if c.hasSmallDisks && role != localcluster.RoleObjectStore {
+		requireNoError(c.t, syscall.Mount("tmpfs", added.diskPath, "tmpfs", 0, smallDisk))
+	}
 	added.arguments = append([]string{
 		logvecPath, role, "--name=" + added.name, "--data-dir=" + added.getDataPath(), "--credentials-dir=" + c.getCredentialsPath(),
 		"--metrics-listen=" + added.formatAddress(metricsPort),
@@ -160,9 +168,6 @@ func (c *cluster) addNode(role string, flags ...string) *node {
 
 func (c *cluster) addLogNode(flags ...string) *node {
 	added := c.addNode(localcluster.RoleLog, slices.Concat(flags, c.logFlags)...)
-	if c.hasSmallDisks {
-		requireNoError(c.t, syscall.Mount("tmpfs", added.diskPath, "tmpfs", 0, smallDisk))
-	}
 	c.logNodes = append(c.logNodes, added)
 	return added
 }
@@ -178,7 +183,7 @@ func (c *cluster) stopCluster() {
 	}
 	for _, member := range c.nodes {
 		member.stopProcess(syscall.SIGKILL)
-		if c.hasSmallDisks && member.role == localcluster.RoleLog {
+		if c.hasSmallDisks && member != c.storeNode {
 			_ = syscall.Unmount(member.diskPath, syscall.MNT_DETACH) // The removal of the directory reports a failure.
 		}
 		if c.t.Failed() && *artifactsFlag == "" {

@@ -66,6 +66,7 @@ var allFaults = []fault{
 	{"store-unreachable", classEnvironment, func(i *injection) func() { return i.isolateNodes(i.storeNode) }, nil},
 	{"clock-skew", classEnvironment, (*injection).skewClocks, func() bool { return *clockSkewFlag }},
 	{"full-disk", classEnvironment, func(i *injection) func() { return i.fillDisks(i.logNode) }, canMount},
+	{"full-caches", classEnvironment, func(i *injection) func() { return i.fillDisks(i.queryNode, i.compactor) }, canMount},
 	{"lose-log-disk", classState, (*injection).loseDisk, nil},
 	{"roll-back-log-disk", classState, (*injection).rollBackDisk, nil},
 	{"corrupt-log-disk", classState, func(i *injection) func() { return i.corruptDisk(i.logNode, 1+i.random.IntN(8)) }, nil},

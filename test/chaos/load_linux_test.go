@@ -30,8 +30,8 @@ type load struct {
 
 func (c *cluster) startLoad() *load {
 	recorder := history.NewRecorder(history.Config{
-		Endpoints: c.listEndpoints(), Key: c.adminKey, Seed: *seedFlag, Dimension: 32, ThinkTime: *thinkTimeFlag,
-		FillerCount: 8000, RecreateInterval: 10 * time.Second,
+		Endpoints: c.listEndpoints(), Key: c.adminKey, Seed: *seedFlag, Dimension: *dimensionFlag, ThinkTime: *thinkTimeFlag,
+		FillerCount: *fillerFlag, RecreateInterval: 10 * time.Second,
 	})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var clients sync.WaitGroup

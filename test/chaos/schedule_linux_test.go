@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -20,8 +21,8 @@ func TestFaultSchedule(t *testing.T) {
 		t.Fatalf("-chaos.faults=%s names no available fault", *faultNamesFlag)
 	}
 	c := startCluster(t, clusterOptions{
-		logNodeCount: *replicasFlag + 1, replicationFactor: *replicasFlag, compactorCount: 2, hasSmallDisks: canMount(),
-		logFlags: append([]string{"--replacement-delay=6s"}, churnFlags...),
+		logNodeCount: *replicasFlag + 1, replicationFactor: *replicasFlag, compactorCount: 2, hasSmallDisks: canMount(), hasSmallCache: true,
+		logFlags: slices.Concat(churnFlags, []string{"--replacement-delay=6s", fmt.Sprint("--partition-rows=", *partitionRowsFlag)}),
 	})
 	finishBench := func() {}
 	if *benchFlag {
