@@ -31,6 +31,7 @@ func newBenchCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Float64Var(&options.Scale, "scale", 0.001, "size of the data set; 1 is 3 million collections")
 	flags.Float64Var(&options.LargeScale, "large-scale", 0, "size of the two large collections; 1 is 10 and 50 million records (default: --scale)")
+	flags.BoolVar(&options.IsSmallOnly, "small-only", false, "omit the medium and large collections")
 	flags.Float64Var(&options.Rate, "rate", 0.01, "traffic; 1 is 200,000 records and 50,000 queries per second")
 	flags.Uint64Var(&options.Seed, "seed", 1, "determines the data; each data set on a cluster needs its own")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the measurement")

@@ -38,8 +38,12 @@ type dataset struct {
 
 func describeDataset(options *Options) string {
 	share := options.getBackgroundShare()
-	return fmt.Sprintf("seed=%d scale=%g large-scale=%g mean-size=%g distribution=%s copy=%d/%d", options.Seed,
+	description := fmt.Sprintf("seed=%d scale=%g large-scale=%g mean-size=%g distribution=%s copy=%d/%d", options.Seed,
 		options.Scale*share, options.LargeScale*share, options.MeanSize, options.Distribution, options.CopyIndex, options.CopyCount)
+	if options.IsSmallOnly {
+		description += " small-only"
+	}
+	return description
 }
 
 func scaleCount(count int, scale float64) int { return int(math.Ceil(float64(count)*scale - 1e-6)) }
@@ -51,6 +55,9 @@ func planDataset(options *Options) *dataset {
 	planned := &dataset{FormatVersion: stateFormatVersion, Description: describeDataset(options), TenantKeys: map[int]string{}}
 	random := rand.New(rand.NewPCG(options.Seed, 1))
 	mediumCount, tenants := scaleCount(mediumCollectionCount, scale), scaleCount(tenantCount, scale)
+	if options.IsSmallOnly {
+		mediumCount = 0
+	}
 	rankedCount := scaleCount(smallCollectionCount, scale) + mediumCount
 	for index := range rankedCount {
 		model := &collectionModel{Index: index, Class: classSmall, Tenant: index % tenants, KeyStride: 1, Cap: smallCollectionCap}
@@ -70,7 +77,7 @@ func planDataset(options *Options) *dataset {
 		}
 	}
 	for index, size := range largeCollectionSizes {
-		if size = scaleCount(size, options.LargeScale*options.getBackgroundShare()); size > 0 {
+		if size = scaleCount(size, options.LargeScale*options.getBackgroundShare()); size > 0 && !options.IsSmallOnly {
 			model := planSharedCollection(options, -1-index, classLarge, sharedTenant, size)
 			model.InitialSize = model.Cap
 			planned.Large = append(planned.Large, model)

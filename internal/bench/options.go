@@ -46,8 +46,10 @@ type Options struct {
 	// Scale multiplies the numbers of tenants and collections. LargeScale multiplies the sizes of the two
 	// large collections, which do not exist at zero.
 	Scale, LargeScale float64
-	Rate              float64
-	Seed              uint64
+	// IsSmallOnly omits the medium and large collections.
+	IsSmallOnly bool
+	Rate        float64
+	Seed        uint64
 	// MeanSize is the mean initial size of a small collection.
 	MeanSize      float64
 	Distribution  string
