@@ -1,8 +1,8 @@
 // Package blobcache keeps immutable blob ranges on a local disk, in front of the object store.
 //
-// Small ranges are appended to a log of cache files, and each large segment is a sparse memory-mapped
+// The small ranges of a blob share one sparse file, and each large segment is a sparse memory-mapped
 // file. Nothing is synced: the cache survives a restart, and readers verify checksums, so damage after a
-// crash costs only a fetch. Data that is not used leaves the disk within MaxAge.
+// crash costs only a fetch. A range leaves the disk when it is evicted, or when the caller removes it.
 package blobcache
 
 import (
@@ -28,23 +28,17 @@ import (
 // Defaults of Config.
 const (
 	DefaultCapacityBytes    = 16 << 30
-	DefaultMaxAge           = 24 * time.Hour
 	DefaultFetchConcurrency = 512
 )
 
-const (
-	// formatDirectoryName carries the version of the layout. The cache is disposable, so a new version starts empty.
-	formatDirectoryName = "blobs-v1"
-	// expiryChecksPerMaxAge also sets the longest time for which one log file receives ranges.
-	expiryChecksPerMaxAge = 24
-)
+// formatDirectoryName carries the version of the layout. The cache is disposable, so a new version starts empty.
+const formatDirectoryName = "blobs-v2"
 
 // Config configures a Cache.
 type Config struct {
 	// Directory holds the cache. If it is empty, small ranges are not cached and files are on the heap.
 	Directory     string
 	CapacityBytes int64
-	MaxAge        time.Duration
 	// FetchConcurrency limits the requests for small ranges, hedges included.
 	FetchConcurrency int
 	Store            objectstore.Store
@@ -71,22 +65,26 @@ type Cache struct {
 	bulkRequests *semaphore.Weighted
 	reads        *prometheus.CounterVec
 
-	mutex     sync.Mutex // guards the fields below, and the accounting fields of rangeFile and sharedFile
+	packLocks [packLockCount]sync.Mutex
+
+	mutex     sync.Mutex // guards the fields below, and the accounting fields of sharedFile
 	usedBytes int64
-	ranges    map[rangeKey]rangeLocation
-	// rangeFiles is ordered by age, and only the last one grows.
-	rangeFiles       []*rangeFile
-	lastFileSequence int64
-	files            map[rangeKey]*sharedFile
+	// packs holds the small ranges of each blob. No inner map is empty.
+	packs         map[collection.ObjectID]map[span]rangeState
+	rangeCount    int
+	evictionQueue []queuedRange
+	lastSequence  uint32
+	// erasures are removed ranges that are still on the disk.
+	erasures       map[collection.ObjectID][]span
+	deletedObjects map[collection.ObjectID]struct{}
+	deletionQueue  []deletedObject
+	files          map[rangeKey]*sharedFile
 }
 
 // Open loads what Directory holds from an earlier run.
 func Open(config Config) (*Cache, error) {
 	if config.CapacityBytes == 0 {
 		config.CapacityBytes = DefaultCapacityBytes
-	}
-	if config.MaxAge == 0 {
-		config.MaxAge = DefaultMaxAge
 	}
 	if config.FetchConcurrency == 0 {
 		config.FetchConcurrency = DefaultFetchConcurrency
@@ -97,7 +95,8 @@ func Open(config Config) (*Cache, error) {
 	metrics := promauto.With(config.Registerer)
 	cache := &Cache{
 		config: config, fetcher: newHedgedFetcher(config, metrics), bulkRequests: semaphore.NewWeighted(bulkRequestLimit),
-		ranges: map[rangeKey]rangeLocation{}, files: map[rangeKey]*sharedFile{},
+		packs: map[collection.ObjectID]map[span]rangeState{}, erasures: map[collection.ObjectID][]span{},
+		deletedObjects: map[collection.ObjectID]struct{}{}, files: map[rangeKey]*sharedFile{},
 		reads: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "logvec_blob_cache_reads_total", Help: "Reads of small ranges, by source.",
 		}, []string{"source"}),
@@ -111,11 +110,20 @@ func Open(config Config) (*Cache, error) {
 		return cache, nil
 	}
 	cache.directory = filepath.Join(config.Directory, formatDirectoryName)
-	if err := errors.Join(os.MkdirAll(cache.directory, 0o700), cache.loadRangeFiles(), cache.loadSharedFiles()); err != nil {
+	if err := errors.Join(cache.removeOtherFormats(), os.MkdirAll(cache.directory, 0o700), cache.loadPacks(), cache.loadSharedFiles()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open blob cache directory=%s: %w", config.Directory, err), cache.Close())
 	}
-	cache.goroutines.Go(cache.runExpiry)
 	return cache, nil
+}
+
+func (c *Cache) removeOtherFormats() error {
+	paths, err := filepath.Glob(filepath.Join(c.config.Directory, "blobs-v*"))
+	for _, path := range paths {
+		if path != c.directory {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
 }
 
 // Close stops background work. Every File must be closed first.
@@ -124,11 +132,7 @@ func (c *Cache) Close() error {
 	c.cancel()
 	c.mutex.Unlock()
 	c.goroutines.Wait()
-	var err error
-	for _, file := range c.rangeFiles {
-		err = errors.Join(err, file.data.Close(), file.index.Close())
-	}
-	return err
+	return nil
 }
 
 // GetUsage returns the bytes on disk and their limit, which is zero without a directory.
@@ -146,22 +150,21 @@ func (c *Cache) ContainsRange(object collection.ObjectID, position, length int64
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	key := rangeKey{object, position, length}
-	_, hasRange := c.ranges[key]
 	file := c.files[key]
-	return hasRange || file != nil && file.storedBytes >= length
+	return c.hasRangeLocked(key) || file != nil && file.storedBytes >= length
 }
 
 // reserveBytesLocked accounts for byteCount more bytes, evicting what is needed. It fails if open files fill the cache.
 func (c *Cache) reserveBytesLocked(byteCount int64) error {
 	for c.usedBytes+byteCount > c.config.CapacityBytes {
-		oldestFile, closedBytes := c.findOldestClosedFileLocked()
+		oldestFile := c.findOldestClosedFileLocked()
 		switch {
-		// Most closed files belong to merged segments, so they get at most a quarter of the capacity.
-		case oldestFile != nil && (len(c.rangeFiles) == 0 || closedBytes > c.config.CapacityBytes/4 ||
-			oldestFile.closedAt.Before(c.rangeFiles[0].createdAt)):
+		case oldestFile != nil && (c.rangeCount == 0 || oldestFile.closedAt.UnixNano() < c.evictionQueue[0].queueTime):
 			c.removeSharedFileLocked(oldestFile)
-		case len(c.rangeFiles) > 0:
-			c.removeOldestRangeFileLocked()
+		case c.rangeCount > 0:
+			for rangeCount := c.rangeCount; c.rangeCount == rangeCount; {
+				c.advanceEvictionLocked()
+			}
 		default:
 			return &errcode.Error{Code: errcode.Overloaded, RetryAfter: time.Second, Message: fmt.Sprintf(
 				"disk cache is full of open segments: used_bytes=%d capacity_bytes=%d", c.usedBytes, c.config.CapacityBytes)}
@@ -180,28 +183,6 @@ func (c *Cache) removePathsLocked(paths ...string) {
 		}
 		if openErr == nil {
 			c.goroutines.Go(func() { _ = file.Close() })
-		}
-	}
-}
-
-func (c *Cache) runExpiry() {
-	interval := c.config.MaxAge / expiryChecksPerMaxAge
-	for {
-		c.mutex.Lock()
-		cutoff := time.Now().Add(interval - c.config.MaxAge)
-		for len(c.rangeFiles) > 0 && c.rangeFiles[0].createdAt.Before(cutoff) {
-			c.removeOldestRangeFileLocked()
-		}
-		for _, file := range c.files {
-			if file.referenceCount == 0 && file.closedAt.Before(cutoff) {
-				c.removeSharedFileLocked(file)
-			}
-		}
-		c.mutex.Unlock()
-		select {
-		case <-time.After(interval):
-		case <-c.ctx.Done():
-			return
 		}
 	}
 }

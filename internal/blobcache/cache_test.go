@@ -128,7 +128,7 @@ func TestSlowRequestIsHedged(t *testing.T) {
 	})
 }
 
-func TestEvictionKeepsUsedRangeAndExpiryRemovesAll(t *testing.T) {
+func TestEvictionKeepsUsedRangeAndDeletionRemovesAll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := createFixture(t, 1<<20)
 		for index := range int64(500) {
@@ -139,10 +139,10 @@ func TestEvictionKeepsUsedRangeAndExpiryRemovesAll(t *testing.T) {
 		if usedBytes, capacityBytes := f.cache.GetUsage(); usedBytes > capacityBytes || f.cache.ContainsRange(object, 10_000, 10_000) {
 			t.Fatalf("nothing was evicted: used_bytes=%d", usedBytes)
 		}
-		time.Sleep(blobcache.DefaultMaxAge)
-		synctest.Wait()
+		f.cache.RemoveObject(object)
+		f.readRange(0, 10_000)
 		if paths := f.listFiles("*"); len(paths) != 0 {
-			t.Fatalf("files remain after MaxAge: %v", paths)
+			t.Fatalf("files remain after RemoveObject: %v", paths)
 		}
 	})
 }
@@ -175,5 +175,36 @@ func TestFileFetchesLazilySurvivesReopeningAndIsPinned(t *testing.T) {
 		}
 		f.requireSuccess(file.Close())
 		f.requireSuccess(errors.Join(other.FetchAll(t.Context()), other.Close()))
+	})
+}
+
+func TestRunIsFetchedOnceAndRemovedSegmentsAreErased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createFixture(t, 0)
+		var run collection.SegmentRun
+		for index := range uint64(4) {
+			run = append(run, collection.Segment{Object: object, Position: 100 + index*10_000, Length: 10_000 - index})
+		}
+		f.requireSuccess(f.cache.FetchRun(t.Context(), run, func(*collection.Segment, []byte) error { return nil }))
+		f.cache.RemoveSegments(run[:1])
+		f.reopenCache()
+		sweep := f.cache.BeginSweep(object.Shard)
+		sweep.KeepSegment(&run[1])
+		sweep.KeepSegment(&run[3])
+		sweep.FinishSweep()
+		stored, err := os.ReadFile(f.listFiles("*.ranges")[0])
+		f.requireSuccess(err)
+		for index, entry := range run {
+			position, length, isExpected := int64(entry.Position), int64(entry.Length), index%2 == 1
+			for _, part := range [][]byte{f.blob[position:][:16], f.blob[position+length-16:][:16]} {
+				if bytes.Contains(stored, part) != isExpected || f.cache.ContainsRange(object, position, length) != isExpected {
+					t.Errorf("presence of segment %d is not %t", index, isExpected)
+				}
+			}
+			if isExpected {
+				f.readRange(position, length)
+			}
+		}
+		f.requireGetCount(1)
 	})
 }

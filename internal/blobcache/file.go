@@ -28,6 +28,8 @@ type sharedFile struct {
 	referenceCount int
 	storedBytes    int64
 	closedAt       time.Time
+	// isObsolete removes the file when it is closed.
+	isObsolete bool
 }
 
 // File is a reference to a lazily fetched segment. It is safe for concurrent use, except that no call
@@ -101,6 +103,8 @@ func (c *Cache) releaseFile(shared *sharedFile) bool {
 	shared.mapping, shared.closedAt = nil, time.Now()
 	if c.directory == "" {
 		delete(c.files, shared.key)
+	} else if shared.isObsolete || shared.storedBytes == 0 {
+		c.removeSharedFileLocked(shared)
 	}
 	return true
 }
@@ -137,16 +141,13 @@ func (c *Cache) GetOpenBytes() (sizeBytes int64) {
 	return sizeBytes
 }
 
-func (c *Cache) findOldestClosedFileLocked() (oldest *sharedFile, closedBytes int64) {
+func (c *Cache) findOldestClosedFileLocked() (oldest *sharedFile) {
 	for _, file := range c.files {
-		if file.referenceCount == 0 {
-			closedBytes += file.storedBytes
-			if oldest == nil || file.closedAt.Before(oldest.closedAt) {
-				oldest = file
-			}
+		if file.referenceCount == 0 && (oldest == nil || file.closedAt.Before(oldest.closedAt)) {
+			oldest = file
 		}
 	}
-	return oldest, closedBytes
+	return oldest
 }
 
 func (c *Cache) removeSharedFileLocked(file *sharedFile) {

@@ -200,6 +200,7 @@ func (m *mapping) reserveBytes(byteCount int64) error {
 	if m.file == nil {
 		return nil
 	}
+	defer m.cache.eraseRemovedRanges()
 	m.cache.mutex.Lock()
 	defer m.cache.mutex.Unlock()
 	err := m.cache.reserveBytesLocked(byteCount)

@@ -1,6 +1,7 @@
 package compactor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -126,11 +127,24 @@ func concatenateDeltas(
 	return segment.WriteDelta(output, deltas[0].Offsets.Start, joined)
 }
 
+func (r *jobRun) groupByCacheOwner(plans []segmentPlan) []segmentPlan {
+	if r.config.GetCacheOwner != nil {
+		owners := make([]string, len(r.job.Inputs))
+		for index := range owners {
+			owners[index] = r.config.GetCacheOwner(r.job.Inputs[index].ID)
+		}
+		slices.SortStableFunc(plans, func(left, right segmentPlan) int {
+			return cmp.Compare(owners[left.inputIndex], owners[right.inputIndex])
+		})
+	}
+	return plans
+}
+
 // writePack writes all segments into one blob. A task that fails has no output, and does not affect the others.
 func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
 	object := r.getObjectID(0)
 	pack := objectstore.NewBlobWriter(ctx, r.config.Store, object.FormatKey())
-	for _, plan := range r.planSegments() {
+	for _, plan := range r.groupByCacheOwner(r.planSegments()) {
 		if plan.input.Err != nil || ctx.Err() != nil {
 			continue
 		}

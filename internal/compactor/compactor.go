@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/objectstore"
 	"github.com/nerola/logvec/internal/shard"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -47,6 +48,9 @@ type Config struct {
 	Store objectstore.Store
 	// Cache holds the segments that large merges stream from. The caller closes it after Close.
 	Cache *blobcache.Cache
+	// GetCacheOwner, if not nil, returns the query node that caches a collection. A pack is ordered by it, so that
+	// each node fetches its share with one GET.
+	GetCacheOwner func(collection.ID) string
 	// Concurrency is the number of cores to plan for. The default is GOMAXPROCS.
 	Concurrency int
 	// PollInterval overrides the poll interval that each shard suggests.

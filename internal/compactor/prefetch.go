@@ -2,9 +2,7 @@ package compactor
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,8 +16,7 @@ import (
 const (
 	// maxGapBytes is read and discarded instead of starting another GET: 3 ms of transfer against 25 ms to the first byte.
 	maxGapBytes = 256 << 10
-	// maxReadBytes and readConcurrency bound the buffers of one job.
-	maxReadBytes    = 4 << 20
+	// readConcurrency bounds the buffers of one job.
 	readConcurrency = 16
 )
 
@@ -30,7 +27,6 @@ type segmentLocation struct {
 
 // prefetchedSegment holds the bytes of a segment, or the error of the read that covered it.
 type prefetchedSegment struct {
-	segmentLocation
 	data []byte
 	err  error
 }
@@ -64,29 +60,21 @@ func (f *jobFetcher) ContainsRange(object collection.ObjectID, position, length 
 // prefetchSegments reads the inputs that are used whole, with one GET for neighbours in a pack.
 func (r *jobRun) prefetchSegments(ctx context.Context) *jobFetcher {
 	fetcher := &jobFetcher{CacheFetcher: table.CacheFetcher{Cache: r.config.Cache}, segments: map[segmentLocation]*prefetchedSegment{}}
-	var pending []*prefetchedSegment
+	var pending []collection.Segment
 	for _, plan := range r.planSegments() {
 		segments, firstReplaced := plan.selectSegments()
 		for _, entry := range segments[firstReplaced:] {
-			location := segmentLocation{entry.Object, int64(entry.Position), int64(entry.Length)}
-			if fetcher.segments[location] == nil && (segment.IsSmall(&entry) || plan.input.Kind == shard.TaskCopy) {
-				fetcher.segments[location] = &prefetchedSegment{segmentLocation: location}
-				pending = append(pending, fetcher.segments[location])
+			if segment.IsSmall(&entry) || plan.input.Kind == shard.TaskCopy {
+				fetcher.segments[getLocation(&entry)] = &prefetchedSegment{}
+				pending = append(pending, entry)
 			}
 		}
 	}
-	slices.SortFunc(pending, func(left, right *prefetchedSegment) int {
-		return cmp.Or(
-			cmp.Compare(left.object.Epoch, right.object.Epoch), cmp.Compare(left.object.Sequence, right.object.Sequence),
-			cmp.Compare(left.position, right.position))
-	})
 	var group errgroup.Group
 	group.SetLimit(readConcurrency)
-	for len(pending) > 0 {
-		neighbours := pending[:countNeighbours(pending)]
-		pending = pending[len(neighbours):]
+	for run := range collection.CoalesceSegments(pending, maxGapBytes) {
 		group.Go(func() error {
-			readNeighbours(ctx, r.config.Store, neighbours)
+			fetcher.readRun(ctx, r.config.Store, run)
 			return nil
 		})
 	}
@@ -94,30 +82,21 @@ func (r *jobRun) prefetchSegments(ctx context.Context) *jobFetcher {
 	return fetcher
 }
 
-// countNeighbours returns how many of the sorted segments, from the first, one read covers.
-func countNeighbours(segments []*prefetchedSegment) int {
-	first := segments[0]
-	for count := 1; count < len(segments); count++ {
-		previous, next := segments[count-1], segments[count]
-		if next.object != first.object || next.position-(previous.position+previous.length) > maxGapBytes ||
-			next.position+next.length-first.position > maxReadBytes {
-			return count
-		}
-	}
-	return len(segments)
+func getLocation(entry *collection.Segment) segmentLocation {
+	return segmentLocation{entry.Object, int64(entry.Position), int64(entry.Length)}
 }
 
-func readNeighbours(ctx context.Context, store objectstore.Store, segments []*prefetchedSegment) {
-	first, last := segments[0], segments[len(segments)-1]
-	buffer := make([]byte, last.position+last.length-first.position)
-	err := objectstore.ReadBlobRange(ctx, store, first.object.FormatKey(), first.position, buffer)
-	var usedBytes int64
-	for _, prefetched := range segments {
-		usedBytes += prefetched.length
+func (f *jobFetcher) readRun(ctx context.Context, store objectstore.Store, run collection.SegmentRun) {
+	buffer := make([]byte, run.GetLength())
+	err := objectstore.ReadBlobRange(ctx, store, run[0].Object.FormatKey(), int64(run[0].Position), buffer)
+	var usedBytes uint64
+	for index := range run {
+		usedBytes += run[index].Length
 	}
-	for _, prefetched := range segments {
-		prefetched.data, prefetched.err = buffer[prefetched.position-first.position:][:prefetched.length:prefetched.length], err
-		if 2*usedBytes < int64(len(buffer)) {
+	for index := range run {
+		prefetched := f.segments[getLocation(&run[index])]
+		prefetched.data, prefetched.err = run.GetSegmentBytes(buffer, index), err
+		if 2*usedBytes < run.GetLength() {
 			// Do not let a few small segments keep the gaps in memory.
 			prefetched.data = bytes.Clone(prefetched.data)
 		}

@@ -2,9 +2,14 @@ package node
 
 import (
 	"context"
+	"sync"
 
+	"github.com/nerola/logvec/internal/cachesync"
+	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/compactor"
 	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/query/routing"
+	"github.com/nerola/logvec/internal/shard"
 )
 
 // CompactorConfig configures a compactor.
@@ -30,6 +35,20 @@ func StartCompactor(ctx context.Context, config CompactorConfig) (*Node, error) 
 	settings := config.Compactor
 	settings.Log, settings.Store, settings.Cache = client, config.Store, cache
 	settings.Logger, settings.Registerer = config.Logger, config.Registerer
+	router := routing.NewRouter(routing.Config{GetAddresses: (&addressLister{member: member}).GetQueryAddresses})
+	settings.GetCacheOwner = func(id collection.ID) string { return router.RouteCollection(id).Owner.Address }
 	node.addClose(compactor.Start(settings).Close)
+
+	var synchronization sync.WaitGroup
+	synchronizationContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	synchronization.Go(func() {
+		cachesync.RunSynchronization(synchronizationContext, cachesync.Config{
+			Shards: shard.NewClient(client), Blobs: cache, Logger: config.Logger, Registerer: config.Registerer,
+		})
+	})
+	node.addClose(func() {
+		cancel()
+		synchronization.Wait()
+	})
 	return node, nil
 }

@@ -28,7 +28,7 @@ func (c *testCluster) createColdCollections(tenant string, collectionCount, rowC
 }
 
 func TestTiers(t *testing.T) {
-	runClusterTest(t, clusterOptions{diskCacheBytes: 64 << 20, shard: shard.Config{FlushAge: time.Second}}, func(t *testing.T, cluster *testCluster) {
+	runClusterTest(t, clusterOptions{diskCacheBytes: 64 << 20, query: Config{DisableFill: true}}, func(t *testing.T, cluster *testCluster) {
 		model, node := cluster.createCollection("tenant", 8), cluster.nodes[0]
 		for range 3 {
 			model.insertRows(10)
@@ -194,17 +194,44 @@ func TestHintsKeepCollectionsWarm(t *testing.T) {
 	})
 }
 
-func TestDiskCacheFillsWithOwnedCollections(t *testing.T) {
-	runClusterTest(t, clusterOptions{nodeCount: 2, diskCacheBytes: 64 << 20, shard: shard.Config{FlushAge: time.Minute}}, func(t *testing.T, cluster *testCluster) {
-		models := cluster.createColdCollections("tenant", 30, 5)
-		cluster.addNode()
-		cluster.fetchCount.Store(0)
-		time.Sleep(15 * time.Second)
-		if fetchCount := cluster.fetchCount.Load(); fetchCount != 30 {
-			t.Errorf("the nodes fetched %d segments, expected one per collection", fetchCount)
+func TestDiskCacheFollowsManifestsAndOwnership(t *testing.T) {
+	runClusterTest(t, clusterOptions{nodeCount: 2, diskCacheBytes: 64 << 20}, func(t *testing.T, cluster *testCluster) {
+		getUsedBytes := func() (totalBytes int64) {
+			for _, node := range cluster.nodes {
+				usedBytes, _ := node.config.Blobs.GetUsage()
+				totalBytes += usedBytes
+			}
+			return totalBytes
 		}
-		for _, model := range models {
+		time.Sleep(5 * time.Second)
+		models := cluster.createColdCollections("tenant", 60, 5)
+		time.Sleep(5 * time.Second)
+		if fetchCount := cluster.fetchCount.Load(); fetchCount == 0 || fetchCount > 8 {
+			t.Errorf("the nodes sent %d GETs, expected about one per node and pack", fetchCount)
+		}
+		for _, model := range models[:20] {
 			model.checkTier(cluster.nodes[0], TierDisk)
+		}
+		cluster.addNode()
+		time.Sleep(5 * time.Second)
+		for _, model := range models[20:40] {
+			model.checkTier(cluster.nodes[0], TierDisk)
+		}
+		cluster.addresses.Store(new(cluster.GetQueryAddresses()[:1]))
+		time.Sleep(15 * time.Second)
+		for _, model := range models[40:] {
+			model.checkTier(cluster.nodes[0], TierDisk)
+		}
+
+		// The second node misses the deletions, and finds them by a scan.
+		cluster.nodes[1].stopNode()
+		for _, model := range models {
+			requireNoError(t, cluster.shards.DeleteCollection(t.Context(), model.reference.ID))
+		}
+		cluster.startNode(cluster.nodes[1])
+		time.Sleep(5 * time.Second)
+		if usedBytes := getUsedBytes(); usedBytes != 0 {
+			t.Errorf("the disk caches hold %d bytes of deleted collections", usedBytes)
 		}
 	})
 }

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/cachesync"
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/index"
@@ -59,8 +60,11 @@ type Config struct {
 	MaxLoadCount int
 	// PrefetchRate bounds the views loaded per second because of hints. The default is 2,000.
 	PrefetchRate int
-	// FillRate bounds the segments copied to the disk cache per second in the background. The default is 200.
-	FillRate int
+	// FillRate bounds the bytes copied to the disk cache per second in the background. The default is 128 MiB.
+	FillRate int64
+	// DisableFill caches only the segments that queries have read. It saves the fill's GETs and CPU, and is off because every
+	// first query is then cold. Use it for a disk cache much smaller than the data (journal/cache-fill.md).
+	DisableFill bool
 	// HotReadRate is the reads per second of one collection above which it spreads to another node. The default is 2,000.
 	HotReadRate int
 	// HedgeDelay is how long a call may take before it is also sent to the next owner. The default, 150 ms,
@@ -120,12 +124,15 @@ func NewService(config Config) *Service {
 		RefreshView: s.refreshView, GetBarrierTime: s.views.GetBarrierTime, StartTask: s.views.StartTask,
 		LoadRate: cmp.Or(config.PrefetchRate, 2000),
 	})
-	filler := prefetch.NewFiller(prefetch.FillerConfig{
-		Shards: config.Shards, Blobs: config.Blobs, Router: s.router, FetchRate: cmp.Or(config.FillRate, 200), Logger: config.Logger,
-	})
 	s.views.StartTask(s.hints.RunSender)
 	s.views.StartTask(s.refreshes.RunScheduler)
-	s.views.StartTask(filler.RunFiller)
+	synchronization := cachesync.Config{
+		Shards: config.Shards, Blobs: config.Blobs, FillRate: config.FillRate, Logger: config.Logger, Registerer: config.Registerer,
+	}
+	if !config.DisableFill {
+		synchronization.Ownership = s.router
+	}
+	s.views.StartTask(func(ctx context.Context) { cachesync.RunSynchronization(ctx, synchronization) })
 	if config.Server != nil {
 		for _, method := range []rpc.Method{methodExecute, methodHedge} {
 			config.Server.HandleBlocking(method, func(ctx context.Context, body []byte) ([]byte, error) { return s.handleExecute(ctx, method, body) })

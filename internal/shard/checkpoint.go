@@ -38,6 +38,7 @@ type headerRecord struct {
 	NextEpoch             collection.FencingEpoch
 	FirstDeletionSequence uint64
 	RecentCommits         []commitRecord
+	FeedPosition          FeedPosition
 }
 
 type databaseRecord struct{ Tenant, Name string }
@@ -94,7 +95,7 @@ func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
 	changes := m.changes
 	m.changes = changeSet{}
 	if changes.isHeaderDirty {
-		writer.SetKey([]byte{keyHeader}, encodeRecord(headerRecord{m.nextEpoch, m.deletions.firstSequence, m.recentCommits}))
+		writer.SetKey([]byte{keyHeader}, encodeRecord(headerRecord{m.nextEpoch, m.deletions.firstSequence, m.recentCommits, m.feed.endPosition}))
 	}
 	for _, tenant := range changes.tenants {
 		tenant.isDirty = false
@@ -198,6 +199,7 @@ func (m *machine) loadValue(keyType byte, identifier, value []byte) error {
 		var header headerRecord
 		err := wire.Unmarshal(value, &header)
 		m.nextEpoch, m.deletions.firstSequence, m.recentCommits = header.NextEpoch, header.FirstDeletionSequence, header.RecentCommits
+		m.feed.endPosition = header.FeedPosition
 		return err
 	case keyType == keyTenant:
 		return wire.Unmarshal(value, &m.ensureTenant(string(identifier)).usage.RecordsWritten)

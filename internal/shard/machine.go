@@ -47,6 +47,8 @@ const (
 	readJob
 	readLogRanges
 	readMaintenance
+	readFeed
+	readSegmentPage
 )
 
 // NewService returns the collections service of one log node.
@@ -81,6 +83,7 @@ type machine struct {
 	recentCommits []commitRecord
 	objects       map[collection.ObjectID]*objectState
 	deletions     deletionQueue
+	feed          segmentFeed
 
 	queues       [queueCount]*btree.BTreeG[queueEntry]
 	rewriteQueue *btree.BTreeG[*objectState]
@@ -163,6 +166,10 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		return readControl(query, m.planJob)
 	case readJob:
 		return readControl(query, m.getJob)
+	case readFeed:
+		return readControl(query, m.readFeed)
+	case readSegmentPage:
+		return readControl(query, m.readSegmentPage)
 	case readMaintenance:
 		return readControl(query, m.planMaintenance)
 	default:

@@ -38,13 +38,16 @@ func (e *manifestEntry) getLogSize() logSize {
 }
 
 // An entry is stored as collection.AppendSegment writes it, then uint8 sharedBits, then uvarint writeTime in milliseconds.
+func appendEntry(destination []byte, entry *manifestEntry) []byte {
+	destination = append(collection.AppendSegment(destination, &entry.Segment), entry.sharedBits)
+	return wire.AppendUvarint(destination, uint64(time.Duration(entry.writeTime).Milliseconds()))
+}
+
 func encodeEntries(entries []manifestEntry) []byte {
 	var buffer [512]byte
 	encoded := buffer[:0]
 	for index := range entries {
-		entry := &entries[index]
-		encoded = append(collection.AppendSegment(encoded, &entry.Segment), entry.sharedBits)
-		encoded = wire.AppendUvarint(encoded, uint64(time.Duration(entry.writeTime).Milliseconds()))
+		encoded = appendEntry(encoded, &entries[index])
 	}
 	return append([]byte(nil), encoded...)
 }
@@ -82,19 +85,24 @@ func (c *collectionState) appendManifest(destination []byte) []byte {
 }
 
 func readManifest(reader *wire.Reader) collection.Manifest {
-	manifest := collection.Manifest{
+	return collection.Manifest{
 		Version:         collection.ManifestVersion(reader.ReadUvarint()),
 		CompactedOffset: collection.Offset(reader.ReadUvarint()),
 		PartitionBits:   reader.ReadUint8(),
+		Segments:        readSegments(nil, reader),
 	}
+}
+
+// readSegments appends the segments of a length-prefixed list of entries.
+func readSegments(destination []collection.Segment, reader *wire.Reader) []collection.Segment {
 	entryReader := wire.NewReader(reader.ReadBytes())
 	for entryReader.Len() > 0 {
-		manifest.Segments = append(manifest.Segments, readEntry(&entryReader).Segment)
+		destination = append(destination, readEntry(&entryReader).Segment)
 	}
 	if entryReader.Err() != nil {
 		reader.Fail()
 	}
-	return manifest
+	return destination
 }
 
 // iteratePartitions yields the entries of each partition.
@@ -239,6 +247,7 @@ func (m *machine) replaceEntries(c *collectionState, oldEntries, entries []manif
 			}
 		}
 	}
+	m.publishChange(c, oldEntries, entries)
 	c.entries = encodeEntries(entries)
 	c.updateSizes(entries)
 }

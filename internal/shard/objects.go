@@ -176,6 +176,7 @@ func (m *machine) finishDeletions(deleteBefore uint64) {
 	for queue := &m.deletions; queue.firstSequence < deleteBefore; queue.firstSequence++ {
 		if entry := queue.entries[0]; entry.Scope == scopeBlob {
 			delete(m.objects, entry.Object)
+			m.publishDeletedBlob(entry.Object)
 			m.changes.objects = append(m.changes.objects, entry.Object)
 		}
 		m.changes.deletions = append(m.changes.deletions, queue.firstSequence)

@@ -1,5 +1,5 @@
-// Package prefetch loads data before a query needs it: a Sender tells owners about writes and lookups, a
-// Scheduler turns those hints into barriers, and a Filler copies owned segments to the disk cache.
+// Package prefetch loads data before a query needs it: a Sender tells owners about writes and lookups, and a
+// Scheduler turns those hints into barriers.
 //
 // Everything here may be dropped or delayed without changing an answer, so every queue is bounded and sheds.
 package prefetch

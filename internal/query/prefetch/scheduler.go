@@ -20,6 +20,9 @@ const (
 	// store does not stop resident views from following the log.
 	maxRunningCount = 256
 	maxLoadingCount = 128
+	// A write counts as one load per loadUnitBytes, so that a backfill of many collections, which no query
+	// follows, is not read back from the log.
+	loadUnitBytes = 8 << 10
 )
 
 // SchedulerConfig holds the dependencies of a Scheduler.
@@ -68,10 +71,10 @@ func (s *Scheduler) AddHint(hint Hint) {
 	if isResident && hint.Kind == HintLookup {
 		return
 	}
-	now := time.Now()
+	now, loadCost := time.Now(), max(1, min(hint.ByteCount/loadUnitBytes, s.config.LoadRate/4))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !isResident && (s.runningCount >= maxLoadingCount || !s.loadRate.AllowN(now, 1)) {
+	if !isResident && (s.runningCount >= maxLoadingCount || !s.loadRate.AllowN(now, loadCost)) {
 		return
 	}
 	hinted := s.entries[hint.Key]

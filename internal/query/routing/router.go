@@ -155,6 +155,24 @@ func (r *Router) RouteRead(id collection.ID, now time.Time) Route {
 	return r.createRoute(nodes, key, sequence%replicaCount)
 }
 
+// AppendOwnedSegments appends those segments of a collection whose partition this node owns. Each segment has the
+// hash range of one partition.
+func (r *Router) AppendOwnedSegments(destination []collection.Segment, id collection.ID, partitionBits uint8, segments []collection.Segment) []collection.Segment {
+	if partitionBits == 0 {
+		if r.RouteCollection(id).Owner.IsLocal {
+			destination = append(destination, segments...)
+		}
+		return destination
+	}
+	routes := r.PlacePartitions(id, partitionBits).Routes
+	for _, entry := range segments {
+		if int(entry.Hashes.Prefix) < len(routes) && routes[entry.Hashes.Prefix].Owner.IsLocal {
+			destination = append(destination, entry)
+		}
+	}
+	return destination
+}
+
 // SelectStandby returns the node that takes over the partition if this node fails, or nil.
 func (r *Router) SelectStandby(id collection.ID, hashes collection.HashRange) *Node {
 	return r.createRoute(r.getNodeSet(), computeKey(id, hashes), 0).SelectNode(r.localNode)

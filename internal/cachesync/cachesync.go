@@ -1,0 +1,203 @@
+// Package cachesync makes a node's disk cache follow the segment feed of every shard. It erases the segments
+// that manifests have dropped, and on a query node it fetches the new segments that the node owns.
+//
+// Invariants:
+//  1. Nothing here changes an answer: readers fetch what the cache lacks, and verify what it has.
+//  2. Work is proportional to the changes of manifests. A shard is scanned only after a start, a change of
+//     ownership, or a gap in its feed.
+//  3. A position advances only after the removals before it were applied, so no deleted blob stays cached.
+package cachesync
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+const (
+	pollInterval = 2 * time.Second
+	// scanPageRate is 50,000 collections per second, so a node scans 3 million in a minute.
+	scanPageRate = 50
+	// ownershipDelay is how long a new node set must last before a scan, so that a restart causes none.
+	ownershipDelay = 10 * time.Second
+	// unknownPosition is after the end of any feed.
+	unknownPosition shard.FeedPosition = math.MaxUint64
+)
+
+// Ownership tells which segments a node should cache.
+type Ownership interface {
+	// GetNodeSetVersion returns a value that changes when ownership does.
+	GetNodeSetVersion() uint64
+	// AppendOwnedSegments appends those segments of a collection whose partition this node owns.
+	AppendOwnedSegments(destination []collection.Segment, id collection.ID, partitionBits uint8, segments []collection.Segment) []collection.Segment
+}
+
+// Config holds the dependencies of RunSynchronization.
+type Config struct {
+	Shards *shard.Client
+	Blobs  *blobcache.Cache
+	// Ownership is nil for a node that only erases.
+	Ownership Ownership
+	// FillRate limits the bytes fetched per second. The default is 128 MiB.
+	FillRate   int64
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+type synchronizer struct {
+	config Config
+	// scanSlot lets one shard be scanned at a time, so that its feed has the least time to overflow.
+	scanSlot  chan struct{}
+	pageRate  *rate.Limiter
+	filler    *filler
+	scanCount prometheus.Counter
+}
+
+// RunSynchronization works until ctx is canceled. It returns at once for a cache without a directory.
+func RunSynchronization(ctx context.Context, config Config) {
+	if _, capacityBytes := config.Blobs.GetUsage(); capacityBytes == 0 {
+		return
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	metrics := promauto.With(config.Registerer)
+	s := &synchronizer{
+		config: config, scanSlot: make(chan struct{}, 1), pageRate: rate.NewLimiter(scanPageRate, 1),
+		filler:    newFiller(config.Blobs, cmp.Or(config.FillRate, 128<<20), metrics),
+		scanCount: metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_shard_scans_total", Help: "Scans of all manifests of a shard."}),
+	}
+	var followers sync.WaitGroup
+	for index := range config.Shards.GetShardCount() {
+		f := &follower{synchronizer: s, shardID: statemachine.ShardID(index + 1), position: unknownPosition}
+		followers.Go(func() { f.followShard(ctx) })
+	}
+	followers.Wait()
+}
+
+// follower is the state of one shard.
+type follower struct {
+	*synchronizer
+	shardID  statemachine.ShardID
+	position shard.FeedPosition
+	// missing holds the owned segments that are still to be fetched.
+	missing []collection.Segment
+	// scannedVersion is the node set of the last scan, and seenVersion the one since seenTime.
+	scannedVersion, seenVersion uint64
+	seenTime                    time.Time
+}
+
+func (f *follower) followShard(ctx context.Context) {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		err := f.applyChanges(ctx)
+		if err == nil && f.seenVersion == f.scannedVersion {
+			f.missing, err = f.filler.fetchSegments(ctx, f.missing, pollInterval)
+		}
+		if err != nil && ctx.Err() == nil {
+			f.config.Logger.Warn("disk cache synchronization failed; retrying", "shard", f.shardID, "error", err)
+		}
+	}
+}
+
+// hasOwnershipChanged reports a node set that has differed from that of the last scan for ownershipDelay.
+func (f *follower) hasOwnershipChanged() bool {
+	if f.config.Ownership == nil {
+		return false
+	}
+	if version := f.config.Ownership.GetNodeSetVersion(); version != f.seenVersion {
+		f.seenVersion, f.seenTime = version, time.Now()
+	}
+	return f.seenVersion != f.scannedVersion && time.Since(f.seenTime) >= ownershipDelay
+}
+
+type segmentLocation struct {
+	object   collection.ObjectID
+	position uint64
+}
+
+func (f *follower) applyChanges(ctx context.Context) error {
+	if f.hasOwnershipChanged() {
+		f.position = unknownPosition
+	}
+	var removed []collection.Segment
+	position, err := f.config.Shards.ReadSegmentFeed(ctx, f.shardID, f.position, shard.SegmentVisitor{
+		VisitChange: func(change *shard.SegmentChange) {
+			f.addMissingSegments(change)
+			removed = append(removed, change.Removed...)
+		},
+		VisitDeletedBlob: f.config.Blobs.RemoveObject,
+	})
+	f.config.Blobs.RemoveSegments(removed)
+	if len(f.missing) > 0 && len(removed) > 0 {
+		isRemoved := make(map[segmentLocation]bool, len(removed))
+		for _, entry := range removed {
+			isRemoved[segmentLocation{entry.Object, entry.Position}] = true
+		}
+		f.missing = slices.DeleteFunc(f.missing, func(entry collection.Segment) bool { return isRemoved[segmentLocation{entry.Object, entry.Position}] })
+	}
+	if errcode.GetCode(err) == errcode.Truncated {
+		err = f.scanShard(ctx)
+	}
+	if err == nil {
+		f.position = position
+	}
+	return err
+}
+
+// maxMissingCount bounds the list of missing segments, over all shards, to 160 MB. Others load on first use.
+const maxMissingCount = 2 << 20
+
+func (f *follower) addMissingSegments(change *shard.SegmentChange) {
+	oldCount := len(f.missing)
+	if f.config.Ownership == nil || oldCount*f.config.Shards.GetShardCount() >= maxMissingCount {
+		return
+	}
+	f.missing = f.config.Ownership.AppendOwnedSegments(f.missing, change.ID, change.PartitionBits, change.Added)
+	f.missing = f.missing[:oldCount+len(slices.DeleteFunc(f.missing[oldCount:], f.filler.isCached))]
+}
+
+func (f *follower) scanShard(ctx context.Context) error {
+	select {
+	case f.scanSlot <- struct{}{}:
+		defer func() { <-f.scanSlot }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	sweep := f.config.Blobs.BeginSweep(uint32(f.shardID))
+	if f.config.Ownership == nil && sweep.IsEmpty() {
+		return nil
+	}
+	f.scanCount.Inc()
+	f.hasOwnershipChanged()
+	f.missing = nil
+	err := f.config.Shards.ScanSegments(ctx, f.shardID, f.pageRate.Wait, func(change *shard.SegmentChange) {
+		for index := range change.Added {
+			sweep.KeepSegment(&change.Added[index])
+		}
+		f.addMissingSegments(change)
+	})
+	if err == nil {
+		sweep.FinishSweep()
+		f.scannedVersion = f.seenVersion
+	}
+	return err
+}

@@ -1,0 +1,123 @@
+package cachesync
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/segment"
+)
+
+const (
+	// fetchConcurrency bounds the buffers to 128 MiB.
+	fetchConcurrency = 32
+	// maxGapBytes is read and discarded instead of starting another GET. It is small, because the gaps belong to
+	// other nodes, which read them too.
+	maxGapBytes = 32 << 10
+	// minFetchBytes is the least that a GET is charged, so the default rate allows 1,024 GETs per second.
+	minFetchBytes = 128 << 10
+	// maxFillUsage is the share of the disk cache above which a fill would only evict what queries have read.
+	maxFillUsage = 0.9
+)
+
+// filler fetches segments within limits that all shards share.
+type filler struct {
+	blobs                    *blobcache.Cache
+	byteRate                 *rate.Limiter
+	fetchSlots               chan struct{}
+	fetchCount, fetchedBytes prometheus.Counter
+}
+
+func newFiller(blobs *blobcache.Cache, bytesPerSecond int64, metrics promauto.Factory) *filler {
+	return &filler{
+		blobs: blobs, byteRate: rate.NewLimiter(rate.Limit(bytesPerSecond), collection.MaxRunBytes), fetchSlots: make(chan struct{}, fetchConcurrency),
+		fetchCount:   metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_fill_fetches_total", Help: "Runs of segments fetched by the background fill."}),
+		fetchedBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_fill_bytes_total", Help: "Bytes fetched by the background fill."}),
+	}
+}
+
+func (f *filler) isCached(entry collection.Segment) bool {
+	return f.blobs.ContainsRange(entry.Object, int64(entry.Position), int64(entry.Length))
+}
+
+func (f *filler) hasSpace(sizeBytes uint64) bool {
+	usedBytes, capacityBytes := f.blobs.GetUsage()
+	return float64(usedBytes)+float64(sizeBytes) < maxFillUsage*float64(capacityBytes)
+}
+
+// fetchSegments starts fetches for at most maxDuration, and returns the segments to try again. It skips those that
+// do not fit, and those that a merge has deleted.
+func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segment, maxDuration time.Duration) (remaining []collection.Segment, lastErr error) {
+	var mutex sync.Mutex // guards remaining and lastErr
+	postponeRun := func(run collection.SegmentRun, err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if remaining = append(remaining, run...); err != nil {
+			lastErr = err
+		}
+	}
+	var fetches sync.WaitGroup
+	deadline := time.Now().Add(maxDuration)
+	for run := range collection.CoalesceSegments(segments, maxGapBytes) {
+		switch {
+		case time.Now().After(deadline):
+			postponeRun(run, nil)
+		case (len(run) == 1 && f.isCached(run[0])) || !f.hasSpace(run.GetLength()):
+		case f.acquireFetchSlot(ctx, run.GetLength()):
+			fetches.Go(func() {
+				defer func() { <-f.fetchSlots }()
+				err := f.fetchRun(ctx, run)
+				if code := errcode.GetCode(err); err != nil && code != errcode.NotFound && code != errcode.Corruption {
+					postponeRun(run, err)
+				}
+			})
+		}
+	}
+	fetches.Wait()
+	return remaining, lastErr
+}
+
+// acquireFetchSlot returns false if ctx ended first.
+func (f *filler) acquireFetchSlot(ctx context.Context, byteCount uint64) bool {
+	for remainingBytes := int(max(byteCount, minFetchBytes)); remainingBytes > 0; remainingBytes -= collection.MaxRunBytes {
+		if f.byteRate.WaitN(ctx, min(remainingBytes, collection.MaxRunBytes)) != nil {
+			return false
+		}
+	}
+	select {
+	case f.fetchSlots <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// fetchRun stores each segment in the form in which a table reads it.
+func (f *filler) fetchRun(ctx context.Context, run collection.SegmentRun) error {
+	f.fetchCount.Inc()
+	f.fetchedBytes.Add(float64(run.GetLength()))
+	for len(run) > 0 {
+		smallCount := 0
+		for smallCount < len(run) && segment.IsSmall(&run[smallCount]) {
+			smallCount++
+		}
+		var err error
+		if smallCount > 0 {
+			err = f.blobs.FetchRun(ctx, run[:smallCount], segment.Verify)
+		} else {
+			err = f.blobs.FetchFile(ctx, run[0].Object, int64(run[0].Position), int64(run[0].Length))
+		}
+		if err != nil {
+			return err
+		}
+		run = run[max(1, smallCount):]
+	}
+	return nil
+}
