@@ -24,7 +24,7 @@ const (
 	// this factor. The few longest rows answer most queries, and a centroid among them is so far from
 	// every query that one row's quantization error would hide it from all (journal/search-ivf.md).
 	maxPartitionedNormRatio = 3
-	// maxListCount bounds the assignment cost, which is 3.3 ns per row and list at 384 dimensions.
+	// maxListCount bounds the assignment cost, which is about 6 ns per row and list at 384 dimensions.
 	maxListCount           = 1024
 	trainingRowsPerList    = 32
 	maxTrainingSampleBytes = 48 << 20

@@ -16,11 +16,15 @@ const (
 	nibbleMagnitude = 2.97
 
 	// A row is refined if its 1-bit estimate is within this many standard deviations of the threshold,
-	// and reranked if its 4-bit estimate is. These set recall. A part with at least largeRowCount allowed
-	// rows gives up about 0.01 of recall for a fifth of its CPU time.
+	// and reranked if its 4-bit estimate is. These set recall. A search of at least largeRowCount allowed
+	// rows gives up about 0.01 of recall for a fifth of its CPU time, unless it requests so few results
+	// that its threshold is tight anyway.
 	signDeviationCount, largeSignDeviationCount = 1.7, 1.35
-	largeRowCount                               = 1 << 18
+	largeRowCount, largeResultCount             = 1 << 18, 5
 	nibbleDeviationCount                        = 2.2
+	// Below lowDimension, neighbouring rows have nearly equal errors, which then do not average out over a
+	// result. Both margins are lowDimensionDeviationCount there.
+	lowDimension, lowDimensionDeviationCount = 16, 3.5
 	// The only error in the estimate of a row for its own vector is the quantization of the query. A
 	// margin of 7 standard deviations of that error misses the row with probability 1e-12.
 	queryDeviationCount = 7
@@ -28,7 +32,7 @@ const (
 	relativeRoundingError = 2e-6
 )
 
-// codeQuery is a query in the code space of one quantizer. It is read-only after prepare.
+// codeQuery is a query in the code space of one quantizer. It is read-only during a scan.
 type codeQuery struct {
 	isInnerProduct bool
 	transformed    []float32
@@ -36,7 +40,8 @@ type codeQuery struct {
 	uncentered    []float32
 	originProduct float64
 	// distance = distanceOffset + distanceScale*score
-	distanceOffset, distanceScale float64
+	distanceOffset, distanceScale            float64
+	signDeviationCount, nibbleDeviationCount float64
 
 	tables vector.SignTables
 	bytes  []int8
@@ -81,6 +86,16 @@ func (c *codeQuery) prepare(q *quantizer, values []float32, needsTables bool) bo
 	return true
 }
 
+// chooseMargins sets the width of the error bounds for a search of count results among allowedCount rows.
+func (c *codeQuery) chooseMargins(dimension, allowedCount, count int) {
+	c.signDeviationCount, c.nibbleDeviationCount = signDeviationCount, nibbleDeviationCount
+	if dimension < lowDimension {
+		c.signDeviationCount, c.nibbleDeviationCount = lowDimensionDeviationCount, lowDimensionDeviationCount
+	} else if allowedCount >= largeRowCount && count >= largeResultCount {
+		c.signDeviationCount = largeSignDeviationCount
+	}
+}
+
 // scoreCentroid returns the score that a row equal to centroid would have.
 func (c *codeQuery) scoreCentroid(centroid []float32) float64 {
 	if c.isInnerProduct {
@@ -100,7 +115,7 @@ type centroidTerms struct {
 	signMargin, nibbleMargin float64
 }
 
-func (c *codeQuery) computeCentroidTerms(centroid []float32, allowedCount int) centroidTerms {
+func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
 	base := c.scoreCentroid(centroid)
 	squaredDistance := 2 * base
 	if c.isInnerProduct {
@@ -110,15 +125,11 @@ func (c *codeQuery) computeCentroidTerms(centroid []float32, allowedCount int) c
 		deviation := math.Sqrt(errorFactor*errorFactor*squaredDistance + queryDeviation*queryDeviation)
 		return max(deviationCount*deviation, queryDeviationCount*queryDeviation)
 	}
-	deviationCount := signDeviationCount
-	if allowedCount >= largeRowCount {
-		deviationCount = largeSignDeviationCount
-	}
 	return centroidTerms{
 		base:          base,
 		roundingError: relativeRoundingError*math.Abs(base) + minResidualNorm*(minResidualNorm+math.Sqrt(squaredDistance)),
-		signMargin:    computeMargin(deviationCount, signErrorFactor, c.tables.GetErrorDeviation()),
-		nibbleMargin:  computeMargin(nibbleDeviationCount, nibbleErrorFactor, c.byteErrorDeviation),
+		signMargin:    computeMargin(c.signDeviationCount, signErrorFactor, c.tables.GetErrorDeviation()),
+		nibbleMargin:  computeMargin(c.nibbleDeviationCount, nibbleErrorFactor, c.byteErrorDeviation),
 	}
 }
 

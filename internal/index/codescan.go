@@ -154,7 +154,7 @@ func (c *codeScan) fillAllowedMasks(masks []uint64, list *codeList, firstBlock i
 
 // scanList scans the 1-bit codes of list, refines the rows that pass, and returns the number of allowed rows.
 func (c *codeScan) scanList(list *codeList, scratch *scanScratch) (allowedCount int) {
-	terms := c.query.computeCentroidTerms(list.centroid, c.filter.allowedCount)
+	terms := c.query.computeCentroidTerms(list.centroid)
 	blockSize, recordSize := c.quantizer.getBlockSize(), c.quantizer.getRecordSize()
 	endBlock := (list.end + vector.BlockRowCount - 1) / vector.BlockRowCount
 	for blockIndex := list.start / vector.BlockRowCount; blockIndex < endBlock; {
@@ -208,7 +208,7 @@ func (c *codeScan) gatherSetRows(scratch *scanScratch) {
 			for ; len(rows) > 0 && int(rows[0]) < list.firstRow+tileRowCount; rows = rows[1:] {
 				positions = append(positions, rows[0]%tileRowCount)
 			}
-			terms := c.query.computeCentroidTerms(list.centroid, c.filter.allowedCount)
+			terms := c.query.computeCentroidTerms(list.centroid)
 			c.refinePositions(&list, &terms, 0, positions, scratch)
 		}
 	}
@@ -230,7 +230,7 @@ func (c *codeScan) gatherIndexRows(scratch *scanScratch) {
 			listIndex := x.findList(position)
 			terms := &scratch.listTerms[listIndex]
 			if terms.roundingError == 0 { // positive once computed
-				*terms = c.query.computeCentroidTerms(x.getCentroid(listIndex), c.filter.allowedCount)
+				*terms = c.query.computeCentroidTerms(x.getCentroid(listIndex))
 			}
 			factors := x.records[(int(position)+1)*recordSize-recordFactorBytes:]
 			if lower, upper := c.query.boundDistance(terms, factors, products[index]); lower <= threshold {

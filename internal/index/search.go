@@ -48,8 +48,8 @@ type Query struct {
 	Vector []float32
 	// Count is the number of results.
 	Count int
-	// Exact computes the float32 distance of every allowed row. It gives recall 1 at 30 times the cost or
-	// more, so it is meant for measuring recall (journal/search-cascade.md).
+	// Exact computes the float32 distance of every allowed row. It gives recall 1 at 8 or more times the
+	// cost on a large part, so it is meant for measuring recall (journal/search-cascade.md).
 	Exact bool
 }
 
@@ -114,7 +114,7 @@ func (s *search) release() {
 	}
 	clear(s.parts)
 	s.query, s.scans, s.done = Query{}, s.scans[:0], nil
-	if cap(s.candidates.rows) <= maxPooledRowCount {
+	if max(cap(s.candidates.rows), cap(s.nearest.rows)) <= maxPooledRowCount {
 		searchPool.Put(s)
 	}
 }
@@ -174,6 +174,7 @@ func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64)
 	}
 	if target.quantizer != nil {
 		scan := s.addScan(target)
+		scan.query.chooseMargins(len(s.query.Vector), target.filter.allowedCount, s.query.Count)
 		if cost = scan.chooseMethod(); scan.query.prepare(scan.quantizer, s.query.Vector, scan.method != gatherAllowedRows) {
 			return cost, nil
 		}

@@ -1,0 +1,54 @@
+# IVF lists and their calibration
+
+Figures are for 384 dimensions and 200 fresh queries, on a shared machine.
+
+## Problem
+
+On clustered data a probe of 1% of the rows finds the neighbours; on Gaussian data 0.95 recall needs 81% of them, and storing
+rows in two lists scans more still (prototype). Users set no probe count, so each segment decides for itself.
+
+## Design
+
+- The build runs k-means with sqrt(rows) lists, at most 1,024, on 32 rows per list. If neighbours within that sample are
+  spread over more than half of it, the build stops there and writes one list: 350,000 rows/s on uniform data, against 65,000
+  on weakly clustered data, where lists were built, calibrated and discarded.
+- 256 rows outside the sample then search the finished codes. The index stores how many rows hold 98.5% of their top 10 and
+  top 100. Above 40% it is rebuilt with one list, because full scans are shared between queries and probes are not.
+- A calibration query's duplicates are excluded from its neighbours: they share its list, which would suggest that one probe is enough.
+- The budget counts allowed rows, so a filter probes more lists.
+
+| Rows | Calibrated share of rows |
+|---|---|
+| 1 million clustered | 0.7% |
+| 1 million in a 12-dimensional subspace | 2.3% |
+| 1 million drifting | 6.7% |
+| 100,000 all-MiniLM-L6-v2 embeddings | 37% |
+| Uniform, duplicated, weakly clustered | one list |
+
+## Stopping rules
+
+A probe stops when three rules agree. In the prototype the calibrated count alone gave 0.83 on shifted queries, and the margin
+alone (lists within 0.2 of the last result's squared distance from the nearest list) gave 0.48 on subspace data.
+
+Both together still failed when a filter allows only rows far from the query, as a per-user filter can. The third rule extends
+the probe to three times the rows scanned before the last improvement.
+
+| 1 million rows, cosine | Two rules | Three rules |
+|---|---|---|
+| Clustered, correlated filter: recall@10 | 0.900 | 0.998 |
+| Shifted queries, correlated filter: recall@10 | 0.926 | 0.997 |
+| Clustered, no filter: recall@10 | 0.986 | 0.995 |
+| Clustered, no filter: CPU us (one run each) | 196 | 232 |
+
+## Inner product
+
+- Ranking lists by the centroid's dot product prefers narrow lists, whose centroids are longer. Calibration then rejected lists
+  on clustered unit vectors. Subtracting each list's spread gives the same order as l2: 5.4% probed at 100,000 rows.
+- With lognormal norms, recall@10 was 0.906 and recall@1 0.67. The first guess, too few probes, was wrong: one row with 100 times
+  the median norm was in most results, and its list was always probed. Its centroid was far from every query, so its 1-bit error
+  was large and the same for all queries, calibration queries included. Such data now gets one list, with recall@10 of 0.995 at 1 million rows.
+
+## Not done
+
+Centroids are ranked in float32, which reads 1.5 MB per query at 1,024 lists. A filtered probe tests each row's bit through the
+position map: 5% allowed costs 1.1 ms against 0.2 ms unfiltered.
