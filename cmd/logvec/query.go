@@ -15,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/localcluster"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/process"
+	"github.com/nerola/logvec/internal/tenant"
 )
 
 // defaultCachePercent of the memory leaves room for heap growth, requests and mapped segments.
@@ -64,6 +65,7 @@ func newQueryPolicyFlags(config *node.QueryConfig) *pflag.FlagSet {
 	addSizeFlag(flags, &config.DiskCacheBytes, "disk-cache-bytes", "disk of a query node for segments (default 16GiB)")
 	addSizeFlag(flags, &config.Query.FillRate, "fill-rate", "bytes per second with which a query node copies the segments that it owns to its disk cache (default 128MiB)")
 	flags.BoolVar(&config.Query.DisableFill, "no-fill", false, "cache only the segments that queries have read")
+	flags.DurationVar(&config.KeyCacheTimeout, "key-cache-timeout", tenant.DefaultKeyCacheTimeout, "time for which a query node accepts tenant keys while it cannot read the system shard")
 	flags.BoolVar(&config.Gateway.NoAuth, "no-auth", false, "accept requests without an API key; only on loopback")
 	flags.BoolVar(&config.Gateway.AllowReset, "allow-reset", false, "enable POST /reset, which deletes all data; only on loopback")
 	return flags

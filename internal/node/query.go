@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/nerola/logvec/internal/blobcache"
 	"github.com/nerola/logvec/internal/catalog"
@@ -22,6 +23,8 @@ type QueryConfig struct {
 	// HTTPListener is the public port. The node closes it, also if it fails to start.
 	HTTPListener   net.Listener
 	DiskCacheBytes int64
+	// KeyCacheTimeout is that of tenant.Config.
+	KeyCacheTimeout time.Duration
 	// Query and Gateway hold the optional settings. StartQuery sets their dependencies.
 	Query   query.Config
 	Gateway gateway.Config
@@ -58,14 +61,14 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	node.addClose(server.Close)
 
 	tenants := tenant.NewClient(tenant.Config{
-		Client: client, Logger: config.Logger,
+		Client: client, KeyCacheTimeout: config.KeyCacheTimeout, Logger: config.Logger,
 		GetStoredBytes: func(ctx context.Context, name string) (int64, error) {
 			usage, err := shards.GetTenantUsage(ctx, name)
 			return int64(usage.StoredBytes), err
 		},
 	})
 	node.addClose(tenants.Close)
-	node.isReady = func() bool { return hasJoined.Load() && tenants.IsLoaded() }
+	node.isReady = func() bool { return hasJoined.Load() && tenants.IsFresh() }
 
 	api := config.Gateway
 	api.Tenants, api.Catalog, api.Shards, api.Queries = tenants, catalog.NewClient(client), shards, service

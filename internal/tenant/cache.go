@@ -28,6 +28,10 @@ type cache struct {
 	client statemachine.Client
 	logger *slog.Logger
 
+	// refreshTime is when the latest successful refresh was sent, in nanoseconds since creationTime.
+	creationTime time.Time
+	refreshTime  atomic.Int64
+
 	version    atomic.Uint64
 	tenants    sync.Map // name -> *Tenant
 	principals sync.Map // KeyHash -> *Principal
@@ -50,7 +54,7 @@ func (r *refresh) finishRefresh(err error) {
 }
 
 func newCache(client statemachine.Client, logger *slog.Logger) *cache {
-	c := &cache{client: client, logger: logger, demand: make(chan struct{}, 1)}
+	c := &cache{client: client, logger: logger, creationTime: time.Now(), demand: make(chan struct{}, 1)}
 	c.nextRefresh.Store(newRefresh())
 	return c
 }
@@ -67,6 +71,11 @@ func (c *cache) lookUpKey(hash KeyHash) (Principal, bool) {
 		return *principal, true
 	}
 	return Principal{}, false
+}
+
+// getAge bounds the age of any change that the cache lacks.
+func (c *cache) getAge() time.Duration {
+	return time.Since(c.creationTime) - time.Duration(c.refreshTime.Load())
 }
 
 // waitForRefresh returns once the cache reflects every change that completed before the call.
@@ -94,7 +103,11 @@ func (c *cache) runRefreshes(ctx context.Context) {
 	wasFailing := false
 	for limiter.Wait(ctx) == nil {
 		pending := c.nextRefresh.Swap(newRefresh())
+		startTime := time.Since(c.creationTime)
 		err := c.fetchChanges(ctx)
+		if err == nil {
+			c.refreshTime.Store(int64(startTime))
+		}
 		pending.finishRefresh(err)
 		if err != nil && !wasFailing && ctx.Err() == nil {
 			c.logger.Warn("tenant refresh failed; serving cached tenants and keys", "version", c.version.Load(), "error", err)

@@ -1,21 +1,29 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
 )
 
+// DefaultKeyCacheTimeout outlasts the reboot of a majority of the system shard's replicas.
+const DefaultKeyCacheTimeout = 5 * time.Minute
+
 // Config holds the dependencies of a Client.
 type Config struct {
 	Client statemachine.Client
 	// GetStoredBytes measures a tenant. If it is nil, Quota.MaxStoredBytes is not enforced.
 	GetStoredBytes func(ctx context.Context, tenant string) (int64, error)
-	Logger         *slog.Logger
+	// KeyCacheTimeout is the time for which keys are accepted without a successful refresh, and so
+	// bounds the use of a revoked key on a node that cannot reach the system shard.
+	KeyCacheTimeout time.Duration
+	Logger          *slog.Logger
 }
 
 // Client changes tenants through the system shard, and answers lookups from a copy of all tenants.
@@ -23,6 +31,7 @@ type Client struct {
 	config           Config
 	cache            *cache
 	measurementQueue chan *Tenant
+	activeTenants    tenantList
 	cancel           context.CancelFunc
 	goroutines       sync.WaitGroup
 }
@@ -32,6 +41,7 @@ func NewClient(config Config) *Client {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	config.KeyCacheTimeout = cmp.Or(config.KeyCacheTimeout, DefaultKeyCacheTimeout)
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{
 		config:           config,
@@ -40,6 +50,7 @@ func NewClient(config Config) *Client {
 		cancel:           cancel,
 	}
 	client.goroutines.Go(func() { client.cache.runRefreshes(ctx) })
+	client.goroutines.Go(func() { client.runRateExchanges(ctx) })
 	if config.GetStoredBytes != nil {
 		for range measurementConcurrency {
 			client.goroutines.Go(func() { client.runMeasurements(ctx) })
@@ -54,14 +65,19 @@ func (c *Client) Close() {
 	c.goroutines.Wait()
 }
 
-// IsLoaded reports whether the first load has succeeded.
-func (c *Client) IsLoaded() bool { return c.cache.version.Load() != 0 }
+// IsFresh reports whether the tenants are loaded and were refreshed within Config.KeyCacheTimeout.
+func (c *Client) IsFresh() bool {
+	return c.cache.version.Load() != 0 && c.cache.getAge() <= c.config.KeyCacheTimeout
+}
 
-// Authenticate returns the principal of an API key, or errcode.Unauthenticated.
+// Authenticate returns the principal of an API key, or errcode.Unauthenticated. It returns
+// errcode.Unavailable if the key is not cached or the cache has expired, and a refresh fails.
 func (c *Client) Authenticate(ctx context.Context, secret string) (Principal, error) {
 	if hash, isWellFormed := hashSecret(secret); isWellFormed {
+		// Freshness is read first, so that it describes the cache that answers the lookup.
+		isFresh := c.IsFresh()
 		principal, exists := c.cache.lookUpKey(hash)
-		if !exists {
+		if !exists || !isFresh {
 			if err := c.cache.waitForRefresh(ctx); err != nil {
 				return Principal{}, err
 			}

@@ -25,6 +25,7 @@ type machine struct {
 	// recentChanges has the name that each of the latest versions changed. It is not stored.
 	recentChanges []string
 	dirtyNames    map[string]struct{}
+	ledger        debtLedger
 }
 
 func newMachine() *machine {
@@ -155,6 +156,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	case readPage:
 		page := m.collectPage(arguments.Offset, arguments.Limit)
 		return createReply(page, len(page)), nil
+	case readDebts:
+		return statemachine.Reply{Body: wire.Marshal(m.ledger.addCharges(arguments.Charges, query.Time))}, nil
 	case readDeletions:
 		tenants := m.collectDeletions(arguments.Name, arguments.Limit)
 		return createReply(tenants, len(tenants)), nil

@@ -23,18 +23,21 @@ const (
 	readPage
 	// readDeletions returns tenants that are being deleted: the one named, or any if the name is empty.
 	readDeletions
+	// readDebts adds Charges to the leader's ledger, and returns the debt of each of their tenants.
+	readDebts
 )
 
 // request holds the arguments of every command and read. Each kind uses a subset.
 type request struct {
-	Name         string `cbor:"1,keyasint,omitempty"`
-	Incarnation  uint64 `cbor:"2,keyasint,omitempty"`
-	ResourceName string `cbor:"3,keyasint,omitempty"`
-	Quota        Quota  `cbor:"4,keyasint,omitzero"`
-	Key          Key    `cbor:"5,keyasint,omitzero"`
-	Version      uint64 `cbor:"6,keyasint,omitempty"`
-	Offset       int    `cbor:"7,keyasint,omitempty"`
-	Limit        int    `cbor:"8,keyasint,omitempty"`
+	Name         string   `cbor:"1,keyasint,omitempty"`
+	Incarnation  uint64   `cbor:"2,keyasint,omitempty"`
+	ResourceName string   `cbor:"3,keyasint,omitempty"`
+	Quota        Quota    `cbor:"4,keyasint,omitzero"`
+	Key          Key      `cbor:"5,keyasint,omitzero"`
+	Version      uint64   `cbor:"6,keyasint,omitempty"`
+	Offset       int      `cbor:"7,keyasint,omitempty"`
+	Limit        int      `cbor:"8,keyasint,omitempty"`
+	Charges      []charge `cbor:"9,keyasint,omitempty"`
 }
 
 // changeSet brings a cache from the requested version to Version.

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// requestBurst is how much of its request rate an idle tenant may use at once.
-	requestBurst = time.Second
 	// measurementInterval is the time between measurements of a writing tenant that has a storage quota.
 	// Each measurement is one read per data shard.
 	measurementInterval    = 2 * time.Second
@@ -23,31 +21,12 @@ const (
 type usage struct {
 	creationTime time.Time
 	// arrivalTime is the theoretical arrival time of the generic cell rate algorithm.
-	arrivalTime         atomic.Int64
+	arrivalTime atomic.Int64
+	// unreportedDebt is what this node admitted since its last exchange, and isActive says that it is in activeTenants.
+	unreportedDebt      atomic.Int64
+	isActive            atomic.Bool
 	storedBytes         atomic.Int64
 	nextMeasurementTime atomic.Int64
-}
-
-// AdmitRequest counts one request against the rate quota of a tenant that this Client returned.
-func (c *Client) AdmitRequest(tenant *Tenant) error {
-	requestsPerSecond := tenant.Quota.RequestsPerSecond
-	if requestsPerSecond == 0 {
-		return nil
-	}
-	now := int64(time.Since(tenant.usage.creationTime))
-	for {
-		previous := tenant.usage.arrivalTime.Load()
-		next := max(previous, now) + int64(time.Second)/requestsPerSecond
-		if excess := time.Duration(next-now) - requestBurst; excess > 0 {
-			err := errcode.Errorf(errcode.Overloaded,
-				"Quota exceeded: tenant [%s] is limited to requests_per_second=%d", tenant.Name, requestsPerSecond)
-			err.RetryAfter = excess
-			return err
-		}
-		if tenant.usage.arrivalTime.CompareAndSwap(previous, next) {
-			return nil
-		}
-	}
 }
 
 // AdmitWrite checks the storage quota of a tenant that this Client returned, against the latest

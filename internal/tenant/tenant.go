@@ -7,7 +7,8 @@
 //     later tenant of the same name.
 //   - A tenant's name becomes free only after all its data is deleted.
 //   - A cache miss is answered from a linearizable read that started after the miss. A cache hit is at
-//     most refreshInterval stale while the system shard has a leader, and is still served without one.
+//     most refreshInterval stale while the system shard has a leader, and a key at most Config.KeyCacheTimeout
+//     stale without one.
 package tenant
 
 import (
@@ -49,7 +50,7 @@ type Tenant struct {
 
 // Quota limits a tenant. A zero field means no limit.
 type Quota struct {
-	// RequestsPerSecond is enforced by each query node separately, with a burst of one second.
+	// RequestsPerSecond is shared by all query nodes, with a burst of one second.
 	RequestsPerSecond int64 `cbor:"1,keyasint,omitempty" json:"requests_per_second"`
 	// MaxCollections is enforced exactly by the catalog.
 	MaxCollections int64 `cbor:"2,keyasint,omitempty" json:"max_collections"`

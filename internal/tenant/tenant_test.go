@@ -235,6 +235,7 @@ func TestQuotas(t *testing.T) {
 func FuzzMachine(f *testing.F) {
 	f.Add(uint8(commandCreate), wire.Marshal(request{Name: "acme"}))
 	f.Add(uint8(commandRotateKey), wire.Marshal(request{Name: DefaultName, Key: Key{ID: "id"}, Offset: -1, Version: 9}))
+	f.Add(uint8(readDebts), wire.Marshal(request{Charges: []charge{{Incarnation: 1, Debt: time.Second}}}))
 	f.Fuzz(func(t *testing.T, kind uint8, data []byte) {
 		_ = newMachine().LoadKey([]byte(headerKey), data)
 		_ = newMachine().LoadKey([]byte("tacme"), data)
