@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"container/list"
 	"io"
 	"net"
 	"sync/atomic"
@@ -22,13 +23,16 @@ const (
 type connection struct {
 	// Conn is socket, or the TLS session over it.
 	net.Conn
-	socket  net.Conn
-	gateway *Gateway
-	state   atomic.Int32
+	socket     net.Conn
+	gateway    *Gateway
+	state      atomic.Int32
+	acceptTime time.Time
 
 	// Only the serving goroutine uses the remaining fields.
 	exchange       *exchange
 	hasUnreadInput bool
+	// evictionEntry is nil once the connection has presented a valid key.
+	evictionEntry *list.Element
 	// isResponseWritten says that no request has begun since the last response.
 	isResponseWritten bool
 }

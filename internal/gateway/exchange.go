@@ -47,6 +47,7 @@ type request struct {
 	chromaToken, authorization string
 	contentLength              int
 	bodyReader                 io.Reader
+	connection                 *connection
 }
 
 // response is the part of a response that is not its body.

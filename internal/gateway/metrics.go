@@ -10,8 +10,9 @@ import (
 )
 
 type metrics struct {
-	requests  *prometheus.CounterVec
-	durations *prometheus.HistogramVec
+	requests           *prometheus.CounterVec
+	durations          *prometheus.HistogramVec
+	evictedConnections prometheus.Counter
 }
 
 // routeMetrics holds the series of one route, so that the common case needs no label lookup.
@@ -30,6 +31,9 @@ func newMetrics(g *Gateway) *metrics {
 		Name: "logvec_http_connections", Help: "Open HTTP connections.",
 	}, func() float64 { return float64(len(g.server.connectionSlots)) })
 	return &metrics{
+		evictedConnections: factory.NewCounter(prometheus.CounterOpts{
+			Name: "logvec_http_evicted_connections_total", Help: "Unauthenticated connections closed at the connection limit.",
+		}),
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "logvec_http_requests_total", Help: "HTTP responses by route and status.",
 		}, []string{"route", "status"}),

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -45,10 +46,12 @@ type server struct {
 	drainStarted    chan struct{}
 	goroutines      sync.WaitGroup
 
-	// mutex guards listeners, connections and the transition of isDraining.
+	// mutex guards the fields below and the transition of isDraining.
 	mutex       sync.Mutex
 	listeners   []net.Listener
 	connections map[*connection]struct{}
+	// unauthenticated holds each *connection that has never presented a valid key, oldest first.
+	unauthenticated list.List
 }
 
 func (s *server) initialize(g *Gateway) {
@@ -102,19 +105,17 @@ func (s *server) runUnlessDraining(changeState func()) bool {
 
 // startConnection waits for a free slot, and serves socket on a new goroutine.
 func (s *server) startConnection(socket net.Conn) {
-	select {
-	case s.connectionSlots <- struct{}{}:
-	case <-s.drainStarted:
+	if !s.acquireConnectionSlot() {
 		_ = socket.Close()
 		return
 	}
 	socket = rawsocket.Wrap(socket)
-	c := &connection{Conn: socket, socket: socket, gateway: s.gateway}
+	c := &connection{Conn: socket, socket: socket, gateway: s.gateway, acceptTime: time.Now()}
 	if s.gateway.config.TLS != nil {
 		c.Conn = tls.Server(socket, s.gateway.config.TLS)
 	}
 	isStarted := s.runUnlessDraining(func() {
-		s.connections[c] = struct{}{}
+		s.connections[c], c.evictionEntry = struct{}{}, s.unauthenticated.PushBack(c)
 		s.goroutines.Go(func() { s.serveConnection(c) })
 	})
 	if !isStarted {
@@ -130,6 +131,7 @@ func (s *server) serveConnection(c *connection) {
 	_ = s.httpServer.ServeConn(c)
 	c.releaseExchange()
 	_ = c.socket.Close()
+	c.exemptFromEviction()
 	s.mutex.Lock()
 	delete(s.connections, c)
 	s.mutex.Unlock()
@@ -182,7 +184,7 @@ func (s *server) handleRequest(ctx *fasthttp.RequestCtx) {
 	e.request = request{
 		method: aliasString(header.Method()), path: string(ctx.URI().PathOriginal()), rawQuery: aliasString(ctx.URI().QueryString()),
 		chromaToken: aliasString(header.Peek("X-Chroma-Token")), authorization: aliasString(header.Peek("Authorization")),
-		contentLength: header.ContentLength(), bodyReader: ctx.RequestBodyStream(),
+		contentLength: header.ContentLength(), bodyReader: ctx.RequestBodyStream(), connection: c,
 	}
 	if e.bodyReader == nil {
 		e.contentLength, e.bodyReader = 0, http.NoBody
