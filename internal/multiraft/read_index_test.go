@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -109,5 +110,38 @@ func TestConfirmedReadWaitsForItsIndexToBeApplied(t *testing.T) {
 	r.appliedIndex = 5
 	if r.completeReads(nil); completedCount != 1 {
 		t.Fatalf("completed_count=%d, expected 1", completedCount)
+	}
+}
+
+// A leader pauses with the confirmations of a read in flight. They must not confirm a read that arrives after
+// another leader's write, whether or not the news of that leader is waiting too.
+func TestConfirmationFromBeforeAPauseDoesNotConfirmALaterRead(t *testing.T) {
+	for _, staysIsolated := range []bool{true, false} {
+		t.Run(fmt.Sprint("stays_isolated=", staysIsolated), func(t *testing.T) {
+			runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+				const delay = 10 * time.Millisecond
+				node, leader := c.waitForLeader(0)
+				c.network.SetDelay(func(_, _ string) time.Duration { return delay })
+				leader.replica.ReadIndex(func(error) {})
+				time.Sleep(delay * 3 / 2)
+				result := make(chan error, 1)
+				node.host.session.Load().runLocked(func() {
+					time.Sleep(delay)
+					if staysIsolated {
+						c.network.Isolate(node.Address)
+					}
+					c.waitUntil("another node leads", 10*time.Second, func() bool {
+						successor, _ := c.findLeader(0)
+						return successor != node
+					})
+					c.writeToAllGroups(1, 64)
+					leader.replica.ReadIndex(func(err error) { result <- err })
+				})
+				if err := <-result; !errors.Is(err, ErrNotLeader) {
+					t.Errorf("read on the resumed leader: error=%v, expected %v", err, ErrNotLeader)
+				}
+				c.network.Heal()
+			})
+		})
 	}
 }

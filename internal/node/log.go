@@ -19,7 +19,7 @@ type LogConfig struct {
 	FS vfs.FS
 	// InitialCluster is equal on every founding node, at every start. A node that joins later sets Seeds instead.
 	InitialCluster                       membership.InitialCluster
-	WALBytes                             int64
+	WALBytes, CacheBytes                 int64
 	CheckpointInterval, ReplacementDelay time.Duration
 	RetentionPeriod, BarrierInterval     time.Duration
 	Policy                               shard.Config
@@ -34,7 +34,7 @@ func StartLog(config LogConfig) (*Node, error) {
 		InitialCluster: config.InitialCluster, Seeds: config.Seeds,
 		Directory: config.Directory, FS: config.FS, Network: config.Network, ObjectStore: config.Store,
 		Services: []statemachine.Service{shard.NewService(config.Policy), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData)},
-		WALBytes: config.WALBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
+		WALBytes: config.WALBytes, CacheBytes: config.CacheBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
 		RetentionPeriod: config.RetentionPeriod, BarrierInterval: config.BarrierInterval, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if err != nil {

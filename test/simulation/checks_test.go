@@ -13,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/segment"
 	"github.com/nerola/logvec/internal/shard"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -76,9 +77,9 @@ func (c *cluster) scanCollections() ([]shard.CollectionInfo, error) {
 		}
 	}
 	for _, info := range infos {
-		for _, segment := range info.Manifest.Segments {
-			if !c.store.isBlobReadable(segment.Object, startTime) && !c.t.Failed() {
-				c.reportViolation("collection_id=%s refers to the missing blob=%s", info.Reference.ID, segment.Object.FormatKey())
+		for _, entry := range info.Manifest.Segments {
+			if !c.store.isBlobReadable(entry.Object, startTime) && !c.t.Failed() {
+				c.reportViolation("collection_id=%s refers to the missing blob=%s", info.Reference.ID, entry.Object.FormatKey())
 			}
 		}
 	}
@@ -95,6 +96,9 @@ func (c *cluster) monitorManifests(ctx context.Context) {
 			if info.HeadOffset < max(previous.HeadOffset, manifest.CompactedOffset) || manifest.CompactedOffset < previous.Manifest.CompactedOffset ||
 				manifest.Version < previous.Manifest.Version || manifest.PartitionBits < previous.Manifest.PartitionBits {
 				c.reportViolation("collection state went from %+v to %+v", previous, info)
+			}
+			if slices.ContainsFunc(manifest.Segments, func(entry collection.Segment) bool { return !segment.IsSmall(&entry) }) {
+				c.counters.addCount("manifest with a large segment", 1)
 			}
 			c.counters.addCount("split", int(manifest.PartitionBits)-int(previous.Manifest.PartitionBits))
 			latest[info.Reference.ID] = info
@@ -114,9 +118,9 @@ func (c *cluster) checkCompaction() error {
 	isReferenced := map[string]bool{}
 	for _, info := range infos {
 		hasDelta := false
-		for _, segment := range info.Manifest.Segments {
-			isReferenced[segment.Object.FormatKey()] = true
-			hasDelta = hasDelta || segment.Kind == collection.SegmentDelta
+		for _, entry := range info.Manifest.Segments {
+			isReferenced[entry.Object.FormatKey()] = true
+			hasDelta = hasDelta || entry.Kind == collection.SegmentDelta
 		}
 		if hasDelta || info.Manifest.CompactedOffset < info.HeadOffset {
 			return fmt.Errorf("collection has a backlog: %+v", info)

@@ -43,6 +43,8 @@ type cluster struct {
 	store   *objectStore
 	initial membership.InitialCluster
 	seeds   []string
+	// cacheDirectory holds the disk caches.
+	cacheDirectory string
 
 	endpoints  []string
 	transport  *http.Transport
@@ -63,7 +65,7 @@ type cluster struct {
 
 // runCluster calls run in a bubble, with a cluster whose nodes are ready. A failure prints the nodes' logs.
 func runCluster(t *testing.T, random *rand.Rand, totals *counters, run func(*cluster)) {
-	c := &cluster{scenario: generateScenario(random), counters: totals, noise: deriveRandom(random)}
+	c := &cluster{scenario: generateScenario(random), counters: totals, noise: deriveRandom(random), cacheDirectory: t.TempDir()}
 	var logs bytes.Buffer
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -173,9 +175,10 @@ func (c *cluster) removeHosts(hosts []*host) {
 	}
 }
 
-// restartHosts cuts the power of hosts at one instant, and waits until every node is ready.
+// restartHosts cuts the power of hosts at one instant, empties their caches, and waits until every node is ready.
 func (c *cluster) restartHosts(hosts []*host) {
 	for _, h := range hosts {
+		h.cacheGeneration.Add(1)
 		h.stopProcess(outage{unsyncedPercent: pickValue(c.noise, 0, 50)})
 	}
 	c.waitUntil(c.checkReadiness)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,8 @@ type host struct {
 	stopped   chan struct{}
 
 	process atomic.Pointer[process]
+	// cacheGeneration names the disk cache's directory, so incrementing it gives the next process an empty cache.
+	cacheGeneration atomic.Int64
 	// stepTrigger, if not nil, runs at a later durable step, also of a later process.
 	stepTrigger atomic.Pointer[stepTrigger]
 }
@@ -173,11 +176,14 @@ func (p *process) startNode() (*node.Node, error) {
 		Name: h.name, Zone: h.name, Address: h.name + rpcPort, Seeds: c.seeds,
 		Network: processNetwork{c.network.GetHost(h.name), p}, Store: processStore{c.store, p}, Logger: c.logger.With("node", h.name),
 	}
+	if c.DiskCacheBytes > 0 {
+		common.Directory = filepath.Join(c.cacheDirectory, fmt.Sprint(h.name, "-", h.cacheGeneration.Load()))
+	}
 	switch h.role {
 	case membership.RoleLog:
 		common.Directory, common.Registerer = dataDirectory, p.registry
 		config := node.LogConfig{
-			Config: common, FS: newProcessFS(p), WALBytes: c.WALBytes, CheckpointInterval: c.CheckpointInterval,
+			Config: common, FS: newProcessFS(p), WALBytes: c.WALBytes, CacheBytes: c.EntryCacheBytes, CheckpointInterval: c.CheckpointInterval,
 			RetentionPeriod: c.RetentionPeriod, ReplacementDelay: c.ReplacementDelay, BarrierInterval: c.BarrierInterval, Policy: c.Policy,
 		}
 		if h.isFounder {
@@ -190,13 +196,14 @@ func (p *process) startNode() (*node.Node, error) {
 			return nil, err
 		}
 		return node.StartQuery(p.ctx, node.QueryConfig{
-			Config: common, HTTPListener: listener,
+			Config: common, HTTPListener: listener, DiskCacheBytes: c.DiskCacheBytes,
 			Query: query.Config{MemoryBytes: c.QueryMemoryBytes}, Gateway: gateway.Config{AdminKey: nodetest.AdminKey},
 		})
 	default:
 		common.Address = ""
 		return node.StartCompactor(p.ctx, node.CompactorConfig{
-			Config: common, Compactor: compactor.Config{Concurrency: 2, SweepInterval: 100 * time.Millisecond, OnStep: p.reachJobStep},
+			Config: common, DiskCacheBytes: c.DiskCacheBytes,
+			Compactor: compactor.Config{Concurrency: 2, SweepInterval: 100 * time.Millisecond, OnStep: p.reachJobStep},
 		})
 	}
 }

@@ -26,6 +26,10 @@ type modelRow struct {
 	group        int
 }
 
+func (r modelRow) String() string {
+	return fmt.Sprintf("{%s document=%.8q coordinate=%v group=%d}", r.id, r.document, r.coordinate, r.group)
+}
+
 // modelClient is the only writer of a collection, so a list in insertion order models its content. It
 // complements the history, whose concurrent writers share only a few IDs.
 type modelClient struct {
@@ -57,7 +61,7 @@ func (m *modelClient) sendRequest(method, route string, body, result any) error 
 	}
 	switch {
 	case status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests:
-		return errors.Join(errNoEffect, err)
+		return fmt.Errorf("%w: %w", errNoEffect, err)
 	case err != nil && status != 0 && status != http.StatusGatewayTimeout:
 		m.cluster.reportViolation("unexpected response: %v", err)
 	}
@@ -95,7 +99,7 @@ func (m *modelClient) generateRows(hasVectors, hasDocuments bool) (rows []modelR
 			row.coordinate = m.lastCoordinate
 		}
 		if hasDocuments {
-			row.document = fmt.Sprint(m.lastCoordinate, strings.Repeat(".", m.random.IntN(40)))
+			row.document = fmt.Sprint(m.lastCoordinate, strings.Repeat(".", m.random.IntN(2*m.cluster.DocumentBytes)))
 		}
 		rows = append(rows, row)
 	}

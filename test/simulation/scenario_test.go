@@ -13,10 +13,14 @@ import (
 type scenario struct {
 	LogNodeCount, ReplicationFactor, ShardCount, QueryNodeCount, CompactorCount int
 
-	WALBytes                                                               int64
+	WALBytes, EntryCacheBytes                                              int64
 	CheckpointInterval, RetentionPeriod, ReplacementDelay, BarrierInterval time.Duration
 	Policy                                                                 shard.Config
 	QueryMemoryBytes                                                       int64
+	// DiskCacheBytes is zero for no disk cache. A disk cache uses the real file system, and has no faults.
+	DiskCacheBytes int64
+	// DocumentBytes is the mean size of the model's documents.
+	DocumentBytes int
 
 	// The latencies are means.
 	NetworkLatency, SyncLatency, StoreLatency time.Duration
@@ -25,10 +29,11 @@ type scenario struct {
 func generateScenario(random *rand.Rand) scenario {
 	const ms = time.Millisecond
 	replicationFactor := pickValue(random, 3, 3, 3, 3, 5)
-	return scenario{
+	selected := scenario{
 		ReplicationFactor: replicationFactor, LogNodeCount: replicationFactor + pickValue(random, 0, 0, 0, 1),
 		ShardCount: pickValue(random, 1, 1, 2, 3), QueryNodeCount: pickValue(random, 2, 2, 3), CompactorCount: pickValue(random, 1, 2),
-		WALBytes:           pickValue[int64](random, 1<<20, 2<<20, 8<<20),
+		WALBytes:           pickValue[int64](random, 512<<10, 1<<20, 8<<20),
+		EntryCacheBytes:    pickValue[int64](random, 1, 4<<10, 64<<20),
 		CheckpointInterval: pickValue(random, 500*ms, 2000*ms, 5000*ms),
 		RetentionPeriod:    pickValue(random, 400*ms, 1000*ms, 3000*ms),
 		ReplacementDelay:   pickValue(random, 6*time.Second, 6*time.Second, time.Hour),
@@ -48,7 +53,18 @@ func generateScenario(random *rand.Rand) scenario {
 		NetworkLatency:   pickValue(random, ms/5, 2*ms),
 		SyncLatency:      pickValue(random, ms/2, 5*ms),
 		StoreLatency:     pickValue(random, 2*ms, 30*ms),
+		DiskCacheBytes:   pickValue[int64](random, 0, 0, 64<<20),
+		DocumentBytes:    20,
 	}
+	// Large rows are rare because they are slow. They reach paged log reads, snapshots of several chunks and,
+	// above 4 MiB per segment, mapped segments.
+	switch draw := random.IntN(100); {
+	case draw == 0:
+		selected.DocumentBytes, selected.WALBytes, selected.Policy.PartitionRows = 160<<10, 64<<20, 100_000
+	case draw < 5:
+		selected.DocumentBytes, selected.WALBytes = 16<<10, 8<<20
+	}
+	return selected
 }
 
 func pickValue[Value any](random *rand.Rand, values ...Value) Value {
