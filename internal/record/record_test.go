@@ -97,3 +97,22 @@ func FuzzReadBatch(f *testing.F) {
 		}
 	})
 }
+
+func TestSplitBatchEqualsFilterBatches(t *testing.T) {
+	builder := record.StartBatch(nil, record.OperationUpsert, nil)
+	for index := range 40 {
+		builder.AddRecord(&record.Record{ID: fmt.Append(nil, "id", index), Vector: []float32{float32(index)}})
+	}
+	batch := builder.FinishBatch()
+	for _, bits := range []uint8{0, 1, 3, 7} {
+		partitions, err := record.SplitBatch(batch, bits)
+		if err != nil || len(partitions) != 1<<bits {
+			t.Fatalf("bits=%d: %d partitions, error = %v", bits, len(partitions), err)
+		}
+		for prefix, partition := range partitions {
+			if expected, _ := record.FilterBatches(nil, batch, collection.HashRange{Prefix: uint32(prefix), Bits: bits}); !bytes.Equal(partition, expected) {
+				t.Errorf("bits=%d, prefix=%d: the partition differs from the filtered batch", bits, prefix)
+			}
+		}
+	}
+}

@@ -131,3 +131,15 @@ func TestHotCollectionSpreadsWithItsRate(t *testing.T) {
 		}
 	}
 }
+
+func TestSplitMovesNoPartitionOnceNodesHaveEqualShares(t *testing.T) {
+	router, _ := createRouter(4, "node0")
+	for number := range 100 {
+		inPlace := router.PlacePartitions(createID(number), 2).SplitInPlace(createID(number), 5)
+		for prefix, route := range router.PlacePartitions(createID(number), 5).Routes {
+			if expected := inPlace.Routes[prefix]; route != expected {
+				t.Fatalf("collection %d, partition %d moved from %s to %s", number, prefix, expected.Owner.Address, route.Owner.Address)
+			}
+		}
+	}
+}

@@ -1,0 +1,157 @@
+package query
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/record"
+	"github.com/nerola/logvec/internal/segment"
+	"github.com/nerola/logvec/internal/shard"
+)
+
+var partitionedCollectionCount = flag.Int("partitioned-collections", 24, "collections in TestNoPartitionedCollectionStarves")
+
+// checkNoWait fails if a search takes any virtual time, which only a GET does in these tests.
+func (m *modelCollection) checkNoWait(node *testNode) {
+	m.t.Helper()
+	var result Result
+	request := SearchRequest{Collection: m.reference, Vectors: [][]float32{m.createVector()}, ResultCount: 10}
+	startTime := time.Now()
+	requireNoError(m.t, node.Search(context.Background(), &request, &result))
+	if elapsed := time.Since(startTime); elapsed > 0 {
+		m.t.Fatalf("a search of %d rows waited for %v", len(m.rows), elapsed)
+	}
+	m.checkCount(node)
+}
+
+// Rows have 32 KiB, so merged segments are mapped and flushed ones are not. With 4 s per GET, the download of
+// a merged segment takes longer than a view waits for a flushed one.
+func TestQueriesDoNotWaitForMergedOrMovedSegments(t *testing.T) {
+	options := clusterOptions{
+		nodeCount: 2, diskCacheBytes: 1 << 30,
+		shard: shard.Config{PartitionRows: 500, LargeBytes: 1 << 20, MaxBacklogRecords: 200, DeletionDelay: time.Minute},
+	}
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		model, node := cluster.createCollection("tenant", 8192), cluster.nodes[0]
+		model.checkCount(node)
+		cluster.interceptFetch.Store(createDelay(4 * time.Second))
+		mappedSegments := map[collection.ObjectID]bool{}
+		for step := range 60 {
+			if step < 18 {
+				model.insertRows(40)
+			}
+			model.checkNoWait(node)
+			time.Sleep(5 * time.Second)
+			for _, entry := range cluster.getManifest(model).Segments {
+				if !segment.IsSmall(&entry) {
+					mappedSegments[entry.Object] = true
+				}
+			}
+		}
+		if partitionBits := cluster.getManifest(model).PartitionBits; partitionBits != 1 || len(mappedSegments) < 3 {
+			t.Fatalf("the test covered partition_bits=%d and %d mapped segments", partitionBits, len(mappedSegments))
+		}
+		for index, node := range cluster.nodes {
+			if node.config.Blobs.GetOpenBytes() == 0 {
+				t.Errorf("node %d holds no partition", index)
+			}
+		}
+	})
+}
+
+func TestJoiningNodeLoadsItsPartitionsBeforeItServes(t *testing.T) {
+	options := partitionedOptions
+	options.nodeCount = 1
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		var models []*modelCollection
+		for range 4 {
+			model := cluster.createCollection("tenant", 4)
+			cluster.growUntilSplit(model, 1, func() {})
+			cluster.truncateLog()
+			model.checkCount(cluster.nodes[0])
+			models = append(models, model)
+		}
+		cluster.interceptFetch.Store(createDelay(100 * time.Millisecond))
+		joined, checkedCount := cluster.addNode(), 0
+		for _, model := range models {
+			if owner, _ := cluster.findOwner(model); owner == joined {
+				continue
+			}
+			for range 30 {
+				model.checkNoWait(cluster.nodes[0])
+				time.Sleep(50 * time.Millisecond)
+			}
+			checkedCount++
+			if _, hasMoved := joined.views.GetBarrierTime(view.Key{Collection: model.reference, Hashes: collection.HashRange{Prefix: 1, Bits: 1}}); !hasMoved {
+				t.Error("the upper partition did not move to the new node")
+			}
+		}
+		if checkedCount == 0 {
+			t.Error("every coordinator moved")
+		}
+	})
+}
+
+// Every collection is written, split, merged and queried at once, and together they exceed the query nodes' memory.
+func TestNoPartitionedCollectionStarves(t *testing.T) {
+	const dimension, roundCount, batchSize, nodeCount = 32, 12, 50, 3
+	const maxLatency, maxDrainDuration = time.Second, 30 * time.Second
+	vectorBytes := int64(*partitionedCollectionCount) * roundCount * batchSize * 4 * dimension
+	options := clusterOptions{
+		nodeCount: nodeCount, diskCacheBytes: 1 << 30, query: Config{MemoryBytes: vectorBytes / 4 / nodeCount},
+		shard: shard.Config{PartitionRows: 100, LargeBytes: 4 << 10, MaxBacklogRecords: 250, DeletionDelay: 5 * time.Second},
+	}
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		cluster.interceptFetch.Store(createDelay(25 * time.Millisecond))
+		var clients sync.WaitGroup
+		latencies := make([]time.Duration, *partitionedCollectionCount)
+		for index := range latencies {
+			model := cluster.createCollection(fmt.Sprint("tenant", index%10), dimension)
+			clients.Go(func() {
+				time.Sleep(time.Duration(index) * time.Second / time.Duration(len(latencies)))
+				for round := range roundCount {
+					node := cluster.nodes[(index+round)%nodeCount]
+					for _, sendRequest := range []func(){
+						func() { model.insertRows(batchSize) },
+						func() { model.writeRows(record.OperationUpdate, model.sampleIDs(5, len(model.rows))) },
+						func() { model.writeRows(record.OperationDelete, model.sampleIDs(2, len(model.rows))) },
+						func() { model.checkSearch(node, round%groupCount, nil, 10) },
+					} {
+						startTime := time.Now()
+						sendRequest()
+						latencies[index] = max(latencies[index], time.Since(startTime))
+					}
+					time.Sleep(time.Second)
+				}
+				time.Sleep(maxDrainDuration)
+				model.checkGet(cluster.nodes[index%nodeCount], allGroups, nil, 0, NoLimit)
+				manifest := cluster.getManifest(model)
+				if manifest.PartitionBits < 2 || len(manifest.Segments) > roundCount/2<<manifest.PartitionBits || latencies[index] > maxLatency {
+					t.Errorf("collection %d: partition_bits=%d, segment_count=%d, slowest request %v",
+						index, manifest.PartitionBits, len(manifest.Segments), latencies[index])
+				}
+			})
+		}
+		for range roundCount {
+			time.Sleep(time.Second)
+			cluster.log.Truncate()
+		}
+		clients.Wait()
+		if slices.Min(latencies) == 0 {
+			t.Error("a collection was never evicted and loaded from the object store")
+		}
+		for index, node := range cluster.nodes {
+			if usedBytes := node.views.GetUsage().MemoryBytes; usedBytes > options.query.MemoryBytes {
+				t.Errorf("node %d holds %d bytes, above its budget of %d", index, usedBytes, options.query.MemoryBytes)
+			}
+		}
+		t.Logf("%d collections; the slowest request took %v of virtual time", len(latencies), slices.Max(latencies))
+	})
+}
