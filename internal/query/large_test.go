@@ -89,8 +89,9 @@ func TestJoiningNodeLoadsItsPartitionsBeforeItServes(t *testing.T) {
 				time.Sleep(50 * time.Millisecond)
 			}
 			checkedCount++
-			if _, hasMoved := joined.views.GetBarrierTime(view.Key{Collection: model.reference, Hashes: collection.HashRange{Prefix: 1, Bits: 1}}); !hasMoved {
-				t.Error("the upper partition did not move to the new node")
+			bits := cluster.getManifest(model).PartitionBits
+			if _, hasMoved := joined.views.GetBarrierTime(view.Key{Collection: model.reference, Hashes: collection.HashRange{Prefix: 1<<bits - 1, Bits: bits}}); !hasMoved {
+				t.Error("the last partition did not move to the new node")
 			}
 		}
 		if checkedCount == 0 {
