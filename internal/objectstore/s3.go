@@ -46,6 +46,8 @@ const (
 	maxRetryDelay        = 200 * time.Millisecond
 	idleConnectionLimit  = 512
 	idleConnectionExpiry = time.Minute
+	// putAttemptLimit exceeds the SDK's three attempts, because one failed part discards a job's whole output.
+	putAttemptLimit = 10
 )
 
 type s3Store struct {
@@ -118,7 +120,9 @@ func (s *s3Store) PutObject(ctx context.Context, key string, data []byte) error 
 	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: &s.bucket, Key: aws.String(s.prefix + key), Body: bytes.NewReader(data),
 		ChecksumCRC32C: aws.String(FormatChecksum(wire.ComputeChecksum(data))),
-	}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware), func(options *s3.Options) {
+		options.RetryMaxAttempts = putAttemptLimit
+	})
 	return classifyS3Error(MethodPut, key, err)
 }
 
