@@ -79,11 +79,13 @@ func (r *Recorder) Run(ctx context.Context) {
 	for _, name := range r.names {
 		startClient(func(random *rand.Rand) { r.runLifecycle(ctx, random, name) })
 	}
-	for range r.config.ClientCount {
+	for index := range r.config.ClientCount {
+		// If clients chose an endpoint per request, one stalled node would soon hold all of them.
+		endpoint := r.config.Endpoints[index%len(r.config.Endpoints)]
 		startClient(func(random *rand.Rand) {
 			for ctx.Err() == nil {
 				delay := time.Duration(random.ExpFloat64() * float64(r.config.ThinkTime))
-				if !r.sendRandomRequest(random) {
+				if !r.sendRandomRequest(random, endpoint) {
 					delay += retryDelay
 				}
 				sleepFor(ctx, delay)
@@ -189,20 +191,19 @@ var kindMix = [...]operationKind{
 }
 
 // sendRandomRequest reports whether the server answered.
-func (r *Recorder) sendRandomRequest(random *rand.Rand) bool {
+func (r *Recorder) sendRandomRequest(random *rand.Rand, endpoint string) bool {
 	const selectionAttempts = 8
 	for range selectionAttempts {
 		name := r.names[random.IntN(len(r.names))]
 		if collection, groupIndex, group := name.selectGroup(random); collection != nil && group.startRequest() {
 			defer group.finishRequest()
-			return r.sendGroupRequest(random, name, collection, groupIndex, group)
+			return r.sendGroupRequest(random, endpoint, name, collection, groupIndex, group)
 		}
 	}
 	return false
 }
 
-func (r *Recorder) sendGroupRequest(random *rand.Rand, name *collectionName, collection *incarnation, groupIndex int, group *operationLog) bool {
-	endpoint := r.selectEndpoint(random)
+func (r *Recorder) sendGroupRequest(random *rand.Rand, endpoint string, name *collectionName, collection *incarnation, groupIndex int, group *operationLog) bool {
 	const lookupsPerName = 5000
 	if random.IntN(100) == 0 && name.log.getLength() < lookupsPerName {
 		return r.lookUpName(endpoint, name)

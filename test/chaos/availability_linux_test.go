@@ -135,6 +135,39 @@ func TestNoMajorityGivesExplicitErrors(t *testing.T) {
 	}
 }
 
+// TestDeposedLeaderServesNoStaleRead wakes a paused leader behind a partition, where it still believes that
+// it leads, while a query node on its side waits with reads that began after its successor's writes.
+func TestDeposedLeaderServesNoStaleRead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{logNodeCount: 3, compactorCount: 1, logFlags: churnFlags})
+	paths := c.createProbeCollections()
+	for repetition, logNode := range c.logNodes[:2] {
+		id, reconnect, resume := fmt.Sprint("new-", repetition), c.isolateNodes(logNode, c.queryNodes[0]), pauseNodes(logNode)
+		var requests sync.WaitGroup
+		for _, path := range paths {
+			c.waitUntil("the majority takes a write", func() error {
+				_, err := sendWrite(c.getAPI(c.queryNodes[1]), path, id, 1)
+				return err
+			})
+		}
+		for _, path := range paths {
+			requests.Go(func() {
+				var answer struct{ IDs []string }
+				_, err := c.getAPI(c.queryNodes[0]).SendRequest(t.Context(), http.MethodPost, path+"/get", nodetest.Object{}, &answer)
+				if err == nil && !slices.Contains(answer.IDs, id) {
+					t.Errorf("%s has ids=%v, without the acknowledged id=%s", path, answer.IDs, id)
+				}
+			})
+		}
+		time.Sleep(time.Second) // The query node gives up on the collections' owners.
+		resume()
+		time.Sleep(time.Second)
+		reconnect()
+		requests.Wait()
+		c.waitUntilHealthy()
+	}
+}
+
 // TestObjectStoreOutage writes until the backlog limit, with a query after every write.
 func TestObjectStoreOutage(t *testing.T) {
 	t.Parallel()

@@ -150,9 +150,10 @@ func TestStaleCompactors(t *testing.T) {
 		c.logEvent("%s is paused at %+v: %s", staleNodes[index], points[index], jobLabels[index])
 	}
 	pauseTime := time.Now()
-	c.setStoreFaults(server.Faults{ErrorRate: 0.05, LostReplyRate: 0.05, CutUploadRate: 0.4})
 	waitForReplacement := c.recordCompactionState()
-	c.startTestCompactor(testCompactorConfig{})
+	c.setStoreFaults(server.Faults{CutUploadRate: 0.5, LostReplyRate: 0.9})
+	c.waitForOutput(c.startTestCompactor(testCompactorConfig{}), `msg="job failed".*request put`)
+	c.setStoreFaults(server.Faults{ErrorRate: 0.05, LostReplyRate: 0.05, CutUploadRate: 0.4})
 	waitForReplacement()
 	time.Sleep(*pauseFlag - time.Since(pauseTime))
 
