@@ -83,13 +83,16 @@ func runCluster(t *testing.T, random *rand.Rand, totals *counters, run func(*clu
 		}()
 		c.startHosts()
 		defer c.transport.CloseIdleConnections()
+		if random.IntN(8) == 0 {
+			c.crashDuringCreation(deriveRandom(random))
+		}
+		c.waitUntil(c.checkReadiness)
 		client, err := logclient.Connect(t.Context(), logclient.Config{Seeds: c.seeds, Network: c.network.GetHost(clientHost)})
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer client.Close()
 		c.shards, c.membership = shard.NewClient(client), membership.NewClient(client)
-		c.waitUntil(c.checkReadiness)
 		run(c)
 	})
 }

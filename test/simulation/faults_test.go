@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -15,8 +16,7 @@ import (
 )
 
 const (
-	meanFaultDuration = time.Second
-	maxAddedLogNodes  = 2
+	maxAddedLogNodes = 2
 	// statusDelay is the time after which the cluster status reflects a change.
 	statusDelay = 2 * membership.HeartbeatInterval
 )
@@ -80,12 +80,12 @@ func (c *cluster) injectFaults(ctx context.Context, random *rand.Rand) {
 	for range pickValue(random, 2, 4, 8, 16) {
 		kinds = append(kinds, pickValue(random, faultKinds...))
 	}
-	meanInterval := pickValue(random, 400*time.Millisecond, time.Second)
+	meanInterval := pickValue(random, c.FaultPeriod/18, c.FaultPeriod/7)
 	shared := &injector{cluster: c}
 	var running sync.WaitGroup
 	for sleepFor(ctx, drawDuration(random, meanInterval)) {
 		kind := pickValue(random, kinds...)
-		next := &fault{injector: shared, ctx: ctx, random: deriveRandom(random), name: kind.name, duration: drawDuration(random, meanFaultDuration)}
+		next := &fault{injector: shared, ctx: ctx, random: deriveRandom(random), name: kind.name, duration: drawDuration(random, c.FaultDuration)}
 		if kind.isExclusive {
 			running.Wait()
 			kind.inject(next)
@@ -95,12 +95,27 @@ func (c *cluster) injectFaults(ctx context.Context, random *rand.Rand) {
 	}
 	running.Wait()
 	c.recordEvent("end of faults")
-	if c.counters.getCount("destroyed log node") > 0 {
-		// A drain may have counted on the destroyed node, which leaves too few nodes to replace it.
-		for _, h := range c.listHosts(membership.RoleLog) {
-			_ = c.membership.ResumeNode(context.Background(), h.name) // It fails for a node that has not joined, and so is not drained.
+}
+
+// resumeDrainedNodes is needed after a node was destroyed: a drain may have counted on that node, which
+// leaves too few to replace it.
+func (c *cluster) resumeDrainedNodes() error {
+	status, err := c.membership.GetStatus(c.t.Context())
+	if err != nil {
+		return err
+	}
+	for _, reported := range status.Nodes {
+		if reported.State == membership.StateDraining || reported.State == membership.StateDrained {
+			err = errors.Join(err, c.membership.ResumeNode(c.t.Context(), reported.Name))
 		}
 	}
+	return err
+}
+
+// crashDuringCreation interrupts the first start of some log nodes, before the cluster exists.
+func (c *cluster) crashDuringCreation(random *rand.Rand) {
+	f := &fault{injector: &injector{cluster: c}, ctx: c.t.Context(), random: random, name: "crash during creation", duration: time.Second}
+	f.crashAtStep(f.pickHosts(membership.RoleLog, pickValue(random, 1, allHosts)), 100)
 }
 
 func (f *fault) recordFault(attributes ...any) {
@@ -344,7 +359,7 @@ func (f *fault) failStoreRequests() {
 func (f *fault) pauseJobs() {
 	f.recordFault()
 	for range 3 {
-		pause := &jobPause{compactor.Step(f.random.IntN(int(compactor.StepCommitted) + 1)), f.Policy.LeaseDuration + drawDuration(f.random, time.Second)}
+		pause := &jobPause{compactor.Step(f.random.IntN(int(compactor.StepCommitted) + 1)), f.Policy.LeaseDuration + drawDuration(f.random, f.FaultDuration)}
 		f.jobPause.Store(pause)
 		isRunning := sleepFor(f.ctx, 400*time.Millisecond)
 		if f.jobPause.CompareAndSwap(pause, nil); !isRunning {

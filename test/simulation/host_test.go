@@ -22,12 +22,13 @@ import (
 
 const (
 	dataDirectory   = "data"
+	discardsMetric  = "logvec_raft_state_discards_total"
 	shutdownTimeout = 5 * time.Second
 )
 
 // countedMetrics are added to the run's counters when a process ends.
 var countedMetrics = []string{
-	"logvec_raft_elections_won_total", "logvec_raft_snapshots_installed_total", "logvec_raft_state_discards_total",
+	"logvec_raft_elections_won_total", "logvec_raft_snapshots_installed_total", discardsMetric,
 	"logvec_log_duplicates_total", "logvec_shard_refused_appends_total",
 }
 
@@ -40,6 +41,8 @@ type host struct {
 	lifetime  context.Context
 	remove    context.CancelFunc
 	stopped   chan struct{}
+	// wasDamaged is set once the disk has lost synced data. It belongs to the supervisor.
+	wasDamaged bool
 
 	process atomic.Pointer[process]
 	// cacheGeneration names the disk cache's directory, so incrementing it gives the next process an empty cache.
@@ -104,7 +107,7 @@ func (h *host) superviseProcesses() {
 		p := h.process.Load()
 		ended := p.runUntilOutage()
 		if ended.replaceDisk != nil {
-			p.nextDisk = ended.replaceDisk(p.nextDisk)
+			p.nextDisk, h.wasDamaged = ended.replaceDisk(p.nextDisk), true
 		}
 		if !sleepFor(h.lifetime, ended.duration) {
 			return
@@ -165,6 +168,10 @@ func (p *process) runUntilOutage() outage {
 	if h.role == membership.RoleLog {
 		for name, value := range p.sumMetrics(countedMetrics...) {
 			c.counters.addCount(name, int(value))
+			// Replication hides a needless discard, until it happens on a majority at once.
+			if name == discardsMetric && value > 0 && !h.wasDamaged {
+				c.reportViolation("node=%s discarded the state of an undamaged disk", h.name)
+			}
 		}
 	}
 	return *p.outage

@@ -45,6 +45,10 @@ var mutations = []mutation{
 	}},
 	{"directory_sync", "wal/file.go", []string{"return f, l.directory.Sync()", "return f, nil"}},
 	{"new_incarnation", "multiraft/identity.go", []string{"previous := max(stored.Incarnation, s.lostIncarnation); previous != 0", "previous := stored.Incarnation; false"}},
+	{"command_deadline", "lognode/proposals.go", []string{
+		"attempt.envelope.Deadline.Term != l.term || now >= attempt.envelope.Deadline.Time ||", "",
+		"if now >= pending.envelope.Deadline.Time {", "if false {",
+	}},
 	{"barrier_after_arrival", "query/view/view.go", []string{"arrivalNumber := v.sentNumber", "arrivalNumber := v.finishedNumber"}},
 	{"orphan_of_ended_job", "shard/objects.go", []string{" && m.jobs[id.Epoch] == nil", ""}},
 	{"orphan_sweep", "compactor/sweep.go", []string{"if len(objects) > 0 {", "if false {"}},

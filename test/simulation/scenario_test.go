@@ -24,7 +24,23 @@ type scenario struct {
 
 	// The latencies are means.
 	NetworkLatency, SyncLatency, StoreLatency time.Duration
+
+	timing
 }
+
+// timing trades the density of requests against the length of faults, at a similar cost.
+type timing struct {
+	// FaultPeriod is the time during which faults start. The others are means.
+	FaultPeriod, FaultDuration, ThinkTime time.Duration
+}
+
+var (
+	defaultTiming = timing{7 * time.Second, time.Second, 120 * time.Millisecond}
+	// denseTiming makes requests share Raft entries and read barriers.
+	denseTiming = timing{2 * time.Second, 300 * time.Millisecond, 15 * time.Millisecond}
+	// longTiming makes faults outlast request deadlines, deduplication results and the replacement delay.
+	longTiming = timing{25 * time.Second, 5 * time.Second, 500 * time.Millisecond}
+)
 
 func generateScenario(random *rand.Rand) scenario {
 	const ms = time.Millisecond
@@ -55,6 +71,7 @@ func generateScenario(random *rand.Rand) scenario {
 		StoreLatency:     pickValue(random, 2*ms, 30*ms),
 		DiskCacheBytes:   pickValue[int64](random, 0, 0, 64<<20),
 		DocumentBytes:    20,
+		timing:           pickValue(random, defaultTiming, defaultTiming, defaultTiming, defaultTiming, denseTiming, longTiming),
 	}
 	// Large rows are rare because they are slow. They reach paged log reads, snapshots of several chunks and,
 	// above 4 MiB per segment, mapped segments.

@@ -16,12 +16,6 @@ import (
 	"github.com/nerola/logvec/internal/shard"
 )
 
-const (
-	faultPeriod = 7 * time.Second
-	// recoveryPeriod is the time for which the clients continue after the faults.
-	recoveryPeriod = time.Second
-)
-
 func listCompactionCounters() []string {
 	names := []string{"split", "compared replicas", "model comparisons"}
 	for class := range shard.ClassCount {
@@ -33,6 +27,7 @@ func listCompactionCounters() []string {
 // TestSimulation runs concurrent clients under overlapping faults, and then checks convergence and the history.
 func TestSimulation(t *testing.T) {
 	requiredCounters := append(listCompactionCounters(), "lost store reply", "late store request", "fatal error", "checked operations")
+	requiredCounters = append(requiredCounters, "crash during creation", "outcome 503", "outcome 504")
 	requiredCounters = append(requiredCounters, countedMetrics...)
 	for _, kind := range faultKinds {
 		requiredCounters = append(requiredCounters, kind.name)
@@ -46,8 +41,8 @@ func TestSimulation(t *testing.T) {
 		runCluster(t, random, totals, func(c *cluster) {
 			recorder = history.NewRecorder(history.Config{
 				Endpoints: c.endpoints, Key: nodetest.AdminKey, Transport: c.transport, Seed: seed, Dimension: 2,
-				ClientCount: 6, CollectionCount: pickValue(random, 1, 3), ThinkTime: 120 * time.Millisecond,
-				RecreateInterval: pickValue(random, 3*time.Second, time.Minute),
+				ClientCount: 6, CollectionCount: pickValue(random, 1, 3), ThinkTime: c.ThinkTime,
+				RecreateInterval: pickValue(random, c.FaultPeriod/2, time.Minute),
 			})
 			c.runSimulation(random, recorder)
 		})
@@ -73,17 +68,20 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 	clients.Go(func() { recorder.Run(ctx) })
 	clients.Go(func() { c.monitorManifests(ctx) })
 	clients.Go(func() {
-		for sleepFor(ctx, drawDuration(model.random, 70*time.Millisecond)) {
+		for sleepFor(ctx, drawDuration(model.random, c.ThinkTime/2)) {
 			_ = model.sendRandomRequest() // Requests may fail during faults.
 		}
 	})
-	faultContext, cancel := context.WithTimeout(ctx, faultPeriod)
+	faultContext, cancel := context.WithTimeout(ctx, c.FaultPeriod)
 	defer cancel()
 	c.injectFaults(faultContext, deriveRandom(random))
-	time.Sleep(recoveryPeriod)
+	time.Sleep(c.FaultPeriod / 7)
 	stopClients()
 	clients.Wait()
 
+	if c.counters.getCount("destroyed log node") > 0 {
+		c.waitUntil(c.resumeDrainedNodes)
+	}
 	c.waitUntil(model.compareAllRows)
 	c.waitUntil(model.writeRandomBatch)
 	c.waitForConvergence()
