@@ -2,13 +2,17 @@ package multiraft
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerola/logvec/internal/wal"
 )
+
+const pebbleMarkerPrefix = "marker."
 
 // checkpointFS makes Pebble's writes wait for disk space, because Pebble cannot continue after a failed
 // write to its manifest.
@@ -31,7 +35,27 @@ func (c *checkpointFS) retryWhileFull(operation func() error) error {
 	})
 }
 
+// Create orders the replacement of a marker file. Pebble creates a manifest, creates the marker that names it
+// and removes the old marker, and syncs the directory only then. A file system that reorders these could
+// keep a marker without its manifest, or no marker, and the node would discard its intact state.
 func (c *checkpointFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !strings.HasPrefix(c.PathBase(name), pebbleMarkerPrefix) {
+		return c.createFile(name, category)
+	}
+	if err := syncDirectory(c.FS, c.PathDir(name)); err != nil {
+		return nil, err
+	}
+	file, err := c.createFile(name, category)
+	if err != nil {
+		return nil, err
+	}
+	if err := syncDirectory(c.FS, c.PathDir(name)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (c *checkpointFS) createFile(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	var file vfs.File
 	if err := c.retryWhileFull(func() (err error) {
 		file, err = c.FS.Create(name, category)

@@ -25,12 +25,16 @@ func createDirectory(fs vfs.FS, path string) error {
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return fmt.Errorf("create directory=%q: %w", path, err)
 	}
-	parent, err := fs.OpenDir(parentPath)
+	return syncDirectory(fs, parentPath)
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
 	if err == nil {
-		err = cmp.Or(parent.Sync(), parent.Close())
+		err = cmp.Or(directory.Sync(), directory.Close())
 	}
 	if err != nil {
-		return fmt.Errorf("sync directory=%q: %w", parentPath, err)
+		return fmt.Errorf("sync directory=%q: %w", path, err)
 	}
 	return nil
 }
