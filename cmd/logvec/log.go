@@ -64,7 +64,7 @@ func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
 	flags.SortFlags = false
 	flags.DurationVar(&policy.FlushAge, "flush-age", time.Minute, "longest time that a record waits for a flush")
 	flags.DurationVar(&policy.DeletionDelay, "deletion-delay", 10*time.Minute, "time for which an unreferenced object is kept")
-	flags.DurationVar(&policy.PurgeAge, "purge-age", 0, "time within which deleted records leave the object store (default 24h)")
+	flags.DurationVar(&policy.PurgeAge, "purge-age", 0, "time within which deleted data leaves every disk (default 24h)")
 	flags.DurationVar(&policy.LeaseDuration, "job-lease", 0, "silence after which a compactor's job is revoked (default 5s)")
 	flags.IntVar(&policy.CompactionRate, "compaction-rate", 0, "records per second compacted for one collection, to reproduce a slow compactor (default unlimited)")
 	flags.IntVar(&policy.MaxBacklogRecords, "max-backlog-records", 0, "unindexed records of one collection at which writes get 429 (default 250000)")

@@ -56,9 +56,9 @@ type Config struct {
 	Services []statemachine.Service
 	// ObjectStore holds the marker that lets the node detect a lost or rolled-back disk (I3).
 	ObjectStore objectstore.Store
-	// WALBytes, CacheBytes, CheckpointInterval and RetentionPeriod are passed to multiraft.Config.
-	WALBytes, CacheBytes                int64
-	CheckpointInterval, RetentionPeriod time.Duration
+	// WALBytes, CacheBytes, CheckpointInterval, RetentionPeriod and PurgeInterval are passed to multiraft.Config.
+	WALBytes, CacheBytes                               int64
+	CheckpointInterval, RetentionPeriod, PurgeInterval time.Duration
 	// ReplacementDelay is the silence after which a log node's replicas move. The default is 5 minutes.
 	ReplacementDelay time.Duration
 	// BarrierInterval is the minimum time between the ReadIndex rounds of a shard while reads share them.
@@ -116,7 +116,7 @@ func Start(config Config) (*Node, error) {
 		InitialGroups:  convertPlacement(node.initialPlacement),
 		NewApplication: func(handle *multiraft.Replica) multiraft.Application { return newReplica(node, handle) },
 		WALBytes:       config.WALBytes, CacheBytes: config.CacheBytes,
-		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod,
+		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,
 		OnFatal: node.setFailure, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -64,6 +65,8 @@ type checkpointStore struct {
 	ctx context.Context
 	db  *pebble.DB
 	fs  *checkpointFS
+	// hasChanged is set by each commit, and cleared by a purge.
+	hasChanged atomic.Bool
 }
 
 // pebbleLogger ends the session where Pebble would exit the process.
@@ -205,6 +208,7 @@ func (c *checkpointStore) commitBatch(b *checkpointBatch, state *nodeState) erro
 	}
 	select {
 	case <-flushed:
+		c.hasChanged.Store(true)
 	case <-c.ctx.Done():
 	}
 	return context.Cause(c.ctx)

@@ -21,6 +21,9 @@ const (
 	electionTicks = 12
 )
 
+// DefaultRetentionPeriod is the default of Config.RetentionPeriod.
+const DefaultRetentionPeriod = 5 * time.Minute
+
 // Config describes a Host.
 type Config struct {
 	Node      Node
@@ -50,6 +53,8 @@ type Config struct {
 	// RetentionPeriod is how long entries that no replica needs stay readable, budget permitting. They are
 	// deleted within 1.5 times this period. The default is 5 minutes.
 	RetentionPeriod time.Duration
+	// PurgeInterval is the time within which deleted values leave the checkpoint store. The default is 6 hours.
+	PurgeInterval time.Duration
 	// PaceBatches makes a node with concurrent requests start a batch of proposals, and one of read rounds,
 	// only every 2 ms. At 10,000 writes and reads per second that saves about 30% of the log's CPU. It is off
 	// because it adds about 1.5 ms to the median write and delays reads too; turn it on where log CPU
@@ -74,7 +79,8 @@ func (c *Config) applyDefaults() error {
 	c.WALBytes = cmp.Or(c.WALBytes, 2<<30)
 	c.CacheBytes = cmp.Or(c.CacheBytes, 128<<20)
 	c.CheckpointInterval = cmp.Or(c.CheckpointInterval, 5*time.Second)
-	c.RetentionPeriod = cmp.Or(c.RetentionPeriod, 5*time.Minute)
+	c.RetentionPeriod = cmp.Or(c.RetentionPeriod, DefaultRetentionPeriod)
+	c.PurgeInterval = cmp.Or(c.PurgeInterval, 6*time.Hour)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.OnFatal == nil {
 		c.OnFatal = func(err error) { panic(err) }

@@ -170,6 +170,7 @@ func (s *session) run() error {
 	})
 	s.startTask(s.runCheckpoints)
 	s.startTask(s.runRetention)
+	s.startTask(s.runPurges)
 	s.runLoop()
 	return nil
 }

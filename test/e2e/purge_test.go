@@ -1,0 +1,115 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/node/nodetest"
+)
+
+// findMarkers returns, for each marker that a node has on its disk, the kinds of storage that hold it.
+func (c *cluster) findMarkers(markers map[string]string) map[string][]string {
+	found := map[string][]string{}
+	for _, node := range c.Nodes {
+		// Files disappear during the walk, so errors are ignored. The test first requires that every marker is found.
+		_ = filepath.WalkDir(node.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
+			storage := node.Role
+			if storage == "log" {
+				if storage = "wal"; strings.HasSuffix(path, ".sst") {
+					storage = "checkpoint"
+				}
+			}
+			data, _ := os.ReadFile(path)
+			for name, marker := range markers {
+				if bytes.Contains(data, []byte(marker)) && !slices.Contains(found[name], storage) {
+					found[name] = append(found[name], storage)
+				}
+			}
+			return nil
+		})
+	}
+	return found
+}
+
+// Nothing is read or written after the deletions, and a live collection shares the packs of the deleted data.
+func TestDeletedDataLeavesEveryDisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--flush-age", "1s", "--purge-age", "8s", "--deletion-delay", "1s", "--wal-bytes", "128MiB")
+	api := c.getAPI(0)
+	const databasePath = "/tenants/default_tenant/databases"
+	apiPrefix, _, _ := strings.Cut(nodetest.DefaultCollectionsPath, databasePath)
+	api.RequireSuccess(t, http.MethodPost, apiPrefix+databasePath, nodetest.Object{"name": "temporary"}, nil)
+
+	expectedStorage, markers := map[string][]string{}, map[string]string{}
+	createMarker := func(name string, storage ...string) string {
+		expectedStorage[name], markers[name] = storage, rand.Text()
+		return markers[name]
+	}
+	createCollection := func(collectionsPath, name string) string {
+		var created struct{ ID string }
+		api.RequireSuccess(t, http.MethodPost, collectionsPath, nodetest.Object{
+			"name": createMarker(name+" name", "wal", "checkpoint"), "metadata": nodetest.Object{"owner": createMarker(name+" metadata", "wal", "checkpoint")},
+		}, &created)
+		return collectionsPath + "/" + created.ID
+	}
+	upsertRecord := func(path, id, name string) {
+		api.RequireSuccess(t, http.MethodPost, path+"/upsert", nodetest.Object{
+			"ids": []string{id}, "embeddings": [][]int{{1, 2}}, "documents": []string{createMarker(name, "wal", "objectstore", "query")},
+		}, nil)
+	}
+	livePath := createCollection(nodetest.DefaultCollectionsPath, "live collection")
+	upsertRecord(createCollection(nodetest.DefaultCollectionsPath, "deleted collection"), "a", "record of a deleted collection")
+	upsertRecord(createCollection(apiPrefix+databasePath+"/temporary/collections", "collection of a deleted database"), "a", "record of a deleted database")
+	upsertRecord(livePath, "kept", "live record")
+	upsertRecord(livePath, "deleted", "deleted record")
+	upsertRecord(livePath, "overwritten", "overwritten record")
+	for index := range 10 {
+		upsertRecord(api.GetOrCreateCollection(t, fmt.Sprint("neighbour-", index)), "a", fmt.Sprint("live record ", index))
+	}
+
+	unseenStorage := maps.Clone(expectedStorage)
+	defer func() { t.Logf("never seen: %v", unseenStorage) }()
+	nodetest.WaitUntil(t, "every marker has been in every kind of storage", func() bool {
+		for name, storage := range c.findMarkers(markers) {
+			unseenStorage[name] = slices.DeleteFunc(slices.Clone(unseenStorage[name]), func(kind string) bool { return slices.Contains(storage, kind) })
+			if len(unseenStorage[name]) == 0 {
+				delete(unseenStorage, name)
+			}
+		}
+		return len(unseenStorage) == 0
+	})
+
+	api.RequireSuccess(t, http.MethodPost, livePath+"/delete", nodetest.Object{"ids": []string{"deleted"}}, nil)
+	upsertRecord(livePath, "overwritten", "live replacement")
+	api.RequireSuccess(t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/"+markers["deleted collection name"], nil, nil)
+	api.RequireSuccess(t, http.MethodDelete, apiPrefix+databasePath+"/temporary", nil, nil)
+	deleteTime := time.Now()
+
+	var remaining map[string][]string
+	defer func() { t.Logf("remaining after %s: %v", time.Since(deleteTime), remaining) }()
+	nodetest.WaitUntil(t, "no disk holds deleted data", func() bool {
+		time.Sleep(time.Second)
+		remaining = c.findMarkers(markers)
+		maps.DeleteFunc(remaining, func(name string, _ []string) bool { return strings.HasPrefix(name, "live") })
+		return len(remaining) == 0
+	})
+	found := c.findMarkers(markers)
+	for name, storage := range expectedStorage {
+		if strings.HasPrefix(name, "live") && !slices.Contains(found[name], storage[1]) {
+			t.Errorf("%s is in %v, expected it in %s", name, found[name], storage[1])
+		}
+	}
+	if ids := api.GetIDs(t, livePath); !slices.Equal(ids, []string{"kept", "overwritten"}) {
+		t.Errorf("the live collection has ids=%v", ids)
+	}
+}
