@@ -94,12 +94,12 @@ func (m *machine) createCollection(arguments *request, result *reply) error {
 	}
 	result.DatabaseID = database.ID
 	created := &arguments.Collection
-	existing, exists := database.entries.Get(created.Name)
+	existing := m.findEntryByName(database, created.Name)
 	switch {
-	case exists && arguments.GetOrCreate:
+	case existing != nil && arguments.GetOrCreate:
 		result.Collections = []Collection{existing.toCollection()}
 		return nil
-	case exists || m.entries[created.ID] != nil:
+	case existing != nil || m.findEntryByID(created.ID) != nil:
 		return newCollectionExistsError(created.Name)
 	case arguments.MaxCollections > 0 && m.tenants[database.incarnation].collectionCount >= arguments.MaxCollections:
 		return errcode.Errorf(errcode.Overloaded,
@@ -124,7 +124,7 @@ func (m *machine) updateCollection(arguments *request) error {
 	}
 	updated, changes := *current, &arguments.Collection
 	if changes.Name != "" && changes.Name != current.name {
-		if _, exists := current.database.entries.Get(changes.Name); exists {
+		if m.findEntryByName(current.database, changes.Name) != nil {
 			return newCollectionExistsError(changes.Name)
 		}
 		updated.name = changes.Name
@@ -187,8 +187,8 @@ func (m *machine) finishIntents(sequences []intentSequence) (remainingCount int)
 		}
 		if database := m.databases[finished.Database.ID]; finished.Kind == intentDeleteDatabase && database != nil {
 			for ; purgeBudget > 0 && database.entries.Len() > 0; purgeBudget-- {
-				_, purged, _ := database.entries.Max()
-				m.removeEntry(purged)
+				purged, _ := database.entries.Max()
+				m.removeEntry(m.getEntry(purged))
 			}
 			if database.entries.Len() > 0 {
 				remainingCount++

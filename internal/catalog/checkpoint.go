@@ -92,9 +92,8 @@ func (m *machine) appendValue(value []byte, kind byte, identifier [identifierLen
 			value = wire.AppendBool(wire.AppendString(value, database.Name), database.isDeleted)
 		}
 	case keyEntry:
-		if stored := m.entries[identifier]; stored != nil {
-			value = append(append(value, stored.database.ID[:]...), stored.configuration.hash[:]...)
-			value = wire.AppendString(wire.AppendString(append(value, byte(stored.space)), stored.name), stored.metadata)
+		if handle, exists := m.entries[identifier]; exists {
+			value = append(value, m.records.GetBytes(handle)[identifierLength:]...)
 		}
 	case keyIntent:
 		if unfinished, exists := m.intents.Get(intentSequence(decodeKeyNumber(identifier))); exists {
@@ -135,10 +134,7 @@ func (m *machine) loadValue(reader *wire.Reader, kind byte, identifier [identifi
 			Database: Database{ID: identifier, Name: reader.ReadString()}, isDeleted: reader.ReadBool(),
 		})
 	case keyEntry:
-		loaded := &entry{
-			id: identifier, database: m.databases[readIdentifier(reader)], configuration: m.configurations[readIdentifier(reader)],
-			space: collection.Space(reader.ReadUint8()), name: reader.ReadString(), metadata: reader.ReadString(),
-		}
+		loaded := m.readEntry(identifier, reader)
 		if loaded.database == nil || loaded.configuration == nil {
 			reader.Fail()
 			return

@@ -1,9 +1,8 @@
 package catalog
 
 import (
-	"github.com/tidwall/btree"
-
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/slab"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
 )
@@ -32,7 +31,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		}
 		result.DatabaseID, result.Count = database.ID, database.entries.Len()
 		if query.Kind == readCollectionPage {
-			return readEntryPage(database, &arguments, result)
+			return m.readEntryPage(database, &arguments, result)
 		}
 	case readDatabasePage, readTenantCollectionCount:
 		state, err := m.findTenant(&arguments)
@@ -40,10 +39,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 			break
 		}
 		result.Count = int(state.collectionCount)
-		scanPage(&state.databases, &arguments, func(database *databaseState) bool {
-			result.Databases = append(result.Databases, database.Database)
-			return true
-		})
+		result.Databases = state.listDatabases(arguments.Offset, arguments.Limit)
 	case readIntents:
 		result.Sequence = m.nextIntent
 		m.intents.Ascend(arguments.StartIntent, func(sequence intentSequence, unfinished *intent) bool {
@@ -59,16 +55,19 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	return statemachine.Reply{Body: wire.Marshal(&result)}, nil
 }
 
-// readEntryPage collects only pointers under the machine's lock, and encodes the page afterwards.
-func readEntryPage(database *databaseState, arguments *request, result reply) (statemachine.Reply, error) {
+// readEntryPage only copies the entries under the machine's lock, and encodes the page afterwards.
+func (m *machine) readEntryPage(database *databaseState, arguments *request, result reply) (statemachine.Reply, error) {
 	const entryOverheadBytes = 40
 	var page []*entry
 	pageBytes := 0
-	scanPage(&database.entries, arguments, func(listed *entry) bool {
-		page = append(page, listed)
-		pageBytes += entryOverheadBytes + len(listed.name) + len(listed.metadata) + len(listed.configuration.data)
-		return pageBytes <= maxPageBytes
-	})
+	if first, exists := database.entries.GetAt(arguments.Offset); exists && arguments.Limit != 0 {
+		database.entries.Ascend(first, func(handle slab.Handle) bool {
+			listed := m.getEntry(handle)
+			page = append(page, listed)
+			pageBytes += entryOverheadBytes + len(listed.name) + len(listed.metadata) + len(listed.configuration.data)
+			return pageBytes <= maxPageBytes && len(page) != arguments.Limit
+		})
+	}
 	if pageBytes > maxPageBytes {
 		return statemachine.Reply{}, errcode.Errorf(errcode.TooLarge,
 			"listing of database [%s] exceeds %d bytes; use offset and a limit below %d", database.Name, maxPageBytes, len(page))
@@ -85,17 +84,15 @@ func readEntryPage(database *databaseState, arguments *request, result reply) (s
 	}, nil
 }
 
-// scanPage visits the request's page of tree until visit returns false. A negative limit means all.
-func scanPage[Value any](tree *btree.Map[string, Value], arguments *request, visit func(Value) bool) {
-	firstName, _, exists := tree.GetAt(arguments.Offset)
-	remaining := arguments.Limit
-	if !exists || remaining == 0 {
-		return
+// listDatabases returns a page in name order. A negative limit means all.
+func (t *tenantState) listDatabases(offset, limit int) (page []Database) {
+	if firstName, _, exists := t.databases.GetAt(offset); exists && limit != 0 {
+		t.databases.Ascend(firstName, func(_ string, database *databaseState) bool {
+			page = append(page, database.Database)
+			return len(page) != limit
+		})
 	}
-	tree.Ascend(firstName, func(_ string, value Value) bool {
-		remaining--
-		return visit(value) && remaining != 0
-	})
+	return page
 }
 
 // selectDeletions returns the unfinished deletions that the answer to a request can reveal: those of

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/slab"
 	"github.com/nerola/logvec/internal/tenant"
 )
 
@@ -17,7 +18,8 @@ type machine struct {
 	deletedTenants map[uint64]struct{}
 	// databases and entries include those of deleted databases, until finishIntents purges them.
 	databases      map[collection.DatabaseID]*databaseState
-	entries        map[collection.ID]*entry
+	entries        map[collection.ID]slab.Handle
+	records        slab.Store
 	configurations map[configurationHash]*configuration
 	intents        btree.Map[intentSequence, *intent]
 	// nextIntent is zero only before the load.
@@ -39,16 +41,7 @@ type databaseState struct {
 	incarnation uint64
 	isDeleted   bool
 	// entries is ordered by name, and finds an offset in logarithmic time.
-	entries btree.Map[string, *entry]
-}
-
-// entry is a collection. It is never modified once inserted, so a Reply may encode it after the lock is released.
-type entry struct {
-	id             collection.ID
-	name, metadata string
-	database       *databaseState
-	configuration  *configuration
-	space          collection.Space
+	entries *btree.BTreeG[slab.Handle]
 }
 
 // configurationHash is the first half of the SHA-256 hash of a configuration.
@@ -66,7 +59,7 @@ func newMachine() *machine {
 		tenants:        map[uint64]*tenantState{},
 		deletedTenants: map[uint64]struct{}{},
 		databases:      map[collection.DatabaseID]*databaseState{},
-		entries:        map[collection.ID]*entry{},
+		entries:        map[collection.ID]slab.Handle{},
 		configurations: map[configurationHash]*configuration{},
 		dirtyKeys:      map[checkpointKey]struct{}{},
 	}
@@ -106,6 +99,7 @@ func (m *machine) getOrCreateTenant(incarnation uint64) *tenantState {
 }
 
 func (m *machine) insertDatabase(database *databaseState) {
+	database.entries = btree.NewBTreeGOptions(m.isNameBefore, btree.Options{NoLocks: true})
 	m.databases[database.ID] = database
 	if !database.isDeleted {
 		m.getOrCreateTenant(database.incarnation).databases.Set(database.Name, database)
@@ -113,8 +107,10 @@ func (m *machine) insertDatabase(database *databaseState) {
 }
 
 func (m *machine) insertEntry(inserted *entry) {
-	m.entries[inserted.id] = inserted
-	inserted.database.entries.Set(inserted.name, inserted)
+	var buffer [256]byte
+	handle := m.records.AddBytes(appendRecord(buffer[:0], inserted))
+	m.entries[inserted.id] = handle
+	inserted.database.entries.Set(handle)
 	inserted.configuration.referenceCount++
 	if !inserted.database.isDeleted {
 		m.tenants[inserted.database.incarnation].collectionCount++
@@ -123,8 +119,10 @@ func (m *machine) insertEntry(inserted *entry) {
 
 // unlinkEntry reverses insertEntry, except for the configuration's reference count.
 func (m *machine) unlinkEntry(unlinked *entry) {
+	handle := m.entries[unlinked.id]
 	delete(m.entries, unlinked.id)
-	unlinked.database.entries.Delete(unlinked.name)
+	unlinked.database.entries.Delete(handle)
+	m.records.RemoveBytes(handle)
 	if !unlinked.database.isDeleted {
 		m.tenants[unlinked.database.incarnation].collectionCount--
 	}
@@ -166,17 +164,13 @@ func (m *machine) findEntry(arguments *request) (*entry, error) {
 		return nil, err
 	}
 	if id := arguments.Collection.ID; id != (collection.ID{}) || arguments.Collection.Name == "" {
-		if found := m.entries[id]; found != nil && found.database == database {
+		if found := m.findEntryByID(id); found != nil && found.database == database {
 			return found, nil
 		}
 		return nil, newCollectionNotFoundError(id.String())
 	}
-	if found, exists := database.entries.Get(arguments.Collection.Name); exists {
+	if found := m.findEntryByName(database, arguments.Collection.Name); found != nil {
 		return found, nil
 	}
 	return nil, newCollectionNotFoundError(arguments.Collection.Name)
-}
-
-func (e *entry) toCollection() Collection {
-	return Collection{ID: e.id, Name: e.name, Space: e.space, Metadata: []byte(e.metadata), Configuration: []byte(e.configuration.data)}
 }

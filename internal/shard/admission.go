@@ -72,7 +72,7 @@ func (m *machine) findTightestLimit(c *collectionState, pending logSize, request
 	if isDelete {
 		headroom = deleteHeadroom
 	}
-	backlog, tenant := c.getBacklog().addSize(pending), c.database.tenant
+	backlog, tenant := c.getBacklog().addSize(pending), c.getDatabase().tenant
 	tenantBytes := tenant.logBytes + uint64(tenant.inFlightBytes.Load()) + requestBytes
 	tightest := limitUsage{"backlog_records", float64(backlog.records), headroom * float64(m.config.MaxBacklogRecords)}
 	disk := limitUsage{"wal_usage", diskUsage, maxDiskUsage}
@@ -113,7 +113,7 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 			size.records, size.bytes, m.config.MaxBacklogRecords, maxBytes)
 	}
 	isDelete := decoded.batch.Operation == record.OperationDelete || decoded.batch.Operation == record.OperationDeleteWhere
-	id, tenant, state := decoded.target.id, decoded.target.database.tenant, &m.admission
+	id, tenant, state := decoded.target.id, decoded.target.getDatabase().tenant, &m.admission
 
 	state.mutex.Lock()
 	defer state.mutex.Unlock()

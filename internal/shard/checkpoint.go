@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -156,12 +155,12 @@ func (m *machine) writeJobsAndObjects(writer statemachine.ChangeWriter, changes 
 }
 
 func (c *collectionState) appendStored(destination []byte) []byte {
-	destination = append(append(destination, checkpointFormatVersion), c.database.id[:]...)
+	destination = append(append(destination, checkpointFormatVersion), c.getDatabase().id[:]...)
 	destination = append(destination, byte(c.space), c.partitionBits)
 	for _, value := range [...]uint64{uint64(c.dimension), uint64(c.version), uint64(c.compactedOffset), uint64(c.lastFlushTime)} {
 		destination = wire.AppendUvarint(destination, value)
 	}
-	destination = wire.AppendBytes(destination, c.entries)
+	destination = wire.AppendBytes(destination, c.getEncodedEntries())
 	var previous tailBatch
 	batches, _ := c.findBatches(c.compactedOffset)
 	for index, batch := range batches {
@@ -236,7 +235,7 @@ func (m *machine) loadDatabase(id collection.DatabaseID, value []byte) error {
 		return err
 	}
 	database := &databaseState{id: id, name: stored.Name, tenant: m.ensureTenant(stored.Tenant)}
-	m.databases[id] = database
+	m.insertDatabase(database)
 	if _, database.isDeleted = m.deletedDatabases[id]; database.isDeleted {
 		m.drainingDatabases[id] = database
 	}
@@ -253,7 +252,7 @@ func (m *machine) loadCollection(id collection.ID, value []byte) error {
 	c.space, c.partitionBits, c.dimension = collection.Space(reader.ReadUint8()), reader.ReadUint8(), uint32(reader.ReadUvarint())
 	c.version, c.compactedOffset = collection.ManifestVersion(reader.ReadUvarint()), collection.Offset(reader.ReadUvarint())
 	c.lastFlushTime, c.headOffset = statemachine.Time(reader.ReadUvarint()), c.compactedOffset
-	c.entries = bytes.Clone(reader.ReadBytes())
+	c.setEncodedEntries(reader.ReadBytes())
 	var location statemachine.PayloadLocation
 	var appendTime statemachine.Time
 	for reader.Len() > 0 {
@@ -266,7 +265,7 @@ func (m *machine) loadCollection(id collection.ID, value []byte) error {
 		}
 		m.addBatch(c, location, offsetCount, appendTime)
 	}
-	entries, err := decodeEntries(c.entries)
+	entries, err := decodeEntries(c.getEncodedEntries())
 	if err := errors.Join(reader.Err(), err, validateEntries(entries, c.partitionBits, c.compactedOffset)); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/slab"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -29,17 +30,19 @@ type databaseState struct {
 	// firstSlot heads the list of the database's collections, whose order differs between replicas.
 	firstSlot slot
 	isDeleted bool
+	// index is the position in collectionTable.databases.
+	index uint32
 }
 
 // slot is the index of a collection in its collectionTable. Zero is no collection.
 type slot uint32
 
-// collectionState is all that an idle collection costs, beside its encoded manifest entries.
+// collectionState is all that an idle collection costs, beside its encoded manifest entries. While idle it
+// points to nothing but the table, so that the garbage collector takes no cache miss for it.
 type collectionState struct {
-	database *databaseState // nil in a free slot
-	activity *activityState // nil while idle
-	// entries is replaced, never modified, so replies may alias it.
-	entries []byte
+	table    *collectionTable // nil in a free slot
+	activity *activityState   // nil while idle
+	entries  slab.Handle
 
 	id              collection.ID
 	headOffset      collection.Offset
@@ -58,7 +61,7 @@ type collectionState struct {
 	indexedUntil statemachine.Time
 
 	slot, previousSlot, nextSlot slot
-	dimension                    uint32
+	databaseIndex, dimension     uint32
 	space                        collection.Space
 	partitionBits                uint8
 	failureCount                 uint8
@@ -66,7 +69,17 @@ type collectionState struct {
 }
 
 // isVisible is false from the deletion of the collection or of its database.
-func (c *collectionState) isVisible() bool { return c.database != nil && !c.database.isDeleted }
+func (c *collectionState) isVisible() bool { return c.table != nil && !c.getDatabase().isDeleted }
+
+func (c *collectionState) getDatabase() *databaseState { return c.table.databases[c.databaseIndex] }
+
+// getEncodedEntries returns bytes that are valid until the next change of the machine.
+func (c *collectionState) getEncodedEntries() []byte { return c.table.entries.GetBytes(c.entries) }
+
+func (c *collectionState) setEncodedEntries(encoded []byte) {
+	c.table.entries.RemoveBytes(c.entries)
+	c.entries = c.table.entries.AddBytes(encoded)
+}
 
 func (c *collectionState) getBacklog() logSize {
 	return c.getTailSize(c.compactedOffset).addSize(c.deltaSize)
@@ -77,11 +90,30 @@ const slotsPerChunk = 256
 // collectionTable stores collections in chunks, so that the garbage collector marks one object per
 // slotsPerChunk collections, and both indexes are free of pointers.
 type collectionTable struct {
-	chunks    []*[slotsPerChunk]collectionState
-	slotCount slot
-	freeSlots []slot
-	byID      map[collection.ID]slot
-	ordered   *btree.BTreeG[collection.ID]
+	chunks              []*[slotsPerChunk]collectionState
+	slotCount           slot
+	freeSlots           []slot
+	byID                map[collection.ID]slot
+	ordered             *btree.BTreeG[collection.ID]
+	entries             slab.Store
+	databases           []*databaseState
+	freeDatabaseIndexes []uint32
+}
+
+func (m *machine) insertDatabase(database *databaseState) {
+	t := &m.collections
+	if last := len(t.freeDatabaseIndexes) - 1; last >= 0 {
+		database.index, t.freeDatabaseIndexes = t.freeDatabaseIndexes[last], t.freeDatabaseIndexes[:last]
+	} else {
+		database.index, t.databases = uint32(len(t.databases)), append(t.databases, nil)
+	}
+	t.databases[database.index], m.databases[database.id] = database, database
+}
+
+func (m *machine) removeDatabase(database *databaseState) {
+	t := &m.collections
+	t.databases[database.index], t.freeDatabaseIndexes = nil, append(t.freeDatabaseIndexes, database.index)
+	delete(m.databases, database.id)
 }
 
 func (t *collectionTable) initialize() {
@@ -113,7 +145,7 @@ func (t *collectionTable) insertCollection(id collection.ID, database *databaseS
 		t.slotCount++
 	}
 	c := t.getSlot(index)
-	*c = collectionState{id: id, slot: index, database: database, nextSlot: database.firstSlot, version: 1}
+	*c = collectionState{id: id, slot: index, table: t, databaseIndex: database.index, nextSlot: database.firstSlot, version: 1}
 	if c.nextSlot != 0 {
 		t.getSlot(c.nextSlot).previousSlot = index
 	}
@@ -128,12 +160,12 @@ func (t *collectionTable) removeCollection(c *collectionState) {
 	if c.previousSlot != 0 {
 		t.getSlot(c.previousSlot).nextSlot = c.nextSlot
 	} else {
-		c.database.firstSlot = c.nextSlot
+		c.getDatabase().firstSlot = c.nextSlot
 	}
 	if c.nextSlot != 0 {
 		t.getSlot(c.nextSlot).previousSlot = c.previousSlot
 	}
-	c.database.tenant.usage.CollectionCount--
+	c.getDatabase().tenant.usage.CollectionCount--
 	delete(t.byID, c.id)
 	t.ordered.Delete(c.id)
 	t.freeSlots = append(t.freeSlots, c.slot)
@@ -155,7 +187,7 @@ type encodedReference struct {
 
 func (m *machine) resolveReference(reference *encodedReference) (*collectionState, error) {
 	c := m.findVisible(reference.id)
-	if c == nil || c.database.name != string(reference.database) || c.database.tenant.name != string(reference.tenant) {
+	if c == nil || c.getDatabase().name != string(reference.database) || c.getDatabase().tenant.name != string(reference.tenant) {
 		return nil, NewNotFoundError(reference.id)
 	}
 	return c, nil
@@ -189,14 +221,14 @@ func (m *machine) createCollection(spec CollectionSpec, _ statemachine.Time) (em
 			"create collection: database_id=%s is not database=%q of tenant=%q", spec.DatabaseID, reference.Database, reference.Tenant)
 	}
 	if c := m.collections.findCollection(reference.ID); c != nil {
-		if c.database != database {
+		if c.getDatabase() != database {
 			return empty{}, errcode.Errorf(errcode.AlreadyExists, "Collection [%s] already exists", reference.ID)
 		}
 		return empty{}, nil
 	}
 	if database == nil {
 		database = &databaseState{id: spec.DatabaseID, name: reference.Database, tenant: m.ensureTenant(reference.Tenant)}
-		m.databases[database.id] = database
+		m.insertDatabase(database)
 		m.changes.databases = append(m.changes.databases, database.id)
 	}
 	c := m.collections.insertCollection(reference.ID, database)
@@ -216,7 +248,7 @@ func (m *machine) deleteCollection(id collection.ID, now statemachine.Time) (emp
 
 // removeCollection releases the tail and the segments. Running jobs find the collection missing when they commit.
 func (m *machine) removeCollection(c *collectionState, now statemachine.Time) {
-	database := c.database
+	database := c.getDatabase()
 	m.addLogBytes(c, -int64(c.getTailSize(c.compactedOffset).bytes))
 	m.replaceEntries(c, c.getEntries(), nil, now)
 	for queue := range queueCount {
@@ -240,7 +272,7 @@ func (m *machine) deleteDatabase(id collection.DatabaseID, _ statemachine.Time) 
 
 func (m *machine) releaseDatabase(database *databaseState) {
 	if database.isDeleted && database.firstSlot == 0 {
-		delete(m.databases, database.id)
+		m.removeDatabase(database)
 		delete(m.drainingDatabases, database.id)
 		m.changes.databases = append(m.changes.databases, database.id)
 	}
@@ -287,9 +319,9 @@ func (m *machine) scanCollections(request pageRequest, _ *statemachine.Query) ([
 	var page []pageEntry
 	m.collections.ordered.AscendGreaterOrEqual(request.After, func(id collection.ID) bool {
 		if c := m.findVisible(id); c != nil && id != request.After {
-			reference := collection.Reference{Tenant: c.database.tenant.name, Database: c.database.name, ID: id}
+			reference := collection.Reference{Tenant: c.getDatabase().tenant.name, Database: c.getDatabase().name, ID: id}
 			page = append(page, pageEntry{
-				Spec:      CollectionSpec{Reference: reference, DatabaseID: c.database.id, Space: c.space},
+				Spec:      CollectionSpec{Reference: reference, DatabaseID: c.getDatabase().id, Space: c.space},
 				Dimension: int(c.dimension), HeadOffset: c.headOffset, Manifest: c.appendManifest(nil),
 			})
 		}

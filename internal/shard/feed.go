@@ -94,8 +94,8 @@ type segmentPage struct {
 func (m *machine) readSegmentPage(after collection.ID, _ *statemachine.Query) (segmentPage, error) {
 	page, visitedCount := segmentPage{IsLast: true}, 0
 	m.collections.ordered.AscendGreaterOrEqual(after, func(id collection.ID) bool {
-		if c := m.findVisible(id); c != nil && id != after && len(c.entries) > 0 {
-			page.Records = appendSegmentRecord(page.Records, c, c.entries, nil)
+		if c := m.findVisible(id); c != nil && id != after && c.compactedOffset > 0 {
+			page.Records = appendSegmentRecord(page.Records, c, c.getEncodedEntries(), nil)
 		}
 		visitedCount++
 		page.LastID, page.IsLast = id, visitedCount < maxPageLength

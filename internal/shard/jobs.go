@@ -15,6 +15,7 @@ import (
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/slab"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
 )
@@ -298,7 +299,7 @@ func (m *machine) getJob(epoch collection.FencingEpoch, _ *statemachine.Query) (
 		}
 		described := *c
 		if task.Kind == TaskFlushDelta {
-			described.entries = nil
+			described.entries = slab.Handle{}
 		}
 		reply.Collections = described.appendManifest(wire.AppendUvarint(append(reply.Collections, byte(c.space)), uint64(c.dimension)))
 		if task.IsFlush() {

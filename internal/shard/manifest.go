@@ -43,13 +43,13 @@ func appendEntry(destination []byte, entry *manifestEntry) []byte {
 	return wire.AppendUvarint(destination, uint64(time.Duration(entry.writeTime).Milliseconds()))
 }
 
-func encodeEntries(entries []manifestEntry) []byte {
+func (c *collectionState) setEntries(entries []manifestEntry) {
 	var buffer [512]byte
 	encoded := buffer[:0]
 	for index := range entries {
 		encoded = appendEntry(encoded, &entries[index])
 	}
-	return append([]byte(nil), encoded...)
+	c.setEncodedEntries(encoded)
 }
 
 func readEntry(reader *wire.Reader) manifestEntry {
@@ -73,7 +73,7 @@ func decodeEntries(encoded []byte) ([]manifestEntry, error) {
 
 // getEntries returns a copy of the entries, which were validated when they were installed.
 func (c *collectionState) getEntries() []manifestEntry {
-	entries, _ := decodeEntries(c.entries)
+	entries, _ := decodeEntries(c.getEncodedEntries())
 	return entries
 }
 
@@ -81,7 +81,7 @@ func (c *collectionState) getEntries() []manifestEntry {
 func (c *collectionState) appendManifest(destination []byte) []byte {
 	destination = wire.AppendUvarint(destination, uint64(c.version))
 	destination = wire.AppendUvarint(destination, uint64(c.compactedOffset))
-	return wire.AppendBytes(append(destination, c.partitionBits), c.entries)
+	return wire.AppendBytes(append(destination, c.partitionBits), c.getEncodedEntries())
 }
 
 func readManifest(reader *wire.Reader) collection.Manifest {
@@ -248,12 +248,12 @@ func (m *machine) replaceEntries(c *collectionState, oldEntries, entries []manif
 		}
 	}
 	m.publishChange(c, oldEntries, entries)
-	c.entries = encodeEntries(entries)
+	c.setEntries(entries)
 	c.updateSizes(entries)
 }
 
 func (c *collectionState) updateSizes(entries []manifestEntry) {
-	usage := &c.database.tenant.usage
+	usage := &c.getDatabase().tenant.usage
 	usage.StoredBytes -= c.segmentBytes
 	c.segmentBytes, c.deltaSize = sumByteShares(entries), logSize{}
 	usage.StoredBytes += c.segmentBytes

@@ -98,7 +98,7 @@ func (m *machine) addBatch(c *collectionState, location statemachine.PayloadLoca
 }
 
 func (m *machine) addLogBytes(c *collectionState, byteCount int64) {
-	tenant := c.database.tenant
+	tenant := c.getDatabase().tenant
 	m.logBytes += uint64(byteCount)
 	tenant.logBytes += uint64(byteCount)
 	tenant.usage.StoredBytes += uint64(byteCount)
@@ -149,8 +149,8 @@ func (m *machine) applyAppend(command *statemachine.Command) ([]byte, error) {
 	location := command.Location
 	location.Length = uint32(decoded.batchLength)
 	m.addBatch(c, location, offsetCount, command.Time)
-	c.database.tenant.usage.RecordsWritten += uint64(offsetCount)
-	m.markTenant(c.database.tenant)
+	c.getDatabase().tenant.usage.RecordsWritten += uint64(offsetCount)
+	m.markTenant(c.getDatabase().tenant)
 	m.markCollection(c)
 	m.updateTailQueues(c)
 	return result, nil
