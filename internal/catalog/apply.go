@@ -39,11 +39,21 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 	case commandDeleteCollection:
 		result.setError(m.deleteCollection(&arguments))
 	case commandFinishIntents:
+		m.hasResults = m.hasResults && !m.hasExpiredResults(command.Time)
 	default:
 		result.setError(errcode.Errorf(errcode.Internal, "unknown catalog command kind=%d", command.Kind))
 	}
 	result.Intents = m.selectDeletions(&arguments, command.Kind == commandDeleteTenant)
+	if len(result.Intents) > 0 || len(result.Collections) > 0 || result.ErrorCode != errcode.OK {
+		m.hasResults, m.resultTime = true, command.Time
+	}
 	return wire.Marshal(&result), nil
+}
+
+// hasExpiredResults reports that the leader should log an empty command. The log stores results for retries, and drops
+// the expired ones only when it applies an entry, so an idle shard would keep the name of a deleted collection.
+func (m *machine) hasExpiredResults(now statemachine.Time) bool {
+	return m.hasResults && now-m.resultTime > statemachine.Time(2*statemachine.RequestTimeout)
 }
 
 func (m *machine) createDatabase(arguments *request) error {

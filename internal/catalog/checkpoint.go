@@ -158,6 +158,7 @@ func (m *machine) loadValue(reader *wire.Reader, kind byte, identifier [identifi
 // machine does not know the shard count, so every shard gets one; only the default tenant's is ever used.
 func (m *machine) FinishLoad() error {
 	if m.nextIntent != 0 {
+		m.hasResults = true
 		return nil
 	}
 	m.nextIntent = 1

@@ -84,6 +84,9 @@ func (c *Client) resumeIntents(ctx context.Context, shardID statemachine.ShardID
 			return end
 		}
 		if len(result.Intents) == 0 {
+			if result.HasExpiredResults {
+				_, _ = sendRequest(ctx, c.log.Propose, shardID, commandFinishIntents, &request{})
+			}
 			return result.Sequence
 		}
 		_ = c.completeIntents(ctx, shardID, result.Intents)

@@ -62,6 +62,8 @@ type reply struct {
 	Count       int                   `cbor:"7,keyasint,omitempty"`
 	// Sequence is the intent of a new collection, or for readIntents the next sequence to be assigned.
 	Sequence intentSequence `cbor:"8,keyasint,omitempty"`
+	// HasExpiredResults belongs to readIntents.
+	HasExpiredResults bool `cbor:"9,keyasint,omitempty"`
 }
 
 func (r *reply) setError(err error) {

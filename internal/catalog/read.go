@@ -41,7 +41,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		result.Count = int(state.collectionCount)
 		result.Databases = state.listDatabases(arguments.Offset, arguments.Limit)
 	case readIntents:
-		result.Sequence = m.nextIntent
+		result.Sequence, result.HasExpiredResults = m.nextIntent, m.hasExpiredResults(query.Time)
 		m.intents.Ascend(arguments.StartIntent, func(sequence intentSequence, unfinished *intent) bool {
 			if sequence >= arguments.EndIntent || len(result.Intents) >= arguments.Limit {
 				return false

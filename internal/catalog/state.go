@@ -8,6 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/slab"
+	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/tenant"
 )
 
@@ -25,6 +26,9 @@ type machine struct {
 	// nextIntent is zero only before the load.
 	nextIntent intentSequence
 	dirtyKeys  map[checkpointKey]struct{}
+	// resultTime is the time of the last command whose result may hold a name or metadata. It is not stored.
+	resultTime statemachine.Time
+	hasResults bool
 }
 
 type tenantState struct {
