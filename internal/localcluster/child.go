@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/credentials"
+	"github.com/nerola/logvec/internal/process"
 )
 
 const (
@@ -60,8 +61,9 @@ func (c *child) startProcess() error {
 	go func() {
 		defer close(stopped)
 		// Linux sends the parent-death signal when the thread that forked exits, so that thread must stay.
+		// It ends with this goroutine, and with it its timer slack.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+		process.SetThreadTimerSlack()
 		command, err := c.spawnProcess(ctx)
 		if started <- err; err == nil {
 			c.superviseProcess(ctx, command)

@@ -30,6 +30,7 @@ const (
 // least by minHeapGrowthBytes, within a soft limit below the available memory. The variables GOGC and
 // GOMEMLIMIT each override their part. A processorCount above 0 is the default of GOMAXPROCS.
 func ConfigureRuntime(growthPercent, processorCount int) {
+	setProcessTimerSlack()
 	adviseHugePages(min(GetMemoryBytes()/2, maxHugePageBytes))
 	if os.Getenv("GOMAXPROCS") == "" && processorCount > 0 {
 		runtime.GOMAXPROCS(processorCount)
