@@ -77,9 +77,12 @@ type Compactor struct {
 	metrics *metrics
 	held    heldRanges
 	// slots holds one semaphore per class, so that a long merge never delays a flush. Waiting shards are served in order.
-	slots      [shard.ClassCount]chan struct{}
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	slots [shard.ClassCount]chan struct{}
+	// packReadSlots has one semaphore per shard. A busy log node paces reads, and jobs that shared its rate
+	// would all finish reading, and start building, at the same time.
+	packReadSlots []chan struct{}
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
 }
 
 // getSlotCount bounds the jobs of a class, and so the memory: a pack job holds up to 64 MiB, and a drain
@@ -106,6 +109,9 @@ func Start(config Config) *Compactor {
 	c := &Compactor{config: config, shards: shard.NewClient(config.Log), metrics: newMetrics(config.Registerer), cancel: cancel}
 	for class := range shard.ClassCount {
 		c.slots[class] = make(chan struct{}, getSlotCount(class, config.Concurrency))
+	}
+	for range config.Log.GetShardCount() {
+		c.packReadSlots = append(c.packReadSlots, make(chan struct{}, 1))
 	}
 	for index := range config.Log.GetShardCount() {
 		poller := &shardPoller{Compactor: c, shardID: statemachine.ShardID(index + 1), wakeup: make(chan struct{}, 1)}

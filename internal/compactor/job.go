@@ -125,6 +125,15 @@ func (r *jobRun) readInputs(ctx context.Context) error {
 	if r.job.Class == shard.ClassDrain && r.job.Inputs[0].Kind == shard.TaskFlushIndexed && r.job.Inputs[0].Err == nil {
 		return r.readPipelinedFlush(ctx)
 	}
+	if r.job.Class == shard.ClassFlush {
+		slot := r.packReadSlots[r.job.Shard-1]
+		select {
+		case slot <- struct{}{}:
+			defer func() { <-slot }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	return r.shards.ReadJobLog(ctx, r.job)
 }
 

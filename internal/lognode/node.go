@@ -87,6 +87,8 @@ type Node struct {
 	shardCount                          atomic.Int64
 	commandBytes, pacedBytes, readBytes byteBudget
 	largeReadSlots                      chan struct{}
+	replyBuffers                        sync.Pool // of *[]byte
+	background                          backgroundPacer
 	// connected is closed when client is set.
 	connected chan struct{}
 	client    *logclient.Client
@@ -158,6 +160,7 @@ func newNode(config Config) *Node {
 	node := &Node{
 		config: config, server: rpc.NewServer(), initialPlacement: &membership.Placement{},
 		largeReadSlots: make(chan struct{}, largeReadConcurrency), connected: make(chan struct{}),
+		replyBuffers: sync.Pool{New: func() any { return new([]byte) }}, background: backgroundPacer{windowStartTime: time.Now()},
 	}
 	node.commandBytes.limit, node.pacedBytes.limit, node.readBytes.limit = maxCommandBytes, maxPacedBytes, maxReadBytes
 	node.ctx, node.cancel = context.WithCancel(context.Background())

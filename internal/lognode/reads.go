@@ -14,6 +14,10 @@ const (
 	largeReadBytes = 256 << 10
 	// largeReadConcurrency bounds the large replies that a node assembles at once.
 	largeReadConcurrency = 8
+	// maxPooledReplyBytes holds a page of a compactor's log read.
+	maxPooledReplyBytes = 4 << 20
+	// replySlackBytes holds the checksums and chunk remainders that a read from the WAL puts after its result.
+	replySlackBytes = 16 << 10
 )
 
 type read struct {
@@ -69,6 +73,7 @@ func (l *leadership) submitRead(pending *read, needsBarrier bool) {
 		l.enqueueRead(pending)
 		return
 	}
+	l.replica.node.background.countRequest(0)
 	pending.arrivalTime, pending.hasBarrier = l.getTime(), true
 	l.joinBarrier(pending)
 }
@@ -118,7 +123,17 @@ func (l *leadership) executeRead(ready *read) {
 
 func (l *leadership) startLargeRead(ready *read, reply statemachine.Reply) {
 	node := l.replica.node
+	var delay time.Duration
+	if reply.IsBackground && ready.query.Log.DiskUsage < maxPacedDiskUsage {
+		delay = node.background.reserveRead(time.Now(), reply.PayloadBytes)
+	}
 	node.goroutines.Go(func() {
+		if delay > 0 {
+			select {
+			case <-time.After(delay):
+			case <-l.ctx.Done():
+			}
+		}
 		select {
 		case node.largeReadSlots <- struct{}{}:
 			l.completeRead(ready, reply)
@@ -130,7 +145,13 @@ func (l *leadership) startLargeRead(ready *read, reply statemachine.Reply) {
 }
 
 func (l *leadership) completeRead(ready *read, reply statemachine.Reply) {
-	body, err := reply.Complete(reply.Body, l.replica.handle)
+	buffers := &l.replica.node.replyBuffers
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	if size := len(reply.Body) + reply.PayloadBytes + replySlackBytes; cap(*buffer) < size && size <= maxPooledReplyBytes {
+		*buffer = make([]byte, 0, size+size/4)
+	}
+	body, err := reply.Complete(append((*buffer)[:0], reply.Body...), l.replica.handle)
 	if err != nil && l.ctx.Err() != nil {
 		// The replica may have been removed with its entries. The next leader has them.
 		l.redirectRead(ready)

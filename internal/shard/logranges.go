@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// logPageBytes is the size of one reply of a job's log read.
-	logPageBytes = 4 << 20
+	// logPageBytes is the size of one reply of a job's log read. Assembling it holds a processor for about 2 ms.
+	logPageBytes = 1 << 20
 	// logPageConcurrency overlaps the log node's disk reads with the transfer.
 	logPageConcurrency = 4
 )
@@ -97,7 +97,7 @@ func (m *machine) readLogRanges(query *statemachine.Query) (statemachine.Reply, 
 		}
 		return body, nil
 	}
-	return statemachine.Reply{Complete: complete, PayloadBytes: payloadBytes}, nil
+	return statemachine.Reply{Complete: complete, PayloadBytes: payloadBytes, IsBackground: true}, nil
 }
 
 // logPart is the result of reading one logRange.

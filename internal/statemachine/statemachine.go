@@ -91,10 +91,12 @@ type PayloadReader interface {
 type Reply struct {
 	Body []byte
 	// Complete, if not nil, receives Body after the machine's lock is released and returns the final body.
-	// It must not touch the machine's mutable state.
+	// It must not touch the machine's mutable state. It may append to body, which the host reuses afterwards.
 	Complete func(body []byte, payloads PayloadReader) ([]byte, error)
 	// PayloadBytes estimates what Complete reads, so that the host runs large reads on another goroutine.
 	PayloadBytes int
+	// IsBackground lets a busy host delay a large read, for which no client request waits.
+	IsBackground bool
 }
 
 // ChangeWriter receives the keys of a checkpoint. It copies its arguments.
