@@ -110,14 +110,6 @@ func (c *Client) checkShard(shard statemachine.ShardID) error {
 	return nil
 }
 
-// limitDeadline returns a context that ends within statemachine.RequestTimeout. It creates no timer if ctx already does.
-func limitDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= statemachine.RequestTimeout {
-		return ctx, func() {}
-	}
-	return context.WithTimeout(ctx, statemachine.RequestTimeout)
-}
-
 const (
 	// immediateAttemptCount covers one redirect followed by one stale envelope.
 	immediateAttemptCount = 3

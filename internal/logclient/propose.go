@@ -35,7 +35,7 @@ func (c *Client) Propose(ctx context.Context, address statemachine.Address, body
 	if len(body) > logproto.MaxCommandBytes {
 		return nil, errcode.Errorf(errcode.TooLarge, "command of %d bytes exceeds the limit of %d", len(body), logproto.MaxCommandBytes)
 	}
-	ctx, cancel := limitDeadline(ctx)
+	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	command := pendingCommand{

@@ -28,7 +28,7 @@ func (c *Client) sendRead(ctx context.Context, transport *rpc.Client, method rpc
 	if err := c.checkShard(address.Shard); err != nil {
 		return nil, err
 	}
-	ctx, cancel := limitDeadline(ctx)
+	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
 	var buffer [logproto.RequestHeaderBytes]byte
 	header := logproto.AppendRequestHeader(buffer[:0], address)

@@ -180,10 +180,9 @@ func (s *Service) readRows(ctx context.Context, op *operation, result *Result) e
 }
 
 func (s *Service) serveRead(ctx context.Context, op *operation) (answer, error) {
-	now := time.Now()
-	ctx, cancel := context.WithDeadline(ctx, now.Add(statemachine.RequestTimeout))
+	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
-	return s.admitAndRouteOperation(ctx, s.router.RouteRead(op.key.Collection.ID, now), op)
+	return s.admitAndRouteOperation(ctx, s.router.RouteRead(op.key.Collection.ID, time.Now()), op)
 }
 
 // admitAndRouteOperation runs and measures a client's read.

@@ -5,14 +5,16 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/errcode"
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
-	acceptRetryDelay = 50 * time.Millisecond
+	handshakeTimeout   = 10 * time.Second
+	acceptRetryDelay   = 50 * time.Millisecond
+	maxIdleWorkerCount = 32
 )
 
 // ServerCall is one received call or one-way message.
@@ -62,6 +64,9 @@ type Server struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// tasks is unbuffered, so a send succeeds only if a worker is idle.
+	tasks           chan func()
+	idleWorkerCount atomic.Int32
 
 	mutex    sync.RWMutex // guards handlers, and orders Serve before Close
 	handlers map[Method]func(*ServerCall)
@@ -70,7 +75,7 @@ type Server struct {
 // NewServer returns a server without handlers.
 func NewServer() *Server {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Server{ctx: ctx, cancel: cancel, handlers: map[Method]func(*ServerCall){}}
+	return &Server{ctx: ctx, cancel: cancel, tasks: make(chan func()), handlers: map[Method]func(*ServerCall){}}
 }
 
 // Handle registers a handler that runs on the connection's read goroutine, in the order of sending. It
@@ -85,7 +90,7 @@ func (s *Server) Handle(method Method, handler func(call *ServerCall)) {
 // deadline, and is canceled when the connection ends. The handler bounds its own concurrency.
 func (s *Server) HandleBlocking(method Method, handler func(ctx context.Context, body []byte) ([]byte, error)) {
 	s.Handle(method, func(call *ServerCall) {
-		s.goroutines.Go(func() {
+		s.startTask(func() {
 			ctx := call.connection.ctx
 			if call.Timeout > 0 {
 				var cancel context.CancelFunc
@@ -96,6 +101,31 @@ func (s *Server) HandleBlocking(method Method, handler func(ctx context.Context,
 			call.Reply(err, reply)
 		})
 	})
+}
+
+// startTask runs task on an idle worker, whose stack has already grown, or else on a new one.
+func (s *Server) startTask(task func()) {
+	select {
+	case s.tasks <- task:
+	default:
+		s.goroutines.Go(func() { s.runWorker(task) })
+	}
+}
+
+func (s *Server) runWorker(task func()) {
+	for {
+		task()
+		if s.idleWorkerCount.Add(1) > maxIdleWorkerCount {
+			s.idleWorkerCount.Add(-1)
+			return
+		}
+		select {
+		case task = <-s.tasks:
+			s.idleWorkerCount.Add(-1)
+		case <-s.ctx.Done():
+			return
+		}
+	}
 }
 
 // Serve accepts connections in the background until Close, which also closes listener. It returns at once.

@@ -188,3 +188,11 @@ type Client interface {
 
 // RequestTimeout bounds a client request, including all internal retries.
 const RequestTimeout = 10 * time.Second
+
+// LimitDeadline returns a context that ends within RequestTimeout. It creates no timer if ctx already does.
+func LimitDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= RequestTimeout {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, RequestTimeout)
+}
