@@ -1,25 +1,46 @@
-# Tools are installed below TOOLS, outside the system.
+# Tools are installed below TOOLS, outside the system. docs/testing.md describes the targets.
 TOOLS ?= .tools
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(abspath $(TOOLS))/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
+SEAWEEDFS_VERSION := 4.18
+SEAWEEDFS := $(abspath $(TOOLS))/seaweedfs-$(SEAWEEDFS_VERSION)
 PYTHON_BIN := $(abspath $(TOOLS))/python/bin
 PYTHON_READY := $(TOOLS)/python/installed
-GO_MODULES := $(dir $(shell git ls-files 'go.mod' '*/go.mod' 2>/dev/null || echo go.mod))
+NODE_READY := examples/javascript/node_modules/.package-lock.json
+PYTEST := LOGVEC_BINARY=$(abspath bin/logvec) $(PYTHON_BIN)/pytest
+GO_MODULES := $(dir go.mod $(wildcard tools/*/go.mod internal/*/*/go.mod))
 
-.PHONY: build test lint test-go test-simulation test-mutations test-clients
+# Each stage uses several cores, so small machines run one at a time.
+JOBS ?= $(shell expr $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) / 8 + 1)
+OUTPUT_SYNC := $(if $(filter output-sync,$(.FEATURES)),--output-sync=target)
+# Go disables cgo, which the race detector needs, if it finds no C compiler.
+RACE ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
+# The longest stages come first.
+STAGES := test-go lint-go test-simulation test-clients test-examples test-s3 lint-python
+
+.PHONY: build test lint test-mutations fuzz $(STAGES)
 
 build:
 	CGO_ENABLED=0 go build -o bin/logvec ./cmd/logvec
 
-test: lint test-go test-simulation test-clients
+test:
+	@echo "Running $(STAGES), $(JOBS) at a time."
+	@$(MAKE) --no-print-directory --jobs=$(JOBS) $(if $(filter-out 1,$(JOBS)),$(OUTPUT_SYNC)) $(STAGES)
 
-lint: $(GOLANGCI_LINT) $(PYTHON_READY)
+lint: lint-go lint-python
+
+lint-go: $(GOLANGCI_LINT)
 	set -e; for module in $(GO_MODULES); do (cd $$module && go vet ./... && $(GOLANGCI_LINT) run --allow-parallel-runners ./...); done
+
+lint-python: $(PYTHON_READY)
 	$(PYTHON_BIN)/ruff check .
 	$(PYTHON_BIN)/ruff format --check .
+	$(PYTHON_BIN)/mypy
 
 test-go:
-	go test -race -timeout 60m ./...
+	$(if $(RACE),,@echo "The race detector is off: it needs a C compiler.")
+	$(if $(shell command -v chromium),,@echo "The browser test of the status page is skipped: chromium is not in PATH.")
+	go test $(RACE) -timeout 60m ./...
 
 # The race detector makes a seed about eight times slower, so test-go runs only a few.
 SEED_COUNT ?= 400
@@ -30,12 +51,33 @@ test-mutations:
 	go test -count=1 -timeout 0 -v ./test/simulation -run '^TestMutationsAreDetected$$' -mutations
 
 test-clients: build $(PYTHON_READY)
-	LOGVEC_BINARY=$(abspath bin/logvec) $(PYTHON_BIN)/pytest -q test/conformance
+	$(PYTEST) test/conformance
+
+test-examples: build $(PYTHON_READY) $(if $(shell command -v npm),$(NODE_READY))
+	$(PYTEST) test/examples
+
+test-s3: $(PYTHON_READY) $(if $(shell command -v micromamba),$(SEAWEEDFS)/bin/weed)
+	PATH="$$PATH:$(SEAWEEDFS)/bin" $(PYTEST) test/seaweedfs
+
+FUZZ_TIME ?= 20s
+FUZZ_WORKERS ?= 2
+fuzz:
+	set -e; grep -rEo --include='*_test.go' '^func Fuzz[A-Za-z0-9]+' cmd internal | sed 's|/[^/]*:func | |' | while read -r package target; do \
+		echo "$$package $$target"; \
+		go test ./$$package -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZ_TIME) -fuzzminimizetime 2s -parallel $(FUZZ_WORKERS); \
+	done
 
 $(GOLANGCI_LINT):
 	GOBIN=$(dir $@) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-$(PYTHON_READY): test/requirements.txt
+$(PYTHON_READY): test/requirements.txt test/constraints.txt examples/requirements.txt
 	python3 -m venv $(TOOLS)/python
-	$(PYTHON_BIN)/pip install --quiet --disable-pip-version-check --requirement test/requirements.txt
+	$(PYTHON_BIN)/pip install --quiet --disable-pip-version-check --no-compile --requirement test/requirements.txt
 	touch $@
+
+# The optional packages are Chroma's own server.
+$(NODE_READY): examples/javascript/package-lock.json
+	npm ci --prefix examples/javascript --omit=optional --ignore-scripts --no-audit --no-fund
+
+$(SEAWEEDFS)/bin/weed:
+	micromamba create --quiet --yes --prefix $(SEAWEEDFS) --override-channels --channel conda-forge seaweedfs=$(SEAWEEDFS_VERSION)

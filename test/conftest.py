@@ -1,4 +1,4 @@
-"""Provide the server for the conformance tests.
+"""Provide the server for the conformance tests and the examples.
 
 Environment:
     LOGVEC_URL     base URL of a running server, without the /api/v2 suffix.
@@ -21,7 +21,7 @@ from typing import NamedTuple
 
 import pytest
 
-DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "bin" / "logvec"
+DEFAULT_BINARY = Path(__file__).resolve().parents[1] / "bin" / "logvec"
 FLAG_SETS = {"default": [], "flush-age-50ms": ["--flush-age", "50ms"]}
 # `logvec up` uses this many consecutive ports. The range is below the ephemeral ports.
 PORT_COUNT = 100

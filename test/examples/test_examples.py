@@ -1,0 +1,84 @@
+"""Run each program in examples/ against a cluster, and compare its output."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
+TIMEOUT_SECONDS = 300
+
+# Runs sys.argv[2], and ends the process before it reaches any host but sys.argv[1].
+# Libraries would catch an exception, so the hook exits.
+RESTRICTED_RUNNER = """
+import os, runpy, sys, urllib.parse
+allowed_hosts = {urllib.parse.urlsplit(sys.argv[1]).hostname, "127.0.0.1", "::1"}
+def check_host(event, arguments):
+    if event == "socket.getaddrinfo" and arguments[0] not in allowed_hosts:
+        print("the example resolves host", arguments[0], file=sys.stderr, flush=True)
+        os._exit(1)
+sys.addaudithook(check_host)
+sys.path.insert(0, os.path.dirname(sys.argv[2]))
+runpy.run_path(sys.argv[2], run_name="__main__")
+"""
+
+EXPECTED_LINES = {
+    "python_client.py": [
+        "found: [['Ann drinks green tea']]",
+        "after update: [['Ann drinks water']]",
+        "after delete: ['bob-drink']",
+    ],
+    "langchain_store.py": [
+        "found: Ann drinks green tea (0.75)",
+        "diverse: ['ann-drink', 'ann-commute']",
+        "after delete: ['bob-drink']",
+    ],
+    "llamaindex_store.py": [
+        "found: ['Ann drinks green tea']",
+        "after delete: ['Ann cycles to work']",
+    ],
+    "mem0_memory.py": [
+        "found: Ann drinks green tea",
+        "after update: Ann drinks water",
+        "after delete, ann: []",
+        "after delete, bob: ['Bob drinks black coffee']",
+    ],
+}
+
+
+def run_example(command, server, directory):
+    environment = os.environ | {
+        "LOGVEC_URL": server.endpoints[0],
+        "LOGVEC_TOKEN": server.auth_headers.get("x-chroma-token", ""),
+        "MEM0_DIR": str(directory),
+    }
+    result = subprocess.run(
+        command,
+        cwd=directory,
+        env=environment,
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+        check=False,
+    )
+    assert result.returncode == 0, result.stderr
+    return result.stdout.splitlines()
+
+
+@pytest.mark.parametrize("name", EXPECTED_LINES)
+def test_python_example(server, tmp_path, name):
+    arguments = [RESTRICTED_RUNNER, server.endpoints[0], EXAMPLES / name]
+    lines = run_example([sys.executable, "-c", *arguments], server, tmp_path)
+    assert lines == EXPECTED_LINES[name]
+
+
+@pytest.mark.skipif(
+    not (shutil.which("node") and shutil.which("npm")),
+    reason="the JavaScript example needs node and npm in PATH",
+)
+def test_javascript_example(server, tmp_path):
+    lines = run_example(["node", EXAMPLES / "javascript/client.js"], server, tmp_path)
+    assert lines == ["found: Ann drinks green tea", "after delete: bob-drink"]
