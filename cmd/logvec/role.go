@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"sync/atomic"
 	"time"
@@ -57,7 +58,7 @@ func newRoleCommand(role, summary string, heapGrowthPercent int, start func(cont
 	flags.StringVar(&p.name, "name", "", "unique and stable name of this node (default ROLE-HOSTNAME)")
 	flags.StringVar(&p.dataDirectory, "data-dir", "", "directory of this node's data (required)")
 	flags.StringVar(&p.credentialsDirectory, "credentials-dir", "", "directory written by 'logvec init'")
-	flags.StringVar(&p.metricsAddress, "metrics-listen", "", "HOST:PORT for /metrics, /readyz, /healthz and /debug/pprof (default none)")
+	flags.StringVar(&p.metricsAddress, "metrics-listen", "", "HOST:PORT for /metrics, /readyz, /healthz, /status and /debug/pprof (default none)")
 	flags.StringVar(&p.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&p.logFormat, "log-format", "text", "text or json")
 	flags.IntVar(&p.processorCount, "processors", 0, "threads that run at once; set it where nodes share cores (default: all cores)")
@@ -112,6 +113,8 @@ func (p *roleProcess) runRole(ctx context.Context, start func(context.Context, *
 		server := process.NewDiagnosticsServer(listener.Addr(), p.registry, adminKey, func() bool {
 			role := started.Load()
 			return role != nil && (*role).IsReady()
+		}, func(writer http.ResponseWriter, request *http.Request) {
+			serveStatusPage(started.Load(), writer, request)
 		})
 		defer func() { _ = server.Close() }()
 		go func() { _ = server.Serve(listener) }()
@@ -135,6 +138,17 @@ func (p *roleProcess) runRole(ctx context.Context, start func(context.Context, *
 	err = role.Shutdown(shutdownContext)
 	p.logger.Info("node has stopped")
 	return err
+}
+
+// serveStatusPage accepts a nil role, which has not started yet.
+func serveStatusPage(role *runningRole, writer http.ResponseWriter, request *http.Request) {
+	if role != nil {
+		if member, isNode := (*role).(*node.Node); isNode && member.GetStatusPage() != nil {
+			member.GetStatusPage().ServeHTTP(writer, request)
+			return
+		}
+	}
+	http.Error(writer, "only a query node that has started serves the status page", http.StatusNotFound)
 }
 
 func (p *roleProcess) loadObjectStoreKeys() (accessKey, secretKey string, err error) {

@@ -9,7 +9,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
+var durationBuckets = [...]float64{0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10}
+
 type metrics struct {
+	windows            []*latencyWindow
 	requests           *prometheus.CounterVec
 	durations          *prometheus.HistogramVec
 	evictedConnections prometheus.Counter
@@ -31,6 +34,7 @@ func newMetrics(g *Gateway) *metrics {
 		Name: "logvec_http_connections", Help: "Open HTTP connections.",
 	}, func() float64 { return float64(len(g.server.connectionSlots)) })
 	return &metrics{
+		windows: []*latencyWindow{newLatencyWindow("read", "query", "get", "count"), newLatencyWindow("write", "add", "upsert", "update", "delete")},
 		evictedConnections: factory.NewCounter(prometheus.CounterOpts{
 			Name: "logvec_http_evicted_connections_total", Help: "Unauthenticated connections closed at the connection limit.",
 		}),
@@ -39,7 +43,7 @@ func newMetrics(g *Gateway) *metrics {
 		}, []string{"route", "status"}),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "logvec_http_request_duration_seconds", Help: "Time from the request header to the rendered response.",
-			Buckets: []float64{0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10},
+			Buckets: durationBuckets[:],
 		}, []string{"route"}),
 	}
 }

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/nerola/logvec/internal/atomicfile"
+	"github.com/nerola/logvec/internal/process"
 )
 
 // DescriptionFile is in the data directory while the cluster is ready. Outside scripts read it.
@@ -42,6 +45,12 @@ type Node struct {
 	// Command starts the node from any working directory, and needs no environment.
 	Command    []string `json:"command"`
 	MetricsURL string   `json:"metrics_url"`
+}
+
+// GetStatusURL returns the status page of the first query node.
+func (d Description) GetStatusURL() string {
+	node := d.Nodes[slices.IndexFunc(d.Nodes, func(node Node) bool { return node.Role == RoleQuery })]
+	return strings.TrimSuffix(node.MetricsURL, process.MetricsPath) + process.StatusPath
 }
 
 // ReadDescription returns the description of the cluster that runs in dataDirectory.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,6 +59,8 @@ type Node struct {
 	// failed and getFailure are nil for a role without fatal errors.
 	failed     <-chan struct{}
 	getFailure func() error
+	// statusPage is nil except on a query node.
+	statusPage http.Handler
 
 	stopFunctions []func(context.Context) error
 	stopOnce      sync.Once
@@ -66,6 +69,9 @@ type Node struct {
 
 // IsReady reports whether the node has joined the cluster and serves its role.
 func (n *Node) IsReady() bool { return !n.isStopping.Load() && n.isReady() }
+
+// GetStatusPage returns the handler of the cluster's status page, or nil if this role has none. It does not authenticate.
+func (n *Node) GetStatusPage() http.Handler { return n.statusPage }
 
 // WaitForFailure returns the fatal error after which the node must be restarted, or nil when ctx ends.
 func (n *Node) WaitForFailure(ctx context.Context) error {

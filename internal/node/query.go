@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/rpc"
 	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/statuspage"
 	"github.com/nerola/logvec/internal/tenant"
 )
 
@@ -46,8 +48,9 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 
 	// The service needs the member's node list, and the member's heartbeats report the service's status.
 	var startedService atomic.Pointer[query.Service]
+	var startedGateway atomic.Pointer[gateway.Gateway]
 	member, hasJoined := node.joinCluster(&config.Config, membership.RoleQuery, client, func() map[string]float64 {
-		return collectQueryStatistics(startedService.Load(), cache)
+		return collectQueryStatistics(startedService.Load(), startedGateway.Load(), cache)
 	})
 	shards, server, peers := shard.NewClient(client), rpc.NewServer(), rpc.NewClient(config.Network, rpc.ClientOptions{})
 	node.addClose(peers.Close)
@@ -73,19 +76,22 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	api := config.Gateway
 	api.Tenants, api.Catalog, api.Shards, api.Queries = tenants, catalog.NewClient(client), shards, service
 	api.IsReady, api.Logger, api.Registerer = node.IsReady, config.Logger, config.Registerer
-	if err := node.serveGateway(api, config.HTTPListener); err != nil {
+	httpServer, err := gateway.New(api)
+	if err != nil {
 		return node.abortStart(err)
 	}
+	startedGateway.Store(httpServer)
+	node.serveGateway(httpServer, config.HTTPListener)
+	node.statusPage = statuspage.NewHandler(statuspage.Config{
+		NodeName: config.Name, GetClusterStatus: membership.NewClient(client).GetStatus,
+		ShardCount: client.GetShardCount(), GetShardStatistics: shards.GetStatistics,
+	})
 	// Leaving comes first in a shutdown, so that peers stop routing here while the gateway drains.
 	node.addLeave(member, config.Logger)
 	return node, nil
 }
 
-func (n *Node) serveGateway(config gateway.Config, listener net.Listener) error {
-	server, err := gateway.New(config)
-	if err != nil {
-		return err
-	}
+func (n *Node) serveGateway(server *gateway.Gateway, listener net.Listener) {
 	stopped := make(chan struct{})
 	var serveErr error
 	go func() {
@@ -99,21 +105,22 @@ func (n *Node) serveGateway(config gateway.Config, listener net.Listener) error 
 		<-stopped
 		return err
 	})
-	return nil
 }
 
-func collectQueryStatistics(service *query.Service, cache *blobcache.Cache) map[string]float64 {
-	if service == nil {
+func collectQueryStatistics(service *query.Service, httpServer *gateway.Gateway, cache *blobcache.Cache) map[string]float64 {
+	if service == nil || httpServer == nil {
 		return nil
 	}
 	status := service.GetStatus()
 	diskBytes, diskCapacityBytes := cache.GetUsage()
-	return map[string]float64{
+	statistics := map[string]float64{
 		"view_count": float64(status.ViewCount), "memory_bytes": float64(status.MemoryBytes), "memory_budget_bytes": float64(status.MemoryBudgetBytes),
 		"disk_cache_bytes": float64(diskBytes), "disk_cache_capacity_bytes": float64(diskCapacityBytes),
 		"warm_read_count": float64(status.WarmCount), "disk_read_count": float64(status.DiskCount), "cold_read_count": float64(status.ColdCount),
 		"recall": status.Recall, "recall_sample_count": float64(status.RecallSampleCount),
 	}
+	maps.Copy(statistics, httpServer.GetStatistics())
+	return statistics
 }
 
 // addressLister is the query.NodeLister of a member. It converts each version of the node list once.

@@ -18,7 +18,12 @@ type measuredStore struct {
 // WithMetrics returns store with its requests, failures and bytes counted by method.
 func WithMetrics(store Store, registerer prometheus.Registerer) Store {
 	createCounter := func(name, help string) *prometheus.CounterVec {
-		return promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"method"})
+		counter := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"method"})
+		// Prometheus cannot see the first increment of a series that does not start at zero.
+		for _, method := range []Method{MethodPut, MethodGet, MethodDelete, MethodList} {
+			counter.WithLabelValues(string(method))
+		}
+		return counter
 	}
 	return &measuredStore{
 		store:    store,

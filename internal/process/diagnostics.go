@@ -17,6 +17,7 @@ import (
 const (
 	MetricsPath   = "/metrics"
 	ReadinessPath = "/readyz"
+	StatusPath    = "/status"
 	LivenessPath  = "/healthz"
 )
 
@@ -34,8 +35,8 @@ func IsLoopback(address net.Addr) bool {
 }
 
 // NewDiagnosticsServer returns the server for a listener on address. Liveness and readiness are open.
-// Metrics need adminKey unless address is loopback, and profiles always need it.
-func NewDiagnosticsServer(address net.Addr, gatherer prometheus.Gatherer, adminKey string, isReady func() bool) *http.Server {
+// Metrics need adminKey unless address is loopback, and profiles and the status page always need it.
+func NewDiagnosticsServer(address net.Addr, gatherer prometheus.Gatherer, adminKey string, isReady func() bool, serveStatus http.HandlerFunc) *http.Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc(LivenessPath, func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc(ReadinessPath, func(writer http.ResponseWriter, _ *http.Request) {
@@ -48,13 +49,14 @@ func NewDiagnosticsServer(address net.Addr, gatherer prometheus.Gatherer, adminK
 		metricsHandler = requireKey(adminKey, metricsHandler.ServeHTTP)
 	}
 	mux.Handle(MetricsPath, metricsHandler)
+	mux.Handle("GET "+StatusPath, requireKey(adminKey, serveStatus))
 	mux.Handle("/debug/pprof/", requireKey(adminKey, pprof.Index))
 	mux.Handle("/debug/pprof/profile", requireKey(adminKey, pprof.Profile))
 	mux.Handle("/debug/pprof/trace", requireKey(adminKey, pprof.Trace))
 	return &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
 }
 
-// requireKey accepts the key as a bearer token or, for `go tool pprof`, as the password of basic authentication.
+// requireKey accepts the key as a bearer token or, for browsers and `go tool pprof`, as the password of basic authentication.
 func requireKey(expected string, handler http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_, key, isBasic := request.BasicAuth()
@@ -62,6 +64,7 @@ func requireKey(expected string, handler http.HandlerFunc) http.Handler {
 			key = strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")
 		}
 		if expected == "" || subtle.ConstantTimeCompare([]byte(key), []byte(expected)) != 1 {
+			writer.Header().Set("WWW-Authenticate", `Basic realm="logvec: any user name, and the admin key as the password"`)
 			http.Error(writer, "this path needs the admin key: Authorization: Bearer KEY", http.StatusUnauthorized)
 			return
 		}

@@ -18,11 +18,13 @@ func TestDiagnosticsAuthorization(t *testing.T) {
 		{"0.0.0.0", MetricsPath, "Bearer key", http.StatusOK},
 		{"0.0.0.0", LivenessPath, "", http.StatusOK},
 		{"0.0.0.0", ReadinessPath, "", http.StatusServiceUnavailable},
+		{"127.0.0.1", StatusPath, "", http.StatusUnauthorized},
+		{"127.0.0.1", StatusPath, "Bearer key", http.StatusOK},
 		{"127.0.0.1", "/debug/pprof/heap", "", http.StatusUnauthorized},
 		{"127.0.0.1", "/debug/pprof/profile", "", http.StatusUnauthorized},
 		{"127.0.0.1", "/debug/pprof/heap", "Basic OmtleQ==", http.StatusOK},
 	} {
-		server := NewDiagnosticsServer(&net.TCPAddr{IP: net.ParseIP(test.host)}, NewRegistry(), "key", func() bool { return false })
+		server := NewDiagnosticsServer(&net.TCPAddr{IP: net.ParseIP(test.host)}, NewRegistry(), "key", func() bool { return false }, func(http.ResponseWriter, *http.Request) {})
 		request, recorder := httptest.NewRequestWithContext(t.Context(), http.MethodGet, test.path, nil), httptest.NewRecorder()
 		request.Header.Set("Authorization", test.authorization)
 		server.Handler.ServeHTTP(recorder, request)

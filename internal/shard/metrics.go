@@ -56,6 +56,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "logvec_shard_pacing_seconds_total", Help: "Delay added to appends near a limit.",
 		}),
 	}
+	// Prometheus cannot see the first increment of a series that does not start at zero.
+	for _, limitName := range []string{"backlog_records", "backlog_bytes", "tenant_log_bytes", "wal_usage"} {
+		created.refusedAppends.WithLabelValues(limitName)
+	}
 	for index, options := range gaugeOptions {
 		created.gauges[index] = factory.NewGaugeVec(options, []string{"shard"})
 	}

@@ -1,0 +1,17 @@
+# From the repository root: docker build --file deploy/Dockerfile --tag logvec .
+FROM golang:1.26 AS build
+WORKDIR /source
+COPY go.mod go.sum ./
+RUN go mod download
+COPY cmd cmd
+COPY internal internal
+RUN CGO_ENABLED=0 go build -trimpath -o /image/logvec ./cmd/logvec \
+    && install -D -m 644 /etc/ssl/certs/ca-certificates.crt /image/etc/ssl/certs/ca-certificates.crt \
+    && mkdir -p /writable/var/lib/logvec /writable/tmp
+
+FROM scratch
+COPY --from=build /image /
+COPY --from=build --chown=65532:65532 /writable /
+USER 65532:65532
+ENV LOGVEC_DATA_DIR=/var/lib/logvec LOGVEC_LOG_FORMAT=json
+ENTRYPOINT ["/logvec"]

@@ -1,0 +1,108 @@
+# Example alerts for one cluster that is scraped as job="logvec".
+groups:
+  - name: logvec
+    rules:
+      - alert: LogvecNodeDown
+        expr: up{job="logvec"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+          description: "Restart it. The replicas of a log node move after --replacement-delay, if another log node can take them."
+      - alert: LogvecShardWithoutLeader
+        expr: (count(count by (shard) (logvec_shard_collections)) or vector(0)) < count(count by (shard) (max_over_time(logvec_shard_collections[1d])))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value }} data shards have a leader."
+          description: "Restore a majority of the replicas. logvec cluster status names them."
+      - alert: LogvecRequestsFailing
+        expr: sum(rate(logvec_http_requests_total{status=~"500|503|504", route!="readiness"}[5m])) / sum(rate(logvec_http_requests_total[5m])) > 0.001
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the requests fail."
+          description: "The query nodes log the cause of each failure with its request_id."
+      - alert: LogvecQueriesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(logvec_http_request_duration_seconds_bucket{route="query"}[5m]))) > 0.05
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of queries is {{ $value | humanizeDuration }}."
+          description: "Check the share of cold reads and the CPU of the query nodes."
+      - alert: LogvecColdReadsFrequent
+        expr: sum(rate(logvec_query_duration_seconds_count{tier="cold"}[15m])) / sum(rate(logvec_query_duration_seconds_count[15m])) > 0.02
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the reads wait for the object store."
+          description: "Raise --disk-cache-bytes, or add query nodes."
+      - alert: LogvecQueryNodeOverloaded
+        expr: rate(logvec_query_overloaded_total[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses reads with 429."
+          description: "Add query nodes, or set a quota for the tenant at fault."
+      - alert: LogvecRecallLow
+        expr: sum(rate(logvec_query_recall_sum[1h])) / sum(rate(logvec_query_recall_count[1h])) < 0.9
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "Sampled recall is {{ $value | humanize }}."
+          description: "Recall has no setting, so report this as a bug."
+      - alert: LogvecWritesRefused
+        expr: sum by (limit) (rate(logvec_shard_refused_appends_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes get 429 at the limit {{ $labels.limit }}."
+          description: "Add compactors, or check the object store."
+      - alert: LogvecFlushesLate
+        expr: logvec_shard_oldest_tail_seconds > 600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has a record that has waited {{ $value | humanizeDuration }} for a flush."
+          description: "Check that compactors run and reach the object store. The threshold assumes the default --flush-age."
+      - alert: LogvecMergesLate
+        expr: logvec_shard_merge_lag_seconds > 3600
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A merge in shard {{ $labels.shard }} is {{ $value | humanizeDuration }} late."
+          description: "Add compactors."
+      - alert: LogvecCompactionFailing
+        expr: sum(rate(logvec_compactor_jobs_total{outcome!="committed"}[15m])) / sum(rate(logvec_compactor_jobs_total[15m])) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the compaction jobs fail or are fenced."
+          description: "The compactors log the cause."
+      - alert: LogvecWALNearlyFull
+        expr: logvec_wal_needed_ratio > 0.8
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} needs {{ $value | humanizePercentage }} of its WAL budget."
+          description: "Writes are refused at the budget. Add compactors, free disk space or raise --wal-bytes."
+      - alert: LogvecWALSyncSlow
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(logvec_wal_sync_seconds_bucket[5m]))) > 0.05
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of WAL syncs on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+          description: "Check the disk, or drain the node."
+      - alert: LogvecStateDiscarded
+        expr: logvec_raft_state_discards_total > 0 and time() - process_start_time_seconds < 3600 or increase(logvec_raft_state_discards_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found its disk corrupt or rolled back."
+          description: "It recovers from the other replicas by itself. Check the disk."
+      - alert: LogvecObjectStoreFailing
+        expr: sum(rate(logvec_object_errors_total[5m])) / sum(rate(logvec_object_requests_total[5m])) > 0.05
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the object store requests fail."
+          description: "Cold reads fail, and writes continue up to the backlog limit."
