@@ -9,8 +9,14 @@ import (
 	"github.com/nerola/logvec/internal/collection"
 )
 
-// maxChunkBytes bounds the unused vector storage of a Set.
-const maxChunkBytes = 8 << 10
+const (
+	// maxChunkBytes bounds the unused vector storage of a small Set.
+	maxChunkBytes = 8 << 10
+	// A larger Set allocates an eighth of its chunks at once, and at most maxAllocationChunkCount, because the
+	// duration of a garbage collection follows the number of objects.
+	allocationDivisor       = 8
+	maxAllocationChunkCount = 128
+)
 
 // Set is an append-only vector set, for small collections and log tails.
 //
@@ -28,6 +34,10 @@ type Set struct {
 	storage  atomic.Pointer[setStorage]
 	// encoder is used by Append only. It is nil below MinIndexedRowCount rows.
 	encoder *rowEncoder
+	// expectedRowCount is used by Append only.
+	expectedRowCount int
+	// chunkCount is the number of allocated chunks.
+	chunkCount atomic.Int32
 }
 
 // setStorage holds the arrays of a Set. The slice headers are immutable once published; Append writes
@@ -64,22 +74,36 @@ func (s *Set) Append(values []float32) uint32 {
 	if len(values) != s.dimension {
 		panic(fmt.Sprintf("index: append of length=%d to a set of dimension=%d", len(values), s.dimension))
 	}
-	row, storage := s.rowCount.Load(), s.storage.Load()
-	chunkIndex := int((row - s.aliasedRowCount) >> s.chunkShift)
-	if chunkIndex == len(storage.chunks) {
-		grown := *storage
-		grown.chunks = make([]*float32, max(4, 2*chunkIndex))
-		copy(grown.chunks, storage.chunks)
-		storage = &grown
-		s.storage.Store(storage)
-	}
-	if storage.chunks[chunkIndex] == nil {
-		storage.chunks[chunkIndex] = unsafe.SliceData(make([]float32, s.dimension<<s.chunkShift))
+	row := s.rowCount.Load()
+	if chunkIndex := int((row - s.aliasedRowCount) >> s.chunkShift); chunkIndex == int(s.chunkCount.Load()) {
+		s.allocateChunks(chunkIndex)
 	}
 	copy(s.GetVector(row), values)
 	s.encodeRows(int(row), int(row)+1)
 	s.rowCount.Store(row + 1)
 	return row
+}
+
+// ExpectRows announces that the Set will soon have rowCount rows, so that it allocates them together.
+// The caller is the one that calls Append.
+func (s *Set) ExpectRows(rowCount int) { s.expectedRowCount = rowCount }
+
+func (s *Set) allocateChunks(startIndex int) {
+	expectedChunkCount := (s.expectedRowCount - int(s.aliasedRowCount) + 1<<s.chunkShift - 1) >> s.chunkShift
+	count := min(max(1, startIndex/allocationDivisor, expectedChunkCount-startIndex), maxAllocationChunkCount)
+	storage, endIndex, chunkLength := s.storage.Load(), startIndex+count, s.dimension<<s.chunkShift
+	if endIndex > len(storage.chunks) {
+		grown := *storage
+		grown.chunks = make([]*float32, max(4, 2*startIndex, endIndex))
+		copy(grown.chunks, storage.chunks)
+		storage = &grown
+		s.storage.Store(storage)
+	}
+	values := make([]float32, count*chunkLength)
+	for index := range count {
+		storage.chunks[startIndex+index] = unsafe.SliceData(values[index*chunkLength:])
+	}
+	s.chunkCount.Store(int32(endIndex))
 }
 
 // GetVector returns the vector of row, bit for bit. The result is read-only and stays valid.
@@ -99,7 +123,7 @@ func (s *Set) GetRowCount() int { return int(s.rowCount.Load()) }
 
 // GetMemorySize returns the heap bytes that the Set references, aliased vectors included.
 func (s *Set) GetMemorySize() int64 {
-	chunkCount := (s.GetRowCount() - int(s.aliasedRowCount) + 1<<s.chunkShift - 1) >> s.chunkShift
+	chunkCount := int(s.chunkCount.Load())
 	storage := s.storage.Load()
 	size := int(unsafe.Sizeof(*s)+unsafe.Sizeof(*storage)) + 8*len(storage.chunks)
 	size += 4 * (len(s.aliasedVectors) + chunkCount*s.dimension<<s.chunkShift)

@@ -46,7 +46,8 @@ func (s *Set) encodeByteRecords(startRow, endRow int) {
 		startRow = 0
 	}
 	if len(records) < endRow*recordSize {
-		records = make([]byte, (endRow+endRow/4)*recordSize)
+		rowCount := max(endRow, s.expectedRowCount)
+		records = make([]byte, min(rowCount+rowCount/2, MinIndexedRowCount)*recordSize)
 		copy(records, storage.byteRecords)
 	}
 	for row := startRow; row < endRow; row++ {

@@ -113,6 +113,9 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 		if err := v.stageBatch(config, s, &batch, endOffset); err != nil {
 			return nil, err
 		}
+		if endOffset == v.offset && record.GetEffect(batch.Operation, false) == record.EffectInsert {
+			v.expectedRowCount = len(s.operations) // Later batches may repeat these IDs.
+		}
 		endOffset, batches = endOffset+batch.GetOffsetCount(), remaining
 	}
 	if err := v.fetchReplacedRows(ctx, s); err != nil {
@@ -121,6 +124,7 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 	for index := range s.operations {
 		v.applyOperation(config, s, &s.operations[index])
 	}
+	v.expectedRowCount = 0
 	v.offset = endOffset
 	return batches, nil
 }

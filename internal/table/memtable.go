@@ -30,6 +30,7 @@ type memtable struct {
 	// arena holds the ID, metadata, document and URI of each row, contiguously and in that order.
 	arena                     [][]byte
 	arenaSize, lastBlockBytes int
+	expectedRowCount          int
 	// rows, ids and keyColumns have the same capacity.
 	ids        idTable
 	keyColumns keyColumns
@@ -47,6 +48,9 @@ type memtableRow struct {
 func newMemtable(vectors *index.Set, expectedRowCount int) *memtable {
 	m := &memtable{vectors: vectors, keyColumns: keyColumns{seed: maphash.MakeSeed()}}
 	m.reserveRows(expectedRowCount)
+	if m.expectedRowCount = expectedRowCount; vectors != nil {
+		vectors.ExpectRows(expectedRowCount)
+	}
 	return m
 }
 
@@ -69,7 +73,7 @@ func getOptionalSize(value []byte) int32 {
 func (m *memtable) appendRow(stored *record.Record, hash uint64, insertionOffset, writeOffset collection.Offset) {
 	size := len(stored.ID) + len(stored.Metadata) + len(stored.Document) + len(stored.URI)
 	if len(m.arena) == 0 || m.lastBlockBytes+size > len(m.arena[len(m.arena)-1]) {
-		blockSize := max(size, min(max(minArenaBlockSize, m.arenaSize/4), maxArenaBlockSize))
+		blockSize := max(size, min(max(minArenaBlockSize, m.arenaSize/4, min(size, minArenaBlockSize)*(m.expectedRowCount-len(m.rows))), maxArenaBlockSize))
 		m.arena = append(m.arena, make([]byte, blockSize))
 		m.arenaSize, m.lastBlockBytes = m.arenaSize+blockSize, 0
 	}

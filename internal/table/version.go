@@ -34,6 +34,8 @@ type version struct {
 	removedCounts     []removedCount
 	// borrowsVectors is set in a compaction, whose inputs outlive the version and which never searches.
 	borrowsVectors bool
+	// expectedRowCount sizes a memtable that the current group of operations starts.
+	expectedRowCount int
 }
 
 // historyMark records that the table had reached offset at time.
@@ -98,7 +100,7 @@ func (v *version) appendRow(space collection.Space, stored *record.Record, hash 
 		if !v.borrowsVectors {
 			vectors = index.NewSet(space, v.dimension)
 		}
-		v.parts = append(v.parts, part{memtable: newMemtable(vectors, 0)})
+		v.parts = append(v.parts, part{memtable: newMemtable(vectors, v.expectedRowCount)})
 	}
 	last := &v.parts[len(v.parts)-1]
 	last.memtable.appendRow(stored, hash, insertionOffset, writeOffset)
