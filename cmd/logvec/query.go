@@ -46,6 +46,7 @@ func newQueryCommand() *cobra.Command {
 				return nil, err
 			}
 			config.Query.MemoryBytes = cmp.Or(config.Query.MemoryBytes, process.GetMemoryBytes()/100*defaultCachePercent)
+			process.SetHeapBudget(config.Query.MemoryBytes)
 			return node.StartQuery(ctx, config)
 		})
 	flags := command.Flags()

@@ -112,7 +112,7 @@ func (p *plan) computeProcessorCount(role string) int {
 	case RoleLog:
 		share = coreCount / 2 / p.layout.LogNodeCount
 	case RoleQuery:
-		share = coreCount * 3 / 4 / cmp.Or(p.options.QueryNodeCount, DefaultQueryNodeCount)
+		share = coreCount / cmp.Or(p.options.QueryNodeCount, DefaultQueryNodeCount)
 	}
 	// One processor would stop a node during each blocking system call.
 	return max(2, share)

@@ -10,6 +10,7 @@ import (
 	"runtime/metrics"
 	"strconv"
 	"strings"
+	"sync/atomic"
 )
 
 const (
@@ -43,11 +44,20 @@ func ConfigureRuntime(growthPercent, processorCount int) {
 	}
 }
 
+// heapBudgetBytes is process-wide, like the runtime's own settings.
+var heapBudgetBytes atomic.Uint64
+
+// SetHeapBudget lets the heap double between collections while it stays within budgetBytes. A query
+// node's collections set its p99, so it spends the memory that its cache does not use on having fewer.
+func SetHeapBudget(budgetBytes int64) { heapBudgetBytes.Store(uint64(budgetBytes)) }
+
 // adjustGCPercent sets the next heap goal, and runs again after the next collection.
 func adjustGCPercent(growthPercent int) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	metrics.Read(samples)
-	debug.SetGCPercent(computeGCPercent(samples[0].Value.Uint64()+samples[1].Value.Uint64(), growthPercent))
+	liveBytes := max(1, samples[0].Value.Uint64()+samples[1].Value.Uint64())
+	budgetPercent := min(100, int(100*heapBudgetBytes.Load()/liveBytes)-100)
+	debug.SetGCPercent(computeGCPercent(liveBytes, max(growthPercent, budgetPercent)))
 	// The sentinel has a pointer, so that the allocator does not batch it with a live object.
 	runtime.AddCleanup(new(*byte), adjustGCPercent, growthPercent)
 }
