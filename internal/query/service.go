@@ -182,7 +182,11 @@ func (s *Service) readRows(ctx context.Context, op *operation, result *Result) e
 func (s *Service) serveRead(ctx context.Context, op *operation) (answer, error) {
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
-	return s.admitAndRouteOperation(ctx, s.router.RouteRead(op.key.Collection.ID, time.Now()), op)
+	route := s.router.RouteRead(op.key.Collection.ID, time.Now())
+	if !route.Owner.IsLocal && s.views.IsStandbyFor(op.key, route.LocalRate) {
+		route.PreferLocalNode()
+	}
+	return s.admitAndRouteOperation(ctx, route, op)
 }
 
 // admitAndRouteOperation runs and measures a client's read.

@@ -152,7 +152,9 @@ func (r *Router) RouteRead(id collection.ID, now time.Time) Route {
 	nodes, key := r.getNodeSet(), computeKey(id, collection.HashRange{})
 	localRate, sequence := r.readRates.countEvent(key, now)
 	replicaCount := min(len(nodes.nodes), 1+localRate*len(nodes.nodes)/r.config.HotReadRate)
-	return r.createRoute(nodes, key, sequence%replicaCount)
+	route := r.createRoute(nodes, key, sequence%replicaCount)
+	route.LocalRate = localRate
+	return route
 }
 
 // AppendOwnedSegments appends those segments of a collection whose partition this node owns. Each segment has the
@@ -181,11 +183,16 @@ func (r *Router) SelectStandby(id collection.ID, hashes collection.HashRange) *N
 // Route is the order in which nodes are asked for one partition: Owner, then the others by score.
 type Route struct {
 	// Owner is the assigned node, whatever its health.
-	Owner  *Node
-	router *Router
-	nodes  *nodeSet
-	key    uint64
+	Owner *Node
+	// LocalRate is the collection's reads per second that arrive at this node. Only RouteRead sets it.
+	LocalRate int
+	router    *Router
+	nodes     *nodeSet
+	key       uint64
 }
+
+// PreferLocalNode makes this node the first of the route.
+func (r *Route) PreferLocalNode() { r.Owner = r.router.localNode }
 
 // SelectNode returns the first healthy node that is not excluded. The local node is the last resort, also
 // if it is not in the node list. The result is nil only if the local node is excluded.

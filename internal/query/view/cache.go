@@ -284,6 +284,18 @@ func (c *Cache) removeLocked(view *View) {
 	}
 }
 
+// IsStandbyFor reports whether key's view is small, loaded, and busy at queryRate queries per second. Such a
+// view follows the log anyway, so answering from it saves the call to the owner and adds no fold.
+func (c *Cache) IsStandbyFor(key Key, queryRate int) bool {
+	if queryRate < busyQueryRate {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	view := c.views[key]
+	return view != nil && view.HasTable() && view.chargedBytes < slowReloadBytes
+}
+
 // GetBarrierTime returns when the last successful barrier of key's view was sent, and false if there is no view.
 func (c *Cache) GetBarrierTime(key Key) (barrierTime time.Time, isResident bool) {
 	c.mutex.Lock()
