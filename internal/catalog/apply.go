@@ -43,7 +43,7 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 	default:
 		result.setError(errcode.Errorf(errcode.Internal, "unknown catalog command kind=%d", command.Kind))
 	}
-	result.Intents = m.selectDeletions(&arguments, command.Kind == commandDeleteTenant)
+	result.Intents, result.NextIntent = m.selectDeletions(&arguments, command.Kind == commandDeleteTenant), m.nextIntent
 	if len(result.Intents) > 0 || len(result.Collections) > 0 || result.ErrorCode != errcode.OK {
 		m.hasResults, m.resultTime = true, command.Time
 	}
@@ -175,6 +175,9 @@ func (m *machine) recordIntent(kind intentKind, database *databaseState, target 
 	}
 	m.nextIntent++
 	m.insertIntent(recorded)
+	if kind == intentDeleteCollection {
+		recorded.FinishedBefore, _, _ = m.intents.Min()
+	}
 	m.markDirty(keyIntent, encodeKeyNumber(recorded.Sequence))
 	return recorded.Sequence
 }

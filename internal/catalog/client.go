@@ -87,7 +87,7 @@ func (c *Client) CreateCollection(ctx context.Context, owner *tenant.Tenant, dat
 		return result.Collections[0], err
 	}
 	// If the collection is already deleted, this creation still succeeded: it precedes that deletion.
-	if _, err := c.createInDataShard(ctx, owner.Name, Database{ID: result.DatabaseID, Name: database}, created.ID, created.Space); err != nil {
+	if _, err := c.createInDataShard(ctx, owner.Name, Database{ID: result.DatabaseID, Name: database}, created.ID, created.Space, result.NextIntent); err != nil {
 		return Collection{}, newIncompleteError(true, err)
 	}
 	c.deferred.addSequence(c.selectShard(owner.Name), result.Sequence)
@@ -223,7 +223,7 @@ func (c *Client) describeCollections(ctx context.Context, arguments *request, re
 		c.dimensions.storeDimension(described.ID, described.Dimension)
 		if !description.Exists {
 			database := Database{ID: result.DatabaseID, Name: arguments.Database}
-			exists, err := c.createInDataShard(ctx, arguments.Tenant, database, described.ID, described.Space)
+			exists, err := c.createInDataShard(ctx, arguments.Tenant, database, described.ID, described.Space, result.NextIntent)
 			if err != nil {
 				return false, newIncompleteError(false, err)
 			}

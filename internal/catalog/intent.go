@@ -32,6 +32,8 @@ type intent struct {
 	CollectionID   collection.ID    `cbor:"6,keyasint,omitzero"`
 	CollectionName string           `cbor:"7,keyasint,omitempty"`
 	Space          collection.Space `cbor:"8,keyasint,omitempty"`
+	// FinishedBefore was the oldest unfinished intent when this deletion was recorded.
+	FinishedBefore intentSequence `cbor:"9,keyasint,omitempty"`
 }
 
 // intentSequence identifies an intent within one shard. It is never reused.
@@ -87,7 +89,7 @@ func (c *Client) resumeIntents(ctx context.Context, shardID statemachine.ShardID
 			if result.HasExpiredResults {
 				_, _ = sendRequest(ctx, c.log.Propose, shardID, commandFinishIntents, &request{})
 			}
-			return result.Sequence
+			return result.NextIntent
 		}
 		_ = c.completeIntents(ctx, shardID, result.Intents)
 		start = result.Intents[len(result.Intents)-1].Sequence + 1
@@ -129,10 +131,12 @@ func (c *Client) completeIntents(ctx context.Context, shardID statemachine.Shard
 func (c *Client) executeIntent(ctx context.Context, executed *intent) error {
 	switch executed.Kind {
 	case intentCreateCollection:
-		_, err := c.createInDataShard(ctx, executed.Tenant, executed.Database, executed.CollectionID, executed.Space)
+		_, err := c.createInDataShard(ctx, executed.Tenant, executed.Database, executed.CollectionID, executed.Space, executed.Sequence+1)
 		return err
 	case intentDeleteCollection:
-		return c.data.DeleteCollection(ctx, executed.CollectionID)
+		return c.data.ExecuteDeleteIntent(ctx, shard.DeleteIntent{
+			ID: executed.CollectionID, Position: c.getPosition(executed.Tenant, executed.Sequence), FinishedBefore: uint64(executed.FinishedBefore),
+		})
 	case intentDeleteDatabase:
 		return c.data.DeleteDatabase(ctx, executed.Database.ID)
 	default:
@@ -140,12 +144,18 @@ func (c *Client) executeIntent(ctx context.Context, executed *intent) error {
 	}
 }
 
-// createInDataShard returns false if the collection or its database was deleted in the meantime.
+func (c *Client) getPosition(tenantName string, sequence intentSequence) shard.IntentPosition {
+	return shard.IntentPosition{Catalog: c.selectShard(tenantName), Sequence: uint64(sequence)}
+}
+
+// createInDataShard returns false if the collection or its database was deleted in the meantime. nextIntent is the
+// catalog's next sequence at some time when it held the collection.
 func (c *Client) createInDataShard(
-	ctx context.Context, tenantName string, database Database, id collection.ID, space collection.Space,
+	ctx context.Context, tenantName string, database Database, id collection.ID, space collection.Space, nextIntent intentSequence,
 ) (bool, error) {
 	err := c.data.CreateCollection(ctx, shard.CollectionSpec{
 		Reference: collection.Reference{Tenant: tenantName, Database: database.Name, ID: id}, DatabaseID: database.ID, Space: space,
+		Position: c.getPosition(tenantName, nextIntent),
 	})
 	if errcode.GetCode(err) == errcode.NotFound {
 		return false, nil

@@ -60,10 +60,12 @@ type reply struct {
 	Databases   []Database            `cbor:"5,keyasint,omitempty"`
 	Collections []Collection          `cbor:"6,keyasint,omitempty"`
 	Count       int                   `cbor:"7,keyasint,omitempty"`
-	// Sequence is the intent of a new collection, or for readIntents the next sequence to be assigned.
+	// Sequence is the intent of a new collection.
 	Sequence intentSequence `cbor:"8,keyasint,omitempty"`
 	// HasExpiredResults belongs to readIntents.
 	HasExpiredResults bool `cbor:"9,keyasint,omitempty"`
+	// NextIntent is the next sequence to be assigned.
+	NextIntent intentSequence `cbor:"10,keyasint,omitempty"`
 }
 
 func (r *reply) setError(err error) {

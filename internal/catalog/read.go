@@ -16,7 +16,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	if err := wire.Unmarshal(query.Body, &arguments); err != nil {
 		return statemachine.Reply{}, err
 	}
-	var result reply
+	result := reply{NextIntent: m.nextIntent}
 	result.Intents = m.selectDeletions(&arguments, query.Kind == readCollectionPage || query.Kind == readCollectionCount)
 	switch query.Kind {
 	case readCollection:
@@ -41,7 +41,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		result.Count = int(state.collectionCount)
 		result.Databases = state.listDatabases(arguments.Offset, arguments.Limit)
 	case readIntents:
-		result.Sequence, result.HasExpiredResults = m.nextIntent, m.hasExpiredResults(query.Time)
+		result.HasExpiredResults = m.hasExpiredResults(query.Time)
 		m.intents.Ascend(arguments.StartIntent, func(sequence intentSequence, unfinished *intent) bool {
 			if sequence >= arguments.EndIntent || len(result.Intents) >= arguments.Limit {
 				return false

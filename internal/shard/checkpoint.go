@@ -24,11 +24,12 @@ const (
 	keyTenant                         // name: records written
 	keyDatabaseTombstone              // database ID: empty
 	keyDatabase                       // database ID: databaseRecord
-	keyCollectionTombstone            // collection ID: empty
+	keyCollectionTombstone            // collection ID: IntentPosition
 	keyObject                         // epoch, sequence: objectRecord
 	keyCollection                     // collection ID
 	keyJob                            // epoch: jobState
 	keyDeletion                       // sequence number: deletionEntry
+	keyCatalog                        // shard: the sequence below which that catalog has executed every intent
 
 	checkpointFormatVersion = 1
 )
@@ -55,6 +56,7 @@ type changeSet struct {
 	databases          []collection.DatabaseID
 	collections        []slot
 	removedCollections []collection.ID
+	catalogs           []statemachine.ShardID
 	objects            []collection.ObjectID
 	jobs               []collection.FencingEpoch
 	deletions          []uint64
@@ -117,7 +119,14 @@ func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
 func (m *machine) writeCollections(writer statemachine.ChangeWriter, changes *changeSet) {
 	for _, id := range changes.removedCollections {
 		writer.DeleteKey(makeKey(keyCollection, id[:]))
-		writer.SetKey(makeKey(keyCollectionTombstone, id[:]), encodeRecord(empty{}))
+		if position, hasTombstone := m.tombstones.positions[id]; hasTombstone {
+			writer.SetKey(makeKey(keyCollectionTombstone, id[:]), encodeRecord(position))
+		} else {
+			writer.DeleteKey(makeKey(keyCollectionTombstone, id[:]))
+		}
+	}
+	for _, catalog := range changes.catalogs {
+		writer.SetKey(makeNumberKey(keyCatalog, uint64(catalog)), encodeRecord(m.tombstones.finishedBefore[catalog]))
 	}
 	var key, value []byte
 	for _, index := range changes.collections {
@@ -208,8 +217,15 @@ func (m *machine) loadValue(keyType byte, identifier, value []byte) error {
 	case keyType == keyDatabase && len(identifier) == 16:
 		return m.loadDatabase(collection.DatabaseID(identifier), value)
 	case keyType == keyCollectionTombstone && len(identifier) == 16:
-		m.deletedCollections[collection.ID(identifier)] = struct{}{}
-		return nil
+		var position IntentPosition
+		err := wire.Unmarshal(value, &position)
+		m.tombstones.addTombstone(collection.ID(identifier), position)
+		return err
+	case keyType == keyCatalog && len(identifier) == 8:
+		var sequence uint64
+		err := wire.Unmarshal(value, &sequence)
+		m.tombstones.finishedBefore[statemachine.ShardID(binary.BigEndian.Uint64(identifier))] = sequence
+		return err
 	case keyType == keyObject && len(identifier) == 12:
 		var stored objectRecord
 		err := wire.Unmarshal(value, &stored)

@@ -79,6 +79,9 @@ type CollectionSpec struct {
 	Reference  collection.Reference
 	DatabaseID collection.DatabaseID
 	Space      collection.Space
+	// Position follows the collection's create intent, and does not follow its delete intent. It is required
+	// for a collection that ExecuteDeleteIntent may delete.
+	Position IntentPosition `cbor:",omitzero"`
 }
 
 // CreateCollection is idempotent. It returns errcode.NotFound if the ID or the database was deleted.
@@ -87,9 +90,15 @@ func (c *Client) CreateCollection(ctx context.Context, spec CollectionSpec) erro
 	return err
 }
 
-// DeleteCollection is idempotent, and also leaves a tombstone for an ID that was never created.
+// DeleteCollection is idempotent, and leaves a permanent tombstone, also for an ID that was never created.
 func (c *Client) DeleteCollection(ctx context.Context, id collection.ID) error {
 	_, err := callControl[empty](ctx, c.log.Propose, c.SelectShard(id), commandDeleteCollection, id)
+	return err
+}
+
+// ExecuteDeleteIntent is DeleteCollection with a tombstone that later intents of the same catalog remove.
+func (c *Client) ExecuteDeleteIntent(ctx context.Context, intent DeleteIntent) error {
+	_, err := callControl[empty](ctx, c.log.Propose, c.SelectShard(intent.ID), commandExecuteDeleteIntent, intent)
 	return err
 }
 

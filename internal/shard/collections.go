@@ -209,7 +209,7 @@ func (m *machine) ensureTenant(name string) *tenantState {
 
 func (m *machine) createCollection(spec CollectionSpec, _ statemachine.Time) (empty, error) {
 	reference := spec.Reference
-	if _, isDeleted := m.deletedCollections[reference.ID]; isDeleted {
+	if m.collections.findCollection(reference.ID) == nil && m.tombstones.isDeleted(&spec) {
 		return empty{}, NewNotFoundError(reference.ID)
 	}
 	if _, isDeleted := m.deletedDatabases[spec.DatabaseID]; isDeleted {
@@ -234,15 +234,6 @@ func (m *machine) createCollection(spec CollectionSpec, _ statemachine.Time) (em
 	c := m.collections.insertCollection(reference.ID, database)
 	c.space = spec.Space
 	m.markCollection(c)
-	return empty{}, nil
-}
-
-func (m *machine) deleteCollection(id collection.ID, now statemachine.Time) (empty, error) {
-	if c := m.collections.findCollection(id); c != nil {
-		m.removeCollection(c, now)
-	}
-	m.deletedCollections[id] = struct{}{}
-	m.changes.removedCollections = append(m.changes.removedCollections, id)
 	return empty{}, nil
 }
 

@@ -35,6 +35,7 @@ const (
 	commandMaintain
 	commandQueueOrphans
 	commandNoOperation
+	commandExecuteDeleteIntent
 )
 
 const (
@@ -72,9 +73,9 @@ type machine struct {
 	collections collectionTable
 	tenants     map[string]*tenantState
 	databases   map[collection.DatabaseID]*databaseState
-	// Tombstones never expire, because a create may be delayed for any time.
-	deletedCollections map[collection.ID]struct{}
-	deletedDatabases   map[collection.DatabaseID]struct{}
+	tombstones  tombstoneTable
+	// The tombstones of databases never expire, because a create may be delayed for any time.
+	deletedDatabases map[collection.DatabaseID]struct{}
 	// drainingDatabases are deleted, and still have collections to remove.
 	drainingDatabases map[collection.DatabaseID]*databaseState
 
@@ -97,18 +98,18 @@ type machine struct {
 
 func newMachine(shardID statemachine.ShardID, config *Config, metrics *metrics) *machine {
 	m := &machine{
-		shardID:            shardID,
-		config:             config,
-		tenants:            map[string]*tenantState{},
-		databases:          map[collection.DatabaseID]*databaseState{},
-		deletedCollections: map[collection.ID]struct{}{},
-		deletedDatabases:   map[collection.DatabaseID]struct{}{},
-		drainingDatabases:  map[collection.DatabaseID]*databaseState{},
-		nextEpoch:          1,
-		jobs:               map[collection.FencingEpoch]*jobState{},
-		objects:            map[collection.ObjectID]*objectState{},
-		rewriteQueue:       btree.NewG(btreeDegree, isRewrittenBefore),
-		admission:          admissionState{metrics: metrics, writers: map[collection.ID]writerState{}},
+		shardID:           shardID,
+		config:            config,
+		tenants:           map[string]*tenantState{},
+		databases:         map[collection.DatabaseID]*databaseState{},
+		tombstones:        newTombstoneTable(),
+		deletedDatabases:  map[collection.DatabaseID]struct{}{},
+		drainingDatabases: map[collection.DatabaseID]*databaseState{},
+		nextEpoch:         1,
+		jobs:              map[collection.FencingEpoch]*jobState{},
+		objects:           map[collection.ObjectID]*objectState{},
+		rewriteQueue:      btree.NewG(btreeDegree, isRewrittenBefore),
+		admission:         admissionState{metrics: metrics, writers: map[collection.ID]writerState{}},
 	}
 	m.collections.initialize()
 	for queue := range m.queues {
@@ -126,6 +127,8 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 		return applyControl(command, m.createCollection)
 	case commandDeleteCollection:
 		return applyControl(command, m.deleteCollection)
+	case commandExecuteDeleteIntent:
+		return applyControl(command, m.executeDeleteIntent)
 	case commandDeleteDatabase:
 		return applyControl(command, m.deleteDatabase)
 	case commandAcquireJob:

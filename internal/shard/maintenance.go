@@ -62,7 +62,9 @@ func (m *machine) applyMaintenance(work maintenance, now statemachine.Time) (emp
 	}
 	for _, id := range work.Removals {
 		if c := m.collections.findCollection(id); c != nil && !c.isVisible() {
-			_, _ = m.deleteCollection(id, now) // It cannot fail.
+			// The tombstone of the database refuses a delayed creation.
+			m.removeCollection(c, now)
+			m.changes.removedCollections = append(m.changes.removedCollections, id)
 		}
 	}
 	m.trimHistory(work.FirstIndex, now, maxMaintenanceTrims)
