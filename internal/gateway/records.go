@@ -143,6 +143,10 @@ func (g *Gateway) getIndexingStatus(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
+	if description.CanRequestIndexing {
+		// A client polls until the backlog is zero. If the request fails, its next poll repeats it.
+		_ = g.config.Shards.RequestIndexing(ctx, e.reference.ID)
+	}
 	totalCount := uint64(description.HeadOffset)
 	indexedCount := totalCount - min(totalCount, description.BacklogRecords)
 	progress := 1.0

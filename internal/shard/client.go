@@ -151,6 +151,14 @@ type Description struct {
 	BacklogRecords uint64
 	// StoredBytes is the size of the tail and the segments.
 	StoredBytes uint64
+	// CanRequestIndexing is true if RequestIndexing would have an effect.
+	CanRequestIndexing bool `cbor:",omitempty"`
+}
+
+// RequestIndexing makes a collection's delta segments due now, instead of when it has been idle. A restart may forget it.
+func (c *Client) RequestIndexing(ctx context.Context, id collection.ID) error {
+	_, err := callControl[empty](ctx, c.log.Propose, c.SelectShard(id), commandRequestIndexing, id)
+	return err
 }
 
 // DescribeCollections returns one Description per reference, with one linearizable read per shard involved.

@@ -65,7 +65,7 @@ type collectionState struct {
 	space                        collection.Space
 	partitionBits                uint8
 	failureCount                 uint8
-	isDirty                      bool
+	isDirty, isIndexingRequested bool
 }
 
 // isVisible is false from the deletion of the collection or of its database.
@@ -277,7 +277,8 @@ func (m *machine) describeCollections(references []collection.Reference, _ *stat
 			descriptions[index] = Description{
 				Exists: true, Space: c.space, Dimension: int(c.dimension), Version: c.version,
 				HeadOffset: c.headOffset, CompactedOffset: c.compactedOffset, BacklogRecords: c.getBacklog().records,
-				StoredBytes: c.segmentBytes + c.getTailSize(c.compactedOffset).bytes,
+				StoredBytes:        c.segmentBytes + c.getTailSize(c.compactedOffset).bytes,
+				CanRequestIndexing: c.deltaSize.records > 0 && !c.isIndexingRequested,
 			}
 		}
 	}

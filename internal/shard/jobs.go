@@ -272,6 +272,7 @@ func (m *machine) installOutput(task *Task, outputs []collection.Segment, partit
 	} else if c.deltaSize.records < oldBacklog {
 		m.chargeIndexing(c, oldBacklog-c.deltaSize.records, now)
 	}
+	c.isIndexingRequested = c.isIndexingRequested && c.deltaSize.records >= max(1, oldBacklog)
 	c.version++
 	m.markCollection(c)
 	return entries

@@ -259,3 +259,26 @@ func TestJobReadsLogAcrossPages(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestedIndexingSkipsTheIdleDelayOnce(t *testing.T) {
+	runWithFixture(t, Config{}, func(f *fixture) {
+		reference := f.createCollection(1, "a")
+		flushRecords := func(recordCount int) {
+			f.appendRecords(reference, recordCount)
+			time.Sleep(time.Minute)
+			f.commitJob(f.requireJob(ClassFlush))
+		}
+		flushRecords(100)
+		for range 2 {
+			flushRecords(1)
+			if f.acquireJob(ClassPackMerge) != nil || !f.describeCollection(reference).CanRequestIndexing {
+				f.Fatal("the merge of one delta is due without a request")
+			}
+			f.expectCode(f.client.RequestIndexing(f.Context(), reference.ID), errcode.OK)
+			f.commitJob(f.requireJob(ClassPackMerge))
+			if description := f.describeCollection(reference); description.BacklogRecords != 0 || description.CanRequestIndexing {
+				f.Fatalf("description=%+v after the merge", description)
+			}
+		}
+	})
+}

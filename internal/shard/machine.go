@@ -36,6 +36,7 @@ const (
 	commandQueueOrphans
 	commandNoOperation
 	commandExecuteDeleteIntent
+	commandRequestIndexing
 )
 
 const (
@@ -129,6 +130,8 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 		return applyControl(command, m.deleteCollection)
 	case commandExecuteDeleteIntent:
 		return applyControl(command, m.executeDeleteIntent)
+	case commandRequestIndexing:
+		return applyControl(command, m.requestIndexing)
 	case commandDeleteDatabase:
 		return applyControl(command, m.deleteDatabase)
 	case commandAcquireJob:

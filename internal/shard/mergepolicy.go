@@ -72,6 +72,22 @@ func (c *collectionState) hasClaimedEntry(entries []manifestEntry) bool {
 	return false
 }
 
+// getIdleTime returns when to index deltas that wait for the end of a burst.
+func (c *collectionState) getIdleTime(delay statemachine.Time) statemachine.Time {
+	if c.isIndexingRequested {
+		return c.lastFlushTime
+	}
+	return c.lastFlushTime + delay
+}
+
+func (m *machine) requestIndexing(id collection.ID, _ statemachine.Time) (empty, error) {
+	if c := m.findVisible(id); c != nil && c.deltaSize.records > 0 {
+		c.isIndexingRequested = true
+		m.updateMergeQueues(c, c.getEntries())
+	}
+	return empty{}, nil
+}
+
 // getPurgeTime returns when to rewrite segments in which a row may have died at deadRowTime.
 func (m *machine) getPurgeTime(deadRowTime statemachine.Time) statemachine.Time {
 	return deadRowTime + statemachine.Time(m.config.PurgeAge/4*3)
@@ -103,7 +119,7 @@ func (m *machine) listSmallMerges(c *collectionState, entries []manifestEntry) [
 	baseBytes := sumByteShares(indexed[:min(1, len(indexed))])
 	changedBytes := max(1, c.segmentBytes-baseBytes)
 	idleMultiple := statemachine.Time(min(1+baseBytes/changedBytes, m.config.getMaxIdleMultiple()))
-	dueTime := min(c.lastFlushTime+idleMultiple*m.config.getIdleDelay(), m.getPurgeTime(deadRowTime))
+	dueTime := min(c.getIdleTime(idleMultiple*m.config.getIdleDelay()), m.getPurgeTime(deadRowTime))
 	hasManySegments := len(entries) > maxSmallSegments
 	if hasManySegments && (2*changedBytes >= baseBytes || len(indexed) > 1) {
 		dueTime = c.lastFlushTime
@@ -147,7 +163,7 @@ func (m *machine) appendDeltaMerges(merges []plannedMerge, c *collectionState, d
 		total = total.addSize(deltas[count].getLogSize())
 	}
 	if run := deltas[:count]; !c.hasClaimedEntry(run) {
-		dueTime := min(c.lastFlushTime+m.config.getIdleDelay(), m.getPurgeTime(run[0].writeTime))
+		dueTime := min(c.getIdleTime(m.config.getIdleDelay()), m.getPurgeTime(run[0].writeTime))
 		if len(deltas) >= maxSmallSegments || total.reachesLimit(limit) {
 			dueTime = run[0].writeTime
 		}
