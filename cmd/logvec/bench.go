@@ -22,7 +22,7 @@ func newBenchCommand() *cobra.Command {
 	var clusterDirectory, jsonPath string
 	var metricsURLs []string
 	command := &cobra.Command{
-		Use:   "bench [agents|bulk|wake]",
+		Use:   "bench [agents|bulk|wake|catalog]",
 		Short: "Send a workload through the HTTP API and check every answer",
 		Long: "Loads a data set, sends open-loop traffic, measures recall and audits the result. Without --endpoint or\n" +
 			"--cluster-dir it starts a temporary cluster. The exit status is not zero after a wrong answer.",

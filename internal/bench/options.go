@@ -13,9 +13,10 @@ import (
 
 // Workload names.
 const (
-	WorkloadAgents = "agents"
-	WorkloadBulk   = "bulk"
-	WorkloadWake   = "wake"
+	WorkloadAgents  = "agents"
+	WorkloadBulk    = "bulk"
+	WorkloadWake    = "wake"
+	WorkloadCatalog = "catalog"
 )
 
 // Sizes and rates of the workloads at scale 1 and rate 1.
@@ -84,8 +85,8 @@ type Options struct {
 
 func (o *Options) validateOptions() error {
 	switch {
-	case o.Workload != WorkloadAgents && o.Workload != WorkloadBulk && o.Workload != WorkloadWake:
-		return fmt.Errorf("workload %q is not one of agents, bulk, wake", o.Workload)
+	case o.Workload != WorkloadAgents && o.Workload != WorkloadBulk && o.Workload != WorkloadWake && o.Workload != WorkloadCatalog:
+		return fmt.Errorf("workload %q is not one of agents, bulk, wake, catalog", o.Workload)
 	case o.Distribution != distributionUniform && o.Distribution != distributionClustered:
 		return fmt.Errorf("distribution %q is not one of uniform, clustered", o.Distribution)
 	case o.CopyIndex < 0 || o.CopyIndex >= o.CopyCount:

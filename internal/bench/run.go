@@ -44,7 +44,11 @@ func Run(ctx context.Context, options *Options) (*Report, error) {
 		DurationSeconds: options.Duration.Seconds(), Rates: map[string]float64{}, Recall: map[string]RecallScore{},
 	}}
 	r.requests.SetLimit(maxRequestsInFlight)
-	for _, step := range []func(context.Context) error{r.prepareDataset, r.runTraffic, r.saveDataset, r.verifyDataset} {
+	steps := []func(context.Context) error{r.prepareDataset, r.runTraffic, r.saveDataset, r.verifyDataset}
+	if options.Workload == WorkloadCatalog {
+		steps = append(steps[:0], r.runCatalog)
+	}
+	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
