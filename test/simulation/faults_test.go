@@ -133,12 +133,12 @@ func (f *fault) pickHosts(role membership.Role, count int) []*host {
 
 func (f *fault) pickLogHost() *host { return f.pickHosts(membership.RoleLog, 1)[0] }
 
-func (f *fault) drawPowerLoss() outage {
-	return outage{unsyncedPercent: pickValue(f.random, 0, 0, 50, 100), duration: drawDuration(f.random, f.duration/2)}
+func (f *fault) drawCrash() outage {
+	return outage{isKill: f.random.IntN(3) == 0, unsyncedPercent: pickValue(f.random, 0, 0, 50, 50, 100), duration: drawDuration(f.random, f.duration/2)}
 }
 
-// crashAtStep cuts the power of hosts at one of the next maxStepCount durable steps of the first, or after a
-// second without that step.
+// crashAtStep kills the processes of hosts, or cuts their power, at one of the next maxStepCount
+// durable steps of the first, or after a second without that step.
 func (f *fault) crashAtStep(hosts []*host, maxStepCount int64) {
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
@@ -147,7 +147,7 @@ func (f *fault) crashAtStep(hosts []*host, maxStepCount int64) {
 		once.Do(func() {
 			f.recordFault("nodes", hosts, "step", step)
 			for _, h := range hosts {
-				h.stopProcess(f.drawPowerLoss())
+				h.stopProcess(f.drawCrash())
 			}
 			cancel()
 		})
@@ -269,7 +269,7 @@ func (f *fault) failSync() {
 	p.disk.FailsSync.Store(true)
 	// An idle node has not noticed. The failing disk must not outlast the faults.
 	if sleepFor(p.ctx, time.Second) {
-		h.stopProcess(f.drawPowerLoss())
+		h.stopProcess(f.drawCrash())
 	}
 }
 

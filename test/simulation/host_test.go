@@ -58,7 +58,8 @@ type stepTrigger struct {
 
 // outage describes the end of a process.
 type outage struct {
-	isGraceful bool
+	// isKill ends only the process, so its unsynced writes stay in the page cache.
+	isGraceful, isKill bool
 	// unsyncedPercent of the unsynced blocks and directory entries survive a power loss.
 	unsyncedPercent int
 	duration        time.Duration
@@ -127,7 +128,11 @@ func (h *host) stopProcess(ended outage) bool {
 	p.outage = &ended
 	if !ended.isGraceful {
 		p.isCrashed.Store(true)
-		p.nextDisk = p.disk.CloneAfterPowerLoss(h.cluster.noise, ended.unsyncedPercent)
+		if ended.isKill {
+			p.nextDisk = h.cluster.cloneAfterKill(p.disk)
+		} else {
+			p.nextDisk = p.disk.CloneAfterPowerLoss(h.cluster.noise, ended.unsyncedPercent)
+		}
 		p.disk.IsFull.Store(false)
 	}
 	p.cancel()

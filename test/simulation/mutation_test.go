@@ -44,6 +44,8 @@ var mutations = []mutation{
 		"replaySequence\n\t\tif s.state.SyncedSequence, err = s.wal.Sync(s.ctx); err != nil {", "replaySequence\nif false {",
 	}},
 	{"directory_sync", "wal/file.go", []string{"return f, l.directory.Sync()", "return f, nil"}},
+	{"sync_during_recovery", "wal/recovery.go", []string{"if err := handle.SyncData(); err != nil {", "if err := error(nil); err != nil {"}},
+	{"marker_file_order", "multiraft/checkpoint_fs.go", []string{"if !strings.HasPrefix(c.PathBase(name), pebbleMarkerPrefix) {", "if _ = strings.HasPrefix; true {"}},
 	{"new_incarnation", "multiraft/identity.go", []string{"previous := max(stored.Incarnation, s.lostIncarnation); previous != 0", "previous := stored.Incarnation; false"}},
 	{"command_deadline", "lognode/proposals.go", []string{
 		"attempt.envelope.Deadline.Term != l.term || now >= attempt.envelope.Deadline.Time ||", "",
