@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/localcluster"
 	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/node"
@@ -43,6 +44,7 @@ func newLogCommand() *cobra.Command {
 			return nil, err
 		}
 		config.Policy.DeletionDelay = cmp.Or(config.Policy.DeletionDelay, shard.NoDelay)
+		config.Backup.Interval = cmp.Or(config.Backup.Interval, backup.NoSchedule)
 		return node.StartLog(config)
 	})
 	flags := command.Flags()
@@ -65,6 +67,8 @@ func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
 	flags.DurationVar(&policy.FlushAge, "flush-age", time.Minute, "longest time that a record waits for a flush")
 	flags.DurationVar(&policy.DeletionDelay, "deletion-delay", 10*time.Minute, "time for which an unreferenced object is kept")
 	flags.DurationVar(&policy.PurgeAge, "purge-age", 0, "time within which deleted data leaves every disk (default 24h)")
+	flags.DurationVar(&config.Backup.Interval, "backup-interval", backup.DefaultInterval, "time between backups, and before the first; 0 turns scheduled backups off")
+	flags.DurationVar(&config.Backup.Retention, "backup-retention", 0, "time for which a scheduled backup, and every object that it needs, is kept (default 24h)")
 	flags.DurationVar(&policy.LeaseDuration, "job-lease", 0, "silence after which a compactor's job is revoked (default 5s)")
 	flags.IntVar(&policy.CompactionRate, "compaction-rate", 0, "records per second compacted for one collection, to reproduce a slow compactor (default unlimited)")
 	flags.IntVar(&policy.MaxBacklogRecords, "max-backlog-records", 0, "unindexed records of one collection at which writes get 429 (default 250000)")

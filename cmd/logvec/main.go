@@ -43,6 +43,9 @@ func newRootCommand() *cobra.Command {
 		newCompactorCommand(),
 		newObjectStoreCommand(),
 		newClusterCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
+		newVerifyCommand(),
 		newBenchCommand(),
 		newCheckCommand(),
 	)

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nerola/logvec/internal/credentials"
+	"github.com/nerola/logvec/internal/localcluster"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/objectstore"
 	"github.com/nerola/logvec/internal/process"
@@ -27,7 +28,7 @@ import (
 const (
 	// shutdownTimeout lets a request in flight reach its own deadline.
 	shutdownTimeout = statemachine.RequestTimeout + 2*time.Second
-	defaultBucket   = "logvec"
+	defaultBucket   = localcluster.Bucket
 )
 
 // runningRole is what a role's process supervises.
@@ -162,7 +163,7 @@ func (p *roleProcess) loadObjectStoreKeys() (accessKey, secretKey string, err er
 type memberFlags struct {
 	zone, listenAddress, advertisedAddress string
 	seeds                                  []string
-	store                                  objectstore.S3Config
+	store                                  storeFlags
 }
 
 // addFlags omits the RPC address if defaultAddress is empty.
@@ -173,10 +174,7 @@ func (m *memberFlags) addFlags(flags *pflag.FlagSet, defaultAddress string) {
 	}
 	flags.StringVar(&m.zone, "zone", "", "failure domain of this node")
 	flags.StringSliceVar(&m.seeds, "seeds", nil, "HOST:PORT of some log nodes")
-	flags.StringSliceVar(&m.store.Endpoints, "s3-endpoints", nil, "URLs of the object store (required); keys are striped over several, so the list is fixed")
-	flags.StringVar(&m.store.Bucket, "s3-bucket", defaultBucket, "existing bucket")
-	flags.StringVar(&m.store.Region, "s3-region", objectstore.DefaultRegion, "region of the bucket")
-	flags.StringVar(&m.store.Prefix, "s3-prefix", "", "prefix of every key, so that clusters can share a bucket")
+	m.store.addFlags(flags, "URLs of the object store (required); keys are striped over several, so the list is fixed")
 }
 
 func (m *memberFlags) createConfig(p *roleProcess) (config node.Config, err error) {
@@ -199,7 +197,7 @@ func (m *memberFlags) createConfig(p *roleProcess) (config node.Config, err erro
 	if m.store.AccessKey, m.store.SecretKey, err = p.loadObjectStoreKeys(); err != nil {
 		return config, err
 	}
-	store, err := objectstore.NewS3(m.store)
+	store, err := objectstore.NewS3(m.store.S3Config)
 	if err == nil {
 		config.Store = objectstore.WithMetrics(store, p.registry)
 	}

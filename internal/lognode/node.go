@@ -54,6 +54,10 @@ type Config struct {
 	Seeds []string
 	// Services excludes the membership service, which the node adds.
 	Services []statemachine.Service
+	// LoadInitialKeys is passed to multiraft.Config. A restored cluster starts from these keys.
+	LoadInitialKeys func(ctx context.Context, shard statemachine.ShardID, writer statemachine.ChangeWriter) error
+	// RegisterHandlers, if not nil, adds methods to the node's server before it serves.
+	RegisterHandlers func(node *Node, server *rpc.Server)
 	// ObjectStore holds the marker that lets the node detect a lost or rolled-back disk (I3).
 	ObjectStore objectstore.Store
 	// WALBytes, CacheBytes, CheckpointInterval, RetentionPeriod and PurgeInterval are passed to multiraft.Config.
@@ -115,7 +119,7 @@ func Start(config Config) (*Node, error) {
 	node.host, err = multiraft.Open(multiraft.Config{
 		Node:      multiraft.Node{Name: config.Name, Address: config.Address},
 		Directory: config.Directory, FS: config.FS, Network: config.Network, Server: node.server, Store: config.ObjectStore,
-		InitialGroups:  convertPlacement(node.initialPlacement),
+		InitialGroups: convertPlacement(node.initialPlacement), LoadInitialKeys: config.LoadInitialKeys,
 		NewApplication: func(handle *multiraft.Replica) multiraft.Application { return newReplica(node, handle) },
 		WALBytes:       config.WALBytes, CacheBytes: config.CacheBytes,
 		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,
@@ -127,6 +131,9 @@ func Start(config Config) (*Node, error) {
 		return nil, errors.Join(fmt.Errorf("open log directory=%s: %w", config.Directory, err), listener.Close())
 	}
 	node.registerHandlers()
+	if config.RegisterHandlers != nil {
+		config.RegisterHandlers(node, node.server)
+	}
 	node.server.Serve(listener)
 	node.goroutines.Go(node.runMembership)
 	return node, nil

@@ -226,6 +226,11 @@ func (c *checkpointStore) newKeyIterator(instance instanceID) (keyIterator, erro
 }
 
 func (k keyIterator) visitAndClose(visit func(key, value []byte) error) error {
+	err := k.visitKeys(visit)
+	return cmp.Or(classifyStoreError(k.iterator.Close()), err)
+}
+
+func (k keyIterator) visitKeys(visit func(key, value []byte) error) error {
 	var err error
 	for ok := k.iterator.First(); ok && err == nil; ok = k.iterator.Next() {
 		var value []byte
@@ -234,5 +239,5 @@ func (k keyIterator) visitAndClose(visit func(key, value []byte) error) error {
 			err = visit(k.iterator.Key()[instancePrefixBytes:], value)
 		}
 	}
-	return cmp.Or(classifyStoreError(k.iterator.Close()), err)
+	return cmp.Or(classifyStoreError(k.iterator.Error()), err)
 }

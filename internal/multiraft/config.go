@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"time"
 
@@ -40,6 +41,9 @@ type Config struct {
 	// campaigns at once. Every other replica is created by a snapshot from its group's leader. At every
 	// start its addresses override the stored ones.
 	InitialGroups map[statemachine.ShardID][]Node
+	// LoadInitialKeys, if not nil, writes the keys that a replica of InitialGroups starts with. They must be
+	// equal on all nodes, and refer to no entry. An error is fatal.
+	LoadInitialKeys func(ctx context.Context, group statemachine.ShardID, writer statemachine.ChangeWriter) error
 	// NewApplication returns empty state for a replica: at startup, concurrently for different groups, and
 	// for every received snapshot, while the group's previous Application still runs. The result may be
 	// discarded without Start or Stop.

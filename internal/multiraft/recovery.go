@@ -172,6 +172,9 @@ func (s *session) createInitialReplicas() (map[statemachine.ShardID]*Replica, er
 		if state.ReplicaID == 0 {
 			continue
 		}
+		if err := s.storeInitialKeys(group, state.Instance); err != nil {
+			return nil, err
+		}
 		r := s.newReplica(group, state)
 		if err := cmp.Or(r.loadApplication(), r.log.finishRecovery(&state)); err != nil {
 			return nil, err

@@ -122,19 +122,7 @@ func (w *snapshotSender) openCheckpoint(term uint64) (keys keyIterator, pin *fil
 	if err := w.checkLeadership(term); err != nil {
 		return keys, nil, err
 	}
-	if err := s.writeCheckpoint(); err != nil {
-		return keys, nil, err
-	}
-	s.runLocked(func() {
-		if r.isActive {
-			w.header.State = r.checkpoint
-			pin = s.pinFiles(r.log.getOldestFile(r.checkpoint.RetainedIndex, s.wal.GetSyncedFile()))
-		}
-	})
-	if pin == nil {
-		return keys, nil, ErrNotLeader
-	}
-	keys, err = s.store.newKeyIterator(r.instance)
+	w.header.State, keys, pin, err = r.openCheckpoint()
 	return keys, pin, err
 }
 

@@ -5,10 +5,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/catalog"
 	"github.com/nerola/logvec/internal/lognode"
 	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/multiraft"
+	"github.com/nerola/logvec/internal/rpc"
 	"github.com/nerola/logvec/internal/shard"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/tenant"
@@ -24,6 +26,7 @@ type LogConfig struct {
 	CheckpointInterval, ReplacementDelay time.Duration
 	RetentionPeriod, BarrierInterval     time.Duration
 	Policy                               shard.Config
+	Backup                               backup.Policy
 }
 
 // StartLog recovers a log node and starts serving. It does not wait for a quorum.
@@ -35,14 +38,22 @@ func StartLog(config LogConfig) (*Node, error) {
 	if config.RetentionPeriod == 0 && purgeInterval < multiraft.DefaultRetentionPeriod {
 		config.RetentionPeriod = purgeInterval
 	}
+	backups := backup.NewService(backup.ServiceConfig{
+		Policy: config.Backup, Network: config.Network, Store: config.Store, Logger: config.Logger, Registerer: config.Registerer,
+	})
+	// lognode.Start reports an invalid cluster.
+	initialCluster, _ := config.InitialCluster.ApplyDefaults()
+	restored := &backup.InitialLoader{Store: config.Store, ShardCount: initialCluster.ShardCount, Logger: config.Logger}
 	logNode, err := lognode.Start(lognode.Config{
 		Name: config.Name, Zone: config.Zone, Address: config.Address, ListenAddress: config.ListenAddress,
 		InitialCluster: config.InitialCluster, Seeds: config.Seeds,
 		Directory: config.Directory, FS: config.FS, Network: config.Network, ObjectStore: config.Store,
-		Services: []statemachine.Service{shard.NewService(config.Policy), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData)},
 		WALBytes: config.WALBytes, CacheBytes: config.CacheBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
 		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BarrierInterval: config.BarrierInterval,
 		Logger: config.Logger, Registerer: config.Registerer,
+		Services:         []statemachine.Service{shard.NewService(config.Policy), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData), backups},
+		LoadInitialKeys:  restored.LoadKeys,
+		RegisterHandlers: func(logNode *lognode.Node, server *rpc.Server) { backup.RegisterHandler(logNode, server, config.Store) },
 	})
 	if err != nil {
 		return nil, err

@@ -57,13 +57,21 @@ func countBlocks(bodySize int) int { return (bodySize + blockSize - 1) / blockSi
 
 // splitEnvelope locates the body and the trailer without reading data.
 func splitEnvelope(entry *collection.Segment, data []byte) (body, trailer []byte, err error) {
-	const storedBlockSize = blockSize + checksumSize
-	blockCount := (len(data) - trailerSuffixSize + storedBlockSize - 1) / storedBlockSize
-	bodySize := len(data) - trailerSuffixSize - checksumSize*blockCount
-	if uint64(len(data)) != entry.Length || entry.Length > maxSegmentSize || bodySize <= 0 || countBlocks(bodySize) != blockCount {
-		return nil, nil, newCorruptionError(entry, "invalid size=%d", len(data))
+	bodySize, err := computeBodySize(entry, len(data))
+	if err != nil {
+		return nil, nil, err
 	}
 	return data[:bodySize:bodySize], data[bodySize:], nil
+}
+
+func computeBodySize(entry *collection.Segment, size int) (int, error) {
+	const storedBlockSize = blockSize + checksumSize
+	blockCount := (size - trailerSuffixSize + storedBlockSize - 1) / storedBlockSize
+	bodySize := size - trailerSuffixSize - checksumSize*blockCount
+	if uint64(size) != entry.Length || entry.Length > maxSegmentSize || bodySize <= 0 || countBlocks(bodySize) != blockCount {
+		return 0, newCorruptionError(entry, "invalid size=%d", size)
+	}
+	return bodySize, nil
 }
 
 func verifyTrailer(entry *collection.Segment, trailer []byte) error {
@@ -79,10 +87,16 @@ func verifyTrailer(entry *collection.Segment, trailer []byte) error {
 
 func verifyBlocks(entry *collection.Segment, body, trailer []byte, startBlock, endBlock int) error {
 	for block := startBlock; block < endBlock; block++ {
-		checksum := wire.ComputeChecksum(body[block*blockSize : min((block+1)*blockSize, len(body))])
-		if expected := binary.LittleEndian.Uint32(trailer[block*checksumSize:]); checksum != expected {
-			return newCorruptionError(entry, "block=%d checksum=%08x, expected %08x", block, checksum, expected)
+		if err := verifyBlock(entry, body[block*blockSize:min((block+1)*blockSize, len(body))], trailer, block); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func verifyBlock(entry *collection.Segment, data, trailer []byte, block int) error {
+	if checksum, expected := wire.ComputeChecksum(data), binary.LittleEndian.Uint32(trailer[block*checksumSize:]); checksum != expected {
+		return newCorruptionError(entry, "block=%d checksum=%08x, expected %08x", block, checksum, expected)
 	}
 	return nil
 }

@@ -30,6 +30,7 @@ const (
 	keyJob                            // epoch: jobState
 	keyDeletion                       // sequence number: deletionEntry
 	keyCatalog                        // shard: the sequence below which that catalog has executed every intent
+	keyHolds                          // holdRecords
 
 	checkpointFormatVersion = 1
 )
@@ -47,11 +48,14 @@ type objectRecord struct {
 	Size                    uint64
 	CreateTime, DeadRowTime statemachine.Time
 	HasDeadBytes            bool
+	// UnreferencedTime is set only while holds are the only references.
+	UnreferencedTime *statemachine.Time `cbor:",omitempty"`
 }
 
 // changeSet lists what changed since the last checkpoint. Duplicates are harmless.
 type changeSet struct {
 	isHeaderDirty      bool
+	areHoldsDirty      bool
 	tenants            []*tenantState
 	databases          []collection.DatabaseID
 	collections        []slot
@@ -98,6 +102,9 @@ func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
 	if changes.isHeaderDirty {
 		writer.SetKey([]byte{keyHeader}, encodeRecord(headerRecord{m.nextEpoch, m.deletions.firstSequence, m.recentCommits, m.feed.endPosition}))
 	}
+	if changes.areHoldsDirty {
+		writer.SetKey([]byte{keyHolds}, encodeRecord(m.holds))
+	}
 	for _, tenant := range changes.tenants {
 		tenant.isDirty = false
 		writer.SetKey(makeKey(keyTenant, []byte(tenant.name)), encodeRecord(tenant.usage.RecordsWritten))
@@ -142,7 +149,11 @@ func (m *machine) writeJobsAndObjects(writer statemachine.ChangeWriter, changes 
 	for _, id := range changes.objects {
 		key := binary.BigEndian.AppendUint32(makeNumberKey(keyObject, uint64(id.Epoch)), id.Sequence)
 		if object := m.objects[id]; object != nil {
-			writer.SetKey(key, encodeRecord(objectRecord{object.size, object.createTime, object.deadRowTime, object.hasDeadBytes}))
+			stored := objectRecord{Size: object.size, CreateTime: object.createTime, DeadRowTime: object.deadRowTime, HasDeadBytes: object.hasDeadBytes}
+			if m.heldObjects[id] != nil {
+				stored.UnreferencedTime = &object.unreferencedTime
+			}
+			writer.SetKey(key, encodeRecord(stored))
 		} else {
 			writer.DeleteKey(key)
 		}
@@ -233,6 +244,9 @@ func (m *machine) loadValue(keyType byte, identifier, value []byte) error {
 			Epoch: collection.FencingEpoch(binary.BigEndian.Uint64(identifier)), Shard: uint32(m.shardID), Sequence: binary.BigEndian.Uint32(identifier[8:]),
 		}
 		m.objects[id] = &objectState{id: id, size: stored.Size, createTime: stored.CreateTime, deadRowTime: stored.DeadRowTime, hasDeadBytes: stored.HasDeadBytes}
+		if stored.UnreferencedTime != nil {
+			m.objects[id].unreferencedTime, m.heldObjects[id] = *stored.UnreferencedTime, m.objects[id]
+		}
 		return err
 	case keyType == keyCollection && len(identifier) == 16:
 		return m.loadCollection(collection.ID(identifier), value)
@@ -240,6 +254,8 @@ func (m *machine) loadValue(keyType byte, identifier, value []byte) error {
 		return m.loadJob(collection.FencingEpoch(binary.BigEndian.Uint64(identifier)), value)
 	case keyType == keyDeletion && len(identifier) == 8 && binary.BigEndian.Uint64(identifier) == m.deletions.getEndSequence():
 		return m.loadDeletion(value)
+	case keyType == keyHolds:
+		return wire.Unmarshal(value, &m.holds)
 	default:
 		return errInconsistentKey
 	}

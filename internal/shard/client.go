@@ -24,7 +24,12 @@ func (c *Client) GetShardCount() int { return c.log.GetShardCount() }
 
 // SelectShard returns the data shard of a collection.
 func (c *Client) SelectShard(id collection.ID) statemachine.ShardID {
-	return statemachine.SelectShard(xxhash.Sum64(id[:]), c.log.GetShardCount())
+	return SelectShard(id, c.log.GetShardCount())
+}
+
+// SelectShard returns the data shard of a collection in a cluster of shardCount data shards.
+func SelectShard(id collection.ID, shardCount int) statemachine.ShardID {
+	return statemachine.SelectShard(xxhash.Sum64(id[:]), shardCount)
 }
 
 func getAddress(shardID statemachine.ShardID, kind statemachine.Kind) statemachine.Address {

@@ -7,7 +7,7 @@
 //  2. Every manifest entry has the hash range of exactly one partition. The entries of a partition cover
 //     [0, compactedOffset) without gap or overlap, indexed segments first.
 //  3. A manifest changes only when a running job commits. The first commit or revocation ends a job.
-//  4. A key enters the deletion queue only when no manifest refers to it and its job has ended.
+//  4. A key enters the deletion queue only when no manifest or hold refers to it and its job has ended.
 //  5. Config never decides replicated state. Planning and admission are reads on the leader; a command
 //     carries the decision, and Apply validates it. The work queues are derived, so replicas may differ in them.
 //  6. Only loading visits every collection.
@@ -37,6 +37,9 @@ const (
 	commandNoOperation
 	commandExecuteDeleteIntent
 	commandRequestIndexing
+	commandOpenHold
+	commandSealHold
+	commandReleaseHolds
 )
 
 const (
@@ -51,6 +54,7 @@ const (
 	readMaintenance
 	readFeed
 	readSegmentPage
+	readHolds
 )
 
 // NewService returns the collections service of one log node.
@@ -86,6 +90,9 @@ type machine struct {
 	objects       map[collection.ObjectID]*objectState
 	deletions     deletionQueue
 	feed          segmentFeed
+	holds         []holdRecord
+	// heldObjects are the blobs that only holds refer to.
+	heldObjects map[collection.ObjectID]*objectState
 
 	queues       [queueCount]*btree.BTreeG[queueEntry]
 	rewriteQueue *btree.BTreeG[*objectState]
@@ -109,6 +116,7 @@ func newMachine(shardID statemachine.ShardID, config *Config, metrics *metrics) 
 		nextEpoch:         1,
 		jobs:              map[collection.FencingEpoch]*jobState{},
 		objects:           map[collection.ObjectID]*objectState{},
+		heldObjects:       map[collection.ObjectID]*objectState{},
 		rewriteQueue:      btree.NewG(btreeDegree, isRewrittenBefore),
 		admission:         admissionState{metrics: metrics, writers: map[collection.ID]writerState{}},
 	}
@@ -146,6 +154,14 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 		return applyControl(command, m.applyMaintenance)
 	case commandQueueOrphans:
 		return applyControl(command, m.queueOrphans)
+	case commandOpenHold:
+		return applyControl(command, func(id HoldID, _ statemachine.Time) (statemachine.RaftIndex, error) {
+			return m.openHold(id, command), nil
+		})
+	case commandSealHold:
+		return applyControl(command, m.sealHold)
+	case commandReleaseHolds:
+		return applyControl(command, m.releaseHolds)
 	case commandNoOperation:
 		return nil, nil
 	default:
@@ -178,6 +194,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		return readControl(query, m.readSegmentPage)
 	case readMaintenance:
 		return readControl(query, m.planMaintenance)
+	case readHolds:
+		return readControl(query, m.listHolds)
 	default:
 		return statemachine.Reply{}, errcode.Errorf(errcode.InvalidArgument, "unknown collections read: kind=%d", query.Kind)
 	}

@@ -15,6 +15,8 @@ type objectState struct {
 	// deadRowTime is the earliest time at which a row in the unreferenced part may have died.
 	deadRowTime  statemachine.Time
 	hasDeadBytes bool
+	// unreferencedTime is when the last manifest entry left the blob.
+	unreferencedTime statemachine.Time
 
 	// Derived from the manifests.
 	liveBytes      uint64
@@ -57,7 +59,7 @@ func (m *machine) removeReference(entry *manifestEntry, deadRowTime, now statema
 func (m *machine) reviewObject(object *objectState, deadRowTime, now statemachine.Time) {
 	if object.referenceCount == 0 {
 		object.members = nil
-		m.queueDeletion(deletionEntry{Scope: scopeBlob, Object: object.id}, now)
+		m.retireObject(object, now)
 	} else if object.liveBytes < object.size && (!object.hasDeadBytes || deadRowTime < object.deadRowTime) {
 		object.hasDeadBytes, object.deadRowTime = true, deadRowTime
 		m.changes.objects = append(m.changes.objects, object.id)

@@ -35,6 +35,8 @@ const (
 	ServiceMembership
 	// ServiceTenants holds tenants, API keys and quotas, on the system shard.
 	ServiceTenants
+	// ServiceBackups holds the list of backups and exports, on the system shard.
+	ServiceBackups
 )
 
 // Kind selects a command or a read within a service. Command kinds are stored.

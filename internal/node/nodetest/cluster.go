@@ -43,6 +43,8 @@ type Options struct {
 	ConfigureQuery     func(*node.QueryConfig)
 	ConfigureCompactor func(*node.CompactorConfig)
 	Logger             *slog.Logger
+	// Store defaults to an empty one.
+	Store *objectstore.Memory
 }
 
 // Cluster is a set of nodes named log-0, query-0, compactor-0 and so on. A name is also the node's host
@@ -88,7 +90,7 @@ func (s *revocableStore) PutObject(ctx context.Context, key string, data []byte)
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	c := &Cluster{Network: rpctest.NewNetwork(), Store: objectstore.NewMemory(), t: t, options: options, hosts: map[string]*host{}}
+	c := &Cluster{Network: rpctest.NewNetwork(), Store: cmp.Or(options.Store, objectstore.NewMemory()), t: t, options: options, hosts: map[string]*host{}}
 	c.HTTPClient = &http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: 64,
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {

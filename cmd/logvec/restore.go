@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/localcluster"
+	"github.com/nerola/logvec/internal/objectstore"
+)
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "restore", Short: "Create a new cluster from a backup", Args: cobra.NoArgs,
+		Long: "Copies a backup into an empty data directory, bucket or prefix. The cluster that is then started there has\n" +
+			"the state of the recovery point, without any later write or delete. The source is only read, and need not run.",
+		Example: "  logvec restore --from-data-dir logvec-data --backup 7 --data-dir restored && logvec up --data-dir restored",
+	}
+	source, destination := storeFlags{flagPrefix: "from-"}, storeFlags{}
+	var sourceDirectory, credentialsDirectory, recoveryPoint string
+	var local localcluster.Options
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&recoveryPoint, "backup", "", "a backup ID, 'latest', or an RFC 3339 time for the newest backup that had ended by then (required)")
+	flags.StringVar(&sourceDirectory, "from-data-dir", "", "data directory of the source, if it is a cluster of 'logvec up'")
+	source.addFlags(flags, "URLs of the source's object store; LOGVEC_FROM_S3_ACCESS_KEY and LOGVEC_FROM_S3_SECRET_KEY override its keys")
+	flags.StringVar(&local.DataDirectory, "data-dir", "", "new data directory for 'logvec up'; ignored with --s3-endpoints")
+	flags.IntVar(&local.LogNodeCount, "log-nodes", 0, "number of log nodes in --data-dir (default 3)")
+	destination.addFlags(flags, "URLs of the new cluster's object store")
+	flags.StringVar(&credentialsDirectory, "credentials-dir", "", "directory with the object-store keys")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		switch {
+		case recoveryPoint == "":
+			return errors.New("--backup is required; 'logvec backup list' shows the recovery points")
+		case (sourceDirectory == "") == (len(source.Endpoints) == 0):
+			return errors.New("set one of --from-data-dir and --from-s3-endpoints")
+		case local.DataDirectory == "" && len(destination.Endpoints) == 0:
+			return errors.New("set --data-dir or --s3-endpoints to the location of the new cluster")
+		}
+		ctx := command.Context()
+		sourceStore, err := source.openStore(ctx, sourceDirectory, credentialsDirectory)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = sourceStore.Close() }() // It was only read.
+		manifest, err := selectBackup(ctx, sourceStore, recoveryPoint)
+		if err != nil {
+			return err
+		}
+		local.ShardCount = manifest.GetShardCount()
+		nextStep := fmt.Sprintf("Start new log nodes on that object store with empty data directories and --shards=%d.", local.ShardCount)
+		if len(destination.Endpoints) == 0 {
+			nextStep = "Start it with: logvec up --data-dir " + local.DataDirectory
+			if err := localcluster.CreateDirectory(local); err != nil {
+				return err
+			}
+		}
+		destinationStore, err := destination.openStore(ctx, local.DataDirectory, credentialsDirectory)
+		if err != nil {
+			return err
+		}
+		result, err := backup.Restore(ctx, sourceStore, destinationStore, &manifest)
+		if err := errors.Join(err, destinationStore.Close()); err != nil {
+			return fmt.Errorf("restore backup %d: %w", manifest.ID, err)
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored backup %d, recovery point %s: %d tenants, %d collections, %d verified bytes.\n%s\n",
+			manifest.ID, manifest.StartTime.Format(time.RFC3339), result.TenantCount, result.CollectionCount, result.SegmentBytes, nextStep)
+		return err
+	}
+	return command
+}
+
+// selectBackup resolves the value of --backup.
+func selectBackup(ctx context.Context, store objectstore.Store, recoveryPoint string) (backup.Manifest, error) {
+	if recoveryPoint == "latest" {
+		manifests, err := backup.ListManifests(ctx, store)
+		if err != nil || len(manifests) == 0 {
+			return backup.Manifest{}, errors.Join(errors.New("--backup=latest: the object store has no backup, or a damaged one"), err)
+		}
+		return manifests[len(manifests)-1], nil
+	}
+	if recoveryTime, err := time.Parse(time.RFC3339, recoveryPoint); err == nil {
+		return backup.FindManifest(ctx, store, recoveryTime)
+	}
+	id, err := parseBackupID(recoveryPoint)
+	if err != nil {
+		return backup.Manifest{}, fmt.Errorf("--backup=%s: expected a backup ID, 'latest' or a time such as 2027-01-31T09:00:00Z", recoveryPoint)
+	}
+	return backup.ReadManifest(ctx, store, id)
+}

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+
+	"github.com/spf13/pflag"
+
+	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/credentials"
+	"github.com/nerola/logvec/internal/localcluster"
+	"github.com/nerola/logvec/internal/objectstore"
+)
+
+// storeFlags locates the object store of a multi-host cluster.
+type storeFlags struct {
+	objectstore.S3Config
+	// flagPrefix starts the name of each flag, and of the variables that override the keys.
+	flagPrefix string
+}
+
+func (s *storeFlags) addFlags(flags *pflag.FlagSet, endpointsUsage string) {
+	flags.StringSliceVar(&s.Endpoints, s.flagPrefix+"s3-endpoints", nil, endpointsUsage)
+	flags.StringVar(&s.Bucket, s.flagPrefix+"s3-bucket", defaultBucket, "existing bucket")
+	flags.StringVar(&s.Region, s.flagPrefix+"s3-region", objectstore.DefaultRegion, "region of the bucket")
+	flags.StringVar(&s.Prefix, s.flagPrefix+"s3-prefix", "", "prefix of every key, so that clusters can share a bucket")
+}
+
+// openStore uses the data directory of `logvec up` unless endpoints are set. The caller closes the result.
+func (s *storeFlags) openStore(ctx context.Context, dataDirectory, credentialsDirectory string) (_ *localcluster.Store, err error) {
+	if len(s.Endpoints) == 0 {
+		return localcluster.OpenStore(ctx, dataDirectory)
+	}
+	loadSecret := func(secret credentials.Secret) string {
+		value := os.Getenv(credentials.FormatVariableName(s.flagPrefix + string(secret)))
+		if value == "" && err == nil {
+			value, err = credentials.LoadSecret(credentialsDirectory, secret)
+		}
+		return value
+	}
+	s.AccessKey, s.SecretKey = loadSecret(credentials.S3AccessKey), loadSecret(credentials.S3SecretKey)
+	store, openErr := objectstore.NewS3(s.S3Config)
+	return &localcluster.Store{Store: store}, cmp.Or(err, openErr)
+}
+
+// dataFlags locates a cluster for a command that reads its log and its object store.
+type dataFlags struct {
+	connectionFlags
+	store storeFlags
+}
+
+func (d *dataFlags) addFlags(flags *pflag.FlagSet) {
+	d.connectionFlags.addFlags(flags)
+	d.store.addFlags(flags, "URLs of the object store of a multi-host cluster; needed with --seeds")
+}
+
+// runWithStore needs no running cluster.
+func (d *dataFlags) runWithStore(ctx context.Context, run func(objectstore.Store) error) error {
+	if len(d.seeds) > 0 && len(d.store.Endpoints) == 0 {
+		return errors.New("--s3-endpoints is required with --seeds")
+	}
+	store, err := d.store.openStore(ctx, d.dataDirectory, d.credentialsDirectory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(run(store), store.Close())
+}
+
+func (d *dataFlags) runWithCluster(ctx context.Context, run func(backup.Cluster) error) error {
+	if len(d.seeds) == 0 && len(d.store.Endpoints) > 0 {
+		return errors.New("--seeds is required with --s3-endpoints")
+	}
+	connection := d.connectionFlags
+	log, err := connection.connectToLog(ctx)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	network, err := loadNetwork(connection.credentialsDirectory)
+	if err != nil {
+		return err
+	}
+	return d.runWithStore(ctx, func(store objectstore.Store) error {
+		return run(backup.Cluster{Log: log, Network: network, Store: store})
+	})
+}

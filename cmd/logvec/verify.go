@@ -1,0 +1,84 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/catalog"
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/tenant"
+	"github.com/nerola/logvec/internal/verify"
+)
+
+func newVerifyCommand() *cobra.Command {
+	command := &cobra.Command{Use: "verify", Short: "Check every manifest against its objects and their checksums", Args: cobra.NoArgs}
+	var data dataFlags
+	var tenantName, recoveryPoint string
+	flags := command.Flags()
+	data.addFlags(flags)
+	flags.StringVar(&tenantName, "tenant", "", "check only this tenant's collections")
+	flags.StringVar(&recoveryPoint, "backup", "", "check this backup instead of the running cluster: an ID, 'latest' or a time")
+	command.MarkFlagsMutuallyExclusive("tenant", "backup")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		ctx, output := command.Context(), command.OutOrStdout()
+		if recoveryPoint != "" {
+			return data.runWithStore(ctx, func(store objectstore.Store) error {
+				manifest, err := selectBackup(ctx, store, recoveryPoint)
+				if err != nil {
+					return err
+				}
+				report, err := backup.Verify(ctx, store, &manifest)
+				return writeVerifyReport(output, &report, err, func(collection.Reference) string { return "" })
+			})
+		}
+		return data.runWithCluster(ctx, func(cluster backup.Cluster) error {
+			tenants, names := tenant.NewClient(tenant.Config{Client: cluster.Log}), catalog.NewClient(cluster.Log)
+			defer tenants.Close()
+			if tenantName != "" {
+				if _, err := tenants.ReadTenant(ctx, tenantName); err != nil {
+					return err
+				}
+			}
+			report, err := verify.CheckCluster(ctx, shard.NewClient(cluster.Log), cluster.Store,
+				func(reference collection.Reference) bool { return tenantName == "" || reference.Tenant == tenantName })
+			return writeVerifyReport(output, &report, err, func(reference collection.Reference) string {
+				// The ID identifies the collection if its name cannot be read.
+				owner, err := tenants.GetTenant(ctx, reference.Tenant)
+				if err != nil {
+					return ""
+				}
+				found, _ := names.GetCollectionByID(ctx, owner, reference.Database, reference.ID)
+				return found.Name
+			})
+		})
+	}
+	return command
+}
+
+// writeVerifyReport returns an error if the check is incomplete or has found damage.
+func writeVerifyReport(output io.Writer, report *verify.Report, err error, findName func(collection.Reference) string) error {
+	for _, damage := range report.Damages {
+		reference := damage.Collection.Reference
+		label := reference.ID.String()
+		if name := findName(reference); name != "" {
+			label = name + " (" + label + ")"
+		}
+		_, writeErr := fmt.Fprintf(output, "DAMAGED collection %s in tenant=%s database=%s: %v\n", label, reference.Tenant, reference.Database, damage.Err)
+		err = errors.Join(err, writeErr)
+	}
+	if err != nil {
+		return fmt.Errorf("the check is incomplete: %w", err)
+	}
+	_, err = fmt.Fprintf(output, "Checked %d collections, %d segments and %d bytes: %d damaged segments.\n",
+		report.CollectionCount, report.SegmentCount, report.SegmentBytes, len(report.Damages))
+	if len(report.Damages) > 0 {
+		return errors.New("the object store is damaged")
+	}
+	return err
+}

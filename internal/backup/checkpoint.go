@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+
+	"github.com/nerola/logvec/internal/lognode"
+	"github.com/nerola/logvec/internal/multiraft"
+	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/rpc"
+	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/wire"
+)
+
+// methodWriteCheckpoint takes a checkpointRequest and returns a Checkpoint. Any replica of the shard serves it.
+const methodWriteCheckpoint rpc.Method = 0x0500
+
+type checkpointRequest struct {
+	BackupID ID
+	Shard    statemachine.ShardID
+	MinIndex statemachine.RaftIndex
+	// Base is returned, and nothing is written, if the shard's keys still have its digest.
+	Base Checkpoint
+}
+
+// RegisterHandler makes a log node write checkpoints of its replicas to store. It writes one at a time, so
+// that a backup takes about one of its cores.
+func RegisterHandler(node *lognode.Node, server *rpc.Server, store objectstore.Store) {
+	slot := make(chan struct{}, 1)
+	server.HandleBlocking(methodWriteCheckpoint, func(ctx context.Context, body []byte) ([]byte, error) {
+		var arguments checkpointRequest
+		if err := wire.Unmarshal(body, &arguments); err != nil {
+			return nil, err
+		}
+		select {
+		case slot <- struct{}{}:
+			defer func() { <-slot }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		var checkpoint Checkpoint
+		err := node.ReadCheckpoint(ctx, arguments.Shard, arguments.MinIndex, func(ctx context.Context, reader *multiraft.CheckpointReader) (err error) {
+			checkpoint, err = writeCheckpoint(ctx, store, &arguments, reader)
+			return err
+		})
+		return wire.Marshal(checkpoint), err
+	})
+}
+
+// isBackupKey omits what belongs to the source cluster alone: membership, the registry, holds and the
+// deduplication table.
+func isBackupKey(shardID statemachine.ShardID, key []byte) bool {
+	switch statemachine.ServiceID(key[0]) {
+	case statemachine.ServiceCollections:
+		return !shard.IsHoldKey(key[1:])
+	case statemachine.ServiceCatalog, statemachine.ServiceTenants:
+		return true
+	default:
+		return string(key) == lognode.HeaderKey && shardID != statemachine.SystemShard
+	}
+}
+
+func writeCheckpoint(ctx context.Context, store objectstore.Store, arguments *checkpointRequest, reader *multiraft.CheckpointReader) (Checkpoint, error) {
+	visitKeys := func(visit visitFunc) error {
+		return reader.VisitKeys(func(key, value []byte) error {
+			if !isBackupKey(arguments.Shard, key) {
+				return nil
+			}
+			return visit(key, value)
+		})
+	}
+	digest := sha256.New()
+	var pair []byte
+	err := visitKeys(func(key, value []byte) error {
+		if string(key) != lognode.HeaderKey {
+			pair = wire.AppendBytes(wire.AppendBytes(pair[:0], key), value)
+			digest.Write(pair)
+		}
+		return ctx.Err()
+	})
+	checkpoint := Checkpoint{BackupID: arguments.BackupID, Digest: digest.Sum(nil)}
+	if err != nil || bytes.Equal(checkpoint.Digest, arguments.Base.Digest) {
+		return arguments.Base, err
+	}
+
+	// An abandoned attempt may still be uploading, so each has its own keys.
+	prefix := formatCheckpointPrefix(arguments.BackupID, arguments.Shard) + rand.Text()
+	checkpoint.Entries, err = writeKeyFile(ctx, store, prefix+"-entries", func(visit visitFunc) error {
+		defer reader.ReleaseEntries()
+		return reader.VisitEntries(func(index statemachine.RaftIndex, data []byte) error {
+			return visit(wire.AppendUint64(pair[:0], uint64(index)), data)
+		})
+	})
+	if err == nil {
+		checkpoint.Keys, err = writeKeyFile(ctx, store, prefix+"-keys", visitKeys)
+	}
+	return checkpoint, err
+}

@@ -1,0 +1,190 @@
+package backup
+
+// The steps of a backup, and what a crash or a pause of any length leaves behind after each:
+//
+//  1. commandBegin issues the ID. The entry expires, or the next scheduled backup drops it.
+//  2. Each data shard opens a hold, a replica uploads a checkpoint, and the shard seals the hold. The sweep
+//     removes the holds and the uploads of a dropped ID.
+//  3. The system shard is written last, so every tenant of a catalog is either in it or was deleted.
+//  4. commandCommit makes it a backup, unless it was dropped.
+//  5. The manifest is published. The sweep publishes a missing one, and deletes one that arrives late.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/rpc"
+	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/wire"
+)
+
+const (
+	// creationTimeout bounds a backup, and so the time for which an open hold stops all deletion.
+	creationTimeout = 30 * time.Minute
+	// shardConcurrency bounds the shards in progress. Each log node writes one checkpoint at a time.
+	shardConcurrency = 32
+	// uploadSilenceTimeout tolerates a log node that is busy.
+	uploadSilenceTimeout = 5 * time.Second
+)
+
+// Cluster is what the operations on a running cluster need.
+type Cluster struct {
+	Log     statemachine.Client
+	Network rpc.Network
+	Store   objectstore.Store
+}
+
+// CreateBackup writes a backup that is kept for retention.
+func (c Cluster) CreateBackup(ctx context.Context, retention time.Duration) (Manifest, error) {
+	return c.createBackup(ctx, retention, false)
+}
+
+func (c Cluster) createBackup(ctx context.Context, retention time.Duration, isScheduled bool) (Manifest, error) {
+	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
+	defer cancel()
+	manifest := Manifest{StartTime: time.Now().UTC(), Checkpoints: make([]Checkpoint, c.Log.GetShardCount()+1)}
+	state, err := callRegistry(ctx, c.Log.Read, readRegistry, request{})
+	if err != nil {
+		return Manifest{}, err
+	}
+	pending, err := c.beginEntry(ctx, creationTimeout, isScheduled)
+	if err != nil {
+		return Manifest{}, err
+	}
+	manifest.ID = pending.ID
+	var baseID ID
+	if base := state.Registry.getNewest(); base != nil {
+		baseID = base.ID
+		copy(manifest.Checkpoints, base.Checkpoints)
+	}
+	if err = c.writeCheckpoints(ctx, &manifest); err == nil {
+		manifest.EndTime = time.Now().UTC()
+		manifest.ExpireTime = manifest.EndTime.Add(retention)
+		committed := registryEntry{ID: manifest.ID, ExpireTime: manifest.ExpireTime, IsScheduled: isScheduled, Manifest: &manifest}
+		_, err = callRegistry(ctx, c.Log.Propose, commandCommit, request{Entry: committed, BaseID: baseID})
+	}
+	if err != nil {
+		if !isScheduled || ctx.Err() == nil {
+			_ = c.dropEntry(context.WithoutCancel(ctx), pending) // Otherwise it expires.
+		}
+		return Manifest{}, fmt.Errorf("create backup %d: %w", manifest.ID, err)
+	}
+	return manifest, putDocument(ctx, c.Store, formatManifestKey(manifest.ID), manifest)
+}
+
+func (c Cluster) beginEntry(ctx context.Context, timeout time.Duration, isScheduled bool) (registryEntry, error) {
+	entry := registryEntry{ExpireTime: time.Now().UTC().Add(timeout), IsScheduled: isScheduled}
+	result, err := callRegistry(ctx, c.Log.Propose, commandBegin, request{Entry: entry})
+	entry.ID = result.ID
+	return entry, err
+}
+
+func (c Cluster) dropEntry(ctx context.Context, entry registryEntry) error {
+	_, err := callRegistry(ctx, c.Log.Propose, commandDrop, request{Entry: registryEntry{ID: entry.ID, ExpireTime: entry.ExpireTime}})
+	return err
+}
+
+// DeleteBackup drops a backup. The system shard's leader then deletes its files and releases its blobs.
+func (c Cluster) DeleteBackup(ctx context.Context, id ID) error {
+	state, err := callRegistry(ctx, c.Log.Read, readRegistry, request{})
+	if err != nil {
+		return err
+	}
+	index := state.Registry.findEntry(id)
+	if index < 0 {
+		return errcode.Errorf(errcode.NotFound, "backup %d does not exist", id)
+	}
+	if err := c.dropEntry(ctx, state.Registry.Entries[index]); err != nil {
+		return err
+	}
+	return c.Store.DeleteObject(ctx, formatManifestKey(id))
+}
+
+// writeCheckpoints replaces each of manifest.Checkpoints whose shard has changed.
+func (c Cluster) writeCheckpoints(ctx context.Context, manifest *Manifest) error {
+	status, err := membership.NewClient(c.Log).GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	peers := rpc.NewClient(c.Network, rpc.ClientOptions{SilenceTimeout: uploadSilenceTimeout})
+	defer peers.Close()
+	requestCheckpoint := func(ctx context.Context, shardID statemachine.ShardID, minIndex statemachine.RaftIndex) error {
+		checkpoint := &manifest.Checkpoints[shardID]
+		body := wire.Marshal(checkpointRequest{BackupID: manifest.ID, Shard: shardID, MinIndex: minIndex, Base: *checkpoint})
+		err := fmt.Errorf("no replica wrote a checkpoint of shard=%d", shardID)
+		for _, address := range listReplicaAddresses(status, shardID) {
+			result, callErr := peers.Call(ctx, address, methodWriteCheckpoint, body)
+			if callErr == nil {
+				*checkpoint = Checkpoint{}
+				return wire.Unmarshal(result, checkpoint)
+			}
+			err = errors.Join(err, fmt.Errorf("address=%s: %w", address, callErr))
+		}
+		return err
+	}
+
+	shards := shard.NewClient(c.Log)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(shardConcurrency)
+	for shardID := statemachine.ShardID(1); int(shardID) < len(manifest.Checkpoints); shardID++ {
+		group.Go(func() error {
+			minIndex, err := shards.OpenHold(groupContext, shardID, shard.HoldID(manifest.ID))
+			if err == nil {
+				err = requestCheckpoint(groupContext, shardID, minIndex)
+			}
+			if err != nil {
+				return err
+			}
+			return shards.SealHold(groupContext, shardID, shard.HoldID(manifest.ID))
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	mark, err := callRegistry(ctx, c.Log.Propose, commandMark, request{})
+	if err != nil {
+		return err
+	}
+	return requestCheckpoint(ctx, statemachine.SystemShard, mark.Index)
+}
+
+// listReplicaAddresses starts with the preferred leader, because those are spread evenly over the nodes.
+func listReplicaAddresses(status *membership.Status, shardID statemachine.ShardID) (addresses []string) {
+	for _, name := range slices.Concat(status.Shards[shardID].Target, status.Shards[shardID].Replicas) {
+		for _, node := range status.Nodes {
+			if node.Role == membership.RoleLog && node.Name == name && !slices.Contains(addresses, node.Address) {
+				addresses = append(addresses, node.Address)
+			}
+		}
+	}
+	return addresses
+}
+
+// HoldShard keeps the blobs of every manifest that readManifests reads from one shard, until release is
+// called or timeout has passed. The caller calls release also after an error.
+func (c Cluster) HoldShard(
+	ctx context.Context, shardID statemachine.ShardID, timeout time.Duration, readManifests func() error,
+) (release func(), err error) {
+	entry, err := c.beginEntry(ctx, timeout, false)
+	if err != nil {
+		return func() {}, err
+	}
+	release = func() { _ = c.dropEntry(context.WithoutCancel(ctx), entry) } // Otherwise it expires.
+	shards := shard.NewClient(c.Log)
+	if _, err := shards.OpenHold(ctx, shardID, shard.HoldID(entry.ID)); err != nil {
+		return release, err
+	}
+	if err := readManifests(); err != nil {
+		return release, err
+	}
+	return release, shards.SealHold(ctx, shardID, shard.HoldID(entry.ID))
+}

@@ -1,0 +1,145 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/catalog"
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/lognode"
+	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/tenant"
+)
+
+// loadConcurrency bounds the shards that are loaded at once.
+const loadConcurrency = 8
+
+// shardImage is one shard's checkpoint in memory.
+type shardImage struct {
+	// keys is the checkpoint as it was loaded, until visitKeys adds the edits.
+	keys map[string][]byte
+	// The system shard has only tenants, and a data shard has the other two.
+	tenants     *tenant.Image
+	catalog     *catalog.Image
+	collections *shard.Image
+	machines    map[statemachine.ServiceID]statemachine.Machine
+}
+
+func loadShardImage(ctx context.Context, store objectstore.Store, shardID statemachine.ShardID, file File) (*shardImage, error) {
+	image := &shardImage{keys: map[string][]byte{}}
+	if shardID == statemachine.SystemShard {
+		image.tenants = tenant.NewImage()
+		image.machines = map[statemachine.ServiceID]statemachine.Machine{statemachine.ServiceTenants: image.tenants}
+	}
+	err := file.readPairs(ctx, store, func(key, value []byte) error {
+		if image.keys[string(key)] = value; string(key) == lognode.HeaderKey {
+			now, err := lognode.ReadHeaderTime(value)
+			image.catalog, image.collections = catalog.NewImage(), shard.NewImage(shardID, now)
+			image.machines = map[statemachine.ServiceID]statemachine.Machine{
+				statemachine.ServiceCatalog: image.catalog, statemachine.ServiceCollections: image.collections,
+			}
+			return err
+		}
+		if len(key) == 0 || image.machines[statemachine.ServiceID(key[0])] == nil {
+			return errcode.Errorf(errcode.Corruption, "key=%x belongs to no service", key)
+		}
+		return image.machines[statemachine.ServiceID(key[0])].LoadKey(key[1:], value)
+	})
+	if err == nil && image.machines == nil {
+		err = errcode.Errorf(errcode.Corruption, "the header is missing")
+	}
+	for _, machine := range image.machines {
+		if err == nil {
+			err = machine.FinishLoad()
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the checkpoint of shard=%d: %w", shardID, err)
+	}
+	return image, nil
+}
+
+// serviceWriter applies one machine's changes to the keys of its shard.
+type serviceWriter struct {
+	keys   map[string][]byte
+	prefix string
+}
+
+func (w serviceWriter) SetKey(key, value []byte) { w.keys[w.prefix+string(key)] = bytes.Clone(value) }
+func (w serviceWriter) DeleteKey(key []byte)     { delete(w.keys, w.prefix+string(key)) }
+
+// visitKeys passes the edited checkpoint in ascending order.
+func (s *shardImage) visitKeys(visit visitFunc) error {
+	for service, machine := range s.machines {
+		machine.WriteChanges(serviceWriter{s.keys, string([]byte{byte(service)})})
+	}
+	for _, key := range slices.Sorted(maps.Keys(s.keys)) {
+		if err := visit([]byte(key), s.keys[key]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// clusterImage is a backup in memory. It implements catalog.Deletions.
+type clusterImage struct {
+	// shards is indexed by statemachine.ShardID.
+	shards       []*shardImage
+	incarnations map[uint64]bool
+}
+
+// loadClusterImage loads a backup, and makes its checkpoints agree although they differ in time. What any
+// of them has deleted is deleted everywhere; of the rest, the catalog decides which collections exist.
+func loadClusterImage(ctx context.Context, store objectstore.Store, manifest *Manifest) (*clusterImage, error) {
+	if manifest.GetShardCount() < 1 {
+		return nil, errcode.Errorf(errcode.Corruption, "backup %d has no data shard", manifest.ID)
+	}
+	image := &clusterImage{shards: make([]*shardImage, len(manifest.Checkpoints)), incarnations: map[uint64]bool{}}
+	loads, ctx := errgroup.WithContext(ctx)
+	loads.SetLimit(loadConcurrency)
+	for index, checkpoint := range manifest.Checkpoints {
+		loads.Go(func() (err error) {
+			image.shards[index], err = loadShardImage(ctx, store, statemachine.ShardID(index), checkpoint.Keys)
+			return err
+		})
+	}
+	if err := loads.Wait(); err != nil {
+		return nil, err
+	}
+	for _, owner := range image.shards[statemachine.SystemShard].tenants.ListTenants() {
+		image.incarnations[owner.Incarnation] = true
+	}
+	specs := make([]map[collection.ID]shard.CollectionSpec, len(image.shards))
+	for index := range specs {
+		specs[index] = map[collection.ID]shard.CollectionSpec{}
+	}
+	for index, dataShard := range image.shards[1:] {
+		for _, spec := range dataShard.catalog.ApplyDeletions(statemachine.ShardID(index+1), image) {
+			specs[shard.SelectShard(spec.Reference.ID, manifest.GetShardCount())][spec.Reference.ID] = spec
+		}
+	}
+	var err error
+	for index, dataShard := range image.shards[1:] {
+		err = errors.Join(err, dataShard.collections.SetCollections(specs[index+1]))
+	}
+	return image, err
+}
+
+func (c *clusterImage) IsTenantDeleted(incarnation uint64) bool { return !c.incarnations[incarnation] }
+
+func (c *clusterImage) IsDatabaseDeleted(id collection.DatabaseID) bool {
+	return slices.ContainsFunc(c.shards[1:], func(image *shardImage) bool { return image.collections.IsDatabaseDeleted(id) })
+}
+
+func (c *clusterImage) IsCollectionDeleted(spec *shard.CollectionSpec) bool {
+	return c.shards[shard.SelectShard(spec.Reference.ID, len(c.shards)-1)].collections.IsCollectionDeleted(spec)
+}

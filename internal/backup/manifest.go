@@ -1,0 +1,171 @@
+// Package backup writes checkpoints of all shards to the object store, keeps the blobs that they refer to,
+// and restores them as a new cluster. docs/backup.md describes the procedure.
+//
+// Invariants:
+//  1. The registry on the system shard decides which backups exist. An ID is never reused, and a dropped
+//     backup never returns, so a stale copy of the registry only delays a deletion.
+//  2. A backup is committed only after every data shard has a sealed hold that covers its checkpoint.
+//  3. A backup's manifest is deleted before its holds and its checkpoints.
+//  4. A restore only reads its source, and the new cluster shares no object with it.
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/wire"
+)
+
+// The keys of backups:
+//
+//	backups/manifests/ID                       a Manifest
+//	backups/checkpoints/ID/SHARD-ATTEMPT-keys  a key file, as a blob; also -entries
+const (
+	manifestPrefix   = "backups/manifests/"
+	checkpointPrefix = "backups/checkpoints/"
+	listPageLength   = 1000
+)
+
+// ID identifies a backup or an export. It is also the ID of its holds.
+type ID uint64
+
+// Manifest describes a complete backup.
+type Manifest struct {
+	ID ID `json:"id"`
+	// Every write acknowledged before StartTime is in the backup, and none that began after EndTime.
+	StartTime  time.Time `json:"start_time"`
+	EndTime    time.Time `json:"end_time"`
+	ExpireTime time.Time `json:"expire_time"`
+	// Checkpoints is indexed by statemachine.ShardID.
+	Checkpoints []Checkpoint `json:"checkpoints"`
+}
+
+// Checkpoint is the state of one shard.
+type Checkpoint struct {
+	// BackupID is the backup that wrote the files. Later ones share them while the shard is unchanged.
+	BackupID ID `json:"backup_id"`
+	// Digest is the SHA-256 of the keys, without the shard's time.
+	Digest []byte `json:"digest"`
+	// Keys holds the keys of the machines. Entries holds the Raft entries with uncompacted records.
+	Keys    File `json:"keys"`
+	Entries File `json:"entries"`
+}
+
+// GetWrittenBytes returns the size of the checkpoints that this backup did not share with an earlier one.
+func (m *Manifest) GetWrittenBytes() (size int64) {
+	for _, checkpoint := range m.Checkpoints {
+		if checkpoint.BackupID == m.ID {
+			size += checkpoint.Keys.Size + checkpoint.Entries.Size
+		}
+	}
+	return size
+}
+
+// GetShardCount returns the number of data shards.
+func (m *Manifest) GetShardCount() int { return len(m.Checkpoints) - 1 }
+
+func formatManifestKey(id ID) string { return fmt.Sprintf("%s%016x", manifestPrefix, uint64(id)) }
+
+func formatCheckpointPrefix(id ID, shardID statemachine.ShardID) string {
+	return fmt.Sprintf("%s%016x/%04x-", checkpointPrefix, uint64(id), uint32(shardID))
+}
+
+// A document is a JSON object: "format_version", "content", and "checksum", the CRC-32C of the content's text.
+type document struct {
+	FormatVersion int             `json:"format_version"`
+	Checksum      uint32          `json:"checksum"`
+	Content       json.RawMessage `json:"content"`
+}
+
+const documentFormatVersion = 1
+
+func putDocument(ctx context.Context, store objectstore.Store, key string, content any) error {
+	encoded, err := json.Marshal(content)
+	if err == nil {
+		encoded, err = json.Marshal(document{FormatVersion: documentFormatVersion, Checksum: wire.ComputeChecksum(encoded), Content: encoded})
+	}
+	if err != nil {
+		return err
+	}
+	return store.PutObject(ctx, key, encoded)
+}
+
+func getDocument(ctx context.Context, store objectstore.Store, key string, content any) error {
+	data, err := store.GetObject(ctx, key)
+	if err != nil {
+		return err
+	}
+	if err := decodeDocument(data, content); err != nil {
+		return errcode.Errorf(errcode.Corruption, "read key=%s: %v", key, err)
+	}
+	return nil
+}
+
+func decodeDocument(data []byte, content any) error {
+	var stored document
+	if err := json.Unmarshal(data, &stored); err != nil {
+		return err
+	}
+	if stored.FormatVersion != documentFormatVersion {
+		return fmt.Errorf("format_version=%d, expected %d", stored.FormatVersion, documentFormatVersion)
+	}
+	if checksum := wire.ComputeChecksum(stored.Content); checksum != stored.Checksum {
+		return fmt.Errorf("checksum=%08x, expected %08x", checksum, stored.Checksum)
+	}
+	return json.Unmarshal(stored.Content, content)
+}
+
+func listKeys(ctx context.Context, store objectstore.Store, prefix string) (keys []string, _ error) {
+	for startAfter := ""; ; startAfter = keys[len(keys)-1] {
+		objects, err := store.ListObjects(ctx, prefix, startAfter, listPageLength)
+		for _, object := range objects {
+			keys = append(keys, object.Key)
+		}
+		if err != nil || len(objects) < listPageLength {
+			return keys, err
+		}
+	}
+}
+
+// ListManifests returns the backups in store, oldest first. It needs no running cluster. A damaged
+// manifest is an error, and the others are still returned.
+func ListManifests(ctx context.Context, store objectstore.Store) (manifests []Manifest, err error) {
+	keys, err := listKeys(ctx, store, manifestPrefix)
+	for _, key := range keys {
+		var manifest Manifest
+		if readErr := getDocument(ctx, store, key, &manifest); readErr == nil {
+			manifests = append(manifests, manifest)
+		} else if errcode.GetCode(readErr) != errcode.NotFound {
+			err = readErr
+		}
+	}
+	return manifests, err
+}
+
+// ReadManifest returns errcode.NotFound for an unknown or expired backup.
+func ReadManifest(ctx context.Context, store objectstore.Store, id ID) (manifest Manifest, err error) {
+	if err = getDocument(ctx, store, formatManifestKey(id), &manifest); errcode.GetCode(err) == errcode.NotFound {
+		err = errcode.Errorf(errcode.NotFound, "backup %d does not exist; 'logvec backup list' shows those that do", id)
+	}
+	return manifest, err
+}
+
+// FindManifest returns the newest backup that has no write that began after recoveryTime.
+func FindManifest(ctx context.Context, store objectstore.Store, recoveryTime time.Time) (Manifest, error) {
+	manifests, err := ListManifests(ctx, store)
+	if err != nil {
+		return Manifest{}, err
+	}
+	for _, manifest := range slices.Backward(manifests) {
+		if !manifest.EndTime.After(recoveryTime) {
+			return manifest, nil
+		}
+	}
+	return Manifest{}, errcode.Errorf(errcode.NotFound, "none of the %d backups ended at or before %s", len(manifests), recoveryTime.Format(time.RFC3339))
+}

@@ -1,0 +1,154 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/wire"
+)
+
+// Command kinds are stored: never renumber them.
+const (
+	commandBegin statemachine.Kind = iota + 1
+	commandMark
+	commandCommit
+	commandDrop
+
+	readRegistry statemachine.Kind = 1
+)
+
+// The checkpoint has the one key registryKey. Its value is the format version and the registry as CBOR.
+const (
+	registryKey           = "r"
+	registryFormatVersion = 1
+	// maxRegistryEntries bounds the holds of a shard, which every released blob is compared with.
+	maxRegistryEntries = 1024
+)
+
+// registryEntry is a backup, or the temporary hold of an export.
+type registryEntry struct {
+	ID ID
+	// ExpireTime is when the leader drops the entry. Until the commit it is the creator's deadline.
+	ExpireTime  time.Time
+	IsScheduled bool
+	// Manifest is nil until the commit.
+	Manifest *Manifest
+}
+
+type registry struct {
+	// LastID is the highest ID that was issued.
+	LastID  ID
+	Entries []registryEntry
+}
+
+func (r *registry) findEntry(id ID) int {
+	return slices.IndexFunc(r.Entries, func(entry registryEntry) bool { return entry.ID == id })
+}
+
+// isDropped is false for an ID that this copy of the registry has not issued.
+func (r *registry) isDropped(id ID) bool { return id <= r.LastID && r.findEntry(id) < 0 }
+
+// getNewest returns the newest complete backup, or nil.
+func (r *registry) getNewest() *Manifest {
+	for _, entry := range slices.Backward(r.Entries) {
+		if entry.Manifest != nil {
+			return entry.Manifest
+		}
+	}
+	return nil
+}
+
+type request struct {
+	Entry registryEntry
+	// BaseID is the backup whose checkpoints a committed backup may share, or 0.
+	BaseID ID
+}
+
+type reply struct {
+	Registry registry
+	// Index is that of the command, and Time is the shard time of a read.
+	Index statemachine.RaftIndex
+	Time  statemachine.Time
+	ID    ID
+}
+
+type registryMachine struct {
+	registry
+	isDirty bool
+}
+
+// Apply implements statemachine.Machine.
+func (m *registryMachine) Apply(command *statemachine.Command) ([]byte, error) {
+	var arguments request
+	if err := wire.Unmarshal(command.Body, &arguments); err != nil {
+		return nil, err
+	}
+	entry, index := arguments.Entry, m.findEntry(arguments.Entry.ID)
+	switch command.Kind {
+	case commandBegin:
+		if len(m.Entries) >= maxRegistryEntries {
+			return nil, errcode.Errorf(errcode.Overloaded, "the cluster has the maximum of %d backups and exports; delete a backup first", maxRegistryEntries)
+		}
+		if entry.IsScheduled {
+			// This fences the backup of an earlier leader.
+			m.Entries = slices.DeleteFunc(m.Entries, func(other registryEntry) bool { return other.IsScheduled && other.Manifest == nil })
+		}
+		m.LastID++
+		entry.ID = m.LastID
+		m.Entries = append(m.Entries, entry)
+	case commandMark:
+	case commandCommit:
+		if index < 0 || (arguments.BaseID != 0 && m.findEntry(arguments.BaseID) < 0) {
+			return nil, errcode.Errorf(errcode.Fenced, "backup_id=%d or its base_id=%d was dropped", entry.ID, arguments.BaseID)
+		}
+		m.Entries[index] = entry
+	case commandDrop:
+		// A decision about an incomplete backup must not drop it after its commit.
+		if index >= 0 && m.Entries[index].ExpireTime.Equal(entry.ExpireTime) {
+			m.Entries = slices.Delete(m.Entries, index, index+1)
+		}
+	default:
+		return nil, errcode.Errorf(errcode.InvalidArgument, "unknown backup command: kind=%d", command.Kind)
+	}
+	m.isDirty = true
+	return wire.Marshal(reply{ID: entry.ID, Index: command.Location.Index}), nil
+}
+
+// Read implements statemachine.Machine.
+func (m *registryMachine) Read(query *statemachine.Query) (statemachine.Reply, error) {
+	return statemachine.Reply{Body: wire.Marshal(reply{Registry: m.registry, Time: query.Time})}, nil
+}
+
+// WriteChanges implements statemachine.Machine.
+func (m *registryMachine) WriteChanges(writer statemachine.ChangeWriter) {
+	if m.isDirty {
+		writer.SetKey([]byte(registryKey), append([]byte{registryFormatVersion}, wire.Marshal(m.registry)...))
+		m.isDirty = false
+	}
+}
+
+// LoadKey implements statemachine.Machine.
+func (m *registryMachine) LoadKey(key, value []byte) error {
+	if string(key) != registryKey || len(value) == 0 || value[0] != registryFormatVersion || wire.Unmarshal(value[1:], &m.registry) != nil {
+		return errcode.Errorf(errcode.Corruption, "backup registry key=%x is malformed, or its format version is not %d", key, registryFormatVersion)
+	}
+	return nil
+}
+
+// FinishLoad implements statemachine.Machine.
+func (*registryMachine) FinishLoad() error { return nil }
+
+// callRegistry sends a request through one of the methods of statemachine.Client.
+func callRegistry(
+	ctx context.Context, send func(context.Context, statemachine.Address, []byte) ([]byte, error), kind statemachine.Kind, arguments request,
+) (result reply, err error) {
+	address := statemachine.Address{Shard: statemachine.SystemShard, Service: statemachine.ServiceBackups, Kind: kind}
+	body, err := send(ctx, address, wire.Marshal(arguments))
+	if err == nil {
+		err = wire.Unmarshal(body, &result)
+	}
+	return result, err
+}

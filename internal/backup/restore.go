@@ -1,0 +1,150 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/verify"
+	"github.com/nerola/logvec/internal/wire"
+)
+
+// copyConcurrency bounds the blobs being copied, each with up to 100 MiB of buffers.
+const copyConcurrency = 16
+
+// RestoreResult describes the new cluster.
+type RestoreResult struct {
+	TenantCount, CollectionCount int
+	// SegmentBytes is the size of the segments that were verified in the destination.
+	SegmentBytes int64
+}
+
+// Restore fills the empty destination with a backup of source. Log nodes that found a cluster on
+// destination start with that state, and refuse to start after a failed Restore.
+func Restore(ctx context.Context, source, destination objectstore.Store, manifest *Manifest) (result RestoreResult, _ error) {
+	existing, err := destination.ListObjects(ctx, "", "", 1)
+	if err != nil {
+		return result, fmt.Errorf("list the destination: %w", err)
+	}
+	if len(existing) > 0 {
+		return result, errcode.Errorf(errcode.AlreadyExists, "the destination has key=%s; a restore needs an empty bucket or prefix", existing[0].Key)
+	}
+	state := initialState{BackupID: manifest.ID, RecoveryTime: manifest.StartTime}
+	if err := putDocument(ctx, destination, initialStateKey, state); err != nil {
+		return result, err
+	}
+	image, err := loadClusterImage(ctx, source, manifest)
+	if err != nil {
+		return result, err
+	}
+	result.TenantCount = len(image.incarnations)
+	// The source issues far fewer than one epoch per microsecond, so no key of it or of another restore is reused.
+	minEpoch := collection.FencingEpoch(time.Now().UnixMicro())
+	for index, restored := range image.shards {
+		if collections := restored.collections; collections != nil {
+			collections.Detach(minEpoch)
+			if err := restored.copyRecords(ctx, source, destination, manifest.Checkpoints[index].Entries); err != nil {
+				return result, fmt.Errorf("copy the records of shard=%d: %w", index, err)
+			}
+			report, err := verify.CheckCollections(ctx, destination, collections.ListCollections())
+			if err = cmp.Or(err, report.GetError()); err != nil {
+				return result, err
+			}
+			result.CollectionCount, result.SegmentBytes = result.CollectionCount+report.CollectionCount, result.SegmentBytes+report.SegmentBytes
+		}
+		file, err := writeKeyFile(ctx, destination, fmt.Sprintf("%s%04x", initialKeysPrefix, index), restored.visitKeys)
+		if err != nil {
+			return result, err
+		}
+		state.Shards, image.shards[index] = append(state.Shards, file), nil
+	}
+	return result, putDocument(ctx, destination, initialStateKey, state)
+}
+
+// copyRecords copies the blobs of the manifests, and writes the uncompacted records as new blobs.
+func (s *shardImage) copyRecords(ctx context.Context, source, destination objectstore.Store, entries File) error {
+	copies, copyContext := errgroup.WithContext(ctx)
+	copies.SetLimit(copyConcurrency)
+	for id, size := range s.collections.ListBlobs() {
+		copies.Go(func() error {
+			blob := objectstore.NewBlobWriter(copyContext, destination, id.FormatKey())
+			_, err := copyBlob(copyContext, source, id.FormatKey(), int64(size), blob)
+			return cmp.Or(err, blob.Close())
+		})
+	}
+	if err := copies.Wait(); err != nil {
+		return err
+	}
+	spool, err := os.CreateTemp("", "logvec-restore-")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = errors.Join(spool.Close(), os.Remove(spool.Name())) }()
+	payloads := &entryFile{file: spool}
+	if err := entries.download(ctx, source, spool); err != nil {
+		return err
+	}
+	if err := visitPairs(spool, entries.Size, payloads.addEntry); err != nil {
+		return err
+	}
+	return s.collections.FlushTails(ctx, payloads, destination)
+}
+
+// entryFile is the statemachine.PayloadReader of a downloaded file of entries.
+type entryFile struct {
+	file    io.ReaderAt
+	extents []entryExtent
+}
+
+type entryExtent struct {
+	index            statemachine.RaftIndex
+	position, length int64
+}
+
+func (f *entryFile) addEntry(key []byte, position, length int64) error {
+	reader := wire.NewReader(key)
+	f.extents = append(f.extents, entryExtent{statemachine.RaftIndex(reader.ReadUint64()), position, length})
+	return reader.Err()
+}
+
+func (f *entryFile) AppendPayload(destination []byte, location statemachine.PayloadLocation) ([]byte, error) {
+	index, isFound := slices.BinarySearchFunc(f.extents, location.Index, func(extent entryExtent, index statemachine.RaftIndex) int {
+		return cmp.Compare(extent.index, index)
+	})
+	if !isFound || int64(location.Position)+int64(location.Length) > f.extents[index].length {
+		return nil, errcode.Errorf(errcode.Corruption, "the checkpoint lacks the payload at location=%+v", location)
+	}
+	start := len(destination)
+	destination = append(destination, make([]byte, location.Length)...)
+	_, err := f.file.ReadAt(destination[start:], f.extents[index].position+int64(location.Position))
+	return destination, err
+}
+
+// Verify reads everything that a restore of the backup reads, and writes nothing.
+func Verify(ctx context.Context, store objectstore.Store, manifest *Manifest) (report verify.Report, _ error) {
+	image, err := loadClusterImage(ctx, store, manifest)
+	if err != nil {
+		return report, err
+	}
+	for index, dataShard := range image.shards[1:] {
+		if err := manifest.Checkpoints[index+1].Entries.download(ctx, store, io.Discard); err != nil {
+			return report, err
+		}
+		shardReport, err := verify.CheckCollections(ctx, store, dataShard.collections.ListCollections())
+		if report.AddReport(shardReport); err != nil {
+			return report, err
+		}
+	}
+	return report, nil
+}

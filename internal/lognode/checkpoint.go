@@ -1,0 +1,32 @@
+package lognode
+
+import (
+	"context"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/multiraft"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/wire"
+)
+
+// ReadCheckpoint is multiraft.Replica.ReadCheckpoint for this node's replica of shard.
+func (n *Node) ReadCheckpoint(
+	ctx context.Context, shard statemachine.ShardID, minIndex statemachine.RaftIndex, read func(context.Context, *multiraft.CheckpointReader) error,
+) error {
+	replica := n.getReplicas()[shard]
+	if replica == nil {
+		return errcode.Errorf(errcode.Unavailable, "node=%s has no replica of shard=%d", n.config.Name, shard)
+	}
+	return replica.handle.ReadCheckpoint(ctx, minIndex, read)
+}
+
+// HeaderKey is the checkpoint key of the shard's time and the shard count. It sorts first. Every key of
+// a machine is its statemachine.ServiceID followed by the machine's own key.
+const HeaderKey = string(rune(keyPrefixHeader))
+
+// ReadHeaderTime returns the shard time in the value of HeaderKey.
+func ReadHeaderTime(value []byte) (statemachine.Time, error) {
+	reader := wire.NewReader(value)
+	header, err := readShardHeader(&reader)
+	return header.time, err
+}
