@@ -18,6 +18,7 @@ import (
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/query"
+	"github.com/nerola/logvec/internal/query/admission"
 	"github.com/nerola/logvec/internal/tenant"
 )
 
@@ -128,6 +129,11 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		if e.reference.ID, err = parseCollectionID(collectionID); err != nil {
 			return err
 		}
+		ticket, err := g.gate.AdmitRequest(e.reference.Tenant)
+		if err != nil {
+			return err
+		}
+		defer g.finishAdmission(e, ticket, startTime)
 	}
 	if e.route.hasBody {
 		if err := g.readBody(ctx, e); err != nil {
@@ -139,6 +145,15 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		defer cancel()
 	}
 	return e.route.handleRequest(ctx, e)
+}
+
+// finishAdmission reports the duration of a warm read only: a write may also wait for a disk or for compaction.
+func (g *Gateway) finishAdmission(e *exchange, ticket admission.Ticket, startTime time.Time) {
+	now, warmLatency := time.Now(), time.Duration(-1)
+	if e.cacheTier == cacheTierNames[query.TierWarm] {
+		warmLatency = now.Sub(startTime)
+	}
+	g.gate.FinishRequest(ticket, now, warmLatency)
 }
 
 // readBody reserves memory for the request body and what is decoded from it, and then reads it.

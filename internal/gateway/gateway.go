@@ -19,6 +19,7 @@ import (
 
 	"github.com/nerola/logvec/internal/catalog"
 	"github.com/nerola/logvec/internal/query"
+	"github.com/nerola/logvec/internal/query/admission"
 	"github.com/nerola/logvec/internal/shard"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/tenant"
@@ -67,10 +68,12 @@ type Gateway struct {
 	// unknownRoute labels the metrics of requests that match no route.
 	unknownRoute route
 	memory       memoryBudget
-	metrics      *metrics
-	logLimiter   *rate.Limiter
-	exchanges    sync.Pool
-	server       server
+	// gate refuses reads and writes of records on an overloaded node, before their bodies are parsed.
+	gate       *admission.Gate
+	metrics    *metrics
+	logLimiter *rate.Limiter
+	exchanges  sync.Pool
+	server     server
 }
 
 // New returns a Gateway that is ready for Serve.
@@ -88,6 +91,7 @@ func New(config Config) (*Gateway, error) {
 	g := &Gateway{
 		config:       config,
 		adminKeyHash: sha256.Sum256([]byte(config.AdminKey)),
+		gate:         admission.NewGate(2 * max(config.MaxConnections, defaultMaxConnections)),
 		unknownRoute: route{name: "unknown"},
 		logLimiter:   rate.NewLimiter(maxLogsPerSecond, maxLogsPerSecond),
 		exchanges:    sync.Pool{New: func() any { return &exchange{} }},

@@ -19,6 +19,8 @@ const (
 	windowDuration       = 100 * time.Millisecond
 	minWindowSampleCount = 16
 	overloadLatency      = 50 * time.Millisecond
+	// After sustainedWindowCount such windows the limit drops below the current load at once. A pause is shorter.
+	sustainedWindowCount = 3
 	// minAdaptiveLimit keeps enough requests in flight to use every core while others wait for barriers.
 	minAdaptiveLimit = 64
 	retryDelay       = time.Second
@@ -37,6 +39,8 @@ type Gate struct {
 	windowStartTime   time.Time
 	windowSampleCount int
 	windowMinLatency  time.Duration
+	// overloadedWindowCount counts consecutive windows.
+	overloadedWindowCount int
 }
 
 // Ticket identifies an admitted request.
@@ -87,8 +91,12 @@ func (g *Gate) FinishRequest(ticket Ticket, now time.Time, latency time.Duration
 		return
 	}
 	if g.windowSampleCount >= minWindowSampleCount && g.windowMinLatency >= overloadLatency {
+		if g.overloadedWindowCount++; g.overloadedWindowCount >= sustainedWindowCount {
+			g.limit = min(g.limit, 2*g.inFlightCount) // Refusals begin at half of the limit.
+		}
 		g.limit = max(minAdaptiveLimit, g.limit*3/4)
 	} else {
+		g.overloadedWindowCount = 0
 		g.limit += g.limit/8 + 1
 	}
 	g.limit = min(g.limit, g.maxInFlightCount)
