@@ -39,11 +39,9 @@ func (g *Gateway) appendBatch(ctx context.Context, reference collection.Referenc
 		_, err := g.describeCollection(ctx, reference)
 		return err
 	}
-	offsets, err := g.config.Shards.Append(ctx, reference, batch)
-	if err != nil {
+	if _, err := g.config.Shards.Append(ctx, reference, batch); err != nil {
 		return err
 	}
-	g.config.Queries.PushBatch(ctx, reference, offsets.Start, batch)
 	g.config.Queries.NotifyWrite(reference, len(batch))
 	return nil
 }

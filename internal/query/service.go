@@ -137,7 +137,6 @@ func NewService(config Config) *Service {
 		for _, method := range []rpc.Method{methodExecute, methodHedge} {
 			config.Server.HandleBlocking(method, func(ctx context.Context, body []byte) ([]byte, error) { return s.handleExecute(ctx, method, body) })
 		}
-		config.Server.HandleBlocking(methodPush, s.handlePush)
 		config.Server.Handle(methodHints, func(call *rpc.ServerCall) { prefetch.DecodeHints(call.Body, s.handleHint) })
 	}
 	return s
