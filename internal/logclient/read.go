@@ -11,9 +11,6 @@ import (
 
 // Read implements statemachine.Client.
 func (c *Client) Read(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
-	if reply, isConfirmed := c.readWithWitness(ctx, address, body); isConfirmed {
-		return reply, nil
-	}
 	return c.sendRead(ctx, c.transport, logproto.MethodRead, address, body)
 }
 

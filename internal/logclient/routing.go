@@ -37,7 +37,6 @@ type shardRouting struct {
 	// discoveryDone is closed when the running discovery ends, and is nil if none runs.
 	discoveryDone chan struct{}
 	replicas      []string
-	checker       termChecker
 }
 
 // waitForLeader returns the cached leader, or waits for a discovery that all requests of the shard

@@ -51,8 +51,6 @@ func (n *Node) registerHandlers() {
 	n.server.Handle(logproto.MethodPropose, n.handlePropose)
 	n.server.Handle(logproto.MethodRead, func(call *rpc.ServerCall) { n.handleRead(call, true) })
 	n.server.Handle(logproto.MethodReadHint, func(call *rpc.ServerCall) { n.handleRead(call, false) })
-	n.server.Handle(logproto.MethodReadWithWitness, n.handleReadWithWitness)
-	n.server.Handle(logproto.MethodGetVoterTerm, n.handleGetVoterTerm)
 	n.server.Handle(logproto.MethodGetRoute, func(call *rpc.ServerCall) {
 		reader := wire.NewReader(call.Body)
 		shard := logproto.ReadRequestHeader(&reader).Shard

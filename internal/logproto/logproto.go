@@ -21,11 +21,6 @@ const (
 	MethodReadHint
 	// MethodGetRoute takes a request header and returns a Route. Any log node answers it, without a quorum.
 	MethodGetRoute
-	// MethodReadWithWitness is MethodRead with a length-prefixed address before the body. The leader omits its
-	// barrier if that node and itself form a quorum, because the client asks that node for its term.
-	MethodReadWithWitness
-	// MethodGetVoterTerm takes a request header, and returns the uvarint term of the node's replica if that is a voter.
-	MethodGetVoterTerm
 )
 
 // MaxCommandBytes bounds the body of one command, so that it fits in a Raft entry.
