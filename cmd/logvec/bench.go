@@ -49,6 +49,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.LoadConcurrency, "load-concurrency", 64, "requests in flight while loading and auditing")
 	flags.Float64Var(&options.AuditShare, "audit-share", 1, "share of the data that the final audit reads; 0 also skips recall")
 	flags.StringVar(&options.StatePath, "state", "", "file that keeps the expected data between runs, so that later runs skip the load")
+	flags.BoolVar(&options.ResumesLoad, "resume-load", false, "continue the load of a run that ended before its traffic began")
 	flags.StringSliceVar(&options.Endpoints, "endpoint", nil, "URLs of query nodes")
 	flags.StringVar(&options.AdminKey, "admin-key", "", "admin key for --endpoint; prefer LOGVEC_ADMIN_KEY")
 	flags.StringSliceVar(&metricsURLs, "metrics", nil, "ROLE=URL of Prometheus endpoints, to report the servers' CPU and memory")

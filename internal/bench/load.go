@@ -2,8 +2,10 @@ package bench
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -81,31 +83,64 @@ func (r *runner) createCollection(tenant int, name string) (string, bool, error)
 }
 
 func (r *runner) createModelCollection(model *collectionModel) (err error) {
-	var isWritten bool
-	if model.Path, isWritten, err = r.createCollection(model.Tenant, model.formatName()); isWritten && model.KeyStride == 1 {
+	if model.Path, model.wasWritten, err = r.createCollection(model.Tenant, model.formatName()); model.wasWritten && model.KeyStride == 1 && !r.options.ResumesLoad {
 		return fmt.Errorf("the cluster already holds data of seed=%d: use another --seed, or the --state of the run that loaded it", r.options.Seed)
 	}
 	return err
 }
 
-// loadBatch inserts one batch. Repeating it is safe, because nothing else writes during the load.
-func (r *runner) loadBatch(model *collectionModel, recordCount int) error {
-	kind, records := model.startWrite(writeInsert, recordCount)
-	err := retrySetup(func() error {
-		_, err := r.sendWrite(model, kind, records)
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("load collection %s: %w", model.formatName(), err)
+// listBatchRecords returns the records of one batch of the initial load.
+func listBatchRecords(model *collectionModel, batchIndex int) (records []keyVersion) {
+	for slotIndex := batchIndex * loadBatchSize; slotIndex < min((batchIndex+1)*loadBatchSize, model.InitialSize); slotIndex++ {
+		records = append(records, keyVersion{slotIndex, 1})
 	}
-	model.finishWrite(kind, records, outcomeAcknowledged)
-	r.loadedRecordCount.Add(int64(len(records)))
-	return nil
+	return records
 }
 
+// findLoadedBatches reports which batches an interrupted load stored. A batch is atomic, so its first record decides.
+func (r *runner) findLoadedBatches(model *collectionModel, batchCount int) ([]bool, error) {
+	isLoaded := make([]bool, batchCount)
+	if !model.wasWritten || batchCount == 1 {
+		isLoaded[0] = model.wasWritten
+		return isLoaded, nil
+	}
+	body := appendArray(nil, `{"include":[],"ids":`, batchCount, func(body []byte, batchIndex int) []byte {
+		return appendRecordID(body, model.getKey(batchIndex*loadBatchSize))
+	})
+	var answer json.RawMessage
+	if err := r.client.callSetup(model.Path+"/get", r.data.TenantKeys[model.Tenant], append(body, '}'), &answer); err != nil {
+		return nil, err
+	}
+	records, err := parseRecords(answer, batchCount)
+	for _, record := range records {
+		isLoaded[record.key/model.KeyStride/loadBatchSize] = true
+	}
+	return isLoaded, err
+}
+
+// loadCollection inserts the initial records. Repeating a batch is safe, because nothing else writes during the load.
 func (r *runner) loadCollection(ctx context.Context, model *collectionModel, writerCount int) error {
-	return runInParallel(ctx, writerCount, (model.InitialSize+loadBatchSize-1)/loadBatchSize, func(batchIndex int) error {
-		return r.loadBatch(model, min(loadBatchSize, model.InitialSize-batchIndex*loadBatchSize))
+	if model.InitialSize == 0 {
+		return nil
+	}
+	model.Slots = slices.Repeat([]slot{slotLive | 1}, model.InitialSize)
+	isLoaded, err := r.findLoadedBatches(model, (model.InitialSize+loadBatchSize-1)/loadBatchSize)
+	if err != nil {
+		return err
+	}
+	return runInParallel(ctx, writerCount, len(isLoaded), func(batchIndex int) error {
+		if isLoaded[batchIndex] {
+			return nil
+		}
+		records := listBatchRecords(model, batchIndex)
+		if err := retrySetup(func() error {
+			_, err := r.sendWrite(model, writeInsert, records)
+			return err
+		}); err != nil {
+			return fmt.Errorf("load collection %s (--resume-load continues): %w", model.formatName(), err)
+		}
+		r.loadedRecordCount.Add(int64(len(records)))
+		return nil
 	})
 }
 

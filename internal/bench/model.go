@@ -60,6 +60,8 @@ type collectionModel struct {
 	KeyStride, KeyOffset int
 	InitialSize, Cap     int
 	UserCount            int
+	// wasWritten is set if the collection had records when this run created or found it.
+	wasWritten bool
 
 	mutex sync.Mutex // guards the fields below
 	Slots []slot

@@ -73,6 +73,8 @@ type Options struct {
 	AuditShare float64
 	// StatePath, if not empty, keeps the model between runs, so that a later run skips the load.
 	StatePath string
+	// ResumesLoad continues the load of a run that ended before its traffic began.
+	ResumesLoad bool
 
 	Endpoints []string
 	AdminKey  string
