@@ -68,6 +68,8 @@ const (
 	pollTimeout = 2 * time.Second
 	// failureDelay slows the polls of an unreachable shard, and the jobs of a class that fails.
 	failureDelay = 500 * time.Millisecond
+	// yieldDelay is two polls of a shard that drains a bulk load, in which another compactor can take the job.
+	yieldDelay = 50 * time.Millisecond
 )
 
 // Compactor pulls and runs jobs until it is closed.
@@ -182,6 +184,15 @@ func (p *shardPoller) requestPoll() {
 	}
 }
 
+// shouldYieldJob keeps the flushes of a bulk load and large merges on different compactors if there are several.
+// A merge moves gigabytes over the network, and a flush that it delays makes the backlog grow.
+func (c *Compactor) shouldYieldJob(class shard.JobClass) bool {
+	if len(c.held.listEnds()) > 0 {
+		return class == shard.ClassLargeMerge
+	}
+	return class == shard.ClassDrain && len(c.slots[shard.ClassLargeMerge]) > 0
+}
+
 func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
 	select {
 	case <-ctx.Done():
@@ -189,6 +200,9 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
 	case p.slots[class] <- struct{}{}:
 	}
 	defer func() { <-p.slots[class] }()
+	if p.shouldYieldJob(class) {
+		sleepFor(ctx, yieldDelay)
+	}
 	// If the outcome is unknown, the job's lease expires.
 	job, err := p.shards.AcquireJob(ctx, p.shardID, class, p.held.listEnds()...)
 	p.isAcquiring[class].Store(false)

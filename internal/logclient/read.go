@@ -24,6 +24,11 @@ func (c *Client) ReadHint(ctx context.Context, address statemachine.Address, bod
 	return c.sendRead(ctx, c.transport, logproto.MethodReadHint, address, body)
 }
 
+// ReadBulkHint implements statemachine.Client.
+func (c *Client) ReadBulkHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	return c.sendRead(ctx, c.bulkTransport, logproto.MethodReadHint, address, body)
+}
+
 func (c *Client) sendRead(ctx context.Context, transport *rpc.Client, method rpc.Method, address statemachine.Address, body []byte) ([]byte, error) {
 	if err := c.checkShard(address.Shard); err != nil {
 		return nil, err

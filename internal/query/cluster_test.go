@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -47,6 +48,9 @@ type testCluster struct {
 	barrierCount, fetchCount atomic.Int64
 	// interceptBarrier runs after the log has answered a query node's read, and interceptFetch before its GET.
 	interceptBarrier, interceptFetch atomic.Pointer[interceptor]
+	repeatsHints                     atomic.Bool
+	hintReplies                      sync.Map
+	staleHintCount                   atomic.Int64
 	collectionCount                  int
 }
 
@@ -88,6 +92,22 @@ func (l interceptedLog) Read(ctx context.Context, address statemachine.Address, 
 		return nil, interceptorErr
 	}
 	return reply, err
+}
+
+// ReadHint repeats its first reply to each request while repeatsHints is set, like a deposed leader.
+func (l interceptedLog) ReadHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	reply, err := l.Client.ReadHint(ctx, address, body)
+	if err == nil && l.cluster.repeatsHints.Load() {
+		if first, isRepeated := l.cluster.hintReplies.LoadOrStore(string(body), reply); isRepeated {
+			l.cluster.staleHintCount.Add(1)
+			reply = first.([]byte)
+		}
+	}
+	return reply, err
+}
+
+func (l interceptedLog) ReadBulkHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	return l.ReadHint(ctx, address, body)
 }
 
 type interceptedStore struct {

@@ -19,18 +19,24 @@ const (
 	maxResolveCount = 5
 
 	// An operation that reads less than scanUnitBytes of a view takes well under a millisecond, and is not
-	// queued. Each further scanUnitBytes costs one unit, and each core has unitsPerCore.
+	// queued. Each further scanUnitBytes costs unitsPerScan, and each core has unitsPerCore.
 	scanUnitBytes = 16 << 20
-	unitsPerCore  = 16
+	unitsPerCore  = 64
+	unitsPerScan  = 4
 	// A search of one vector costs at most maxSharedScanCost, because concurrent searches share one pass on
 	// the Searcher's bounded workers. Other scans occupy their own goroutine, and at most half of the cores.
-	maxSharedScanCost = 2
+	maxSharedScanCost = 1
 	maxScanCost       = 2 * unitsPerCore
 	// rowReadBytes is the cost of returning one row, in bytes of a scan.
 	rowReadBytes       = 16 << 10
 	maxScanQueueLength = 2048
 	scanQueueTimeout   = 2 * time.Second
+	// maxHedgedRecordCount is the length of a partition's log above which a hedge neither loads it nor
+	// coordinates a second scan of it. Under overload such hedges would add more work than they remove.
+	maxHedgedRecordCount = 1 << 16
 )
+
+var errHedgeRefused = errcode.Errorf(errcode.Overloaded, "the collection is too large for a hedged read")
 
 func newScanLimiter() *admission.Limiter {
 	return admission.NewLimiter(admission.LimiterConfig{
@@ -66,6 +72,9 @@ func (s *Service) executeOnView(ctx context.Context, cached *view.View, op *oper
 	// A hedge loads like a prefetch. Otherwise overload would add second copies, which evict the first ones.
 	var loaded view.State
 	if op.isHedge && !cached.HasTable() {
+		if op.snapshot.HeadOffset>>op.key.Hashes.Bits > maxHedgedRecordCount {
+			return answer{}, errHedgeRefused
+		}
 		if loaded, err = cached.RefreshForHedge(ctx); err != nil {
 			return answer{}, err
 		}
@@ -83,6 +92,9 @@ func (s *Service) executeCollection(ctx context.Context, root *view.View, op *op
 	state, err := root.Synchronize(ctx)
 	if err != nil {
 		return answer{}, err
+	}
+	if op.isHedge && state.PartitionBits > 0 && state.HeadOffset>>state.PartitionBits > maxHedgedRecordCount {
+		return answer{}, errHedgeRefused
 	}
 	if placement := s.selectPlacement(root, &state); placement == nil {
 		answered, err = s.readTable(ctx, root, state.Table, op)
@@ -122,7 +134,7 @@ func estimateScanCost(op *operation, tableBytes int64) int {
 	if op.limit != NoLimit {
 		returnedBytes = min(returnedBytes, int64(min(op.limit, MaxResultBytes))*rowReadBytes)
 	}
-	cost := int((scannedBytes + returnedBytes) * int64(max(1, len(op.vectors))) / scanUnitBytes)
+	cost := unitsPerScan * int((scannedBytes+returnedBytes)*int64(max(1, len(op.vectors)))/scanUnitBytes)
 	if len(op.vectors) == 1 && returnedBytes < scanUnitBytes {
 		return min(cost, maxSharedScanCost)
 	}

@@ -156,3 +156,21 @@ func TestNoPartitionedCollectionStarves(t *testing.T) {
 		t.Logf("%d collections; the slowest request took %v of virtual time", len(latencies), slices.Max(latencies))
 	})
 }
+
+func TestPartitionsDoNotTrustAStaleLeader(t *testing.T) {
+	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
+		model, node := cluster.createCollection("tenant", 1024), cluster.nodes[0]
+		cluster.growUntilSplit(model, 1, func() {})
+		cluster.truncateLog()
+		model.checkCount(node)
+		cluster.repeatsHints.Store(true)
+		node.NotifyWrite(model.reference, 4<<20)
+		time.Sleep(100 * time.Millisecond)
+		// The batch is too large for the coordinator to pass on.
+		model.insertRows(40)
+		model.checkCount(node)
+		if cluster.staleHintCount.Load() == 0 {
+			t.Error("no partition received a stale reply")
+		}
+	})
+}

@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -131,9 +130,8 @@ func (s *Service) loadPartitions(ctx context.Context, timeout time.Duration, ref
 		startTime := time.Now()
 		var loads errgroup.Group
 		for _, prefix := range listMovedPrefixes(next, previous) {
-			// No table has reached this head offset, so each partition sends its own barrier.
 			body := appendOperation(nil, &operation{
-				kind: kindLoad, snapshot: view.Snapshot{HeadOffset: math.MaxUint64}, key: view.Key{Collection: reference, Hashes: next.GetHashes(prefix)},
+				kind: kindLoad, snapshot: view.Snapshot{HeadOffset: view.LatestOffset}, key: view.Key{Collection: reference, Hashes: next.GetHashes(prefix)},
 			})
 			loads.Go(func() error {
 				_, err := s.callNode(ctx, next.Routes[prefix].SelectNode(), methodExecute, body)

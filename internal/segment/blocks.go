@@ -35,6 +35,8 @@ const (
 	maxVerifyBlockCount = 64
 	// maxFetchConcurrency covers the rerank rows of one query in one round.
 	maxFetchConcurrency = 32
+	// sectionFetchConcurrency keeps the reads of a merge from queueing ahead of those of a flush.
+	sectionFetchConcurrency = 4
 )
 
 // extent is a byte range of a body.
@@ -144,11 +146,11 @@ func (p *fetchPlan) runPlan(ctx context.Context) error {
 	ranges := p.ranges
 	p.ranges = nil
 	if !slices.ContainsFunc(ranges, func(r blockRange) bool { return r.end-r.start > maxVerifyBlockCount }) {
-		return visitRanges(ctx, ranges, blockRange.fetchBlocks)
+		return visitRanges(ctx, ranges, maxFetchConcurrency, blockRange.fetchBlocks)
 	}
 	// Whole sections are verified on one goroutine that yields. In parallel they would take every core for
 	// as long as 100 ms per segment, and delay all queries of the node.
-	if err := visitRanges(ctx, ranges, blockRange.fetchUnverified); err != nil {
+	if err := visitRanges(ctx, ranges, sectionFetchConcurrency, blockRange.fetchUnverified); err != nil {
 		return err
 	}
 	for _, r := range ranges {
@@ -163,13 +165,13 @@ func (p *fetchPlan) runPlan(ctx context.Context) error {
 }
 
 // visitRanges calls visit for each range, in parallel.
-func visitRanges(ctx context.Context, ranges []blockRange, visit func(blockRange, context.Context) error) error {
+func visitRanges(ctx context.Context, ranges []blockRange, concurrency int, visit func(blockRange, context.Context) error) error {
 	if len(ranges) == 1 {
 		return visit(ranges[0], ctx)
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	var nextIndex atomic.Int64
-	for range min(len(ranges), maxFetchConcurrency) {
+	for range min(len(ranges), concurrency) {
 		group.Go(func() error {
 			for index := nextIndex.Add(1) - 1; index < int64(len(ranges)); index = nextIndex.Add(1) - 1 {
 				if err := cmp.Or(groupContext.Err(), visit(ranges[index], groupContext)); err != nil {

@@ -86,6 +86,8 @@ func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error
 	// The log may delete compacted batches while it reads them. The next attempt finds them missing, and resets.
 	for range 3 {
 		switch {
+		case request.IsHint && request.IsBulk:
+			reply, err = c.log.ReadBulkHint(ctx, address, body)
 		case request.IsHint:
 			reply, err = c.log.ReadHint(ctx, address, body)
 		case request.IsBulk:

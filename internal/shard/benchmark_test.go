@@ -61,6 +61,10 @@ func (d *machineDriver) ReadBulk(ctx context.Context, address statemachine.Addre
 	return d.Read(ctx, address, body)
 }
 
+func (d *machineDriver) ReadBulkHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	return d.Read(ctx, address, body)
+}
+
 func (d *machineDriver) ReadHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
 	return d.Read(ctx, address, body)
 }

@@ -156,7 +156,8 @@ func allocateLogParts(job *Job) []logPart {
 }
 
 func (c *Client) readLogPage(ctx context.Context, shardID statemachine.ShardID, ranges logRangeList, parts []logPart) error {
-	reply, err := c.log.ReadBulk(ctx, getAddress(shardID, readLogRanges), wire.Marshal(ranges))
+	// ReadJob was linearizable, so a page needs no quorum. A stale leader reports a range as unreadable.
+	reply, err := c.log.ReadBulkHint(ctx, getAddress(shardID, readLogRanges), wire.Marshal(ranges))
 	if err != nil {
 		return err
 	}

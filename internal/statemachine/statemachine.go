@@ -184,6 +184,8 @@ type Client interface {
 	// ReadHint asks the presumed leader without a quorum round. The result may be stale, so it may only
 	// decide when to do work.
 	ReadHint(ctx context.Context, address Address, body []byte) ([]byte, error)
+	// ReadBulkHint is ReadHint on the connection of ReadBulk. It suits logged records, which never change.
+	ReadBulkHint(ctx context.Context, address Address, body []byte) ([]byte, error)
 	// GetShardCount returns the number of data shards, which is fixed when the cluster is created.
 	GetShardCount() int
 }

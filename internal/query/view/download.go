@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/segment"
 	"github.com/nerola/logvec/internal/table"
 )
@@ -125,9 +126,15 @@ func (v *View) runDownloadStep(ctx context.Context, state *download) bool {
 		err = rows.Prefetch(ctx)
 	}
 	if index >= 0 {
-		err = errors.Join(err, v.cache.config.Blobs.FetchFile(ctx, postponed[index].Object, int64(postponed[index].Position), int64(postponed[index].Length)))
+		entry := postponed[index]
+		fetchErr := v.cache.config.Blobs.FetchFile(ctx, entry.Object, int64(entry.Position), int64(entry.Length))
 		v.mutex.Lock()
-		state.finished = append(slices.Clip(state.finished), postponed[index])
+		if errcode.GetCode(fetchErr) == errcode.NotFound {
+			// A later merge has replaced it.
+			state.postponed = slices.DeleteFunc(slices.Clone(state.postponed), func(other collection.Segment) bool { return other == entry })
+		} else {
+			state.finished, err = append(slices.Clip(state.finished), entry), errors.Join(err, fetchErr)
+		}
 		v.mutex.Unlock()
 		v.requestManifest()
 	}

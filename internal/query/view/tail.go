@@ -18,7 +18,7 @@ const (
 	// firstPageBytes bounds a barrier reply, which shares its connection with other barriers. Later pages
 	// use the bulk connection.
 	firstPageBytes = 1 << 20
-	bulkPageBytes  = 4 << 20
+	bulkPageBytes  = 8 << 20
 	// maxReplayRecordCount is how far a view may be behind the manifest and still replay the log. Further
 	// behind, it is cheaper to open the indexed segments than to encode their rows again.
 	maxReplayRecordCount = 32768
@@ -44,7 +44,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 	} else if previous.PartitionBits > v.key.Hashes.Bits {
 		return v.readSnapshot(ctx, previous, isPrefetch)
 	}
-	tail, err := v.cache.config.Shards.ReadTail(ctx, request)
+	tail, err := v.readFirstPage(ctx, request, isStale)
 	if err != nil {
 		return State{}, err
 	}
@@ -102,6 +102,32 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 	}
 }
 
+// readFirstPage is the barrier of a root view. A partition answers at the offset of its coordinator's barrier,
+// and needs none of its own.
+func (v *View) readFirstPage(ctx context.Context, request shard.TailRequest, isStale bool) (tail shard.Tail, err error) {
+	request.IsBulk = v.isLastPageLarge
+	if v.key.Hashes.Bits > 0 && request.Cursor > 0 && !isStale {
+		tail, err = v.readCommittedPage(ctx, collection.Offset(v.requiredOffset.Load()), request.KnownVersion, request)
+	} else {
+		tail, err = v.cache.config.Shards.ReadTail(ctx, request)
+	}
+	v.isLastPageLarge = len(tail.Batches) >= maxSnapshotBytes
+	return tail, err
+}
+
+// readCommittedPage skips the quorum round, which under a bulk load waits behind the replication of large
+// batches. It repeats the read with a quorum if the presumed leader lacks minHeadOffset or minVersion.
+func (v *View) readCommittedPage(
+	ctx context.Context, minHeadOffset collection.Offset, minVersion collection.ManifestVersion, request shard.TailRequest,
+) (shard.Tail, error) {
+	request.IsHint = true
+	if tail, err := v.cache.config.Shards.ReadTail(ctx, request); err == nil && tail.HeadOffset >= minHeadOffset && tail.Version >= minVersion {
+		return tail, nil
+	}
+	request.IsHint = false
+	return v.cache.config.Shards.ReadTail(ctx, request)
+}
+
 // foldPage applies the batches of tail. If cursor, the offset after them, is below headOffset, it reads the
 // next page meanwhile and returns it.
 func (v *View) foldPage(ctx context.Context, rows *table.Table, tail *shard.Tail, cursor, headOffset collection.Offset) (*shard.Tail, error) {
@@ -111,7 +137,7 @@ func (v *View) foldPage(ctx context.Context, rows *table.Table, tail *shard.Tail
 	var nextTail shard.Tail
 	var read errgroup.Group
 	read.Go(func() (err error) {
-		nextTail, err = v.cache.config.Shards.ReadTail(ctx, shard.TailRequest{
+		nextTail, err = v.readCommittedPage(ctx, headOffset, tail.Version, shard.TailRequest{
 			Reference: v.key.Collection, Hashes: v.key.Hashes, Cursor: cursor, IsBulk: true, MaxBytes: bulkPageBytes << v.key.Hashes.Bits,
 			KnownVersion: collection.ManifestVersion(v.knownVersion.Load()),
 		})

@@ -40,6 +40,9 @@ type State struct {
 	Tier          Tier
 }
 
+// LatestOffset as Snapshot.HeadOffset asks a partition to catch up with the log.
+const LatestOffset collection.Offset = math.MaxUint64
+
 // Snapshot is what a coordinator's barrier tells the partitions.
 type Snapshot struct {
 	HeadOffset collection.Offset
@@ -69,8 +72,11 @@ type View struct {
 	// placement is set in the root view of a partitioned collection.
 	placement           atomic.Pointer[routing.Placement]
 	isPlacementChanging atomic.Bool
-	// snapshotRetryTime belongs to the goroutine that runs a barrier.
+	// requiredOffset is the highest offset at which a coordinator has asked a partition to answer.
+	requiredOffset atomic.Uint64
+	// snapshotRetryTime and isLastPageLarge belong to the goroutine that runs a barrier.
 	snapshotRetryTime time.Time
+	isLastPageLarge   bool
 
 	mutex sync.Mutex // guards the fields below; acquired after the Cache's mutex
 	// Barriers are numbered from 1. state and barrierErr are the result of barrier finishedNumber.
@@ -91,10 +97,10 @@ type View struct {
 // GetKey returns the view's key.
 func (v *View) GetKey() Key { return v.key }
 
-// Synchronize returns a state that reflects every write acknowledged before the call. It returns
+// Synchronize returns a state of a root view that reflects every write acknowledged before the call. It returns
 // errcode.NotFound only if the collection does not exist under the key's tenant and database.
 func (v *View) Synchronize(ctx context.Context) (State, error) {
-	return v.synchronizeUntil(ctx, math.MaxUint64)
+	return v.synchronizeUntil(ctx, LatestOffset)
 }
 
 // synchronizeUntil is Synchronize, but also accepts an earlier barrier that reached sufficientOffset.
@@ -158,6 +164,9 @@ func (v *View) refreshAtPriority(ctx context.Context, priority loadPriority) (St
 // barrier for the same tenant and database. Logged records are immutable, so the caller waits for a barrier
 // of this view only if it lacks records.
 func (v *View) AdvanceToSnapshot(ctx context.Context, snapshot *Snapshot) (State, error) {
+	for required := v.requiredOffset.Load(); required < uint64(snapshot.HeadOffset) && snapshot.HeadOffset != LatestOffset; required = v.requiredOffset.Load() {
+		v.requiredOffset.CompareAndSwap(required, uint64(snapshot.HeadOffset))
+	}
 	rows := v.table.Load()
 	if rows == nil || v.isManifestStale.Load() {
 		return v.Synchronize(ctx)

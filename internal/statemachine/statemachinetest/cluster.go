@@ -238,6 +238,11 @@ func (c *Cluster) ReadBulk(ctx context.Context, address statemachine.Address, bo
 	return c.Read(ctx, address, body)
 }
 
+// ReadBulkHint implements statemachine.Client.
+func (c *Cluster) ReadBulkHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	return c.ReadHint(ctx, address, body)
+}
+
 // ReadHint implements statemachine.Client.
 func (c *Cluster) ReadHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
 	return c.Read(ctx, address, body)
