@@ -63,3 +63,20 @@ func MergeRecord(current, operand *Record, metadataBuffer []byte) Record {
 	merged.Metadata = mergeMetadata(metadataBuffer[:0], current.Metadata, operand.Metadata)
 	return merged
 }
+
+// CombineOperands returns one operand whose merge equals merging operands in order. They have one ID.
+func CombineOperands(operands []*Record) Record {
+	var combined Record
+	var fields []Field
+	for _, operand := range operands {
+		for key, value := range operand.Metadata.IterateFields() {
+			fields = append(fields, Field{Key: key, Value: value})
+		}
+		// A merge would drop the null values, which the combined operand must keep.
+		withoutMetadata := *operand
+		withoutMetadata.Metadata = nil
+		combined = MergeRecord(&combined, &withoutMetadata, nil)
+	}
+	combined.Metadata = AppendMetadata(nil, fields)
+	return combined
+}

@@ -30,7 +30,9 @@ type stagedOperation struct {
 	operand   record.Record
 	operation record.Operation
 	offset    collection.Offset
-	hash      uint64
+	// batchOffset identifies the batch.
+	batchOffset collection.Offset
+	hash        uint64
 	// segmentRow is the live row that a segment had for the ID before the group, if isInSegment.
 	segmentRow  rowLocation
 	isInSegment bool
@@ -122,7 +124,7 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 		return nil, err
 	}
 	for index := range s.operations {
-		v.applyOperation(config, s, &s.operations[index])
+		v.applyOperation(config, s, index)
 	}
 	v.expectedRowCount = 0
 	v.offset = endOffset
@@ -139,7 +141,7 @@ func (v *version) stageBatch(config *Config, s *scratch, batch *record.Batch, st
 			}
 		}
 		if hash := collection.HashRecordID(operand.ID); config.Hashes.ContainsHash(hash) {
-			s.operations = append(s.operations, stagedOperation{operand: operand, operation: batch.Operation, offset: offset, hash: hash})
+			s.operations = append(s.operations, stagedOperation{operand: operand, operation: batch.Operation, offset: offset, batchOffset: startOffset, hash: hash})
 		}
 	}
 	return nil
@@ -175,7 +177,8 @@ func getInheritedColumns(operand *record.Record) segment.Columns {
 	return columns
 }
 
-func (v *version) applyOperation(config *Config, s *scratch, staged *stagedOperation) {
+func (v *version) applyOperation(config *Config, s *scratch, operationIndex int) {
+	staged := &s.operations[operationIndex]
 	location, isPresent := staged.segmentRow, staged.isInSegment
 	if !isPresent || v.parts[location.partIndex].dead.containsRow(location.row) {
 		location, isPresent = v.findLiveRow(staged.hash, staged.operand.ID, v.segmentCount, len(v.parts))
@@ -191,6 +194,9 @@ func (v *version) applyOperation(config *Config, s *scratch, staged *stagedOpera
 	case record.EffectReplace:
 		p := &v.parts[location.partIndex]
 		current, insertionOffset = p.getRecord(location.row, getInheritedColumns(&staged.operand)), p.getInsertionOffset(location.row)
+		if getInheritedSize(&current) >= minCombinedRowBytes && s.deferMerge(operationIndex, config.HistoryDuration > 0) {
+			return
+		}
 		p.removeRow(location.row, staged.offset, config.HistoryDuration > 0)
 	case record.EffectInsert:
 	}

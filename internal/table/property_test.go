@@ -50,6 +50,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 	}{
 		{"memtable", 18, 120, 60, 8, 10, 0},
 		{"segments", 18, 120, 60, 8, 10, 1000},
+		{"combined merges", 12, 120, 12, 16, 9000, 1000},
 		{"postings", 6, 50, 2000, 900, 100, 50_000},
 		{"codes", 3, 20, 10_000, 6000, 0, 500_000},
 	} {

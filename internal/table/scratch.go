@@ -17,6 +17,7 @@ type scratch struct {
 	postings    [][]uint32
 	requests    []segment.RowRequest
 	operations  []stagedOperation
+	successors  []int
 	metadata    []byte
 	cursors     []cursor
 	locations   []rowLocation
@@ -36,7 +37,7 @@ func resetSlice[T any](values []T) []T {
 }
 
 func (s *scratch) releaseScratch() {
-	s.words.usedCount, s.rows.usedCount = 0, 0
+	s.words.usedCount, s.rows.usedCount, s.successors = 0, 0, s.successors[:0]
 	s.selections, s.postings, s.requests = resetSlice(s.selections), resetSlice(s.postings), resetSlice(s.requests)
 	s.operations, s.cursors, s.searchParts = resetSlice(s.operations), resetSlice(s.cursors), resetSlice(s.searchParts)
 	s.hashes, s.locations, s.results, s.output = s.hashes[:0], s.locations[:0], s.results[:0], s.output[:0]
