@@ -92,6 +92,7 @@ func (c *Config) collectPage(ctx context.Context) page {
 		collected.addProblem("No compactor is running.")
 	}
 	for _, shard := range status.Shards[:min(len(status.Shards), len(collected.Shards))] {
+		slices.Sort(shard.Replicas)
 		collected.Shards[shard.Shard].ShardStatus = shard
 	}
 	for shard, err := range shardErrors {

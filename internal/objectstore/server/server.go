@@ -170,6 +170,9 @@ func (s *Server) putObject(writer http.ResponseWriter, request *http.Request, ke
 		request.Header.Get("If-None-Match")+request.Header.Get("If-Match")+request.Header.Get("X-Amz-Copy-Source") != "" {
 		return &apiError{http.StatusNotImplemented, "NotImplemented", "aws-chunked, multipart, conditional and copy uploads are not implemented"}
 	}
+	if request.ContentLength < 0 {
+		return &apiError{http.StatusLengthRequired, "MissingContentLength", "an upload needs Content-Length"}
+	}
 	err := s.storage.putObject(key, func(file io.Writer) (int64, error) {
 		if isCut {
 			_, err := io.CopyN(file, request.Body, request.ContentLength/2)
@@ -183,6 +186,8 @@ func (s *Server) putObject(writer http.ResponseWriter, request *http.Request, ke
 		size, err := io.CopyBuffer(destination, request.Body, make([]byte, min(max(request.ContentLength, 1), copyBufferBytes)))
 		expectedChecksum := request.Header.Get("X-Amz-Checksum-Crc32c")
 		switch {
+		case errors.Is(err, io.ErrUnexpectedEOF):
+			err = &apiError{http.StatusBadRequest, "IncompleteBody", "the body is shorter than Content-Length"}
 		case err != nil:
 		case payloadHash != unsignedPayload && payloadHash != hex.EncodeToString(digest.Sum(nil)):
 			err = &apiError{http.StatusBadRequest, "XAmzContentSHA256Mismatch", "the body does not match " + payloadHashHeader}

@@ -19,6 +19,8 @@ func FuzzServeRequest(f *testing.F) {
 	for _, seed := range []string{
 		"PUT /logvec/a%2F..%2Fb HTTP/1.1\r\nHost: h\r\nContent-Length: 3\r\nX-Amz-Content-Sha256: UNSIGNED-PAYLOAD\r\n\r\nabc",
 		"PUT /logvec/" + FaultsKey + " HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\n{}",
+		"PUT /logvec/truncated HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n\r\n",
+		"PUT /logvec/chunked HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n",
 		"GET /logvec/object HTTP/1.1\r\nHost: h\r\nRange: bytes=1-2\r\n\r\n",
 		"DELETE /logvec/.. HTTP/1.1\r\nHost: h\r\n\r\n",
 		"GET /logvec?list-type=2&prefix=o&max-keys=1&start-after=a HTTP/1.1\r\nHost: h\r\n\r\n",
