@@ -43,6 +43,8 @@ func newRootCommand() *cobra.Command {
 		newCompactorCommand(),
 		newObjectStoreCommand(),
 		newClusterCommand(),
+		newImportCommand(),
+		newExportCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newVerifyCommand(),

@@ -1,17 +1,34 @@
-// Package atomicfile writes small private files so that a reader or a crash sees all of a write or none of it.
+// Package atomicfile writes private files so that a reader or a crash sees all of a write or none of it.
 package atomicfile
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 )
 
 // WriteFile replaces path with a durable file of mode 0600. Only one process may write path at a time.
 func WriteFile(path string, data []byte) error {
-	temporaryPath := path + ".tmp"
-	if err := os.WriteFile(temporaryPath, data, 0o600); err != nil {
+	return StreamFile(path, func(output io.Writer) error {
+		_, err := output.Write(data)
 		return err
+	})
+}
+
+// StreamFile is WriteFile for the output of write. After an error, path is unchanged.
+func StreamFile(path string, write func(io.Writer) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s exists and is not a regular file", path)
+	}
+	temporaryPath := path + ".tmp"
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(write(file), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(temporaryPath))
 	}
 	return renameDurably(temporaryPath, path)
 }

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nerola/logvec/internal/atomicfile"
+	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/catalog"
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/table"
+	"github.com/nerola/logvec/internal/tenant"
+	"github.com/nerola/logvec/internal/transfer"
+)
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "export FILE", Short: "Write one consistent snapshot of a collection as JSON Lines or Parquet", Args: cobra.ExactArgs(1),
+		Long: "Writes the collection as it was when the command started, to FILE or to standard output for -. It reads the\n" +
+			"log and the object store directly, and keeps the collection's segments in TMPDIR while it runs.",
+	}
+	var target transferFlags
+	var data dataFlags
+	var timeout time.Duration
+	target.addFlags(command)
+	data.addFlags(command.Flags())
+	command.Flags().DurationVar(&timeout, "timeout", 12*time.Hour, "limit on the export, and on keeping its objects if this process is killed")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		path, startTime := arguments[0], time.Now()
+		format, err := transfer.SelectFormat(target.format, path)
+		if err != nil {
+			return err
+		} else if target.collection == "" {
+			return errors.New("--collection is required")
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), timeout)
+		defer cancel()
+		return data.runWithCluster(ctx, func(cluster backup.Cluster) error {
+			return runWithSnapshot(ctx, cluster, &target, timeout, func(snapshot *transfer.Snapshot) error {
+				bar := newProgressBar(command.ErrOrStderr())
+				writeRecords := func(output io.Writer) error { return snapshot.Export(ctx, output, format, bar.reportProgress) }
+				summary := command.OutOrStdout()
+				if path == "-" {
+					summary, err = command.ErrOrStderr(), writeRecords(command.OutOrStdout())
+				} else {
+					err = atomicfile.StreamFile(path, writeRecords)
+				}
+				if bar.finishBar(); err == nil {
+					_, err = fmt.Fprintf(summary, "Exported %d records at log offset %d in %s. Import them with --space=%s.\n",
+						snapshot.RowCount, snapshot.Offset, time.Since(startTime).Round(time.Millisecond), transfer.SpaceNames[snapshot.Space])
+				}
+				return err
+			})
+		})
+	}
+	return command
+}
+
+func runWithSnapshot(ctx context.Context, cluster backup.Cluster, target *transferFlags, timeout time.Duration, run func(*transfer.Snapshot) error) error {
+	tenants := tenant.NewClient(tenant.Config{Client: cluster.Log})
+	defer tenants.Close()
+	owner, err := tenants.ReadTenant(ctx, target.tenant)
+	if err != nil {
+		return err
+	}
+	found, err := catalog.NewClient(cluster.Log).GetCollection(ctx, owner, target.database, target.collection)
+	if err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp("", "logvec-export-")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(directory) }()
+	// The segments of the snapshot stay open, so nothing could be evicted.
+	cache, err := blobcache.Open(blobcache.Config{Directory: directory, CapacityBytes: 1 << 50, Store: cluster.Store})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = cache.Close() }() // It is disposable.
+	reference := collection.Reference{Tenant: target.tenant, Database: target.database, ID: found.ID}
+	snapshot, err := transfer.OpenSnapshot(ctx, cluster, table.CacheFetcher{Cache: cache}, reference, timeout)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	return run(snapshot)
+}

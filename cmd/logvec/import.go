@@ -1,0 +1,134 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nerola/logvec/internal/catalog"
+	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/localcluster"
+	"github.com/nerola/logvec/internal/tenant"
+	"github.com/nerola/logvec/internal/transfer"
+)
+
+// transferFlags names the collection and the file format of an import or an export.
+type transferFlags struct{ tenant, database, collection, format string }
+
+func (t *transferFlags) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&t.collection, "collection", "", "name of the collection (required)")
+	flags.StringVar(&t.tenant, "tenant", tenant.DefaultName, "tenant of the collection")
+	flags.StringVar(&t.database, "database", catalog.DefaultDatabaseName, "database of the collection")
+	flags.StringVar(&t.format, "format", "", "jsonl or parquet (default: by the file's extension)")
+}
+
+// discardDestination accepts every record of a dry run.
+type discardDestination struct{}
+
+func (discardDestination) GetDimension() int                           { return 0 }
+func (discardDestination) UpsertRecords(context.Context, []byte) error { return nil }
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "import FILE", Short: "Upsert the records of a JSON Lines or Parquet file", Args: cobra.ExactArgs(1),
+		Long: "Creates the collection if it is missing, and upserts the records of FILE, or of standard input for -.\n" +
+			`A record is {"id": "a", "embedding": [0.1, 0.2], "document": "text", "uri": "...", "metadata": {"key": 1}}.`,
+	}
+	var target transferFlags
+	var options transfer.ImportOptions
+	var client transfer.Client
+	var dataDirectory, space string
+	var isDryRun bool
+	target.addFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&space, "space", "", "l2, cosine or ip, for a new collection (default: that of an exported Parquet file, or l2)")
+	flags.StringVar(&dataDirectory, "data-dir", defaultDataDirectory, "directory of a running 'logvec up'; ignored with --endpoints")
+	flags.StringSliceVar(&client.Endpoints, "endpoints", nil, "URLs of query nodes")
+	flags.StringVar(&client.Key, "key", "", "API key; prefer LOGVEC_KEY (default: the admin key of --data-dir)")
+	for index, name := range payload.DefaultLineFields {
+		flags.StringVar(&options.Fields[index], name+"-field", name, "field or column with the "+name)
+	}
+	flags.StringVar((*string)(&options.OtherFields), "other-fields", string(transfer.RejectOtherFields), "treatment of any other field: error, metadata or ignore")
+	flags.IntVar(&options.BatchSize, "batch-size", transfer.DefaultBatchSize, "most records in one request")
+	// Off by default because it changes the insertion order; it gains throughput. See journal/import-export.md.
+	flags.IntVar(&options.Concurrency, "concurrency", 1, "requests in flight; above 1, only the writes of one ID keep the file's order")
+	flags.DurationVar(&client.RetryTimeout, "retry-timeout", 10*time.Minute, "time for which one request is retried after 429, 503, 504 or a network error")
+	flags.BoolVar(&isDryRun, "dry-run", false, "only validate the file")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ctx, path, startTime := command.Context(), arguments[0], time.Now()
+		switch {
+		case target.collection == "" && !isDryRun:
+			return errors.New("--collection is required")
+		case !slices.Contains([]transfer.OtherFields{transfer.RejectOtherFields, transfer.StoreOtherFields, transfer.IgnoreOtherFields}, options.OtherFields):
+			return fmt.Errorf("--other-fields=%s: expected error, metadata or ignore", options.OtherFields)
+		case options.BatchSize < 1 || options.Concurrency < 1:
+			return errors.New("--batch-size and --concurrency must be at least 1")
+		case len(slices.Compact(slices.Sorted(slices.Values(options.Fields[:])))) < len(options.Fields):
+			return fmt.Errorf("the field names %q are not distinct", options.Fields)
+		}
+		source, file, err := openSource(path, target.format, &options)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }() // It was only read.
+		bar := newProgressBar(command.ErrOrStderr())
+		destination, verb := transfer.Destination(discardDestination{}), "Validated"
+		if options.Progress = bar.reportProgress; !isDryRun {
+			if len(client.Endpoints) == 0 {
+				description, err := localcluster.ReadDescription(dataDirectory)
+				if err != nil {
+					return fmt.Errorf("no cluster is running in --data-dir=%s, and --endpoints is not set: %w", dataDirectory, err)
+				}
+				client.Endpoints, client.Key = description.Endpoints, cmp.Or(client.Key, description.AdminKey)
+			}
+			client.HTTPClient = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: options.Concurrency}}
+			client.Tenant, client.Database, client.ReportRetry = target.tenant, target.database, bar.reportRetry
+			if err := client.OpenCollection(ctx, target.collection, cmp.Or(space, source.Space)); err != nil {
+				return err
+			}
+			destination, verb = &client, "Imported"
+		}
+		recordCount, err := transfer.Import(ctx, source, destination, &options)
+		if bar.finishBar(); err != nil {
+			return fmt.Errorf("%s: %w\n%s %d records before the error", path, err, verb, recordCount)
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%s %d records in %s.\n", verb, recordCount, time.Since(startTime).Round(time.Millisecond))
+		return err
+	}
+	return command
+}
+
+// openSource returns the file too, which the caller closes.
+func openSource(path, formatName string, options *transfer.ImportOptions) (*transfer.Source, *os.File, error) {
+	format, err := transfer.SelectFormat(formatName, path)
+	file, size := os.Stdin, int64(-1)
+	if err == nil && path != "-" {
+		file, err = os.Open(path)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		size = info.Size()
+	}
+	if format == transfer.FormatJSONLines {
+		return transfer.OpenJSONLines(file, size), file, nil
+	}
+	var source *transfer.Source
+	if err = errors.New("a Parquet source must be one regular file, because its index is at its end"); size >= 0 {
+		source, err = transfer.OpenParquet(file, size, options)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
+	return source, file, nil
+}

@@ -1,0 +1,121 @@
+package payload
+
+import (
+	"encoding/base64"
+	"slices"
+
+	"github.com/nerola/logvec/internal/gateway/jsoncodec"
+	"github.com/nerola/logvec/internal/record"
+	"github.com/nerola/logvec/internal/wire"
+)
+
+// LineFields names the fields of a record in JSON Lines, in the order of a write's columns: ID, embedding,
+// document, URI and metadata.
+type LineFields [len(columnNames)]string
+
+// DefaultLineFields are the names that AppendLine writes.
+var DefaultLineFields = LineFields{"id", "embedding", "document", "uri", "metadata"}
+
+// ParseLine decodes one record by the rules of an upsert, except that an integer ID becomes its text.
+// visitOther receives each other field that is not null, with its JSON text, and may reject it.
+func (p *Parser) ParseLine(line []byte, fields *LineFields, visitOther func(name, value []byte) error) (parsed record.Record, _ error) {
+	err := p.parseBody(line, func(name []byte) bool {
+		switch writeColumn(slices.Index(fields[:], string(name))) {
+		case columnIDs:
+			parsed.ID = p.readLineID()
+		case columnEmbeddings:
+			parsed.Vector = p.readVector(new(int))
+		case columnDocuments:
+			parsed.Document = p.readText(maxDocumentBytes)
+		case columnURIs:
+			parsed.URI = p.readText(maxURIBytes)
+		case columnMetadatas:
+			parsed.Metadata = p.readMetadata(metadataRules{allowsNull: true, allowsArray: true})
+		default:
+			if err := visitOther(name, p.decoder.SkipValue()); err != nil {
+				p.decoder.Fail(err)
+			}
+		}
+		return true
+	})
+	switch {
+	case err != nil:
+	case parsed.ID == nil:
+		err = newInvalidError("%s: the field is missing or null", fields[columnIDs])
+	case parsed.Vector == nil:
+		err = newInvalidError("%s: the field is missing or null", fields[columnEmbeddings])
+	}
+	return parsed, err
+}
+
+func (p *Parser) readLineID() []byte {
+	if p.decoder.PeekKind() != jsoncodec.KindNumber {
+		return p.readID()
+	}
+	text, isInteger := p.decoder.ReadNumber()
+	if !isInteger || len(text) > maxIDBytes {
+		p.decoder.Failf("expected a string or an integer, got %.40s", text)
+	}
+	return text
+}
+
+// ParseMetadata decodes the metadata object of a record.
+func (p *Parser) ParseMetadata(text []byte) (record.Metadata, error) {
+	p.decoder.Reset(text)
+	p.vectorArena, p.metadataArena = p.vectorArena[:0], p.metadataArena[:0]
+	metadata := p.readMetadata(metadataRules{allowsNull: true, allowsArray: true})
+	return metadata, p.decoder.Finish()
+}
+
+// AppendMetadata appends a JSON object without the null values, or null if no value remains.
+func AppendMetadata(destination []byte, metadata record.Metadata) []byte {
+	return appendMetadata(destination, metadata)
+}
+
+// AppendLine appends a record as one line of JSON Lines, which ParseLine decodes to the same bits.
+func AppendLine(destination []byte, row *record.Record) []byte {
+	destination = jsoncodec.AppendString(append(destination, `{"id":`...), row.ID)
+	destination = jsoncodec.AppendVector(append(destination, `,"embedding":`...), row.Vector)
+	if row.Document != nil {
+		destination = jsoncodec.AppendString(append(destination, `,"document":`...), row.Document)
+	}
+	if row.URI != nil {
+		destination = jsoncodec.AppendString(append(destination, `,"uri":`...), row.URI)
+	}
+	if len(row.Metadata) > 0 {
+		destination = appendMetadata(append(destination, `,"metadata":`...), row.Metadata)
+	}
+	return append(destination, "}\n"...)
+}
+
+// AppendBase64Vector appends a vector as a JSON string.
+func AppendBase64Vector(destination []byte, vector []float32) []byte {
+	return append(base64.StdEncoding.AppendEncode(append(destination, '"'), wire.CastToBytes(vector)), '"')
+}
+
+// WriteBuilder encodes the body of an add or an upsert. The zero value is empty.
+type WriteBuilder struct{ columns [len(columnNames)][]byte }
+
+// AddRecord copies operand, without the null values of its metadata.
+func (b *WriteBuilder) AddRecord(operand *record.Record) {
+	columns := &b.columns
+	columns[columnIDs] = append(jsoncodec.AppendString(columns[columnIDs], operand.ID), ',')
+	columns[columnEmbeddings] = append(AppendBase64Vector(columns[columnEmbeddings], operand.Vector), ',')
+	columns[columnDocuments] = append(appendNullableString(columns[columnDocuments], operand.Document), ',')
+	columns[columnURIs] = append(appendNullableString(columns[columnURIs], operand.URI), ',')
+	columns[columnMetadatas] = append(appendMetadata(columns[columnMetadatas], operand.Metadata), ',')
+}
+
+// FinishBody returns the body, and empties the builder.
+func (b *WriteBuilder) FinishBody() []byte {
+	sizeBytes := 128
+	for _, column := range b.columns {
+		sizeBytes += len(column)
+	}
+	body, separator := make([]byte, 0, sizeBytes), byte('{')
+	for index, column := range b.columns {
+		body = append(append(append(body, separator, '"'), columnNames[index]...), `":[`...)
+		body, separator, b.columns[index] = closeArray(append(body, column...)), ',', column[:0]
+	}
+	return append(body, '}')
+}

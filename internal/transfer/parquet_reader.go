@@ -1,0 +1,312 @@
+package transfer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/google/uuid"
+	"github.com/parquet-go/parquet-go"
+	"github.com/x448/float16"
+
+	"github.com/nerola/logvec/internal/gateway/jsoncodec"
+	"github.com/nerola/logvec/internal/gateway/payload"
+)
+
+const (
+	// spaceKey is the key-value metadata in which an export names its collection's distance function.
+	spaceKey = "logvec.space"
+	// pandasIndexPrefix starts the name of the column in which pandas stores an unnamed index.
+	pandasIndexPrefix = "__index_level_"
+	readRowCount      = 64
+)
+
+// valueEncoder appends one field of a row as JSON. columns holds the row's values by leaf column.
+type valueEncoder func(destination []byte, columns [][]parquet.Value) ([]byte, error)
+
+type parquetReader struct {
+	groups []parquet.RowGroup
+	// rows reads the current group. It is nil between two groups.
+	rows         parquet.Rows
+	buffer       []parquet.Row
+	pending      []parquet.Row
+	columns      [][]parquet.Value
+	encodeRecord valueEncoder
+	rowCount     int64
+}
+
+// OpenParquet reads the columns of a Parquet file as the fields of JSON Lines.
+func OpenParquet(input io.ReaderAt, size int64, options *ImportOptions) (_ *Source, err error) {
+	defer recoverDecoderPanic(&err)
+	file, err := parquet.OpenFile(input, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(1<<20))
+	if err != nil {
+		return nil, fmt.Errorf("not a complete Parquet file: %w", err)
+	}
+	var names []string
+	var selected []*parquet.Column
+	for _, column := range file.Root().Columns() {
+		names = append(names, column.Name())
+		if slices.Contains(options.Fields[:], column.Name()) || (options.OtherFields != IgnoreOtherFields && !strings.HasPrefix(column.Name(), pandasIndexPrefix)) {
+			selected = append(selected, column)
+		}
+	}
+	embeddingName, metadataName := options.Fields[1], options.Fields[4]
+	for index, name := range options.Fields[:2] {
+		if !slices.Contains(names, name) {
+			return nil, fmt.Errorf("the file has no column %q; set --%s-field to one of %q", name, payload.DefaultLineFields[index], names)
+		}
+	}
+	reader := &parquetReader{groups: file.RowGroups(), buffer: make([]parquet.Row, readRowCount), columns: make([][]parquet.Value, len(file.Schema().Columns()))}
+	reader.encodeRecord = createObjectEncoder(selected, func(column *parquet.Column) valueEncoder {
+		switch {
+		case column.Name() == embeddingName && isList(column):
+			return createVectorEncoder(listLeaves(column)[0])
+		case column.Name() == metadataName && column.Leaf() && column.Type().Kind() == parquet.ByteArray:
+			return createJSONEncoder(column)
+		}
+		return createEncoder(column)
+	})
+	space, _ := file.Lookup(spaceKey)
+	return &Source{Space: space, unit: "row", appendLine: reader.appendLine, getPosition: func() int64 { return reader.rowCount }, total: file.NumRows()}, nil
+}
+
+// recoverDecoderPanic reports the panics with which the Parquet library meets some malformed files.
+func recoverDecoderPanic(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("malformed or unsupported Parquet data: %v", cause)
+	}
+}
+
+func (r *parquetReader) appendLine(destination []byte) (line []byte, err error) {
+	line = destination
+	defer recoverDecoderPanic(&err)
+	for len(r.pending) == 0 {
+		if r.rows == nil {
+			if len(r.groups) == 0 {
+				return destination, io.EOF
+			}
+			r.rows, r.groups = r.groups[0].Rows(), r.groups[1:]
+		}
+		// The rows alias the reader, so it is closed only after they were used.
+		count, err := r.rows.ReadRows(r.buffer)
+		if r.pending = r.buffer[:count]; count == 0 && errors.Is(err, io.EOF) {
+			err, r.rows = r.rows.Close(), nil
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			return destination, err
+		}
+	}
+	r.pending[0].Range(func(index int, values []parquet.Value) bool {
+		r.columns[index] = values
+		return true
+	})
+	r.pending = r.pending[1:]
+	r.rowCount++
+	return r.encodeRecord(destination, r.columns)
+}
+
+func listLeaves(column *parquet.Column) (leaves []*parquet.Column) {
+	if column.Leaf() {
+		return []*parquet.Column{column}
+	}
+	for _, child := range column.Columns() {
+		leaves = append(leaves, listLeaves(child)...)
+	}
+	return leaves
+}
+
+// isContainer reports whether column repeats leafCount scalars, in any of Parquet's layouts of lists and maps.
+func isContainer(column *parquet.Column, leafCount int) bool {
+	leaves, children := listLeaves(column), column.Columns()
+	if len(leaves) != leafCount || slices.ContainsFunc(leaves, func(leaf *parquet.Column) bool { return leaf.MaxRepetitionLevel() != 1 }) {
+		return false
+	}
+	return column.Repeated() || (len(children) == 1 && children[0].Repeated())
+}
+
+func isList(column *parquet.Column) bool { return isContainer(column, 1) }
+
+// isEmpty reports whether the values of a leaf below a container stand for a null or an empty container.
+func isEmpty(leaf *parquet.Column, values []parquet.Value) bool {
+	elementLevel := leaf.MaxDefinitionLevel()
+	if leaf.Optional() {
+		elementLevel--
+	}
+	return values[0].DefinitionLevel() < elementLevel
+}
+
+// createEncoder writes null for an empty list or map, as pandas and Spark cannot always tell the two apart.
+func createEncoder(column *parquet.Column) valueEncoder {
+	leaves := listLeaves(column)
+	switch {
+	case column.Leaf() && !column.Repeated():
+		encodeScalar := createScalarEncoder(column)
+		return func(destination []byte, columns [][]parquet.Value) ([]byte, error) {
+			return encodeScalar(destination, columns[column.Index()][0])
+		}
+	case isList(column):
+		return createContainerEncoder(leaves, '[', ']')
+	case isContainer(column, 2) && leaves[0].Name() == "key" && leaves[0].Type().Kind() == parquet.ByteArray:
+		return createContainerEncoder(leaves, '{', '}')
+	case column.MaxRepetitionLevel() == 0 && !slices.ContainsFunc(column.Columns(), (*parquet.Column).Repeated):
+		return createObjectEncoder(column.Columns(), createEncoder)
+	}
+	return func(destination []byte, _ [][]parquet.Value) ([]byte, error) {
+		return destination, errors.New("a list of lists or of structs is not supported")
+	}
+}
+
+func createObjectEncoder(fields []*parquet.Column, createFieldEncoder func(*parquet.Column) valueEncoder) valueEncoder {
+	encoders := make([]valueEncoder, len(fields))
+	for index, field := range fields {
+		encoders[index] = createFieldEncoder(field)
+	}
+	return func(destination []byte, columns [][]parquet.Value) (_ []byte, err error) {
+		objectStart := len(destination)
+		for index, encode := range encoders {
+			fieldStart := len(destination)
+			destination = append(jsoncodec.AppendString(append(destination, ','), []byte(fields[index].Name())), ':')
+			valueStart := len(destination)
+			if destination, err = encode(destination, columns); err != nil {
+				return destination, fmt.Errorf("%s: %w", fields[index].Name(), err)
+			}
+			if string(destination[valueStart:]) == "null" {
+				destination = destination[:fieldStart]
+			}
+		}
+		if len(destination) == objectStart {
+			return append(destination, "{}"...), nil
+		}
+		destination[objectStart] = '{'
+		return append(destination, '}'), nil
+	}
+}
+
+// createContainerEncoder writes a list from one leaf, or a map from two.
+func createContainerEncoder(leaves []*parquet.Column, opening, closing byte) valueEncoder {
+	var encoders []scalarEncoder
+	for _, leaf := range leaves {
+		encoders = append(encoders, createScalarEncoder(leaf))
+	}
+	return func(destination []byte, columns [][]parquet.Value) (_ []byte, err error) {
+		if isEmpty(leaves[0], columns[leaves[0].Index()]) {
+			return append(destination, "null"...), nil
+		}
+		separator := opening
+		for elementIndex := range columns[leaves[0].Index()] {
+			for leafIndex, leaf := range leaves {
+				if destination, err = encoders[leafIndex](append(destination, separator), columns[leaf.Index()][elementIndex]); err != nil {
+					return destination, err
+				}
+				separator = ':'
+			}
+			separator = ','
+		}
+		return append(destination, closing), nil
+	}
+}
+
+// createJSONEncoder copies a column of JSON text.
+func createJSONEncoder(column *parquet.Column) valueEncoder {
+	var decoder jsoncodec.Decoder
+	return func(destination []byte, columns [][]parquet.Value) ([]byte, error) {
+		value := columns[column.Index()][0]
+		if value.IsNull() || len(value.ByteArray()) == 0 {
+			return append(destination, "null"...), nil
+		}
+		decoder.Reset(value.ByteArray())
+		destination = append(destination, decoder.SkipValue()...)
+		if err := decoder.Finish(); err != nil {
+			return destination, fmt.Errorf("the string is not JSON: %w", err)
+		}
+		return destination, nil
+	}
+}
+
+// createVectorEncoder writes floating-point lists in base64, which costs far less than decimal text.
+func createVectorEncoder(leaf *parquet.Column) valueEncoder {
+	readFloat := createFloatReader(leaf)
+	if readFloat == nil {
+		return createContainerEncoder([]*parquet.Column{leaf}, '[', ']')
+	}
+	var vector []float32
+	return func(destination []byte, columns [][]parquet.Value) ([]byte, error) {
+		values := columns[leaf.Index()]
+		if isEmpty(leaf, values) {
+			return append(destination, "null"...), nil
+		}
+		vector = vector[:0]
+		for index := range values {
+			if values[index].IsNull() {
+				return destination, fmt.Errorf("element %d is null or NaN", index)
+			}
+			number := readFloat(&values[index])
+			if vector = append(vector, float32(number)); vector[index]-vector[index] != 0 {
+				return destination, fmt.Errorf("element %d is %v, expected a finite float32", index, number)
+			}
+		}
+		return payload.AppendBase64Vector(destination, vector), nil
+	}
+}
+
+// createFloatReader returns nil unless leaf has a floating-point type.
+func createFloatReader(leaf *parquet.Column) func(*parquet.Value) float64 {
+	switch columnType := leaf.Type(); {
+	case columnType.Kind() == parquet.Float:
+		return func(value *parquet.Value) float64 { return float64(value.Float()) }
+	case columnType.Kind() == parquet.Double:
+		return func(value *parquet.Value) float64 { return value.Double() }
+	case columnType.Kind() == parquet.FixedLenByteArray && columnType.Length() == 2:
+		return func(value *parquet.Value) float64 {
+			return float64(float16.Frombits(binary.LittleEndian.Uint16(value.ByteArray())).Float32())
+		}
+	}
+	return nil
+}
+
+type scalarEncoder func(destination []byte, value parquet.Value) ([]byte, error)
+
+func createScalarEncoder(leaf *parquet.Column) scalarEncoder {
+	columnType, readFloat := leaf.Type(), createFloatReader(leaf)
+	kind, typeName := columnType.Kind(), columnType.String()
+	isInteger := strings.HasPrefix(typeName, "INT") && kind != parquet.Int96
+	isUnsigned := strings.HasSuffix(typeName, ",false)")
+	isText := kind == parquet.ByteArray && !strings.HasPrefix(typeName, "DECIMAL")
+	return func(destination []byte, value parquet.Value) ([]byte, error) {
+		switch {
+		case value.IsNull():
+			return append(destination, "null"...), nil
+		case kind == parquet.Boolean:
+			return strconv.AppendBool(destination, value.Boolean()), nil
+		case isInteger && isUnsigned && kind == parquet.Int32:
+			return strconv.AppendUint(destination, uint64(value.Uint32()), 10), nil
+		case isInteger && isUnsigned:
+			return strconv.AppendUint(destination, value.Uint64(), 10), nil
+		case isInteger && kind == parquet.Int32:
+			return strconv.AppendInt(destination, int64(value.Int32()), 10), nil
+		case isInteger:
+			return strconv.AppendInt(destination, value.Int64(), 10), nil
+		case readFloat != nil:
+			number := readFloat(&value)
+			if math.IsInf(number, 0) {
+				return destination, fmt.Errorf("%v is not a finite number", number)
+			} else if math.IsNaN(number) {
+				return append(destination, "null"...), nil // pandas marks a missing number with NaN.
+			}
+			return jsoncodec.AppendFloat(destination, number, 64), nil
+		case isText && utf8.Valid(value.ByteArray()):
+			return jsoncodec.AppendString(destination, value.ByteArray()), nil
+		case isText:
+			return destination, fmt.Errorf("%.40q is not UTF-8", value.ByteArray())
+		case typeName == "UUID":
+			return strconv.AppendQuote(destination, uuid.UUID(value.ByteArray()).String()), nil
+		}
+		return destination, fmt.Errorf("the Parquet type %s has no equivalent; convert the column to strings or numbers", typeName)
+	}
+}

@@ -1,0 +1,56 @@
+package transfer
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/nerola/logvec/internal/gateway/payload"
+)
+
+// Source is a file whose records are read as lines of JSON.
+type Source struct {
+	// Space is the distance function that the file names, or empty.
+	Space string
+	// unit is what an error calls a record's position: "line" or "row".
+	unit string
+	// appendLine appends the next record, or returns io.EOF.
+	appendLine func(destination []byte) ([]byte, error)
+	// getPosition and total measure the progress.
+	getPosition func() int64
+	total       int64
+}
+
+type countingReader struct {
+	io.Reader
+	count int64
+}
+
+func (r *countingReader) Read(destination []byte) (int, error) {
+	length, err := r.Reader.Read(destination)
+	r.count += int64(length)
+	return length, err
+}
+
+// OpenJSONLines reads UTF-8, or the encoding that a byte order mark names. size is -1 if unknown.
+func OpenJSONLines(input io.Reader, size int64) *Source {
+	const bufferBytes = 1 << 20
+	counter := &countingReader{Reader: input}
+	scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(counter, bufferBytes), unicode.BOMOverride(transform.Nop)))
+	scanner.Buffer(make([]byte, bufferBytes), payload.MaxBodyBytes)
+	return &Source{unit: "line", total: size, getPosition: func() int64 { return counter.count }, appendLine: func(destination []byte) ([]byte, error) {
+		switch {
+		case scanner.Scan():
+			return append(destination, scanner.Bytes()...), nil
+		case errors.Is(scanner.Err(), bufio.ErrTooLong):
+			return destination, fmt.Errorf("the line exceeds the limit of %d bytes; JSON Lines has one record per line", payload.MaxBodyBytes)
+		case scanner.Err() != nil:
+			return destination, scanner.Err()
+		}
+		return destination, io.EOF
+	}}
+}
