@@ -80,8 +80,22 @@ type processFS struct {
 	process *process
 }
 
+// maxReadsPerInstant is the number of reads of Pebble's tables after which one takes time. Pebble retries a
+// compaction of a corrupt table without a delay until it is closed, which would stop virtual time.
+const maxReadsPerInstant = 1000
+
 func newProcessFS(p *process) vfs.FS {
+	var lastReadTime, readCount atomic.Int64
 	return processFS{process: p, FS: errorfs.Wrap(p.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && path.Ext(operation.Path) == ".sst" {
+			if now := time.Now().UnixNano(); lastReadTime.Swap(now) != now {
+				readCount.Store(0)
+			}
+			if readCount.Add(1) > maxReadsPerInstant {
+				p.host.cluster.recordEvent("table read loop", "node", p.host)
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose {
 			p.reachStep(operation.Path)
 		}
