@@ -120,6 +120,9 @@ func (r *runner) prepareDataset(ctx context.Context) (err error) {
 	if r.options.BulkRecordCount > 0 && r.data.Bulk == nil {
 		r.data.Bulk = planSharedCollection(r.options, -1-len(largeCollectionSizes), classBulk, bulkTenant, r.options.BulkRecordCount)
 		err = r.createModelCollection(r.data.Bulk)
+	} else if r.data.Bulk != nil {
+		// A later run continues the load, also to a larger size.
+		r.data.Bulk.Cap = max(r.data.Bulk.Cap, r.options.BulkRecordCount/r.options.CopyCount)
 	}
 	if err == nil && r.options.Workload == WorkloadWake && r.options.ClearCaches != nil {
 		err = r.options.ClearCaches()
