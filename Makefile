@@ -51,7 +51,7 @@ test-mutations:
 	go test -count=1 -timeout 0 -v ./test/simulation -run '^TestMutationsAreDetected$$' -mutations
 
 test-clients: build $(PYTHON_READY)
-	$(PYTEST) test/conformance
+	$(PYTEST) test/conformance test/backpressure
 
 test-examples: build $(PYTHON_READY) $(if $(shell command -v npm),$(NODE_READY))
 	$(PYTEST) test/examples

@@ -28,6 +28,7 @@ type sharedFile struct {
 	referenceCount int
 	storedBytes    int64
 	closedAt       time.Time
+	isReplaced     bool
 	// isObsolete removes the file when it is closed.
 	isObsolete bool
 }
@@ -91,6 +92,14 @@ func (f *File) Close() (err error) {
 		}
 	})
 	return err
+}
+
+// MarkObsolete removes the file when its last reference is closed. During a bulk load most segments are
+// merged within seconds, and a file that is removed so soon is never written to the disk.
+func (f *File) MarkObsolete() {
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	f.shared.isObsolete = true
 }
 
 // releaseFile reports whether it dropped the last reference.

@@ -42,7 +42,7 @@ func TestQueriesDoNotWaitForMergedOrMovedSegments(t *testing.T) {
 		model, node := cluster.createCollection("tenant", 8192), cluster.nodes[0]
 		model.checkCount(node)
 		cluster.interceptFetch.Store(createDelay(4 * time.Second))
-		mappedSegments := map[collection.ObjectID]bool{}
+		mappedSegments := map[collection.Segment]bool{}
 		for step := range 60 {
 			if step < 18 {
 				model.insertRows(40)
@@ -51,7 +51,7 @@ func TestQueriesDoNotWaitForMergedOrMovedSegments(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			for _, entry := range cluster.getManifest(model).Segments {
 				if !segment.IsSmall(&entry) {
-					mappedSegments[entry.Object] = true
+					mappedSegments[entry] = true
 				}
 			}
 		}
@@ -61,6 +61,12 @@ func TestQueriesDoNotWaitForMergedOrMovedSegments(t *testing.T) {
 		for index, node := range cluster.nodes {
 			if node.config.Blobs.GetOpenBytes() == 0 {
 				t.Errorf("node %d holds no partition", index)
+			}
+			for entry := range mappedSegments {
+				isReplaced := !slices.Contains(cluster.getManifest(model).Segments, entry)
+				if isReplaced && node.config.Blobs.ContainsRange(entry.Object, int64(entry.Position), int64(entry.Length)) {
+					t.Errorf("node %d keeps the replaced segment of offsets=%v", index, entry.Offsets)
+				}
 			}
 		}
 	})

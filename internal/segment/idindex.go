@@ -102,14 +102,19 @@ func (s *Indexed) IterateShadowedRows(newer *Indexed) iter.Seq[uint32] {
 	}
 }
 
+// HasRowsOutside reports whether the ID hash of a row or a tombstone is not in hashes.
+func (s *Indexed) HasRowsOutside(hashes collection.HashRange) bool {
+	entries := s.ids.entries
+	return len(entries) > 0 && (!hashes.ContainsHash(entries[0]) || !hashes.ContainsHash(entries[len(entries)-1]))
+}
+
 // IterateRowsOutside yields the rows whose ID hash is not in hashes.
 func (s *Indexed) IterateRowsOutside(hashes collection.HashRange) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		entries := s.ids.entries
-		if len(entries) == 0 || (hashes.ContainsHash(entries[0]) && hashes.ContainsHash(entries[len(entries)-1])) {
+		if !s.HasRowsOutside(hashes) {
 			return
 		}
-		for _, entry := range entries {
+		for _, entry := range s.ids.entries {
 			if row := uint32(entry); !hashes.ContainsHash(entry) && int(row) < s.directory.rowCount && !yield(row) {
 				return
 			}

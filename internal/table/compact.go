@@ -68,6 +68,12 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (col
 		Rows:       v.collectRows(firstInput, startOffset),
 		Tombstones: v.collectTombstones(firstInput, startOffset, config.Hashes),
 	})
+	for _, input := range load.parts[firstInput:] {
+		// After a split, the merge of the other half reads the same input.
+		if err == nil && !input.segment.HasRowsOutside(config.Hashes) {
+			input.segment.markObsolete()
+		}
+	}
 	entry.Hashes = config.Hashes
 	return entry, err
 }

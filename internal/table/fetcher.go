@@ -74,6 +74,13 @@ func (s *openSegment) holdsEntry(entry *collection.Segment) bool {
 	return s.entry.Object == entry.Object && s.entry.Position == entry.Position && s.entry.Checksum == entry.Checksum
 }
 
+// markObsolete tells a cached file that no later manifest needs it.
+func (s *openSegment) markObsolete() {
+	if file, isCached := s.file.(*blobcache.File); isCached {
+		file.MarkObsolete()
+	}
+}
+
 // retainReference fails if the last reference has been released.
 func (s *openSegment) retainReference() bool {
 	for {

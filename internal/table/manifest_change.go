@@ -162,6 +162,11 @@ func (t *Table) installSegments(ctx context.Context, change *manifestChange) err
 		releaseSegments(next.getSegmentParts())
 		return err
 	}
+	for _, p := range current.getSegmentParts() {
+		if next.findSegmentPart(&p.segment.entry) == nil {
+			p.segment.markObsolete()
+		}
+	}
 	releaseSegments(current.getSegmentParts())
 	return nil
 }
