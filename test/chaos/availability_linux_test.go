@@ -27,7 +27,9 @@ func TestFailoverTime(t *testing.T) {
 		t.Skip("asserts durations; set -chaos.measure")
 	}
 	c := startCluster(t, clusterOptions{logNodeCount: *replicasFlag, replicationFactor: *replicasFlag, compactorCount: 2, logFlags: churnFlags})
-	paths, clients := c.createProbeCollections(), c.startLoad()
+	paths := c.createProbeCollections()
+	c.splitCollection(paths[0])
+	clients := c.startLoad()
 	blockFlows := func(isBlocked func(f flow, target *node) bool) func(...*node) func() {
 		return func(targets ...*node) func() {
 			return c.network.blockFlows(func(f flow) bool { return isBlocked(f, targets[0]) })
@@ -178,10 +180,7 @@ func TestObjectStoreOutage(t *testing.T) {
 	api, paths := c.getAPI(c.queryNodes[0]), c.createProbeCollections()
 	path, rowCount := api.GetOrCreateCollection(t, "outage"), 0
 	writeAndQuery := func() (int, error) {
-		ids, vectors := make([]string, batchSize), make([][]int, batchSize)
-		for index := range ids {
-			ids[index], vectors[index] = fmt.Sprint(rowCount+index), []int{rowCount + index, 0}
-		}
+		ids, vectors := createRecords(rowCount, batchSize)
 		status, err := api.SendRequest(context.Background(), http.MethodPost, path+"/add", nodetest.Object{"ids": ids, "embeddings": vectors}, nil)
 		if err == nil {
 			rowCount += batchSize
@@ -204,8 +203,8 @@ func TestObjectStoreOutage(t *testing.T) {
 		_, err := writeAndQuery()
 		requireNoError(t, err)
 	}
+	requireNoError(t, new(c.startProbes(paths[:4], nil)()).getError())
 	stopProbes := c.startProbes(paths[:4], nil)
-	time.Sleep(time.Second)
 
 	restart, startTime := killNodes(c.storeNode), time.Now()
 	status, err := writeAndQuery()

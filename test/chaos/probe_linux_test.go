@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/shard"
 )
 
 const (
@@ -23,6 +24,29 @@ func (c *cluster) createProbeCollections() (paths []string) {
 		paths = append(paths, c.getAPI(c.queryNodes[0]).GetOrCreateCollection(c.t, fmt.Sprint("probe-", index)))
 	}
 	return paths
+}
+
+func createRecords(firstIndex, count int) (ids []string, vectors [][]int) {
+	for index := firstIndex; index < firstIndex+count; index++ {
+		ids, vectors = append(ids, fmt.Sprint(index)), append(vectors, []int{index, 0})
+	}
+	return ids, vectors
+}
+
+// splitCollection adds records until the collection has four partitions or more, so that it needs every query node.
+func (c *cluster) splitCollection(path string) {
+	const batchSize = 500
+	rowCount := 0
+	c.waitUntil("the collection is partitioned", func() error {
+		ids, vectors := createRecords(rowCount, batchSize)
+		c.getAPI(c.queryNodes[0]).RequireSuccess(c.t, http.MethodPost, path+"/add", nodetest.Object{"ids": ids, "embeddings": vectors}, nil)
+		rowCount += batchSize
+		infos, err := c.scanCollections()
+		if slices.ContainsFunc(infos, func(info shard.CollectionInfo) bool { return info.Manifest.PartitionBits >= 2 }) {
+			return nil
+		}
+		return errors.Join(err, fmt.Errorf("no collection has 4 partitions at row_count=%d", rowCount))
+	})
 }
 
 func sendWrite(api nodetest.API, path, id string, value int) (int, error) {
