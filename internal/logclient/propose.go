@@ -54,7 +54,11 @@ func (c *Client) Propose(ctx context.Context, address statemachine.Address, body
 		return command.result, command.err
 	}
 	c.unknownOutcomeCount.Inc()
-	return nil, errcode.Errorf(errcode.UnknownOutcome, "shard=%d did not confirm the request before its deadline; it may have been applied", address.Shard)
+	const message = "shard=%d did not confirm the request before its deadline; it may have been applied"
+	if command.err != nil {
+		return nil, errcode.Errorf(errcode.UnknownOutcome, message+"; a retry was refused: %v", address.Shard, command.err)
+	}
+	return nil, errcode.Errorf(errcode.UnknownOutcome, message, address.Shard)
 }
 
 type pendingCommand struct {
