@@ -46,8 +46,9 @@ const (
 	maxRetryDelay        = 200 * time.Millisecond
 	idleConnectionLimit  = 512
 	idleConnectionExpiry = time.Minute
-	// putAttemptLimit exceeds the SDK's three attempts, because one failed part discards a job's whole output.
-	putAttemptLimit = 10
+	// These exceed the SDK's three attempts, because one failed request discards a job's whole output.
+	// A query waits for its reads, so they get fewer.
+	attemptLimit, putAttemptLimit = 6, 10
 )
 
 type s3Store struct {
@@ -78,7 +79,7 @@ func NewS3(config S3Config) (Store, error) {
 				return aws.Credentials{AccessKeyID: config.AccessKey, SecretAccessKey: config.SecretKey}, nil
 			}),
 			Retryer: retry.NewStandard(func(options *retry.StandardOptions) {
-				options.MaxBackoff, options.RateLimiter = maxRetryDelay, ratelimit.None
+				options.MaxAttempts, options.MaxBackoff, options.RateLimiter = attemptLimit, maxRetryDelay, ratelimit.None
 			}),
 			RequestChecksumCalculation:   aws.RequestChecksumCalculationWhenRequired,
 			ResponseChecksumValidation:   aws.ResponseChecksumValidationWhenRequired,
