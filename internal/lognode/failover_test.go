@@ -60,6 +60,8 @@ func TestLeaderFailureIsAbsorbed(t *testing.T) {
 // Each direction between two nodes has its own connection, so a leader can keep its followers from
 // campaigning although none of their answers reaches it.
 func TestLeaderThatOnlySendsIsReplacedInTime(t *testing.T) {
+	// The leader's election timeout, a follower's longest one, and the client's discovery.
+	const limit = (600 + 1150 + 100) * time.Millisecond
 	var longest time.Duration
 	for repetition := range 20 {
 		synctest.Test(t, func(t *testing.T) {
@@ -72,7 +74,7 @@ func TestLeaderThatOnlySendsIsReplacedInTime(t *testing.T) {
 			longest = max(longest, time.Since(startTime))
 		})
 	}
-	if t.Logf("the slowest read took %s", longest); longest > maxUnavailableTime {
+	if t.Logf("the slowest read took %s", longest); longest > limit {
 		t.Fail()
 	}
 }

@@ -153,7 +153,7 @@ func TestStaleCompactors(t *testing.T) {
 	waitForReplacement := c.recordCompactionState()
 	c.setStoreFaults(server.Faults{CutUploadRate: 0.5, LostReplyRate: 0.9})
 	c.waitForOutput(c.startTestCompactor(testCompactorConfig{}), `msg="job failed".*request put`)
-	c.setStoreFaults(server.Faults{ErrorRate: 0.05, LostReplyRate: 0.05, CutUploadRate: 0.4})
+	c.setStoreFaults(server.Faults{ErrorRate: 0.2, LostReplyRate: 0.2, CutUploadRate: 0.4})
 	waitForReplacement()
 	time.Sleep(*pauseFlag - time.Since(pauseTime))
 
