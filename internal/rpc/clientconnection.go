@@ -92,10 +92,10 @@ func (c *clientConnection) takePending(callID uint64) chan callResult {
 	return results
 }
 
-func (c *clientConnection) countPendingCalls() int {
+func (c *clientConnection) hasPendingCalls() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.pending)
+	return len(c.pending) > 0
 }
 
 // runConnection connects, serves until the first failure, and then fails the outstanding calls.
@@ -105,7 +105,6 @@ func (c *clientConnection) runConnection(dialDelay time.Duration) {
 	if err == nil {
 		class = ErrNoReply
 		c.isSuspect.Store(false)
-		c.queue.isBusy = func() bool { return c.countPendingCalls() >= busyCallCount }
 		c.client.goroutines.Go(func() { c.cancel(c.queue.runWriter(socket, func() { c.hasProgress.Store(true) })) })
 		c.client.goroutines.Go(func() { c.cancel(c.readReplies(socket)) })
 		err = c.monitorSilence()
@@ -151,7 +150,7 @@ func (c *clientConnection) sleepWhileOpen(duration time.Duration) bool {
 // monitorSilence returns when the connection fails. It has no timer while the connection is idle.
 func (c *clientConnection) monitorSilence() error {
 	for {
-		if c.countPendingCalls() == 0 {
+		if !c.hasPendingCalls() {
 			select {
 			case <-c.activity:
 			case <-c.ctx.Done():

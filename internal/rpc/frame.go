@@ -2,8 +2,7 @@
 // connection per peer.
 //
 // A sender appends frames to the connection's queue, and one goroutine writes whatever queued during
-// its previous write, so requests share system calls. Only a connection with several outstanding calls
-// waits on a timer, for at most busyWriteInterval.
+// its previous write, so requests share system calls without waiting on a timer.
 //
 // Each side first sends the 8-byte preamble, which holds the protocol version. A frame is:
 //

@@ -7,7 +7,6 @@ import (
 	"net"
 	"runtime"
 	"sync"
-	"time"
 )
 
 const (
@@ -17,10 +16,6 @@ const (
 	maxRetainedBytes = 4 << 20
 	// writeChunkBytes is the unit of one write, and of the progress that shows a peer to be alive.
 	writeChunkBytes = 512 << 10
-	// A connection with busyCallCount outstanding calls writes at most once per busyWriteInterval. A write costs
-	// both sides more CPU than a request in it (journal/hot-path.md). A sequential caller never waits.
-	busyCallCount     = 3
-	busyWriteInterval = 500 * time.Microsecond
 )
 
 var errQueueFull = errors.New("send queue is full")
@@ -28,8 +23,6 @@ var errQueueFull = errors.New("send queue is full")
 // sendQueue holds the encoded frames that wait for a connection's writer.
 type sendQueue struct {
 	wake chan struct{}
-	// isBusy, if not nil, says whether writes keep busyWriteInterval apart. It is set before runWriter.
-	isBusy func() bool
 
 	mutex    sync.Mutex // guards frames and isClosed
 	frames   []byte
@@ -80,13 +73,8 @@ func (q *sendQueue) closeQueue() {
 // write of writeChunkBytes.
 func (q *sendQueue) runWriter(connection io.Writer, onFullChunk func()) error {
 	var batch []byte
-	var lastWriteTime time.Time
 	for {
 		<-q.wake
-		if q.isBusy != nil && q.isBusy() {
-			time.Sleep(time.Until(lastWriteTime.Add(busyWriteInterval)))
-			lastWriteTime = time.Now()
-		}
 		// The scheduler runs a woken goroutine next, which would send each frame alone. Yielding lets the
 		// goroutines that are ready add theirs, and returns at once on an idle node.
 		runtime.Gosched()
