@@ -24,6 +24,7 @@ import (
 	"github.com/nerola/logvec/internal/blobcache"
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/segment"
 	"github.com/nerola/logvec/internal/shard"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -34,6 +35,8 @@ const (
 	scanPageRate = 50
 	// ownershipDelay is how long a new node set must last before a scan, so that a restart causes none.
 	ownershipDelay = 10 * time.Second
+	// minDeferredBytes is the segment size from which a gap in a pack's fetch saves more than the extra GET costs.
+	minDeferredBytes = 512 << 10
 	// unknownPosition is after the end of any feed.
 	unknownPosition shard.FeedPosition = math.MaxUint64
 )
@@ -52,6 +55,9 @@ type Config struct {
 	Blobs  *blobcache.Cache
 	// Ownership is nil for a node that only erases.
 	Ownership Ownership
+	// IsBusy, if not nil, reports a collection that is queried from memory all the time. Merges replace its
+	// segments before anything reads them, so they are fetched only once it is no longer busy.
+	IsBusy func(collection.ID) bool
 	// FillRate limits the bytes fetched per second. The default is 128 MiB.
 	FillRate   int64
 	Logger     *slog.Logger
@@ -94,9 +100,16 @@ type follower struct {
 	position shard.FeedPosition
 	// missing holds the owned segments that are still to be fetched.
 	missing []collection.Segment
+	// deferred holds the owned segments of busy collections.
+	deferred []deferredSegment
 	// scannedVersion is the node set of the last scan, and seenVersion the one since seenTime.
 	scannedVersion, seenVersion uint64
 	seenTime                    time.Time
+}
+
+type deferredSegment struct {
+	id    collection.ID
+	entry collection.Segment
 }
 
 func (f *follower) followShard(ctx context.Context) {
@@ -110,6 +123,7 @@ func (f *follower) followShard(ctx context.Context) {
 		}
 		err := f.applyChanges(ctx)
 		if err == nil && f.seenVersion == f.scannedVersion {
+			f.resumeDeferredSegments()
 			f.missing, err = f.filler.fetchSegments(ctx, f.missing, pollInterval)
 		}
 		if err != nil && ctx.Err() == nil {
@@ -147,12 +161,13 @@ func (f *follower) applyChanges(ctx context.Context) error {
 		VisitDeletedBlob: f.config.Blobs.RemoveObject,
 	})
 	f.config.Blobs.RemoveSegments(removed)
-	if len(f.missing) > 0 && len(removed) > 0 {
+	if len(f.missing)+len(f.deferred) > 0 && len(removed) > 0 {
 		isRemoved := make(map[segmentLocation]bool, len(removed))
 		for _, entry := range removed {
 			isRemoved[segmentLocation{entry.Object, entry.Position}] = true
 		}
 		f.missing = slices.DeleteFunc(f.missing, func(entry collection.Segment) bool { return isRemoved[segmentLocation{entry.Object, entry.Position}] })
+		f.deferred = slices.DeleteFunc(f.deferred, func(d deferredSegment) bool { return isRemoved[segmentLocation{d.entry.Object, d.entry.Position}] })
 	}
 	if errcode.GetCode(err) == errcode.Truncated {
 		err = f.scanShard(ctx)
@@ -172,7 +187,26 @@ func (f *follower) addMissingSegments(change *shard.SegmentChange) {
 		return
 	}
 	f.missing = f.config.Ownership.AppendOwnedSegments(f.missing, change.ID, change.PartitionBits, change.Added)
-	f.missing = f.missing[:oldCount+len(slices.DeleteFunc(f.missing[oldCount:], f.filler.isCached))]
+	f.missing = f.missing[:oldCount+len(slices.DeleteFunc(f.missing[oldCount:], func(entry collection.Segment) bool {
+		if f.filler.isCached(entry) {
+			return true
+		}
+		isDeferred := entry.Length >= minDeferredBytes && segment.IsSmall(&entry) && f.config.IsBusy != nil && f.config.IsBusy(change.ID)
+		if isDeferred {
+			f.deferred = append(f.deferred, deferredSegment{change.ID, entry})
+		}
+		return isDeferred
+	}))]
+}
+
+func (f *follower) resumeDeferredSegments() {
+	f.deferred = slices.DeleteFunc(f.deferred, func(d deferredSegment) bool {
+		isBusy := f.config.IsBusy(d.id)
+		if !isBusy {
+			f.missing = append(f.missing, d.entry)
+		}
+		return !isBusy
+	})
 }
 
 func (f *follower) scanShard(ctx context.Context) error {
@@ -188,7 +222,7 @@ func (f *follower) scanShard(ctx context.Context) error {
 	}
 	f.scanCount.Inc()
 	f.hasOwnershipChanged()
-	f.missing = nil
+	f.missing, f.deferred = nil, nil
 	err := f.config.Shards.ScanSegments(ctx, f.shardID, f.pageRate.Wait, func(change *shard.SegmentChange) {
 		for index := range change.Added {
 			sweep.KeepSegment(&change.Added[index])

@@ -130,7 +130,7 @@ func NewService(config Config) *Service {
 		Shards: config.Shards, Blobs: config.Blobs, FillRate: config.FillRate, Logger: config.Logger, Registerer: config.Registerer,
 	}
 	if !config.DisableFill {
-		synchronization.Ownership = s.router
+		synchronization.Ownership, synchronization.IsBusy = s.router, s.views.IsSteadilyQueried
 	}
 	s.views.StartTask(func(ctx context.Context) { cachesync.RunSynchronization(ctx, synchronization) })
 	if config.Server != nil {

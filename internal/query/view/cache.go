@@ -75,6 +75,8 @@ type Cache struct {
 	probation, protected viewQueue
 	// mappedViews have open files, which the disk cache cannot evict.
 	mappedViews map[*View]struct{}
+	// steadySlots is guarded by mutex. It is direct-mapped, and a collision only causes a fetch.
+	steadySlots [steadySlotCount]steadySlot
 }
 
 // residency is the part of a View that the Cache's mutex guards.
@@ -167,6 +169,9 @@ func (c *Cache) AcquireQueriedView(key Key, now time.Time) (view *View, isBusy b
 	if elapsed := now.Sub(view.windowStartTime); elapsed >= busyWindow {
 		isBusy = float64(view.windowQueryCount) >= busyQueryRate*elapsed.Seconds() ||
 			(view.chargedBytes >= slowReloadBytes && elapsed < maxBusyInterval)
+		if float64(view.windowQueryCount) >= steadyQueryRate*elapsed.Seconds() && view.chargedBytes < slowReloadBytes {
+			c.steadySlots[getSteadySlot(key.Collection.ID)] = steadySlot{key.Collection.ID, now}
+		}
 		view.windowStartTime, view.windowQueryCount = now, 0
 		if rows := view.table.Load(); rows != nil && view.chargedBytes >= slowReloadBytes {
 			offset := rows.GetOffset()
