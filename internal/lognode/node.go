@@ -123,7 +123,8 @@ func Start(config Config) (*Node, error) {
 		NewApplication: func(handle *multiraft.Replica) multiraft.Application { return newReplica(node, handle) },
 		WALBytes:       config.WALBytes, CacheBytes: config.CacheBytes,
 		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,
-		OnFatal: node.setFailure, Logger: config.Logger, Registerer: config.Registerer,
+		PaceBatches: true,
+		OnFatal:     node.setFailure, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if err != nil {
 		node.cancel()

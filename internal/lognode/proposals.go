@@ -15,6 +15,10 @@ const (
 	queueExpiryInterval = 100 * time.Millisecond
 	// pipelineBytes is the queue size at which an entry is built without waiting for the previous one.
 	pipelineBytes = 256 << 10
+	// maxQueueDelay is the wait of the oldest queued command above which a leader refuses the commands that
+	// reserve capacity at admission: writes, but not the commits of compactors. A leader without a quorum has
+	// stepped down by then.
+	maxQueueDelay = 1500 * time.Millisecond
 )
 
 // proposal is a command on its way through the leader: deduplication, admission, an optional delay,
@@ -30,8 +34,9 @@ type proposal struct {
 	// leadership.mutex guards the fields below.
 
 	// replyCall is the latest attempt.
-	replyCall *rpc.ServerCall
-	release   func()
+	replyCall   *rpc.ServerCall
+	release     func()
+	enqueueTime statemachine.Time
 	// delayTimer is set once the proposal has been delayed, which charges it to Node.pacedBytes until it finishes.
 	delayTimer             *time.Timer
 	isAppended, isFinished bool
@@ -117,6 +122,9 @@ func (l *leadership) admitProposal(pending *proposal, isConfirmed bool) {
 	switch {
 	case err != nil:
 		l.rejectProposalLocked(pending, err)
+	case admission.Release != nil && len(l.queue) > 0 && l.getTime()-l.queue[0].enqueueTime > statemachine.Time(maxQueueDelay):
+		l.rejectProposalLocked(pending, createOverloadedError("shard=%d has writes that waited more than %v for replication; retry at a lower rate",
+			l.replica.handle.GetGroup(), maxQueueDelay))
 	case admission.Delay > 0 || admission.Retry:
 		l.delayProposalLocked(pending, max(admission.Delay, time.Millisecond), admission.Retry)
 	default:
@@ -161,6 +169,7 @@ func (l *leadership) delayProposalLocked(pending *proposal, delay time.Duration,
 }
 
 func (l *leadership) enqueueProposalLocked(pending *proposal) {
+	pending.enqueueTime = l.getTime()
 	l.queue = append(l.queue, pending)
 	l.queuedBytes += len(pending.command.Body)
 	l.requestEntryLocked()

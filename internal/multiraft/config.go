@@ -60,9 +60,8 @@ type Config struct {
 	// PurgeInterval is the time within which deleted values leave the checkpoint store. The default is 6 hours.
 	PurgeInterval time.Duration
 	// PaceBatches makes a node with concurrent requests start a batch of proposals, and one of read rounds,
-	// only every 2 ms. At 10,000 writes and reads per second that saves about 30% of the log's CPU. It is off
-	// because it adds about 1.5 ms to the median write and delays reads too; turn it on where log CPU
-	// limits throughput (journal/raft-batching.md).
+	// only every 2 ms. At 10,000 writes and reads per second that saves about 30% of the log's CPU, and
+	// adds about 1.5 ms to the median write. A lone request never waits. Log nodes set it (journal/hot-path.md).
 	PaceBatches bool
 	// OnFatal reports that the host has stopped, for example after a failed fsync, and that the process
 	// should exit. The default panics.
