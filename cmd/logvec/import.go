@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -99,7 +100,7 @@ func newImportCommand() *cobra.Command {
 		}
 		recordCount, err := transfer.Import(ctx, source, destination, &options)
 		if bar.finishBar(); err != nil {
-			return fmt.Errorf("%s: %w\n%s %d records before the error", path, err, verb, recordCount)
+			return fmt.Errorf("%s: %w (%s %d records before it)", path, err, strings.ToLower(verb), recordCount)
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "%s %d records in %s.\n", verb, recordCount, time.Since(startTime).Round(time.Millisecond))
 		return err

@@ -106,3 +106,9 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the object store requests fail."
           description: "Cold reads fail, and writes continue up to the backlog limit."
+      - alert: LogvecBackupFailing
+        expr: sum(increase(logvec_backup_failures_total[30m])) >= 2
+        labels: {severity: warning}
+        annotations:
+          summary: "Scheduled backups fail, so the newest recovery point is getting older."
+          description: "The log of the system shard's leader has the cause. 'logvec backup list' shows what exists."

@@ -62,7 +62,7 @@ func (c Cluster) createBackup(ctx context.Context, retention time.Duration, isSc
 	}
 	manifest.ID = pending.ID
 	var baseID ID
-	if base := state.Registry.getNewest(); base != nil {
+	if base := state.Registry.getNewest(false); base != nil {
 		baseID = base.ID
 		copy(manifest.Checkpoints, base.Checkpoints)
 	}

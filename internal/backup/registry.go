@@ -52,9 +52,9 @@ func (r *registry) findEntry(id ID) int {
 func (r *registry) isDropped(id ID) bool { return id <= r.LastID && r.findEntry(id) < 0 }
 
 // getNewest returns the newest complete backup, or nil.
-func (r *registry) getNewest() *Manifest {
+func (r *registry) getNewest(mustBeScheduled bool) *Manifest {
 	for _, entry := range slices.Backward(r.Entries) {
-		if entry.Manifest != nil {
+		if entry.Manifest != nil && (entry.IsScheduled || !mustBeScheduled) {
 			return entry.Manifest
 		}
 	}

@@ -103,7 +103,7 @@ func (s *service) runSchedule(ctx context.Context, cluster Cluster) {
 			continue
 		}
 		age := time.Duration(state.Time)
-		if newest := state.Registry.getNewest(); newest != nil {
+		if newest := state.Registry.getNewest(true); newest != nil {
 			age = time.Since(newest.StartTime)
 		}
 		if delay = min(s.Interval-age, retryDelay); delay > 0 {
@@ -131,13 +131,13 @@ func (s *service) runSweeps(ctx context.Context, cluster Cluster) {
 		if err != nil || state.LastID == 0 {
 			continue
 		}
-		newest, version := state.getNewest(), fmt.Sprint(state.LastID)
-		if newest != nil {
+		lastScheduled, version := state.getNewest(true), fmt.Sprint(state.LastID)
+		if newest := state.getNewest(false); newest != nil {
 			s.newestTime.Set(float64(newest.StartTime.Unix()))
 		}
 		for _, entry := range state.Entries {
 			version += fmt.Sprint(",", entry.ID, entry.Manifest != nil)
-			if isLast := s.Interval > 0 && newest != nil && entry.ID == newest.ID; !isLast && time.Now().After(entry.ExpireTime) {
+			if isLast := s.Interval > 0 && lastScheduled != nil && entry.ID == lastScheduled.ID; !isLast && time.Now().After(entry.ExpireTime) {
 				_ = cluster.dropEntry(ctx, entry) // The next poll repeats it.
 			}
 		}

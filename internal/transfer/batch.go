@@ -33,7 +33,8 @@ type chunk struct {
 	otherFields []byte
 }
 
-var chunkPool = sync.Pool{New: func() any { return &chunk{} }}
+// chunkPool allocates the text at its full size, because growing it costs as much as decoding Parquet.
+var chunkPool = sync.Pool{New: func() any { return &chunk{text: make([]byte, 0, maxChunkBytes+maxChunkBytes/8)} }}
 
 // batch is the valid records at the start of a chunk.
 type batch struct {
@@ -55,10 +56,11 @@ func (s *Source) readChunks(ctx context.Context, maxLineCount int, emit func(*ch
 		c.text, c.lineEnds, c.firstNumber = c.text[:0], c.lineEnds[:0], number
 		var err error
 		for len(c.lineEnds) < maxLineCount && len(c.text) < maxChunkBytes {
-			if c.text, err = s.appendLine(c.text); err != nil {
+			var text []byte
+			if text, err = s.appendLine(c.text); err != nil {
 				break
 			}
-			c.lineEnds = append(c.lineEnds, len(c.text))
+			c.text, c.lineEnds = text, append(c.lineEnds, len(text))
 			number++
 		}
 		c.position = s.getPosition()
@@ -77,6 +79,7 @@ var bytePosition = regexp.MustCompile(` at byte \d+$`)
 func (c *chunk) encodeBatch(unit string, options *ImportOptions) *batch {
 	defer chunkPool.Put(c)
 	encoded, lineStart := &batch{position: c.position}, 0
+	c.builder.ReserveBytes(len(c.text))
 	for index, lineEnd := range c.lineEnds {
 		line, number := c.text[lineStart:lineEnd], c.firstNumber+int64(index)
 		if lineStart = lineEnd; len(bytes.TrimSpace(line)) == 0 {
@@ -122,8 +125,13 @@ func (c *chunk) parseRecord(line []byte, options *ImportOptions) (record.Record,
 		}
 		return nil
 	})
-	if err != nil || len(c.otherFields) == 0 {
+	if err != nil {
+		if cause, isSyntax := strings.CutPrefix(err.Error(), "request body: "); isSyntax {
+			err = errors.New("not one JSON object: " + cause)
+		}
 		return parsed, err
+	} else if len(c.otherFields) == 0 {
+		return parsed, nil
 	}
 	c.otherFields[0] = '{'
 	other, err := c.otherParser.ParseMetadata(append(c.otherFields, '}'))

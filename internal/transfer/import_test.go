@@ -120,6 +120,7 @@ func TestErrorNamesTheLineAndTheFieldAndEndsTheImportThere(t *testing.T) {
 		`{"id":"b","embedding":[1,2,3]}`:                       "embedding: has dimension 3, expected 2",
 		`{"id":"b","embedding":[1,NaN]}`:                       "embedding[1]: expected",
 		`{"id":1.5,"embedding":[1,2]}`:                         "id: expected a string or an integer",
+		`{"id":"b","embedding":[1,2],}`:                        "not one JSON object: expected a string",
 		`{"embedding":[1,2]}`:                                  "id: the field is missing",
 		`{"id":"b","embedding":[1,2],"text":"x"}`:              `text: unknown field`,
 		`{"id":"b","embedding":[1,2],"metadata":{"k":{}}}`:     "metadata.k: expected a string, number or boolean",
@@ -206,6 +207,19 @@ func TestClientRetriesOnlyWhatCanSucceed(t *testing.T) {
 				t.Errorf("statuses=%v: error = %v, request times = %v", test.statuses, err, transport.times)
 			}
 		})
+	}
+}
+
+func TestDamagedParquetIsAnErrorOrValidRecords(t *testing.T) {
+	sample := readSample(t, "pyarrow-struct.parquet")
+	if err := importBytes(t.Context(), FormatParquet, sample[:len(sample)-1], &lineRecorder{}, ImportOptions{}); err == nil {
+		t.Fatal("a truncated file was accepted")
+	}
+	// lineRecorder panics on a request that the gateway would reject.
+	for position := 0; position < len(sample); position += 7 {
+		damaged := bytes.Clone(sample)
+		damaged[position] ^= 1
+		_ = importBytes(t.Context(), FormatParquet, damaged, &lineRecorder{}, ImportOptions{})
 	}
 }
 

@@ -83,8 +83,7 @@ func recoverDecoderPanic(err *error) {
 	}
 }
 
-func (r *parquetReader) appendLine(destination []byte) (line []byte, err error) {
-	line = destination
+func (r *parquetReader) appendLine(destination []byte) (_ []byte, err error) {
 	defer recoverDecoderPanic(&err)
 	for len(r.pending) == 0 {
 		if r.rows == nil {

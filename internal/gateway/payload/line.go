@@ -1,8 +1,9 @@
 package payload
 
 import (
-	"encoding/base64"
 	"slices"
+
+	"github.com/segmentio/asm/base64"
 
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 	"github.com/nerola/logvec/internal/record"
@@ -90,11 +91,19 @@ func AppendLine(destination []byte, row *record.Record) []byte {
 
 // AppendBase64Vector appends a vector as a JSON string.
 func AppendBase64Vector(destination []byte, vector []float32) []byte {
-	return append(base64.StdEncoding.AppendEncode(append(destination, '"'), wire.CastToBytes(vector)), '"')
+	start, length := len(destination)+1, base64.StdEncoding.EncodedLen(4*len(vector))
+	destination = slices.Grow(append(destination, '"'), length+1)[:start+length]
+	base64.StdEncoding.Encode(destination[start:], wire.CastToBytes(vector))
+	return append(destination, '"')
 }
 
 // WriteBuilder encodes the body of an add or an upsert. The zero value is empty.
 type WriteBuilder struct{ columns [len(columnNames)][]byte }
+
+// ReserveBytes makes room for embeddings of that encoded size.
+func (b *WriteBuilder) ReserveBytes(sizeBytes int) {
+	b.columns[columnEmbeddings] = slices.Grow(b.columns[columnEmbeddings], sizeBytes)
+}
 
 // AddRecord copies operand, without the null values of its metadata.
 func (b *WriteBuilder) AddRecord(operand *record.Record) {
