@@ -66,7 +66,7 @@ func (p *segmentPlan) selectSegments() (segments []collection.Segment, firstRepl
 }
 
 // writeSegment returns an entry without Object and Position.
-func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, output io.Writer) (entry collection.Segment, err error) {
+func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, cache *table.SegmentCache, output io.Writer) (entry collection.Segment, err error) {
 	input := p.input
 	segments, firstReplaced := p.selectSegments()
 	replaced := segments[firstReplaced:]
@@ -83,7 +83,7 @@ func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, o
 		entry, err = table.Compact(ctx, &table.Compaction{
 			Config:   table.Config{Space: input.Space, Dimension: input.Dimension, Hashes: p.hashes, Fetcher: fetcher},
 			Segments: segments, EarlierBatches: p.earlierBatches, Batches: input.Batches,
-			BatchOffset: input.Manifest.CompactedOffset, StartOffset: startOffset,
+			BatchOffset: input.Manifest.CompactedOffset, StartOffset: startOffset, Cache: cache,
 		}, output)
 	case shard.TaskConcatenate:
 		entry, err = concatenateDeltas(ctx, fetcher, replaced, p.hashes, output)
@@ -149,7 +149,7 @@ func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
 			continue
 		}
 		position := pack.GetSize()
-		entry, err := plan.writeSegment(ctx, fetcher, pack)
+		entry, err := plan.writeSegment(ctx, fetcher, nil, pack)
 		entry.Object, entry.Position = object, uint64(position)
 		segments := &r.output.Segments[plan.inputIndex]
 		if *segments = append(*segments, entry); err != nil {
@@ -179,7 +179,7 @@ func (r *jobRun) writeBlobs(ctx context.Context, fetcher table.Fetcher) error {
 		group.Go(func() error {
 			object := r.getObjectID(sequence)
 			blob := objectstore.NewBlobWriter(ctx, r.config.Store, object.FormatKey())
-			entry, err := plan.writeSegment(ctx, fetcher, blob)
+			entry, err := plan.writeSegment(ctx, fetcher, &r.openSegments, blob)
 			entry.Object, entry.Position = object, 0
 			entries[sequence], r.output.BlobSizes[sequence] = entry, uint64(blob.GetSize())
 			return errors.Join(err, blob.Close())

@@ -24,6 +24,7 @@ import (
 	"github.com/nerola/logvec/internal/objectstore"
 	"github.com/nerola/logvec/internal/shard"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/table"
 )
 
 // Step is a point in a job at which Config.OnStep runs.
@@ -69,15 +70,17 @@ const (
 	// failureDelay slows the polls of an unreachable shard, and the jobs of a class that fails.
 	failureDelay = 500 * time.Millisecond
 	// yieldDelay is two polls of a shard that drains a bulk load, in which another compactor can take the job.
-	yieldDelay = 50 * time.Millisecond
+	yieldDelay             = 50 * time.Millisecond
+	segmentReleaseInterval = 5 * time.Second
 )
 
 // Compactor pulls and runs jobs until it is closed.
 type Compactor struct {
-	config  Config
-	shards  *shard.Client
-	metrics *metrics
-	held    heldRanges
+	config       Config
+	shards       *shard.Client
+	metrics      *metrics
+	held         heldRanges
+	openSegments table.SegmentCache
 	// slots holds one semaphore per class, so that a long merge never delays a flush. Waiting shards are served in order.
 	slots [shard.ClassCount]chan struct{}
 	// packReadSlots has one semaphore per shard. A busy log node paces reads, and jobs that shared its rate
@@ -120,6 +123,11 @@ func Start(config Config) *Compactor {
 		c.goroutines.Go(func() { poller.pollShard(ctx) })
 	}
 	c.goroutines.Go(func() { c.sweepOrphans(ctx) })
+	c.goroutines.Go(func() {
+		for sleepFor(ctx, segmentReleaseInterval) {
+			c.openSegments.ReleaseIdleSegments()
+		}
+	})
 	return c
 }
 
@@ -128,6 +136,7 @@ func Start(config Config) *Compactor {
 func (c *Compactor) Close() {
 	c.cancel()
 	c.goroutines.Wait()
+	c.openSegments.Close()
 }
 
 // sleepFor returns false if ctx ended first.

@@ -71,8 +71,14 @@ func (x *idIndex) findEntries(hash uint64) []uint64 {
 
 // FindRow returns the row of id, whose collection.HashRecordID is hash. A tombstone is not found.
 func (s *Indexed) FindRow(hash uint64, id []byte) (row uint32, isFound bool) {
+	row, isFound = s.FindRowOrTombstone(hash, id)
+	return row, isFound && int(row) < s.directory.rowCount
+}
+
+// FindRowOrTombstone is FindRow that also finds a tombstone, whose number is GetRowCount or more.
+func (s *Indexed) FindRowOrTombstone(hash uint64, id []byte) (row uint32, isFound bool) {
 	for _, entry := range s.ids.findEntries(hash) {
-		if row := uint32(entry); int(row) < s.directory.rowCount && bytes.Equal(s.GetValue(row, ColumnID), id) {
+		if row := uint32(entry); bytes.Equal(s.GetValue(row, ColumnID), id) {
 			return row, true
 		}
 	}

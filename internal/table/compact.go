@@ -9,6 +9,7 @@ import (
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/record"
 	"github.com/nerola/logvec/internal/segment"
 )
 
@@ -27,6 +28,8 @@ type Compaction struct {
 	// StartOffset is where the output begins: a batch boundary that is not inside an indexed segment.
 	// Tombstones are dropped only if it is 0.
 	StartOffset collection.Offset
+	// Cache may be nil.
+	Cache *SegmentCache
 }
 
 // Compact streams an indexed segment to output. The caller sets Object and Position of the returned
@@ -51,8 +54,15 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (col
 	}
 	load.parts = make([]part, len(load.indexed))
 	defer releaseSegments(load.parts)
+	load.lookupOnlyCount = firstInput
+	for partIndex := range firstInput {
+		if s := compaction.Cache.acquireSegment(&load.indexed[partIndex]); s != nil {
+			load.parts[partIndex] = part{segment: s, rowCount: s.GetRowCount()}
+		}
+	}
 	if err := load.loadSegments(ctx, &config, func(ctx context.Context, s *openSegment) error {
 		if s.entry.Offsets.Start < startOffset {
+			compaction.Cache.addSegment(s)
 			return nil
 		}
 		return s.FetchColumns(ctx, segment.AllColumns)
@@ -84,7 +94,12 @@ func resolveCompaction(ctx context.Context, config *Config, compaction *Compacti
 	if err := v.adoptSegments(config.Space, v.parts); err != nil {
 		return nil, err
 	}
-	for partIndex := range v.parts {
+	// A lookup by ID stops at the newest segment that names the ID. Only a filter sees the shadowed rows of the others.
+	firstScanned := load.lookupOnlyCount
+	if slices.ContainsFunc(slices.Concat(load.deltaBatches, compaction.EarlierBatches, [][]byte{compaction.Batches}), hasDeleteWhere) {
+		firstScanned = 0
+	}
+	for partIndex := firstScanned; partIndex < len(v.parts); partIndex++ {
 		v.parts[partIndex].removeShadowedRows(v.parts[partIndex+1:], config.Hashes, 0)
 	}
 	for _, batches := range load.deltaBatches {
@@ -107,6 +122,18 @@ func resolveCompaction(ctx context.Context, config *Config, compaction *Compacti
 		return nil, errcode.Errorf(errcode.Internal, "compact: start_offset=%d is beyond end_offset=%d", compaction.StartOffset, v.offset)
 	}
 	return v, nil
+}
+
+// hasDeleteWhere is also true for malformed batches, which the fold then reports.
+func hasDeleteWhere(batches []byte) bool {
+	for len(batches) > 0 {
+		batch, remaining, err := record.ReadBatch(batches)
+		if err != nil || batch.Operation == record.OperationDeleteWhere {
+			return true
+		}
+		batches = remaining
+	}
+	return false
 }
 
 func (v *version) applyAllGroups(ctx context.Context, config *Config, batches []byte) (err error) {

@@ -59,6 +59,9 @@ func (f CacheFetcher) OpenFile(object collection.ObjectID, position, length int6
 // maxConcurrentLoads exceeds the segment count of a partition, so that a load takes one round.
 const maxConcurrentLoads = 128
 
+// maxWholeLookupBytes is the size above which a segment is mapped if only its IDs, about 2% of it, are needed.
+const maxWholeLookupBytes = 1 << 20
+
 // openSegment is an indexed segment shared by versions. Its file is closed with the last reference.
 type openSegment struct {
 	*segment.Indexed
@@ -140,11 +143,11 @@ func readDelta(ctx context.Context, fetcher Fetcher, entry *collection.Segment) 
 }
 
 // openIndexed returns the segment with one reference.
-func openIndexed(ctx context.Context, config *Config, entry *collection.Segment) (*openSegment, error) {
+func openIndexed(ctx context.Context, config *Config, entry *collection.Segment, isLookupOnly bool) (*openSegment, error) {
 	s := &openSegment{entry: *entry}
 	s.referenceCount.Store(1)
 	var err error
-	if config.isReadWhole(entry) {
+	if config.isReadWhole(entry) && (!isLookupOnly || entry.Length <= maxWholeLookupBytes) {
 		var data []byte
 		if data, err = readSmallSegment(ctx, config.Fetcher, entry); err == nil {
 			s.Indexed, err = segment.OpenBytes(entry, data)
@@ -170,6 +173,8 @@ type segmentLoad struct {
 	parts []part
 	// deltaBatches is parallel to deltas.
 	deltaBatches [][]byte
+	// lookupOnlyCount is the number of oldest segments in which a compaction only finds IDs.
+	lookupOnlyCount int
 }
 
 func (l *segmentLoad) getEntry(entryIndex int) *collection.Segment {
@@ -215,7 +220,7 @@ func (l *segmentLoad) loadEntry(ctx context.Context, config *Config, entryIndex 
 		l.deltaBatches[entryIndex-len(l.indexed)], err = readDelta(ctx, config.Fetcher, entry)
 		return wrapLoadError(entry, err)
 	}
-	s, err := openIndexed(ctx, config, entry)
+	s, err := openIndexed(ctx, config, entry, entryIndex < l.lookupOnlyCount)
 	if err == nil {
 		l.parts[entryIndex] = part{segment: s, rowCount: s.GetRowCount()}
 		err = prepare(ctx, s)

@@ -81,9 +81,11 @@ func appendBatch(destination []byte, operation record.Operation, where *filter.F
 
 // storedCollection plays the log and the compactor for one hash range.
 type storedCollection struct {
-	store    *tabletest.Store
-	config   table.Config
-	manifest collection.Manifest
+	// segmentCache may be nil.
+	segmentCache *table.SegmentCache
+	store        *tabletest.Store
+	config       table.Config
+	manifest     collection.Manifest
 	// objectCount is shared with the partitions that a split creates.
 	objectCount *uint32
 }
@@ -115,7 +117,7 @@ func (c *storedCollection) flushDelta(t testing.TB, batches []byte) {
 func (c *storedCollection) compactSegments(t testing.TB, startIndex, endIndex int, batches []byte) {
 	t.Helper()
 	compaction := table.Compaction{
-		Config: c.config, Segments: c.manifest.Segments[:endIndex],
+		Config: c.config, Segments: c.manifest.Segments[:endIndex], Cache: c.segmentCache,
 		Batches: batches, BatchOffset: c.manifest.CompactedOffset, StartOffset: c.manifest.CompactedOffset,
 	}
 	if startIndex < endIndex {

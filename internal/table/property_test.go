@@ -81,9 +81,10 @@ func isRaceEnabled() bool {
 }
 
 func (s *scenario) runSteps(stepCount int) {
-	s.table = s.loadTable(s.t)
+	s.table, s.segmentCache = s.loadTable(s.t), &table.SegmentCache{}
 	for range stepCount {
 		time.Sleep(time.Second)
+		s.segmentCache.ReleaseIdleSegments()
 		s.appendRandomBatch()
 		if s.IntN(2) == 0 {
 			s.compactRandomly()
@@ -100,6 +101,7 @@ func (s *scenario) runSteps(stepCount int) {
 		s.checkReads()
 	}
 	s.table.Close()
+	s.segmentCache.Close()
 	if openCount := s.store.OpenFileCount.Load(); openCount != 0 {
 		s.t.Errorf("open_file_count=%d after Close, expected 0", openCount)
 	}

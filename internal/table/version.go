@@ -72,11 +72,15 @@ func (v *version) cloneVersion() *version {
 	return &next
 }
 
-// findLiveRow searches parts [startIndex, endIndex), newest first.
+// findLiveRow searches parts [startIndex, endIndex), newest first. A segment that names the ID shadows all older ones.
 func (v *version) findLiveRow(hash uint64, id []byte, startIndex, endIndex int) (rowLocation, bool) {
 	for partIndex := endIndex - 1; partIndex >= startIndex; partIndex-- {
 		p := &v.parts[partIndex]
-		if row, isFound := p.findRow(hash, id, p.rowCount); isFound && !p.dead.containsRow(row) {
+		if p.segment != nil {
+			if row, isFound := p.segment.FindRowOrTombstone(hash, id); isFound {
+				return rowLocation{uint32(partIndex), row}, int(row) < p.rowCount && !p.dead.containsRow(row)
+			}
+		} else if row, isFound := p.findRow(hash, id, p.rowCount); isFound && !p.dead.containsRow(row) {
 			return rowLocation{uint32(partIndex), row}, true
 		}
 	}
