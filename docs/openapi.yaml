@@ -494,7 +494,7 @@ components:
       description: Zero or absent means unlimited
       additionalProperties: false
       properties:
-        requests_per_second: {type: integer, minimum: 0, description: Per query node}
+        requests_per_second: {type: integer, minimum: 0, description: Over all query nodes}
         max_collections: {type: integer, minimum: 0}
         max_stored_bytes: {type: integer, minimum: 0}
     Usage:
