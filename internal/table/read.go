@@ -89,9 +89,22 @@ func (t *Table) Get(ctx context.Context, request *GetRequest) (Rows, error) {
 	defer releaseSegments(v.getSegmentParts())
 	s := acquireScratch()
 	defer s.releaseScratch()
-	selections, err := v.selectRows(ctx, s, &request.Selector)
+	isFound, err := v.probeEarliestRows(ctx, s, request)
+	if err == nil && !isFound {
+		err = v.selectPage(ctx, s, request)
+	}
 	if err != nil {
 		return nil, err
+	}
+	encoder := resultEncoder{columns: segment.Columns(request.Include), maxBytes: request.MaxResultBytes}
+	return encoder.encodeRows(ctx, v, s, nil)
+}
+
+// selectPage sets s.locations to the page of request.
+func (v *version) selectPage(ctx context.Context, s *scratch, request *GetRequest) error {
+	selections, err := v.selectRows(ctx, s, &request.Selector)
+	if err != nil {
+		return err
 	}
 	cursors := v.openCursors(s, selections, request.InsertionOffsets)
 	skipRows(cursors, request.SkipCount, v.offset)
@@ -100,8 +113,7 @@ func (t *Table) Get(ctx context.Context, request *GetRequest) (Rows, error) {
 		limit = math.MaxInt
 	}
 	s.locations = appendMergedRows(s.locations, cursors, limit)
-	encoder := resultEncoder{columns: segment.Columns(request.Include), maxBytes: request.MaxResultBytes}
-	return encoder.encodeRows(ctx, v, s, nil)
+	return nil
 }
 
 // Search returns, for each vector, the nearest selected rows in ascending exact distance.
@@ -116,6 +128,9 @@ func (t *Table) Search(ctx context.Context, request *SearchRequest) ([]Rows, err
 			return nil, errcode.Errorf(errcode.InvalidArgument,
 				"Collection expecting embedding with dimension of %d, got %d (dimension mismatch)", v.dimension, len(vector))
 		}
+	}
+	if results, err := t.probeNearestRows(ctx, v, request); results != nil || err != nil {
+		return results, err
 	}
 	s := acquireScratch()
 	defer s.releaseScratch()
@@ -134,15 +149,20 @@ func (t *Table) Search(ctx context.Context, request *SearchRequest) ([]Rows, err
 		if s.results, err = t.config.Searcher.Search(ctx, query, s.searchParts, s.results[:0]); err != nil {
 			return nil, err
 		}
-		s.locations = s.locations[:0]
-		for _, result := range s.results {
-			s.locations = append(s.locations, rowLocation{partIndexes[result.PartIndex], result.Row})
-		}
+		s.setLocations(partIndexes, s.results)
 		if results[vectorIndex], err = encoder.encodeRows(ctx, v, s, s.results); err != nil {
 			return nil, err
 		}
 	}
 	return results, nil
+}
+
+// setLocations sets s.locations to the rows of results. partIndexes comes from prepareSearchParts.
+func (s *scratch) setLocations(partIndexes []uint32, results []index.Result) {
+	s.locations = s.locations[:0]
+	for _, result := range results {
+		s.locations = append(s.locations, rowLocation{partIndexes[result.PartIndex], result.Row})
+	}
 }
 
 // prepareSearchParts fills s.searchParts with the parts that have selected rows, and returns their indexes in v.

@@ -317,3 +317,34 @@ func FuzzApplyBatches(f *testing.F) {
 		}
 	})
 }
+
+func TestTextConditionsGiveTheSameRowsWithAndWithoutALimit(t *testing.T) {
+	const rowCount = 4000
+	var records []record.Record
+	for number := range rowCount {
+		document := fmt.Appendf(nil, "a%d b%d c%d.", number%2, number%25, number%1000)
+		metadata := record.AppendMetadata(nil, []record.Field{{Key: []byte("generation"), Value: makeInt(number % 3)}})
+		records = append(records, record.Record{ID: formatID(number), Vector: []float32{float32(number), 1}, Document: document, Metadata: metadata})
+	}
+	target := table.New(table.Config{})
+	applyAtEnd(t, target, appendWrite(appendBatch(nil, record.OperationAdd, nil, records...), record.OperationDelete, 2, 9, 0))
+	for _, text := range []string{"a1", "b7 ", "c500.", "absent"} {
+		contains := filter.NewDocumentContains([]byte(text))
+		for _, node := range []*filter.Filter{contains, filter.NewAnd(selectGeneration(2).Filter, contains)} {
+			get := table.GetRequest{Selector: table.Selector{Filter: node}, SkipCount: 1, Limit: table.NoLimit}
+			all, err := target.Get(t.Context(), &get)
+			requireNoError(t, err)
+			get.Limit = 3
+			if page, err := target.Get(t.Context(), &get); err != nil || !bytes.HasPrefix(all, page) || page.CountRows() != min(3, all.CountRows()) {
+				t.Errorf("text=%q: the page has %d of %d rows, or other rows; error=%v", text, page.CountRows(), all.CountRows(), err)
+			}
+			search := table.SearchRequest{Selector: get.Selector, Vectors: [][]float32{{0.1, 1}, {2000.1, 1}}, ResultCount: 3, IsExact: true}
+			expected, err := target.Search(t.Context(), &search)
+			requireNoError(t, err)
+			search.IsExact = false
+			if found, err := target.Search(t.Context(), &search); err != nil || !slices.EqualFunc(found, expected, slices.Equal) {
+				t.Errorf("text=%q: the search differs from the exact one; error=%v", text, err)
+			}
+		}
+	}
+}
