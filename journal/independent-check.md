@@ -48,6 +48,8 @@ twice: a stale leader lasts about half a second, and needs a query node on its s
 - **Proxies, not network namespaces.** They need no privilege, and can block one direction of one connection, or only the
   connections that a node dials. Dropping packets one way stalls TCP in both, which would have hidden finding 2. A proxy
   learns the dialer from the socket's inode. Held bytes arrive after the partition ends, which tests the deadlines.
+  At first each connection scanned the nodes' descriptors. On two overloaded cores the scans outlasted the nodes' dial timeout,
+  the redials piled up, and two clusters hung. Scans are now serialized and shared.
 - **Full disks** are small tmpfs mounts in a private mount namespace. A sync is free there, and `kill -9` keeps the page cache,
   so missing syncs are left to the simulation and to power losses on separate machines.
 - **Clock skew** needs a build overlay of `time.Now`, because Go reads the clock without libc and Linux has no namespace for

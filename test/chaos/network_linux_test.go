@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"sync"
@@ -20,6 +21,9 @@ type network struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+
+	scanMutex        sync.Mutex // guards descriptorOwners
+	descriptorOwners map[string]*node
 
 	mutex sync.Mutex // guards the fields below
 	rules map[*func(flow) bool]struct{}
@@ -126,26 +130,36 @@ func (n *network) setProcess(pid int, owner *node) {
 // findDialer returns the node whose process holds the other end of connection, or nil. The source address
 // cannot tell, because the kernel chooses 127.0.0.1 for every process.
 func (n *network) findDialer(connection net.Conn) *node {
+	// One scan serves all connections that queued meanwhile. With a scan each, a busy machine makes the
+	// nodes time out and redial faster than the scans finish.
+	n.scanMutex.Lock()
+	defer n.scanMutex.Unlock()
 	inode, err := findSocketInode(connection.RemoteAddr().(*net.TCPAddr), connection.LocalAddr().(*net.TCPAddr))
-	if err != nil {
-		return nil
+	if err != nil || inode == 0 {
+		return nil // The dialer has closed its socket.
 	}
+	link := fmt.Sprintf("socket:[%d]", inode)
+	if n.descriptorOwners[link] == nil {
+		n.descriptorOwners = n.scanDescriptors()
+	}
+	return n.descriptorOwners[link]
+}
+
+// scanDescriptors maps the link target of every open descriptor of the nodes to its node.
+func (n *network) scanDescriptors() map[string]*node {
 	n.mutex.Lock()
-	directories := map[string]*node{}
-	for pid, owner := range n.nodesByPID {
-		directories[fmt.Sprintf("/proc/%d/fd/", pid)] = owner
-	}
+	nodesByPID := maps.Clone(n.nodesByPID)
 	n.mutex.Unlock()
-	expected := fmt.Sprintf("socket:[%d]", inode)
-	for directory, owner := range directories {
+	owners := map[string]*node{}
+	for pid, owner := range nodesByPID {
+		directory := fmt.Sprintf("/proc/%d/fd/", pid)
 		descriptors, _ := os.ReadDir(directory)
 		for _, descriptor := range descriptors {
-			if link, _ := os.Readlink(directory + descriptor.Name()); link == expected {
-				return owner
-			}
+			link, _ := os.Readlink(directory + descriptor.Name())
+			owners[link] = owner
 		}
 	}
-	return nil
+	return owners
 }
 
 // findSocketInode looks up one IPv4 TCP socket; see sock_diag(7).
