@@ -63,10 +63,10 @@ twice: a stale leader lasts about half a second, and needs a query node on its s
 
 | Runs | Faults | Checked operations | Violations |
 |---|---|---|---|
-| `TestFaultSchedule`: 15 runs, seeds 1 to 14, on successive commits. Two had five replicas, three clock skew, two `logvec bench`, two memory-mapped segments, and one the race detector | 1,449 | 1,473,699 | 0 |
+| `TestFaultSchedule`: 17 runs, seeds 1 to 15, on successive commits. Two had five replicas, three clock skew, three `logvec bench`, three memory-mapped segments, and one the race detector | 1,581 | 1,571,813 | 0 |
 | `TestFailoverTime`, twice after the fixes | 84 | 321,151 | 0 |
 | `TestStaleCompactors` with 26 processes paused for 60 s or more (five steps of five job classes, and one inside a PUT), twice after the fix | 52 | 195,150 | 0 |
 
 The random schedules found no violation by themselves. Finding 1 came from reading code against the checker's model, and
 needed a scenario built for it. With the object store down, a collection took writes up to exactly its backlog limit and then
-got 429, other collections' longest gap was 0.1 s, and writes resumed 3.9 and 6.8 s after the store returned.
+got 429, other collections' longest gap was 0.1 s, and writes resumed 4 to 30 s after the store returned, depending on the backoff.
