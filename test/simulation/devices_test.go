@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -80,19 +81,19 @@ type processFS struct {
 	process *process
 }
 
-// maxReadsPerInstant is the number of reads of Pebble's tables after which one takes time. Pebble retries a
-// compaction of a corrupt table without a delay until it is closed, which would stop virtual time.
-const maxReadsPerInstant = 1000
+// maxTableOperationsPerInstant is the number of operations on Pebble's tables after which each takes time. Until
+// it is closed, Pebble retries a failed compaction without a delay, which would stop virtual time.
+const maxTableOperationsPerInstant = 1000
 
 func newProcessFS(p *process) vfs.FS {
-	var lastReadTime, readCount atomic.Int64
+	var lastOperationTime, operationCount atomic.Int64
 	return processFS{process: p, FS: errorfs.Wrap(p.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && path.Ext(operation.Path) == ".sst" {
-			if now := time.Now().UnixNano(); lastReadTime.Swap(now) != now {
-				readCount.Store(0)
+		if slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpOpen, errorfs.OpFileReadAt}, operation.Kind) && path.Ext(operation.Path) == ".sst" {
+			if now := time.Now().UnixNano(); lastOperationTime.Swap(now) != now {
+				operationCount.Store(0)
 			}
-			if readCount.Add(1) > maxReadsPerInstant {
-				p.host.cluster.recordEvent("table read loop", "node", p.host)
+			if operationCount.Add(1) > maxTableOperationsPerInstant {
+				p.host.cluster.recordEvent("compaction retry loop", "node", p.host)
 				time.Sleep(100 * time.Millisecond)
 			}
 		}

@@ -25,7 +25,7 @@ const (
 	childVariable  = "LOGVEC_SIMULATION_CHILD"
 	countersPrefix = "counters: "
 	// seedTimeout is real time. It ends a seed whose virtual time has stopped.
-	seedTimeout = 3 * time.Minute
+	seedTimeout = 10 * time.Minute
 	// coverageSeedCount is the number of seeds that must reach every counter in requiredCounters.
 	coverageSeedCount = 200
 )

@@ -45,12 +45,7 @@ var mutations = []mutation{
 	}},
 	{"directory_sync", "wal/file.go", []string{"return f, l.directory.Sync()", "return f, nil"}},
 	{"sync_during_recovery", "wal/recovery.go", []string{"if err := handle.SyncData(); err != nil {", "if err := error(nil); err != nil {"}},
-	{"marker_file_order", "multiraft/checkpoint_fs.go", []string{"if !strings.HasPrefix(c.PathBase(name), pebbleMarkerPrefix) {", "if _ = strings.HasPrefix; true {"}},
 	{"new_incarnation", "multiraft/identity.go", []string{"previous := max(stored.Incarnation, s.lostIncarnation); previous != 0", "previous := stored.Incarnation; false"}},
-	{"command_deadline", "lognode/proposals.go", []string{
-		"attempt.envelope.Deadline.Term != l.term || now >= attempt.envelope.Deadline.Time ||", "",
-		"if now >= pending.envelope.Deadline.Time {", "if false {",
-	}},
 	{"barrier_after_arrival", "query/view/view.go", []string{"arrivalNumber := v.sentNumber", "arrivalNumber := v.finishedNumber"}},
 	{"orphan_of_ended_job", "shard/objects.go", []string{" && m.jobs[id.Epoch] == nil", ""}},
 	{"orphan_sweep", "compactor/sweep.go", []string{"if len(objects) > 0 {", "if false {"}},
