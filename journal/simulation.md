@@ -47,8 +47,9 @@ so cannot detect a missing sync during recovery. A kill now leaves the data unsy
 | Before the fix of finding 1 | About 3,500, some of them repeated | Findings 1 and 4 |
 | After it, one machine | 3,000 | 3 hangs (finding 3) |
 | After it, separate machines | 5,000 in complete ranges, and parts of four more ranges | 5 hangs, all with the stack of finding 3 |
-| After the fix of finding 3 | 1,000 | None |
+| After the fix of finding 3 | 1,500 | None |
 
+The 9,500 counted seeds after the first fix checked 2.5 million operations, at 0.67 s of CPU time per seed.
 No run had a wrong answer or a history that was not linearizable.
 
 ## Limits
