@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -85,13 +86,25 @@ func (c *Cache) createMappingLocked(shared *sharedFile) (*mapping, error) {
 }
 
 // Close releases the reference. The bytes from GetBytes become invalid.
-func (f *File) Close() (err error) {
+func (f *File) Close() error {
 	f.closeOnce.Do(func() {
 		if f.cache.releaseFile(f.shared) && f.file != nil {
-			err = errors.Join(unix.Munmap(f.data), f.file.Close())
+			f.cache.goroutines.Go(f.unmapFile)
 		}
 	})
-	return err
+	return nil
+}
+
+// unmapFile takes about 0.1 s per GiB, so it does not run on the goroutine of the last query. It first drops
+// the pages in steps, because unmapping them at once would block every page fault of the process.
+func (m *mapping) unmapFile() {
+	const stepBytes = 8 << 20
+	for pages := range slices.Chunk(m.data, stepBytes) {
+		_ = unix.Madvise(pages, unix.MADV_DONTNEED) // Munmap drops what remains.
+	}
+	if err := errors.Join(unix.Munmap(m.data), m.file.Close()); err != nil {
+		m.cache.config.Logger.Warn("cannot close cache file", "error", err)
+	}
 }
 
 // MarkObsolete removes the file when its last reference is closed. During a bulk load most segments are

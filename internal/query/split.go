@@ -17,9 +17,12 @@ import (
 // move, which can take minutes. A change of the node set is the second step alone.
 
 const (
-	// splitTimeout is how long a coordinator keeps the old partitions while the new ones load. The old ones
-	// cannot use new segments, so their mutable rows grow meanwhile.
-	splitTimeout = 20 * time.Second
+	// A coordinator keeps the old partitions while the new ones load. The old ones cannot use new segments, so
+	// their mutable rows grow. It stops waiting after splitTimeout, or after maxSplitRecordCount more
+	// records, which take 3.5 GB over all nodes at 384 dimensions.
+	splitTimeout        = 2 * time.Minute
+	maxSplitRecordCount = 1_500_000
+	splitPollInterval   = 250 * time.Millisecond
 	// moveTimeout bounds one attempt to move partitions. Their previous owners serve meanwhile.
 	moveTimeout    = 5 * time.Minute
 	moveRetryDelay = 5 * time.Second
@@ -77,7 +80,15 @@ func (s *Service) splitPartitions(ctx context.Context, root *view.View, partitio
 		return
 	}
 	next := parent.SplitInPlace(reference.ID, partitionBits)
-	if err := s.loadPartitions(ctx, splitTimeout, reference, next, nil); err != nil && ctx.Err() == nil {
+	loadContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	endOffset := root.GetHeadOffset() + maxSplitRecordCount
+	s.views.StartTask(func(context.Context) {
+		defer cancel()
+		for root.GetHeadOffset() < endOffset && prefetch.WaitForDuration(loadContext, splitPollInterval) {
+		}
+	})
+	if err := s.loadPartitions(loadContext, splitTimeout, reference, next, nil); err != nil && ctx.Err() == nil {
 		s.config.Logger.Warn("switching to partitions that are not loaded", "collection_id", reference.ID, "error", err)
 	}
 	if root.ReplacePlacement(current, next) && current != nil {

@@ -71,6 +71,8 @@ type openSegment struct {
 	// vectors is set if the segment was opened for search and has rows.
 	vectors           index.Part
 	vectorMemoryBytes int64
+	// isShared is set for a mapped segment from before a split, whose pages the other half uses too.
+	isShared bool
 }
 
 func (s *openSegment) holdsEntry(entry *collection.Segment) bool {

@@ -40,7 +40,7 @@ func (c *manifestChange) prepareChange(ctx context.Context, shouldPrefetch bool)
 	}
 	isCopied := c.isCopiedToMemtable()
 	err := c.loadSegments(ctx, c.config, func(ctx context.Context, s *openSegment) (err error) {
-		if shouldPrefetch {
+		if s.isShared = s.file != nil && s.HasRowsOutside(c.config.Hashes); shouldPrefetch {
 			err = s.Prefetch(ctx)
 		}
 		if err == nil && !isCopied && s.GetRowCount() > 0 {

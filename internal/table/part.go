@@ -142,5 +142,8 @@ func (p *part) getMemoryBytes() int64 {
 	if p.memtable != nil {
 		return size + p.memtable.getMemoryBytes()
 	}
+	if p.segment.isShared {
+		return size + p.segment.GetMemoryBytes()/2 + p.segment.vectorMemoryBytes
+	}
 	return size + p.segment.GetMemoryBytes() + p.segment.vectorMemoryBytes
 }

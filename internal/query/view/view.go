@@ -132,6 +132,13 @@ func (v *View) synchronizeUntil(ctx context.Context, sufficientOffset collection
 	return state, err
 }
 
+// GetHeadOffset returns the head of the log at the view's last successful barrier.
+func (v *View) GetHeadOffset() collection.Offset {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.state.HeadOffset
+}
+
 // HasTable reports whether the view has begun to load its rows.
 func (v *View) HasTable() bool { return v.table.Load() != nil }
 
