@@ -13,14 +13,22 @@ import os
 import random
 import statistics
 import time
+from collections.abc import Callable
+from functools import partial
+from typing import Any
 from urllib.parse import urlsplit
 
 DIMENSION = 384
 ROWS_PER_USER = 2000
 MIN_CREATED_AT, CREATED_AT_SPAN = 1_790_000_000, 10_000_000
 
+Body = dict[str, Any]
+Case = tuple[str, str, Callable[[], Body | None]]
 
-def send_request(connection, path, body=None):
+
+def send_request(
+    connection: http.client.HTTPConnection, path: str, body: Body | None = None
+) -> tuple[Any, float]:
     """Returns the decoded reply and the milliseconds until its last byte."""
     encoded = None if body is None else json.dumps(body)
     headers = {"x-chroma-token": os.environ["LOGVEC_ADMIN_KEY"]}
@@ -34,25 +42,25 @@ def send_request(connection, path, body=None):
     return json.loads(reply), milliseconds
 
 
-def list_cases(row_count):
+def list_cases(row_count: int) -> list[Case]:
     """Returns (name, route, function that makes a new body) for each timed request."""
 
-    def sample_ids(count):
+    def sample_ids(count: int) -> list[str]:
         return [f"memory-{key}" for key in random.sample(range(row_count), count)]
 
-    def sample_user():
+    def sample_user() -> str:
         return f"user-{random.randrange(row_count // ROWS_PER_USER)}"
 
-    def sample_range(share):
+    def sample_range(share: float) -> Body:
         start = MIN_CREATED_AT + int(random.random() * (1 - share) * CREATED_AT_SPAN)
         end = start + int(share * CREATED_AT_SPAN)
         return {"$and": [{"created_at": {"$gte": start}}, {"created_at": {"$lt": end}}]}
 
-    def make_query(**fields):
+    def make_query(**fields: Any) -> Body:
         vector = [random.gauss(0, DIMENSION**-0.5) for _ in range(DIMENSION)]
         return {"query_embeddings": [vector], "n_results": 10, **fields}
 
-    filters = {
+    filters: dict[str, Callable[[], Body]] = {
         "one user": lambda: {"user_id": sample_user()},
         "range 0.1%": lambda: sample_range(0.001),
         "range 50%": lambda: sample_range(0.5),
@@ -63,7 +71,7 @@ def list_cases(row_count):
         "not one kind": lambda: {"kind": {"$ne": "fact"}},
     }
     text = {"$contains": "tao"}
-    cases = [
+    cases: list[Case] = [
         ("count", "count", lambda: None),
         ("get 1 ID", "get", lambda: {"ids": sample_ids(1)}),
         ("get 100 IDs", "get", lambda: {"ids": sample_ids(100)}),
@@ -86,14 +94,14 @@ def list_cases(row_count):
             (
                 f"query {name}",
                 "query",
-                lambda make=make_filter: make_query(where=make()),
+                partial(lambda make: make_query(where=make()), make_filter),
             )
         )
         cases.append(
             (
                 f"get 100 of {name}",
                 "get",
-                lambda make=make_filter: {"limit": 100, "where": make()},
+                partial(lambda make: {"limit": 100, "where": make()}, make_filter),
             )
         )
     return cases + [
@@ -110,7 +118,7 @@ def list_cases(row_count):
     ]
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("endpoint")
     parser.add_argument("--seed", type=int, default=1, help="the bench's --seed")

@@ -8,15 +8,21 @@ plot.py load REPORT.json... [--series query,write] > load.svg
 import argparse
 import json
 import math
+from collections.abc import Iterator, Sequence
 from html import escape
 from pathlib import Path
+from typing import Any
 
 WIDTH, PANEL_HEIGHT, LEFT, RIGHT, TOP, BOTTOM = 760, 210, 64, 20, 44, 26
 COLORS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9"]
 LATENCY_TARGET_MS = 50
 
+Point = tuple[float, float]
+Lines = dict[str, list[Point]]
+Report = dict[str, Any]
 
-def compute_linear_ticks(maximum):
+
+def compute_linear_ticks(maximum: float) -> list[float]:
     magnitude = 10 ** math.floor(math.log10(max(maximum, 1e-9) / 4))
     step = next(
         magnitude * factor
@@ -26,22 +32,26 @@ def compute_linear_ticks(maximum):
     return [step * index for index in range(max(1, math.ceil(maximum / step)) + 1)]
 
 
-def compute_logarithmic_ticks(maximum):
+def compute_logarithmic_ticks(maximum: float) -> list[float]:
     return [
         10**exponent for exponent in range(max(2, math.ceil(math.log10(maximum))) + 1)
     ]
 
 
-def format_text(x, y, text, anchor="start", color="#222"):
+def format_text(
+    x: float, y: float, text: str, anchor: str = "start", color: str = "#222"
+) -> str:
     return f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}" fill="{color}">{escape(text)}</text>'
 
 
-def format_line(points, style):
+def format_line(points: Sequence[Point], style: str) -> str:
     coordinates = " ".join(f"{x:.1f},{y:.1f}" for x, y in points)
     return f'<polyline points="{coordinates}" fill="none" {style}/>'
 
 
-def draw_panel(title, lines, x_ticks, is_latency):
+def draw_panel(
+    title: str, lines: Lines, x_ticks: list[float], is_latency: bool
+) -> Iterator[str]:
     """Yields the elements of one chart. `lines` maps a name to (x, y) points. Latency has a logarithmic axis."""
     maximum = max(y for points in lines.values() for _, y in points)
     y_ticks = (
@@ -49,15 +59,19 @@ def draw_panel(title, lines, x_ticks, is_latency):
         if is_latency
         else compute_linear_ticks(maximum)
     )
-    scale = (lambda value: math.log10(max(value, 1))) if is_latency else float
 
-    def project_point(x, y):
-        height = (PANEL_HEIGHT - TOP - BOTTOM) * scale(y) / scale(y_ticks[-1])
+    def scale_value(value: float) -> float:
+        return math.log10(max(value, 1)) if is_latency else value
+
+    def project_point(x: float, y: float) -> Point:
+        height = (
+            (PANEL_HEIGHT - TOP - BOTTOM) * scale_value(y) / scale_value(y_ticks[-1])
+        )
         return LEFT + (WIDTH - LEFT - RIGHT) * x / x_ticks[
             -1
         ], PANEL_HEIGHT - BOTTOM - height
 
-    def format_rule(y, style):
+    def format_rule(y: float, style: str) -> str:
         return format_line([project_point(0, y), project_point(x_ticks[-1], y)], style)
 
     yield f'<g font-weight="bold">{format_text(LEFT, 18, title)}</g>'
@@ -90,7 +104,7 @@ def draw_panel(title, lines, x_ticks, is_latency):
         legend_x += 7 * len(name) + 20
 
 
-def draw_figure(panels, x_label):
+def draw_figure(panels: list[tuple[str, Lines, bool]], x_label: str) -> Iterator[str]:
     """`panels` holds (title, lines, is_latency). Lines and panels without points are omitted."""
     panels = [
         (title, {name: line for name, line in lines.items() if line}, flag)
@@ -115,10 +129,12 @@ def draw_figure(panels, x_label):
     yield "</svg>"
 
 
-def draw_timeline(report, series_names, gauge_names):
+def draw_timeline(
+    report: Report, series_names: list[str], gauge_names: list[str]
+) -> Iterator[str]:
     timeline = [point for point in report["timeline"] if point["seconds"] > 1]
 
-    def collect_lines(field, names, divisor=1):
+    def collect_lines(field: str, names: list[str], divisor: int = 1) -> Lines:
         return {
             name: [
                 (point["seconds"], point[field][name] / divisor)
@@ -145,8 +161,8 @@ def draw_timeline(report, series_names, gauge_names):
     return draw_figure(panels, "seconds")
 
 
-def draw_load(reports, series_names):
-    def collect_line(name, percentile):
+def draw_load(reports: list[Report], series_names: list[str]) -> Iterator[str]:
+    def collect_line(name: str, percentile: str) -> list[Point]:
         return sorted(
             (
                 report["latency"][series_names[0]]["count"]
@@ -167,7 +183,7 @@ def draw_load(reports, series_names):
     )
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
