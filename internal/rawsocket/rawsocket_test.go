@@ -22,7 +22,7 @@ func expectError(t *testing.T, err, expected error) {
 func createSocketPair(t *testing.T) (client, server net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	expectError(t, err, nil)
-	defer listener.Close()
+	defer func() { _ = listener.Close() }()
 	client, err = net.Dial("tcp", listener.Addr().String())
 	expectError(t, err, nil)
 	server, err = listener.Accept()
