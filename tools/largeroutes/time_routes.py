@@ -38,7 +38,9 @@ def send_request(
     reply = response.read()
     milliseconds = 1000 * (time.perf_counter() - start_time)
     if response.status >= 300:
-        raise RuntimeError(f"path={path} status={response.status} reply={reply[:200]}")
+        raise RuntimeError(
+            f"path={path} status={response.status} reply={reply[:200]!r}"
+        )
     return json.loads(reply), milliseconds
 
 
