@@ -32,15 +32,13 @@ func (s *Service) sampleRecall(rows *table.Table, request *table.SearchRequest) 
 		!sampler.isBusy.CompareAndSwap(false, true) {
 		return
 	}
-	sample := &table.SearchRequest{
-		Selector: table.Selector{Filter: request.Filter}, Vectors: [][]float32{slices.Clone(request.Vectors[0])}, ResultCount: request.ResultCount,
-	}
+	node, vector, resultCount := request.Filter, slices.Clone(request.Vectors[0]), request.ResultCount
 	s.views.StartTask(func(ctx context.Context) {
 		defer sampler.isBusy.Store(false)
 		sampleContext, cancel := context.WithTimeout(ctx, statemachine.RequestTimeout)
 		defer cancel()
 		startTime := time.Now()
-		if foundCount, expectedCount, err := measureRecall(sampleContext, rows, sample); err == nil && expectedCount > 0 {
+		if foundCount, expectedCount, err := rows.MeasureRecall(sampleContext, node, vector, resultCount); err == nil && expectedCount > 0 {
 			sampler.foundCount.Add(uint64(foundCount))
 			sampler.expectedCount.Add(uint64(expectedCount))
 			sampler.sampleCount.Add(1)
@@ -51,31 +49,4 @@ func (s *Service) sampleRecall(rows *table.Table, request *table.SearchRequest) 
 		case <-time.After(max(minRecallPause, recallPauseFactor*time.Since(startTime))):
 		}
 	})
-}
-
-// measureRecall runs request approximately and then exactly. It compares distances, so that ties count as
-// found, and ignores the rows inserted between the two searches.
-func measureRecall(ctx context.Context, rows *table.Table, request *table.SearchRequest) (foundCount, expectedCount int, err error) {
-	endOffset := rows.GetOffset()
-	approximate, err := rows.Search(ctx, request)
-	if err != nil {
-		return 0, 0, err
-	}
-	request.IsExact = true
-	exact, err := rows.Search(ctx, request)
-	if err != nil {
-		return 0, 0, err
-	}
-	var maxDistance float32
-	for row := range exact[0].IterateRows() {
-		if row.InsertionOffset < endOffset {
-			expectedCount, maxDistance = expectedCount+1, row.Distance
-		}
-	}
-	for row := range approximate[0].IterateRows() {
-		if row.Distance <= maxDistance {
-			foundCount++
-		}
-	}
-	return min(foundCount, expectedCount), expectedCount, nil
 }
