@@ -51,3 +51,7 @@ shard is written last, so a tenant that a catalog has and it lacks was deleted.
 Collection tombstones expire by the catalog's intent sequence. A data shard's later checkpoint can have seen sequences
 that an earlier catalog checkpoint has yet to issue, and would refuse every new collection as deleted. A restored catalog
 therefore skips 2^32 sequences. The test restores an early checkpoint of each shard with late ones of the others.
+
+A restored cluster has its source's collection IDs, so a surviving query node would extend its cached views with another history.
+Each restore therefore writes a random ID into every shard. Leaders stamp it on replies and require it in envelopes, and a client
+keeps the first that it sees. Checking only during leader discovery would miss a client that redials the same address without an error.

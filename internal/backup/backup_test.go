@@ -192,6 +192,40 @@ func TestRestoreAfterLaterMergesDeletionsAndRestarts(t *testing.T) {
 	})
 }
 
+func TestQueryNodeOfTheSourceRefusesTheRestoredCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, nil, backup.Policy{})
+		c.writeRecords("notes", 0, 2, "first")
+		expected, manifest := c.readDatabase(), c.createBackup(time.Hour)
+		c.writeRecords("notes", 0, 4, "later")
+		collectionPath := c.api.GetOrCreateCollection(t, "notes")
+		c.api.GetIDs(t, collectionPath)
+		destination := objectstore.NewMemory()
+		_, err := backup.Restore(t.Context(), c.Store, destination, &manifest)
+		requireNoError(t, err)
+		c.Store = destination
+		for _, name := range c.Names[:3] {
+			c.CrashNode(name)
+			c.EraseDisk(name)
+		}
+		for _, name := range c.Names[:3] {
+			c.StartNode(name)
+		}
+		for _, route := range []string{"/upsert", "/get"} {
+			body := object{"ids": []string{"a", "b", "c", "d"}, "embeddings": [][]int{{1, 1}, {1, 1}, {1, 1}, {1, 1}}}
+			if status, err := c.api.SendRequest(t.Context(), http.MethodPost, collectionPath+route, body, nil); status != http.StatusServiceUnavailable {
+				t.Fatalf("%s on the old query node: status=%d, error = %v", route, status, err)
+			}
+		}
+		for _, name := range c.Names[3:] {
+			c.CrashNode(name)
+			c.StartNode(name)
+		}
+		c.WaitUntilReady()
+		c.requireDatabase(expected)
+	})
+}
+
 func TestScheduleSharesUnchangedShardsAndExpiresBackups(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := startCluster(t, nil, backup.Policy{Interval: 10 * time.Second, Retention: 25 * time.Second})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/lognode"
 	"github.com/nerola/logvec/internal/objectstore"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/verify"
@@ -51,7 +53,9 @@ func Restore(ctx context.Context, source, destination objectstore.Store, manifes
 	result.TenantCount = len(image.incarnations)
 	// The source issues far fewer than one epoch per microsecond, so no key of it or of another restore is reused.
 	minEpoch := collection.FencingEpoch(time.Now().UnixMicro())
+	restoreID := wire.AppendUint64(nil, rand.Uint64()|1)
 	for index, restored := range image.shards {
+		restored.keys[lognode.RestoreIDKey] = restoreID
 		if collections := restored.collections; collections != nil {
 			collections.Detach(minEpoch)
 			if err := restored.copyRecords(ctx, source, destination, manifest.Checkpoints[index].Entries); err != nil {

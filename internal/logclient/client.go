@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -45,6 +46,9 @@ type Client struct {
 	ctx                 context.Context
 	cancel              context.CancelFunc
 	goroutines          sync.WaitGroup
+	// restoreID is nil until the first leader is found.
+	restoreID           atomic.Pointer[uint64]
+	hasSeenOtherCluster atomic.Bool
 
 	mutex    sync.Mutex // guards logNodes and the discovery fields of shards, and orders new goroutines before Close
 	logNodes []string

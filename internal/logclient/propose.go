@@ -107,7 +107,7 @@ func (c *Client) sendAttempts(ctx context.Context, command *pendingCommand) bool
 			}
 			command.envelope.FirstAttemptTime = leader.getMinimumTime(now)
 		}
-		command.envelope.Deadline = logproto.Stamp{Term: leader.stamp.Term, Time: leader.getMinimumTime(command.appendDeadline)}
+		command.envelope.Deadline = logproto.Stamp{Term: leader.stamp.Term, Time: leader.getMinimumTime(command.appendDeadline), RestoreID: leader.stamp.RestoreID}
 		if c.sendAttempt(ctx, leader, command) {
 			return true
 		}

@@ -72,7 +72,7 @@ func (c *Client) startDiscovery(shard statemachine.ShardID) <-chan struct{} {
 	c.goroutines.Go(func() {
 		ctx, cancel := context.WithTimeout(c.ctx, discoveryTimeout)
 		defer cancel()
-		if probe, isFound := c.probeUntil(ctx, shard, routing, func(route *logproto.Route) bool { return route.Stamp.Term != 0 }); isFound {
+		if probe, isFound := c.probeUntil(ctx, shard, routing, func(route *logproto.Route) bool { return route.Stamp.Term != 0 && c.isOwnCluster(route) }); isFound {
 			c.logger.Debug("found shard leader", "shard", shard, "address", probe.address, "term", probe.route.Stamp.Term)
 			routing.leader.Store(&leaderRoute{address: probe.address, stamp: probe.route.Stamp, receiveTime: time.Now()})
 		}
@@ -179,6 +179,10 @@ func (c *Client) decodeReply(shard statemachine.ShardID, leader *leaderRoute, re
 	case reader.Err() != nil:
 		c.invalidateLeader(shard, leader)
 		return logproto.StatusAmbiguous, reader
+	case header.Stamp.Term != 0 && header.Stamp.RestoreID != leader.stamp.RestoreID:
+		// Another cluster now has this address, and its answer must not reach a cache of this one.
+		header.Status = logproto.StatusNotLeader
+		c.invalidateLeader(shard, leader)
 	case header.Stamp.Term == 0:
 		c.invalidateLeader(shard, leader)
 	case header.Status == logproto.StatusStaleEnvelope || header.Stamp.Term != leader.stamp.Term ||
@@ -186,4 +190,15 @@ func (c *Client) decodeReply(shard statemachine.ShardID, leader *leaderRoute, re
 		c.shards[shard].leader.CompareAndSwap(leader, &leaderRoute{address: leader.address, stamp: header.Stamp, receiveTime: time.Now()})
 	}
 	return header.Status, reader
+}
+
+// isOwnCluster pins the cluster of the first leader's route, and refuses the leaders of any other.
+func (c *Client) isOwnCluster(route *logproto.Route) bool {
+	c.restoreID.CompareAndSwap(nil, new(route.Stamp.RestoreID))
+	isOwn := *c.restoreID.Load() == route.Stamp.RestoreID && (route.ShardCount == 0 || route.ShardCount == c.GetShardCount())
+	if !isOwn && !c.hasSeenOtherCluster.Swap(true) {
+		c.logger.Error("the log nodes belong to a restored or re-created cluster; restart this node with that cluster's settings",
+			"restore_id", route.Stamp.RestoreID, "expected_restore_id", *c.restoreID.Load(), "shard_count", route.ShardCount)
+	}
+	return isOwn
 }

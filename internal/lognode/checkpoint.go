@@ -24,6 +24,9 @@ func (n *Node) ReadCheckpoint(
 // a machine is its statemachine.ServiceID followed by the machine's own key.
 const HeaderKey = string(rune(keyPrefixHeader))
 
+// RestoreIDKey is the checkpoint key of logproto.Stamp.RestoreID, as a uint64. Only a restore writes it.
+const RestoreIDKey = "\xfe"
+
 // ReadHeaderTime returns the shard time in the value of HeaderKey.
 func ReadHeaderTime(value []byte) (statemachine.Time, error) {
 	reader := wire.NewReader(value)

@@ -82,7 +82,7 @@ func (l *leadership) getTime() statemachine.Time {
 }
 
 func (l *leadership) getStamp() logproto.Stamp {
-	return logproto.Stamp{Term: l.term, Time: l.getTime()}
+	return logproto.Stamp{Term: l.term, Time: l.getTime(), RestoreID: l.replica.restoreID}
 }
 
 func (l *leadership) sendStatus(call *rpc.ServerCall, status logproto.Status, payload []byte) {

@@ -26,6 +26,8 @@ type replica struct {
 	handle *multiraft.Replica
 	// machines is indexed by ServiceID, and has nil for a service that the shard does not host.
 	machines []statemachine.Machine
+	// restoreID is the value of RestoreIDKey. It never changes after the load.
+	restoreID uint64
 	// leadership is nil unless this replica leads.
 	leadership atomic.Pointer[leadership]
 	// command and applied are buffers of Apply.
@@ -211,6 +213,10 @@ func (r *replica) LoadKey(key, value []byte) error {
 			r.advanceHeaderLocked(header)
 		}
 		return err
+	case string(key) == RestoreIDKey:
+		reader := wire.NewReader(value)
+		r.restoreID = reader.ReadUint64()
+		return reader.Err()
 	case len(key) > 0 && key[0] == keyPrefixDeduplication:
 		return r.results.loadChunk(key[1:], value)
 	case len(key) > 0 && r.getMachine(statemachine.ServiceID(key[0])) != nil:

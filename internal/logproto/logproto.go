@@ -64,14 +64,17 @@ func ReadRequestHeader(reader *wire.Reader) statemachine.Address {
 type Stamp struct {
 	Term uint64
 	Time statemachine.Time
+	// RestoreID is random in a restored cluster, and otherwise zero. A restored cluster has its source's
+	// collection IDs with another history, so a client accepts only the value that it saw first.
+	RestoreID uint64
 }
 
 func appendStamp(destination []byte, stamp Stamp) []byte {
-	return wire.AppendUint64(wire.AppendUint64(destination, stamp.Term), uint64(stamp.Time))
+	return wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(destination, stamp.Term), uint64(stamp.Time)), stamp.RestoreID)
 }
 
 func readStamp(reader *wire.Reader) Stamp {
-	return Stamp{Term: reader.ReadUint64(), Time: statemachine.Time(reader.ReadUint64())}
+	return Stamp{Term: reader.ReadUint64(), Time: statemachine.Time(reader.ReadUint64()), RestoreID: reader.ReadUint64()}
 }
 
 // Envelope makes a command safe to retry and safe to abandon.
@@ -83,8 +86,8 @@ type Envelope struct {
 	FirstAttemptTime statemachine.Time
 }
 
-// EnvelopeBytes is the size of: 16 bytes ID, uint64 term, uint64 deadline, uint64 first attempt time.
-const EnvelopeBytes = 40
+// EnvelopeBytes is the size of: 16 bytes ID, uint64 term, uint64 deadline, uint64 restore ID, uint64 first attempt time.
+const EnvelopeBytes = 48
 
 // AppendEnvelope appends the encoding of envelope.
 func AppendEnvelope(destination []byte, envelope *Envelope) []byte {
@@ -122,8 +125,8 @@ type ReplyHeader struct {
 	Stamp  Stamp
 }
 
-// ReplyHeaderBytes is the size of: uint8 status, uint64 term, uint64 time.
-const ReplyHeaderBytes = 17
+// ReplyHeaderBytes is the size of: uint8 status, uint64 term, uint64 time, uint64 restore ID.
+const ReplyHeaderBytes = 25
 
 // AppendReplyHeader appends the encoding of header.
 func AppendReplyHeader(destination []byte, header ReplyHeader) []byte {

@@ -27,6 +27,9 @@ const (
 	readRowCount      = 64
 )
 
+// errValueKind precedes any access to a value, which the library does not check against its kind.
+var errValueKind = errors.New("the file is damaged: a value does not have the type of its column")
+
 // valueEncoder appends one field of a row as JSON. columns holds the row's values by leaf column.
 type valueEncoder func(destination []byte, columns [][]parquet.Value) ([]byte, error)
 
@@ -216,7 +219,9 @@ func createJSONEncoder(column *parquet.Column) valueEncoder {
 	var decoder jsoncodec.Decoder
 	return func(destination []byte, columns [][]parquet.Value) ([]byte, error) {
 		value := columns[column.Index()][0]
-		if value.IsNull() || len(value.ByteArray()) == 0 {
+		if !value.IsNull() && value.Kind() != parquet.ByteArray {
+			return destination, errValueKind
+		} else if value.IsNull() || len(value.ByteArray()) == 0 {
 			return append(destination, "null"...), nil
 		}
 		decoder.Reset(value.ByteArray())
@@ -235,6 +240,7 @@ func createVectorEncoder(leaf *parquet.Column) valueEncoder {
 		return createContainerEncoder([]*parquet.Column{leaf}, '[', ']')
 	}
 	var vector []float32
+	kind := leaf.Type().Kind()
 	return func(destination []byte, columns [][]parquet.Value) ([]byte, error) {
 		values := columns[leaf.Index()]
 		if isEmpty(leaf, values) {
@@ -244,6 +250,8 @@ func createVectorEncoder(leaf *parquet.Column) valueEncoder {
 		for index := range values {
 			if values[index].IsNull() {
 				return destination, fmt.Errorf("element %d is null or NaN", index)
+			} else if values[index].Kind() != kind {
+				return destination, errValueKind
 			}
 			number := readFloat(&values[index])
 			if vector = append(vector, float32(number)); vector[index]-vector[index] != 0 {
@@ -281,6 +289,8 @@ func createScalarEncoder(leaf *parquet.Column) scalarEncoder {
 		switch {
 		case value.IsNull():
 			return append(destination, "null"...), nil
+		case value.Kind() != kind:
+			return destination, errValueKind
 		case kind == parquet.Boolean:
 			return strconv.AppendBool(destination, value.Boolean()), nil
 		case isInteger && isUnsigned && kind == parquet.Int32:
