@@ -37,6 +37,8 @@ reads included, and has not been compared on a whole cluster at saturation, wher
 A first completion opens the gate, not the last, and a 2 ms timeout backs it up: otherwise one group without a quorum
 would stop all groups of the node. The timer is never moved while it runs, to avoid a thread wakeup per request.
 
+Log nodes have since switched to F: on a whole cluster it gave the lower p99 ([hot-path.md](hot-path.md)).
+
 ## What remains
 
 In E's profile: WAL write and sync 16%, scheduler 15%, sending 14%, receiving 12%, the Raft library about 10%, Pebble 3%.

@@ -62,7 +62,7 @@ wait_until() {
 # Each start_* function sets stop_signal and driver_flags.
 start_logvec() {
   local logvec=${LOGVEC:-$work_directory/logvec} description=$data_directory/cluster.json up_flags
-  [[ -x $logvec ]] || (cd "$repository" && go build -o "$logvec" ./cmd/logvec)
+  [[ -x $logvec ]] || (cd "$repository" && CGO_ENABLED=0 go build -o "$logvec" ./cmd/logvec)
   read -ra up_flags <<<"${LOGVEC_FLAGS:-}"
   stop_signal=TERM
   start_server "$logvec" up --data-dir "$data_directory" --port "$port" --flush-age 20s --deletion-delay 20s "${up_flags[@]}"

@@ -129,3 +129,23 @@ func TestLimiterBoundsItsQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestGateRefusesWithinFourWindowsOfOverload(t *testing.T) {
+	const loadCount = 1000
+	gate, now := NewGate(32768), time.Now()
+	for range loadCount {
+		_, _ = gate.AdmitRequest("tenant")
+	}
+	for index := range 4 * 100 {
+		ticket, err := gate.AdmitRequest("tenant")
+		if err != nil {
+			if index < 2*100 {
+				t.Fatalf("refused request %d, expected a pause of two windows to refuse none", index)
+			}
+			return
+		}
+		now = now.Add(windowDuration / 100)
+		gate.FinishRequest(ticket, now, 2*overloadLatency)
+	}
+	t.Fatalf("limit=%d still admits requests beside %d in flight", gate.limit, loadCount)
+}

@@ -1,0 +1,102 @@
+# The hot path: one write and one query
+
+## Problem
+
+The target is three times the rate of unreplicated PostgreSQL with pgvector on the same 8 cores, at a query p99 of 50 ms,
+for two minutes. A step is a write of 4 records (7 KB) and a top-10 query. At 9,500 steps/s the
+[baseline](baseline.md) fell behind within 20 s.
+
+Two machines appear below, both 32-vCPU AMD EPYC VMs with one virtual disk. The **quiet** one ran nothing else, but its host had
+other tenants. The **shared** one had a load average of 60 to 140 on its other 16 cores, and took up to twice the CPU for the
+same work: one configuration gave 11,104 and 8,798 steps/s a minute apart. Its figures only guided the next attempt.
+
+## Roofline
+
+Estimates for batches of 20 and warm caches, from the floors of `peerbench floor-*` (20 µs per HTTP request), AES-GCM at
+4 GB/s, and the scan and parser benchmarks.
+
+| Part | CPU µs | System calls | Bytes between nodes | Payload copies | Syncs | Round trips |
+|---|---|---|---|---|---|---|
+| Write: HTTP and parsing | 25 | 2 | | 3 | | 1 |
+| Gateway to leader, leader to 2 followers | 26 | 0.6 | 21 KB | 9 | | 2 |
+| WAL on 3 nodes | 27 | 0.3 | | 6 | 0.15 | |
+| Log to owner, and the fold | 16 | | 7 KB | 4 | | |
+| Flush, one merge, disk cache | 46 | 0.1 | 42 KB | 12 | 0.002 | |
+| Query: HTTP, parsing, rendering | 34 | 2 | | 2 | | 1 |
+| Call to the owner (half), barrier | 10 | 0.5 | 3 KB | | | 2.5 |
+| Scan of 640 rows | 16 | | | | | |
+| **Step** | **200** | 5.5 | 73 KB | | 0.15 | 6.5 |
+
+The measured profile, in percent of the busy time of all roles (`perf record -e cpu-clock -g`, shared machine, saturated,
+3,000 collections, before the last three changes below):
+
+| Query nodes | 55 | Log nodes | 32 | Others | 13 |
+|---|---|---|---|---|---|
+| Socket calls, with the receiver's wake-up | 10.0 | Socket calls | 6.2 | Compactors | 6.3 |
+| HTTP, routing, contexts, RPC bookkeeping | 12.9 | WAL write and sync | 6.3 | Object store | 5.1 |
+| First touch of heap pages | 8.0 | Raft | 4.9 | Kernel threads | 1.0 |
+| Disk cache fill | 6.2 | TLS | 4.5 | | |
+| Search and result rows | 5.8 | Scheduler | 3.7 | | |
+| Fold | 3.7 | Admission, apply, reads | 3.7 | | |
+| Scheduler | 3.4 | | | | |
+| Parsing | 2.4 | | | | |
+| TLS | 1.8 | | | | |
+
+The step takes 0.64 ms on the quiet machine: 3.2 times this roofline, so the goal of 2 times is **missed**. No function of
+ours has more than 2%. Cheap functions such as `mallocgc` and `chansend` rank high, which suggests cache misses after
+each switch between 8 processes; the VM has no hardware counters to confirm it. Batches are 10 to 15 writes, not 20, and
+a loopback send costs about 20 µs.
+
+## Changes
+
+| Change | Why | Measured by itself |
+|---|---|---|
+| Huge pages for the heap | 18 page faults per step | Faults of a log node fell from 10,000 to 170 per second. CPU: within the noise |
+| `up` divides the cores (`--processors`) | 8 processes each woke 8 threads | Context switches of a query node: 11,300 to 3,400 per second |
+| Raw socket calls | A send over 20 µs moved the processor to another thread | The same: 4,800 to 2,900. CPU 1.00 to 0.99 ms |
+| The RPC writer yields first | A woken goroutine runs next, so each frame had its own send | The same: 2,900 to 2,400. CPU unchanged |
+| WAL files zeroed in 64 KiB writes | ext4 visits every block of a large folio | Two kernel functions fell from 1.3 to 1.2% of the cores: no clear gain |
+| Those five together, quiet | | Saturated: 6,949, 9,504, 9,819 steps/s before; 8,941, 9,755, 10,648 after |
+| Timer slack of 500 µs, quiet | The runtime polls with sleeps of 3 to 20 µs | 8,941, 9,755, 10,648 before; **9,954, 11,484, 12,506** after. CPU -9, -15, -14% |
+| Paced log reads of compactors, 1 MiB pages, pooled replies | See the tail, below | Query p99 at 4,500/s: **513 to 54 ms** (shared, one run each) |
+| Rows allocated together; heap doubles within the cache budget; a standby answers its own queries; reused handler goroutines | Collections, and half of the hops | Not measured singly |
+| The last three rows together, quiet, 10,000/s offered | | Completed 6,425, 8,698, 7,584 before; 10,027, 8,075, 9,984 after. CPU 1.04, 0.74, 0.80 to 0.62, 0.71, 0.61 ms |
+| Raft batches 2 ms apart under concurrency, quiet | Fewer syncs and frames | p99 25, 734, 88 ms before; 19, 269, 64 after. No CPU gain at saturation |
+| No fill for steadily queried collections; immediate writeback | Merges replace those segments unread | Not measured singly |
+
+The first five rows are single runs on the shared machine. All together, on the quiet machine, alternating, with
+`tools/peerbench/compare.sh logvec -- -load-workers 64 -fixed-rate -start-rate 9500 -confirm-duration 50s`:
+
+| | Completed per second | Query p99 ms | Write p99 ms | CPU ms per step | Memory GiB |
+|---|---|---|---|---|---|
+| `baseline` (each run stopped early) | 8,211; 8,602; 8,556 | 769; 1,037; 1,175 | 7,466; 4,343; 4,227 | 0.83; 0.80; 0.81 | 9 |
+| `fe1077a` | 9,482; 9,497; 9,492 | 387; 30; 21 | 566; 32; 23 | 0.68; 0.64; 0.65 | 15 |
+
+The failing run was the first to touch that much of the VM's memory. The memory is the price of fewer collections, and of a
+run with three times the steps.
+
+## What did not work
+
+| Attempt | Result |
+|---|---|
+| Writes of a busy connection 500 µs apart (`4e92529`, removed) | 10% less CPU in one shared run. Quiet: 0.70, 0.73, 0.60 ms with it, and 0.62, 0.71, 0.61 without |
+| One processor per log node | Less CPU per step (0.62, 0.59, 0.57 against 0.68, 0.62, 0.58 ms), but 1 to 10% less throughput: a sync stops the node |
+| Reusing the buffer of a Raft entry | Not kept: about 0.3%, and correct only while the library copies each proposal |
+| `O_DIRECT` for the WAL | Not built: compactors read each payload 20 s later, which would become a random disk read |
+
+A wrong guess: the baseline's 1.75 ms suggested that wake-ups were everything. At saturation the baseline batches by
+itself and takes 0.8 ms. Most of the gain in the confirmed rate came from the tail.
+
+## The tail
+
+The guess was the disk. Sampling every thread's state each 4 ms found no wait for it above 25 ms. Slow requests
+lined up with two things in `gctrace` instead:
+
+1. **Flush waves.** A busy collection is written again right after its flush, so all of them become due together. Log nodes then read
+   20 s of writes at full speed, allocating 250 MB every 0.7 s, while compactors and the object store took the remaining
+   cores. A log node with over 1,000 requests/s now serves those reads at twice its write rate plus 16 MiB/s, until
+   70% of its WAL budget is used. A compactor reads one pack per shard at a time, so that jobs do not all finish together.
+2. **Collections on query nodes**: 40 to 250 ms of marking every 6 s per node, with a p99 of 80 to 120 ms in that second. A
+   heap of 1.1 GB had 250,000 objects, half of them 6 KB vector chunks. They are now allocated in larger blocks.
+
+Lowering the compactors' OS priority was rejected: on a saturated machine they would lose their leases.
