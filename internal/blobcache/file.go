@@ -29,7 +29,6 @@ type sharedFile struct {
 	referenceCount int
 	storedBytes    int64
 	closedAt       time.Time
-	isReplaced     bool
 	// isObsolete removes the file when it is closed.
 	isObsolete bool
 }
