@@ -77,6 +77,7 @@ type loopState struct {
 
 	lastSyncedSequence wal.Sequence
 	lastWALProgress    int64 // a tick
+	holdDown           holdDown
 
 	inputFrames   [][]byte
 	inputReplicas []*Replica
@@ -165,6 +166,8 @@ func (s *session) runTick() {
 	if sequence := s.wal.GetSyncedSequence(); sequence != s.lastSyncedSequence || s.wal.GetPendingBytes() == 0 {
 		s.lastSyncedSequence, s.lastWALProgress = sequence, s.tickCount
 	}
+	s.holdDown.isActive = time.Now().Before(s.holdDown.endTime)
+	s.measureLatencies()
 	var cacheBytes int64
 	leaderCount := 0
 	for _, r := range s.replicas {

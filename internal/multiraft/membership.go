@@ -228,7 +228,7 @@ func (r *Replica) acceptsLeadership(m member) bool {
 	return r.session.isRecent(remote.lastHeardTick) && r.session.tickCount-remote.peer.lastRefusalTick > 2*heartbeatTicks
 }
 
-// transferLeadership leaves a node that should not lead, or returns to the preferred one.
+// transferLeadership leaves a node that should not lead or is slow, or returns to the preferred one.
 func (r *Replica) transferLeadership(desired []Node) {
 	s := r.session
 	if s.tickCount < r.nextTransferTick {
@@ -236,22 +236,35 @@ func (r *Replica) transferLeadership(desired []Node) {
 	}
 	isLeaving := !isDesired(desired, s.config.Node.Name) && r.hasAllVoters(desired)
 	mustTransfer := isLeaving || s.host.isDraining.Load() || s.wal.IsFull()
-	var targetID uint64
-	for _, m := range r.config.Members {
+	var targetID, targetMatch uint64
+	var isTargetFast bool
+	for i := range r.config.Members {
+		// The start depends on the group, which spreads a node's groups over followers of equal rank.
+		m := r.config.Members[(i+int(r.group))%len(r.config.Members)]
 		if !r.acceptsLeadership(m) || !isDesired(desired, m.Name) {
 			continue
 		}
 		healthyTicks := s.tickCount - r.remotes[m.ReplicaID].peer.lastRefusalTick
-		isPreferred := len(desired) > 0 && desired[0].Name == m.Name
+		isFast := !r.isSlowFollower(m)
+		isPreferred := len(desired) > 0 && desired[0].Name == m.Name && isFast
 		// A stalled leader yields only to a follower that is ahead of it, because they may share the cause.
-		isUseful := mustTransfer || (isPreferred && healthyTicks >= preferenceDelayTicks) ||
+		isUseful := mustTransfer || (isPreferred && healthyTicks >= preferenceDelayTicks) || (r.isYielding && r.isFasterFollower(m)) ||
 			(s.isWALStalled() && r.getProgress(m.ReplicaID).Match > r.getProgress(r.id).Match)
-		if isUseful && (targetID == raft.None || isPreferred) && r.isCaughtUp(m.ReplicaID) {
+		if !isUseful || !r.isCaughtUp(m.ReplicaID) {
+			continue
+		}
+		if isPreferred {
 			targetID = m.ReplicaID
+			break
+		}
+		match := r.getProgress(m.ReplicaID).Match
+		if targetID == raft.None || (isFast && !isTargetFast) || (isFast == isTargetFast && match > targetMatch) {
+			targetID, targetMatch, isTargetFast = m.ReplicaID, match, isFast
 		}
 	}
 	if targetID != raft.None {
 		r.nextTransferTick = s.tickCount + transferBackoffTicks
+		s.logger.Info("transferring leadership", "group", r.group, "successor", r.getNode(targetID).Name)
 		r.node.TransferLeader(targetID)
 	}
 }

@@ -22,6 +22,8 @@ const (
 	flagReplyRequested = 1 << 0
 	// flagRefusesLeadership marks a node that is shutting down, or whose disk is full or stalled.
 	flagRefusesLeadership = 1 << 1
+	// flagHeldDown marks a node that was a slow leader lately.
+	flagHeldDown = 1 << 2
 
 	diskUsageScale = 255
 
@@ -29,6 +31,13 @@ const (
 	messageMembershipQuery raftpb.MessageType = 100
 	// messageRemoved answers that it was.
 	messageRemoved raftpb.MessageType = 101
+	// messageProbe belongs to no group. term is the sender's boot ID, index its clock, and commitIndex its
+	// median round trip to the receiver, or zero. Times are in nanoseconds.
+	messageProbe raftpb.MessageType = 102
+	// messageProbeReply returns the term and index of a probe.
+	messageProbeReply raftpb.MessageType = 103
+	// messageLatencyReport carries a follower's leaderLatency in index and commitIndex.
+	messageLatencyReport raftpb.MessageType = 104
 
 	// minReferencedBytes is the entry size from which a frame references data instead of copying it.
 	minReferencedBytes = 512

@@ -13,7 +13,7 @@ type metrics struct {
 	syncSeconds, checkpointSeconds                          prometheus.Histogram
 	replicas, leaders, walBytes, diskUsage                  prometheus.Gauge
 	appliedEntries, readRounds, electionsWon, droppedFrames prometheus.Counter
-	sentFrames                                              prometheus.Counter
+	sentFrames, slowLeaderships                             prometheus.Counter
 	snapshotsSent, snapshotsInstalled, stateDiscards        prometheus.Counter
 }
 
@@ -38,6 +38,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		appliedEntries:     newCounter("logvec_raft_applied_entries_total", "Entries applied by this node."),
 		readRounds:         newCounter("logvec_raft_read_rounds_total", "ReadIndex rounds started by this node."),
 		electionsWon:       newCounter("logvec_raft_elections_won_total", "Times that this node became the leader of a group."),
+		slowLeaderships:    newCounter("logvec_raft_slow_leaderships_total", "Times that this node yielded a group to a much faster replica."),
 		sentFrames:         newCounter("logvec_raft_sent_frames_total", "Frames sent to peers."),
 		droppedFrames:      newCounter("logvec_raft_dropped_frames_total", "Frames dropped at a full queue or an unreachable peer."),
 		snapshotsSent:      newCounter("logvec_raft_snapshots_sent_total", "Snapshots sent completely."),

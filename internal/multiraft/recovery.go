@@ -7,6 +7,7 @@ import (
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/errcode"
@@ -100,7 +101,7 @@ func (s *session) recoverState() (err error) {
 func (s *session) recoverWAL(path string, instances map[instanceID]*Replica) (err error) {
 	s.wal, err = wal.Open(wal.Config{
 		FS: s.config.FS, Directory: path, FileBytes: int(s.config.getWALFileBytes()),
-		OnSync: s.runIterationOrSignal, OnFailure: s.fail, SyncSeconds: s.host.metrics.syncSeconds,
+		OnSync: s.runIterationOrSignal, OnFailure: s.fail, SyncSeconds: prometheus.ObserverFunc(s.recordSyncSeconds),
 	}, func(location wal.Location, prefix []byte) error {
 		record, err := decodeWALRecord(prefix)
 		if err != nil {

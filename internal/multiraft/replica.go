@@ -3,6 +3,7 @@ package multiraft
 import (
 	"math"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -52,6 +53,10 @@ type Replica struct {
 	// configChangeIndex is the index of the last configuration change that was proposed or applied.
 	configChangeIndex                 uint64
 	nextTransferTick, lastPreVoteTick int64
+	latency                           leaderLatency // as of the last probes
+	// slowStartTime is when a follower became much faster than this leader, or zero.
+	slowStartTime time.Time
+	isYielding    bool // to a faster follower
 }
 
 func (s *session) newReplica(group statemachine.ShardID, state replicaState) *Replica {

@@ -104,6 +104,10 @@ func (r *Replica) advance() {
 }
 
 func (r *Replica) buildProposal() {
+	// A yielding leader keeps one entry in flight, so that its successor can catch up within the transfer's timeout.
+	if r.isYielding && r.uncommittedBytes > 0 {
+		return
+	}
 	// A postponed proposal is tried again at the next message or tick.
 	if !r.leadership.IsLeader || !r.hasProposal.Load() || r.uncommittedBytes >= maxUncommittedBytes ||
 		r.session.isWALBlocked() || !r.session.proposalGate.tryEnter() {

@@ -63,6 +63,7 @@ type session struct {
 	startSequence wal.Sequence
 	isRunning     atomic.Bool // verified and not shutting down
 	inbox         inbox
+	latencyState
 
 	storageLock semaphore // serializes changes of the stored checkpoint
 	state       nodeState // what is stored
@@ -90,6 +91,7 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 		lostIncarnation:   lostIncarnation, bootID: generateRandomID(),
 		storageLock: make(semaphore, 1), loopLock: make(semaphore, 1),
 		loopState:         loopState{batchTimer: time.NewTimer(batchTimeout)},
+		latencyState:      latencyState{probeEpoch: time.Now()},
 		replicas:          map[statemachine.ShardID]*Replica{},
 		peers:             map[string]*peer{},
 		destroyedReplicas: map[statemachine.ShardID]uint64{},

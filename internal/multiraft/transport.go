@@ -17,6 +17,9 @@ type peer struct {
 	lastHeardTick     int64 // 0 if not in this session
 	lastRefusalTick   int64 // when it last refused leadership, or returned from silence
 	lastLateReadTime  time.Time
+	latency           peerLatency
+	holdDownStartTime time.Time // of its current or last period
+	lastHeldDownTick  int64
 	diskUsage         float64
 	frame             frameBuilder
 	flags             uint8
@@ -55,6 +58,9 @@ func (s *session) sendFrames() {
 	var flags uint8
 	if s.host.isDraining.Load() || s.wal.IsFull() || s.isWALStalled() {
 		flags = flagRefusesLeadership
+	}
+	if s.holdDown.isActive {
+		flags |= flagHeldDown
 	}
 	for _, p := range s.outputPeers {
 		s.headerBuffer = appendFrameHeader(s.headerBuffer[:0], flags|p.flags,
@@ -101,6 +107,13 @@ func (s *session) processFrame(frame []byte) {
 		p.lastRefusalTick = s.tickCount
 	}
 	p.lastHeardTick, p.diskUsage = s.tickCount, float64(header.diskUsage)/diskUsageScale
+	// A frame without the flag clears nothing, because it may come late from a congested earlier connection.
+	if header.flags&flagHeldDown != 0 {
+		if !s.isRecent(p.lastHeldDownTick) {
+			p.holdDownStartTime = time.Now()
+		}
+		p.lastHeldDownTick = s.tickCount
+	}
 	if header.flags&flagReplyRequested != 0 {
 		s.queuePeer(p, 0)
 	}
@@ -117,6 +130,10 @@ func (s *session) processFrame(frame []byte) {
 func (s *session) routeMessage(p *peer, m *receivedMessage) {
 	r := s.replicas[m.group]
 	switch {
+	case m.messageType == messageProbe:
+		s.answerProbe(p, m)
+	case m.messageType == messageProbeReply:
+		s.recordProbeReply(p, m)
 	case m.messageType == messageMembershipQuery:
 		// Only a stored configuration may answer: after a restart this replica must not need the sender's vote.
 		if r != nil && r.checkpoint.Config.isRemoved(m.from) {
@@ -152,6 +169,9 @@ type remoteReplica struct {
 	isReceivingSnapshot, isHeartbeatUnanswered bool
 	// heldHeartbeat belongs to the latest read round, and is sent only if that is late.
 	heldHeartbeat *raftpb.Message
+	// latency is the follower's latest messageLatencyReport.
+	latency           leaderLatency
+	latencyReportTime time.Time
 }
 
 // getRemote returns the route to a replica, which a lagging configuration may not have yet.
@@ -175,6 +195,11 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		return
 	}
 	remote := r.getRemote(m.from, p)
+	if m.messageType == messageLatencyReport {
+		// It answers nothing, so it does not show that the follower hears this leader.
+		remote.latency, remote.latencyReportTime = leaderLatency{time.Duration(m.index), time.Duration(m.commitIndex)}, time.Now()
+		return
+	}
 	remote.report, remote.lastHeardTick = m.report, s.tickCount
 	switch m.messageType {
 	case raftpb.MsgHeartbeat:

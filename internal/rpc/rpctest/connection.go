@@ -20,6 +20,7 @@ type stream struct {
 	changed        *sync.Cond
 	chunks         []chunk
 	readDeadline   time.Time
+	idleTime       time.Time // when its bytes have left a host with limited bandwidth
 	isWriterClosed bool
 	isDiscarded    bool
 }
@@ -91,8 +92,9 @@ func (c *connection) Write(data []byte) (int, error) {
 	if stream.isWriterClosed {
 		return 0, net.ErrClosed
 	}
+	written.arrivalTime = c.network.reserveBandwidthLocked(stream, len(data))
 	if c.network.getDelay != nil {
-		written.arrivalTime = time.Now().Add(c.network.getDelay(stream.link.from, stream.link.to))
+		written.arrivalTime = written.arrivalTime.Add(c.network.getDelay(stream.link.from, stream.link.to))
 	}
 	if !stream.isDiscarded && len(data) > 0 {
 		stream.chunks = append(stream.chunks, written)

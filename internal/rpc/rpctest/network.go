@@ -22,6 +22,8 @@ type Network struct {
 	isolated     map[string]bool
 	refusing     map[string]bool
 	getDelay     func(from, to string) time.Duration
+	// bandwidths holds the bytes per second that each limited host sends, shared equally by its busy streams.
+	bandwidths map[string]int
 }
 
 type link struct{ from, to string }
@@ -30,7 +32,7 @@ type link struct{ from, to string }
 func NewNetwork() *Network {
 	return &Network{
 		listeners: map[string]*listener{}, streams: map[*stream]struct{}{},
-		blockedLinks: map[link]bool{}, isolated: map[string]bool{}, refusing: map[string]bool{},
+		blockedLinks: map[link]bool{}, isolated: map[string]bool{}, refusing: map[string]bool{}, bandwidths: map[string]int{},
 	}
 }
 
@@ -114,6 +116,27 @@ func (n *Network) Heal() {
 // SetDelay delays each write by getDelay of its hosts; nil removes the delay. Calls of getDelay are serialized.
 func (n *Network) SetDelay(getDelay func(from, to string) time.Duration) {
 	n.changeFaults(func() { n.getDelay = getDelay })
+}
+
+// SetBandwidth limits what the host of address sends. Zero removes the limit.
+func (n *Network) SetBandwidth(address string, bytesPerSecond int) {
+	n.changeFaults(func() { n.bandwidths[parseHost(address)] = bytesPerSecond })
+}
+
+// reserveBandwidthLocked returns the time at which length more bytes of sending have left its host.
+func (n *Network) reserveBandwidthLocked(sending *stream, length int) time.Time {
+	now, bandwidth := time.Now(), n.bandwidths[sending.link.from]
+	if bandwidth == 0 {
+		return now
+	}
+	busyCount := 1
+	for other := range n.streams {
+		if other != sending && other.link.from == sending.link.from && other.idleTime.After(now) {
+			busyCount++
+		}
+	}
+	sending.idleTime = now.Add(max(sending.idleTime.Sub(now), 0) + time.Duration(length*busyCount)*time.Second/time.Duration(bandwidth))
+	return sending.idleTime
 }
 
 // ResetConnections breaks every connection of the host of address and discards the bytes in flight.

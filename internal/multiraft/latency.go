@@ -1,0 +1,152 @@
+package multiraft
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Nodes that share a group probe each other. A probe and its reply are ordinary messages, so a round trip
+// includes both send queues and both Raft loops. Intervals use the clock, because a starved node loses ticks.
+
+const (
+	probeInterval      = 250 * time.Millisecond
+	latencySampleCount = 9
+	// minLatencySampleCount keeps the setup of a connection from being the median.
+	minLatencySampleCount = 3
+	maxLatencyAge         = 3 * time.Second
+	unknownLatency        = time.Duration(math.MaxInt64)
+)
+
+// latencyWindow holds the latest samples of one latency.
+type latencyWindow struct {
+	samples        [latencySampleCount]time.Duration
+	sampleCount    int
+	lastSampleTime time.Time
+}
+
+// addSample keeps only the first sample of a burst, so that a stall of any length counts once.
+func (w *latencyWindow) addSample(sample time.Duration, now time.Time) {
+	age := now.Sub(w.lastSampleTime)
+	if age < probeInterval/2 {
+		return
+	}
+	if age > maxLatencyAge {
+		w.sampleCount = 0
+	}
+	w.samples[w.sampleCount%latencySampleCount], w.lastSampleTime = sample, now
+	w.sampleCount++
+}
+
+func (w *latencyWindow) getMedian(now time.Time) time.Duration {
+	if w.sampleCount < minLatencySampleCount || now.Sub(w.lastSampleTime) > maxLatencyAge {
+		return unknownLatency
+	}
+	samples := w.samples
+	sorted := samples[:min(w.sampleCount, latencySampleCount)]
+	slices.Sort(sorted)
+	return sorted[(len(sorted)-1)/2]
+}
+
+// leaderLatency estimates what a replica would add to each request as the leader.
+type leaderLatency struct {
+	// quorumRoundTrip is the round trip to the farthest member of its nearest quorum.
+	quorumRoundTrip time.Duration
+	syncDuration    time.Duration
+}
+
+// peerLatency is the round trip to one peer.
+type peerLatency struct {
+	roundTrips latencyWindow
+	// remoteRoundTrip is the median that the peer has measured, or zero.
+	remoteRoundTrip time.Duration
+	lastProbeTime   time.Time
+}
+
+// getRoundTrip takes the higher of both nodes' medians, because a node that runs in short slices sends
+// its own probes only while it runs.
+func (l *peerLatency) getRoundTrip(now time.Time) time.Duration {
+	return max(l.roundTrips.getMedian(now), l.remoteRoundTrip)
+}
+
+// latencyState is the part of a session that measures latencies.
+type latencyState struct {
+	// longestSync is the longest WAL sync that ended since lastProbeTime. The WAL's writer raises it.
+	longestSync atomic.Int64
+	// The loopLock guards the rest.
+	probeEpoch, lastProbeTime time.Time
+	syncDurations             latencyWindow
+}
+
+func (s *session) recordSyncSeconds(seconds float64) {
+	s.host.metrics.syncSeconds.Observe(seconds)
+	if duration := int64(seconds * float64(time.Second)); duration > s.longestSync.Load() {
+		s.longestSync.Store(duration)
+	}
+}
+
+// measureLatencies runs at each tick. Once per probeInterval it probes the peers, and each replica reports
+// its leaderLatency to its leader or compares it with those of its followers.
+func (s *session) measureLatencies() {
+	now := time.Now()
+	if now.Sub(s.lastProbeTime) < probeInterval-tickInterval/2 {
+		return
+	}
+	s.lastProbeTime = now
+	runningSync := time.Duration(s.tickCount-s.lastWALProgress) * tickInterval
+	s.syncDurations.addSample(max(time.Duration(s.longestSync.Swap(0)), runningSync), now)
+	for _, r := range s.replicas {
+		for _, remote := range r.remotes {
+			s.sendProbe(remote.peer, now)
+		}
+		r.latency = leaderLatency{quorumRoundTrip: r.computeQuorumRoundTrip(now), syncDuration: s.syncDurations.getMedian(now)}
+		if leader := r.remotes[r.leaderID]; leader != nil {
+			r.queueToRemote(leader, &raftpb.Message{
+				Type: messageLatencyReport.Enum(), From: &r.id, To: &r.leaderID,
+				Index: new(uint64(r.latency.quorumRoundTrip)), Commit: new(uint64(r.latency.syncDuration)),
+			})
+		}
+		r.detectSlowLeader(now)
+	}
+}
+
+func (s *session) sendProbe(p *peer, now time.Time) {
+	if p.latency.lastProbeTime.Equal(now) {
+		return
+	}
+	p.latency.lastProbeTime = now
+	probe := &raftpb.Message{Type: messageProbe.Enum(), Term: &s.bootID, Index: new(uint64(now.Sub(s.probeEpoch)))}
+	if median := p.latency.roundTrips.getMedian(now); median != unknownLatency {
+		probe.Commit = new(uint64(median))
+	}
+	s.queueMessage(p, 0, probe, replicaReport{})
+}
+
+func (s *session) answerProbe(p *peer, m *receivedMessage) {
+	p.latency.remoteRoundTrip = time.Duration(m.commitIndex)
+	s.queueMessage(p, 0, &raftpb.Message{Type: messageProbeReply.Enum(), Term: &m.term, Index: &m.index}, replicaReport{})
+}
+
+func (s *session) recordProbeReply(p *peer, m *receivedMessage) {
+	if now := time.Now(); m.term == s.bootID {
+		p.latency.roundTrips.addSample(now.Sub(s.probeEpoch)-time.Duration(m.index), now)
+	}
+}
+
+func (r *Replica) computeQuorumRoundTrip(now time.Time) time.Duration {
+	roundTrips := make([]time.Duration, 0, 8)
+	for _, m := range r.config.Members {
+		switch {
+		case m.IsLearner:
+		case m.ReplicaID == r.id:
+			roundTrips = append(roundTrips, 0)
+		default:
+			roundTrips = append(roundTrips, r.remotes[m.ReplicaID].peer.latency.getRoundTrip(now))
+		}
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[len(roundTrips)/2]
+}
