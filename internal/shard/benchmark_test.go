@@ -28,6 +28,8 @@ type machineDriver struct {
 	// applyTime and readTime are the time spent inside the machine.
 	applyTime, readTime time.Duration
 	writtenBytes        uint64
+	// fullCommitTimes holds the duration of the commit of each full pack.
+	fullCommitTimes []time.Duration
 }
 
 func requireResult[T any](result T, err error) T {
@@ -93,7 +95,11 @@ func (d *machineDriver) commitJob(job *Job) {
 	for _, size := range output.BlobSizes {
 		d.writtenBytes += size
 	}
+	previousApplyTime := d.applyTime
 	requireResult(NewClient(d).CommitJob(context.Background(), job, output))
+	if len(job.Inputs) == d.config.MaxPackCollections {
+		d.fullCommitTimes = append(d.fullCommitTimes, d.applyTime-previousApplyTime)
+	}
 }
 
 // runDueJobs advances the clock by duration, and runs every job that is then due.
@@ -213,7 +219,7 @@ func BenchmarkScheduling(b *testing.B) {
 			for index := range bodies {
 				bodies[index] = appendReference(makeBatch(record.OperationUpsert, 4, 2), getReference(index*(collectionCount/activeCount)))
 			}
-			driver.applyTime, driver.readTime = 0, 0
+			driver.applyTime, driver.readTime, driver.fullCommitTimes = 0, 0, nil
 			for b.Loop() {
 				for _, body := range bodies {
 					driver.applyCommand(commandAppend, body)
@@ -223,6 +229,8 @@ func BenchmarkScheduling(b *testing.B) {
 			}
 			b.ReportMetric(float64(driver.applyTime)/float64(b.N*activeCount), "apply-ns/flush")
 			b.ReportMetric(float64(driver.readTime)/float64(b.N*activeCount), "read-ns/flush")
+			slices.Sort(driver.fullCommitTimes)
+			b.ReportMetric(driver.fullCommitTimes[len(driver.fullCommitTimes)/2].Seconds()*1000, "commit-ms/pack")
 		})
 	}
 }
