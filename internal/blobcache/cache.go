@@ -145,6 +145,9 @@ func (c *Cache) GetUsage() (usedBytes, capacityBytes int64) {
 	return c.usedBytes, c.config.CapacityBytes
 }
 
+// GetRunningFetchCount returns the number of small ranges and single blocks that readers are waiting for.
+func (c *Cache) GetRunningFetchCount() int { return int(c.fetcher.runningCount.Load()) }
+
 // ContainsRange reports whether the disk holds the range, from ReadRange, or the file, from OpenFile.
 func (c *Cache) ContainsRange(object collection.ObjectID, position, length int64) bool {
 	c.mutex.Lock()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/blobcache"
@@ -16,8 +17,11 @@ import (
 )
 
 const (
-	// fetchConcurrency bounds the buffers to 128 MiB.
-	fetchConcurrency = 32
+	// windowBytes bounds the bytes in flight, so that the fill slows down on a congested network instead of queueing
+	// in front of barriers. It sustains about 100 MiB/s with the latency of S3 (journal/cache-fill.md).
+	windowBytes = 2 * collection.MaxRunBytes
+	// The fill pauses while queries have this many GETs in flight: about 250 per second.
+	busyFetchCount = 8
 	// maxGapBytes is read and discarded instead of starting another GET. It is small, because the gaps belong to
 	// other nodes, which read them too.
 	maxGapBytes = 32 << 10
@@ -31,13 +35,13 @@ const (
 type filler struct {
 	blobs                    *blobcache.Cache
 	byteRate                 *rate.Limiter
-	fetchSlots               chan struct{}
+	window                   *semaphore.Weighted
 	fetchCount, fetchedBytes prometheus.Counter
 }
 
 func newFiller(blobs *blobcache.Cache, bytesPerSecond int64, metrics promauto.Factory) *filler {
 	return &filler{
-		blobs: blobs, byteRate: rate.NewLimiter(rate.Limit(bytesPerSecond), collection.MaxRunBytes), fetchSlots: make(chan struct{}, fetchConcurrency),
+		blobs: blobs, byteRate: rate.NewLimiter(rate.Limit(bytesPerSecond), collection.MaxRunBytes), window: semaphore.NewWeighted(windowBytes),
 		fetchCount:   metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_fill_fetches_total", Help: "Runs of segments fetched by the background fill."}),
 		fetchedBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_fill_bytes_total", Help: "Bytes fetched by the background fill."}),
 	}
@@ -64,15 +68,17 @@ func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segmen
 		}
 	}
 	var fetches sync.WaitGroup
-	deadline := time.Now().Add(maxDuration)
+	deadline, isPaused := time.Now().Add(maxDuration), false
 	for run := range collection.CoalesceSegments(segments, maxGapBytes) {
+		isPaused = isPaused || f.blobs.GetRunningFetchCount() >= busyFetchCount
+		windowShare := int64(min(max(run.GetLength(), minFetchBytes), collection.MaxRunBytes))
 		switch {
-		case time.Now().After(deadline):
+		case isPaused || time.Now().After(deadline):
 			postponeRun(run, nil)
 		case (len(run) == 1 && f.isCached(run[0])) || !f.hasSpace(run.GetLength()):
-		case f.acquireFetchSlot(ctx, run.GetLength()):
+		case f.waitForRate(ctx, run.GetLength()) && f.window.Acquire(ctx, windowShare) == nil:
 			fetches.Go(func() {
-				defer func() { <-f.fetchSlots }()
+				defer f.window.Release(windowShare)
 				err := f.fetchRun(ctx, run)
 				if code := errcode.GetCode(err); err != nil && code != errcode.NotFound && code != errcode.Corruption {
 					postponeRun(run, err)
@@ -84,19 +90,14 @@ func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segmen
 	return remaining, lastErr
 }
 
-// acquireFetchSlot returns false if ctx ended first.
-func (f *filler) acquireFetchSlot(ctx context.Context, byteCount uint64) bool {
+// waitForRate returns false if ctx ended first.
+func (f *filler) waitForRate(ctx context.Context, byteCount uint64) bool {
 	for remainingBytes := int(max(byteCount, minFetchBytes)); remainingBytes > 0; remainingBytes -= collection.MaxRunBytes {
 		if f.byteRate.WaitN(ctx, min(remainingBytes, collection.MaxRunBytes)) != nil {
 			return false
 		}
 	}
-	select {
-	case f.fetchSlots <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return true
 }
 
 // fetchRun stores each segment in the form in which a table reads it.

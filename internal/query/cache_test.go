@@ -141,9 +141,9 @@ func TestColdLoadsAreLimitedAndDoNotDelayWarmQueries(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		// One tenant gets 6 of 8 loads, and 16 of 32 queue entries.
-		if fetchCount := cluster.fetchCount.Load(); fetchCount != 6 || refusedCount.Load() != 60-6-16 {
-			t.Errorf("%d GETs are running and %d queries were refused, expected 6 and 38", fetchCount, refusedCount.Load())
+		// One tenant gets 6 of 8 loads, and 32 of 64 queue entries.
+		if fetchCount := cluster.fetchCount.Load(); fetchCount != 6 || refusedCount.Load() != 60-6-32 {
+			t.Errorf("%d GETs are running and %d queries were refused, expected 6 and 22", fetchCount, refusedCount.Load())
 		}
 		others[0].checkTier(node, TierWarm)
 		others[1].checkTier(node, TierCold)

@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,7 +57,8 @@ type Config struct {
 	// MaxInFlightCount bounds the requests in flight. The default, 16,384, is 2 s of log failover at 8,000 per second.
 	MaxInFlightCount int
 	// MaxLoadCount bounds the concurrent loads of small collections from the object store, and separately
-	// from the disk cache. The default, 512, sustains 8,000 loads per second at 60 ms each.
+	// from the disk cache. The default, 24 per core, sustains about 600 loads per second and core at the latency of
+	// S3, and leaves most of the CPU and the network to warm queries (journal/cold-loads.md).
 	MaxLoadCount int
 	// PrefetchRate bounds the views loaded per second because of hints. The default is 2,000.
 	PrefetchRate int
@@ -96,6 +98,7 @@ type Service struct {
 // NewService starts a Service and registers its methods with config.Server.
 func NewService(config Config) *Service {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 1<<30)
+	config.MaxLoadCount = cmp.Or(config.MaxLoadCount, 24*max(2, runtime.GOMAXPROCS(0)))
 	config.HedgeDelay = cmp.Or(config.HedgeDelay, 150*time.Millisecond)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	getAddresses := func() []string { return nil }
@@ -116,13 +119,13 @@ func NewService(config Config) *Service {
 	}
 	s.views = view.NewCache(view.Config{
 		Shards: config.Shards, Blobs: config.Blobs, Searcher: s.searcher, MemoryBytes: config.MemoryBytes,
-		MaxLoadCount: cmp.Or(config.MaxLoadCount, 512), SweepInterval: cmp.Or(config.SweepInterval, 5*time.Minute),
+		MaxLoadCount: config.MaxLoadCount, SweepInterval: cmp.Or(config.SweepInterval, 5*time.Minute),
 		Logger: config.Logger, Registerer: config.Registerer,
 	})
 	s.hints = prefetch.NewSender(s.sendHints)
 	s.refreshes = prefetch.NewScheduler(prefetch.SchedulerConfig{
 		RefreshView: s.refreshView, GetBarrierTime: s.views.GetBarrierTime, StartTask: s.views.StartTask,
-		LoadRate: cmp.Or(config.PrefetchRate, 2000),
+		LoadRate: cmp.Or(config.PrefetchRate, 2000), MaxLoadCount: max(1, config.MaxLoadCount/2),
 	})
 	s.views.StartTask(s.hints.RunSender)
 	s.views.StartTask(s.refreshes.RunScheduler)

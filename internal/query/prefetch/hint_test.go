@@ -56,6 +56,7 @@ func TestSchedulerLimitsLoadsAndForgetsIdleViews(t *testing.T) {
 		refreshes := make(chan Hint, 100)
 		scheduler := NewScheduler(SchedulerConfig{
 			LoadRate:       10,
+			MaxLoadCount:   100,
 			RefreshView:    func(_ context.Context, hint Hint) { refreshes <- hint },
 			GetBarrierTime: func(key view.Key) (time.Time, bool) { return time.Now(), key.Collection.ID[0] == 0 },
 			StartTask:      func(task func(context.Context)) bool { go task(t.Context()); return true },

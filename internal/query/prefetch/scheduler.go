@@ -13,13 +13,10 @@ import (
 const (
 	// refreshDelay is how long a resident view waits for a query's barrier to fetch a small write, before it
 	// sends its own. The log keeps compacted records for much longer.
-	refreshDelay  = 5 * time.Second
-	pollInterval  = 50 * time.Millisecond
-	maxEntryCount = 1 << 16
-	// Loads of absent views may use only maxLoadingCount of the maxRunningCount refreshes, so that a slow object
-	// store does not stop resident views from following the log.
+	refreshDelay    = 5 * time.Second
+	pollInterval    = 50 * time.Millisecond
+	maxEntryCount   = 1 << 16
 	maxRunningCount = 256
-	maxLoadingCount = 128
 	// A write counts as one load per loadUnitBytes, so that a backfill of many collections, which no query
 	// follows, is not read back from the log.
 	loadUnitBytes = 8 << 10
@@ -35,6 +32,9 @@ type SchedulerConfig struct {
 	StartTask func(task func(ctx context.Context)) bool
 	// LoadRate is the limit of absent views loaded per second.
 	LoadRate int
+	// MaxLoadCount is the number of running refreshes from which absent views are ignored, so that a slow object
+	// store stops neither the loads of queries nor resident views from following the log.
+	MaxLoadCount int
 }
 
 // Scheduler decides when a hinted view is refreshed: at once if it is absent, a standby, or behind by
@@ -74,7 +74,7 @@ func (s *Scheduler) AddHint(hint Hint) {
 	now, loadCost := time.Now(), max(1, min(hint.ByteCount/loadUnitBytes, s.config.LoadRate/4))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !isResident && (s.runningCount >= maxLoadingCount || !s.loadRate.AllowN(now, loadCost)) {
+	if !isResident && (s.runningCount >= min(s.config.MaxLoadCount, maxRunningCount/2) || !s.loadRate.AllowN(now, loadCost)) {
 		return
 	}
 	hinted := s.entries[hint.Key]

@@ -17,7 +17,7 @@ const (
 	loadUnitBytes = 1 << 20
 	// maxLoadCostDivisor caps the cost of one load, so that a large one does not stop small ones.
 	maxLoadCostDivisor = 8
-	loadQueueFactor    = 4
+	loadQueueFactor    = 8
 	loadQueueTimeout   = time.Second
 	// loadTimeout ends a load that makes no progress. A load outlives the request that started it, so that a
 	// partition that takes longer than one deadline is ready for a later request.
