@@ -93,6 +93,13 @@ func (l *Limiter) AcquireCapacity(ctx context.Context, tenant string, cost int) 
 	return nil, err
 }
 
+// HasWaiters reports whether new work would wait behind other requests.
+func (l *Limiter) HasWaiters() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.queueLength > 0
+}
+
 func (l *Limiter) enqueueWaiter(tenant string, request *waiter) (*tenantQueue, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -80,7 +80,8 @@ func estimateMemoryBytes(segments []collection.Segment) (sizeBytes int64) {
 func (v *View) admitPrefetch(manifest *collection.Manifest, priority loadPriority) bool {
 	cache, segments := v.cache, manifest.SelectSegments(v.key.Hashes)
 	isLarge := hasLargeSegment(segments)
-	if isLarge && priority == priorityHedge {
+	// While queries wait for loads, a hedge would load their collections twice, and a prefetch would delay them.
+	if (isLarge && priority == priorityHedge) || (!isLarge && cache.loadLimiters[TierCold].HasWaiters()) {
 		return false
 	}
 	cache.mutex.Lock()
