@@ -64,7 +64,7 @@ func newQueryPolicyFlags(config *node.QueryConfig) *pflag.FlagSet {
 	flags.SortFlags = false
 	addSizeFlag(flags, &config.Query.MemoryBytes, "query-cache-bytes", "memory of a query node for collections (default 40% of the memory; under up, 25% shared by all)")
 	addSizeFlag(flags, &config.DiskCacheBytes, "disk-cache-bytes", "disk of a query node for segments (default 16GiB)")
-	addSizeFlag(flags, &config.Query.FillRate, "fill-rate", "bytes per second with which a query node copies the segments that it owns to its disk cache (default 128MiB)")
+	addSizeFlag(flags, &config.Query.FillRate, "fill-rate", "bytes per second with which a query node copies the segments that it owns to its disk cache (default 32MiB per core)")
 	flags.BoolVar(&config.Query.DisableFill, "no-fill", false, "cache only the segments that queries have read")
 	flags.DurationVar(&config.KeyCacheTimeout, "key-cache-timeout", tenant.DefaultKeyCacheTimeout, "time for which a query node accepts tenant keys while it cannot read the system shard")
 	flags.BoolVar(&config.Gateway.NoAuth, "no-auth", false, "accept requests without an API key; only on loopback")

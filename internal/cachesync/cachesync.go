@@ -13,6 +13,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -58,7 +59,7 @@ type Config struct {
 	// IsBusy, if not nil, reports a collection that is queried from memory all the time. Merges replace its
 	// segments before anything reads them, so they are fetched only once it is no longer busy.
 	IsBusy func(collection.ID) bool
-	// FillRate limits the bytes fetched per second. The default is 128 MiB.
+	// FillRate limits the bytes fetched per second. The default, 32 MiB per core, takes about a tenth of the CPU.
 	FillRate   int64
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -82,7 +83,7 @@ func RunSynchronization(ctx context.Context, config Config) {
 	metrics := promauto.With(config.Registerer)
 	s := &synchronizer{
 		config: config, scanSlot: make(chan struct{}, 1), pageRate: rate.NewLimiter(scanPageRate, 1),
-		filler:    newFiller(config.Blobs, cmp.Or(config.FillRate, 128<<20), metrics),
+		filler:    newFiller(config.Blobs, cmp.Or(config.FillRate, int64(runtime.GOMAXPROCS(0))*32<<20), metrics),
 		scanCount: metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_shard_scans_total", Help: "Scans of all manifests of a shard."}),
 	}
 	var followers sync.WaitGroup

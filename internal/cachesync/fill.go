@@ -25,7 +25,7 @@ const (
 	// maxGapBytes is read and discarded instead of starting another GET. It is small, because the gaps belong to
 	// other nodes, which read them too.
 	maxGapBytes = 32 << 10
-	// minFetchBytes is the least that a GET is charged, so the default rate allows 1,024 GETs per second.
+	// minFetchBytes is the least that a GET is charged, so the default rate allows 256 GETs per second and core.
 	minFetchBytes = 128 << 10
 	// maxFillUsage is the share of the disk cache above which a fill would only evict what queries have read.
 	maxFillUsage = 0.9

@@ -62,7 +62,7 @@ type Config struct {
 	MaxLoadCount int
 	// PrefetchRate bounds the views loaded per second because of hints. The default is 2,000.
 	PrefetchRate int
-	// FillRate bounds the bytes copied to the disk cache per second in the background. The default is 128 MiB.
+	// FillRate bounds the bytes copied to the disk cache per second in the background. The default is 32 MiB per core.
 	FillRate int64
 	// DisableFill caches only the segments that queries have read. It saves the fill's GETs and CPU, and is off because every
 	// first query is then cold. Use it for a disk cache much smaller than the data (journal/cache-fill.md).
