@@ -25,8 +25,11 @@ type LimiterConfig struct {
 type Limiter struct {
 	config         LimiterConfig
 	tenantCapacity int
+	becameBusy     chan struct{}
 
-	mutex        sync.Mutex // guards the fields below
+	mutex sync.Mutex // guards the fields below
+	// capacity is below config.Capacity only while RunAdaptation has lowered it.
+	capacity     int
 	runningCost  int
 	queueLength  int
 	nextSequence uint64
@@ -49,7 +52,10 @@ type waiter struct {
 
 // NewLimiter returns an idle Limiter.
 func NewLimiter(config LimiterConfig) *Limiter {
-	return &Limiter{config: config, tenantCapacity: max(1, config.Capacity*3/4), tenants: map[string]*tenantQueue{}}
+	return &Limiter{
+		config: config, capacity: config.Capacity, tenantCapacity: max(1, config.Capacity*3/4),
+		tenants: map[string]*tenantQueue{}, becameBusy: make(chan struct{}, 1),
+	}
 }
 
 // AcquireCapacity waits until work of the given cost may run, and returns the function that ends it. A
@@ -137,7 +143,11 @@ func (l *Limiter) dispatchLocked(changedQueue *tenantQueue) {
 	if changedQueue.runningCost == 0 && len(changedQueue.waiters) == 0 {
 		delete(l.tenants, changedQueue.name)
 	}
-	for l.runningCost < l.config.Capacity {
+	l.admitWaitersLocked()
+}
+
+func (l *Limiter) admitWaitersLocked() {
+	for l.runningCost < l.capacity {
 		var next *tenantQueue
 		for _, queue := range l.waitingTenants {
 			if queue.runningCost+queue.waiters[0].cost <= l.tenantCapacity && (next == nil || queue.precedesQueue(next)) {
@@ -152,6 +162,12 @@ func (l *Limiter) dispatchLocked(changedQueue *tenantQueue) {
 		l.runningCost += request.cost
 		next.runningCost += request.cost
 		close(request.admitted)
+		if l.runningCost > l.getMinCapacity() {
+			select {
+			case l.becameBusy <- struct{}{}:
+			default:
+			}
+		}
 	}
 }
 

@@ -113,6 +113,7 @@ func NewCache(config Config) *Cache {
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_query_view_bytes", Help: "Memory charged to views."},
 		func() float64 { return float64(cache.GetUsage().MemoryBytes) })
 	cache.StartTask(cache.runSweeper)
+	cache.StartTask(cache.loadLimiters[TierCold].RunAdaptation)
 	return cache
 }
 
