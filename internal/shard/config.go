@@ -105,3 +105,6 @@ func (c *Config) getPollDelay() time.Duration {
 
 // urgentPollDelay is the poll interval while a collection drains by size.
 const urgentPollDelay = 20 * time.Millisecond
+
+// idlePollDelay is the poll interval of a shard without tails and jobs.
+const idlePollDelay = time.Second

@@ -73,6 +73,8 @@ func (m *machine) getDueClasses(held []HeldLog, query *statemachine.Query) (DueC
 	}
 	if isDraining {
 		due.PollDelay = urgentPollDelay
+	} else if len(m.jobs) == 0 && m.queues[queueRetention].Len() == 0 {
+		due.PollDelay = max(due.PollDelay, min(m.config.FlushAge/8, idlePollDelay))
 	}
 	return due, nil
 }
