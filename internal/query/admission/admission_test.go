@@ -149,3 +149,34 @@ func TestGateRefusesWithinFourWindowsOfOverload(t *testing.T) {
 	}
 	t.Fatalf("limit=%d still admits requests beside %d in flight", gate.limit, loadCount)
 }
+
+func TestLimiterYieldsWhileWakeupsAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := NewLimiter(LimiterConfig{Name: "loads", Capacity: 24, MaxQueueLength: 100, QueueTimeout: time.Minute})
+		admissions := make(chan struct{}, 10)
+		startWork := func() {
+			go func() {
+				if _, err := limiter.AcquireCapacity(t.Context(), "tenant", 1); err == nil {
+					admissions <- struct{}{}
+				}
+			}()
+			synctest.Wait()
+		}
+		startWork()
+		for range 30 {
+			limiter.adaptCapacity(maxWakeupDelay)
+		}
+		for range 9 {
+			startWork()
+		}
+		if len(admissions) != 2 {
+			t.Errorf("%d requests run after late wakeups, expected the minimum of 2", len(admissions))
+		}
+		go limiter.RunAdaptation(t.Context())
+		limiter.becameBusy <- struct{}{}
+		time.Sleep(9 * probeInterval)
+		if len(admissions) != 10 {
+			t.Errorf("%d requests run after timely wakeups, expected 10", len(admissions))
+		}
+	})
+}

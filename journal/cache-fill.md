@@ -1,0 +1,46 @@
+# Filling and cleaning the disk cache
+
+## Problem
+
+The first fill scanned every manifest every ten minutes, and fetched one segment per GET at 200 per second. With 3 million
+collections on one machine, two otherwise idle query nodes each used 37% to 49% of a core and the object store 43% to 52%,
+and a full pass would have taken two hours. A node that owns 150,000 collections needed 12 minutes for one segment each,
+and up to ten more to notice a new one. Nothing told the cache that a segment had been merged, so its log of ranges kept
+dead bytes and evicted live ones, and deleted data stayed for 24 hours of its own.
+
+## How a node learns of changes
+
+| Option | Result |
+|---|---|
+| Scan periodically | The first version. Its cost follows the collections, and its delay is the period. |
+| The compactor notifies the owner | Not built. A lost message leaves deleted data on a disk for good, so it needs the scan as well. |
+| List a shard's blobs since a cursor | Not built. It gives additions cheaply, but not which segments of an old pack have died. |
+| A feed of added and removed segments and deleted blobs | Chosen. |
+
+The feed's position is a byte count that every replica computes alike, so it survives a leader change. Only the count is
+stored; the last 8 MiB of records are in memory. A reader that finds a gap scans that shard once and sweeps its cache, which
+is also how a restarted node erases what was deleted while it was down. Every node reads every record and discards those of
+other owners. Filtering on the log node would need the routing there; at hundreds of query nodes it may be worth it.
+
+## One GET per node and pack
+
+A node owns a random share of each pack. Reading across the gaps makes every node read the whole pack, and not doing so
+costs one GET per segment. The compactor therefore orders a pack by owner. Three query nodes on separate machines followed a
+load of `agents` at scale 0.05: one fetched 3.05 GB, about 22,000 collections, with 1,074 GETs, and kept up with the flushes.
+After the node list changes, old packs are in the old order, and a moved segment costs about one GET.
+
+## The cache's layout
+
+Punching holes in the log of ranges would have left thousands of almost empty files, and needed a second garbage collector.
+Each pack now has one sparse file with its ranges at their own positions. A dead range is a hole, a deleted pack is an unlinked
+file, and the object store's rewrite policy bounds the number of files. A read opens the file, so no descriptors are held.
+Eviction is CLOCK over ranges. The age limit is gone: it would have dropped live data that no change brings back.
+
+## Wrong guesses
+
+- The first feed reader had 32 GETs of 4 MiB in flight and 128 MiB/s on any node. On 3-core machines with a slow network,
+  warm queries then had a p99 of 400 to 440 ms while empty caches filled. With 8 MiB in flight, and a pause while queries have
+  eight GETs running, the same phase had 58 to 93 ms. Those were single runs on shared machines, and the second also had the
+  lower load limit of [cold-loads.md](cold-loads.md). The default rate now follows the cores.
+- Every write made its owner load the collection, so an initial load was read back from the log whole. A write now costs
+  one prefetch per 8 KiB, which caps that at 16 MiB/s per node. The gain was not timed alone.
