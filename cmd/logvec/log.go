@@ -76,7 +76,6 @@ func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
 	addSizeFlag(flags, &policy.MaxTenantLogBytes, "max-tenant-log-bytes", "unflushed bytes of one tenant in one shard at which writes get 429 (default 2GiB)")
 	flags.IntVar(&policy.PartitionRows, "partition-rows", 0, "rows above which a collection's partitions split (default 2000000)")
 	addSizeFlag(flags, &policy.LargeBytes, "large-collection-bytes", "size from which a collection gets its own objects instead of a share of a pack (default 16MiB)")
-	flags.IntVar(&policy.MaxPackCollections, "max-pack-collections", 0, "collections that share one object; 1 avoids dead bytes and needs far more requests (default 2048)")
 	addSizeFlag(flags, &config.WALBytes, "wal-bytes", "disk budget of a log node's write-ahead log; flushes come sooner as it fills (default 2GiB)")
 	flags.DurationVar(&config.ReplacementDelay, "replacement-delay", 0, "silence after which a log node's replicas move to other nodes (default 5m)")
 	// Off by default because it adds latency; it saves CPU at high query rates. See journal/log-batching.md.

@@ -39,8 +39,7 @@ type Config struct {
 	// share of a pack. The default is 16 MiB.
 	LargeBytes int64
 	// MaxPackCollections bounds the collections of one pack, and so the time for which its commit holds the
-	// shard. The default is 2,048. A value of 1 gives one object per collection: it never copies live segments
-	// and leaves no dead bytes, but costs far more requests. Use it only where requests are free (journal/packs.md).
+	// shard: 3 to 6 ms at the default of 1,024 (journal/packs.md).
 	MaxPackCollections int
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
@@ -56,7 +55,7 @@ func (c *Config) applyDefaults() {
 	c.MaxTenantLogBytes = cmp.Or(c.MaxTenantLogBytes, 2<<30)
 	c.PartitionRows = cmp.Or(c.PartitionRows, 2_000_000)
 	c.LargeBytes = cmp.Or(c.LargeBytes, 16<<20)
-	c.MaxPackCollections = cmp.Or(c.MaxPackCollections, 2048)
+	c.MaxPackCollections = cmp.Or(c.MaxPackCollections, 1024)
 }
 
 // logSize is an amount of log in both units that limits use.
