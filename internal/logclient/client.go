@@ -1,8 +1,8 @@
 // Package logclient implements statemachine.Client over the log nodes' RPC interface.
 //
 // Invariants:
-//   - A request goes to the cached leader of its shard. Routes come from the shard's own replicas, so
-//     data traffic does not depend on the system shard.
+//   - A request goes to the cached leader of its shard, through a follower if the leader is unreachable.
+//     Routes come from the shard's own replicas, so data traffic does not depend on the system shard.
 //   - Once an attempt of a command is ambiguous, Propose returns only a recorded result or
 //     errcode.UnknownOutcome, and the latter only after the deadline in every attempt's envelope.
 package logclient

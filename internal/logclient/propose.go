@@ -118,7 +118,7 @@ func (c *Client) sendAttempts(ctx context.Context, command *pendingCommand) bool
 func (c *Client) sendAttempt(ctx context.Context, leader *leaderRoute, command *pendingCommand) bool {
 	var buffer [logproto.RequestHeaderBytes + logproto.EnvelopeBytes]byte
 	header := logproto.AppendEnvelope(logproto.AppendRequestHeader(buffer[:0], command.address), &command.envelope)
-	reply, err := c.transport.Call(ctx, leader.address, logproto.MethodPropose, header, command.body)
+	reply, err := leader.sendCall(ctx, c.transport, logproto.MethodPropose, header, command.body)
 	if isTransportError(err) {
 		if errors.Is(err, rpc.ErrNoReply) {
 			command.markAmbiguous()

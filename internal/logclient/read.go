@@ -42,7 +42,7 @@ func (c *Client) sendRead(ctx context.Context, transport *rpc.Client, method rpc
 		if leader == nil {
 			return nil, createUnavailableError(ctx, address.Shard)
 		}
-		reply, err := transport.Call(ctx, leader.address, method, header, body)
+		reply, err := leader.sendCall(ctx, transport, method, header, body)
 		if err != nil {
 			if !isTransportError(err) {
 				return nil, err

@@ -25,8 +25,8 @@ const (
 
 // leaderRoute is the presumed leader of a shard and a reading of its clock. It is immutable.
 type leaderRoute struct {
-	address string
-	stamp   logproto.Stamp
+	path
+	stamp logproto.Stamp
 	// receiveTime is a local time at which the leader's clock had reached stamp.Time.
 	receiveTime time.Time
 }
@@ -73,8 +73,8 @@ func (c *Client) startDiscovery(shard statemachine.ShardID) <-chan struct{} {
 		ctx, cancel := context.WithTimeout(c.ctx, discoveryTimeout)
 		defer cancel()
 		if probe, isFound := c.probeUntil(ctx, shard, routing, func(route *logproto.Route) bool { return route.Stamp.Term != 0 && c.isOwnCluster(route) }); isFound {
-			c.logger.Debug("found shard leader", "shard", shard, "address", probe.address, "term", probe.route.Stamp.Term)
-			routing.leader.Store(&leaderRoute{address: probe.address, stamp: probe.route.Stamp, receiveTime: time.Now()})
+			c.logger.Debug("found shard leader", "shard", shard, "address", probe.address, "relay_address", probe.relayAddress, "term", probe.route.Stamp.Term)
+			routing.leader.Store(&leaderRoute{path: probe.path, stamp: probe.route.Stamp, receiveTime: time.Now()})
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -85,38 +85,47 @@ func (c *Client) startDiscovery(shard statemachine.ShardID) <-chan struct{} {
 }
 
 type probeResult struct {
-	address string
-	route   logproto.Route
-	err     error
+	path
+	route logproto.Route
+	err   error
 }
 
 // probeUntil asks for the route of shard until a reply satisfies isAccepted or ctx ends. Each round
-// probes the known replicas and one other log node in parallel, so a silent node delays nothing.
+// probes the known replicas and one other log node in parallel, so a silent node delays nothing. A
+// silent leader is also probed through its followers.
 func (c *Client) probeUntil(ctx context.Context, shard statemachine.ShardID, routing *shardRouting, isAccepted func(*logproto.Route) bool) (probeResult, bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan probeResult)
-	// isProbing has a key for every address probed in this round, and is true until the reply arrives.
-	isProbing := map[string]bool{}
+	// isProbing has a key for every path probed in this round, and is true until the reply arrives.
+	isProbing := map[path]bool{}
+	startProbe := func(target path) {
+		if _, wasProbed := isProbing[target]; !wasProbed {
+			isProbing[target] = true
+			c.goroutines.Go(func() {
+				select {
+				case results <- c.probeNode(ctx, target, shard):
+				case <-ctx.Done():
+				}
+			})
+		}
+	}
+	// silenceStartTimes holds the time of each address's first probe since its last answer.
+	silenceStartTimes := map[string]time.Time{}
 	startProbes := func(addresses ...string) {
 		for _, address := range addresses {
-			if _, wasProbed := isProbing[address]; !wasProbed {
-				isProbing[address] = true
-				c.goroutines.Go(func() {
-					select {
-					case results <- c.probeNode(ctx, address, shard):
-					case <-ctx.Done():
-					}
-				})
+			if silenceStartTimes[address].IsZero() {
+				silenceStartTimes[address] = time.Now()
 			}
+			startProbe(path{address: address})
 		}
 	}
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
 	for nodeIndex := rand.IntN(1 << 16); ; nodeIndex++ {
-		for address, isOutstanding := range isProbing {
+		for target, isOutstanding := range isProbing {
 			if !isOutstanding {
-				delete(isProbing, address)
+				delete(isProbing, target)
 			}
 		}
 		c.mutex.Lock()
@@ -127,12 +136,19 @@ func (c *Client) probeUntil(ctx context.Context, shard statemachine.ShardID, rou
 		for isRoundOver := false; !isRoundOver; {
 			select {
 			case result := <-results:
-				isProbing[result.address] = false
+				isProbing[result.path] = false
 				c.recordRoute(routing, &result.route)
 				if result.err == nil && isAccepted(&result.route) {
 					return result, true
 				}
 				startProbes(result.route.Replicas...)
+				if result.err != nil || result.relayAddress != "" {
+					continue
+				}
+				delete(silenceStartTimes, result.address)
+				if startTime, isSilent := silenceStartTimes[result.route.Leader]; isSilent && time.Since(startTime) >= relayDelay {
+					startProbe(path{address: result.route.Leader, relayAddress: result.address})
+				}
 			case <-ticker.C:
 				isRoundOver = true
 			case <-ctx.Done():
@@ -142,9 +158,9 @@ func (c *Client) probeUntil(ctx context.Context, shard statemachine.ShardID, rou
 	}
 }
 
-func (c *Client) probeNode(ctx context.Context, address string, shard statemachine.ShardID) probeResult {
-	result := probeResult{address: address}
-	reply, err := c.transport.Call(ctx, address, logproto.MethodGetRoute, logproto.AppendRequestHeader(nil, statemachine.Address{Shard: shard}))
+func (c *Client) probeNode(ctx context.Context, target path, shard statemachine.ShardID) probeResult {
+	result := probeResult{path: target}
+	reply, err := target.sendCall(ctx, c.transport, logproto.MethodGetRoute, logproto.AppendRequestHeader(nil, statemachine.Address{Shard: shard}), nil)
 	if result.err = err; err == nil {
 		result.err = wire.Unmarshal(reply, &result.route)
 	}
@@ -166,7 +182,7 @@ func (c *Client) recordRoute(routing *shardRouting, route *logproto.Route) {
 // invalidateLeader forgets failed, unless another request has replaced it with a different leader.
 func (c *Client) invalidateLeader(shard statemachine.ShardID, failed *leaderRoute) {
 	leader := &c.shards[shard].leader
-	if current := leader.Load(); current != nil && current.address == failed.address && current.stamp.Term == failed.stamp.Term {
+	if current := leader.Load(); current != nil && current.path == failed.path && current.stamp.Term == failed.stamp.Term {
 		leader.CompareAndSwap(current, nil)
 	}
 }
@@ -183,11 +199,16 @@ func (c *Client) decodeReply(shard statemachine.ShardID, leader *leaderRoute, re
 		// Another cluster now has this address, and its answer must not reach a cache of this one.
 		header.Status = logproto.StatusNotLeader
 		c.invalidateLeader(shard, leader)
-	case header.Stamp.Term == 0:
+	case header.Stamp.Term == 0, leader.relayAddress != "" && header.Stamp.Term != leader.stamp.Term:
+		// A relay follows a new leader, which may be reachable.
 		c.invalidateLeader(shard, leader)
 	case header.Status == logproto.StatusStaleEnvelope || header.Stamp.Term != leader.stamp.Term ||
 		time.Duration(header.Stamp.Time-leader.stamp.Time) > stampRefreshAge:
-		c.shards[shard].leader.CompareAndSwap(leader, &leaderRoute{address: leader.address, stamp: header.Stamp, receiveTime: time.Now()})
+		refreshed := &leaderRoute{path: leader.path, stamp: header.Stamp, receiveTime: time.Now()}
+		if leader.relayAddress != "" && c.transport.IsReachable(leader.address) {
+			refreshed.relayAddress = ""
+		}
+		c.shards[shard].leader.CompareAndSwap(leader, refreshed)
 	}
 	return header.Status, reader
 }

@@ -122,7 +122,7 @@ func (n *Node) IsLeader(shard statemachine.ShardID) bool { return n.getLeadershi
 
 // buildRoute combines the placement, which may be stale or unknown, with the Raft configurations of the local replicas.
 func (n *Node) buildRoute(shard statemachine.ShardID) *logproto.Route {
-	route := &logproto.Route{ShardCount: int(n.shardCount.Load())}
+	route := &logproto.Route{ShardCount: int(n.shardCount.Load()), Leader: n.getRemoteLeader(shard)}
 	placement := cmp.Or(n.placement.Load(), n.initialPlacement)
 	for _, node := range placement.LogNodes {
 		route.LogNodes = append(route.LogNodes, node.Address)

@@ -19,6 +19,8 @@ const (
 	maxPacedBytes = 256 << 20
 	// maxReadBytes bounds reads from arrival until they are answered: about 100,000 small ones.
 	maxReadBytes = 64 << 20
+	// maxRelayBytes bounds the requests that wait for another node's reply.
+	maxRelayBytes = 128 << 20
 	// requestOverheadBytes is charged to each request for its bookkeeping.
 	requestOverheadBytes = 512
 )
@@ -51,6 +53,7 @@ func (n *Node) registerHandlers() {
 	n.server.Handle(logproto.MethodPropose, n.handlePropose)
 	n.server.Handle(logproto.MethodRead, func(call *rpc.ServerCall) { n.handleRead(call, true) })
 	n.server.Handle(logproto.MethodReadHint, func(call *rpc.ServerCall) { n.handleRead(call, false) })
+	n.server.Handle(logproto.MethodRelay, n.handleRelay)
 	n.server.Handle(logproto.MethodGetRoute, func(call *rpc.ServerCall) {
 		reader := wire.NewReader(call.Body)
 		shard := logproto.ReadRequestHeader(&reader).Shard

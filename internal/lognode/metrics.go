@@ -7,8 +7,8 @@ import (
 
 // metrics describes requests. multiraft exports the WAL size and the replica and leader counts.
 type metrics struct {
-	proposalSeconds, barrierSeconds            prometheus.Histogram
-	entryCount, duplicateCount, rejectionCount prometheus.Counter
+	proposalSeconds, barrierSeconds                        prometheus.Histogram
+	entryCount, duplicateCount, rejectionCount, relayCount prometheus.Counter
 }
 
 func newMetrics(node *Node) *metrics {
@@ -39,6 +39,7 @@ func newMetrics(node *Node) *metrics {
 		barrierSeconds:  addHistogram("barrier_seconds", "Time from the arrival of a read at the leader until it executes."),
 		entryCount:      addCounter("entries_total", "Raft entries built from commands."),
 		duplicateCount:  addCounter("duplicates_total", "Attempts whose request ID was already applied or in flight."),
+		relayCount:      addCounter("relays_total", "Requests passed to a leader for a client that cannot reach it."),
 		rejectionCount:  addCounter("rejections_total", "Requests refused by admission control, a memory limit or their deadline."),
 	}
 }

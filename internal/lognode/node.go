@@ -6,7 +6,7 @@
 //   - A command enters the Raft log only in the term of its envelope and before the envelope's deadline.
 //   - A Read is answered only after a ReadIndex that was issued after its arrival (I9).
 //
-// No goroutine is started per request. A connection's goroutine deduplicates, admits and queues; the
+// No goroutine is started per request, unless it is relayed. A connection's goroutine deduplicates, admits and queues; the
 // Raft goroutine builds and applies entries; one goroutine per leadership answers reads.
 package lognode
 
@@ -93,6 +93,8 @@ type Node struct {
 	largeReadSlots                      chan struct{}
 	replyBuffers                        sync.Pool // of *[]byte
 	background                          backgroundPacer
+	relayBytes                          byteBudget
+	relayTransport                      *rpc.Client
 	// connected is closed when client is set.
 	connected chan struct{}
 	client    *logclient.Client
@@ -171,6 +173,7 @@ func newNode(config Config) *Node {
 		replyBuffers: sync.Pool{New: func() any { return new([]byte) }}, background: backgroundPacer{windowStartTime: time.Now()},
 	}
 	node.commandBytes.limit, node.pacedBytes.limit, node.readBytes.limit = maxCommandBytes, maxPacedBytes, maxReadBytes
+	node.relayBytes.limit, node.relayTransport = maxRelayBytes, rpc.NewClient(config.Network, rpc.ClientOptions{})
 	node.ctx, node.cancel = context.WithCancel(context.Background())
 	node.failure, node.setFailure = context.WithCancelCause(context.Background())
 	node.replicas.Store(&map[statemachine.ShardID]*replica{})
@@ -182,6 +185,7 @@ func newNode(config Config) *Node {
 	node.closeNode = sync.OnceValue(func() error {
 		node.cancel()
 		node.server.Close()
+		node.relayTransport.Close()
 		err := node.host.Close()
 		node.goroutines.Wait()
 		return err

@@ -21,7 +21,33 @@ const (
 	MethodReadHint
 	// MethodGetRoute takes a request header and returns a Route. Any log node answers it, without a quorum.
 	MethodGetRoute
+	// MethodRelay takes a relay header and a request of one of the methods above, which a follower passes to its leader.
+	MethodRelay
 )
+
+// The reply to MethodRelay starts with one of these bytes. An error means that the request was not appended.
+const (
+	// RelayAnswered precedes the leader's reply.
+	RelayAnswered byte = iota + 1
+	// RelayNotSent means that no leader has received the request or will.
+	RelayNotSent
+	// RelayNoReply means that a leader may have received the request.
+	RelayNoReply
+)
+
+// AppendRelayHeader appends method as a uvarint.
+func AppendRelayHeader(destination []byte, method rpc.Method) []byte {
+	return wire.AppendUvarint(destination, uint64(method))
+}
+
+// ReadRelayHeader decodes the output of AppendRelayHeader, and fails reader for a method that is not relayed.
+func ReadRelayHeader(reader *wire.Reader) rpc.Method {
+	method := reader.ReadUvarint()
+	if method < uint64(MethodPropose) || method > uint64(MethodGetRoute) {
+		reader.Fail()
+	}
+	return rpc.Method(method)
+}
 
 // MaxCommandBytes bounds the body of one command, so that it fits in a Raft entry.
 const MaxCommandBytes = 47 << 20
@@ -148,4 +174,6 @@ type Route struct {
 	Replicas []string `cbor:"3,keyasint"`
 	// LogNodes holds the addresses of all known log nodes.
 	LogNodes []string `cbor:"4,keyasint"`
+	// Leader is the address of the leader that the answering node follows, if any.
+	Leader string `cbor:"5,keyasint,omitempty"`
 }
