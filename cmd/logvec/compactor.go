@@ -23,5 +23,6 @@ func newCompactorCommand() *cobra.Command {
 		})
 	member.addFlags(command.Flags(), "")
 	addSizeFlag(command.Flags(), &config.DiskCacheBytes, "disk-cache-bytes", "disk for the inputs of merges (default 16GiB)")
+	addSizeFlag(command.Flags(), &config.Compactor.MergeRate, "merge-rate", "bytes per second written by merges of small collections; set it where nodes share cores (default unlimited)")
 	return command
 }

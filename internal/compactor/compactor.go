@@ -54,6 +54,10 @@ type Config struct {
 	GetCacheOwner func(collection.ID) string
 	// Concurrency is the number of cores to plan for. The default is GOMAXPROCS.
 	Concurrency int
+	// MergeRate, if not 0, runs one pack merge at a time and limits their output to this many bytes per second.
+	// Busy collections reach their merges together, which delays the requests of nodes on the same cores. It is
+	// off because a compactor with its own cores should use them; `logvec up` sets it (journal/hot-path.md).
+	MergeRate int64
 	// PollInterval overrides the poll interval that each shard suggests.
 	PollInterval time.Duration
 	// SweepInterval is the time between two pages of the orphan sweep. The default is ten seconds.
@@ -114,6 +118,9 @@ func Start(config Config) *Compactor {
 	c := &Compactor{config: config, shards: shard.NewClient(config.Log), metrics: newMetrics(config.Registerer), cancel: cancel}
 	for class := range shard.ClassCount {
 		c.slots[class] = make(chan struct{}, getSlotCount(class, config.Concurrency))
+	}
+	if config.MergeRate > 0 {
+		c.slots[shard.ClassPackMerge] = make(chan struct{}, 1)
 	}
 	for range config.Log.GetShardCount() {
 		c.packReadSlots = append(c.packReadSlots, make(chan struct{}, 1))

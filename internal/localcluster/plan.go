@@ -16,6 +16,8 @@ const (
 	defaultWALBytes          = 2 << 30
 	// queryMemoryShare of the machine's memory is divided among the query nodes' caches.
 	queryMemoryShare = 4
+	// mergeRatePerProcessor keeps merges of small collections under a tenth of the cores.
+	mergeRatePerProcessor = 8 << 20
 )
 
 // plan is the command line of every node.
@@ -55,7 +57,8 @@ func createPlan(options *Options, resolved layout) *plan {
 	}
 	if !options.NoCompactors {
 		for index := range cmp.Or(options.CompactorCount, DefaultCompactorCount) {
-			p.addNode(RoleCompactor, index, compactorMetricsOffset, seedsArgument, storeArgument)
+			p.addNode(RoleCompactor, index, compactorMetricsOffset, seedsArgument, storeArgument,
+				fmt.Sprint("--merge-rate=", mergeRatePerProcessor*p.computeProcessorCount(RoleCompactor)))
 		}
 	}
 	return p
