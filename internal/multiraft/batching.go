@@ -28,8 +28,9 @@ func (g *batchGate) tryEnter() bool {
 }
 
 // recordCompletion opens the gate at the first completion, so that a group without a quorum does not delay the others.
-func (g *batchGate) recordCompletion() {
-	if !g.isPaced || !g.isBlocked {
+// hasSuccessor reports a request that the Application held back until this completion.
+func (g *batchGate) recordCompletion(hasSuccessor bool) {
+	if !g.isPaced || !g.isBlocked && !hasSuccessor {
 		g.open()
 	}
 }

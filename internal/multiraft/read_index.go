@@ -103,7 +103,7 @@ func (r *Replica) issueReads() {
 func (r *Replica) completeReads(states []raft.ReadState) {
 	q := &r.reads
 	for _, state := range states {
-		r.session.readGate.recordCompletion()
+		r.session.readGate.recordCompletion(false)
 		round := binary.LittleEndian.Uint64(state.RequestCtx)
 		for ; q.confirmedCount < len(q.issued) && q.issued[q.confirmedCount].round <= round; q.confirmedCount++ {
 			q.issued[q.confirmedCount].index = state.Index

@@ -197,7 +197,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 		r.application.Apply(Entry{Index: statemachine.RaftIndex(r.appliedIndex), Term: r.appliedTerm, Data: data})
 	}
 	if r.leadership.IsLeader {
-		r.session.proposalGate.recordCompletion()
+		r.session.proposalGate.recordCompletion(r.hasProposal.Load())
 	}
 	r.session.host.metrics.appliedEntries.Add(float64(len(entries)))
 }
