@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"regexp"
@@ -24,9 +25,12 @@ const (
 // documentRegex is a compiled pattern with the semantics of Rust's regex crate.
 type documentRegex struct {
 	compiled *regexp.Regexp
-	// boundaryProgram is set if the pattern has \b or \B, which regexp defines for ASCII only.
-	boundaryProgram *syntax.Prog
-	simulations     sync.Pool
+	program  *syntax.Prog
+	// prefix starts every match.
+	prefix []byte
+	// hasWordBoundary is set if the pattern has \b or \B, which regexp defines for ASCII only.
+	hasWordBoundary bool
+	automata        sync.Pool
 }
 
 func compileRegex(pattern string) (*documentRegex, error) {
@@ -62,10 +66,8 @@ func buildRegex(pattern string) (*documentRegex, error) {
 	if len(program.Inst) > maxInstructionCount {
 		return nil, fmt.Errorf("compiles to %d instructions, above the limit of %d", len(program.Inst), maxInstructionCount)
 	}
-	regex := &documentRegex{}
-	if slices.ContainsFunc(program.Inst, isWordBoundaryAssertion) {
-		regex.boundaryProgram = program
-	}
+	prefix, _ := program.Prefix()
+	regex := &documentRegex{program: program, prefix: []byte(prefix), hasWordBoundary: slices.ContainsFunc(program.Inst, isWordBoundaryAssertion)}
 	regex.compiled, err = regexp.Compile(translated)
 	return regex, err
 }
@@ -76,15 +78,25 @@ func isWordBoundaryAssertion(instruction syntax.Inst) bool {
 }
 
 func (r *documentRegex) matchDocument(document []byte) bool {
-	if r.boundaryProgram == nil || !slices.ContainsFunc(document, func(value byte) bool { return value >= utf8.RuneSelf }) {
-		return r.compiled.Match(document)
+	if !bytes.Contains(document, r.prefix) {
+		return false
 	}
-	simulation, ok := r.simulations.Get().(*nfaSimulation)
+	automaton, ok := r.automata.Get().(*lazyDFA)
 	if !ok {
-		simulation = &nfaSimulation{program: r.boundaryProgram, visitedAt: make([]int, len(r.boundaryProgram.Inst))}
+		automaton = newLazyDFA(r.program)
 	}
-	defer r.simulations.Put(simulation)
-	return simulation.matchDocument(document)
+	defer r.automata.Put(automaton)
+	if state := automaton.matchDocument(document); state != stateOverflow {
+		return state == stateMatched
+	}
+	return r.matchWithoutDFA(document, &automaton.simulation)
+}
+
+func (r *documentRegex) matchWithoutDFA(document []byte, simulation *nfaSimulation) bool {
+	if r.hasWordBoundary && slices.ContainsFunc(document, func(value byte) bool { return value >= utf8.RuneSelf }) {
+		return simulation.matchDocument(document)
+	}
+	return r.compiled.Match(document)
 }
 
 // nfaSimulation runs a compiled pattern with Unicode word boundaries, in linear time.
@@ -97,12 +109,11 @@ type nfaSimulation struct {
 }
 
 func (s *nfaSimulation) matchDocument(document []byte) bool {
-	const noRune = -1
 	s.states = s.states[:0]
-	for previous := rune(noRune); ; {
+	for previous := endOfText; ; {
 		current, width := utf8.DecodeRune(document)
 		if width == 0 {
-			current = noRune
+			current = endOfText
 		}
 		s.states = append(s.states, uint32(s.program.Start))
 		if s.advanceStates(syntax.EmptyOpContext(foldWordRune(previous), foldWordRune(current)), current) {
