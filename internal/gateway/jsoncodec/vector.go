@@ -158,7 +158,7 @@ func AppendVector(destination []byte, vector []float32) []byte {
 		if index > 0 {
 			destination = append(destination, ',')
 		}
-		destination = AppendFloat(destination, float64(value), 32)
+		destination = appendFloat32(destination, value)
 	}
 	return append(destination, ']')
 }

@@ -104,7 +104,7 @@ func closeArray(destination []byte) []byte {
 
 // EstimateResponseBytes returns the approximate length of the response for lists.
 func EstimateResponseBytes(lists [][]query.Row) int {
-	const bytesPerFloat, bytesPerRow = 13, 48
+	const bytesPerFloat, bytesPerRow = 14, 48
 	sizeBytes := 0
 	for _, rows := range lists {
 		for index := range rows {

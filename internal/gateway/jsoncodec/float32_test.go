@@ -1,0 +1,52 @@
+package jsoncodec
+
+import (
+	"bytes"
+	"flag"
+	"math"
+	"math/rand/v2"
+	"testing"
+)
+
+var floatStride = flag.Uint("float-stride", 997, "distance between the tested float32 bit patterns; 1 is exhaustive")
+
+func TestAppendFloat32MatchesStrconv(t *testing.T) {
+	var actual, expected []byte
+	checkValue := func(value float32) {
+		actual, expected = appendFloat32(append(actual[:0], '['), value), AppendFloat(append(expected[:0], '['), float64(value), 32)
+		if !bytes.Equal(actual, expected) {
+			t.Fatalf("bits=%#x: got %s, expected %s", math.Float32bits(value), actual, expected)
+		}
+	}
+	for valueBits := math.Float32bits(0x1p-21); valueBits < math.Float32bits(32); valueBits += uint32(*floatStride) {
+		checkValue(math.Float32frombits(valueBits | valueBits<<31))
+	}
+	// Short decimals end in zeros, and short binary fractions include the ties.
+	for numerator := range float32(10_000) {
+		checkValue(numerator / 1000)
+		checkValue(-numerator / 4096)
+	}
+	checkValue(math.MaxFloat32)
+	checkValue(math.SmallestNonzeroFloat32)
+}
+
+func BenchmarkAppendVector(b *testing.B) {
+	values := make([]float32, 256*384)
+	for index := range values {
+		values[index] = float32(rand.NormFloat64() / 20)
+	}
+	var text []byte
+	b.Run("strconv", func(b *testing.B) {
+		for index := 0; b.Loop(); index++ {
+			text = text[:0]
+			for _, value := range values[index%256*384:][:384] {
+				text = append(AppendFloat(text, float64(value), 32), ',')
+			}
+		}
+	})
+	b.Run("integer", func(b *testing.B) {
+		for index := 0; b.Loop(); index++ {
+			text = AppendVector(text[:0], values[index%256*384:][:384])
+		}
+	})
+}
