@@ -34,6 +34,11 @@ const (
 	// maxHedgedRecordCount is the length of a partition's log above which a hedge neither loads it nor
 	// coordinates a second scan of it. Under overload such hedges would add more work than they remove.
 	maxHedgedRecordCount = 1 << 16
+
+	// The scan cost does not know the size of rows, so the results being encoded have their own limit. The
+	// gateway accounts for a result from then on. One below resultUnitBytes is not queued.
+	resultUnitBytes  = 1 << 20
+	maxEncodingBytes = 2 * MaxResultBytes
 )
 
 var errHedgeRefused = errcode.Errorf(errcode.Overloaded, "the collection is too large for a hedged read")
@@ -41,6 +46,13 @@ var errHedgeRefused = errcode.Errorf(errcode.Overloaded, "the collection is too 
 func newScanLimiter() *admission.Limiter {
 	return admission.NewLimiter(admission.LimiterConfig{
 		Name: "large scans", Capacity: unitsPerCore * runtime.GOMAXPROCS(0),
+		MaxQueueLength: maxScanQueueLength, QueueTimeout: scanQueueTimeout,
+	})
+}
+
+func newResultLimiter() *admission.Limiter {
+	return admission.NewLimiter(admission.LimiterConfig{
+		Name: "large results", Capacity: maxEncodingBytes / resultUnitBytes,
 		MaxQueueLength: maxScanQueueLength, QueueTimeout: scanQueueTimeout,
 	})
 }
@@ -158,10 +170,20 @@ func (s *Service) readTable(ctx context.Context, cached *view.View, rows *table.
 	}
 	// A partition may return four times an even share, which bounds the coordinator's memory.
 	maxResultBytes := min(MaxResultBytes, max(MaxResultBytes/8, 4*MaxResultBytes>>op.key.Hashes.Bits))
+	tenantName, isResultRefused := op.key.Collection.Tenant, false
+	admitResult := func(sizeBytes int) (func(), error) {
+		if sizeBytes < resultUnitBytes {
+			return func() {}, nil
+		}
+		release, err := s.resultLimiter.AcquireCapacity(ctx, tenantName, sizeBytes/resultUnitBytes)
+		isResultRefused = err != nil
+		return release, err
+	}
 	switch op.kind {
 	case kindSearch:
 		request := table.SearchRequest{
-			Selector: selector, Vectors: op.vectors, ResultCount: op.limit, Include: op.include, MaxResultBytes: maxResultBytes,
+			Selector: selector, Vectors: op.vectors, ResultCount: op.limit, Include: op.include,
+			MaxResultBytes: maxResultBytes, AdmitResult: admitResult,
 		}
 		if answered.lists, err = rows.Search(ctx, &request); err == nil {
 			s.sampleRecall(rows, &request)
@@ -169,7 +191,8 @@ func (s *Service) readTable(ctx context.Context, cached *view.View, rows *table.
 	case kindGet:
 		answered.lists = make([]table.Rows, 1)
 		answered.lists[0], err = rows.Get(ctx, &table.GetRequest{
-			Selector: selector, SkipCount: op.skipCount, Limit: op.limit, Include: op.include, MaxResultBytes: maxResultBytes,
+			Selector: selector, SkipCount: op.skipCount, Limit: op.limit, Include: op.include,
+			MaxResultBytes: maxResultBytes, AdmitResult: admitResult,
 		})
 	case kindCount:
 		answered.count, err = rows.Count(ctx, &selector)
@@ -181,6 +204,9 @@ func (s *Service) readTable(ctx context.Context, cached *view.View, rows *table.
 	case kindLoad:
 		// Without the download the view still answers, so a failure is not reported.
 		_ = rows.Prefetch(ctx)
+	}
+	if isResultRefused {
+		return answer{}, err // ConvertTableError would evict a view, which does not help.
 	}
 	if err != nil {
 		return answer{}, cached.ConvertTableError(err)

@@ -1,7 +1,11 @@
 // Package record defines records, the logged operations on them, and the fold that applies one to the other.
 package record
 
-import "github.com/nerola/logvec/internal/wire"
+import (
+	"math/bits"
+
+	"github.com/nerola/logvec/internal/wire"
+)
 
 // Record is a stored row, or the operand of an operation. A nil field is absent, which for Document
 // and URI differs from empty. Decoded records alias their input.
@@ -38,6 +42,21 @@ func AppendRecord(destination []byte, record *Record) []byte {
 		}
 	}
 	return destination
+}
+
+// GetEncodedSize returns the number of bytes that AppendRecord appends.
+func (r *Record) GetEncodedSize() int {
+	getFieldSize := func(length int) int { return (bits.Len(uint(length)|1)+6)/7 + length }
+	sizeBytes := 1
+	if len(r.Vector) > 0 {
+		sizeBytes += getFieldSize(4 * len(r.Vector))
+	}
+	for _, field := range [...][]byte{r.ID, r.Document, r.URI, r.Metadata} {
+		if field != nil {
+			sizeBytes += getFieldSize(len(field))
+		}
+	}
+	return sizeBytes
 }
 
 // ReadRecord decodes a record written by AppendRecord.

@@ -3,7 +3,6 @@ package table
 import (
 	"context"
 	"math"
-	"slices"
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
@@ -25,13 +24,6 @@ const (
 // NoLimit is the Limit that returns every selected row.
 const NoLimit = -1
 
-const (
-	// resultFetchRowCount is the number of rows fetched at once, and so the most that an oversized result wastes.
-	resultFetchRowCount = 4096
-	// maxPooledOutputBytes is the size above which a result keeps its buffer instead of being copied.
-	maxPooledOutputBytes = 1 << 20
-)
-
 // SearchRequest asks for the nearest selected rows of each vector.
 type SearchRequest struct {
 	Selector
@@ -42,6 +34,8 @@ type SearchRequest struct {
 	Include Include
 	// MaxResultBytes limits the results of all vectors together. Zero is no limit.
 	MaxResultBytes int
+	// AdmitResult may be nil.
+	AdmitResult AdmitResultFunc
 }
 
 // GetRequest asks for one page of the selected rows.
@@ -52,6 +46,8 @@ type GetRequest struct {
 	Include   Include
 	// MaxResultBytes is zero for no limit.
 	MaxResultBytes int
+	// AdmitResult may be nil.
+	AdmitResult AdmitResultFunc
 }
 
 // Count returns the number of selected rows.
@@ -96,8 +92,13 @@ func (t *Table) Get(ctx context.Context, request *GetRequest) (Rows, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoder := resultEncoder{columns: segment.Columns(request.Include), maxBytes: request.MaxResultBytes}
-	return encoder.encodeRows(ctx, v, s, nil)
+	encoder := resultEncoder{columns: segment.Columns(request.Include), admitResult: request.AdmitResult, maxBytes: request.MaxResultBytes}
+	if err := encoder.addList(ctx, v, s, nil); err != nil {
+		return nil, err
+	}
+	var lists [1]Rows
+	err = encoder.encodeLists(v, s, lists[:])
+	return lists[0], err
 }
 
 // selectPage sets s.locations to the page of request.
@@ -143,18 +144,18 @@ func (t *Table) Search(ctx context.Context, request *SearchRequest) ([]Rows, err
 	if len(partIndexes) == 0 {
 		return results, nil
 	}
-	encoder := resultEncoder{columns: segment.Columns(request.Include), maxBytes: request.MaxResultBytes}
-	for vectorIndex, vector := range request.Vectors {
+	encoder := request.makeEncoder()
+	for _, vector := range request.Vectors {
 		query := index.Query{Space: t.config.Space, Vector: vector, Count: request.ResultCount, Exact: request.IsExact}
 		if s.results, err = t.config.Searcher.Search(ctx, query, s.searchParts, s.results[:0]); err != nil {
 			return nil, err
 		}
 		s.setLocations(partIndexes, s.results)
-		if results[vectorIndex], err = encoder.encodeRows(ctx, v, s, s.results); err != nil {
+		if err := encoder.addList(ctx, v, s, s.results); err != nil {
 			return nil, err
 		}
 	}
-	return results, nil
+	return results, encoder.encodeLists(v, s, results)
 }
 
 // setLocations sets s.locations to the rows of results. partIndexes comes from prepareSearchParts.
@@ -191,41 +192,4 @@ func (p *part) makeSearchPart(s *scratch, selection *rowSet, selectedCount int) 
 		searchPart.AllowedRows, searchPart.AllowedBitmap = selection.list, selection.bitmap
 	}
 	return searchPart
-}
-
-// resultEncoder encodes the results of one request.
-type resultEncoder struct {
-	columns                segment.Columns
-	encodedBytes, maxBytes int
-}
-
-// encodeRows returns the rows at s.locations. searchResults is nil, or has the distance of each.
-func (e *resultEncoder) encodeRows(ctx context.Context, v *version, s *scratch, searchResults []index.Result) (Rows, error) {
-	s.output = s.output[:0]
-	for rowIndex, location := range s.locations {
-		if v.segmentCount > 0 && rowIndex%resultFetchRowCount == 0 {
-			for _, fetched := range s.locations[rowIndex:min(rowIndex+resultFetchRowCount, len(s.locations))] {
-				s.requests = v.parts[fetched.partIndex].appendRowRequest(s.requests, fetched.row, e.columns)
-			}
-			if err := s.fetchRequests(ctx); err != nil {
-				return nil, err
-			}
-		}
-		p := &v.parts[location.partIndex]
-		row := Row{Record: p.getRecord(location.row, e.columns), InsertionOffset: p.getInsertionOffset(location.row)}
-		if searchResults != nil {
-			row.Distance = searchResults[rowIndex].Distance
-		}
-		s.output = AppendRow(s.output, &row)
-		if e.maxBytes > 0 && e.encodedBytes+len(s.output) > e.maxBytes {
-			return nil, errcode.Errorf(errcode.TooLarge,
-				"result exceeds max_result_bytes=%d at row %d of %d: request fewer rows or fields", e.maxBytes, rowIndex+1, len(s.locations))
-		}
-	}
-	e.encodedBytes += len(s.output)
-	if output := s.output; len(output) > maxPooledOutputBytes {
-		s.output = nil
-		return output, nil
-	}
-	return slices.Clone(s.output), nil
 }

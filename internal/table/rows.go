@@ -18,6 +18,8 @@ import (
 //	        the record, as record.AppendRecord writes it
 type Rows []byte
 
+const rowHeaderBytes = 4 + 8 + 4
+
 // Row is a decoded row. It aliases its Rows, and fields that were not included are nil.
 type Row struct {
 	record.Record

@@ -23,7 +23,10 @@ type scratch struct {
 	locations   []rowLocation
 	searchParts []index.Part
 	results     []index.Result
-	output      Rows
+	// These hold the lists that a resultEncoder has measured.
+	resultLocations []rowLocation
+	resultDistances []float32
+	resultListEnds  []int
 }
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
@@ -40,7 +43,8 @@ func (s *scratch) releaseScratch() {
 	s.words.usedCount, s.rows.usedCount, s.successors = 0, 0, s.successors[:0]
 	s.selections, s.postings, s.requests = resetSlice(s.selections), resetSlice(s.postings), resetSlice(s.requests)
 	s.operations, s.cursors, s.searchParts = resetSlice(s.operations), resetSlice(s.cursors), resetSlice(s.searchParts)
-	s.hashes, s.locations, s.results, s.output = s.hashes[:0], s.locations[:0], s.results[:0], s.output[:0]
+	s.hashes, s.locations, s.results = s.hashes[:0], s.locations[:0], s.results[:0]
+	s.resultLocations, s.resultDistances, s.resultListEnds = s.resultLocations[:0], s.resultDistances[:0], s.resultListEnds[:0]
 	scratchPool.Put(s)
 }
 

@@ -44,6 +44,36 @@ func requireCode(t *testing.T, err error, code errcode.Code, messagePart string)
 	}
 }
 
+func TestResultIsMeasuredBeforeItIsAdmitted(t *testing.T) {
+	ctx, target := t.Context(), table.New(table.Config{})
+	applyAtEnd(t, target, appendBatch(nil, record.OperationAdd, nil,
+		record.Record{ID: []byte("a"), Vector: []float32{1, 2}, Document: make([]byte, 127), URI: []byte{}},
+		record.Record{ID: []byte("b"), Vector: []float32{2, 1}, Document: make([]byte, 1<<14)}))
+	admittedBytes, releaseCount := 0, 0
+	request := table.SearchRequest{
+		Vectors: [][]float32{{1, 2}, {2, 1}}, ResultCount: 2, Include: table.IncludeVector | table.IncludeDocument | table.IncludeURI,
+		AdmitResult: func(sizeBytes int) (func(), error) {
+			admittedBytes += sizeBytes
+			return func() { releaseCount++ }, nil
+		},
+	}
+	lists, err := target.Search(ctx, &request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sizeBytes := len(lists[0]) + len(lists[1])
+	request.MaxResultBytes = sizeBytes - 1
+	_, err = target.Search(ctx, &request)
+	requireCode(t, err, errcode.TooLarge, "max_result_bytes")
+	if admittedBytes != sizeBytes || releaseCount != 1 {
+		t.Errorf("admitted_bytes=%d release_count=%d, expected %d and 1", admittedBytes, releaseCount, sizeBytes)
+	}
+	_, err = target.Get(ctx, &table.GetRequest{Limit: 1, AdmitResult: func(int) (func(), error) {
+		return nil, errcode.Errorf(errcode.Overloaded, "too many large results")
+	}})
+	requireCode(t, err, errcode.Overloaded, "large results")
+}
+
 func TestInvalidCallsChangeNothing(t *testing.T) {
 	ctx, target := t.Context(), table.New(table.Config{})
 	batch := appendWrite(nil, record.OperationAdd, 0, 4, 0)

@@ -102,8 +102,8 @@ func (t *Table) probeNearestRows(ctx context.Context, v *version, request *Searc
 	}
 	maxProbeCount := min(countSelectedRows(selections)/textProbeRatio/max(1, len(request.Vectors)), maxNearestProbeCount)
 	partIndexes, results := v.prepareSearchParts(s, selections), make([]Rows, len(request.Vectors))
-	encoder := resultEncoder{columns: segment.Columns(request.Include), maxBytes: request.MaxResultBytes}
-	for vectorIndex, vector := range request.Vectors {
+	encoder := request.makeEncoder()
+	for _, vector := range request.Vectors {
 		var matches []index.Result
 		for probeCount := request.ResultCount * textProbeGrowth / 2; len(matches) < request.ResultCount; probeCount *= textProbeGrowth {
 			if probeCount > maxProbeCount {
@@ -120,9 +120,9 @@ func (t *Table) probeNearestRows(ctx context.Context, v *version, request *Searc
 			}
 		}
 		s.setLocations(partIndexes, matches[:request.ResultCount])
-		if results[vectorIndex], err = encoder.encodeRows(ctx, v, s, matches); err != nil {
+		if err := encoder.addList(ctx, v, s, matches[:request.ResultCount]); err != nil {
 			return nil, err
 		}
 	}
-	return results, nil
+	return results, encoder.encodeLists(v, s, results)
 }

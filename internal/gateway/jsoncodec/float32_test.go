@@ -22,9 +22,9 @@ func TestAppendFloat32MatchesStrconv(t *testing.T) {
 		checkValue(math.Float32frombits(valueBits | valueBits<<31))
 	}
 	// Short decimals end in zeros, and short binary fractions include the ties.
-	for numerator := range float32(10_000) {
-		checkValue(numerator / 1000)
-		checkValue(-numerator / 4096)
+	for numerator := range 10_000 {
+		checkValue(float32(numerator) / 1000)
+		checkValue(-float32(numerator) / 4096)
 	}
 	checkValue(math.MaxFloat32)
 	checkValue(math.SmallestNonzeroFloat32)
