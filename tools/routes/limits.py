@@ -14,10 +14,22 @@ from cases import DIMENSION, Body, make_records, make_vectors
 from transports import HTTPTransport, RequestError, encode_body
 
 KIB, MIB = 1 << 10, 1 << 20
+LARGE_DOCUMENT_COUNT = 256
+
+
+def prepare_collection(transport: HTTPTransport) -> None:
+    """Adds documents of 1 MiB that just exceed the result limit, and then 10,000 small rows."""
+    for key in range(LARGE_DOCUMENT_COUNT):
+        transport.send_request(
+            "add", make_records(range(key, key + 1)) | {"documents": ["a" * MIB]}
+        )
+    transport.send_request(
+        "add", make_records(range(LARGE_DOCUMENT_COUNT, LARGE_DOCUMENT_COUNT + 10_000))
+    )
 
 
 def iterate_limit_cases() -> Iterator[tuple[str, str, Body]]:
-    """Yields the name, route and body of each request, for a collection of 10,000 rows."""
+    """Yields the name, route and body of each request, for a collection that prepare_collection has filled."""
 
     def make_write(**fields: object) -> Body:
         return make_records(range(1)) | fields
@@ -29,6 +41,7 @@ def iterate_limit_cases() -> Iterator[tuple[str, str, Body]]:
     nested: Body = {"a": 1}
     for _ in range(64):
         nested = {"$and": [nested]}
+    yield "result of large documents", "get", {"limit": LARGE_DOCUMENT_COUNT}
     yield "body", "add", make_write(documents=["a" * 64 * MIB])
     yield (
         "collection body",
@@ -93,6 +106,7 @@ def read_resident_mebibytes(pid: int | None) -> int:
 
 
 def check_limits(transport: HTTPTransport, arguments: argparse.Namespace) -> None:
+    prepare_collection(transport)
     print(
         "| Limit | Status | ms | Concurrent statuses | Slowest, ms | Peak MiB | Message |\n"
         + "|---" * 7

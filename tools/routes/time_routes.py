@@ -266,7 +266,7 @@ def main() -> None:
         run_bulk(arguments)
     else:
         target = Target(arguments.endpoints[0])
-        target.load_rows(10_000)
+        target.create_collection("limits")
         check_limits(target.http, arguments)
 
 
