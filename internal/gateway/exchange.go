@@ -81,7 +81,7 @@ func (g *Gateway) acquireExchange() *exchange {
 // releaseExchange is called after the response was written or abandoned.
 func (g *Gateway) releaseExchange(e *exchange) {
 	g.memory.releaseBytes(&e.reservation)
-	if max(cap(e.requestBody), cap(e.responseBody)) > largeBodyBytes {
+	if max(cap(e.requestBody), cap(e.responseBody)) > largeBodyBytes || !e.parser.CanPool() {
 		return
 	}
 	e.request, e.response, e.scope = request{}, response{}, scope{}

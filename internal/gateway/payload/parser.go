@@ -38,6 +38,14 @@ type Parser struct {
 // maxFieldCount bounds the top-level fields, which are compared with each other.
 const maxFieldCount = 64
 
+// maxPooledElementCount bounds a pooled Parser. A body of 400 KB can fill 12 MB of records.
+const maxPooledElementCount = 8192
+
+// CanPool reports whether the buffers are small enough to keep between requests.
+func (p *Parser) CanPool() bool {
+	return max(cap(p.records), cap(p.ids), cap(p.values)) <= maxPooledElementCount
+}
+
 // parseBody calls readField for each top-level field that is not null. readField consumes the value,
 // or returns false for an unknown field, which is ignored.
 func (p *Parser) parseBody(body []byte, readField func(name []byte) bool) error {

@@ -78,7 +78,10 @@ func (p *Parser) readMetadataOperand(key, operator []byte) *filter.Filter {
 	case "$in":
 		return p.readValueSet(key)
 	case "$nin":
-		return filter.Negate(p.readValueSet(key))
+		if leaf := p.readValueSet(key); leaf != nil {
+			return filter.Negate(leaf)
+		}
+		return nil
 	case "$contains":
 		return filter.NewArrayContains(key, p.readScalar())
 	case "$not_contains":
@@ -97,6 +100,9 @@ func (p *Parser) readValueSet(key []byte) *filter.Filter {
 	p.readScalarList(maxFilterValueCount)
 	if p.filterSize.valueCount += len(p.values); p.filterSize.valueCount > maxFilterValueCount {
 		p.decoder.Failf("the filter exceeds the limit of %d values", maxFilterValueCount)
+	}
+	if p.decoder.HasFailed() {
+		return nil
 	}
 	return filter.NewEquals(key, p.values...)
 }

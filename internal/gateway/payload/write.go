@@ -55,6 +55,10 @@ func (p *Parser) readColumn(column writeColumn, operation record.Operation, dime
 			break
 		}
 		if length++; length > len(p.records) {
+			if len(p.records) == cap(p.records) {
+				// Doubling leaves less garbage than the growth of append.
+				p.records = slices.Grow(p.records, min(length, maxRecordCount-index))
+			}
 			p.records = append(p.records, record.Record{})
 		}
 		switch target := &p.records[index]; {
