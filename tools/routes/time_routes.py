@@ -48,8 +48,8 @@ WRITE_SHAPES = [
     ("1 MiB document", 1, DIMENSION, 1 << 20),
 ]
 COLLECTION_COUNT = 1000
-# logvec does not index a collection of this size.
-MAX_UNINDEXED_ROWS = 10_000
+# Background compaction gets this long after a load. The last rows remain in the log until --flush-age.
+SETTLE_SECONDS = 5
 TENANT = "default_tenant"
 
 
@@ -74,23 +74,12 @@ class Target:
             transport.select_collection(name)
 
     def load_rows(self, row_count: int) -> None:
-        """Fills a new collection, and waits until logvec has indexed it. Chroma indexes during a write."""
         self.create_collection(f"rows-{row_count}")
         random.seed(row_count)
         for start_key in range(0, row_count, MAX_BATCH_SIZE):
             keys = range(start_key, min(start_key + MAX_BATCH_SIZE, row_count))
             self.http.send_request("add", make_records(keys, count_users(row_count)))
-        deadline = time.monotonic() + (60 if row_count > MAX_UNINDEXED_ROWS else 0)
-        try:
-            while (
-                time.monotonic() < deadline
-                and self.http.send_request("indexing_status", None)[0][
-                    "num_unindexed_ops"
-                ]
-            ):
-                time.sleep(0.2)
-        except RequestError:
-            pass  # Chroma does not implement the route.
+        time.sleep(SETTLE_SECONDS if row_count > MAX_BATCH_SIZE else 0)
 
 
 def count_reply_rows(reply: Any) -> int | None:
