@@ -22,7 +22,8 @@ ruling it out would rest on every rejection being permanent. The 504 now names t
 
 Three limits follow from the design, and were documented instead of changed. A collection deletion that got 504 can finish
 after later record writes, because its intent is in another shard. The marker cannot expose a rollback to a state from
-during an object-store outage. A query node has no relay to a leader that only it cannot reach.
+during an object-store outage. A query node had no relay to a leader that only it cannot reach;
+[slow-leaders.md](slow-leaders.md) adds one.
 
 ## Findings in the history checker
 

@@ -76,3 +76,9 @@ transport error. It reports "not sent" and "no reply" separately, and the client
 
 With each log node in turn separated from all query nodes (`TestQueryNodesRelayAroundALogNode`), the longest time between
 two successes of a client was 0.86 to 0.95 s, of which 0.75 s is the silence timeout. No request failed.
+
+## Effect on the failover measurement
+
+`TestFailoverTime` slows a node before its four network faults. That node is then held down and leads nothing, so some
+later gaps are near zero and measure no failover. With the slow fault left out, the worst of 18 log-node faults was 1.46 s;
+with it, the worst of 14 was 1.80 s.
