@@ -180,3 +180,30 @@ func TestPartitionsDoNotTrustAStaleLeader(t *testing.T) {
 		}
 	})
 }
+
+// All nearest rows are in one partition, so its first answer is too short.
+func TestSearchAsksAgainIfOnePartitionHoldsTheResult(t *testing.T) {
+	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
+		model, node := cluster.createCollection("tenant", 4), cluster.nodes[0]
+		cluster.growUntilSplit(model, 3, func() {})
+		cluster.truncateLog()
+		ids := slices.DeleteFunc(formatIDs(0, len(model.rows)), func(id string) bool { return collection.HashRecordID([]byte(id))>>61 != 0 })
+		if resultCount := 20; computePartitionLimit(resultCount, 3) >= resultCount {
+			t.Fatal("the first round asks for the whole result")
+		}
+		model.checkSearch(node, allGroups, ids, 20)
+
+		var result Result
+		expected := model.rows[ids[0]]
+		request := SearchRequest{
+			Collection: model.reference, Vectors: [][]float32{expected.vector, expected.vector}, ResultCount: 20, Include: IncludeDocument,
+		}
+		requireNoError(t, node.Search(t.Context(), &request, &result))
+		for _, rows := range result.Lists {
+			if len(rows) != 20 || string(rows[0].ID) != expected.id || rows[19].Distance == 0 ||
+				slices.ContainsFunc(rows, func(row Row) bool { return string(row.Document) != "document of "+string(row.ID) }) {
+				t.Errorf("the search returned %d rows with wrong distances or documents", len(rows))
+			}
+		}
+	})
+}

@@ -29,6 +29,9 @@ type scatter struct {
 // coordinateOperation answers op from all partitions at snapshot.
 func (s *Service) coordinateOperation(ctx context.Context, op *operation, placement *routing.Placement, snapshot view.Snapshot) (answer, error) {
 	partitions := scatter{service: s, routes: placement.Routes, partitionBits: placement.Bits, snapshot: snapshot}
+	if op.kind == kindSearch && placement.Bits >= minTwoRoundBits {
+		return partitions.searchInTwoRounds(ctx, op)
+	}
 	partitionOperation, skipCount := *op, op.skipCount
 	if op.kind == kindGet {
 		var err error
@@ -69,7 +72,7 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]answer, e
 	if op.IDs != nil {
 		idsByPrefix = make([][][]byte, len(s.routes))
 		for _, id := range op.IDs {
-			prefix := collection.HashRecordID(id) >> (64 - s.partitionBits)
+			prefix := s.findPrefix(id)
 			idsByPrefix[prefix] = append(idsByPrefix[prefix], id)
 		}
 	}
@@ -103,6 +106,10 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]answer, e
 		s.tier = max(s.tier, answers[prefix].tier)
 	}
 	return answers, nil
+}
+
+func (s *scatter) findPrefix(id []byte) uint64 {
+	return collection.HashRecordID(id) >> (64 - s.partitionBits)
 }
 
 func sumCounts(answers []answer) (count int) {
