@@ -33,7 +33,7 @@ func (g *Gateway) authorizeRequest(ctx context.Context, e *exchange) (err error)
 	if e.principal, err = g.authenticateRequest(ctx, e); err != nil {
 		return err
 	}
-	e.connection.exemptFromEviction()
+	e.connection.exemptFromEviction(e.principal.Tenant)
 	switch e.owner = e.principal.Tenant; {
 	case e.owner == nil:
 		if e.route.hasTenant {

@@ -31,8 +31,9 @@ type connection struct {
 	// Only the serving goroutine uses the remaining fields.
 	exchange       *exchange
 	hasUnreadInput bool
-	// evictionEntry is nil once the connection has presented a valid key.
+	// evictionEntry is nil once the connection is exempt from eviction, and then counts for tenantName.
 	evictionEntry *list.Element
+	tenantName    string
 	// isResponseWritten says that no request has begun since the last response.
 	isResponseWritten bool
 }

@@ -1,13 +1,17 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"github.com/nerola/logvec/internal/tenant"
+)
 
 // authenticationGracePeriod is the time in which a new connection can complete its TLS handshake and
 // present a key without being evicted.
 const authenticationGracePeriod = time.Second
 
 // acquireConnectionSlot waits for a free slot, and returns false if shutdown starts first. While all slots
-// are in use it evicts connections that have never presented a valid key, so these cannot exclude others.
+// are in use it evicts connections that are not exempt, so that no client can exclude all others.
 func (s *server) acquireConnectionSlot() bool {
 	select {
 	case s.connectionSlots <- struct{}{}:
@@ -20,34 +24,60 @@ func (s *server) acquireConnectionSlot() bool {
 			return true
 		case <-s.drainStarted:
 			return false
-		case <-time.After(s.evictUnauthenticatedConnection()):
+		case <-time.After(s.evictConnection()):
 		}
 	}
 }
 
-// evictUnauthenticatedConnection closes the oldest candidate, and returns the delay before the next attempt.
-func (s *server) evictUnauthenticatedConnection() time.Duration {
+// evictConnection closes the oldest candidate, and returns the delay before the next attempt.
+func (s *server) evictConnection() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if oldest := s.unauthenticated.Front(); oldest != nil {
+	if oldest := s.evictable.Front(); oldest != nil {
 		c := oldest.Value.(*connection)
 		if remaining := authenticationGracePeriod - time.Since(c.acceptTime); remaining > 0 {
 			return remaining
 		}
-		s.unauthenticated.Remove(oldest)
+		s.evictable.Remove(oldest)
 		_ = c.socket.Close()
 		s.gateway.metrics.evictedConnections.Inc()
 	}
 	return authenticationGracePeriod
 }
 
-// exemptFromEviction is called by the serving goroutine. c is nil for an exchange without a connection.
-func (c *connection) exemptFromEviction() {
-	if c != nil && c.evictionEntry != nil {
-		s := &c.gateway.server
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.unauthenticated.Remove(c.evictionEntry) // This has no effect after an eviction.
-		c.evictionEntry = nil
+// exemptFromEviction is called by the serving goroutine after authentication. owner is nil for the admin key,
+// and c is nil for an exchange without a connection. A tenant gets no more exempt connections than remain
+// for others. Its further ones are served too, and stay evictable.
+func (c *connection) exemptFromEviction(owner *tenant.Tenant) {
+	if c == nil || c.evictionEntry == nil {
+		return
+	}
+	s := &c.gateway.server
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if owner != nil {
+		if s.exemptCountsByTenant[owner.Name] >= cap(s.connectionSlots)-s.exemptCount {
+			return
+		}
+		c.tenantName = owner.Name
+	}
+	s.exemptCount++
+	s.exemptCountsByTenant[c.tenantName]++
+	s.evictable.Remove(c.evictionEntry) // This has no effect after an eviction.
+	c.evictionEntry = nil
+}
+
+// removeConnection is called by the serving goroutine when c is closed.
+func (s *server) removeConnection(c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, c)
+	if c.evictionEntry != nil {
+		s.evictable.Remove(c.evictionEntry)
+		return
+	}
+	s.exemptCount--
+	if s.exemptCountsByTenant[c.tenantName]--; s.exemptCountsByTenant[c.tenantName] == 0 {
+		delete(s.exemptCountsByTenant, c.tenantName)
 	}
 }

@@ -53,7 +53,8 @@ type Config struct {
 	RequestTimeout time.Duration
 	// MaxInFlightBytes bounds the memory of requests in progress. One tenant may use at most half of it.
 	MaxInFlightBytes int64
-	// MaxConnections bounds open connections. Further ones evict unauthenticated ones, or wait in the listener's backlog.
+	// MaxConnections bounds open connections. Further ones evict those without a valid key or above
+	// their tenant's share, or wait in the listener's backlog.
 	MaxConnections int
 
 	Logger     *slog.Logger

@@ -36,7 +36,7 @@ func newMetrics(g *Gateway) *metrics {
 	return &metrics{
 		windows: []*latencyWindow{newLatencyWindow("read", "query", "get", "count"), newLatencyWindow("write", "add", "upsert", "update", "delete")},
 		evictedConnections: factory.NewCounter(prometheus.CounterOpts{
-			Name: "logvec_http_evicted_connections_total", Help: "Unauthenticated connections closed at the connection limit.",
+			Name: "logvec_http_evicted_connections_total", Help: "Connections closed at the connection limit: without a valid key, or above their tenant's share.",
 		}),
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "logvec_http_requests_total", Help: "HTTP responses by route and status.",

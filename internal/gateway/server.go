@@ -3,12 +3,12 @@ package gateway
 import (
 	"container/list"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -42,20 +42,26 @@ type server struct {
 	httpServer fasthttp.Server
 	// connectionSlots has one element per open connection.
 	connectionSlots chan struct{}
-	isDraining      atomic.Bool
-	drainStarted    chan struct{}
-	goroutines      sync.WaitGroup
+	// handshakeSlots has one element per TLS handshake that is computing.
+	handshakeSlots chan struct{}
+	isDraining     atomic.Bool
+	drainStarted   chan struct{}
+	goroutines     sync.WaitGroup
 
 	// mutex guards the fields below and the transition of isDraining.
 	mutex       sync.Mutex
 	listeners   []net.Listener
 	connections map[*connection]struct{}
-	// unauthenticated holds each *connection that has never presented a valid key, oldest first.
-	unauthenticated list.List
+	// evictable holds each *connection that is not exempt from eviction, oldest first.
+	evictable list.List
+	// exemptCount is the sum of exemptCountsByTenant, in which the admin key has the empty name.
+	exemptCount          int
+	exemptCountsByTenant map[string]int
 }
 
 func (s *server) initialize(g *Gateway) {
-	s.gateway, s.connections = g, map[*connection]struct{}{}
+	s.gateway, s.connections, s.exemptCountsByTenant = g, map[*connection]struct{}{}, map[string]int{}
+	s.handshakeSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/processorsPerHandshake))
 	s.connectionSlots, s.drainStarted = make(chan struct{}, g.config.MaxConnections), make(chan struct{})
 	s.httpServer = fasthttp.Server{
 		Handler: s.handleRequest, ErrorHandler: handleProtocolError, ConnState: observeConnectionState,
@@ -111,11 +117,8 @@ func (s *server) startConnection(socket net.Conn) {
 	}
 	socket = rawsocket.Wrap(socket)
 	c := &connection{Conn: socket, socket: socket, gateway: s.gateway, acceptTime: time.Now()}
-	if s.gateway.config.TLS != nil {
-		c.Conn = tls.Server(socket, s.gateway.config.TLS)
-	}
 	isStarted := s.runUnlessDraining(func() {
-		s.connections[c], c.evictionEntry = struct{}{}, s.unauthenticated.PushBack(c)
+		s.connections[c], c.evictionEntry = struct{}{}, s.evictable.PushBack(c)
 		s.goroutines.Go(func() { s.serveConnection(c) })
 	})
 	if !isStarted {
@@ -125,16 +128,13 @@ func (s *server) startConnection(socket net.Conn) {
 }
 
 func (s *server) serveConnection(c *connection) {
-	// A TLS handshake writes before the first response sets a deadline.
-	_ = c.SetWriteDeadline(time.Now().Add(transferTimeout))
-	// The client has received the error, or has gone away.
-	_ = s.httpServer.ServeConn(c)
+	// After an error, the client has received it or has gone away.
+	if s.gateway.config.TLS == nil || s.startTLS(c) == nil {
+		_ = s.httpServer.ServeConn(c)
+	}
 	c.releaseExchange()
 	_ = c.socket.Close()
-	c.exemptFromEviction()
-	s.mutex.Lock()
-	delete(s.connections, c)
-	s.mutex.Unlock()
+	s.removeConnection(c)
 	<-s.connectionSlots
 }
 
