@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"reflect"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -29,6 +31,9 @@ func (s *session) handleSnapshotChunk(body []byte) ([]byte, error) {
 	reader := wire.NewReader(body)
 	var header snapshotHeader
 	if err := wire.Unmarshal(reader.ReadBytes(), &header); err != nil {
+		return nil, err
+	}
+	if err := header.validateState(); err != nil {
 		return nil, err
 	}
 	var staged *stagedSnapshot
@@ -63,6 +68,25 @@ func (s *session) handleSnapshotChunk(body []byte) ([]byte, error) {
 	return nil, nil
 }
 
+// validateState refuses what no leader sends. Installing it would make the Raft library panic, at every start.
+func (h *snapshotHeader) validateState() error {
+	isInRange := func(value, limit uint64) bool { return value >= 1 && value <= limit }
+	state, config := &h.State, &h.State.Config
+	isValid := isInRange(state.Term, math.MaxInt64) && isInRange(state.AppliedTerm, state.Term) &&
+		isInRange(state.AppliedIndex, math.MaxInt64) && isInRange(state.RetainedIndex, state.AppliedIndex+1) &&
+		isInRange(config.NextReplicaID, math.MaxInt64) && isInRange(h.LeaderID, math.MaxInt64) && h.LeaderID != state.ReplicaID
+	hasVoter := false
+	for i := range config.Members {
+		m := &config.Members[i]
+		isValid = isValid && isInRange(m.ReplicaID, config.NextReplicaID-1) && config.findMember(m.ReplicaID) == m
+		hasVoter = hasVoter || !m.IsLearner
+	}
+	if !isValid || !hasVoter {
+		return errcode.Errorf(errcode.InvalidArgument, "refused snapshot for group=%d: leader_id=%d state=%+v is inconsistent", h.Group, h.LeaderID, *state)
+	}
+	return nil
+}
+
 // checkSnapshot returns an error if this node must not accept the snapshot.
 func (s *session) checkSnapshot(header *snapshotHeader) error {
 	state, current := &header.State, s.replicas[header.Group]
@@ -77,6 +101,8 @@ func (s *session) checkSnapshot(header *snapshotHeader) error {
 		reason = "the replica was removed"
 	case current != nil && current.id == state.ReplicaID && state.Term < current.term:
 		reason = "the replica has a later term"
+	case current != nil && current.instance == state.Instance:
+		reason = "the snapshot is already installed"
 	case !s.getPeer(header.Sender).acceptIdentity(header.Identity):
 		reason = "the sender's disk is rolled back"
 	default:
@@ -104,7 +130,8 @@ func (s *session) claimSnapshot(header *snapshotHeader) (*stagedSnapshot, error)
 		s.stagedSnapshots[header.State.Instance] = staged
 		return staged, nil
 	}
-	if staged == nil || staged.idleSince.IsZero() || staged.nextChunkNumber != header.ChunkNumber {
+	if staged == nil || staged.idleSince.IsZero() || staged.nextChunkNumber != header.ChunkNumber ||
+		staged.replica.group != header.Group || !reflect.DeepEqual(staged.replica.checkpoint, header.State) {
 		return nil, errcode.Errorf(errcode.Unavailable, "refused snapshot for group=%d: chunk=%d is unexpected", header.Group, header.ChunkNumber)
 	}
 	staged.idleSince = time.Time{}
@@ -141,7 +168,7 @@ func (s *session) stageItems(r *Replica, reader *wire.Reader) error {
 			}
 		case itemEntry:
 			if entry := readEntry(reader); reader.Err() == nil {
-				err = r.log.recoverSlot(entry.GetIndex(), slot{term: entry.GetTerm(), location: r.writeEntry(entry)})
+				err = r.stageEntry(entry)
 			}
 		default:
 			reader.Fail()
@@ -155,6 +182,20 @@ func (s *session) stageItems(r *Replica, reader *wire.Reader) error {
 	}
 	_, err := s.wal.Sync(s.ctx)
 	return err
+}
+
+// stageEntry accepts the entries from RetainedIndex to AppliedIndex, in order.
+func (r *Replica) stageEntry(entry *raftpb.Entry) error {
+	state, index, term := &r.checkpoint, entry.GetIndex(), entry.GetTerm()
+	expectedIndex, minTerm := state.RetainedIndex, uint64(1)
+	if count := len(r.log.slots); count > 0 {
+		expectedIndex, minTerm = r.log.getLastIndex()+1, r.log.slots[count-1].term
+	}
+	if index != expectedIndex || index > state.AppliedIndex || term < minTerm || term > state.AppliedTerm {
+		return errcode.Errorf(errcode.InvalidArgument, "entry index=%d term=%d is out of order: expected_index=%d applied_index=%d applied_term=%d",
+			index, term, expectedIndex, state.AppliedIndex, state.AppliedTerm)
+	}
+	return r.log.recoverSlot(index, slot{term: term, location: r.writeEntry(entry)})
 }
 
 // installSnapshot makes next the group's replica, durably, and then acknowledges its index to the leader.
