@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/localcluster"
 	"github.com/nerola/logvec/internal/logclient"
 	"github.com/nerola/logvec/internal/membership"
@@ -154,10 +155,8 @@ func waitForNode(
 			printedLine = line
 			_, _ = fmt.Fprintln(output, line) // Progress is optional.
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.SleepFor(ctx, statusPollInterval) {
 			return errors.Join(fmt.Errorf("wait until %s is %s: %w", name, goal, ctx.Err()), err)
-		case <-time.After(statusPollInterval):
 		}
 	}
 }

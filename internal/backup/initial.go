@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/objectstore"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -51,7 +52,7 @@ func (l *InitialLoader) LoadKeys(ctx context.Context, shardID statemachine.Shard
 			// The code is dropped, because the local disk is not at fault.
 			return fmt.Errorf("load the restored state of shard=%d: %s", shardID, err.Error())
 		}
-		if !sleepFor(ctx, loadRetryDelay) {
+		if !clock.SleepFor(ctx, loadRetryDelay) {
 			return context.Cause(ctx)
 		}
 		l.Logger.Warn("reading the initial state failed; retrying", "shard", shardID, "error", err)

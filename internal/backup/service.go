@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/objectstore"
 	"github.com/nerola/logvec/internal/rpc"
 	"github.com/nerola/logvec/internal/shard"
@@ -85,18 +86,8 @@ func NewService(config ServiceConfig) statemachine.Service {
 	}
 }
 
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
 func (s *service) runSchedule(ctx context.Context, cluster Cluster) {
-	for delay := pollInterval; sleepFor(ctx, delay); {
+	for delay := pollInterval; clock.SleepFor(ctx, delay); {
 		state, err := callRegistry(ctx, cluster.Log.Read, readRegistry, request{})
 		if err != nil {
 			delay = pollInterval
@@ -125,7 +116,7 @@ func (s *service) runSweeps(ctx context.Context, cluster Cluster) {
 	defer s.heldBytes.Set(0)
 	var sweptVersion string
 	var sweepTime time.Time
-	for sleepFor(ctx, pollInterval) {
+	for clock.SleepFor(ctx, pollInterval) {
 		result, err := callRegistry(ctx, cluster.Log.ReadHint, readRegistry, request{})
 		state := &result.Registry
 		if err != nil || state.LastID == 0 {

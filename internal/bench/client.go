@@ -145,7 +145,7 @@ func (c *apiClient) sendRequest(call *apiRequest, response *fasthttp.Response) (
 	return err
 }
 
-// retrySetup repeats an idempotent step outside the measurement until it succeeds, fails for good, or setupTimeout passes.
+// retrySetup repeats an idempotent step outside the measurement until it succeeds, fails permanently, or setupTimeout passes.
 func retrySetup(step func() error) error {
 	for deadline := time.Now().Add(setupTimeout); ; time.Sleep(setupRetryDelay) {
 		err := step()

@@ -38,7 +38,7 @@ type slot uint64
 
 const (
 	slotLive slot = 1 << (29 + iota)
-	// slotPending is set while a write is in flight, and for good after an unknown outcome. No other
+	// slotPending is set while a write is in flight, and permanently after an unknown outcome. No other
 	// write touches a pending key, so it holds either its acknowledged state or the result of that write.
 	slotPending
 	slotPendingDelete

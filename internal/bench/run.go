@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/clock"
 )
 
 const progressInterval = 5 * time.Second
@@ -78,7 +80,7 @@ func runPeriodically(tick func()) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var ticks sync.WaitGroup
 	ticks.Go(func() {
-		for next := time.Now().Add(progressInterval); sleepUntil(ctx, next); next = next.Add(progressInterval) {
+		for next := time.Now().Add(progressInterval); clock.SleepUntil(ctx, next); next = next.Add(progressInterval) {
 			tick()
 		}
 	})
@@ -175,7 +177,7 @@ func (r *runner) runTraffic(ctx context.Context) error {
 	generators.Go(func() { r.runLargeTraffic(trafficContext) })
 
 	stopProgress := runPeriodically(func() { r.recordInterval(nil) })
-	sleepUntil(ctx, startTime)
+	clock.SleepUntil(ctx, startTime)
 	stopProgress()
 	_, _ = r.recorder.takeInterval()
 	if r.data.Bulk != nil {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/nerola/logvec/internal/clock"
 )
 
 const (
@@ -30,21 +32,11 @@ var errGeneratorFull = errors.New("the generator's limit on requests in flight w
 func generateArrivals(ctx context.Context, random *rand.Rand, perSecond float64, start func(scheduledTime time.Time)) {
 	for scheduledTime := time.Now(); perSecond > 0; {
 		scheduledTime = scheduledTime.Add(time.Duration(random.ExpFloat64() / perSecond * float64(time.Second)))
-		if !sleepUntil(ctx, scheduledTime) {
+		if !clock.SleepUntil(ctx, scheduledTime) {
 			return
 		}
 		start(scheduledTime)
 	}
-}
-
-func sleepUntil(ctx context.Context, wakeTime time.Time) bool {
-	if delay := time.Until(wakeTime); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }
 
 // startRequest runs send on its own goroutine, or records a failure in series.
@@ -245,7 +237,7 @@ func (r *runner) runBulkLoader(ctx context.Context) {
 	_ = runInParallel(ctx, r.getSharedWriterCount(), (recordCount+loadBatchSize-1)/loadBatchSize, func(batchIndex int) error {
 		if r.options.BulkRate > 0 {
 			elapsed := float64(batchIndex*loadBatchSize*r.options.CopyCount) / r.options.BulkRate
-			if !sleepUntil(ctx, startTime.Add(time.Duration(elapsed*float64(time.Second)))) {
+			if !clock.SleepUntil(ctx, startTime.Add(time.Duration(elapsed*float64(time.Second)))) {
 				return nil
 			}
 		}

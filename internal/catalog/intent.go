@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/shard"
@@ -67,10 +68,8 @@ func NewService() statemachine.Service {
 			for {
 				// Intents younger than one interval are left to their clients.
 				end = client.resumeIntents(ctx, shardID, end)
-				select {
-				case <-ctx.Done():
+				if !clock.SleepFor(ctx, resumeInterval) {
 					return
-				case <-time.After(resumeInterval):
 				}
 			}
 		},

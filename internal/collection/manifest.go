@@ -114,31 +114,3 @@ func ReadSegment(reader *wire.Reader) Segment {
 		Checksum:       reader.ReadUint32(),
 	}
 }
-
-// AppendManifest appends the encoding of manifest. The enclosing format carries the version.
-func AppendManifest(destination []byte, manifest *Manifest) []byte {
-	destination = wire.AppendUvarint(destination, uint64(manifest.Version))
-	destination = wire.AppendUvarint(destination, uint64(manifest.CompactedOffset))
-	destination = append(destination, manifest.PartitionBits)
-	destination = wire.AppendUvarint(destination, uint64(len(manifest.Segments)))
-	for index := range manifest.Segments {
-		destination = AppendSegment(destination, &manifest.Segments[index])
-	}
-	return destination
-}
-
-// ReadManifest decodes a manifest written by AppendManifest.
-func ReadManifest(reader *wire.Reader) Manifest {
-	manifest := Manifest{
-		Version:         ManifestVersion(reader.ReadUvarint()),
-		CompactedOffset: Offset(reader.ReadUvarint()),
-		PartitionBits:   reader.ReadUint8(),
-	}
-	if segmentCount := reader.ReadCount(); segmentCount > 0 {
-		manifest.Segments = make([]Segment, segmentCount)
-		for index := range manifest.Segments {
-			manifest.Segments[index] = ReadSegment(reader)
-		}
-	}
-	return manifest
-}

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/objectstore"
 	"github.com/nerola/logvec/internal/shard"
@@ -131,7 +132,7 @@ func Start(config Config) *Compactor {
 	}
 	c.goroutines.Go(func() { c.sweepOrphans(ctx) })
 	c.goroutines.Go(func() {
-		for sleepFor(ctx, segmentReleaseInterval) {
+		for clock.SleepFor(ctx, segmentReleaseInterval) {
 			c.openSegments.ReleaseIdleSegments()
 		}
 	})
@@ -144,18 +145,6 @@ func (c *Compactor) Close() {
 	c.cancel()
 	c.goroutines.Wait()
 	c.openSegments.Close()
-}
-
-// sleepFor returns false if ctx ended first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return false
-	case <-timer.C:
-		return true
-	}
 }
 
 type shardPoller struct {
@@ -217,7 +206,7 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
 	}
 	defer func() { <-p.slots[class] }()
 	if p.shouldYieldJob(class) {
-		sleepFor(ctx, yieldDelay)
+		clock.SleepFor(ctx, yieldDelay)
 	}
 	// If the outcome is unknown, the job's lease expires.
 	job, err := p.shards.AcquireJob(ctx, p.shardID, class, p.held.listEnds()...)
@@ -232,6 +221,6 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
 	if p.runJob(ctx, job) {
 		p.requestPoll()
 	} else {
-		sleepFor(ctx, failureDelay)
+		clock.SleepFor(ctx, failureDelay)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/objectstore"
@@ -70,7 +71,7 @@ func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
 		for _, size := range run.output.BlobSizes {
 			seconds += float64(size) / float64(c.config.MergeRate)
 		}
-		sleepFor(parent, time.Duration(seconds*float64(time.Second))-time.Since(startTime))
+		clock.SleepFor(parent, time.Duration(seconds*float64(time.Second))-time.Since(startTime))
 	}
 	return err == nil
 }
@@ -84,7 +85,7 @@ func (r *jobRun) reachStep(step Step) {
 }
 
 func (r *jobRun) renewLease(ctx context.Context, abort context.CancelCauseFunc) {
-	for sleepFor(ctx, r.job.LeaseDuration/renewalsPerLease) {
+	for clock.SleepFor(ctx, r.job.LeaseDuration/renewalsPerLease) {
 		if r.isPaused.Load() {
 			continue
 		}
@@ -150,7 +151,7 @@ func (r *jobRun) commitJob(ctx context.Context) (shard.CommitResult, error) {
 		result, err := r.shards.CommitJob(ctx, r.job, &r.output)
 		code := errcode.GetCode(err)
 		isRetryable := code == errcode.Overloaded || code == errcode.Unavailable || code == errcode.UnknownOutcome
-		if !isRetryable || !sleepFor(ctx, delay) {
+		if !isRetryable || !clock.SleepFor(ctx, delay) {
 			return result, err
 		}
 	}

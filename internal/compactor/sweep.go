@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -20,7 +21,7 @@ const (
 // what it lists: the shard decides whether a blob is an orphan.
 func (c *Compactor) sweepOrphans(ctx context.Context) {
 	startAfter := ""
-	for delay := c.config.SweepInterval; sleepFor(ctx, delay); {
+	for delay := c.config.SweepInterval; clock.SleepFor(ctx, delay); {
 		delay = c.config.SweepInterval
 		nextKey, err := c.sweepPage(ctx, startAfter)
 		if err != nil {

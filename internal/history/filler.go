@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+
+	"github.com/nerola/logvec/internal/clock"
 )
 
 // Filler records make a collection large. A batch of them is always written whole, by one writer, so the
@@ -28,7 +30,7 @@ func listFillerIDs(batchIndex int) []string {
 func (r *Recorder) writeFiller(ctx context.Context, random *rand.Rand, collection *incarnation) {
 	batchCount := (r.config.FillerCount + fillerBatchSize - 1) / fillerBatchSize
 	collection.fillerBatches = make([]operationLog, batchCount)
-	for sequence := 0; batchCount > 0 && sleepFor(ctx, 2*retryDelay+r.config.ThinkTime); sequence++ {
+	for sequence := 0; batchCount > 0 && clock.SleepFor(ctx, 2*retryDelay+r.config.ThinkTime); sequence++ {
 		// Record i of the batch gets the vector of writer + i.
 		op := &operation{kind: kindUpsert, writer: r.lastWriter.Add(fillerBatchSize) - fillerBatchSize + 1, members: 1, fields: 1 << fieldVector}
 		vectors := make([][]float32, fillerBatchSize)

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/clock"
 )
 
 const (
@@ -55,14 +57,6 @@ type incarnation struct {
 	fillerBatches []operationLog
 }
 
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 func (r *Recorder) selectEndpoint(random *rand.Rand) string {
 	return r.config.Endpoints[random.IntN(len(r.config.Endpoints))]
 }
@@ -88,7 +82,7 @@ func (r *Recorder) Run(ctx context.Context) {
 				if !r.sendRandomRequest(random, endpoint) {
 					delay += retryDelay
 				}
-				sleepFor(ctx, delay)
+				clock.SleepFor(ctx, delay)
 			}
 		})
 	}
@@ -103,7 +97,7 @@ func (r *Recorder) repeatUntilCertain(ctx context.Context, op *operation, attemp
 		if op.endTime = r.getTime(); result == outcomeSuccess || result == outcomeNotFound && op.kind == kindDrop {
 			return true
 		}
-		if !sleepFor(ctx, retryDelay) {
+		if !clock.SleepFor(ctx, retryDelay) {
 			op.outcome = outcomeDisconnected
 			return false
 		}
@@ -122,8 +116,8 @@ func (r *Recorder) runLifecycle(ctx context.Context, random *rand.Rand, name *co
 		}
 		isAbandoned = isAbandoned || result == outcomeDisconnected && time.Since(startTime) >= clientTimeout
 		if result == outcomeDisconnected {
-			// A gateway that died may have forwarded the request, which is valid until its deadline.
-			sleepFor(ctx, clientTimeout-time.Since(startTime))
+			// A gateway that crashed may have forwarded the request, which is valid until its deadline.
+			clock.SleepFor(ctx, clientTimeout-time.Since(startTime))
 		}
 		return result
 	}
@@ -145,7 +139,7 @@ func (r *Recorder) runLifecycle(ctx context.Context, random *rand.Rand, name *co
 			return
 		}
 		endTime := time.Now().Add(time.Duration((0.5 + random.Float64()) * float64(r.config.RecreateInterval)))
-		for sleepFor(ctx, retryDelay) && time.Now().Before(endTime) {
+		for clock.SleepFor(ctx, retryDelay) && time.Now().Before(endTime) {
 			if name.shape == shapeSingleGroup && collection.groups[0].isFull(singleGroupOperationLimit) {
 				break
 			}
@@ -242,7 +236,7 @@ func (r *Recorder) Audit(ctx context.Context) error {
 	startRead := func(subject string, read func(endpoint string) bool) {
 		reads.Go(func() error {
 			for attempt := rand.IntN(len(r.config.Endpoints)); !read(r.config.Endpoints[attempt%len(r.config.Endpoints)]); attempt++ {
-				if !sleepFor(ctx, retryDelay) {
+				if !clock.SleepFor(ctx, retryDelay) {
 					return fmt.Errorf("audit of %s got no answer: %w", subject, ctx.Err())
 				}
 			}

@@ -17,7 +17,7 @@ const (
 
 	// A row is refined if its 1-bit estimate is within this many standard deviations of the threshold,
 	// and reranked if its 4-bit estimate is. These set recall. A search of at least largeRowCount allowed
-	// rows gives up about 0.01 of recall for a fifth of its CPU time, unless it requests so few results
+	// rows trades about 0.01 of recall for a fifth of its CPU time, unless it requests so few results
 	// that its threshold is tight anyway.
 	signDeviationCount, largeSignDeviationCount = 1.7, 1.35
 	largeRowCount, largeResultCount             = 1 << 18, 5

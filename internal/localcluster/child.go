@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/credentials"
 	"github.com/nerola/logvec/internal/process"
 )
@@ -116,10 +117,8 @@ func (c *child) superviseProcess(ctx context.Context, command *exec.Cmd) {
 		}
 		logger.Warn("node exited; restarting it", "status", status, "delay", delay, "log", c.logPath)
 		for command = nil; command == nil; delay = min(2*delay, maxRestartDelay) {
-			select {
-			case <-ctx.Done():
+			if !clock.SleepFor(ctx, delay) {
 				return
-			case <-time.After(delay):
 			}
 			var err error
 			if command, err = c.spawnProcess(ctx); err != nil && ctx.Err() == nil {

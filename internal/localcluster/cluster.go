@@ -28,6 +28,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/credentials"
 	"github.com/nerola/logvec/internal/process"
 )
@@ -216,17 +217,6 @@ func (c *Cluster) GetDescription() Description {
 	return description
 }
 
-// RestartNode starts a node that has exited under NoRestart. If its process is still running, it is killed first.
-func (c *Cluster) RestartNode(name string) error {
-	for _, child := range c.children {
-		if child.node.Name == name {
-			child.stopProcess(0)
-			return child.startProcess()
-		}
-	}
-	return fmt.Errorf("the cluster has no node with name=%q", name)
-}
-
 // WaitUntilReady returns when every node is ready. It fails if a node has exited and is not restarted.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	return c.waitForChildren(ctx, slices.Clone(c.children))
@@ -248,10 +238,8 @@ func (c *Cluster) waitForChildren(ctx context.Context, pending []*child) error {
 			reportTime = reportTime.Add(waitReportInterval)
 			c.options.Logger.Info("waiting for a node", "node", pending[0].node.Name, "log", pending[0].logPath)
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.SleepFor(ctx, readinessPollInterval) {
 			return fmt.Errorf("wait until node %s is ready: %w\n%s", pending[0].node.Name, ctx.Err(), pending[0].readLogTail())
-		case <-time.After(readinessPollInterval):
 		}
 	}
 }

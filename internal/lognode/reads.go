@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/logproto"
 	"github.com/nerola/logvec/internal/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -128,12 +129,7 @@ func (l *leadership) startLargeRead(ready *read, reply statemachine.Reply) {
 		delay = node.background.reserveRead(time.Now(), reply.PayloadBytes)
 	}
 	node.goroutines.Go(func() {
-		if delay > 0 {
-			select {
-			case <-time.After(delay):
-			case <-l.ctx.Done():
-			}
-		}
+		clock.SleepFor(l.ctx, delay)
 		select {
 		case node.largeReadSlots <- struct{}{}:
 			l.completeRead(ready, reply)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
 )
@@ -38,10 +39,7 @@ func NewService(config ServiceConfig) statemachine.Service {
 				if err := controller.executePlan(ctx); err != nil && ctx.Err() == nil {
 					config.Logger.Warn("membership update failed", "error", err)
 				}
-				select {
-				case <-time.After(planInterval):
-				case <-ctx.Done():
-				}
+				clock.SleepFor(ctx, planInterval)
 			}
 		},
 	}

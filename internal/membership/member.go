@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
 )
@@ -100,9 +101,7 @@ func (m *Member) runHeartbeats(ctx context.Context) {
 			interval = HeartbeatInterval
 			close(m.joined)
 		}
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
+		if !clock.SleepFor(ctx, interval) {
 			return
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -31,7 +32,7 @@ func (r *Replica) ReadCheckpoint(ctx context.Context, minIndex statemachine.Raft
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 	for deadline := time.Now().Add(catchUpTimeout); r.GetStatus().AppliedIndex < minIndex; {
-		if time.Now().After(deadline) || !sleepContext(ctx, tickInterval) {
+		if time.Now().After(deadline) || !clock.SleepFor(ctx, tickInterval) {
 			return errcode.Errorf(errcode.Unavailable, "replica of group=%d has applied_index=%d, expected at least %d", r.group, r.GetStatus().AppliedIndex, minIndex)
 		}
 	}

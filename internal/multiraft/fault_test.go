@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wal/waltest"
 )
@@ -140,7 +141,7 @@ func (c *testCluster) damageDisk(random *rand.Rand, n *testNode, oldDisk *waltes
 
 // runRandomClient uses any replica that believes that it leads, so deposed leaders are tested too.
 func (c *testCluster) runRandomClient(ctx context.Context, random *rand.Rand, group statemachine.ShardID) {
-	for sleepContext(ctx, time.Duration(random.IntN(20))*time.Millisecond) {
+	for clock.SleepFor(ctx, time.Duration(random.IntN(20))*time.Millisecond) {
 		a := c.nodes[random.IntN(len(c.nodes))].getApplication(group)
 		if a == nil || !a.replica.GetStatus().IsLeader {
 			continue

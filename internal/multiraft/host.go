@@ -27,6 +27,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -221,18 +222,8 @@ func (h *Host) TransferLeaderships(ctx context.Context) {
 		return r.GetStatus().IsLeader && r.hasSuccessor.Load()
 	}
 	for slices.ContainsFunc(*h.replicas.Load(), isTransferable) {
-		if !sleepContext(ctx, tickInterval) {
+		if !clock.SleepFor(ctx, tickInterval) {
 			return
 		}
-	}
-}
-
-// sleepContext returns false if ctx ended first.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

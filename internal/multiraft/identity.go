@@ -6,6 +6,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/wal"
 	"github.com/nerola/logvec/internal/wire"
@@ -124,7 +125,7 @@ func (s *session) retryStoreRequest(request func(ctx context.Context, key string
 		if attempt%100 == 0 && s.ctx.Err() == nil {
 			s.logger.Warn("object store request for the node marker failed; retrying", "key", key, "error", err)
 		}
-		if !sleepContext(s.ctx, publishInterval) {
+		if !clock.SleepFor(s.ctx, publishInterval) {
 			return context.Cause(s.ctx)
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	// maxPendingWALBytes bounds the records that wait for a sync. Above it, proposals are postponed and
 	// appends are dropped.
 	maxPendingWALBytes = 64 << 20
-	// walStallTicks without a finished sync make the node give up leadership.
+	// walStallTicks without a finished sync make the node transfer leadership.
 	walStallTicks = 20
 )
 

@@ -1,6 +1,10 @@
 package multiraft
 
-import "time"
+import (
+	"time"
+
+	"github.com/nerola/logvec/internal/clock"
+)
 
 // maxFirstPurgeDelay keeps a node that restarts more often than Config.PurgeInterval purging.
 const maxFirstPurgeDelay = 10 * time.Minute
@@ -9,7 +13,7 @@ const maxFirstPurgeDelay = 10 * time.Minute
 // overwritten value until a compaction happens to reach it.
 func (s *session) runPurges() error {
 	s.store.hasChanged.Store(true)
-	for delay := min(s.config.PurgeInterval, maxFirstPurgeDelay); sleepContext(s.ctx, delay); delay = s.config.PurgeInterval {
+	for delay := min(s.config.PurgeInterval, maxFirstPurgeDelay); clock.SleepFor(s.ctx, delay); delay = s.config.PurgeInterval {
 		if !s.store.hasChanged.Swap(false) {
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/wal"
 )
 
@@ -42,7 +43,7 @@ func (s *session) pinFiles(file wal.FileNumber) *filePin {
 
 // runRetention deletes WAL files. It is separate from runCheckpoints, which waits for it on a full disk.
 func (s *session) runRetention() error {
-	for sleepContext(s.ctx, retentionInterval) {
+	for clock.SleepFor(s.ctx, retentionInterval) {
 		files := s.wal.GetFiles()
 		if len(files) == 0 {
 			continue

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -70,7 +71,7 @@ func (c *testCluster) startWrites(group statemachine.ShardID, interval time.Dura
 	var writes sync.WaitGroup
 	var latencies []*time.Duration
 	writes.Go(func() {
-		for sleepContext(ctx, interval) {
+		for clock.SleepFor(ctx, interval) {
 			latency := new(time.Duration)
 			latencies = append(latencies, latency)
 			writes.Go(func() {
@@ -124,8 +125,8 @@ func TestStarvedLeaderYields(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go func() {
-			for sleepContext(ctx, 15*time.Millisecond) {
-				c.nodes[0].host.session.Load().runLocked(func() { sleepContext(ctx, 285*time.Millisecond) })
+			for clock.SleepFor(ctx, 15*time.Millisecond) {
+				c.nodes[0].host.session.Load().runLocked(func() { clock.SleepFor(ctx, 285*time.Millisecond) })
 			}
 		}()
 		c.requireElectionCount(1, func() {

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
@@ -61,7 +62,7 @@ func (r *Replica) startSnapshotSend(id uint64, remote *remoteReplica) {
 		result := raft.SnapshotFinish
 		if err := sender.sendSnapshot(id, term); err == nil {
 			s.host.metrics.snapshotsSent.Inc()
-		} else if sleepContext(s.ctx, snapshotRetryDelay) {
+		} else if clock.SleepFor(s.ctx, snapshotRetryDelay) {
 			result = raft.SnapshotFailure
 			s.logger.Warn("sending a snapshot failed", "group", r.group, "address", sender.address, "error", err)
 		}

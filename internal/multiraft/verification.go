@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
 )
@@ -114,7 +115,7 @@ func (s *session) queryWitness(ctx context.Context, node Node, identity nodeIden
 			s.runLocked(func() { w.replies[node.Name] = reply })
 			w.changed.send()
 		}
-		if !sleepContext(ctx, verificationRetry) {
+		if !clock.SleepFor(ctx, verificationRetry) {
 			return nil
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/table"
 )
@@ -44,9 +45,6 @@ func (s *Service) sampleRecall(rows *table.Table, request *table.SearchRequest) 
 			sampler.sampleCount.Add(1)
 			s.metrics.recall.Observe(float64(foundCount) / float64(expectedCount))
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(max(minRecallPause, recallPauseFactor*time.Since(startTime))):
-		}
+		clock.SleepFor(ctx, max(minRecallPause, recallPauseFactor*time.Since(startTime)))
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
@@ -85,7 +86,7 @@ func (s *Service) splitPartitions(ctx context.Context, root *view.View, partitio
 	endOffset := root.GetHeadOffset() + maxSplitRecordCount
 	s.views.StartTask(func(context.Context) {
 		defer cancel()
-		for root.GetHeadOffset() < endOffset && prefetch.WaitForDuration(loadContext, splitPollInterval) {
+		for root.GetHeadOffset() < endOffset && clock.SleepFor(loadContext, splitPollInterval) {
 		}
 	})
 	if err := s.loadPartitions(loadContext, splitTimeout, reference, next, nil); err != nil && ctx.Err() == nil {
@@ -104,8 +105,8 @@ func (s *Service) movePartitions(ctx context.Context, root *view.View) {
 		if ctx.Err() == nil {
 			s.config.Logger.Warn("partitions stay on their previous owners", "collection_id", reference.ID, "error", err)
 		}
-		prefetch.WaitForDuration(ctx, moveRetryDelay)
-	} else if root.ReplacePlacement(current, next) && prefetch.WaitForDuration(ctx, releaseDelay) {
+		clock.SleepFor(ctx, moveRetryDelay)
+	} else if root.ReplacePlacement(current, next) && clock.SleepFor(ctx, releaseDelay) {
 		s.releasePartitions(reference, current, next)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/wire"
 )
@@ -124,7 +125,7 @@ func (c *clientConnection) runConnection(dialDelay time.Duration) {
 }
 
 func (c *clientConnection) connectToPeer(dialDelay time.Duration) (io.ReadWriter, error) {
-	if dialDelay > 0 && !c.sleepWhileOpen(dialDelay) {
+	if dialDelay > 0 && !clock.SleepFor(c.ctx, dialDelay) {
 		return nil, context.Cause(c.ctx)
 	}
 	deadline := time.Now().Add(c.client.silenceTimeout)
@@ -138,15 +139,6 @@ func (c *clientConnection) connectToPeer(dialDelay time.Duration) (io.ReadWriter
 	return socket, exchangePreambles(socket, deadline)
 }
 
-func (c *clientConnection) sleepWhileOpen(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-c.ctx.Done():
-		return false
-	}
-}
-
 // monitorSilence returns when the connection fails. It has no timer while the connection is idle.
 func (c *clientConnection) monitorSilence() error {
 	for {
@@ -158,7 +150,7 @@ func (c *clientConnection) monitorSilence() error {
 			}
 		}
 		for checkCount := 1; ; checkCount++ {
-			if !c.sleepWhileOpen(c.client.silenceTimeout / silentCheckLimit) {
+			if !clock.SleepFor(c.ctx, c.client.silenceTimeout/silentCheckLimit) {
 				return context.Cause(c.ctx)
 			}
 			if c.hasProgress.Swap(false) {

@@ -134,7 +134,7 @@ func (c *Client) Append(ctx context.Context, reference collection.Reference, bat
 }
 
 // WaitForEarlierWrites returns when every earlier write to a collection whose outcome was unknown is either
-// applied or lost for good. A read barrier does not ensure that: it ignores uncommitted entries.
+// applied or permanently lost. A read barrier does not ensure that: it ignores uncommitted entries.
 func (c *Client) WaitForEarlierWrites(ctx context.Context, id collection.ID) error {
 	_, err := c.log.Propose(ctx, getAddress(c.SelectShard(id), commandNoOperation), nil)
 	if errcode.GetCode(err) == errcode.UnknownOutcome {

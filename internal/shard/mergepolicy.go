@@ -88,7 +88,7 @@ func (m *machine) requestIndexing(id collection.ID, _ statemachine.Time) (empty,
 	return empty{}, nil
 }
 
-// getPurgeTime returns when to rewrite segments in which a row may have died at deadRowTime.
+// getPurgeTime returns when to rewrite segments in which a row may have been deleted or overwritten at deadRowTime.
 func (m *machine) getPurgeTime(deadRowTime statemachine.Time) statemachine.Time {
 	return deadRowTime + statemachine.Time(m.config.PurgeAge/4*3)
 }

@@ -12,7 +12,7 @@ type objectState struct {
 	id         collection.ObjectID
 	size       uint64
 	createTime statemachine.Time
-	// deadRowTime is the earliest time at which a row in the unreferenced part may have died.
+	// deadRowTime is the earliest time at which a row in the unreferenced part may have been deleted or overwritten.
 	deadRowTime  statemachine.Time
 	hasDeadBytes bool
 	// unreferencedTime is when the last manifest entry left the blob.

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
@@ -36,7 +37,7 @@ func NewService(deleteData DeleteDataFunc) statemachine.Service {
 		IsSystem:   true,
 		NewMachine: func(statemachine.ShardID) statemachine.Machine { return newMachine() },
 		RunLeader: func(ctx context.Context, _ statemachine.ShardID, client statemachine.Client) {
-			for sleepFor(ctx, deletionPollInterval) {
+			for clock.SleepFor(ctx, deletionPollInterval) {
 				resumeDeletions(ctx, client, deleteData)
 			}
 		},
@@ -55,7 +56,7 @@ func resumeDeletions(ctx context.Context, client statemachine.Client, deleteData
 	group.SetLimit(deletionConcurrency)
 	for _, tenant := range tenants {
 		group.Go(func() error {
-			if deleteData(ctx, client, tenant) == nil && sleepFor(ctx, time.Until(reservationEnd)) {
+			if deleteData(ctx, client, tenant) == nil && clock.SleepFor(ctx, time.Until(reservationEnd)) {
 				_, _ = client.Propose(ctx, getAddress(commandFinishDeletion),
 					wire.Marshal(request{Name: tenant.Name, Incarnation: tenant.Incarnation}))
 			}
@@ -87,18 +88,8 @@ func (c *Client) runDeletion(ctx context.Context, kind statemachine.Kind, name s
 		if err == nil && len(remaining) == 0 {
 			return nil
 		}
-		if !sleepFor(ctx, deletionWaitInterval) {
+		if !clock.SleepFor(ctx, deletionWaitInterval) {
 			return errcode.Errorf(errcode.UnknownOutcome, "tenant deletion has started and continues in the background")
 		}
-	}
-}
-
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

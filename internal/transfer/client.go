@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -104,9 +105,7 @@ func (c *Client) sendRequest(ctx context.Context, path string, body []byte) ([]b
 		if c.ReportRetry != nil {
 			c.ReportRetry(err, delay)
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if !clock.SleepFor(ctx, delay) {
 			return nil, context.Cause(ctx)
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/nerola/logvec/internal/clock"
 )
 
 // fullDiskRetryInterval is the delay between attempts to write to a full disk.
@@ -21,9 +23,7 @@ func RetryWhileFull(ctx context.Context, operation func() error, onFull func()) 
 			return err
 		}
 		onFull()
-		select {
-		case <-time.After(fullDiskRetryInterval):
-		case <-ctx.Done():
+		if !clock.SleepFor(ctx, fullDiskRetryInterval) {
 			return err
 		}
 	}

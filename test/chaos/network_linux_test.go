@@ -16,7 +16,7 @@ import (
 type flow struct{ dialer, sender, receiver *node }
 
 // network forwards all traffic between nodes. Like TCP over a broken link, it holds the bytes of a blocked
-// flow and delivers them late, also if the sender has since closed the connection or died.
+// flow and delivers them late, also if the sender has since closed the connection or crashed.
 type network struct {
 	ctx        context.Context
 	cancel     context.CancelFunc

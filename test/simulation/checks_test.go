@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/node/nodetest"
@@ -89,7 +90,7 @@ func (c *cluster) scanCollections() ([]shard.CollectionInfo, error) {
 // monitorManifests checks, until ctx ends, that offsets, versions and partition counts only grow.
 func (c *cluster) monitorManifests(ctx context.Context) {
 	latest := map[collection.ID]shard.CollectionInfo{}
-	for sleepFor(ctx, pollInterval) {
+	for clock.SleepFor(ctx, pollInterval) {
 		infos, _ := c.scanCollections() // A shard may have no quorum.
 		for _, info := range infos {
 			previous, manifest := latest[info.Reference.ID], info.Manifest

@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/logclient"
 	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/node/nodetest"
@@ -206,7 +207,7 @@ func (c *cluster) reportViolation(format string, arguments ...any) {
 // pollUntil repeats check until it returns nil or ctx ends, and returns its last error.
 func pollUntil(ctx context.Context, check func() error) error {
 	for {
-		if err := check(); err == nil || !sleepFor(ctx, pollInterval) {
+		if err := check(); err == nil || !clock.SleepFor(ctx, pollInterval) {
 			return err
 		}
 	}
@@ -220,13 +221,4 @@ func (c *cluster) waitUntil(check func() error) {
 	if err := pollUntil(ctx, check); err != nil {
 		c.t.Fatalf("violation: no convergence within timeout=%s: %v", convergenceTimeout, err)
 	}
-}
-
-// sleepFor returns false if ctx has ended.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

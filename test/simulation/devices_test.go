@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/objectstore"
 	"github.com/nerola/logvec/internal/rpc"
@@ -184,7 +185,7 @@ type processStore struct {
 // sendRead reports a step, so that a query node also crashes while it loads.
 func (s processStore) sendRead(ctx context.Context, key string, read func() error) error {
 	s.process.reachStep("read of " + key)
-	if !sleepFor(ctx, drawDuration(s.cluster.noise, s.cluster.StoreLatency)) {
+	if !clock.SleepFor(ctx, drawDuration(s.cluster.noise, s.cluster.StoreLatency)) {
 		return ctx.Err()
 	}
 	if s.cluster.noise.Int64N(100) < s.failurePercent.Load() {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/compactor"
 	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/wal/waltest"
@@ -83,7 +84,7 @@ func (c *cluster) injectFaults(ctx context.Context, random *rand.Rand) {
 	meanInterval := pickValue(random, c.FaultPeriod/18, c.FaultPeriod/7)
 	shared := &injector{cluster: c}
 	var running sync.WaitGroup
-	for sleepFor(ctx, drawDuration(random, meanInterval)) {
+	for clock.SleepFor(ctx, drawDuration(random, meanInterval)) {
 		kind := pickValue(random, kinds...)
 		next := &fault{injector: shared, ctx: ctx, random: deriveRandom(random), name: kind.name, duration: drawDuration(random, c.FaultDuration)}
 		if kind.isExclusive {
@@ -155,7 +156,7 @@ func (f *fault) crashAtStep(hosts []*host, maxStepCount int64) {
 	trigger.remainingCount.Store(1 + f.random.Int64N(maxStepCount))
 	hosts[0].stepTrigger.Store(trigger)
 	defer hosts[0].stepTrigger.CompareAndSwap(trigger, nil)
-	if sleepFor(ctx, time.Second) {
+	if clock.SleepFor(ctx, time.Second) {
 		trigger.run("none")
 	}
 }
@@ -186,7 +187,7 @@ func (f *fault) damageDisk(damage func(*host) bool) {
 	}
 	if h := f.pickLogHost(); damage(h) {
 		f.recordFault("node", h)
-		if !sleepFor(f.ctx, statusDelay) || pollUntil(f.ctx, f.checkReadiness) != nil || !sleepFor(f.ctx, statusDelay) {
+		if !clock.SleepFor(f.ctx, statusDelay) || pollUntil(f.ctx, f.checkReadiness) != nil || !clock.SleepFor(f.ctx, statusDelay) {
 			return
 		}
 	}
@@ -212,7 +213,7 @@ func (f *fault) rollBackDisk() {
 			return false // A late upload could restore an older marker.
 		}
 		image, markerCount := p.disk.CloneAfterPowerLoss(f.random, 0), p.markerCount.Load()
-		if !sleepFor(f.ctx, time.Second+f.duration) || p.markerCount.Load() < markerCount+3 || f.backgroundCount.Load() > 0 {
+		if !clock.SleepFor(f.ctx, time.Second+f.duration) || p.markerCount.Load() < markerCount+3 || f.backgroundCount.Load() > 0 {
 			return false
 		}
 		return f.replaceDisk(h, func(*waltest.Disk) *waltest.Disk { return image })
@@ -250,7 +251,7 @@ func (f *fault) fillDisks() {
 		disk.IsFull.Store(true)
 		defer disk.IsFull.Store(false)
 	}
-	sleepFor(f.ctx, f.duration)
+	clock.SleepFor(f.ctx, f.duration)
 }
 
 func (f *fault) slowDownDisk() {
@@ -258,7 +259,7 @@ func (f *fault) slowDownDisk() {
 	f.recordFault("node", h, "delay", delay)
 	disk := h.process.Load().disk
 	disk.SyncDelay.Store(int64(delay))
-	sleepFor(f.ctx, f.duration)
+	clock.SleepFor(f.ctx, f.duration)
 	disk.SyncDelay.Store(int64(f.SyncLatency))
 }
 
@@ -268,7 +269,7 @@ func (f *fault) failSync() {
 	f.recordFault("node", h)
 	p.disk.FailsSync.Store(true)
 	// An idle node has not noticed. The failing disk must not outlast the faults.
-	if sleepFor(p.ctx, time.Second) {
+	if clock.SleepFor(p.ctx, time.Second) {
 		h.stopProcess(f.drawCrash())
 	}
 }
@@ -283,7 +284,7 @@ func (f *fault) blockPairs(senders, receivers []*host, isSymmetric bool) {
 			}
 		}
 	}
-	sleepFor(f.ctx, 2*f.duration)
+	clock.SleepFor(f.ctx, 2*f.duration)
 	f.recordEvent("healed network")
 	f.network.Heal()
 }
@@ -329,7 +330,7 @@ func (f *fault) delayLinks() {
 	}
 	f.recordFault("delays", delays)
 	f.slowLinks.Store(&delays)
-	sleepFor(f.ctx, 2*f.duration)
+	clock.SleepFor(f.ctx, 2*f.duration)
 	f.slowLinks.CompareAndSwap(&delays, nil)
 }
 
@@ -341,7 +342,7 @@ func (f *fault) resetConnections() {
 		trigger := &stepTrigger{run: func(string) { f.network.ResetConnections(h.name) }}
 		trigger.remainingCount.Store(3)
 		h.stepTrigger.CompareAndSwap(nil, trigger)
-		isRunning := sleepFor(f.ctx, drawDuration(f.random, 200*time.Millisecond))
+		isRunning := clock.SleepFor(f.ctx, drawDuration(f.random, 200*time.Millisecond))
 		if h.stepTrigger.CompareAndSwap(trigger, nil); !isRunning {
 			return
 		}
@@ -352,7 +353,7 @@ func (f *fault) failStoreRequests() {
 	percent := pickValue[int64](f.random, 20, 50, 100)
 	f.recordFault("percent", percent)
 	f.store.failurePercent.Store(percent)
-	sleepFor(f.ctx, 2*f.duration)
+	clock.SleepFor(f.ctx, 2*f.duration)
 	f.store.failurePercent.Store(0)
 }
 
@@ -361,7 +362,7 @@ func (f *fault) pauseJobs() {
 	for range 3 {
 		pause := &jobPause{compactor.Step(f.random.IntN(int(compactor.StepCommitted) + 1)), f.Policy.LeaseDuration + drawDuration(f.random, f.FaultDuration)}
 		f.jobPause.Store(pause)
-		isRunning := sleepFor(f.ctx, 400*time.Millisecond)
+		isRunning := clock.SleepFor(f.ctx, 400*time.Millisecond)
 		if f.jobPause.CompareAndSwap(pause, nil); !isRunning {
 			return
 		}
@@ -380,12 +381,12 @@ func (f *fault) addLogNode() bool {
 func (f *fault) drainLogNode() {
 	h := f.pickLogHost()
 	if len(f.listHosts(membership.RoleLog)) == f.ReplicationFactor && f.addLogNode() {
-		sleepFor(f.ctx, time.Second)
+		clock.SleepFor(f.ctx, time.Second)
 	}
 	if f.membership.DrainNode(f.ctx, h.name) != nil {
 		return
 	}
-	if f.recordFault("node", h); f.random.IntN(2) == 0 && sleepFor(f.ctx, f.duration) {
+	if f.recordFault("node", h); f.random.IntN(2) == 0 && clock.SleepFor(f.ctx, f.duration) {
 		_ = f.membership.ResumeNode(f.ctx, h.name) // The checks accept either state.
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/compactor"
 	"github.com/nerola/logvec/internal/gateway"
 	"github.com/nerola/logvec/internal/membership"
@@ -110,7 +111,7 @@ func (h *host) superviseProcesses() {
 		if ended.replaceDisk != nil {
 			p.nextDisk, h.wasDamaged = ended.replaceDisk(p.nextDisk), true
 		}
-		if !sleepFor(h.lifetime, ended.duration) {
+		if !clock.SleepFor(h.lifetime, ended.duration) {
 			return
 		}
 		h.createProcess(p.nextDisk)
@@ -243,7 +244,7 @@ func (p *process) reachJobStep(step compactor.Step, job *shard.Job) {
 	if pause := c.jobPause.Load(); pause != nil && pause.step == step && c.jobPause.CompareAndSwap(pause, nil) {
 		c.recordEvent(fmt.Sprint("job paused at step ", step), "node", p.host, "shard", job.Shard, "epoch", job.Epoch, "class", job.Class, "duration", pause.duration)
 		c.backgroundCount.Add(1)
-		sleepFor(p.ctx, pause.duration)
+		clock.SleepFor(p.ctx, pause.duration)
 		c.backgroundCount.Add(-1)
 	}
 }

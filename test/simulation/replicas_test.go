@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
@@ -35,7 +36,7 @@ type replicaKeys map[string]string
 // compareReplicas stops the cluster, and requires equal checkpoints of replicas with the same applied index.
 func (c *cluster) compareReplicas() {
 	c.removeHosts(append(c.listHosts(membership.RoleQuery), c.listHosts(membership.RoleCompactor)...))
-	sleepFor(c.t.Context(), pollInterval)
+	clock.SleepFor(c.t.Context(), pollInterval)
 	hosts := c.listHosts(membership.RoleLog)
 	c.removeHosts(hosts)
 	firstKeys, firstHosts := map[replicaVersion]replicaKeys{}, map[replicaVersion]*host{}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/compactor"
 	"github.com/nerola/logvec/internal/history"
 	"github.com/nerola/logvec/internal/membership"
@@ -68,7 +69,7 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 	clients.Go(func() { recorder.Run(ctx) })
 	clients.Go(func() { c.monitorManifests(ctx) })
 	clients.Go(func() {
-		for sleepFor(ctx, drawDuration(model.random, c.ThinkTime/2)) {
+		for clock.SleepFor(ctx, drawDuration(model.random, c.ThinkTime/2)) {
 			_ = model.sendRandomRequest() // Requests may fail during faults.
 		}
 	})

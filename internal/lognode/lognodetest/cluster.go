@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/nerola/logvec/internal/lognode"
 	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/objectstore/objectstoretest"
 	"github.com/nerola/logvec/internal/rpc/rpctest"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -50,31 +50,18 @@ type Cluster struct {
 	store    objectstore.Store
 	disks    []*vfs.MemFS
 	// nodeStores holds the connection of each node's current process to store.
-	nodeStores map[int]*revocableStore
+	nodeStores map[int]*objectstoretest.RevocableStore
 
 	mutex sync.Mutex // guards nodes
 	// nodes has nil for a stopped node.
 	nodes []*lognode.Node
 }
 
-// revocableStore refuses the writes of a crashed process.
-type revocableStore struct {
-	objectstore.Store
-	isRevoked atomic.Bool
-}
-
-func (s *revocableStore) PutObject(ctx context.Context, key string, data []byte) error {
-	if s.isRevoked.Load() {
-		return fmt.Errorf("put key=%q: the node has crashed", key)
-	}
-	return s.Store.PutObject(ctx, key, data)
-}
-
 // Start returns when every node is ready. The cluster stops when the test ends.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	options.NodeCount, options.ShardCount = cmp.Or(options.NodeCount, 3), cmp.Or(options.ShardCount, 2)
-	cluster := &Cluster{Network: rpctest.NewNetwork(), t: t, options: options, store: objectstore.NewMemory(), nodeStores: map[int]*revocableStore{}}
+	cluster := &Cluster{Network: rpctest.NewNetwork(), t: t, options: options, store: objectstore.NewMemory(), nodeStores: map[int]*objectstoretest.RevocableStore{}}
 	t.Cleanup(func() {
 		for index := range cluster.disks {
 			cluster.stopNode(index, (*lognode.Node).Close)
@@ -136,7 +123,7 @@ func (c *Cluster) AddNode() int {
 func (c *Cluster) StartNode(index int) {
 	c.t.Helper()
 	identity := describeNode(index)
-	c.nodeStores[index] = &revocableStore{Store: c.store}
+	c.nodeStores[index] = &objectstoretest.RevocableStore{Store: c.store}
 	config := lognode.Config{
 		Name: identity.Name, Address: identity.Address, Zone: identity.Zone, Directory: "data", FS: c.disks[index],
 		Network: c.Network.GetHost(identity.Address), Services: c.options.Services, ObjectStore: c.nodeStores[index], WALBytes: walBytes,
@@ -188,7 +175,7 @@ func (c *Cluster) ShutDownNode(index int) {
 func (c *Cluster) CrashNode(index int) {
 	// The node is isolated before the disk image is taken, so it neither acknowledges nor publishes anything that the image lacks.
 	address := c.GetAddress(index)
-	c.nodeStores[index].isRevoked.Store(true)
+	c.nodeStores[index].IsRevoked.Store(true)
 	c.Network.Isolate(address)
 	image := c.disks[index].CrashClone(vfs.CrashCloneCfg{})
 	c.stopNode(index, (*lognode.Node).Close)

@@ -21,6 +21,7 @@ import (
 	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/objectstore/objectstoretest"
 	"github.com/nerola/logvec/internal/rpc/rpctest"
 )
 
@@ -70,20 +71,7 @@ type host struct {
 	role    membership.Role
 	running atomic.Pointer[node.Node]
 	disk    *vfs.MemFS
-	store   *revocableStore
-}
-
-// revocableStore refuses the changes of a crashed node.
-type revocableStore struct {
-	objectstore.Store
-	isRevoked atomic.Bool
-}
-
-func (s *revocableStore) PutObject(ctx context.Context, key string, data []byte) error {
-	if s.isRevoked.Load() {
-		return fmt.Errorf("put key=%q: the node has crashed", key)
-	}
-	return s.Store.PutObject(ctx, key, data)
+	store   *objectstoretest.RevocableStore
 }
 
 // Start returns when every node is ready. The cluster stops when the test ends.
@@ -142,7 +130,7 @@ func (c *Cluster) GetSeeds() (seeds []string) {
 func (c *Cluster) StartNode(name string) {
 	c.t.Helper()
 	machine := c.hosts[name]
-	machine.store = &revocableStore{Store: c.Store}
+	machine.store = &objectstoretest.RevocableStore{Store: c.Store}
 	started, err := c.startRole(machine, node.Config{
 		Name: name, Zone: name, Address: name + rpcPort, Seeds: c.GetSeeds(),
 		Network: c.Network.GetHost(name), Store: machine.store, Logger: c.options.Logger.With("node", name),
@@ -188,9 +176,6 @@ func (c *Cluster) stopNode(name string, stop func(*node.Node) error) {
 	}
 }
 
-// IsRunning reports whether a node has been started and not stopped.
-func (c *Cluster) IsRunning(name string) bool { return c.hosts[name].running.Load() != nil }
-
 // ShutDownNode stops a node gracefully.
 func (c *Cluster) ShutDownNode(name string) {
 	c.stopNode(name, func(running *node.Node) error { return running.Shutdown(context.Background()) })
@@ -201,7 +186,7 @@ func (c *Cluster) ShutDownNode(name string) {
 func (c *Cluster) CrashNode(name string) {
 	// The node is isolated before the disk image is taken, so it neither acknowledges nor publishes anything that the image lacks.
 	machine := c.hosts[name]
-	machine.store.isRevoked.Store(true)
+	machine.store.IsRevoked.Store(true)
 	c.Network.Isolate(name)
 	c.Network.ResetConnections(name)
 	image := machine.disk.CrashClone(vfs.CrashCloneCfg{})

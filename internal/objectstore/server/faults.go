@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"math"
@@ -48,15 +47,6 @@ func (p LatencyProfile) sampleDelay(distribution LatencyDistribution, byteCount 
 		delay += float64(byteCount) / p.BytesPerSecond * float64(time.Second)
 	}
 	return time.Duration(delay)
-}
-
-func sleepUntil(ctx context.Context, wakeTime time.Time) {
-	if delay := time.Until(wakeTime); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
 }
 
 // delayedWriter holds a response until the modelled time of its last byte.

@@ -22,6 +22,7 @@ import (
 
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/objectstore"
 )
 
@@ -108,7 +109,7 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		distribution = s.config.Latency.Get
 	}
 	writer = delayedWriter{writer, func(byteCount int64) {
-		sleepUntil(request.Context(), startTime.Add(s.config.Latency.sampleDelay(distribution, byteCount+max(request.ContentLength, 0))))
+		clock.SleepUntil(request.Context(), startTime.Add(s.config.Latency.sampleDelay(distribution, byteCount+max(request.ContentLength, 0))))
 		if isReplyLost {
 			panic(http.ErrAbortHandler)
 		}

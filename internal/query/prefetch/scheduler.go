@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/query/view"
 )
 
@@ -135,7 +136,7 @@ func (s *Scheduler) startRefreshLocked(hinted *entry) {
 func (s *Scheduler) RunScheduler(ctx context.Context) {
 	for {
 		delay, hasEntries := s.processDueEntries()
-		if hasEntries && !WaitForDuration(ctx, max(delay, pollInterval)) {
+		if hasEntries && !clock.SleepFor(ctx, max(delay, pollInterval)) {
 			return
 		}
 		if !hasEntries {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/nerola/logvec/internal/clock"
 )
 
 const (
@@ -96,18 +98,6 @@ func (s *Sender) RunSender(ctx context.Context) {
 			s.sendMessage(address, message)
 		}
 		clear(messages)
-		WaitForDuration(ctx, sendInterval)
-	}
-}
-
-// WaitForDuration sleeps, and returns false if ctx ended first.
-func WaitForDuration(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return false
-	case <-timer.C:
-		return true
+		clock.SleepFor(ctx, sendInterval)
 	}
 }
