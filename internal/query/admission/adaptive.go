@@ -3,6 +3,8 @@ package admission
 import (
 	"context"
 	"time"
+
+	"github.com/nerola/logvec/internal/clock"
 )
 
 const (
@@ -23,10 +25,9 @@ func (l *Limiter) RunAdaptation(ctx context.Context) {
 			return
 		case <-l.becameBusy:
 		}
-		for isBusy := true; isBusy && ctx.Err() == nil; {
+		for isBusy := true; isBusy; {
 			startTime := time.Now()
-			time.Sleep(probeInterval)
-			isBusy = l.adaptCapacity(time.Since(startTime) - probeInterval)
+			isBusy = clock.SleepFor(ctx, probeInterval) && l.adaptCapacity(time.Since(startTime) - probeInterval)
 		}
 	}
 }
