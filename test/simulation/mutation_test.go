@@ -84,6 +84,13 @@ var (
 	runCountPattern = regexp.MustCompile(`(\d+) runs\n`)
 )
 
+// TestMutationsMatchTheSource keeps the list current between runs of TestMutationsAreDetected.
+func TestMutationsMatchTheSource(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) { m.writeOverlay(t) })
+	}
+}
+
 // TestMutationsAreDetected requires that TestSimulation fails without each safety mechanism.
 func TestMutationsAreDetected(t *testing.T) {
 	if !*mutationsFlag {
