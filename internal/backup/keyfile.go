@@ -76,8 +76,8 @@ func copyBlob(ctx context.Context, store objectstore.Store, key string, size int
 	return checksum, nil
 }
 
-// download writes the file to output, which is valid only if the result is nil.
-func (f File) download(ctx context.Context, store objectstore.Store, output io.Writer) error {
+// downloadContent writes the file to output, which is valid only if the result is nil.
+func (f File) downloadContent(ctx context.Context, store objectstore.Store, output io.Writer) error {
 	checksum, err := copyBlob(ctx, store, f.Key, f.Size, output)
 	if err == nil && checksum != f.Checksum {
 		return errcode.Errorf(errcode.Corruption, "key=%s has checksum=%08x, expected %08x", f.Key, checksum, f.Checksum)
@@ -113,7 +113,7 @@ func visitPairs(input io.ReaderAt, size int64, visit func(key []byte, position, 
 // readPairs holds the file in memory, and visits it after verifying its checksum. visit may retain its arguments.
 func (f File) readPairs(ctx context.Context, store objectstore.Store, visit visitFunc) error {
 	var buffer bytes.Buffer
-	if err := f.download(ctx, store, &buffer); err != nil {
+	if err := f.downloadContent(ctx, store, &buffer); err != nil {
 		return err
 	}
 	data := buffer.Bytes()

@@ -96,7 +96,7 @@ func (s *shardImage) copyRecords(ctx context.Context, source, destination object
 	}
 	defer func() { _ = errors.Join(spool.Close(), os.Remove(spool.Name())) }()
 	payloads := &entryFile{file: spool}
-	if err := entries.download(ctx, source, spool); err != nil {
+	if err := entries.downloadContent(ctx, source, spool); err != nil {
 		return err
 	}
 	if err := visitPairs(spool, entries.Size, payloads.addEntry); err != nil {
@@ -142,7 +142,7 @@ func Verify(ctx context.Context, store objectstore.Store, manifest *Manifest) (r
 		return report, err
 	}
 	for index, dataShard := range image.shards[1:] {
-		if err := manifest.Checkpoints[index+1].Entries.download(ctx, store, io.Discard); err != nil {
+		if err := manifest.Checkpoints[index+1].Entries.downloadContent(ctx, store, io.Discard); err != nil {
 			return report, err
 		}
 		shardReport, err := verify.CheckCollections(ctx, store, dataShard.collections.ListCollections())

@@ -39,13 +39,13 @@ func newIntentClient(log statemachine.Client) *Client {
 func (c *Client) CreateDatabase(ctx context.Context, owner *tenant.Tenant, name string) error {
 	arguments := newRequest(owner, name)
 	arguments.DatabaseID = collection.DatabaseID(uuid.New())
-	_, err := c.propose(ctx, commandCreateDatabase, arguments)
+	_, err := c.proposeCommand(ctx, commandCreateDatabase, arguments)
 	return err
 }
 
 // GetDatabase returns a database by name.
 func (c *Client) GetDatabase(ctx context.Context, owner *tenant.Tenant, name string) (Database, error) {
-	result, err := c.read(ctx, readDatabase, newRequest(owner, name))
+	result, err := c.sendRead(ctx, readDatabase, newRequest(owner, name))
 	return Database{ID: result.DatabaseID, Name: name}, err
 }
 
@@ -53,13 +53,13 @@ func (c *Client) GetDatabase(ctx context.Context, owner *tenant.Tenant, name str
 func (c *Client) ListDatabases(ctx context.Context, owner *tenant.Tenant, offset, limit int) ([]Database, error) {
 	arguments := newRequest(owner, "")
 	arguments.Offset, arguments.Limit = offset, limit
-	result, err := c.read(ctx, readDatabasePage, arguments)
+	result, err := c.sendRead(ctx, readDatabasePage, arguments)
 	return result.Databases, err
 }
 
 // DeleteDatabase deletes a database and its collections.
 func (c *Client) DeleteDatabase(ctx context.Context, owner *tenant.Tenant, name string) error {
-	_, err := c.propose(ctx, commandDeleteDatabase, newRequest(owner, name))
+	_, err := c.proposeCommand(ctx, commandDeleteDatabase, newRequest(owner, name))
 	return err
 }
 
@@ -77,7 +77,7 @@ func (c *Client) CreateCollection(ctx context.Context, owner *tenant.Tenant, dat
 	created.ID = collection.ID(uuid.New())
 	arguments := newRequest(owner, database)
 	arguments.Collection, arguments.GetOrCreate, arguments.MaxCollections = created, create.GetOrCreate, owner.Quota.MaxCollections
-	result, err := c.propose(ctx, commandCreateCollection, arguments)
+	result, err := c.proposeCommand(ctx, commandCreateCollection, arguments)
 	if err != nil {
 		return Collection{}, err
 	}
@@ -108,7 +108,7 @@ func (c *Client) findCollection(ctx context.Context, owner *tenant.Tenant, datab
 	arguments := newRequest(owner, database)
 	arguments.Collection = selector
 	for {
-		result, err := c.read(ctx, readCollection, arguments)
+		result, err := c.sendRead(ctx, readCollection, arguments)
 		if err != nil {
 			return Collection{}, err
 		}
@@ -123,7 +123,7 @@ func (c *Client) findCollection(ctx context.Context, owner *tenant.Tenant, datab
 func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, database string, offset, limit int) ([]Collection, error) {
 	arguments := newRequest(owner, database)
 	arguments.Offset, arguments.Limit = offset, limit
-	result, err := c.read(ctx, readCollectionPage, arguments)
+	result, err := c.sendRead(ctx, readCollectionPage, arguments)
 	if err == nil {
 		_, err = c.describeCollections(ctx, arguments, &result)
 	}
@@ -132,13 +132,13 @@ func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, data
 
 // CountCollections returns the number of collections in a database.
 func (c *Client) CountCollections(ctx context.Context, owner *tenant.Tenant, database string) (int, error) {
-	result, err := c.read(ctx, readCollectionCount, newRequest(owner, database))
+	result, err := c.sendRead(ctx, readCollectionCount, newRequest(owner, database))
 	return result.Count, err
 }
 
 // CountTenantCollections returns the number of collections in all databases of a tenant.
 func (c *Client) CountTenantCollections(ctx context.Context, owner *tenant.Tenant) (int, error) {
-	result, err := c.read(ctx, readTenantCollectionCount, newRequest(owner, ""))
+	result, err := c.sendRead(ctx, readTenantCollectionCount, newRequest(owner, ""))
 	return result.Count, err
 }
 
@@ -148,7 +148,7 @@ func (c *Client) UpdateCollection(ctx context.Context, owner *tenant.Tenant, dat
 		arguments := newRequest(owner, database)
 		arguments.Collection = Collection{ID: id}
 		if update.UpdateConfiguration != nil {
-			result, err := c.read(ctx, readCollection, arguments)
+			result, err := c.sendRead(ctx, readCollection, arguments)
 			if err != nil {
 				return err
 			}
@@ -162,7 +162,7 @@ func (c *Client) UpdateCollection(ctx context.Context, owner *tenant.Tenant, dat
 		if err := validateAttributes(&arguments.Collection); err != nil {
 			return err
 		}
-		if _, err := c.propose(ctx, commandUpdateCollection, arguments); errcode.GetCode(err) != errcode.Fenced {
+		if _, err := c.proposeCommand(ctx, commandUpdateCollection, arguments); errcode.GetCode(err) != errcode.Fenced {
 			return err
 		}
 	}
@@ -172,7 +172,7 @@ func (c *Client) UpdateCollection(ctx context.Context, owner *tenant.Tenant, dat
 func (c *Client) DeleteCollection(ctx context.Context, owner *tenant.Tenant, database, name string) error {
 	arguments := newRequest(owner, database)
 	arguments.Collection.Name = name
-	_, err := c.propose(ctx, commandDeleteCollection, arguments)
+	_, err := c.proposeCommand(ctx, commandDeleteCollection, arguments)
 	return err
 }
 
@@ -241,8 +241,8 @@ func (c *Client) selectShard(tenantName string) statemachine.ShardID {
 	return statemachine.SelectShard(xxhash.Sum64String(tenantName), c.log.GetShardCount())
 }
 
-// propose applies a command, and completes the deletions that its answer depends on.
-func (c *Client) propose(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
+// proposeCommand applies a command, and completes the deletions that its answer depends on.
+func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
 	shardID := c.selectShard(arguments.Tenant)
 	arguments.FinishedIntents = c.deferred.takeSequences(shardID)
 	result, err := sendRequest(ctx, c.log.Propose, shardID, kind, arguments)
@@ -255,8 +255,8 @@ func (c *Client) propose(ctx context.Context, kind statemachine.Kind, arguments 
 	return result, result.getError()
 }
 
-// read is a linearizable read that completes the deletions that its answer depends on.
-func (c *Client) read(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
+// sendRead is a linearizable read that completes the deletions that its answer depends on.
+func (c *Client) sendRead(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
 	const maxSmallPageLimit = 100
 	shardID, send := c.selectShard(arguments.Tenant), c.log.Read
 	if arguments.Limit < 0 || arguments.Limit > maxSmallPageLimit {

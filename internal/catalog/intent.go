@@ -166,7 +166,7 @@ func (c *Client) createInDataShard(
 func DeleteTenantData(ctx context.Context, log statemachine.Client, owner *tenant.Tenant) error {
 	client := newIntentClient(log)
 	for {
-		result, err := client.propose(ctx, commandDeleteTenant, newRequest(owner, ""))
+		result, err := client.proposeCommand(ctx, commandDeleteTenant, newRequest(owner, ""))
 		if err != nil || len(result.Intents) == 0 {
 			return err
 		}

@@ -49,8 +49,8 @@ type codeQuery struct {
 	byteStep, nibbleOffset, byteErrorDeviation float64
 }
 
-// prepare transforms values. It returns false if the query cannot be represented in the code space.
-func (c *codeQuery) prepare(q *quantizer, values []float32, needsTables bool) bool {
+// prepareQuery transforms values. It returns false if the query cannot be represented in the code space.
+func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables bool) bool {
 	scale := getRowScale(q.space, q.inputScale, values)
 	c.isInnerProduct, c.distanceOffset, c.distanceScale = q.space == collection.SpaceInnerProduct, 0, 1
 	switch q.space {

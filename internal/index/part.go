@@ -30,7 +30,7 @@ type Part struct {
 	AllowedRows []uint32
 }
 
-func (p *Part) validate(query *Query) error {
+func (p *Part) validateQuery(query *Query) error {
 	var space collection.Space
 	var dimension int
 	switch {

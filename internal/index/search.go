@@ -85,7 +85,7 @@ var searchPool = sync.Pool{New: func() any { return new(search) }}
 // distance. No worker reads the parts after it returns, also on cancellation.
 func (s *Searcher) Search(ctx context.Context, query Query, parts []Part, destination []Result) ([]Result, error) {
 	for index := range parts {
-		if err := parts[index].validate(&query); err != nil {
+		if err := parts[index].validateQuery(&query); err != nil {
 			return destination, err
 		}
 	}
@@ -175,7 +175,7 @@ func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64)
 	if target.quantizer != nil {
 		scan := s.addScan(target)
 		scan.query.chooseMargins(len(s.query.Vector), target.filter.allowedCount, s.query.Count)
-		if cost = scan.chooseMethod(); scan.query.prepare(scan.quantizer, s.query.Vector, scan.method != gatherAllowedRows) {
+		if cost = scan.chooseMethod(); scan.query.prepareQuery(scan.quantizer, s.query.Vector, scan.method != gatherAllowedRows) {
 			return cost, nil
 		}
 		scan.scanTarget, s.scans = scanTarget{}, s.scans[:len(s.scans)-1]

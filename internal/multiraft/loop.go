@@ -151,7 +151,7 @@ func (s *session) advanceReplicas() {
 	replicas := s.dirtyReplicas
 	s.dirtyReplicas = s.spareReplicas
 	for _, r := range replicas {
-		r.advance()
+		r.advanceRaft()
 	}
 	clear(replicas)
 	s.spareReplicas = replicas[:0]
@@ -171,7 +171,7 @@ func (s *session) runTick() {
 	var cacheBytes int64
 	leaderCount := 0
 	for _, r := range s.replicas {
-		r.tick()
+		r.tickRaft()
 		cacheBytes += r.log.cacheBytes
 		if r.leadership.IsLeader {
 			leaderCount++

@@ -69,7 +69,7 @@ func (r *Replica) stepMessage(m *raftpb.Message) {
 	r.markDirty()
 }
 
-func (r *Replica) tick() {
+func (r *Replica) tickRaft() {
 	r.isSilenced = r.leaderID == r.id && !r.hasHeardQuorum()
 	if r.leaderID == r.id || r.canVote() {
 		r.node.Tick()
@@ -86,8 +86,8 @@ func (r *Replica) tick() {
 	r.publishStatus()
 }
 
-// advance runs one loop iteration for the replica.
-func (r *Replica) advance() {
+// advanceRaft runs one loop iteration for the replica.
+func (r *Replica) advanceRaft() {
 	if r.isActive {
 		r.issueReads()
 		r.buildProposal()

@@ -116,7 +116,7 @@ func (c *Client) ListTenants(ctx context.Context, offset, limit int) ([]*Tenant,
 
 // CreateTenant creates a tenant without keys, databases or quotas.
 func (c *Client) CreateTenant(ctx context.Context, name string) error {
-	_, err := c.propose(ctx, commandCreate, request{Name: name})
+	_, err := c.proposeCommand(ctx, commandCreate, request{Name: name})
 	return err
 }
 
@@ -140,7 +140,7 @@ func (c *Client) SetQuota(ctx context.Context, name string, quota Quota) error {
 // CreateKey adds an API key to a tenant. The secret cannot be retrieved again.
 func (c *Client) CreateKey(ctx context.Context, name string, isReadOnly bool) (Key, string, error) {
 	key, secret := generateKey(generateRandomHex(keyIDRandomBytes), isReadOnly)
-	if _, err := c.propose(ctx, commandCreateKey, request{Name: name, Key: key}); err != nil {
+	if _, err := c.proposeCommand(ctx, commandCreateKey, request{Name: name, Key: key}); err != nil {
 		return Key{}, "", err
 	}
 	return key, secret, nil
@@ -165,13 +165,13 @@ func (c *Client) RevokeKey(ctx context.Context, name, keyID string) error {
 	return err
 }
 
-func (c *Client) propose(ctx context.Context, kind statemachine.Kind, arguments request) ([]byte, error) {
+func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arguments request) ([]byte, error) {
 	return c.config.Client.Propose(ctx, getAddress(kind), wire.Marshal(arguments))
 }
 
 // proposeAndRefresh is for changes that a cache hit would hide.
 func (c *Client) proposeAndRefresh(ctx context.Context, kind statemachine.Kind, arguments request) ([]byte, error) {
-	result, err := c.propose(ctx, kind, arguments)
+	result, err := c.proposeCommand(ctx, kind, arguments)
 	if err == nil {
 		// The change is committed even if this refresh fails; the periodic one then delivers it.
 		_ = c.cache.waitForRefresh(ctx)
