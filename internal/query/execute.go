@@ -43,6 +43,10 @@ const (
 
 var errHedgeRefused = errcode.Errorf(errcode.Overloaded, "the collection is too large for a hedged read")
 
+func hasLargePartitions(state *view.State) bool {
+	return state.PartitionBits > 0 && state.HeadOffset>>state.PartitionBits > maxHedgedRecordCount
+}
+
 func newScanLimiter() *admission.Limiter {
 	return admission.NewLimiter(admission.LimiterConfig{
 		Name: "large scans", Capacity: unitsPerCore * runtime.GOMAXPROCS(0),
@@ -84,7 +88,8 @@ func (s *Service) executeOnView(ctx context.Context, cached *view.View, op *oper
 	// A hedge loads like a prefetch. Otherwise overload would add second copies, which evict the first ones.
 	var loaded view.State
 	if op.isHedge && !cached.HasTable() {
-		if op.snapshot.HeadOffset>>op.key.Hashes.Bits > maxHedgedRecordCount {
+		last := cached.GetLastState()
+		if op.snapshot.HeadOffset>>op.key.Hashes.Bits > maxHedgedRecordCount || hasLargePartitions(&last) {
 			return answer{}, errHedgeRefused
 		}
 		if loaded, err = cached.RefreshForHedge(ctx); err != nil {
@@ -105,7 +110,7 @@ func (s *Service) executeCollection(ctx context.Context, root *view.View, op *op
 	if err != nil {
 		return answer{}, err
 	}
-	if op.isHedge && state.PartitionBits > 0 && state.HeadOffset>>state.PartitionBits > maxHedgedRecordCount {
+	if op.isHedge && hasLargePartitions(&state) {
 		return answer{}, errHedgeRefused
 	}
 	if placement := s.selectPlacement(root, &state); placement == nil {

@@ -83,10 +83,10 @@ func (s *Service) splitPartitions(ctx context.Context, root *view.View, partitio
 	next := parent.SplitInPlace(reference.ID, partitionBits)
 	loadContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	endOffset := root.GetHeadOffset() + maxSplitRecordCount
+	endOffset := root.GetLastState().HeadOffset + maxSplitRecordCount
 	s.views.StartTask(func(context.Context) {
 		defer cancel()
-		for root.GetHeadOffset() < endOffset && clock.SleepFor(loadContext, splitPollInterval) {
+		for root.GetLastState().HeadOffset < endOffset && clock.SleepFor(loadContext, splitPollInterval) {
 		}
 	})
 	if err := s.loadPartitions(loadContext, splitTimeout, reference, next, nil); err != nil && ctx.Err() == nil {

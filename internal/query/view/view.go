@@ -132,11 +132,11 @@ func (v *View) synchronizeUntil(ctx context.Context, sufficientOffset collection
 	return state, err
 }
 
-// GetHeadOffset returns the head of the log at the view's last successful barrier.
-func (v *View) GetHeadOffset() collection.Offset {
+// GetLastState returns the result of the view's last successful barrier, which may be stale.
+func (v *View) GetLastState() State {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.state.HeadOffset
+	return v.state
 }
 
 // HasTable reports whether the view has begun to load its rows.
