@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/query/admission"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/record"
@@ -15,6 +16,20 @@ import (
 
 // pageSlackRowCount is how many rows outside a page the partitions may send, per end of the page.
 const pageSlackRowCount = 256
+
+// A coordinator runs at most maxScatterCount searches at once. Partitions then never refuse one for a full scan
+// queue, which under overload would discard the work of all other partitions (journal/full-load.md).
+const (
+	maxScatterCount       = 128
+	maxScatterQueueLength = 256
+)
+
+func newScatterLimiter() *admission.Limiter {
+	return admission.NewLimiter(admission.LimiterConfig{
+		Name: "searches of partitioned collections", Capacity: maxScatterCount,
+		MaxQueueLength: maxScatterQueueLength, QueueTimeout: scanQueueTimeout,
+	})
+}
 
 // scatter is one query's connection to all partitions, at one offset.
 type scatter struct {
@@ -29,8 +44,15 @@ type scatter struct {
 // coordinateOperation answers op from all partitions at snapshot.
 func (s *Service) coordinateOperation(ctx context.Context, op *operation, placement *routing.Placement, snapshot view.Snapshot) (answer, error) {
 	partitions := scatter{service: s, routes: placement.Routes, partitionBits: placement.Bits, snapshot: snapshot}
-	if op.kind == kindSearch && placement.Bits >= minTwoRoundBits {
-		return partitions.searchInTwoRounds(ctx, op)
+	if op.kind == kindSearch {
+		release, err := s.scatterLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
+		if err != nil {
+			return answer{}, err
+		}
+		defer release()
+		if placement.Bits >= minTwoRoundBits {
+			return partitions.searchInTwoRounds(ctx, op)
+		}
 	}
 	partitionOperation, skipCount := *op, op.skipCount
 	if op.kind == kindGet {

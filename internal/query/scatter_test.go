@@ -89,6 +89,36 @@ func TestSplitDoesNotMakeQueriesWaitForTheObjectStore(t *testing.T) {
 	})
 }
 
+func TestCoordinatorRefusesExcessSearchesAndAnswersTheRest(t *testing.T) {
+	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 4)
+		cluster.growUntilSplit(model, 2, func() {})
+		cluster.truncateLog()
+		owner, _ := cluster.findOwner(model)
+		model.checkCount(owner)
+		cluster.network.SetDelay(func(_, _ string) time.Duration { return 10 * time.Millisecond })
+		var answeredCount, refusedCount atomic.Int64
+		var searches sync.WaitGroup
+		for range 1000 {
+			searches.Go(func() {
+				request := SearchRequest{Collection: model.reference, Vectors: [][]float32{{1, 2, 3, 4}}, ResultCount: 3}
+				switch err := owner.Search(t.Context(), &request, &Result{}); errcode.GetCode(err) {
+				case errcode.OK:
+					answeredCount.Add(1)
+				case errcode.Overloaded:
+					refusedCount.Add(1)
+				default:
+					t.Error(err)
+				}
+			})
+		}
+		searches.Wait()
+		if answeredCount.Load() < maxScatterQueueLength/2 || refusedCount.Load() == 0 {
+			t.Errorf("%d searches were answered and %d refused", answeredCount.Load(), refusedCount.Load())
+		}
+	})
+}
+
 func TestOneMissingPartitionFailsTheQuery(t *testing.T) {
 	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
 		model := cluster.createCollection("tenant", 4)

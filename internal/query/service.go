@@ -82,18 +82,19 @@ type Config struct {
 // returns. Every method ends within statemachine.RequestTimeout, and returns errcode.NotFound for a collection
 // of another tenant or database.
 type Service struct {
-	config        Config
-	router        *routing.Router
-	views         *view.Cache
-	searcher      *index.Searcher
-	gate          *admission.Gate
-	scanLimiter   *admission.Limiter
-	resultLimiter *admission.Limiter
-	hedgeBudget   *rate.Limiter
-	hints         *prefetch.Sender
-	refreshes     *prefetch.Scheduler
-	recall        recallSampler
-	metrics       *metrics
+	config         Config
+	router         *routing.Router
+	views          *view.Cache
+	searcher       *index.Searcher
+	gate           *admission.Gate
+	scanLimiter    *admission.Limiter
+	scatterLimiter *admission.Limiter
+	resultLimiter  *admission.Limiter
+	hedgeBudget    *rate.Limiter
+	hints          *prefetch.Sender
+	refreshes      *prefetch.Scheduler
+	recall         recallSampler
+	metrics        *metrics
 }
 
 // NewService starts a Service and registers its methods with config.Server.
@@ -112,12 +113,13 @@ func NewService(config Config) *Service {
 			LocalAddress: config.Address, GetAddresses: getAddresses, IsReachable: config.Peers.IsReachable,
 			HotReadRate: cmp.Or(config.HotReadRate, 2000),
 		}),
-		searcher:      index.NewSearcher(index.SearcherConfig{}),
-		gate:          admission.NewGate(cmp.Or(config.MaxInFlightCount, 16384)),
-		scanLimiter:   newScanLimiter(),
-		resultLimiter: newResultLimiter(),
-		hedgeBudget:   rate.NewLimiter(hedgeRate, hedgeBurst),
-		metrics:       newMetrics(config.Registerer),
+		searcher:       index.NewSearcher(index.SearcherConfig{}),
+		gate:           admission.NewGate(cmp.Or(config.MaxInFlightCount, 16384)),
+		scanLimiter:    newScanLimiter(),
+		scatterLimiter: newScatterLimiter(),
+		resultLimiter:  newResultLimiter(),
+		hedgeBudget:    rate.NewLimiter(hedgeRate, hedgeBurst),
+		metrics:        newMetrics(config.Registerer),
 	}
 	s.views = view.NewCache(view.Config{
 		Shards: config.Shards, Blobs: config.Blobs, Searcher: s.searcher, MemoryBytes: config.MemoryBytes,

@@ -27,7 +27,7 @@ func (l *Limiter) RunAdaptation(ctx context.Context) {
 		}
 		for isBusy := true; isBusy; {
 			startTime := time.Now()
-			isBusy = clock.SleepFor(ctx, probeInterval) && l.adaptCapacity(time.Since(startTime) - probeInterval)
+			isBusy = clock.SleepFor(ctx, probeInterval) && l.adaptCapacity(time.Since(startTime)-probeInterval)
 		}
 	}
 }
