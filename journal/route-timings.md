@@ -2,7 +2,7 @@
 
 The load tests send small writes and top-10 queries. To find what they miss, `tools/routes/time_routes.py` times every
 route on small and large inputs beside Chroma 1.5.9, and exceeds the stated limits. The table and the method are in
-[docs/route-timings.md](../docs/route-timings.md). All figures are from 14 to 16 cores of a shared AMD EPYC at a load average of 35 to 140.
+[docs/route-timings.md](../docs/route-timings.md). All figures are from 14 to 16 cores of a shared AMD EPYC at a load average of 25 to 140.
 
 Four changes came of it. Commits 203d575 (before) and 68ff6a6 (after) ran alternately, three times each, on a new
 cluster. Each row below depends mainly on one change.
@@ -23,11 +23,11 @@ overlap, so these runs do not establish those two gains.
 
 ## An oversized result used unbounded memory
 
-32 requests `{"limit": 256}` on 1 MiB documents took a query node to 18.5 GB, and all ended in 413. The table appended
+32 requests `{"limit": 256}` on 1 MiB documents took a query node to 18 GiB, and all ended in 413. The table appended
 rows to a growing buffer until it passed 256 MiB. The scan limiter assumes 16 KiB per row, so it saw a cheap request and
 admitted any number; the gateway reserves memory only once it has a result.
 
-My first test exceeded the limit with 180,000 small rows. The scan limiter did queue those, and the peak was 3.6 GB, which hid the defect.
+My first test exceeded the limit with 180,000 small rows. The scan limiter did queue those, and the peak was 3.5 GiB, which hid the defect.
 
 The table now measures all rows first, from lengths alone. A refusal allocates nothing, and an accepted result is
 allocated once at its exact size. Results of 1 MiB or more then pass a limiter of 512 MiB while they are encoded. A larger
@@ -35,7 +35,7 @@ row size in the scan cost would have queued every ordinary get, and still been a
 
 ## Formatting floats
 
-`strconv` was most of a get of embeddings, which was no faster than Chroma's. For magnitudes from 2^-19 to 8, the
+A get of embeddings was the slowest read for its size, and `strconv` took 49 ns per float. For magnitudes from 2^-19 to 8, the
 significand times a power of five fits in 64 bits, so the shortest text takes one exact multiplication, and the digits
 are split eight at a time. Other values still use `strconv`. A vector of 384 takes 5.6 µs instead of 18.7
 (`BenchmarkAppendVector`). The text is identical for every magnitude from 2^-21 to 32 (`-float-stride 1`).
