@@ -9,7 +9,7 @@ cannot be deleted until its last segment is dead.
 
 `TestAgentTrafficAmplification` runs the real shard and compactor in virtual time: 3,000 collections, 200 records/s in bursts, Zipf 0.9,
 384 dimensions, one hour of warm-up and one measured hour (722,677 records), no deletion delay. That is a thousandth of the
-main workload's small collections, in one shard. `Config.MaxPackCollections = 1` is the alternative, and stays as a switch.
+main workload's small collections, in one shard. `Config.MaxPackCollections = 1` is the alternative.
 
 | Layout | PUTs per million records | GETs | Write amplification | Space amplification |
 |---|---|---|---|---|
@@ -23,6 +23,20 @@ Extrapolated to 200,000 records/s at $0.005 per 1,000 PUTs and $0.0004 per 1,000
 objects 2,200 PUTs/s and $1,020 a day. Packs cost a fifth more bytes written and a third more stored. A cold load is the same range GETs in
 both layouts. At a higher rate per shard packs are fuller, so the simulation should overstate their PUTs. The default deletion delay adds ten minutes of
 written bytes to either layout.
+
+## On a running cluster
+
+Commit fe3a0e1 made the alternative a flag, `--max-pack-collections 1`, and fc42554 removed it. Two clusters ran `agents` at scale and rate 0.003 side by side
+on a shared machine, with one shard and default ages. Requests are per million records, from minute 19 to 30. Cold latency is from 2,000 queries
+with empty caches afterwards.
+
+| Layout | PUTs | GETs by compactors | GETs by the cache fill | Write amplification | Stored bytes per live byte | Cold p50, p99 |
+|---|---|---|---|---|---|---|
+| One object per collection | 9,210 | 8,870 | 9,090 | 1.87 | 1.5 | 32, 84 ms |
+| **Packs** | 660 | 7,480 | 1,240 | 1.93 | 1.9 | 32, 84 ms |
+
+At full load single objects would need 1,840 PUTs per second, $800 a day, against 130 and $57. The extra stored bytes of packs cost under $1 a day. Live bytes
+are the row count times 1,900, and the stored bytes include the deletion delay. Pack rewrites had only begun, so the simulation's write amplification is the better estimate.
 
 ## What was wrong first
 

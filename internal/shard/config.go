@@ -39,7 +39,7 @@ type Config struct {
 	// share of a pack. The default is 16 MiB.
 	LargeBytes int64
 	// MaxPackCollections bounds the collections of one pack, and so the time for which its commit holds the
-	// shard: 3 to 6 ms at the default of 1,024 (journal/packs.md).
+	// shard: 4 to 6 ms at the default of 1,024 (journal/many-collections-memory.md).
 	MaxPackCollections int
 	// Registerer may be nil.
 	Registerer prometheus.Registerer

@@ -1,0 +1,36 @@
+# Limiting cold loads
+
+## Problem
+
+The limit of 512 loads per node had been tested in virtual time, where a load costs no CPU and no bandwidth. On real nodes a `wake` burst
+never reached it: the node ran out of CPU or network first, every query became slow, and the request limit then refused warm and cold alike.
+
+## Measurements
+
+Five times the `wake` burst on one machine with three query nodes, one run per row. "Other" queries are those of `agents`. The 6-core machine ran 3% of the full
+load in its first two rows and 2.5% with a slower fill afterwards, and the 8-core machine 4%.
+
+| Machine | Limit | Cold answered per second | Other queries refused | Writes refused | p99 of answered warm queries |
+|---|---|---|---|---|---|
+| 6 cores | 512 | 750 | 62% | Not limited yet; p50 1.3 s | 7,045 ms |
+| 6 cores | 24 per core, with the fill's window | 910 | 44% | 8% | 1,344 ms |
+| 6 cores | The same; no hedge or prefetch behind waiting loads | 990 | 34% | 4% | 594 ms |
+| 6 cores | **The same, lowered under CPU pressure** | 750 | 1.6% | 0 | 240 ms |
+| 8 cores | Not lowered | 1,220 | 48% | 18% | 737 ms |
+| 8 cores | **Lowered** | 960 | 2.6% | 0.1% | 395 ms |
+
+Lowering the limit gives up a fifth of the cold answers and keeps nearly all others. At the normal burst both refused nothing, and the lowered
+limit had the worse warm p99 in both pairs (69 against 50 ms, and 153 against 116), which single runs cannot tell from noise.
+
+## The signal
+
+The request limit reacts when even the fastest warm query takes 50 ms, which is too late for this purpose. A lower latency threshold would throttle loads for good
+on a slow network. The limiter instead sleeps for 10 ms while loads run, and takes a wakeup that is 3 ms late as a queue for the CPU. It does not see a full network.
+
+## What is left
+
+- With empty caches, the background fill raises the warm p99 from 47 to 153 ms on a machine that is this full. Its pause needs eight GETs in flight, and these
+  small nodes had about five. A lower threshold could stop the fill under ordinary traffic, and was not tried.
+- On separate 3-core machines with round trips of 3 ms, before the limit adapted, a burst of 5% of the full size had a cold p99 of 203 ms and no refusal, and three times that
+  burst saturated them. Warm queries had a p99 of 58 to 93 ms there without any burst, so the remaining runs used one machine.
+- A fifth of a loading node's profile is `memmove` into new memory, and an eighth is writing the disk cache.

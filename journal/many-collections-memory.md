@@ -1,0 +1,48 @@
+# Three million collections on a log node
+
+## Problem
+
+The shard and the catalog had been measured apart, by heap size. The first run through the API (3 million collections, all of
+`logvec up` on one 8-core virtual machine) created 10,900 per second and then loaded 19,700 records per second. A log node was resident
+with 3,500 MiB, above 1 KiB per collection, and 40% of its profile was garbage collection. Size was the smaller problem: 12 million
+objects cost a cache miss each in every cycle, so the CPU of a busy node grew with its idle collections.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Collect less often | Not built: memory was already over its target. |
+| Keep idle collections only in Pebble | Not built. A first write would read the disk inside the Raft loop. |
+| Hide the existing pointers in unscanned memory | Not built: it needs `unsafe`, and a second set of references to keep their targets alive. |
+| Handles into slabs | Chosen. Manifests and catalog entries are bytes in 64 KiB chunks, and a collection names its database by index. |
+
+The same data directory, opened by the commits before and after the change, mean of three forced cycles:
+
+| | CPU per cycle | Heap objects | Live heap | Start of the cluster |
+|---|---|---|---|---|
+| Pointers | 3,890 ms | 10.4 million | 1,680 MB | 20 s |
+| Slabs | 570 ms | 1.4 million | 1,400 MB | 17 s |
+
+What remains is per tenant and shard. A lookup by name now searches the tree by offset, because a probe has no handle: 5 µs among a million.
+A killed node was ready after 12 s before the change and 16 s after it, and an emptied one after 13 and 23 s. Those were single runs on different data
+directories, and they contradict the table, so the effect on loading is unknown.
+
+## Pebble
+
+Compactions took 22% of the first profile: with random keys each one rewrites the level below, and a checkpoint under WAL pressure comes
+twice a second. Level 0 now collects 48 sublevels instead of 4. That gain was not timed alone, and it is doubtful during a creation burst, where one later
+profile still had 34%. The second full run had both changes and other commits: 14,400 creations and 30,100 records per second, and a peak of 2,950 MiB.
+
+## Time per flush
+
+`BenchmarkScheduling` was 1.7 times slower at 3 million collections than at 30,000. It makes the same calls at every size. Each of the five commands
+and reads of a flush looks its collections up by ID, and at 3 million the active ones also spread over 100 times as many tenants and old packs, so the
+likely cause is cache and TLB misses; hardware counters did not confirm it. With packs of 2,048 one machine gave 2.4 times, and with 1,024 another gave 1.5.
+In the running cluster these functions were at most 60 ms of a 20 s profile at any size, so carrying slots in tasks was not built.
+
+A commit of 2,048 collections held the shard for 5 to 13 ms, and one of 1,024 for 4 to 6 ms on a slower machine.
+
+## Idle CPU
+
+Log nodes idled at 5.1% to 6.5% of a core, most of it wakeups and system calls. Compactors now poll a shard without tails once a second
+instead of four times. On another machine that gave 3.2% to 4.6%, and the compactors fell from 1.8% to 0.5%.
