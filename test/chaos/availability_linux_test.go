@@ -42,7 +42,6 @@ func TestFailoverTime(t *testing.T) {
 		}{
 			{"kill", killNodes},
 			{"pause", pauseNodes},
-			{"slow", slowNodes},
 			{"isolate", c.isolateNodes},
 			{"block connections from", blockFlows(func(f flow, target *node) bool { return f.dialer == target })},
 			{"block connections to", blockFlows(func(f flow, target *node) bool {
@@ -51,6 +50,8 @@ func TestFailoverTime(t *testing.T) {
 			{"separate from the log", blockFlows(func(f flow, target *node) bool {
 				return f.sender == target && slices.Contains(c.logNodes, f.receiver) || f.receiver == target && slices.Contains(c.logNodes, f.sender)
 			})},
+			// This is last, because a slow log node leads no shard during its hold-down period.
+			{"slow", slowNodes},
 		} {
 			var gaps []time.Duration
 			for repetition := range *measureFlag {
