@@ -73,9 +73,10 @@ func (c *apiClient) closeConnections() {
 
 // selectEndpoint returns a random endpoint, other than avoidedIndex and recently failed ones where possible.
 func (c *apiClient) selectEndpoint(avoidedIndex int) int {
-	first, now := rand.IntN(len(c.endpoints)), time.Now().UnixNano()
-	for step := range c.endpoints {
-		if index := (first + step) % len(c.endpoints); index != avoidedIndex && c.endpoints[index].downUntil.Load() < now {
+	now := time.Now().UnixNano()
+	// The order is random, so that a failed endpoint's share spreads over all others.
+	for _, index := range rand.Perm(len(c.endpoints)) {
+		if index != avoidedIndex && c.endpoints[index].downUntil.Load() < now {
 			return index
 		}
 	}
