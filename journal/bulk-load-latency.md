@@ -28,7 +28,7 @@ Under a bulk load the collection's query p99 was seconds, and the first guess wa
 | 8 | Every flush reopened all older segments and joined them with each other, so its cost followed the collection's size. | Compactors keep them open, and a lookup stops at the newest segment that names the ID. |
 | 9 | Replaced segments stayed in the page cache and were written to the disk. Live recall sampling read a whole partition. | They are unlinked at once. A sample has at most 262,144 rows. |
 
-- Changes 1, 2, 4 and the first half of 3, quiet, unthrottled: 79,800, 87,700 and 91,400 records/s against 57,000, 61,000 and 75,900.
+- Changes 1, 2, 4 and the first half of 3, with others' commits in between, quiet, unthrottled: 79,800, 87,700 and 91,400 records/s against 57,000, 61,000 and 75,900.
 - Change 8, deployed in the middle of a load at 15 million rows on separate machines: the backlog went from 110,000 to 250,000 with
   refusals in half of the intervals to 78,000 to 154,000 with none, for the 35 s before that run ended. Refusals returned with the next split.
 
