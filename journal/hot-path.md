@@ -28,7 +28,7 @@ Estimates for batches of 20 and warm caches, from the floors of `peerbench floor
 | **Step** | **200** | 5.5 | 73 KB | | 0.15 | 6.5 |
 
 The measured profile, in percent of the busy time of all roles (`perf record -e cpu-clock -g`, shared machine, saturated,
-3,000 collections, before the last three changes below):
+3,000 collections, before the last three rows of the changes below):
 
 | Query nodes | 55 | Log nodes | 32 | Others | 13 |
 |---|---|---|---|---|---|
@@ -60,8 +60,9 @@ a loopback send costs about 20 µs.
 | Timer slack of 500 µs, quiet | The runtime polls with sleeps of 3 to 20 µs | 8,941, 9,755, 10,648 before; **9,954, 11,484, 12,506** after. CPU -9, -15, -14% |
 | Paced log reads of compactors, 1 MiB pages, pooled replies | See the tail, below | Query p99 at 4,500/s: **513 to 54 ms** (shared, one run each) |
 | Rows allocated together; heap doubles within the cache budget; a standby answers its own queries; reused handler goroutines | Collections, and half of the hops | Not measured singly |
-| The last three rows together, quiet, 10,000/s offered | | Completed 6,425, 8,698, 7,584 before; 10,027, 8,075, 9,984 after. CPU 1.04, 0.74, 0.80 to 0.62, 0.71, 0.61 ms |
-| Raft batches 2 ms apart under concurrency, quiet | Fewer syncs and frames | p99 25, 734, 88 ms before; 19, 269, 64 after. No CPU gain at saturation |
+| The three rows above together, quiet, 10,000/s offered | | Completed 6,425, 8,698, 7,584 before; 10,027, 8,075, 9,984 after. CPU 1.04, 0.74, 0.80 to 0.62, 0.71, 0.61 ms |
+| Raft batches 2 ms apart under concurrency, quiet | Fewer syncs and frames | p99 25, 734, 88 ms before; 19, 269, 64 after. No CPU gain. The switch did almost nothing, see the next row |
+| Pacing that works with one led shard (`203d575`, after `fe1077a`) | A shard held its commands back, so the gate never saw them wait | Shared, 4,500/s, twice: syncs per node 2,850 to 1,360 per second, CPU 0.83 to 0.72 ms, write p50 1.2 to 2.6 ms |
 | No fill for steadily queried collections; immediate writeback | Merges replace those segments unread | Not measured singly |
 
 The first five rows are single runs on the shared machine. All together, on the quiet machine, alternating, with
@@ -99,4 +100,47 @@ lined up with two things in `gctrace` instead:
 2. **Collections on query nodes**: 40 to 250 ms of marking every 6 s per node, with a p99 of 80 to 120 ms in that second. A
    heap of 1.1 GB had 250,000 objects, half of them 6 KB vector chunks. They are now allocated in larger blocks.
 
-Lowering the compactors' OS priority was rejected: on a saturated machine they would lose their leases.
+3. **Merge waves.** After 160 s the busy collections reach 8 segments together, and the p99 rose from 10 to 30-80 ms. `up` now limits pack
+   merges to 8 MiB/s per compactor processor (`--merge-rate`). Its effect is **not measured**, and it can leave more segments per collection.
+
+p99.9 was not examined: peerbench does not report it. Lowering the compactors' OS priority was rejected: on a saturated machine they would lose their leases.
+
+## Side by side: the target is missed
+
+`CLIENT_CORES=8-23 tools/peerbench/compare.sh SYSTEM`, one run each, in one session on the quiet machine, at `68ff6a6`, with its memory
+touched once beforehand. Every `totals` line that was obtained shows no wrong answer, and recall was 1.
+
+| System | Steps per second | Query p99 ms | CPU ms per step |
+|---|---|---|---|
+| PostgreSQL 18.6 with pgvector, unreplicated | 3,437 confirmed for 120 s; 4,043 failed | 30 | 1.99 |
+| logvec at three times that, 10,310 | **Failed** after about 45 s, with 9,880 completed | 574 | 0.62 |
+| logvec, search | No result: stopped by our 460 s timeout, so at least two confirmations failed or ran long; the output was lost in a pipe | | |
+| Chroma 1.5.9, 100 collections, 15 s | 14 confirmed | 47 | 40.7 |
+
+logvec uses 3.2 times less CPU per step than PostgreSQL, but fills only about 6.5 of the 8 cores before its latency rises, where
+PostgreSQL fills 7.6. The best passing evidence is 9,500/s for 50 s in two of three runs (2.8 times, from another session), and 4,500/s
+for 170 s on the shared machine. **No rate above that is confirmed for 120 s.** PostgreSQL with a quorum was not measured.
+At 50 steps/s the median query takes 2.1 ms and the median write 3.1 ms; PostgreSQL takes 1.4 and 2.1.
+
+Next to try: more than 64 connections per endpoint, because a query waits for a connection that a slow write holds; pinning the
+nodes of `up`, because threads waited as long as they ran while a fifth of the cores was idle; and profile-guided optimization.
+
+## Overload
+
+`logvec bench --scale 0.001 --small-only --rate R` against `up` on 4 cores of the shared machine, one run each. The figures are
+successful reads and writes per second.
+
+| Admission | 10,000 offered | 15,000 | 20,000 | 32,000 |
+|---|---|---|---|---|
+| Reads only, after parsing | 5,500, of which 460 reads | | 9,600, of which 290 reads | |
+| At the gateway too, limit of at least 64 | 9,600 | 14,800 | 11,500 | 3,500 |
+| **The same, limit of at least 768** | 8,200 | 10,300 | 12,200 | 10,900 |
+
+With the low floor the limit collapsed, because under overload a request's latency consists of the node's refusals, which a lower
+limit does not shorten. The last row keeps 89% of its own peak at 2.6 times that peak, but only 74% of the best figure of the row
+above, which ran at a quieter time. A refusal costs about a quarter of a served request; its latency was not measured. Afterwards
+5,000 requests/s had no failure, at a p99 of 150 ms. A log node stayed under 650 MiB. A query node grew to 6.2 GiB with the inserted
+data, within its budget of 16 GiB.
+
+With one tenant offered 10,000 requests/s against a quota of 1,000 (8 cores), the other tenants' query p99 was 14, 9 and 9 ms, against
+6, 7 and 10 ms without it.

@@ -22,7 +22,8 @@ const (
 	// After sustainedWindowCount such windows the limit drops below the current load at once. A pause is shorter.
 	sustainedWindowCount = 3
 	// minAdaptiveLimit keeps enough requests in flight to use every core while others wait for barriers.
-	minAdaptiveLimit = 64
+	// Under overload those waits include the node's refusals, so a lower limit would lose throughput and not shorten them.
+	minAdaptiveLimit = 768
 	retryDelay       = time.Second
 )
 
