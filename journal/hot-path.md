@@ -107,7 +107,7 @@ p99.9 was not examined: peerbench does not report it. Lowering the compactors' O
 
 ## Side by side: the target is missed
 
-`CLIENT_CORES=8-23 tools/peerbench/compare.sh SYSTEM`, one run each, in one session on the quiet machine, at `68ff6a6`, with its memory
+`CLIENT_CORES=8-23 tools/peerbench/compare.sh SYSTEM`, one run each, consecutively on the quiet machine, at `68ff6a6`, with its memory
 touched once beforehand. Every `totals` line that was obtained shows no wrong answer, and recall was 1.
 
 | System | Steps per second | Query p99 ms | CPU ms per step |
@@ -118,7 +118,7 @@ touched once beforehand. Every `totals` line that was obtained shows no wrong an
 | Chroma 1.5.9, 100 collections, 15 s | 14 confirmed | 47 | 40.7 |
 
 logvec uses 3.2 times less CPU per step than PostgreSQL, but fills only about 6.5 of the 8 cores before its latency rises, where
-PostgreSQL fills 7.6. The best passing evidence is 9,500/s for 50 s in two of three runs (2.8 times, from another session), and 4,500/s
+PostgreSQL fills 7.6. The best passing evidence is 9,500/s for 50 s in two of three runs (2.8 times, from a separate measurement), and 4,500/s
 for 170 s on the shared machine. **No rate above that is confirmed for 120 s.** PostgreSQL with a quorum was not measured.
 At 50 steps/s the median query takes 2.1 ms and the median write 3.1 ms; PostgreSQL takes 1.4 and 2.1.
 

@@ -169,7 +169,7 @@ func (c *cluster) listHosts(role membership.Role) []*host {
 	return slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool { return h.lifetime.Err() != nil || role != "" && h.role != role })
 }
 
-// removeHosts stops hosts for good, and waits until their nodes have closed.
+// removeHosts stops hosts permanently, and waits until their nodes have closed.
 func (c *cluster) removeHosts(hosts []*host) {
 	for _, h := range hosts {
 		h.remove()

@@ -18,7 +18,7 @@ type testNodes struct {
 func (n *testNodes) setNodeCount(nodeCount int) {
 	n.addresses = nil
 	for index := range nodeCount {
-		n.addresses = append(n.addresses, fmt.Sprint("node", index))
+		n.addresses = append(n.addresses, fmt.Sprint("query", index))
 	}
 }
 
@@ -39,7 +39,7 @@ func createID(number int) (id collection.ID) {
 
 func TestJoiningNodeTakesAnEvenShareAndNothingElseMoves(t *testing.T) {
 	const collectionCount = 10000
-	router, nodes := createRouter(9, "node0")
+	router, nodes := createRouter(9, "query0")
 	previousOwners := make([]string, collectionCount)
 	for number := range previousOwners {
 		previousOwners[number] = router.RouteCollection(createID(number)).Owner.Address
@@ -50,7 +50,7 @@ func TestJoiningNodeTakesAnEvenShareAndNothingElseMoves(t *testing.T) {
 	for number, previousOwner := range previousOwners {
 		route := router.RouteCollection(createID(number))
 		ownedCounts[route.Owner.Address]++
-		if owner := route.Owner.Address; owner != previousOwner && (owner != "node9" || route.SelectNode(route.Owner).Address != previousOwner) {
+		if owner := route.Owner.Address; owner != previousOwner && (owner != "query9" || route.SelectNode(route.Owner).Address != previousOwner) {
 			t.Fatalf("collection %d moved from %s to %s, with the next node %s", number, previousOwner, owner, route.SelectNode(route.Owner).Address)
 		}
 	}
@@ -65,7 +65,7 @@ func TestJoiningNodeTakesAnEvenShareAndNothingElseMoves(t *testing.T) {
 }
 
 func TestPartitionsAreBalancedAndFailOverToTheStandby(t *testing.T) {
-	router, nodes := createRouter(4, "node0")
+	router, nodes := createRouter(4, "query0")
 	for number := range 100 {
 		ownedCounts := map[string]int{}
 		for prefix, route := range router.PlacePartitions(createID(number), 4).Routes {
@@ -88,7 +88,7 @@ func TestPartitionsAreBalancedAndFailOverToTheStandby(t *testing.T) {
 func TestLocalNodeIsTheLastResort(t *testing.T) {
 	for _, nodeCount := range []int{0, 1} {
 		router, nodes := createRouter(nodeCount, "unlisted")
-		nodes.unreachableAddress = "node0"
+		nodes.unreachableAddress = "query0"
 		route := router.RouteCollection(createID(1))
 		if node := route.SelectNode(); !node.IsLocal || route.SelectNode(node) != nil {
 			t.Errorf("node_count=%d: selected %s, expected only the local node", nodeCount, node.Address)
@@ -118,7 +118,7 @@ func TestSlowNodeIsAvoidedTemporarily(t *testing.T) {
 
 func TestHotCollectionSpreadsWithItsRate(t *testing.T) {
 	for localRate, expectedNodeCount := range map[int]int{50: 1, 250: 3, 5000: 10} {
-		router, _ := createRouter(10, "node0")
+		router, _ := createRouter(10, "query0")
 		startTime, readers := time.Unix(1000, 0), map[*Node]bool{}
 		for index := range 3 * localRate {
 			readers[router.RouteRead(createID(1), startTime.Add(time.Duration(index)*time.Second/time.Duration(localRate))).Owner] = true
@@ -133,7 +133,7 @@ func TestHotCollectionSpreadsWithItsRate(t *testing.T) {
 }
 
 func TestSplitMovesNoPartitionOnceNodesHaveEqualShares(t *testing.T) {
-	router, _ := createRouter(4, "node0")
+	router, _ := createRouter(4, "query0")
 	for number := range 100 {
 		inPlace := router.PlacePartitions(createID(number), 2).SplitInPlace(createID(number), 5)
 		for prefix, route := range router.PlacePartitions(createID(number), 5).Routes {
