@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"strconv"
 	"sync"
@@ -221,6 +222,8 @@ func handleProtocolError(ctx *fasthttp.RequestCtx, err error) {
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
 		status = http.StatusRequestHeaderFieldsTooLarge
 		message = fmt.Sprintf("the request header exceeds the limit of %d bytes", connectionBufferBytes)
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		status, message = http.StatusRequestTimeout, fmt.Sprintf("no complete request arrived within timeout=%v", transferTimeout)
 	}
 	ctx.Conn().(*connection).hasUnreadInput = true
 	ctx.SetStatusCode(status)

@@ -116,6 +116,20 @@ func TestIdleConnectionOutlivesClientKeepAlive(t *testing.T) {
 	})
 }
 
+// A client may send a valid request on a pooled connection just as it times out. It retries a 408, but not a 400.
+func TestHeaderTimeoutIsNotAMalformedRequest(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		for _, prefix := range []string{"", "GET /healthz HTTP/1.1\r\n"} {
+			socket, err := s.client.Transport.(*http.Transport).DialContext(t.Context(), "tcp", "gateway:80")
+			requireNoError(t, err)
+			_, err = io.WriteString(socket, prefix)
+			requireNoError(t, err)
+			requireStatus(t, bufio.NewReader(socket), http.StatusRequestTimeout)
+			requireNoError(t, socket.Close())
+		}
+	})
+}
+
 // startSlowWrite sends a write whose append takes duration.
 func (s *testServer) startSlowWrite(owner testTenant, body string, duration time.Duration) <-chan testResponse {
 	var isDelayed atomic.Bool
