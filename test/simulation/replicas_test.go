@@ -21,6 +21,7 @@ const (
 	walDirectory        = dataDirectory + "/state/wal"
 	walSuffix           = ".wal"
 	checkpointDirectory = dataDirectory + "/state/checkpoint"
+	quarantineDirectory = dataDirectory + "/quarantine"
 	nodeStateKey        = "n"
 	applicationKeyTag   = 'k'
 	deduplicationPrefix = 0xff
@@ -41,9 +42,12 @@ func (c *cluster) compareReplicas() {
 	c.removeHosts(hosts)
 	firstKeys, firstHosts := map[replicaVersion]replicaKeys{}, map[replicaVersion]*host{}
 	for _, h := range hosts {
-		replicas, err := readCheckpoint(h.process.Load().disk)
-		if pebble.IsCorruptionError(err) && c.counters.getCount("corrupt disk") > 0 {
-			continue // The node has not read the flipped bit yet.
+		disk := h.process.Load().disk
+		replicas, err := readCheckpoint(disk)
+		_, quarantineErr := disk.Stat(quarantineDirectory)
+		isRejoining := errors.Is(err, pebble.ErrNotFound) && quarantineErr == nil
+		if (pebble.IsCorruptionError(err) || isRejoining) && c.counters.getCount("corrupt disk") > 0 {
+			continue // The node has not read the flipped bit yet, or read it just before it was stopped.
 		}
 		if err != nil {
 			c.reportViolation("read the checkpoint of node=%s: %v", h, err)
