@@ -48,8 +48,12 @@ so cannot detect a missing sync during recovery. A kill now leaves the data unsy
 | After it, one machine | 3,000 | 3 hangs (finding 3) |
 | After it, separate machines | 5,000 in complete ranges, and parts of four more ranges | 5 hangs, all with the stack of finding 3 |
 | After the fix of finding 3 | 1,500 | None |
+| `4a9b111`, seeds from 2,000,000 | 10,000 | None, in 2.6 million checked operations |
+| `9129af6`, seeds from 3,000,000 | 10,240 | One, in the simulation itself: see below |
 
 The 9,500 counted seeds after the first fix checked 2.5 million operations, at 0.67 s of CPU time per seed.
+In seed 3001042 a node found its flipped bit 50 ms before the cluster was stopped, and so had no checkpoint to compare. The comparison
+already skipped that node while the bit was unread, and now does so for both states. The seed failed 5 of 60 runs before, and none of 60 after.
 No run had a wrong answer or a history that was not linearizable.
 
 ## Limits

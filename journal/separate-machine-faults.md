@@ -1,0 +1,26 @@
+# Faults on separate machines
+
+One machine cannot lose power or its page cache, so `logvec check` also ran against virtual machines: 5 log nodes with 6 shards of 3 replicas,
+3 query nodes, 2 compactors and an object store. Power loss dropped the log nodes' unsynced writes. The settings kept flushes, merges, splits,
+truncation and object deletion running: `--flush-age 3s --deletion-delay 0s --wal-bytes 256MiB --partition-rows 5000 --large-collection-bytes 128KiB`.
+
+| Code | Faults | Kinds | Checked operations | Violations |
+|---|---|---|---|---|
+| `8cf1352` | 36 | Power loss of one and of all log nodes, and of a query node; partitions, also one-way; pauses | 1,718,412 | 0 |
+| `a911dca` | 33 | Partitions, also between a leader and its clients only; pauses; power loss of a log node and of query nodes | 3,518,248 | 0 |
+| `8b8538b` | 46 | Power loss of every role, and of all log nodes; emptied log disks; clock steps of 10 minutes; partitions | 9,781,811 | 0 |
+| `4a9b111` | 49 | Power loss; partitions that split a majority; a paused object store; a log node, a query node and a compactor destroyed and replaced | 12,068,149 | 0 |
+| `17e0f84` | 47 | Power loss of one and of all log nodes; partitions; pauses; 100 ms of delay | 6,019,802 | 0 |
+| Total | 211 | | 33,106,422 | 0 |
+
+Only faults during which clients were sending count. From the second row on, each run upgraded the previous run's data in place. Every run
+ended with an audit, and the last one's read from emptied query caches.
+
+## Findings
+
+- **The checker did not finish** with 256 clients. Closed-loop clients collect on whichever collection is slow, and Porcupine is exponential in
+  concurrency. A group now has at most five requests in flight. Two runs before that change were abandoned unchecked, and are not counted.
+- **A few writes per fault ended in 504 after the whole 10 s.** Their first attempt was ambiguous, and their collection was deleted before the
+  retry. A later leader's permanent rejection is now final. Within one term the answer is still 504.
+- **Overwrites split partitions without bound** ([full-load.md](full-load.md#wrong-guesses)).
+- Two long outages were the driver's: it took a dead process for a live one, and it started a node before the old one had released its port.
