@@ -37,10 +37,10 @@ The servers' own CPU time was not the limit: 64 cores for 96% of the offered loa
 
 ## Wrong guesses
 
-- That fewer, busier nodes would batch more. The cost per query hardly changed with the cluster's size (729 to 688 per core from 9 to 51
+- That fewer, busier nodes would batch more. The cost per query hardly changed with the cluster's size (729 to 688 per core from 8 to 51
   nodes), because each pair of nodes has too little traffic to batch in any of them.
 - That 20,000 rows with constant overwrites would stay in a few partitions. The split rule counted each overwritten row once per segment, so
-  with a lagging compactor the fault runs' collections kept splitting, and throughput fell to a third within five minutes. The manifest
+  with a lagging compactor the fault runs' collections kept splitting: one query node held 2,228 views. That run's throughput fell to a third within five minutes, probably for this reason. The manifest
   now records overwrites (`TestOnlyInsertsSplitPartitions`).
 
 ## Next

@@ -6,14 +6,14 @@ truncation and object deletion running: `--flush-age 3s --deletion-delay 0s --wa
 
 | Code | Faults | Kinds | Checked operations | Violations |
 |---|---|---|---|---|
-| `8cf1352` | 36 | Power loss of one and of all log nodes, and of a query node; partitions, also one-way; pauses | 1,718,412 | 0 |
+| `490d5ac` | 36 | Power loss of one and of all log nodes, and of a query node; partitions, also one-way; pauses | 1,718,412 | 0 |
 | `a911dca` | 33 | Partitions, also between a leader and its clients only; pauses; power loss of a log node and of query nodes | 3,518,248 | 0 |
 | `8b8538b` | 46 | Power loss of every role, and of all log nodes; emptied log disks; clock steps of 10 minutes; partitions | 9,781,811 | 0 |
 | `4a9b111` | 49 | Power loss; partitions that split a majority; a paused object store; a log node, a query node and a compactor destroyed and replaced | 12,068,149 | 0 |
 | `17e0f84` | 47 | Power loss of one and of all log nodes; partitions; pauses; 100 ms of delay | 6,019,802 | 0 |
 | Total | 211 | | 33,106,422 | 0 |
 
-Only faults during which clients were sending count. From the second row on, each run upgraded the previous run's data in place. Every run
+Only faults during which clients were sending count. From the third row on, each run upgraded the previous run's data in place. Every run
 ended with an audit, and the last one's read from emptied query caches.
 
 ## Findings

@@ -18,7 +18,7 @@ import (
 const pageSlackRowCount = 256
 
 // A coordinator runs at most maxScatterCount searches at once. Partitions then never refuse one for a full scan
-// queue, which under overload would discard the work of all other partitions.
+// queue, which under overload would discard the work of all other partitions (journal/full-load.md).
 const (
 	maxScatterCount       = 128
 	maxScatterQueueLength = 256
