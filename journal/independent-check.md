@@ -71,3 +71,67 @@ twice: a stale leader lasts about half a second, and needs a query node on its s
 The random schedules found no violation by themselves. Finding 1 came from reading code against the checker's model, and
 needed a scenario built for it. With the object store down, a collection took writes up to exactly its backlog limit and then
 got 429, other collections' longest gap was 0.1 s, and writes resumed 4 to 30 s after the store returned, depending on the backoff.
+
+## The repeat on the final code
+
+A second model, which had written none of the system or its tests, read the changes since `365a40c`, reviewed the changed
+fault tests, and repeated the runs. It found no wrong answer, and fixed one wrong HTTP status.
+
+### Changes that could affect a promise
+
+| Change | Attempted violation | Why it does not occur |
+|---|---|---|
+| Batch pacing, and refusals behind a slow queue | 429 for a write that an earlier attempt applied | Deduplication precedes admission, and `Overloaded` never ends an ambiguous command. The gates only delay |
+| Answers from standby copies | A stale read | The standby sends its own barrier, with the tenant in the view's key |
+| Log pages without a quorum round | A deposed leader's short log or old manifest | A page below the barrier's offset or version is read again with a quorum. A root view's first page is always a barrier |
+| Relays | 503 for a command that the relay delivered; a late write | A lost reply stays ambiguous, and the leader checks the envelope's term and deadline |
+| Slow-leader handover | A stale read, or a dropped proposal | It is Raft's transfer. Reads use no lease, and no entry is built during a transfer |
+| Two-round search | The distance of one version with the fields of another; a truncated partition | Both rounds read at one offset, and a partition whose whole answer is kept causes a repeat at the full limit |
+| Tombstone expiry | A delayed create after expiry; a restored catalog that is older than a data shard | The shard refuses creations below its finished sequence. A restore advances the catalog's sequence by 2^32 |
+| Cache feed | A read of a range that is being erased | The checksum fails, and the range is fetched again. A mapped file is removed only after its last close |
+| Backups' holds | A blob is deleted early, or never | Holds are replicated state. They do keep deleted bytes beyond `--purge-age`, which `docs/guarantees.md` had omitted |
+| Key cache expiry | A clock step extends a revoked key | The age is monotonic, and counts from when the refresh was sent |
+| Lazy DFA | A wrong match at an assertion or after an overflow | The state includes the previous rune's class, and an overflow falls back. A differential test covers both |
+| Float formatting | A changed embedding | `-float-stride 1` matched `strconv` on all 218 million magnitudes from 2^-21 to 32 |
+
+### Fault tests that were changed
+
+| Change | Verdict |
+|---|---|
+| `TestWriteWaitsForTheSyncOfAMajority` sleeps before each case instead of after it | As strict. The exact durations are unchanged, and all three cases fail if followers acknowledge before their sync |
+| The simulated disk lets time pass in Pebble's retry loop | As strict. It only adds disk latency, and the limits in virtual time are unchanged |
+| The wall-clock timeout of a seed rose from 3 to 10 minutes | As strict for hangs, which never end. It is not a promise of the system |
+| The simulation resumes drained nodes after a node was destroyed | As strict for data and convergence. It is broader than needed: those seeds do not check that a drain completes, even with enough nodes. The other seeds and `drain-log` do |
+| At most five requests in flight per history group | The model is unchanged and every sent request is checked. Races of more than five requests on one ID are not generated. An unfinished check fails |
+| Disconnected writes are first checked with time limits | As strict. An order within a limit is also valid without it |
+| Error rates of `TestStaleCompactors` | Loosened to 5%, which hid finding 4, and restored in `ebb5326`. It now also requires a job that fails in an upload |
+| `TestFullMajorityKeepsWriteOrder` tracks each collection's own 504 | Stricter. Every response's status is checked, not only those of the last round |
+| The proxies share descriptor scans | As strict. Only the lookup of the dialer changed |
+| `marker_file_order` and `command_deadline` left the mutation list | Weaker for the simulation alone. Applied again, the first fails `TestCheckpointSurvivesPowerLossAtEveryStepOfARestart`, and the second both `TestCommandHeld` tests |
+| `TestFailoverTime` runs its slow fault last | Stricter. A held-down node leads nothing, so the faults after it had measured no failover |
+| The replica comparison skips a node that quarantined its state as the cluster stopped (`c55b82f`) | As strict. It needs an injected bit flip, a quarantine and a missing checkpoint. Discarding an undamaged disk still fails |
+
+### Runs of the repeat
+
+The machine was shared, at a load average of 25 to 140. No run failed or was repeated to make it pass.
+
+| Commit | Run | Faults | Checked operations | Violations |
+|---|---|---|---|---|
+| `d411030` | `TestFaultSchedule`, seed 18, 40 rounds, with `logvec bench` and clock skew | 66 | 108,265 | 0 |
+| `89c0559` | Seed 19, 60 rounds, five replicas, 256 dimensions, 30,000 filler records | 97 | 103,343 | 0 |
+| `4da41f7` | Seed 16, 60 rounds, with `logvec bench` and clock skew | 98 | 118,025 | 0 |
+| `4da41f7` | Seed 17, 120 rounds, likewise | 204 | 192,496 | 0 |
+| `acdf58f` | Seed 20, 40 rounds, likewise, after the fix below | 65 | 112,058 | 0 |
+| `89c0559`, `4da41f7` | `TestFailoverTime`, once each. The longest gap was 1.71 s for a log node and 0.64 s for a query node | 84 | 320,774 | 0 |
+| `4da41f7` | `TestNoMajorityGivesExplicitErrors`. The last refusal came after 10.02 s, and recovery within 1.04 s | 9 | | 0 |
+| `89c0559` | `TestSimulation`, seeds 30,000 to 30,999 | | 258,406 | 0 |
+
+`make test-mutations` on `4da41f7` detected all 14 mutations. The rarest were the sync before a checkpoint (4 of 681 runs) and
+the read barrier (3 of 349). These runs do not exercise P6, which rests on the tests named in `docs/guarantees.md` and on the review above.
+
+**Finding 5: a connection that sent nothing for its first minute got `400 malformed HTTP request`.** Go's client logged it as
+an unsolicited response during a failover run. A client that uses a pooled connection at that instant reads it as the
+answer to a valid request. That request is not applied, so P5 held, but the status blames the request. A header timeout
+is now 408 (`cfefb8f`; `gateway` `TestHeaderTimeoutIsNotAMalformedRequest`).
+
+In three runs the slowest response was the remaining case of finding 3: a write to a deleted collection got 504 after 10 s instead of 404.
