@@ -127,7 +127,10 @@ The machine was shared, at a load average of 25 to 140. No run failed or was rep
 | `89c0559` | `TestSimulation`, seeds 30,000 to 30,999 | | 258,406 | 0 |
 
 `make test-mutations` on `4da41f7` detected all 14 mutations. The rarest were the sync before a checkpoint (4 of 681 runs) and
-the read barrier (3 of 349). These runs do not exercise P6, which rests on the tests named in `docs/guarantees.md` and on the review above.
+the read barrier (3 of 349). That run preceded `c55b82f`, and one of its detections of `new_incarnation` was a missing checkpoint,
+which that commit skips after a bit flip. Two later runs of that mutation, which had taken 80 s, were stopped after 75 and 35 s without a result.
+
+These runs do not exercise P6, which rests on the tests named in `docs/guarantees.md` and on the review above.
 
 **Finding 5: a connection that sent nothing for its first minute got `400 malformed HTTP request`.** Go's client logged it as
 an unsolicited response during a failover run. A client that uses a pooled connection at that instant reads it as the
