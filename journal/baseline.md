@@ -30,3 +30,13 @@ its 2 GiB budget, while 4.7 objects were written and 1.3 deleted per second.
 
 First reading: at this rate almost nothing is batched (1.6 writes per Raft entry, 1.1 queries per barrier), so the cost is
 wake-ups and system calls, not work on records.
+
+## The same command on `01783e5`
+
+| Machine | Query p50, p99 ms | Write p99 ms | Server cores |
+|---|---|---|---|
+| Otherwise idle | 2.6, 23.2 | 31.4 | 6.4 |
+| 16 cores, shared with fault tests (load average up to 138), on `4da41f7` | 6.3, 131 | 129 | 4.2 |
+
+At this low rate the later code shows no CPU gain, and its median is 1 ms higher, as [paced Raft batches](raft-batching.md) predict. These runs did not alternate with the baseline's;
+[hot-path.md](hot-path.md) has the comparison that did.

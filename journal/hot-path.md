@@ -119,7 +119,8 @@ touched once beforehand. Every `totals` line that was obtained shows no wrong an
 
 logvec uses 3.2 times less CPU per step than PostgreSQL, but fills only about 6.5 of the 8 cores before its latency rises, where
 PostgreSQL fills 7.6. The best passing evidence is 9,500/s for 50 s in two of three runs (2.8 times, from a separate measurement), and 4,500/s
-for 170 s on the shared machine. **No rate above that is confirmed for 120 s.** PostgreSQL with a quorum was not measured.
+for 170 s on the shared machine. No rate above that was confirmed for 120 s with 64 connections. With 256 per endpoint, on `4da41f7`, 9,000, 10,000 and 11,000 then passed and 12,000 failed
+([figures](../docs/performance.md#one-machine)); the machine differed too, so the connections' own effect is not isolated. PostgreSQL with a quorum was not measured.
 At 50 steps/s the median query takes 2.1 ms and the median write 3.1 ms; PostgreSQL takes 1.4 and 2.1.
 
 Next to try: more than 64 connections per endpoint, because a query waits for a connection that a slow write holds; pinning the
