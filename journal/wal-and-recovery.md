@@ -46,3 +46,12 @@ again in 0.8 s; no write took more than 46 ms meanwhile (one run).
   unnoticed by 16 seeds of the random fault test. Each now has a scripted test.
 - Pebble repeats a compaction of a corrupt table without delay until it is closed. Under simulated time that loop kept a sleeping
   WAL sync from ever finishing, in 3 of about 500 seeds. The store now closes first.
+
+## Damage that a restart did not see
+
+`TestRandomFaults` (seed 3) once left a group with one replica of three. Its faults were repeated with logging: 12 of 640 runs failed, and the four
+that were read had the same cause. A bit was flipped in a checkpoint table, and the node restarted normally, because loading the live keys does not read every block.
+A compaction found the damage one or two rounds later, just as another node lost its disk. Two faults that were far apart thus became a lost majority.
+
+The test was right, so it is unchanged. A restart now verifies every block of every table, as it already did for the WAL. None of 960 runs failed afterwards.
+The added time of a restart at 3 million collections is not measured. Damage that occurs while a node runs is still found only when the block is read.

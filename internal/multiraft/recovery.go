@@ -59,6 +59,9 @@ func (s *session) recoverState() (err error) {
 	if s.store, err = openCheckpointStore(s.ctx, s.config.FS, checkpointPath, s.logger, s.fail); err != nil {
 		return err
 	}
+	if err = s.store.verifyTables(checkpointPath); err != nil {
+		return err
+	}
 	if s.state, err = s.store.loadNodeState(); err != nil {
 		return err
 	}
