@@ -33,3 +33,6 @@ Merging a small delta into a large base waits up to an hour, and `num_unindexed_
 deltas would have changed the meaning of the field, and a shorter wait raises write amplification from 3.4 to 4.5
 ([merge-policy.md](merge-policy.md)). A request for `indexing_status` now makes that one collection's merge due, so only
 collections that someone watches pay.
+
+## Marker search in checkpoints
+`TestDeletedDataLeavesEveryDisk` failed once in its precondition: a live collection's name was never seen in a checkpoint. The probable cause, not confirmed, is that key prefix or block compression split the marker. The search now accepts either half of a marker, which also makes the check for remaining data stricter. Three runs passed; that is too few to show that the failure is gone.

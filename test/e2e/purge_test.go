@@ -17,6 +17,13 @@ import (
 	"github.com/nerola/logvec/internal/node/nodetest"
 )
 
+// containsMarker reports whether data has either half of marker. A checkpoint compresses key prefixes and blocks,
+// so it can store a few bytes of a marker as a reference to earlier bytes.
+func containsMarker(data []byte, marker string) bool {
+	middle := len(marker) / 2
+	return bytes.Contains(data, []byte(marker[:middle])) || bytes.Contains(data, []byte(marker[middle:]))
+}
+
 // findMarkers returns, for each marker that a node has on its disk, the kinds of storage that hold it.
 func (c *cluster) findMarkers(markers map[string]string) map[string][]string {
 	found := map[string][]string{}
@@ -31,7 +38,7 @@ func (c *cluster) findMarkers(markers map[string]string) map[string][]string {
 			}
 			data, _ := os.ReadFile(path)
 			for name, marker := range markers {
-				if bytes.Contains(data, []byte(marker)) && !slices.Contains(found[name], storage) {
+				if containsMarker(data, marker) && !slices.Contains(found[name], storage) {
 					found[name] = append(found[name], storage)
 				}
 			}
