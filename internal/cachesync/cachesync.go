@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/segment"
@@ -89,7 +90,7 @@ func RunSynchronization(ctx context.Context, config Config) {
 	var followers sync.WaitGroup
 	for index := range config.Shards.GetShardCount() {
 		f := &follower{synchronizer: s, shardID: statemachine.ShardID(index + 1), position: unknownPosition}
-		followers.Go(func() { f.followShard(ctx) })
+		followers.Go(func() { clock.RunPeriodically(ctx, pollInterval, f.pollShard) })
 	}
 	followers.Wait()
 }
@@ -113,34 +114,29 @@ type deferredSegment struct {
 	entry collection.Segment
 }
 
-func (f *follower) followShard(ctx context.Context) {
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		err := f.applyChanges(ctx)
-		if err == nil && f.seenVersion == f.scannedVersion {
-			f.resumeDeferredSegments()
-			f.missing, err = f.filler.fetchSegments(ctx, f.missing, pollInterval)
-		}
-		if err != nil && ctx.Err() == nil {
-			f.config.Logger.Warn("disk cache synchronization failed; retrying", "shard", f.shardID, "error", err)
-		}
+func (f *follower) pollShard(ctx context.Context) {
+	err := f.applyChanges(ctx)
+	if err == nil && f.seenVersion == f.scannedVersion {
+		f.resumeDeferredSegments()
+		f.missing, err = f.filler.fetchSegments(ctx, f.missing, pollInterval)
+	}
+	if err != nil && ctx.Err() == nil {
+		f.config.Logger.Warn("disk cache synchronization failed; retrying", "shard", f.shardID, "error", err)
+	}
+}
+
+// updateSeenVersion records the current node set, and when it was first seen.
+func (f *follower) updateSeenVersion() {
+	if f.config.Ownership == nil {
+		return
+	}
+	if version := f.config.Ownership.GetNodeSetVersion(); version != f.seenVersion {
+		f.seenVersion, f.seenTime = version, time.Now()
 	}
 }
 
 // hasOwnershipChanged reports a node set that has differed from that of the last scan for ownershipDelay.
 func (f *follower) hasOwnershipChanged() bool {
-	if f.config.Ownership == nil {
-		return false
-	}
-	if version := f.config.Ownership.GetNodeSetVersion(); version != f.seenVersion {
-		f.seenVersion, f.seenTime = version, time.Now()
-	}
 	return f.seenVersion != f.scannedVersion && time.Since(f.seenTime) >= ownershipDelay
 }
 
@@ -150,6 +146,7 @@ type segmentLocation struct {
 }
 
 func (f *follower) applyChanges(ctx context.Context) error {
+	f.updateSeenVersion()
 	if f.hasOwnershipChanged() {
 		f.position = unknownPosition
 	}
@@ -222,7 +219,7 @@ func (f *follower) scanShard(ctx context.Context) error {
 		return nil
 	}
 	f.scanCount.Inc()
-	f.hasOwnershipChanged()
+	f.updateSeenVersion()
 	f.missing, f.deferred = nil, nil
 	err := f.config.Shards.ScanSegments(ctx, f.shardID, f.pageRate.Wait, func(change *shard.SegmentChange) {
 		for index := range change.Added {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
@@ -81,18 +82,11 @@ func (l *tenantList) takeTenants() (tenants []*Tenant) {
 }
 
 func (c *Client) runRateExchanges(ctx context.Context) {
-	ticker := time.NewTicker(rateExchangeInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			if tenants := c.activeTenants.takeTenants(); len(tenants) > 0 {
-				c.exchangeDebts(ctx, tenants)
-			}
+	clock.RunPeriodically(ctx, rateExchangeInterval, func(ctx context.Context) {
+		if tenants := c.activeTenants.takeTenants(); len(tenants) > 0 {
+			c.exchangeDebts(ctx, tenants)
 		}
-	}
+	})
 }
 
 // exchangeDebts reports this node's charges, and adopts the cluster's debts. After a failure the local debts stay in effect.

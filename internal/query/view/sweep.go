@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/collection"
 )
 
@@ -16,16 +17,7 @@ const (
 )
 
 func (c *Cache) runSweeper(ctx context.Context) {
-	ticker := time.NewTicker(c.config.SweepInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			c.sweepViews(ctx)
-		}
-	}
+	clock.RunPeriodically(ctx, c.config.SweepInterval, c.sweepViews)
 }
 
 // sweepViews removes the views of deleted collections. A view that was used during the last interval is
