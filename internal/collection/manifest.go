@@ -57,7 +57,12 @@ type Segment struct {
 	// Checksum is defined by the segment format, and transitively covers all Length bytes.
 	Checksum uint32
 	Kind     SegmentKind
+	// HasOversizedMetadata is set if a row of an indexed segment exceeds record.MaxMetadataBytes.
+	HasOversizedMetadata bool
 }
+
+// oversizedMetadataFlag is stored in the byte of the SegmentKind.
+const oversizedMetadataFlag = 0x80
 
 // Manifest lists the segments of one version of a collection.
 //
@@ -85,7 +90,11 @@ func (m *Manifest) SelectSegments(hashes HashRange) []Segment {
 
 // AppendSegment appends the encoding of segment. The enclosing format carries the version.
 func AppendSegment(destination []byte, segment *Segment) []byte {
-	destination = append(destination, byte(segment.Kind), segment.Hashes.Bits)
+	kindAndFlag := byte(segment.Kind)
+	if segment.HasOversizedMetadata {
+		kindAndFlag |= oversizedMetadataFlag
+	}
+	destination = append(destination, kindAndFlag, segment.Hashes.Bits)
 	for _, value := range [...]uint64{
 		uint64(segment.Hashes.Prefix),
 		uint64(segment.Object.Epoch), uint64(segment.Object.Shard), uint64(segment.Object.Sequence),
@@ -99,8 +108,9 @@ func AppendSegment(destination []byte, segment *Segment) []byte {
 
 // ReadSegment decodes a segment written by AppendSegment.
 func ReadSegment(reader *wire.Reader) Segment {
+	kindAndFlag := reader.ReadUint8()
 	return Segment{
-		Kind:   SegmentKind(reader.ReadUint8()),
+		Kind: SegmentKind(kindAndFlag &^ oversizedMetadataFlag), HasOversizedMetadata: kindAndFlag&oversizedMetadataFlag != 0,
 		Hashes: HashRange{Bits: reader.ReadUint8(), Prefix: uint32(reader.ReadUvarint())},
 		Object: ObjectID{
 			Epoch: FencingEpoch(reader.ReadUvarint()), Shard: uint32(reader.ReadUvarint()), Sequence: uint32(reader.ReadUvarint()),

@@ -42,6 +42,8 @@ const (
 	Corruption
 	// Truncated means that the requested log range is no longer retained: resolve the manifest again.
 	Truncated
+	// CheckRequired means that a merge was not applied: check the merged sizes, and repeat it as a checked append.
+	CheckRequired
 )
 
 // Error is an error with a Code. Message is safe to show to the client that caused it.

@@ -71,7 +71,9 @@ type scope struct {
 	principal   tenant.Principal
 	owner       *tenant.Tenant
 	reservation reservation
-	isBodyRead  bool
+	// decodedReservation is part of Gateway.decodedMemory.
+	decodedReservation reservation
+	isBodyRead         bool
 }
 
 func (g *Gateway) acquireExchange() *exchange {
@@ -80,7 +82,8 @@ func (g *Gateway) acquireExchange() *exchange {
 
 // releaseExchange is called after the response was written or abandoned.
 func (g *Gateway) releaseExchange(e *exchange) {
-	g.memory.releaseBytes(&e.reservation)
+	g.memory.shrinkReservation(&e.reservation, 0)
+	g.decodedMemory.shrinkReservation(&e.decodedReservation, 0)
 	if max(cap(e.requestBody), cap(e.responseBody)) > largeBodyBytes || !e.parser.CanPool() {
 		return
 	}

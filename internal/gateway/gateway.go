@@ -52,6 +52,7 @@ type Config struct {
 
 	RequestTimeout time.Duration
 	// MaxInFlightBytes bounds the memory of requests in progress. One tenant may use at most half of it.
+	// Requests that decode to more than twice their size share a further quarter of it.
 	MaxInFlightBytes int64
 	// MaxConnections bounds open connections. Further ones evict those without a valid key or above
 	// their tenant's share, or wait in the listener's backlog.
@@ -69,6 +70,8 @@ type Gateway struct {
 	// unknownRoute labels the metrics of requests that match no route.
 	unknownRoute route
 	memory       memoryBudget
+	// decodedMemory counts what decoded requests hold beyond their reservations in memory.
+	decodedMemory memoryBudget
 	// gate refuses reads and writes of records on an overloaded node, before their bodies are parsed.
 	gate       *admission.Gate
 	metrics    *metrics
@@ -98,6 +101,7 @@ func New(config Config) (*Gateway, error) {
 		exchanges:    sync.Pool{New: func() any { return &exchange{} }},
 	}
 	g.memory.initialize(config.MaxInFlightBytes)
+	g.decodedMemory.initialize(config.MaxInFlightBytes / 4)
 	g.server.initialize(g)
 	g.metrics = newMetrics(g)
 	g.routes = g.createRoutes()

@@ -7,11 +7,16 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/gateway/payload"
 )
 
 const (
 	// requestExpansionFactor counts a body, its decoded vectors and the encoded batch.
 	requestExpansionFactor = 3
+	// A body up to maxUnqueuedBodyBytes is decoded at once: that takes microseconds, so few overlap.
+	maxUnqueuedBodyBytes = 16 << 10
+	// Decoded memory up to maxUncountedBytes is covered by the limit on connections.
+	maxUncountedBytes = 32 << 10
 	// tenantBucketCount is the number of per-tenant counters. Tenants that share one share a limit.
 	tenantBucketCount = 4096
 	// A bulk request waits for memory, because Chroma's clients do not retry. It holds none meanwhile.
@@ -41,9 +46,14 @@ func (b *memoryBudget) getTenantCounter(tenantName string) *atomic.Int64 {
 	return &b.tenantUsedBytes[maphash.String(b.seed, tenantName)%tenantBucketCount]
 }
 
-// reserveBytes adds sizeBytes to held, or returns Overloaded. A reservation is capped at a quarter of
-// the limit, so that the largest valid request can run on a node that is half full.
+// reserveBytes adds sizeBytes to held, or returns Overloaded. Only a bulk request that holds nothing waits.
 func (b *memoryBudget) reserveBytes(ctx context.Context, held *reservation, tenantName string, sizeBytes int) error {
+	return b.growReservation(ctx, held, tenantName, sizeBytes, held.sizeBytes == 0 && sizeBytes > requestExpansionFactor*largeBodyBytes)
+}
+
+// growReservation caps held at a quarter of the limit, so that the largest valid request can run on a node
+// that is half full.
+func (b *memoryBudget) growReservation(ctx context.Context, held *reservation, tenantName string, sizeBytes int, mayWait bool) error {
 	held.tenantCounter = b.getTenantCounter(tenantName)
 	addedBytes := min(int64(sizeBytes), b.limitBytes/4-held.sizeBytes)
 	for addedBytes > 0 {
@@ -54,7 +64,7 @@ func (b *memoryBudget) reserveBytes(ctx context.Context, held *reservation, tena
 		}
 		held.tenantCounter.Add(-addedBytes)
 		b.usedBytes.Add(-addedBytes)
-		if held.sizeBytes > 0 || sizeBytes <= requestExpansionFactor*largeBodyBytes || ctx.Err() != nil {
+		if !mayWait || ctx.Err() != nil {
 			return errcode.Errorf(errcode.Overloaded,
 				"too many bytes in flight: the tenant would hold %d, and only %d of the node's %d would be free",
 				tenantUsedBytes, max(0, b.limitBytes-usedBytes), b.limitBytes)
@@ -64,10 +74,31 @@ func (b *memoryBudget) reserveBytes(ctx context.Context, held *reservation, tena
 	return nil
 }
 
-func (b *memoryBudget) releaseBytes(held *reservation) {
-	if held.sizeBytes > 0 {
-		held.tenantCounter.Add(-held.sizeBytes)
-		b.usedBytes.Add(-held.sizeBytes)
+// shrinkReservation releases the part of held above sizeBytes.
+func (b *memoryBudget) shrinkReservation(held *reservation, sizeBytes int) {
+	if excessBytes := held.sizeBytes - int64(sizeBytes); excessBytes > 0 {
+		held.tenantCounter.Add(-excessBytes)
+		b.usedBytes.Add(-excessBytes)
+		held.sizeBytes -= excessBytes
 	}
-	*held = reservation{}
+}
+
+// decodeBody calls parse, which uses e.parser, within the budget for decoded requests. A body of short IDs
+// decodes to 60 times its size, far more than its own reservation. The worst case is reserved for the parse
+// only, and the actual excess until the response. A holder never waits for either budget, so they cannot deadlock.
+func decodeBody[T any](ctx context.Context, g *Gateway, e *exchange, parse func(body []byte) (T, error)) (decoded T, err error) {
+	budget, held, bodyBytes := &g.decodedMemory, &e.decodedReservation, len(e.requestBody)
+	coveredBytes := (requestExpansionFactor - 1) * bodyBytes
+	if bodyBytes > maxUnqueuedBodyBytes {
+		if err := budget.growReservation(ctx, held, e.reference.Tenant, payload.GetMaxDecodedBytes(bodyBytes)-coveredBytes, true); err != nil {
+			return decoded, err
+		}
+	}
+	decoded, err = parse(e.requestBody)
+	excessBytes := max(0, e.parser.GetDecodedBytes()-coveredBytes-maxUncountedBytes)
+	budget.shrinkReservation(held, excessBytes)
+	if err == nil && excessBytes > 0 && held.sizeBytes == 0 {
+		err = budget.growReservation(ctx, held, e.reference.Tenant, excessBytes, false)
+	}
+	return decoded, err
 }

@@ -29,7 +29,7 @@ func newMetrics(g *Gateway) *metrics {
 	factory := promauto.With(g.config.Registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "logvec_http_in_flight_bytes", Help: "Memory reserved by HTTP requests in progress.",
-	}, func() float64 { return float64(g.memory.usedBytes.Load()) })
+	}, func() float64 { return float64(g.memory.usedBytes.Load() + g.decodedMemory.usedBytes.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "logvec_http_connections", Help: "Open HTTP connections.",
 	}, func() float64 { return float64(len(g.server.connectionSlots)) })

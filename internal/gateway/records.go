@@ -24,7 +24,9 @@ func (g *Gateway) createWriteHandler(operation record.Operation, successStatus i
 		if err := g.config.Tenants.AdmitWrite(e.owner); err != nil {
 			return err
 		}
-		batch, err := e.parser.ParseWrite(e.requestBody, operation, shard.GetAppendOverhead(e.reference))
+		batch, err := decodeBody(ctx, g, e, func(body []byte) ([]byte, error) {
+			return e.parser.ParseWrite(body, operation, shard.GetAppendOverhead(e.reference))
+		})
 		if err != nil {
 			return err
 		}
@@ -39,7 +41,13 @@ func (g *Gateway) appendBatch(ctx context.Context, reference collection.Referenc
 		_, err := g.describeCollection(ctx, reference)
 		return err
 	}
-	if _, err := g.config.Shards.Append(ctx, reference, batch); err != nil {
+	_, err := g.config.Shards.Append(ctx, reference, batch)
+	if errcode.GetCode(err) == errcode.CheckRequired {
+		if err = g.checkMergedSizes(ctx, reference, batch); err == nil {
+			_, err = g.config.Shards.AppendChecked(ctx, reference, batch)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	g.config.Queries.NotifyWrite(reference, len(batch))
@@ -58,7 +66,7 @@ func (g *Gateway) describeCollection(ctx context.Context, reference collection.R
 }
 
 func (g *Gateway) deleteRecords(ctx context.Context, e *exchange) error {
-	selection, err := e.parser.ParseDelete(e.requestBody)
+	selection, err := decodeBody(ctx, g, e, e.parser.ParseDelete)
 	if err != nil {
 		return err
 	}
@@ -77,7 +85,7 @@ func (g *Gateway) deleteRecords(ctx context.Context, e *exchange) error {
 }
 
 func (g *Gateway) queryRecords(ctx context.Context, e *exchange) error {
-	selection, err := e.parser.ParseQuery(e.requestBody)
+	selection, err := decodeBody(ctx, g, e, e.parser.ParseQuery)
 	if err != nil {
 		return err
 	}
@@ -99,7 +107,7 @@ func (g *Gateway) queryRecords(ctx context.Context, e *exchange) error {
 }
 
 func (g *Gateway) getRecords(ctx context.Context, e *exchange) error {
-	selection, err := e.parser.ParseGet(e.requestBody)
+	selection, err := decodeBody(ctx, g, e, e.parser.ParseGet)
 	if err == nil {
 		err = g.config.Queries.Get(ctx, &query.GetRequest{
 			Collection: e.reference, Selector: selection.Selector,

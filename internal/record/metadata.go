@@ -13,6 +13,10 @@ import (
 // order. A stored row has no TypeNull value; in an operand, one removes its key.
 type Metadata []byte
 
+// MaxMetadataBytes limits the metadata of one record. The fold never applies it, because a logged operation
+// must not fail. Merges are refused before they are logged, once compaction has found a record above it.
+const MaxMetadataBytes = 16 << 20
+
 // Type is the first byte of a Value. The values are stored.
 type Type uint8
 
@@ -148,6 +152,7 @@ func (m Metadata) FindValue(key []byte) Value {
 // mergeMetadata appends current with the keys of patch replaced or, where null, removed. It returns
 // nil if no key remains.
 func mergeMetadata(destination []byte, current, patch Metadata) Metadata {
+	destination = slices.Grow(destination, len(current)+len(patch))
 	currentReader, patchReader := wire.NewReader(current), wire.NewReader(patch)
 	currentField, hasCurrent := readField(&currentReader)
 	patchField, hasPatch := readField(&patchReader)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/index"
+	"github.com/nerola/logvec/internal/record"
 	"github.com/nerola/logvec/internal/wire"
 )
 
@@ -36,7 +37,8 @@ type indexedWriter struct {
 	contents  *Contents
 	directory directory
 	// integers holds one value per row and tombstone for the section being written.
-	integers []uint64
+	integers         []uint64
+	maxMetadataBytes int
 }
 
 // WriteIndexed streams an indexed segment to output, one column at a time. It holds the vector index
@@ -74,7 +76,8 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 	w.output.writeBytes(appendDirectory(directoryBuffer[:0], d))
 	return w.output.finishSegment(collection.Segment{
 		Kind: collection.SegmentIndexed, Offsets: d.offsets, RowCount: uint32(d.rowCount), TombstoneCount: uint32(d.tombstoneCount),
-		OverwriteCount: uint32(sort.Search(d.rowCount, func(row int) bool { return contents.Rows.GetInsertionOffset(uint32(row)) >= d.offsets.Start })),
+		HasOversizedMetadata: w.maxMetadataBytes > record.MaxMetadataBytes,
+		OverwriteCount:       uint32(sort.Search(d.rowCount, func(row int) bool { return contents.Rows.GetInsertionOffset(uint32(row)) >= d.offsets.Start })),
 	})
 }
 
@@ -91,6 +94,9 @@ func (w *indexedWriter) writeColumn(column Column) {
 		value := w.getValue(row, column)
 		if value != nil && column.hasPresenceByte() {
 			w.output.writeBytes([]byte{0})
+		}
+		if column == ColumnMetadata {
+			w.maxMetadataBytes = max(w.maxMetadataBytes, len(value))
 		}
 		w.output.writeBytes(value)
 		ends[row] = uint64(w.output.bodySize - position)

@@ -99,7 +99,7 @@ func (m *machine) findTightestLimit(c *collectionState, pending logSize, request
 
 // Admit implements statemachine.Admitter. Only appends are limited.
 func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
-	if command.Kind != commandAppend {
+	if command.Kind != commandAppend && command.Kind != commandAppendChecked {
 		return statemachine.Admission{}, nil
 	}
 	decoded, err := m.decodeAppend(command.Body)
@@ -111,6 +111,10 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 		return statemachine.Admission{}, errcode.Errorf(errcode.TooLarge,
 			"a write of %d records and %d bytes exceeds the backlog limit of %d records and %d bytes",
 			size.records, size.bytes, m.config.MaxBacklogRecords, maxBytes)
+	}
+	if decoded.target.hasOversizedMetadata && command.Kind == commandAppend && record.GetEffect(decoded.batch.Operation, true) == record.EffectReplace {
+		return statemachine.Admission{}, errcode.Errorf(errcode.CheckRequired,
+			"collection_id=%s has a record with more than %d bytes of metadata", decoded.target.id, record.MaxMetadataBytes)
 	}
 	isDelete := decoded.batch.Operation == record.OperationDelete || decoded.batch.Operation == record.OperationDeleteWhere
 	id, tenant, state := decoded.target.id, decoded.target.getDatabase().tenant, &m.admission

@@ -123,8 +123,18 @@ func GetAppendOverhead(reference collection.Reference) int {
 
 // Append logs one record batch and returns its offsets. The first batch with a vector fixes the
 // dimension. Append may overwrite batch[len(batch):cap(batch)], and does not retain batch.
+// An upsert or update gets errcode.CheckRequired while a segment of the collection HasOversizedMetadata.
 func (c *Client) Append(ctx context.Context, reference collection.Reference, batch []byte) (collection.OffsetRange, error) {
-	reply, err := c.log.Propose(ctx, getAddress(c.SelectShard(reference.ID), commandAppend), appendReference(batch, reference))
+	return c.proposeAppend(ctx, commandAppend, reference, batch)
+}
+
+// AppendChecked is Append for a caller that has checked the sizes of the merged records.
+func (c *Client) AppendChecked(ctx context.Context, reference collection.Reference, batch []byte) (collection.OffsetRange, error) {
+	return c.proposeAppend(ctx, commandAppendChecked, reference, batch)
+}
+
+func (c *Client) proposeAppend(ctx context.Context, kind statemachine.Kind, reference collection.Reference, batch []byte) (collection.OffsetRange, error) {
+	reply, err := c.log.Propose(ctx, getAddress(c.SelectShard(reference.ID), kind), appendReference(batch, reference))
 	if err != nil {
 		return collection.OffsetRange{}, err
 	}

@@ -66,6 +66,8 @@ type collectionState struct {
 	partitionBits                uint8
 	failureCount                 uint8
 	isDirty, isIndexingRequested bool
+	// hasOversizedMetadata is derived from entries.
+	hasOversizedMetadata bool
 }
 
 // isVisible is false from the deletion of the collection or of its database.

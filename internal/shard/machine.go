@@ -40,6 +40,7 @@ const (
 	commandOpenHold
 	commandSealHold
 	commandReleaseHolds
+	commandAppendChecked
 )
 
 const (
@@ -130,7 +131,7 @@ func newMachine(shardID statemachine.ShardID, config *Config, metrics *metrics) 
 // Apply implements statemachine.Machine.
 func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 	switch command.Kind {
-	case commandAppend:
+	case commandAppend, commandAppendChecked:
 		return m.applyAppend(command)
 	case commandCreateCollection:
 		return applyControl(command, m.createCollection)

@@ -257,6 +257,7 @@ func (c *collectionState) updateSizes(entries []manifestEntry) {
 	usage.StoredBytes -= c.segmentBytes
 	c.segmentBytes, c.deltaSize = sumByteShares(entries), logSize{}
 	usage.StoredBytes += c.segmentBytes
+	c.hasOversizedMetadata = slices.ContainsFunc(entries, func(entry manifestEntry) bool { return entry.HasOversizedMetadata })
 	for partition := range iteratePartitions(entries) {
 		if _, deltas := splitByKind(partition); len(deltas) > 0 {
 			// A record leaves the backlog when every partition has indexed its offset.

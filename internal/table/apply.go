@@ -100,7 +100,7 @@ func skipAppliedBatches(batches []byte, startOffset, tableOffset collection.Offs
 func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte) ([]byte, error) {
 	s := acquireScratch()
 	defer s.releaseScratch()
-	endOffset := v.offset
+	endOffset, groupBatches, inheritedBytes := v.offset, batches, 0
 	for len(batches) > 0 && len(s.operations) < maxGroupOperationCount {
 		batch, remaining, err := record.ReadBatch(batches)
 		if err != nil {
@@ -124,7 +124,15 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 		return nil, err
 	}
 	for index := range s.operations {
-		v.applyOperation(config, s, index)
+		// With history, merges of different batches are not combined, so the group ends early to reclaim their copies.
+		if staged := &s.operations[index]; inheritedBytes >= deadByteCheckInterval && config.HistoryDuration > 0 &&
+			staged.batchOffset != s.operations[index-1].batchOffset {
+			// The staged batches were decoded before, so this cannot fail.
+			batches, _ = skipAppliedBatches(groupBatches, v.offset, staged.batchOffset)
+			endOffset = staged.batchOffset
+			break
+		}
+		inheritedBytes += v.applyOperation(config, s, index)
 	}
 	v.expectedRowCount = 0
 	v.offset = endOffset
@@ -177,7 +185,8 @@ func getInheritedColumns(operand *record.Record) segment.Columns {
 	return columns
 }
 
-func (v *version) applyOperation(config *Config, s *scratch, operationIndex int) {
+// applyOperation returns the bytes that it copied from a replaced row.
+func (v *version) applyOperation(config *Config, s *scratch, operationIndex int) int {
 	staged := &s.operations[operationIndex]
 	location, isPresent := staged.segmentRow, staged.isInSegment
 	if !isPresent || v.parts[location.partIndex].dead.containsRow(location.row) {
@@ -187,15 +196,15 @@ func (v *version) applyOperation(config *Config, s *scratch, operationIndex int)
 	insertionOffset := staged.offset
 	switch record.GetEffect(staged.operation, isPresent) {
 	case record.EffectNone:
-		return
+		return 0
 	case record.EffectRemove:
 		v.deleteRow(config, location, staged.offset)
-		return
+		return 0
 	case record.EffectReplace:
 		p := &v.parts[location.partIndex]
 		current, insertionOffset = p.getRecord(location.row, getInheritedColumns(&staged.operand)), p.getInsertionOffset(location.row)
 		if getInheritedSize(&current) >= minCombinedRowBytes && s.deferMerge(operationIndex, config.HistoryDuration > 0) {
-			return
+			return 0
 		}
 		p.removeRow(location.row, staged.offset, config.HistoryDuration > 0)
 	case record.EffectInsert:
@@ -205,6 +214,7 @@ func (v *version) applyOperation(config *Config, s *scratch, operationIndex int)
 		s.metadata = merged.Metadata
 	}
 	v.appendRow(config.Space, &merged, staged.hash, insertionOffset, staged.offset)
+	return getInheritedSize(&current)
 }
 
 func (v *version) deleteRow(config *Config, location rowLocation, offset collection.Offset) {

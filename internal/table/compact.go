@@ -138,7 +138,10 @@ func hasDeleteWhere(batches []byte) bool {
 
 func (v *version) applyAllGroups(ctx context.Context, config *Config, batches []byte) (err error) {
 	for len(batches) > 0 && err == nil {
-		batches, err = v.applyGroup(ctx, config, batches)
+		if batches, err = v.applyGroup(ctx, config, batches); err == nil {
+			v.reclaimLargeRows(config.Space)
+			err = ctx.Err()
+		}
 	}
 	return err
 }

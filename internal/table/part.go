@@ -21,6 +21,8 @@ type part struct {
 	dead     deadSet
 	// history lists, in ascending offset, the dead rows that a read at an earlier offset may still see.
 	history []rowRemoval
+	// uncheckedDeadBytes is the size of the memtable rows that died since reclaimLargeRows measured the part.
+	uncheckedDeadBytes int
 }
 
 // rowRemoval records that the operation at offset replaced or deleted row.
@@ -91,7 +93,13 @@ func (p *part) appendRowRequest(requests []segment.RowRequest, row uint32, colum
 
 // removeRow marks row dead from offset on.
 func (p *part) removeRow(row uint32, offset collection.Offset, keepsHistory bool) {
-	if p.dead.addRow(row) && keepsHistory {
+	if !p.dead.addRow(row) {
+		return
+	}
+	if p.memtable != nil {
+		p.uncheckedDeadBytes += p.memtable.rows[row].getArenaBytes()
+	}
+	if keepsHistory {
 		p.history = append(p.history, rowRemoval{offset, row})
 	}
 }
@@ -114,9 +122,9 @@ func (p *part) removeRowsBefore(offset collection.Offset) {
 }
 
 // rewriteMemtable returns the part without the dead rows that no read can see.
-func (p *part) rewriteMemtable(space collection.Space, dimension int) part {
+func (p *part) rewriteMemtable(vectors *index.Set) part {
 	rowCount := p.getLiveCount() + len(p.history)
-	rewritten := part{memtable: newMemtable(index.NewSet(space, dimension), rowCount), rowCount: rowCount, history: slices.Clone(p.history)}
+	rewritten := part{memtable: newMemtable(vectors, rowCount), rowCount: rowCount, history: slices.Clone(p.history)}
 	historyIndexes := make(map[uint32]int, len(p.history))
 	for historyIndex, removal := range p.history {
 		historyIndexes[removal.row] = historyIndex

@@ -45,6 +45,9 @@ func (s *scratch) releaseScratch() {
 	s.operations, s.cursors, s.searchParts = resetSlice(s.operations), resetSlice(s.cursors), resetSlice(s.searchParts)
 	s.hashes, s.locations, s.results = s.hashes[:0], s.locations[:0], s.results[:0]
 	s.resultLocations, s.resultDistances, s.resultListEnds = s.resultLocations[:0], s.resultDistances[:0], s.resultListEnds[:0]
+	if cap(s.metadata) > maxArenaBlockSize {
+		s.metadata = nil
+	}
 	scratchPool.Put(s)
 }
 

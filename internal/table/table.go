@@ -156,6 +156,7 @@ func (t *Table) unlockWriter(locked *version) {
 // publishVersion replaces previous with next, which must not be modified afterwards. The caller is the writer.
 func (t *Table) publishVersion(previous, next *version) error {
 	next.expireHistory(t.config.HistoryDuration)
+	next.reclaimLargeRows(t.config.Space)
 	next.reclaimRows(t.config.Space)
 	next.limitDeletionLog()
 	if !t.current.CompareAndSwap(previous, next) {

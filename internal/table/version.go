@@ -98,13 +98,17 @@ func (v *version) adoptDimension(dimension int) error {
 	return nil
 }
 
+// createVectorSet returns the vectors of a new memtable, or nil if it borrows them.
+func (v *version) createVectorSet(space collection.Space) *index.Set {
+	if v.borrowsVectors {
+		return nil
+	}
+	return index.NewSet(space, v.dimension)
+}
+
 func (v *version) appendRow(space collection.Space, stored *record.Record, hash uint64, insertionOffset, writeOffset collection.Offset) {
 	if len(v.parts) == v.segmentCount || v.parts[len(v.parts)-1].rowCount >= maxMemtableRowCount {
-		var vectors *index.Set
-		if !v.borrowsVectors {
-			vectors = index.NewSet(space, v.dimension)
-		}
-		v.parts = append(v.parts, part{memtable: newMemtable(vectors, v.expectedRowCount)})
+		v.parts = append(v.parts, part{memtable: newMemtable(v.createVectorSet(space), v.expectedRowCount)})
 	}
 	last := &v.parts[len(v.parts)-1]
 	last.memtable.appendRow(stored, hash, insertionOffset, writeOffset)
@@ -181,7 +185,7 @@ func (v *version) reclaimRows(space collection.Space) {
 		if keptCount == 0 {
 			v.parts = slices.Delete(v.parts, partIndex, partIndex+1)
 		} else if keptCount <= maxKeptRowCount && p.rowCount-keptCount >= max(minReclaimedRowCount, keptCount/2) {
-			*p = p.rewriteMemtable(space, v.dimension)
+			*p = p.rewriteMemtable(v.createVectorSet(space))
 		}
 	}
 }

@@ -42,13 +42,13 @@ def iterate_limit_cases() -> Iterator[tuple[str, str, Body]]:
     for _ in range(64):
         nested = {"$and": [nested]}
     yield "result of large documents", "get", {"limit": LARGE_DOCUMENT_COUNT}
-    yield "body", "add", make_write(documents=["a" * 64 * MIB])
+    yield "body", "add", make_write(documents=["a" * 192 * MIB])
     yield (
         "collection body",
         "create_collection",
         {"name": "abc", "metadata": {"a": "a" * MIB}},
     )
-    yield "write", "add", make_records(range(3)) | {"documents": ["a" * 14 * MIB] * 3}
+    yield "write", "add", make_records(range(9)) | {"documents": ["a" * 15 * MIB] * 9}
     yield "records", "update", {"ids": many_ids}
     yield "IDs of a get", "get", {"ids": many_ids}
     yield "IDs of a delete", "delete", {"ids": many_ids}
@@ -63,6 +63,11 @@ def iterate_limit_cases() -> Iterator[tuple[str, str, Body]]:
     )
     yield "metadata key", "add", make_write(metadatas=[{"a" * (KIB + 1): 1}])
     yield "metadata value", "add", make_write(metadatas=[{"a": "a" * (MIB + 1)}])
+    yield (
+        "metadata bytes",
+        "add",
+        make_write(metadatas=[dict.fromkeys(many_ids[:17], "a" * MIB)]),
+    )
     yield "query vectors", "query", make_query(4097)
     yield "result count", "query", make_query(101, n_results=10_000)
     yield "filter levels", "get", {"where": nested}

@@ -62,6 +62,7 @@ func (d *Decoder) ReadString() []byte {
 // unescapeString returns the text of a string that starts with prefix, and the input from the first
 // byte that is not part of it.
 func (d *Decoder) unescapeString(prefix, remaining []byte) (text, unread []byte) {
+	d.unescaped = ContinueArena(d.unescaped)
 	startIndex := len(d.unescaped)
 	d.unescaped = append(d.unescaped, prefix...)
 	for len(remaining) > 0 && remaining[0] == '\\' {

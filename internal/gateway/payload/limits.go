@@ -3,19 +3,19 @@ package payload
 // The limits lie well above what the official clients and agent frameworks send. docs/api.md lists them.
 const (
 	// MaxBodyBytes holds a batch of MaxBatchBytes in base64.
-	MaxBodyBytes = 64 << 20
-	// MaxBatchBytes bounds an encoded write, which must fit in one Raft entry.
-	MaxBatchBytes = 40 << 20
+	MaxBodyBytes = 192 << 20
+	// MaxBatchBytes bounds an encoded write, which must fit in one Raft entry. It holds AdvertisedBatchSize
+	// records of 24 KiB, such as 4,096 dimensions and 8 KiB of other fields.
+	MaxBatchBytes = 128 << 20
 	// AdvertisedBatchSize is the max_batch_size by which clients split their writes. It is Chroma's value.
 	AdvertisedBatchSize = 5461
 
 	// maxRecordCount bounds the records of a write and the IDs of a selector. It is below the default
 	// backlog limit, so a collection can always admit one batch.
-	maxRecordCount = 100_000
-	maxDimension   = 16_384
-	maxIDBytes     = 4 << 10
-	maxURIBytes    = 64 << 10
-	// maxDocumentBytes leaves room for two such records in a batch.
+	maxRecordCount   = 100_000
+	maxDimension     = 16_384
+	maxIDBytes       = 4 << 10
+	maxURIBytes      = 64 << 10
 	maxDocumentBytes = 16 << 20
 
 	maxMetadataKeyCount   = 4096
@@ -32,6 +32,8 @@ const (
 	maxFilterValueCount = 100_000
 	maxFilterRegexCount = 16
 	maxFilterBytes      = 8 << 20
+	// maxSelectorIDBytes bounds the IDs of a get, query or delete, which every partition receives.
+	maxSelectorIDBytes = 32 << 20
 
 	minNameLength = 3
 	maxNameLength = 512

@@ -63,7 +63,7 @@ func (p *Parser) readLineID() []byte {
 // ParseMetadata decodes the metadata object of a record.
 func (p *Parser) ParseMetadata(text []byte) (record.Metadata, error) {
 	p.decoder.Reset(text)
-	p.vectorArena, p.metadataArena = p.vectorArena[:0], p.metadataArena[:0]
+	p.resetArenas()
 	metadata := p.readMetadata(metadataRules{allowsNull: true, allowsArray: true})
 	return metadata, p.decoder.Finish()
 }

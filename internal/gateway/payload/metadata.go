@@ -15,6 +15,7 @@ type metadataRules struct{ allowsNull, allowsArray bool }
 // readMetadata reads an object into metadataArena. It returns nil for {}.
 func (p *Parser) readMetadata(rules metadataRules) record.Metadata {
 	p.fields, p.valueArena = p.fields[:0], p.valueArena[:0]
+	keyBytes := 0
 	for key := range p.decoder.IterateObject() {
 		p.checkMetadataKey(key)
 		if bytes.HasPrefix(key, []byte("chroma:")) {
@@ -31,17 +32,18 @@ func (p *Parser) readMetadata(rules metadataRules) record.Metadata {
 		default:
 			p.readScalar()
 		}
-		if len(p.valueArena) > MaxBatchBytes {
-			p.decoder.Fail(newBatchSizeError())
+		if keyBytes += len(key); keyBytes+len(p.valueArena) > record.MaxMetadataBytes {
+			p.decoder.Failf("the metadata exceeds the limit of %d bytes", record.MaxMetadataBytes)
 		}
 		p.fields = append(p.fields, record.Field{Key: key, Value: p.valueArena[startIndex:]})
 	}
 	if len(p.fields) == 0 || p.decoder.HasFailed() {
 		return nil
 	}
+	p.metadataArena = jsoncodec.ContinueArena(p.metadataArena)
 	startIndex := len(p.metadataArena)
 	p.metadataArena = record.AppendMetadata(p.metadataArena, p.fields)
-	p.checkEncodedSize()
+	p.addArenaBytes(len(p.metadataArena) - startIndex)
 	return slices.Clip(p.metadataArena[startIndex:])
 }
 

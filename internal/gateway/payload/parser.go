@@ -24,6 +24,8 @@ type Parser struct {
 	// These arenas only grow during a parse, so earlier slices of them stay valid.
 	vectorArena   []float32
 	metadataArena []byte
+	// arenaBytes counts the values in all chunks of both arenas.
+	arenaBytes int
 
 	// Scratch space for one metadata object or one filter leaf.
 	fields     []record.Field
@@ -38,20 +40,13 @@ type Parser struct {
 // maxFieldCount bounds the top-level fields, which are compared with each other.
 const maxFieldCount = 64
 
-// maxPooledElementCount bounds a pooled Parser. A body of 400 KB can fill 12 MB of records.
-const maxPooledElementCount = 8192
-
-// CanPool reports whether the buffers are small enough to keep between requests.
-func (p *Parser) CanPool() bool {
-	return max(cap(p.records), cap(p.ids), cap(p.values)) <= maxPooledElementCount
-}
-
 // parseBody calls readField for each top-level field that is not null. readField consumes the value,
 // or returns false for an unknown field, which is ignored.
 func (p *Parser) parseBody(body []byte, readField func(name []byte) bool) error {
 	p.decoder.Reset(body)
 	p.fieldNames, p.records, p.ids, p.vectors = p.fieldNames[:0], p.records[:0], p.ids[:0], p.vectors[:0]
-	p.vectorArena, p.metadataArena, p.filterSize = p.vectorArena[:0], p.metadataArena[:0], filterSize{}
+	p.values, p.encodedFilter, p.batch, p.filterSize = p.values[:0], p.encodedFilter[:0], p.batch[:0], filterSize{}
+	p.resetArenas()
 	for name := range p.decoder.IterateObject() {
 		switch {
 		case slices.ContainsFunc(p.fieldNames, func(earlier []byte) bool { return string(earlier) == string(name) }):
@@ -66,6 +61,10 @@ func (p *Parser) parseBody(body []byte, readField func(name []byte) bool) error 
 	return p.decoder.Finish()
 }
 
+func (p *Parser) resetArenas() {
+	p.vectorArena, p.metadataArena, p.arenaBytes = p.vectorArena[:0], p.metadataArena[:0], 0
+}
+
 // readText reads a string of at most maxBytes.
 func (p *Parser) readText(maxBytes int) []byte {
 	text := p.decoder.ReadString()
@@ -77,6 +76,7 @@ func (p *Parser) readText(maxBytes int) []byte {
 
 // readVector reads an embedding in either encoding. All embeddings of a request have one dimension.
 func (p *Parser) readVector(dimension *int) []float32 {
+	p.vectorArena = jsoncodec.ContinueArena(p.vectorArena)
 	startIndex := len(p.vectorArena)
 	if p.decoder.PeekKind() == jsoncodec.KindString {
 		p.vectorArena = p.decoder.ReadBase64Vector(p.vectorArena, maxDimension)
@@ -89,13 +89,13 @@ func (p *Parser) readVector(dimension *int) []float32 {
 	} else if len(vector) != *dimension {
 		p.decoder.Failf("dimension mismatch: got %d, but earlier embeddings of the request have %d", len(vector), *dimension)
 	}
-	p.checkEncodedSize()
+	p.addArenaBytes(4 * len(vector))
 	return vector
 }
 
-// checkEncodedSize stops a body whose binary form, which can be five times its text, is too large.
-func (p *Parser) checkEncodedSize() {
-	if 4*len(p.vectorArena)+len(p.metadataArena) > MaxBatchBytes {
+// addArenaBytes stops a body whose binary form, which can be five times its text, is too large.
+func (p *Parser) addArenaBytes(sizeBytes int) {
+	if p.arenaBytes += sizeBytes; p.arenaBytes > MaxBatchBytes {
 		p.decoder.Fail(newBatchSizeError())
 	}
 }

@@ -117,6 +117,9 @@ func TestLimitsAreExact(t *testing.T) {
 		{"update", `{"ids":["a"],"metadatas":[{"k":%}]}`, formatText, maxMetadataValueBytes, 64 << 10},
 		{"update", `{"ids":["a"],"metadatas":[{%:1}]}`, formatText, maxMetadataKeyBytes, 0},
 		{"update", `{"ids":["a"],"metadatas":[{%}]}`, func(size int) string { return repeatElements(`"k":1`, size) }, maxMetadataKeyCount, 0},
+		{"update", `{"ids":["a"],"metadatas":[{%}]}`, func(size int) string {
+			return repeatElements(`"k":`+formatText(maxMetadataValueBytes-2), size)
+		}, record.MaxMetadataBytes / maxMetadataValueBytes, 0},
 		{"get", `{"ids":[%]}`, func(size int) string { return repeatElements(`"a"`, size) }, maxRecordCount, 50_000},
 		{"get", `{"where":{"k":{"$in":[%]}}}`, func(size int) string { return repeatElements("1", size) }, maxFilterValueCount, 5000},
 		{"get", `{"where":{"$or":[%]}}`, func(size int) string { return repeatElements(`{"k":1}`, size-1) }, maxFilterNodeCount, 1500},
@@ -135,7 +138,7 @@ func TestLimitsAreExact(t *testing.T) {
 			}
 		}
 	}
-	body := `{"ids":["a","b","c"],"documents":[` + repeatElements(formatText(MaxBatchBytes/3), 3) + `]}`
+	body := `{"ids":[` + repeatElements(`"a"`, 8) + `],"documents":[` + repeatElements(formatText(MaxBatchBytes/8), 8) + `]}`
 	if err := parseByRoute(&parser, "update", body); errcode.GetCode(err) != errcode.TooLarge {
 		t.Errorf("err=%v, expected TooLarge", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/filter"
 	"github.com/nerola/logvec/internal/query"
 )
@@ -143,9 +144,8 @@ func (p *Parser) readSelectorIDs() [][]byte {
 	for index := range p.decoder.IterateArray() {
 		if p.checkRecordIndex(index) {
 			p.ids = append(p.ids, p.readID())
-			// A delete logs its IDs beside its filter.
-			if sizeBytes += len(p.ids[index]); sizeBytes > MaxBatchBytes-maxFilterBytes {
-				p.decoder.Fail(newBatchSizeError())
+			if sizeBytes += len(p.ids[index]); sizeBytes > maxSelectorIDBytes {
+				p.decoder.Fail(errcode.Errorf(errcode.TooLarge, "the IDs exceed the limit of %d bytes in total", maxSelectorIDBytes))
 			}
 		}
 	}

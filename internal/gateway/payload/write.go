@@ -43,7 +43,7 @@ func (p *Parser) ParseWrite(body []byte, operation record.Operation, spareCapaci
 			return nil, newInvalidError("%s: has %d elements, but ids has %d", columnNames[column], length, lengths[columnIDs])
 		}
 	}
-	return p.encodeBatch(operation, spareCapacity)
+	return p.encodeBatch(operation, len(p.records), spareCapacity, func(index int) record.Record { return p.records[index] })
 }
 
 // readColumn stores each element of an array in the record at its index, and returns the length.
@@ -88,30 +88,27 @@ func (p *Parser) readID() []byte {
 
 // EncodeDelete returns the batch that deletes ids, followed by spareCapacity bytes of capacity.
 func (p *Parser) EncodeDelete(ids [][]byte, spareCapacity int) ([]byte, error) {
-	p.records = p.records[:0]
-	for _, id := range ids {
-		p.records = append(p.records, record.Record{ID: id})
-	}
-	return p.encodeBatch(record.OperationDelete, spareCapacity)
+	return p.encodeBatch(record.OperationDelete, len(ids), spareCapacity, func(index int) record.Record { return record.Record{ID: ids[index]} })
 }
 
-func (p *Parser) encodeBatch(operation record.Operation, spareCapacity int) ([]byte, error) {
+func (p *Parser) encodeBatch(operation record.Operation, recordCount, spareCapacity int, getRecord func(index int) record.Record) ([]byte, error) {
 	// maxFramingBytes covers the header of a batch, or the flags and lengths of a record.
 	const maxFramingBytes = 20
-	if len(p.records) == 0 {
+	if recordCount == 0 {
 		return nil, nil
 	}
 	sizeBytes := maxFramingBytes
-	for index := range p.records {
-		operand := &p.records[index]
+	for index := range recordCount {
+		operand := getRecord(index)
 		sizeBytes += maxFramingBytes + len(operand.ID) + 4*len(operand.Vector) + len(operand.Document) + len(operand.URI) + len(operand.Metadata)
 	}
 	if sizeBytes > MaxBatchBytes {
 		return nil, newBatchSizeError()
 	}
 	builder := record.StartBatch(slices.Grow(p.batch[:0], sizeBytes+spareCapacity), operation, nil)
-	for index := range p.records {
-		builder.AddRecord(&p.records[index])
+	for index := range recordCount {
+		operand := getRecord(index)
+		builder.AddRecord(&operand)
 	}
 	p.batch = builder.FinishBatch()
 	return p.batch, nil

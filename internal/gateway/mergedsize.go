@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/query"
+	"github.com/nerola/logvec/internal/record"
+)
+
+// checkMergedSizes rejects an upsert or update that would leave a record's metadata above
+// record.MaxMetadataBytes without shrinking it. It reads the records, so the shard requires it only for a
+// collection in which compaction has found such a record. See journal/record-growth.md.
+func (g *Gateway) checkMergedSizes(ctx context.Context, reference collection.Reference, encodedBatch []byte) error {
+	batch, _, err := record.ReadBatch(encodedBatch)
+	if err != nil {
+		return err
+	}
+	request := query.GetRequest{Collection: reference, Limit: query.NoLimit, Include: query.IncludeMetadata}
+	operandsByID := map[string][]*record.Record{}
+	for _, operand := range batch.IterateRecords() {
+		operands := operandsByID[string(operand.ID)]
+		if operands == nil {
+			request.IDs = append(request.IDs, operand.ID)
+		}
+		operandsByID[string(operand.ID)] = append(operands, &operand)
+	}
+	var result query.Result
+	if err := g.config.Queries.Get(ctx, &request, &result); errcode.GetCode(err) == errcode.TooLarge {
+		return errcode.Errorf(errcode.TooLarge, "the stored metadata of these records exceeds %d bytes in total; "+
+			"send smaller batches, and delete each record with more than %d bytes of it", query.MaxResultBytes, record.MaxMetadataBytes)
+	} else if err != nil {
+		return err
+	}
+	for _, current := range result.Lists[0] {
+		operand := record.CombineOperands(operandsByID[string(current.ID)])
+		sizeBytes := len(record.MergeRecord(&current.Record, &operand, nil).Metadata)
+		if sizeBytes > record.MaxMetadataBytes && sizeBytes >= len(current.Metadata) {
+			return errcode.Errorf(errcode.TooLarge, "the merged metadata of record %.60q would have %d bytes, which exceeds the limit of %d; "+
+				"remove keys by setting them to null, or delete the record", current.ID, sizeBytes, record.MaxMetadataBytes)
+		}
+	}
+	return nil
+}
