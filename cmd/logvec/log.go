@@ -14,6 +14,7 @@ import (
 
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/localcluster"
+	"github.com/nerola/logvec/internal/lognode"
 	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/shard"
@@ -79,7 +80,8 @@ func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
 	addSizeFlag(flags, &config.WALBytes, "wal-bytes", "disk budget of a log node's write-ahead log; flushes come sooner as it fills (default 2GiB)")
 	flags.DurationVar(&config.ReplacementDelay, "replacement-delay", 0, "silence after which a log node's replicas move to other nodes (default 5m)")
 	// Off by default because it adds latency; it saves CPU at high query rates. See journal/log-batching.md.
-	flags.DurationVar(&config.BarrierInterval, "barrier-interval", 0, "least time between a shard's read barriers; 1ms saves CPU at high query rates and adds latency")
+	flags.DurationVar(&config.BatchInterval, "batch-interval", lognode.DefaultBatchInterval,
+		"longest delay by which a busy node batches writes and read barriers; less lowers latency and costs CPU")
 	return flags
 }
 

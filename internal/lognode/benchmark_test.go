@@ -40,7 +40,7 @@ func requireSuccess(b *testing.B, err error) {
 
 // startSocketCluster runs three nodes with three data shards, on the real disk and on loopback TCP with
 // mutual TLS. It returns a function that connects a client.
-func startSocketCluster(b *testing.B, barrierInterval time.Duration) func() *logclient.Client {
+func startSocketCluster(b *testing.B, batchInterval time.Duration) func() *logclient.Client {
 	directory, store := b.TempDir(), objectstore.NewMemory()
 	requireSuccess(b, credentials.Generate(filepath.Join(directory, "credentials")))
 	tlsConfig, err := credentials.LoadNodeTLS(filepath.Join(directory, "credentials"))
@@ -60,7 +60,7 @@ func startSocketCluster(b *testing.B, barrierInterval time.Duration) func() *log
 	for _, founder := range cluster.LogNodes {
 		node, err := lognode.Start(lognode.Config{
 			Name: founder.Name, Address: founder.Address, Directory: filepath.Join(directory, founder.Name),
-			Network: boundNetwork{network, listeners}, ObjectStore: store, InitialCluster: cluster, BarrierInterval: barrierInterval,
+			Network: boundNetwork{network, listeners}, ObjectStore: store, InitialCluster: cluster, BatchInterval: batchInterval,
 			Services: []statemachine.Service{{
 				ID: statemachine.ServiceCollections, NewMachine: func(statemachine.ShardID) statemachine.Machine { return emptyMachine{} },
 			}},
@@ -106,12 +106,12 @@ func BenchmarkRequests(b *testing.B) {
 		return client.Read(context.Background(), getAddress(shard, kindList), cursor)
 	}
 	for _, variant := range []struct {
-		name            string
-		sendRequest     func(*logclient.Client, statemachine.ShardID) ([]byte, error)
-		barrierInterval time.Duration
-	}{{"propose", propose, 0}, {"read", read, 0}, {"read_with_barrier_interval", read, time.Millisecond}} {
+		name          string
+		sendRequest   func(*logclient.Client, statemachine.ShardID) ([]byte, error)
+		batchInterval time.Duration
+	}{{"propose", propose, 0}, {"read", read, 0}, {"read_at_1ms", read, time.Millisecond}} {
 		b.Run(variant.name, func(b *testing.B) {
-			client, latencies := startSocketCluster(b, variant.barrierInterval)(), make([]time.Duration, b.N)
+			client, latencies := startSocketCluster(b, variant.batchInterval)(), make([]time.Duration, b.N)
 			var requests sync.WaitGroup
 			b.ReportAllocs()
 			b.ResetTimer()

@@ -20,10 +20,9 @@ type leadership struct {
 	startShardTime statemachine.Time
 	startTime      time.Time
 	// ctx is canceled when the leadership ends.
-	ctx      context.Context
-	cancel   context.CancelFunc
-	reads    readQueue
-	barriers barrierQueue
+	ctx    context.Context
+	cancel context.CancelFunc
+	reads  readQueue
 
 	mutex sync.Mutex // guards the fields below and the mutable fields of the proposals
 	// proposals holds each command from its arrival until it is answered. It is nil after the leadership has ended.

@@ -37,6 +37,9 @@ import (
 // handoverTimeout bounds the transfer of leaderships in Shutdown.
 const handoverTimeout = 3 * time.Second
 
+// DefaultBatchInterval spends a tenth of the 50 ms latency target on fewer frames and syncs (journal/raft-batching.md).
+const DefaultBatchInterval = 4 * time.Millisecond
+
 // Config configures a Node. Name, Address, Directory, Network, ObjectStore and either InitialCluster or Seeds are required.
 type Config struct {
 	// Name is stable and unique in the cluster.
@@ -65,10 +68,8 @@ type Config struct {
 	CheckpointInterval, RetentionPeriod, PurgeInterval time.Duration
 	// ReplacementDelay is the silence after which a log node's replicas move. The default is 5 minutes.
 	ReplacementDelay time.Duration
-	// BarrierInterval is the minimum time between the ReadIndex rounds of a shard while reads share them.
-	// At 10,000 reads/s, 1 ms halves their CPU time and adds 2 ms to their median latency. It is off by
-	// default because of that latency; set it when CPU limits the query rate. See journal/log-batching.md.
-	BarrierInterval time.Duration
+	// BatchInterval is passed to multiraft.Config. The default is DefaultBatchInterval.
+	BatchInterval time.Duration
 	// GetStatistics returns values that the node's heartbeats add to the cluster status.
 	GetStatistics func() map[string]float64
 	Logger        *slog.Logger
@@ -125,8 +126,8 @@ func Start(config Config) (*Node, error) {
 		NewApplication: func(handle *multiraft.Replica) multiraft.Application { return newReplica(node, handle) },
 		WALBytes:       config.WALBytes, CacheBytes: config.CacheBytes,
 		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,
-		PaceBatches: true,
-		OnFatal:     node.setFailure, Logger: config.Logger, Registerer: config.Registerer,
+		BatchInterval: cmp.Or(config.BatchInterval, DefaultBatchInterval),
+		OnFatal:       node.setFailure, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if err != nil {
 		node.cancel()

@@ -173,6 +173,7 @@ func (l *leadership) enqueueProposalLocked(pending *proposal) {
 	pending.enqueueTime = l.getTime()
 	l.queue = append(l.queue, pending)
 	l.queuedBytes += len(pending.command.Body)
+	l.replica.handle.RecordArrival()
 	l.requestEntryLocked()
 	if l.expiryTimer == nil {
 		l.expiryTimer = time.AfterFunc(queueExpiryInterval, l.expireQueue)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/clock"
+	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/logproto"
 	"github.com/nerola/logvec/internal/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -76,7 +77,18 @@ func (l *leadership) submitRead(pending *read, needsBarrier bool) {
 	}
 	l.replica.node.background.countRequest(0)
 	pending.arrivalTime, pending.hasBarrier = l.getTime(), true
-	l.joinBarrier(pending)
+	l.replica.handle.RecordArrival()
+	// Reads share a round only if it starts after their arrival (I9).
+	l.replica.handle.ReadIndex(func(err error) {
+		switch {
+		case err == nil:
+			l.enqueueRead(pending)
+		case errcode.GetCode(err) == errcode.Overloaded:
+			l.finishRead(pending, nil, err)
+		default:
+			l.redirectRead(pending)
+		}
+	})
 }
 
 func (l *leadership) enqueueRead(pending *read) {

@@ -50,9 +50,9 @@ func TestConcurrentCommandsReceiveTheirOwnResults(t *testing.T) {
 }
 
 func TestReadsThatShareBarriersSeeEveryAcknowledgedWrite(t *testing.T) {
-	for _, barrierInterval := range []time.Duration{0, 50 * time.Millisecond} {
+	for _, batchInterval := range []time.Duration{0, 50 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
-			cluster := startCluster(t, lognodetest.Options{Configure: func(config *lognode.Config) { config.BarrierInterval = barrierInterval }})
+			cluster := startCluster(t, lognodetest.Options{Configure: func(config *lognode.Config) { config.BatchInterval = batchInterval }})
 			cluster.Network.SetDelay(func(_, _ string) time.Duration { return 10 * time.Millisecond })
 			var acknowledgedCount atomic.Int64
 			var readers sync.WaitGroup

@@ -15,45 +15,36 @@ const batchTimeout = 2 * time.Millisecond
 
 // batchGate admits the requests of one loop iteration, and then closes until one of them completes.
 type batchGate struct {
-	isPaced   bool
 	closeTime time.Time // zero while open
 	isUsed    bool      // in the current pass over the dirty replicas
 	isBlocked bool      // a request waits for the gate
 }
 
-func (g *batchGate) tryEnter() bool {
-	isOpen := g.closeTime.IsZero()
+func (s *session) tryEnterGate(g *batchGate) bool {
+	isOpen := g.closeTime.IsZero() && !s.pacer.isHolding.Load()
 	g.isUsed, g.isBlocked = g.isUsed || isOpen, g.isBlocked || !isOpen
 	return isOpen
 }
 
-// recordCompletion opens the gate at the first completion, so that a group without a quorum does not delay the others.
-// hasSuccessor reports a request that the Application held back until this completion.
-func (g *batchGate) recordCompletion(hasSuccessor bool) {
-	if !g.isPaced || !g.isBlocked && !hasSuccessor {
-		g.open()
-	}
-}
-
+// open follows the first completion of a batch, so that a group without a quorum does not delay the others.
 func (g *batchGate) open() { g.closeTime, g.isUsed = time.Time{}, false }
 
 // finishPass closes a gate that was used, and reports whether blocked requests may now enter.
-func (g *batchGate) finishPass() (isReleased bool) {
+func (g *batchGate) finishPass(now time.Time, isHolding bool) (isReleased bool) {
 	if g.isUsed {
-		g.closeTime, g.isUsed = time.Now(), false
+		g.closeTime, g.isUsed = now, false
 	}
-	if isReleased = g.isBlocked && g.closeTime.IsZero(); isReleased {
+	if isReleased = g.isBlocked && g.closeTime.IsZero() && !isHolding; isReleased {
 		g.isBlocked = false
 	}
 	return isReleased
 }
 
 // updateGates follows each pass over the dirty replicas, and reports whether it made more replicas dirty.
-func (s *session) updateGates() bool {
-	if s.readGate.isBlocked || s.proposalGate.isBlocked {
-		s.startBatchTimer()
-	}
-	areReadsReleased, areProposalsReleased := s.readGate.finishPass(), s.proposalGate.finishPass()
+func (s *session) updateGates(now time.Time) bool {
+	s.hasStartedBatch = s.hasStartedBatch || s.readGate.isUsed || s.proposalGate.isUsed
+	isHolding := s.pacer.isHolding.Load()
+	areReadsReleased, areProposalsReleased := s.readGate.finishPass(now, isHolding), s.proposalGate.finishPass(now, isHolding)
 	if !areReadsReleased && !areProposalsReleased {
 		return false
 	}
@@ -65,32 +56,72 @@ func (s *session) updateGates() bool {
 	return true
 }
 
-// startBatchTimer leaves a running timer alone, because moving it would wake another thread per request.
-func (s *session) startBatchTimer() {
-	if !s.isBatchTimerRunning {
-		s.isBatchTimerRunning = true
-		s.batchTimer.Reset(batchTimeout / 2)
+// scheduleBatchTimer ends an iteration. A holding node wakes only once per batch, and checks its timeouts then.
+func (s *session) scheduleBatchTimer(now time.Time) {
+	if s.hasStartedBatch {
+		s.hasStartedBatch = false
+		s.pacer.recordBatch(now)
+	}
+	wakeTime := s.hedgeTime
+	for _, gate := range [...]*batchGate{&s.readGate, &s.proposalGate} {
+		if gate.isBlocked {
+			wakeTime = getEarlierTime(wakeTime, gate.closeTime.Add(batchTimeout))
+		}
+	}
+	isHolding := s.pacer.isHolding.Load()
+	if isHolding {
+		wakeTime = s.pacer.holdEndTime
+	} else {
+		// A timer that fires earlier is left alone, because moving it would wake another thread per request.
+		wakeTime = getEarlierTime(wakeTime, s.batchTimerTime)
+	}
+	if !wakeTime.Equal(s.batchTimerTime) {
+		s.batchTimerTime = wakeTime
+		s.batchTimer.Reset(wakeTime.Sub(now))
 	}
 }
 
-// handleBatchTimer opens the gates whose batch is late, and hedges late read rounds.
+// getEarlierTime treats the zero time as never.
+func getEarlierTime(first, second time.Time) time.Time {
+	if first.IsZero() || !second.IsZero() && second.Before(first) {
+		return second
+	}
+	return first
+}
+
+// handleBatchTimer ends the pacer's hold, opens the gates whose batch is late, and hedges late read rounds.
 func (s *session) handleBatchTimer() {
-	s.isBatchTimerRunning = false
 	now := time.Now()
-	for _, gate := range []*batchGate{&s.readGate, &s.proposalGate} {
+	s.batchTimerTime, s.hedgeTime = time.Time{}, time.Time{}
+	if !now.Before(s.pacer.holdEndTime) {
+		s.pacer.isHolding.Store(false)
+		s.hasAppendedRecords = s.hasAppendedRecords || s.hasLeaderRecords
+	}
+	for _, gate := range [...]*batchGate{&s.readGate, &s.proposalGate} {
 		if now.Sub(gate.closeTime) >= batchTimeout {
 			gate.open()
 		}
 	}
 	for _, r := range *s.host.replicas.Load() {
-		if q := &r.reads; r.hasHeldHeartbeats && q.confirmedCount < len(q.issued) {
-			if now.Sub(q.issued[q.confirmedCount].issueTime) >= batchTimeout {
-				r.sendHeldHeartbeats(now)
-			} else {
-				s.startBatchTimer()
-			}
+		if hedgeTime := r.getHedgeTime(); now.Before(hedgeTime) {
+			s.hedgeTime = getEarlierTime(s.hedgeTime, hedgeTime)
+		} else if !hedgeTime.IsZero() {
+			r.sendHeldHeartbeats(now)
 		}
 	}
+}
+
+// getHedgeTime returns when the oldest unconfirmed read round is late, or zero if no heartbeat is held for it.
+func (r *Replica) getHedgeTime() time.Time {
+	q := &r.reads
+	if !r.hasHeldHeartbeats || q.confirmedCount == len(q.issued) {
+		return time.Time{}
+	}
+	timeout := batchTimeout
+	if roundTrip := r.latency.quorumRoundTrip; roundTrip != unknownLatency {
+		timeout += 2 * roundTrip
+	}
+	return q.issued[q.confirmedCount].issueTime.Add(timeout)
 }
 
 // holdReadHeartbeat keeps m back if a quorum of other voters has answered late less recently than its
@@ -112,7 +143,7 @@ func (r *Replica) holdReadHeartbeat(m *raftpb.Message, receiver *remoteReplica) 
 		return false
 	}
 	receiver.heldHeartbeat, r.hasHeldHeartbeats = m, true
-	r.session.startBatchTimer()
+	r.session.hedgeTime = getEarlierTime(r.session.hedgeTime, r.getHedgeTime())
 	return true
 }
 

@@ -41,7 +41,10 @@ func startLoopbackCluster(b *testing.B, groupCount int, isPaced bool) (*testClus
 	}
 	c.adjustConfig = func(config *Config) {
 		config.FS, config.Directory, config.Network = vfs.Default, b.TempDir(), network
-		config.WALBytes, config.CacheBytes, config.PaceBatches = 512<<20, 0, isPaced
+		config.WALBytes, config.CacheBytes = 512<<20, 0
+		if isPaced {
+			config.BatchInterval = testBatchInterval
+		}
 	}
 	c.startNodes(c.nodes...)
 	b.Cleanup(c.stopAllNodes) // before the directories are removed
@@ -120,7 +123,9 @@ func BenchmarkAt10000PerSecond(b *testing.B) {
 					done = func(error) {}
 				}
 				if mode.hasReads {
-					leaders[rand.IntN(len(leaders))].replica.ReadIndex(done)
+					replica := leaders[rand.IntN(len(leaders))].replica
+					replica.RecordArrival()
+					replica.ReadIndex(done)
 				}
 			})
 			var frameCount, syncCount float64

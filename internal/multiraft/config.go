@@ -59,10 +59,9 @@ type Config struct {
 	RetentionPeriod time.Duration
 	// PurgeInterval is the time within which deleted values leave the checkpoint store. The default is 6 hours.
 	PurgeInterval time.Duration
-	// PaceBatches makes a node with concurrent requests start a batch of proposals, and one of read rounds,
-	// only every 2 ms. At 10,000 writes and reads per second that saves about 30% of the log's CPU, and
-	// adds about 1.5 ms to the median write. A lone request never waits. Log nodes set it (journal/hot-path.md).
-	PaceBatches bool
+	// BatchInterval is the longest time by which a busy node spaces its batches of proposals and read rounds.
+	// It counts the calls of Replica.RecordArrival, and never delays a lone request. Zero disables it.
+	BatchInterval time.Duration
 	// OnFatal reports that the host has stopped, for example after a failed fsync, and that the process
 	// should exit. The default panics.
 	OnFatal    func(error)

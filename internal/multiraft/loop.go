@@ -69,11 +69,16 @@ type loopState struct {
 	dirtyReplicas, spareReplicas []*Replica
 	outputPeers                  []*peer
 	deferredMessages             []deferredMessage
-	hasAppendedRecords           bool
+	// hasAppendedRecords asks for a sync. hasLeaderRecords marks entries that the followers can commit
+	// without one: while the pacer holds, they wait for the sync of another group's entry.
+	hasAppendedRecords, hasLeaderRecords bool
 
 	proposalGate, readGate batchGate
+	pacer                  batchPacer
+	hasStartedBatch        bool // in the current iteration
 	batchTimer             *time.Timer
-	isBatchTimerRunning    bool
+	// batchTimerTime is when batchTimer fires, and hedgeTime when a read round may be late. Zero means never.
+	batchTimerTime, hedgeTime time.Time
 
 	lastSyncedSequence wal.Sequence
 	lastWALProgress    int64 // a tick
@@ -131,14 +136,16 @@ func (s *session) runIteration() {
 	s.sendDeferredMessages()
 
 	s.advanceReplicas()
-	if s.updateGates() {
+	now := time.Now()
+	if s.updateGates(now) {
 		s.advanceReplicas()
-		s.updateGates()
+		s.updateGates(now)
 	}
+	s.scheduleBatchTimer(now)
 	s.hasTicked = false
 
-	if s.hasAppendedRecords {
-		s.hasAppendedRecords = false
+	if s.hasAppendedRecords || s.hasLeaderRecords && !s.pacer.isHolding.Load() {
+		s.hasAppendedRecords, s.hasLeaderRecords = false, false
 		s.wal.Flush()
 	}
 	s.sendFrames()

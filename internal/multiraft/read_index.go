@@ -79,7 +79,7 @@ func (q *readQueue) reset(isOpen bool) []func(error) {
 // issueReads starts one round for all waiting reads.
 func (r *Replica) issueReads() {
 	q := &r.reads
-	if !q.hasWaiting.Load() || !r.session.readGate.tryEnter() {
+	if !q.hasWaiting.Load() || !r.session.tryEnterGate(&r.session.readGate) {
 		return
 	}
 	issueTime := time.Now()
@@ -103,7 +103,7 @@ func (r *Replica) issueReads() {
 func (r *Replica) completeReads(states []raft.ReadState) {
 	q := &r.reads
 	for _, state := range states {
-		r.session.readGate.recordCompletion(false)
+		r.session.readGate.open()
 		round := binary.LittleEndian.Uint64(state.RequestCtx)
 		for ; q.confirmedCount < len(q.issued) && q.issued[q.confirmedCount].round <= round; q.confirmedCount++ {
 			q.issued[q.confirmedCount].index = state.Index

@@ -82,7 +82,9 @@ func (r *Replica) NotifyProposal() {
 func (r *Replica) notifyLoop() {
 	if !r.isInInbox.Swap(true) {
 		r.session.inbox.addReplica(r)
-		r.session.loopSignal.send()
+		if !r.session.pacer.isHolding.Load() {
+			r.session.loopSignal.send()
+		}
 	}
 }
 

@@ -110,7 +110,7 @@ func (r *Replica) buildProposal() {
 	}
 	// A postponed proposal is tried again at the next message or tick.
 	if !r.leadership.IsLeader || !r.hasProposal.Load() || r.uncommittedBytes >= maxUncommittedBytes ||
-		r.session.isWALBlocked() || !r.session.proposalGate.tryEnter() {
+		r.session.isWALBlocked() || !r.session.tryEnterGate(&r.session.proposalGate) {
 		return
 	}
 	// A message of this iteration may have deposed the leader.
@@ -129,6 +129,9 @@ func (r *Replica) buildProposal() {
 		panic(fmt.Sprintf("propose in group=%d as its leader: %v", r.group, err))
 	}
 	r.uncommittedBytes += len(data) + uncommittedOverheadBytes
+	if len(data) >= unpacedEntryBytes {
+		r.session.pacer.hasLargeEntry = true
+	}
 }
 
 func (r *Replica) processReady() {
@@ -179,7 +182,11 @@ func (r *Replica) appendRecords(ready *raft.Ready) {
 	}
 	for _, entry := range ready.Entries {
 		r.log.appendEntry(entry, r.writeEntry(entry))
-		s.hasAppendedRecords = true
+		if r.leadership.IsLeader && r.leaderID == r.id && len(r.remotes) > 1 {
+			s.hasLeaderRecords = true
+		} else {
+			s.hasAppendedRecords = true
+		}
 	}
 }
 
@@ -197,7 +204,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 		r.application.Apply(Entry{Index: statemachine.RaftIndex(r.appliedIndex), Term: r.appliedTerm, Data: data})
 	}
 	if r.leadership.IsLeader {
-		r.session.proposalGate.recordCompletion(r.hasProposal.Load())
+		r.session.proposalGate.open()
 	}
 	r.session.host.metrics.appliedEntries.Add(float64(len(entries)))
 }

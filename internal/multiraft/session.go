@@ -100,7 +100,7 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 		stagedSnapshots:   map[instanceID]*stagedSnapshot{},
 		retention:         retentionState{pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}},
 	}
-	s.proposalGate.isPaced, s.readGate.isPaced = h.config.PaceBatches, h.config.PaceBatches
+	s.pacer.maxInterval, s.pacer.epoch = h.config.BatchInterval, time.Now()
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	return s
 }

@@ -24,7 +24,7 @@ type LogConfig struct {
 	InitialCluster                       membership.InitialCluster
 	WALBytes, CacheBytes                 int64
 	CheckpointInterval, ReplacementDelay time.Duration
-	RetentionPeriod, BarrierInterval     time.Duration
+	RetentionPeriod, BatchInterval       time.Duration
 	Policy                               shard.Config
 	Backup                               backup.Policy
 }
@@ -49,7 +49,7 @@ func StartLog(config LogConfig) (*Node, error) {
 		InitialCluster: config.InitialCluster, Seeds: config.Seeds,
 		Directory: config.Directory, FS: config.FS, Network: config.Network, ObjectStore: config.Store,
 		WALBytes: config.WALBytes, CacheBytes: config.CacheBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
-		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BarrierInterval: config.BarrierInterval,
+		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BatchInterval: config.BatchInterval,
 		Logger: config.Logger, Registerer: config.Registerer,
 		Services:         []statemachine.Service{shard.NewService(config.Policy), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData), backups},
 		LoadInitialKeys:  restored.LoadKeys,

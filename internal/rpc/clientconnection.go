@@ -17,6 +17,13 @@ import (
 // checks, not elapsed time, keeps a pause of this process from being blamed on the peer.
 const silentCheckLimit = 5
 
+// A connection with busyCallCount unanswered calls writes once per busyWriteInterval. Each write costs about
+// 25 µs of CPU in the two kernels and schedulers, whatever it carries (journal/hot-path.md).
+const (
+	busyCallCount     = 8
+	busyWriteInterval = time.Millisecond
+)
+
 type callResult struct {
 	body []byte
 	err  error
@@ -93,10 +100,17 @@ func (c *clientConnection) takePending(callID uint64) chan callResult {
 	return results
 }
 
-func (c *clientConnection) hasPendingCalls() bool {
+func (c *clientConnection) countPendingCalls() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.pending) > 0
+	return len(c.pending)
+}
+
+// waitWhileBusy lets the calls of a busy connection accumulate between two writes.
+func (c *clientConnection) waitWhileBusy() {
+	if c.countPendingCalls() >= busyCallCount {
+		clock.SleepFor(c.ctx, busyWriteInterval)
+	}
 }
 
 // runConnection connects, serves until the first failure, and then fails the outstanding calls.
@@ -106,7 +120,7 @@ func (c *clientConnection) runConnection(dialDelay time.Duration) {
 	if err == nil {
 		class = ErrNoReply
 		c.isSuspect.Store(false)
-		c.client.goroutines.Go(func() { c.cancel(c.queue.runWriter(socket, func() { c.hasProgress.Store(true) })) })
+		c.client.goroutines.Go(func() { c.cancel(c.queue.runWriter(socket, func() { c.hasProgress.Store(true) }, c.waitWhileBusy)) })
 		c.client.goroutines.Go(func() { c.cancel(c.readReplies(socket)) })
 		err = c.monitorSilence()
 	}
@@ -142,7 +156,7 @@ func (c *clientConnection) connectToPeer(dialDelay time.Duration) (io.ReadWriter
 // monitorSilence returns when the connection fails. It has no timer while the connection is idle.
 func (c *clientConnection) monitorSilence() error {
 	for {
-		if !c.hasPendingCalls() {
+		if c.countPendingCalls() == 0 {
 			select {
 			case <-c.activity:
 			case <-c.ctx.Done():

@@ -2,7 +2,7 @@
 // connection per peer.
 //
 // A sender appends frames to the connection's queue, and one goroutine writes whatever queued during
-// its previous write, so requests share system calls without waiting on a timer.
+// its previous write, so requests share system calls. Only a client with many calls in flight waits on a timer.
 //
 // Each side first sends the 8-byte preamble, which holds the protocol version. A frame is:
 //

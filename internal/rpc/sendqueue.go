@@ -70,8 +70,8 @@ func (q *sendQueue) closeQueue() {
 }
 
 // runWriter writes frames until the queue is closed or a write fails. It calls onFullChunk after each
-// write of writeChunkBytes.
-func (q *sendQueue) runWriter(connection io.Writer, onFullChunk func()) error {
+// write of writeChunkBytes, and afterBatch after each batch that was smaller.
+func (q *sendQueue) runWriter(connection io.Writer, onFullChunk, afterBatch func()) error {
 	var batch []byte
 	for {
 		<-q.wake
@@ -94,6 +94,9 @@ func (q *sendQueue) runWriter(connection io.Writer, onFullChunk func()) error {
 				onFullChunk()
 			}
 			remaining = remaining[length:]
+		}
+		if len(batch) < writeChunkBytes {
+			afterBatch()
 		}
 		if cap(batch) > maxRetainedBytes {
 			batch = nil

@@ -176,7 +176,7 @@ func (s *Server) serveConnection(socket net.Conn) {
 	}
 	s.goroutines.Go(func() {
 		defer cancel()
-		_ = connection.queue.runWriter(socket, func() {})
+		_ = connection.queue.runWriter(socket, func() {}, func() {})
 	})
 	reader := frameReader{source: socket}
 	for {

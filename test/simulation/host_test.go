@@ -197,7 +197,7 @@ func (p *process) startNode() (*node.Node, error) {
 		common.Directory, common.Registerer = dataDirectory, p.registry
 		config := node.LogConfig{
 			Config: common, FS: newProcessFS(p), WALBytes: c.WALBytes, CacheBytes: c.EntryCacheBytes, CheckpointInterval: c.CheckpointInterval,
-			RetentionPeriod: c.RetentionPeriod, ReplacementDelay: c.ReplacementDelay, BarrierInterval: c.BarrierInterval, Policy: c.Policy,
+			RetentionPeriod: c.RetentionPeriod, ReplacementDelay: c.ReplacementDelay, BatchInterval: c.BatchInterval, Policy: c.Policy,
 		}
 		if h.isFounder {
 			config.InitialCluster = c.initial

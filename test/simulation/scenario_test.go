@@ -13,10 +13,10 @@ import (
 type scenario struct {
 	LogNodeCount, ReplicationFactor, ShardCount, QueryNodeCount, CompactorCount int
 
-	WALBytes, EntryCacheBytes                                              int64
-	CheckpointInterval, RetentionPeriod, ReplacementDelay, BarrierInterval time.Duration
-	Policy                                                                 shard.Config
-	QueryMemoryBytes                                                       int64
+	WALBytes, EntryCacheBytes                                            int64
+	CheckpointInterval, RetentionPeriod, ReplacementDelay, BatchInterval time.Duration
+	Policy                                                               shard.Config
+	QueryMemoryBytes                                                     int64
 	// DiskCacheBytes is zero for no disk cache. A disk cache uses the real file system, and has no faults.
 	DiskCacheBytes int64
 	// DocumentBytes is the mean size of the model's documents.
@@ -53,7 +53,7 @@ func generateScenario(random *rand.Rand) scenario {
 		CheckpointInterval: pickValue(random, 500*ms, 2000*ms, 5000*ms),
 		RetentionPeriod:    pickValue(random, 400*ms, 1000*ms, 3000*ms),
 		ReplacementDelay:   pickValue(random, 6*time.Second, 6*time.Second, time.Hour),
-		BarrierInterval:    pickValue(random, 0, 0, 5*ms),
+		BatchInterval:      pickValue(random, 0, 0, 5*ms),
 		Policy: shard.Config{
 			FlushAge:           pickValue(random, 200*ms, 500*ms, 1500*ms),
 			DeletionDelay:      pickValue(random, shard.NoDelay, shard.NoDelay, time.Second),
