@@ -35,7 +35,41 @@ type connection struct {
 	evictionEntry *list.Element
 	tenantName    string
 	// isResponseWritten says that no request has begun since the last response.
-	isResponseWritten bool
+	isResponseWritten           bool
+	readDeadline, writeDeadline socketDeadline
+}
+
+// socketDeadline moves a socket's timer only before a transfer, and only by more than deadlineTolerance.
+// The HTTP library sets three deadlines per request, of which one usually has no transfer.
+type socketDeadline struct{ requested, applied time.Time }
+
+// deadlineTolerance is how early a transfer may time out.
+const deadlineTolerance = time.Second
+
+// updateApplied reports whether the socket needs the requested deadline.
+func (d *socketDeadline) updateApplied() bool {
+	if advance := d.requested.Sub(d.applied); advance >= 0 && advance < deadlineTolerance {
+		return false
+	}
+	d.applied = d.requested
+	return true
+}
+
+func (c *connection) SetReadDeadline(deadline time.Time) error {
+	c.readDeadline.requested = deadline
+	return nil
+}
+
+func (c *connection) SetWriteDeadline(deadline time.Time) error {
+	c.writeDeadline.requested = deadline
+	return nil
+}
+
+func (c *connection) Write(data []byte) (int, error) {
+	if c.writeDeadline.updateApplied() {
+		_ = c.Conn.SetWriteDeadline(c.writeDeadline.applied) // It fails only on a closed socket, as the write then does.
+	}
+	return c.Conn.Write(data)
 }
 
 // Read fails if shutdown closed the connection first, so a request is either served or never started.
@@ -43,6 +77,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if c.isResponseWritten {
 		c.isResponseWritten = false
 		c.state.Store(connectionIdle)
+	}
+	if c.readDeadline.updateApplied() {
+		_ = c.Conn.SetReadDeadline(c.readDeadline.applied) // It fails only on a closed socket, as the read then does.
 	}
 	count, err := c.Conn.Read(buffer)
 	if !c.state.CompareAndSwap(connectionIdle, connectionBusy) && c.state.Load() == connectionClosed {
@@ -64,7 +101,7 @@ func (c *connection) Close() error {
 		if halfCloser, ok := c.Conn.(interface{ CloseWrite() error }); ok {
 			_ = halfCloser.CloseWrite()
 		}
-		_ = c.SetReadDeadline(time.Now().Add(lingerTimeout))
+		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
 		_, _ = io.Copy(io.Discard, c.socket)
 	}
 	return c.Conn.Close()

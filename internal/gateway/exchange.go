@@ -123,8 +123,7 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithDeadline(context.Background(), startTime.Add(g.config.RequestTimeout))
-	defer cancel()
+	ctx := g.deadlines.getContext(startTime, g.config.RequestTimeout)
 	if err := g.authorizeRequest(ctx, e); err != nil {
 		return err
 	}
@@ -144,8 +143,7 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		}
 	}
 	if len(e.requestBody) > largeBodyBytes {
-		ctx, cancel = context.WithTimeout(context.Background(), g.config.RequestTimeout)
-		defer cancel()
+		ctx = g.deadlines.getContext(time.Now(), g.config.RequestTimeout)
 	}
 	return e.route.handleRequest(ctx, e)
 }

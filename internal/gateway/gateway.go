@@ -76,6 +76,7 @@ type Gateway struct {
 	gate       *admission.Gate
 	metrics    *metrics
 	logLimiter *rate.Limiter
+	deadlines  sharedDeadlines
 	exchanges  sync.Pool
 	server     server
 }
