@@ -36,7 +36,10 @@ type trialSamples struct {
 	writeLatencies, queryLatencies, stepLatencies          []time.Duration
 	completedInWindow, errorCount, collectionSizeSum       int
 	readYourWriteMisses, staleHitCount, incompleteHitCount int
-	firstError                                             string
+	// lateQueriesBySecond counts the queries above queryP99LimitMs by the second of the trial in which they ended.
+	lateQueriesBySecond map[int]int
+	startTime           time.Time
+	firstError          string
 }
 
 func runMixedBenchmark(arguments []string) error {
@@ -168,6 +171,7 @@ func (benchmark *mixedBenchmark) runTrial(event string, rate float64, duration t
 	serverCPUStart, clientCPUStart := readCPUSeconds(benchmark.serverPIDs), readOwnCPUSeconds()
 	start := time.Now()
 	end := start.Add(duration)
+	samples.startTime, samples.lateQueriesBySecond = start, map[int]int{}
 	scheduledCount, aborted := 0, false
 	for scheduledAt := start; scheduledAt.Before(end); scheduledAt = scheduledAt.Add(time.Duration(random.ExpFloat64() / rate * 1e9)) {
 		time.Sleep(time.Until(scheduledAt))
@@ -200,6 +204,8 @@ func (benchmark *mixedBenchmark) runTrial(event string, rate float64, duration t
 		"queries_per_s": stepCount / seconds, "records_per_s": stepCount * recordsPerWrite / seconds,
 		"query_p50_ms": computePercentileMs(samples.queryLatencies, 0.5), "query_p99_ms": queryP99,
 		"write_p50_ms": computePercentileMs(samples.writeLatencies, 0.5), "write_p99_ms": writeP99,
+		"query_p999_ms": computePercentileMs(samples.queryLatencies, 0.999), "write_p999_ms": computePercentileMs(samples.writeLatencies, 0.999),
+		"late_queries_by_second":      samples.lateQueriesBySecond,
 		"step_p99_ms":                 computePercentileMs(samples.stepLatencies, 0.99),
 		"server_cpu_s_per_1000_steps": 1000 * serverCPU / stepCount, "server_cores": serverCPU / seconds, "client_cores": clientCPU / seconds,
 		"rss_mib": usage.rssKiB / 1024, "pss_mib": usage.pssKiB / 1024, "fds": usage.descriptorCount,
@@ -251,7 +257,11 @@ func (benchmark *mixedBenchmark) runStep(collectionIndex int, scheduledAt, windo
 		return
 	}
 	samples.writeLatencies = append(samples.writeLatencies, queryStart.Sub(scheduledAt))
-	samples.queryLatencies = append(samples.queryLatencies, queryEnd.Sub(queryStart)+dispatchDelay)
+	queryLatency := queryEnd.Sub(queryStart) + dispatchDelay
+	samples.queryLatencies = append(samples.queryLatencies, queryLatency)
+	if queryLatency > queryP99LimitMs*time.Millisecond {
+		samples.lateQueriesBySecond[int(queryEnd.Sub(samples.startTime).Seconds())]++
+	}
 	samples.stepLatencies = append(samples.stepLatencies, queryEnd.Sub(scheduledAt))
 	samples.collectionSizeSum += plan.collectionSize
 	samples.staleHitCount += staleCount
