@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/nerola/logvec/internal/deletelock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
@@ -15,8 +16,24 @@ const (
 	maxDeletedDatabases = 64
 )
 
+// Admit implements statemachine.Admitter. It stops the writes of a tenant whose deletion may be committed.
+func (m *machine) Admit(command *statemachine.Command, _ statemachine.LogStatus) (statemachine.Admission, error) {
+	switch command.Kind {
+	case commandCreateDatabase, commandDeleteDatabase, commandCreateCollection, commandUpdateCollection, commandDeleteCollection:
+		var arguments request
+		// Apply reports a malformed body.
+		if !m.locks.IsEmpty() && wire.Unmarshal(command.Body, &arguments) == nil {
+			return m.locks.AdmitWrite(command.Time, deletelock.Target{Tenant: arguments.Tenant})
+		}
+	}
+	return statemachine.Admission{}, nil
+}
+
 // Apply implements statemachine.Machine.
 func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
+	if command.Kind == deletelock.CommandLock || command.Kind == deletelock.CommandUnlock {
+		return nil, m.locks.ApplyCommand(command)
+	}
 	var arguments request
 	if err := wire.Unmarshal(command.Body, &arguments); err != nil {
 		return nil, err
@@ -27,6 +44,9 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 		result.setError(m.createDatabase(&arguments))
 	case commandDeleteDatabase:
 		database, err := m.findDatabase(&arguments)
+		if err == nil {
+			err = m.checkLock(&arguments, database.ID)
+		}
 		if result.setError(err); err == nil {
 			m.deleteDatabase(database)
 		}
@@ -38,6 +58,8 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 		result.setError(m.updateCollection(&arguments))
 	case commandDeleteCollection:
 		result.setError(m.deleteCollection(&arguments))
+	case commandAbortDeletions:
+		m.abortDeletions(arguments.Incarnation, arguments.Epoch)
 	case commandFinishIntents:
 		m.hasResults = m.hasResults && !m.hasExpiredResults(command.Time)
 	default:
@@ -72,6 +94,23 @@ func (m *machine) createDatabase(arguments *request) error {
 	return nil
 }
 
+// checkLock returns errcode.Fenced unless the deletion has locked id, and its locks cannot have been released.
+func (m *machine) checkLock(arguments *request, id [16]byte) error {
+	if epoch := m.deletionEpochs[arguments.Incarnation]; arguments.LockedID != id || arguments.Epoch != epoch {
+		return errcode.Errorf(errcode.Fenced, "deletion has locked id=%x with epoch=%d, expected id=%x and epoch=%d",
+			arguments.LockedID, arguments.Epoch, id, epoch)
+	}
+	return nil
+}
+
+// abortDeletions refuses the commits of a tenant's deletions up to epoch.
+func (m *machine) abortDeletions(incarnation uint64, epoch deletelock.Epoch) {
+	if _, isDeleted := m.deletedTenants[incarnation]; !isDeleted && m.deletionEpochs[incarnation] <= epoch {
+		m.deletionEpochs[incarnation] = epoch + 1
+		m.markDirty(keyDeletionEpoch, encodeKeyNumber(incarnation))
+	}
+}
+
 // deleteDatabase frees the name. The entries stay, unreachable, until the intent finishes.
 func (m *machine) deleteDatabase(database *databaseState) {
 	state := m.tenants[database.incarnation]
@@ -87,6 +126,8 @@ func (m *machine) deleteDatabase(database *databaseState) {
 func (m *machine) deleteTenant(incarnation uint64) {
 	m.deletedTenants[incarnation] = struct{}{}
 	m.markDirty(keyDeletedTenant, encodeKeyNumber(incarnation))
+	delete(m.deletionEpochs, incarnation)
+	m.markDirty(keyDeletionEpoch, encodeKeyNumber(incarnation))
 	state := m.getOrCreateTenant(incarnation)
 	for state.databases.Len() > 0 && state.deletions.Len() < maxDeletedDatabases {
 		_, database, _ := state.databases.Min()
@@ -156,6 +197,9 @@ func (m *machine) updateCollection(arguments *request) error {
 
 func (m *machine) deleteCollection(arguments *request) error {
 	deleted, err := m.findEntry(arguments)
+	if err == nil {
+		err = m.checkLock(arguments, deleted.id)
+	}
 	if err != nil {
 		return err
 	}

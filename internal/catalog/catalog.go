@@ -3,7 +3,8 @@
 // list and its collection quota need no coordination between shards.
 //
 // A collection's log is in another shard. Creation and deletion therefore change the catalog and record
-// an intent in one command, then change the data shard, then finish the intent (see intent.go).
+// an intent in one command, then change the data shard, then finish the intent (see intent.go). A
+// deletion first locks its target in the data shards (see deletion.go).
 //
 // Invariants:
 //   - Every operation takes effect at its catalog command or read. A client reveals a collection's ID
@@ -11,6 +12,7 @@
 //     deleted it, whichever client recorded the intent.
 //   - Collection and database IDs are never reused. The data shard keeps tombstones, so a delayed
 //     creation cannot undo a deletion.
+//   - No write that begins after a deletion's answer is acknowledged and then deleted by it.
 //   - A deleted tenant incarnation is refused forever.
 package catalog
 

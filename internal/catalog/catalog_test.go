@@ -16,6 +16,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/deletelock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/shard"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -91,8 +92,9 @@ func (f *fixture) countIntents() int {
 	return len(result.Intents)
 }
 
+// failDataCommands fails the execution of intents. It passes locks, so that a deletion reaches its commit.
 func failDataCommands(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
-	if isCommand && address.Service == statemachine.ServiceCollections {
+	if isCommand && address.Service == statemachine.ServiceCollections && address.Kind != deletelock.CommandLock {
 		return nil, errcode.Errorf(errcode.Unavailable, "data shard has no leader")
 	}
 	return execute()
@@ -287,7 +289,7 @@ func TestTenantIsolationQuotaAndDeletion(t *testing.T) {
 		_, err = f.GetCollectionByID(t.Context(), owner, "database0", created.ID)
 		requireCode(t, err, errcode.NotFound)
 
-		requireCode(t, f.tenants.DeleteTenant(t.Context(), "acme"), errcode.OK)
+		requireCode(t, f.DeleteTenant(t.Context(), f.tenants, "acme"), errcode.OK)
 		time.Sleep(usageDelay)
 		f.requireDataCount("acme", 0)
 		f.cluster.Restart()
@@ -317,9 +319,10 @@ func TestResetLeavesOnlyTheEmptyDefaultDatabase(t *testing.T) {
 func FuzzMachine(f *testing.F) {
 	create := newRequest(defaultTenant, DefaultDatabaseName)
 	create.Collection, create.FinishedIntents = Collection{ID: collection.ID{1}, Name: "notes"}, []intentSequence{1}
-	for kind := range commandFinishIntents + 1 {
+	for kind := range commandAbortDeletions + 1 {
 		f.Add(uint8(kind), wire.Marshal(create))
 	}
+	f.Add(uint8(deletelock.CommandLock), wire.Marshal(defaultTenant.CreateLock(time.Second)))
 	f.Fuzz(func(t *testing.T, kind uint8, data []byte) {
 		key := checkpointKey{kind}
 		_ = newMachine().LoadKey(key[:], data)

@@ -6,6 +6,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/deletelock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/tenant"
@@ -22,6 +23,8 @@ import (
 //	                                        name (string), metadata (string)
 //	5 intent         sequence            -> intent (CBOR)
 //	6 deleted tenant incarnation         -> 1 (1 byte)
+//	7 deletion epoch incarnation         -> epoch (uvarint)
+//	8 locks          0                   -> deletelock.Table
 const formatVersion = 1
 
 const (
@@ -31,6 +34,8 @@ const (
 	keyEntry
 	keyIntent
 	keyDeletedTenant
+	keyDeletionEpoch
+	keyLocks
 )
 
 const identifierLength = 16
@@ -61,6 +66,7 @@ func (m *machine) markDirty(kind byte, identifier [identifierLength]byte) {
 
 // WriteChanges implements statemachine.Machine.
 func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
+	m.locks.WriteChanges(writer, (&checkpointKey{keyLocks})[:])
 	if len(m.dirtyKeys) == 0 {
 		return
 	}
@@ -101,6 +107,10 @@ func (m *machine) appendValue(value []byte, kind byte, identifier [identifierLen
 		}
 	case keyDeletedTenant:
 		value = append(value, 1)
+	case keyDeletionEpoch:
+		if epoch, exists := m.deletionEpochs[decodeKeyNumber(identifier)]; exists {
+			value = wire.AppendUvarint(value, uint64(epoch))
+		}
 	}
 	return value
 }
@@ -149,6 +159,12 @@ func (m *machine) loadValue(reader *wire.Reader, kind byte, identifier [identifi
 		m.insertIntent(loaded)
 	case keyDeletedTenant:
 		m.deletedTenants[decodeKeyNumber(identifier)] = struct{}{}
+	case keyDeletionEpoch:
+		m.deletionEpochs[decodeKeyNumber(identifier)] = deletelock.Epoch(reader.ReadUvarint())
+	case keyLocks:
+		if m.locks.LoadLocks(reader.PeekRemaining()) != nil {
+			reader.Fail()
+		}
 	default:
 		reader.Fail()
 	}

@@ -57,12 +57,6 @@ func (c *Client) ListDatabases(ctx context.Context, owner *tenant.Tenant, offset
 	return result.Databases, err
 }
 
-// DeleteDatabase deletes a database and its collections.
-func (c *Client) DeleteDatabase(ctx context.Context, owner *tenant.Tenant, name string) error {
-	_, err := c.proposeCommand(ctx, commandDeleteDatabase, newRequest(owner, name))
-	return err
-}
-
 // CreateCollection creates an empty collection, within the tenant's collection quota.
 func (c *Client) CreateCollection(ctx context.Context, owner *tenant.Tenant, database string, create CreateRequest) (Collection, error) {
 	created := Collection{Name: create.Name, Space: create.Space, Metadata: create.Metadata, Configuration: create.Configuration}
@@ -168,18 +162,10 @@ func (c *Client) UpdateCollection(ctx context.Context, owner *tenant.Tenant, dat
 	}
 }
 
-// DeleteCollection deletes a collection by name.
-func (c *Client) DeleteCollection(ctx context.Context, owner *tenant.Tenant, database, name string) error {
-	arguments := newRequest(owner, database)
-	arguments.Collection.Name = name
-	_, err := c.proposeCommand(ctx, commandDeleteCollection, arguments)
-	return err
-}
-
 // Reset deletes every database and every tenant but the default one, and creates the default database.
 // It is meant for test suites, and is not atomic.
 func (c *Client) Reset(ctx context.Context, tenants *tenant.Client) error {
-	if err := tenants.DeleteAllTenants(ctx); err != nil {
+	if err := tenants.DeleteAllTenants(ctx, c.lockTenant); err != nil {
 		return err
 	}
 	owner := &tenant.Tenant{Name: tenant.DefaultName, Incarnation: tenant.DefaultIncarnation}

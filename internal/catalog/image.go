@@ -36,6 +36,7 @@ type Deletions interface {
 // The restored cluster finishes the resulting intents.
 func (i *Image) ApplyDeletions(shardID statemachine.ShardID, deletions Deletions) (specs []shard.CollectionSpec) {
 	m := i.machine
+	m.locks.RemoveAllLocks()
 	position := shard.IntentPosition{Catalog: shardID, Sequence: uint64(m.nextIntent)}
 	// A later checkpoint of a data shard refuses the sequences that it has seen finished.
 	m.nextIntent += skippedIntentCount

@@ -9,10 +9,10 @@ import (
 
 	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/deletelock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/shard"
 	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/tenant"
 )
 
 // An intent is a change that the catalog has made and a data shard may not have yet. Executing one is
@@ -64,6 +64,13 @@ func NewService() statemachine.Service {
 		NewMachine: func(statemachine.ShardID) statemachine.Machine { return newMachine() },
 		RunLeader: func(ctx context.Context, shardID statemachine.ShardID, log statemachine.Client) {
 			client := newIntentClient(log)
+			var resolvers sync.WaitGroup
+			defer resolvers.Wait()
+			for _, service := range []statemachine.ServiceID{statemachine.ServiceCollections, statemachine.ServiceCatalog} {
+				resolvers.Go(func() {
+					deletelock.RunResolver(ctx, log, deletelock.Participant{Shard: shardID, Service: service}, client.abortDeletion)
+				})
+			}
 			var end intentSequence
 			for {
 				// Intents younger than one interval are left to their clients.
@@ -160,17 +167,6 @@ func (c *Client) createInDataShard(
 		return false, nil
 	}
 	return err == nil, err
-}
-
-// DeleteTenantData is the tenant.DeleteDataFunc that deletes all databases of a tenant.
-func DeleteTenantData(ctx context.Context, log statemachine.Client, owner *tenant.Tenant) error {
-	client := newIntentClient(log)
-	for {
-		result, err := client.proposeCommand(ctx, commandDeleteTenant, newRequest(owner, ""))
-		if err != nil || len(result.Intents) == 0 {
-			return err
-		}
-	}
 }
 
 // deferredIntents holds executed intents until the next command to their shard.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/deletelock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -15,6 +16,7 @@ const (
 	commandUpdateCollection
 	commandDeleteCollection
 	commandFinishIntents
+	commandAbortDeletions
 )
 
 // Reads. Each takes a CBOR request and returns a CBOR reply.
@@ -47,6 +49,9 @@ type request struct {
 	// StartIntent and EndIntent are the half-open range of readIntents.
 	StartIntent intentSequence `cbor:"12,keyasint,omitempty"`
 	EndIntent   intentSequence `cbor:"13,keyasint,omitempty"`
+	// LockedID is the collection or database that a deletion has locked with Epoch, or zero if it found none.
+	LockedID [16]byte         `cbor:"14,keyasint,omitzero"`
+	Epoch    deletelock.Epoch `cbor:"15,keyasint,omitempty"`
 }
 
 // reply holds the results of every command and read. An error is part of it, because an answer such as
@@ -66,6 +71,8 @@ type reply struct {
 	HasExpiredResults bool `cbor:"9,keyasint,omitempty"`
 	// NextIntent is the next sequence to be assigned.
 	NextIntent intentSequence `cbor:"10,keyasint,omitempty"`
+	// Epoch is the tenant's deletion epoch at a read.
+	Epoch deletelock.Epoch `cbor:"11,keyasint,omitempty"`
 }
 
 func (r *reply) setError(err error) {

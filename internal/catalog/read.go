@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/nerola/logvec/internal/deletelock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/slab"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -12,11 +13,14 @@ const maxPageBytes = 48 << 20
 
 // Read implements statemachine.Machine.
 func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
+	if query.Kind == deletelock.ReadExpired {
+		return m.locks.ReadExpiredLocks(query.Time), nil
+	}
 	var arguments request
 	if err := wire.Unmarshal(query.Body, &arguments); err != nil {
 		return statemachine.Reply{}, err
 	}
-	result := reply{NextIntent: m.nextIntent}
+	result := reply{NextIntent: m.nextIntent, Epoch: m.deletionEpochs[arguments.Incarnation]}
 	result.Intents = m.selectDeletions(&arguments, query.Kind == readCollectionPage || query.Kind == readCollectionCount)
 	switch query.Kind {
 	case readCollection:

@@ -6,6 +6,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/deletelock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/slab"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -17,6 +18,10 @@ type machine struct {
 	// tenants is keyed by incarnation. An entry is created by its first database.
 	tenants        map[uint64]*tenantState
 	deletedTenants map[uint64]struct{}
+	// deletionEpochs is keyed by incarnation. An entry is created by the tenant's first aborted deletion.
+	deletionEpochs map[uint64]deletelock.Epoch
+	// locks holds the tenants whose deletion may be committed.
+	locks deletelock.Table
 	// databases and entries include those of deleted databases, until finishIntents purges them.
 	databases      map[collection.DatabaseID]*databaseState
 	entries        map[collection.ID]slab.Handle
@@ -62,6 +67,7 @@ func newMachine() *machine {
 	return &machine{
 		tenants:        map[uint64]*tenantState{},
 		deletedTenants: map[uint64]struct{}{},
+		deletionEpochs: map[uint64]deletelock.Epoch{},
 		databases:      map[collection.DatabaseID]*databaseState{},
 		entries:        map[collection.ID]slab.Handle{},
 		configurations: map[configurationHash]*configuration{},

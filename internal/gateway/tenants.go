@@ -65,7 +65,7 @@ func (g *Gateway) updateTenant(ctx context.Context, e *exchange) error {
 }
 
 func (g *Gateway) deleteTenant(ctx context.Context, e *exchange) error {
-	return g.config.Tenants.DeleteTenant(ctx, e.owner.Name)
+	return g.config.Catalog.DeleteTenant(ctx, g.config.Tenants, e.owner.Name)
 }
 
 func (g *Gateway) createKey(ctx context.Context, e *exchange) error {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/deletelock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/record"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -97,14 +98,29 @@ func (m *machine) findTightestLimit(c *collectionState, pending logSize, request
 	return tightest
 }
 
+// checkLocks stops a write to a collection whose deletion may be committed. c may be nil.
+func (m *machine) checkLocks(c *collectionState, now statemachine.Time) (statemachine.Admission, error) {
+	if m.locks.IsEmpty() || c == nil {
+		return statemachine.Admission{}, nil
+	}
+	database := c.getDatabase()
+	return m.locks.AdmitWrite(now, deletelock.Target{ID: c.id}, deletelock.Target{ID: database.id}, deletelock.Target{Tenant: database.tenant.name})
+}
+
 // Admit implements statemachine.Admitter. Only appends are limited.
 func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+	if command.Kind == commandNoOperation && len(command.Body) == len(collection.ID{}) {
+		return m.checkLocks(m.findVisible(collection.ID(command.Body)), command.Time)
+	}
 	if command.Kind != commandAppend && command.Kind != commandAppendChecked {
 		return statemachine.Admission{}, nil
 	}
 	decoded, err := m.decodeAppend(command.Body)
 	if err != nil {
 		return statemachine.Admission{}, err
+	}
+	if admission, err := m.checkLocks(decoded.target, command.Time); admission.Retry || err != nil {
+		return admission, err
 	}
 	size := logSize{uint64(decoded.batch.GetOffsetCount()), uint64(decoded.batchLength)}
 	if maxBytes := min(m.config.MaxBacklogBytes, m.config.MaxTenantLogBytes); size.records > uint64(m.config.MaxBacklogRecords) || size.bytes > uint64(maxBytes) {

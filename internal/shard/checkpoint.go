@@ -31,6 +31,7 @@ const (
 	keyDeletion                       // sequence number: deletionEntry
 	keyCatalog                        // shard: the sequence below which that catalog has executed every intent
 	keyHolds                          // holdRecords
+	keyLocks                          // deletelock.Table
 
 	checkpointFormatVersion = 1
 )
@@ -105,6 +106,7 @@ func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
 	if changes.areHoldsDirty {
 		writer.SetKey([]byte{keyHolds}, encodeRecord(m.holds))
 	}
+	m.locks.WriteChanges(writer, []byte{keyLocks}, checkpointFormatVersion)
 	for _, tenant := range changes.tenants {
 		tenant.isDirty = false
 		writer.SetKey(makeKey(keyTenant, []byte(tenant.name)), encodeRecord(tenant.usage.RecordsWritten))
@@ -256,6 +258,8 @@ func (m *machine) loadValue(keyType byte, identifier, value []byte) error {
 		return m.loadDeletion(value)
 	case keyType == keyHolds:
 		return wire.Unmarshal(value, &m.holds)
+	case keyType == keyLocks:
+		return m.locks.LoadLocks(value)
 	default:
 		return errInconsistentKey
 	}

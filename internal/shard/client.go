@@ -143,10 +143,10 @@ func (c *Client) proposeAppend(ctx context.Context, kind statemachine.Kind, refe
 	return offsets, reader.Err()
 }
 
-// WaitForEarlierWrites returns when every earlier write to a collection whose outcome was unknown is either
-// applied or permanently lost. A read barrier does not ensure that: it ignores uncommitted entries.
+// WaitForEarlierWrites returns when every earlier write or deletion of a collection whose outcome was unknown is
+// either applied or permanently lost. A read barrier does not ensure that: it ignores uncommitted entries.
 func (c *Client) WaitForEarlierWrites(ctx context.Context, id collection.ID) error {
-	_, err := c.log.Propose(ctx, getAddress(c.SelectShard(id), commandNoOperation), nil)
+	_, err := c.log.Propose(ctx, getAddress(c.SelectShard(id), commandNoOperation), id[:])
 	if errcode.GetCode(err) == errcode.UnknownOutcome {
 		return errcode.Errorf(errcode.Unavailable, "shard=%d committed nothing before the request's deadline", c.SelectShard(id))
 	}

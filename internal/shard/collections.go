@@ -7,6 +7,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/deletelock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/slab"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -254,6 +255,7 @@ func (m *machine) removeCollection(c *collectionState, now statemachine.Time) {
 // deleteDatabase hides the collections of a database in constant time. Maintenance removes them.
 func (m *machine) deleteDatabase(id collection.DatabaseID, _ statemachine.Time) (empty, error) {
 	m.deletedDatabases[id] = struct{}{}
+	m.locks.RemoveLock(deletelock.Target{ID: id})
 	m.changes.databases = append(m.changes.databases, id)
 	if database := m.databases[id]; database != nil {
 		database.isDeleted = true

@@ -100,13 +100,14 @@ func (i *Image) ListBlobs() map[collection.ObjectID]uint64 {
 	return sizes
 }
 
-// Detach ends the jobs and holds of the source cluster, and continues the epochs at minEpoch or later.
+// Detach ends the jobs, holds and deletion locks of the source cluster, and continues the epochs at minEpoch or later.
 func (i *Image) Detach(minEpoch collection.FencingEpoch) {
 	m := i.machine
 	for _, epoch := range slices.Sorted(maps.Keys(m.jobs)) {
 		_, _ = m.revokeJob(epoch, i.now) // It cannot fail.
 	}
 	m.holds = nil
+	m.locks.RemoveAllLocks()
 	_, _ = m.releaseHolds(nil, i.now) // It cannot fail.
 	m.nextEpoch, m.recentCommits, m.changes.isHeaderDirty = max(m.nextEpoch, minEpoch), nil, true
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/deletelock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
@@ -84,6 +85,8 @@ type machine struct {
 	deletedDatabases map[collection.DatabaseID]struct{}
 	// drainingDatabases are deleted, and still have collections to remove.
 	drainingDatabases map[collection.DatabaseID]*databaseState
+	// locks holds the collections, databases and tenants whose deletion may be committed.
+	locks deletelock.Table
 
 	nextEpoch     collection.FencingEpoch
 	jobs          map[collection.FencingEpoch]*jobState
@@ -163,6 +166,8 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 		return applyControl(command, m.sealHold)
 	case commandReleaseHolds:
 		return applyControl(command, m.releaseHolds)
+	case deletelock.CommandLock, deletelock.CommandUnlock:
+		return nil, m.locks.ApplyCommand(command)
 	case commandNoOperation:
 		return nil, nil
 	default:
@@ -197,6 +202,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		return readControl(query, m.planMaintenance)
 	case readHolds:
 		return readControl(query, m.listHolds)
+	case deletelock.ReadExpired:
+		return m.locks.ReadExpiredLocks(query.Time), nil
 	default:
 		return statemachine.Reply{}, errcode.Errorf(errcode.InvalidArgument, "unknown collections read: kind=%d", query.Kind)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/deletelock"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -78,6 +79,7 @@ func (m *machine) executeDeleteIntent(intent DeleteIntent, now statemachine.Time
 		m.removeCollection(c, now)
 	}
 	m.tombstones.addTombstone(intent.ID, intent.Position)
+	m.locks.RemoveLock(deletelock.Target{ID: intent.ID})
 	m.changes.removedCollections = append(m.changes.removedCollections, intent.ID)
 	if intent.Position.Catalog != 0 {
 		m.expireTombstones(intent.Position.Catalog, intent.FinishedBefore)

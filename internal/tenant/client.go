@@ -98,13 +98,17 @@ func (c *Client) GetTenant(ctx context.Context, name string) (*Tenant, error) {
 	return c.ReadTenant(ctx, name)
 }
 
-// ReadTenant returns a tenant as of a linearizable read.
+// ReadTenant returns a tenant as of a linearizable read. It reports a deleted tenant as absent only once its
+// data is deleted, because a node with a stale cache can read that data until then.
 func (c *Client) ReadTenant(ctx context.Context, name string) (*Tenant, error) {
 	if err := c.cache.waitForRefresh(ctx); err != nil {
 		return nil, err
 	}
 	if tenant := c.cache.lookUpTenant(name); tenant != nil {
 		return tenant, nil
+	}
+	if name != "" && !c.waitForDeletion(ctx, name) {
+		return nil, errcode.Errorf(errcode.Unavailable, "Tenant [%s] may have an unfinished deletion", name)
 	}
 	return nil, NewNotFoundError(name)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/nerola/logvec/internal/deletelock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
@@ -56,14 +57,9 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 	case commandCreate:
 		return nil, m.createTenant(arguments.Name)
 	case commandStartDeletion:
-		return nil, m.startDeletion(arguments.Name)
-	case commandStartDeletionOfAll:
-		for _, tenant := range m.live.Values() {
-			if tenant.Name != DefaultName {
-				m.markDeleting(tenant)
-			}
-		}
-		return nil, nil
+		return nil, m.startDeletion(arguments.Name, arguments.Epoch)
+	case commandAbortDeletion:
+		return nil, m.abortDeletion(arguments.Name, arguments.Epoch)
 	case commandFinishDeletion:
 		if tenant := m.deleting[arguments.Name]; tenant != nil && tenant.Incarnation == arguments.Incarnation {
 			delete(m.deleting, tenant.Name)
@@ -89,22 +85,33 @@ func (m *machine) createTenant(name string) error {
 	return nil
 }
 
-func (m *machine) startDeletion(name string) error {
-	if name == DefaultName {
-		return errcode.Errorf(errcode.InvalidArgument, "Tenant [%s] cannot be deleted", name)
-	}
-	if tenant, exists := m.live.Get(name); exists {
-		m.markDeleting(tenant)
-	} else if m.deleting[name] == nil {
+func (m *machine) startDeletion(name string, epoch deletelock.Epoch) error {
+	tenant, exists := m.live.Get(name)
+	switch {
+	case m.deleting[name] != nil:
+		return nil
+	case !exists:
 		return NewNotFoundError(name)
+	case tenant.getDeletionEpoch() != epoch:
+		return errcode.Errorf(errcode.Fenced, "deletion of tenant [%s] has epoch=%d, expected %d", name, epoch, tenant.getDeletionEpoch())
 	}
+	m.live.Delete(name)
+	m.deleting[name] = &Tenant{Name: name, Incarnation: tenant.Incarnation, AbortVersion: tenant.AbortVersion}
+	m.recordChange(name)
 	return nil
 }
 
-func (m *machine) markDeleting(tenant *Tenant) {
-	m.live.Delete(tenant.Name)
-	m.deleting[tenant.Name] = &Tenant{Name: tenant.Name, Incarnation: tenant.Incarnation}
-	m.recordChange(tenant.Name)
+// abortDeletion refuses commandStartDeletion up to epoch. It fails while a committed deletion is unfinished.
+func (m *machine) abortDeletion(name string, epoch deletelock.Epoch) error {
+	if m.deleting[name] != nil {
+		return errcode.Errorf(errcode.Fenced, "deletion of tenant [%s] is committed", name)
+	}
+	if current, exists := m.live.Get(name); exists && current.getDeletionEpoch() <= epoch {
+		updated := *current
+		updated.AbortVersion = m.version + 1
+		m.storeTenant(&updated)
+	}
+	return nil
 }
 
 // updateTenant replaces a live tenant with a modified copy. For commandRotateKey it returns the new key.

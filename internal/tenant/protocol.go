@@ -1,12 +1,15 @@
 package tenant
 
-import "github.com/nerola/logvec/internal/statemachine"
+import (
+	"github.com/nerola/logvec/internal/deletelock"
+	"github.com/nerola/logvec/internal/statemachine"
+)
 
 // Commands. The values are stored in the Raft log; each body is a CBOR request.
 const (
 	commandCreate statemachine.Kind = iota + 1
 	commandStartDeletion
-	commandStartDeletionOfAll
+	commandAbortDeletion
 	commandFinishDeletion
 	commandSetResourceName
 	commandSetQuota
@@ -38,6 +41,8 @@ type request struct {
 	Offset       int      `cbor:"7,keyasint,omitempty"`
 	Limit        int      `cbor:"8,keyasint,omitempty"`
 	Charges      []charge `cbor:"9,keyasint,omitempty"`
+	// Epoch is that of a deletion's locks, or zero if it found no tenant to lock.
+	Epoch deletelock.Epoch `cbor:"10,keyasint,omitempty"`
 }
 
 // changeSet brings a cache from the requested version to Version.

@@ -5,7 +5,7 @@
 //   - A secret is never stored or logged: only its SHA-256 hash leaves the node that generated it.
 //   - An incarnation number is never reused, so the keys and data of a deleted tenant never belong to a
 //     later tenant of the same name.
-//   - A tenant's name becomes free only after all its data is deleted.
+//   - A tenant's name becomes free, and a lookup reports it as absent, only after all its data is deleted.
 //   - A cache miss is answered from a linearizable read that started after the miss. A cache hit is at
 //     most refreshInterval stale while the system shard has a leader, and a key at most Config.KeyCacheTimeout
 //     stale without one.
@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nerola/logvec/internal/deletelock"
 	"github.com/nerola/logvec/internal/errcode"
 )
 
@@ -43,9 +44,21 @@ type Tenant struct {
 	ResourceName string `cbor:"3,keyasint,omitempty"`
 	Quota        Quota  `cbor:"4,keyasint"`
 	Keys         []Key  `cbor:"5,keyasint,omitempty"`
+	// AbortVersion is the machine's version at the latest aborted deletion of this incarnation, or zero.
+	AbortVersion uint64 `cbor:"6,keyasint,omitempty"`
 
 	// usage is set only in a Client's cache, and is shared by all versions of one incarnation.
 	usage *usage
+}
+
+// getDeletionEpoch is a version of the machine, so it also grows from one incarnation of a name to the next.
+func (t *Tenant) getDeletionEpoch() deletelock.Epoch {
+	return deletelock.Epoch(max(t.Incarnation, t.AbortVersion))
+}
+
+// CreateLock returns the lock for a deletion of this version of the tenant.
+func (t *Tenant) CreateLock(timeout time.Duration) deletelock.Lock {
+	return deletelock.Lock{Target: deletelock.Target{Tenant: t.Name}, Epoch: t.getDeletionEpoch(), Timeout: timeout}
 }
 
 // Quota limits a tenant. A zero field means no limit.

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/deletelock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
@@ -75,6 +76,9 @@ func requireAuthentication(t testing.TB, client *Client, secret string, expected
 	requireCode(t, err, expected)
 	return principal
 }
+
+// lockNothing is the LockFunc of a cluster without data.
+func lockNothing(context.Context, deletelock.Lock) error { return nil }
 
 func failRequests(context.Context, statemachine.Address, bool, func() ([]byte, error)) ([]byte, error) {
 	return nil, errcode.Errorf(errcode.Unavailable, "no leader")
@@ -166,9 +170,11 @@ func TestDeletionResumesAndNewIncarnationHasNoOldKey(t *testing.T) {
 		_, secret := f.createTenantWithKey(t, "acme", false)
 		deleted := requireAuthentication(t, f.remote, secret, errcode.OK).Tenant
 		f.isDeleteFailing.Store(true)
-		requireCode(t, f.local.DeleteTenant(t.Context(), "acme"), errcode.UnknownOutcome)
+		requireCode(t, f.local.DeleteTenant(t.Context(), "acme", lockNothing), errcode.UnknownOutcome)
 		requireAuthentication(t, f.remote, secret, errcode.Unauthenticated)
 		requireCode(t, f.local.CreateTenant(t.Context(), "acme"), errcode.AlreadyExists)
+		_, err := f.remote.GetTenant(t.Context(), "acme")
+		requireCode(t, err, errcode.Unavailable)
 
 		f.cluster.Restart()
 		f.isDeleteFailing.Store(false)
@@ -178,8 +184,8 @@ func TestDeletionResumesAndNewIncarnationHasNoOldKey(t *testing.T) {
 		if err != nil || recreated.Incarnation == deleted.Incarnation || len(recreated.Keys) != 0 || f.deleteCount.Load() != 1 {
 			t.Fatalf("GetTenant = %+v, %v with delete_count=%d", recreated, err, f.deleteCount.Load())
 		}
-		requireCode(t, f.local.DeleteTenant(t.Context(), DefaultName), errcode.InvalidArgument)
-		requireCode(t, f.local.DeleteTenant(t.Context(), "absent"), errcode.NotFound)
+		requireCode(t, f.local.DeleteTenant(t.Context(), DefaultName, lockNothing), errcode.InvalidArgument)
+		requireCode(t, f.local.DeleteTenant(t.Context(), "absent", lockNothing), errcode.NotFound)
 	})
 }
 
@@ -200,7 +206,7 @@ func TestListTenantsReturnsPagesInNameOrder(t *testing.T) {
 		requirePage(1, 2, "bbb", "ccc")
 		requirePage(0, 0)
 		requirePage(4, 1)
-		requireCode(t, f.local.DeleteAllTenants(t.Context()), errcode.OK)
+		requireCode(t, f.local.DeleteAllTenants(t.Context(), lockNothing), errcode.OK)
 		requirePage(0, -1, DefaultName)
 	})
 }
