@@ -16,21 +16,21 @@ import (
 )
 
 // scriptedLeader answers the attempts of a command with a list of statuses, of which the last repeats.
-// Unless isTermFixed, each attempt starts a new term whose clock is an hour ahead of the previous one.
+// Unless terms lists them, each attempt starts a new term whose clock is an hour ahead of the previous one.
 type scriptedLeader struct {
 	statuses  []logproto.Status
 	startTime time.Time
 
-	mutex       sync.Mutex // guards the fields below
-	errorCode   errcode.Code
-	isTermFixed bool
-	envelopes   []logproto.Envelope
+	mutex     sync.Mutex // guards the fields below
+	errorCode errcode.Code
+	terms     []int
+	envelopes []logproto.Envelope
 }
 
 func (l *scriptedLeader) getStampLocked() logproto.Stamp {
 	term := len(l.envelopes) + 1
-	if l.isTermFixed {
-		term = 1
+	if l.terms != nil {
+		term = l.terms[min(len(l.envelopes), len(l.terms)-1)]
 	}
 	return logproto.Stamp{Term: uint64(term), Time: statemachine.Time(time.Duration(term)*time.Hour + time.Since(l.startTime))}
 }
@@ -94,16 +94,16 @@ func TestOutcomeDependsOnEarlierAmbiguity(t *testing.T) {
 	}
 }
 
-// An attempt of the same term may still be in the network, so only a later leader can rule it out.
-func TestOnlyALaterTermRejectsAnAmbiguousCommand(t *testing.T) {
-	for isTermFixed, expected := range map[bool]errcode.Code{false: errcode.NotFound, true: errcode.UnknownOutcome} {
+// A deposed leader knows nothing about the attempts of later terms.
+func TestLeaderOfAnEarlierTermCannotRejectAnAmbiguousCommand(t *testing.T) {
+	for rejectingTerm, expected := range map[int]errcode.Code{1: errcode.UnknownOutcome, 2: errcode.NotFound, 3: errcode.NotFound} {
 		synctest.Test(t, func(t *testing.T) {
-			client, leader := connectToScriptedLeader(t, logproto.StatusAmbiguous, logproto.StatusRejected)
+			client, leader := connectToScriptedLeader(t, logproto.StatusStaleEnvelope, logproto.StatusAmbiguous, logproto.StatusNotLeader, logproto.StatusRejected)
 			leader.mutex.Lock()
-			leader.errorCode, leader.isTermFixed = errcode.NotFound, isTermFixed
+			leader.errorCode, leader.terms = errcode.NotFound, []int{1, 2, 2, rejectingTerm}
 			leader.mutex.Unlock()
 			if _, err := client.Propose(context.Background(), statemachine.Address{Shard: 1}, nil); errcode.GetCode(err) != expected {
-				t.Errorf("is_term_fixed=%t: error=%v, expected code=%d", isTermFixed, err, expected)
+				t.Errorf("rejecting_term=%d: error=%v, expected code=%d", rejectingTerm, err, expected)
 			}
 		})
 	}

@@ -81,10 +81,10 @@ func (p *pendingCommand) markAmbiguous() {
 
 // isRejectionFinal reports whether the rejection of the latest attempt ends the command. A leader has
 // applied all entries of earlier terms that will ever commit, and looks for the command among them first,
-// so its rejection also holds for the attempts of those terms. A temporary refusal is worth a retry.
+// so its rejection also holds for the attempts of those terms. It repeats a permanent rejection to the
+// delayed attempts of its own term. A temporary refusal is worth a retry.
 func (p *pendingCommand) isRejectionFinal() bool {
-	code := errcode.GetCode(p.err)
-	return !p.isAmbiguous() || p.envelope.Deadline.Term > p.ambiguousTerm && code != errcode.Overloaded && code != errcode.Unavailable
+	return !p.isAmbiguous() || p.envelope.Deadline.Term >= p.ambiguousTerm && logproto.IsRejectionPermanent(p.err)
 }
 
 // sendAttempts returns true after it has set the final result or error of command, and false if ctx ends first.

@@ -193,6 +193,30 @@ func TestCommandHeldPastItsDeadlineIsNeverApplied(t *testing.T) {
 	})
 }
 
+func TestRejectionOfARetryAlsoRefusesTheDelayedAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, lognodetest.Options{})
+		client := cluster.NewClient("writer")
+		_, err := proposeValue(client, "first")
+		checkCode(t, err, errcode.OK)
+		cluster.hooks.setAdmit(func(*statemachine.Command, int) (statemachine.Admission, error) {
+			return statemachine.Admission{}, errcode.Errorf(errcode.NotFound, "injected rejection")
+		})
+		// The network holds the first attempt, and a follower relays the retry to the same leader.
+		cluster.Network.Block("writer", cluster.GetAddress(cluster.FindLeader(dataShard)))
+		startTime := time.Now()
+		_, err = proposeValue(client, "held")
+		checkCode(t, err, errcode.NotFound)
+		if elapsed := time.Since(startTime); elapsed > 2*time.Second {
+			t.Errorf("the rejection was reported after %s, expected at most 2s", elapsed)
+		}
+		cluster.hooks.setAdmit(nil)
+		cluster.Network.Heal()
+		time.Sleep(time.Second)
+		cluster.checkValues("first")
+	})
+}
+
 func TestCommandHeldAcrossTermsIsNeverApplied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, lognodetest.Options{})

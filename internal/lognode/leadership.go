@@ -27,6 +27,9 @@ type leadership struct {
 	mutex sync.Mutex // guards the fields below and the mutable fields of the proposals
 	// proposals holds each command from its arrival until it is answered. It is nil after the leadership has ended.
 	proposals map[logproto.RequestID]*proposal
+	// rejections holds this term's permanent rejections, and refuses the delayed attempts of those commands. Only this
+	// leadership can append an attempt of its term, so they need no replication.
+	rejections *deduplicationTable
 	// queue holds admitted proposals in the order in which they enter the log.
 	queue       []*proposal
 	queuedBytes int
@@ -41,6 +44,7 @@ func startLeadership(replica *replica, term uint64, shardTime statemachine.Time)
 	l := &leadership{
 		replica: replica, term: term, startShardTime: shardTime, startTime: time.Now(),
 		reads: readQueue{wake: make(chan struct{}, 1)}, proposals: map[logproto.RequestID]*proposal{},
+		rejections: newDeduplicationTable(),
 	}
 	l.ctx, l.cancel = context.WithCancel(node.ctx)
 	node.goroutines.Go(l.runReads)

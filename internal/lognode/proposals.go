@@ -64,6 +64,8 @@ func (l *leadership) registerProposal(attempt *proposal) bool {
 	node, now := l.replica.node, l.getTime()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.rejections.expireBuckets(now)
+	rejection, isRejected := l.rejections.findResult(getBucketNumber(attempt.envelope.FirstAttemptTime), attempt.envelope.ID)
 	switch earlier := l.proposals[attempt.envelope.ID]; {
 	case l.proposals == nil:
 		sendReply(attempt.call, logproto.ReplyHeader{Status: logproto.StatusNotLeader}, nil)
@@ -75,6 +77,9 @@ func (l *leadership) registerProposal(attempt *proposal) bool {
 		now >= attempt.envelope.Deadline.Time ||
 		getBucketNumber(attempt.envelope.FirstAttemptTime) < getFirstLiveBucket(now):
 		l.sendStatus(attempt.call, logproto.StatusStaleEnvelope, nil)
+	case isRejected:
+		node.metrics.duplicateCount.Inc()
+		l.sendStatus(attempt.call, logproto.StatusRejected, rejection.payload)
 	case !node.commandBytes.reserveRequest(attempt.call):
 		node.metrics.rejectionCount.Inc()
 		l.sendError(attempt.call, logproto.StatusRejected, createOverloadedError("log node=%q has more than %d bytes of commands in flight", node.config.Name, maxCommandBytes))
@@ -107,7 +112,7 @@ func (l *leadership) admitProposal(pending *proposal, isConfirmed bool) {
 		admission.Release()
 		admission.Release = nil
 	}
-	if code := errcode.GetCode(err); !isConfirmed && code != errcode.OK && code != errcode.Overloaded && code != errcode.Unavailable {
+	if !isConfirmed && logproto.IsRejectionPermanent(err) {
 		l.confirmRejection(pending)
 		return
 	}
@@ -265,6 +270,9 @@ func (l *leadership) completeProposals(commands []appliedCommand) {
 
 func (l *leadership) rejectProposalLocked(pending *proposal, err error) {
 	l.replica.node.metrics.rejectionCount.Inc()
+	if logproto.IsRejectionPermanent(err) {
+		l.rejections.recordResult(getBucketNumber(pending.envelope.FirstAttemptTime), pending.envelope.ID, nil, err)
+	}
 	l.finishProposalLocked(pending, logproto.ReplyHeader{Status: logproto.StatusRejected, Stamp: l.getStamp()}, errcode.AppendError(nil, err))
 }
 

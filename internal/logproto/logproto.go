@@ -7,6 +7,7 @@ package logproto
 import (
 	"math/rand/v2"
 
+	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
@@ -144,6 +145,13 @@ const (
 	// StatusAmbiguous means that the command may be appended, and that this node will not report its result.
 	StatusAmbiguous
 )
+
+// IsRejectionPermanent reports whether the reason of StatusRejected states a fact about the shard. The leader then
+// appends no other attempt of the command in its term.
+func IsRejectionPermanent(reason error) bool {
+	code := errcode.GetCode(reason)
+	return code != errcode.OK && code != errcode.Overloaded && code != errcode.Unavailable
+}
 
 // ReplyHeader starts every reply. Stamp is zero unless the node leads the shard.
 type ReplyHeader struct {
