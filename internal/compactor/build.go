@@ -28,6 +28,9 @@ type segmentPlan struct {
 	earlierBatches [][]byte
 }
 
+// segmentCaches are the caches of a table.Compaction. Either may be nil.
+type segmentCaches struct{ lookups, inputs *table.SegmentCache }
+
 // planSegments returns one segment per partition of each task that can run. A task has several partitions
 // if it is an indexed flush, or if the collection split after it was planned.
 func (r *jobRun) planSegments() []segmentPlan {
@@ -66,7 +69,7 @@ func (p *segmentPlan) selectSegments() (segments []collection.Segment, firstRepl
 }
 
 // writeSegment returns an entry without Object and Position.
-func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, cache *table.SegmentCache, output io.Writer) (entry collection.Segment, err error) {
+func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, caches segmentCaches, output io.Writer) (entry collection.Segment, err error) {
 	input := p.input
 	segments, firstReplaced := p.selectSegments()
 	replaced := segments[firstReplaced:]
@@ -83,7 +86,7 @@ func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, c
 		entry, err = table.Compact(ctx, &table.Compaction{
 			Config:   table.Config{Space: input.Space, Dimension: input.Dimension, Hashes: p.hashes, Fetcher: fetcher},
 			Segments: segments, EarlierBatches: p.earlierBatches, Batches: input.Batches,
-			BatchOffset: input.Manifest.CompactedOffset, StartOffset: startOffset, Cache: cache,
+			BatchOffset: input.Manifest.CompactedOffset, StartOffset: startOffset, Cache: caches.lookups, InputCache: caches.inputs,
 		}, output)
 	case shard.TaskConcatenate:
 		entry, err = concatenateDeltas(ctx, fetcher, replaced, p.hashes, output)
@@ -149,7 +152,7 @@ func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
 			continue
 		}
 		position := pack.GetSize()
-		entry, err := plan.writeSegment(ctx, fetcher, nil, pack)
+		entry, err := plan.writeSegment(ctx, fetcher, segmentCaches{}, pack)
 		entry.Object, entry.Position = object, uint64(position)
 		segments := &r.output.Segments[plan.inputIndex]
 		if *segments = append(*segments, entry); err != nil {
@@ -166,7 +169,7 @@ func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
 	return nil
 }
 
-// writeBlobs streams each segment into its own blob, in parallel. Any failure fails the job, so that the
+// writeBlobs streams each segment into its own blob. Any failure fails the job, so that the
 // revocation deletes partial uploads.
 func (r *jobRun) writeBlobs(ctx context.Context, fetcher table.Fetcher) error {
 	plans := r.planSegments()
@@ -175,11 +178,18 @@ func (r *jobRun) writeBlobs(ctx context.Context, fetcher table.Fetcher) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// A segment also waits for its upload, so twice the cores keeps them busy.
 	group.SetLimit(2 * r.config.Concurrency)
+	caches := segmentCaches{lookups: &r.openSegments}
+	if r.job.Class == shard.ClassLargeMerge {
+		// The partitions of a large merge share their inputs. The first fetches and verifies them for all.
+		caches.inputs = new(table.SegmentCache)
+		defer caches.inputs.Close()
+		group.SetLimit(1)
+	}
 	for sequence, plan := range plans {
 		group.Go(func() error {
 			object := r.getObjectID(sequence)
 			blob := objectstore.NewBlobWriter(ctx, r.config.Store, object.FormatKey())
-			entry, err := plan.writeSegment(ctx, fetcher, &r.openSegments, blob)
+			entry, err := plan.writeSegment(ctx, fetcher, caches, blob)
 			entry.Object, entry.Position = object, 0
 			entries[sequence], r.output.BlobSizes[sequence] = entry, uint64(blob.GetSize())
 			return errors.Join(err, blob.Close())

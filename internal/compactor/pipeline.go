@@ -20,7 +20,7 @@ type heldRange struct {
 	id      collection.ID
 	offsets collection.OffsetRange
 	// batches is set before isRead is closed, and stays nil if the read failed.
-	batches []byte
+	batches []hashedBatch
 	isRead  chan struct{}
 }
 
@@ -75,8 +75,8 @@ func (h *heldRanges) findPredecessors(input *shard.Input) ([]*heldRange, error) 
 // readPipelinedFlush reads the log of a large indexed flush, offers it to later flushes, and sets r.earlierBatches.
 func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 	predecessors, err := r.held.findPredecessors(&r.job.Inputs[0])
-	// A predecessor that has just committed is in the next manifest. There are at most two.
-	for attempt := 0; err != nil && attempt < 2; attempt++ {
+	// A predecessor that has just committed is in the next manifest.
+	for attempt := 1; err != nil && attempt < shard.MaxParallelFlushes; attempt++ {
 		if err := r.shards.ReadJob(ctx, r.job); err != nil || r.job.Inputs[0].Err != nil {
 			return err
 		}
@@ -88,13 +88,14 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 	input := &r.job.Inputs[0]
 	r.ownRange = r.held.addRange(&input.Task)
 	if err = r.shards.ReadJobLog(ctx, r.job); err == nil && input.Err == nil {
-		r.ownRange.batches = input.Batches
+		r.ownRange.batches, err = hashBatches(input.Batches)
 	}
 	close(r.ownRange.isRead)
 	if r.ownRange.batches == nil || len(predecessors) == 0 {
 		return err
 	}
 
+	var earlier []hashedBatch
 	for _, held := range predecessors {
 		select {
 		case <-ctx.Done():
@@ -104,33 +105,66 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 		if held.batches == nil {
 			return errcode.Errorf(errcode.Truncated, "collection_id=%s: the flush of offsets=%v could not read the log", held.id, held.offsets)
 		}
-		r.earlierBatches = append(r.earlierBatches, held.batches)
+		earlier = append(earlier, held.batches...)
 	}
-	return removeUnrelatedRecords(r.earlierBatches, input.Batches)
+	r.earlierBatches, err = selectRelatedRecords(earlier, r.ownRange.batches)
+	return err
 }
 
-// removeUnrelatedRecords replaces each element of earlier with a copy that has only the IDs that batches
-// names. A delete by filter alone may affect any ID, so it keeps everything.
-func removeUnrelatedRecords(earlier [][]byte, batches []byte) error {
-	hashes := map[uint64]struct{}{}
-	for len(batches) > 0 {
-		batch, remaining, err := record.ReadBatch(batches)
-		if err != nil || batch.RecordCount == 0 {
-			return err
+// hashedBatch is one batch of a log range, and the hashes of its record IDs.
+type hashedBatch struct {
+	data   []byte
+	hashes []uint64
+}
+
+func hashBatches(data []byte) (batches []hashedBatch, err error) {
+	for len(data) > 0 {
+		batch, remaining, err := record.ReadBatch(data)
+		if err != nil {
+			return nil, err
 		}
+		hashes := make([]uint64, 0, batch.RecordCount)
 		for _, operand := range batch.IterateRecords() {
-			hashes[collection.HashRecordID(operand.ID)] = struct{}{}
+			hashes = append(hashes, collection.HashRecordID(operand.ID))
 		}
-		batches = remaining
+		batches, data = append(batches, hashedBatch{data[:len(data)-len(remaining)], hashes}), remaining
 	}
-	for index := range earlier {
-		var err error
-		if earlier[index], err = record.SelectRecords(nil, earlier[index], func(hash uint64) bool {
-			_, isNamed := hashes[hash]
-			return isNamed
-		}); err != nil {
-			return err
+	return batches, nil
+}
+
+// selectRelatedRecords returns the batches of earlier with only the IDs that batches names. A delete by filter
+// alone may affect any ID, so it keeps everything.
+func selectRelatedRecords(earlier, batches []hashedBatch) (selected [][]byte, err error) {
+	recordCount := 0
+	for _, batch := range batches {
+		if recordCount += len(batch.hashes); len(batch.hashes) == 0 {
+			for _, kept := range earlier {
+				selected = append(selected, kept.data)
+			}
+			return selected, nil
 		}
 	}
-	return nil
+	hashes := make(map[uint64]struct{}, recordCount)
+	for _, batch := range batches {
+		for _, hash := range batch.hashes {
+			hashes[hash] = struct{}{}
+		}
+	}
+	isNamed := func(hash uint64) bool {
+		_, isFound := hashes[hash]
+		return isFound
+	}
+	var joined []byte
+	for _, batch := range earlier {
+		if slices.ContainsFunc(batch.hashes, isNamed) {
+			joined, err = record.SelectRecords(joined, batch.data, isNamed)
+		} else {
+			// Parsing the batch again would cost a cache miss per record.
+			joined, err = record.RemoveRecords(joined, batch.data)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return [][]byte{joined}, nil
 }

@@ -137,6 +137,19 @@ func SelectRecords(destination, batches []byte, containsHash func(hash uint64) b
 	return destination, nil
 }
 
+// RemoveRecords is SelectRecords of one batch for the empty set. It reads only the header.
+func RemoveRecords(destination, data []byte) ([]byte, error) {
+	batch, remaining, err := ReadBatch(data)
+	if err != nil {
+		return nil, err
+	}
+	startIndex := len(destination)
+	destination = append(destination, data[:len(data)-len(remaining)-len(batch.records)]...)
+	destination = append(destination, make([]byte, batch.RecordCount)...)
+	binary.LittleEndian.PutUint32(destination[startIndex:], uint32(len(destination)-startIndex))
+	return destination, nil
+}
+
 // SplitBatch returns FilterBatches of one batch for each of the 2^partitionBits hash ranges, in one pass.
 func SplitBatch(data []byte, partitionBits uint8) ([][]byte, error) {
 	batch, remaining, err := ReadBatch(data)

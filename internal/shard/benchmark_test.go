@@ -92,6 +92,11 @@ func (d *machineDriver) acquireJob(class JobClass) *Job {
 
 func (d *machineDriver) commitJob(job *Job) {
 	output := simulateOutput(job)
+	for index, input := range job.Inputs {
+		if input.Kind == TaskFlushIndexed && input.Manifest.PartitionBits > 0 {
+			output.Segments[index] = splitSimulatedSegment(output.Segments[index][0], input.Manifest.PartitionBits)
+		}
+	}
 	for _, size := range output.BlobSizes {
 		d.writtenBytes += size
 	}
@@ -100,6 +105,18 @@ func (d *machineDriver) commitJob(job *Job) {
 	if len(job.Inputs) == d.config.MaxPackCollections {
 		d.fullCommitTimes = append(d.fullCommitTimes, d.applyTime-previousApplyTime)
 	}
+}
+
+// splitSimulatedSegment returns one segment per partition, as a compactor writes an indexed flush.
+func splitSimulatedSegment(whole collection.Segment, partitionBits uint8) (segments []collection.Segment) {
+	part := whole
+	part.RowCount, part.Length = whole.RowCount>>partitionBits, whole.Length>>partitionBits
+	for prefix := range uint32(1) << partitionBits {
+		part.Hashes = collection.HashRange{Prefix: prefix, Bits: partitionBits}
+		segments = append(segments, part)
+		part.Position += part.Length
+	}
+	return segments
 }
 
 // runDueJobs advances the clock by duration, and runs every job that is then due.
@@ -175,8 +192,8 @@ func TestBulkLoadKeepsSegmentsAndRewritesBounded(t *testing.T) {
 	}
 	writeAmplification := float64(driver.writtenBytes) / (100 * rowCount)
 	t.Logf("partition_bits=%d max_segments_per_partition=%d write_amplification=%.2f", c.partitionBits, maxSegmentCount, writeAmplification)
-	if c.partitionBits != 4 || maxSegmentCount > 16 || writeAmplification > 5.5 {
-		t.Error("expected 16 partitions, at most 16 segments in each, and a write amplification of at most 5.5")
+	if c.partitionBits != 3 || maxSegmentCount > 42 || writeAmplification > 2.1 {
+		t.Error("expected 8 partitions, at most 42 segments in each, and a write amplification of at most 2.1")
 	}
 }
 

@@ -6,8 +6,8 @@ import (
 	"github.com/nerola/logvec/internal/collection"
 )
 
-// maxParallelFlushes bounds the flushes of one collection. They run on one compactor.
-const maxParallelFlushes = 3
+// MaxParallelFlushes bounds the flushes of one collection. They run on one compactor.
+const MaxParallelFlushes = 4
 
 // claimsEntry reports whether the task's output replaces entry.
 func (t *Task) claimsEntry(entry *manifestEntry) bool {
@@ -40,7 +40,7 @@ func (c *collectionState) getFlushProgress() (offset collection.Offset, flushCou
 			offset = max(offset, task.Offsets.End)
 		}
 	}
-	return offset, flushCount, isExtensible && flushCount < maxParallelFlushes
+	return offset, flushCount, isExtensible && flushCount < MaxParallelFlushes
 }
 
 func (c *collectionState) hasRunningPredecessor(task *Task) bool {

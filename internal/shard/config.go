@@ -70,7 +70,7 @@ func (s logSize) reachesLimit(limit logSize) bool {
 }
 
 // getDrainSize returns the backlog that starts a job regardless of its age, and at which that job's input
-// ends. At a fifth of the limit, three jobs build while the next input accumulates, before pacing begins.
+// ends. At a fifth of the limit, four jobs can build before pacing begins.
 func (c *Config) getDrainSize() logSize {
 	size := logSize{uint64(c.MaxBacklogRecords / 5), uint64(c.MaxBacklogBytes / 5)}
 	if c.CompactionRate > 0 {

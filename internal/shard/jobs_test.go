@@ -110,22 +110,24 @@ func TestCommitRejectsOnlyInvalidTasks(t *testing.T) {
 func TestParallelFlushesCommitInOrder(t *testing.T) {
 	runWithFixture(t, Config{MaxBacklogRecords: 500}, func(f *fixture) {
 		reference := f.createCollection(1, "a")
-		for range 4 {
+		for range MaxParallelFlushes + 1 {
 			f.appendRecords(reference, 100)
 		}
 		first := f.requireJob(ClassDrain)
 		if job, err := f.client.AcquireJob(f.Context(), 1, ClassDrain); job != nil || err != nil {
 			f.Fatalf("job=%+v, error=%v for a compactor without the first range, expected neither", job, err)
 		}
-		second, third := f.requireJob(ClassDrain), f.requireJob(ClassDrain)
+		second, third, fourth := f.requireJob(ClassDrain), f.requireJob(ClassDrain), f.requireJob(ClassDrain)
 		f.cluster.Restart()
 		f.expectNoJob(ClassDrain)
 		_, err := f.client.CommitJob(f.Context(), second, simulateOutput(second))
 		f.expectCode(err, errcode.Overloaded)
 		f.commitJob(first)
 		f.expectCode(f.client.RevokeJob(f.Context(), second), errcode.OK)
-		if result := f.commitJob(third); result.AcceptedCount != 0 || f.describeCollection(reference).CompactedOffset != 100 {
-			f.Fatalf("result=%+v: a flush committed after a gap", result)
+		for _, job := range []*Job{third, fourth} {
+			if result := f.commitJob(job); result.AcceptedCount != 0 || f.describeCollection(reference).CompactedOffset != 100 {
+				f.Fatalf("result=%+v: a flush committed after a gap", result)
+			}
 		}
 		if input := f.requireJob(ClassDrain).Inputs[0]; input.Kind != TaskFlushDelta || input.Offsets.Start != 100 {
 			f.Fatalf("task=%+v, expected a delta flush from offset 100 after the failure", input.Task)
@@ -169,12 +171,19 @@ func TestFlushPlannedBeforeSplitCoversBothHalves(t *testing.T) {
 		if manifest := f.getManifest(reference); manifest.PartitionBits != 2 || len(manifest.Segments) != 8 {
 			f.Fatalf("manifest=%+v, expected 4 partitions that share 2 segments", manifest)
 		}
-		for range 4 {
-			f.expectNoJob(ClassDelete) // Until the last partition is rewritten, it refers to the shared blobs.
-			f.commitJob(f.requireJob(ClassLargeMerge))
-		}
+		// Each shared segment has partition_rows rows, so it is rewritten by its own job, for all partitions.
+		merges := []*Job{f.requireJob(ClassLargeMerge), f.requireJob(ClassLargeMerge)}
 		f.expectNoJob(ClassLargeMerge)
-		if deletions := f.requireJob(ClassDelete).Deletions; len(deletions) != 2 || len(f.getManifest(reference).Segments) != 4 {
+		output := simulateOutput(merges[0])
+		output.Segments[3] = nil
+		_, err := f.client.CommitJob(f.Context(), merges[0], output)
+		f.expectCode(err, errcode.OK)
+		f.expectNoJob(ClassDelete) // The partition whose task failed still refers to the shared blob.
+		f.commitJob(merges[1])
+		time.Sleep(minBackoff)
+		f.commitJob(f.requireJob(ClassLargeMerge))
+		f.expectNoJob(ClassLargeMerge)
+		if deletions := f.requireJob(ClassDelete).Deletions; len(deletions) != 2 || len(f.getManifest(reference).Segments) != 8 {
 			f.Fatalf("deletions=%+v, manifest=%+v", deletions, f.getManifest(reference))
 		}
 	})

@@ -7,14 +7,9 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// The numbers are compared in journal/merge-policy.md.
-const (
-	// maxSmallSegments is the segment count of a small collection, or the delta count of a partition, above
-	// which a merge is due at once. A cold load is one round of about that many GETs.
-	maxSmallSegments = 8
-	// tierRatio is how many times larger than its largest input a tiered merge's total input must be.
-	tierRatio = 6
-)
+// maxSmallSegments is the segment count of a small collection, or the delta count of a partition, above which
+// a merge is due at once. A cold load is one round of about that many GETs (journal/merge-policy.md).
+const maxSmallSegments = 8
 
 // plannedMerge is a task on existing segments, and the time from which it is worth its cost.
 type plannedMerge struct {
@@ -24,6 +19,7 @@ type plannedMerge struct {
 	// byteCount and segmentCount measure the input.
 	byteCount    uint64
 	segmentCount int
+	firstObject  collection.ObjectID
 }
 
 func newMerge(c *collectionState, kind TaskKind, run []manifestEntry, queue queueID, dueTime statemachine.Time) plannedMerge {
@@ -32,7 +28,7 @@ func newMerge(c *collectionState, kind TaskKind, run []manifestEntry, queue queu
 			ID: c.id, Kind: kind, Hashes: run[0].Hashes,
 			Offsets: collection.OffsetRange{Start: run[0].Offsets.Start, End: run[len(run)-1].Offsets.End},
 		},
-		queue: queue, dueTime: max(dueTime, c.retryTime), segmentCount: len(run),
+		queue: queue, dueTime: max(dueTime, c.retryTime), segmentCount: len(run), firstObject: run[0].Object,
 	}
 	for index := range run {
 		merge.byteCount += run[index].Length
@@ -55,10 +51,11 @@ func (m *machine) listMerges(c *collectionState, entries []manifestEntry) []plan
 		return m.listSmallMerges(c, entries)
 	}
 	var merges []plannedMerge
+	isLoading := c.isLoading(entries)
 	for partition := range iteratePartitions(entries) {
 		indexed, deltas := splitByKind(partition)
 		merges = m.appendDeltaMerges(merges, c, deltas)
-		merges = m.appendIndexedMerges(merges, c, indexed)
+		merges = m.appendIndexedMerges(merges, c, indexed, isLoading)
 	}
 	return merges
 }
@@ -174,72 +171,4 @@ func (m *machine) appendDeltaMerges(merges []plannedMerge, c *collectionState, d
 		merges = m.appendConcatenation(merges, c, deltas[count:])
 	}
 	return merges
-}
-
-// appendIndexedMerges plans a size-tiered merge, and a merge of the whole partition.
-func (m *machine) appendIndexedMerges(merges []plannedMerge, c *collectionState, indexed []manifestEntry) []plannedMerge {
-	if len(indexed) == 0 {
-		return merges
-	}
-	sharedCount := 0
-	for index := range indexed {
-		if indexed[index].sharedBits > 0 {
-			sharedCount = index + 1
-		}
-	}
-	if !c.hasClaimedEntry(indexed) && len(indexed) > 1 {
-		merges = append(merges, newMerge(c, TaskMerge, indexed, queueLargeMerge, m.getFullMergeTime(indexed)))
-	}
-	for end := len(indexed); end > 0; {
-		start := end
-		for start > 0 && !c.isClaimed(&indexed[start-1]) {
-			start--
-		}
-		run := m.selectTier(indexed[start:end])
-		if start < sharedCount && start < end {
-			// After a split, rewrite everything that is shared with the other half.
-			run = indexed[start:min(end, sharedCount)]
-			for len(run) > 0 && run[0].sharedBits == 0 {
-				run = run[1:]
-			}
-		}
-		if len(run) > 0 {
-			merges = append(merges, newMerge(c, TaskMerge, run, queueLargeMerge, run[len(run)-1].writeTime))
-		}
-		end = start - 1
-	}
-	return merges
-}
-
-// getFullMergeTime bounds space amplification to about two, and the time for which dead rows remain. The
-// idle delay keeps a bulk load from rewriting a partition each time that it doubles.
-func (m *machine) getFullMergeTime(indexed []manifestEntry) statemachine.Time {
-	var changedRows uint64
-	for _, entry := range indexed[1:] {
-		changedRows += entry.getShare(uint64(entry.RowCount) + 2*uint64(entry.TombstoneCount))
-	}
-	dueTime := m.getPurgeTime(indexed[1].writeTime)
-	if changedRows >= indexed[0].getShare(uint64(indexed[0].RowCount)) {
-		dueTime = min(dueTime, indexed[1].writeTime+m.config.getIdleDelay())
-	}
-	return dueTime
-}
-
-// selectTier returns the longest run of entries whose total size is tierRatio times its largest member.
-// Segments below a floor count as that floor, so that they cannot form tiers of their own.
-func (m *machine) selectTier(entries []manifestEntry) []manifestEntry {
-	floorBytes := max(1, uint64(m.config.LargeBytes)/4)
-	var selected []manifestEntry
-	for start := range entries {
-		var totalBytes, largestBytes uint64
-		for end := start; end < len(entries); end++ {
-			size := max(entries[end].getByteShare(), floorBytes)
-			totalBytes, largestBytes = totalBytes+size, max(largestBytes, size)
-			// The tolerance lets tierRatio segments of nearly equal size qualify.
-			if 2*totalBytes >= (2*tierRatio-1)*largestBytes && end+1-start > len(selected) {
-				selected = entries[start : end+1]
-			}
-		}
-	}
-	return selected
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -42,8 +43,7 @@ func (m *machine) buildPlan(class JobClass, held []HeldLog, query *statemachine.
 	case ClassPackMerge:
 		p.planPackMerge()
 	case ClassLargeMerge:
-		p.maxTasks = 1
-		p.visitQueue(queueLargeMerge, makeQueueKey(p.now), func(c *collectionState) bool { return p.addDueMerges(c, queueLargeMerge) })
+		p.visitQueue(queueLargeMerge, makeQueueKey(p.now), p.planLargeMerge)
 	case ClassDelete:
 		plan.DeleteBefore = m.planDeletions(p.now)
 	case ClassCount:
@@ -57,7 +57,19 @@ func (m *machine) planJob(request planRequest, query *statemachine.Query) (jobPl
 	if request.Class == ClassDrain {
 		maxTasks = 1 << maxPartitionBits
 	}
-	return m.buildPlan(request.Class, request.Held, query, maxTasks), nil
+	plan := m.buildPlan(request.Class, request.Held, query, maxTasks)
+	for index := range plan.Tasks {
+		c := m.findVisible(plan.Tasks[index].ID)
+		if request.Class == ClassDrain || request.Class == ClassLargeMerge {
+			plan.PartitionRows = m.getPartitionRows(c)
+			break
+		}
+		// The collections of a pack share one limit. The highest only postpones a split.
+		if c.partitionBits >= loadPartitionBits {
+			plan.PartitionRows = max(plan.PartitionRows, m.getPartitionRows(c))
+		}
+	}
+	return plan, nil
 }
 
 func (m *machine) getDueClasses(held []HeldLog, query *statemachine.Query) (DueClasses, error) {
@@ -174,6 +186,27 @@ func (p *planner) planLargeFlush(c *collectionState) (Task, statemachine.Time, b
 	}
 	task, _ := newFlush(c, TaskFlushDelta, batches, p.getDeltaLimit())
 	return task, batches[0].time, flushCount == 0 && p.now >= c.activity.flushRetryTime
+}
+
+// planLargeMerge adds the collection's most overdue merge, and returns true if it has none. The partitions that share
+// the inputs after a split are merged in the same job, so that one compactor reads them once.
+func (p *planner) planLargeMerge(c *collectionState) bool {
+	merges := slices.DeleteFunc(p.listMerges(c, c.getEntries()), func(merge plannedMerge) bool {
+		return merge.queue != queueLargeMerge || merge.dueTime > p.now
+	})
+	if len(merges) == 0 {
+		return true
+	}
+	first := slices.MinFunc(merges, func(left, right plannedMerge) int { return cmp.Compare(left.dueTime, right.dueTime) })
+	// Within a partition, the order of preference decides.
+	first = merges[slices.IndexFunc(merges, func(merge plannedMerge) bool { return merge.task.Hashes == first.task.Hashes })]
+	for _, merge := range merges {
+		isNewPartition := len(p.tasks) == 0 || p.tasks[len(p.tasks)-1].Hashes != merge.task.Hashes
+		if merge.firstObject == first.firstObject && merge.task.Offsets == first.task.Offsets && isNewPartition && len(p.tasks) < p.maxTasks {
+			p.addMerge(c, &merge)
+		}
+	}
+	return false
 }
 
 // addDueMerges adds the collection's due merges of one queue, and reports whether the job has room for more.

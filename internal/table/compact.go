@@ -28,8 +28,9 @@ type Compaction struct {
 	// StartOffset is where the output begins: a batch boundary that is not inside an indexed segment.
 	// Tombstones are dropped only if it is 0.
 	StartOffset collection.Offset
-	// Cache may be nil.
-	Cache *SegmentCache
+	// Cache holds the segments that only resolve operations. InputCache holds the inputs for the merges of the other
+	// partitions that share them after a split. Either may be nil.
+	Cache, InputCache *SegmentCache
 }
 
 // Compact streams an indexed segment to output. The caller sets Object and Position of the returned
@@ -55,8 +56,12 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (col
 	load.parts = make([]part, len(load.indexed))
 	defer releaseSegments(load.parts)
 	load.lookupOnlyCount = firstInput
-	for partIndex := range firstInput {
-		if s := compaction.Cache.acquireSegment(&load.indexed[partIndex]); s != nil {
+	for partIndex := range load.parts {
+		cache := compaction.Cache
+		if partIndex >= firstInput {
+			cache = compaction.InputCache
+		}
+		if s := cache.acquireSegment(&load.indexed[partIndex]); s != nil {
 			load.parts[partIndex] = part{segment: s, rowCount: s.GetRowCount()}
 		}
 	}
@@ -65,7 +70,11 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (col
 			compaction.Cache.addSegment(s)
 			return nil
 		}
-		return s.FetchColumns(ctx, segment.AllColumns)
+		err := s.FetchColumns(ctx, segment.AllColumns)
+		if err == nil {
+			compaction.InputCache.addSegment(s)
+		}
+		return err
 	}); err != nil {
 		return collection.Segment{}, err
 	}
@@ -79,8 +88,7 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (col
 		Tombstones: v.collectTombstones(firstInput, startOffset, config.Hashes),
 	})
 	for _, input := range load.parts[firstInput:] {
-		// After a split, the merge of the other half reads the same input.
-		if err == nil && !input.segment.HasRowsOutside(config.Hashes) {
+		if err == nil {
 			input.segment.markObsolete()
 		}
 	}
