@@ -22,9 +22,12 @@ import (
 	"github.com/nerola/logvec/internal/tenant"
 )
 
-// largeBodyBytes separates bulk transfers from ordinary requests. The buffers of a larger request or
-// response are not pooled, and its upload time does not count against the request timeout.
+// largeBodyBytes separates bulk transfers from ordinary requests. A larger request has its own pool of buffers,
+// and its upload time does not count against the request timeout. The buffer of a larger response is not pooled.
 const largeBodyBytes = 1 << 20
+
+// maxPooledBodyBytes holds a batch of 3,000 records at 384 dimensions.
+const maxPooledBodyBytes = 8 << 20
 
 // unknownContentLength is the length of a chunked body.
 const unknownContentLength = -1
@@ -76,7 +79,10 @@ type scope struct {
 	isBodyRead         bool
 }
 
-func (g *Gateway) acquireExchange() *exchange {
+func (g *Gateway) acquireExchange(contentLength int) *exchange {
+	if contentLength > largeBodyBytes {
+		return g.largeExchanges.Get().(*exchange)
+	}
 	return g.exchanges.Get().(*exchange)
 }
 
@@ -84,13 +90,17 @@ func (g *Gateway) acquireExchange() *exchange {
 func (g *Gateway) releaseExchange(e *exchange) {
 	g.memory.shrinkReservation(&e.reservation, 0)
 	g.decodedMemory.shrinkReservation(&e.decodedReservation, 0)
-	if max(cap(e.requestBody), cap(e.responseBody)) > largeBodyBytes || !e.parser.CanPool() {
+	if cap(e.requestBody) > maxPooledBodyBytes || cap(e.responseBody) > largeBodyBytes || !e.parser.CanPool() {
 		return
 	}
 	e.request, e.response, e.scope = request{}, response{}, scope{}
 	e.requestBody, e.responseBody = e.requestBody[:0], e.responseBody[:0]
 	e.result.Reset()
-	g.exchanges.Put(e)
+	if cap(e.requestBody) > largeBodyBytes {
+		g.largeExchanges.Put(e)
+	} else {
+		g.exchanges.Put(e)
+	}
 }
 
 // handleExchange fills in the response of e.

@@ -78,7 +78,9 @@ type Gateway struct {
 	logLimiter *rate.Limiter
 	deadlines  sharedDeadlines
 	exchanges  sync.Pool
-	server     server
+	// largeExchanges holds those with a request body above largeBodyBytes.
+	largeExchanges sync.Pool
+	server         server
 }
 
 // New returns a Gateway that is ready for Serve.
@@ -94,12 +96,13 @@ func New(config Config) (*Gateway, error) {
 	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	g := &Gateway{
-		config:       config,
-		adminKeyHash: sha256.Sum256([]byte(config.AdminKey)),
-		gate:         admission.NewGate(2 * max(config.MaxConnections, defaultMaxConnections)),
-		unknownRoute: route{name: "unknown"},
-		logLimiter:   rate.NewLimiter(maxLogsPerSecond, maxLogsPerSecond),
-		exchanges:    sync.Pool{New: func() any { return &exchange{} }},
+		config:         config,
+		adminKeyHash:   sha256.Sum256([]byte(config.AdminKey)),
+		gate:           admission.NewGate(2 * max(config.MaxConnections, defaultMaxConnections)),
+		unknownRoute:   route{name: "unknown"},
+		logLimiter:     rate.NewLimiter(maxLogsPerSecond, maxLogsPerSecond),
+		exchanges:      sync.Pool{New: func() any { return &exchange{} }},
+		largeExchanges: sync.Pool{New: func() any { return &exchange{} }},
 	}
 	g.memory.initialize(config.MaxInFlightBytes)
 	g.decodedMemory.initialize(config.MaxInFlightBytes / 4)

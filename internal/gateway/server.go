@@ -180,7 +180,8 @@ func (s *server) closeConnections(closeConnection func(*connection)) {
 }
 
 func (s *server) handleRequest(ctx *fasthttp.RequestCtx) {
-	c, e, header := ctx.Conn().(*connection), s.gateway.acquireExchange(), &ctx.Request.Header
+	c, header := ctx.Conn().(*connection), &ctx.Request.Header
+	e := s.gateway.acquireExchange(header.ContentLength())
 	c.exchange = e
 	e.request = request{
 		method: aliasString(header.Method()), path: string(ctx.URI().PathOriginal()), rawQuery: aliasString(ctx.URI().QueryString()),

@@ -36,9 +36,10 @@ type Config struct {
 
 // Client is safe for concurrent use. A process needs only one.
 type Client struct {
-	transport, bulkTransport *rpc.Client
-	seeds                    []string
-	logger                   *slog.Logger
+	// Large replies use bulkTransport and large commands uploadTransport, so that neither delays a barrier.
+	transport, bulkTransport, uploadTransport *rpc.Client
+	seeds                                     []string
+	logger                                    *slog.Logger
 	// shards is indexed by ShardID.
 	shards              []shardRouting
 	retryCount          prometheus.Counter
@@ -65,11 +66,12 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	client := &Client{
-		transport:     rpc.NewClient(config.Network, rpc.ClientOptions{}),
-		bulkTransport: rpc.NewClient(config.Network, rpc.ClientOptions{}),
-		seeds:         slices.Clone(config.Seeds),
-		logNodes:      slices.Clone(config.Seeds),
-		logger:        config.Logger,
+		transport:       rpc.NewClient(config.Network, rpc.ClientOptions{}),
+		bulkTransport:   rpc.NewClient(config.Network, rpc.ClientOptions{}),
+		uploadTransport: rpc.NewClient(config.Network, rpc.ClientOptions{}),
+		seeds:           slices.Clone(config.Seeds),
+		logNodes:        slices.Clone(config.Seeds),
+		logger:          config.Logger,
 	}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	probe, isFound := client.probeUntil(ctx, statemachine.SystemShard, &shardRouting{replicas: client.seeds},
@@ -101,6 +103,7 @@ func (c *Client) Close() {
 	c.mutex.Unlock()
 	c.transport.Close()
 	c.bulkTransport.Close()
+	c.uploadTransport.Close()
 	c.goroutines.Wait()
 }
 

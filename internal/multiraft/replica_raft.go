@@ -11,8 +11,9 @@ import (
 
 const (
 	maxMessageBytes = 512 << 10
-	// maxInflightBytes bounds what a leader reads and queues per group for a follower that catches up.
-	maxInflightBytes    = 2 << 20
+	// maxInflightBytes bounds what a leader reads and queues per group for a follower that catches up. It
+	// holds three batches of a bulk load, so that the follower receives one while it syncs another.
+	maxInflightBytes    = 6 << 20
 	maxInflightMessages = 1024
 	// maxApplyBytes bounds one Ready, so that replaying a long log does not delay other groups.
 	maxApplyBytes = 1 << 20

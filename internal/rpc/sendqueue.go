@@ -14,11 +14,30 @@ const (
 	maxQueuedBytes = 256 << 20
 	// maxRetainedBytes is the largest buffer that a connection keeps for reuse.
 	maxRetainedBytes = 4 << 20
+	// maxPooledBytes is the largest buffer that the connections share.
+	maxPooledBytes = 32 << 20
 	// writeChunkBytes is the unit of one write, and of the progress that shows a peer to be alive.
 	writeChunkBytes = 512 << 10
 )
 
 var errQueueFull = errors.New("send queue is full")
+
+// largeBuffers holds the buffers above maxRetainedBytes, which a bulk transfer would otherwise allocate for each write.
+var largeBuffers sync.Pool
+
+// acquireLargeBuffer returns an empty buffer with a capacity of at least size.
+func acquireLargeBuffer(size int) []byte {
+	if pooled, isFound := largeBuffers.Get().(*[]byte); isFound && cap(*pooled) >= size {
+		return (*pooled)[:0]
+	}
+	return make([]byte, 0, max(2*maxRetainedBytes, size+size/2))
+}
+
+func releaseLargeBuffer(buffer []byte) {
+	if cap(buffer) <= maxPooledBytes {
+		largeBuffers.Put(&buffer)
+	}
+}
 
 // sendQueue holds the encoded frames that wait for a connection's writer.
 type sendQueue struct {
@@ -47,6 +66,9 @@ func (q *sendQueue) pushFrame(header frameHeader, parts ...[]byte) error {
 	}
 	if len(q.frames) == 0 {
 		q.wakeWriter()
+	}
+	if size := len(q.frames) + frameHeaderBytes + bodyLength; size > max(cap(q.frames), maxRetainedBytes/4) {
+		q.frames = append(acquireLargeBuffer(size), q.frames...)
 	}
 	q.frames = appendFrameHeader(q.frames, header, bodyLength)
 	for _, part := range parts {
@@ -99,6 +121,7 @@ func (q *sendQueue) runWriter(connection io.Writer, onFullChunk, afterBatch func
 			afterBatch()
 		}
 		if cap(batch) > maxRetainedBytes {
+			releaseLargeBuffer(batch)
 			batch = nil
 		}
 	}
