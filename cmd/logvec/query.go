@@ -18,12 +18,12 @@ import (
 	"github.com/nerola/logvec/internal/tenant"
 )
 
-// defaultCachePercent of the memory leaves room for heap growth, requests and mapped segments.
-const defaultCachePercent = 40
+// defaultCachePercent of the memory leaves the rest to the page cache, from which large collections read their vectors.
+const defaultCachePercent = 60
 
 func newQueryCommand() *cobra.Command {
-	// The heap is mostly vectors without pointers, so frequent collections are cheap and save much memory.
-	const heapGrowthPercent = 40
+	// The heap budget bounds the growth of a large heap.
+	const heapGrowthPercent = 100
 	var member memberFlags
 	var config node.QueryConfig
 	var httpAddress, certificatePath, keyPath string
@@ -45,8 +45,8 @@ func newQueryCommand() *cobra.Command {
 			if config.HTTPListener, err = listenForClients(httpAddress, config.Gateway.NoAuth || config.Gateway.AllowReset); err != nil {
 				return nil, err
 			}
-			config.Query.MemoryBytes = cmp.Or(config.Query.MemoryBytes, process.GetMemoryBytes()/100*defaultCachePercent)
-			process.SetHeapBudget(config.Query.MemoryBytes)
+			config.Query.MemoryBytes = process.SetHeapBudget(cmp.Or(config.Query.MemoryBytes, process.GetMemoryBytes()/100*defaultCachePercent))
+			config.Query.WatchHeap = process.WatchHeap
 			return node.StartQuery(ctx, config)
 		})
 	flags := command.Flags()
@@ -62,9 +62,9 @@ func newQueryCommand() *cobra.Command {
 func newQueryPolicyFlags(config *node.QueryConfig) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("query policy", pflag.ContinueOnError)
 	flags.SortFlags = false
-	addSizeFlag(flags, &config.Query.MemoryBytes, "query-cache-bytes", "memory of a query node for collections (default 40% of the memory; under up, 25% shared by all)")
+	addSizeFlag(flags, &config.Query.MemoryBytes, "query-cache-bytes", "heap of a query node, with requests and garbage; collections get up to 70% of it (default 60% of the memory; under up, 25% shared by all)")
 	addSizeFlag(flags, &config.DiskCacheBytes, "disk-cache-bytes", "disk of a query node for segments (default 16GiB)")
-	addSizeFlag(flags, &config.Query.FillRate, "fill-rate", "bytes per second with which a query node copies the segments that it owns to its disk cache (default 32MiB per core)")
+	addSizeFlag(flags, &config.Query.FillRate, "fill-rate", "highest bytes per second with which a query node copies the segments that it owns to its disk cache (default 32MiB per core)")
 	flags.BoolVar(&config.Query.DisableFill, "no-fill", false, "cache only the segments that queries have read")
 	flags.DurationVar(&config.KeyCacheTimeout, "key-cache-timeout", tenant.DefaultKeyCacheTimeout, "time for which a query node accepts tenant keys while it cannot read the system shard")
 	flags.BoolVar(&config.Gateway.NoAuth, "no-auth", false, "accept requests without an API key; only on loopback")

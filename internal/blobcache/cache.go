@@ -31,6 +31,9 @@ const (
 	DefaultFetchConcurrency = 512
 )
 
+// ErrFull reports that nothing can be evicted.
+var ErrFull = &errcode.Error{Code: errcode.Overloaded, RetryAfter: time.Second, Message: "disk cache is full of open segments"}
+
 // formatDirectoryName carries the version of the layout. The cache is disposable, so a new version starts empty.
 const formatDirectoryName = "blobs-v2"
 
@@ -79,6 +82,10 @@ type Cache struct {
 	deletedObjects map[collection.ObjectID]struct{}
 	deletionQueue  []deletedObject
 	files          map[rangeKey]*sharedFile
+	// secondaryRanges is a subset of packs, and secondaryFiles of files.
+	secondaryRanges     map[rangeKey]struct{}
+	secondaryRangeBytes int64
+	secondaryFiles      map[rangeKey]*sharedFile
 }
 
 // Open loads what Directory holds from an earlier run.
@@ -97,6 +104,7 @@ func Open(config Config) (*Cache, error) {
 		config: config, fetcher: newHedgedFetcher(config, metrics), bulkRequests: semaphore.NewWeighted(bulkRequestLimit),
 		packs: map[collection.ObjectID]map[span]rangeState{}, erasures: map[collection.ObjectID][]span{},
 		deletedObjects: map[collection.ObjectID]struct{}{}, files: map[rangeKey]*sharedFile{},
+		secondaryRanges: map[rangeKey]struct{}{}, secondaryFiles: map[rangeKey]*sharedFile{},
 		reads: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "logvec_blob_cache_reads_total", Help: "Reads of small ranges, by source.",
 		}, []string{"source"}),
@@ -160,7 +168,10 @@ func (c *Cache) ContainsRange(object collection.ObjectID, position, length int64
 // reserveBytesLocked accounts for byteCount more bytes, evicting what is needed. It fails if open files fill the cache.
 func (c *Cache) reserveBytesLocked(byteCount int64) error {
 	for c.usedBytes+byteCount > c.config.CapacityBytes {
-		oldestFile := c.findOldestClosedFileLocked()
+		if c.evictSecondaryLocked() {
+			continue
+		}
+		oldestFile := findOldestClosedFile(c.files)
 		switch {
 		case oldestFile != nil && (c.rangeCount == 0 || oldestFile.closedAt.UnixNano() < c.evictionQueue[0].queueTime):
 			c.removeSharedFileLocked(oldestFile)
@@ -169,8 +180,7 @@ func (c *Cache) reserveBytesLocked(byteCount int64) error {
 				c.advanceEvictionLocked()
 			}
 		default:
-			return &errcode.Error{Code: errcode.Overloaded, RetryAfter: time.Second, Message: fmt.Sprintf(
-				"disk cache is full of open segments: used_bytes=%d capacity_bytes=%d", c.usedBytes, c.config.CapacityBytes)}
+			return fmt.Errorf("%w: used_bytes=%d capacity_bytes=%d", ErrFull, c.usedBytes, c.config.CapacityBytes)
 		}
 	}
 	c.usedBytes += byteCount

@@ -208,3 +208,31 @@ func TestRunIsFetchedOnceAndRemovedSegmentsAreErased(t *testing.T) {
 		f.requireGetCount(1)
 	})
 }
+
+func TestSecondaryCopiesAreEvictedFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const length = 1 << 20
+		f := createFixture(t, 4*length+length/2)
+		f.readRange(0, length)
+		f.readRange(length, length)
+		f.readRange(2*length, length)
+		f.requireSuccess(f.cache.FetchFile(t.Context(), object, 3*length, length))
+		f.cache.SetSecondary(object, length, length, true)
+		f.cache.SetSecondary(object, length, length, false)
+		f.cache.SetSecondary(object, 2*length, length, true)
+		f.cache.SetSecondary(object, 3*length, length, true)
+		if occupancy := f.cache.GetOccupancy(); occupancy.PrimaryBytes/length != 2 || occupancy.OpenSecondaryBytes != 0 {
+			t.Fatalf("occupancy = %+v, expected two primary ranges", occupancy)
+		}
+		f.readRange(4*length, length)
+		f.readRange(5*length, length)
+		for index, isExpected := range []bool{true, true, false, false, true, true} {
+			if f.cache.ContainsRange(object, int64(index)*length, length) != isExpected {
+				t.Errorf("presence of segment %d is not %t", index, isExpected)
+			}
+		}
+		if usedBytes, _ := f.cache.GetUsage(); f.cache.GetOccupancy().PrimaryBytes != usedBytes {
+			t.Errorf("occupancy = %+v, expected used_bytes=%d as primary", f.cache.GetOccupancy(), usedBytes)
+		}
+	})
+}

@@ -162,8 +162,9 @@ func (c *Cache) GetOpenBytes() (sizeBytes int64) {
 	return sizeBytes
 }
 
-func (c *Cache) findOldestClosedFileLocked() (oldest *sharedFile) {
-	for _, file := range c.files {
+// findOldestClosedFile needs Cache.mutex.
+func findOldestClosedFile(files map[rangeKey]*sharedFile) (oldest *sharedFile) {
+	for _, file := range files {
 		if file.referenceCount == 0 && (oldest == nil || file.closedAt.Before(oldest.closedAt)) {
 			oldest = file
 		}
@@ -173,6 +174,7 @@ func (c *Cache) findOldestClosedFileLocked() (oldest *sharedFile) {
 
 func (c *Cache) removeSharedFileLocked(file *sharedFile) {
 	delete(c.files, file.key)
+	delete(c.secondaryFiles, file.key)
 	c.usedBytes -= file.storedBytes
 	c.removePathsLocked(filepath.Join(c.directory, formatFileName(file.key)))
 }

@@ -87,6 +87,7 @@ func (c *Cache) removeRangeLocked(key rangeKey) {
 	if delete(c.packs[key.object], key.getSpan()); len(c.packs[key.object]) == 0 {
 		delete(c.packs, key.object)
 	}
+	c.setSecondaryRangeLocked(key, false)
 	c.rangeCount--
 	c.usedBytes -= key.length + rangeOverheadBytes
 	c.erasures[key.object] = append(c.erasures[key.object], key.getSpan())

@@ -94,8 +94,13 @@ func (c *Cache) BeginSweep(shard uint32) *Sweep {
 // IsEmpty reports whether FinishSweep would remove nothing.
 func (s *Sweep) IsEmpty() bool { return len(s.unlisted) == 0 }
 
-// KeepSegment marks a segment as listed.
-func (s *Sweep) KeepSegment(entry *collection.Segment) { delete(s.unlisted, makeSegmentKey(entry)) }
+// KeepSegment marks a segment as listed, and reports whether the cache had it when the sweep began. It reports each segment once.
+func (s *Sweep) KeepSegment(entry *collection.Segment) (isCached bool) {
+	key := makeSegmentKey(entry)
+	_, isCached = s.unlisted[key]
+	delete(s.unlisted, key)
+	return isCached
+}
 
 // FinishSweep erases the segments that were not marked.
 func (s *Sweep) FinishSweep() {

@@ -6,6 +6,7 @@
 //  2. Work is proportional to the changes of manifests. A shard is scanned only after a start, a change of
 //     ownership, or a gap in its feed.
 //  3. A position advances only after the removals before it were applied, so no deleted blob stays cached.
+//  4. Only a change of a manifest or a scan queues a segment, so a full cache does not evict and fetch in a cycle.
 package cachesync
 
 import (
@@ -13,7 +14,6 @@ import (
 	"context"
 	"log/slog"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -37,8 +37,6 @@ const (
 	scanPageRate = 50
 	// ownershipDelay is how long a new node set must last before a scan, so that a restart causes none.
 	ownershipDelay = 10 * time.Second
-	// minDeferredBytes is the segment size from which a gap in a pack's fetch saves more than the extra GET costs.
-	minDeferredBytes = 512 << 10
 	// unknownPosition is after the end of any feed.
 	unknownPosition shard.FeedPosition = math.MaxUint64
 )
@@ -51,17 +49,23 @@ type Ownership interface {
 	AppendOwnedSegments(destination []collection.Segment, id collection.ID, partitionBits uint8, segments []collection.Segment) []collection.Segment
 }
 
+// Views is the memory cache of a query node.
+type Views interface {
+	// GetResidentOffset returns the offset up to which an unpartitioned collection is in memory, or 0.
+	GetResidentOffset(id collection.ID) collection.Offset
+	// ReleaseStandbys closes the copies of other nodes' segments while owned segments need their disk space.
+	ReleaseStandbys()
+}
+
 // Config holds the dependencies of RunSynchronization.
 type Config struct {
 	Shards *shard.Client
 	Blobs  *blobcache.Cache
 	// Ownership is nil for a node that only erases.
 	Ownership Ownership
-	// IsBusy, if not nil, reports a collection that is queried from memory all the time. Merges replace its
-	// segments before anything reads them, so they are fetched only once it is no longer busy.
-	IsBusy func(collection.ID) bool
-	// FillRate limits the bytes fetched per second. The default, 32 MiB per core, takes about a tenth of the CPU.
-	FillRate   int64
+	// Views and Pacer are nil on a node that answers no queries.
+	Views      Views
+	Pacer      *Pacer
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -69,8 +73,9 @@ type Config struct {
 type synchronizer struct {
 	config Config
 	// scanSlot lets one shard be scanned at a time, so that its feed has the least time to overflow.
-	scanSlot  chan struct{}
-	pageRate  *rate.Limiter
+	scanSlot chan struct{}
+	pageRate *rate.Limiter
+	// filler is nil without Config.Ownership.
 	filler    *filler
 	scanCount prometheus.Counter
 }
@@ -84,13 +89,18 @@ func RunSynchronization(ctx context.Context, config Config) {
 	metrics := promauto.With(config.Registerer)
 	s := &synchronizer{
 		config: config, scanSlot: make(chan struct{}, 1), pageRate: rate.NewLimiter(scanPageRate, 1),
-		filler:    newFiller(config.Blobs, cmp.Or(config.FillRate, int64(runtime.GOMAXPROCS(0))*32<<20), metrics),
 		scanCount: metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_shard_scans_total", Help: "Scans of all manifests of a shard."}),
+	}
+	if config.Ownership != nil {
+		s.filler = newFiller(config.Blobs, config.Pacer, metrics)
 	}
 	var followers sync.WaitGroup
 	for index := range config.Shards.GetShardCount() {
 		f := &follower{synchronizer: s, shardID: statemachine.ShardID(index + 1), position: unknownPosition}
 		followers.Go(func() { clock.RunPeriodically(ctx, pollInterval, f.pollShard) })
+	}
+	if config.Views != nil {
+		clock.RunPeriodically(ctx, pollInterval, func(context.Context) { config.Views.ReleaseStandbys() })
 	}
 	followers.Wait()
 }
@@ -100,25 +110,18 @@ type follower struct {
 	*synchronizer
 	shardID  statemachine.ShardID
 	position shard.FeedPosition
-	// missing holds the owned segments that are still to be fetched.
-	missing []collection.Segment
-	// deferred holds the owned segments of busy collections.
-	deferred []deferredSegment
+	pending  pendingSegments
+	// owned is a buffer.
+	owned []collection.Segment
 	// scannedVersion is the node set of the last scan, and seenVersion the one since seenTime.
 	scannedVersion, seenVersion uint64
 	seenTime                    time.Time
 }
 
-type deferredSegment struct {
-	id    collection.ID
-	entry collection.Segment
-}
-
 func (f *follower) pollShard(ctx context.Context) {
 	err := f.applyChanges(ctx)
-	if err == nil && f.seenVersion == f.scannedVersion {
-		f.resumeDeferredSegments()
-		f.missing, err = f.filler.fetchSegments(ctx, f.missing, pollInterval)
+	if err == nil && f.filler != nil && f.seenVersion == f.scannedVersion {
+		err = f.fetchPendingSegments(ctx)
 	}
 	if err != nil && ctx.Err() == nil {
 		f.config.Logger.Warn("disk cache synchronization failed; retrying", "shard", f.shardID, "error", err)
@@ -140,9 +143,13 @@ func (f *follower) hasOwnershipChanged() bool {
 	return f.seenVersion != f.scannedVersion && time.Since(f.seenTime) >= ownershipDelay
 }
 
-type segmentLocation struct {
-	object   collection.ObjectID
-	position uint64
+func (f *follower) fetchPendingSegments(ctx context.Context) (err error) {
+	now, pending := time.Now(), &f.pending
+	pending.resumeDeferred(f.config.Views.GetResidentOffset, now)
+	if pending.recent, err = f.filler.fetchSegments(ctx, pending.recent, true, now.Add(pollInterval)); len(pending.recent) == 0 {
+		pending.speculative, err = f.filler.fetchSegments(ctx, pending.speculative, false, now.Add(pollInterval))
+	}
+	return err
 }
 
 func (f *follower) applyChanges(ctx context.Context) error {
@@ -153,20 +160,13 @@ func (f *follower) applyChanges(ctx context.Context) error {
 	var removed []collection.Segment
 	position, err := f.config.Shards.ReadSegmentFeed(ctx, f.shardID, f.position, shard.SegmentVisitor{
 		VisitChange: func(change *shard.SegmentChange) {
-			f.addMissingSegments(change)
+			f.queueOwnedSegments(change)
 			removed = append(removed, change.Removed...)
 		},
 		VisitDeletedBlob: f.config.Blobs.RemoveObject,
 	})
 	f.config.Blobs.RemoveSegments(removed)
-	if len(f.missing)+len(f.deferred) > 0 && len(removed) > 0 {
-		isRemoved := make(map[segmentLocation]bool, len(removed))
-		for _, entry := range removed {
-			isRemoved[segmentLocation{entry.Object, entry.Position}] = true
-		}
-		f.missing = slices.DeleteFunc(f.missing, func(entry collection.Segment) bool { return isRemoved[segmentLocation{entry.Object, entry.Position}] })
-		f.deferred = slices.DeleteFunc(f.deferred, func(d deferredSegment) bool { return isRemoved[segmentLocation{d.entry.Object, d.entry.Position}] })
-	}
+	f.pending.removeQueued(removed)
 	if errcode.GetCode(err) == errcode.Truncated {
 		err = f.scanShard(ctx)
 	}
@@ -176,35 +176,51 @@ func (f *follower) applyChanges(ctx context.Context) error {
 	return err
 }
 
-// maxMissingCount bounds the list of missing segments, over all shards, to 160 MB. Others load on first use.
-const maxMissingCount = 2 << 20
+// maxQueuedCount bounds the queued segments, over all shards, to 160 MB. Others load on first use.
+const maxQueuedCount = 2 << 20
 
-func (f *follower) addMissingSegments(change *shard.SegmentChange) {
-	oldCount := len(f.missing)
-	if f.config.Ownership == nil || oldCount*f.config.Shards.GetShardCount() >= maxMissingCount {
+// queueOwnedSegments leaves the owned segments of change.Added in f.owned. It must precede the removal of change.Removed.
+func (f *follower) queueOwnedSegments(change *shard.SegmentChange) {
+	if f.config.Ownership == nil {
 		return
 	}
-	f.missing = f.config.Ownership.AppendOwnedSegments(f.missing, change.ID, change.PartitionBits, change.Added)
-	f.missing = f.missing[:oldCount+len(slices.DeleteFunc(f.missing[oldCount:], func(entry collection.Segment) bool {
-		if f.filler.isCached(entry) {
-			return true
+	pending := &f.pending
+	if len(change.Removed) > 0 {
+		pending.removeDeferred(change.ID, func(deferred deferredSegment) bool {
+			return slices.ContainsFunc(change.Removed, func(entry collection.Segment) bool { return getLocation(&entry) == getLocation(&deferred.entry) })
+		})
+	}
+	f.owned = f.config.Ownership.AppendOwnedSegments(f.owned[:0], change.ID, change.PartitionBits, change.Added)
+	if len(f.owned) == 0 || (len(pending.recent)+len(pending.speculative))*f.config.Shards.GetShardCount() >= maxQueuedCount {
+		return
+	}
+	residentOffset, queue := f.config.Views.GetResidentOffset(change.ID), &pending.speculative
+	if f.replacesCachedSegments(change) {
+		queue = &pending.recent
+	}
+	for _, entry := range f.owned {
+		switch {
+		case f.filler.isCached(entry):
+		case segment.IsSmall(&entry) && entry.Offsets.End <= residentOffset:
+			pending.deferSegment(change.ID, entry, time.Now())
+		default:
+			*queue = append(*queue, entry)
 		}
-		isDeferred := entry.Length >= minDeferredBytes && segment.IsSmall(&entry) && f.config.IsBusy != nil && f.config.IsBusy(change.ID)
-		if isDeferred {
-			f.deferred = append(f.deferred, deferredSegment{change.ID, entry})
-		}
-		return isDeferred
-	}))]
+	}
 }
 
-func (f *follower) resumeDeferredSegments() {
-	f.deferred = slices.DeleteFunc(f.deferred, func(d deferredSegment) bool {
-		isBusy := f.config.IsBusy(d.id)
-		if !isBusy {
-			f.missing = append(f.missing, d.entry)
+// replacesCachedSegments reports whether the change frees at least half of the bytes of f.owned in the cache.
+func (f *follower) replacesCachedSegments(change *shard.SegmentChange) bool {
+	var freedBytes, addedBytes uint64
+	for _, entry := range change.Removed {
+		if f.filler.isCached(entry) {
+			freedBytes += entry.Length
 		}
-		return !isBusy
-	})
+	}
+	for _, entry := range f.owned {
+		addedBytes += entry.Length
+	}
+	return 2*freedBytes >= addedBytes
 }
 
 func (f *follower) scanShard(ctx context.Context) error {
@@ -220,12 +236,15 @@ func (f *follower) scanShard(ctx context.Context) error {
 	}
 	f.scanCount.Inc()
 	f.updateSeenVersion()
-	f.missing, f.deferred = nil, nil
+	f.pending = pendingSegments{}
 	err := f.config.Shards.ScanSegments(ctx, f.shardID, f.pageRate.Wait, func(change *shard.SegmentChange) {
+		f.queueOwnedSegments(change)
 		for index := range change.Added {
-			sweep.KeepSegment(&change.Added[index])
+			if entry := &change.Added[index]; sweep.KeepSegment(entry) && f.config.Ownership != nil {
+				isOwned := slices.ContainsFunc(f.owned, func(owned collection.Segment) bool { return getLocation(&owned) == getLocation(entry) })
+				f.config.Blobs.SetSecondary(entry.Object, int64(entry.Position), int64(entry.Length), !isOwned)
+			}
 		}
-		f.addMissingSegments(change)
 	})
 	if err == nil {
 		sweep.FinishSweep()

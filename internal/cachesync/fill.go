@@ -2,13 +2,13 @@ package cachesync
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/blobcache"
 	"github.com/nerola/logvec/internal/collection"
@@ -25,23 +25,22 @@ const (
 	// maxGapBytes is read and discarded instead of starting another GET. It is small, because the gaps belong to
 	// other nodes, which read them too.
 	maxGapBytes = 32 << 10
-	// minFetchBytes is the least that a GET is charged, so the default rate allows 256 GETs per second and core.
-	minFetchBytes = 128 << 10
-	// maxFillUsage is the share of the disk cache above which a fill would only evict what queries have read.
+	// maxFillUsage is the share of the disk cache above which a speculative fill would only evict what queries have read.
 	maxFillUsage = 0.9
 )
 
 // filler fetches segments within limits that all shards share.
 type filler struct {
 	blobs                    *blobcache.Cache
-	byteRate                 *rate.Limiter
+	pacer                    *Pacer
 	window                   *semaphore.Weighted
 	fetchCount, fetchedBytes prometheus.Counter
 }
 
-func newFiller(blobs *blobcache.Cache, bytesPerSecond int64, metrics promauto.Factory) *filler {
+func newFiller(blobs *blobcache.Cache, pacer *Pacer, metrics promauto.Factory) *filler {
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_cache_fill_rate_limit_bytes", Help: "Bytes per second that the background fill may fetch now."}, pacer.getRate)
 	return &filler{
-		blobs: blobs, byteRate: rate.NewLimiter(rate.Limit(bytesPerSecond), collection.MaxRunBytes), window: semaphore.NewWeighted(windowBytes),
+		blobs: blobs, pacer: pacer, window: semaphore.NewWeighted(windowBytes),
 		fetchCount:   metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_fill_fetches_total", Help: "Runs of segments fetched by the background fill."}),
 		fetchedBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_fill_bytes_total", Help: "Bytes fetched by the background fill."}),
 	}
@@ -52,13 +51,13 @@ func (f *filler) isCached(entry collection.Segment) bool {
 }
 
 func (f *filler) hasSpace(sizeBytes uint64) bool {
-	usedBytes, capacityBytes := f.blobs.GetUsage()
-	return float64(usedBytes)+float64(sizeBytes) < maxFillUsage*float64(capacityBytes)
+	occupancy := f.blobs.GetOccupancy()
+	return float64(occupancy.PrimaryBytes)+float64(sizeBytes) < maxFillUsage*float64(occupancy.CapacityBytes)
 }
 
-// fetchSegments starts fetches for at most maxDuration, and returns the segments to try again. It skips those that
-// do not fit, and those that a merge has deleted.
-func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segment, maxDuration time.Duration) (remaining []collection.Segment, lastErr error) {
+// fetchSegments starts fetches until deadline, and returns the segments to try again. It skips those that a merge has
+// deleted, and unless mayEvict is set, those that do not fit.
+func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segment, mayEvict bool, deadline time.Time) (remaining []collection.Segment, lastErr error) {
 	var mutex sync.Mutex // guards remaining and lastErr
 	postponeRun := func(run collection.SegmentRun, err error) {
 		mutex.Lock()
@@ -68,19 +67,19 @@ func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segmen
 		}
 	}
 	var fetches sync.WaitGroup
-	deadline, isPaused := time.Now().Add(maxDuration), false
+	isPaused := false
 	for run := range collection.CoalesceSegments(segments, maxGapBytes) {
 		isPaused = isPaused || f.blobs.GetRunningFetchCount() >= busyFetchCount
 		windowShare := int64(min(max(run.GetLength(), minFetchBytes), collection.MaxRunBytes))
 		switch {
 		case isPaused || time.Now().After(deadline):
 			postponeRun(run, nil)
-		case (len(run) == 1 && f.isCached(run[0])) || !f.hasSpace(run.GetLength()):
-		case f.waitForRate(ctx, run.GetLength()) && f.window.Acquire(ctx, windowShare) == nil:
+		case (len(run) == 1 && f.isCached(run[0])) || (!mayEvict && !f.hasSpace(run.GetLength())):
+		case f.pacer.waitForBytes(ctx, run.GetLength()) && f.window.Acquire(ctx, windowShare) == nil:
 			fetches.Go(func() {
 				defer f.window.Release(windowShare)
 				err := f.fetchRun(ctx, run)
-				if code := errcode.GetCode(err); err != nil && code != errcode.NotFound && code != errcode.Corruption {
+				if code := errcode.GetCode(err); err != nil && code != errcode.NotFound && code != errcode.Corruption && !errors.Is(err, blobcache.ErrFull) {
 					postponeRun(run, err)
 				}
 			})
@@ -88,16 +87,6 @@ func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segmen
 	}
 	fetches.Wait()
 	return remaining, lastErr
-}
-
-// waitForRate returns false if ctx ended first.
-func (f *filler) waitForRate(ctx context.Context, byteCount uint64) bool {
-	for remainingBytes := int(max(byteCount, minFetchBytes)); remainingBytes > 0; remainingBytes -= collection.MaxRunBytes {
-		if f.byteRate.WaitN(ctx, min(remainingBytes, collection.MaxRunBytes)) != nil {
-			return false
-		}
-	}
-	return true
 }
 
 // fetchRun stores each segment in the form in which a table reads it.

@@ -41,3 +41,12 @@ func TestComputeGCPercent(t *testing.T) {
 		}
 	}
 }
+
+func TestComputeMemoryLimit(t *testing.T) {
+	const budgetBytes = 100 << 20
+	for retainedBytes, expected := range map[int64]int64{10 << 20: budgetBytes, 90 << 20: 138 << 20, 1000 << 20: 1200 << 20} {
+		if limitBytes := computeMemoryLimit(budgetBytes, retainedBytes); limitBytes != expected {
+			t.Errorf("computeMemoryLimit(%d, %d) = %d, expected %d", budgetBytes, retainedBytes, limitBytes, expected)
+		}
+	}
+}

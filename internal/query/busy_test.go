@@ -25,23 +25,3 @@ func TestStandbyAnswersItsOwnQueriesWithoutTheOwner(t *testing.T) {
 		}
 	})
 }
-
-func TestFillWaitsUntilCollectionIsNoLongerBusy(t *testing.T) {
-	runClusterTest(t, clusterOptions{diskCacheBytes: 64 << 20}, func(t *testing.T, cluster *testCluster) {
-		model, node := cluster.createCollection("tenant", 384), cluster.nodes[0]
-		for index := range 100 {
-			if index == 30 {
-				model.insertRows(400)
-			}
-			model.checkCount(node)
-			time.Sleep(100 * time.Millisecond)
-		}
-		if segmentCount, fetchCount := len(cluster.getManifest(model).Segments), cluster.fetchCount.Load(); segmentCount == 0 || fetchCount > 0 {
-			t.Fatalf("segment_count=%d, fetch_count=%d: expected a flush that the node has not fetched", segmentCount, fetchCount)
-		}
-		time.Sleep(time.Minute)
-		cluster.truncateLog()
-		cluster.restartNodes()
-		model.checkTier(node, TierDisk)
-	})
-}

@@ -73,6 +73,9 @@ func (s *Service) executeOperation(ctx context.Context, op *operation) (answer, 
 			s.sendHint(s.router.SelectStandby(op.key.Collection.ID, op.key.Hashes), prefetch.Hint{Kind: prefetch.HintStandby, Key: op.key})
 		}
 		answered, err := s.executeOnView(ctx, cached, op)
+		if err == nil && answered.tier == TierWarm && cached.IsSmall() {
+			s.fillPacer.ObserveQuery(time.Since(now))
+		}
 		cached.Release()
 		slowestTier = max(slowestTier, answered.tier)
 		code := errcode.GetCode(err)

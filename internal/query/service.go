@@ -54,6 +54,9 @@ type Config struct {
 	Peers  *rpc.Client
 	// MemoryBytes is the budget of all views. The default is 1 GiB.
 	MemoryBytes int64
+	// WatchHeap, if not nil, registers a function for the size of the process's heap after each garbage collection.
+	// MemoryBytes is then the budget of that size.
+	WatchHeap func(observe func(heapBytes int64))
 	// MaxInFlightCount bounds the requests in flight. The default, 16,384, is 2 s of log failover at 8,000 per second.
 	MaxInFlightCount int
 	// MaxLoadCount bounds the concurrent loads of small collections from the object store, and separately
@@ -62,7 +65,8 @@ type Config struct {
 	MaxLoadCount int
 	// PrefetchRate bounds the views loaded per second because of hints. The default is 2,000.
 	PrefetchRate int
-	// FillRate bounds the bytes copied to the disk cache per second in the background. The default is 32 MiB per core.
+	// FillRate bounds the bytes copied to the disk cache per second in the background. The default, 32 MiB per core,
+	// takes about a tenth of the CPU.
 	FillRate int64
 	// DisableFill caches only the segments that queries have read. It saves the fill's GETs and CPU, and is off because every
 	// first query is then cold. Use it for a disk cache much smaller than the data (journal/cache-fill.md).
@@ -93,6 +97,7 @@ type Service struct {
 	hedgeBudget    *rate.Limiter
 	hints          *prefetch.Sender
 	refreshes      *prefetch.Scheduler
+	fillPacer      *cachesync.Pacer
 	recall         recallSampler
 	metrics        *metrics
 }
@@ -119,13 +124,17 @@ func NewService(config Config) *Service {
 		scatterLimiter: newScatterLimiter(),
 		resultLimiter:  newResultLimiter(),
 		hedgeBudget:    rate.NewLimiter(hedgeRate, hedgeBurst),
+		fillPacer:      cachesync.NewPacer(cmp.Or(config.FillRate, int64(runtime.GOMAXPROCS(0))*32<<20)),
 		metrics:        newMetrics(config.Registerer),
 	}
 	s.views = view.NewCache(view.Config{
-		Shards: config.Shards, Blobs: config.Blobs, Searcher: s.searcher, MemoryBytes: config.MemoryBytes,
+		Shards: config.Shards, Blobs: config.Blobs, Searcher: s.searcher, IsOwner: s.router.IsOwner, MemoryBytes: config.MemoryBytes,
 		MaxLoadCount: config.MaxLoadCount, SweepInterval: cmp.Or(config.SweepInterval, 5*time.Minute),
 		Logger: config.Logger, Registerer: config.Registerer,
 	})
+	if config.WatchHeap != nil {
+		config.WatchHeap(s.views.FitToHeap)
+	}
 	s.hints = prefetch.NewSender(s.sendHints)
 	s.refreshes = prefetch.NewScheduler(prefetch.SchedulerConfig{
 		RefreshView: s.refreshView, GetBarrierTime: s.views.GetBarrierTime, StartTask: s.views.StartTask,
@@ -134,10 +143,10 @@ func NewService(config Config) *Service {
 	s.views.StartTask(s.hints.RunSender)
 	s.views.StartTask(s.refreshes.RunScheduler)
 	synchronization := cachesync.Config{
-		Shards: config.Shards, Blobs: config.Blobs, FillRate: config.FillRate, Logger: config.Logger, Registerer: config.Registerer,
+		Shards: config.Shards, Blobs: config.Blobs, Views: s.views, Pacer: s.fillPacer, Logger: config.Logger, Registerer: config.Registerer,
 	}
 	if !config.DisableFill {
-		synchronization.Ownership, synchronization.IsBusy = s.router, s.views.IsSteadilyQueried
+		synchronization.Ownership = s.router
 	}
 	s.views.StartTask(func(ctx context.Context) { cachesync.RunSynchronization(ctx, synchronization) })
 	if config.Server != nil {

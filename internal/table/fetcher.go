@@ -35,10 +35,21 @@ type File interface {
 }
 
 // CacheFetcher is the Fetcher of a blobcache.
-type CacheFetcher struct{ Cache *blobcache.Cache }
+type CacheFetcher struct {
+	Cache *blobcache.Cache
+	// IsSecondary, if not nil, reports whether another node owns the segments, so that the cache evicts them first.
+	IsSecondary func() bool
+}
+
+func (f CacheFetcher) markSecondary(object collection.ObjectID, position, length int64) {
+	if f.IsSecondary != nil && f.IsSecondary() {
+		f.Cache.SetSecondary(object, position, length, true)
+	}
+}
 
 // ReadRange implements Fetcher.
 func (f CacheFetcher) ReadRange(ctx context.Context, object collection.ObjectID, position, length int64, verify func([]byte) error) ([]byte, error) {
+	defer f.markSecondary(object, position, length)
 	return f.Cache.ReadRange(ctx, object, position, length, verify)
 }
 
@@ -53,6 +64,7 @@ func (f CacheFetcher) OpenFile(object collection.ObjectID, position, length int6
 	if err != nil {
 		return nil, err
 	}
+	f.markSecondary(object, position, length)
 	return file, nil
 }
 

@@ -157,6 +157,14 @@ func (r *Router) RouteRead(id collection.ID, now time.Time) Route {
 	return route
 }
 
+// IsOwner reports whether this node owns an unpartitioned collection, or a partition in the balanced placement.
+func (r *Router) IsOwner(id collection.ID, hashes collection.HashRange) bool {
+	if hashes.Bits == 0 {
+		return r.RouteCollection(id).Owner.IsLocal
+	}
+	return r.PlacePartitions(id, hashes.Bits).Routes[hashes.Prefix].Owner.IsLocal
+}
+
 // AppendOwnedSegments appends those segments of a collection whose partition this node owns. Each segment has the
 // hash range of one partition.
 func (r *Router) AppendOwnedSegments(destination []collection.Segment, id collection.ID, partitionBits uint8, segments []collection.Segment) []collection.Segment {

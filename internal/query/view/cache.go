@@ -46,9 +46,11 @@ const (
 
 // Config holds the dependencies and limits of a Cache. Only Registerer may be zero.
 type Config struct {
-	Shards      *shard.Client
-	Blobs       *blobcache.Cache
-	Searcher    *index.Searcher
+	Shards   *shard.Client
+	Blobs    *blobcache.Cache
+	Searcher *index.Searcher
+	// IsOwner reports whether this node is the first choice for a collection or a partition.
+	IsOwner     func(collection.ID, collection.HashRange) bool
 	MemoryBytes int64
 	// MaxLoadCount bounds the concurrent loads of small collections from each tier.
 	MaxLoadCount int
@@ -75,8 +77,11 @@ type Cache struct {
 	probation, protected viewQueue
 	// mappedViews have open files, which the disk cache cannot evict.
 	mappedViews map[*View]struct{}
-	// steadySlots is guarded by mutex. It is direct-mapped, and a collision only causes a fetch.
-	steadySlots [steadySlotCount]steadySlot
+	// rootViews holds the root views that have created a table, and so have passed the check of their tenant.
+	rootViews map[collection.ID]*View
+	// budgetBytes is at most config.MemoryBytes.
+	budgetBytes int64
+	heapSamples heapSamples
 }
 
 // residency is the part of a View that the Cache's mutex guards.
@@ -99,6 +104,7 @@ func NewCache(config Config) *Cache {
 	metrics := promauto.With(config.Registerer)
 	cache := &Cache{
 		config: config, views: map[Key]*View{}, mappedViews: map[*View]struct{}{},
+		rootViews: map[collection.ID]*View{}, budgetBytes: config.MemoryBytes,
 		downloadSlots: make(chan struct{}, maxDownloadCount),
 		evictionCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "logvec_query_view_evictions_total", Help: "Views evicted to stay within the memory budget.",
@@ -112,6 +118,8 @@ func NewCache(config Config) *Cache {
 		func() float64 { return float64(cache.GetUsage().ViewCount) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_query_view_bytes", Help: "Memory charged to views."},
 		func() float64 { return float64(cache.GetUsage().MemoryBytes) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_query_view_budget_bytes", Help: "Memory that the rest of the heap leaves to views."},
+		func() float64 { return float64(cache.getBudgetBytes()) })
 	cache.StartTask(cache.runSweeper)
 	cache.StartTask(cache.loadLimiters[TierCold].RunAdaptation)
 	return cache
@@ -170,9 +178,6 @@ func (c *Cache) AcquireQueriedView(key Key, now time.Time) (view *View, isBusy b
 	if elapsed := now.Sub(view.windowStartTime); elapsed >= busyWindow {
 		isBusy = float64(view.windowQueryCount) >= busyQueryRate*elapsed.Seconds() ||
 			(view.chargedBytes >= slowReloadBytes && elapsed < maxBusyInterval)
-		if float64(view.windowQueryCount) >= steadyQueryRate*elapsed.Seconds() && view.chargedBytes < slowReloadBytes {
-			c.steadySlots[getSteadySlot(key.Collection.ID)] = steadySlot{key.Collection.ID, now}
-		}
 		view.windowStartTime, view.windowQueryCount = now, 0
 		if rows := view.table.Load(); rows != nil && view.chargedBytes >= slowReloadBytes {
 			offset := rows.GetOffset()
@@ -223,10 +228,10 @@ func (v *View) updateCharge(pinCountChange int) {
 func (c *Cache) evictLocked() {
 	// These counts stop the loop when a queue holds only pinned views.
 	var pinnedProbationCount, pinnedProtectedCount int
-	for c.probation.sizeBytes+c.protected.sizeBytes > c.config.MemoryBytes {
+	for c.probation.sizeBytes+c.protected.sizeBytes > c.budgetBytes {
 		hasProbation, hasProtected := pinnedProbationCount < c.probation.length, pinnedProtectedCount < c.protected.length
 		queue, pinnedCount := &c.protected, &pinnedProtectedCount
-		if hasProbation && (!hasProtected || c.probation.sizeBytes > c.config.MemoryBytes/probationDivisor) {
+		if hasProbation && (!hasProtected || c.probation.sizeBytes > c.budgetBytes/probationDivisor) {
 			queue, pinnedCount = &c.probation, &pinnedProbationCount
 		} else if !hasProtected {
 			return
@@ -253,6 +258,27 @@ func (c *Cache) markMapped(view *View) {
 	if view.queue != nil {
 		c.mappedViews[view] = struct{}{}
 	}
+}
+
+func (c *Cache) addRootView(view *View) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if view.queue != nil {
+		c.rootViews[view.key.Collection.ID] = view
+	}
+}
+
+// GetResidentOffset returns the offset up to which an unpartitioned collection is in memory, or 0.
+func (c *Cache) GetResidentOffset(id collection.ID) collection.Offset {
+	c.mutex.Lock()
+	view := c.rootViews[id]
+	c.mutex.Unlock()
+	if view != nil {
+		if rows := view.table.Load(); rows != nil {
+			return rows.GetOffset()
+		}
+	}
+	return 0
 }
 
 // evictMappedView evicts the least recently used idle view with open files, and reports whether there was one.
@@ -284,6 +310,9 @@ func (c *Cache) RemoveView(key Key) {
 func (c *Cache) removeLocked(view *View) {
 	delete(c.views, view.key)
 	delete(c.mappedViews, view)
+	if c.rootViews[view.key.Collection.ID] == view {
+		delete(c.rootViews, view.key.Collection.ID)
+	}
 	view.queue.removeView(view)
 	if view.pinCount == 0 {
 		view.closeTable()

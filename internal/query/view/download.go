@@ -36,14 +36,21 @@ func hasLargeSegment(segments []collection.Segment) bool {
 	return slices.ContainsFunc(segments, func(entry collection.Segment) bool { return !segment.IsSmall(&entry) })
 }
 
-// hasDiskSpace reports whether optional work may open segments.
-func (c *Cache) hasDiskSpace(segments []collection.Segment) bool {
-	_, capacityBytes := c.config.Blobs.GetUsage()
-	sizeBytes := c.config.Blobs.GetOpenBytes()
+func sumLengths(segments []collection.Segment) (sizeBytes int64) {
 	for index := range segments {
 		sizeBytes += int64(segments[index].Length)
 	}
-	return capacityBytes == 0 || float64(sizeBytes) <= maxPrefetchDiskShare*float64(capacityBytes)
+	return sizeBytes
+}
+
+// hasDiskSpace reports whether optional work may open segments.
+func (v *View) hasDiskSpace(segments []collection.Segment) bool {
+	blobs := v.cache.config.Blobs
+	_, capacityBytes := blobs.GetUsage()
+	if capacityBytes > 0 && float64(blobs.GetOpenBytes()+sumLengths(segments)) > maxPrefetchDiskShare*float64(capacityBytes) {
+		return false
+	}
+	return !v.isSecondary() || v.cache.hasStandbySpace(segments, standbyAdmissionShare)
 }
 
 // postponeMerges returns manifest with the table's present segments in place of the merged ones that the disk

@@ -85,9 +85,9 @@ func (v *View) admitPrefetch(manifest *collection.Manifest, priority loadPriorit
 		return false
 	}
 	cache.mutex.Lock()
-	allowedBytes := max(cache.config.MemoryBytes-cache.protected.sizeBytes, min(smallPrefetchBytes, cache.config.MemoryBytes/probationDivisor))
+	allowedBytes := max(cache.budgetBytes-cache.protected.sizeBytes, min(smallPrefetchBytes, cache.budgetBytes/probationDivisor))
 	cache.mutex.Unlock()
-	if estimateMemoryBytes(segments) <= allowedBytes && (!isLarge || cache.hasDiskSpace(segments)) {
+	if estimateMemoryBytes(segments) <= allowedBytes && (!isLarge || v.hasDiskSpace(segments)) {
 		return true
 	}
 	v.mutex.Lock()

@@ -180,10 +180,12 @@ func shouldSkipToManifest(tail *shard.Tail, cursor collection.Offset) bool {
 func (v *View) createTable(tail *shard.Tail) *table.Table {
 	config := table.Config{
 		Space: tail.Space, Dimension: tail.Dimension, Hashes: v.key.Hashes,
-		Fetcher: table.CacheFetcher{Cache: v.cache.config.Blobs}, Searcher: v.cache.config.Searcher,
+		Fetcher: table.CacheFetcher{Cache: v.cache.config.Blobs, IsSecondary: v.isSecondary}, Searcher: v.cache.config.Searcher,
 	}
 	if v.key.Hashes.Bits > 0 {
 		config.HistoryDuration = statemachine.RequestTimeout
+	} else {
+		v.cache.addRootView(v)
 	}
 	return table.New(config)
 }

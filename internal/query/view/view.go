@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/index"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/table"
 )
@@ -141,6 +142,12 @@ func (v *View) GetLastState() State {
 
 // HasTable reports whether the view has begun to load its rows.
 func (v *View) HasTable() bool { return v.table.Load() != nil }
+
+// IsSmall reports whether the view holds a whole collection that takes well under a millisecond to scan.
+func (v *View) IsSmall() bool {
+	rows := v.table.Load()
+	return v.key.Hashes.Bits == 0 && rows != nil && rows.GetRowCount() < index.MinIndexedRowCount
+}
 
 // Refresh is Synchronize for optional work. It fails instead of loading a table that would displace views in use.
 func (v *View) Refresh(ctx context.Context) (State, error) {

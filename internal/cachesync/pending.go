@@ -1,0 +1,79 @@
+package cachesync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/collection"
+)
+
+// maxDeferral is how long the fill skips a segment whose rows are in memory. It exceeds the usual time between a flush
+// and its merge, so that only the merged segment is fetched, and bounds what a restart leaves uncached.
+const maxDeferral = 10 * time.Minute
+
+// pendingSegments holds the owned segments of one shard that the cache lacks.
+type pendingSegments struct {
+	// recent segments may evict others: their collection was just in memory, or they replace cached segments.
+	recent []collection.Segment
+	// speculative segments are fetched only into free space. Each is tried once, so eviction causes no fetch.
+	speculative []collection.Segment
+	// deferred holds the segments of collections that are in memory.
+	deferred map[collection.ID][]deferredSegment
+}
+
+type deferredSegment struct {
+	entry   collection.Segment
+	dueTime time.Time
+}
+
+type segmentLocation struct {
+	object   collection.ObjectID
+	position uint64
+}
+
+func getLocation(entry *collection.Segment) segmentLocation {
+	return segmentLocation{entry.Object, entry.Position}
+}
+
+func (p *pendingSegments) deferSegment(id collection.ID, entry collection.Segment, now time.Time) {
+	if p.deferred == nil {
+		p.deferred = map[collection.ID][]deferredSegment{}
+	}
+	p.deferred[id] = append(p.deferred[id], deferredSegment{entry, now.Add(maxDeferral)})
+}
+
+// removeDeferred removes the deferred segments of a collection for which shouldRemove returns true.
+func (p *pendingSegments) removeDeferred(id collection.ID, shouldRemove func(deferredSegment) bool) {
+	if remaining := slices.DeleteFunc(p.deferred[id], shouldRemove); len(remaining) > 0 {
+		p.deferred[id] = remaining
+	} else {
+		delete(p.deferred, id)
+	}
+}
+
+// resumeDeferred queues the deferred segments that are due, or whose collection has left memory.
+func (p *pendingSegments) resumeDeferred(getResidentOffset func(collection.ID) collection.Offset, now time.Time) {
+	for id := range p.deferred {
+		residentOffset := getResidentOffset(id)
+		p.removeDeferred(id, func(deferred deferredSegment) bool {
+			isDue := residentOffset < deferred.entry.Offsets.End || now.After(deferred.dueTime)
+			if isDue {
+				p.recent = append(p.recent, deferred.entry)
+			}
+			return isDue
+		})
+	}
+}
+
+// removeQueued removes segments that no manifest lists from the two queues.
+func (p *pendingSegments) removeQueued(removed []collection.Segment) {
+	if len(removed) == 0 || len(p.recent)+len(p.speculative) == 0 {
+		return
+	}
+	locations := make(map[segmentLocation]bool, len(removed))
+	for index := range removed {
+		locations[getLocation(&removed[index])] = true
+	}
+	isRemoved := func(entry collection.Segment) bool { return locations[getLocation(&entry)] }
+	p.recent, p.speculative = slices.DeleteFunc(p.recent, isRemoved), slices.DeleteFunc(p.speculative, isRemoved)
+}

@@ -1,0 +1,88 @@
+package process
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+)
+
+const (
+	// minHeapGrowthBytes is the least allocation between two collections. With Go's default, a node with
+	// a small heap collects after every few MiB. See journal/runtime-settings.md.
+	minHeapGrowthBytes = 256 << 20
+	// runtimeMinHeapBytes is the heap size from which the runtime derives its smallest goal.
+	runtimeMinHeapBytes = 4 << 20
+	// retainedPercent of a heap budget is for what survives a collection. The rest is the garbage between two.
+	retainedPercent = 70
+	// A heap that does not fit its budget still grows by minHeadroomPercent and by minHeadroomBytes, so that it is
+	// not collected continuously.
+	minHeadroomPercent = 20
+	minHeadroomBytes   = 48 << 20
+)
+
+// These are process-wide, like the runtime's own settings.
+var (
+	heapBudgetBytes atomic.Int64
+	heapObserver    atomic.Pointer[func(retainedBytes int64)]
+)
+
+// SetHeapBudget bounds the memory of the Go runtime, garbage included. The caller must keep what WatchHeap reports
+// below maxRetainedBytes.
+func SetHeapBudget(budgetBytes int64) (maxRetainedBytes int64) {
+	heapBudgetBytes.Store(budgetBytes)
+	runtime.GC() // adjustCollector applies the budget after a collection.
+	return budgetBytes * retainedPercent / 100
+}
+
+// WatchHeap calls observe after each garbage collection, with the live heap plus the runtime's overhead.
+func WatchHeap(observe func(retainedBytes int64)) { heapObserver.Store(&observe) }
+
+// collectorPolicy has a zero field for each setting that an environment variable overrides.
+type collectorPolicy struct {
+	growthPercent  int
+	maxMemoryBytes int64
+}
+
+// adjustCollector sets the next heap goal, and runs again after the next collection.
+func adjustCollector(policy collectorPolicy) {
+	scannedBytes, retainedBytes := measureHeap()
+	limitBytes := policy.maxMemoryBytes
+	if budgetBytes := heapBudgetBytes.Load(); budgetBytes > 0 {
+		limitBytes = min(limitBytes, computeMemoryLimit(budgetBytes, retainedBytes))
+	}
+	if policy.growthPercent > 0 {
+		debug.SetGCPercent(computeGCPercent(scannedBytes, policy.growthPercent))
+	}
+	if policy.maxMemoryBytes > 0 {
+		debug.SetMemoryLimit(limitBytes)
+	}
+	// The sentinel has a pointer, so that the allocator does not batch it with a live object.
+	runtime.AddCleanup(new(*byte), adjustCollector, policy)
+	if observe := heapObserver.Load(); observe != nil {
+		(*observe)(retainedBytes)
+	}
+}
+
+// measureHeap returns the size from which the runtime derives its heap goal, and the memory that the last
+// collection could not free.
+func measureHeap() (scannedBytes uint64, retainedBytes int64) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	liveBytes, overheadBytes := samples[0].Value.Uint64(), samples[2].Value.Uint64()
+	for _, sample := range samples[3:] {
+		overheadBytes -= sample.Value.Uint64()
+	}
+	return liveBytes + samples[1].Value.Uint64(), int64(liveBytes + overheadBytes)
+}
+
+func computeGCPercent(liveBytes uint64, growthPercent int) int {
+	return max(growthPercent, int(100*minHeapGrowthBytes/max(liveBytes, runtimeMinHeapBytes)))
+}
+
+func computeMemoryLimit(budgetBytes, retainedBytes int64) int64 {
+	return max(budgetBytes, retainedBytes+max(retainedBytes/100*minHeadroomPercent, minHeadroomBytes))
+}

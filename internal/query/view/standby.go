@@ -1,0 +1,45 @@
+package view
+
+import (
+	"time"
+
+	"github.com/nerola/logvec/internal/collection"
+)
+
+// A standby of large segments is loaded only if it and the owned segments fit in standbyAdmissionShare of the disk
+// cache, and is released above standbyReleaseShare. The difference prevents a cycle of downloads.
+const (
+	standbyAdmissionShare = 0.85
+	standbyReleaseShare   = 0.95
+)
+
+// isSecondary reports whether another node owns the view's hash range.
+func (v *View) isSecondary() bool { return !v.cache.config.IsOwner(v.key.Collection.ID, v.key.Hashes) }
+
+// hasStandbySpace reports whether the owned segments, the open standbys and segments fit in a share of the disk cache.
+func (c *Cache) hasStandbySpace(segments []collection.Segment, share float64) bool {
+	occupancy := c.config.Blobs.GetOccupancy()
+	sizeBytes := occupancy.PrimaryBytes + occupancy.OpenSecondaryBytes + sumLengths(segments)
+	return occupancy.CapacityBytes == 0 || float64(sizeBytes) <= share*float64(occupancy.CapacityBytes)
+}
+
+// ReleaseStandbys removes unqueried views of other nodes' large segments while owned segments need their disk space.
+func (c *Cache) ReleaseStandbys() {
+	if c.hasStandbySpace(nil, standbyReleaseShare) {
+		return
+	}
+	var idleViews []*View
+	c.mutex.Lock()
+	for view := range c.mappedViews {
+		if time.Since(view.windowStartTime) > maxBusyInterval {
+			idleViews = append(idleViews, view)
+		}
+	}
+	c.mutex.Unlock()
+	for _, view := range idleViews {
+		if view.isSecondary() && !c.hasStandbySpace(nil, standbyReleaseShare) {
+			c.RemoveView(view.key)
+			c.evictionCount.Inc()
+		}
+	}
+}
