@@ -34,6 +34,8 @@ type dataset struct {
 	Bulk   *collectionModel
 	// GlobalWeight is the sum of the popularity of the ranked collections of all copies.
 	GlobalWeight float64
+	// WakeCount is the number of collections at the end of Ranked that earlier wake bursts have passed.
+	WakeCount int
 }
 
 func describeDataset(options *Options) string {

@@ -122,6 +122,8 @@ func (r *runner) runSearch(search *searchRequest, scheduledTime time.Time, serie
 		if series = append(series, seriesTierPrefix+answer.cacheTier); answer.isFirstTouch {
 			series = append(series, seriesFirstTouchQuery)
 		}
+	} else if err == nil && series[0] == seriesWakeQuery {
+		series = append(series, "wake_"+seriesTierPrefix+answer.cacheTier)
 	}
 	r.recorder.recordLatency(scheduledTime, err, series...)
 	return answer, err
@@ -259,13 +261,18 @@ func (r *runner) runBulkLoader(ctx context.Context) {
 	}
 }
 
-// runWakeBurst queries the least popular collections that this run has not read, once each.
+// runWakeBurst queries the least popular collections that this run has not read, once each. It continues after those of
+// earlier runs, which are still cached.
 func (r *runner) runWakeBurst(ctx context.Context) {
 	count := min(scaleCount(wakeCollectionCount, r.options.Scale*r.options.WakeFactor)/r.options.CopyCount, len(r.data.Ranked))
 	random := r.createRandom(4)
 	ctx, cancel := context.WithTimeout(ctx, wakeDuration)
 	defer cancel()
-	index := len(r.data.Ranked)
+	if r.data.WakeCount+count > len(r.data.Ranked) {
+		r.data.WakeCount = 0
+	}
+	index := len(r.data.Ranked) - r.data.WakeCount
+	defer func() { r.data.WakeCount = len(r.data.Ranked) - max(index, 0) }()
 	generateArrivals(ctx, random, float64(count)/wakeDuration.Seconds(), func(scheduledTime time.Time) {
 		for index--; index >= 0; index-- {
 			if _, isFirstTouch := r.data.Ranked[index].startRead(); isFirstTouch && r.data.Ranked[index].Class == classSmall {
