@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/process"
 	"github.com/nerola/logvec/internal/record"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
@@ -228,6 +229,8 @@ func BenchmarkIdleCollections(b *testing.B) {
 // operation is one flush of all of them, with the merges, deletions and checkpoint that follow.
 func BenchmarkScheduling(b *testing.B) {
 	const activeCount = 10_000
+	// These are a log node's settings. With Go's defaults only the smallest heap would reuse its garbage within the CPU cache.
+	process.ConfigureRuntime(60, 0)
 	for _, collectionCount := range []int{30_000, 300_000, 3_000_000} {
 		b.Run(fmt.Sprint("collections=", collectionCount), func(b *testing.B) {
 			driver, getReference := createIdleCollections(collectionCount, 75)

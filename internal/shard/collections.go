@@ -93,7 +93,8 @@ const slotsPerChunk = 256
 // collectionTable stores collections in chunks, so that the garbage collector marks one object per
 // slotsPerChunk collections, and both indexes are free of pointers.
 type collectionTable struct {
-	chunks              []*[slotsPerChunk]collectionState
+	// chunks holds slices, because the nil check of an array pointer would miss the cache at the start of the chunk.
+	chunks              [][]collectionState
 	slotCount           slot
 	freeSlots           []slot
 	byID                map[collection.ID]slot
@@ -143,7 +144,7 @@ func (t *collectionTable) insertCollection(id collection.ID, database *databaseS
 		index, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
 	} else {
 		if int(index/slotsPerChunk) == len(t.chunks) {
-			t.chunks = append(t.chunks, new([slotsPerChunk]collectionState))
+			t.chunks = append(t.chunks, make([]collectionState, slotsPerChunk))
 		}
 		t.slotCount++
 	}
