@@ -108,9 +108,10 @@ func RunSynchronization(ctx context.Context, config Config) {
 // follower is the state of one shard.
 type follower struct {
 	*synchronizer
-	shardID  statemachine.ShardID
-	position shard.FeedPosition
-	pending  pendingSegments
+	shardID    statemachine.ShardID
+	position   shard.FeedPosition
+	pending    pendingSegments
+	mergeDelay time.Duration
 	// owned is a buffer.
 	owned []collection.Segment
 	// scannedVersion is the node set of the last scan, and seenVersion the one since seenTime.
@@ -164,6 +165,7 @@ func (f *follower) applyChanges(ctx context.Context) error {
 			removed = append(removed, change.Removed...)
 		},
 		VisitDeletedBlob: f.config.Blobs.RemoveObject,
+		SetMergeDelay:    func(delay time.Duration) { f.mergeDelay = delay },
 	})
 	f.config.Blobs.RemoveSegments(removed)
 	f.pending.removeQueued(removed)
@@ -202,7 +204,7 @@ func (f *follower) queueOwnedSegments(change *shard.SegmentChange) {
 		switch {
 		case f.filler.isCached(entry):
 		case segment.IsSmall(&entry) && entry.Offsets.End <= residentOffset:
-			pending.deferSegment(change.ID, entry, time.Now())
+			pending.deferSegment(change.ID, entry, f.mergeDelay)
 		default:
 			*queue = append(*queue, entry)
 		}

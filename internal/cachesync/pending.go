@@ -7,9 +7,9 @@ import (
 	"github.com/nerola/logvec/internal/collection"
 )
 
-// maxDeferral is how long the fill skips a segment whose rows are in memory. It exceeds the usual time between a flush
-// and its merge, so that only the merged segment is fetched, and bounds what a restart leaves uncached.
-const maxDeferral = 10 * time.Minute
+// The fill skips a segment whose rows are in memory for at most deferralMultiple times the shard's merge delay: ten minutes
+// by default. Most flushes are merged by then, and the limit bounds what a restart leaves uncached.
+const deferralMultiple = 2
 
 // pendingSegments holds the owned segments of one shard that the cache lacks.
 type pendingSegments struct {
@@ -35,11 +35,11 @@ func getLocation(entry *collection.Segment) segmentLocation {
 	return segmentLocation{entry.Object, entry.Position}
 }
 
-func (p *pendingSegments) deferSegment(id collection.ID, entry collection.Segment, now time.Time) {
+func (p *pendingSegments) deferSegment(id collection.ID, entry collection.Segment, mergeDelay time.Duration) {
 	if p.deferred == nil {
 		p.deferred = map[collection.ID][]deferredSegment{}
 	}
-	p.deferred[id] = append(p.deferred[id], deferredSegment{entry, now.Add(maxDeferral)})
+	p.deferred[id] = append(p.deferred[id], deferredSegment{entry, time.Now().Add(deferralMultiple * mergeDelay)})
 }
 
 // removeDeferred removes the deferred segments of a collection for which shouldRemove returns true.

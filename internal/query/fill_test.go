@@ -24,17 +24,17 @@ func TestFillFetchesOnlyTheLastSegmentsOfACollectionInMemory(t *testing.T) {
 			node.views.RemoveView(view.Key{Collection: model.reference})
 			time.Sleep(3 * time.Second)
 		},
-		"unchanged": func(*testNode, *modelCollection) { time.Sleep(10 * time.Minute) },
+		"unchanged": func(*testNode, *modelCollection) { time.Sleep(time.Minute) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runClusterTest(t, clusterOptions{diskCacheBytes: 64 << 20}, func(t *testing.T, cluster *testCluster) {
+			runClusterTest(t, clusterOptions{diskCacheBytes: 64 << 20, shard: shard.Config{FlushAge: 5 * time.Second}}, func(t *testing.T, cluster *testCluster) {
 				model, node := cluster.createCollection("tenant", 64), cluster.nodes[0]
 				for range 5 {
 					model.insertRows(10)
 					model.checkCount(node)
-					time.Sleep(2 * time.Second)
+					time.Sleep(4 * time.Second)
 				}
-				time.Sleep(time.Minute)
+				time.Sleep(40 * time.Second)
 				if segmentCount, fetchCount := len(cluster.getManifest(model).Segments), cluster.fetchCount.Load(); segmentCount != 1 || fetchCount > 0 {
 					t.Fatalf("segment_count=%d, fetch_count=%d: expected a merged segment, and no fetch", segmentCount, fetchCount)
 				}

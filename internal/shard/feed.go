@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
@@ -74,10 +75,11 @@ type feedReply struct {
 	Records     []byte
 	EndPosition FeedPosition
 	HasGap      bool
+	MergeDelay  time.Duration
 }
 
 func (m *machine) readFeed(position FeedPosition, _ *statemachine.Query) (feedReply, error) {
-	reply := feedReply{EndPosition: m.feed.endPosition}
+	reply := feedReply{EndPosition: m.feed.endPosition, MergeDelay: time.Duration(m.config.getIdleDelay())}
 	byteCount := m.feed.endPosition - position
 	if reply.HasGap = position > m.feed.endPosition || byteCount > FeedPosition(len(m.feed.records)); !reply.HasGap {
 		reply.Records = m.feed.records[len(m.feed.records)-int(byteCount):]
@@ -116,6 +118,8 @@ type SegmentVisitor struct {
 	// VisitChange must not retain the change or its slices.
 	VisitChange      func(*SegmentChange)
 	VisitDeletedBlob func(collection.ObjectID)
+	// SetMergeDelay, if not nil, is called first, with the usual time from a small collection's last flush to its merge.
+	SetMergeDelay func(time.Duration)
 }
 
 func decodeFeed(shardID statemachine.ShardID, records []byte, visitor SegmentVisitor) error {
@@ -146,6 +150,9 @@ func decodeFeed(shardID statemachine.ShardID, records []byte, visitor SegmentVis
 // returned position.
 func (c *Client) ReadSegmentFeed(ctx context.Context, shardID statemachine.ShardID, position FeedPosition, visitor SegmentVisitor) (FeedPosition, error) {
 	reply, err := callControl[feedReply](ctx, c.log.ReadBulk, shardID, readFeed, position)
+	if err == nil && visitor.SetMergeDelay != nil {
+		visitor.SetMergeDelay(reply.MergeDelay)
+	}
 	if err != nil {
 		return position, err
 	}

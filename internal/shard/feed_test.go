@@ -30,7 +30,7 @@ func TestFeedAgreesWithAScanThroughMergesSplitsAndDeletions(t *testing.T) {
 			f.appendRecords(references[number], 1)
 		}
 		followed, position, deletedBlobCount := segmentSet{}, FeedPosition(0), 0
-		visitor := SegmentVisitor{followed.applyChange, func(collection.ObjectID) { deletedBlobCount++ }}
+		visitor := SegmentVisitor{VisitChange: followed.applyChange, VisitDeletedBlob: func(collection.ObjectID) { deletedBlobCount++ }}
 		for round := range 20 {
 			f.appendRecords(references[0], 60)
 			f.appendRecords(references[1+round%3], 1)
@@ -66,10 +66,10 @@ func TestFeedAgreesWithAScanThroughMergesSplitsAndDeletions(t *testing.T) {
 func FuzzDecodeFeed(f *testing.F) {
 	f.Add(appendSegmentRecord([]byte{feedDeletedBlob, 1, 2}, &collectionState{}, appendEntry(nil, &manifestEntry{}), nil))
 	f.Fuzz(func(t *testing.T, records []byte) {
-		_ = decodeFeed(1, records, SegmentVisitor{func(change *SegmentChange) {
+		_ = decodeFeed(1, records, SegmentVisitor{VisitChange: func(change *SegmentChange) {
 			if change.PartitionBits > maxPartitionBits {
 				t.Errorf("partition_bits=%d was accepted", change.PartitionBits)
 			}
-		}, func(collection.ObjectID) {}})
+		}, VisitDeletedBlob: func(collection.ObjectID) {}})
 	})
 }
