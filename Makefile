@@ -15,6 +15,8 @@ JOBS ?= $(shell expr $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) / 8 + 1)
 OUTPUT_SYNC := $(if $(filter output-sync,$(.FEATURES)),--output-sync=target)
 # Go disables cgo, which the race detector needs, if it finds no C compiler.
 RACE ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
+# Go 1.26's race detector crashes when two threads fire timers of one synctest bubble (journal/simulation.md).
+RACE_TOOLCHAIN ?= go1.27.3
 # The longest stages come first.
 STAGES := test-go lint-go test-simulation test-clients test-examples test-s3 lint-python
 
@@ -40,7 +42,7 @@ lint-python: $(PYTHON_READY)
 test-go:
 	$(if $(RACE),,@echo "The race detector is off: it needs a C compiler.")
 	$(if $(shell command -v chromium),,@echo "The browser test of the status page is skipped: chromium is not in PATH.")
-	go test $(RACE) -timeout 60m ./...
+	$(if $(RACE),GOTOOLCHAIN=$(RACE_TOOLCHAIN)) go test $(RACE) -timeout 60m ./...
 
 # The race detector makes a seed about eight times slower, so test-go runs only a few.
 SEED_COUNT ?= 400

@@ -56,6 +56,14 @@ In seed 3001042 a node found its flipped bit 50 ms before the cluster was stoppe
 already skipped that node while the bit was unread, and now does so for both states. The seed failed 5 of 60 runs before, and none of 60 after.
 No run had a wrong answer or a history that was not linearizable.
 
+## A crash of the race detector
+
+`internal/backup` died with SIGSEGV in 4 of about 55 runs under `-race` on Go 1.26.8, always below `runtime.(*timer).unlockAndRun`. That function
+uses one race context for all timers of a synctest bubble. A goroutine that selects on a timer which is already due runs it on its own thread, so two
+threads can use the context at once. The compactors' `NewTimer(0)` made that likely, but any overdue ticker can do it, so removing those timers
+would only make it rarer. Go 1.27 uses the processor's context instead: the unchanged tests passed 75 of 75 runs on 1.27.3, which `make test-go` now
+selects for the race detector. The product still builds with 1.26, and the other stages test that build.
+
 ## Limits
 
 - The in-memory disk undoes every unsynced removal, tears writes only at 4 KiB, and has no misdirected writes.
