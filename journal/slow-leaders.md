@@ -63,6 +63,15 @@ needs a bandwidth test, which would load the link that is in doubt. So the clust
 - A node behind a narrow link gets its shards back after the hold-down, and loses them again about 5 s later. The hold-down
   grows from 2 to 8, 32 and 128 minutes.
 
+### Transfers to a follower that lags
+
+On separate machines, after a load that saturated the links, write p99 stayed at 600 ms even at 1% of the rate, while query p99 was 30 ms.
+The first guess was BBR, the machines' congestion control: a restart with CUBIC gave 56 ms. So did a restart with BBR (52 ms).
+
+The leader's log had the cause: 76 transfers of one shard to its preferred leader, 1.8 s apart, and each paused proposals until it timed
+out. A follower counted as caught up within 2,048 entries, but that one lacked gigabytes in large entries. A voluntary transfer now needs a
+successor that has what was committed 200 ms ago. `TestLeadershipDoesNotMoveToALaggingFollower` saw a write of 594 ms before that.
+
 ## An unreachable leader
 
 A leader that its followers reach keeps its shards, so a query node without a path to it failed all their requests.

@@ -18,6 +18,9 @@ const (
 	maxCaughtUpLag = 2048
 	// transferBackoffTicks separates leadership transfers, each of which pauses proposals.
 	transferBackoffTicks = 3 * electionTicks
+	// maxSuccessorLagTicks bounds the age of the entries that a successor lacks, and so the pause of proposals.
+	// A count of entries does not, because an entry may have megabytes.
+	maxSuccessorLagTicks = electionTicks / 3
 	// preferenceDelayTicks is how long the preferred leader must be healthy before it gets leadership back.
 	preferenceDelayTicks = 40
 	membershipQueryTicks = 2 * electionTicks
@@ -219,6 +222,11 @@ func (r *Replica) isCaughtUp(id uint64) bool {
 		remote.report.appliedIndex+maxCaughtUpLag >= r.commitIndex && r.getProgress(id).State == tracker.StateReplicate
 }
 
+// hasRecentEntries reports whether a follower has the entries that were committed maxSuccessorLagTicks ago.
+func (r *Replica) hasRecentEntries(id uint64) bool {
+	return r.getProgress(id).Match >= slices.Min(r.recentCommitIndexes[:])
+}
+
 // acceptsLeadership reports whether m is another live voter whose node has not refused leadership lately.
 func (r *Replica) acceptsLeadership(m member) bool {
 	if m.ReplicaID == r.id || m.IsLearner {
@@ -245,10 +253,10 @@ func (r *Replica) transferLeadership(desired []Node) {
 			continue
 		}
 		healthyTicks := s.tickCount - r.remotes[m.ReplicaID].peer.lastRefusalTick
-		isFast := !r.isSlowFollower(m)
+		isFast := !r.isSlowFollower(m) && r.hasRecentEntries(m.ReplicaID)
 		isPreferred := len(desired) > 0 && desired[0].Name == m.Name && isFast
 		// A stalled leader yields only to a follower that is ahead of it, because they may share the cause.
-		isUseful := mustTransfer || (isPreferred && healthyTicks >= preferenceDelayTicks) || (r.isYielding && r.isFasterFollower(m)) ||
+		isUseful := mustTransfer || (isPreferred && healthyTicks >= preferenceDelayTicks) || (r.isYielding && isFast && r.isFasterFollower(m)) ||
 			(s.isWALStalled() && r.getProgress(m.ReplicaID).Match > r.getProgress(r.id).Match)
 		if !isUseful || !r.isCaughtUp(m.ReplicaID) {
 			continue

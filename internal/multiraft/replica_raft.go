@@ -71,6 +71,7 @@ func (r *Replica) stepMessage(m *raftpb.Message) {
 }
 
 func (r *Replica) tickRaft() {
+	r.recentCommitIndexes[r.session.tickCount%maxSuccessorLagTicks] = r.commitIndex
 	r.isSilenced = r.leaderID == r.id && !r.hasHeardQuorum()
 	if r.leaderID == r.id || r.canVote() {
 		r.node.Tick()

@@ -238,3 +238,28 @@ func TestHoldDownGrowsWithEachRelapse(t *testing.T) {
 		}
 	}
 }
+
+// A transfer pauses proposals until the successor has every entry, or until it times out.
+func TestLeadershipDoesNotMoveToALaggingFollower(t *testing.T) {
+	runBalancedCluster(t, 3, func(t *testing.T, c *testCluster) {
+		preferred := c.nodes[0]
+		c.stopNode(preferred)
+		leader, _ := c.waitForLeader(0)
+		for range 300 {
+			if err := c.tryWrite(0, 10_000); err != nil {
+				t.Fatal(err)
+			}
+		}
+		// At this bandwidth the preferred leader needs 15 s for the 3 MB that it lacks.
+		c.network.SetBandwidth(leader.Address, 200_000)
+		c.startNodes(preferred)
+		for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+			startTime := time.Now()
+			if err := c.tryWrite(0, 64); err != nil || time.Since(startTime) > 300*time.Millisecond {
+				t.Fatalf("write: error=%v latency=%s, expected success within 300ms of virtual time", err, time.Since(startTime))
+			}
+		}
+		c.network.SetBandwidth(leader.Address, 0)
+		c.waitUntilLeaderIs(true, preferred, slowLeaderTimeout)
+	})
+}
