@@ -112,15 +112,19 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	if command.Kind == commandNoOperation && len(command.Body) == len(collection.ID{}) {
 		return m.checkLocks(m.findVisible(collection.ID(command.Body)), command.Time)
 	}
-	if command.Kind != commandAppend && command.Kind != commandAppendChecked {
+	if !isAppend(command.Kind) {
 		return statemachine.Admission{}, nil
 	}
-	decoded, err := m.decodeAppend(command.Body)
+	decoded, err := m.decodeAppend(command)
 	if err != nil {
 		return statemachine.Admission{}, err
 	}
 	if admission, err := m.checkLocks(decoded.target, command.Time); admission.Retry || err != nil {
 		return admission, err
+	}
+	// The first chunk of an upload is checked like the whole batch, so that a refused write uses no log space.
+	if !decoded.isFinal() && decoded.chunk.position > 0 && log.DiskUsage <= maxDiskUsage {
+		return statemachine.Admission{}, nil
 	}
 	size := logSize{uint64(decoded.batch.GetOffsetCount()), uint64(decoded.batchLength)}
 	if maxBytes := min(m.config.MaxBacklogBytes, m.config.MaxTenantLogBytes); size.records > uint64(m.config.MaxBacklogRecords) || size.bytes > uint64(maxBytes) {
@@ -128,7 +132,7 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 			"a write of %d records and %d bytes exceeds the backlog limit of %d records and %d bytes",
 			size.records, size.bytes, m.config.MaxBacklogRecords, maxBytes)
 	}
-	if decoded.target.hasOversizedMetadata && command.Kind == commandAppend && record.GetEffect(decoded.batch.Operation, true) == record.EffectReplace {
+	if decoded.target.hasOversizedMetadata && !decoded.isChecked && record.GetEffect(decoded.batch.Operation, true) == record.EffectReplace {
 		return statemachine.Admission{}, errcode.Errorf(errcode.CheckRequired,
 			"collection_id=%s has a record with more than %d bytes of metadata", decoded.target.id, record.MaxMetadataBytes)
 	}
@@ -149,7 +153,10 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	writer.inFlight = writer.inFlight.addSize(size)
 	state.storeWriterLocked(id, writer)
 	tenant.inFlightBytes.Add(int64(size.bytes))
-	delay := m.getPacingDelay(writer.inFlight.records, limit.getShare())
+	var delay time.Duration
+	if decoded.isFinal() {
+		delay = m.getPacingDelay(writer.inFlight.records, limit.getShare())
+	}
 	if delay > 0 {
 		state.metrics.pacingSeconds.Add(delay.Seconds())
 	}

@@ -63,7 +63,7 @@ type Tail struct {
 	Batches []byte
 }
 
-// A request is a reference, three booleans (StartAtManifest, OmitManifest, OmitBatches), uint8 hash bits,
+// A request is a reference, four booleans (StartAtManifest, OmitManifest, OmitBatches, IsBulk), uint8 hash bits,
 // and the uvarints hash prefix, Cursor, KnownVersion, MaxBytes and EndOffset.
 //
 // A reply is the uvarints head, compacted offset, version, dimension, start and end offset; uint8 partition
@@ -73,7 +73,8 @@ type Tail struct {
 func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error) {
 	body := appendReference(make([]byte, 0, GetAppendOverhead(request.Reference)+32), request.Reference)
 	body = wire.AppendBool(wire.AppendBool(wire.AppendBool(body, request.StartAtManifest), request.OmitManifest), request.OmitBatches)
-	body = append(body, request.Hashes.Bits)
+	isBulkIndex := len(body)
+	body = append(wire.AppendBool(body, request.IsBulk), request.Hashes.Bits)
 	for _, value := range [...]uint64{
 		uint64(request.Hashes.Prefix), uint64(request.Cursor), uint64(request.KnownVersion),
 		uint64(max(0, request.MaxBytes)), uint64(request.EndOffset),
@@ -84,7 +85,7 @@ func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error
 	var reply []byte
 	var err error
 	// The log may delete compacted batches while it reads them. The next attempt finds them missing, and resets.
-	for range 3 {
+	for range 4 {
 		switch {
 		case request.IsHint && request.IsBulk:
 			reply, err = c.log.ReadBulkHint(ctx, address, body)
@@ -95,7 +96,9 @@ func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error
 		default:
 			reply, err = c.log.Read(ctx, address, body)
 		}
-		if errcode.GetCode(err) != errcode.Truncated {
+		if code := errcode.GetCode(err); code == errcode.TooLarge && !request.IsBulk {
+			request.IsBulk, body[isBulkIndex] = true, 1
+		} else if code != errcode.Truncated {
 			break
 		}
 	}
@@ -127,16 +130,17 @@ func decodeTail(reply []byte) (Tail, error) {
 	return tail, nil
 }
 
-// findReadableBatches is findBatches for a reader: it also fails if this replica's log has deleted the first batch.
+// findReadableBatches is findBatches for a reader: it also fails if this replica's log has deleted the first batch,
+// or if a later one was a flushed upload.
 func (c *collectionState) findReadableBatches(offset collection.Offset, log statemachine.LogStatus) ([]tailBatch, bool) {
 	batches, isFound := c.findBatches(offset)
-	return batches, isFound && (offset >= c.compactedOffset || batches[0].location.Index >= log.FirstIndex)
+	return batches, isFound && (offset >= c.compactedOffset || (batches[0].location.Index >= log.FirstIndex && offset >= c.activity.firstReadableOffset))
 }
 
 func (m *machine) readTail(query *statemachine.Query) (statemachine.Reply, error) {
 	reader := wire.NewReader(query.Body)
 	reference := readReference(&reader)
-	isReset, omitManifest, omitBatches := reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
+	isReset, omitManifest, omitBatches, isBulk := reader.ReadBool(), reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	hashes := collection.HashRange{Bits: reader.ReadUint8(), Prefix: uint32(reader.ReadUvarint())}
 	offsets := collection.OffsetRange{Start: collection.Offset(reader.ReadUvarint())}
 	knownVersion := collection.ManifestVersion(reader.ReadUvarint())
@@ -169,6 +173,10 @@ func (m *machine) readTail(query *statemachine.Query) (statemachine.Reply, error
 		batches, offsets.End = c.cutBatches(batches, logSize{uint64(endOffset - offsets.Start), maxBytes})
 	}
 
+	if replyBytes := sumBatchBytes(batches); !isBulk && replyBytes > maxBytes+maxChunkBytes {
+		return statemachine.Reply{}, errcode.Errorf(errcode.TooLarge, "read tail: a reply of %d bytes would delay other barriers; use the bulk connection", replyBytes)
+	}
+
 	hasManifest := isReset || (!omitManifest && knownVersion != c.version)
 	body := make([]byte, 0, 32)
 	for _, value := range [...]uint64{
@@ -196,8 +204,11 @@ func (c *collectionState) newCursorError(cursor collection.Offset) error {
 
 // newBatchReply returns a reply that appends batches to body after the machine's lock is released.
 func (m *machine) newBatchReply(body []byte, batches []tailBatch, hashes collection.HashRange) statemachine.Reply {
-	payloadBytes := int(sumBatchBytes(batches))
+	payloadBytes, uploads := int(sumBatchBytes(batches)), m.uploads
 	complete := func(body []byte, payloads statemachine.PayloadReader) ([]byte, error) {
+		if len(uploads) > 0 {
+			payloads = uploadReader{payloads, uploads}
+		}
 		body = slices.Grow(body, payloadBytes>>hashes.Bits)
 		if hashes.Bits == 0 {
 			return appendPayloads(body, batches, payloads)

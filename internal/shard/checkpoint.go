@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
@@ -32,6 +33,7 @@ const (
 	keyCatalog                        // shard: the sequence below which that catalog has executed every intent
 	keyHolds                          // holdRecords
 	keyLocks                          // deletelock.Table
+	keyUploads                        // uploads
 
 	checkpointFormatVersion = 1
 )
@@ -57,6 +59,7 @@ type objectRecord struct {
 type changeSet struct {
 	isHeaderDirty      bool
 	areHoldsDirty      bool
+	areUploadsDirty    bool
 	tenants            []*tenantState
 	databases          []collection.DatabaseID
 	collections        []slot
@@ -107,6 +110,9 @@ func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
 		writer.SetKey([]byte{keyHolds}, encodeRecord(m.holds))
 	}
 	m.locks.WriteChanges(writer, []byte{keyLocks}, checkpointFormatVersion)
+	if changes.areUploadsDirty {
+		writer.SetKey([]byte{keyUploads}, encodeRecord(m.uploads))
+	}
 	for _, tenant := range changes.tenants {
 		tenant.isDirty = false
 		writer.SetKey(makeKey(keyTenant, []byte(tenant.name)), encodeRecord(tenant.usage.RecordsWritten))
@@ -260,6 +266,11 @@ func (m *machine) loadValue(keyType byte, identifier, value []byte) error {
 		return wire.Unmarshal(value, &m.holds)
 	case keyType == keyLocks:
 		return m.locks.LoadLocks(value)
+	case keyType == keyUploads:
+		if err := wire.Unmarshal(value, &m.uploads); err != nil || !slices.ContainsFunc(m.uploads, func(u upload) bool { return len(u.Chunks) == 0 }) {
+			return err
+		}
+		return errInconsistentKey
 	default:
 		return errInconsistentKey
 	}

@@ -134,7 +134,13 @@ func (c *Client) AppendChecked(ctx context.Context, reference collection.Referen
 }
 
 func (c *Client) proposeAppend(ctx context.Context, kind statemachine.Kind, reference collection.Reference, batch []byte) (collection.OffsetRange, error) {
-	reply, err := c.log.Propose(ctx, getAddress(c.SelectShard(reference.ID), kind), appendReference(batch, reference))
+	var reply []byte
+	var err error
+	if len(batch) > maxChunkBytes {
+		reply, err = c.appendInChunks(ctx, reference, batch, kind == commandAppendChecked)
+	} else {
+		reply, err = c.log.Propose(ctx, getAddress(c.SelectShard(reference.ID), kind), appendReference(batch, reference))
+	}
 	if err != nil {
 		return collection.OffsetRange{}, err
 	}

@@ -245,6 +245,7 @@ func (m *machine) createCollection(spec CollectionSpec, _ statemachine.Time) (em
 func (m *machine) removeCollection(c *collectionState, now statemachine.Time) {
 	database := c.getDatabase()
 	m.addLogBytes(c, -int64(c.getTailSize(c.compactedOffset).bytes))
+	m.removeUploads(func(u upload) bool { return u.Collection == c.id })
 	m.replaceEntries(c, c.getEntries(), nil, now)
 	for queue := range queueCount {
 		m.setQueueKey(c, queue, notQueued)

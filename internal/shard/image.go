@@ -100,12 +100,14 @@ func (i *Image) ListBlobs() map[collection.ObjectID]uint64 {
 	return sizes
 }
 
-// Detach ends the jobs, holds and deletion locks of the source cluster, and continues the epochs at minEpoch or later.
+// Detach ends the jobs, holds, unfinished uploads and deletion locks of the source cluster,
+// and continues the epochs at minEpoch or later.
 func (i *Image) Detach(minEpoch collection.FencingEpoch) {
 	m := i.machine
 	for _, epoch := range slices.Sorted(maps.Keys(m.jobs)) {
 		_, _ = m.revokeJob(epoch, i.now) // It cannot fail.
 	}
+	m.removeUploads(func(u upload) bool { return !u.isFinished() })
 	m.holds = nil
 	m.locks.RemoveAllLocks()
 	_, _ = m.releaseHolds(nil, i.now) // It cannot fail.
@@ -148,7 +150,7 @@ func (i *Image) flushPack(ctx context.Context, tasks taskList, payloads statemac
 		c, offsets := m.collections.findCollection(tasks[index].ID), tasks[index].Offsets
 		tail, _ := c.findBatches(offsets.Start)
 		remaining, _ := c.findBatches(offsets.End)
-		if data, err = appendPayloads(data[:0], tail[:len(tail)-len(remaining)], payloads); err == nil {
+		if data, err = appendPayloads(data[:0], tail[:len(tail)-len(remaining)], uploadReader{payloads, m.uploads}); err == nil {
 			var written collection.Segment
 			position := uint64(pack.GetSize())
 			written, err = segment.WriteDelta(pack, offsets.Start, data)

@@ -86,10 +86,11 @@ func (m *machine) readLogRanges(query *statemachine.Query) (statemachine.Reply, 
 			}
 		}
 	}
+	uploads := m.uploads
 	complete := func(body []byte, payloads statemachine.PayloadReader) ([]byte, error) {
 		body = slices.Grow(body, payloadBytes+len(batchLists))
 		for _, batches := range batchLists {
-			if extended, err := appendPayloads(wire.AppendBool(body, len(batches) > 0), batches, payloads); err == nil {
+			if extended, err := appendPayloads(wire.AppendBool(body, len(batches) > 0), batches, uploadReader{payloads, uploads}); err == nil {
 				body = extended
 			} else {
 				body = wire.AppendBool(body, false)

@@ -42,6 +42,7 @@ const (
 	commandSealHold
 	commandReleaseHolds
 	commandAppendChecked
+	commandAppendChunk
 )
 
 const (
@@ -95,6 +96,7 @@ type machine struct {
 	deletions     deletionQueue
 	feed          segmentFeed
 	holds         []holdRecord
+	uploads       []upload
 	// heldObjects are the blobs that only holds refer to.
 	heldObjects map[collection.ObjectID]*objectState
 
@@ -133,9 +135,10 @@ func newMachine(shardID statemachine.ShardID, config *Config, metrics *metrics) 
 
 // Apply implements statemachine.Machine.
 func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
-	switch command.Kind {
-	case commandAppend, commandAppendChecked:
+	if isAppend(command.Kind) {
 		return m.applyAppend(command)
+	}
+	switch command.Kind {
 	case commandCreateCollection:
 		return applyControl(command, m.createCollection)
 	case commandDeleteCollection:

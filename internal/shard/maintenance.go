@@ -51,8 +51,9 @@ func (m *machine) planMaintenance(_ empty, query *statemachine.Query) (maintenan
 	}
 	return maintenanceReply{
 		Maintenance: work,
-		IsDue:       len(work.ExpiredJobs) > 0 || len(work.Removals) > 0 || m.history.isOldestExpired(work.FirstIndex, query.Time),
-		Gauges:      m.readGauges(query.Time),
+		IsDue: len(work.ExpiredJobs) > 0 || len(work.Removals) > 0 || m.history.isOldestExpired(work.FirstIndex, query.Time) ||
+			slices.ContainsFunc(m.uploads, func(u upload) bool { return u.isExpired(query.Time) }),
+		Gauges: m.readGauges(query.Time),
 	}, nil
 }
 
@@ -67,6 +68,7 @@ func (m *machine) applyMaintenance(work maintenance, now statemachine.Time) (emp
 			m.changes.removedCollections = append(m.changes.removedCollections, id)
 		}
 	}
+	m.removeUploads(func(u upload) bool { return u.isExpired(now) })
 	m.trimHistory(work.FirstIndex, now, maxMaintenanceTrims)
 	return empty{}, nil
 }

@@ -27,8 +27,10 @@ type activityState struct {
 	batches []tailBatch
 	// compactedCount batches lie below compactedOffset. They are not stored, and not retained in the log.
 	compactedCount int
-	tasks          []*Task
-	flushRetryTime statemachine.Time
+	// firstReadableOffset follows the last compacted batch that was an upload.
+	firstReadableOffset collection.Offset
+	tasks               []*Task
+	flushRetryTime      statemachine.Time
 }
 
 func (c *collectionState) ensureActivity() *activityState {
@@ -110,18 +112,40 @@ type appendCommand struct {
 	target      *collectionState
 	batch       record.Batch
 	batchLength int
+	isChecked   bool
+	// chunk is nil unless the command is part of an upload. batch then has no filter and no records.
+	chunk *chunkHeader
 }
 
-func (m *machine) decodeAppend(body []byte) (appendCommand, error) {
-	batch, trailer, err := record.ReadBatch(body)
+func isAppend(kind statemachine.Kind) bool {
+	return kind == commandAppend || kind == commandAppendChecked || kind == commandAppendChunk
+}
+
+// decodeWholeBatch returns an appendCommand without its target.
+func decodeWholeBatch(command *statemachine.Command) (appendCommand, encodedReference, error) {
+	batch, trailer, err := record.ReadBatch(command.Body)
 	if err != nil {
-		return appendCommand{}, errcode.Errorf(errcode.InvalidArgument, "append: %v", err)
+		return appendCommand{}, encodedReference{}, errcode.Errorf(errcode.InvalidArgument, "append: %v", err)
 	}
 	reader := wire.NewReader(trailer)
 	reference := readReference(&reader)
 	if reader.Err() != nil || reader.Len() > 0 {
-		return appendCommand{}, errcode.Errorf(errcode.InvalidArgument, "append: the %d bytes after the batch are not a reference", len(trailer))
+		return appendCommand{}, reference, errcode.Errorf(errcode.InvalidArgument, "append: the %d bytes after the batch are not a reference", len(trailer))
 	}
+	return appendCommand{batch: batch, batchLength: len(command.Body) - len(trailer), isChecked: command.Kind == commandAppendChecked}, reference, nil
+}
+
+func (m *machine) decodeAppend(command *statemachine.Command) (decoded appendCommand, err error) {
+	var reference encodedReference
+	if command.Kind == commandAppendChunk {
+		decoded, reference, err = decodeChunk(command.Body)
+	} else {
+		decoded, reference, err = decodeWholeBatch(command)
+	}
+	if err != nil {
+		return appendCommand{}, err
+	}
+	batch := &decoded.batch
 	c, err := m.resolveReference(&reference)
 	if err != nil {
 		return appendCommand{}, err
@@ -130,13 +154,21 @@ func (m *machine) decodeAppend(body []byte) (appendCommand, error) {
 		return appendCommand{}, errcode.Errorf(errcode.InvalidArgument,
 			"Collection expecting embedding with dimension of %d, got %d (dimension mismatch)", c.dimension, batch.Dimension)
 	}
-	return appendCommand{target: c, batch: batch, batchLength: len(body) - len(trailer)}, nil
+	decoded.target = c
+	return decoded, nil
 }
 
 func (m *machine) applyAppend(command *statemachine.Command) ([]byte, error) {
-	decoded, err := m.decodeAppend(command.Body)
+	decoded, err := m.decodeAppend(command)
 	if err != nil {
 		return nil, err
+	}
+	location := command.Location
+	location.Length = uint32(decoded.batchLength)
+	if decoded.chunk != nil {
+		if location, err = m.addChunk(command, &decoded); err != nil || !decoded.isFinal() {
+			return nil, err
+		}
 	}
 	c, offsetCount := decoded.target, decoded.batch.GetOffsetCount()
 	result := appendOffsets(make([]byte, 0, 8), collection.OffsetRange{Start: c.headOffset, End: c.headOffset + offsetCount})
@@ -146,8 +178,6 @@ func (m *machine) applyAppend(command *statemachine.Command) ([]byte, error) {
 	if c.dimension == 0 {
 		c.dimension = uint32(decoded.batch.Dimension)
 	}
-	location := command.Location
-	location.Length = uint32(decoded.batchLength)
 	m.addBatch(c, location, offsetCount, command.Time)
 	c.getDatabase().tenant.usage.RecordsWritten += uint64(offsetCount)
 	m.markTenant(c.getDatabase().tenant)
@@ -159,7 +189,12 @@ func (m *machine) applyAppend(command *statemachine.Command) ([]byte, error) {
 // GetRetainedIndex implements statemachine.Retainer.
 func (m *machine) GetRetainedIndex() (statemachine.RaftIndex, bool) {
 	oldest, exists := m.queues[queueRetention].Min()
-	return statemachine.RaftIndex(oldest.key - 1), exists
+	index := statemachine.RaftIndex(oldest.key - 1)
+	// Uploads are in the order of their first chunks.
+	if len(m.uploads) > 0 && (!exists || m.uploads[0].Chunks[0].Index < index) {
+		return m.uploads[0].Chunks[0].Index, true
+	}
+	return index, exists
 }
 
 // Compacted batches stay readable while the log has them, so that a reader that is slightly behind does
@@ -195,6 +230,7 @@ func (m *machine) advanceCompactedOffset(c *collectionState, endOffset collectio
 	m.addLogBytes(c, -int64(sumBatchBytes(flushed)))
 	c.activity.compactedCount += len(flushed)
 	c.compactedOffset, c.lastFlushTime = endOffset, now
+	m.removeFlushedUploads(c)
 	m.history.batchCount += len(flushed)
 	m.history.entries = append(m.history.entries, historyEntry{
 		id: c.id, lastIndex: flushed[len(flushed)-1].location.Index, commitTime: now, batchCount: len(flushed),
