@@ -1,24 +1,35 @@
 # Records that grow, and merges that copy
 
-`update` and `upsert` merge metadata. Each request is limited to 40 MiB, but the merged record is not.
+`update` and `upsert` merge metadata. Each request is limited, but a merged record was not. At 4 GiB its 32-bit length would
+overflow, and well before that it would exhaust every node that folds it.
 
-## No limit on the merged record
+## Limiting the merged record
 
 The log does not look records up, and no logged operation may fail when it is folded.
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
 | Ignore a merge that exceeds a limit, or let it replace the old metadata | Deterministic, but it silently loses acknowledged data |
-| Read the record before each write | Adds a barrier, and on a cold collection a fetch, to every write. Concurrent writers still pass it together |
+| Read the record before each write | Adds a barrier, and on a cold collection a fetch, to every write |
 | Track sizes per ID in the shard | State per record on the log nodes |
+| State the limit without enforcing it | The first version. `max_stored_bytes` was the only bound, and it is optional |
+| Refuse every merge once a segment has an oversized record | Bounded, but the collection would stay unwritable after the record is deleted, until a merge |
+| Read before the write, only once a segment has an oversized record | Chosen |
 
-So the limit is stated, not enforced. A record grown to 288 MiB by nine updates answered `get` with 413, and `get` without
-metadata, `count`, reads of its neighbour and `delete` all worked. The query nodes peaked at 1.8 and 2.2 GiB and a compactor
-at 1.5 GiB, because each update made a new copy of the row. `max_stored_bytes` is the only bound.
+The segment writer sees every row, so it sets one bit in the manifest entry. While an entry has it, the shard answers an
+upsert or update with `CheckRequired`. The gateway then reads the records, refuses the write if one would stay above
+16 MiB without shrinking, and otherwise repeats it as a checked append. Other collections pay one comparison.
+
+The limit is late but bounded. A row in a segment without the bit is within 16 MiB, and whatever was merged into it since is
+in the backlog, so no row exceeds 16 MiB plus `--max-backlog-bytes`. Checked writes that race pass together, within the same bound.
+
+One client that added 15 MiB per request was stopped at 390 MiB, with default settings. `count`, `delete` and a new upsert
+then worked. The query nodes peaked at 3.2 and 2.4 GiB and a compactor at 1.2 GiB (one run, shared machine). A lower
+`--max-backlog-bytes` narrows that window. Checking every write that has large metadata would not: many small ones grow a row as far.
 
 ## One small request could exhaust a node
 
-That experiment led to a worse case. A merge writes a whole new row, and a request may repeat an ID. One 50 KB request with
+A merge writes a whole new row, and a request may repeat an ID. One 50 KB request with
 2,000 updates of a record that has a 1 MiB document allocated 2,000 rows. The limits allow 100,000 updates of a 16 MiB
 document, and every node that folds the collection repeats the allocation.
 
@@ -32,6 +43,15 @@ history combines only within one batch, because reads see each batch boundary. S
 
 Sharing inherited documents between rows was the alternative. It does not help metadata, which a merge always rewrites.
 
-Still open: merges that are not combined cost one row copy each, and superseded rows are reclaimed by count, not by bytes.
-1,000 separate updates of that record, each followed by a read, peaked at 331 MiB. A tenant that interleaves updates of very large
-records with deletes by filter, or sends them to a partitioned collection, can still use far more memory than it sent.
+## Dead copies were reclaimed by count
+
+Merges that cannot be combined, because a delete by filter or a partition's history separates them, still cost one copy each.
+A memtable was rewritten only when a third of its rows were dead, and a compaction never rewrote one. So 5,000 small rows
+beside one large row let its copies accumulate.
+
+Memtables are now also rewritten when unreadable rows are half of their bytes and at least 64 MiB, in compactions too. A
+partition gives up its history above 128 MiB, which makes a concurrent read retry. With 300 separate updates of an 8 MiB
+document, a query node peaked at 401 MiB instead of 2,534 MiB (one run each).
+
+Still open: each such update takes the time of one row copy. And an update of many distinct large rows brings all of them
+into memory until the next flush, although the backlog counts only the update's own bytes.

@@ -29,6 +29,9 @@ const largeBodyBytes = 1 << 20
 // maxPooledBodyBytes holds a batch of 3,000 records at 384 dimensions.
 const maxPooledBodyBytes = 8 << 20
 
+// bodyBytesPerTimeout is the body size for which a request gets one more request timeout, to log its chunks.
+const bodyBytesPerTimeout = 64 << 20
+
 // unknownContentLength is the length of a chunked body.
 const unknownContentLength = -1
 
@@ -153,7 +156,9 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		}
 	}
 	if len(e.requestBody) > largeBodyBytes {
-		ctx = g.deadlines.getContext(time.Now(), g.config.RequestTimeout)
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.Background(), g.config.RequestTimeout*time.Duration(1+len(e.requestBody)/bodyBytesPerTimeout))
+		defer cancel()
 	}
 	return e.route.handleRequest(ctx, e)
 }

@@ -19,7 +19,7 @@ import (
 const (
 	// maxChunkBytes keeps an entry from delaying the heartbeats and commands behind it.
 	maxChunkBytes = 4 << 20
-	// uploadTimeout outlasts the request that sends the chunks.
+	// uploadTimeout outlasts the reply to one chunk and the command of the next.
 	uploadTimeout = statemachine.Time(2 * statemachine.RequestTimeout)
 	// uploadPositionFlag marks the location of a tailBatch whose bytes are the chunks of an upload.
 	uploadPositionFlag = 1 << 31
@@ -29,8 +29,9 @@ const (
 type upload struct {
 	ID         uint64
 	Collection collection.ID
-	StartTime  statemachine.Time
-	Chunks     []statemachine.PayloadLocation
+	// ChunkTime is the time of the latest chunk.
+	ChunkTime statemachine.Time
+	Chunks    []statemachine.PayloadLocation
 	// Location is that of the tailBatch, and EndOffset follows the batch. Both are zero until the last chunk.
 	Location  statemachine.PayloadLocation
 	EndOffset collection.Offset
@@ -39,7 +40,7 @@ type upload struct {
 func (u *upload) isFinished() bool { return u.EndOffset != 0 }
 
 func (u *upload) isExpired(now statemachine.Time) bool {
-	return !u.isFinished() && now-u.StartTime > uploadTimeout
+	return !u.isFinished() && now-u.ChunkTime > uploadTimeout
 }
 
 // chunkHeader describes one chunk and its whole batch. A command is a reference, uint64 uploadID, the boolean
@@ -55,8 +56,6 @@ func (c *Client) appendInChunks(ctx context.Context, reference collection.Refere
 	if err != nil {
 		return nil, errcode.Errorf(errcode.InvalidArgument, "append: %v", err)
 	}
-	ctx, cancel := statemachine.LimitDeadline(ctx)
-	defer cancel()
 	header := append(wire.AppendBool(wire.AppendUint64(appendReference(nil, reference), rand.Uint64()), isChecked), byte(batch.Operation))
 	for _, value := range [...]int{batch.RecordCount, batch.Dimension, len(encodedBatch)} {
 		header = wire.AppendUint32(header, uint32(value))
@@ -100,7 +99,7 @@ func (a *appendCommand) isFinal() bool {
 func (m *machine) addChunk(command *statemachine.Command, decoded *appendCommand) (statemachine.PayloadLocation, error) {
 	chunk, c := decoded.chunk, decoded.target
 	index := slices.IndexFunc(m.uploads, func(u upload) bool { return u.ID == chunk.uploadID && u.Collection == c.id && !u.isFinished() })
-	changed, receivedBytes := upload{ID: chunk.uploadID, Collection: c.id, StartTime: command.Time}, 0
+	changed, receivedBytes := upload{ID: chunk.uploadID, Collection: c.id}, 0
 	if index >= 0 {
 		changed = m.uploads[index]
 	}
@@ -113,7 +112,7 @@ func (m *machine) addChunk(command *statemachine.Command, decoded *appendCommand
 	}
 	location := command.Location
 	location.Position, location.Length = location.Position+uint32(len(command.Body)-chunk.length), uint32(chunk.length)
-	changed.Chunks = append(slices.Clip(changed.Chunks), location)
+	changed.Chunks, changed.ChunkTime = append(slices.Clip(changed.Chunks), location), command.Time
 	if decoded.isFinal() {
 		changed.Location = statemachine.PayloadLocation{Index: location.Index, Position: location.Position | uploadPositionFlag, Length: uint32(decoded.batchLength)}
 		changed.EndOffset = c.headOffset + decoded.batch.GetOffsetCount()

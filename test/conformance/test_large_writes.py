@@ -46,7 +46,8 @@ def test_client_batches_of_4096_dimensions_are_accepted(client, collection):
         collection.add(*batch)
     assert collection.count() == row_count
     rows = collection.get(ids=["0", str(row_count - 2)], include=["embeddings"])
-    assert np.array_equal(rows["embeddings"], embeddings[[0, row_count - 2]])
+    stored = np.asarray(rows["embeddings"], dtype=np.float32)
+    assert np.array_equal(stored, embeddings[[0, row_count - 2]])
 
 
 def wait_until_indexed(server, collection):
