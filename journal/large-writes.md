@@ -46,4 +46,4 @@ actual excess is kept. Requests wait for the second budget while they hold the f
 | `update` of 100,000 IDs | 6,854 MiB | 734 MiB |
 | `get` of 100,000 IDs | 748 MiB | 490 MiB; 21 got 429 |
 
-The parser's arenas also grew by `append`, and earlier records kept every outgrown array alive. They now continue in chunks of 1 MiB.
+The parser's arenas also grew by `append`, and earlier records kept every outgrown array alive. They now continue in new chunks of up to 8 MiB.
