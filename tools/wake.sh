@@ -38,7 +38,7 @@ run_bench() {
 # run_wake prints p50, p99 and the failures of each kind of request. Its arguments are the rate and the wake factor.
 run_wake() {
 	run_bench wake --rate "$1" --wake-factor "$2" --warmup 4s --duration 10s
-	awk -v scenario="$scenario" '$1 ~ /^(query|query_from_memory|wake_query|wake_query_from_[do].*|write)$/ { line = line sprintf(" %s %s/%s x%s;", $1, $3, $4, $7) }
+	awk -v scenario="$scenario" 'NF >= 7 && $1 ~ /^(query|query_from_memory|wake_query|wake_query_from_[do].*|write)$/ { line = line sprintf(" %s %s/%s x%s;", $1, $3, $4, $7) }
 		END { print scenario ":" line }' "$directory/report.txt"
 }
 
