@@ -39,6 +39,8 @@ type nodeState struct {
 	Incarnation incarnation
 	// IsPublished is set once the object store has a marker for Incarnation.
 	IsPublished bool
+	// StartCount is the high half of the versions of this node's witness records.
+	StartCount uint64
 	// Generation counts the replicas that were installed or destroyed. The WAL repeats it, which exposes a
 	// checkpoint store that has lost such a change.
 	Generation uint64

@@ -1,17 +1,24 @@
 package multiraft
 
 import (
-	"cmp"
-
 	"go.etcd.io/raft/v3"
 )
 
-// The rules in this file only drop messages or start pre-votes, so they cannot affect safety.
+// The rules in this file only drop messages or start pre-votes, so they cannot violate Raft's safety.
 // They make an election succeed in its first round (journal/raft-failover.md).
 
-// canVote is false while the replica cannot store a vote, or has yet to catch up after a restart.
-func (r *Replica) canVote() bool {
-	return !r.session.wal.IsFull() && r.commitIndex >= r.session.voteFloors[r.group]
+// canVoteFor is false while the replica cannot store a vote or lacks witnesses, and for a candidate whose
+// last entry is below the vote floor.
+func (r *Replica) canVoteFor(lastEntry logPosition) bool {
+	w := r.witness
+	return !r.session.wal.IsFull() && !w.isUnconfirmed && !w.isOverdue && lastEntry.compareTo(w.voteFloor) >= 0
+}
+
+func (r *Replica) canCampaign() bool { return r.canVoteFor(r.getLastEntry()) }
+
+func (r *Replica) getLastEntry() logPosition {
+	lastIndex := r.log.getLastIndex()
+	return logPosition{r.log.getTerm(lastIndex), lastIndex}
 }
 
 func (r *Replica) hasLiveLeader() bool {
@@ -51,8 +58,7 @@ func (r *Replica) contestPreVote(m *receivedMessage) (isDropped bool) {
 		return false
 	}
 	isCampaigning := r.lastPreVoteTick != 0 && r.session.tickCount-r.lastPreVoteTick < heartbeatTicks
-	lastIndex := r.log.getLastIndex()
-	logOrder := cmp.Or(cmp.Compare(r.log.getTerm(lastIndex), m.logTerm), cmp.Compare(lastIndex, m.index))
+	logOrder := r.getLastEntry().compareTo(logPosition{m.logTerm, m.index})
 	if logOrder > 0 && !isCampaigning {
 		_ = r.node.Campaign() // a learner ignores it
 	}

@@ -12,6 +12,8 @@
 //   - A WAL file is deleted only if the stored checkpoint needs none of its records.
 //   - A replica ID belongs to one incarnation of a node's disk. A node that may have lost state takes a
 //     new incarnation, and so never acts under an ID that has voted or acknowledged before.
+//   - A replica accepts entries and votes only while a witness outside its disk knows all but the last
+//     second of its acknowledgements (witness.go).
 //
 // docs/log.md describes the formats and the recovery procedure.
 package multiraft
@@ -38,6 +40,7 @@ const (
 	methodSnapshot
 	methodVerify
 	methodReject
+	methodWitness
 )
 
 const (
@@ -103,6 +106,7 @@ func Open(config Config) (*Host, error) {
 	config.Server.Handle(methodFrame, func(call *rpc.ServerCall) { h.session.Load().receiveFrame(call.Body) })
 	config.Server.Handle(methodReject, func(call *rpc.ServerCall) { h.session.Load().handleRejection(call.Body) })
 	h.handleInSession(methodVerify, (*session).handleVerification)
+	h.handleInSession(methodWitness, (*session).handleWitnessRequest)
 	h.handleInSession(methodSnapshot, (*session).handleSnapshotChunk)
 	go h.superviseSessions(s)
 	return h, nil

@@ -2,22 +2,11 @@ package multiraft
 
 import (
 	"context"
-	"fmt"
 	"maps"
-	"time"
 
-	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/wal"
 	"github.com/nerola/logvec/internal/wire"
-)
-
-const (
-	markerKeyPrefix = "nodes/"
-	markerVersion   = 1
-	// publishInterval bounds the rollback that the marker cannot expose.
-	publishInterval     = 250 * time.Millisecond
-	storeRequestTimeout = 5 * time.Second
 )
 
 // incarnation numbers the disks of a node. The high half counts them, and the low half is random, so that
@@ -29,14 +18,6 @@ const initialIncarnation incarnation = 1 << 32
 
 func (i incarnation) generateSuccessor() incarnation {
 	return (i>>32+1)<<32 | incarnation(uint32(generateRandomID()))
-}
-
-// marker is a node's object in the store. It exists before the node sends its first Raft message, so an
-// empty disk without a marker has never taken part in a cluster.
-type marker struct {
-	Version     int
-	Incarnation incarnation
-	Sequence    wal.Sequence
 }
 
 // peerRecord is the most that this node has seen of another node's disk.
@@ -112,82 +93,15 @@ func (s *session) handleRejection(body []byte) {
 	}
 }
 
-// retryStoreRequest repeats request until it succeeds or the session ends.
-func (s *session) retryStoreRequest(request func(ctx context.Context, key string) error) error {
-	key := markerKeyPrefix + s.config.Node.Name
-	for attempt := 0; ; attempt++ {
-		ctx, cancel := context.WithTimeout(s.ctx, storeRequestTimeout)
-		err := request(ctx, key)
-		cancel()
-		if err == nil {
-			return nil
-		}
-		if attempt%100 == 0 && s.ctx.Err() == nil {
-			s.logger.Warn("object store request for the node marker failed; retrying", "key", key, "error", err)
-		}
-		if !clock.SleepFor(s.ctx, publishInterval) {
-			return context.Cause(s.ctx)
-		}
-	}
-}
-
-// fetchMarker returns a zero marker if there is none.
-func (s *session) fetchMarker() (marker, error) {
-	var stored marker
-	err := s.retryStoreRequest(func(ctx context.Context, key string) error {
-		data, err := s.config.Store.GetObject(ctx, key)
-		if errcode.GetCode(err) == errcode.NotFound {
-			return nil
-		}
-		if err == nil {
-			err = wire.Unmarshal(data, &stored)
-		}
-		if err == nil && stored.Version != markerVersion {
-			err = fmt.Errorf("marker has format version=%d, expected %d", stored.Version, markerVersion)
-		}
-		return err
-	})
-	return stored, err
-}
-
-func (s *session) publishMarker(own incarnation) (sequence wal.Sequence, err error) {
-	err = s.retryStoreRequest(func(ctx context.Context, key string) error {
-		sequence = s.wal.GetSyncedSequence()
-		return s.config.Store.PutObject(ctx, key, wire.Marshal(marker{Version: markerVersion, Incarnation: own, Sequence: sequence}))
-	})
-	return sequence, err
-}
-
-func (s *session) checkMarker(own incarnation) (marker, error) {
-	stored, err := s.fetchMarker()
-	if err == nil && (stored.Incarnation > own || (stored.Incarnation == own && stored.Sequence > s.startSequence)) {
-		err = s.newRollbackError("the object store", stored.Incarnation, stored.Sequence)
-	}
-	return stored, err
-}
-
-// runMarkerUpdates keeps the marker close to the WAL's sequence. An idle node sends no requests.
-func (s *session) runMarkerUpdates(own incarnation, published marker) (err error) {
-	ticker := time.NewTicker(publishInterval)
-	defer ticker.Stop()
-	for err == nil {
-		select {
-		case <-ticker.C:
-		case <-s.ctx.Done():
-			return nil
-		}
-		if published.Incarnation != own || published.Sequence != s.wal.GetSyncedSequence() {
-			published.Incarnation = own
-			published.Sequence, err = s.publishMarker(own)
-		}
-	}
-	return err
-}
-
 // establishIdentity returns once this node may send Raft messages: it has an incarnation with a marker,
-// and its disk is not rolled back. It runs before any other user of s.state.
+// and no witness has exposed a rollback. It runs before any other user of s.state.
 func (s *session) establishIdentity() error {
+	s.state.StartCount++
+	s.runLocked(func() { s.lastRecordVersion = s.state.StartCount << 32 })
 	if s.state.IsPublished {
+		if err := s.store.commitBatch(s.store.newBatch(), &s.state); err != nil {
+			return err
+		}
 		return s.verifyDisk(s.state.Incarnation)
 	}
 	var err error
@@ -200,12 +114,14 @@ func (s *session) establishIdentity() error {
 		return err
 	}
 	own := s.state.Incarnation
-	sequence, err := s.publishMarker(own)
+	err = s.retryStoreRequest(func(ctx context.Context, key string) error {
+		return s.config.Store.PutObject(ctx, key, s.encodeMarker(own, nil))
+	})
 	if err != nil {
 		return err
 	}
 	s.state.IsPublished = true
-	s.startTask(func() error { return s.runMarkerUpdates(own, marker{Incarnation: own, Sequence: sequence}) })
+	s.startTask(func() error { return s.runMarkerUpdates(own) })
 	return s.store.commitBatch(s.store.newBatch(), &s.state)
 }
 

@@ -119,7 +119,7 @@ func (r *Replica) reconcileMembers() {
 
 // isDesired reports whether the group should have a replica on the named node.
 func isDesired(desired []Node, name string) bool {
-	return len(desired) == 0 || slices.ContainsFunc(desired, func(node Node) bool { return node.Name == name })
+	return len(desired) == 0 || containsNode(desired, name)
 }
 
 // isLost reports whether the node of m has since announced a newer disk.
@@ -243,7 +243,7 @@ func (r *Replica) transferLeadership(desired []Node) {
 		return
 	}
 	isLeaving := !isDesired(desired, s.config.Node.Name) && r.hasAllVoters(desired)
-	mustTransfer := isLeaving || s.host.isDraining.Load() || s.wal.IsFull()
+	mustTransfer := isLeaving || s.host.isDraining.Load() || s.wal.IsFull() || r.isWitnessStalled.Load()
 	var targetID, targetMatch uint64
 	var isTargetFast bool
 	for i := range r.config.Members {

@@ -13,7 +13,8 @@ type metrics struct {
 	syncSeconds, checkpointSeconds                          prometheus.Histogram
 	replicas, leaders, walBytes, diskUsage                  prometheus.Gauge
 	appliedEntries, readRounds, electionsWon, droppedFrames prometheus.Counter
-	sentFrames, slowLeaderships                             prometheus.Counter
+	unconfirmedReplicas                                     prometheus.Gauge
+	sentFrames, slowLeaderships, lateMarkers                prometheus.Counter
 	snapshotsSent, snapshotsInstalled, stateDiscards        prometheus.Counter
 }
 
@@ -29,21 +30,23 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	return &metrics{
-		syncSeconds:        newHistogram("logvec_wal_sync_seconds", "Duration of writing and syncing one WAL batch."),
-		checkpointSeconds:  newHistogram("logvec_raft_checkpoint_seconds", "Duration of a checkpoint of all groups."),
-		replicas:           newGauge("logvec_raft_replicas", "Replicas that run on this node."),
-		leaders:            newGauge("logvec_raft_leaders", "Groups that this node leads."),
-		walBytes:           newGauge("logvec_wal_bytes", "Size of the WAL files."),
-		diskUsage:          newGauge("logvec_wal_needed_ratio", "Share of the WAL budget that cannot be deleted yet; 1 on a full disk."),
-		appliedEntries:     newCounter("logvec_raft_applied_entries_total", "Entries applied by this node."),
-		readRounds:         newCounter("logvec_raft_read_rounds_total", "ReadIndex rounds started by this node."),
-		electionsWon:       newCounter("logvec_raft_elections_won_total", "Times that this node became the leader of a group."),
-		slowLeaderships:    newCounter("logvec_raft_slow_leaderships_total", "Times that this node yielded a group to a much faster replica."),
-		sentFrames:         newCounter("logvec_raft_sent_frames_total", "Frames sent to peers."),
-		droppedFrames:      newCounter("logvec_raft_dropped_frames_total", "Frames dropped at a full queue or an unreachable peer."),
-		snapshotsSent:      newCounter("logvec_raft_snapshots_sent_total", "Snapshots sent completely."),
-		snapshotsInstalled: newCounter("logvec_raft_snapshots_installed_total", "Snapshots received and installed."),
-		stateDiscards:      newCounter("logvec_raft_state_discards_total", "Times that local state was found corrupt or rolled back."),
+		syncSeconds:         newHistogram("logvec_wal_sync_seconds", "Duration of writing and syncing one WAL batch."),
+		checkpointSeconds:   newHistogram("logvec_raft_checkpoint_seconds", "Duration of a checkpoint of all groups."),
+		replicas:            newGauge("logvec_raft_replicas", "Replicas that run on this node."),
+		leaders:             newGauge("logvec_raft_leaders", "Groups that this node leads."),
+		walBytes:            newGauge("logvec_wal_bytes", "Size of the WAL files."),
+		diskUsage:           newGauge("logvec_wal_needed_ratio", "Share of the WAL budget that cannot be deleted yet; 1 on a full disk."),
+		appliedEntries:      newCounter("logvec_raft_applied_entries_total", "Entries applied by this node."),
+		readRounds:          newCounter("logvec_raft_read_rounds_total", "ReadIndex rounds started by this node."),
+		electionsWon:        newCounter("logvec_raft_elections_won_total", "Times that this node became the leader of a group."),
+		slowLeaderships:     newCounter("logvec_raft_slow_leaderships_total", "Times that this node yielded a group to a much faster replica."),
+		sentFrames:          newCounter("logvec_raft_sent_frames_total", "Frames sent to peers."),
+		droppedFrames:       newCounter("logvec_raft_dropped_frames_total", "Frames dropped at a full queue or an unreachable peer."),
+		snapshotsSent:       newCounter("logvec_raft_snapshots_sent_total", "Snapshots sent completely."),
+		snapshotsInstalled:  newCounter("logvec_raft_snapshots_installed_total", "Snapshots received and installed."),
+		stateDiscards:       newCounter("logvec_raft_state_discards_total", "Times that local state was found corrupt or rolled back."),
+		lateMarkers:         newCounter("logvec_raft_late_markers_total", "Requests for this node's marker that failed or were slow."),
+		unconfirmedReplicas: newGauge("logvec_raft_unconfirmed_replicas", "Replicas that wait for other nodes to confirm this node's restart."),
 	}
 }
 

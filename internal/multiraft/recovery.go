@@ -70,6 +70,9 @@ func (s *session) recoverState() (err error) {
 	for name, record := range s.state.Peers {
 		s.peers[name] = &peer{name: name, peerRecord: record}
 	}
+	if err := s.loadWitnessFile(); err != nil {
+		return err
+	}
 	// A configured address overrides a stored one: if every node has moved, none can announce its new address.
 	for _, nodes := range s.config.InitialGroups {
 		for _, node := range nodes {

@@ -29,12 +29,15 @@ type Replica struct {
 	isInInbox, hasProposal atomic.Bool
 	// hasSuccessor is set on a leader while another voter accepts leadership.
 	hasSuccessor atomic.Bool
-	status       atomic.Pointer[Status]
+	// isWitnessStalled is set while an acknowledgement has had no witness for witnessStallAge.
+	isWitnessStalled atomic.Bool
+	status           atomic.Pointer[Status]
 	// The published LogStatus. diskUsageBits holds a float64.
 	statusFirstIndex, statusReclaimIndex, diskUsageBits atomic.Uint64
 
 	// The fields below are guarded by the session's loopLock.
 	node                         *raft.RawNode
+	witness                      *witnessState
 	isActive, isDirty, isRemoved bool
 	hasHeldHeartbeats            bool
 	isSilenced                   bool   // a leader without hasHeardQuorum at the last tick
@@ -109,10 +112,13 @@ func (r *Replica) GetLogStatus() statemachine.LogStatus {
 	}
 }
 
-// CheckWritable returns errcode.Unavailable while the local disk is full.
+// CheckWritable returns errcode.Unavailable while the local disk is full, or the replica lacks witnesses.
 func (r *Replica) CheckWritable() error {
 	if r.session.wal.IsFull() {
 		return errcode.Errorf(errcode.Unavailable, "the disk of log node=%s is full", r.session.config.Node.Name)
+	}
+	if r.isWitnessStalled.Load() {
+		return errcode.Errorf(errcode.Unavailable, "log node=%s reaches neither the object store nor enough replicas of group=%d", r.session.config.Node.Name, r.group)
 	}
 	return nil
 }

@@ -39,7 +39,7 @@ func (r *Replica) start() {
 	if err != nil {
 		panic(fmt.Sprintf("start group=%d: %v", r.group, err))
 	}
-	r.node, r.isActive = node, true
+	r.node, r.isActive, r.witness = node, true, r.session.getWitnessState(r)
 	r.updateMembers()
 	r.publishLogStatus()
 	r.publishStatus()
@@ -73,7 +73,8 @@ func (r *Replica) stepMessage(m *raftpb.Message) {
 func (r *Replica) tickRaft() {
 	r.recentCommitIndexes[r.session.tickCount%maxSuccessorLagTicks] = r.commitIndex
 	r.isSilenced = r.leaderID == r.id && !r.hasHeardQuorum()
-	if r.leaderID == r.id || r.canVote() {
+	r.checkWitnessAge()
+	if r.leaderID == r.id || r.canCampaign() {
 		r.node.Tick()
 		r.campaignEarly()
 	}
@@ -112,7 +113,7 @@ func (r *Replica) buildProposal() {
 	}
 	// A postponed proposal is tried again at the next message or tick.
 	if !r.leadership.IsLeader || !r.hasProposal.Load() || r.uncommittedBytes >= maxUncommittedBytes ||
-		r.session.isWALBlocked() || !r.session.tryEnterGate(&r.session.proposalGate) {
+		r.witness.isOverdue || r.session.isWALBlocked() || !r.session.tryEnterGate(&r.session.proposalGate) {
 		return
 	}
 	// A message of this iteration may have deposed the leader.

@@ -64,6 +64,10 @@ type session struct {
 	isRunning     atomic.Bool // verified and not shutting down
 	inbox         inbox
 	latencyState
+	// isMarkerLate is set from a failed or slow request for the marker until a fast one.
+	isMarkerLate     atomic.Bool
+	markerLateSignal signal
+	copies           witnessCopies
 
 	storageLock semaphore // serializes changes of the stored checkpoint
 	state       nodeState // what is stored
@@ -74,8 +78,9 @@ type session struct {
 	replicas          map[statemachine.ShardID]*Replica
 	peers             map[string]*peer
 	destroyedReplicas map[statemachine.ShardID]uint64 // the highest replica ID that this node has destroyed
-	// voteFloors holds, per group, the commit index that the replica must reach before it votes.
-	voteFloors map[statemachine.ShardID]uint64
+	witnessStates     map[statemachine.ShardID]*witnessState
+	lastRecordVersion uint64
+	hasWitnessStall   bool // of any replica, as of the last tick
 	// replacedGroups has the group whose stored replica is being swapped or destroyed, if any.
 	replacedGroups    map[statemachine.ShardID]bool
 	stagedSnapshots   map[instanceID]*stagedSnapshot
@@ -95,7 +100,9 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 		replicas:          map[statemachine.ShardID]*Replica{},
 		peers:             map[string]*peer{},
 		destroyedReplicas: map[statemachine.ShardID]uint64{},
-		voteFloors:        map[statemachine.ShardID]uint64{},
+		witnessStates:     map[statemachine.ShardID]*witnessState{},
+		markerLateSignal:  make(signal, 1),
+		copies:            witnessCopies{peers: map[string]*witnessedPeer{}, fileLock: make(semaphore, 1)},
 		replacedGroups:    map[statemachine.ShardID]bool{},
 		stagedSnapshots:   map[instanceID]*stagedSnapshot{},
 		retention:         retentionState{pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}},
@@ -170,6 +177,7 @@ func (s *session) run() error {
 		s.publishReplicas()
 		s.isRunning.Store(true)
 	})
+	s.startTask(s.runPeerPublications)
 	s.startTask(s.runCheckpoints)
 	s.startTask(s.runRetention)
 	s.startTask(s.runPurges)

@@ -101,6 +101,8 @@ func (s *session) checkSnapshot(header *snapshotHeader) error {
 		reason = "the replica was removed"
 	case current != nil && current.id == state.ReplicaID && state.Term < current.term:
 		reason = "the replica has a later term"
+	case current != nil && current.id == state.ReplicaID && current.witness.isUnconfirmed:
+		reason = "the replica's witnesses have not confirmed its restart"
 	case current != nil && current.instance == state.Instance:
 		reason = "the snapshot is already installed"
 	case !s.getPeer(header.Sender).acceptIdentity(header.Identity):

@@ -56,7 +56,7 @@ func (s *session) queueMessage(p *peer, group statemachine.ShardID, m *raftpb.Me
 // sendFrames sends one frame to each peer with queued output.
 func (s *session) sendFrames() {
 	var flags uint8
-	if s.host.isDraining.Load() || s.wal.IsFull() || s.isWALStalled() {
+	if s.host.isDraining.Load() || s.wal.IsFull() || s.isWALStalled() || s.hasWitnessStall {
 		flags = flagRefusesLeadership
 	}
 	if s.holdDown.isActive {
@@ -201,6 +201,9 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		return
 	}
 	remote.report, remote.lastHeardTick = m.report, s.tickCount
+	if !r.isAdmittedByWitnesses(m) {
+		return
+	}
 	switch m.messageType {
 	case raftpb.MsgHeartbeat:
 		if m.commitIndex > r.log.getLastIndex() {
@@ -212,13 +215,17 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		if s.isWALBlocked() {
 			return
 		}
-	case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgTimeoutNow:
-		if !r.canVote() || (m.messageType == raftpb.MsgPreVote && r.contestPreVote(m)) {
+	case raftpb.MsgPreVote:
+		if r.contestPreVote(m) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if !r.canCampaign() {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:
 		remote.isHeartbeatUnanswered = false
-	case raftpb.MsgAppResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	case raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 	default:
 		return
 	}
@@ -227,6 +234,7 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 
 func (r *Replica) sendMessage(m *raftpb.Message) {
 	s := r.session
+	r.witness.recordAcknowledgement(m)
 	if m.GetTo() == r.id {
 		r.stepMessage(m)
 		return

@@ -1,0 +1,54 @@
+# Rollbacks during an object-store outage
+
+## Problem
+
+A restart trusted the marker alone, and the marker lags for the whole of an outage. A and B acknowledge writes while C is absent.
+A's disk is rolled back, B is down, the store returns, and A and C elect a leader without those writes.
+`TestRollbackDuringStoreOutageLosesNoWrite` was written first. On the old code all its 20 cases failed: 3 and 5 replicas, leader and follower, five orders of events.
+
+A rollback to the start of the outage equals a crash at that instant, so nothing on A's own disk can help. A must stop counting
+unless something that its restart has to consult knows its recent state.
+
+## Options
+
+Only the last was built. The others were rejected by argument.
+
+| Option | Why not |
+|---|---|
+| Stop while the marker is late | An outage alone stops writes |
+| With a late marker, all peers must witness | An outage and one failed node stop writes, in any order |
+| A restart always needs all peers | A power loss after which one node stays down stops the shard |
+| One bit, "ask all peers", in the marker or on the peers | While C is down, a restart of A waits for C |
+| No periodic record: name the witnesses once, and talk only to them | Two followers can commit an entry that their leader has not synced, so the named witness may lack it |
+| **Records that name their witnesses** | Chosen. `internal/multiraft/witness.go` has the rule, and `docs/guarantees.md` its cost |
+
+The remaining cost follows from the requirements. If A and B may continue with C down and no store, then A and C alone cannot
+tell "A crashed" from "the store failed, A and B continued, A was rolled back". They must wait for B. A timeout would make safety depend on a clock.
+
+## Details that the argument forced
+
+- **Raft positions, not the WAL sequence.** Replicas are confirmed per group, so that a group without a quorum does not hold up the
+  others. Those then advance the WAL sequence, and a second restart would count its way past the witness. An unconfirmed replica's term and log do not move.
+- **An idle node reads its marker.** Otherwise an outage and a much later node failure are simultaneous from its point of view. This costs two GETs
+  per second, and also repairs a marker that a delayed upload has overwritten.
+- **A file of its own on the peers.** A WAL record would raise the peer's sequence, so that nodes keep each other busy. A checkpoint can take 1.7 s.
+- **Without a live quorum the marker names nobody.** The node acknowledges nothing then, and its restart should not wait for a particular peer.
+- **A restart uses the newest configuration among the replies.** Its own may name only nodes that are gone.
+
+In normal operation an acknowledgement costs one comparison, and a clock read four times a second. Everything else is per group and per marker.
+
+## Two more holes, in a restart without the store
+
+Both were found while writing the argument, and both tests failed on the old code.
+
+| Old rule | Hole | Test |
+|---|---|---|
+| The leader confirms | A paused leader still says that it leads. It confirmed a rolled-back node, and committed with it over its successor's writes | `TestDeposedLeaderDoesNotConfirmARolledBackNode` |
+| All other replicas confirm | After a power loss they have forgotten up to a checkpoint interval, 5 s | `TestUndetectedRollbackDoesNotElectAShorterLog` |
+
+One rule replaces both: enough voters to intersect every quorum must answer, and the replica votes only for a log as current as all of theirs.
+
+## Limits
+
+- A failed upload can overwrite a later marker, until the node's next request. Conditional uploads would close that.
+- With five replicas, a notice that reached only three peers is missed if one of them is rolled back together with its sender, and the other two are down.
