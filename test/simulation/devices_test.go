@@ -130,7 +130,9 @@ type objectStore struct {
 	memory  *objectstore.Memory
 	// failurePercent of the requests fail, before or after they take effect.
 	failurePercent atomic.Int64
-	lateRequests   sync.WaitGroup
+	// isUnreachable fails every request, without any effect.
+	isUnreachable atomic.Bool
+	lateRequests  sync.WaitGroup
 
 	mutex sync.Mutex // guards the fields below
 	// uploads holds the content of every segment object that was ever written.
@@ -188,7 +190,7 @@ func (s processStore) sendRead(ctx context.Context, key string, read func() erro
 	if !clock.SleepFor(ctx, drawDuration(s.cluster.noise, s.cluster.StoreLatency)) {
 		return ctx.Err()
 	}
-	if s.cluster.noise.Int64N(100) < s.failurePercent.Load() {
+	if s.isUnreachable.Load() || s.cluster.noise.Int64N(100) < s.failurePercent.Load() {
 		return errStoreFailure
 	}
 	return read()
@@ -205,6 +207,9 @@ func (s processStore) sendChange(ctx context.Context, key string, change func() 
 	}
 	time.Sleep(drawDuration(c.noise, c.StoreLatency))
 	defer s.process.reachStep("after change of " + key)
+	if s.isUnreachable.Load() {
+		return errStoreFailure
+	}
 	if c.noise.Int64N(100) >= s.failurePercent.Load() {
 		return change()
 	}

@@ -49,6 +49,7 @@ var faultKinds = []faultKind{
 	{name: "graceful restart", inject: (*fault).restartGracefully},
 	{name: "empty disk", inject: (*fault).eraseDisk},
 	{name: "rolled-back disk", inject: (*fault).rollBackDisk},
+	{name: "rollback during a store outage", inject: (*fault).rollBackDuringOutage, isExclusive: true},
 	{name: "corrupt disk", inject: (*fault).corruptDisk, isExclusive: true},
 	{name: "full disk", inject: (*fault).fillDisks},
 	{name: "slow disk", inject: (*fault).slowDownDisk},

@@ -1,0 +1,49 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/wal/waltest"
+)
+
+// rollBackDuringOutage takes a disk image, makes the store unreachable and stops a minority, in any order. After
+// more writes the other log nodes crash too. The store, the minority and the node with the image return first,
+// and form a majority that lacks those writes. The fault runs to its end, also after the fault period.
+func (f *fault) rollBackDuringOutage() {
+	// stepInterval exceeds both the rollback that may go undetected, and the time in which a node records a failure.
+	const stepInterval, writePeriod, majorityOutage = 1500 * time.Millisecond, 2 * time.Second, 4 * time.Second
+	f.damageDisk(func(rolledBack *host) bool {
+		hosts := slices.DeleteFunc(f.pickHosts(membership.RoleLog, allHosts), func(h *host) bool { return h == rolledBack })
+		minority, others := hosts[:f.ReplicationFactor/2], hosts[f.ReplicationFactor/2:]
+		if f.backgroundCount.Load() > 0 {
+			return false // A late upload could restore an older marker.
+		}
+		var image *waltest.Disk
+		crashTime := time.Now().Add(3*stepInterval + writePeriod)
+		steps := []func(){
+			func() { image = rolledBack.process.Load().disk.CloneAfterPowerLoss(f.random, 0) },
+			func() { f.store.isUnreachable.Store(true) },
+			func() {
+				for _, h := range minority {
+					h.stopProcess(outage{duration: time.Until(crashTime) + drawDuration(f.random, 200*time.Millisecond)})
+				}
+			},
+		}
+		order := f.random.Perm(len(steps))
+		f.logger.Info("SIMULATION start of a "+f.name, "node", rolledBack, "minority", minority, "order", order)
+		for _, index := range order {
+			time.Sleep(stepInterval)
+			steps[index]()
+		}
+		time.Sleep(writePeriod)
+		for _, h := range others {
+			h.stopProcess(outage{duration: majorityOutage})
+		}
+		isRolledBack := f.replaceDisk(rolledBack, func(*waltest.Disk) *waltest.Disk { return image })
+		f.store.isUnreachable.Store(false)
+		time.Sleep(majorityOutage)
+		return isRolledBack
+	})
+}
