@@ -14,11 +14,29 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
 	"github.com/nerola/logvec/internal/node/nodetest"
 )
 
-// containsMarker reports whether data has either half of marker. A checkpoint compresses key prefixes and blocks,
-// so it can store a few bytes of a marker as a reference to earlier bytes.
+// decodeTable returns the keys and values of a checkpoint table, obsolete ones included. Its blocks are
+// compressed, so the file may hold any part of a marker as a reference to earlier bytes.
+func decodeTable(data []byte) (decoded []byte, err error) {
+	options, object := &pebble.Options{}, &objstorage.MemObj{}
+	options.EnsureDefaults()
+	if err := object.Write(data); err != nil {
+		return nil, err
+	}
+	pairs, _, _, err := sstable.ReadAll(object, options.MakeReaderOptions(), nil)
+	for _, pair := range pairs {
+		decoded = append(append(decoded, pair.K.UserKey...), pair.InPlaceValue()...)
+	}
+	return decoded, err
+}
+
+// containsMarker reports whether data has either half of marker, which a checksum or a block boundary may split.
 func containsMarker(data []byte, marker string) bool {
 	middle := len(marker) / 2
 	return bytes.Contains(data, []byte(marker[:middle])) || bytes.Contains(data, []byte(marker[middle:]))
@@ -37,6 +55,11 @@ func (c *cluster) findMarkers(markers map[string]string) map[string][]string {
 				}
 			}
 			data, _ := os.ReadFile(path)
+			if storage == "checkpoint" {
+				// A table that is still being written does not decode, and only its raw bytes are searched.
+				decoded, _ := decodeTable(data)
+				data = append(data, decoded...)
+			}
 			for name, marker := range markers {
 				if containsMarker(data, marker) && !slices.Contains(found[name], storage) {
 					found[name] = append(found[name], storage)
