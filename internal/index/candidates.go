@@ -14,6 +14,9 @@ const (
 	// maxMatchCandidateCount is the bound for rows that may equal the query vector.
 	maxMatchCandidateCount = 1 << 20
 	minPruneLength         = 1024
+	// FindCandidates reports up to maxEstimateCount rows, plus estimatesPerResult per requested result. Rows
+	// without structure yield about 8 per result.
+	maxEstimateCount, estimatesPerResult = 64, 16
 )
 
 // boundedRow is a row whose distance is in [lower, upper].
@@ -22,6 +25,14 @@ type boundedRow struct {
 	row          uint32
 }
 
+// candidate is a row whose distance is in [distance, upper].
+type candidate struct {
+	scoredRow
+	upper float64
+}
+
+func compareLowerBounds(a, b candidate) int { return compareDistances(a.scoredRow, b.scoredRow) }
+
 // candidateSet collects the rows that may belong to the result, and maintains the threshold that all
 // parts of a search share. At least min(count, rows added) rows are at or below the threshold.
 type candidateSet struct {
@@ -29,18 +40,23 @@ type candidateSet struct {
 	threshold atomic.Uint64
 	// minDistance is the smallest distance that any row can have.
 	minDistance float64
+	// hasDuplicates is set once the best rows were closer to each other than distinct rows are.
+	hasDuplicates atomic.Bool
 
 	// mutex guards the fields below while workers scan. A search without workers owns them.
-	mutex       sync.Mutex
-	upperBounds nearestRows
-	rows        []scoredRow // with lower bounds
-	pruneLength int
+	mutex         sync.Mutex
+	upperBounds   nearestRows
+	rows          []candidate
+	pruneLength   int
+	minUpperBound float64
 }
 
 func (c *candidateSet) reset(count int, minDistance float64) {
 	c.upperBounds.reset(count)
 	c.rows, c.pruneLength, c.minDistance = c.rows[:0], minPruneLength, minDistance
 	c.threshold.Store(math.Float64bits(infinity))
+	c.minUpperBound = infinity
+	c.hasDuplicates.Store(false)
 }
 
 func (c *candidateSet) getThreshold() float64 { return math.Float64frombits(c.threshold.Load()) }
@@ -65,9 +81,13 @@ func (c *candidateSet) addRows(partIndex int, rows []boundedRow) {
 }
 
 func (c *candidateSet) addRowLocked(partIndex int, row boundedRow) {
-	c.rows = append(c.rows, scoredRow{row.lower, int32(partIndex), row.row})
+	c.rows = append(c.rows, candidate{scoredRow{row.lower, int32(partIndex), row.row}, row.upper})
 	c.upperBounds.addRow(scoredRow{row.upper, int32(partIndex), row.row})
 	c.lowerThresholdLocked(c.upperBounds.limit)
+	c.minUpperBound = min(c.minUpperBound, row.upper)
+	if c.upperBounds.limit-c.minUpperBound < getDuplicateSpread(c.upperBounds.capacity)*(row.upper-row.lower) {
+		c.hasDuplicates.Store(true)
+	}
 	if len(c.rows) >= c.pruneLength {
 		c.pruneRowsLocked()
 		c.pruneLength = max(2*len(c.rows), minPruneLength)
@@ -77,12 +97,28 @@ func (c *candidateSet) addRowLocked(partIndex int, row boundedRow) {
 // pruneRowsLocked removes the rows above the threshold, and then those beyond the size bounds.
 func (c *candidateSet) pruneRowsLocked() {
 	threshold := c.getThreshold()
-	c.rows = slices.DeleteFunc(c.rows, func(row scoredRow) bool { return row.distance > threshold })
+	c.rows = slices.DeleteFunc(c.rows, func(row candidate) bool { return row.distance > threshold })
 	if keptCount := maxCandidateCount + 4*c.upperBounds.capacity; len(c.rows) > keptCount {
-		slices.SortFunc(c.rows, compareDistances)
+		slices.SortFunc(c.rows, compareLowerBounds)
 		for keptCount < min(len(c.rows), maxMatchCandidateCount) && c.rows[keptCount].distance <= c.minDistance {
 			keptCount++
 		}
 		c.rows = c.rows[:keptCount]
 	}
+}
+
+// canReportEstimates reports whether the pruned rows are few, have finite bounds, and differ from the query.
+func (c *candidateSet) canReportEstimates() bool {
+	return len(c.rows) <= maxEstimateCount+estimatesPerResult*c.upperBounds.capacity && !slices.ContainsFunc(c.rows, func(row candidate) bool {
+		return !(c.minDistance < row.distance && row.upper < math.MaxFloat32/2)
+	})
+}
+
+func (c *candidateSet) appendEstimates(destination []Result) []Result {
+	for _, row := range c.rows {
+		distance := (row.distance + row.upper) / 2
+		margin := row.upper - distance + relativeRoundingError*math.Abs(distance)
+		destination = append(destination, Result{int(row.partIndex), row.row, float32(distance), float32(margin)})
+	}
+	return destination
 }

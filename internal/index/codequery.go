@@ -15,16 +15,6 @@ const (
 	// nibbleMagnitude is the root mean square of a decoded 4-bit code.
 	nibbleMagnitude = 2.97
 
-	// A row is refined if its 1-bit estimate is within this many standard deviations of the threshold,
-	// and reranked if its 4-bit estimate is. These set recall. A search of at least largeRowCount allowed
-	// rows trades about 0.01 of recall for a fifth of its CPU time, unless it requests so few results
-	// that its threshold is tight anyway.
-	signDeviationCount, largeSignDeviationCount = 1.7, 1.35
-	largeRowCount, largeResultCount             = 1 << 18, 5
-	nibbleDeviationCount                        = 2.2
-	// Below lowDimension, neighbouring rows have nearly equal errors, which then do not average out over a
-	// result. Both margins are lowDimensionDeviationCount there.
-	lowDimension, lowDimensionDeviationCount = 16, 3.5
 	// The only error in the estimate of a row for its own vector is the quantization of the query. A
 	// margin of 7 standard deviations of that error misses the row with probability 1e-12.
 	queryDeviationCount = 7
@@ -40,8 +30,8 @@ type codeQuery struct {
 	uncentered    []float32
 	originProduct float64
 	// distance = distanceOffset + distanceScale*score
-	distanceOffset, distanceScale            float64
-	signDeviationCount, nibbleDeviationCount float64
+	distanceOffset, distanceScale float64
+	nibbleDeviationCount          float64
 
 	tables vector.SignTables
 	bytes  []int8
@@ -53,6 +43,7 @@ type codeQuery struct {
 func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables bool) bool {
 	scale := getRowScale(q.space, q.inputScale, values)
 	c.isInnerProduct, c.distanceOffset, c.distanceScale = q.space == collection.SpaceInnerProduct, 0, 1
+	c.nibbleDeviationCount = getNibbleDeviationCount(q.dimension)
 	switch q.space {
 	case collection.SpaceL2:
 		c.distanceScale = 2 / (scale * scale)
@@ -86,16 +77,6 @@ func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables boo
 	return true
 }
 
-// chooseMargins sets the width of the error bounds for a search of count results among allowedCount rows.
-func (c *codeQuery) chooseMargins(dimension, allowedCount, count int) {
-	c.signDeviationCount, c.nibbleDeviationCount = signDeviationCount, nibbleDeviationCount
-	if dimension < lowDimension {
-		c.signDeviationCount, c.nibbleDeviationCount = lowDimensionDeviationCount, lowDimensionDeviationCount
-	} else if allowedCount >= largeRowCount && count >= largeResultCount {
-		c.signDeviationCount = largeSignDeviationCount
-	}
-}
-
 // scoreCentroid returns the score that a row equal to centroid would have.
 func (c *codeQuery) scoreCentroid(centroid []float32) float64 {
 	if c.isInnerProduct {
@@ -111,8 +92,12 @@ func (c *codeQuery) convertToScore(distance float64) float64 {
 // centroidTerms are the parts of a row's score bounds that depend only on the query and the centroid.
 type centroidTerms struct {
 	base, roundingError float64
-	// The error bounds of the two estimates, per unit of the row's scale.
-	signMargin, nibbleMargin float64
+	// The error of the 1-bit estimate and the bound of the 4-bit one, per unit of the row's scale.
+	signDeviation, minSignMargin, nibbleMargin float64
+}
+
+func (t *centroidTerms) getSignMargin(deviationCount float64) float32 {
+	return float32(max(deviationCount*t.signDeviation, t.minSignMargin))
 }
 
 func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
@@ -121,15 +106,15 @@ func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
 	if c.isInnerProduct {
 		squaredDistance = float64(vector.ComputeSquaredDistance(c.transformed, centroid))
 	}
-	computeMargin := func(deviationCount, errorFactor, queryDeviation float64) float64 {
-		deviation := math.Sqrt(errorFactor*errorFactor*squaredDistance + queryDeviation*queryDeviation)
-		return max(deviationCount*deviation, queryDeviationCount*queryDeviation)
+	computeDeviation := func(errorFactor, queryDeviation float64) float64 {
+		return math.Sqrt(errorFactor*errorFactor*squaredDistance + queryDeviation*queryDeviation)
 	}
 	return centroidTerms{
 		base:          base,
 		roundingError: relativeRoundingError*math.Abs(base) + minResidualNorm*(minResidualNorm+math.Sqrt(squaredDistance)),
-		signMargin:    computeMargin(c.signDeviationCount, signErrorFactor, c.tables.GetErrorDeviation()),
-		nibbleMargin:  computeMargin(c.nibbleDeviationCount, nibbleErrorFactor, c.byteErrorDeviation),
+		signDeviation: computeDeviation(signErrorFactor, c.tables.GetErrorDeviation()),
+		minSignMargin: queryDeviationCount * c.tables.GetErrorDeviation(),
+		nibbleMargin:  max(c.nibbleDeviationCount*computeDeviation(nibbleErrorFactor, c.byteErrorDeviation), queryDeviationCount*c.byteErrorDeviation),
 	}
 }
 

@@ -2,6 +2,7 @@ package index
 
 import (
 	"math"
+	"slices"
 
 	"github.com/nerola/logvec/internal/vector"
 )
@@ -11,6 +12,9 @@ const (
 	// dimensions) stay in the L2 cache while the queries of a shared pass scan them in turn.
 	tileRowCount   = 2048
 	tileBlockCount = tileRowCount / vector.BlockRowCount
+	// unitTileCount tiles form a work unit: about 70 us for one query, and 0.3 ms for 16 that share it.
+	unitTileCount = 16
+	unitRowCount  = unitTileCount * tileRowCount
 	// gatherCostRatio is the cost of scoring one 4-bit record at a random address, in rows of a 1-bit scan.
 	gatherCostRatio = 40
 	// batchRowCount bounds the rows of one gather or fetch.
@@ -19,11 +23,14 @@ const (
 
 // scanScratch holds the buffers of one scanning goroutine.
 type scanScratch struct {
-	masks     [tileBlockCount]uint64
-	rows      [batchRowCount]uint32
-	positions [tileRowCount]uint32
-	products  [tileRowCount]float32
-	bounded   []boundedRow
+	pipeline    scanPipeline
+	scanIndexes []int
+	// refinedCounts is parallel to the scans of the running work unit.
+	refinedCounts []int
+	rows          [batchRowCount]uint32
+	positions     [tileRowCount]uint32
+	products      [tileRowCount]float32
+	bounded       []boundedRow
 	// hasImproved is set when a refined row lowers the threshold.
 	hasImproved bool
 	lists       listQueue
@@ -45,6 +52,8 @@ const (
 type codeScan struct {
 	scanTarget
 	query codeQuery
+	// terms belong to the only list of an Index.
+	terms centroidTerms
 	// bitmap is the storage for an allowed-row list converted to a bitmap.
 	bitmap []uint64
 	// remainingUnitCount is guarded by the mutex of the Searcher.
@@ -84,20 +93,22 @@ func (c *codeScan) chooseMethod() (cost int) {
 	return cost
 }
 
-// getStepCount returns the number of independent steps of the scan: one per tile, or one in all.
-func (c *codeScan) getStepCount() int {
+// getUnitCount returns the number of independent work units of the scan.
+func (c *codeScan) getUnitCount() int {
 	if c.method == scanAllTiles {
-		return (c.filter.rowCount + tileRowCount - 1) / tileRowCount
+		return (c.filter.rowCount + unitRowCount - 1) / unitRowCount
 	}
 	return 1
 }
 
-// runStep runs one step. Steps may run concurrently and in any order.
-func (c *codeScan) runStep(step int, scratch *scanScratch) {
-	switch {
+// runUnit runs one work unit for scans, which are one scan or the members of a shared pass. Units may run
+// concurrently and in any order.
+func runUnit(scans []*codeScan, unit int, scratch *scanScratch) {
+	scratch.refinedCounts = resizeSlice(scratch.refinedCounts, len(scans))
+	clear(scratch.refinedCounts)
+	switch c := scans[0]; {
 	case c.method == scanAllTiles:
-		list := c.getTile(step)
-		c.scanList(&list, scratch)
+		scanTiles(scans, unit*unitTileCount, (unit+1)*unitTileCount, scratch)
 	case c.method == scanNearestLists:
 		c.scanNearestLists(scratch)
 	case c.index != nil:
@@ -127,14 +138,14 @@ func (c *codeScan) getTile(tileIndex int) codeList {
 	return codeList{codeArray: tile.codeArray, centroid: tile.centroid, end: end - start, firstRow: start}
 }
 
+var fullMasks = slices.Repeat([]uint64{math.MaxUint64}, tileBlockCount)
+
 // fillAllowedMasks sets masks to the allowed positions of list in the sign blocks from firstBlock on.
 func (c *codeScan) fillAllowedMasks(masks []uint64, list *codeList, firstBlock int) {
 	start, bitmap := firstBlock*vector.BlockRowCount, c.filter.bitmap
 	switch {
 	case bitmap == nil:
-		for index := range masks {
-			masks[index] = math.MaxUint64
-		}
+		copy(masks, fullMasks)
 	case list.rows == nil:
 		clear(masks[copy(masks, bitmap[min((list.firstRow+start)/64, len(bitmap)):]):])
 	default:
@@ -150,29 +161,6 @@ func (c *codeScan) fillAllowedMasks(masks []uint64, list *codeList, firstBlock i
 	}
 	masks[0] &^= getLowBits(list.start - start)
 	masks[len(masks)-1] &= getLowBits(list.end - start - 64*(len(masks)-1))
-}
-
-// scanList scans the 1-bit codes of list, refines the rows that pass, and returns the number of allowed rows.
-func (c *codeScan) scanList(list *codeList, scratch *scanScratch) (allowedCount int) {
-	terms := c.query.computeCentroidTerms(list.centroid)
-	blockSize, recordSize := c.quantizer.getBlockSize(), c.quantizer.getRecordSize()
-	endBlock := (list.end + vector.BlockRowCount - 1) / vector.BlockRowCount
-	for blockIndex := list.start / vector.BlockRowCount; blockIndex < endBlock; {
-		// The threshold falls fastest at the start of a search, so the first batches are short.
-		scannedCount := int(c.search.scannedRowCount.Load())
-		masks := scratch.masks[:min(endBlock-blockIndex, 1+scannedCount/(2*vector.BlockRowCount), tileBlockCount)]
-		c.fillAllowedMasks(masks, list, blockIndex)
-		batchAllowedCount := countSetBits(masks)
-		if scannedCount < 2*tileRowCount {
-			c.search.scannedRowCount.Add(int64(batchAllowedCount))
-		}
-		firstPosition, limit := blockIndex*vector.BlockRowCount, c.query.getScoreLimit(&terms, c.search.candidates.getThreshold())
-		positions := c.query.tables.ScanBlocks(scratch.positions[:], masks, list.blocks[blockIndex*blockSize:][:len(masks)*blockSize],
-			list.records[firstPosition*recordSize:], recordSize, float32(terms.signMargin), limit)
-		c.refinePositions(list, &terms, firstPosition, positions, scratch)
-		blockIndex, allowedCount = blockIndex+len(masks), allowedCount+batchAllowedCount
-	}
-	return allowedCount
 }
 
 // refinePositions bounds the distances at the positions firstPosition+offsets[i] of list with the 4-bit codes.

@@ -92,7 +92,7 @@ func (c *codeScan) scanNearestLists(scratch *scanScratch) {
 		}
 		list := x.getList(listIndex)
 		scratch.hasImproved = false
-		if allowedCount := c.scanList(&list, scratch); allowedCount > 0 {
+		if allowedCount := c.scanList(&list, 0, scratch); allowedCount > 0 {
 			if scratch.hasImproved {
 				requiredRowCount = max(requiredRowCount, improvementRatio*scannedRowCount)
 			}

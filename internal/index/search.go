@@ -57,22 +57,24 @@ type Query struct {
 type Result struct {
 	PartIndex int
 	Row       uint32
-	// Distance equals vector.ComputeDistance of the query and the row.
+	// Distance equals vector.ComputeDistance of the query and the row, unless Margin is positive.
 	Distance float32
+	// Margin is set by FindCandidates only. It is MarginDeviationCount standard deviations of the error of Distance, or more.
+	Margin float32
 }
 
 // search is the state of one query. It is pooled, so a query on the calling goroutine does not allocate.
 type search struct {
 	query      Query
 	parts      []Part
+	filters    []rowFilter
 	candidates candidateSet
 	nearest    nearestRows
 	// scannedRowCount counts the allowed rows of the first 1-bit scans.
 	scannedRowCount atomic.Int64
+	margin          signMargin
 	scans           []*codeScan
-	// pendingUnitCount and done are guarded by the mutex of the Searcher.
-	pendingUnitCount int
-	done             chan struct{}
+	schedule
 
 	scratch    scanScratch
 	queryBytes []int8
@@ -84,6 +86,17 @@ var searchPool = sync.Pool{New: func() any { return new(search) }}
 // Search appends the min(query.Count, allowed rows) nearest rows of parts to destination, by ascending
 // distance. No worker reads the parts after it returns, also on cancellation.
 func (s *Searcher) Search(ctx context.Context, query Query, parts []Part, destination []Result) ([]Result, error) {
+	return s.runSearch(ctx, query, parts, destination, false)
+}
+
+// FindCandidates is Search without the rerank, for a caller that reranks the candidates of several nodes together.
+// It appends, in no order, the rows whose Distance-Margin does not exceed the query.Count-th smallest Distance+Margin.
+// If they are many, or one may equal the query, it returns the result of Search.
+func (s *Searcher) FindCandidates(ctx context.Context, query Query, parts []Part, destination []Result) ([]Result, error) {
+	return s.runSearch(ctx, query, parts, destination, true)
+}
+
+func (s *Searcher) runSearch(ctx context.Context, query Query, parts []Part, destination []Result, allowsEstimates bool) ([]Result, error) {
 	for index := range parts {
 		if err := parts[index].validateQuery(&query); err != nil {
 			return destination, err
@@ -97,12 +110,15 @@ func (s *Searcher) Search(ctx context.Context, query Query, parts []Part, destin
 	if err := state.collectCandidates(ctx, s, query, parts); err != nil {
 		return destination, err
 	}
-	if err := state.rerankCandidates(ctx); err != nil {
+	state.candidates.pruneRowsLocked()
+	if allowsEstimates && state.candidates.canReportEstimates() {
+		destination = state.candidates.appendEstimates(destination)
+	} else if err := state.rerankCandidates(ctx); err != nil {
 		return destination, err
 	}
 	slices.SortFunc(state.nearest.rows, compareDistances)
 	for _, row := range state.nearest.rows {
-		destination = append(destination, Result{int(row.partIndex), row.row, float32(row.distance)})
+		destination = append(destination, Result{PartIndex: int(row.partIndex), Row: row.row, Distance: float32(row.distance)})
 	}
 	return destination, nil
 }
@@ -113,7 +129,8 @@ func (s *search) release() {
 		scan.scanTarget = scanTarget{}
 	}
 	clear(s.parts)
-	s.query, s.scans, s.done = Query{}, s.scans[:0], nil
+	clear(s.filters)
+	s.query, s.scans, s.filters, s.done = Query{}, s.scans[:0], s.filters[:0], nil
 	if max(cap(s.candidates.rows), cap(s.nearest.rows)) <= maxPooledRowCount {
 		searchPool.Put(s)
 	}
@@ -132,34 +149,50 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 	s.nearest.reset(query.Count)
 	s.candidates.reset(query.Count, minDistance)
 	s.scannedRowCount.Store(0)
-	totalCost := 0
+	totalCost, totalAllowedCount := 0, 0
 	for partIndex := range parts {
-		cost, err := s.planPart(ctx, partIndex, queryNorm)
+		s.filters = append(s.filters, newRowFilter(&parts[partIndex]))
+		totalAllowedCount += s.filters[partIndex].allowedCount
+	}
+	for partIndex := range parts {
+		cost, err := s.planPart(ctx, partIndex, queryNorm, totalAllowedCount)
 		if err != nil {
 			return err
 		}
 		totalCost += cost
 	}
-	if totalCost > maxInlineCost && searcher != nil && searcher.submitScans(s) {
+	allowedCount := 0
+	for _, scan := range s.scans {
+		if scan.method == scanAllTiles {
+			allowedCount += scan.filter.allowedCount
+		}
+	}
+	s.margin.reset(&query, allowedCount)
+	if totalCost > maxInlineCost && searcher != nil && searcher.submitScans(s, totalCost) {
 		return searcher.waitForScans(ctx, s)
 	}
-	for _, scan := range s.scans {
-		for step := range scan.getStepCount() {
-			if step%unitStepCount == 0 && ctx.Err() != nil {
+	for scanIndex, scan := range s.scans {
+		for unit := range scan.getUnitCount() {
+			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			scan.runStep(step, &s.scratch)
+			runUnit(s.scans[scanIndex:scanIndex+1], unit, &s.scratch)
 		}
 	}
 	return nil
 }
 
 // planPart searches a small part at once. For a part with 1-bit codes it adds a scan, and returns its cost.
-func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64) (cost int, err error) {
+func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64, totalAllowedCount int) (cost int, err error) {
 	part := &s.parts[partIndex]
-	target := scanTarget{search: s, partIndex: partIndex, filter: newRowFilter(part), index: part.Index}
-	// A rerank would read most of so few rows anyway.
-	if s.query.Exact || target.filter.allowedCount <= 2*s.query.Count+16 {
+	target := scanTarget{search: s, partIndex: partIndex, filter: s.filters[partIndex], index: part.Index}
+	// A rerank would read most of so few rows anyway. The vectors of an Index may be on a disk, so there the
+	// rows of all parts count.
+	rowCount := target.filter.allowedCount
+	if part.Index != nil && rowCount > 0 {
+		rowCount = totalAllowedCount
+	}
+	if s.query.Exact || rowCount <= 2*s.query.Count+16 {
 		return 0, s.scanExactly(ctx, partIndex, &target.filter)
 	}
 	if part.Index != nil {
@@ -174,8 +207,10 @@ func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64)
 	}
 	if target.quantizer != nil {
 		scan := s.addScan(target)
-		scan.query.chooseMargins(len(s.query.Vector), target.filter.allowedCount, s.query.Count)
 		if cost = scan.chooseMethod(); scan.query.prepareQuery(scan.quantizer, s.query.Vector, scan.method != gatherAllowedRows) {
+			if scan.method == scanAllTiles && part.Index != nil {
+				scan.terms = scan.query.computeCentroidTerms(part.Index.getCentroid(0))
+			}
 			return cost, nil
 		}
 		scan.scanTarget, s.scans = scanTarget{}, s.scans[:len(s.scans)-1]
@@ -210,9 +245,8 @@ func (s *search) scanExactly(ctx context.Context, partIndex int, filter *rowFilt
 
 // rerankCandidates computes exact distances by ascending lower bound, while a candidate can improve the result.
 func (s *search) rerankCandidates(ctx context.Context) error {
-	s.candidates.pruneRowsLocked()
 	candidates := s.candidates.rows
-	slices.SortFunc(candidates, compareDistances)
+	slices.SortFunc(candidates, compareLowerBounds)
 	// The first batch holds most of the result, and its last distance excludes most other candidates.
 	maxBatchLength := min(s.query.Count+s.query.Count/4+1, batchRowCount)
 	for s.nearest.limit > s.candidates.minDistance {
@@ -225,7 +259,7 @@ func (s *search) rerankCandidates(ctx context.Context) error {
 		}
 		batch := candidates[:length]
 		candidates, maxBatchLength = candidates[length:], batchRowCount
-		slices.SortFunc(batch, func(a, b scoredRow) int {
+		slices.SortFunc(batch, func(a, b candidate) int {
 			return cmp.Compare(int64(a.partIndex)<<32|int64(a.row), int64(b.partIndex)<<32|int64(b.row))
 		})
 		for len(batch) > 0 {

@@ -5,10 +5,21 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 )
 
-// unitStepCount tiles form a work unit: about 70 us for one query, and 0.4 ms for 16 that share it.
-const unitStepCount = 16
+const (
+	// A search that shares its passes should take cycleDuration. Running it faster would occupy more cores with
+	// fewer queries per pass, and so cost more per query (journal/search-cascade.md).
+	cycleDuration = 24 * time.Millisecond
+	// A search of less than fullCycleCost rows gets a proportionally shorter cycle, down to minCycleShare.
+	fullCycleCost = 2 << 20
+	minCycleShare = 1.0 / 8
+	// sharingDuration is how long passes count as shared after a scan has joined another.
+	sharingDuration = 100 * time.Millisecond
+	// maxLag is how far the oldest search may fall behind its schedule before another worker starts.
+	maxLag = time.Millisecond
+)
 
 // SearcherConfig configures a Searcher.
 type SearcherConfig struct {
@@ -23,7 +34,11 @@ type SearcherConfig struct {
 //
 // All scans of one part form a pass, which visits the part's units cyclically. A scan joins at the
 // current unit and leaves after one cycle, so concurrent queries read the codes from memory once and
-// no query waits for a pass to start. Workers take one unit from each pass in turn.
+// no query waits for a pass to start.
+//
+// Passes advance on one virtual clock, each at the rate that completes its cycle in the same virtual time,
+// so that a short part is shared as much as a long one. While passes are shared, only as many workers run
+// as keep that clock up with real time, and at least one. Otherwise all of them run.
 type Searcher struct {
 	workers sync.WaitGroup
 
@@ -31,9 +46,21 @@ type Searcher struct {
 	mutex        sync.Mutex
 	hasWork      sync.Cond
 	passes       []*pass
-	nextPass     int
 	sharedPasses map[*quantizer]*pass
-	isClosed     bool
+	// searches have units that have not finished, oldest first.
+	searches           []*search
+	virtualTime        time.Duration
+	sharingDeadline    time.Time
+	runningWorkerCount int
+	isClosed           bool
+}
+
+// schedule is the part of a search that the mutex of the Searcher guards.
+type schedule struct {
+	pendingUnitCount int
+	done             chan struct{}
+	startTime        time.Time
+	startVirtualTime time.Duration
 }
 
 // pass is a cyclic scan of one part. Every member has units left to start.
@@ -42,6 +69,8 @@ type pass struct {
 	key      *quantizer
 	members  []*codeScan
 	nextUnit int
+	// The next unit is due at the virtual time dueTime, and each further one unitInterval later.
+	dueTime, unitInterval time.Duration
 }
 
 // NewSearcher starts the workers. Close stops them.
@@ -70,34 +99,34 @@ func (s *Searcher) Close() {
 	s.workers.Wait()
 }
 
-func (c *codeScan) getUnitCount() int { return (c.getStepCount() + unitStepCount - 1) / unitStepCount }
-
-// submitScans hands the scans of state to the workers. It returns false if the Searcher is closed.
-func (s *Searcher) submitScans(state *search) bool {
+// submitScans hands the scans of state, of cost rows in all, to the workers. It returns false if the Searcher is closed.
+func (s *Searcher) submitScans(state *search, cost int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
 		return false
 	}
-	state.pendingUnitCount, state.done = 0, make(chan struct{})
+	state.schedule = schedule{done: make(chan struct{}), startTime: time.Now(), startVirtualTime: s.virtualTime}
+	s.searches = append(s.searches, state)
+	cycle := time.Duration(float64(cycleDuration) * min(max(float64(cost)/fullCycleCost, minCycleShare), 1))
 	for _, scan := range state.scans {
-		var key *quantizer
-		if scan.method == scanAllTiles {
-			key = scan.quantizer
-		}
-		current := s.sharedPasses[key]
-		if current == nil {
-			current = &pass{key: key}
+		current := s.sharedPasses[scan.quantizer]
+		switch {
+		case scan.method != scanAllTiles:
+			current = &pass{dueTime: s.virtualTime}
 			s.passes = append(s.passes, current)
-			if key != nil {
-				s.sharedPasses[key] = current
-			}
+		case current == nil:
+			interval := cycle / time.Duration(scan.getUnitCount())
+			current = &pass{key: scan.quantizer, dueTime: s.virtualTime + interval, unitInterval: interval}
+			s.passes, s.sharedPasses[current.key] = append(s.passes, current), current
+		default:
+			s.sharingDeadline = state.startTime.Add(sharingDuration)
 		}
 		current.members = append(current.members, scan)
 		scan.remainingUnitCount = scan.getUnitCount()
 		state.pendingUnitCount += scan.remainingUnitCount
 	}
-	s.hasWork.Signal()
+	s.wakeWorkerLocked()
 	return true
 }
 
@@ -110,7 +139,7 @@ func (s *Searcher) waitForScans(ctx context.Context, state *search) error {
 	}
 	s.mutex.Lock()
 	for _, scan := range state.scans {
-		state.finishUnitsLocked(scan.remainingUnitCount)
+		s.finishUnitsLocked(state, scan.remainingUnitCount)
 		scan.remainingUnitCount = 0
 	}
 	for index := len(s.passes) - 1; index >= 0; index-- {
@@ -121,29 +150,55 @@ func (s *Searcher) waitForScans(ctx context.Context, state *search) error {
 	return ctx.Err()
 }
 
-func (s *search) finishUnitsLocked(unitCount int) {
-	s.pendingUnitCount -= unitCount
-	if unitCount > 0 && s.pendingUnitCount == 0 {
-		close(s.done)
+func (s *Searcher) finishUnitsLocked(state *search, unitCount int) {
+	state.pendingUnitCount -= unitCount
+	if unitCount > 0 && state.pendingUnitCount == 0 {
+		index := slices.Index(s.searches, state)
+		s.searches = slices.Delete(s.searches, index, index+1)
+		close(state.done)
 	}
 }
 
-// removeFinishedMembersLocked reports whether the pass at passIndex became empty and was removed.
-func (s *Searcher) removeFinishedMembersLocked(passIndex int) bool {
+// removeFinishedMembersLocked also removes the pass at passIndex if it becomes empty.
+func (s *Searcher) removeFinishedMembersLocked(passIndex int) {
 	current := s.passes[passIndex]
 	current.members = slices.DeleteFunc(current.members, func(scan *codeScan) bool { return scan.remainingUnitCount == 0 })
-	if len(current.members) > 0 {
-		return false
+	if len(current.members) == 0 {
+		delete(s.sharedPasses, current.key)
+		s.passes = slices.Delete(s.passes, passIndex, passIndex+1)
 	}
-	delete(s.sharedPasses, current.key)
-	s.passes = slices.Delete(s.passes, passIndex, passIndex+1)
-	return true
 }
 
-// takeUnitLocked returns the next unit of the next pass, and appends the scans that need it to scans.
+func (s *Searcher) findEarliestPassLocked() (earliestIndex int) {
+	for index, current := range s.passes {
+		if current.dueTime < s.passes[earliestIndex].dueTime {
+			earliestIndex = index
+		}
+	}
+	return earliestIndex
+}
+
+// needsWorkerLocked reports whether one more worker should run, if the oldest search may lag by allowedLag.
+func (s *Searcher) needsWorkerLocked(allowedLag time.Duration) bool {
+	if len(s.passes) == 0 || s.runningWorkerCount == 0 {
+		return len(s.passes) > 0
+	}
+	now, oldest, next := time.Now(), s.searches[0], s.passes[s.findEarliestPassLocked()]
+	return next.key == nil || now.After(s.sharingDeadline) || now.Sub(oldest.startTime)-(next.dueTime-oldest.startVirtualTime) > allowedLag
+}
+
+func (s *Searcher) wakeWorkerLocked() {
+	if s.needsWorkerLocked(maxLag) {
+		s.hasWork.Signal()
+	}
+}
+
+// takeUnitLocked returns the unit that is due first, and appends the scans that need it to scans.
 func (s *Searcher) takeUnitLocked(scans []*codeScan) (int, []*codeScan) {
-	s.nextPass %= len(s.passes)
-	current := s.passes[s.nextPass]
+	passIndex := s.findEarliestPassLocked()
+	current := s.passes[passIndex]
+	s.virtualTime = current.dueTime
+	current.dueTime += current.unitInterval
 	// Snapshots of a growing Set differ in length. The cycle is as long as the longest member, so each
 	// member sees each of its units once before any repeats.
 	if !slices.ContainsFunc(current.members, func(scan *codeScan) bool { return current.nextUnit < scan.getUnitCount() }) {
@@ -157,9 +212,7 @@ func (s *Searcher) takeUnitLocked(scans []*codeScan) (int, []*codeScan) {
 			scans = append(scans, scan)
 		}
 	}
-	if !s.removeFinishedMembersLocked(s.nextPass) {
-		s.nextPass++
-	}
+	s.removeFinishedMembersLocked(passIndex)
 	return unit, scans
 }
 
@@ -169,31 +222,25 @@ func (s *Searcher) runWorker() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(s.passes) > 0 || !s.isClosed {
-		if len(s.passes) == 0 {
+		if !s.needsWorkerLocked(0) && !s.isClosed {
 			s.hasWork.Wait()
 			continue
 		}
 		var unit int
 		unit, scans = s.takeUnitLocked(scans[:0])
-		if len(s.passes) > 0 {
-			s.hasWork.Signal()
-		}
+		s.runningWorkerCount++
+		s.wakeWorkerLocked()
 		s.mutex.Unlock()
-		for step := unit * unitStepCount; step < (unit+1)*unitStepCount; step++ {
-			for _, scan := range scans {
-				if step < scan.getStepCount() {
-					scan.runStep(step, scratch)
-				}
-			}
-		}
+		runUnit(scans, unit, scratch)
 		s.mutex.Lock()
 		for _, scan := range scans {
-			scan.search.finishUnitsLocked(1)
+			s.finishUnitsLocked(scan.search, 1)
 		}
 		clear(scans)
 		// Let runnable goroutines, such as small queries and the callers just woken, use this core.
 		s.mutex.Unlock()
 		runtime.Gosched()
 		s.mutex.Lock()
+		s.runningWorkerCount--
 	}
 }

@@ -6,12 +6,13 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/nerola/logvec/internal/collection"
 )
 
 var getLargeSet = sync.OnceValues(func() (*dataset, Part) {
-	data := newDataset("uniform", maxInlineCost+3*unitStepCount*tileRowCount/2, 16, 24)
+	data := newDataset("uniform", maxInlineCost+3*unitRowCount/2, 16, 24)
 	return data, Part{Set: NewSetFromVectors(collection.SpaceL2, data.dimension, data.vectors), RowCount: data.rowCount}
 })
 
@@ -68,7 +69,7 @@ func TestConcurrentScansShareUnitsAndCancellationWithdrawsThem(t *testing.T) {
 		searcher.mutex.Lock()
 		_, scans := searcher.takeUnitLocked(nil)
 		for _, scan := range scans {
-			scan.search.finishUnitsLocked(1)
+			searcher.finishUnitsLocked(scan.search, 1)
 		}
 		searcher.mutex.Unlock()
 		cancel()
@@ -87,4 +88,30 @@ func TestClosedSearcherScansOnTheCallingGoroutine(t *testing.T) {
 	if results := searchParts(t, searcher, Query{Vector: data.getVector(row), Count: 1}, part); len(results) != 1 || results[0].Row != row {
 		t.Errorf("results=%v, expected row=%d", results, row)
 	}
+}
+
+func TestSharedPassesTakeOnlyTheWorkersThatTheirScheduleNeeds(t *testing.T) {
+	data, part := getLargeSet()
+	synctest.Test(t, func(t *testing.T) {
+		searcher := &Searcher{sharedPasses: make(map[*quantizer]*pass), runningWorkerCount: 1} // no workers: scans stay queued
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		startSearch := func() {
+			go func() { _, _ = searcher.Search(ctx, Query{Vector: data.queries[0], Count: 1}, []Part{part}, nil) }()
+			synctest.Wait()
+		}
+		checkNeed := func(state string, expected bool) {
+			searcher.mutex.Lock()
+			defer searcher.mutex.Unlock()
+			if searcher.needsWorkerLocked(maxLag) != expected {
+				t.Errorf("%s: needs_worker=%t", state, !expected)
+			}
+		}
+		startSearch()
+		checkNeed("one search", true)
+		startSearch()
+		checkNeed("a shared pass on schedule", false)
+		time.Sleep(cycleDuration)
+		checkNeed("a shared pass behind schedule", true)
+	})
 }

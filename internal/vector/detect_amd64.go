@@ -9,7 +9,7 @@ func detectInstructionSet() instructionSet {
 	case !features.HasAVX2 || !features.HasFMA:
 		return portable
 	case features.HasAVX512F && features.HasAVX512BW && features.HasAVX512DQ && features.HasAVX512VL &&
-		features.HasAVX512VBMI && features.HasAVX512VNNI:
+		features.HasAVX512VBMI && features.HasAVX512VBMI2 && features.HasAVX512VNNI:
 		return avx512
 	default:
 		return avx2

@@ -15,9 +15,6 @@ func computeCosineTermsAVX2(a *float32, b *float32, count int) (ab float32, aa f
 func computeByteProductsAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
 
 //go:noescape
-func scanSignBlocksAVX2(positions *uint32, blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, records *byte, stride int, step float32, offset float32, limit float32) (positionCount int)
-
-//go:noescape
 func searchPanelAVX2(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
 
 //go:noescape
@@ -33,10 +30,31 @@ func computeCosineTermsAVX512(a *float32, b *float32, count int) (ab float32, aa
 func computeByteProductsAVX512(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
 
 //go:noescape
-func scanSignBlocksAVX512(positions *uint32, blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, records *byte, stride int, step float32, offset float32, limit float32) (positionCount int)
+func searchPanelAVX512(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
 
 //go:noescape
-func searchPanelAVX512(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
+func scanSignBlocksAVX2(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+
+//go:noescape
+func fillSignTablesAVX2(tables *byte, query *float32, count int, inverseStep float32, midpoint float32)
+
+//go:noescape
+func scanSignBlocksAVX512x1(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+
+//go:noescape
+func scanSignBlocksAVX512x2(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+
+//go:noescape
+func scanSignBlocksAVX512x3(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+
+//go:noescape
+func scanSignBlocksAVX512x4(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+
+//go:noescape
+func fillSignTablesAVX512(tables *byte, terms *float32, tableCount int, inverseStep float32)
+
+//go:noescape
+func listPositionsAVX512(positions *uint32, masks *uint64, wordCount int) (positionCount int)
 
 //go:noescape
 func scaleAndSubtractAVX2(destination *float32, values *float32, offsets *float32, count int, scale float32)
@@ -55,9 +73,6 @@ func encodeResidualAVX2(signs *byte, nibbles *byte, residual *float32, centroid 
 
 //go:noescape
 func computeNibbleProductsAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
-
-//go:noescape
-func fillSignTablesAVX2(tables *byte, query *float32, count int, inverseStep float32, midpoint float32)
 
 //go:noescape
 func prefetchMemory(data *byte, length int)

@@ -265,52 +265,75 @@ TEXT ·computeByteProductsAVX2(SB), NOSPLIT, $0-56
 	MOVQ stride+32(FP), SI
 	MOVQ rows+40(FP), DI
 	MOVQ rowCount+48(FP), R8
-	MOVQ $-12, R9
+	MOVQ DI, R9
+	LEAQ (DI)(R8*4), R10
+	MOVQ $0x0000000c, R11
+	CMPQ R11, $0x00000001
+	JL   first_rows_end
+
+first_rows:
+	CMPQ       R9, R10
+	JAE        first_rows_end
+	MOVL       (R9), R12
+	IMULQ      SI, R12
+	ADDQ       BX, R12
+	PREFETCHT0 (R12)
+	MOVQ       SI, R13
+
+first_line:
+	PREFETCHT0 -1(R12)(R13*1)
+	SUBQ       $0x40, R13
+	JG         first_line
+	ADDQ       $0x00000004, R9
+	SUBQ       $0x00000001, R11
+	CMPQ       R11, $0x00000001
+	JGE        first_rows
+
+first_rows_end:
+	CMPQ R8, $0x00000001
+	JL   row_end
 
 row:
-	LEAQ  12(R9), R10
-	CMPQ  R10, R8
-	JGE   compute
-	MOVL  48(DI)(R9*4), R10
-	IMULQ SI, R10
-	ADDQ  BX, R10
-	LEAQ  (R10)(SI*1), R11
-	ANDQ  $-64, R10
+	CMPQ       R9, R10
+	JAE        compute
+	MOVL       (R9), R11
+	IMULQ      SI, R11
+	ADDQ       BX, R11
+	PREFETCHT0 (R11)
+	MOVQ       SI, R12
 
-prefetch:
-	PREFETCHT0 (R10)
-	ADDQ       $0x00000040, R10
-	CMPQ       R10, R11
-	JB         prefetch
+later_line:
+	PREFETCHT0 -1(R11)(R12*1)
+	SUBQ       $0x40, R12
+	JG         later_line
+	ADDQ       $0x00000004, R9
 
 compute:
-	TESTQ        R9, R9
-	JS           next_row
-	MOVQ         CX, R10
-	MOVL         (DI)(R9*4), R11
-	IMULQ        SI, R11
-	ADDQ         BX, R11
-	MOVQ         DX, R12
-	MOVL         $0x00010001, R13
-	VMOVD        R13, X0
+	MOVQ         CX, R11
+	MOVL         (DI), R12
+	IMULQ        SI, R12
+	ADDQ         BX, R12
+	MOVQ         DX, R13
+	MOVL         $0x00010001, R14
+	VMOVD        R14, X0
 	VPBROADCASTD X0, Y0
 	VXORPS       Y1, Y1, Y1
 	VXORPS       Y2, Y2, Y2
-	CMPQ         R12, $0x00000020
+	CMPQ         R13, $0x00000020
 	JL           dimensions_end
 
 dimensions:
-	VMOVUPS    (R11), Y3
-	VMOVUPS    (R10), Y4
+	VMOVUPS    (R12), Y3
+	VMOVUPS    (R11), Y4
 	VPSIGNB    Y4, Y3, Y3
 	VPABSB     Y4, Y4
 	VPMADDUBSW Y3, Y4, Y3
 	VPMADDWD   Y0, Y3, Y3
 	VPADDD     Y3, Y1, Y1
+	ADDQ       $0x00000020, R12
 	ADDQ       $0x00000020, R11
-	ADDQ       $0x00000020, R10
-	SUBQ       $0x00000020, R12
-	CMPQ       R12, $0x00000020
+	SUBQ       $0x00000020, R13
+	CMPQ       R13, $0x00000020
 	JGE        dimensions
 
 dimensions_end:
@@ -322,404 +345,14 @@ dimensions_end:
 	VPERMILPS    $0xb1, X1, X0
 	VPADDD       X0, X1, X1
 	VCVTDQ2PS    X1, X1
-	VMOVSS       X1, (AX)(R9*4)
-
-next_row:
-	INCQ R9
-	CMPQ R9, R8
-	JL   row
-	VZEROUPPER
-	RET
-
-// func scanSignBlocksAVX2(positions *uint32, blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, records *byte, stride int, step float32, offset float32, limit float32) (positionCount int)
-// Requires: AVX, AVX2, BMI, FMA3, MMX+
-TEXT ·scanSignBlocksAVX2(SB), NOSPLIT, $0-88
-	MOVQ         positions+0(FP), AX
-	MOVQ         blocks+8(FP), CX
-	MOVQ         masks+32(FP), DX
-	VBROADCASTSS step+64(FP), Y0
-	VBROADCASTSS offset+68(FP), Y1
-	VBROADCASTSS limit+72(FP), Y2
-	MOVL         $0x0000ffff, BX
-	VMOVD        BX, X3
-	VPBROADCASTD X3, Y3
-	MOVL         $0x0f0f0f0f, BX
-	VMOVD        BX, X4
-	VPBROADCASTD X4, Y4
-	XORQ         BX, BX
-	MOVQ         $-64, SI
-	MOVQ         blockCount+40(FP), DI
-	CMPQ         DI, $0x00000001
-	JL           block_end
-
-block:
-	MOVQ       dimension+24(FP), R8
-	LEAQ       (CX)(R8*8), R8
-	XORQ       R9, R9
-	CMPQ       (DX), $0x00
-	JE         next_block
-	PREFETCHT0 8192(R8)
-	PREFETCHT0 8256(R8)
-	PREFETCHT0 8320(R8)
-	PREFETCHT0 8384(R8)
-	MOVQ       CX, R10
-	MOVQ       tables+16(FP), R11
-	VXORPS     Y5, Y5, Y5
-	VXORPS     Y6, Y6, Y6
-	MOVQ       dimension+24(FP), R12
-	CMPQ       R12, $0x00000040
-	JL         dimensions0_end
-
-dimensions0:
-	PREFETCHT0 8192(R10)
-	VMOVUPS    (R10), Y7
-	VPSRLW     $0x04, Y7, Y8
-	VMOVDQU    (R11), Y9
-	VPAND      Y4, Y7, Y7
-	VPSHUFB    Y7, Y9, Y9
-	VMOVDQU    64(R11), Y7
-	VPAND      Y4, Y8, Y8
-	VPSHUFB    Y8, Y7, Y7
-	PREFETCHT0 8256(R10)
-	VMOVUPS    64(R10), Y8
-	VPSRLW     $0x04, Y8, Y10
-	VMOVDQU    128(R11), Y11
-	VPAND      Y4, Y8, Y8
-	VPSHUFB    Y8, Y11, Y11
-	VMOVDQU    192(R11), Y8
-	VPAND      Y4, Y10, Y10
-	VPSHUFB    Y10, Y8, Y8
-	VPADDB     Y7, Y9, Y9
-	VPADDB     Y8, Y11, Y11
-	VPADDB     Y11, Y9, Y9
-	PREFETCHT0 8320(R10)
-	VMOVUPS    128(R10), Y7
-	VPSRLW     $0x04, Y7, Y8
-	VMOVDQU    256(R11), Y10
-	VPAND      Y4, Y7, Y7
-	VPSHUFB    Y7, Y10, Y10
-	VMOVDQU    320(R11), Y7
-	VPAND      Y4, Y8, Y8
-	VPSHUFB    Y8, Y7, Y7
-	PREFETCHT0 8384(R10)
-	VMOVUPS    192(R10), Y8
-	VPSRLW     $0x04, Y8, Y11
-	VMOVDQU    384(R11), Y12
-	VPAND      Y4, Y8, Y8
-	VPSHUFB    Y8, Y12, Y12
-	VMOVDQU    448(R11), Y8
-	VPAND      Y4, Y11, Y11
-	VPSHUFB    Y11, Y8, Y8
-	VPADDB     Y7, Y10, Y10
-	VPADDB     Y8, Y12, Y12
-	VPADDB     Y12, Y10, Y10
-	PREFETCHT0 8448(R10)
-	VMOVUPS    256(R10), Y7
-	VPSRLW     $0x04, Y7, Y8
-	VMOVDQU    512(R11), Y11
-	VPAND      Y4, Y7, Y7
-	VPSHUFB    Y7, Y11, Y11
-	VMOVDQU    576(R11), Y7
-	VPAND      Y4, Y8, Y8
-	VPSHUFB    Y8, Y7, Y7
-	PREFETCHT0 8512(R10)
-	VMOVUPS    320(R10), Y8
-	VPSRLW     $0x04, Y8, Y12
-	VMOVDQU    640(R11), Y13
-	VPAND      Y4, Y8, Y8
-	VPSHUFB    Y8, Y13, Y13
-	VMOVDQU    704(R11), Y8
-	VPAND      Y4, Y12, Y12
-	VPSHUFB    Y12, Y8, Y8
-	VPADDB     Y7, Y11, Y11
-	VPADDB     Y8, Y13, Y13
-	VPADDB     Y13, Y11, Y11
-	PREFETCHT0 8576(R10)
-	VMOVUPS    384(R10), Y7
-	VPSRLW     $0x04, Y7, Y8
-	VMOVDQU    768(R11), Y12
-	VPAND      Y4, Y7, Y7
-	VPSHUFB    Y7, Y12, Y12
-	VMOVDQU    832(R11), Y7
-	VPAND      Y4, Y8, Y8
-	VPSHUFB    Y8, Y7, Y7
-	PREFETCHT0 8640(R10)
-	VMOVUPS    448(R10), Y8
-	VPSRLW     $0x04, Y8, Y13
-	VMOVDQU    896(R11), Y14
-	VPAND      Y4, Y8, Y8
-	VPSHUFB    Y8, Y14, Y14
-	VMOVDQU    960(R11), Y8
-	VPAND      Y4, Y13, Y13
-	VPSHUFB    Y13, Y8, Y8
-	VPADDB     Y7, Y12, Y12
-	VPADDB     Y8, Y14, Y14
-	VPADDB     Y14, Y12, Y12
-	VPAVGB     Y10, Y9, Y9
-	VPAVGB     Y12, Y11, Y11
-	VPAVGB     Y11, Y9, Y9
-	VPADDW     Y9, Y5, Y5
-	VPSRLW     $0x08, Y9, Y9
-	VPADDW     Y9, Y6, Y6
-	ADDQ       $0x00000200, R10
-	ADDQ       $0x00000400, R11
-	SUBQ       $0x00000040, R12
-	CMPQ       R12, $0x00000040
-	JGE        dimensions0
-
-dimensions0_end:
-	VPSLLW       $0x08, Y6, Y7
-	VPSUBW       Y7, Y5, Y5
-	VANDPS       Y3, Y5, Y7
-	VCVTDQ2PS    Y7, Y7
-	VFMADD213PS  Y1, Y0, Y7
-	VMOVUPS      (R8), Y8
-	VANDNPS      Y8, Y3, Y9
-	VPSLLD       $0x10, Y8, Y8
-	VFNMADD231PS Y7, Y8, Y9
-	VCMPPS       $0x0a, Y2, Y9, Y9
-	VMOVMSKPS    Y9, R10
-	SHLQ         $0x00, R10
-	ORQ          R10, R9
-	VPSRLD       $0x10, Y5, Y5
-	VCVTDQ2PS    Y5, Y5
-	VFMADD213PS  Y1, Y0, Y5
-	VMOVUPS      128(R8), Y7
-	VANDNPS      Y7, Y3, Y8
-	VPSLLD       $0x10, Y7, Y7
-	VFNMADD231PS Y5, Y7, Y8
-	VCMPPS       $0x0a, Y2, Y8, Y8
-	VMOVMSKPS    Y8, R10
-	SHLQ         $0x20, R10
-	ORQ          R10, R9
-	VANDPS       Y3, Y6, Y5
-	VCVTDQ2PS    Y5, Y5
-	VFMADD213PS  Y1, Y0, Y5
-	VMOVUPS      64(R8), Y7
-	VANDNPS      Y7, Y3, Y8
-	VPSLLD       $0x10, Y7, Y7
-	VFNMADD231PS Y5, Y7, Y8
-	VCMPPS       $0x0a, Y2, Y8, Y8
-	VMOVMSKPS    Y8, R10
-	SHLQ         $0x10, R10
-	ORQ          R10, R9
-	VPSRLD       $0x10, Y6, Y6
-	VCVTDQ2PS    Y6, Y6
-	VFMADD213PS  Y1, Y0, Y6
-	VMOVUPS      192(R8), Y5
-	VANDNPS      Y5, Y3, Y7
-	VPSLLD       $0x10, Y5, Y5
-	VFNMADD231PS Y6, Y5, Y7
-	VCMPPS       $0x0a, Y2, Y7, Y7
-	VMOVMSKPS    Y7, R10
-	SHLQ         $0x30, R10
-	ORQ          R10, R9
-	MOVQ         tables+16(FP), R10
-	VXORPS       Y5, Y5, Y5
-	VXORPS       Y6, Y6, Y6
-	MOVQ         dimension+24(FP), R11
-	CMPQ         R11, $0x00000040
-	JL           dimensions1_end
-
-dimensions1:
-	VMOVUPS 32(CX), Y7
-	VPSRLW  $0x04, Y7, Y8
-	VMOVDQU (R10), Y9
-	VPAND   Y4, Y7, Y7
-	VPSHUFB Y7, Y9, Y9
-	VMOVDQU 64(R10), Y7
-	VPAND   Y4, Y8, Y8
-	VPSHUFB Y8, Y7, Y7
-	VMOVUPS 96(CX), Y8
-	VPSRLW  $0x04, Y8, Y10
-	VMOVDQU 128(R10), Y11
-	VPAND   Y4, Y8, Y8
-	VPSHUFB Y8, Y11, Y11
-	VMOVDQU 192(R10), Y8
-	VPAND   Y4, Y10, Y10
-	VPSHUFB Y10, Y8, Y8
-	VPADDB  Y7, Y9, Y9
-	VPADDB  Y8, Y11, Y11
-	VPADDB  Y11, Y9, Y9
-	VMOVUPS 160(CX), Y7
-	VPSRLW  $0x04, Y7, Y8
-	VMOVDQU 256(R10), Y10
-	VPAND   Y4, Y7, Y7
-	VPSHUFB Y7, Y10, Y10
-	VMOVDQU 320(R10), Y7
-	VPAND   Y4, Y8, Y8
-	VPSHUFB Y8, Y7, Y7
-	VMOVUPS 224(CX), Y8
-	VPSRLW  $0x04, Y8, Y11
-	VMOVDQU 384(R10), Y12
-	VPAND   Y4, Y8, Y8
-	VPSHUFB Y8, Y12, Y12
-	VMOVDQU 448(R10), Y8
-	VPAND   Y4, Y11, Y11
-	VPSHUFB Y11, Y8, Y8
-	VPADDB  Y7, Y10, Y10
-	VPADDB  Y8, Y12, Y12
-	VPADDB  Y12, Y10, Y10
-	VMOVUPS 288(CX), Y7
-	VPSRLW  $0x04, Y7, Y8
-	VMOVDQU 512(R10), Y11
-	VPAND   Y4, Y7, Y7
-	VPSHUFB Y7, Y11, Y11
-	VMOVDQU 576(R10), Y7
-	VPAND   Y4, Y8, Y8
-	VPSHUFB Y8, Y7, Y7
-	VMOVUPS 352(CX), Y8
-	VPSRLW  $0x04, Y8, Y12
-	VMOVDQU 640(R10), Y13
-	VPAND   Y4, Y8, Y8
-	VPSHUFB Y8, Y13, Y13
-	VMOVDQU 704(R10), Y8
-	VPAND   Y4, Y12, Y12
-	VPSHUFB Y12, Y8, Y8
-	VPADDB  Y7, Y11, Y11
-	VPADDB  Y8, Y13, Y13
-	VPADDB  Y13, Y11, Y11
-	VMOVUPS 416(CX), Y7
-	VPSRLW  $0x04, Y7, Y8
-	VMOVDQU 768(R10), Y12
-	VPAND   Y4, Y7, Y7
-	VPSHUFB Y7, Y12, Y12
-	VMOVDQU 832(R10), Y7
-	VPAND   Y4, Y8, Y8
-	VPSHUFB Y8, Y7, Y7
-	VMOVUPS 480(CX), Y8
-	VPSRLW  $0x04, Y8, Y13
-	VMOVDQU 896(R10), Y14
-	VPAND   Y4, Y8, Y8
-	VPSHUFB Y8, Y14, Y14
-	VMOVDQU 960(R10), Y8
-	VPAND   Y4, Y13, Y13
-	VPSHUFB Y13, Y8, Y8
-	VPADDB  Y7, Y12, Y12
-	VPADDB  Y8, Y14, Y14
-	VPADDB  Y14, Y12, Y12
-	VPAVGB  Y10, Y9, Y9
-	VPAVGB  Y12, Y11, Y11
-	VPAVGB  Y11, Y9, Y9
-	VPADDW  Y9, Y5, Y5
-	VPSRLW  $0x08, Y9, Y9
-	VPADDW  Y9, Y6, Y6
-	ADDQ    $0x00000200, CX
-	ADDQ    $0x00000400, R10
-	SUBQ    $0x00000040, R11
-	CMPQ    R11, $0x00000040
-	JGE     dimensions1
-
-dimensions1_end:
-	VPSLLW       $0x08, Y6, Y7
-	VPSUBW       Y7, Y5, Y5
-	VANDPS       Y3, Y5, Y7
-	VCVTDQ2PS    Y7, Y7
-	VFMADD213PS  Y1, Y0, Y7
-	VMOVUPS      32(R8), Y8
-	VANDNPS      Y8, Y3, Y9
-	VPSLLD       $0x10, Y8, Y8
-	VFNMADD231PS Y7, Y8, Y9
-	VCMPPS       $0x0a, Y2, Y9, Y9
-	VMOVMSKPS    Y9, CX
-	SHLQ         $0x08, CX
-	ORQ          CX, R9
-	VPSRLD       $0x10, Y5, Y5
-	VCVTDQ2PS    Y5, Y5
-	VFMADD213PS  Y1, Y0, Y5
-	VMOVUPS      160(R8), Y7
-	VANDNPS      Y7, Y3, Y8
-	VPSLLD       $0x10, Y7, Y7
-	VFNMADD231PS Y5, Y7, Y8
-	VCMPPS       $0x0a, Y2, Y8, Y8
-	VMOVMSKPS    Y8, CX
-	SHLQ         $0x28, CX
-	ORQ          CX, R9
-	VANDPS       Y3, Y6, Y5
-	VCVTDQ2PS    Y5, Y5
-	VFMADD213PS  Y1, Y0, Y5
-	VMOVUPS      96(R8), Y7
-	VANDNPS      Y7, Y3, Y8
-	VPSLLD       $0x10, Y7, Y7
-	VFNMADD231PS Y5, Y7, Y8
-	VCMPPS       $0x0a, Y2, Y8, Y8
-	VMOVMSKPS    Y8, CX
-	SHLQ         $0x18, CX
-	ORQ          CX, R9
-	VPSRLD       $0x10, Y6, Y6
-	VCVTDQ2PS    Y6, Y6
-	VFMADD213PS  Y1, Y0, Y6
-	VMOVUPS      224(R8), Y5
-	VANDNPS      Y5, Y3, Y7
-	VPSLLD       $0x10, Y5, Y5
-	VFNMADD231PS Y6, Y5, Y7
-	VCMPPS       $0x0a, Y2, Y7, Y7
-	VMOVMSKPS    Y7, CX
-	SHLQ         $0x38, CX
-	ORQ          CX, R9
-	ANDQ         (DX), R9
-
-next_block:
-	TESTQ BX, BX
-	JZ    row_end
-
-row:
-	MOVQ   stride+56(FP), R10
-	TZCNTQ BX, CX
-	ADDQ   SI, CX
-	MOVL   CX, (AX)
-	ADDQ   $0x00000004, AX
-	IMULQ  R10, CX
-	ADDQ   records+48(FP), CX
-	LEAQ   (CX)(R10*1), R10
-	ANDQ   $-64, CX
-
-row_prefetch:
-	PREFETCHT0 (CX)
-	ADDQ       $0x00000040, CX
-	CMPQ       CX, R10
-	JB         row_prefetch
-	LEAQ       -1(BX), CX
-	ANDQ       CX, BX
-	JNZ        row
+	VMOVSS       X1, (AX)
+	ADDQ         $0x00000004, AX
+	ADDQ         $0x00000004, DI
+	SUBQ         $0x00000001, R8
+	CMPQ         R8, $0x00000001
+	JGE          row
 
 row_end:
-	MOVQ R9, BX
-	ADDQ $0x40, SI
-	LEAQ 256(R8), CX
-	ADDQ $0x00000008, DX
-	SUBQ $0x00000001, DI
-	CMPQ DI, $0x00000001
-	JGE  block
-
-block_end:
-	TESTQ BX, BX
-	JZ    last_row_end
-
-last_row:
-	MOVQ   stride+56(FP), DX
-	TZCNTQ BX, CX
-	ADDQ   SI, CX
-	MOVL   CX, (AX)
-	ADDQ   $0x00000004, AX
-	IMULQ  DX, CX
-	ADDQ   records+48(FP), CX
-	LEAQ   (CX)(DX*1), DX
-	ANDQ   $-64, CX
-
-last_row_prefetch:
-	PREFETCHT0 (CX)
-	ADDQ       $0x00000040, CX
-	CMPQ       CX, DX
-	JB         last_row_prefetch
-	LEAQ       -1(BX), CX
-	ANDQ       CX, BX
-	JNZ        last_row
-
-last_row_end:
-	SUBQ positions+0(FP), AX
-	SHRQ $0x02, AX
-	MOVQ AX, positionCount+80(FP)
 	VZEROUPPER
 	RET
 
@@ -1220,50 +853,73 @@ TEXT ·computeByteProductsAVX512(SB), NOSPLIT, $0-56
 	MOVQ stride+32(FP), SI
 	MOVQ rows+40(FP), DI
 	MOVQ rowCount+48(FP), R8
-	MOVQ $-12, R9
+	MOVQ DI, R9
+	LEAQ (DI)(R8*4), R10
+	MOVQ $0x0000000c, R11
+	CMPQ R11, $0x00000001
+	JL   first_rows_end
+
+first_rows:
+	CMPQ       R9, R10
+	JAE        first_rows_end
+	MOVL       (R9), R12
+	IMULQ      SI, R12
+	ADDQ       BX, R12
+	PREFETCHT0 (R12)
+	MOVQ       SI, R13
+
+first_line:
+	PREFETCHT0 -1(R12)(R13*1)
+	SUBQ       $0x40, R13
+	JG         first_line
+	ADDQ       $0x00000004, R9
+	SUBQ       $0x00000001, R11
+	CMPQ       R11, $0x00000001
+	JGE        first_rows
+
+first_rows_end:
+	CMPQ R8, $0x00000001
+	JL   row_end
 
 row:
-	LEAQ  12(R9), R10
-	CMPQ  R10, R8
-	JGE   compute
-	MOVL  48(DI)(R9*4), R10
-	IMULQ SI, R10
-	ADDQ  BX, R10
-	LEAQ  (R10)(SI*1), R11
-	ANDQ  $-64, R10
+	CMPQ       R9, R10
+	JAE        compute
+	MOVL       (R9), R11
+	IMULQ      SI, R11
+	ADDQ       BX, R11
+	PREFETCHT0 (R11)
+	MOVQ       SI, R12
 
-prefetch:
-	PREFETCHT0 (R10)
-	ADDQ       $0x00000040, R10
-	CMPQ       R10, R11
-	JB         prefetch
+later_line:
+	PREFETCHT0 -1(R11)(R12*1)
+	SUBQ       $0x40, R12
+	JG         later_line
+	ADDQ       $0x00000004, R9
 
 compute:
-	TESTQ        R9, R9
-	JS           next_row
-	MOVQ         CX, R10
-	MOVL         (DI)(R9*4), R11
-	IMULQ        SI, R11
-	ADDQ         BX, R11
-	MOVQ         DX, R12
-	MOVL         $0x80808080, R13
-	VMOVD        R13, X0
+	MOVQ         CX, R11
+	MOVL         (DI), R12
+	IMULQ        SI, R12
+	ADDQ         BX, R12
+	MOVQ         DX, R13
+	MOVL         $0x80808080, R14
+	VMOVD        R14, X0
 	VPBROADCASTD X0, Z0
 	VXORPS       Z1, Z1, Z1
 	VXORPS       Z2, Z2, Z2
-	CMPQ         R12, $0x00000040
+	CMPQ         R13, $0x00000040
 	JL           dimensions_end
 
 dimensions:
-	VMOVUPS  (R11), Z3
-	VMOVUPS  (R10), Z4
+	VMOVUPS  (R12), Z3
+	VMOVUPS  (R11), Z4
 	VXORPS   Z0, Z3, Z3
 	VPDPBUSD Z4, Z3, Z1
 	VPDPBUSD Z4, Z0, Z2
+	ADDQ     $0x00000040, R12
 	ADDQ     $0x00000040, R11
-	ADDQ     $0x00000040, R10
-	SUBQ     $0x00000040, R12
-	CMPQ     R12, $0x00000040
+	SUBQ     $0x00000040, R13
+	CMPQ     R13, $0x00000040
 	JGE      dimensions
 
 dimensions_end:
@@ -1277,228 +933,14 @@ dimensions_end:
 	VPERMILPS     $0xb1, X1, X0
 	VPADDD        X0, X1, X1
 	VCVTDQ2PS     X1, X1
-	VMOVSS        X1, (AX)(R9*4)
-
-next_row:
-	INCQ R9
-	CMPQ R9, R8
-	JL   row
-	VZEROUPPER
-	RET
-
-// func scanSignBlocksAVX512(positions *uint32, blocks *byte, tables *byte, dimension int, masks *uint64, blockCount int, records *byte, stride int, step float32, offset float32, limit float32) (positionCount int)
-// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, BMI, MMX+
-TEXT ·scanSignBlocksAVX512(SB), NOSPLIT, $0-88
-	MOVQ         positions+0(FP), AX
-	MOVQ         blocks+8(FP), CX
-	MOVQ         masks+32(FP), DX
-	VBROADCASTSS step+64(FP), Z0
-	VBROADCASTSS offset+68(FP), Z1
-	VBROADCASTSS limit+72(FP), Z2
-	MOVL         $0x0000ffff, BX
-	VMOVD        BX, X3
-	VPBROADCASTD X3, Z3
-	MOVL         $0x0f0f0f0f, BX
-	VMOVD        BX, X4
-	VPBROADCASTD X4, Z4
-	XORQ         BX, BX
-	MOVQ         $-64, SI
-	MOVQ         blockCount+40(FP), DI
-	CMPQ         DI, $0x00000001
-	JL           block_end
-
-block:
-	MOVQ       dimension+24(FP), R8
-	LEAQ       (CX)(R8*8), R8
-	XORQ       R9, R9
-	CMPQ       (DX), $0x00
-	JE         next_block
-	PREFETCHT0 8192(R8)
-	PREFETCHT0 8256(R8)
-	PREFETCHT0 8320(R8)
-	PREFETCHT0 8384(R8)
-	MOVQ       tables+16(FP), R10
-	VXORPS     Z4, Z4, Z4
-	VXORPS     Z5, Z5, Z5
-	MOVQ       dimension+24(FP), R11
-	CMPQ       R11, $0x00000040
-	JL         dimensions0_end
-
-dimensions0:
-	PREFETCHT0 8192(CX)
-	VMOVUPS    (CX), Z6
-	VPSRLW     $0x04, Z6, Z7
-	VPERMB     (R10), Z6, Z6
-	VPERMB     64(R10), Z7, Z7
-	PREFETCHT0 8256(CX)
-	VMOVUPS    64(CX), Z8
-	VPSRLW     $0x04, Z8, Z9
-	VPERMB     128(R10), Z8, Z8
-	VPERMB     192(R10), Z9, Z9
-	VPADDB     Z7, Z6, Z6
-	VPADDB     Z9, Z8, Z8
-	VPADDB     Z8, Z6, Z6
-	PREFETCHT0 8320(CX)
-	VMOVUPS    128(CX), Z7
-	VPSRLW     $0x04, Z7, Z8
-	VPERMB     256(R10), Z7, Z7
-	VPERMB     320(R10), Z8, Z8
-	PREFETCHT0 8384(CX)
-	VMOVUPS    192(CX), Z9
-	VPSRLW     $0x04, Z9, Z10
-	VPERMB     384(R10), Z9, Z9
-	VPERMB     448(R10), Z10, Z10
-	VPADDB     Z8, Z7, Z7
-	VPADDB     Z10, Z9, Z9
-	VPADDB     Z9, Z7, Z7
-	PREFETCHT0 8448(CX)
-	VMOVUPS    256(CX), Z8
-	VPSRLW     $0x04, Z8, Z9
-	VPERMB     512(R10), Z8, Z8
-	VPERMB     576(R10), Z9, Z9
-	PREFETCHT0 8512(CX)
-	VMOVUPS    320(CX), Z10
-	VPSRLW     $0x04, Z10, Z11
-	VPERMB     640(R10), Z10, Z10
-	VPERMB     704(R10), Z11, Z11
-	VPADDB     Z9, Z8, Z8
-	VPADDB     Z11, Z10, Z10
-	VPADDB     Z10, Z8, Z8
-	PREFETCHT0 8576(CX)
-	VMOVUPS    384(CX), Z9
-	VPSRLW     $0x04, Z9, Z10
-	VPERMB     768(R10), Z9, Z9
-	VPERMB     832(R10), Z10, Z10
-	PREFETCHT0 8640(CX)
-	VMOVUPS    448(CX), Z11
-	VPSRLW     $0x04, Z11, Z12
-	VPERMB     896(R10), Z11, Z11
-	VPERMB     960(R10), Z12, Z12
-	VPADDB     Z10, Z9, Z9
-	VPADDB     Z12, Z11, Z11
-	VPADDB     Z11, Z9, Z9
-	VPAVGB     Z7, Z6, Z6
-	VPAVGB     Z9, Z8, Z8
-	VPAVGB     Z8, Z6, Z6
-	VPADDW     Z6, Z4, Z4
-	VPSRLW     $0x08, Z6, Z6
-	VPADDW     Z6, Z5, Z5
-	ADDQ       $0x00000200, CX
-	ADDQ       $0x00000400, R10
-	SUBQ       $0x00000040, R11
-	CMPQ       R11, $0x00000040
-	JGE        dimensions0
-
-dimensions0_end:
-	VPSLLW       $0x08, Z5, Z6
-	VPSUBW       Z6, Z4, Z4
-	VANDPS       Z3, Z4, Z6
-	VCVTDQ2PS    Z6, Z6
-	VFMADD213PS  Z1, Z0, Z6
-	VMOVUPS      (R8), Z7
-	VANDNPS      Z7, Z3, Z8
-	VPSLLD       $0x10, Z7, Z7
-	VFNMADD231PS Z6, Z7, Z8
-	VCMPPS       $0x0a, Z2, Z8, K1
-	KMOVW        K1, CX
-	SHLQ         $0x00, CX
-	ORQ          CX, R9
-	VPSRLD       $0x10, Z4, Z4
-	VCVTDQ2PS    Z4, Z4
-	VFMADD213PS  Z1, Z0, Z4
-	VMOVUPS      128(R8), Z6
-	VANDNPS      Z6, Z3, Z7
-	VPSLLD       $0x10, Z6, Z6
-	VFNMADD231PS Z4, Z6, Z7
-	VCMPPS       $0x0a, Z2, Z7, K1
-	KMOVW        K1, CX
-	SHLQ         $0x20, CX
-	ORQ          CX, R9
-	VANDPS       Z3, Z5, Z4
-	VCVTDQ2PS    Z4, Z4
-	VFMADD213PS  Z1, Z0, Z4
-	VMOVUPS      64(R8), Z6
-	VANDNPS      Z6, Z3, Z7
-	VPSLLD       $0x10, Z6, Z6
-	VFNMADD231PS Z4, Z6, Z7
-	VCMPPS       $0x0a, Z2, Z7, K1
-	KMOVW        K1, CX
-	SHLQ         $0x10, CX
-	ORQ          CX, R9
-	VPSRLD       $0x10, Z5, Z5
-	VCVTDQ2PS    Z5, Z5
-	VFMADD213PS  Z1, Z0, Z5
-	VMOVUPS      192(R8), Z4
-	VANDNPS      Z4, Z3, Z6
-	VPSLLD       $0x10, Z4, Z4
-	VFNMADD231PS Z5, Z4, Z6
-	VCMPPS       $0x0a, Z2, Z6, K1
-	KMOVW        K1, CX
-	SHLQ         $0x30, CX
-	ORQ          CX, R9
-	ANDQ         (DX), R9
-
-next_block:
-	TESTQ BX, BX
-	JZ    row_end
-
-row:
-	MOVQ   stride+56(FP), R10
-	TZCNTQ BX, CX
-	ADDQ   SI, CX
-	MOVL   CX, (AX)
-	ADDQ   $0x00000004, AX
-	IMULQ  R10, CX
-	ADDQ   records+48(FP), CX
-	LEAQ   (CX)(R10*1), R10
-	ANDQ   $-64, CX
-
-row_prefetch:
-	PREFETCHT0 (CX)
-	ADDQ       $0x00000040, CX
-	CMPQ       CX, R10
-	JB         row_prefetch
-	LEAQ       -1(BX), CX
-	ANDQ       CX, BX
-	JNZ        row
+	VMOVSS        X1, (AX)
+	ADDQ          $0x00000004, AX
+	ADDQ          $0x00000004, DI
+	SUBQ          $0x00000001, R8
+	CMPQ          R8, $0x00000001
+	JGE           row
 
 row_end:
-	MOVQ R9, BX
-	ADDQ $0x40, SI
-	LEAQ 256(R8), CX
-	ADDQ $0x00000008, DX
-	SUBQ $0x00000001, DI
-	CMPQ DI, $0x00000001
-	JGE  block
-
-block_end:
-	TESTQ BX, BX
-	JZ    last_row_end
-
-last_row:
-	MOVQ   stride+56(FP), DX
-	TZCNTQ BX, CX
-	ADDQ   SI, CX
-	MOVL   CX, (AX)
-	ADDQ   $0x00000004, AX
-	IMULQ  DX, CX
-	ADDQ   records+48(FP), CX
-	LEAQ   (CX)(DX*1), DX
-	ANDQ   $-64, CX
-
-last_row_prefetch:
-	PREFETCHT0 (CX)
-	ADDQ       $0x00000040, CX
-	CMPQ       CX, DX
-	JB         last_row_prefetch
-	LEAQ       -1(BX), CX
-	ANDQ       CX, BX
-	JNZ        last_row
-
-last_row_end:
-	SUBQ positions+0(FP), AX
-	SHRQ $0x02, AX
-	MOVQ AX, positionCount+80(FP)
 	VZEROUPPER
 	RET
 
@@ -1607,6 +1049,1943 @@ component0_end:
 	VMOVUPS      Z12, K1, 704(CX)
 	VMINPS       704(AX), Z11, Z11
 	VMOVUPS      Z11, 704(AX)
+	VZEROUPPER
+	RET
+
+// func scanSignBlocksAVX2(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·scanSignBlocksAVX2(SB), NOSPLIT, $8-88
+	MOVQ         parameters+0(FP), AX
+	MOVQ         blocks+8(FP), CX
+	MOVQ         prefetched+32(FP), DX
+	MOVQ         prefetchStep+40(FP), BX
+	MOVL         $0x0000ffff, SI
+	VMOVD        SI, X0
+	VPBROADCASTD X0, Y0
+	XORQ         SI, SI
+	MOVL         $0x0f0f0f0f, DI
+	VMOVD        DI, X1
+	VPBROADCASTD X1, Y1
+	MOVQ         rows+64(FP), DI
+	MOVQ         rowCount+72(FP), R8
+	LEAQ         (DI)(R8*4), R8
+	MOVQ         R8, (SP)
+	MOVQ         blockCount+16(FP), R8
+	CMPQ         R8, $0x00000001
+	JL           block_end
+
+block:
+	MOVQ rowsPerBlock+80(FP), R9
+	CMPQ R9, $0x00000001
+	JL   record_end
+
+record:
+	CMPQ       DI, (SP)
+	JAE        record_end
+	MOVL       (DI), R10
+	IMULQ      stride+56(FP), R10
+	ADDQ       records+48(FP), R10
+	PREFETCHT0 (R10)
+	MOVQ       stride+56(FP), R11
+
+record_line:
+	PREFETCHT0 -1(R10)(R11*1)
+	SUBQ       $0x40, R11
+	JG         record_line
+	ADDQ       $0x00000004, DI
+	SUBQ       $0x00000001, R9
+	CMPQ       R9, $0x00000001
+	JGE        record
+
+record_end:
+	MOVQ  dimension+24(FP), R9
+	LEAQ  (CX)(R9*8), R9
+	XORQ  R10, R10
+	MOVQ  8(AX), R11
+	ORQ   (R11)(SI*1), R10
+	JNZ   scan_block
+	MOVQ  dimension+24(FP), CX
+	SHRQ  $0x03, CX
+	ADDQ  $0x04, CX
+	IMULQ BX, CX
+	ADDQ  CX, DX
+	JMP   next_block
+
+scan_block:
+	MOVQ   CX, R10
+	MOVQ   (AX), R11
+	VXORPS Y2, Y2, Y2
+	VXORPS Y3, Y3, Y3
+	MOVQ   dimension+24(FP), R12
+	CMPQ   R12, $0x00000040
+	JL     dimensions0_end
+
+dimensions0:
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    (R10), Y4
+	VPSRLW     $0x04, Y4, Y5
+	VMOVDQU    (R11), Y6
+	VPAND      Y1, Y4, Y4
+	VPSHUFB    Y4, Y6, Y6
+	VMOVDQU    32(R11), Y4
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y4, Y4
+	VMOVUPS    64(R10), Y5
+	VPSRLW     $0x04, Y5, Y7
+	VMOVDQU    64(R11), Y8
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y8, Y8
+	VMOVDQU    96(R11), Y5
+	VPAND      Y1, Y7, Y7
+	VPSHUFB    Y7, Y5, Y5
+	VPADDB     Y4, Y6, Y6
+	VPADDB     Y5, Y8, Y8
+	VPADDB     Y8, Y6, Y6
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    128(R10), Y4
+	VPSRLW     $0x04, Y4, Y5
+	VMOVDQU    128(R11), Y7
+	VPAND      Y1, Y4, Y4
+	VPSHUFB    Y4, Y7, Y7
+	VMOVDQU    160(R11), Y4
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y4, Y4
+	VMOVUPS    192(R10), Y5
+	VPSRLW     $0x04, Y5, Y8
+	VMOVDQU    192(R11), Y9
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y9, Y9
+	VMOVDQU    224(R11), Y5
+	VPAND      Y1, Y8, Y8
+	VPSHUFB    Y8, Y5, Y5
+	VPADDB     Y4, Y7, Y7
+	VPADDB     Y5, Y9, Y9
+	VPADDB     Y9, Y7, Y7
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    256(R10), Y4
+	VPSRLW     $0x04, Y4, Y5
+	VMOVDQU    256(R11), Y8
+	VPAND      Y1, Y4, Y4
+	VPSHUFB    Y4, Y8, Y8
+	VMOVDQU    288(R11), Y4
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y4, Y4
+	VMOVUPS    320(R10), Y5
+	VPSRLW     $0x04, Y5, Y9
+	VMOVDQU    320(R11), Y10
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y10, Y10
+	VMOVDQU    352(R11), Y5
+	VPAND      Y1, Y9, Y9
+	VPSHUFB    Y9, Y5, Y5
+	VPADDB     Y4, Y8, Y8
+	VPADDB     Y5, Y10, Y10
+	VPADDB     Y10, Y8, Y8
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    384(R10), Y4
+	VPSRLW     $0x04, Y4, Y5
+	VMOVDQU    384(R11), Y9
+	VPAND      Y1, Y4, Y4
+	VPSHUFB    Y4, Y9, Y9
+	VMOVDQU    416(R11), Y4
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y4, Y4
+	VMOVUPS    448(R10), Y5
+	VPSRLW     $0x04, Y5, Y10
+	VMOVDQU    448(R11), Y11
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y11, Y11
+	VMOVDQU    480(R11), Y5
+	VPAND      Y1, Y10, Y10
+	VPSHUFB    Y10, Y5, Y5
+	VPADDB     Y4, Y9, Y9
+	VPADDB     Y5, Y11, Y11
+	VPADDB     Y11, Y9, Y9
+	VPAVGB     Y7, Y6, Y6
+	VPAVGB     Y9, Y8, Y8
+	VPAVGB     Y8, Y6, Y6
+	VPADDW     Y6, Y2, Y2
+	VPSRLW     $0x08, Y6, Y6
+	VPADDW     Y6, Y3, Y3
+	ADDQ       $0x00000200, R10
+	ADDQ       $0x00000200, R11
+	SUBQ       $0x00000040, R12
+	CMPQ       R12, $0x00000040
+	JGE        dimensions0
+
+dimensions0_end:
+	VMOVUPS      (R9), Y4
+	VANDNPS      Y4, Y0, Y5
+	VPSLLD       $0x10, Y4, Y4
+	VMOVUPS      64(R9), Y6
+	VANDNPS      Y6, Y0, Y7
+	VPSLLD       $0x10, Y6, Y6
+	VMOVUPS      128(R9), Y8
+	VANDNPS      Y8, Y0, Y9
+	VPSLLD       $0x10, Y8, Y8
+	VMOVUPS      192(R9), Y10
+	VANDNPS      Y10, Y0, Y11
+	VPSLLD       $0x10, Y10, Y10
+	VBROADCASTSS 16(AX), Y12
+	VBROADCASTSS 20(AX), Y13
+	VBROADCASTSS 24(AX), Y14
+	VPSLLW       $0x08, Y3, Y15
+	VPSUBW       Y15, Y2, Y2
+	XORQ         R10, R10
+	VANDPS       Y0, Y2, Y15
+	VCVTDQ2PS    Y15, Y15
+	VFMADD213PS  Y13, Y12, Y15
+	VFNMADD213PS Y5, Y4, Y15
+	VCMPPS       $0x01, Y15, Y14, Y15
+	VMOVMSKPS    Y15, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, R10
+	VANDPS       Y0, Y3, Y4
+	VCVTDQ2PS    Y4, Y4
+	VFMADD213PS  Y13, Y12, Y4
+	VFNMADD213PS Y7, Y6, Y4
+	VCMPPS       $0x01, Y4, Y14, Y4
+	VMOVMSKPS    Y4, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, R10
+	VPSRLD       $0x10, Y2, Y2
+	VCVTDQ2PS    Y2, Y2
+	VFMADD213PS  Y13, Y12, Y2
+	VFNMADD213PS Y9, Y8, Y2
+	VCMPPS       $0x01, Y2, Y14, Y2
+	VMOVMSKPS    Y2, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, R10
+	VPSRLD       $0x10, Y3, Y2
+	VCVTDQ2PS    Y2, Y2
+	VFMADD213PS  Y13, Y12, Y2
+	VFNMADD213PS Y11, Y10, Y2
+	VCMPPS       $0x01, Y2, Y14, Y2
+	VMOVMSKPS    Y2, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, R10
+	NOTQ         R10
+	MOVQ         8(AX), R11
+	ANDQ         R10, (R11)(SI*1)
+	MOVQ         (AX), R10
+	VXORPS       Y2, Y2, Y2
+	VXORPS       Y3, Y3, Y3
+	MOVQ         dimension+24(FP), R11
+	CMPQ         R11, $0x00000040
+	JL           dimensions1_end
+
+dimensions1:
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    32(CX), Y4
+	VPSRLW     $0x04, Y4, Y5
+	VMOVDQU    (R10), Y6
+	VPAND      Y1, Y4, Y4
+	VPSHUFB    Y4, Y6, Y6
+	VMOVDQU    32(R10), Y4
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y4, Y4
+	VMOVUPS    96(CX), Y5
+	VPSRLW     $0x04, Y5, Y7
+	VMOVDQU    64(R10), Y8
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y8, Y8
+	VMOVDQU    96(R10), Y5
+	VPAND      Y1, Y7, Y7
+	VPSHUFB    Y7, Y5, Y5
+	VPADDB     Y4, Y6, Y6
+	VPADDB     Y5, Y8, Y8
+	VPADDB     Y8, Y6, Y6
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    160(CX), Y4
+	VPSRLW     $0x04, Y4, Y5
+	VMOVDQU    128(R10), Y7
+	VPAND      Y1, Y4, Y4
+	VPSHUFB    Y4, Y7, Y7
+	VMOVDQU    160(R10), Y4
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y4, Y4
+	VMOVUPS    224(CX), Y5
+	VPSRLW     $0x04, Y5, Y8
+	VMOVDQU    192(R10), Y9
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y9, Y9
+	VMOVDQU    224(R10), Y5
+	VPAND      Y1, Y8, Y8
+	VPSHUFB    Y8, Y5, Y5
+	VPADDB     Y4, Y7, Y7
+	VPADDB     Y5, Y9, Y9
+	VPADDB     Y9, Y7, Y7
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    288(CX), Y4
+	VPSRLW     $0x04, Y4, Y5
+	VMOVDQU    256(R10), Y8
+	VPAND      Y1, Y4, Y4
+	VPSHUFB    Y4, Y8, Y8
+	VMOVDQU    288(R10), Y4
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y4, Y4
+	VMOVUPS    352(CX), Y5
+	VPSRLW     $0x04, Y5, Y9
+	VMOVDQU    320(R10), Y10
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y10, Y10
+	VMOVDQU    352(R10), Y5
+	VPAND      Y1, Y9, Y9
+	VPSHUFB    Y9, Y5, Y5
+	VPADDB     Y4, Y8, Y8
+	VPADDB     Y5, Y10, Y10
+	VPADDB     Y10, Y8, Y8
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    416(CX), Y4
+	VPSRLW     $0x04, Y4, Y5
+	VMOVDQU    384(R10), Y9
+	VPAND      Y1, Y4, Y4
+	VPSHUFB    Y4, Y9, Y9
+	VMOVDQU    416(R10), Y4
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y4, Y4
+	VMOVUPS    480(CX), Y5
+	VPSRLW     $0x04, Y5, Y10
+	VMOVDQU    448(R10), Y11
+	VPAND      Y1, Y5, Y5
+	VPSHUFB    Y5, Y11, Y11
+	VMOVDQU    480(R10), Y5
+	VPAND      Y1, Y10, Y10
+	VPSHUFB    Y10, Y5, Y5
+	VPADDB     Y4, Y9, Y9
+	VPADDB     Y5, Y11, Y11
+	VPADDB     Y11, Y9, Y9
+	VPAVGB     Y7, Y6, Y6
+	VPAVGB     Y9, Y8, Y8
+	VPAVGB     Y8, Y6, Y6
+	VPADDW     Y6, Y2, Y2
+	VPSRLW     $0x08, Y6, Y6
+	VPADDW     Y6, Y3, Y3
+	ADDQ       $0x00000200, CX
+	ADDQ       $0x00000200, R10
+	SUBQ       $0x00000040, R11
+	CMPQ       R11, $0x00000040
+	JGE        dimensions1
+
+dimensions1_end:
+	VMOVUPS      32(R9), Y4
+	VANDNPS      Y4, Y0, Y5
+	VPSLLD       $0x10, Y4, Y4
+	VMOVUPS      96(R9), Y6
+	VANDNPS      Y6, Y0, Y7
+	VPSLLD       $0x10, Y6, Y6
+	VMOVUPS      160(R9), Y8
+	VANDNPS      Y8, Y0, Y9
+	VPSLLD       $0x10, Y8, Y8
+	VMOVUPS      224(R9), Y10
+	VANDNPS      Y10, Y0, Y11
+	VPSLLD       $0x10, Y10, Y10
+	VBROADCASTSS 16(AX), Y12
+	VBROADCASTSS 20(AX), Y13
+	VBROADCASTSS 24(AX), Y14
+	VPSLLW       $0x08, Y3, Y15
+	VPSUBW       Y15, Y2, Y2
+	XORQ         CX, CX
+	VANDPS       Y0, Y2, Y15
+	VCVTDQ2PS    Y15, Y15
+	VFMADD213PS  Y13, Y12, Y15
+	VFNMADD213PS Y5, Y4, Y15
+	VCMPPS       $0x01, Y15, Y14, Y15
+	VMOVMSKPS    Y15, R10
+	SHLQ         $0x08, R10
+	ORQ          R10, CX
+	VANDPS       Y0, Y3, Y4
+	VCVTDQ2PS    Y4, Y4
+	VFMADD213PS  Y13, Y12, Y4
+	VFNMADD213PS Y7, Y6, Y4
+	VCMPPS       $0x01, Y4, Y14, Y4
+	VMOVMSKPS    Y4, R10
+	SHLQ         $0x18, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Y2, Y2
+	VCVTDQ2PS    Y2, Y2
+	VFMADD213PS  Y13, Y12, Y2
+	VFNMADD213PS Y9, Y8, Y2
+	VCMPPS       $0x01, Y2, Y14, Y2
+	VMOVMSKPS    Y2, R10
+	SHLQ         $0x28, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Y3, Y2
+	VCVTDQ2PS    Y2, Y2
+	VFMADD213PS  Y13, Y12, Y2
+	VFNMADD213PS Y11, Y10, Y2
+	VCMPPS       $0x01, Y2, Y14, Y2
+	VMOVMSKPS    Y2, R10
+	SHLQ         $0x38, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         8(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+
+next_block:
+	LEAQ 256(R9), CX
+	ADDQ $0x00000008, SI
+	SUBQ $0x00000001, R8
+	CMPQ R8, $0x00000001
+	JGE  block
+
+block_end:
+	VZEROUPPER
+	RET
+
+// func fillSignTablesAVX2(tables *byte, query *float32, count int, inverseStep float32, midpoint float32)
+// Requires: AVX, AVX2, FMA3
+TEXT ·fillSignTablesAVX2(SB), NOSPLIT, $0-32
+	MOVQ         tables+0(FP), AX
+	MOVQ         query+8(FP), CX
+	VBROADCASTSS midpoint+28(FP), Y0
+	VBROADCASTSS inverseStep+24(FP), Y1
+	VMULPS       butterfly1<>+0(SB), Y1, Y2
+	VMULPS       butterfly2<>+0(SB), Y1, Y3
+	VMULPS       butterfly4<>+0(SB), Y1, Y4
+	MOVQ         count+16(FP), DX
+	CMPQ         DX, $0x00000004
+	JL           table_end
+
+table:
+	VMOVUPS      Y0, Y5
+	VBROADCASTSS (CX), Y7
+	VFMADD231PS  Y7, Y2, Y5
+	VBROADCASTSS 4(CX), Y7
+	VFMADD231PS  Y7, Y3, Y5
+	VBROADCASTSS 8(CX), Y7
+	VFMADD231PS  Y7, Y4, Y5
+	VBROADCASTSS 12(CX), Y7
+	VMOVUPS      Y5, Y6
+	VFMADD231PS  Y7, Y1, Y5
+	VFNMADD231PS Y7, Y1, Y6
+	VCVTTPS2DQ   Y5, Y5
+	VCVTTPS2DQ   Y6, Y6
+	VPACKUSDW    Y6, Y5, Y5
+	VPERMQ       $0xd8, Y5, Y5
+	VPACKUSWB    Y5, Y5, Y5
+	VPERMQ       $0x88, Y5, Y5
+	VMOVDQU      Y5, (AX)
+	ADDQ         $0x00000020, AX
+	ADDQ         $0x00000010, CX
+	SUBQ         $0x00000004, DX
+	CMPQ         DX, $0x00000004
+	JGE          table
+
+table_end:
+	VZEROUPPER
+	RET
+
+// func scanSignBlocksAVX512x1(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, MMX+
+TEXT ·scanSignBlocksAVX512x1(SB), NOSPLIT, $8-88
+	MOVQ         parameters+0(FP), AX
+	MOVQ         blocks+8(FP), CX
+	MOVQ         prefetched+32(FP), DX
+	MOVQ         prefetchStep+40(FP), BX
+	MOVL         $0x0000ffff, SI
+	VMOVD        SI, X0
+	VPBROADCASTD X0, Z0
+	XORQ         SI, SI
+	MOVL         $0x03030303, DI
+	VMOVD        DI, X1
+	VPBROADCASTD X1, Z1
+	MOVL         $0x0f0f0f0f, DI
+	VMOVD        DI, X2
+	VPBROADCASTD X2, Z2
+	MOVQ         rows+64(FP), DI
+	MOVQ         rowCount+72(FP), R8
+	LEAQ         (DI)(R8*4), R8
+	MOVQ         R8, (SP)
+	MOVQ         blockCount+16(FP), R8
+	CMPQ         R8, $0x00000001
+	JL           block_end
+
+block:
+	MOVQ rowsPerBlock+80(FP), R9
+	CMPQ R9, $0x00000001
+	JL   record_end
+
+record:
+	CMPQ       DI, (SP)
+	JAE        record_end
+	MOVL       (DI), R10
+	IMULQ      stride+56(FP), R10
+	ADDQ       records+48(FP), R10
+	PREFETCHT0 (R10)
+	MOVQ       stride+56(FP), R11
+
+record_line:
+	PREFETCHT0 -1(R10)(R11*1)
+	SUBQ       $0x40, R11
+	JG         record_line
+	ADDQ       $0x00000004, DI
+	SUBQ       $0x00000001, R9
+	CMPQ       R9, $0x00000001
+	JGE        record
+
+record_end:
+	MOVQ  dimension+24(FP), R9
+	LEAQ  (CX)(R9*8), R9
+	XORQ  R10, R10
+	MOVQ  8(AX), R11
+	ORQ   (R11)(SI*1), R10
+	JNZ   scan_block
+	MOVQ  dimension+24(FP), CX
+	SHRQ  $0x03, CX
+	ADDQ  $0x04, CX
+	IMULQ BX, CX
+	ADDQ  CX, DX
+	JMP   next_block
+
+scan_block:
+	MOVQ   (AX), R10
+	VXORPS Z3, Z3, Z3
+	VXORPS Z4, Z4, Z4
+	MOVQ   dimension+24(FP), R11
+	CMPQ   R11, $0x00000040
+	JL     dimensions_end
+
+dimensions:
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    (CX), Z5
+	VPERMB     (R10), Z5, Z6
+	VPSRLW     $0x06, Z5, Z5
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    64(CX), Z7
+	VPERMB     64(R10), Z7, Z8
+	VPADDB     Z8, Z6, Z6
+	VPSRLW     $0x04, Z7, Z7
+	VPTERNLOGD $0xe4, Z1, Z7, Z5
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    128(CX), Z7
+	VPERMB     128(R10), Z7, Z8
+	VPADDB     Z8, Z6, Z6
+	VPSRLW     $0x02, Z7, Z7
+	VPTERNLOGD $0xe4, Z2, Z7, Z5
+	VPERMB     192(R10), Z5, Z5
+	VPADDB     Z5, Z6, Z6
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    192(CX), Z5
+	VPERMB     256(R10), Z5, Z7
+	VPADDB     Z7, Z6, Z6
+	VPSRLW     $0x06, Z5, Z5
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    256(CX), Z7
+	VPERMB     320(R10), Z7, Z8
+	VPSRLW     $0x04, Z7, Z7
+	VPTERNLOGD $0xe4, Z1, Z7, Z5
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    320(CX), Z7
+	VPERMB     384(R10), Z7, Z9
+	VPADDB     Z9, Z8, Z8
+	VPSRLW     $0x02, Z7, Z7
+	VPTERNLOGD $0xe4, Z2, Z7, Z5
+	VPERMB     448(R10), Z5, Z5
+	VPADDB     Z5, Z8, Z8
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    384(CX), Z5
+	VPERMB     512(R10), Z5, Z7
+	VPADDB     Z7, Z8, Z8
+	VPSRLW     $0x06, Z5, Z5
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    448(CX), Z7
+	VPERMB     576(R10), Z7, Z9
+	VPADDB     Z9, Z8, Z8
+	VPSRLW     $0x04, Z7, Z7
+	VPTERNLOGD $0xe4, Z1, Z7, Z5
+	VPERMB     640(R10), Z5, Z5
+	VPADDB     Z5, Z8, Z8
+	VPAVGB     Z8, Z6, Z6
+	VPADDW     Z6, Z3, Z3
+	VPSRLW     $0x08, Z6, Z6
+	VPADDW     Z6, Z4, Z4
+	ADDQ       $0x00000200, CX
+	ADDQ       $0x000002c0, R10
+	SUBQ       $0x00000040, R11
+	CMPQ       R11, $0x00000040
+	JGE        dimensions
+
+dimensions_end:
+	VMOVUPS      (R9), Z5
+	VANDNPS      Z5, Z0, Z6
+	VPSLLD       $0x10, Z5, Z5
+	VMOVUPS      64(R9), Z7
+	VANDNPS      Z7, Z0, Z8
+	VPSLLD       $0x10, Z7, Z7
+	VMOVUPS      128(R9), Z9
+	VANDNPS      Z9, Z0, Z10
+	VPSLLD       $0x10, Z9, Z9
+	VMOVUPS      192(R9), Z11
+	VANDNPS      Z11, Z0, Z12
+	VPSLLD       $0x10, Z11, Z11
+	VBROADCASTSS 16(AX), Z13
+	VBROADCASTSS 20(AX), Z14
+	VBROADCASTSS 24(AX), Z15
+	VPSLLW       $0x08, Z4, Z16
+	VPSUBW       Z16, Z3, Z3
+	XORQ         CX, CX
+	VANDPS       Z0, Z3, Z16
+	VCVTDQ2PS    Z16, Z16
+	VFMADD213PS  Z14, Z13, Z16
+	VFNMADD213PS Z6, Z5, Z16
+	VCMPPS       $0x01, Z16, Z15, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z0, Z4, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z14, Z13, Z5
+	VFNMADD213PS Z8, Z7, Z5
+	VCMPPS       $0x01, Z5, Z15, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z3, Z3
+	VCVTDQ2PS    Z3, Z3
+	VFMADD213PS  Z14, Z13, Z3
+	VFNMADD213PS Z10, Z9, Z3
+	VCMPPS       $0x01, Z3, Z15, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z4, Z3
+	VCVTDQ2PS    Z3, Z3
+	VFMADD213PS  Z14, Z13, Z3
+	VFNMADD213PS Z12, Z11, Z3
+	VCMPPS       $0x01, Z3, Z15, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         8(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+
+next_block:
+	LEAQ 256(R9), CX
+	ADDQ $0x00000008, SI
+	SUBQ $0x00000001, R8
+	CMPQ R8, $0x00000001
+	JGE  block
+
+block_end:
+	VZEROUPPER
+	RET
+
+// func scanSignBlocksAVX512x2(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, MMX+
+TEXT ·scanSignBlocksAVX512x2(SB), NOSPLIT, $8-88
+	MOVQ         parameters+0(FP), AX
+	MOVQ         blocks+8(FP), CX
+	MOVQ         prefetched+32(FP), DX
+	MOVQ         prefetchStep+40(FP), BX
+	MOVL         $0x0000ffff, SI
+	VMOVD        SI, X0
+	VPBROADCASTD X0, Z0
+	XORQ         SI, SI
+	MOVL         $0x03030303, DI
+	VMOVD        DI, X1
+	VPBROADCASTD X1, Z1
+	MOVL         $0x0f0f0f0f, DI
+	VMOVD        DI, X2
+	VPBROADCASTD X2, Z2
+	MOVQ         rows+64(FP), DI
+	MOVQ         rowCount+72(FP), R8
+	LEAQ         (DI)(R8*4), R8
+	MOVQ         R8, (SP)
+	MOVQ         blockCount+16(FP), R8
+	CMPQ         R8, $0x00000001
+	JL           block_end
+
+block:
+	MOVQ rowsPerBlock+80(FP), R9
+	CMPQ R9, $0x00000001
+	JL   record_end
+
+record:
+	CMPQ       DI, (SP)
+	JAE        record_end
+	MOVL       (DI), R10
+	IMULQ      stride+56(FP), R10
+	ADDQ       records+48(FP), R10
+	PREFETCHT0 (R10)
+	MOVQ       stride+56(FP), R11
+
+record_line:
+	PREFETCHT0 -1(R10)(R11*1)
+	SUBQ       $0x40, R11
+	JG         record_line
+	ADDQ       $0x00000004, DI
+	SUBQ       $0x00000001, R9
+	CMPQ       R9, $0x00000001
+	JGE        record
+
+record_end:
+	MOVQ  dimension+24(FP), R9
+	LEAQ  (CX)(R9*8), R9
+	XORQ  R10, R10
+	MOVQ  8(AX), R11
+	ORQ   (R11)(SI*1), R10
+	MOVQ  40(AX), R11
+	ORQ   (R11)(SI*1), R10
+	JNZ   scan_block
+	MOVQ  dimension+24(FP), CX
+	SHRQ  $0x03, CX
+	ADDQ  $0x04, CX
+	IMULQ BX, CX
+	ADDQ  CX, DX
+	JMP   next_block
+
+scan_block:
+	MOVQ   (AX), R10
+	VXORPS Z3, Z3, Z3
+	VXORPS Z4, Z4, Z4
+	MOVQ   32(AX), R11
+	VXORPS Z5, Z5, Z5
+	VXORPS Z6, Z6, Z6
+	MOVQ   dimension+24(FP), R12
+	CMPQ   R12, $0x00000040
+	JL     dimensions_end
+
+dimensions:
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    (CX), Z7
+	VPERMB     (R10), Z7, Z8
+	VPERMB     (R11), Z7, Z9
+	VPSRLW     $0x06, Z7, Z7
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    64(CX), Z10
+	VPERMB     64(R10), Z10, Z11
+	VPADDB     Z11, Z8, Z8
+	VPERMB     64(R11), Z10, Z11
+	VPADDB     Z11, Z9, Z9
+	VPSRLW     $0x04, Z10, Z10
+	VPTERNLOGD $0xe4, Z1, Z10, Z7
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    128(CX), Z10
+	VPERMB     128(R10), Z10, Z11
+	VPADDB     Z11, Z8, Z8
+	VPERMB     128(R11), Z10, Z11
+	VPADDB     Z11, Z9, Z9
+	VPSRLW     $0x02, Z10, Z10
+	VPTERNLOGD $0xe4, Z2, Z10, Z7
+	VPERMB     192(R10), Z7, Z10
+	VPADDB     Z10, Z8, Z8
+	VPERMB     192(R11), Z7, Z7
+	VPADDB     Z7, Z9, Z9
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    192(CX), Z7
+	VPERMB     256(R10), Z7, Z10
+	VPADDB     Z10, Z8, Z8
+	VPERMB     256(R11), Z7, Z10
+	VPADDB     Z10, Z9, Z9
+	VPSRLW     $0x06, Z7, Z7
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    256(CX), Z10
+	VPERMB     320(R10), Z10, Z11
+	VPERMB     320(R11), Z10, Z12
+	VPSRLW     $0x04, Z10, Z10
+	VPTERNLOGD $0xe4, Z1, Z10, Z7
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    320(CX), Z10
+	VPERMB     384(R10), Z10, Z13
+	VPADDB     Z13, Z11, Z11
+	VPERMB     384(R11), Z10, Z13
+	VPADDB     Z13, Z12, Z12
+	VPSRLW     $0x02, Z10, Z10
+	VPTERNLOGD $0xe4, Z2, Z10, Z7
+	VPERMB     448(R10), Z7, Z10
+	VPADDB     Z10, Z11, Z11
+	VPERMB     448(R11), Z7, Z7
+	VPADDB     Z7, Z12, Z12
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    384(CX), Z7
+	VPERMB     512(R10), Z7, Z10
+	VPADDB     Z10, Z11, Z11
+	VPERMB     512(R11), Z7, Z10
+	VPADDB     Z10, Z12, Z12
+	VPSRLW     $0x06, Z7, Z7
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    448(CX), Z10
+	VPERMB     576(R10), Z10, Z13
+	VPADDB     Z13, Z11, Z11
+	VPERMB     576(R11), Z10, Z13
+	VPADDB     Z13, Z12, Z12
+	VPSRLW     $0x04, Z10, Z10
+	VPTERNLOGD $0xe4, Z1, Z10, Z7
+	VPERMB     640(R10), Z7, Z10
+	VPADDB     Z10, Z11, Z11
+	VPERMB     640(R11), Z7, Z7
+	VPADDB     Z7, Z12, Z12
+	VPAVGB     Z11, Z8, Z8
+	VPADDW     Z8, Z3, Z3
+	VPSRLW     $0x08, Z8, Z8
+	VPADDW     Z8, Z4, Z4
+	VPAVGB     Z12, Z9, Z9
+	VPADDW     Z9, Z5, Z5
+	VPSRLW     $0x08, Z9, Z9
+	VPADDW     Z9, Z6, Z6
+	ADDQ       $0x00000200, CX
+	ADDQ       $0x000002c0, R10
+	ADDQ       $0x000002c0, R11
+	SUBQ       $0x00000040, R12
+	CMPQ       R12, $0x00000040
+	JGE        dimensions
+
+dimensions_end:
+	VMOVUPS      (R9), Z7
+	VANDNPS      Z7, Z0, Z8
+	VPSLLD       $0x10, Z7, Z7
+	VMOVUPS      64(R9), Z9
+	VANDNPS      Z9, Z0, Z10
+	VPSLLD       $0x10, Z9, Z9
+	VMOVUPS      128(R9), Z11
+	VANDNPS      Z11, Z0, Z12
+	VPSLLD       $0x10, Z11, Z11
+	VMOVUPS      192(R9), Z13
+	VANDNPS      Z13, Z0, Z14
+	VPSLLD       $0x10, Z13, Z13
+	VBROADCASTSS 16(AX), Z15
+	VBROADCASTSS 20(AX), Z16
+	VBROADCASTSS 24(AX), Z17
+	VPSLLW       $0x08, Z4, Z18
+	VPSUBW       Z18, Z3, Z3
+	XORQ         CX, CX
+	VANDPS       Z0, Z3, Z18
+	VCVTDQ2PS    Z18, Z18
+	VFMADD213PS  Z16, Z15, Z18
+	VFNMADD213PS Z8, Z7, Z18
+	VCMPPS       $0x01, Z18, Z17, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z0, Z4, Z18
+	VCVTDQ2PS    Z18, Z18
+	VFMADD213PS  Z16, Z15, Z18
+	VFNMADD213PS Z10, Z9, Z18
+	VCMPPS       $0x01, Z18, Z17, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z3, Z3
+	VCVTDQ2PS    Z3, Z3
+	VFMADD213PS  Z16, Z15, Z3
+	VFNMADD213PS Z12, Z11, Z3
+	VCMPPS       $0x01, Z3, Z17, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z4, Z3
+	VCVTDQ2PS    Z3, Z3
+	VFMADD213PS  Z16, Z15, Z3
+	VFNMADD213PS Z14, Z13, Z3
+	VCMPPS       $0x01, Z3, Z17, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         8(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	VBROADCASTSS 48(AX), Z3
+	VBROADCASTSS 52(AX), Z4
+	VBROADCASTSS 56(AX), Z15
+	VPSLLW       $0x08, Z6, Z16
+	VPSUBW       Z16, Z5, Z5
+	XORQ         CX, CX
+	VANDPS       Z0, Z5, Z16
+	VCVTDQ2PS    Z16, Z16
+	VFMADD213PS  Z4, Z3, Z16
+	VFNMADD213PS Z8, Z7, Z16
+	VCMPPS       $0x01, Z16, Z15, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z0, Z6, Z7
+	VCVTDQ2PS    Z7, Z7
+	VFMADD213PS  Z4, Z3, Z7
+	VFNMADD213PS Z10, Z9, Z7
+	VCMPPS       $0x01, Z7, Z15, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z5, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z4, Z3, Z5
+	VFNMADD213PS Z12, Z11, Z5
+	VCMPPS       $0x01, Z5, Z15, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z6, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z4, Z3, Z5
+	VFNMADD213PS Z14, Z13, Z5
+	VCMPPS       $0x01, Z5, Z15, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         40(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+
+next_block:
+	LEAQ 256(R9), CX
+	ADDQ $0x00000008, SI
+	SUBQ $0x00000001, R8
+	CMPQ R8, $0x00000001
+	JGE  block
+
+block_end:
+	VZEROUPPER
+	RET
+
+// func scanSignBlocksAVX512x3(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, MMX+
+TEXT ·scanSignBlocksAVX512x3(SB), NOSPLIT, $8-88
+	MOVQ         parameters+0(FP), AX
+	MOVQ         blocks+8(FP), CX
+	MOVQ         prefetched+32(FP), DX
+	MOVQ         prefetchStep+40(FP), BX
+	MOVL         $0x0000ffff, SI
+	VMOVD        SI, X0
+	VPBROADCASTD X0, Z0
+	XORQ         SI, SI
+	MOVL         $0x03030303, DI
+	VMOVD        DI, X1
+	VPBROADCASTD X1, Z1
+	MOVL         $0x0f0f0f0f, DI
+	VMOVD        DI, X2
+	VPBROADCASTD X2, Z2
+	MOVQ         rows+64(FP), DI
+	MOVQ         rowCount+72(FP), R8
+	LEAQ         (DI)(R8*4), R8
+	MOVQ         R8, (SP)
+	MOVQ         blockCount+16(FP), R8
+	CMPQ         R8, $0x00000001
+	JL           block_end
+
+block:
+	MOVQ rowsPerBlock+80(FP), R9
+	CMPQ R9, $0x00000001
+	JL   record_end
+
+record:
+	CMPQ       DI, (SP)
+	JAE        record_end
+	MOVL       (DI), R10
+	IMULQ      stride+56(FP), R10
+	ADDQ       records+48(FP), R10
+	PREFETCHT0 (R10)
+	MOVQ       stride+56(FP), R11
+
+record_line:
+	PREFETCHT0 -1(R10)(R11*1)
+	SUBQ       $0x40, R11
+	JG         record_line
+	ADDQ       $0x00000004, DI
+	SUBQ       $0x00000001, R9
+	CMPQ       R9, $0x00000001
+	JGE        record
+
+record_end:
+	MOVQ  dimension+24(FP), R9
+	LEAQ  (CX)(R9*8), R9
+	XORQ  R10, R10
+	MOVQ  8(AX), R11
+	ORQ   (R11)(SI*1), R10
+	MOVQ  40(AX), R11
+	ORQ   (R11)(SI*1), R10
+	MOVQ  72(AX), R11
+	ORQ   (R11)(SI*1), R10
+	JNZ   scan_block
+	MOVQ  dimension+24(FP), CX
+	SHRQ  $0x03, CX
+	ADDQ  $0x04, CX
+	IMULQ BX, CX
+	ADDQ  CX, DX
+	JMP   next_block
+
+scan_block:
+	MOVQ   (AX), R10
+	VXORPS Z3, Z3, Z3
+	VXORPS Z4, Z4, Z4
+	MOVQ   32(AX), R11
+	VXORPS Z5, Z5, Z5
+	VXORPS Z6, Z6, Z6
+	MOVQ   64(AX), R12
+	VXORPS Z7, Z7, Z7
+	VXORPS Z8, Z8, Z8
+	MOVQ   dimension+24(FP), R13
+	CMPQ   R13, $0x00000040
+	JL     dimensions_end
+
+dimensions:
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    (CX), Z9
+	VPERMB     (R10), Z9, Z10
+	VPERMB     (R11), Z9, Z11
+	VPERMB     (R12), Z9, Z12
+	VPSRLW     $0x06, Z9, Z9
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    64(CX), Z13
+	VPERMB     64(R10), Z13, Z14
+	VPADDB     Z14, Z10, Z10
+	VPERMB     64(R11), Z13, Z14
+	VPADDB     Z14, Z11, Z11
+	VPERMB     64(R12), Z13, Z14
+	VPADDB     Z14, Z12, Z12
+	VPSRLW     $0x04, Z13, Z13
+	VPTERNLOGD $0xe4, Z1, Z13, Z9
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    128(CX), Z13
+	VPERMB     128(R10), Z13, Z14
+	VPADDB     Z14, Z10, Z10
+	VPERMB     128(R11), Z13, Z14
+	VPADDB     Z14, Z11, Z11
+	VPERMB     128(R12), Z13, Z14
+	VPADDB     Z14, Z12, Z12
+	VPSRLW     $0x02, Z13, Z13
+	VPTERNLOGD $0xe4, Z2, Z13, Z9
+	VPERMB     192(R10), Z9, Z13
+	VPADDB     Z13, Z10, Z10
+	VPERMB     192(R11), Z9, Z13
+	VPADDB     Z13, Z11, Z11
+	VPERMB     192(R12), Z9, Z9
+	VPADDB     Z9, Z12, Z12
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    192(CX), Z9
+	VPERMB     256(R10), Z9, Z13
+	VPADDB     Z13, Z10, Z10
+	VPERMB     256(R11), Z9, Z13
+	VPADDB     Z13, Z11, Z11
+	VPERMB     256(R12), Z9, Z13
+	VPADDB     Z13, Z12, Z12
+	VPSRLW     $0x06, Z9, Z9
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    256(CX), Z13
+	VPERMB     320(R10), Z13, Z14
+	VPERMB     320(R11), Z13, Z15
+	VPERMB     320(R12), Z13, Z16
+	VPSRLW     $0x04, Z13, Z13
+	VPTERNLOGD $0xe4, Z1, Z13, Z9
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    320(CX), Z13
+	VPERMB     384(R10), Z13, Z17
+	VPADDB     Z17, Z14, Z14
+	VPERMB     384(R11), Z13, Z17
+	VPADDB     Z17, Z15, Z15
+	VPERMB     384(R12), Z13, Z17
+	VPADDB     Z17, Z16, Z16
+	VPSRLW     $0x02, Z13, Z13
+	VPTERNLOGD $0xe4, Z2, Z13, Z9
+	VPERMB     448(R10), Z9, Z13
+	VPADDB     Z13, Z14, Z14
+	VPERMB     448(R11), Z9, Z13
+	VPADDB     Z13, Z15, Z15
+	VPERMB     448(R12), Z9, Z9
+	VPADDB     Z9, Z16, Z16
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    384(CX), Z9
+	VPERMB     512(R10), Z9, Z13
+	VPADDB     Z13, Z14, Z14
+	VPERMB     512(R11), Z9, Z13
+	VPADDB     Z13, Z15, Z15
+	VPERMB     512(R12), Z9, Z13
+	VPADDB     Z13, Z16, Z16
+	VPSRLW     $0x06, Z9, Z9
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    448(CX), Z13
+	VPERMB     576(R10), Z13, Z17
+	VPADDB     Z17, Z14, Z14
+	VPERMB     576(R11), Z13, Z17
+	VPADDB     Z17, Z15, Z15
+	VPERMB     576(R12), Z13, Z17
+	VPADDB     Z17, Z16, Z16
+	VPSRLW     $0x04, Z13, Z13
+	VPTERNLOGD $0xe4, Z1, Z13, Z9
+	VPERMB     640(R10), Z9, Z13
+	VPADDB     Z13, Z14, Z14
+	VPERMB     640(R11), Z9, Z13
+	VPADDB     Z13, Z15, Z15
+	VPERMB     640(R12), Z9, Z9
+	VPADDB     Z9, Z16, Z16
+	VPAVGB     Z14, Z10, Z10
+	VPADDW     Z10, Z3, Z3
+	VPSRLW     $0x08, Z10, Z10
+	VPADDW     Z10, Z4, Z4
+	VPAVGB     Z15, Z11, Z11
+	VPADDW     Z11, Z5, Z5
+	VPSRLW     $0x08, Z11, Z11
+	VPADDW     Z11, Z6, Z6
+	VPAVGB     Z16, Z12, Z12
+	VPADDW     Z12, Z7, Z7
+	VPSRLW     $0x08, Z12, Z12
+	VPADDW     Z12, Z8, Z8
+	ADDQ       $0x00000200, CX
+	ADDQ       $0x000002c0, R10
+	ADDQ       $0x000002c0, R11
+	ADDQ       $0x000002c0, R12
+	SUBQ       $0x00000040, R13
+	CMPQ       R13, $0x00000040
+	JGE        dimensions
+
+dimensions_end:
+	VMOVUPS      (R9), Z9
+	VANDNPS      Z9, Z0, Z10
+	VPSLLD       $0x10, Z9, Z9
+	VMOVUPS      64(R9), Z11
+	VANDNPS      Z11, Z0, Z12
+	VPSLLD       $0x10, Z11, Z11
+	VMOVUPS      128(R9), Z13
+	VANDNPS      Z13, Z0, Z14
+	VPSLLD       $0x10, Z13, Z13
+	VMOVUPS      192(R9), Z15
+	VANDNPS      Z15, Z0, Z16
+	VPSLLD       $0x10, Z15, Z15
+	VBROADCASTSS 16(AX), Z17
+	VBROADCASTSS 20(AX), Z18
+	VBROADCASTSS 24(AX), Z19
+	VPSLLW       $0x08, Z4, Z20
+	VPSUBW       Z20, Z3, Z3
+	XORQ         CX, CX
+	VANDPS       Z0, Z3, Z20
+	VCVTDQ2PS    Z20, Z20
+	VFMADD213PS  Z18, Z17, Z20
+	VFNMADD213PS Z10, Z9, Z20
+	VCMPPS       $0x01, Z20, Z19, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z0, Z4, Z20
+	VCVTDQ2PS    Z20, Z20
+	VFMADD213PS  Z18, Z17, Z20
+	VFNMADD213PS Z12, Z11, Z20
+	VCMPPS       $0x01, Z20, Z19, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z3, Z3
+	VCVTDQ2PS    Z3, Z3
+	VFMADD213PS  Z18, Z17, Z3
+	VFNMADD213PS Z14, Z13, Z3
+	VCMPPS       $0x01, Z3, Z19, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z4, Z3
+	VCVTDQ2PS    Z3, Z3
+	VFMADD213PS  Z18, Z17, Z3
+	VFNMADD213PS Z16, Z15, Z3
+	VCMPPS       $0x01, Z3, Z19, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         8(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	VBROADCASTSS 48(AX), Z3
+	VBROADCASTSS 52(AX), Z4
+	VBROADCASTSS 56(AX), Z17
+	VPSLLW       $0x08, Z6, Z18
+	VPSUBW       Z18, Z5, Z5
+	XORQ         CX, CX
+	VANDPS       Z0, Z5, Z18
+	VCVTDQ2PS    Z18, Z18
+	VFMADD213PS  Z4, Z3, Z18
+	VFNMADD213PS Z10, Z9, Z18
+	VCMPPS       $0x01, Z18, Z17, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z0, Z6, Z18
+	VCVTDQ2PS    Z18, Z18
+	VFMADD213PS  Z4, Z3, Z18
+	VFNMADD213PS Z12, Z11, Z18
+	VCMPPS       $0x01, Z18, Z17, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z5, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z4, Z3, Z5
+	VFNMADD213PS Z14, Z13, Z5
+	VCMPPS       $0x01, Z5, Z17, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z6, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z4, Z3, Z5
+	VFNMADD213PS Z16, Z15, Z5
+	VCMPPS       $0x01, Z5, Z17, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         40(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	VBROADCASTSS 80(AX), Z3
+	VBROADCASTSS 84(AX), Z4
+	VBROADCASTSS 88(AX), Z5
+	VPSLLW       $0x08, Z8, Z6
+	VPSUBW       Z6, Z7, Z7
+	XORQ         CX, CX
+	VANDPS       Z0, Z7, Z6
+	VCVTDQ2PS    Z6, Z6
+	VFMADD213PS  Z4, Z3, Z6
+	VFNMADD213PS Z10, Z9, Z6
+	VCMPPS       $0x01, Z6, Z5, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z0, Z8, Z6
+	VCVTDQ2PS    Z6, Z6
+	VFMADD213PS  Z4, Z3, Z6
+	VFNMADD213PS Z12, Z11, Z6
+	VCMPPS       $0x01, Z6, Z5, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z7, Z6
+	VCVTDQ2PS    Z6, Z6
+	VFMADD213PS  Z4, Z3, Z6
+	VFNMADD213PS Z14, Z13, Z6
+	VCMPPS       $0x01, Z6, Z5, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z8, Z6
+	VCVTDQ2PS    Z6, Z6
+	VFMADD213PS  Z4, Z3, Z6
+	VFNMADD213PS Z16, Z15, Z6
+	VCMPPS       $0x01, Z6, Z5, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         72(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+
+next_block:
+	LEAQ 256(R9), CX
+	ADDQ $0x00000008, SI
+	SUBQ $0x00000001, R8
+	CMPQ R8, $0x00000001
+	JGE  block
+
+block_end:
+	VZEROUPPER
+	RET
+
+// func scanSignBlocksAVX512x4(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, MMX+
+TEXT ·scanSignBlocksAVX512x4(SB), NOSPLIT, $8-88
+	MOVQ         parameters+0(FP), AX
+	MOVQ         blocks+8(FP), CX
+	MOVQ         prefetched+32(FP), DX
+	MOVQ         prefetchStep+40(FP), BX
+	MOVL         $0x0000ffff, SI
+	VMOVD        SI, X0
+	VPBROADCASTD X0, Z0
+	XORQ         SI, SI
+	MOVL         $0x03030303, DI
+	VMOVD        DI, X1
+	VPBROADCASTD X1, Z1
+	MOVL         $0x0f0f0f0f, DI
+	VMOVD        DI, X2
+	VPBROADCASTD X2, Z2
+	MOVQ         rows+64(FP), DI
+	MOVQ         rowCount+72(FP), R8
+	LEAQ         (DI)(R8*4), R8
+	MOVQ         R8, (SP)
+	MOVQ         blockCount+16(FP), R8
+	CMPQ         R8, $0x00000001
+	JL           block_end
+
+block:
+	MOVQ rowsPerBlock+80(FP), R9
+	CMPQ R9, $0x00000001
+	JL   record_end
+
+record:
+	CMPQ       DI, (SP)
+	JAE        record_end
+	MOVL       (DI), R10
+	IMULQ      stride+56(FP), R10
+	ADDQ       records+48(FP), R10
+	PREFETCHT0 (R10)
+	MOVQ       stride+56(FP), R11
+
+record_line:
+	PREFETCHT0 -1(R10)(R11*1)
+	SUBQ       $0x40, R11
+	JG         record_line
+	ADDQ       $0x00000004, DI
+	SUBQ       $0x00000001, R9
+	CMPQ       R9, $0x00000001
+	JGE        record
+
+record_end:
+	MOVQ  dimension+24(FP), R9
+	LEAQ  (CX)(R9*8), R9
+	XORQ  R10, R10
+	MOVQ  8(AX), R11
+	ORQ   (R11)(SI*1), R10
+	MOVQ  40(AX), R11
+	ORQ   (R11)(SI*1), R10
+	MOVQ  72(AX), R11
+	ORQ   (R11)(SI*1), R10
+	MOVQ  104(AX), R11
+	ORQ   (R11)(SI*1), R10
+	JNZ   scan_block
+	MOVQ  dimension+24(FP), CX
+	SHRQ  $0x03, CX
+	ADDQ  $0x04, CX
+	IMULQ BX, CX
+	ADDQ  CX, DX
+	JMP   next_block
+
+scan_block:
+	MOVQ   (AX), R10
+	VXORPS Z3, Z3, Z3
+	VXORPS Z4, Z4, Z4
+	MOVQ   32(AX), R11
+	VXORPS Z5, Z5, Z5
+	VXORPS Z6, Z6, Z6
+	MOVQ   64(AX), R12
+	VXORPS Z7, Z7, Z7
+	VXORPS Z8, Z8, Z8
+	MOVQ   96(AX), R13
+	VXORPS Z9, Z9, Z9
+	VXORPS Z10, Z10, Z10
+	MOVQ   dimension+24(FP), R14
+	CMPQ   R14, $0x00000040
+	JL     dimensions_end
+
+dimensions:
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    (CX), Z11
+	VPERMB     (R10), Z11, Z12
+	VPERMB     (R11), Z11, Z13
+	VPERMB     (R12), Z11, Z14
+	VPERMB     (R13), Z11, Z15
+	VPSRLW     $0x06, Z11, Z11
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    64(CX), Z16
+	VPERMB     64(R10), Z16, Z17
+	VPADDB     Z17, Z12, Z12
+	VPERMB     64(R11), Z16, Z17
+	VPADDB     Z17, Z13, Z13
+	VPERMB     64(R12), Z16, Z17
+	VPADDB     Z17, Z14, Z14
+	VPERMB     64(R13), Z16, Z17
+	VPADDB     Z17, Z15, Z15
+	VPSRLW     $0x04, Z16, Z16
+	VPTERNLOGD $0xe4, Z1, Z16, Z11
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    128(CX), Z16
+	VPERMB     128(R10), Z16, Z17
+	VPADDB     Z17, Z12, Z12
+	VPERMB     128(R11), Z16, Z17
+	VPADDB     Z17, Z13, Z13
+	VPERMB     128(R12), Z16, Z17
+	VPADDB     Z17, Z14, Z14
+	VPERMB     128(R13), Z16, Z17
+	VPADDB     Z17, Z15, Z15
+	VPSRLW     $0x02, Z16, Z16
+	VPTERNLOGD $0xe4, Z2, Z16, Z11
+	VPERMB     192(R10), Z11, Z16
+	VPADDB     Z16, Z12, Z12
+	VPERMB     192(R11), Z11, Z16
+	VPADDB     Z16, Z13, Z13
+	VPERMB     192(R12), Z11, Z16
+	VPADDB     Z16, Z14, Z14
+	VPERMB     192(R13), Z11, Z11
+	VPADDB     Z11, Z15, Z15
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    192(CX), Z11
+	VPERMB     256(R10), Z11, Z16
+	VPADDB     Z16, Z12, Z12
+	VPERMB     256(R11), Z11, Z16
+	VPADDB     Z16, Z13, Z13
+	VPERMB     256(R12), Z11, Z16
+	VPADDB     Z16, Z14, Z14
+	VPERMB     256(R13), Z11, Z16
+	VPADDB     Z16, Z15, Z15
+	VPSRLW     $0x06, Z11, Z11
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    256(CX), Z16
+	VPERMB     320(R10), Z16, Z17
+	VPERMB     320(R11), Z16, Z18
+	VPERMB     320(R12), Z16, Z19
+	VPERMB     320(R13), Z16, Z20
+	VPSRLW     $0x04, Z16, Z16
+	VPTERNLOGD $0xe4, Z1, Z16, Z11
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    320(CX), Z16
+	VPERMB     384(R10), Z16, Z21
+	VPADDB     Z21, Z17, Z17
+	VPERMB     384(R11), Z16, Z21
+	VPADDB     Z21, Z18, Z18
+	VPERMB     384(R12), Z16, Z21
+	VPADDB     Z21, Z19, Z19
+	VPERMB     384(R13), Z16, Z21
+	VPADDB     Z21, Z20, Z20
+	VPSRLW     $0x02, Z16, Z16
+	VPTERNLOGD $0xe4, Z2, Z16, Z11
+	VPERMB     448(R10), Z11, Z16
+	VPADDB     Z16, Z17, Z17
+	VPERMB     448(R11), Z11, Z16
+	VPADDB     Z16, Z18, Z18
+	VPERMB     448(R12), Z11, Z16
+	VPADDB     Z16, Z19, Z19
+	VPERMB     448(R13), Z11, Z11
+	VPADDB     Z11, Z20, Z20
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    384(CX), Z11
+	VPERMB     512(R10), Z11, Z16
+	VPADDB     Z16, Z17, Z17
+	VPERMB     512(R11), Z11, Z16
+	VPADDB     Z16, Z18, Z18
+	VPERMB     512(R12), Z11, Z16
+	VPADDB     Z16, Z19, Z19
+	VPERMB     512(R13), Z11, Z16
+	VPADDB     Z16, Z20, Z20
+	VPSRLW     $0x06, Z11, Z11
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    448(CX), Z16
+	VPERMB     576(R10), Z16, Z21
+	VPADDB     Z21, Z17, Z17
+	VPERMB     576(R11), Z16, Z21
+	VPADDB     Z21, Z18, Z18
+	VPERMB     576(R12), Z16, Z21
+	VPADDB     Z21, Z19, Z19
+	VPERMB     576(R13), Z16, Z21
+	VPADDB     Z21, Z20, Z20
+	VPSRLW     $0x04, Z16, Z16
+	VPTERNLOGD $0xe4, Z1, Z16, Z11
+	VPERMB     640(R10), Z11, Z16
+	VPADDB     Z16, Z17, Z17
+	VPERMB     640(R11), Z11, Z16
+	VPADDB     Z16, Z18, Z18
+	VPERMB     640(R12), Z11, Z16
+	VPADDB     Z16, Z19, Z19
+	VPERMB     640(R13), Z11, Z11
+	VPADDB     Z11, Z20, Z20
+	VPAVGB     Z17, Z12, Z12
+	VPADDW     Z12, Z3, Z3
+	VPSRLW     $0x08, Z12, Z12
+	VPADDW     Z12, Z4, Z4
+	VPAVGB     Z18, Z13, Z13
+	VPADDW     Z13, Z5, Z5
+	VPSRLW     $0x08, Z13, Z13
+	VPADDW     Z13, Z6, Z6
+	VPAVGB     Z19, Z14, Z14
+	VPADDW     Z14, Z7, Z7
+	VPSRLW     $0x08, Z14, Z14
+	VPADDW     Z14, Z8, Z8
+	VPAVGB     Z20, Z15, Z15
+	VPADDW     Z15, Z9, Z9
+	VPSRLW     $0x08, Z15, Z15
+	VPADDW     Z15, Z10, Z10
+	ADDQ       $0x00000200, CX
+	ADDQ       $0x000002c0, R10
+	ADDQ       $0x000002c0, R11
+	ADDQ       $0x000002c0, R12
+	ADDQ       $0x000002c0, R13
+	SUBQ       $0x00000040, R14
+	CMPQ       R14, $0x00000040
+	JGE        dimensions
+
+dimensions_end:
+	VMOVUPS      (R9), Z11
+	VANDNPS      Z11, Z0, Z12
+	VPSLLD       $0x10, Z11, Z11
+	VMOVUPS      64(R9), Z13
+	VANDNPS      Z13, Z0, Z14
+	VPSLLD       $0x10, Z13, Z13
+	VMOVUPS      128(R9), Z15
+	VANDNPS      Z15, Z0, Z16
+	VPSLLD       $0x10, Z15, Z15
+	VMOVUPS      192(R9), Z17
+	VANDNPS      Z17, Z0, Z18
+	VPSLLD       $0x10, Z17, Z17
+	VBROADCASTSS 16(AX), Z19
+	VBROADCASTSS 20(AX), Z20
+	VBROADCASTSS 24(AX), Z21
+	VPSLLW       $0x08, Z4, Z22
+	VPSUBW       Z22, Z3, Z3
+	XORQ         CX, CX
+	VANDPS       Z0, Z3, Z22
+	VCVTDQ2PS    Z22, Z22
+	VFMADD213PS  Z20, Z19, Z22
+	VFNMADD213PS Z12, Z11, Z22
+	VCMPPS       $0x01, Z22, Z21, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z0, Z4, Z22
+	VCVTDQ2PS    Z22, Z22
+	VFMADD213PS  Z20, Z19, Z22
+	VFNMADD213PS Z14, Z13, Z22
+	VCMPPS       $0x01, Z22, Z21, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z3, Z3
+	VCVTDQ2PS    Z3, Z3
+	VFMADD213PS  Z20, Z19, Z3
+	VFNMADD213PS Z16, Z15, Z3
+	VCMPPS       $0x01, Z3, Z21, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z4, Z3
+	VCVTDQ2PS    Z3, Z3
+	VFMADD213PS  Z20, Z19, Z3
+	VFNMADD213PS Z18, Z17, Z3
+	VCMPPS       $0x01, Z3, Z21, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         8(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	VBROADCASTSS 48(AX), Z3
+	VBROADCASTSS 52(AX), Z4
+	VBROADCASTSS 56(AX), Z19
+	VPSLLW       $0x08, Z6, Z20
+	VPSUBW       Z20, Z5, Z5
+	XORQ         CX, CX
+	VANDPS       Z0, Z5, Z20
+	VCVTDQ2PS    Z20, Z20
+	VFMADD213PS  Z4, Z3, Z20
+	VFNMADD213PS Z12, Z11, Z20
+	VCMPPS       $0x01, Z20, Z19, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z0, Z6, Z20
+	VCVTDQ2PS    Z20, Z20
+	VFMADD213PS  Z4, Z3, Z20
+	VFNMADD213PS Z14, Z13, Z20
+	VCMPPS       $0x01, Z20, Z19, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z5, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z4, Z3, Z5
+	VFNMADD213PS Z16, Z15, Z5
+	VCMPPS       $0x01, Z5, Z19, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z6, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z4, Z3, Z5
+	VFNMADD213PS Z18, Z17, Z5
+	VCMPPS       $0x01, Z5, Z19, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         40(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	VBROADCASTSS 80(AX), Z3
+	VBROADCASTSS 84(AX), Z4
+	VBROADCASTSS 88(AX), Z5
+	VPSLLW       $0x08, Z8, Z6
+	VPSUBW       Z6, Z7, Z7
+	XORQ         CX, CX
+	VANDPS       Z0, Z7, Z6
+	VCVTDQ2PS    Z6, Z6
+	VFMADD213PS  Z4, Z3, Z6
+	VFNMADD213PS Z12, Z11, Z6
+	VCMPPS       $0x01, Z6, Z5, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z0, Z8, Z6
+	VCVTDQ2PS    Z6, Z6
+	VFMADD213PS  Z4, Z3, Z6
+	VFNMADD213PS Z14, Z13, Z6
+	VCMPPS       $0x01, Z6, Z5, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z7, Z6
+	VCVTDQ2PS    Z6, Z6
+	VFMADD213PS  Z4, Z3, Z6
+	VFNMADD213PS Z16, Z15, Z6
+	VCMPPS       $0x01, Z6, Z5, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z8, Z6
+	VCVTDQ2PS    Z6, Z6
+	VFMADD213PS  Z4, Z3, Z6
+	VFNMADD213PS Z18, Z17, Z6
+	VCMPPS       $0x01, Z6, Z5, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         72(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	VBROADCASTSS 112(AX), Z3
+	VBROADCASTSS 116(AX), Z4
+	VBROADCASTSS 120(AX), Z5
+	VPSLLW       $0x08, Z10, Z6
+	VPSUBW       Z6, Z9, Z9
+	XORQ         CX, CX
+	VANDPS       Z0, Z9, Z6
+	VCVTDQ2PS    Z6, Z6
+	VFMADD213PS  Z4, Z3, Z6
+	VFNMADD213PS Z12, Z11, Z6
+	VCMPPS       $0x01, Z6, Z5, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z0, Z10, Z6
+	VCVTDQ2PS    Z6, Z6
+	VFMADD213PS  Z4, Z3, Z6
+	VFNMADD213PS Z14, Z13, Z6
+	VCMPPS       $0x01, Z6, Z5, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z9, Z6
+	VCVTDQ2PS    Z6, Z6
+	VFMADD213PS  Z4, Z3, Z6
+	VFNMADD213PS Z16, Z15, Z6
+	VCMPPS       $0x01, Z6, Z5, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z10, Z6
+	VCVTDQ2PS    Z6, Z6
+	VFMADD213PS  Z4, Z3, Z6
+	VFNMADD213PS Z18, Z17, Z6
+	VCMPPS       $0x01, Z6, Z5, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         104(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+
+next_block:
+	LEAQ 256(R9), CX
+	ADDQ $0x00000008, SI
+	SUBQ $0x00000001, R8
+	CMPQ R8, $0x00000001
+	JGE  block
+
+block_end:
+	VZEROUPPER
+	RET
+
+DATA entrySigns<>+0(SB)/4, $(1.0)
+DATA entrySigns<>+4(SB)/4, $(-1.0)
+DATA entrySigns<>+8(SB)/4, $(1.0)
+DATA entrySigns<>+12(SB)/4, $(-1.0)
+DATA entrySigns<>+16(SB)/4, $(1.0)
+DATA entrySigns<>+20(SB)/4, $(-1.0)
+DATA entrySigns<>+24(SB)/4, $(1.0)
+DATA entrySigns<>+28(SB)/4, $(-1.0)
+DATA entrySigns<>+32(SB)/4, $(1.0)
+DATA entrySigns<>+36(SB)/4, $(-1.0)
+DATA entrySigns<>+40(SB)/4, $(1.0)
+DATA entrySigns<>+44(SB)/4, $(-1.0)
+DATA entrySigns<>+48(SB)/4, $(1.0)
+DATA entrySigns<>+52(SB)/4, $(-1.0)
+DATA entrySigns<>+56(SB)/4, $(1.0)
+DATA entrySigns<>+60(SB)/4, $(-1.0)
+DATA entrySigns<>+64(SB)/4, $(1.0)
+DATA entrySigns<>+68(SB)/4, $(1.0)
+DATA entrySigns<>+72(SB)/4, $(-1.0)
+DATA entrySigns<>+76(SB)/4, $(-1.0)
+DATA entrySigns<>+80(SB)/4, $(1.0)
+DATA entrySigns<>+84(SB)/4, $(1.0)
+DATA entrySigns<>+88(SB)/4, $(-1.0)
+DATA entrySigns<>+92(SB)/4, $(-1.0)
+DATA entrySigns<>+96(SB)/4, $(1.0)
+DATA entrySigns<>+100(SB)/4, $(1.0)
+DATA entrySigns<>+104(SB)/4, $(-1.0)
+DATA entrySigns<>+108(SB)/4, $(-1.0)
+DATA entrySigns<>+112(SB)/4, $(1.0)
+DATA entrySigns<>+116(SB)/4, $(1.0)
+DATA entrySigns<>+120(SB)/4, $(-1.0)
+DATA entrySigns<>+124(SB)/4, $(-1.0)
+DATA entrySigns<>+128(SB)/4, $(1.0)
+DATA entrySigns<>+132(SB)/4, $(1.0)
+DATA entrySigns<>+136(SB)/4, $(1.0)
+DATA entrySigns<>+140(SB)/4, $(1.0)
+DATA entrySigns<>+144(SB)/4, $(-1.0)
+DATA entrySigns<>+148(SB)/4, $(-1.0)
+DATA entrySigns<>+152(SB)/4, $(-1.0)
+DATA entrySigns<>+156(SB)/4, $(-1.0)
+DATA entrySigns<>+160(SB)/4, $(1.0)
+DATA entrySigns<>+164(SB)/4, $(1.0)
+DATA entrySigns<>+168(SB)/4, $(1.0)
+DATA entrySigns<>+172(SB)/4, $(1.0)
+DATA entrySigns<>+176(SB)/4, $(-1.0)
+DATA entrySigns<>+180(SB)/4, $(-1.0)
+DATA entrySigns<>+184(SB)/4, $(-1.0)
+DATA entrySigns<>+188(SB)/4, $(-1.0)
+DATA entrySigns<>+192(SB)/4, $(1.0)
+DATA entrySigns<>+196(SB)/4, $(1.0)
+DATA entrySigns<>+200(SB)/4, $(1.0)
+DATA entrySigns<>+204(SB)/4, $(1.0)
+DATA entrySigns<>+208(SB)/4, $(1.0)
+DATA entrySigns<>+212(SB)/4, $(1.0)
+DATA entrySigns<>+216(SB)/4, $(1.0)
+DATA entrySigns<>+220(SB)/4, $(1.0)
+DATA entrySigns<>+224(SB)/4, $(-1.0)
+DATA entrySigns<>+228(SB)/4, $(-1.0)
+DATA entrySigns<>+232(SB)/4, $(-1.0)
+DATA entrySigns<>+236(SB)/4, $(-1.0)
+DATA entrySigns<>+240(SB)/4, $(-1.0)
+DATA entrySigns<>+244(SB)/4, $(-1.0)
+DATA entrySigns<>+248(SB)/4, $(-1.0)
+DATA entrySigns<>+252(SB)/4, $(-1.0)
+GLOBL entrySigns<>(SB), RODATA|NOPTR, $256
+
+// func fillSignTablesAVX512(tables *byte, terms *float32, tableCount int, inverseStep float32)
+// Requires: AVX, AVX512F
+TEXT ·fillSignTablesAVX512(SB), NOSPLIT, $0-28
+	MOVQ         tables+0(FP), AX
+	MOVQ         terms+8(FP), CX
+	VBROADCASTSS inverseStep+24(FP), Z0
+	VMULPS       entrySigns<>+0(SB), Z0, Z1
+	VMULPS       entrySigns<>+64(SB), Z0, Z2
+	VMULPS       entrySigns<>+128(SB), Z0, Z3
+	VMULPS       entrySigns<>+192(SB), Z0, Z4
+	MOVQ         tableCount+16(FP), DX
+	CMPQ         DX, $0x00000001
+	JL           table_end
+
+table:
+	VMULPS.BCST       24(CX), Z0, Z5
+	VFMADD231PS.BCST  (CX), Z1, Z5
+	VFMADD231PS.BCST  4(CX), Z2, Z5
+	VFMADD231PS.BCST  8(CX), Z3, Z5
+	VFMADD231PS.BCST  12(CX), Z4, Z5
+	VMOVUPS           Z5, Z6
+	VFMADD231PS.BCST  16(CX), Z0, Z5
+	VFNMADD231PS.BCST 16(CX), Z0, Z6
+	VMOVUPS           Z5, Z7
+	VFMADD231PS.BCST  20(CX), Z0, Z5
+	VFNMADD231PS.BCST 20(CX), Z0, Z7
+	VMOVUPS           Z6, Z8
+	VFMADD231PS.BCST  20(CX), Z0, Z6
+	VFNMADD231PS.BCST 20(CX), Z0, Z8
+	VCVTPS2DQ         Z5, Z5
+	VPMOVDB           Z5, (AX)
+	VCVTPS2DQ         Z6, Z6
+	VPMOVDB           Z6, 16(AX)
+	VCVTPS2DQ         Z7, Z7
+	VPMOVDB           Z7, 32(AX)
+	VCVTPS2DQ         Z8, Z8
+	VPMOVDB           Z8, 48(AX)
+	ADDQ              $0x00000040, AX
+	ADDQ              $0x0000001c, CX
+	SUBQ              $0x00000001, DX
+	CMPQ              DX, $0x00000001
+	JGE               table
+
+table_end:
+	VZEROUPPER
+	RET
+
+DATA bitIndexes<>+0(SB)/1, $0x00
+DATA bitIndexes<>+1(SB)/1, $0x01
+DATA bitIndexes<>+2(SB)/1, $0x02
+DATA bitIndexes<>+3(SB)/1, $0x03
+DATA bitIndexes<>+4(SB)/1, $0x04
+DATA bitIndexes<>+5(SB)/1, $0x05
+DATA bitIndexes<>+6(SB)/1, $0x06
+DATA bitIndexes<>+7(SB)/1, $0x07
+DATA bitIndexes<>+8(SB)/1, $0x08
+DATA bitIndexes<>+9(SB)/1, $0x09
+DATA bitIndexes<>+10(SB)/1, $0x0a
+DATA bitIndexes<>+11(SB)/1, $0x0b
+DATA bitIndexes<>+12(SB)/1, $0x0c
+DATA bitIndexes<>+13(SB)/1, $0x0d
+DATA bitIndexes<>+14(SB)/1, $0x0e
+DATA bitIndexes<>+15(SB)/1, $0x0f
+DATA bitIndexes<>+16(SB)/1, $0x10
+DATA bitIndexes<>+17(SB)/1, $0x11
+DATA bitIndexes<>+18(SB)/1, $0x12
+DATA bitIndexes<>+19(SB)/1, $0x13
+DATA bitIndexes<>+20(SB)/1, $0x14
+DATA bitIndexes<>+21(SB)/1, $0x15
+DATA bitIndexes<>+22(SB)/1, $0x16
+DATA bitIndexes<>+23(SB)/1, $0x17
+DATA bitIndexes<>+24(SB)/1, $0x18
+DATA bitIndexes<>+25(SB)/1, $0x19
+DATA bitIndexes<>+26(SB)/1, $0x1a
+DATA bitIndexes<>+27(SB)/1, $0x1b
+DATA bitIndexes<>+28(SB)/1, $0x1c
+DATA bitIndexes<>+29(SB)/1, $0x1d
+DATA bitIndexes<>+30(SB)/1, $0x1e
+DATA bitIndexes<>+31(SB)/1, $0x1f
+DATA bitIndexes<>+32(SB)/1, $0x20
+DATA bitIndexes<>+33(SB)/1, $0x21
+DATA bitIndexes<>+34(SB)/1, $0x22
+DATA bitIndexes<>+35(SB)/1, $0x23
+DATA bitIndexes<>+36(SB)/1, $0x24
+DATA bitIndexes<>+37(SB)/1, $0x25
+DATA bitIndexes<>+38(SB)/1, $0x26
+DATA bitIndexes<>+39(SB)/1, $0x27
+DATA bitIndexes<>+40(SB)/1, $0x28
+DATA bitIndexes<>+41(SB)/1, $0x29
+DATA bitIndexes<>+42(SB)/1, $0x2a
+DATA bitIndexes<>+43(SB)/1, $0x2b
+DATA bitIndexes<>+44(SB)/1, $0x2c
+DATA bitIndexes<>+45(SB)/1, $0x2d
+DATA bitIndexes<>+46(SB)/1, $0x2e
+DATA bitIndexes<>+47(SB)/1, $0x2f
+DATA bitIndexes<>+48(SB)/1, $0x30
+DATA bitIndexes<>+49(SB)/1, $0x31
+DATA bitIndexes<>+50(SB)/1, $0x32
+DATA bitIndexes<>+51(SB)/1, $0x33
+DATA bitIndexes<>+52(SB)/1, $0x34
+DATA bitIndexes<>+53(SB)/1, $0x35
+DATA bitIndexes<>+54(SB)/1, $0x36
+DATA bitIndexes<>+55(SB)/1, $0x37
+DATA bitIndexes<>+56(SB)/1, $0x38
+DATA bitIndexes<>+57(SB)/1, $0x39
+DATA bitIndexes<>+58(SB)/1, $0x3a
+DATA bitIndexes<>+59(SB)/1, $0x3b
+DATA bitIndexes<>+60(SB)/1, $0x3c
+DATA bitIndexes<>+61(SB)/1, $0x3d
+DATA bitIndexes<>+62(SB)/1, $0x3e
+DATA bitIndexes<>+63(SB)/1, $0x3f
+GLOBL bitIndexes<>(SB), RODATA|NOPTR, $64
+
+// func listPositionsAVX512(positions *uint32, masks *uint64, wordCount int) (positionCount int)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI2, POPCNT
+TEXT ·listPositionsAVX512(SB), NOSPLIT, $0-32
+	MOVQ         positions+0(FP), AX
+	MOVQ         masks+8(FP), CX
+	VXORPS       Z1, Z1, Z1
+	MOVL         $0x00000040, DX
+	VMOVD        DX, X2
+	VPBROADCASTD X2, Z2
+	VMOVUPS      bitIndexes<>+0(SB), Z0
+	XORQ         DX, DX
+	MOVQ         wordCount+16(FP), BX
+	CMPQ         BX, $0x00000001
+	JL           word_end
+
+word:
+	MOVQ          DX, SI
+	KMOVQ         (CX), K1
+	VPCOMPRESSB.Z Z0, K1, Z3
+	POPCNTQ       (CX), DI
+	ADDQ          DI, DX
+
+store:
+	VPMOVZXBD X3, Z4
+	VPADDD    Z1, Z4, Z4
+	VMOVUPS   Z4, (AX)(SI*4)
+	SUBQ      $0x10, DI
+	JLE       next_word
+	ADDQ      $0x10, SI
+	VALIGND   $0x04, Z3, Z3, Z3
+	JMP       store
+
+next_word:
+	VPADDD Z2, Z1, Z1
+	ADDQ   $0x00000008, CX
+	SUBQ   $0x00000001, BX
+	CMPQ   BX, $0x00000001
+	JGE    word
+
+word_end:
+	MOVQ DX, positionCount+24(FP)
 	VZEROUPPER
 	RET
 
@@ -2123,56 +3502,79 @@ TEXT ·computeNibbleProductsAVX2(SB), NOSPLIT, $0-56
 	MOVQ stride+32(FP), SI
 	MOVQ rows+40(FP), DI
 	MOVQ rowCount+48(FP), R8
-	MOVQ $-12, R9
+	MOVQ DI, R9
+	LEAQ (DI)(R8*4), R10
+	MOVQ $0x0000000c, R11
+	CMPQ R11, $0x00000001
+	JL   first_rows_end
+
+first_rows:
+	CMPQ       R9, R10
+	JAE        first_rows_end
+	MOVL       (R9), R12
+	IMULQ      SI, R12
+	ADDQ       BX, R12
+	PREFETCHT0 (R12)
+	MOVQ       SI, R13
+
+first_line:
+	PREFETCHT0 -1(R12)(R13*1)
+	SUBQ       $0x40, R13
+	JG         first_line
+	ADDQ       $0x00000004, R9
+	SUBQ       $0x00000001, R11
+	CMPQ       R11, $0x00000001
+	JGE        first_rows
+
+first_rows_end:
+	CMPQ R8, $0x00000001
+	JL   row_end
 
 row:
-	LEAQ  12(R9), R10
-	CMPQ  R10, R8
-	JGE   compute
-	MOVL  48(DI)(R9*4), R10
-	IMULQ SI, R10
-	ADDQ  BX, R10
-	LEAQ  (R10)(SI*1), R11
-	ANDQ  $-64, R10
+	CMPQ       R9, R10
+	JAE        compute
+	MOVL       (R9), R11
+	IMULQ      SI, R11
+	ADDQ       BX, R11
+	PREFETCHT0 (R11)
+	MOVQ       SI, R12
 
-prefetch:
-	PREFETCHT0 (R10)
-	ADDQ       $0x00000040, R10
-	CMPQ       R10, R11
-	JB         prefetch
+later_line:
+	PREFETCHT0 -1(R11)(R12*1)
+	SUBQ       $0x40, R12
+	JG         later_line
+	ADDQ       $0x00000004, R9
 
 compute:
-	TESTQ        R9, R9
-	JS           next_row
-	MOVQ         CX, R10
-	MOVL         (DI)(R9*4), R11
-	IMULQ        SI, R11
-	ADDQ         BX, R11
-	MOVQ         DX, R12
-	MOVL         $0x0f0f0f0f, R13
-	VMOVD        R13, X0
+	MOVQ         CX, R11
+	MOVL         (DI), R12
+	IMULQ        SI, R12
+	ADDQ         BX, R12
+	MOVQ         DX, R13
+	MOVL         $0x0f0f0f0f, R14
+	VMOVD        R14, X0
 	VPBROADCASTD X0, Y0
-	MOVL         $0x00010001, R13
-	VMOVD        R13, X1
+	MOVL         $0x00010001, R14
+	VMOVD        R14, X1
 	VPBROADCASTD X1, Y1
 	VXORPS       Y2, Y2, Y2
-	CMPQ         R12, $0x00000040
+	CMPQ         R13, $0x00000040
 	JL           dimensions_end
 
 dimensions:
-	VMOVDQU    (R11), Y3
+	VMOVDQU    (R12), Y3
 	VPSRLW     $0x04, Y3, Y4
 	VPAND      Y0, Y3, Y3
-	VPMADDUBSW (R10), Y3, Y3
+	VPMADDUBSW (R11), Y3, Y3
 	VPAND      Y0, Y4, Y4
-	VPMADDUBSW 32(R10), Y4, Y4
+	VPMADDUBSW 32(R11), Y4, Y4
 	VPADDW     Y4, Y3, Y3
 	VPMADDWD   Y1, Y3, Y3
 	VPADDD     Y3, Y2, Y2
-	ADDQ       $0x00000020, R11
-	ADDQ       $0x00000040, R10
-	SUBQ       $0x00000040, R12
-	CMPQ       R12, $0x00000040
+	ADDQ       $0x00000020, R12
+	ADDQ       $0x00000040, R11
+	SUBQ       $0x00000040, R13
+	CMPQ       R13, $0x00000040
 	JGE        dimensions
 
 dimensions_end:
@@ -2183,56 +3585,14 @@ dimensions_end:
 	VPERMILPS    $0xb1, X2, X0
 	VPADDD       X0, X2, X2
 	VCVTDQ2PS    X2, X2
-	VMOVSS       X2, (AX)(R9*4)
+	VMOVSS       X2, (AX)
+	ADDQ         $0x00000004, AX
+	ADDQ         $0x00000004, DI
+	SUBQ         $0x00000001, R8
+	CMPQ         R8, $0x00000001
+	JGE          row
 
-next_row:
-	INCQ R9
-	CMPQ R9, R8
-	JL   row
-	VZEROUPPER
-	RET
-
-// func fillSignTablesAVX2(tables *byte, query *float32, count int, inverseStep float32, midpoint float32)
-// Requires: AVX, AVX2, FMA3
-TEXT ·fillSignTablesAVX2(SB), NOSPLIT, $0-32
-	MOVQ         tables+0(FP), AX
-	MOVQ         query+8(FP), CX
-	VBROADCASTSS midpoint+28(FP), Y0
-	VBROADCASTSS inverseStep+24(FP), Y1
-	VMULPS       butterfly1<>+0(SB), Y1, Y2
-	VMULPS       butterfly2<>+0(SB), Y1, Y3
-	VMULPS       butterfly4<>+0(SB), Y1, Y4
-	MOVQ         count+16(FP), DX
-	CMPQ         DX, $0x00000004
-	JL           table_end
-
-table:
-	VMOVUPS      Y0, Y5
-	VBROADCASTSS (CX), Y7
-	VFMADD231PS  Y7, Y2, Y5
-	VBROADCASTSS 4(CX), Y7
-	VFMADD231PS  Y7, Y3, Y5
-	VBROADCASTSS 8(CX), Y7
-	VFMADD231PS  Y7, Y4, Y5
-	VBROADCASTSS 12(CX), Y7
-	VMOVUPS      Y5, Y6
-	VFMADD231PS  Y7, Y1, Y5
-	VFNMADD231PS Y7, Y1, Y6
-	VCVTTPS2DQ   Y5, Y5
-	VCVTTPS2DQ   Y6, Y6
-	VPACKUSDW    Y6, Y5, Y5
-	VPERMQ       $0xd8, Y5, Y5
-	VPACKUSWB    Y5, Y5, Y5
-	VPERMQ       $0x88, Y5, Y5
-	VMOVDQU      Y5, (AX)
-	VMOVDQU      Y5, 32(AX)
-	ADDQ         $0x00000040, AX
-	ADDQ         $0x00000010, CX
-	SUBQ         $0x00000004, DX
-	CMPQ         DX, $0x00000004
-	JGE          table
-
-table_end:
+row_end:
 	VZEROUPPER
 	RET
 
@@ -2241,7 +3601,7 @@ table_end:
 TEXT ·prefetchMemory(SB), NOSPLIT, $0-16
 	MOVQ data+0(FP), AX
 	MOVQ length+8(FP), CX
-	LEAQ (AX)(CX*1), CX
+	ADDQ AX, CX
 	ANDQ $-64, AX
 
 line:

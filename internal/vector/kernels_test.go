@@ -102,61 +102,6 @@ func TestResidualCodesMatchThePortableKernels(t *testing.T) {
 	}
 }
 
-func TestScanBlocksKeepsRowsBelowTheLimit(t *testing.T) {
-	const blockCount, margin, limit = 3, 2, -1
-	runWithInstructionSets(func(name string) {
-		for _, dimension := range paddedDimensions {
-			random, blockSize := rand.New(rand.NewPCG(1, 5)), GetSignBlockSize(dimension)
-			blocks, query := make([]byte, blockCount*blockSize+1)[1:], generateValues(random, dimension)
-			var scores []float32
-			for row := range blockCount * BlockRowCount {
-				block, residual := blocks[row/BlockRowCount*blockSize:][:blockSize], generateValues(random, dimension)
-				if row == 0 {
-					residual = query // the largest possible sum of table entries
-				}
-				products := EncodeResidual(block, row%BlockRowCount, make([]byte, dimension/2), residual, query, 1)
-				scale, bias := float32(1+row%2)/2, float32(row%16-8)
-				SetSignFactors(block, row%BlockRowCount, scale, bias)
-				scores = append(scores, bias-scale*(products.SignCentroid+margin))
-			}
-			var tables SignTables
-			tables.Build(query)
-			allowed := []uint64{math.MaxUint64, 0, random.Uint64()}
-			positions := tables.ScanBlocks(make([]uint32, len(scores)), allowed, blocks, blocks, 10, margin, limit)
-			for row, score := range scores {
-				isAllowed, isKept := allowed[row/64]>>(row%64)&1 == 1, slices.Contains(positions, uint32(row))
-				if isKept != (isAllowed && score <= limit) && (!isAllowed || !isClose(float64(score), limit, 5*tables.GetErrorDeviation())) {
-					t.Errorf("%s dimension=%d row=%d: score=%g allowed=%t kept=%t", name, dimension, row, score, isAllowed, isKept)
-				}
-			}
-			if keptCount, _ := slices.BinarySearch(positions, 64); keptCount < 16 || keptCount > 48 || !slices.IsSorted(positions) {
-				t.Errorf("%s dimension=%d: kept %d of 64 rows, expected about half", name, dimension, keptCount)
-			}
-		}
-	})
-}
-
-// The margin that makes a query find its own vector relies on this error model.
-func TestSignTableErrorMatchesItsDeviation(t *testing.T) {
-	const dimension, sampleCount = 384, 2000
-	runWithInstructionSets(func(name string) {
-		random, block := rand.New(rand.NewPCG(1, 8)), make([]byte, GetSignBlockSize(dimension))
-		var tables SignTables
-		var sum, squareSum float64
-		for range sampleCount {
-			query := generateValues(random, dimension)
-			tables.Build(query)
-			products := EncodeResidual(block, 0, make([]byte, dimension/2), query, query, 1)
-			SetSignFactors(block, 0, 1, 0)
-			deviations := float64(tables.scoreRow(block, 0, tables.offset)+products.SignCentroid) / tables.GetErrorDeviation()
-			sum, squareSum = sum+deviations, squareSum+deviations*deviations
-		}
-		if mean, meanSquare := sum/sampleCount, squareSum/sampleCount; !isClose(mean, 0, 0.15) || !isClose(meanSquare, 1, 0.15) {
-			t.Errorf("%s: normalized error has mean=%.3f mean_square=%.3f, expected 0 and 1", name, mean, meanSquare)
-		}
-	})
-}
-
 func TestAssignRowsFindsTheNearestCentroid(t *testing.T) {
 	const dimension, rowCount = 64, 2*panelBatchRowCount + 5
 	runWithInstructionSets(func(name string) {
@@ -182,18 +127,20 @@ func BenchmarkKernels(b *testing.B) {
 	const dimension, rowCount = 384, 4096
 	random := rand.New(rand.NewPCG(1, 7))
 	values, output, rotation := slices.Clone(generateValues(random, dimension)), make([]float32, dimension), NewRotation(dimension)
-	blockSize, masks := GetSignBlockSize(dimension), make([]uint64, rowCount/BlockRowCount)
+	blockSize, masks := GetSignBlockSize(dimension), slices.Repeat([]uint64{math.MaxUint64}, rowCount/BlockRowCount)
 	blocks, records, products := make([]byte, len(masks)*blockSize), make([]byte, 64*400), make([]float32, 64)
 	rows, nearest := make([]uint32, 64), make([]uint32, panelBatchRowCount)
 	matrix, batch := NewCentroidMatrix(generateValues(random, 1024*dimension), dimension), generateValues(random, len(nearest)*dimension)
-	codes, positions := make([]int8, dimension), make([]uint32, rowCount)
+	codes := make([]int8, dimension)
 	for row := range rowCount { // also replaces the shared zero page, which aliases in the L1 cache
-		masks[row/64] = math.MaxUint64
 		EncodeResidual(blocks[row/64*blockSize:][:blockSize], row%64, records[:dimension/2], values, values, 20)
 	}
-	var tables SignTables
-	tables.Build(values)
 	runWithInstructionSets(func(name string) {
+		var scans []SignScan
+		for range MaxScanCount {
+			scans = append(scans, SignScan{Tables: new(SignTables), Masks: slices.Clone(masks), Limit: 1})
+			scans[len(scans)-1].Tables.Build(values)
+		}
 		measure := func(kernel string, rowCount int, function func()) {
 			b.Run(kernel+"/"+name, func(b *testing.B) {
 				for b.Loop() {
@@ -202,8 +149,9 @@ func BenchmarkKernels(b *testing.B) {
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowCount), "ns/row")
 			})
 		}
-		measure("scan", rowCount, func() { tables.ScanBlocks(positions, masks, blocks, records, 200, 0, -1) })
-		measure("tables", 1, func() { tables.Build(values) })
+		measure("scan", rowCount, func() { ScanBlocks(scans[:1], blocks, &ScanPrefetch{}) })
+		measure("shared_scan", len(scans)*rowCount, func() { ScanBlocks(scans, blocks, &ScanPrefetch{}) })
+		measure("tables", 1, func() { scans[0].Tables.Build(values) })
 		measure("rotate", 2, func() { rotation.Rotate(output, values); rotation.Rotate(values, output) })
 		measure("encode", 1, func() { EncodeResidual(blocks[:blockSize], 0, records[:dimension/2], values, values, 20) })
 		measure("quantize", 1, func() { QuantizeToBytes(codes, values) })

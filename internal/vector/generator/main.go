@@ -27,9 +27,15 @@ func main() {
 	for _, set := range []instructionSet{avx2, avx512} {
 		generateDistanceKernels(set)
 		generateByteProducts(set)
-		generateSignScan(set)
 		generatePanelSearch(set)
 	}
+	generateNarrowScan()
+	generateNarrowTables()
+	for scanCount := 1; scanCount <= maxScanCount; scanCount++ {
+		generateWideScan(scanCount)
+	}
+	generateWideTables()
+	generatePositionList()
 	// These kernels are bound by memory latency or are a small share of their caller, so AVX-512 CPUs
 	// run the AVX2 version too.
 	generateScaleAndSubtract()
@@ -38,7 +44,6 @@ func main() {
 	generateByteQuantizer()
 	generateResidualEncoder()
 	generateNibbleProducts()
-	generateSignTables()
 	generatePrefetch()
 	Generate()
 }
@@ -149,20 +154,15 @@ func (set instructionSet) broadcastWord(word uint32) VecVirtual {
 	return register
 }
 
-// emitPrefetch prefetches the length > 0 bytes at data, and overwrites data.
-func emitPrefetch(label string, data, length Register) {
-	end := GP64()
-	LEAQ(Mem{Base: data, Index: length, Scale: 1}, end)
+func generatePrefetch() {
+	declareFunction("prefetchMemory", "func(data *byte, length int)")
+	data, end := loadParameter("data"), loadParameter("length")
+	ADDQ(data, end)
 	ANDQ(I8(-cacheLineBytes), data)
-	Label(label)
+	Label("line")
 	PREFETCHT0(formAddress(data, 0))
 	advancePointers(cacheLineBytes, data)
 	CMPQ(data, end)
-	JB(LabelRef(label))
-}
-
-func generatePrefetch() {
-	declareFunction("prefetchMemory", "func(data *byte, length int)")
-	emitPrefetch("line", loadParameter("data"), loadParameter("length"))
+	JB(LabelRef("line"))
 	RET()
 }

@@ -9,217 +9,250 @@ import (
 )
 
 const (
-	blockRowCount = 64
-	tableBytes    = 64
-	// scanPrefetchBytes covers the DRAM latency at the bandwidth of one core.
-	scanPrefetchBytes = 8192
-	// gatherPrefetchRowCount is how many records ahead a gather kernel prefetches.
-	gatherPrefetchRowCount = 12
+	blockRowCount    = 64
+	narrowTableBytes = 32
+	wideTableBytes   = 64
+	maxScanCount     = 4
+
+	// The size and the field offsets of vector.scanParameters.
+	parametersBytes                    = 32
+	tablesField, masksField            = 0, 8
+	stepField, offsetField, limitField = 16, 20, 24
 
 	compareLess       = 0x01
 	compareNotGreater = 0x0a
+	// ternarySelect takes the bits of the last operand where the first is set, and otherwise of the second.
+	ternarySelect = 0xe4
+
+	scanSignature = "func(parameters, blocks *byte, blockCount, dimension int, prefetched uintptr, prefetchStep int, " +
+		"records *byte, stride int, rows *uint32, rowCount, rowsPerBlock int)"
 )
 
-// generateSignScan generates the 1-bit scan. AVX-512 processes a block at once, and needs no masking
-// of the nibbles: VPERMB on a table repeated four times ignores the upper bits of an index. AVX2
-// processes the two halves of a block in turn.
-func generateSignScan(set instructionSet) {
-	declareFunction("scanSignBlocks"+set.name,
-		"func(positions *uint32, blocks, tables *byte, dimension int, masks *uint64, blockCount int, records *byte, stride int, "+
-			"step, offset, limit float32) (positionCount int)")
-	positions, blocks, masks := loadParameter("positions"), loadParameter("blocks"), loadParameter("masks")
-	step, offset, limit := set.broadcastParameter("step"), set.broadcastParameter("offset"), set.broadcastParameter("limit")
-	lowHalfMask, nibbleMask := set.broadcastWord(0xffff), set.broadcastWord(0x0f0f0f0f)
+// signScan holds the registers that all variants of the 1-bit scan use.
+type signScan struct {
+	instructionSet
+	scanCount                                    int
+	parameters, blocks, prefetched, prefetchStep Register
+	// maskOffset is the byte offset of the current block's word in the masks.
+	maskOffset  Register
+	lowHalfMask VecVirtual
+}
 
-	lookUp := func(table Mem, indexes VecVirtual) VecVirtual {
-		entries := set.newRegister()
-		if set.registerBytes == 64 {
-			VPERMB(table, indexes, entries)
-		} else {
-			VMOVDQU(table, entries)
-			VPAND(nibbleMask, indexes, indexes)
-			VPSHUFB(indexes, entries, entries)
+func declareSignScan(name string, set instructionSet, scanCount int) *signScan {
+	declareFunction(name, scanSignature)
+	s := &signScan{
+		set, scanCount, loadParameter("parameters"), loadParameter("blocks"), loadParameter("prefetched"), loadParameter("prefetchStep"),
+		GP64(), set.broadcastWord(0xffff),
+	}
+	XORQ(s.maskOffset, s.maskOffset)
+	return s
+}
+
+func (s *signScan) locateField(scan, field int) Mem {
+	return formAddress(s.parameters, scan*parametersBytes+field)
+}
+
+func (s *signScan) loadPointer(scan, field int) Register {
+	pointer := GP64()
+	MOVQ(s.locateField(scan, field), pointer)
+	return pointer
+}
+
+func (s *signScan) locateMask(scan int) Mem {
+	return Mem{Base: s.loadPointer(scan, masksField), Index: s.maskOffset, Scale: 1}
+}
+
+// prefetchLine is emitted once per cache line of a block.
+func (s *signScan) prefetchLine() {
+	PREFETCHT0(formAddress(s.prefetched, 0))
+	ADDQ(s.prefetchStep, s.prefetched)
+}
+
+// emitBlockLoop runs scanBlock for each block that has an allowed row. factors is the address of its factor pairs.
+func (s *signScan) emitBlockLoop(scanBlock func(factors Register)) {
+	rows, rowsEnd, end := loadParameter("rows"), AllocLocal(8), GP64()
+	LEAQ(Mem{Base: rows, Index: loadParameter("rowCount"), Scale: 4}, end)
+	MOVQ(end, rowsEnd)
+	emitLoop("block", loadParameter("blockCount"), 1, func() {
+		emitLoop("record", loadParameter("rowsPerBlock"), 1, func() {
+			prefetchNextRecord("record", resolveAddress(Param("records")), resolveAddress(Param("stride")), rows, rowsEnd, "record_end")
+		})
+		factors, allowed := GP64(), GP64()
+		LEAQ(Mem{Base: s.blocks, Index: loadParameter("dimension"), Scale: 8}, factors)
+		XORQ(allowed, allowed)
+		for scan := range s.scanCount {
+			ORQ(s.locateMask(scan), allowed)
 		}
+		JNZ(LabelRef("scan_block"))
+		skippedBytes := loadParameter("dimension")
+		SHRQ(U8(3), skippedBytes)
+		ADDQ(U8(4), skippedBytes)
+		IMULQ(s.prefetchStep, skippedBytes)
+		ADDQ(skippedBytes, s.prefetched)
+		JMP(LabelRef("next_block"))
+		Label("scan_block")
+		scanBlock(factors)
+		for range 4 {
+			s.prefetchLine()
+		}
+		Label("next_block")
+		LEAQ(formAddress(factors, 4*blockRowCount), s.blocks)
+		advancePointers(8, s.maskOffset)
+	})
+	emitReturn()
+}
+
+// addByteSums adds byteSums to sums[0] as 16-bit words, and its odd bytes to sums[1].
+func addByteSums(byteSums VecVirtual, sums []VecVirtual) {
+	VPADDW(byteSums, sums[0], sums[0])
+	VPSRLW(U8(8), byteSums, byteSums)
+	VPADDW(byteSums, sums[1], sums[1])
+}
+
+// testRows clears the mask bits of the rows that fail the limit. sums holds the results of addByteSums for each
+// scan, over one register of columns that starts with firstRow.
+func (s *signScan) testRows(sums [][]VecVirtual, firstRow int, factors Register) {
+	var scales, biases [4]VecVirtual
+	for quarter := range 4 {
+		scales[quarter], biases[quarter] = s.newRegister(), s.newRegister()
+		VMOVUPS(formAddress(factors, 4*(firstRow+16*quarter)), scales[quarter])
+		VANDNPS(scales[quarter], s.lowHalfMask, biases[quarter])
+		VPSLLD(U8(16), scales[quarter], scales[quarter])
+	}
+	for scan, scanSums := range sums {
+		step, offset, limit, carried, failed := s.newRegister(), s.newRegister(), s.newRegister(), s.newRegister(), GP64()
+		VBROADCASTSS(s.locateField(scan, stepField), step)
+		VBROADCASTSS(s.locateField(scan, offsetField), offset)
+		VBROADCASTSS(s.locateField(scan, limitField), limit)
+		VPSLLW(U8(8), scanSums[1], carried)
+		VPSUBW(carried, scanSums[0], scanSums[0])
+		XORQ(failed, failed)
+		for quarter := range 4 {
+			scores, bits := s.newRegister(), GP64()
+			if quarter < 2 {
+				VANDPS(s.lowHalfMask, scanSums[quarter], scores)
+			} else {
+				VPSRLD(U8(16), scanSums[quarter-2], scores)
+			}
+			VCVTDQ2PS(scores, scores)
+			VFMADD213PS(offset, step, scores)
+			VFNMADD213PS(biases[quarter], scales[quarter], scores)
+			if s.registerBytes == 64 {
+				mask := K()
+				VCMPPS(U8(compareLess), scores, limit, mask)
+				KMOVW(mask, bits.As32())
+			} else {
+				VCMPPS(U8(compareLess), scores, limit, scores)
+				VMOVMSKPS(scores, bits.As32())
+			}
+			SHLQ(U8(firstRow+16*quarter), bits)
+			ORQ(bits, failed)
+		}
+		NOTQ(failed)
+		ANDQ(failed, s.locateMask(scan))
+	}
+}
+
+// generateNarrowScan generates the AVX2 scan for one query. It looks up 4 sign bits at a time, in the two
+// halves of a block in turn.
+func generateNarrowScan() {
+	s := declareSignScan("scanSignBlocksAVX2", avx2, 1)
+	nibbleMask := avx2.broadcastWord(0x0f0f0f0f)
+	lookUp := func(table Mem, indexes VecVirtual) VecVirtual {
+		entries := YMM()
+		VMOVDQU(table, entries)
+		VPAND(nibbleMask, indexes, indexes)
+		VPSHUFB(indexes, entries, entries)
 		return entries
 	}
-	// sumTableEntries returns the 16-bit sums of the even and the odd bytes.
-	sumTableEntries := func(half int) []VecVirtual {
-		codes, table, sums := copyRegister(blocks), loadParameter("tables"), set.newZeroRegisters(2)
-		emitLoop(fmt.Sprint("dimensions", half), loadParameter("dimension"), 64, func() {
-			var byteSums []VecVirtual
-			for pair := range 4 {
-				var entries []VecVirtual
-				for line := 2 * pair; line < 2*pair+2; line++ {
-					low, high := set.newRegister(), set.newRegister()
-					if half == 0 {
-						PREFETCHT0(formAddress(codes, scanPrefetchBytes+blockRowCount*line))
+	s.emitBlockLoop(func(factors Register) {
+		for half := range 2 {
+			codes, table, sums := copyRegister(s.blocks), s.loadPointer(0, tablesField), avx2.newZeroRegisters(2)
+			emitLoop(fmt.Sprint("dimensions", half), loadParameter("dimension"), 64, func() {
+				var byteSums []VecVirtual
+				for pair := range 4 {
+					s.prefetchLine()
+					var entries []VecVirtual
+					for line := 2 * pair; line < 2*pair+2; line++ {
+						low, high := YMM(), YMM()
+						VMOVUPS(formAddress(codes, blockRowCount*line+32*half), low)
+						VPSRLW(U8(4), low, high)
+						entries = append(entries,
+							lookUp(formAddress(table, 2*line*narrowTableBytes), low), lookUp(formAddress(table, (2*line+1)*narrowTableBytes), high))
 					}
-					VMOVUPS(formAddress(codes, blockRowCount*line+32*half), low)
-					VPSRLW(U8(4), low, high)
-					entries = append(entries, lookUp(formAddress(table, 2*line*tableBytes), low), lookUp(formAddress(table, (2*line+1)*tableBytes), high))
+					// Four 6-bit entries fit in a byte.
+					VPADDB(entries[1], entries[0], entries[0])
+					VPADDB(entries[3], entries[2], entries[2])
+					VPADDB(entries[2], entries[0], entries[0])
+					byteSums = append(byteSums, entries[0])
 				}
-				// Four 6-bit entries fit in a byte.
-				VPADDB(entries[1], entries[0], entries[0])
-				VPADDB(entries[3], entries[2], entries[2])
-				VPADDB(entries[2], entries[0], entries[0])
-				byteSums = append(byteSums, entries[0])
-			}
-			VPAVGB(byteSums[1], byteSums[0], byteSums[0])
-			VPAVGB(byteSums[3], byteSums[2], byteSums[2])
-			VPAVGB(byteSums[2], byteSums[0], byteSums[0])
-			VPADDW(byteSums[0], sums[0], sums[0])
-			VPSRLW(U8(8), byteSums[0], byteSums[0])
-			VPADDW(byteSums[0], sums[1], sums[1])
-			advancePointers(8*blockRowCount, codes)
-			advancePointers(16*tableBytes, table)
-		})
-		carried := set.newRegister()
-		VPSLLW(U8(8), sums[1], carried)
-		VPSUBW(carried, sums[0], sums[0])
-		return sums
-	}
-	// testRows sets the bits of passed for the rows of one register of sums, which starts at firstRow.
-	testRows := func(sums VecVirtual, firstRow int, factors, passed Register) {
-		scale, bias, bits := set.newRegister(), set.newRegister(), GP64()
-		VCVTDQ2PS(sums, sums)
-		VFMADD213PS(offset, step, sums)
-		VMOVUPS(formAddress(factors, 4*firstRow), scale)
-		VANDNPS(scale, lowHalfMask, bias)
-		VPSLLD(U8(16), scale, scale)
-		VFNMADD231PS(sums, scale, bias)
-		if set.registerBytes == 64 {
-			mask := K()
-			VCMPPS(U8(compareNotGreater), limit, bias, mask)
-			KMOVW(mask, bits.As32())
-		} else {
-			VCMPPS(U8(compareNotGreater), limit, bias, bias)
-			VMOVMSKPS(bias, bits.As32())
+				VPAVGB(byteSums[1], byteSums[0], byteSums[0])
+				VPAVGB(byteSums[3], byteSums[2], byteSums[2])
+				VPAVGB(byteSums[2], byteSums[0], byteSums[0])
+				addByteSums(byteSums[0], sums)
+				advancePointers(8*blockRowCount, codes)
+				advancePointers(16*narrowTableBytes, table)
+			})
+			s.testRows([][]VecVirtual{sums}, 8*half, factors)
 		}
-		SHLQ(U8(firstRow), bits)
-		ORQ(bits, passed)
-	}
-
-	// listRows stores the positions of the previous block's rows that passed, and prefetches their
-	// records. Running one block late lets its mispredicted branches resolve while the vector units
-	// still work on the current block.
-	previousPassed, previousStart := GP64(), GP64()
-	XORQ(previousPassed, previousPassed)
-	MOVQ(I32(-blockRowCount), previousStart)
-	listRows := func(label string) {
-		TESTQ(previousPassed, previousPassed)
-		JZ(LabelRef(label + "_end"))
-		Label(label)
-		position, remaining, stride := GP64(), GP64(), loadParameter("stride")
-		TZCNTQ(previousPassed, position)
-		ADDQ(previousStart, position)
-		MOVL(position.As32(), formAddress(positions, 0))
-		advancePointers(4, positions)
-		IMULQ(stride, position)
-		ADDQ(resolveAddress(Param("records")), position)
-		emitPrefetch(label+"_prefetch", position, stride)
-		LEAQ(formAddress(previousPassed, -1), remaining)
-		ANDQ(remaining, previousPassed)
-		JNZ(LabelRef(label))
-		Label(label + "_end")
-	}
-
-	emitLoop("block", loadParameter("blockCount"), 1, func() {
-		factors, passed := GP64(), GP64()
-		LEAQ(Mem{Base: blocks, Index: loadParameter("dimension"), Scale: 8}, factors)
-		XORQ(passed, passed)
-		CMPQ(formAddress(masks, 0), U8(0))
-		JE(LabelRef("next_block"))
-		for line := range 4 {
-			PREFETCHT0(formAddress(factors, scanPrefetchBytes+cacheLineBytes*line))
-		}
-		for half := range blockRowCount / set.registerBytes {
-			for parity, sums := range sumTableEntries(half) {
-				lower := set.newRegister()
-				VANDPS(lowHalfMask, sums, lower)
-				testRows(lower, 16*parity+8*half, factors, passed)
-				VPSRLD(U8(16), sums, sums)
-				testRows(sums, 16*(parity+2)+8*half, factors, passed)
-			}
-		}
-		ANDQ(formAddress(masks, 0), passed)
-		Label("next_block")
-		listRows("row")
-		MOVQ(passed, previousPassed)
-		ADDQ(U8(blockRowCount), previousStart)
-		LEAQ(formAddress(factors, 4*blockRowCount), blocks)
-		advancePointers(8, masks)
-	})
-	listRows("last_row")
-	SUBQ(resolveAddress(Param("positions")), positions)
-	SHRQ(U8(2), positions)
-	Store(positions, ReturnIndex(0))
-	emitReturn()
-}
-
-// generateGather generates a kernel that stores computeProduct of the query and the record of each
-// listed row, prefetching the records of later rows.
-func generateGather(name string, computeProduct func(query, record, dimension Register) Register) {
-	declareFunction(name, "func(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)")
-	products, query, dimension := loadParameter("products"), loadParameter("query"), loadParameter("dimension")
-	records, stride, rows, rowCount := loadParameter("records"), loadParameter("stride"), loadParameter("rows"), loadParameter("rowCount")
-	locateRecord := func(index Register, indexOffset int) Register {
-		record := GP64()
-		MOVL(Mem{Base: rows, Index: index, Scale: 4, Disp: 4 * indexOffset}, record.As32())
-		IMULQ(stride, record)
-		ADDQ(records, record)
-		return record
-	}
-	index := GP64()
-	MOVQ(I32(-gatherPrefetchRowCount), index)
-	Label("row")
-	prefetchIndex := GP64()
-	LEAQ(formAddress(index, gatherPrefetchRowCount), prefetchIndex)
-	CMPQ(prefetchIndex, rowCount)
-	JGE(LabelRef("compute"))
-	emitPrefetch("prefetch", locateRecord(index, gatherPrefetchRowCount), stride)
-	Label("compute")
-	TESTQ(index, index)
-	JS(LabelRef("next_row"))
-	product := computeProduct(copyRegister(query), locateRecord(index, 0), copyRegister(dimension))
-	VMOVSS(product, Mem{Base: products, Index: index, Scale: 4})
-	Label("next_row")
-	INCQ(index)
-	CMPQ(index, rowCount)
-	JL(LabelRef("row"))
-	emitReturn()
-}
-
-func generateByteProducts(set instructionSet) {
-	generateGather("computeByteProducts"+set.name, func(query, record, dimension Register) Register {
-		// Both multiplications take one unsigned operand. AVX-512 adds 128 to the codes and subtracts the
-		// product of 128 and the query; AVX2 moves the query's signs to the codes.
-		constant := set.broadcastWord(map[int]uint32{64: 0x80808080, 32: 0x00010001}[set.registerBytes])
-		sums := set.newZeroRegisters(2)
-		emitLoop("dimensions", dimension, set.registerBytes, func() {
-			codes, queryBytes := set.newRegister(), set.newRegister()
-			VMOVUPS(formAddress(record, 0), codes)
-			VMOVUPS(formAddress(query, 0), queryBytes)
-			if set.registerBytes == 64 {
-				VXORPS(constant, codes, codes)
-				VPDPBUSD(queryBytes, codes, sums[0])
-				VPDPBUSD(queryBytes, constant, sums[1])
-			} else {
-				VPSIGNB(queryBytes, codes, codes)
-				VPABSB(queryBytes, queryBytes)
-				VPMADDUBSW(codes, queryBytes, codes)
-				VPMADDWD(constant, codes, codes)
-				VPADDD(codes, sums[0], sums[0])
-			}
-			advancePointers(set.registerBytes, record, query)
-		})
-		VPSUBD(sums[1], sums[0], sums[0])
-		total := set.reduceLanes(VPADDD, sums[0])
-		VCVTDQ2PS(total, total)
-		return total
 	})
 }
 
-func generateSignTables() {
+// generateWideScan generates the AVX-512 scan for scanCount queries, which share the loads of the codes and
+// the assembly of the indexes. VPERMB looks up 6 sign bits: the low six of a line, or the high two of three
+// lines. The order of the tables is that of vector.wideTableComponents.
+func generateWideScan(scanCount int) {
+	s := declareSignScan(fmt.Sprintf("scanSignBlocksAVX512x%d", scanCount), avx512, scanCount)
+	selectMasks := []VecVirtual{avx512.broadcastWord(0x03030303), avx512.broadcastWord(0x0f0f0f0f)}
+	s.emitBlockLoop(func(factors Register) {
+		tables, sums := make([]Register, scanCount), make([][]VecVirtual, scanCount)
+		for scan := range scanCount {
+			tables[scan], sums[scan] = s.loadPointer(scan, tablesField), avx512.newZeroRegisters(2)
+		}
+		emitLoop("dimensions", loadParameter("dimension"), 64, func() {
+			var byteSums [2][maxScanCount]VecVirtual
+			tableIndex := 0
+			lookUp := func(indexes VecVirtual) {
+				group := &byteSums[min(tableIndex/5, 1)]
+				for scan, table := range tables {
+					entries := ZMM()
+					VPERMB(formAddress(table, tableIndex*wideTableBytes), indexes, entries)
+					if group[scan] == nil {
+						group[scan] = entries
+					} else {
+						VPADDB(entries, group[scan], group[scan])
+					}
+				}
+				tableIndex++
+			}
+			var highBits VecVirtual
+			for line := range 8 {
+				s.prefetchLine()
+				signs := ZMM()
+				VMOVUPS(formAddress(s.blocks, blockRowCount*line), signs)
+				lookUp(signs)
+				VPSRLW(U8(6-2*(line%3)), signs, signs)
+				if line%3 == 0 {
+					highBits = signs
+				} else {
+					VPTERNLOGD(U8(ternarySelect), selectMasks[line%3-1], signs, highBits)
+				}
+				if line%3 == 2 || line == 7 {
+					lookUp(highBits)
+				}
+			}
+			for scan := range scanCount {
+				VPAVGB(byteSums[1][scan], byteSums[0][scan], byteSums[0][scan])
+				addByteSums(byteSums[0][scan], sums[scan])
+			}
+			advancePointers(8*blockRowCount, s.blocks)
+			advancePointers(tableIndex*wideTableBytes, tables...)
+		})
+		s.testRows(sums, 0, factors)
+	})
+}
+
+func generateNarrowTables() {
 	declareFunction("fillSignTablesAVX2", "func(tables *byte, query *float32, count int, inverseStep, midpoint float32)")
 	tables, query := loadParameter("tables"), loadParameter("query")
 	midpoint, inverseStep := avx2.broadcastParameter("midpoint"), avx2.broadcastParameter("inverseStep")
@@ -248,32 +281,81 @@ func generateSignTables() {
 		VPACKUSWB(low, low, low)
 		VPERMQ(U8(0x88), low, low)
 		VMOVDQU(low, formAddress(tables, 0))
-		VMOVDQU(low, formAddress(tables, 32))
-		advancePointers(tableBytes, tables)
+		advancePointers(narrowTableBytes, tables)
 		advancePointers(16, query)
 	})
 	emitReturn()
 }
 
-func generateNibbleProducts() {
-	generateGather("computeNibbleProductsAVX2", func(query, record, dimension Register) Register {
-		nibbleMask, ones, sums := avx2.broadcastWord(0x0f0f0f0f), avx2.broadcastWord(0x00010001), avx2.newZeroRegisters(1)
-		emitLoop("dimensions", dimension, 64, func() {
-			low, high := YMM(), YMM()
-			VMOVDQU(formAddress(record, 0), low)
-			VPSRLW(U8(4), low, high)
-			for index, nibbles := range []VecVirtual{low, high} {
-				VPAND(nibbleMask, nibbles, nibbles)
-				VPMADDUBSW(formAddress(query, 32*index), nibbles, nibbles)
+// generateWideTables generates the kernel that fills each table from 6 components and the sum of their magnitudes.
+func generateWideTables() {
+	signs := GLOBL("entrySigns", RODATA|NOPTR)
+	for index := range 4 * 16 {
+		DATA(4*index, F32(1-2*(index%16>>(index/16)&1)))
+	}
+	declareFunction("fillSignTablesAVX512", "func(tables *byte, terms *float32, tableCount int, inverseStep float32)")
+	tables, terms, inverseStep := loadParameter("tables"), loadParameter("terms"), avx512.broadcastParameter("inverseStep")
+	var weights [4]VecVirtual
+	for bit := range weights {
+		weights[bit] = ZMM()
+		VMULPS(signs.Offset(64*bit), inverseStep, weights[bit])
+	}
+	emitLoop("table", loadParameter("tableCount"), 1, func() {
+		quarters := []VecVirtual{ZMM()}
+		VMULPS_BCST(formAddress(terms, 4*6), inverseStep, quarters[0])
+		for bit, weight := range weights {
+			VFMADD231PS_BCST(formAddress(terms, 4*bit), weight, quarters[0])
+		}
+		for bit := 4; bit < 6; bit++ {
+			for _, positive := range quarters {
+				negative := ZMM()
+				VMOVUPS(positive, negative)
+				VFMADD231PS_BCST(formAddress(terms, 4*bit), inverseStep, positive)
+				VFNMADD231PS_BCST(formAddress(terms, 4*bit), inverseStep, negative)
+				quarters = append(quarters, negative)
 			}
-			VPADDW(high, low, low)
-			VPMADDWD(ones, low, low)
-			VPADDD(low, sums[0], sums[0])
-			advancePointers(32, record)
-			advancePointers(64, query)
-		})
-		total := avx2.reduceLanes(VPADDD, sums...)
-		VCVTDQ2PS(total, total)
-		return total
+		}
+		for index, entries := range quarters {
+			VCVTPS2DQ(entries, entries)
+			VPMOVDB(entries, formAddress(tables, 16*index))
+		}
+		advancePointers(wideTableBytes, tables)
+		advancePointers(4*7, terms)
 	})
+	emitReturn()
+}
+
+// generatePositionList generates the kernel that lists the set bits of words, 16 at a time.
+func generatePositionList() {
+	indexes := GLOBL("bitIndexes", RODATA|NOPTR)
+	for index := range 64 {
+		DATA(index, U8(index))
+	}
+	declareFunction("listPositionsAVX512", "func(positions *uint32, masks *uint64, wordCount int) (positionCount int)")
+	positions, masks, count := loadParameter("positions"), loadParameter("masks"), GP64()
+	bitIndexes, base, wordStep := ZMM(), avx512.newZeroRegisters(1)[0], avx512.broadcastWord(blockRowCount)
+	VMOVUPS(indexes, bitIndexes)
+	XORQ(count, count)
+	emitLoop("word", loadParameter("wordCount"), 1, func() {
+		mask, setIndexes, values, next := K(), ZMM(), ZMM(), copyRegister(count)
+		KMOVQ(formAddress(masks, 0), mask)
+		VPCOMPRESSB_Z(bitIndexes, mask, setIndexes)
+		bitCount := GP64()
+		POPCNTQ(formAddress(masks, 0), bitCount)
+		ADDQ(bitCount, count)
+		Label("store")
+		VPMOVZXBD(setIndexes.AsX(), values)
+		VPADDD(base, values, values)
+		VMOVUPS(values, Mem{Base: positions, Index: next, Scale: 4})
+		SUBQ(U8(16), bitCount)
+		JLE(LabelRef("next_word"))
+		ADDQ(U8(16), next)
+		VALIGND(U8(4), setIndexes, setIndexes, setIndexes)
+		JMP(LabelRef("store"))
+		Label("next_word")
+		VPADDD(wordStep, base, base)
+		advancePointers(8, masks)
+	})
+	Store(count, ReturnIndex(0))
+	emitReturn()
 }

@@ -1,0 +1,131 @@
+package vector
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"unsafe"
+)
+
+const (
+	// MaxScanCount is the number of queries that one call of ScanBlocks serves.
+	MaxScanCount = 4
+	// scanPrefetchBytes covers the DRAM latency at the bandwidth of one core.
+	scanPrefetchBytes = 8192
+	cacheLineBytes    = 64
+)
+
+// SignScan is one query's test of consecutive sign blocks. A row passes if bias - scale*(product+Margin) <= Limit,
+// where product is the dot product of the query and the row's signs.
+type SignScan struct {
+	Tables *SignTables
+	// Masks has one word per block, with bit i for row i.
+	Masks         []uint64
+	Margin, Limit float32
+}
+
+// scanParameters is the form of a SignScan that the assembly reads.
+type scanParameters struct {
+	tables                 *byte
+	masks                  *uint64
+	step, offset, limit, _ float32
+}
+
+// ScanPrefetch is the memory that a scan prefetches at an even rate, which overlaps its latency with the scan.
+type ScanPrefetch struct {
+	// Blocks is empty to prefetch ahead in the scanned blocks.
+	Blocks []byte
+	// The Stride bytes at Records[row*Stride] are prefetch.Blocks for each of Rows.
+	Records []byte
+	Stride  int
+	Rows    []uint32
+}
+
+// ScanBlocks clears the bits of the rows that do not pass, for 1 to MaxScanCount scans. Rows whose bit is
+// clear do not affect the result, so they may be written concurrently.
+func ScanBlocks(scans []SignScan, blocks []byte, prefetch *ScanPrefetch) {
+	dimension, blockCount := scans[0].Tables.dimension, len(scans[0].Masks)
+	checkLength(len(blocks), blockCount*GetSignBlockSize(dimension))
+	if blockCount == 0 {
+		return
+	}
+	var parameters [MaxScanCount]scanParameters
+	for index := range scans {
+		scan, tables := &scans[index], scans[index].Tables
+		checkLength(tables.dimension, dimension)
+		checkLength(len(scan.Masks), blockCount)
+		parameters[index] = scanParameters{
+			tables: &tables.entries[0], masks: &scan.Masks[0], step: tables.step, offset: tables.offset + scan.Margin, limit: scan.Limit,
+		}
+	}
+	// The address may lie outside of any allocation: a prefetch does not fault.
+	address, step := uintptr(unsafe.Pointer(&blocks[0]))+scanPrefetchBytes, cacheLineBytes
+	if len(prefetch.Blocks) > 0 {
+		address, step = uintptr(unsafe.Pointer(&prefetch.Blocks[0])), (cacheLineBytes*len(prefetch.Blocks)+len(blocks)-1)/len(blocks)
+	}
+	records, stride, rows := unsafe.SliceData(prefetch.Records), prefetch.Stride, unsafe.SliceData(prefetch.Rows)
+	rowCount, rowsPerBlock := len(prefetch.Rows), (len(prefetch.Rows)+blockCount-1)/blockCount
+	switch first := (*byte)(unsafe.Pointer(&parameters)); {
+	case activeInstructionSet == portable:
+		for index := range scans {
+			scans[index].testRows(blocks)
+		}
+	case activeInstructionSet == avx2:
+		step = (step + len(scans) - 1) / len(scans)
+		for index := range scans {
+			scanSignBlocksAVX2((*byte)(unsafe.Pointer(&parameters[index])), &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
+			address, rowsPerBlock = address+uintptr(step*len(blocks)/cacheLineBytes), 0
+		}
+	case len(scans) == 1:
+		scanSignBlocksAVX512x1(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
+	case len(scans) == 2:
+		scanSignBlocksAVX512x2(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
+	case len(scans) == 3:
+		scanSignBlocksAVX512x3(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
+	default:
+		scanSignBlocksAVX512x4(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
+	}
+}
+
+func (s *SignScan) testRows(blocks []byte) {
+	blockSize := GetSignBlockSize(s.Tables.dimension)
+	for blockIndex, mask := range s.Masks {
+		for ; mask != 0; mask &= mask - 1 {
+			if row := bits.TrailingZeros64(mask); s.Tables.scoreRow(blocks[blockIndex*blockSize:], row, s.Tables.offset+s.Margin) > s.Limit {
+				s.Masks[blockIndex] &^= 1 << row
+			}
+		}
+	}
+}
+
+// scoreRow reads narrow tables.
+func (t *SignTables) scoreRow(block []byte, blockRow int, offset float32) float32 {
+	lineCount, column, sum := t.dimension/8, getSignColumn(blockRow), 0
+	average := func(a, b int) int { return (a + b + 1) / 2 }
+	for firstLine := 0; firstLine < lineCount; firstLine += 8 {
+		var sums [4]int
+		for line := range 8 {
+			signs, tables := block[(firstLine+line)*BlockRowCount+column], (*[2 * narrowTableBytes]byte)(t.entries[(firstLine+line)*2*narrowTableBytes:])
+			sums[line/2] += int(tables[signs&15]) + int(tables[narrowTableBytes+signs>>4])
+		}
+		sum += average(average(sums[0], sums[1]), average(sums[2], sums[3]))
+	}
+	factors := binary.LittleEndian.Uint32(block[lineCount*BlockRowCount+4*blockRow:])
+	return math.Float32frombits(factors&^0xffff) - math.Float32frombits(factors<<16)*(float32(sum)*t.step+offset)
+}
+
+// ListPositions returns the indexes of the set bits of masks, ascending. The result aliases buffer, which has
+// room for every bit.
+func ListPositions(buffer []uint32, masks []uint64) []uint32 {
+	buffer = buffer[:len(masks)*BlockRowCount]
+	if len(masks) > 0 && activeInstructionSet == avx512 {
+		return buffer[:listPositionsAVX512(&buffer[0], &masks[0], len(masks))]
+	}
+	positions := buffer[:0]
+	for wordIndex, mask := range masks {
+		for ; mask != 0; mask &= mask - 1 {
+			positions = append(positions, uint32(wordIndex*BlockRowCount+bits.TrailingZeros64(mask)))
+		}
+	}
+	return positions
+}
