@@ -45,7 +45,7 @@ type testCluster struct {
 	nodes     []*testNode
 	addresses atomic.Pointer[[]string]
 	// These count the requests of the query nodes, without those of the compactor and the test.
-	barrierCount, fetchCount atomic.Int64
+	barrierCount, hintCount, fetchCount atomic.Int64
 	// interceptBarrier runs after the log has answered a query node's read, and interceptFetch before its GET.
 	interceptBarrier, interceptFetch atomic.Pointer[interceptor]
 	repeatsHints                     atomic.Bool
@@ -96,6 +96,7 @@ func (l interceptedLog) Read(ctx context.Context, address statemachine.Address, 
 
 // ReadHint repeats its first reply to each request while repeatsHints is set, like a deposed leader.
 func (l interceptedLog) ReadHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	l.cluster.hintCount.Add(1)
 	reply, err := l.Client.ReadHint(ctx, address, body)
 	if err == nil && l.cluster.repeatsHints.Load() {
 		if first, isRepeated := l.cluster.hintReplies.LoadOrStore(string(body), reply); isRepeated {

@@ -22,10 +22,46 @@ const (
 	maxPooledBodyBytes = 64 << 10
 )
 
+var errNoOtherNode = errcode.Errorf(errcode.Unavailable, "no other query node is reachable")
+
 var bodyPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// routeOperation runs op on the calling goroutine if this node is the first of route, and otherwise forwards it.
+func encodePooledOperation(op *operation) *[]byte {
+	body := bodyPool.Get().(*[]byte)
+	*body = appendOperation((*body)[:0], op)
+	return body
+}
+
+func releaseBody(body *[]byte) {
+	if cap(*body) <= maxPooledBodyBytes {
+		bodyPool.Put(body)
+	}
+}
+
+// routeOperation asks the first node of route, and then the partitions if that node answers with a plan. The
+// node that received a request thus coordinates it, which spreads the calls of a busy collection over all nodes.
 func (s *Service) routeOperation(ctx context.Context, route routing.Route, op *operation) (answer, error) {
+	slowestTier := TierWarm
+	for attemptCount := 1; ; attemptCount++ {
+		answered, err := s.askOwner(ctx, route, op)
+		plan := answered.plan
+		if err == nil && plan != nil {
+			slowestTier = max(slowestTier, answered.tier)
+			answered, err = s.coordinateOperation(ctx, op, plan)
+		}
+		if plan == nil || !needsNewBarrier(err) || attemptCount == maxResolveCount {
+			answered.tier = max(answered.tier, slowestTier)
+			return answered, err
+		}
+		if errcode.GetCode(err) == errcode.Fenced {
+			op.partitionBits = plan.getPartitionBits()
+		}
+		s.metrics.resolveCount.Inc()
+	}
+}
+
+// askOwner runs op on the calling goroutine if this node is the first of route, and otherwise forwards it.
+func (s *Service) askOwner(ctx context.Context, route routing.Route, op *operation) (answer, error) {
 	node := route.SelectNode()
 	if node.IsLocal {
 		return s.executeOperation(ctx, op)
@@ -35,16 +71,21 @@ func (s *Service) routeOperation(ctx context.Context, route routing.Route, op *o
 
 // forwardOperation asks node, and the following nodes of route if it fails.
 func (s *Service) forwardOperation(ctx context.Context, route routing.Route, node *routing.Node, op *operation) (answer, error) {
-	body := bodyPool.Get().(*[]byte)
-	defer func() {
-		if cap(*body) <= maxPooledBodyBytes {
-			bodyPool.Put(body)
-		}
-	}()
-	*body = appendOperation((*body)[:0], op)
+	body := encodePooledOperation(op)
+	defer releaseBody(body)
 	var failedNodes []*routing.Node
 	for {
-		answered, err := s.callWithHedge(ctx, route, node, *body)
+		slowNode := node
+		answered, err := callWithHedge(ctx, s, node,
+			func(ctx context.Context) (answer, error) { return s.callNode(ctx, node, methodExecute, *body) },
+			func(ctx context.Context) (answer, error) {
+				next := route.SelectNode(slowNode)
+				if next == nil {
+					return answer{}, errNoOtherNode
+				}
+				s.metrics.hedgeCount.Inc()
+				return s.callNode(ctx, next, methodHedge, *body)
+			})
 		if !isNodeFailure(err) || ctx.Err() != nil {
 			return answered, err
 		}
@@ -63,32 +104,30 @@ func isNodeFailure(err error) bool {
 	return code == errcode.Internal || code == errcode.Unavailable
 }
 
-// callWithHedge calls node on the calling goroutine. If that is slow, a timer also calls the next node of
-// route, and cancels the first call if it gets an answer.
-func (s *Service) callWithHedge(ctx context.Context, route routing.Route, node *routing.Node, body []byte) (answer, error) {
+// callWithHedge runs call, which asks node, on the calling goroutine. If that is slow, a timer also runs
+// callOther, and cancels the first call if it gets an answer.
+func callWithHedge[T any](ctx context.Context, s *Service, node *routing.Node, call, callOther func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var hedge struct {
 		running    sync.WaitGroup
-		answered   answer
+		answered   T
 		err        error
 		isAnswered bool
 	}
 	hedge.running.Add(1)
 	timer := time.AfterFunc(s.config.HedgeDelay, func() {
 		defer hedge.running.Done()
-		next := route.SelectNode(node)
-		if next == nil || !s.waitForHedgeBudget(ctx) {
+		if !s.waitForHedgeBudget(ctx) {
 			return
 		}
-		s.metrics.hedgeCount.Inc()
-		hedge.answered, hedge.err = s.callNode(ctx, next, methodHedge, body)
+		hedge.answered, hedge.err = callOther(ctx)
 		code := errcode.GetCode(hedge.err)
 		if hedge.isAnswered = code == errcode.OK || code == errcode.NotFound || code == errcode.InvalidArgument; hedge.isAnswered {
 			cancel()
 		}
 	})
-	answered, err := s.callNode(ctx, node, methodExecute, body)
+	answered, err := call(ctx)
 	if !timer.Stop() {
 		cancel()
 		hedge.running.Wait()
@@ -149,7 +188,7 @@ func (s *Service) handleExecute(ctx context.Context, method rpc.Method, body []b
 // admitAndExecuteOperation does not pass a partition's operation through the gate. Its coordinator's gate has
 // admitted the query, and a refusal here would waste the work of all other partitions.
 func (s *Service) admitAndExecuteOperation(ctx context.Context, op *operation) (answer, error) {
-	if op.key.Hashes.Bits > 0 {
+	if len(op.partitions) > 0 {
 		return s.executeOperation(ctx, op)
 	}
 	ticket, err := s.gate.AdmitRequest(op.key.Collection.Tenant)

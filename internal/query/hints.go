@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"time"
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/query/prefetch"
@@ -12,6 +13,9 @@ import (
 
 // maxHintShareBits makes a write of 1 MiB urgent for every partition, however many there are.
 const maxHintShareBits = 2
+
+// recentBarrierAge is the age up to which the last barrier of a partitioned collection serves a write hint.
+const recentBarrierAge = 50 * time.Millisecond
 
 // NotifyWrite tells the collection's owner about an acknowledged append of byteCount bytes. It never blocks.
 func (s *Service) NotifyWrite(reference collection.Reference, byteCount int) {
@@ -76,6 +80,13 @@ func (s *Service) refreshView(ctx context.Context, hint prefetch.Hint) {
 	defer cancel()
 	cached := s.views.AcquireView(hint.Key)
 	defer cached.Release()
+	// A barrier here would take records from the next query's snapshot, and make every partition read the log.
+	if placement := cached.GetPlacement(); placement != nil && hint.Kind == prefetch.HintWrite {
+		if barrierTime, _ := s.views.GetBarrierTime(hint.Key); time.Since(barrierTime) < recentBarrierAge {
+			s.sendPartitionHints(hint, placement)
+			return
+		}
+	}
 	s.metrics.refreshCount.Inc()
 	state, err := cached.Refresh(ctx)
 	switch {

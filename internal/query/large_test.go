@@ -188,7 +188,7 @@ func TestSearchAsksAgainIfOnePartitionHoldsTheResult(t *testing.T) {
 		cluster.growUntilSplit(model, 3, func() {})
 		cluster.truncateLog()
 		ids := slices.DeleteFunc(formatIDs(0, len(model.rows)), func(id string) bool { return collection.HashRecordID([]byte(id))>>61 != 0 })
-		if resultCount := 20; computePartitionLimit(resultCount, 3) >= resultCount {
+		if resultCount := 20; computeNodeLimit(resultCount, 3, 3) >= resultCount {
 			t.Fatal("the first round asks for the whole result")
 		}
 		model.checkSearch(node, allGroups, ids, 20)

@@ -2,6 +2,8 @@ package query
 
 import (
 	"context"
+	"math/bits"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -9,24 +11,23 @@ import (
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/query/admission"
 	"github.com/nerola/logvec/internal/query/routing"
-	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/record"
+	"github.com/nerola/logvec/internal/rpc"
 	"github.com/nerola/logvec/internal/table"
 )
 
-// pageSlackRowCount is how many rows outside a page the partitions may send, per end of the page.
-const pageSlackRowCount = 256
-
-// A coordinator runs at most maxScatterCount searches at once. Partitions then never refuse one for a full scan
-// queue, which under overload would discard the work of all other partitions (journal/full-load.md).
+// A coordinator has scatterCapacity units for searches, each of which takes one per node, up to maxScatterCost.
+// Partitions then rarely refuse one for a full scan queue, which under overload would discard the work of all other
+// partitions (journal/full-load.md).
 const (
-	maxScatterCount       = 128
+	scatterCapacity       = 256
+	maxScatterCost        = 8
 	maxScatterQueueLength = 256
 )
 
 func newScatterLimiter() *admission.Limiter {
 	return admission.NewLimiter(admission.LimiterConfig{
-		Name: "searches of partitioned collections", Capacity: maxScatterCount,
+		Name: "searches of partitioned collections", Capacity: scatterCapacity,
 		MaxQueueLength: maxScatterQueueLength, QueueTimeout: scanQueueTimeout,
 	})
 }
@@ -34,24 +35,41 @@ func newScatterLimiter() *admission.Limiter {
 // scatter is one query's connection to all partitions, at one offset.
 type scatter struct {
 	service       *Service
+	plan          *scatterPlan
 	routes        []routing.Route
 	partitionBits uint8
-	snapshot      view.Snapshot
 	// tier is the slowest tier of any answer so far.
 	tier Tier
 }
 
-// coordinateOperation answers op from all partitions at snapshot.
-func (s *Service) coordinateOperation(ctx context.Context, op *operation, placement *routing.Placement, snapshot view.Snapshot) (answer, error) {
-	partitions := scatter{service: s, routes: placement.Routes, partitionBits: placement.Bits, snapshot: snapshot}
+// nodeAnswer is the answer of one node for partitionCount partitions.
+type nodeAnswer struct {
+	answer
+	partitionCount int
+}
+
+func (p *scatterPlan) getPartitionBits() uint8 {
+	return uint8(bits.Len(uint(len(p.ownerAddresses))) - 1)
+}
+
+// coordinateOperation answers op from all partitions of plan.
+func (s *Service) coordinateOperation(ctx context.Context, op *operation, plan *scatterPlan) (answer, error) {
+	partitions := scatter{service: s, plan: plan, partitionBits: plan.getPartitionBits(), routes: make([]routing.Route, len(plan.ownerAddresses))}
+	for prefix, address := range plan.ownerAddresses {
+		hashes := collection.HashRange{Prefix: uint32(prefix), Bits: partitions.partitionBits}
+		partitions.routes[prefix] = s.router.RoutePartition(op.key.Collection.ID, hashes, address)
+	}
 	if op.kind == kindSearch {
-		release, err := s.scatterLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
+		nodeCount := len(slices.Compact(slices.Sorted(slices.Values(plan.ownerAddresses))))
+		release, err := s.scatterLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, min(nodeCount, maxScatterCost))
 		if err != nil {
 			return answer{}, err
 		}
 		defer release()
-		if placement.Bits >= minTwoRoundBits {
-			return partitions.searchInTwoRounds(ctx, op)
+		if nodeCount > 1 && op.limit > maxSingleRoundRowCount/nodeCount {
+			if lists, err := partitions.searchInRounds(ctx, op); lists != nil || err != nil {
+				return partitions.createAnswer(lists, 0, err)
+			}
 		}
 	}
 	partitionOperation, skipCount := *op, op.skipCount
@@ -66,136 +84,164 @@ func (s *Service) coordinateOperation(ctx context.Context, op *operation, placem
 		}
 	}
 	answers, err := partitions.gatherAnswers(ctx, &partitionOperation)
+	return partitions.createAnswer(mergeLists(op, answers, skipCount), sumCounts(answers), err)
+}
+
+func (s *scatter) createAnswer(lists []table.Rows, count int, err error) (answer, error) {
+	merged := answer{tier: s.tier, count: count, lists: lists}
+	if sizeBytes := merged.getSizeBytes(); err == nil && sizeBytes > MaxResultBytes {
+		err = errcode.Errorf(errcode.TooLarge, "result of %d bytes exceeds the limit of %d", sizeBytes, MaxResultBytes)
+	}
 	if err != nil {
 		return answer{}, err
-	}
-	merged := answer{tier: partitions.tier, count: sumCounts(answers), lists: make([]table.Rows, len(answers[0].lists))}
-	lists := make([]table.Rows, len(answers))
-	for listIndex := range merged.lists {
-		for prefix := range answers {
-			lists[prefix] = answers[prefix].lists[listIndex]
-		}
-		if op.kind == kindSearch {
-			merged.lists[listIndex] = table.MergeByDistance(lists, op.limit)
-		} else {
-			merged.lists[listIndex] = table.MergeByInsertion(lists, skipCount, op.limit)
-		}
-	}
-	if sizeBytes := merged.getSizeBytes(); sizeBytes > MaxResultBytes {
-		return answer{}, errcode.Errorf(errcode.TooLarge, "result of %d bytes exceeds the limit of %d", sizeBytes, MaxResultBytes)
 	}
 	return merged, nil
 }
 
-// gatherAnswers runs op on every partition, and fails if any of them fails. A partition on this node is
-// hedged like the others, because it may be cold here and warm on its previous owner.
-func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]answer, error) {
-	var idsByPrefix [][][]byte
-	if op.IDs != nil {
-		idsByPrefix = make([][][]byte, len(s.routes))
-		for _, id := range op.IDs {
-			prefix := s.findPrefix(id)
-			idsByPrefix[prefix] = append(idsByPrefix[prefix], id)
+// mergeLists returns the lists of the search or get op.
+func mergeLists(op *operation, answers []nodeAnswer, skipCount int) []table.Rows {
+	merged, lists := make([]table.Rows, op.getListCount()), make([]table.Rows, len(answers))
+	for listIndex := range merged {
+		for index := range answers {
+			lists[index] = answers[index].lists[listIndex]
+		}
+		if op.kind == kindGet {
+			merged[listIndex] = table.MergeByInsertion(lists, skipCount, op.limit)
+		} else {
+			merged[listIndex] = table.MergeByDistance(lists, op.limit)
 		}
 	}
-	answers := make([]answer, len(s.routes))
-	calls, ctx := errgroup.WithContext(ctx)
-	for prefix, route := range s.routes {
-		partitionOperation := *op
-		partitionOperation.key.Hashes = collection.HashRange{Prefix: uint32(prefix), Bits: s.partitionBits}
-		partitionOperation.snapshot = s.snapshot
-		if op.IDs != nil {
-			if partitionOperation.IDs = idsByPrefix[prefix]; partitionOperation.IDs == nil {
-				answers[prefix].lists = make([]table.Rows, op.getListCount())
-				continue
-			}
-		}
-		calls.Go(func() (err error) {
-			if partitionOperation.snapshot.Batches, err = record.FilterBatches(nil, s.snapshot.Batches, partitionOperation.key.Hashes); err != nil {
-				return err
-			}
-			answers[prefix], err = s.service.forwardOperation(ctx, route, route.SelectNode(), &partitionOperation)
-			return err
-		})
-	}
-	if err := calls.Wait(); err != nil {
-		return nil, err
-	}
-	for prefix := range answers {
-		if listCount := len(answers[prefix].lists); listCount != op.getListCount() {
-			return nil, errcode.Errorf(errcode.Internal, "partition %d returned %d lists, expected %d", prefix, listCount, op.getListCount())
-		}
-		s.tier = max(s.tier, answers[prefix].tier)
-	}
-	return answers, nil
+	return merged
 }
 
-func (s *scatter) findPrefix(id []byte) uint64 {
-	return collection.HashRecordID(id) >> (64 - s.partitionBits)
-}
-
-func sumCounts(answers []answer) (count int) {
+func sumCounts(answers []nodeAnswer) (count int) {
 	for index := range answers {
 		count += answers[index].count
 	}
 	return count
 }
 
-// rankedOffset is an insertion offset and the number of matching rows inserted before it.
-type rankedOffset struct {
-	offset collection.Offset
-	rank   int
+// gatherAnswers runs op on every partition that can have one of its rows, and fails if any of them fails.
+func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]nodeAnswer, error) {
+	idLists := op.candidateIDs
+	if op.IDs != nil {
+		idLists = [][][]byte{op.IDs}
+	}
+	hasIDs := make([]bool, len(s.routes))
+	for _, ids := range idLists {
+		for _, id := range ids {
+			hasIDs[s.findPrefix(collection.HashRecordID(id))] = true
+		}
+	}
+	partitions := make([]partitionRead, 0, len(s.routes))
+	for prefix, quietOffset := range s.plan.quietOffsets {
+		if idLists == nil || hasIDs[prefix] {
+			partitions = append(partitions, partitionRead{uint32(prefix), quietOffset})
+		}
+	}
+	answers, err := s.askNodes(ctx, op, partitions, methodExecute, nil)
+	if err != nil {
+		return nil, err
+	}
+	for index := range answers {
+		answered := &answers[index]
+		if listCount := len(answered.lists) + len(answered.candidates); listCount != op.getListCount() {
+			return nil, errcode.Errorf(errcode.Internal, "a node returned %d lists, expected %d", listCount, op.getListCount())
+		}
+		s.tier = max(s.tier, answered.tier)
+	}
+	return answers, nil
 }
 
-// locatePage returns a range of insertion offsets that holds the page of the get op and few other rows, and
-// the number of rows to skip within it. Only counts cross the network, however deep the page is.
-func (s *scatter) locatePage(ctx context.Context, op *operation) (offsets collection.OffsetRange, skipCount int, err error) {
-	if op.IDs != nil || (op.skipCount <= pageSlackRowCount && op.limit <= pageSlackRowCount) || s.snapshot.HeadOffset == 0 {
-		return collection.OffsetRange{}, op.skipCount, nil
-	}
-	countRows := func(end collection.Offset) (int, error) {
-		answers, err := s.gatherAnswers(ctx, &operation{
-			kind: kindCount, key: op.key, Selector: op.Selector, insertionOffsets: collection.OffsetRange{End: end},
-		})
-		return sumCounts(answers), err
-	}
-	end := rankedOffset{offset: s.snapshot.HeadOffset}
-	if end.rank, err = countRows(end.offset); err != nil {
-		return offsets, 0, err
-	}
-	var start rankedOffset
-	if start, err = findOffsetByRank(start, end, op.skipCount-pageSlackRowCount, countRows); err != nil {
-		return offsets, 0, err
-	}
-	if op.limit > pageSlackRowCount {
-		end, err = findOffsetByRank(start, end, op.skipCount+op.limit, countRows)
-	}
-	return collection.OffsetRange{Start: start.offset, End: end.offset}, op.skipCount - start.rank, err
-}
-
-// findOffsetByRank returns an offset between low and high whose rank is in [minRank, minRank +
-// pageSlackRowCount], or high if its rank is lower. It alternates interpolation, which usually needs one
-// probe, with bisection, which bounds the probes by twice the logarithm of the range. The search ends,
-// because one offset inserts at most one row.
-func findOffsetByRank(low, high rankedOffset, minRank int, countRows func(end collection.Offset) (int, error)) (rankedOffset, error) {
-	for probeCount := 0; low.rank < minRank; probeCount++ {
-		if high.rank <= minRank+pageSlackRowCount {
-			return high, nil
+// askNodes makes one call to each node that is the first of a partition's route, disregarding excludedNodes.
+func (s *scatter) askNodes(
+	ctx context.Context, op *operation, partitions []partitionRead, method rpc.Method, excludedNodes []*routing.Node,
+) ([]nodeAnswer, error) {
+	var nodes []*routing.Node
+	var groups [][]partitionRead
+	for _, partition := range partitions {
+		node := s.routes[partition.prefix].SelectNode(excludedNodes...)
+		if node == nil {
+			return nil, errNoOtherNode
 		}
-		fraction := 0.5
-		if probeCount%2 == 0 {
-			fraction = float64(minRank+pageSlackRowCount/2-low.rank) / float64(high.rank-low.rank)
-		}
-		probe := rankedOffset{offset: min(low.offset+1+collection.Offset(fraction*float64(high.offset-low.offset)), high.offset-1)}
-		var err error
-		if probe.rank, err = countRows(probe.offset); err != nil {
-			return rankedOffset{}, err
-		}
-		if probe.rank < minRank {
-			low = probe
+		if index := slices.Index(nodes, node); index >= 0 {
+			groups[index] = append(groups[index], partition)
 		} else {
-			high = probe
+			nodes, groups = append(nodes, node), append(groups, []partitionRead{partition})
 		}
 	}
-	return low, nil
+	if len(nodes) == 1 {
+		return s.askNode(ctx, op, nodes[0], groups[0], method, excludedNodes)
+	}
+	answers := make([][]nodeAnswer, len(nodes))
+	calls, ctx := errgroup.WithContext(ctx)
+	for index, node := range nodes {
+		calls.Go(func() (err error) {
+			answers[index], err = s.askNode(ctx, op, node, groups[index], method, excludedNodes)
+			return err
+		})
+	}
+	err := calls.Wait()
+	return slices.Concat(answers...), err
 }
+
+// askNode asks node for partitions, and the following nodes of their routes if it is slow or fails. This node is
+// hedged like the others, because a partition may be cold here and warm on its previous owner.
+func (s *scatter) askNode(
+	ctx context.Context, op *operation, node *routing.Node, partitions []partitionRead, method rpc.Method, excludedNodes []*routing.Node,
+) ([]nodeAnswer, error) {
+	body, err := s.encodeOperation(*op, partitions)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseBody(body)
+	service := s.service
+	call := func(ctx context.Context) ([]nodeAnswer, error) {
+		answered, err := service.callNode(ctx, node, method, *body)
+		return []nodeAnswer{{answered, len(partitions)}}, err
+	}
+	if method == methodHedge {
+		service.metrics.hedgeCount.Inc()
+		return call(ctx)
+	}
+	excludedNodes = append(slices.Clip(excludedNodes), node)
+	answers, err := callWithHedge(ctx, service, node, call, func(ctx context.Context) ([]nodeAnswer, error) {
+		return s.askNodes(ctx, op, partitions, methodHedge, excludedNodes)
+	})
+	if !isNodeFailure(err) || ctx.Err() != nil || len(excludedNodes) == maxNodeAttemptCount ||
+		s.routes[partitions[0].prefix].SelectNode(excludedNodes...) == nil {
+		return answers, err
+	}
+	service.metrics.failoverCount.Inc()
+	return s.askNodes(ctx, op, partitions, method, excludedNodes)
+}
+
+// encodeOperation returns op with the IDs and the new records of partitions only.
+func (s *scatter) encodeOperation(op operation, partitions []partitionRead) (body *[]byte, err error) {
+	isIncluded := make([]bool, len(s.routes))
+	for _, partition := range partitions {
+		isIncluded[partition.prefix] = true
+	}
+	containsHash := func(hash uint64) bool { return isIncluded[s.findPrefix(hash)] }
+	selectIDs := func(ids [][]byte) (selected [][]byte) {
+		for _, id := range ids {
+			if containsHash(collection.HashRecordID(id)) {
+				selected = append(selected, id)
+			}
+		}
+		return selected
+	}
+	op.partitions, op.partitionBits, op.snapshot = partitions, s.partitionBits, s.plan.snapshot
+	op.IDs, op.candidateIDs = selectIDs(op.IDs), slices.Clone(op.candidateIDs)
+	for index, ids := range op.candidateIDs {
+		op.candidateIDs[index] = selectIDs(ids)
+	}
+	if op.kind == kindRerank {
+		op.snapshot.Batches, op.snapshot.BatchOffset = nil, 0 // The first round has delivered them.
+	} else if op.snapshot.Batches, err = record.SelectRecords(nil, op.snapshot.Batches, containsHash); err != nil {
+		return nil, err
+	}
+	return encodePooledOperation(&op), nil
+}
+
+func (s *scatter) findPrefix(hash uint64) uint64 { return hash >> (64 - s.partitionBits) }

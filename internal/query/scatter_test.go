@@ -175,3 +175,32 @@ func TestPartitionsReceiveSmallWritesFromTheCoordinator(t *testing.T) {
 		}
 	})
 }
+
+// A get by ID takes the snapshot with the write, and reaches only the written partition.
+func TestPartitionsSkipSnapshotsWithoutTheirRecords(t *testing.T) {
+	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 4)
+		cluster.growUntilSplit(model, 3, func() {})
+		cluster.truncateLog()
+		model.checkCount(cluster.nodes[0])
+		time.Sleep(time.Minute)
+		model.checkCount(cluster.nodes[0])
+		cluster.barrierCount.Store(0)
+		cluster.hintCount.Store(0)
+		for round := range 20 {
+			ids := model.sampleIDs(1, len(model.rows))
+			model.writeRows(record.OperationUpdate, ids)
+			model.checkGet(cluster.nodes[round%3], allGroups, ids, 0, NoLimit)
+			model.checkGet(cluster.nodes[(round+1)%3], round%groupCount, nil, 0, 100)
+		}
+		if readCount := cluster.barrierCount.Load() + cluster.hintCount.Load(); readCount != 40 {
+			t.Errorf("40 queries read the log %d times", readCount)
+		}
+		// Here the partitions miss snapshots that do hold their records.
+		for round := range 20 {
+			model.writeRows(record.OperationUpdate, model.sampleIDs(2, len(model.rows)))
+			model.checkGet(cluster.nodes[round%3], allGroups, []string{"absent"}, 0, NoLimit)
+			model.checkGet(cluster.nodes[(round+1)%3], allGroups, nil, 0, NoLimit)
+		}
+	})
+}

@@ -1,100 +1,147 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
 
-	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/index"
 	"github.com/nerola/logvec/internal/table"
 )
 
-// Each row that a partition returns costs about six random reads of its disk cache, and the coordinator drops
-// most of them. A search therefore asks for few rows without their fields, and then gets the fields of the
-// rows that it keeps (journal/bulk-load-latency.md).
+// Each row that a node ranks exactly costs about five random reads of its disk cache, and the coordinator drops most
+// of them. A search over many nodes therefore first gets estimates, which need only the codes in memory, and then
+// reranks the best of all nodes and gets their fields (journal/query-partitions.md).
 
-// minTwoRoundBits is the partitioning from which the saved reads outweigh the second round trip.
-const minTwoRoundBits = 2
+const (
+	// maxSingleRoundRowCount is the number of rows from all nodes up to which a second round costs more than it saves.
+	maxSingleRoundRowCount = 40
+	// The second round reranks at most rerankRatio candidates per result, plus extraRerankCount.
+	rerankRatio, extraRerankCount = 2.5, 4
+	// A third round reranks the other candidates if they are expected to hold more than maxMissedShare of the result,
+	// as a large group of duplicates does. The expectation disregards that good estimates are more often too good than
+	// too bad, and so exceeds the true share several times.
+	maxMissedShare = 0.15
+)
 
-// computePartitionLimit returns a row count that rarely any partition contributes to a result of limit rows.
-// Hashing spreads them binomially: for 10 rows in 16 partitions it is 5, which 0.3% of the results reach.
-func computePartitionLimit(limit int, partitionBits uint8) int {
-	mean := float64(limit) / float64(int(1)<<partitionBits)
-	return min(limit, int(math.Ceil(mean+3.5*math.Sqrt(mean)+1.5)))
+// computeNodeLimit returns a row count that partitionCount partitions rarely contribute to a result of limit rows.
+// Hashing spreads the rows binomially: for 10 rows and 1 of 16 partitions it is 5, which 0.3% of the results reach.
+func computeNodeLimit(limit, partitionCount int, partitionBits uint8) int {
+	mean := float64(limit) * float64(partitionCount) / float64(int(1)<<partitionBits)
+	return min(limit, max(index.SmallResultCount, int(math.Ceil(mean+3.5*math.Sqrt(mean)+1.5))))
 }
 
-// searchInTwoRounds answers the search op.
-func (s *scatter) searchInTwoRounds(ctx context.Context, op *operation) (answer, error) {
-	search := *op
-	search.include, search.limit = 0, computePartitionLimit(op.limit, s.partitionBits)
-	lists, isComplete, err := s.findNearestRows(ctx, &search, op.limit)
-	if err == nil && !isComplete {
-		search.limit = op.limit
-		lists, _, err = s.findNearestRows(ctx, &search, op.limit)
-	}
-	if err == nil && op.include != 0 {
-		err = s.addFields(ctx, op, lists)
-	}
-	return answer{tier: s.tier, lists: lists}, err
+// candidateList holds the candidates of one vector that have not been reranked, by ascending lower bound.
+type candidateList struct {
+	candidates []table.Candidate
+	// omittedDistance is a lower bound on the distance of every row that no node has reported.
+	omittedDistance float64
 }
 
-// findNearestRows merges the partitions' answers to search into lists of at most limit rows. They are
-// incomplete if one holds all rows of a full answer, because that partition's next row may belong to it too.
-func (s *scatter) findNearestRows(ctx context.Context, search *operation, limit int) (merged []table.Rows, isComplete bool, err error) {
-	answers, err := s.gatherAnswers(ctx, search)
-	if err != nil {
-		return nil, false, err
-	}
-	merged, isComplete = make([]table.Rows, len(search.vectors)), true
-	lists := make([]table.Rows, len(answers))
-	for listIndex := range merged {
-		for prefix := range answers {
-			lists[prefix] = answers[prefix].lists[listIndex]
-		}
-		merged[listIndex] = table.MergeByDistance(lists, limit)
-		rowCounts := make([]int, len(answers))
-		for row := range merged[listIndex].IterateRows() {
-			rowCounts[s.findPrefix(row.ID)]++
-		}
-		isComplete = isComplete && (search.limit == limit || slices.Max(rowCounts) < search.limit)
-	}
-	return merged, isComplete, nil
+func getLowerBound(candidate table.Candidate) float64 {
+	return float64(candidate.Distance) - float64(candidate.Margin)
 }
 
-// addFields replaces lists with rows that have the fields of op.include, read at the same offset.
-func (s *scatter) addFields(ctx context.Context, op *operation, lists []table.Rows) error {
-	get := operation{kind: kindGet, key: op.key, include: op.include, limit: NoLimit}
-	for _, list := range lists {
-		for row := range list.IterateRows() {
-			get.IDs = append(get.IDs, row.ID)
+// findNthBound returns the count-th smallest Distance + marginShare*Margin, or +Inf if there are fewer candidates.
+func findNthBound(candidates []table.Candidate, count int, marginShare float64) float64 {
+	if len(candidates) < count {
+		return math.Inf(1)
+	}
+	bounds := make([]float64, len(candidates))
+	for index, candidate := range candidates {
+		bounds[index] = float64(candidate.Distance) + marginShare*float64(candidate.Margin)
+	}
+	slices.Sort(bounds)
+	return bounds[count-1]
+}
+
+func (s *scatter) mergeCandidates(answers []nodeAnswer, listIndex, limit int) candidateList {
+	list := candidateList{omittedDistance: math.Inf(1)}
+	for index := range answers {
+		candidates := answers[index].candidates[listIndex]
+		nodeLimit := computeNodeLimit(limit, answers[index].partitionCount, s.partitionBits)
+		list.omittedDistance = min(list.omittedDistance, findNthBound(candidates, nodeLimit, 1))
+		list.candidates = append(list.candidates, candidates...)
+	}
+	slices.SortFunc(list.candidates, func(a, b table.Candidate) int { return cmp.Compare(getLowerBound(a), getLowerBound(b)) })
+	return list
+}
+
+// takeIDs removes and returns the IDs of at most maxCount candidates whose lower bound is at most maxDistance.
+func (l *candidateList) takeIDs(maxDistance float64, maxCount int) (ids [][]byte) {
+	for ; len(l.candidates) > 0 && len(ids) < maxCount && getLowerBound(l.candidates[0]) <= maxDistance; l.candidates = l.candidates[1:] {
+		ids = append(ids, l.candidates[0].ID)
+	}
+	return ids
+}
+
+// takeBestIDs returns the candidates to rerank first. The error of the limit-th estimate falls with the root of limit.
+func (l *candidateList) takeBestIDs(limit int) [][]byte {
+	return l.takeIDs(findNthBound(l.candidates, limit, 1/math.Sqrt(float64(limit))), int(rerankRatio*float64(limit))+extraRerankCount)
+}
+
+// takeRemainingIDs returns the candidates to rerank next, given the last distance of the result so far.
+func (l *candidateList) takeRemainingIDs(lastDistance float64, limit int) [][]byte {
+	expectedCount := 0.0
+	for _, candidate := range l.candidates {
+		switch {
+		case getLowerBound(candidate) >= lastDistance:
+		case float64(candidate.Distance)+float64(candidate.Margin) <= lastDistance:
+			return l.takeIDs(lastDistance, math.MaxInt)
+		default:
+			deviation := float64(candidate.Margin) / index.MarginDeviationCount
+			expectedCount += math.Erfc((float64(candidate.Distance)-lastDistance)/(deviation*math.Sqrt2)) / 2
 		}
 	}
-	if get.IDs == nil {
-		return nil
-	}
-	answers, err := s.gatherAnswers(ctx, &get)
-	if err != nil {
-		return err
-	}
-	rowsByID, sizeBytes := make(map[string]table.Row, len(get.IDs)), 0
-	for prefix := range answers {
-		for row := range answers[prefix].lists[0].IterateRows() {
-			rowsByID[string(row.ID)] = row
-		}
-	}
-	for listIndex, list := range lists {
-		var completed table.Rows
-		for nearest := range list.IterateRows() {
-			row, isFound := rowsByID[string(nearest.ID)]
-			if !isFound {
-				return errcode.Errorf(errcode.Internal, "id=%q is missing at head_offset=%d", nearest.ID, s.snapshot.HeadOffset)
-			}
-			row.Distance = nearest.Distance
-			if completed = table.AppendRow(completed, &row); sizeBytes+len(completed) > MaxResultBytes {
-				return errcode.Errorf(errcode.TooLarge, "result exceeds the limit of %d bytes", MaxResultBytes)
-			}
-		}
-		lists[listIndex], sizeBytes = completed, sizeBytes+len(completed)
+	if expectedCount > maxMissedShare*float64(limit) {
+		return l.takeIDs(lastDistance, math.MaxInt)
 	}
 	return nil
+}
+
+// getLastDistance returns the distance of row limit, or +Inf if rows is shorter.
+func getLastDistance(rows table.Rows, limit int) float64 {
+	for row := range rows.IterateRows() {
+		if limit--; limit == 0 {
+			return float64(row.Distance)
+		}
+	}
+	return math.Inf(1)
+}
+
+// searchInRounds returns the lists of the search op, or nil if a node may hold more of one than it reported.
+func (s *scatter) searchInRounds(ctx context.Context, op *operation) ([]table.Rows, error) {
+	round := *op
+	round.kind = kindFindCandidates
+	estimates, err := s.gatherAnswers(ctx, &round)
+	if err != nil {
+		return nil, err
+	}
+	lists := make([]candidateList, len(op.vectors))
+	round.kind, round.IDs, round.candidateIDs = kindRerank, nil, make([][][]byte, len(lists))
+	for listIndex := range lists {
+		lists[listIndex] = s.mergeCandidates(estimates, listIndex, op.limit)
+		round.candidateIDs[listIndex] = lists[listIndex].takeBestIDs(op.limit)
+	}
+	var answers []nodeAnswer
+	for {
+		reranked, err := s.gatherAnswers(ctx, &round)
+		if err != nil {
+			return nil, err
+		}
+		answers = append(answers, reranked...)
+		results, isFinal, isComplete := mergeLists(op, answers, 0), true, true
+		for listIndex := range lists {
+			lastDistance := getLastDistance(results[listIndex], op.limit)
+			round.candidateIDs[listIndex] = lists[listIndex].takeRemainingIDs(lastDistance, op.limit)
+			isFinal = isFinal && round.candidateIDs[listIndex] == nil
+			isComplete = isComplete && lastDistance <= lists[listIndex].omittedDistance
+		}
+		if isFinal && isComplete {
+			return results, nil
+		} else if isFinal {
+			return nil, nil
+		}
+	}
 }

@@ -1,8 +1,8 @@
 // Package query answers searches, gets and counts on any query node.
 //
 // A request goes to the owner of its collection, which takes a read barrier and reads its view. For a
-// partitioned collection that owner is the coordinator: it asks every partition at the barrier's offset, and
-// merges the answers.
+// partitioned collection the owner returns a plan instead. The node that received the request is then the
+// coordinator: it asks the nodes of all partitions at the barrier's offset, and merges the answers.
 //
 // Invariants:
 //  1. An answer reflects one log prefix, which contains every write acknowledged before the request arrived.

@@ -18,7 +18,7 @@ import (
 // move, which can take minutes. A change of the node set is the second step alone.
 
 const (
-	// A coordinator keeps the old partitions while the new ones load. The old ones cannot use new segments, so
+	// The owner keeps the old partitions while the new ones load. The old ones cannot use new segments, so
 	// their mutable rows grow. It stops waiting after splitTimeout, or after maxSplitRecordCount more
 	// records, which take 3.5 GB over all nodes at 384 dimensions.
 	splitTimeout        = 2 * time.Minute
@@ -143,7 +143,8 @@ func (s *Service) loadPartitions(ctx context.Context, timeout time.Duration, ref
 		var loads errgroup.Group
 		for _, prefix := range listMovedPrefixes(next, previous) {
 			body := appendOperation(nil, &operation{
-				kind: kindLoad, snapshot: view.Snapshot{HeadOffset: view.LatestOffset}, key: view.Key{Collection: reference, Hashes: next.GetHashes(prefix)},
+				kind: kindLoad, key: view.Key{Collection: reference}, snapshot: view.Snapshot{HeadOffset: view.LatestOffset},
+				partitionBits: next.Bits, partitions: []partitionRead{{prefix: uint32(prefix)}},
 			})
 			loads.Go(func() error {
 				_, err := s.callNode(ctx, next.Routes[prefix].SelectNode(), methodExecute, body)

@@ -81,7 +81,12 @@ type fieldPostings struct {
 // findRun returns the bounds of the postings whose sort key is sortKey.
 func (p *fieldPostings) findRun(sortKey uint64) (start, end int) {
 	start, _ = slices.BinarySearch(p.sortKeys, sortKey)
-	return start, start + sort.Search(len(p.sortKeys)-start, func(index int) bool { return p.sortKeys[start+index] > sortKey })
+	// Most runs are short, and doubling their bound stays within the cache lines that were just read.
+	maxLength := 8
+	for start+maxLength < len(p.sortKeys) && p.sortKeys[start+maxLength] == sortKey {
+		maxLength *= 2
+	}
+	return start, start + sort.Search(min(maxLength, len(p.sortKeys)-start), func(index int) bool { return p.sortKeys[start+index] > sortKey })
 }
 
 func (s *Indexed) fetchField(ctx context.Context, class fieldClass, key []byte) (postings fieldPostings, isIndexed bool, err error) {
@@ -111,7 +116,10 @@ func (s *Indexed) fetchField(ctx context.Context, class fieldClass, key []byte) 
 // AppendPostings appends lists of rows whose union is exactly the rows that match the metadata leaf,
 // disregarding its IsNegated. The lists alias the segment, are unordered and may overlap. isIndexed is
 // false if the segment has no postings for the leaf's key.
-func (s *Indexed) AppendPostings(ctx context.Context, destination [][]uint32, leaf *filter.Filter) (lists [][]uint32, isIndexed bool, err error) {
+//
+// With allowsSuperset, the lists may also hold rows whose value only has the same sort key as a value of the
+// leaf. That saves a random read of the metadata column.
+func (s *Indexed) AppendPostings(ctx context.Context, destination [][]uint32, leaf *filter.Filter, allowsSuperset bool) (lists [][]uint32, isIndexed bool, err error) {
 	var runBuffer [4][]uint32
 	unconfirmedRuns := runBuffer[:0]
 	for _, value := range leaf.Values {
@@ -126,6 +134,8 @@ func (s *Indexed) AppendPostings(ctx context.Context, destination [][]uint32, le
 		start, end := postings.findRun(computeSortKey(class, value))
 		if postings.hasCollisions {
 			unconfirmedRuns = slices.AppendSeq(unconfirmedRuns, slices.Chunk(postings.rows[start:end], 1))
+		} else if start < end && allowsSuperset && leaf.Kind != filter.KindRange {
+			destination = append(destination, postings.rows[start:end])
 		} else if start < end {
 			unconfirmedRuns = append(unconfirmedRuns, postings.rows[start:end])
 		}

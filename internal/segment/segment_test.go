@@ -131,7 +131,7 @@ func checkContents(t *testing.T, s *Indexed, records recordList) {
 
 func checkPostings(t *testing.T, s *Indexed, records recordList, leaf *filter.Filter) (isIndexed bool) {
 	t.Helper()
-	lists, isIndexed, err := s.AppendPostings(t.Context(), nil, leaf)
+	lists, isIndexed, err := s.AppendPostings(t.Context(), nil, leaf, false)
 	requireNoError(t, err)
 	var expected []uint32
 	for row := range records {
@@ -233,7 +233,7 @@ func TestVerifyDetectsEveryDamagedByte(t *testing.T) {
 // readEverything uses every reading function, and returns the first error.
 func readEverything(ctx context.Context, s *Indexed) error {
 	for _, leaf := range testLeaves {
-		lists, _, err := s.AppendPostings(ctx, nil, leaf)
+		lists, _, err := s.AppendPostings(ctx, nil, leaf, false)
 		if err != nil {
 			return err
 		}

@@ -66,6 +66,26 @@ func (t *Table) ApplyBatches(ctx context.Context, startOffset collection.Offset,
 	return nil
 }
 
+// SkipOffsets advances the table to the end of offsets if it is within them. The log must have no operation on
+// the table's hash range there, and both ends must be batch boundaries.
+func (t *Table) SkipOffsets(ctx context.Context, offsets collection.OffsetRange) error {
+	isWithin := func(offset collection.Offset) bool { return offsets.Start <= offset && offset < offsets.End }
+	if !isWithin(t.GetOffset()) {
+		return nil
+	}
+	locked, err := t.lockWriter(ctx)
+	if err != nil {
+		return err
+	}
+	defer t.unlockWriter(locked)
+	if !isWithin(locked.offset) {
+		return nil
+	}
+	next := locked.cloneVersion()
+	next.offset = offsets.End
+	return t.publishVersion(locked, next)
+}
+
 // GetRemovedCount returns how many rows the DeleteWhere batch at offset removed. It knows the latest
 // 1,024 such batches that this table folded, and not those resolved in an indexed segment.
 func (t *Table) GetRemovedCount(offset collection.Offset) (rowCount int, isKnown bool) {

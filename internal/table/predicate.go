@@ -125,22 +125,27 @@ func (p *part) collectPostings(ctx context.Context, s *scratch, node *filter.Fil
 		}
 		return true, nil
 	}
-	lists, isIndexed, err := p.segment.AppendPostings(ctx, s.postings, node)
+	lists, isIndexed, err := p.segment.AppendPostings(ctx, s.postings, node, s.allowsSuperset && !node.IsNegated)
 	if isIndexed {
 		s.postings = lists
 	}
 	return isIndexed, err
 }
 
-// matchRows evaluates node on the stored values of each selected row.
-func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) error {
-	var columns segment.Columns
+// getFilterColumns returns the columns that node reads.
+func getFilterColumns(node *filter.Filter) (columns segment.Columns) {
 	if node.NeedsMetadata() {
 		columns |= segment.ColumnMetadata.GetMask()
 	}
 	if node.NeedsDocument() {
 		columns |= segment.ColumnDocument.GetMask()
 	}
+	return columns
+}
+
+// matchRows evaluates node on the stored values of each selected row.
+func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) error {
+	columns := getFilterColumns(node)
 	if err := p.fetchSelection(ctx, s, selection, columns); err != nil {
 		return err
 	}

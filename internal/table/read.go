@@ -5,8 +5,6 @@ import (
 	"math"
 
 	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/index"
 	"github.com/nerola/logvec/internal/segment"
 )
 
@@ -52,11 +50,16 @@ type GetRequest struct {
 
 // Count returns the number of selected rows.
 func (t *Table) Count(ctx context.Context, selector *Selector) (int, error) {
-	v, err := t.acquireVersion()
+	return Group{t}.Count(ctx, selector)
+}
+
+// Count is Table.Count over all tables.
+func (g Group) Count(ctx context.Context, selector *Selector) (int, error) {
+	v, err := g.acquireVersion(selector)
 	if err != nil {
 		return 0, err
 	}
-	defer releaseSegments(v.getSegmentParts())
+	defer releaseVersion(v)
 	s := acquireScratch()
 	defer s.releaseScratch()
 	selections, err := v.selectRows(ctx, s, selector)
@@ -78,11 +81,16 @@ func (t *Table) Count(ctx context.Context, selector *Selector) (int, error) {
 
 // Get returns selected rows in ascending insertion offset.
 func (t *Table) Get(ctx context.Context, request *GetRequest) (Rows, error) {
-	v, err := t.acquireVersion()
+	return Group{t}.Get(ctx, request)
+}
+
+// Get is Table.Get over all tables.
+func (g Group) Get(ctx context.Context, request *GetRequest) (Rows, error) {
+	v, err := g.acquireVersion(&request.Selector)
 	if err != nil {
 		return nil, err
 	}
-	defer releaseSegments(v.getSegmentParts())
+	defer releaseVersion(v)
 	s := acquireScratch()
 	defer s.releaseScratch()
 	isFound, err := v.probeEarliestRows(ctx, s, request)
@@ -115,81 +123,4 @@ func (v *version) selectPage(ctx context.Context, s *scratch, request *GetReques
 	}
 	s.locations = appendMergedRows(s.locations, cursors, limit)
 	return nil
-}
-
-// Search returns, for each vector, the nearest selected rows in ascending exact distance.
-func (t *Table) Search(ctx context.Context, request *SearchRequest) ([]Rows, error) {
-	v, err := t.acquireVersion()
-	if err != nil {
-		return nil, err
-	}
-	defer releaseSegments(v.getSegmentParts())
-	for _, vector := range request.Vectors {
-		if v.dimension != 0 && len(vector) != v.dimension {
-			return nil, errcode.Errorf(errcode.InvalidArgument,
-				"Collection expecting embedding with dimension of %d, got %d (dimension mismatch)", v.dimension, len(vector))
-		}
-	}
-	if results, err := t.probeNearestRows(ctx, v, request); results != nil || err != nil {
-		return results, err
-	}
-	s := acquireScratch()
-	defer s.releaseScratch()
-	selections, err := v.selectRows(ctx, s, &request.Selector)
-	if err != nil {
-		return nil, err
-	}
-	partIndexes := v.prepareSearchParts(s, selections)
-	results := make([]Rows, len(request.Vectors))
-	if len(partIndexes) == 0 {
-		return results, nil
-	}
-	encoder := request.makeEncoder()
-	for _, vector := range request.Vectors {
-		query := index.Query{Space: t.config.Space, Vector: vector, Count: request.ResultCount, Exact: request.IsExact}
-		if s.results, err = t.config.Searcher.Search(ctx, query, s.searchParts, s.results[:0]); err != nil {
-			return nil, err
-		}
-		s.setLocations(partIndexes, s.results)
-		if err := encoder.addList(ctx, v, s, s.results); err != nil {
-			return nil, err
-		}
-	}
-	return results, encoder.encodeLists(v, s, results)
-}
-
-// setLocations sets s.locations to the rows of results. partIndexes comes from prepareSearchParts.
-func (s *scratch) setLocations(partIndexes []uint32, results []index.Result) {
-	s.locations = s.locations[:0]
-	for _, result := range results {
-		s.locations = append(s.locations, rowLocation{partIndexes[result.PartIndex], result.Row})
-	}
-}
-
-// prepareSearchParts fills s.searchParts with the parts that have selected rows, and returns their indexes in v.
-func (v *version) prepareSearchParts(s *scratch, selections []rowSet) []uint32 {
-	partIndexes := s.rows.allocateSlice(len(selections))[:0]
-	for partIndex := range selections {
-		if selectedCount := selections[partIndex].countRows(); selectedCount > 0 {
-			s.searchParts = append(s.searchParts, v.parts[partIndex].makeSearchPart(s, &selections[partIndex], selectedCount))
-			partIndexes = append(partIndexes, uint32(partIndex))
-		}
-	}
-	return partIndexes
-}
-
-func (p *part) makeSearchPart(s *scratch, selection *rowSet, selectedCount int) index.Part {
-	var searchPart index.Part
-	if p.memtable != nil {
-		searchPart = index.Part{Set: p.memtable.vectors, RowCount: selection.rowCount}
-	} else {
-		searchPart = p.segment.vectors
-	}
-	if selectedCount*sparseRatio <= selection.rowCount {
-		selection.convertToList(s)
-	}
-	if selectedCount < selection.rowCount {
-		searchPart.AllowedRows, searchPart.AllowedBitmap = selection.list, selection.bitmap
-	}
-	return searchPart
 }

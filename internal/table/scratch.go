@@ -23,6 +23,8 @@ type scratch struct {
 	locations   []rowLocation
 	searchParts []index.Part
 	results     []index.Result
+	// allowsSuperset lets a filter select rows whose value only has the same sort key in a segment's postings.
+	allowsSuperset bool
 	// These hold the lists that a resultEncoder has measured.
 	resultLocations []rowLocation
 	resultDistances []float32
@@ -48,6 +50,7 @@ func (s *scratch) releaseScratch() {
 	if cap(s.metadata) > maxArenaBlockSize {
 		s.metadata = nil
 	}
+	s.allowsSuperset = false
 	scratchPool.Put(s)
 }
 

@@ -46,7 +46,11 @@ func (v *version) selectRows(ctx context.Context, s *scratch, selector *Selector
 			selection.rowCount = p.memtable.countRowsBefore(readOffset)
 		}
 		if selector.IDs != nil {
-			p.selectIDs(s, selection, selector.IDs)
+			var hashes collection.HashRange
+			if v.partHashes != nil {
+				hashes = v.partHashes[partIndex]
+			}
+			p.selectIDs(s, selection, selector.IDs, hashes)
 		}
 		if selector.Filter != nil {
 			if err := p.applyFilter(ctx, s, selection, selector.Filter); err != nil {
@@ -58,10 +62,13 @@ func (v *version) selectRows(ctx context.Context, s *scratch, selector *Selector
 	return s.selections, nil
 }
 
-// selectIDs sets selection to the rows of ids, whose hashes are s.hashes.
-func (p *part) selectIDs(s *scratch, selection *rowSet, ids [][]byte) {
+// selectIDs sets selection to the rows of ids, whose hashes are s.hashes. The part has no live row outside hashes.
+func (p *part) selectIDs(s *scratch, selection *rowSet, ids [][]byte, hashes collection.HashRange) {
 	list := s.rows.allocateSlice(len(ids))[:0]
 	for idIndex, id := range ids {
+		if !hashes.ContainsHash(s.hashes[idIndex]) {
+			continue
+		}
 		if row, isFound := p.findRow(s.hashes[idIndex], id, selection.rowCount); isFound {
 			list = append(list, row)
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/nerola/logvec/internal/filter"
 	"github.com/nerola/logvec/internal/index"
-	"github.com/nerola/logvec/internal/segment"
 )
 
 // Documents have no index, so a text condition reads every candidate: 0.1 to 0.3 s per million rows. A get or
@@ -44,7 +43,7 @@ func countSelectedRows(selections []rowSet) (rowCount int) {
 
 // matchLocations fetches the rows at locations, and calls onMatch with the index of each that matches node.
 func (v *version) matchLocations(ctx context.Context, s *scratch, node *filter.Filter, locations []rowLocation, onMatch func(int)) error {
-	columns := segment.ColumnDocument.GetMask() | segment.ColumnMetadata.GetMask()
+	columns := getFilterColumns(node)
 	for _, location := range locations {
 		s.requests = v.parts[location.partIndex].appendRowRequest(s.requests, location.row, columns)
 	}
@@ -89,7 +88,7 @@ func (v *version) probeEarliestRows(ctx context.Context, s *scratch, request *Ge
 }
 
 // probeNearestRows returns the results of request, or nil if they need a full selection.
-func (t *Table) probeNearestRows(ctx context.Context, v *version, request *SearchRequest) ([]Rows, error) {
+func (v *version) probeNearestRows(ctx context.Context, config *Config, request *SearchRequest) ([]Rows, error) {
 	superset, hasText := removeTextConditions(request.Selector)
 	if !hasText || request.IsExact || request.ResultCount <= 0 || request.ResultCount > maxNearestProbeCount {
 		return nil, nil
@@ -109,8 +108,8 @@ func (t *Table) probeNearestRows(ctx context.Context, v *version, request *Searc
 			if probeCount > maxProbeCount {
 				return nil, nil
 			}
-			query := index.Query{Space: t.config.Space, Vector: vector, Count: probeCount}
-			if s.results, err = t.config.Searcher.Search(ctx, query, s.searchParts, s.results[:0]); err != nil {
+			query := index.Query{Space: config.Space, Vector: vector, Count: probeCount}
+			if s.results, err = config.Searcher.Search(ctx, query, s.searchParts, s.results[:0]); err != nil {
 				return nil, err
 			}
 			matches = matches[:0]

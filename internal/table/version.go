@@ -32,6 +32,8 @@ type version struct {
 	deletionLog       []byte
 	deletionLogOffset collection.Offset
 	removedCounts     []removedCount
+	// partHashes is set in the union of a Group, and holds the hash range of each part's table.
+	partHashes []collection.HashRange
 	// borrowsVectors is set in a compaction, whose inputs outlive the version and which never searches.
 	borrowsVectors bool
 	// expectedRowCount sizes a memtable that the current group of operations starts.

@@ -6,7 +6,7 @@ import (
 	"github.com/nerola/logvec/internal/collection"
 )
 
-// Placement assigns the partitions of one collection to nodes. It is immutable. A coordinator keeps using
+// Placement assigns the partitions of one collection to nodes. It is immutable. The collection's owner keeps using
 // its placement after a split or a change of the node set, until the new owners have loaded their partitions.
 type Placement struct {
 	Bits uint8
@@ -67,6 +67,12 @@ func (p *Placement) SplitInPlace(id collection.ID, partitionBits uint8) *Placeme
 // GetHashes returns the hash range of Routes[prefix].
 func (p *Placement) GetHashes(prefix int) collection.HashRange {
 	return collection.HashRange{Prefix: uint32(prefix), Bits: p.Bits}
+}
+
+// RoutePartition returns the route of a partition that a placement, possibly of another node, assigns to ownerAddress.
+func (r *Router) RoutePartition(id collection.ID, hashes collection.HashRange, ownerAddress string) Route {
+	nodes := r.getNodeSet()
+	return Route{router: r, nodes: nodes, key: computeKey(id, hashes), Owner: r.findNode(nodes, ownerAddress)}
 }
 
 // PlaceLocally returns the placement of an unpartitioned collection that this node holds.

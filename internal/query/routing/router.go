@@ -74,9 +74,10 @@ type Router struct {
 
 // nodeSet is immutable. nodes is never empty: without a node list it holds the local node.
 type nodeSet struct {
-	addresses []string
-	nodes     []*Node
-	version   uint64
+	addresses      []string
+	nodes          []*Node
+	nodesByAddress map[string]*Node
+	version        uint64
 }
 
 // NewRouter returns a Router that follows the node list of config.
@@ -94,19 +95,25 @@ func (r *Router) getNodeSet() *nodeSet {
 	if len(addresses) == 0 || (len(addresses) == len(current.addresses) && &addresses[0] == &current.addresses[0]) {
 		return current
 	}
-	next := &nodeSet{addresses: addresses}
+	next := &nodeSet{addresses: addresses, nodesByAddress: make(map[string]*Node, len(addresses))}
 	for _, address := range addresses {
-		node := r.localNode
-		if index := slices.IndexFunc(current.nodes, func(node *Node) bool { return node.Address == address }); index >= 0 {
-			node = current.nodes[index]
-		} else if address != node.Address {
-			node = &Node{Address: address, seed: xxhash.Sum64String(address)}
-		}
-		next.nodes = append(next.nodes, node)
+		node := r.findNode(current, address)
+		next.nodes, next.nodesByAddress[address] = append(next.nodes, node), node
 		next.version += node.seed
 	}
 	r.nodeSet.Store(next)
 	return next
+}
+
+// findNode returns a new Node if nodes lacks address.
+func (r *Router) findNode(nodes *nodeSet, address string) *Node {
+	if address == r.localNode.Address {
+		return r.localNode
+	}
+	if node := nodes.nodesByAddress[address]; node != nil {
+		return node
+	}
+	return &Node{Address: address, seed: xxhash.Sum64String(address)}
 }
 
 // GetNodeSetVersion returns a value that changes when the set of nodes does.

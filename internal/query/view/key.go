@@ -7,8 +7,8 @@ import (
 	"github.com/nerola/logvec/internal/wire"
 )
 
-// maxHashBits is the width of collection.HashRange.Prefix.
-const maxHashBits = 32
+// MaxHashBits is the width of collection.HashRange.Prefix.
+const MaxHashBits = 32
 
 // Key identifies a view. The root view of a collection has the zero Hashes.
 type Key struct {
@@ -34,7 +34,7 @@ func ReadKey(reader *wire.Reader) (key Key) {
 	copy(key.Collection.ID[:], reader.ReadFixed(len(key.Collection.ID)))
 	key.Collection.Tenant, key.Collection.Database = reader.ReadString(), reader.ReadString()
 	key.Hashes = collection.HashRange{Bits: reader.ReadUint8(), Prefix: uint32(reader.ReadUvarint())}
-	if key.Hashes.Bits > maxHashBits || uint64(key.Hashes.Prefix)>>key.Hashes.Bits != 0 {
+	if key.Hashes.Bits > MaxHashBits || uint64(key.Hashes.Prefix)>>key.Hashes.Bits != 0 {
 		reader.Fail()
 	}
 	return key

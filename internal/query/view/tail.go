@@ -3,7 +3,6 @@ package view
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,9 +21,6 @@ const (
 	// maxReplayRecordCount is how far a view may be behind the manifest and still replay the log. Further
 	// behind, it is cheaper to open the indexed segments than to encode their rows again.
 	maxReplayRecordCount = 32768
-	// maxSnapshotBytes bounds the batches that a coordinator passes to its partitions.
-	maxSnapshotBytes   = 128 << 10
-	snapshotRetryDelay = time.Second
 )
 
 // readLog sends a barrier and folds the log up to its head. previous is the result of the previous barrier.
@@ -49,7 +45,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 		return State{}, err
 	}
 
-	state := State{Snapshot: Snapshot{HeadOffset: tail.HeadOffset, Version: tail.Version}}
+	state := State{Snapshot: makeSnapshot(&tail)}
 	for {
 		state.PartitionBits = tail.PartitionBits
 		needsSegments := tail.Manifest != nil && (isStale || shouldSkipToManifest(&tail, request.Cursor))
@@ -145,27 +141,6 @@ func (v *View) foldPage(ctx context.Context, rows *table.Table, tail *shard.Tail
 	})
 	err := v.ConvertTableError(rows.ApplyBatches(ctx, tail.Offsets.Start, tail.Batches))
 	return &nextTail, cmp.Or(read.Wait(), err)
-}
-
-// readSnapshot is the barrier of a view without a table. While batches are too large to pass on, it stops
-// asking for them, and the partitions read the log themselves.
-func (v *View) readSnapshot(ctx context.Context, previous *State, isPrefetch bool) (State, error) {
-	now := time.Now()
-	tail, err := v.cache.config.Shards.ReadTail(ctx, shard.TailRequest{
-		Reference: v.key.Collection, Cursor: previous.HeadOffset, MaxBytes: maxSnapshotBytes, OmitManifest: true,
-		OmitBatches: isPrefetch || v.key.Hashes.Bits > 0 || now.Before(v.snapshotRetryTime),
-	})
-	if err != nil {
-		return State{}, err
-	}
-	state := State{Snapshot: Snapshot{HeadOffset: tail.HeadOffset, Version: tail.Version}, PartitionBits: tail.PartitionBits}
-	if len(tail.Batches) >= maxSnapshotBytes {
-		v.snapshotRetryTime = now.Add(snapshotRetryDelay)
-	} else {
-		state.BatchOffset, state.Batches = tail.Offsets.Start, tail.Batches
-	}
-	v.reservedBytes.Store(int64(len(state.Batches)))
-	return state, nil
 }
 
 // shouldSkipToManifest reports whether a view at cursor loads segments instead of replaying the log. An

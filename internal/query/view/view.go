@@ -39,17 +39,20 @@ type State struct {
 	Snapshot
 	PartitionBits uint8
 	Tier          Tier
+	// quietOffsets and nextQuietOffsets are indexed by prefix. They hold the offset from which the log has no
+	// operation on a partition, up to BatchOffset and HeadOffset. They are nil if that is unknown.
+	quietOffsets, nextQuietOffsets []collection.Offset
 }
 
 // LatestOffset as Snapshot.HeadOffset asks a partition to catch up with the log.
 const LatestOffset collection.Offset = math.MaxUint64
 
-// Snapshot is what a coordinator's barrier tells the partitions.
+// Snapshot is what the barrier of a collection's owner tells the partitions.
 type Snapshot struct {
 	HeadOffset collection.Offset
 	Version    collection.ManifestVersion
-	// Batches is the log from BatchOffset to HeadOffset, or empty. It holds the writes since the coordinator's
-	// previous barrier if they are small, so that a partition that has kept up needs no barrier of its own.
+	// Batches is the log from BatchOffset to HeadOffset. It holds the writes since the owner's previous barrier
+	// if they are small, so that a partition that has kept up needs no barrier of its own.
 	BatchOffset collection.Offset
 	Batches     []byte
 }
@@ -176,14 +179,17 @@ func (v *View) refreshAtPriority(ctx context.Context, priority loadPriority) (St
 
 // AdvanceToSnapshot returns a state that holds at least [0, snapshot.HeadOffset). snapshot must come from a
 // barrier for the same tenant and database. Logged records are immutable, so the caller waits for a barrier
-// of this view only if it lacks records.
-func (v *View) AdvanceToSnapshot(ctx context.Context, snapshot *Snapshot) (State, error) {
+// of this view only if it lacks records. quietOffset comes from State.GetQuietOffset.
+func (v *View) AdvanceToSnapshot(ctx context.Context, snapshot *Snapshot, quietOffset collection.Offset) (State, error) {
 	for required := v.requiredOffset.Load(); required < uint64(snapshot.HeadOffset) && snapshot.HeadOffset != LatestOffset; required = v.requiredOffset.Load() {
 		v.requiredOffset.CompareAndSwap(required, uint64(snapshot.HeadOffset))
 	}
 	rows := v.table.Load()
 	if rows == nil || v.isManifestStale.Load() {
 		return v.Synchronize(ctx)
+	}
+	if err := rows.SkipOffsets(ctx, collection.OffsetRange{Start: quietOffset, End: snapshot.BatchOffset}); err != nil {
+		return State{}, v.ConvertTableError(err)
 	}
 	if len(snapshot.Batches) > 0 && rows.GetOffset() >= snapshot.BatchOffset {
 		if err := rows.ApplyBatches(ctx, snapshot.BatchOffset, snapshot.Batches); err != nil {
@@ -197,6 +203,12 @@ func (v *View) AdvanceToSnapshot(ctx context.Context, snapshot *Snapshot) (State
 		v.startRefresh()
 	}
 	return State{Table: rows}, nil
+}
+
+// CanAdvanceLocally reports whether AdvanceToSnapshot will probably return without reading the log.
+func (v *View) CanAdvanceLocally(snapshot *Snapshot, quietOffset collection.Offset) bool {
+	rows := v.table.Load()
+	return rows != nil && !v.isManifestStale.Load() && snapshot.HeadOffset != LatestOffset && rows.GetOffset() >= quietOffset
 }
 
 // startRefresh fetches the manifest in the background, unless a barrier or a load is running.

@@ -1,0 +1,69 @@
+package query
+
+import (
+	"context"
+
+	"github.com/nerola/logvec/internal/collection"
+)
+
+// pageSlackRowCount is how many rows outside a page the partitions may send, per end of the page.
+const pageSlackRowCount = 256
+
+// rankedOffset is an insertion offset and the number of matching rows inserted before it.
+type rankedOffset struct {
+	offset collection.Offset
+	rank   int
+}
+
+// locatePage returns a range of insertion offsets that holds the page of the get op and few other rows, and
+// the number of rows to skip within it. Only counts cross the network, however deep the page is.
+func (s *scatter) locatePage(ctx context.Context, op *operation) (offsets collection.OffsetRange, skipCount int, err error) {
+	if op.IDs != nil || (op.skipCount <= pageSlackRowCount && op.limit <= pageSlackRowCount) || s.plan.snapshot.HeadOffset == 0 {
+		return collection.OffsetRange{}, op.skipCount, nil
+	}
+	countRows := func(end collection.Offset) (int, error) {
+		answers, err := s.gatherAnswers(ctx, &operation{
+			kind: kindCount, key: op.key, Selector: op.Selector, insertionOffsets: collection.OffsetRange{End: end},
+		})
+		return sumCounts(answers), err
+	}
+	end := rankedOffset{offset: s.plan.snapshot.HeadOffset}
+	if end.rank, err = countRows(end.offset); err != nil {
+		return offsets, 0, err
+	}
+	var start rankedOffset
+	if start, err = findOffsetByRank(start, end, op.skipCount-pageSlackRowCount, countRows); err != nil {
+		return offsets, 0, err
+	}
+	if op.limit > pageSlackRowCount {
+		end, err = findOffsetByRank(start, end, op.skipCount+op.limit, countRows)
+	}
+	return collection.OffsetRange{Start: start.offset, End: end.offset}, op.skipCount - start.rank, err
+}
+
+// findOffsetByRank returns an offset between low and high whose rank is in [minRank, minRank +
+// pageSlackRowCount], or high if its rank is lower. It alternates interpolation, which usually needs one
+// probe, with bisection, which bounds the probes by twice the logarithm of the range. The search ends,
+// because one offset inserts at most one row.
+func findOffsetByRank(low, high rankedOffset, minRank int, countRows func(end collection.Offset) (int, error)) (rankedOffset, error) {
+	for probeCount := 0; low.rank < minRank; probeCount++ {
+		if high.rank <= minRank+pageSlackRowCount {
+			return high, nil
+		}
+		fraction := 0.5
+		if probeCount%2 == 0 {
+			fraction = float64(minRank+pageSlackRowCount/2-low.rank) / float64(high.rank-low.rank)
+		}
+		probe := rankedOffset{offset: min(low.offset+1+collection.Offset(fraction*float64(high.offset-low.offset)), high.offset-1)}
+		var err error
+		if probe.rank, err = countRows(probe.offset); err != nil {
+			return rankedOffset{}, err
+		}
+		if probe.rank < minRank {
+			low = probe
+		} else {
+			high = probe
+		}
+	}
+	return low, nil
+}

@@ -1,0 +1,79 @@
+package view
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/record"
+	"github.com/nerola/logvec/internal/shard"
+)
+
+const (
+	// maxSnapshotBytes bounds the batches that travel with a query to the partitions.
+	maxSnapshotBytes   = 128 << 10
+	snapshotRetryDelay = time.Second
+)
+
+// makeSnapshot returns a snapshot without batches.
+func makeSnapshot(tail *shard.Tail) Snapshot {
+	return Snapshot{HeadOffset: tail.HeadOffset, Version: tail.Version, BatchOffset: tail.HeadOffset}
+}
+
+// readSnapshot is the barrier of a view without a table. While batches are too large to pass on, it stops
+// asking for them, and the partitions read the log themselves.
+func (v *View) readSnapshot(ctx context.Context, previous *State, isPrefetch bool) (State, error) {
+	now := time.Now()
+	tail, err := v.cache.config.Shards.ReadTail(ctx, shard.TailRequest{
+		Reference: v.key.Collection, Cursor: previous.HeadOffset, MaxBytes: maxSnapshotBytes, OmitManifest: true,
+		OmitBatches: isPrefetch || v.key.Hashes.Bits > 0 || now.Before(v.snapshotRetryTime),
+	})
+	if err != nil {
+		return State{}, err
+	}
+	state := State{Snapshot: makeSnapshot(&tail), PartitionBits: tail.PartitionBits}
+	if len(tail.Batches) >= maxSnapshotBytes {
+		v.snapshotRetryTime = now.Add(snapshotRetryDelay)
+	} else if len(tail.Batches) > 0 && tail.Offsets.End == tail.HeadOffset {
+		state.BatchOffset, state.Batches = tail.Offsets.Start, tail.Batches
+	}
+	if state.BatchOffset == previous.HeadOffset && state.PartitionBits == previous.PartitionBits {
+		state.quietOffsets = previous.nextQuietOffsets
+	}
+	v.reservedBytes.Store(int64(len(state.Batches)))
+	return state, state.computeNextQuietOffsets()
+}
+
+func (s *State) computeNextQuietOffsets() error {
+	if len(s.Batches) == 0 {
+		s.nextQuietOffsets = s.quietOffsets
+		return nil
+	}
+	next := slices.Clone(s.quietOffsets)
+	if next == nil {
+		next = slices.Repeat([]collection.Offset{s.BatchOffset}, 1<<s.PartitionBits)
+	}
+	for batches := s.Batches; len(batches) > 0; {
+		batch, remaining, err := record.ReadBatch(batches)
+		if err != nil || batch.Operation == record.OperationDeleteWhere {
+			return err // Every partition must fold a delete by filter, to report its count.
+		}
+		for _, written := range batch.IterateRecords() {
+			next[collection.HashRecordID(written.ID)>>(64-s.PartitionBits)] = s.HeadOffset
+		}
+		batches = remaining
+	}
+	s.nextQuietOffsets = next
+	return nil
+}
+
+// GetQuietOffset returns an offset from which the log has no operation on hashes up to s.BatchOffset. Snapshots reach
+// a partition through many nodes and in any order, and this lets it miss those that hold none of its records.
+func (s *State) GetQuietOffset(hashes collection.HashRange) collection.Offset {
+	if s.quietOffsets == nil || hashes.Bits > s.PartitionBits {
+		return s.BatchOffset
+	}
+	shift := s.PartitionBits - hashes.Bits
+	return slices.Max(s.quietOffsets[hashes.Prefix<<shift:][:1<<shift])
+}
