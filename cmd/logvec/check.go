@@ -17,7 +17,7 @@ func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check",
 		Short: "Record concurrent clients on a test cluster and check that their history is linearizable",
-		Long: "Writes to its own collections in default_tenant. Inject faults while it runs. After --duration it waits\n" +
+		Long: "Writes to its own collections in default_tenant, and to its own tenants. Inject faults while it runs. After --duration it waits\n" +
 			"--audit-delay, in which to end the faults and empty the query nodes' caches, and then reads everything back.",
 		Args: cobra.NoArgs,
 	}
@@ -27,6 +27,7 @@ func newCheckCommand() *cobra.Command {
 	flags.Uint64Var(&config.Seed, "seed", 0, "determines the requests and names; each run on a cluster needs its own (default: the time)")
 	flags.IntVar(&config.ClientCount, "clients", 32, "concurrent clients")
 	flags.IntVar(&config.CollectionCount, "collections", 9, "collection names")
+	flags.IntVar(&config.TenantCount, "tenants", 3, "further tenants, which are deleted and created again, as are their databases")
 	flags.IntVar(&config.FillerCount, "filler-records", 20_000, "records that a third of the collections grow to")
 	flags.DurationVar(&config.ThinkTime, "think-time", 0, "mean pause of a client between requests")
 	duration := flags.Duration("duration", time.Minute, "length of the run")

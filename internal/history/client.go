@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	collectionsPath = "/api/v2/tenants/default_tenant/databases/default_database/collections"
 	// clientTimeout exceeds the server's deadline, so it ends only requests to a paused or isolated gateway.
 	clientTimeout = 15 * time.Second
 	// writerRadix splits a writer ID into two numbers that float32 holds exactly.
@@ -40,7 +39,7 @@ func (r *Recorder) sendRequest(endpoint, method, path string, body, answer any) 
 		}
 		requestBody = bytes.NewReader(encoded)
 	}
-	request, err := http.NewRequestWithContext(ctx, method, endpoint+collectionsPath+path, requestBody)
+	request, err := http.NewRequestWithContext(ctx, method, endpoint+path, requestBody)
 	if err != nil {
 		return outcomeRejected, err
 	}
@@ -83,6 +82,17 @@ type statusError struct {
 }
 
 func (e *statusError) Error() string { return fmt.Sprintf("status %d: %s", e.status, e.body) }
+
+// formatOutcome returns "success", the HTTP status, or "connection" for the error of sendRequest.
+func formatOutcome(err error) string {
+	if failure, ok := errors.AsType[*statusError](err); ok {
+		return fmt.Sprint(failure.status)
+	}
+	if err == nil {
+		return "success"
+	}
+	return "connection"
+}
 
 func formatRecordID(groupIndex int, member uint8) string {
 	return fmt.Sprintf("g%d-%d", groupIndex, member)
@@ -198,9 +208,9 @@ func (r *Recorder) convertToRows(a *getAnswer, groupIndex int) (list rowList, er
 }
 
 // sendOperation sends a request on one group and stores the response in op.
-func (r *Recorder) sendOperation(endpoint, collectionID string, groupIndex int, op *operation) (err error) {
+func (r *Recorder) sendOperation(endpoint, collectionPath string, groupIndex int, op *operation) (err error) {
 	post := func(route string, body jsonObject, answer any) {
-		op.outcome, err = r.sendRequest(endpoint, http.MethodPost, "/"+collectionID+"/"+route, body, answer)
+		op.outcome, err = r.sendRequest(endpoint, http.MethodPost, collectionPath+"/"+route, body, answer)
 	}
 	include, inGroup := []string{"embeddings", "documents", "metadatas"}, jsonObject{"group": groupIndex}
 	var rows getAnswer
@@ -213,7 +223,7 @@ func (r *Recorder) sendOperation(endpoint, collectionID string, groupIndex int, 
 		post("delete", jsonObject{"where": jsonObject{"$and": []jsonObject{inGroup, {"odd": true}}}}, &answer)
 		op.count = answer.Deleted
 	case kindCount:
-		op.outcome, err = r.sendRequest(endpoint, http.MethodGet, "/"+collectionID+"/count", nil, &op.count)
+		op.outcome, err = r.sendRequest(endpoint, http.MethodGet, collectionPath+"/count", nil, &op.count)
 	case kindGet:
 		if isOdd(op.writer) {
 			post("get", jsonObject{"where": inGroup, "include": include}, &rows)

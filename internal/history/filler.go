@@ -39,7 +39,7 @@ func (r *Recorder) writeFiller(ctx context.Context, random *rand.Rand, collectio
 		}
 		r.recordOperation(&collection.fillerBatches[sequence%batchCount], op, func() (err error) {
 			body := jsonObject{"ids": listFillerIDs(sequence % batchCount), "embeddings": vectors}
-			op.outcome, err = r.sendRequest(r.selectEndpoint(random), http.MethodPost, "/"+collection.id+"/upsert", body, nil)
+			op.outcome, err = r.sendRequest(r.selectEndpoint(random), http.MethodPost, collection.path+"/upsert", body, nil)
 			return err
 		})
 		if sequence%fillerWritesPerRead == 0 {
@@ -53,7 +53,7 @@ func (r *Recorder) readFillerBatch(endpoint string, collection *incarnation, bat
 	op, ids := &operation{kind: kindGet}, listFillerIDs(batchIndex)
 	r.recordOperation(&collection.fillerBatches[batchIndex], op, func() (err error) {
 		var answer getAnswer
-		op.outcome, err = r.sendRequest(endpoint, http.MethodPost, "/"+collection.id+"/get", jsonObject{"ids": ids, "include": []string{"embeddings"}}, &answer)
+		op.outcome, err = r.sendRequest(endpoint, http.MethodPost, collection.path+"/get", jsonObject{"ids": ids, "include": []string{"embeddings"}}, &answer)
 		if err == nil {
 			op.returned, err = r.convertFillerBatch(&answer, ids)
 		}

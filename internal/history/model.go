@@ -21,7 +21,7 @@ const (
 	kindUpdate
 	kindDelete
 	kindDeleteWhere
-	// kindDrop deletes the collection.
+	// kindDrop deletes the collection, its database or its tenant.
 	kindDrop
 	// kindCreate and kindLookup belong to the history of a collection name, with kindDrop.
 	kindCreate
@@ -100,12 +100,14 @@ type operation struct {
 	startTime, endTime int64
 	kind               operationKind
 	outcome            outcome
-	// writer is the written value, or for kindCreate the collection's incarnation.
+	// writer is the written value, for kindCreate the collection's incarnation, and for kindDrop the latest incarnation that it may delete.
 	writer uint32
 	// members and fields are bit sets of what a write names.
 	members, fields uint8
 	// removesSecondKey makes a write send null for the second metadata key.
 	removesSecondKey bool
+	// isIdempotent lets a kindDrop succeed on a deleted collection: a tenant's deletion joins an unfinished one.
+	isIdempotent bool
 
 	returned rowList
 	// count is the answer to a count or a delete by filter, or the incarnation that a lookup found.
@@ -138,7 +140,7 @@ func applyOperation(state modelState, op *operation) (bool, modelState) {
 	case op.kind == kindLookup:
 		return op.count == int(state.incarnation), state
 	case op.kind == kindDrop:
-		return true, modelState{isDropped: true}
+		return applyDrop(state, op, isUnknown)
 	case state.isDropped || op.outcome == outcomeNotFound:
 		return state.isDropped && op.outcome != outcomeSuccess, state
 	case op.kind == kindGet:
@@ -170,6 +172,17 @@ func applyOperation(state modelState, op *operation) (bool, modelState) {
 		}
 	}
 	return true, state
+}
+
+func applyDrop(state modelState, op *operation, isUnknown bool) (bool, modelState) {
+	switch {
+	case op.outcome == outcomeNotFound:
+		return state.isDropped, state
+	case state.incarnation > op.writer || op.outcome == outcomeTimedOut && state.latestWriteStart > op.endTime:
+		return isUnknown, state
+	default:
+		return isUnknown || op.isIdempotent || !state.isDropped, modelState{isDropped: true}
+	}
 }
 
 // isOdd is the predicate of a delete by filter. It is stored as a metadata key beside the first key.

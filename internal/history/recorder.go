@@ -23,7 +23,7 @@ const (
 // Config describes the clients.
 type Config struct {
 	Endpoints []string
-	// Key must give access to default_tenant.
+	// Key must give access to default_tenant. It must be the admin key unless TenantCount is zero.
 	Key string
 	// Transport defaults to one that keeps a connection per client. Its dial errors must be *net.OpError with Op "dial".
 	Transport http.RoundTripper
@@ -31,6 +31,8 @@ type Config struct {
 	Seed uint64
 	// ClientCount defaults to 32, CollectionCount to 9 and Dimension, at least 2, to 8.
 	ClientCount, CollectionCount, Dimension int
+	// TenantCount further tenants have their own collections and clients. They and their databases are deleted and created again.
+	TenantCount int
 	// ThinkTime is the mean pause of a client between requests.
 	ThinkTime time.Duration
 	// FillerCount is the number of further records that a third of the collections grow to, so that they are indexed and split.
@@ -46,7 +48,9 @@ type Recorder struct {
 	config     Config
 	startTime  time.Time
 	lastWriter atomic.Uint32
+	// names starts with the Config.CollectionCount names of the default database.
 	names      []*collectionName
+	lifecycles []*lifecycle
 
 	mutex         sync.Mutex // guards the fields below
 	result        Result
@@ -57,8 +61,10 @@ type Recorder struct {
 type Result struct {
 	// CheckedCount is the number of operations that took part in the linearizability check.
 	CheckedCount int `json:"checked_operations"`
-	// Outcomes counts all requests by HTTP status, or as "connection".
+	// Outcomes counts all reads and writes by HTTP status, or as "connection".
 	Outcomes map[string]int `json:"outcomes"`
+	// Deletions counts the deletions of collections, databases and tenants by target and outcome.
+	Deletions map[string]int `json:"deletions"`
 	// SlowestAnswer is the highest latency of a request that got an HTTP response.
 	SlowestAnswer time.Duration `json:"slowest_answer_ns"`
 	// SlowestOperation describes that request.
@@ -103,9 +109,15 @@ func NewRecorder(config Config) *Recorder {
 	if config.Transport == nil {
 		config.Transport = &http.Transport{MaxIdleConnsPerHost: config.ClientCount + 2*config.CollectionCount, IdleConnTimeout: 30 * time.Second}
 	}
-	recorder := &Recorder{config: config, startTime: time.Now(), result: Result{Outcomes: map[string]int{}}}
+	recorder := &Recorder{config: config, startTime: time.Now(), result: Result{Outcomes: map[string]int{}, Deletions: map[string]int{}}}
 	for index := range config.CollectionCount {
-		recorder.names = append(recorder.names, &collectionName{name: fmt.Sprintf("history-%d-%d", config.Seed, index), shape: collectionShape(index % shapeCount)})
+		recorder.addLifecycle("", &collectionName{
+			tenant: "default_tenant", database: "default_database",
+			name: fmt.Sprintf("history-%d-%d", config.Seed, index), shape: collectionShape(index % shapeCount),
+		})
+	}
+	for index := range config.TenantCount {
+		recorder.addTenant(fmt.Sprintf("history-%d-%d", config.Seed, index))
 	}
 	return recorder
 }
@@ -135,12 +147,7 @@ func (r *Recorder) recordOperation(log *operationLog, op *operation, send func()
 	if errors.Is(err, errMalformedAnswer) {
 		r.reportViolation(op.String(), err)
 	}
-	label := "connection"
-	if failure, ok := errors.AsType[*statusError](err); ok {
-		label = fmt.Sprint(failure.status)
-	} else if err == nil {
-		label = "success"
-	}
+	label := formatOutcome(err)
 	r.mutex.Lock()
 	if r.result.Outcomes[label]++; label != "connection" {
 		if latency := time.Duration(op.endTime - op.startTime); latency > r.slowestRecent.Latency {
@@ -220,18 +227,13 @@ func (r *Recorder) Check() Result {
 		})
 	}
 	for _, name := range r.names {
-		startCheck("name "+name.name, name.log.operations)
+		startCheck("name "+name.getCollectionsPath()+"/"+name.name, name.log.operations)
 		for _, collection := range name.incarnations {
 			for batchIndex := range collection.fillerBatches {
-				subject := fmt.Sprintf("collection %s id=%s filler_batch=%d", name.name, collection.id, batchIndex)
-				startCheck(subject, collection.fillerBatches[batchIndex].operations)
+				startCheck(fmt.Sprintf("%s filler_batch=%d", collection.path, batchIndex), collection.fillerBatches[batchIndex].operations)
 			}
-			for groupIndex, group := range collection.groups {
-				operations := group.operations
-				if collection.drop != nil {
-					operations = append(operations, collection.drop)
-				}
-				startCheck(fmt.Sprintf("collection %s id=%s group=%d", name.name, collection.id, groupIndex), operations)
+			for groupIndex, group := range collection.iterateGroups {
+				startCheck(fmt.Sprintf("%s group=%d", collection.path, groupIndex), append(group.operations, collection.drops...))
 			}
 		}
 	}

@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -25,6 +24,8 @@ const (
 	// staleCollectionShare of the requests go to a deleted collection.
 	staleCollectionShare = 0.02
 	retryDelay           = 50 * time.Millisecond
+	// clientsPerTenant use each created tenant, in addition to Config.ClientCount.
+	clientsPerTenant = 3
 )
 
 type collectionShape int
@@ -38,23 +39,54 @@ const (
 	shapeCount = iota
 )
 
-// collectionName is a name that one client creates and deletes while the others use its collections.
+// collectionName is a name that one lifecycle creates and deletes while other clients use its collections.
 type collectionName struct {
-	name  string
-	shape collectionShape
-	log   operationLog
+	tenant, database, name string
+	shape                  collectionShape
+	log                    operationLog
 
-	mutex        sync.Mutex // guards incarnations and their groups
+	mutex        sync.Mutex // guards incarnations, and their groups and bursts
 	incarnations []*incarnation
 }
 
+func (n *collectionName) getDatabasePath() string {
+	return tenantsPath + "/" + n.tenant + "/databases/" + n.database
+}
+
+func (n *collectionName) getCollectionsPath() string { return n.getDatabasePath() + "/collections" }
+
+// getLatestIncarnation returns nil before the name's first creation.
+func (n *collectionName) getLatestIncarnation() *incarnation {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if len(n.incarnations) == 0 {
+		return nil
+	}
+	return n.incarnations[len(n.incarnations)-1]
+}
+
 type incarnation struct {
-	id     string
-	groups []*operationLog
-	// drop is the deletion, from its first attempt to its first certain answer.
-	drop *operation
+	// path ends with the collection's ID.
+	path           string
+	groups, bursts []*operationLog
+	// drops holds the attempts to delete the collection, its database or its tenant.
+	drops []*operation
 	// fillerBatches holds the history of each batch of filler records.
 	fillerBatches []operationLog
+}
+
+// iterateGroups yields the groups and the bursts with their group indexes. The clients must have ended.
+func (i *incarnation) iterateGroups(yield func(int, *operationLog) bool) {
+	for groupIndex, group := range i.groups {
+		if !yield(groupIndex, group) {
+			return
+		}
+	}
+	for burstIndex, group := range i.bursts {
+		if !yield(getBurstGroupIndex(burstIndex), group) {
+			return
+		}
+	}
 }
 
 func (r *Recorder) selectEndpoint(random *rand.Rand) string {
@@ -70,89 +102,33 @@ func (r *Recorder) Run(ctx context.Context) {
 		random := rand.New(rand.NewPCG(r.config.Seed, clientIndex))
 		clients.Go(func() { run(random) })
 	}
-	for _, name := range r.names {
-		startClient(func(random *rand.Rand) { r.runLifecycle(ctx, random, name) })
-	}
-	for index := range r.config.ClientCount {
+	startGroupClient := func(names []*collectionName) {
 		// If clients chose an endpoint per request, one stalled node would soon hold all of them.
-		endpoint := r.config.Endpoints[index%len(r.config.Endpoints)]
+		endpoint := r.config.Endpoints[int(clientIndex)%len(r.config.Endpoints)]
 		startClient(func(random *rand.Rand) {
 			for ctx.Err() == nil {
 				delay := time.Duration(random.ExpFloat64() * float64(r.config.ThinkTime))
-				if !r.sendRandomRequest(random, endpoint) {
+				if !r.sendRandomRequest(random, endpoint, names) {
 					delay += retryDelay
 				}
 				clock.SleepFor(ctx, delay)
 			}
 		})
 	}
-	clients.Wait()
-}
-
-// repeatUntilCertain records a request as one operation that lasts until an attempt has a certain
-// answer. If ctx ends first, the operation stays open.
-func (r *Recorder) repeatUntilCertain(ctx context.Context, op *operation, attempt func() outcome) bool {
-	for op.startTime = r.getTime(); ; {
-		result := attempt()
-		if op.endTime = r.getTime(); result == outcomeSuccess || result == outcomeNotFound && op.kind == kindDrop {
-			return true
-		}
-		if !clock.SleepFor(ctx, retryDelay) {
-			op.outcome = outcomeDisconnected
-			return false
-		}
+	for range r.config.ClientCount {
+		startGroupClient(r.names[:r.config.CollectionCount])
 	}
-}
-
-// runLifecycle creates and deletes a name. After a lost connection a request may still run at any time,
-// so it could delete the next collection: the name is then left alone.
-func (r *Recorder) runLifecycle(ctx context.Context, random *rand.Rand, name *collectionName) {
-	isAbandoned := false
-	sendRequest := func(method, path string, body, answer any) outcome {
-		startTime := time.Now()
-		result, err := r.sendRequest(r.selectEndpoint(random), method, path, body, answer)
-		if errors.Is(err, errMalformedAnswer) {
-			r.reportViolation(method+" "+name.name, err)
-		}
-		isAbandoned = isAbandoned || result == outcomeDisconnected && time.Since(startTime) >= clientTimeout
-		if result == outcomeDisconnected {
-			// A gateway that crashed may have forwarded the request, which is valid until its deadline.
-			clock.SleepFor(ctx, clientTimeout-time.Since(startTime))
-		}
-		return result
-	}
-	for number := uint32(1); !isAbandoned; number++ {
-		var created struct{ ID string }
-		create := &operation{kind: kindCreate, writer: number}
-		isCreated := r.repeatUntilCertain(ctx, create, func() outcome {
-			return sendRequest(http.MethodPost, "", jsonObject{"name": name.name, "get_or_create": true, "metadata": jsonObject{"first": number}}, &created)
+	for _, owner := range r.lifecycles {
+		startClient(func(random *rand.Rand) {
+			owner.random = random
+			owner.runLifecycle(ctx)
 		})
-		if name.log.addOperation(create); !isCreated {
-			return
-		}
-		collection := &incarnation{id: created.ID, groups: []*operationLog{{}}}
-		name.mutex.Lock()
-		name.incarnations = append(name.incarnations, collection)
-		name.mutex.Unlock()
-		if name.shape == shapeFilled {
-			r.writeFiller(ctx, random, collection)
-			return
-		}
-		endTime := time.Now().Add(time.Duration((0.5 + random.Float64()) * float64(r.config.RecreateInterval)))
-		for clock.SleepFor(ctx, retryDelay) && time.Now().Before(endTime) {
-			if name.shape == shapeSingleGroup && collection.groups[0].isFull(singleGroupOperationLimit) {
-				break
-			}
-		}
-		if ctx.Err() != nil || isAbandoned {
-			return
-		}
-		collection.drop = &operation{kind: kindDrop}
-		isDropped := r.repeatUntilCertain(ctx, collection.drop, func() outcome { return sendRequest(http.MethodDelete, "/"+name.name, nil, nil) })
-		if name.log.addOperation(collection.drop); !isDropped {
-			return
+		for index := 0; owner.tenant != "" && index < clientsPerTenant; index++ {
+			startGroupClient(owner.ownNames)
 		}
 	}
+	startClient(func(random *rand.Rand) { r.runBursts(ctx, random) })
+	clients.Wait()
 }
 
 // selectGroup returns a nil collection before the name's first creation.
@@ -185,10 +161,10 @@ var kindMix = [...]operationKind{
 }
 
 // sendRandomRequest reports whether the server answered.
-func (r *Recorder) sendRandomRequest(random *rand.Rand, endpoint string) bool {
+func (r *Recorder) sendRandomRequest(random *rand.Rand, endpoint string, names []*collectionName) bool {
 	const selectionAttempts = 8
 	for range selectionAttempts {
-		name := r.names[random.IntN(len(r.names))]
+		name := names[random.IntN(len(names))]
 		if collection, groupIndex, group := name.selectGroup(random); collection != nil && group.startRequest() {
 			defer group.finishRequest()
 			return r.sendGroupRequest(random, endpoint, name, collection, groupIndex, group)
@@ -202,8 +178,14 @@ func (r *Recorder) sendGroupRequest(random *rand.Rand, endpoint string, name *co
 	if random.IntN(100) == 0 && name.log.getLength() < lookupsPerName {
 		return r.lookUpName(endpoint, name)
 	}
+	op := r.createOperation(random, name.shape)
+	r.recordOperation(group, op, func() error { return r.sendOperation(endpoint, collection.path, groupIndex, op) })
+	return op.outcome <= outcomeNotFound
+}
+
+func (r *Recorder) createOperation(random *rand.Rand, shape collectionShape) *operation {
 	op := &operation{kind: kindMix[random.IntN(len(kindMix))], writer: r.lastWriter.Add(1)}
-	if op.kind == kindCount && name.shape != shapeSingleGroup {
+	if op.kind == kindCount && shape != shapeSingleGroup {
 		op.kind = kindGet
 	}
 	if op.kind.isRecordWrite() {
@@ -213,15 +195,14 @@ func (r *Recorder) sendGroupRequest(random *rand.Rand, endpoint string, name *co
 		}
 		op.removesSecondKey = op.kind != kindAdd && random.IntN(4) == 0
 	}
-	r.recordOperation(group, op, func() error { return r.sendOperation(endpoint, collection.id, groupIndex, op) })
-	return op.outcome <= outcomeNotFound
+	return op
 }
 
 func (r *Recorder) lookUpName(endpoint string, name *collectionName) bool {
 	op := &operation{kind: kindLookup}
 	r.recordOperation(&name.log, op, func() (err error) {
 		var answer struct{ Metadata rowMetadata }
-		op.outcome, err = r.sendRequest(endpoint, http.MethodGet, "/"+name.name, nil, &answer)
+		op.outcome, err = r.sendRequest(endpoint, http.MethodGet, name.getCollectionsPath()+"/"+name.name, nil, &answer)
 		op.count = int(answer.Metadata.First)
 		return err
 	})
@@ -247,12 +228,12 @@ func (r *Recorder) Audit(ctx context.Context) error {
 		startRead(name.name, func(endpoint string) bool { return r.lookUpName(endpoint, name) })
 		for _, collection := range name.incarnations {
 			for batchIndex := range collection.fillerBatches {
-				startRead(collection.id, func(endpoint string) bool { return r.readFillerBatch(endpoint, collection, batchIndex) })
+				startRead(collection.path, func(endpoint string) bool { return r.readFillerBatch(endpoint, collection, batchIndex) })
 			}
-			for groupIndex, group := range collection.groups {
-				startRead(collection.id, func(endpoint string) bool {
+			for groupIndex, group := range collection.iterateGroups {
+				startRead(collection.path, func(endpoint string) bool {
 					op := &operation{kind: kindGet}
-					r.recordOperation(group, op, func() error { return r.sendOperation(endpoint, collection.id, groupIndex, op) })
+					r.recordOperation(group, op, func() error { return r.sendOperation(endpoint, collection.path, groupIndex, op) })
 					return op.outcome <= outcomeNotFound
 				})
 			}

@@ -28,10 +28,12 @@ type load struct {
 	stopClients func()
 }
 
-func (c *cluster) startLoad() *load {
+func (c *cluster) startLoad() *load { return c.startLoadWithTenants(2) }
+
+func (c *cluster) startLoadWithTenants(tenantCount int) *load {
 	recorder := history.NewRecorder(history.Config{
 		Endpoints: c.listEndpoints(), Key: c.adminKey, Seed: *seedFlag, Dimension: *dimensionFlag, ThinkTime: *thinkTimeFlag,
-		FillerCount: *fillerFlag, RecreateInterval: 10 * time.Second,
+		FillerCount: *fillerFlag, RecreateInterval: 10 * time.Second, TenantCount: tenantCount,
 	})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var clients sync.WaitGroup
@@ -72,7 +74,8 @@ func (l *load) finishAndCheck() {
 		l.t.Error(err)
 	}
 	result := l.recorder.Check()
-	l.logEvent("checked_operations=%d outcomes=%v violations=%d slowest=%s", result.CheckedCount, result.Outcomes, result.ViolationCount, result.SlowestOperation)
+	l.logEvent("checked_operations=%d outcomes=%v deletions=%v violations=%d slowest=%s",
+		result.CheckedCount, result.Outcomes, result.Deletions, result.ViolationCount, result.SlowestOperation)
 	if result.ViolationCount > 0 {
 		l.t.Errorf("%d violations with -chaos.seed=%d:\n%s", result.ViolationCount, *seedFlag, strings.Join(result.Violations, "\n"))
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/membership"
-	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/segment"
 	"github.com/nerola/logvec/internal/shard"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -145,13 +144,9 @@ func (c *cluster) checkCompaction() error {
 
 // checkCatalog requires that the catalog names exactly the collections that the data shards hold.
 func (c *cluster) checkCatalog(infos []shard.CollectionInfo) error {
-	var listed []struct{ ID string }
-	if _, err := c.getAPI(c.noise).SendRequest(context.Background(), http.MethodGet, nodetest.DefaultCollectionsPath, nil, &listed); err != nil {
-		return err
-	}
 	namedIDs, storedIDs := map[string]bool{}, map[string]bool{}
-	for _, entry := range listed {
-		namedIDs[entry.ID] = true
+	if err := c.collectNamedIDs(namedIDs, "/tenants", "databases", "collections"); err != nil {
+		return err
 	}
 	for _, info := range infos {
 		storedIDs[info.Reference.ID.String()] = true
@@ -160,6 +155,20 @@ func (c *cluster) checkCatalog(infos []shard.CollectionInfo) error {
 		return fmt.Errorf("the catalog has collections=%v, but the data shards have %v", namedIDs, storedIDs)
 	}
 	return nil
+}
+
+// collectNamedIDs lists path and then each of childRoutes below its entries, and adds the IDs of the last level to ids.
+func (c *cluster) collectNamedIDs(ids map[string]bool, path string, childRoutes ...string) error {
+	var listed []struct{ ID, Name string }
+	_, err := c.getAPI(c.noise).SendRequest(context.Background(), http.MethodGet, path, nil, &listed)
+	for _, entry := range listed {
+		if len(childRoutes) == 0 {
+			ids[entry.ID] = true
+		} else if err == nil {
+			err = c.collectNamedIDs(ids, path+"/"+entry.Name+"/"+childRoutes[0], childRoutes[1:]...)
+		}
+	}
+	return err
 }
 
 // listWALFiles returns the names of the WAL files, prefixed with their hosts' names.

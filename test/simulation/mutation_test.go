@@ -49,6 +49,7 @@ var mutations = []mutation{
 	{"restart_witnesses", "multiraft/verification.go", []string{" && len(silentWitnesses) == 0", ""}},
 	{"barrier_after_arrival", "query/view/view.go", []string{"arrivalNumber := v.sentNumber", "arrivalNumber := v.finishedNumber"}},
 	{"orphan_of_ended_job", "shard/objects.go", []string{" && m.jobs[id.Epoch] == nil", ""}},
+	{"deletion_lock", "deletelock/table.go", []string{"if !exists {\n\t\t\tcontinue", "if true || !exists {\ncontinue"}},
 	{"orphan_sweep", "compactor/sweep.go", []string{"if len(objects) > 0 {", "if false {"}},
 }
 

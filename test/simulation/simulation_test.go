@@ -29,6 +29,7 @@ func listCompactionCounters() []string {
 func TestSimulation(t *testing.T) {
 	requiredCounters := append(listCompactionCounters(), "lost store reply", "late store request", "fatal error", "checked operations")
 	requiredCounters = append(requiredCounters, "crash during creation", "outcome 503", "outcome 504")
+	requiredCounters = append(requiredCounters, "deletion of collection success", "deletion of database success", "deletion of tenant success")
 	requiredCounters = append(requiredCounters, countedMetrics...)
 	for _, kind := range faultKinds {
 		requiredCounters = append(requiredCounters, kind.name)
@@ -40,11 +41,15 @@ func TestSimulation(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var recorder *history.Recorder
 		runCluster(t, random, totals, func(c *cluster) {
-			recorder = history.NewRecorder(history.Config{
+			config := history.Config{
 				Endpoints: c.endpoints, Key: nodetest.AdminKey, Transport: c.transport, Seed: seed, Dimension: 2,
 				ClientCount: 6, CollectionCount: pickValue(random, 1, 3), ThinkTime: c.ThinkTime,
 				RecreateInterval: pickValue(random, c.FaultPeriod/2, time.Minute),
-			})
+			}
+			if config.RecreateInterval < c.FaultPeriod {
+				config.TenantCount = pickValue(random, 1, 2)
+			}
+			recorder = history.NewRecorder(config)
 			c.runSimulation(random, recorder)
 		})
 		if recorder == nil {
@@ -58,6 +63,9 @@ func TestSimulation(t *testing.T) {
 		totals.addCount("checked operations", result.CheckedCount)
 		for outcome, count := range result.Outcomes {
 			totals.addCount("outcome "+outcome, count)
+		}
+		for outcome, count := range result.Deletions {
+			totals.addCount("deletion of "+outcome, count)
 		}
 	})
 }
