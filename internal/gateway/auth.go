@@ -53,6 +53,18 @@ func (g *Gateway) authorizeRequest(ctx context.Context, e *exchange) (err error)
 	return g.config.Tenants.AdmitRequest(e.owner)
 }
 
+// confirmMissingTenant returns err, unless that reports a tenant of the admin key's request as missing while its name
+// is in use: the cache may have supplied a deleted incarnation. A tenant's own key belongs to one incarnation.
+func (g *Gateway) confirmMissingTenant(ctx context.Context, e *exchange, err error) error {
+	if err == nil || e.owner == nil || e.principal.Tenant != nil || !tenant.IsNotFoundError(err, e.owner.Name) {
+		return err
+	}
+	if _, err := g.config.Tenants.ReadTenant(ctx, e.owner.Name); err != nil {
+		return err
+	}
+	return errcode.Errorf(errcode.Unavailable, "Tenant [%s] was deleted and created again; retry the request", e.owner.Name)
+}
+
 func (e *exchange) newReadOnlyError() error {
 	return errcode.Errorf(errcode.PermissionDenied, "%s requires write access, but API key [%s] is read-only", e.route.name, e.principal.KeyID)
 }

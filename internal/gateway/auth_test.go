@@ -4,6 +4,8 @@ import (
 	"path"
 	"strings"
 	"testing"
+
+	"github.com/nerola/logvec/internal/tenant"
 )
 
 // validBodies holds bodies that would succeed on a testTenant's collection, by route name.
@@ -125,4 +127,17 @@ func TestKeyRotationAndRevocation(t *testing.T) {
 	s.requireResponse(testAdminKey, "DELETE", keyPath, "", 200)
 	s.requireResponse(rotatedKey, "GET", owner.path, "", 401)
 	s.requireResponse(testAdminKey, "DELETE", keyPath, "", 404)
+}
+
+func TestStaleTenantCacheDoesNotReportANewIncarnationAsMissing(t *testing.T) {
+	server := startServer(t, Config{})
+	acme, config := server.createTenant("acme"), server.gateway.config
+	otherNode := tenant.NewClient(tenant.Config{Client: server.log})
+	defer otherNode.Close()
+	// A closed client keeps its cache, like one that cannot reach the system shard.
+	config.Tenants.Close()
+	requireNoError(t, config.Catalog.DeleteTenant(t.Context(), otherNode, "acme"))
+	requireNoError(t, otherNode.CreateTenant(t.Context(), "acme"))
+	server.requireResponse(testAdminKey, "GET", acme.path+"/databases", "", 503)
+	server.requireResponse(acme.key, "GET", acme.path+"/databases", "", 404)
 }

@@ -160,7 +160,7 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		ctx, cancel = context.WithTimeout(context.Background(), g.config.RequestTimeout*time.Duration(1+len(e.requestBody)/bodyBytesPerTimeout))
 		defer cancel()
 	}
-	return e.route.handleRequest(ctx, e)
+	return g.confirmMissingTenant(ctx, e, e.route.handleRequest(ctx, e))
 }
 
 // finishAdmission reports the duration of a warm read only: a write may also wait for a disk or for compaction.

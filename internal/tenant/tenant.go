@@ -94,6 +94,11 @@ func NewNotFoundError(name string) error {
 	return errcode.Errorf(errcode.NotFound, "Tenant [%s] not found", name)
 }
 
+// IsNotFoundError reports whether err is NewNotFoundError(name), also after an RPC.
+func IsNotFoundError(err error, name string) bool {
+	return errcode.GetCode(err) == errcode.NotFound && err.Error() == NewNotFoundError(name).Error()
+}
+
 func generateRandomHex(byteCount int) string {
 	random := make([]byte, byteCount)
 	_, _ = rand.Read(random) // crypto/rand.Read never returns an error.
