@@ -47,10 +47,12 @@ type cluster struct {
 	// cacheDirectory holds the disk caches.
 	cacheDirectory string
 
-	endpoints  []string
-	transport  *http.Transport
-	shards     *shard.Client
-	membership *membership.Client
+	endpoints []string
+	transport *http.Transport
+	// deletionSignal, if not nil, is closed when the history clients send their next deletion.
+	deletionSignal atomic.Pointer[chan struct{}]
+	shards         *shard.Client
+	membership     *membership.Client
 
 	// slowLinks holds an additional delay for what some hosts send.
 	slowLinks atomic.Pointer[map[string]time.Duration]

@@ -56,6 +56,7 @@ var faultKinds = []faultKind{
 	{name: "failed fsync", inject: (*fault).failSync},
 	{name: "partition", inject: (*fault).partitionNetwork},
 	{name: "isolated leader", inject: (*fault).isolateLeader},
+	{name: "interrupted deletion", inject: (*fault).interruptDeletion},
 	{name: "one-way partition", inject: (*fault).blockLinks},
 	{name: "slow network", inject: (*fault).delayLinks},
 	{name: "connection resets", inject: (*fault).resetConnections},

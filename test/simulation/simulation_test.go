@@ -42,7 +42,7 @@ func TestSimulation(t *testing.T) {
 		var recorder *history.Recorder
 		runCluster(t, random, totals, func(c *cluster) {
 			config := history.Config{
-				Endpoints: c.endpoints, Key: nodetest.AdminKey, Transport: c.transport, Seed: seed, Dimension: 2,
+				Endpoints: c.endpoints, Key: nodetest.AdminKey, Transport: deletionTransport{c}, Seed: seed, Dimension: 2,
 				ClientCount: 6, CollectionCount: pickValue(random, 1, 3), ThinkTime: c.ThinkTime,
 				RecreateInterval: pickValue(random, c.FaultPeriod/2, time.Minute),
 			}
