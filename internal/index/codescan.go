@@ -175,13 +175,14 @@ func (c *codeScan) refinePositions(list *codeList, terms *centroidTerms, firstPo
 		factors := (*[recordFactorBytes]byte)(records[(int(offset)+1)*recordSize-recordFactorBytes:])[:]
 		if readFloat(factors[4:])-readFloat(factors)*(step*float64(products[index])+productOffset) <= limit {
 			lower, upper := c.query.boundDistance(terms, factors, products[index])
-			scratch.hasImproved = scratch.hasImproved || upper < threshold
 			position := firstPosition + int(offset)
 			row := uint32(list.firstRow + position)
 			if list.rows != nil {
 				row = list.rows[position]
 			}
-			bounded = append(bounded, boundedRow{lower, upper, row})
+			if c.filter.isExcluded == nil || !c.filter.isExcluded(row) {
+				bounded, scratch.hasImproved = append(bounded, boundedRow{lower, upper, row}), scratch.hasImproved || upper < threshold
+			}
 		}
 	}
 	c.search.candidates.addRows(c.partIndex, bounded)

@@ -113,6 +113,9 @@ func Open(data []byte) (*Index, error) {
 // GetRowCount returns the number of rows.
 func (x *Index) GetRowCount() int { return x.rowCount }
 
+// HasLists reports whether the index has several IVF lists.
+func (x *Index) HasLists() bool { return x.listCount > 1 }
+
 // GetDimension returns the vector dimension.
 func (x *Index) GetDimension() int { return x.dimension }
 

@@ -28,6 +28,10 @@ type Part struct {
 	// AllowedRows lists the allowed rows, ascending and distinct. It is cheaper than a bitmap below
 	// about 1/64 of the rows. In both forms, rows at or above the row count are ignored.
 	AllowedRows []uint32
+	// IsExcluded, if not nil, removes rows from the allowed ones. A full scan calls it only for its best rows, so it
+	// is cheaper than a bitmap if it excludes a small share. It is called concurrently. The search plans as if it
+	// excluded nothing, which would end the probing of IVF lists too early.
+	IsExcluded func(row uint32) bool
 }
 
 func (p *Part) validateQuery(query *Query) error {
@@ -60,10 +64,12 @@ type rowFilter struct {
 	// If both are nil, rows [0, rowCount) are allowed. rows holds only values below rowCount.
 	bitmap []uint64
 	rows   []uint32
+	// isExcluded may be nil. allowedCount disregards it.
+	isExcluded func(row uint32) bool
 }
 
 func newRowFilter(part *Part) rowFilter {
-	filter := rowFilter{rowCount: part.RowCount, bitmap: part.AllowedBitmap}
+	filter := rowFilter{rowCount: part.RowCount, bitmap: part.AllowedBitmap, isExcluded: part.IsExcluded}
 	if part.Index != nil {
 		filter.rowCount = part.Index.rowCount
 	}
@@ -101,6 +107,19 @@ func getLowBits(count int) uint64 { return 1<<uint(max(count, 0)) - 1 }
 // readBatch returns the next allowed rows in ascending order, at most cap(buffer) >= 64, or none at the
 // end. *cursor starts at 0. The result is read-only and may alias buffer.
 func (f *rowFilter) readBatch(cursor *int, buffer []uint32) []uint32 {
+	for {
+		batch := f.readAllowedBatch(cursor, buffer)
+		if f.isExcluded == nil || len(batch) == 0 {
+			return batch
+		}
+		if batch = slices.DeleteFunc(append(buffer[:0], batch...), f.isExcluded); len(batch) > 0 {
+			return batch
+		}
+	}
+}
+
+// readAllowedBatch is readBatch that disregards isExcluded.
+func (f *rowFilter) readAllowedBatch(cursor *int, buffer []uint32) []uint32 {
 	if f.rows != nil {
 		batch := f.rows[*cursor:min(*cursor+cap(buffer), len(f.rows))]
 		*cursor += len(batch)

@@ -19,6 +19,8 @@ const (
 	sharingDuration = 100 * time.Millisecond
 	// maxLag is how far the oldest search may fall behind its schedule before another worker starts.
 	maxLag = time.Millisecond
+	// yieldInterval bounds how long a worker keeps its core from other goroutines. Each yield wakes an idle thread.
+	yieldInterval = 500 * time.Microsecond
 )
 
 // SearcherConfig configures a Searcher.
@@ -219,6 +221,7 @@ func (s *Searcher) takeUnitLocked(scans []*codeScan) (int, []*codeScan) {
 func (s *Searcher) runWorker() {
 	scratch := new(scanScratch)
 	var scans []*codeScan
+	var yieldTime time.Time
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(s.passes) > 0 || !s.isClosed {
@@ -233,14 +236,18 @@ func (s *Searcher) runWorker() {
 		s.mutex.Unlock()
 		runUnit(scans, unit, scratch)
 		s.mutex.Lock()
+		searchCount := len(s.searches)
 		for _, scan := range scans {
 			s.finishUnitsLocked(scan.search, 1)
 		}
 		clear(scans)
 		// Let runnable goroutines, such as small queries and the callers just woken, use this core.
-		s.mutex.Unlock()
-		runtime.Gosched()
-		s.mutex.Lock()
+		if now := time.Now(); len(s.searches) < searchCount || now.Sub(yieldTime) >= yieldInterval {
+			yieldTime = now
+			s.mutex.Unlock()
+			runtime.Gosched()
+			s.mutex.Lock()
+		}
 		s.runningWorkerCount--
 	}
 }

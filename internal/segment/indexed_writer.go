@@ -30,6 +30,8 @@ type Contents struct {
 	Rows      RowReader
 	// Tombstones are distinct IDs that have no row.
 	Tombstones [][]byte
+	// IsPartition is set for the rows of a partitioned collection.
+	IsPartition bool
 }
 
 type indexedWriter struct {
@@ -59,7 +61,7 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 		}
 		w.writeColumn(column)
 	}
-	if d.rowCount >= minPostingsRowCount {
+	if d.rowCount >= minPostingsRowCount || (contents.IsPartition && d.rowCount >= minPartitionPostingsRowCount) {
 		if err := w.writePostings(ctx); err != nil {
 			return collection.Segment{}, err
 		}

@@ -47,6 +47,8 @@ const (
 	maxFieldKeySize = 512
 	// minPostingsRowCount is the row count below which a scan of the metadata column takes tens of microseconds.
 	minPostingsRowCount = 1024
+	// A query of a partitioned collection pays that for the recent segments of every partition.
+	minPartitionPostingsRowCount = 32
 )
 
 func classifyScalar(value record.Value) fieldClass {

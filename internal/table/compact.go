@@ -84,8 +84,9 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (col
 	}
 	entry, err := segment.WriteIndexed(ctx, output, &segment.Contents{
 		Space: config.Space, Dimension: v.dimension, Offsets: collection.OffsetRange{Start: startOffset, End: v.offset},
-		Rows:       v.collectRows(firstInput, startOffset),
-		Tombstones: v.collectTombstones(firstInput, startOffset, config.Hashes),
+		IsPartition: config.Hashes.Bits > 0,
+		Rows:        v.collectRows(firstInput, startOffset),
+		Tombstones:  v.collectTombstones(firstInput, startOffset, config.Hashes),
 	})
 	for _, input := range load.parts[firstInput:] {
 		if err == nil {

@@ -85,3 +85,27 @@ func TestSkipOffsetsAdvancesOnlyFromWithinTheRange(t *testing.T) {
 		}
 	}
 }
+
+// The search of a segment with few dead rows excludes them without a bitmap.
+func TestSearchExcludesTheDeadRowsOfItsOffset(t *testing.T) {
+	const rowCount = 5000
+	stored := newStoredCollection()
+	stored.config.HistoryDuration = time.Hour
+	stored.flushIndexed(t, appendWrite(nil, record.OperationAdd, 0, rowCount, 0))
+	loaded := stored.loadTable(t)
+	applyAtEnd(t, loaded, appendWrite(nil, record.OperationDelete, 0, 600, 0))
+	applyAtEnd(t, loaded, appendWrite(nil, record.OperationDelete, 600, 610, 0))
+	for deletedCount := 600; deletedCount <= 610; deletedCount += 10 {
+		for _, resultCount := range []int{1, rowCount} {
+			lists, err := loaded.Search(t.Context(), &table.SearchRequest{
+				Selector: table.Selector{AtOffset: collection.Offset(rowCount + deletedCount), HasOffset: true},
+				Vectors:  [][]float32{{3, 1}}, ResultCount: resultCount,
+			})
+			requireNoError(t, err)
+			rows := slices.Collect(lists[0].IterateRows())
+			if len(rows) != min(resultCount, rowCount-deletedCount) || !slices.Equal(rows[0].ID, formatID(deletedCount)) {
+				t.Errorf("after %d deletes: %d of %d rows, starting with id=%s", deletedCount, len(rows), resultCount, rows[0].ID)
+			}
+		}
+	}
+}

@@ -17,6 +17,8 @@ type rowSet struct {
 	list []uint32
 	// bitmap has no bit set at or above rowCount.
 	bitmap []uint64
+	// isDead, if not nil, reports the rows that the set still holds although they are dead. See scratch.defersDeadRows.
+	isDead func(row uint32) bool
 }
 
 func (r *rowSet) isFull() bool { return r.list == nil && r.bitmap == nil }

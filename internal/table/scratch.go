@@ -25,6 +25,8 @@ type scratch struct {
 	results     []index.Result
 	// allowsSuperset lets a filter select rows whose value only has the same sort key in a segment's postings.
 	allowsSuperset bool
+	// defersDeadRows lets a selection of all rows of a segment set rowSet.isDead instead of building a bitmap.
+	defersDeadRows bool
 	// These hold the lists that a resultEncoder has measured.
 	resultLocations []rowLocation
 	resultDistances []float32
@@ -50,7 +52,7 @@ func (s *scratch) releaseScratch() {
 	if cap(s.metadata) > maxArenaBlockSize {
 		s.metadata = nil
 	}
-	s.allowsSuperset = false
+	s.allowsSuperset, s.defersDeadRows = false, false
 	scratchPool.Put(s)
 }
 

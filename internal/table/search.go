@@ -57,7 +57,7 @@ func (v *version) validateDimensions(vectors [][]float32) error {
 func (v *version) searchSelection(ctx context.Context, config *Config, request *SearchRequest, allowsSuperset bool) ([]Rows, error) {
 	s := acquireScratch()
 	defer s.releaseScratch()
-	s.allowsSuperset = allowsSuperset
+	s.allowsSuperset, s.defersDeadRows = allowsSuperset, true
 	selections, err := v.selectRows(ctx, s, &request.Selector)
 	if err != nil {
 		return nil, err
@@ -112,7 +112,7 @@ func (g Group) FindCandidates(ctx context.Context, request *SearchRequest) ([][]
 	}
 	s := acquireScratch()
 	defer s.releaseScratch()
-	s.allowsSuperset = true
+	s.allowsSuperset, s.defersDeadRows = true, true
 	selections, err := v.selectRows(ctx, s, &request.Selector)
 	if err != nil {
 		return nil, err
@@ -170,5 +170,6 @@ func (p *part) makeSearchPart(s *scratch, selection *rowSet, selectedCount int) 
 	if selectedCount < selection.rowCount {
 		searchPart.AllowedRows, searchPart.AllowedBitmap = selection.list, selection.bitmap
 	}
+	searchPart.IsExcluded = selection.isDead
 	return searchPart
 }

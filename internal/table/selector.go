@@ -77,10 +77,23 @@ func (p *part) selectIDs(s *scratch, selection *rowSet, ids [][]byte, hashes col
 	selection.list = slices.Compact(list)
 }
 
+// canDeferDeadRows reports whether a search refines fewer dead rows of the part than a bitmap would cost.
+func (p *part) canDeferDeadRows(laterRemovals []rowRemoval) bool {
+	const maxDeadShare, maxLaterRemovalCount = 0.25, 256
+	return p.segment != nil && p.segment.vectors.Index != nil && !p.segment.vectors.Index.HasLists() &&
+		float64(p.dead.rowCount) <= maxDeadShare*float64(p.rowCount) && len(laterRemovals) <= maxLaterRemovalCount
+}
+
 // removeDeadRows removes the rows that were dead at readOffset.
 func (p *part) removeDeadRows(s *scratch, selection *rowSet, readOffset collection.Offset) {
 	laterRemovals := p.getHistoryFrom(readOffset)
 	if p.dead.rowCount == len(laterRemovals) {
+		return
+	}
+	if s.defersDeadRows && selection.isFull() && p.canDeferDeadRows(laterRemovals) {
+		selection.isDead = func(row uint32) bool {
+			return p.dead.containsRow(row) && !slices.ContainsFunc(laterRemovals, func(removal rowRemoval) bool { return removal.row == row })
+		}
 		return
 	}
 	restoredRows := s.rows.allocateSlice(len(laterRemovals))[:0]
