@@ -200,9 +200,10 @@ func (f *follower) queueOwnedSegments(change *shard.SegmentChange) {
 	if f.replacesCachedSegments(change) {
 		queue = &pending.recent
 	}
+	shared := segment.FindSharedObjects(change.Added)
 	for _, entry := range f.owned {
 		switch {
-		case f.filler.isCached(entry):
+		case f.filler.isCached(entry), slices.Contains(shared, entry.Object):
 		case segment.IsSmall(&entry) && entry.Offsets.End <= residentOffset:
 			pending.deferSegment(change.ID, entry, f.mergeDelay)
 		default:

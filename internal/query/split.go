@@ -11,11 +11,13 @@ import (
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/segment"
+	"github.com/nerola/logvec/internal/shard"
 )
 
 // A split takes two steps, so that no query waits for a download (journal/bulk-load-latency.md). First each
-// owner opens the halves of its partitions from its own disk. Then the halves that belong on other nodes
-// move, which can take minutes. A change of the node set is the second step alone.
+// owner opens the halves of its partitions from its own disk. Once merges have rewritten them, the halves
+// that belong on other nodes move, which can take minutes. A change of the node set is the second step alone.
 
 const (
 	// The owner keeps the old partitions while the new ones load. The old ones cannot use new segments, so
@@ -25,8 +27,9 @@ const (
 	maxSplitRecordCount = 1_500_000
 	splitPollInterval   = 250 * time.Millisecond
 	// moveTimeout bounds one attempt to move partitions. Their previous owners serve meanwhile.
-	moveTimeout    = 5 * time.Minute
-	moveRetryDelay = 5 * time.Second
+	moveTimeout        = 5 * time.Minute
+	moveRetryDelay     = 5 * time.Second
+	sharedPollInterval = time.Second
 	// releaseDelay lets the requests that were routed before a move finish on the previous owner.
 	releaseDelay = time.Second
 	// New owners have caught up when one round of barriers takes less than caughtUpRoundDuration. The limit
@@ -101,6 +104,10 @@ func (s *Service) splitPartitions(ctx context.Context, root *view.View, partitio
 func (s *Service) movePartitions(ctx context.Context, root *view.View) {
 	reference, current := root.GetKey().Collection, root.GetPlacement()
 	next := s.router.PlacePartitions(reference.ID, current.Bits)
+	if len(listMovedPrefixes(next, current)) > 0 && s.hasSharedSegments(ctx, reference) {
+		clock.SleepFor(ctx, sharedPollInterval) // The next request repeats the attempt.
+		return
+	}
 	if err := s.loadPartitions(ctx, moveTimeout, reference, next, current); err != nil {
 		if ctx.Err() == nil {
 			s.config.Logger.Warn("partitions stay on their previous owners", "collection_id", reference.ID, "error", err)
@@ -109,6 +116,13 @@ func (s *Service) movePartitions(ctx context.Context, root *view.View) {
 	} else if root.ReplacePlacement(current, next) && clock.SleepFor(ctx, releaseDelay) {
 		s.releasePartitions(reference, current, next)
 	}
+}
+
+// hasSharedSegments reports whether merges have yet to rewrite segments from before a split. Until then a new owner
+// would download the rows of all partitions that share them.
+func (s *Service) hasSharedSegments(ctx context.Context, reference collection.Reference) bool {
+	tail, err := s.config.Shards.ReadTail(ctx, shard.TailRequest{Reference: reference, OmitBatches: true, IsHint: true, IsBulk: true})
+	return err == nil && tail.Manifest != nil && len(segment.FindSharedObjects(tail.Manifest.Segments)) > 0
 }
 
 // listMovedPrefixes returns the partitions of placement that have another owner in other, or all if other is nil.

@@ -41,6 +41,28 @@ func IsSmall(entry *collection.Segment) bool {
 	return entry.Kind == collection.SegmentDelta || entry.Length <= maxSmallSize
 }
 
+// FindSharedObjects returns the blobs of the large segments that several of entries refer to: those from before a
+// split, which merges are about to replace.
+func FindSharedObjects(entries []collection.Segment) (shared []collection.ObjectID) {
+	type location struct {
+		object   collection.ObjectID
+		position uint64
+	}
+	var referenceCounts map[location]int
+	for index := range entries {
+		if entry := &entries[index]; !IsSmall(entry) && entry.Hashes.Bits > 0 {
+			if referenceCounts == nil {
+				referenceCounts = map[location]int{}
+			}
+			key := location{entry.Object, entry.Position}
+			if referenceCounts[key]++; referenceCounts[key] == 2 {
+				shared = append(shared, entry.Object)
+			}
+		}
+	}
+	return shared
+}
+
 // Verify checks all bytes of a segment of either kind against its manifest entry.
 func Verify(entry *collection.Segment, data []byte) error {
 	body, trailer, err := splitEnvelope(entry, data)

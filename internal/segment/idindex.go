@@ -85,6 +85,37 @@ func (s *Indexed) FindRowOrTombstone(hash uint64, id []byte) (row uint32, isFoun
 	return 0, false
 }
 
+// maxPreloadCount lookups touch 8 KiB, which stays in the L1 cache.
+const maxPreloadCount = 64
+
+// AppendCandidates appends the indexes of those hashes that may have a row or a tombstone. Its loads are independent,
+// so their cache misses overlap, unlike those of consecutive calls of FindRowOrTombstone.
+func (s *Indexed) AppendCandidates(destination []uint32, hashes []uint64) []uint32 {
+	x := &s.ids
+	if len(x.entries) == 0 {
+		return destination
+	}
+	firstHash, lastIndex := x.entries[0]>>32, len(x.entries)-1
+	var starts [maxPreloadCount]uint64
+	for base := 0; base < len(hashes); base += maxPreloadCount {
+		chunk := hashes[base:min(base+maxPreloadCount, len(hashes))]
+		if x.bucketStarts != nil {
+			for index, hash := range chunk {
+				starts[index] = uint64(x.bucketStarts[min((hash>>32-firstHash)>>x.bucketShift, uint64(len(x.bucketStarts)-1))])
+			}
+			for index, start := range starts[:len(chunk)] {
+				starts[index] = x.entries[min(int(start), lastIndex)] ^ x.entries[min(int(start)+7, lastIndex)]
+			}
+		}
+		for index, hash := range chunk {
+			if len(x.findEntries(hash)) > 0 {
+				destination = append(destination, uint32(base+index))
+			}
+		}
+	}
+	return destination
+}
+
 // IterateShadowedRows yields the rows whose ID has a row or a tombstone in newer. Its cost follows the
 // smaller of the two segments.
 func (s *Indexed) IterateShadowedRows(newer *Indexed) iter.Seq[uint32] {

@@ -24,8 +24,9 @@ const (
 	deleteHeadroom = 1.1
 
 	// At a limit, maxWaiters appends of a collection wait for room, for at most maxWaitTime, which outlasts the
-	// replacement of a failed compactor. Others are refused at once.
-	maxWaiters        = 4
+	// replacement of a failed compactor. Others are refused at once, and so are those beyond maxWaitingBytes.
+	maxWaiters        = 32
+	maxWaitingBytes   = 64 << 20
 	maxWaitTime       = statemachine.Time(7 * time.Second)
 	waitPollInterval  = 50 * time.Millisecond
 	refusalRetryAfter = time.Second
@@ -48,6 +49,7 @@ type writerState struct {
 	// A waiting append calls Admit once per waitPollInterval, so the calls in one interval count the waiters.
 	intervalStart statemachine.Time
 	waiterCount   int
+	waitingBytes  uint64
 }
 
 type admissionState struct {
@@ -144,7 +146,7 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	writer := state.writers[id]
 	limit := m.findTightestLimit(decoded.target, writer.inFlight.addSize(size), size.bytes, isDelete, log.DiskUsage)
 	if limit.getShare() > 1 {
-		return state.blockAppendLocked(id, limit, command.Time)
+		return state.blockAppendLocked(id, limit, size.bytes, command.Time)
 	}
 	if writer.isBlocked && !isDelete {
 		writer.isBlocked = false
@@ -174,7 +176,7 @@ func (m *machine) getPacingDelay(recordCount uint64, share float64) time.Duratio
 	return min(time.Duration(pressure*pressure*float64(delayAtLimit)), maxPacingDelay)
 }
 
-func (s *admissionState) blockAppendLocked(id collection.ID, limit limitUsage, now statemachine.Time) (statemachine.Admission, error) {
+func (s *admissionState) blockAppendLocked(id collection.ID, limit limitUsage, byteCount uint64, now statemachine.Time) (statemachine.Admission, error) {
 	if s.blockedCount >= maxBlockedWriters {
 		s.forgetBlockedWritersLocked()
 	}
@@ -184,11 +186,12 @@ func (s *admissionState) blockAppendLocked(id collection.ID, limit limitUsage, n
 		s.blockedCount++
 	}
 	if now-writer.intervalStart >= statemachine.Time(waitPollInterval) {
-		writer.intervalStart, writer.waiterCount = now, 0
+		writer.intervalStart, writer.waiterCount, writer.waitingBytes = now, 0, 0
 	}
-	writer.waiterCount++
+	hasRoom := writer.waiterCount < maxWaiters && writer.waitingBytes < maxWaitingBytes
+	writer.waiterCount, writer.waitingBytes = writer.waiterCount+1, writer.waitingBytes+byteCount
 	s.writers[id] = writer
-	if writer.waiterCount <= maxWaiters && now-writer.blockedTime < maxWaitTime {
+	if hasRoom && now-writer.blockedTime < maxWaitTime {
 		return statemachine.Admission{Delay: waitPollInterval, Retry: true}, nil
 	}
 	s.metrics.refusedAppends.WithLabelValues(limit.name).Inc()

@@ -180,8 +180,23 @@ func (v *version) fetchReplacedRows(ctx context.Context, s *scratch) error {
 	if v.segmentCount == 0 {
 		return nil
 	}
+	// Most IDs of a bulk load are in no segment. Testing them against one segment at a time avoids most cache misses.
+	s.hashes = s.hashes[:0]
+	for index := range s.operations {
+		s.hashes = append(s.hashes, s.operations[index].hash)
+	}
+	candidates := s.rows.allocateSlice(len(s.operations))
+	for _, p := range v.getSegmentParts() {
+		for _, index := range p.segment.AppendCandidates(candidates[:0], s.hashes) {
+			s.operations[index].isInSegment = true
+		}
+	}
+	s.hashes = s.hashes[:0]
 	for index := range s.operations {
 		staged := &s.operations[index]
+		if !staged.isInSegment {
+			continue
+		}
 		staged.segmentRow, staged.isInSegment = v.findLiveRow(staged.hash, staged.operand.ID, 0, v.segmentCount)
 		if record.GetEffect(staged.operation, staged.isInSegment) == record.EffectReplace {
 			s.requests = v.parts[staged.segmentRow.partIndex].appendRowRequest(s.requests, staged.segmentRow.row, getInheritedColumns(&staged.operand))
