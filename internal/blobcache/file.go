@@ -130,9 +130,10 @@ func (c *Cache) releaseFile(shared *sharedFile) bool {
 	return true
 }
 
-// FetchAll fetches the whole segment, one window at a time so that other files get their turn.
+// FetchAll fetches the whole segment in the background, at about 85 MB/s from S3. More connections would take
+// the network from the log reads that queries wait for (journal/bulk-load-latency.md).
 func (f *File) FetchAll(ctx context.Context) error {
-	const windowBytes = bulkRequestLimit / 2 * maxRunBlocks * blockBytes
+	const windowBytes = 2 * maxRunBlocks * blockBytes
 	for position, length := int64(0), int64(len(f.data)); position < length; position += windowBytes {
 		if err := f.FetchRange(ctx, position, min(windowBytes, length-position)); err != nil {
 			return err

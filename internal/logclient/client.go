@@ -51,7 +51,7 @@ type Client struct {
 	restoreID           atomic.Pointer[uint64]
 	hasSeenOtherCluster atomic.Bool
 
-	mutex    sync.Mutex // guards logNodes and the discovery fields of shards, and orders new goroutines before Close
+	mutex    sync.Mutex // guards logNodes and the fields of shards other than leader, and orders new goroutines before Close
 	logNodes []string
 }
 

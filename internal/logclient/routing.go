@@ -35,8 +35,9 @@ type shardRouting struct {
 	// leader is nil while unknown.
 	leader atomic.Pointer[leaderRoute]
 	// discoveryDone is closed when the running discovery ends, and is nil if none runs.
-	discoveryDone chan struct{}
-	replicas      []string
+	discoveryDone    chan struct{}
+	replicas         []string
+	avoidedFollowers []avoidedFollower
 }
 
 // waitForLeader returns the cached leader, or waits for a discovery that all requests of the shard

@@ -9,6 +9,7 @@ import (
 type metrics struct {
 	proposalSeconds, barrierSeconds                        prometheus.Histogram
 	entryCount, duplicateCount, rejectionCount, relayCount prometheus.Counter
+	followerReadBytes                                      prometheus.Counter
 }
 
 func newMetrics(node *Node) *metrics {
@@ -35,11 +36,12 @@ func newMetrics(node *Node) *metrics {
 	addGauge("paced_bytes_in_flight", "Bytes of commands that admission control has delayed.", func() float64 { return float64(node.pacedBytes.used.Load()) })
 	addGauge("read_bytes_in_flight", "Bytes of read requests that are not answered yet.", func() float64 { return float64(node.readBytes.used.Load()) })
 	return &metrics{
-		proposalSeconds: addHistogram("proposal_seconds", "Time from the arrival of a command at the leader until it is applied, including pacing."),
-		barrierSeconds:  addHistogram("barrier_seconds", "Time from the arrival of a read at the leader until it executes."),
-		entryCount:      addCounter("entries_total", "Raft entries built from commands."),
-		duplicateCount:  addCounter("duplicates_total", "Attempts whose request ID was already applied or in flight."),
-		relayCount:      addCounter("relays_total", "Requests passed to a leader for a client that cannot reach it."),
-		rejectionCount:  addCounter("rejections_total", "Requests refused by admission control, a memory limit or their deadline."),
+		proposalSeconds:   addHistogram("proposal_seconds", "Time from the arrival of a command at the leader until it is applied, including pacing."),
+		barrierSeconds:    addHistogram("barrier_seconds", "Time from the arrival of a read at the leader until it executes."),
+		entryCount:        addCounter("entries_total", "Raft entries built from commands."),
+		duplicateCount:    addCounter("duplicates_total", "Attempts whose request ID was already applied or in flight."),
+		followerReadBytes: addCounter("follower_read_bytes_total", "Bytes of committed records that this node sent as a follower."),
+		relayCount:        addCounter("relays_total", "Requests passed to a leader for a client that cannot reach it."),
+		rejectionCount:    addCounter("rejections_total", "Requests refused by admission control, a memory limit or their deadline."),
 	}
 }

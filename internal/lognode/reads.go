@@ -156,10 +156,7 @@ func (l *leadership) completeRead(ready *read, reply statemachine.Reply) {
 	buffers := &l.replica.node.replyBuffers
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
-	if size := len(reply.Body) + reply.PayloadBytes + replySlackBytes; cap(*buffer) < size && size <= maxPooledReplyBytes {
-		*buffer = make([]byte, 0, size+size/4)
-	}
-	body, err := reply.Complete(append((*buffer)[:0], reply.Body...), l.replica.handle)
+	body, err := l.replica.assembleReply(buffer, reply)
 	if err != nil && l.ctx.Err() != nil {
 		// The replica may have been removed with its entries. The next leader has them.
 		l.redirectRead(ready)

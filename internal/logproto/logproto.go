@@ -24,6 +24,8 @@ const (
 	MethodGetRoute
 	// MethodRelay takes a relay header and a request of one of the methods above, which a follower passes to its leader.
 	MethodRelay
+	// MethodReadFollower answers a query from the state that any replica has applied. The reply's Stamp has only a RestoreID.
+	MethodReadFollower
 )
 
 // The reply to MethodRelay starts with one of these bytes. An error means that the request was not appended.

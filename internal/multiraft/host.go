@@ -58,13 +58,13 @@ var errHostClosed = errcode.Errorf(errcode.Unavailable, "Raft host is closed")
 
 // Host runs the replicas of one node.
 type Host struct {
-	config                 Config
-	metrics                *metrics
-	directoryLock          io.Closer
-	client, snapshotClient *rpc.Client
-	session                atomic.Pointer[session]
-	replicas               atomic.Pointer[[]*Replica] // the started ones, ordered by group
-	isDraining             atomic.Bool
+	config                              Config
+	metrics                             *metrics
+	directoryLock                       io.Closer
+	client, largeClient, snapshotClient *rpc.Client
+	session                             atomic.Pointer[session]
+	replicas                            atomic.Pointer[[]*Replica] // the started ones, ordered by group
+	isDraining                          atomic.Bool
 
 	closeOnce       sync.Once
 	closing, closed chan struct{}
@@ -90,6 +90,7 @@ func Open(config Config) (*Host, error) {
 	h := &Host{
 		config: config, metrics: newMetrics(config.Registerer), directoryLock: directoryLock,
 		client:         rpc.NewClient(config.Network, rpc.ClientOptions{}),
+		largeClient:    rpc.NewClient(config.Network, rpc.ClientOptions{}),
 		snapshotClient: rpc.NewClient(config.Network, rpc.ClientOptions{SilenceTimeout: snapshotSilenceTimeout}),
 		closing:        make(chan struct{}), closed: make(chan struct{}),
 		desiredNodes: map[statemachine.ShardID][]Node{},
@@ -190,6 +191,7 @@ func (h *Host) Close() error {
 
 func (h *Host) releaseResources() error {
 	h.client.Close()
+	h.largeClient.Close()
 	h.snapshotClient.Close()
 	return h.directoryLock.Close()
 }

@@ -112,6 +112,8 @@ func (b *frameBuilder) appendMessage(group statemachine.ShardID, m *raftpb.Messa
 	}
 }
 
+func (b *frameBuilder) isEmpty() bool { return len(b.buffer) == 0 }
+
 func (b *frameBuilder) finishPart() {
 	if len(b.parts) == 0 {
 		b.parts = append(b.parts, nil)

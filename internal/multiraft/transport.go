@@ -21,7 +21,8 @@ type peer struct {
 	holdDownStartTime time.Time // of its current or last period
 	lastHeldDownTick  int64
 	diskUsage         float64
-	frame             frameBuilder
+	// largeFrame has its own connection, so that heartbeats and other groups do not wait behind megabytes of entries.
+	frame, largeFrame frameBuilder
 	flags             uint8
 	isQueuedForOutput bool
 }
@@ -65,10 +66,15 @@ func (s *session) sendFrames() {
 	for _, p := range s.outputPeers {
 		s.headerBuffer = appendFrameHeader(s.headerBuffer[:0], flags|p.flags,
 			uint8(s.retention.diskUsage*diskUsageScale), s.config.Node, s.getIdentity())
-		if s.host.client.Send(p.Address, methodFrame, p.frame.finishFrame(s.headerBuffer)...) != nil {
+		hasOnlyLargeFrame := p.frame.isEmpty() && !p.largeFrame.isEmpty()
+		if !hasOnlyLargeFrame && s.host.client.Send(p.Address, methodFrame, p.frame.finishFrame(s.headerBuffer)...) != nil {
 			s.host.metrics.droppedFrames.Inc() // Raft repeats what matters
 		}
+		if !p.largeFrame.isEmpty() && s.host.largeClient.Send(p.Address, methodFrame, p.largeFrame.finishFrame(s.headerBuffer)...) != nil {
+			s.host.metrics.droppedFrames.Inc()
+		}
 		p.frame.reset()
+		p.largeFrame.reset()
 		p.flags, p.isQueuedForOutput = 0, false
 	}
 	s.host.metrics.sentFrames.Add(float64(len(s.outputPeers)))
@@ -167,6 +173,8 @@ type remoteReplica struct {
 	report                                     replicaReport
 	lastHeardTick, lastAppendTick              int64
 	isReceivingSnapshot, isHeartbeatUnanswered bool
+	// While lastLargeAppendTick is recent, all appends use peer.largeFrame, which keeps them in order.
+	lastLargeAppendTick int64
 	// heldHeartbeat belongs to the latest read round, and is sent only if that is late.
 	heldHeartbeat *raftpb.Message
 	// latency is the follower's latest messageLatencyReport.
@@ -250,6 +258,16 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 		r.startSnapshotSend(m.GetTo(), remote)
 		return
 	case raftpb.MsgApp:
+		if isLargeAppend(m) {
+			remote.lastLargeAppendTick = s.tickCount
+		}
+		if s.isRecent(remote.lastLargeAppendTick) {
+			// Empty appends pass too: during a bulk load, readers need the follower's commit index to be current.
+			remote.lastAppendTick = s.tickCount
+			remote.peer.largeFrame.appendMessage(r.group, m, r.getReport())
+			s.queuePeer(remote.peer, 0)
+			return
+		}
 		// The library follows each commit with an empty append, which would double the frames per entry.
 		// The next append or heartbeat carries the commit index instead. An empty append still passes once
 		// per heartbeat interval, because it detects that the last append was lost.
@@ -269,5 +287,19 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 }
 
 func (r *Replica) queueToRemote(remote *remoteReplica, m *raftpb.Message) {
-	r.session.queueMessage(remote.peer, r.group, m, replicaReport{reclaimIndex: r.reclaimIndex, appliedIndex: r.appliedIndex})
+	r.session.queueMessage(remote.peer, r.group, m, r.getReport())
+}
+
+func (r *Replica) getReport() replicaReport {
+	return replicaReport{reclaimIndex: r.reclaimIndex, appliedIndex: r.appliedIndex}
+}
+
+// isLargeAppend reports whether m takes 2 ms or more to send at 1 Gbit/s.
+func isLargeAppend(m *raftpb.Message) bool {
+	const minLargeBytes = 256 << 10
+	byteCount := 0
+	for _, entry := range m.Entries {
+		byteCount += len(entry.Data)
+	}
+	return byteCount >= minLargeBytes
 }

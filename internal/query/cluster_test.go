@@ -99,7 +99,12 @@ func (l interceptedLog) ReadHint(ctx context.Context, address statemachine.Addre
 	l.cluster.hintCount.Add(1)
 	reply, err := l.Client.ReadHint(ctx, address, body)
 	if err == nil && l.cluster.repeatsHints.Load() {
-		if first, isRepeated := l.cluster.hintReplies.LoadOrStore(string(body), reply); isRepeated {
+		// The request's last uvarint, MinHeadOffset, is not part of the key.
+		keyLength := len(body) - 1
+		for keyLength > 0 && body[keyLength-1] >= 0x80 {
+			keyLength--
+		}
+		if first, isRepeated := l.cluster.hintReplies.LoadOrStore(string(body[:keyLength]), reply); isRepeated {
 			l.cluster.staleHintCount.Add(1)
 			reply = first.([]byte)
 		}

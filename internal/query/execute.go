@@ -71,6 +71,9 @@ func (s *Service) acquireQueriedView(key view.Key, now time.Time) *view.View {
 
 // loadForHedge loads the view of a hedge like a prefetch. Otherwise overload would add second copies, which evict the first ones.
 func loadForHedge(ctx context.Context, cached *view.View, op *operation) (Tier, error) {
+	if op.isHedge && cached.IsFarBehind(ctx, op.snapshot.HeadOffset) {
+		return TierWarm, errHedgeRefused
+	}
 	if !op.isHedge || cached.HasTable() {
 		return TierWarm, nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
@@ -161,8 +162,13 @@ func (s *Service) loadPartitions(ctx context.Context, timeout time.Duration, ref
 				partitionBits: next.Bits, partitions: []partitionRead{{prefix: uint32(prefix)}},
 			})
 			loads.Go(func() error {
-				_, err := s.callNode(ctx, next.Routes[prefix].SelectNode(), methodExecute, body)
-				return err
+				for {
+					// The partitions of one node can exceed the tenant's share of its loads.
+					_, err := s.callNode(ctx, next.Routes[prefix].SelectNode(), methodExecute, body)
+					if errcode.GetCode(err) != errcode.Overloaded || !clock.SleepFor(ctx, splitPollInterval) {
+						return err
+					}
+				}
 			})
 		}
 		if err := loads.Wait(); err != nil || time.Since(startTime) < maxDuration {

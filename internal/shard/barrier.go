@@ -42,6 +42,10 @@ type TailRequest struct {
 	IsBulk bool
 	// IsHint skips the quorum round. The records are committed, but the head may be stale: it is not a barrier.
 	IsHint bool
+	// MinHeadOffset makes a replica that has applied less answer errcode.Unavailable.
+	MinHeadOffset collection.Offset
+	// PrefersFollower, with IsHint, asks a follower first.
+	PrefersFollower bool
 }
 
 // Tail is the reply to a TailRequest.
@@ -64,7 +68,7 @@ type Tail struct {
 }
 
 // A request is a reference, four booleans (StartAtManifest, OmitManifest, OmitBatches, IsBulk), uint8 hash bits,
-// and the uvarints hash prefix, Cursor, KnownVersion, MaxBytes and EndOffset.
+// and the uvarints hash prefix, Cursor, KnownVersion, MaxBytes, EndOffset and MinHeadOffset.
 //
 // A reply is the uvarints head, compacted offset, version, dimension, start and end offset; uint8 partition
 // bits and space; the booleans IsReset and "has a manifest"; the manifest; and the batches.
@@ -77,11 +81,16 @@ func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error
 	body = append(wire.AppendBool(body, request.IsBulk), request.Hashes.Bits)
 	for _, value := range [...]uint64{
 		uint64(request.Hashes.Prefix), uint64(request.Cursor), uint64(request.KnownVersion),
-		uint64(max(0, request.MaxBytes)), uint64(request.EndOffset),
+		uint64(max(0, request.MaxBytes)), uint64(request.EndOffset), uint64(request.MinHeadOffset),
 	} {
 		body = wire.AppendUvarint(body, value)
 	}
 	address := getAddress(c.SelectShard(request.Reference.ID), readTail)
+	if request.IsHint && request.PrefersFollower {
+		if reply, isRead := c.readFollower(ctx, address, body, int(request.Hashes.Prefix)); isRead {
+			return decodeTail(reply)
+		}
+	}
 	var reply []byte
 	var err error
 	// The log may delete compacted batches while it reads them. The next attempt finds them missing, and resets.
@@ -146,12 +155,16 @@ func (m *machine) readTail(query *statemachine.Query) (statemachine.Reply, error
 	knownVersion := collection.ManifestVersion(reader.ReadUvarint())
 	maxBytes := min(cmp.Or(reader.ReadUvarint(), defaultTailBytes), maxTailBytes)
 	endOffset := collection.Offset(cmp.Or(reader.ReadUvarint(), math.MaxUint64))
+	minHeadOffset := collection.Offset(reader.ReadUvarint())
 	if reader.Err() != nil || hashes.Bits > 32 {
 		return statemachine.Reply{}, errcode.Errorf(errcode.InvalidArgument, "read tail: malformed request of %d bytes", len(query.Body))
 	}
 	c, err := m.resolveReference(&reference)
 	if err != nil {
 		return statemachine.Reply{}, err
+	}
+	if minHeadOffset > c.headOffset {
+		return statemachine.Reply{}, c.newCursorError(minHeadOffset)
 	}
 
 	var batches []tailBatch
@@ -196,7 +209,7 @@ func (m *machine) readTail(query *statemachine.Query) (statemachine.Reply, error
 
 func (c *collectionState) newCursorError(cursor collection.Offset) error {
 	if cursor > c.headOffset {
-		// Only a hint from a deposed leader can be behind its caller.
+		// Only a follower or a deposed leader can be behind its caller.
 		return errcode.Errorf(errcode.Unavailable, "read tail: collection_id=%s cursor=%d is above head_offset=%d", c.id, cursor, c.headOffset)
 	}
 	return errcode.Errorf(errcode.InvalidArgument, "read tail: collection_id=%s cursor=%d is not a batch boundary", c.id, cursor)

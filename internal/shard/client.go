@@ -48,6 +48,16 @@ func callControl[Result any](
 	return result, err
 }
 
+// readFollower reports false if the caller must read from the leader instead.
+func (c *Client) readFollower(ctx context.Context, address statemachine.Address, body []byte, selector int) ([]byte, bool) {
+	reader, hasFollowers := c.log.(statemachine.FollowerReader)
+	if !hasFollowers {
+		return nil, false
+	}
+	reply, err := reader.ReadFollower(ctx, address, body, selector)
+	return reply, err == nil
+}
+
 // callEveryShard runs call for all data shards in parallel, and returns the first error.
 func (c *Client) callEveryShard(call func(statemachine.ShardID) error) error {
 	var group errgroup.Group

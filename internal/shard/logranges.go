@@ -78,6 +78,9 @@ func (m *machine) readLogRanges(query *statemachine.Query) (statemachine.Reply, 
 		if c == nil {
 			continue
 		}
+		if requested.Offsets.End > c.headOffset {
+			return statemachine.Reply{}, c.newCursorError(requested.Offsets.End)
+		}
 		if batches, isReadable := c.findReadableBatches(requested.Offsets.Start, query.Log); isReadable {
 			batches, endOffset := c.cutBatches(batches, logSize{uint64(requested.Offsets.End - requested.Offsets.Start), logPageBytes})
 			if endOffset == requested.Offsets.End {
@@ -118,7 +121,8 @@ func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
 		pageBytes += job.logRanges[end].ByteCount
 		if end++; pageBytes >= logPageBytes || end == len(parts) {
 			pageRanges, pageParts := job.logRanges[start:end], parts[start:end]
-			group.Go(func() error { return c.readLogPage(ctx, job.Shard, pageRanges, pageParts) })
+			selector := start
+			group.Go(func() error { return c.readLogPage(ctx, job, pageRanges, pageParts, selector) })
 			start, pageBytes = end, 0
 		}
 	}
@@ -156,12 +160,24 @@ func allocateLogParts(job *Job) []logPart {
 	return parts
 }
 
-func (c *Client) readLogPage(ctx context.Context, shardID statemachine.ShardID, ranges logRangeList, parts []logPart) error {
-	// ReadJob was linearizable, so a page needs no quorum. A stale leader reports a range as unreadable.
-	reply, err := c.log.ReadBulkHint(ctx, getAddress(shardID, readLogRanges), wire.Marshal(ranges))
+// readLogPage needs no quorum, because ReadJob was linearizable. A drain job reads from the followers: during a
+// bulk load the leader already sends each byte to both of them.
+func (c *Client) readLogPage(ctx context.Context, job *Job, ranges logRangeList, parts []logPart, selector int) error {
+	address, body := getAddress(job.Shard, readLogRanges), wire.Marshal(ranges)
+	if job.Class == ClassDrain {
+		reply, isRead := c.readFollower(ctx, address, body, selector)
+		if isRead && decodeLogPage(reply, ranges, parts) == nil && !slices.ContainsFunc(parts, func(part logPart) bool { return !part.isRead }) {
+			return nil
+		}
+	}
+	reply, err := c.log.ReadBulkHint(ctx, address, body)
 	if err != nil {
 		return err
 	}
+	return decodeLogPage(reply, ranges, parts)
+}
+
+func decodeLogPage(reply []byte, ranges logRangeList, parts []logPart) error {
 	reader := wire.NewReader(reply)
 	for index := range parts {
 		part := &parts[index]

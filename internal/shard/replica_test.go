@@ -193,7 +193,7 @@ func FuzzLoadKey(f *testing.F) {
 
 func FuzzDecodeTail(f *testing.F) {
 	m, _ := buildSampleMachine()
-	request := append(appendReference(nil, makeSpec(1, "a").Reference), 1, 0, 0, 0, 0, 0, 0, 0, 0, 0)
+	request := append(appendReference(nil, makeSpec(1, "a").Reference), 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0)
 	reply, err := m.Read(&statemachine.Query{Kind: readTail, Body: request})
 	if err != nil {
 		f.Fatal(err)

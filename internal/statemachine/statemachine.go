@@ -190,6 +190,13 @@ type Client interface {
 	GetShardCount() int
 }
 
+// FollowerReader is a Client that can take the transfer of logged records off a shard's leader.
+type FollowerReader interface {
+	// ReadFollower makes one attempt on a follower, whose state may be arbitrarily stale. Callers with different
+	// selectors use different followers. After any error, the caller repeats the read on the leader.
+	ReadFollower(ctx context.Context, address Address, body []byte, selector int) ([]byte, error)
+}
+
 // RequestTimeout bounds a client request, including all internal retries.
 const RequestTimeout = 10 * time.Second
 

@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +22,8 @@ const (
 	// maxReplayRecordCount is how far a view may be behind the manifest and still replay the log. Further
 	// behind, it is cheaper to open the indexed segments than to encode their rows again.
 	maxReplayRecordCount = 32768
+	// For largePageTimeout after a large page, a view expects more of a bulk load, and reads it from a follower.
+	largePageTimeout = time.Second
 )
 
 // readLog sends a barrier and folds the log up to its head. previous is the result of the previous barrier.
@@ -101,13 +104,24 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 // readFirstPage is the barrier of a root view. A partition answers at the offset of its coordinator's barrier,
 // and needs none of its own.
 func (v *View) readFirstPage(ctx context.Context, request shard.TailRequest, isStale bool) (tail shard.Tail, err error) {
-	request.IsBulk = v.isLastPageLarge
-	if v.key.Hashes.Bits > 0 && request.Cursor > 0 && !isStale {
-		tail, err = v.readCommittedPage(ctx, collection.Offset(v.requiredOffset.Load()), request.KnownVersion, request)
-	} else {
+	isLoading := time.Since(v.lastLargePageTime) < largePageTimeout
+	request.IsBulk, request.PrefersFollower = isLoading, isLoading
+	switch {
+	case request.Cursor == 0 || isStale || (v.key.Hashes.Bits == 0 && !isLoading):
 		tail, err = v.cache.config.Shards.ReadTail(ctx, request)
+	case v.key.Hashes.Bits > 0:
+		tail, err = v.readCommittedPage(ctx, collection.Offset(v.requiredOffset.Load()), request.KnownVersion, request)
+	default:
+		// The leader confirms the head, and a follower sends the records.
+		barrier := request
+		barrier.OmitBatches, barrier.IsBulk = true, false
+		if tail, err = v.cache.config.Shards.ReadTail(ctx, barrier); err == nil && tail.HeadOffset > request.Cursor {
+			tail, err = v.readCommittedPage(ctx, tail.HeadOffset, request.KnownVersion, request)
+		}
 	}
-	v.isLastPageLarge = len(tail.Batches) >= maxSnapshotBytes
+	if len(tail.Batches) >= maxSnapshotBytes>>min(v.key.Hashes.Bits, 3) {
+		v.lastLargePageTime = time.Now()
+	}
 	return tail, err
 }
 
@@ -116,11 +130,18 @@ func (v *View) readFirstPage(ctx context.Context, request shard.TailRequest, isS
 func (v *View) readCommittedPage(
 	ctx context.Context, minHeadOffset collection.Offset, minVersion collection.ManifestVersion, request shard.TailRequest,
 ) (shard.Tail, error) {
-	request.IsHint = true
-	if tail, err := v.cache.config.Shards.ReadTail(ctx, request); err == nil && tail.HeadOffset >= minHeadOffset && tail.Version >= minVersion {
+	request.IsHint, request.MinHeadOffset = true, minHeadOffset
+	tail, err := v.cache.config.Shards.ReadTail(ctx, request)
+	hasRecords := err == nil && tail.HeadOffset >= minHeadOffset
+	if hasRecords && tail.Version >= minVersion {
 		return tail, nil
 	}
-	request.IsHint = false
+	if hasRecords && request.PrefersFollower && !tail.IsReset {
+		// The follower has the records, and has yet to apply a later commit.
+		tail.Version, tail.Manifest = minVersion, nil
+		return tail, nil
+	}
+	request.IsHint, request.MinHeadOffset = false, 0
 	return v.cache.config.Shards.ReadTail(ctx, request)
 }
 
@@ -134,7 +155,8 @@ func (v *View) foldPage(ctx context.Context, rows *table.Table, tail *shard.Tail
 	var read errgroup.Group
 	read.Go(func() (err error) {
 		nextTail, err = v.readCommittedPage(ctx, headOffset, tail.Version, shard.TailRequest{
-			Reference: v.key.Collection, Hashes: v.key.Hashes, Cursor: cursor, IsBulk: true, MaxBytes: bulkPageBytes << v.key.Hashes.Bits,
+			Reference: v.key.Collection, Hashes: v.key.Hashes, Cursor: cursor, IsBulk: true, PrefersFollower: time.Since(v.lastLargePageTime) < largePageTimeout,
+			MaxBytes:     bulkPageBytes << v.key.Hashes.Bits,
 			KnownVersion: collection.ManifestVersion(v.knownVersion.Load()),
 		})
 		return err

@@ -78,9 +78,8 @@ type View struct {
 	isPlacementChanging atomic.Bool
 	// requiredOffset is the highest offset at which a coordinator has asked a partition to answer.
 	requiredOffset atomic.Uint64
-	// snapshotRetryTime and isLastPageLarge belong to the goroutine that runs a barrier.
-	snapshotRetryTime time.Time
-	isLastPageLarge   bool
+	// snapshotRetryTime and lastLargePageTime belong to the goroutine that runs a barrier.
+	snapshotRetryTime, lastLargePageTime time.Time
 
 	mutex sync.Mutex // guards the fields below; acquired after the Cache's mutex
 	// Barriers are numbered from 1. state and barrierErr are the result of barrier finishedNumber.

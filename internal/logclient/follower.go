@@ -1,0 +1,78 @@
+package logclient
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/logproto"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/wire"
+)
+
+const (
+	// followerTimeout is what a paused follower adds to a read, once per silentFollowerDelay.
+	followerTimeout     = time.Second
+	silentFollowerDelay = 10 * time.Second
+	// laggingFollowerDelay is how long a follower is avoided after it has answered with an error.
+	laggingFollowerDelay = 250 * time.Millisecond
+)
+
+var _ statemachine.FollowerReader = (*Client)(nil)
+
+// ReadFollower implements statemachine.FollowerReader.
+func (c *Client) ReadFollower(ctx context.Context, address statemachine.Address, body []byte, selector int) ([]byte, error) {
+	if err := c.checkShard(address.Shard); err != nil {
+		return nil, err
+	}
+	routing := &c.shards[address.Shard]
+	leader := routing.leader.Load()
+	follower := c.selectFollower(routing, leader, selector)
+	if follower == "" {
+		return nil, errcode.Errorf(errcode.Unavailable, "shard=%d has no available follower", address.Shard)
+	}
+	callContext, cancel := context.WithTimeout(ctx, followerTimeout)
+	defer cancel()
+	reply, err := c.bulkTransport.Call(callContext, follower, logproto.MethodReadFollower, logproto.AppendRequestHeader(nil, address), body)
+	reader := wire.NewReader(reply)
+	if header := logproto.ReadReplyHeader(&reader); err == nil && (reader.Err() != nil || header.Stamp.RestoreID != leader.stamp.RestoreID) {
+		err = errcode.Errorf(errcode.Unavailable, "address=%s is not a replica of this cluster's shard=%d", follower, address.Shard)
+	}
+	if err == nil {
+		return reader.PeekRemaining(), nil
+	}
+	if ctx.Err() == nil {
+		delay := laggingFollowerDelay
+		if isTransportError(err) {
+			delay = silentFollowerDelay
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		routing.avoidedFollowers = append(routing.avoidedFollowers, avoidedFollower{follower, time.Now().Add(delay)})
+	}
+	return nil, err
+}
+
+type avoidedFollower struct {
+	address string
+	endTime time.Time
+}
+
+// selectFollower returns "" if leader is nil, or if every follower is avoided.
+func (c *Client) selectFollower(routing *shardRouting, leader *leaderRoute, selector int) string {
+	if leader == nil {
+		return ""
+	}
+	now := time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	routing.avoidedFollowers = slices.DeleteFunc(routing.avoidedFollowers, func(avoided avoidedFollower) bool { return now.After(avoided.endTime) })
+	followers := slices.DeleteFunc(slices.Clone(routing.replicas), func(address string) bool {
+		return address == leader.address || slices.ContainsFunc(routing.avoidedFollowers, func(avoided avoidedFollower) bool { return avoided.address == address })
+	})
+	if len(followers) == 0 {
+		return ""
+	}
+	return followers[selector%len(followers)]
+}

@@ -1,0 +1,60 @@
+package lognode_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/lognode/lognodetest"
+)
+
+func TestFollowerReadAvoidsASilentFollowerAndNeverUsesTheLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, lognodetest.Options{})
+		client := cluster.NewClient("reader")
+		_, err := proposeValue(client, "first")
+		checkCode(t, err, errcode.OK)
+		time.Sleep(500 * time.Millisecond)
+		countFailedReads := func() (failedCount int) {
+			for selector := range 6 {
+				body, err := client.ReadFollower(t.Context(), getAddress(dataShard, kindList), nil, selector)
+				if err != nil {
+					failedCount++
+				} else if string(body) != "first\n" {
+					t.Fatalf("body=%q, expected the committed value", body)
+				}
+			}
+			return failedCount
+		}
+		leader := cluster.FindLeader(dataShard)
+		for silentCount, expectedCount := range []int{0, 1, 6} {
+			if silentCount > 0 {
+				cluster.Network.Block("reader", cluster.GetAddress((leader+silentCount)%3))
+			}
+			if failedCount := countFailedReads(); failedCount != expectedCount {
+				t.Fatalf("%d reads failed with silent_count=%d, expected %d", failedCount, silentCount, expectedCount)
+			}
+		}
+	})
+}
+
+func TestBarrierDoesNotWaitBehindLargeCommands(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, lognodetest.Options{})
+		cluster.appendValue("first")
+		// The leader sends the large command to both followers in 400 ms.
+		cluster.Network.SetBandwidth(cluster.GetAddress(cluster.FindLeader(dataShard)), 10<<20)
+		outcome := startProposal(cluster.Client, strings.Repeat("x", 2<<20))
+		for range 5 {
+			time.Sleep(50 * time.Millisecond)
+			startTime := time.Now()
+			cluster.readShardTime()
+			if elapsed := time.Since(startTime); elapsed > 50*time.Millisecond {
+				t.Fatalf("a barrier took %v", elapsed)
+			}
+		}
+		checkCode(t, (<-outcome).err, errcode.OK)
+	})
+}
