@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"time"
 
@@ -21,7 +22,9 @@ const (
 	seriesLookup          = "get_or_create"
 	seriesBulkQuery       = "bulk_query"
 	seriesBulkWrite       = "bulk_write"
-	seriesWakeQuery       = "wake_query"
+	// seriesRefusal holds the time until each 429 arrived. The other series count that request as late.
+	seriesRefusal   = "refusal"
+	seriesWakeQuery = "wake_query"
 )
 
 const (
@@ -120,7 +123,8 @@ func describeFailure(err error) string {
 }
 
 func (r *recorder) recordLatency(scheduledTime time.Time, err error, names ...string) {
-	latency := min(time.Since(scheduledTime), maxRecordedLatency)
+	elapsed := min(time.Since(scheduledTime), maxRecordedLatency)
+	latency := elapsed
 	if err != nil {
 		latency = max(latency, failedLatency)
 	}
@@ -134,6 +138,9 @@ func (r *recorder) recordLatency(scheduledTime time.Time, err error, names ...st
 		r.firstFailure = err
 	}
 	for _, set := range sets {
+		if getStatus(err) == http.StatusTooManyRequests {
+			_ = set.getSeries(seriesRefusal).histogram.RecordValue(elapsed.Microseconds())
+		}
 		for _, name := range names {
 			series := set.getSeries(name)
 			// The latency was clamped to the histogram's range.
