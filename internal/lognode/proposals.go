@@ -13,7 +13,10 @@ import (
 const (
 	// queueExpiryInterval is how late a command is rejected if Raft takes no entries. It is below the client's reply margin.
 	queueExpiryInterval = 100 * time.Millisecond
-	// pipelineBytes is the queue size at which an entry is built without waiting for the previous one.
+	// maxPipelinedEntryCount lets a busy shard fill every batch of its node while replication takes three
+	// batch intervals. Later commands stay queued, where a leader without a quorum can still reject them.
+	maxPipelinedEntryCount = 3
+	// pipelineBytes is the queue size at which an entry is built without waiting for any previous one.
 	pipelineBytes = 256 << 10
 	// maxQueueDelay is the wait of the oldest queued command above which a leader refuses the commands that
 	// reserve capacity at admission: writes, but not the commits of compactors. A leader without a quorum has
@@ -185,10 +188,10 @@ func (l *leadership) enqueueProposalLocked(pending *proposal) {
 	}
 }
 
-// isEntryDueLocked lets small commands accumulate while the previous entry is in flight, because most of
-// an entry's cost is its messages and system calls. A large backlog is pipelined.
+// isEntryDueLocked lets small commands accumulate while earlier entries are in flight, because most of
+// an entry's cost is its messages and system calls. Each entry in flight asks for one more command in the next.
 func (l *leadership) isEntryDueLocked() bool {
-	return len(l.queue) > 0 && (l.unappliedEntryCount == 0 || l.queuedBytes >= pipelineBytes)
+	return len(l.queue) > l.unappliedEntryCount && l.unappliedEntryCount < maxPipelinedEntryCount || l.queuedBytes >= pipelineBytes
 }
 
 func (l *leadership) requestEntryLocked() {
