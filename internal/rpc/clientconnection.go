@@ -63,8 +63,9 @@ func (c *clientConnection) sendCall(ctx context.Context, header frameHeader, par
 	c.lastCallID++
 	header.callID = c.lastCallID
 	c.pending[header.callID] = results
+	isAlone := len(c.pending) == 1
 	c.mutex.Unlock()
-	if err := c.pushFrame(header, parts); err != nil {
+	if err := c.sendFrame(isAlone, header, parts); err != nil {
 		c.takePending(header.callID)
 		return nil, err
 	}
@@ -78,16 +79,17 @@ func (c *clientConnection) sendCall(ctx context.Context, header frameHeader, par
 }
 
 func (c *clientConnection) sendMessage(method Method, parts [][]byte) error {
-	return c.pushFrame(frameHeader{frameType: frameMessage, method: method}, parts)
+	return c.sendFrame(false, frameHeader{frameType: frameMessage, method: method}, parts)
 }
 
-func (c *clientConnection) pushFrame(header frameHeader, parts [][]byte) error {
-	if err := c.queue.pushFrame(header, parts...); err != nil {
-		return wrapTransportError(ErrNotSent, c.address, err)
-	}
+// sendFrame wakes the silence monitor first, which ends a write that an unresponsive peer blocks.
+func (c *clientConnection) sendFrame(mayBlock bool, header frameHeader, parts [][]byte) error {
 	select {
 	case c.activity <- struct{}{}:
 	default:
+	}
+	if err := c.queue.sendFrame(mayBlock, header, parts); err != nil {
+		return wrapTransportError(ErrNotSent, c.address, err)
 	}
 	return nil
 }

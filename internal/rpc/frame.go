@@ -2,7 +2,8 @@
 // connection per peer.
 //
 // A sender appends frames to the connection's queue, and one goroutine writes whatever queued during
-// its previous write, so requests share system calls. Only a client with many calls in flight waits on a timer.
+// its previous write, so requests share system calls. Only a client with many calls in flight waits on a
+// timer. A connection's only call, and its reply, are written by their own goroutines.
 //
 // Each side first sends the 8-byte preamble, which holds the protocol version. A frame is:
 //

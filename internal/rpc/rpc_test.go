@@ -6,9 +6,11 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -132,6 +134,86 @@ func TestMessagesArriveInOrder(t *testing.T) {
 		if !bytes.Equal(received, expected) {
 			t.Fatalf("received %v", received)
 		}
+	})
+}
+
+// writeCountingNetwork counts the writes to the connections that it dials.
+type writeCountingNetwork struct {
+	rpc.Network
+	writeCount atomic.Int64
+	// writeDuration is how long each write blocks.
+	writeDuration time.Duration
+}
+
+type writeCountingSocket struct {
+	net.Conn
+	network *writeCountingNetwork
+}
+
+func (n *writeCountingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := n.Network.Dial(ctx, address)
+	return writeCountingSocket{socket, n}, err
+}
+
+func (s writeCountingSocket) Write(data []byte) (int, error) {
+	s.network.writeCount.Add(1)
+	time.Sleep(s.network.writeDuration)
+	return s.Conn.Write(data)
+}
+
+func TestFramesThatQueueDuringACallersWriteAreSentAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := rpctest.NewNetwork()
+		server, address := startServer(t, memory, "server:1")
+		var received []byte
+		server.Handle(100, func(call *rpc.ServerCall) {
+			received = append(received, call.Body...)
+			call.Reply(nil)
+		})
+		client := createClient(t, &writeCountingNetwork{Network: memory, writeDuration: 10 * time.Millisecond}, 0)
+		for _, text := range []string{"a", "b"} {
+			var sender sync.WaitGroup
+			sender.Go(func() {
+				time.Sleep(time.Millisecond)
+				_ = client.Send(address, 100, []byte("-")) // A loss fails the comparison below.
+			})
+			if _, err := client.Call(t.Context(), address, 100, []byte(text)); err != nil {
+				t.Fatal(err)
+			}
+			sender.Wait()
+			time.Sleep(50 * time.Millisecond)
+		}
+		if synctest.Wait(); string(received) != "a-b-" {
+			t.Fatalf("received %q, expected a-b-", received)
+		}
+	})
+}
+
+func TestOnlyABusyConnectionDelaysItsWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := rpctest.NewNetwork()
+		_, address := startServer(t, memory, "server:1")
+		network := &writeCountingNetwork{Network: memory}
+		client, startTime := createClient(t, network, 0), time.Now()
+		for range 100 {
+			if _, err := client.Call(t.Context(), address, methodEcho); err != nil || time.Since(startTime) > 0 {
+				t.Fatalf("sequential call: error=%v after %v", err, time.Since(startTime))
+			}
+		}
+		network.writeCount.Store(0)
+		var callers sync.WaitGroup
+		for range 1000 {
+			callers.Go(func() {
+				if _, err := client.Call(t.Context(), address, methodSleep); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(100 * time.Microsecond)
+		}
+		if count := network.writeCount.Load(); count > 110 {
+			t.Errorf("write_count=%d for 1,000 calls in 100 ms, expected one per millisecond", count)
+		}
+		callers.Wait()
 	})
 }
 

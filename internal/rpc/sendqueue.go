@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 )
 
@@ -16,6 +17,8 @@ const (
 	maxRetainedBytes = 4 << 20
 	// maxPooledBytes is the largest buffer that the connections share.
 	maxPooledBytes = 32 << 20
+	// maxDirectWriteBytes fits in the buffer of an idle socket, so that writing it does not wait for the peer.
+	maxDirectWriteBytes = 32 << 10
 	// writeChunkBytes is the unit of one write, and of the progress that shows a peer to be alive.
 	writeChunkBytes = 512 << 10
 )
@@ -43,15 +46,27 @@ func releaseLargeBuffer(buffer []byte) {
 type sendQueue struct {
 	wake chan struct{}
 
-	mutex    sync.Mutex // guards frames and isClosed
-	frames   []byte
+	mutex  sync.Mutex // guards the fields below
+	frames []byte
+	// spare is the buffer of the previous write.
+	spare    []byte
 	isClosed bool
+	// idleSocket is nil before runWriter starts, during a write, and after one has failed.
+	idleSocket io.Writer
+	// writeErr passes the failure of a sender's own write to runWriter.
+	writeErr error
 }
 
 func newSendQueue() *sendQueue { return &sendQueue{wake: make(chan struct{}, 1)} }
 
 // pushFrame copies a frame into the queue. It never blocks.
 func (q *sendQueue) pushFrame(header frameHeader, parts ...[]byte) error {
+	return q.sendFrame(false, header, parts)
+}
+
+// sendFrame is pushFrame, except that with mayBlock the caller writes a small frame to an idle socket
+// itself. That saves waking the writer's thread, and suits a frame that no other is likely to follow.
+func (q *sendQueue) sendFrame(mayBlock bool, header frameHeader, parts [][]byte) error {
 	bodyLength := sumLengths(parts)
 	if bodyLength > MaxBodyBytes {
 		return fmt.Errorf("body_length=%d exceeds %d", bodyLength, MaxBodyBytes)
@@ -64,9 +79,7 @@ func (q *sendQueue) pushFrame(header frameHeader, parts ...[]byte) error {
 	if len(q.frames) > maxQueuedBytes {
 		return errQueueFull
 	}
-	if len(q.frames) == 0 {
-		q.wakeWriter()
-	}
+	wasEmpty := len(q.frames) == 0
 	if size := len(q.frames) + frameHeaderBytes + bodyLength; size > max(cap(q.frames), maxRetainedBytes/4) {
 		q.frames = append(acquireLargeBuffer(size), q.frames...)
 	}
@@ -74,6 +87,16 @@ func (q *sendQueue) pushFrame(header frameHeader, parts ...[]byte) error {
 	for _, part := range parts {
 		q.frames = append(q.frames, part...)
 	}
+	if !wasEmpty {
+		return nil
+	}
+	if mayBlock && bodyLength <= maxDirectWriteBytes && q.idleSocket != nil {
+		// The peer may have received the frame, so a failure ends the connection instead of being returned.
+		if q.writeFramesLocked(nil); len(q.frames) == 0 && q.writeErr == nil {
+			return nil
+		}
+	}
+	q.wakeWriter()
 	return nil
 }
 
@@ -93,36 +116,55 @@ func (q *sendQueue) closeQueue() {
 
 // runWriter writes frames until the queue is closed or a write fails. It calls onFullChunk after each
 // write of writeChunkBytes, and afterBatch after each batch that was smaller.
-func (q *sendQueue) runWriter(connection io.Writer, onFullChunk, afterBatch func()) error {
-	var batch []byte
+func (q *sendQueue) runWriter(socket io.Writer, onFullChunk, afterBatch func()) error {
+	q.mutex.Lock()
+	q.idleSocket = socket
+	q.mutex.Unlock()
 	for {
 		<-q.wake
 		// The scheduler runs a woken goroutine next, which would send each frame alone. Yielding lets the
 		// goroutines that are ready add theirs, and returns at once on an idle node.
 		runtime.Gosched()
 		q.mutex.Lock()
-		batch, q.frames = q.frames, batch[:0]
-		isClosed := q.isClosed
+		// A sender that is writing wakes this goroutine again.
+		batchBytes := len(q.frames)
+		if batchBytes > 0 && q.idleSocket != nil {
+			q.writeFramesLocked(onFullChunk)
+		}
+		isClosed, err := q.isClosed, q.writeErr
 		q.mutex.Unlock()
-		if isClosed {
+		switch {
+		case err != nil:
+			return err
+		case isClosed:
 			return net.ErrClosed
-		}
-		for remaining := batch; len(remaining) > 0; {
-			length := min(len(remaining), writeChunkBytes)
-			if _, err := connection.Write(remaining[:length]); err != nil {
-				return err
-			}
-			if length == writeChunkBytes {
-				onFullChunk()
-			}
-			remaining = remaining[length:]
-		}
-		if len(batch) < writeChunkBytes {
+		case batchBytes < writeChunkBytes:
 			afterBatch()
 		}
-		if cap(batch) > maxRetainedBytes {
-			releaseLargeBuffer(batch)
-			batch = nil
+	}
+}
+
+// writeFramesLocked writes the queued frames to idleSocket, and releases the mutex meanwhile.
+// onFullChunk may be nil if they are shorter than writeChunkBytes.
+func (q *sendQueue) writeFramesLocked(onFullChunk func()) {
+	socket, batch := q.idleSocket, q.frames
+	q.idleSocket, q.frames, q.spare = nil, q.spare[:0], nil
+	q.mutex.Unlock()
+	var err error
+	for chunk := range slices.Chunk(batch, writeChunkBytes) {
+		if _, err = socket.Write(chunk); err != nil {
+			break
 		}
+		if len(chunk) == writeChunkBytes {
+			onFullChunk()
+		}
+	}
+	if cap(batch) > maxRetainedBytes {
+		releaseLargeBuffer(batch)
+		batch = nil
+	}
+	q.mutex.Lock()
+	if q.spare, q.writeErr = batch, err; err == nil {
+		q.idleSocket = socket
 	}
 }

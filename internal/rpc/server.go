@@ -31,7 +31,9 @@ type ServerCall struct {
 
 // Reply sends err, or else the concatenation of parts, which it copies. It may be called once, from any
 // goroutine, and never blocks. It does nothing for a one-way message.
-func (c *ServerCall) Reply(err error, parts ...[]byte) {
+func (c *ServerCall) Reply(err error, parts ...[]byte) { c.sendReply(false, err, parts...) }
+
+func (c *ServerCall) sendReply(mayBlock bool, err error, parts ...[]byte) {
 	if c.isOneWay {
 		return
 	}
@@ -39,22 +41,24 @@ func (c *ServerCall) Reply(err error, parts ...[]byte) {
 		err = errcode.Errorf(errcode.TooLarge, "reply of %d bytes exceeds the limit of %d", length, MaxBodyBytes)
 	}
 	if err != nil {
-		c.connection.sendFrame(frameHeader{frameType: frameError, callID: c.callID}, errcode.AppendError(nil, err))
+		c.connection.sendFrame(mayBlock, frameHeader{frameType: frameError, callID: c.callID}, errcode.AppendError(nil, err))
 		return
 	}
-	c.connection.sendFrame(frameHeader{frameType: frameReply, callID: c.callID}, parts...)
+	c.connection.sendFrame(mayBlock, frameHeader{frameType: frameReply, callID: c.callID}, parts...)
 }
 
 type serverConnection struct {
 	queue *sendQueue
+	// blockingCallCount is the number of running handlers of HandleBlocking.
+	blockingCallCount atomic.Int32
 	// ctx is canceled when the connection ends.
 	ctx    context.Context
 	cancel context.CancelFunc
 }
 
 // sendFrame ends the connection if the peer does not read, so that the peer's calls fail instead of waiting.
-func (c *serverConnection) sendFrame(header frameHeader, parts ...[]byte) {
-	if c.queue.pushFrame(header, parts...) != nil {
+func (c *serverConnection) sendFrame(mayBlock bool, header frameHeader, parts ...[]byte) {
+	if c.queue.sendFrame(mayBlock, header, parts) != nil {
 		c.cancel()
 	}
 }
@@ -90,6 +94,7 @@ func (s *Server) Handle(method Method, handler func(call *ServerCall)) {
 // deadline, and is canceled when the connection ends. The handler bounds its own concurrency.
 func (s *Server) HandleBlocking(method Method, handler func(ctx context.Context, body []byte) ([]byte, error)) {
 	s.Handle(method, func(call *ServerCall) {
+		call.connection.blockingCallCount.Add(1)
 		s.startTask(func() {
 			ctx := call.connection.ctx
 			if call.Timeout > 0 {
@@ -98,7 +103,8 @@ func (s *Server) HandleBlocking(method Method, handler func(ctx context.Context,
 				defer cancel()
 			}
 			reply, err := handler(ctx, call.Body)
-			call.Reply(err, reply)
+			isAlone := call.connection.blockingCallCount.Add(-1) == 0
+			call.sendReply(isAlone, err, reply)
 		})
 	})
 }
@@ -185,7 +191,7 @@ func (s *Server) serveConnection(socket net.Conn) {
 			return
 		}
 		if header.frameType == framePing {
-			connection.sendFrame(frameHeader{frameType: framePong})
+			connection.sendFrame(false, frameHeader{frameType: framePong})
 			continue
 		}
 		call := &ServerCall{
