@@ -85,6 +85,9 @@ type openSegment struct {
 	vectorMemoryBytes int64
 	// isShared is set for a mapped segment from before a split, whose pages the other half uses too.
 	isShared bool
+	// keyColumns is built once filterCount reaches keyColumnFilterCount.
+	keyColumns  atomic.Pointer[keyColumns]
+	filterCount atomic.Int32
 }
 
 func (s *openSegment) holdsEntry(entry *collection.Segment) bool {

@@ -8,11 +8,19 @@ import (
 
 	"github.com/nerola/logvec/internal/filter"
 	"github.com/nerola/logvec/internal/record"
+	"github.com/nerola/logvec/internal/segment"
 	"github.com/nerola/logvec/internal/wire"
 )
 
 // maxKeyColumnCount bounds the columns to 192 bytes per row. Filters on further keys read the metadata.
 const maxKeyColumnCount = 24
+
+// A segment with a row count in this range, and without postings, gets key columns at its third filter.
+// Building them costs about as much as three scans of the metadata.
+const (
+	minKeyColumnRowCount, maxKeyColumnRowCount = 16, 1024
+	keyColumnFilterCount                       = 3
+)
 
 // A cell summarizes one metadata value in 64 bits, so that a filter scans 8 contiguous bytes per row:
 //
@@ -28,7 +36,7 @@ const (
 	cellText  uint64 = 1 << 63
 )
 
-// keyColumns holds one column of cells per metadata key of a memtable. A copy of the struct is a snapshot.
+// keyColumns holds one column of cells per metadata key of a memtable or a small segment. A copy of the struct is a snapshot.
 type keyColumns struct {
 	// keys is the length-prefixed key of each column.
 	keys        []byte
@@ -39,6 +47,28 @@ type keyColumns struct {
 	// hasOverflow is set once a key has been left without a column.
 	hasOverflow bool
 	seed        maphash.Seed
+}
+
+// getKeyColumns counts a filter that postings did not answer. It returns nil if the segment has no key columns.
+func (s *openSegment) getKeyColumns() *keyColumns {
+	rowCount := s.GetRowCount()
+	if k := s.keyColumns.Load(); k != nil || rowCount < minKeyColumnRowCount || rowCount > maxKeyColumnRowCount ||
+		s.GetMissingColumns(segment.ColumnMetadata.GetMask()) != 0 || s.filterCount.Add(1) != keyColumnFilterCount {
+		return k
+	}
+	k := &keyColumns{seed: maphash.MakeSeed(), rowCapacity: rowCount}
+	for row := range uint32(rowCount) {
+		k.setRow(row, s.GetValue(row, segment.ColumnMetadata))
+	}
+	s.keyColumns.Store(k)
+	return k
+}
+
+func (k *keyColumns) getMemoryBytes() int {
+	if k == nil {
+		return 0
+	}
+	return 8*len(k.cells) + cap(k.keys)
 }
 
 // resizeColumns moves the cells to a new array with room for every column.
@@ -165,8 +195,7 @@ func markInterval(bitmap, cells []uint64, low, high uint64) {
 
 // matchColumn returns a bitmap of the rows below rowCount that match a metadata leaf, disregarding its
 // IsNegated, or nil if the leaf's key has no column.
-func (m *memtable) matchColumn(s *scratch, leaf *filter.Filter, rowCount int) []uint64 {
-	k := &m.keyColumns
+func (p *part) matchColumn(s *scratch, k *keyColumns, leaf *filter.Filter, rowCount int) []uint64 {
 	column := k.findColumn(leaf.Key)
 	if column < 0 && k.hasOverflow {
 		return nil
@@ -178,7 +207,7 @@ func (m *memtable) matchColumn(s *scratch, leaf *filter.Filter, rowCount int) []
 	cells := k.getColumn(column)[:rowCount]
 	confirmRow := func(row int) {
 		matches[row/64] &^= 1 << (row % 64)
-		if leaf.MatchValue(m.getMetadata(uint32(row)).FindValue(leaf.Key)) != leaf.IsNegated {
+		if leaf.MatchValue(record.Metadata(p.getValue(uint32(row), segment.ColumnMetadata)).FindValue(leaf.Key)) != leaf.IsNegated {
 			matches[row/64] |= 1 << (row % 64)
 		}
 	}

@@ -100,10 +100,6 @@ func (m *memtable) appendRow(stored *record.Record, hash uint64, insertionOffset
 	m.keyColumns.setRow(row, stored.Metadata)
 }
 
-func (m *memtable) getMetadata(row uint32) record.Metadata {
-	return m.getValue(row, segment.ColumnMetadata)
-}
-
 // getValue has the contract of segment.Indexed.GetValue.
 func (m *memtable) getValue(row uint32, column segment.Column) []byte {
 	if column == segment.ColumnVector {
@@ -148,5 +144,5 @@ func (m *memtable) countRowsBefore(offset collection.Offset) int {
 
 func (m *memtable) getMemoryBytes() int64 {
 	return m.vectors.GetMemorySize() + int64(int(unsafe.Sizeof(*m))+cap(m.rows)*int(unsafe.Sizeof(memtableRow{}))+
-		24*cap(m.arena)+m.arenaSize+m.ids.getMemoryBytes()+8*len(m.keyColumns.cells)+cap(m.keyColumns.keys))
+		24*cap(m.arena)+m.arenaSize+m.ids.getMemoryBytes()+m.keyColumns.getMemoryBytes())
 }

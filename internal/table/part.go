@@ -150,6 +150,7 @@ func (p *part) getMemoryBytes() int64 {
 	if p.memtable != nil {
 		return size + p.memtable.getMemoryBytes()
 	}
+	size += int64(p.segment.keyColumns.Load().getMemoryBytes())
 	if p.segment.isShared {
 		return size + p.segment.GetMemoryBytes()/2 + p.segment.vectorMemoryBytes
 	}

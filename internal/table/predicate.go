@@ -37,23 +37,29 @@ func (p *part) applyFilter(ctx context.Context, s *scratch, selection *rowSet, n
 
 // applyIndexedFilter applies node through key columns or postings, if they cover it and are cheaper than matchRows.
 func (p *part) applyIndexedFilter(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) (isApplied bool, err error) {
+	isMetadataLeaf := node.Kind != filter.KindOr && !node.NeedsDocument()
 	if p.memtable != nil {
-		if node.Kind == filter.KindOr || node.NeedsDocument() {
-			return false, nil
-		}
-		matches := p.memtable.matchColumn(s, node, selection.rowCount)
-		if matches != nil {
-			selection.intersectBitmap(s, matches, node.IsNegated)
-		}
-		return matches != nil, nil
+		return isMetadataLeaf && p.applyKeyColumns(s, &p.memtable.keyColumns, selection, node), nil
 	}
 	s.postings = resetSlice(s.postings)
 	isIndexed, err := p.collectPostings(ctx, s, node)
+	if !isIndexed && err == nil && isMetadataLeaf {
+		columns := p.segment.getKeyColumns()
+		return columns != nil && p.applyKeyColumns(s, columns, selection, node), nil
+	}
 	if !isIndexed || (selection.list != nil && len(selection.list)*postingsPerRowMatch < countPostings(s.postings)) {
 		return false, err
 	}
 	selection.intersectPostings(s, s.postings, node.IsNegated)
 	return true, nil
+}
+
+func (p *part) applyKeyColumns(s *scratch, columns *keyColumns, selection *rowSet, leaf *filter.Filter) (isApplied bool) {
+	matches := p.matchColumn(s, columns, leaf, selection.rowCount)
+	if matches != nil {
+		selection.intersectBitmap(s, matches, leaf.IsNegated)
+	}
+	return matches != nil
 }
 
 // rankPredicate orders the terms of a conjunction: equality is usually selective, and text is expensive.
