@@ -37,6 +37,7 @@ func TestGateReservesHalfOfItsLimitForOtherTenants(t *testing.T) {
 
 func TestGateLimitFollowsTheMinimumLatency(t *testing.T) {
 	gate, now := NewGate(1000), time.Now()
+	gate.minLimit = 768
 	runWindows := func(getLatency func(index int) time.Duration) {
 		for index := range 50 * 100 {
 			ticket, err := gate.AdmitRequest("tenant")
@@ -52,8 +53,8 @@ func TestGateLimitFollowsTheMinimumLatency(t *testing.T) {
 		t.Fatalf("limit = %d while some requests are fast, expected 1000", gate.limit)
 	}
 	runWindows(func(int) time.Duration { return 2 * overloadLatency })
-	if gate.limit != minAdaptiveLimit {
-		t.Fatalf("limit = %d while all requests are slow, expected %d", gate.limit, minAdaptiveLimit)
+	if gate.limit != gate.minLimit {
+		t.Fatalf("limit = %d while all requests are slow, expected %d", gate.limit, gate.minLimit)
 	}
 	runWindows(func(int) time.Duration { return time.Millisecond })
 	if gate.limit != 1000 {
@@ -133,6 +134,7 @@ func TestLimiterBoundsItsQueue(t *testing.T) {
 func TestGateRefusesWithinFourWindowsOfOverload(t *testing.T) {
 	const loadCount = 1000
 	gate, now := NewGate(32768), time.Now()
+	gate.minLimit = 768
 	for range loadCount {
 		_, _ = gate.AdmitRequest("tenant")
 	}

@@ -3,6 +3,7 @@
 package admission
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -21,16 +22,17 @@ const (
 	overloadLatency      = 50 * time.Millisecond
 	// After sustainedWindowCount such windows the limit drops below the current load at once. A pause is shorter.
 	sustainedWindowCount = 3
-	// minAdaptiveLimit keeps enough requests in flight to use every core while others wait for barriers.
+	// minLimitPerProcessor keeps enough requests in flight to use every core while others wait for barriers.
 	// Under overload those waits include the node's refusals, so a lower limit would lose throughput and not shorten them.
-	minAdaptiveLimit = 768
-	retryDelay       = time.Second
+	// A processor serves that many in about overloadLatency.
+	minLimitPerProcessor = 192
+	retryDelay           = time.Second
 )
 
 // Gate limits the requests in flight. The limit starts at a maximum that absorbs a log failover, and
 // falls while requests queue for the CPU. Above half of the limit, it admits only tenants within their fair share.
 type Gate struct {
-	maxInFlightCount int
+	minLimit, maxInFlightCount int
 
 	mutex             sync.Mutex // guards the fields below
 	limit             int
@@ -49,7 +51,7 @@ type Ticket struct{ bucketIndex uint64 }
 
 // NewGate returns a Gate that never has more than maxInFlightCount requests in flight.
 func NewGate(maxInFlightCount int) *Gate {
-	return &Gate{maxInFlightCount: maxInFlightCount, limit: maxInFlightCount}
+	return &Gate{minLimit: minLimitPerProcessor * max(2, runtime.GOMAXPROCS(0)), maxInFlightCount: maxInFlightCount, limit: maxInFlightCount}
 }
 
 // AdmitRequest admits one request of tenant without waiting. The caller must pass the Ticket to FinishRequest.
@@ -95,7 +97,7 @@ func (g *Gate) FinishRequest(ticket Ticket, now time.Time, latency time.Duration
 		if g.overloadedWindowCount++; g.overloadedWindowCount >= sustainedWindowCount {
 			g.limit = min(g.limit, 2*g.inFlightCount) // Refusals begin at half of the limit.
 		}
-		g.limit = max(minAdaptiveLimit, g.limit*3/4)
+		g.limit = max(g.minLimit, g.limit*3/4)
 	} else {
 		g.overloadedWindowCount = 0
 		g.limit += g.limit/8 + 1
