@@ -54,6 +54,7 @@ func (p *scatterPlan) getPartitionBits() uint8 {
 
 // coordinateOperation answers op from all partitions of plan.
 func (s *Service) coordinateOperation(ctx context.Context, op *operation, plan *scatterPlan) (answer, error) {
+	s.metrics.scatterCount.Inc()
 	partitions := scatter{service: s, plan: plan, partitionBits: plan.getPartitionBits(), routes: make([]routing.Route, len(plan.ownerAddresses))}
 	for prefix, address := range plan.ownerAddresses {
 		hashes := collection.HashRange{Prefix: uint32(prefix), Bits: partitions.partitionBits}
@@ -143,6 +144,8 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]nodeAnswe
 	if err != nil {
 		return nil, err
 	}
+	s.service.metrics.roundCount.Inc()
+	s.service.metrics.partitionCallCount.Add(float64(len(answers)))
 	for index := range answers {
 		answered := &answers[index]
 		if listCount := len(answered.lists) + len(answered.candidates); listCount != op.getListCount() {
