@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/record"
 	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/table"
 )
 
 // Indexed flushes of consecutive ranges build in parallel, so each must resolve its operations against the
@@ -87,6 +88,12 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 	}
 	input := &r.job.Inputs[0]
 	r.ownRange = r.held.addRange(&input.Task)
+	// The segments that are new since the previous flush take two rounds of GETs to open.
+	var preload sync.WaitGroup
+	defer preload.Wait()
+	preload.Go(func() {
+		r.openSegments.PreloadSegments(ctx, table.CacheFetcher{Cache: r.config.Cache}, input.Manifest.Segments)
+	})
 	if err = r.shards.ReadJobLog(ctx, r.job); err == nil && input.Err == nil {
 		r.ownRange.batches, err = hashBatches(input.Batches)
 	}

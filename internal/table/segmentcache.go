@@ -1,8 +1,11 @@
 package table
 
 import (
+	"context"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/collection"
 )
@@ -62,6 +65,32 @@ func (c *SegmentCache) addSegment(s *openSegment) {
 		}
 		c.segments[key] = cachedSegment{s, time.Now()}
 	}
+}
+
+// PreloadSegments opens the mapped indexed segments of entries that the cache lacks, in parallel. It ignores
+// failures, which the Compact that needs the segment reports.
+func (c *SegmentCache) PreloadSegments(ctx context.Context, fetcher Fetcher, entries []collection.Segment) {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentLoads)
+	for index := range entries {
+		entry := &entries[index]
+		if entry.Kind != collection.SegmentIndexed || entry.Length <= maxWholeLookupBytes {
+			continue
+		}
+		if s := c.acquireSegment(entry); s != nil {
+			s.releaseReference()
+			continue
+		}
+		group.Go(func() error {
+			s, err := openIndexed(ctx, &Config{Fetcher: fetcher}, entry, true)
+			if err == nil {
+				c.addSegment(s)
+				s.releaseReference()
+			}
+			return err
+		})
+	}
+	_ = group.Wait()
 }
 
 // ReleaseIdleSegments closes the segments that no recent flush has used. Call it periodically.
