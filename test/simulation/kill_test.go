@@ -3,8 +3,11 @@ package simulation
 import (
 	"bytes"
 	"errors"
+	"io"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,8 +42,11 @@ func copyChanges(source, target vfs.FS, directory string) error {
 		case err != nil:
 		case info.IsDir():
 			err = errors.Join(target.MkdirAll(path, 0o700), copyChanges(source, target, path))
+		case !isNew && directory != walDirectory && !bytes.HasPrefix(readFile(source, path), readFile(target, path)):
+			// Only the WAL overwrites files, so an unsynced rename has replaced this one with a synced file.
+			err = errors.Join(target.Remove(path), copyFile(source, target, path), syncPath(target, path))
 		default:
-			err = copyFile(source, target, path, info.Size())
+			err = copyFile(source, target, path)
 		}
 		if err == nil && isNew {
 			err = syncPath(target, path)
@@ -52,19 +58,21 @@ func copyChanges(source, target vfs.FS, directory string) error {
 	return nil
 }
 
-func copyFile(source, target vfs.FS, path string, size int64) error {
-	input, err := source.Open(path)
+// readFile needs no error, because path exists on a disk without faults.
+func readFile(disk vfs.FS, path string) []byte {
+	file, _ := disk.Open(path)
+	contents, _ := io.ReadAll(file)
+	_ = file.Close()
+	return contents
+}
+
+func copyFile(source, target vfs.FS, path string) error {
+	output, err := target.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	output, err := target.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err == nil {
-		contents := make([]byte, size)
-		_, _ = input.ReadAt(contents, 0) // A memory file fails only if it is empty.
-		_, err = output.WriteAt(contents, 0)
-		err = errors.Join(err, output.Close())
-	}
-	return errors.Join(err, input.Close())
+	_, err = output.WriteAt(readFile(source, path), 0)
+	return errors.Join(err, output.Close())
 }
 
 func syncPath(disk vfs.FS, path string) error {
@@ -73,4 +81,25 @@ func syncPath(disk vfs.FS, path string) error {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+func TestKillKeepsAnUnsyncedRenameAtomic(t *testing.T) {
+	disk := waltest.NewDisk()
+	writeFile := func(path, contents string) {
+		file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		_, err = file.Write([]byte(contents))
+		requireNoError(t, errors.Join(err, file.Sync(), file.Close()))
+	}
+	writeFile("file", "longer old contents")
+	requireNoError(t, syncPath(disk, ""))
+	writeFile("temporary", "new")
+	requireNoError(t, disk.Rename("temporary", "file"))
+	killed := (&cluster{t: t, noise: rand.New(rand.NewPCG(1, 1))}).cloneAfterKill(disk)
+	if contents := string(killed.ReadFiles("")["file"]); contents != "new" {
+		t.Errorf("after the kill contents=%q, expected the new ones", contents)
+	}
+	if contents := string(killed.CloneAfterPowerLoss(nil, 0).ReadFiles("")["file"]); contents != "longer old contents" {
+		t.Errorf("after a later power loss contents=%q, expected the old ones", contents)
+	}
 }
