@@ -14,13 +14,14 @@ import (
 type peer struct {
 	name string
 	peerRecord
-	lastHeardTick     int64 // 0 if not in this session
-	lastRefusalTick   int64 // when it last refused leadership, or returned from silence
-	lastLateReadTime  time.Time
-	latency           peerLatency
-	holdDownStartTime time.Time // of its current or last period
-	lastHeldDownTick  int64
-	diskUsage         float64
+	lastHeardTick      int64 // 0 if not in this session
+	isSilentSinceStart bool  // it has not answered a verificationRequest
+	lastRefusalTick    int64 // when it last refused leadership, or returned from silence
+	lastLateReadTime   time.Time
+	latency            peerLatency
+	holdDownStartTime  time.Time // of its current or last period
+	lastHeldDownTick   int64
+	diskUsage          float64
 	// largeFrame has its own connection, so that heartbeats and other groups do not wait behind megabytes of entries.
 	frame, largeFrame frameBuilder
 	flags             uint8

@@ -128,6 +128,7 @@ func (v *verification) acceptMarker(stored marker) {
 func (v *verification) confirmReplicas(startSignal signal) {
 	ticker := time.NewTicker(verificationRetry)
 	defer ticker.Stop()
+	defer v.host.metrics.unconfirmedReplicas.Set(0)
 	graceEndTime, warningTime := time.Now().Add(witnessGracePeriod), time.Now()
 	for isDone := false; ; {
 		v.runLocked(func() {
@@ -233,6 +234,7 @@ func (v *verification) startQueries(node Node) {
 	}
 	v.isQueried[node.Name] = true
 	witness, request := v.getPeer(node), wire.Marshal(verificationRequest{Name: v.config.Node.Name, Identity: v.getIdentity()})
+	witness.isSilentSinceStart = true
 	v.startTask(func() error {
 		for {
 			var address string
@@ -243,7 +245,7 @@ func (v *verification) startQueries(node Node) {
 				if !reply.IsAccepted {
 					return v.newRollbackError("node "+node.Name, reply.Seen.Incarnation, reply.Seen.Sequence)
 				}
-				v.runLocked(func() { v.replies[node.Name] = reply })
+				v.runLocked(func() { v.replies[node.Name], witness.isSilentSinceStart = reply, false })
 				v.changed.send()
 				delay = publishInterval
 			}

@@ -156,26 +156,24 @@ func (r *Replica) isAdmittedByWitnesses(m *receivedMessage) bool {
 func (r *Replica) selectWitnesses(current []Node) []Node {
 	s := r.session
 	voters := r.config.getOtherVoters(r.id)
-	var allNodes, liveNodes []Node
+	var liveNodes []Node
 	for _, m := range voters {
 		p := s.getPeer(m.Node)
-		node := Node{Name: m.Name, Address: p.Address}
-		allNodes = append(allNodes, node)
-		// A peer has an election timeout to be heard after this node's start. On a full disk it stores no record.
-		if (s.isRecent(p.lastHeardTick) || s.tickCount < electionTicks) && p.Incarnation <= m.Incarnation && p.diskUsage < 1 {
-			liveNodes = append(liveNodes, node)
+		// A peer that answered at this node's start has an election timeout to send its first frame.
+		isLive := s.isRecent(p.lastHeardTick) || (s.tickCount < electionTicks && !p.isSilentSinceStart)
+		// On a full disk it stores no record.
+		if isLive && p.Incarnation <= m.Incarnation && p.diskUsage < 1 {
+			liveNodes = append(liveNodes, Node{Name: m.Name, Address: p.Address})
 		}
 	}
 	readCount, noticeCount := getQuorumSizes(len(voters))
 	switch isLate := s.isMarkerLate.Load(); {
 	case len(liveNodes) >= readCount && (isLate || len(liveNodes) < noticeCount):
 		return liveNodes
-	case !isLate:
-		return nil
-	case len(current) > 0:
+	case isLate:
 		return current
 	}
-	return allNodes
+	return nil
 }
 
 func (s *session) updateWitnesses(w *witnessState, witnesses []Node) {

@@ -132,6 +132,14 @@ func TestMajorityRestartsWithTheStore(t *testing.T) {
 	for name, prepare := range map[string]func(c *testCluster){
 		"all replicas were live": func(*testCluster) {},
 		"the third was absent":   func(c *testCluster) { c.cutPowerOfNodes(c.nodes[0]) },
+		"an outage began just after a restart without the third": func(c *testCluster) {
+			c.cutPowerOfNodes(c.nodes[0], c.nodes[1])
+			c.startNodes(c.nodes[1])
+			c.waitUntil("the node starts", time.Second, func() bool { return len(c.nodes[1].host.GetReplicas()) > 0 })
+			c.isStoreDown.Store(true)
+			time.Sleep(publishInterval + tickInterval)
+			c.cutPowerOfNodes(c.nodes...)
+		},
 		"an outage has ended": func(c *testCluster) {
 			c.isStoreDown.Store(true)
 			c.writeDuring(detectionDelay)
