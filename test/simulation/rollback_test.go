@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -46,4 +47,38 @@ func (f *fault) rollBackDuringOutage() {
 		time.Sleep(majorityOutage)
 		return isRolledBack
 	})
+}
+
+// replaceDestroyedWitnesses is the operator's step in docs/guarantees.md. A replica whose witness was destroyed
+// cannot exclude that it was rolled back, until a node with that name answers from an empty disk.
+func (c *cluster) replaceDestroyedWitnesses() {
+	const unconfirmedMetric, confirmationTimeout = "logvec_raft_unconfirmed_replicas", 10 * time.Second
+	c.waitUntil(func() error {
+		for _, h := range c.listHosts(membership.RoleLog) {
+			if p := h.process.Load(); p.node.Load() == nil || p.ctx.Err() != nil {
+				return fmt.Errorf("node=%s is not running", h)
+			}
+		}
+		return nil
+	})
+	time.Sleep(confirmationTimeout)
+	if !slices.ContainsFunc(c.listHosts(membership.RoleLog), func(h *host) bool {
+		return h.process.Load().sumMetrics(unconfirmedMetric)[unconfirmedMetric] > 0
+	}) {
+		return
+	}
+	c.hostMutex.Lock()
+	defer c.hostMutex.Unlock()
+	logIndex := 0
+	for index, h := range c.hosts {
+		if h.role != membership.RoleLog {
+			continue
+		}
+		if h.lifetime.Err() != nil {
+			c.recordEvent("replaced destroyed witness", "node", h)
+			c.hosts[index] = newHost(c, h.role, logIndex)
+			c.supervisors.Go(c.hosts[index].superviseProcesses)
+		}
+		logIndex++
+	}
 }

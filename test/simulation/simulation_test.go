@@ -89,6 +89,7 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 	clients.Wait()
 
 	if c.counters.getCount("destroyed log node") > 0 {
+		c.replaceDestroyedWitnesses()
 		c.waitUntil(c.resumeDrainedNodes)
 	}
 	c.waitUntil(model.compareAllRows)
