@@ -35,4 +35,6 @@ deltas would have changed the meaning of the field, and a shorter wait raises wr
 collections that someone watches pay.
 
 ## Marker search in checkpoints
-`TestDeletedDataLeavesEveryDisk` failed once in its precondition: a live collection's name was never seen in a checkpoint. The probable cause, not confirmed, is that key prefix or block compression split the marker. The search now accepts either half of a marker, which also makes the check for remaining data stricter. Three runs passed; that is too few to show that the failure is gone.
+
+`TestDeletedDataLeavesEveryDisk` failed once because block compression had split a marker. It now decodes the checkpoint tables
+([independent-check.md](independent-check.md#two-late-commits)).

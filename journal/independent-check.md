@@ -22,7 +22,7 @@ ruling it out would rest on every rejection being permanent. The 504 now names t
 
 Three limits follow from the design, and were documented instead of changed. A collection deletion that got 504 can finish
 after later record writes, because its intent is in another shard. The marker cannot expose a rollback to a state from
-during an object-store outage. A query node had no relay to a leader that only it cannot reach;
+during an object-store outage; [rollback-witnesses.md](rollback-witnesses.md) closes that. A query node had no relay to a leader that only it cannot reach;
 [slow-leaders.md](slow-leaders.md) adds one.
 
 ## Findings in the history checker
@@ -138,3 +138,38 @@ answer to a valid request. That request is not applied, so P5 held, but the stat
 is now 408 (`cfefb8f`; `gateway` `TestHeaderTimeoutIsNotAMalformedRequest`).
 
 In three runs the slowest response was the remaining case of finding 3: a write to a deleted collection got 504 after 10 s instead of 404.
+
+## Two late commits
+
+A model that had written neither reviewed them. Both are correct, and each had a gap in its test.
+
+### `a44a47f`: a start verifies every checkpoint table
+
+| Question | Result |
+|---|---|
+| Does it find all damage? | One bit was flipped at each of the 21,572 offsets of a table with several blocks and a range deletion. Every flip was reported as corruption |
+| What does Pebble's `ValidateBlockChecksums` skip? | Value blocks. They hold older versions of a key that a Pebble snapshot retains, and the store takes none |
+| Can it discard an intact disk? | No path was found. A table that a compaction deleted meanwhile is skipped, and a system error stops the node instead |
+| Does its test guard the start? | **No.** It called `verifyTables` itself, and passed with the call removed from the start. `TestStartVerifiesTablesThatNoLoadReads` fails then |
+
+| Checkpoint store, in the page cache | Verification, three runs | A scan of the keys alone |
+|---|---|---|
+| 300,000 collections from `logvec bench`, 37 MiB | 57, 47, 47 ms | |
+| Ten copies of those keys: 6.3 million keys, 370 MiB | 0.67, 0.67, 0.58 s | 1.51, 1.36, 1.34 s |
+
+It uses one core, before loading starts, and adds about 4% to the 16 s of a restart. That does not justify making it parallel. The machine was
+shared, at a load average of 60. The load of records was interrupted, so only about 60% of the collections had any. A cold disk was not measured.
+
+### `faddfb0`: the purge test matches either half of a marker
+
+Block compression is the cause. Key prefixes are not, because a collection's name is in a value. Catalog entries repeat the bytes before the name,
+and Snappy's reference to them also takes the name's first character if an earlier name starts alike. For two random markers that chance is 1 in 32.
+
+| Names and metadata of three collections, three clusters each | Markers | Whole in the raw files | Whole in the decoded tables |
+|---|---|---|---|
+| Different first characters | 18 | 18 | 18 |
+| The same first character | 18 | 6 | 18 |
+
+Matching a half made the failure much rarer, but still depended on the compressor, and could miss deleted data in the same way. The test now also
+searches the decoded keys and values of every table, obsolete ones included. That is stricter, because it keeps the search of the raw bytes.
+It keeps the halves too, because a WAL checksum can split a marker.

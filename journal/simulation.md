@@ -67,6 +67,6 @@ selects for the race detector. The product still builds with 1.26, and the other
 ## Limits
 
 - The in-memory disk undoes every unsynced removal, tears writes only at 4 KiB, and has no misdirected writes.
-- A failed upload of a node's marker can arrive after a newer one, and an idle node does not repair that. A rollback
+- A failed upload of a node's marker can arrive after a newer one, and is repaired only by the node's next request. A rollback
   in that state is exposed only by the peers, so the simulation does not combine the two.
 - Collections have at most 120 records, and about one seed in a hundred has a mapped segment.

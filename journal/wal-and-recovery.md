@@ -37,6 +37,8 @@ so a node with an empty disk needs no special protocol: it announces a new incar
 about 4,000 writes/s with 16 groups, a node that had been down for 4 s caught up in 0.3 s, and an emptied one (214 MiB) was a voter
 again in 0.8 s; no write took more than 46 ms meanwhile (one run).
 
+[rollback-witnesses.md](rollback-witnesses.md) covers a rollback while the object store is down.
+
 ## What testing found
 
 - Followers do not talk to each other in Raft, so only the leader knew a follower's sequence. If the marker was stale and the
@@ -54,4 +56,4 @@ that were read had the same cause. A bit was flipped in a checkpoint table, and 
 A compaction found the damage one or two rounds later, just as another node lost its disk. Two faults that were far apart thus became a lost majority.
 
 The test was right, so it is unchanged. A restart now verifies every block of every table, as it already did for the WAL. None of 960 runs failed afterwards.
-The added time of a restart at 3 million collections is not measured. Damage that occurs while a node runs is still found only when the block is read.
+It adds about 0.7 s to a restart at 3 million collections ([independent-check.md](independent-check.md#two-late-commits)). Damage that occurs while a node runs is still found only when the block is read.

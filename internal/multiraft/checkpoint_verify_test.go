@@ -1,7 +1,9 @@
 package multiraft
 
 import (
+	"cmp"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 
@@ -42,4 +44,24 @@ func TestVerificationFindsDamageInTablesThatNoLoadReads(t *testing.T) {
 	if err := store.verifyTables(directory); errcode.GetCode(err) != errcode.Corruption {
 		t.Fatalf("damaged store: error is %v, expected corruption", err)
 	}
+}
+
+func TestStartVerifiesTablesThatNoLoadReads(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		n := c.nodes[0]
+		c.stopNode(n)
+		store, err := openCheckpointStore(t.Context(), n.disk, "/data/state/checkpoint", slog.New(slog.DiscardHandler), func(error) {})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := cmp.Or(store.db.Set([]byte("unread"), []byte("value"), pebble.NoSync), store.db.Flush()); err != nil {
+			t.Fatal(err)
+		}
+		store.close()
+		n.disk.FlipBit(t, slices.Max(findFiles(n, ".sst")), 0)
+		c.startNodes(n)
+		if count := n.getCounter("logvec_raft_state_discards_total"); count != 1 {
+			t.Errorf("discard_count=%v, expected 1", count)
+		}
+	})
 }
