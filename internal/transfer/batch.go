@@ -128,6 +128,9 @@ func (c *chunk) parseRecord(line []byte, options *ImportOptions) (record.Record,
 	if err != nil {
 		if cause, isSyntax := strings.CutPrefix(err.Error(), "request body: "); isSyntax {
 			err = errors.New("not one JSON object: " + cause)
+			if bytes.Contains(line, []byte("}\r{")) {
+				err = errors.New(`the lines end with a carriage return alone; convert them with tr '\r' '\n'`)
+			}
 		}
 		return parsed, err
 	} else if len(c.otherFields) == 0 {

@@ -125,6 +125,7 @@ func TestErrorNamesTheLineAndTheFieldAndEndsTheImportThere(t *testing.T) {
 		`{"id":"b","embedding":[1,2],"text":"x"}`:              `text: unknown field`,
 		`{"id":"b","embedding":[1,2],"metadata":{"k":{}}}`:     "metadata.k: expected a string, number or boolean",
 		`{"id":"b","embedding":[1,2],"document":"` + "\xe9\"}": "document: ",
+		`{"id":"b","embedding":[1,2]}` + "\r{}":                "the lines end with a carriage return alone",
 		`[{"id":"b","embedding":[1,2]}]`:                       "expected one whole JSON object per line",
 	} {
 		for _, batchSize := range []int{1, 2, 100} {
