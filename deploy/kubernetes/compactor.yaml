@@ -13,7 +13,7 @@ spec:
       # Service links would define LOGVEC_ variables, which logvec reads as flags.
       enableServiceLinks: false
       automountServiceAccountToken: false
-      securityContext: {runAsNonRoot: true, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
+      securityContext: {runAsNonRoot: true, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: compactor
           image: logvec
@@ -36,6 +36,9 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/logvec}
             - {name: credentials, mountPath: /etc/logvec, readOnly: true}
+            # For `kubectl exec` of export and restore.
+            - {name: temporary, mountPath: /tmp}
       volumes:
         - {name: credentials, secret: {secretName: logvec-credentials, defaultMode: 0440}}
         - {name: data, emptyDir: {sizeLimit: 32Gi}}
+        - {name: temporary, emptyDir: {}}

@@ -16,6 +16,14 @@ groups:
         annotations:
           summary: "Only {{ $value }} data shards have a leader."
           description: "Restore a majority of the replicas. logvec cluster status names them."
+      # Every leader is that of a data shard, which also exports logvec_shard_collections.
+      - alert: LogvecSystemShardWithoutLeader
+        expr: sum(logvec_raft_leaders) <= (count(logvec_shard_collections) or vector(0))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The system shard has no leader."
+          description: "Restore a majority of its replicas. Query nodes refuse tenant keys after --key-cache-timeout."
       - alert: LogvecRequestsFailing
         expr: sum(rate(logvec_http_requests_total{status=~"500|503|504", route!="readiness"}[5m])) / sum(rate(logvec_http_requests_total[5m])) > 0.001
         for: 5m

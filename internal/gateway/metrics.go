@@ -50,6 +50,10 @@ func newMetrics(g *Gateway) *metrics {
 
 func (m *metrics) createRouteMetrics(routeName string) routeMetrics {
 	requests := m.requests.MustCurryWith(prometheus.Labels{"route": routeName})
+	// A series that first appears with a failure has no earlier sample, so rate() would miss that failure.
+	for _, status := range [...]int{http.StatusTooManyRequests, http.StatusInternalServerError, http.StatusServiceUnavailable, http.StatusGatewayTimeout} {
+		requests.WithLabelValues(strconv.Itoa(status))
+	}
 	return routeMetrics{requests: requests, successes: requests.WithLabelValues("200"), durations: m.durations.WithLabelValues(routeName)}
 }
 
