@@ -155,6 +155,10 @@ func FuzzApply(f *testing.F) {
 	for _, command := range commands {
 		f.Add(uint8(command.Kind), command.Body)
 	}
+	for _, batchLength := range []byte{1, 2} {
+		header := append(wire.AppendUint64(appendReference(nil, makeSpec(1, "a").Reference), 7), 0, byte(record.OperationAdd))
+		f.Add(uint8(commandAppendChunk), append(header, 1, 0, 0, 0, 2, 0, 0, 0, batchLength, 0, 0, 0, 0, 0, 0, 0, 'x'))
+	}
 	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {
 		m, _ := buildSampleMachine()
 		keys := storedKeys{}

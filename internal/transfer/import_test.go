@@ -237,3 +237,13 @@ func FuzzJSONLines(f *testing.F) {
 		}
 	})
 }
+
+// FuzzParquet relies on lineRecorder, which panics on a request that the gateway would reject.
+func FuzzParquet(f *testing.F) {
+	for _, name := range []string{"pyarrow-struct", "pyarrow-float16", "pyarrow-json", "pyarrow-legacy-list", "special-map"} {
+		f.Add(readSample(f, name+".parquet"))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_ = importBytes(t.Context(), FormatParquet, data, &lineRecorder{}, ImportOptions{OtherFields: StoreOtherFields})
+	})
+}

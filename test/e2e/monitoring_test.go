@@ -82,6 +82,17 @@ func TestAlertsDashboardAndManualNameExportedMetrics(t *testing.T) {
 	}
 }
 
+func TestAlertsFireOnlyAboveTheirThresholds(t *testing.T) {
+	promtoolPath, err := exec.LookPath("promtool")
+	if err != nil {
+		t.Skip("promtool is not in PATH")
+	}
+	testPath := filepath.Join("..", "..", "deploy", "prometheus", "alerts_test.yaml")
+	if output, err := exec.CommandContext(t.Context(), promtoolPath, "test", "rules", testPath).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+}
+
 func TestKubernetesManifestsUseExistingFlags(t *testing.T) {
 	environment := strings.ToLower(strings.NewReplacer("LOGVEC_", "--", "_", "-").Replace(
 		strings.Join(regexp.MustCompile(`LOGVEC_\w+`).FindAllString(

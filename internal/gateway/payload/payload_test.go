@@ -256,6 +256,9 @@ func FuzzParser(f *testing.F) {
 			} else if code := errcode.GetCode(err); code != errcode.InvalidArgument && code != errcode.TooLarge {
 				t.Fatalf("%s %q: code=%d", routeName, body, code)
 			}
+			if decodedBytes := parser.GetDecodedBytes(); decodedBytes > GetMaxDecodedBytes(len(body)) {
+				t.Fatalf("%s %q: decoded_bytes=%d exceeds its bound", routeName, body, decodedBytes)
+			}
 		}
 		if batch, _ := parser.ParseWrite([]byte(body), record.OperationUpdate, 0); batch != nil {
 			requireJSON(AppendQueryResponse(nil, [][]query.Row{decodeRows(t, batch), nil}, 1<<len(includeNames)-1))
