@@ -69,19 +69,35 @@ func (m *mapping) getBlockStart(block int64) int64 { return min(block*blockBytes
 // GetBytes returns the whole segment, read-only. Only fetched ranges are valid.
 func (m *mapping) GetBytes() []byte { return m.data }
 
-// LoadPages maps a fetched range into memory. A page fault would read 4 KiB at a time from the disk, and
-// keep the goroutine's processor from other goroutines meanwhile; a system call does neither.
-func (m *mapping) LoadPages(position, length int64) {
+// RequestPages starts reading a range from the disk, or returns false if it has not been fetched.
+func (m *mapping) RequestPages(position, length int64) (isPresent bool) {
 	// The kernel limits the readahead of one call, by default to this size.
 	const readaheadBytes = 128 << 10
-	if m.file == nil {
-		return
+	for block := position / blockBytes; block*blockBytes < position+length; block++ {
+		if !m.isPresent[block].Load() {
+			return false
+		}
 	}
-	pages := m.data[position&^int64(os.Getpagesize()-1) : position+length]
-	for chunk := range slices.Chunk(pages, readaheadBytes) {
+	for chunk := range slices.Chunk(m.getPages(position, length), readaheadBytes) {
 		_ = unix.Madvise(chunk, unix.MADV_WILLNEED) // Advice only changes the speed.
 	}
-	populatePages(pages)
+	return true
+}
+
+// LoadPages maps a requested range into memory. A page fault would read 4 KiB at a time from the disk, and
+// keep the goroutine's processor from other goroutines meanwhile; a system call does neither.
+func (m *mapping) LoadPages(position, length int64) {
+	if pages := m.getPages(position, length); pages != nil {
+		populatePages(pages)
+	}
+}
+
+// getPages returns the range from the start of its first page, or nil if the segment is on the heap.
+func (m *mapping) getPages(position, length int64) []byte {
+	if m.file == nil {
+		return nil
+	}
+	return m.data[position&^int64(os.Getpagesize()-1) : position+length]
 }
 
 // DiscardRange makes the next FetchRange fetch the range again, after it failed its checksum.

@@ -53,7 +53,7 @@ func BenchmarkColdSets(b *testing.B) {
 				for b.Loop() {
 					part := [1]Part{parts[random.IntN(len(parts))]}
 					part[0].AllowedBitmap = bitmap
-					query := Query{collection.SpaceCosine, data.queries[random.IntN(len(data.queries))], 10, variant == "exact"}
+					query := Query{collection.SpaceCosine, data.queries[random.IntN(len(data.queries))], 10, variant == "exact", nil}
 					results, _ = (*Searcher)(nil).Search(context.Background(), query, part[:], results[:0])
 				}
 			})
@@ -177,7 +177,7 @@ func BenchmarkOpenLoop(b *testing.B) {
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
 	var foundCount atomic.Int64
 	runInParallel(recallQueryCount, func(index int) {
-		for _, expected := range searchParts(b, nil, Query{collection.SpaceCosine, data.queries[index], 10, true}, parts...) {
+		for _, expected := range searchParts(b, nil, Query{collection.SpaceCosine, data.queries[index], 10, true, nil}, parts...) {
 			if slices.Contains(results[index], expected) {
 				foundCount.Add(1)
 			}

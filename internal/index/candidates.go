@@ -85,7 +85,7 @@ func (c *candidateSet) addRowLocked(partIndex int, row boundedRow) {
 	c.upperBounds.addRow(scoredRow{row.upper, int32(partIndex), row.row})
 	c.lowerThresholdLocked(c.upperBounds.limit)
 	c.minUpperBound = min(c.minUpperBound, row.upper)
-	if c.upperBounds.limit-c.minUpperBound < getDuplicateSpread(c.upperBounds.capacity)*(row.upper-row.lower) {
+	if row.upper < infinity && c.upperBounds.limit-c.minUpperBound < getDuplicateSpread(c.upperBounds.capacity)*(row.upper-row.lower) {
 		c.hasDuplicates.Store(true)
 	}
 	if len(c.rows) >= c.pruneLength {

@@ -51,6 +51,9 @@ type Query struct {
 	// Exact computes the float32 distance of every allowed row. It gives recall 1 at 8 or more times the
 	// cost on a large part, so it is meant for measuring recall (journal/search-cascade.md).
 	Exact bool
+	// Prefetch, if not nil, is called with rows of several parts before their FetchFuncs run in turn, so that
+	// it can read them in parallel. Only PartIndex and Row are set.
+	Prefetch func(ctx context.Context, rows []Result) error
 }
 
 // Result is one row of a search result.
@@ -65,11 +68,12 @@ type Result struct {
 
 // search is the state of one query. It is pooled, so a query on the calling goroutine does not allocate.
 type search struct {
-	query      Query
-	parts      []Part
-	filters    []rowFilter
-	candidates candidateSet
-	nearest    nearestRows
+	query           Query
+	allowsEstimates bool
+	parts           []Part
+	filters         []rowFilter
+	candidates      candidateSet
+	nearest         nearestRows
 	// scannedRowCount counts the allowed rows of the first 1-bit scans.
 	scannedRowCount atomic.Int64
 	margin          signMargin
@@ -79,6 +83,7 @@ type search struct {
 	scratch    scanScratch
 	queryBytes []int8
 	fetched    []float32
+	prefetched []Result
 }
 
 var searchPool = sync.Pool{New: func() any { return new(search) }}
@@ -107,6 +112,7 @@ func (s *Searcher) runSearch(ctx context.Context, query Query, parts []Part, des
 	}
 	state := searchPool.Get().(*search)
 	defer state.release()
+	state.allowsEstimates = allowsEstimates
 	if err := state.collectCandidates(ctx, s, query, parts); err != nil {
 		return destination, err
 	}
@@ -187,13 +193,14 @@ func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64,
 	part := &s.parts[partIndex]
 	target := scanTarget{search: s, partIndex: partIndex, filter: s.filters[partIndex], index: part.Index}
 	// A rerank would read most of so few rows anyway. The vectors of an Index may be on a disk, so there the
-	// rows of all parts count.
-	rowCount := target.filter.allowedCount
-	if part.Index != nil && rowCount > 0 {
-		rowCount = totalAllowedCount
-	}
-	if s.query.Exact || rowCount <= 2*s.query.Count+16 {
+	// rows of all parts count, and the rerank reads them together.
+	maxExactCount := 2*s.query.Count + 16
+	if s.query.Exact || target.filter.allowedCount == 0 || part.Index == nil && target.filter.allowedCount <= maxExactCount {
 		return 0, s.scanExactly(ctx, partIndex, &target.filter)
+	}
+	if part.Index != nil && totalAllowedCount <= maxExactCount && !s.allowsEstimates {
+		s.addUnboundedRows(partIndex, &target.filter)
+		return 0, nil
 	}
 	if part.Index != nil {
 		target.quantizer = part.Index.quantizer
@@ -229,6 +236,16 @@ func (s *search) addScan(target scanTarget) *codeScan {
 	return *scan
 }
 
+// addUnboundedRows leaves the allowed rows to the rerank.
+func (s *search) addUnboundedRows(partIndex int, filter *rowFilter) {
+	cursor := 0
+	for rows := filter.readBatch(&cursor, s.scratch.rows[:]); len(rows) > 0; rows = filter.readBatch(&cursor, s.scratch.rows[:]) {
+		for _, row := range rows {
+			s.candidates.addRowLocked(partIndex, boundedRow{-infinity, infinity, row})
+		}
+	}
+}
+
 func (s *search) scanExactly(ctx context.Context, partIndex int, filter *rowFilter) error {
 	for cursor := 0; s.nearest.limit > s.candidates.minDistance; {
 		rows := filter.readBatch(&cursor, s.scratch.rows[:])
@@ -262,6 +279,15 @@ func (s *search) rerankCandidates(ctx context.Context) error {
 		slices.SortFunc(batch, func(a, b candidate) int {
 			return cmp.Compare(int64(a.partIndex)<<32|int64(a.row), int64(b.partIndex)<<32|int64(b.row))
 		})
+		if s.query.Prefetch != nil && batch[0].partIndex != batch[length-1].partIndex {
+			s.prefetched = s.prefetched[:0]
+			for _, row := range batch {
+				s.prefetched = append(s.prefetched, Result{PartIndex: int(row.partIndex), Row: row.row})
+			}
+			if err := s.query.Prefetch(ctx, s.prefetched); err != nil {
+				return err
+			}
+		}
 		for len(batch) > 0 {
 			partIndex, rows := batch[0].partIndex, s.scratch.rows[:0]
 			for ; len(batch) > 0 && batch[0].partIndex == partIndex; batch = batch[1:] {

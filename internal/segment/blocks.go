@@ -24,7 +24,9 @@ type Source interface {
 
 // PageLoader is a Source in a mapped file.
 type PageLoader interface {
-	// LoadPages prepares a fetched range for reading.
+	// RequestPages starts reading a range from the disk, or returns false if it has not been fetched.
+	RequestPages(position, length int64) (isPresent bool)
+	// LoadPages prepares a requested range for reading.
 	LoadPages(position, length int64)
 }
 
@@ -63,7 +65,7 @@ func (f *blockFile) fetchVerified(ctx context.Context, e extent, verify func() e
 		if err = f.source.FetchRange(ctx, int64(e.position), int64(e.length)); err != nil {
 			return err
 		}
-		if loader, isLoader := f.source.(PageLoader); isLoader {
+		if loader, isLoader := f.source.(PageLoader); isLoader && loader.RequestPages(int64(e.position), int64(e.length)) {
 			loader.LoadPages(int64(e.position), int64(e.length))
 		}
 		if err = verify(); err == nil {
@@ -98,10 +100,38 @@ func (r blockRange) fetchBlocks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for block := r.start; block < r.end; block++ {
-		file.verifiedBlocks[block/64].Or(1 << (block % 64))
-	}
+	r.markVerified()
 	return nil
+}
+
+func (r blockRange) markVerified() {
+	for block := r.start; block < r.end; block++ {
+		r.file.verifiedBlocks[block/64].Or(1 << (block % 64))
+	}
+}
+
+// fetchShortRanges verifies the ranges that are on the disk on the calling goroutine, while the kernel reads them in
+// parallel. It starts goroutines only for the others, and for those that fail their checksum.
+func fetchShortRanges(ctx context.Context, ranges []blockRange) error {
+	var requested, absent []blockRange
+	for _, r := range ranges {
+		e := r.getExtent()
+		if loader, isLoader := r.file.source.(PageLoader); isLoader && loader.RequestPages(int64(e.position), int64(e.length)) {
+			requested = append(requested, r)
+		} else {
+			absent = append(absent, r)
+		}
+	}
+	for _, r := range requested {
+		file, e := r.file, r.getExtent()
+		file.source.(PageLoader).LoadPages(int64(e.position), int64(e.length))
+		if verifyBlocks(&file.entry, file.body, file.trailer, r.start, r.end) == nil {
+			r.markVerified()
+		} else {
+			absent = append(absent, r)
+		}
+	}
+	return visitRanges(ctx, absent, maxFetchConcurrency, blockRange.fetchBlocks)
 }
 
 // fetchPlan collects the unverified blocks that a read needs, from any number of files.
@@ -146,7 +176,7 @@ func (p *fetchPlan) runPlan(ctx context.Context) error {
 	ranges := p.ranges
 	p.ranges = nil
 	if !slices.ContainsFunc(ranges, func(r blockRange) bool { return r.end-r.start > maxVerifyBlockCount }) {
-		return visitRanges(ctx, ranges, maxFetchConcurrency, blockRange.fetchBlocks)
+		return fetchShortRanges(ctx, ranges)
 	}
 	// Whole sections are verified on one goroutine that yields. In parallel they would take every core for
 	// as long as 100 ms per segment, and delay all queries of the node.
@@ -166,7 +196,10 @@ func (p *fetchPlan) runPlan(ctx context.Context) error {
 
 // visitRanges calls visit for each range, in parallel.
 func visitRanges(ctx context.Context, ranges []blockRange, concurrency int, visit func(blockRange, context.Context) error) error {
-	if len(ranges) == 1 {
+	switch len(ranges) {
+	case 0:
+		return nil
+	case 1:
 		return visit(ranges[0], ctx)
 	}
 	group, groupContext := errgroup.WithContext(ctx)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/collection"
@@ -108,4 +109,21 @@ func TestSearchExcludesTheDeadRowsOfItsOffset(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRerankFetchesFromAllSegmentsTogether(t *testing.T) {
+	const segmentCount, rowCount = 6, 4200
+	w, stored := newWorkload(50), newStoredCollection()
+	for index := range segmentCount {
+		stored.flushIndexed(t, w.makeInserts(index*rowCount, (index+1)*rowCount))
+	}
+	loaded, vector := stored.loadTable(t), w.makeRecord(-1).Vector
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		_, err := loaded.Search(withFetchDelay(t.Context()), &table.SearchRequest{Vectors: [][]float32{vector}, ResultCount: 20})
+		requireNoError(t, err)
+		if roundCount := time.Since(startTime) / time.Millisecond; roundCount < 1 || roundCount > 2 {
+			t.Errorf("the rerank took %d rounds of fetches, expected 1 or 2", roundCount)
+		}
+	})
 }

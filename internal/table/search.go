@@ -67,9 +67,9 @@ func (v *version) searchSelection(ctx context.Context, config *Config, request *
 	if len(partIndexes) == 0 {
 		return results, nil
 	}
-	encoder := request.makeEncoder()
+	encoder, prefetch := request.makeEncoder(), v.makeVectorPrefetch(s, partIndexes)
 	for _, vector := range request.Vectors {
-		query := index.Query{Space: config.Space, Vector: vector, Count: request.ResultCount, Exact: request.IsExact}
+		query := index.Query{Space: config.Space, Vector: vector, Count: request.ResultCount, Exact: request.IsExact, Prefetch: prefetch}
 		if s.results, err = config.Searcher.Search(ctx, query, s.searchParts, s.results[:0]); err != nil {
 			return nil, err
 		}
@@ -119,7 +119,7 @@ func (g Group) FindCandidates(ctx context.Context, request *SearchRequest) ([][]
 	}
 	partIndexes, config, sizeBytes := v.prepareSearchParts(s, selections), &g[0].config, 0
 	for listIndex, vector := range request.Vectors {
-		query := index.Query{Space: config.Space, Vector: vector, Count: request.ResultCount}
+		query := index.Query{Space: config.Space, Vector: vector, Count: request.ResultCount, Prefetch: v.makeVectorPrefetch(s, partIndexes)}
 		if s.results, err = config.Searcher.FindCandidates(ctx, query, s.searchParts, s.results[:0]); err != nil {
 			return nil, err
 		}
@@ -135,6 +135,19 @@ func (g Group) FindCandidates(ctx context.Context, request *SearchRequest) ([][]
 		}
 	}
 	return lists, nil
+}
+
+// makeVectorPrefetch returns the index.Query.Prefetch that reads the vectors of all segments in one round.
+func (v *version) makeVectorPrefetch(s *scratch, partIndexes []uint32) func(context.Context, []index.Result) error {
+	if v.segmentCount < 2 {
+		return nil
+	}
+	return func(ctx context.Context, rows []index.Result) error {
+		for _, row := range rows {
+			s.requests = v.parts[partIndexes[row.PartIndex]].appendRowRequest(s.requests, row.Row, segment.ColumnVector.GetMask())
+		}
+		return s.fetchRequests(ctx)
+	}
 }
 
 // setLocations sets s.locations to the rows of results. partIndexes comes from prepareSearchParts.
