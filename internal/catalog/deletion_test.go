@@ -244,3 +244,27 @@ func TestDeletionsNeedNoSystemShard(t *testing.T) {
 		requireCode(t, f.DeleteDatabase(t.Context(), owner, DefaultDatabaseName), errcode.OK)
 	})
 }
+
+func TestExpiredLockStaysUntilItsCommittedDeletionIsExecuted(t *testing.T) {
+	for _, scope := range deletionScopes {
+		t.Run(scope.name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				owner, references := f.createTargets(scope)
+				f.cluster.SetInterceptor(func(ctx context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+					if address.Kind == deletelock.CommandUnlock || ctx.Value(healthyKey{}) != nil {
+						return execute()
+					}
+					return failDataCommands(ctx, address, isCommand, execute)
+				})
+				deleteErr := scope.deleteTarget(t.Context(), f, owner)
+				requireCode(t, deleteErr, errcode.UnknownOutcome)
+				time.Sleep(recoveryDelay)
+				startTime := time.Now()
+				if requireCode(t, f.appendRecord(references[0]), errcode.Unavailable); time.Since(startTime) != 0 {
+					t.Errorf("the write to an overdue lock was refused after %s, expected no wait", time.Since(startTime))
+				}
+				f.checkLaterWrites(owner, references, deleteErr)
+			})
+		})
+	}
+}
