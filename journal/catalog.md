@@ -78,22 +78,7 @@ intervals, which makes the new tenant work at once. The price is that deleting a
 Serving hits without a leader has a price too: a query node that cannot reach the system shard keeps accepting a key
 that was revoked after it lost contact.
 
-## A deletion that got 504 can follow later writes
+## Deletions that got 504
 
-The catalog's entry is the commit point of a deletion, and the data shard learns of it through an intent that has no
-deadline. If the data shard is unreachable, the request gets 504. A write to the collection can then be acknowledged before
-the intent is resumed, and is deleted with it. Record writes promise more: never after a write that began after the 504.
-
-The candidate fix makes the data shard's command the commit point, under the request's deadline. It was not built:
-
-- The catalog needs a third state, "perhaps deleted", which only the data shard can resolve. Create, rename, list, count
-  and the collection quota all depend on the answer, and `Apply` cannot ask another shard. Each would need a
-  resolve-and-retry loop, where today it only executes the pending intents before it answers.
-- An abort must fence the request's attempts in the data shard, or wait out a deadline on another shard's clock. Either is
-  new stored state, and backups would have to restore both shards to a consistent outcome.
-- A database or tenant spans every data shard, so it has no single commit point. Its deletion would need two-phase commit
-  that blocks writes while in doubt, and the exception would stay in the contract without that.
-
-The present order fails in the direction that the client asked for: the collection ends up deleted, and nothing reappears.
-Any catalog request that observes the deletion completes it first. So a client that repeats the deletion until it gets
-success or 404 knows the outcome before it writes again.
+An intent has no deadline, so a deletion that got 504 could complete after later writes. A deletion now locks its target
+before the catalog's command: see [deletion-locks.md](deletion-locks.md).

@@ -25,6 +25,13 @@ cut off admission delays of several seconds.
 **A rejection needs a barrier too.** A deposed leader would answer "no such collection" for a collection that
 its successor has created. Rejections other than 429 and 503 are repeated after a ReadIndex.
 
+**A leader remembers its permanent rejections.** A write to a deleted collection used to get 504 after 10 s if its first
+connection broke and the leader stayed: the first attempt could still arrive, and a rejection leaves no trace in the log.
+Logging the rejection would settle that, at the price of an entry and a new stored command. But an envelope names one term,
+so only that leader can append the delayed attempt. It keeps its rejections in a second, unreplicated table of the same
+type, which expires by the same buckets. The client accepts such a rejection unless a later term has an ambiguous attempt.
+`TestRejectionOfARetryAlsoRefusesTheDelayedAttempt` gets its 404 within 2 s, and without the table the rejected write is applied.
+
 ## Table layout
 
 800,000 results of 8 bytes, three alternating runs, GOMAXPROCS=2, on a shared machine:

@@ -18,10 +18,11 @@ delete by filter before each insert, and each logged filter costs every fold an 
 command costs one commit latency, and also covers `limit`, whose IDs come from the read.
 
 Finding 3 remains when the connection breaks and the leader stays. The first attempt may then still be in the network, and
-ruling it out would rest on every rejection being permanent. The 504 now names the refusal.
+ruling it out would rest on every rejection being permanent. The 504 now names the refusal. It was
+[closed later](deduplication.md#decisions).
 
 Three limits follow from the design, and were documented instead of changed. A collection deletion that got 504 can finish
-after later record writes, because its intent is in another shard. The marker cannot expose a rollback to a state from
+after later record writes, because its intent is in another shard; [deletion-locks.md](deletion-locks.md) closes that. The marker cannot expose a rollback to a state from
 during an object-store outage; [rollback-witnesses.md](rollback-witnesses.md) closes that. A query node had no relay to a leader that only it cannot reach;
 [slow-leaders.md](slow-leaders.md) adds one.
 

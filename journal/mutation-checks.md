@@ -25,6 +25,7 @@ Seeds ran in order from 1, several at once, until three had failed. The rates ar
 | New incarnation | An emptied node keeps its replica IDs | 6 of 28 | The node never becomes ready |
 | Barrier after arrival | A query shares a barrier that was already sent | 3 of 56 | Not linearizable |
 | Running-job check of the sweep | An uncommitted upload counts as an orphan | 8 of 58 | A manifest refers to a deleted blob |
+| Deletion lock | A locked target admits writes | 3 of 935 | Not linearizable |
 | Orphan sweep | Late uploads are never reported | 5 of 69 | A key has leaked |
 
 The rows come from successive versions of the simulation, which differ in their mix of faults.

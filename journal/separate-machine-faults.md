@@ -21,6 +21,6 @@ ended with an audit, and the last one's read from emptied query caches.
 - **The checker did not finish** with 256 clients. Closed-loop clients collect on whichever collection is slow, and Porcupine is exponential in
   concurrency. A group now has at most five requests in flight. Two runs before that change were abandoned unchecked, and are not counted.
 - **A few writes per fault ended in 504 after the whole 10 s.** Their first attempt was ambiguous, and their collection was deleted before the
-  retry. A later leader's permanent rejection is now final. Within one term the answer is still 504.
+  retry. A later leader's permanent rejection is now final. Within one term the answer stayed 504 until the leader [remembered its rejections](deduplication.md#decisions).
 - **Overwrites split partitions without bound** ([full-load.md](full-load.md#wrong-guesses)).
 - Two long outages were the driver's: it took a dead process for a live one, and it started a node before the old one had released its port.
