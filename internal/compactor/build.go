@@ -19,6 +19,9 @@ import (
 	"github.com/nerola/logvec/internal/table"
 )
 
+// maxSplitConcurrency bounds the partitions that one merge job builds at once, each with about 0.2 GB of memory.
+const maxSplitConcurrency = 4
+
 // segmentPlan is one output segment of a task.
 type segmentPlan struct {
 	input      *shard.Input
@@ -180,10 +183,10 @@ func (r *jobRun) writeBlobs(ctx context.Context, fetcher table.Fetcher) error {
 	group.SetLimit(2 * r.config.Concurrency)
 	caches := segmentCaches{lookups: &r.openSegments}
 	if r.job.Class == shard.ClassLargeMerge {
-		// The partitions of a large merge share their inputs. The first fetches and verifies them for all.
+		// The partitions of a large merge share their inputs. Those that start later find them verified.
 		caches.inputs = new(table.SegmentCache)
 		defer caches.inputs.Close()
-		group.SetLimit(1)
+		group.SetLimit(min(1+r.config.Concurrency/2, maxSplitConcurrency))
 	}
 	for sequence, plan := range plans {
 		group.Go(func() error {

@@ -94,28 +94,35 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 	preload.Go(func() {
 		r.openSegments.PreloadSegments(ctx, table.CacheFetcher{Cache: r.config.Cache}, input.Manifest.Segments)
 	})
-	if err = r.shards.ReadJobLog(ctx, r.job); err == nil && input.Err == nil {
+	// Flushes that shared the network would all finish late, and they commit in order.
+	earlier, err := waitForRanges(ctx, predecessors)
+	if err == nil {
+		err = r.shards.ReadJobLog(ctx, r.job)
+	}
+	if err == nil && input.Err == nil {
 		r.ownRange.batches, err = hashBatches(input.Batches)
 	}
 	close(r.ownRange.isRead)
-	if r.ownRange.batches == nil || len(predecessors) == 0 {
-		return err
+	if r.ownRange.batches != nil && len(earlier) > 0 {
+		r.earlierBatches, err = selectRelatedRecords(earlier, r.ownRange.batches)
 	}
+	return err
+}
 
-	var earlier []hashedBatch
-	for _, held := range predecessors {
+// waitForRanges returns the batches of ranges once their flushes have read them.
+func waitForRanges(ctx context.Context, ranges []*heldRange) (batches []hashedBatch, err error) {
+	for _, held := range ranges {
 		select {
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return nil, context.Cause(ctx)
 		case <-held.isRead:
 		}
 		if held.batches == nil {
-			return errcode.Errorf(errcode.Truncated, "collection_id=%s: the flush of offsets=%v could not read the log", held.id, held.offsets)
+			return nil, errcode.Errorf(errcode.Truncated, "collection_id=%s: the flush of offsets=%v could not read the log", held.id, held.offsets)
 		}
-		earlier = append(earlier, held.batches...)
+		batches = append(batches, held.batches...)
 	}
-	r.earlierBatches, err = selectRelatedRecords(earlier, r.ownRange.batches)
-	return err
+	return batches, nil
 }
 
 // hashedBatch is one batch of a log range, and the hashes of its record IDs.

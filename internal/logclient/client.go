@@ -38,6 +38,7 @@ type Config struct {
 type Client struct {
 	// Large replies use bulkTransport and large commands uploadTransport, so that neither delays a barrier.
 	transport, bulkTransport, uploadTransport *rpc.Client
+	followerTransports                        [followerConnectionCount]*rpc.Client
 	seeds                                     []string
 	logger                                    *slog.Logger
 	// shards is indexed by ShardID.
@@ -73,6 +74,9 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		logNodes:        slices.Clone(config.Seeds),
 		logger:          config.Logger,
 	}
+	for index := range client.followerTransports {
+		client.followerTransports[index] = rpc.NewClient(config.Network, rpc.ClientOptions{})
+	}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	probe, isFound := client.probeUntil(ctx, statemachine.SystemShard, &shardRouting{replicas: client.seeds},
 		func(route *logproto.Route) bool { return route.ShardCount > 0 })
@@ -104,6 +108,9 @@ func (c *Client) Close() {
 	c.transport.Close()
 	c.bulkTransport.Close()
 	c.uploadTransport.Close()
+	for _, transport := range c.followerTransports {
+		transport.Close()
+	}
 	c.goroutines.Wait()
 }
 

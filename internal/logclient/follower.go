@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// followerConnectionCount connections carried twice as much as one between two VMs (journal/bulk-load-latency.md).
+	followerConnectionCount = 4
 	// followerTimeout is what a paused follower adds to a read, once per silentFollowerDelay.
 	followerTimeout     = time.Second
 	silentFollowerDelay = 10 * time.Second
@@ -34,7 +36,8 @@ func (c *Client) ReadFollower(ctx context.Context, address statemachine.Address,
 	}
 	callContext, cancel := context.WithTimeout(ctx, followerTimeout)
 	defer cancel()
-	reply, err := c.bulkTransport.Call(callContext, follower, logproto.MethodReadFollower, logproto.AppendRequestHeader(nil, address), body)
+	transport := c.followerTransports[selector%followerConnectionCount]
+	reply, err := transport.Call(callContext, follower, logproto.MethodReadFollower, logproto.AppendRequestHeader(nil, address), body)
 	reader := wire.NewReader(reply)
 	if header := logproto.ReadReplyHeader(&reader); err == nil && (reader.Err() != nil || header.Stamp.RestoreID != leader.stamp.RestoreID) {
 		err = errcode.Errorf(errcode.Unavailable, "address=%s is not a replica of this cluster's shard=%d", follower, address.Shard)

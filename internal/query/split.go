@@ -19,6 +19,7 @@ import (
 // A split takes two steps, so that no query waits for a download (journal/bulk-load-latency.md). First each
 // owner opens the halves of its partitions from its own disk. Once merges have rewritten them, the halves
 // that belong on other nodes move, which can take minutes. A change of the node set is the second step alone.
+// So is a collection's first split if its merges are quick, because one node would otherwise serve every partition.
 
 const (
 	// The owner keeps the old partitions while the new ones load. The old ones cannot use new segments, so
@@ -27,6 +28,10 @@ const (
 	splitTimeout        = 2 * time.Minute
 	maxSplitRecordCount = 1_500_000
 	splitPollInterval   = 250 * time.Millisecond
+	// Before that, an unpartitioned collection waits for the split's merges, for at most mergeWaitTimeout and
+	// while its table takes less than Config.MemoryBytes / mergeWaitMemoryDivisor.
+	mergeWaitTimeout       = time.Minute
+	mergeWaitMemoryDivisor = 3
 	// moveTimeout bounds one attempt to move partitions. Their previous owners serve meanwhile.
 	moveTimeout        = 5 * time.Minute
 	moveRetryDelay     = 5 * time.Second
@@ -74,7 +79,7 @@ func (s *Service) abandonPartitions(root *view.View, partitionBits uint8) *routi
 	}
 }
 
-// splitPartitions replaces each partition with narrower ones on the same node.
+// splitPartitions replaces each partition with narrower ones, on the same node unless merges have rewritten them.
 func (s *Service) splitPartitions(ctx context.Context, root *view.View, partitionBits uint8) {
 	reference, current := root.GetKey().Collection, root.GetPlacement()
 	parent := current
@@ -85,6 +90,9 @@ func (s *Service) splitPartitions(ctx context.Context, root *view.View, partitio
 		return
 	}
 	next := parent.SplitInPlace(reference.ID, partitionBits)
+	if current == nil && s.waitForSplitMerges(ctx, root) {
+		next = s.router.PlacePartitions(reference.ID, partitionBits)
+	}
 	loadContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	endOffset := root.GetLastState().HeadOffset + maxSplitRecordCount
@@ -99,6 +107,18 @@ func (s *Service) splitPartitions(ctx context.Context, root *view.View, partitio
 	if root.ReplacePlacement(current, next) && current != nil {
 		s.releasePartitions(reference, current, nil)
 	}
+}
+
+// waitForSplitMerges reports whether the shared segments were rewritten before the root view's table reached a limit.
+func (s *Service) waitForSplitMerges(ctx context.Context, root *view.View) bool {
+	for deadline := time.Now().Add(mergeWaitTimeout); s.hasSharedSegments(ctx, root.GetKey().Collection); {
+		rows := root.GetLastState().Table
+		if rows == nil || rows.GetMemoryBytes() > s.config.MemoryBytes/mergeWaitMemoryDivisor ||
+			time.Now().After(deadline) || !clock.SleepFor(ctx, splitPollInterval) {
+			return false
+		}
+	}
+	return true
 }
 
 // movePartitions switches to the balanced placement once its owners have loaded their partitions.

@@ -17,6 +17,8 @@ const (
 	logPageBytes = 1 << 20
 	// logPageConcurrency overlaps the log node's disk reads with the transfer.
 	logPageConcurrency = 4
+	// drainPageConcurrency is spread over the followers, and over several connections to each.
+	drainPageConcurrency = 8
 )
 
 // logRange is a part of one task's log input. It ends at the first batch that reaches logPageBytes.
@@ -116,7 +118,11 @@ type logPart struct {
 func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
 	parts := allocateLogParts(job)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(logPageConcurrency)
+	if job.Class == ClassDrain {
+		group.SetLimit(drainPageConcurrency)
+	} else {
+		group.SetLimit(logPageConcurrency)
+	}
 	for start, end, pageBytes := 0, 0, 0; end < len(parts); {
 		pageBytes += job.logRanges[end].ByteCount
 		if end++; pageBytes >= logPageBytes || end == len(parts) {

@@ -22,6 +22,8 @@ const (
 	// maxReplayRecordCount is how far a view may be behind the manifest and still replay the log. Further
 	// behind, it is cheaper to open the indexed segments than to encode their rows again.
 	maxReplayRecordCount = 32768
+	// After a split, the alternative to the log is that every new owner downloads the view's segments.
+	maxSplitReplayRecordCount = 8 * maxReplayRecordCount
 	// For largePageTimeout after a large page, a view expects more of a bulk load, and reads it from a follower.
 	largePageTimeout = time.Second
 )
@@ -51,10 +53,10 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 	state := State{Snapshot: makeSnapshot(&tail)}
 	for {
 		state.PartitionBits = tail.PartitionBits
-		needsSegments := tail.Manifest != nil && (isStale || shouldSkipToManifest(&tail, request.Cursor))
 		// A table that was serving before a split continues from the log alone, until the new partitions
 		// are ready. It cannot use their segments.
 		isSplit := tail.PartitionBits > v.key.Hashes.Bits
+		needsSegments := tail.Manifest != nil && (isStale || shouldSkipToManifest(&tail, request.Cursor, isSplit))
 		if isSplit && (rows == nil || needsSegments) {
 			v.closeTable()
 			return state, nil
@@ -167,9 +169,12 @@ func (v *View) foldPage(ctx context.Context, rows *table.Table, tail *shard.Tail
 
 // shouldSkipToManifest reports whether a view at cursor loads segments instead of replaying the log. An
 // empty view reads a young collection from the log, without any object, if one page reaches the manifest.
-func shouldSkipToManifest(tail *shard.Tail, cursor collection.Offset) bool {
+func shouldSkipToManifest(tail *shard.Tail, cursor collection.Offset, isSplit bool) bool {
 	if cursor == 0 {
 		return tail.IsReset || tail.Offsets.End < tail.CompactedOffset
+	}
+	if isSplit {
+		return tail.IsReset || tail.Offsets.End+maxSplitReplayRecordCount < tail.CompactedOffset
 	}
 	return tail.IsReset || tail.Offsets.End+maxReplayRecordCount < tail.CompactedOffset
 }
