@@ -62,9 +62,10 @@ func (c *child) startProcess() error {
 	go func() {
 		defer close(stopped)
 		// Linux sends the parent-death signal when the thread that forked exits, so that thread must stay.
-		// It ends with this goroutine, and with it its timer slack.
+		// It ends with this goroutine, and with it its timer slack and scheduling policy.
 		runtime.LockOSThread()
 		process.SetThreadTimerSlack()
+		setBatchScheduling()
 		command, err := c.spawnProcess(ctx)
 		if started <- err; err == nil {
 			c.superviseProcess(ctx, command)
