@@ -16,15 +16,15 @@ const (
 	// tenantBucketCount bounds the memory of a Gate. Tenants that share a bucket share one fair share.
 	tenantBucketCount = 4096
 	// A window shows overload if it has minWindowSampleCount requests and even the fastest of them took
-	// overloadLatency, the p99 target. A log failover or a burst of cold loads delays only some requests.
+	// overloadLatency, half of the p99 target. A log failover or a burst of cold loads delays only some requests.
 	windowDuration       = 100 * time.Millisecond
 	minWindowSampleCount = 16
-	overloadLatency      = 50 * time.Millisecond
+	overloadLatency      = 25 * time.Millisecond
 	// After sustainedWindowCount such windows the limit drops below the current load at once. A pause is shorter.
 	sustainedWindowCount = 3
 	// minLimitPerProcessor keeps enough requests in flight to use every core while others wait for barriers.
 	// Under overload those waits include the node's refusals, so a lower limit would lose throughput and not shorten them.
-	// A processor serves that many in about overloadLatency.
+	// A processor serves that many in about 50 ms.
 	minLimitPerProcessor = 192
 	retryDelay           = time.Second
 )
