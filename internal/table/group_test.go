@@ -115,7 +115,7 @@ func TestRerankFetchesFromAllSegmentsTogether(t *testing.T) {
 	const segmentCount, rowCount = 6, 4200
 	w, stored := newWorkload(50), newStoredCollection()
 	for index := range segmentCount {
-		stored.flushIndexed(t, w.makeInserts(index*rowCount, (index+1)*rowCount))
+		stored.flushIndexed(t, w.makeInserts(index*rowCount, rowCount))
 	}
 	loaded, vector := stored.loadTable(t), w.makeRecord(-1).Vector
 	synctest.Test(t, func(t *testing.T) {
