@@ -48,6 +48,29 @@ Both were found while writing the argument, and both tests failed on the old cod
 
 One rule replaces both: enough voters to intersect every quorum must answer, and the replica votes only for a log as current as all of theirs.
 
+## Simulation
+
+The fault "rollback during a store outage" takes a disk image, makes the store unreachable and stops a minority, in a random order.
+Then every log node crashes, and the rolled-back one returns first, with the minority and the store.
+
+| Code | Seeds | Failures |
+|---|---|---|
+| Old | 1 to 300, stopped after 130 s | 15, all with that fault: offsets that went back, and reads that differ from the model |
+| New, but a restart ignores the named witnesses | 1 to 400, stopped after 200 s | 12, likewise |
+| New, first version | 1 to 2,000 | None |
+| The same, with only crashes, partitions, store failures and destroyed nodes | 1 to 300 | 6: finding 1 |
+| After that fix | 1 to 2,000 | 1: finding 2 |
+| Final (`e27a544`) | 1 to 2,000 | None, in 919,272 checked operations and 244 such rollbacks |
+
+The second row is not in `make test-mutations`. Some of its seeds keep sending appends, probably between logs that have diverged, and would run until
+the 10-minute timeout. `TestRollbackDuringStoreOutageLosesNoWrite` fails on that mutation.
+
+1. **Restarts waited for a destroyed node.** Partly that was needless: a start presumed every peer live for 0.6 s, and a node without a quorum named all
+   its peers. Both are fixed. The rest is the stated cost, so the simulation now takes the operator's step and starts the witness with an empty disk.
+   That relaxes its check of convergence without an operator. It was needed in 4 of 400 seeds with only those faults, and in 1 of the final 2,000.
+2. **The simulated kill corrupted the witness file.** It modelled an unsynced rename as an overwrite without truncation, which no earlier file had met.
+   `TestKillKeepsAnUnsyncedRenameAtomic` failed on the old model. The check that reported it, that no undamaged disk is discarded, is unchanged.
+
 ## Limits
 
 - A failed upload can overwrite a later marker, until the node's next request. Conditional uploads would close that.

@@ -46,7 +46,6 @@ var mutations = []mutation{
 	{"directory_sync", "wal/file.go", []string{"return f, l.directory.Sync()", "return f, nil"}},
 	{"sync_during_recovery", "wal/recovery.go", []string{"if err := handle.SyncData(); err != nil {", "if err := error(nil); err != nil {"}},
 	{"new_incarnation", "multiraft/identity.go", []string{"previous := max(stored.Incarnation, s.lostIncarnation); previous != 0", "previous := stored.Incarnation; false"}},
-	{"restart_witnesses", "multiraft/verification.go", []string{" && len(silentWitnesses) == 0", ""}},
 	{"barrier_after_arrival", "query/view/view.go", []string{"arrivalNumber := v.sentNumber", "arrivalNumber := v.finishedNumber"}},
 	{"orphan_of_ended_job", "shard/objects.go", []string{" && m.jobs[id.Epoch] == nil", ""}},
 	{"deletion_lock", "deletelock/table.go", []string{"if !exists {\n\t\t\tcontinue", "if true || !exists {\ncontinue"}},
