@@ -56,7 +56,7 @@ Then every log node crashes, and the rolled-back one returns first, with the min
 | Code | Seeds | Failures |
 |---|---|---|
 | Old | 1 to 300, stopped after 130 s | 15, all with that fault: offsets that went back, and reads that differ from the model |
-| New, but a restart ignores the named witnesses | 1 to 400, stopped after 200 s | 12, likewise |
+| New, but a restart ignores the named witnesses | 1 to 400, stopped after 200 s | 15, likewise |
 | New, first version | 1 to 2,000 | None |
 | The same, with only crashes, partitions, store failures and destroyed nodes | 1 to 300 | 6: finding 1 |
 | After that fix | 1 to 2,000 | 1: finding 2 |
