@@ -16,7 +16,7 @@ const batchTimeout = 2 * time.Millisecond
 // batchGate admits the requests of one loop iteration, and then closes until one of them completes.
 type batchGate struct {
 	closeTime time.Time // zero while open
-	isUsed    bool      // in the current pass over the dirty replicas
+	isUsed    bool      // in the current iteration
 	isBlocked bool      // a request waits for the gate
 }
 
@@ -29,22 +29,18 @@ func (s *session) tryEnterGate(g *batchGate) bool {
 // open follows the first completion of a batch, so that a group without a quorum does not delay the others.
 func (g *batchGate) open() { g.closeTime, g.isUsed = time.Time{}, false }
 
-// finishPass closes a gate that was used, and reports whether blocked requests may now enter.
-func (g *batchGate) finishPass(now time.Time, isHolding bool) (isReleased bool) {
-	if g.isUsed {
-		g.closeTime, g.isUsed = now, false
-	}
-	if isReleased = g.isBlocked && g.closeTime.IsZero() && !isHolding; isReleased {
-		g.isBlocked = false
-	}
+// releaseBlocked reports whether requests that were blocked may now enter.
+func (g *batchGate) releaseBlocked(isHolding bool) (isReleased bool) {
+	isReleased = g.isBlocked && g.closeTime.IsZero() && !isHolding
+	g.isBlocked = g.isBlocked && !isReleased
 	return isReleased
 }
 
-// updateGates follows each pass over the dirty replicas, and reports whether it made more replicas dirty.
-func (s *session) updateGates(now time.Time) bool {
-	s.hasStartedBatch = s.hasStartedBatch || s.readGate.isUsed || s.proposalGate.isUsed
+// releaseBlockedReplicas makes the replicas dirty that wait for an open gate. It precedes closeUsedGates,
+// so that they join the batch of the replicas that arrived after them.
+func (s *session) releaseBlockedReplicas() (isAnyReleased bool) {
 	isHolding := s.pacer.isHolding.Load()
-	areReadsReleased, areProposalsReleased := s.readGate.finishPass(now, isHolding), s.proposalGate.finishPass(now, isHolding)
+	areReadsReleased, areProposalsReleased := s.readGate.releaseBlocked(isHolding), s.proposalGate.releaseBlocked(isHolding)
 	if !areReadsReleased && !areProposalsReleased {
 		return false
 	}
@@ -56,12 +52,20 @@ func (s *session) updateGates(now time.Time) bool {
 	return true
 }
 
-// scheduleBatchTimer ends an iteration. A holding node wakes only once per batch, and checks its timeouts then.
-func (s *session) scheduleBatchTimer(now time.Time) {
-	if s.hasStartedBatch {
-		s.hasStartedBatch = false
+// closeUsedGates ends the batch of an iteration.
+func (s *session) closeUsedGates(now time.Time) {
+	if s.readGate.isUsed || s.proposalGate.isUsed {
 		s.pacer.recordBatch(now)
 	}
+	for _, gate := range [...]*batchGate{&s.readGate, &s.proposalGate} {
+		if gate.isUsed {
+			gate.closeTime, gate.isUsed = now, false
+		}
+	}
+}
+
+// scheduleBatchTimer ends an iteration. A holding node wakes only once per batch, and checks its timeouts then.
+func (s *session) scheduleBatchTimer(now time.Time) {
 	wakeTime := s.hedgeTime
 	for _, gate := range [...]*batchGate{&s.readGate, &s.proposalGate} {
 		if gate.isBlocked {

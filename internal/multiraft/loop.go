@@ -75,7 +75,6 @@ type loopState struct {
 
 	proposalGate, readGate batchGate
 	pacer                  batchPacer
-	hasStartedBatch        bool // in the current iteration
 	batchTimer             *time.Timer
 	// batchTimerTime is when batchTimer fires, and hedgeTime when a read round may be late. Zero means never.
 	batchTimerTime, hedgeTime time.Time
@@ -136,11 +135,12 @@ func (s *session) runIteration() {
 	s.sendDeferredMessages()
 
 	s.advanceReplicas()
-	now := time.Now()
-	if s.updateGates(now) {
+	if s.releaseBlockedReplicas() {
 		s.advanceReplicas()
-		s.updateGates(now)
 	}
+	now := time.Now()
+	s.closeUsedGates(now)
+	s.releaseBlockedReplicas() // for the next iteration, if the second pass opened a gate
 	s.scheduleBatchTimer(now)
 	s.hasTicked = false
 
