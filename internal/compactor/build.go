@@ -29,6 +29,8 @@ type segmentPlan struct {
 	hashes     collection.HashRange
 	// earlierBatches is the log between the compacted offset and the start of a flush.
 	earlierBatches [][]byte
+	// indexedBatches is nil, or the index of input.Batches.
+	indexedBatches []record.IndexedBatch
 }
 
 // segmentCaches are the caches of a table.Compaction. Either may be nil.
@@ -38,17 +40,21 @@ type segmentCaches struct{ lookups, inputs *table.SegmentCache }
 // if it is an indexed flush, or if the collection split after it was planned.
 func (r *jobRun) planSegments() []segmentPlan {
 	var plans []segmentPlan
+	var indexedBatches []record.IndexedBatch
+	if r.ownRange != nil {
+		indexedBatches = r.ownRange.batches
+	}
 	for inputIndex := range r.job.Inputs {
 		input := &r.job.Inputs[inputIndex]
 		switch {
 		case input.Err != nil:
 		case input.Kind == shard.TaskFlushDelta || input.Kind == shard.TaskCopy:
-			plans = append(plans, segmentPlan{input, inputIndex, input.Hashes, nil})
+			plans = append(plans, segmentPlan{input: input, inputIndex: inputIndex, hashes: input.Hashes})
 		default:
 			extraBits := input.Manifest.PartitionBits - input.Hashes.Bits
 			for index := range uint32(1) << extraBits {
 				hashes := collection.HashRange{Prefix: input.Hashes.Prefix<<extraBits + index, Bits: input.Manifest.PartitionBits}
-				plans = append(plans, segmentPlan{input, inputIndex, hashes, r.earlierBatches})
+				plans = append(plans, segmentPlan{input, inputIndex, hashes, r.earlierBatches, indexedBatches})
 			}
 		}
 	}
@@ -88,7 +94,7 @@ func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, c
 	case shard.TaskFlushIndexed, shard.TaskMerge:
 		entry, err = table.Compact(ctx, &table.Compaction{
 			Config:   table.Config{Space: input.Space, Dimension: input.Dimension, Hashes: p.hashes, Fetcher: fetcher},
-			Segments: segments, EarlierBatches: p.earlierBatches, Batches: input.Batches,
+			Segments: segments, EarlierBatches: p.earlierBatches, Batches: input.Batches, IndexedBatches: p.indexedBatches,
 			BatchOffset: input.Manifest.CompactedOffset, StartOffset: startOffset, Cache: caches.lookups, InputCache: caches.inputs,
 		}, output)
 	case shard.TaskConcatenate:

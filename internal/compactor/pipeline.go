@@ -21,7 +21,7 @@ type heldRange struct {
 	id      collection.ID
 	offsets collection.OffsetRange
 	// batches is set before isRead is closed, and stays nil if the read failed.
-	batches []hashedBatch
+	batches []record.IndexedBatch
 	isRead  chan struct{}
 }
 
@@ -100,7 +100,7 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 		err = r.shards.ReadJobLog(ctx, r.job)
 	}
 	if err == nil && input.Err == nil {
-		r.ownRange.batches, err = hashBatches(input.Batches)
+		r.ownRange.batches, err = record.IndexBatches(input.Batches)
 	}
 	close(r.ownRange.isRead)
 	if r.ownRange.batches != nil && len(earlier) > 0 {
@@ -110,7 +110,7 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 }
 
 // waitForRanges returns the batches of ranges once their flushes have read them.
-func waitForRanges(ctx context.Context, ranges []*heldRange) (batches []hashedBatch, err error) {
+func waitForRanges(ctx context.Context, ranges []*heldRange) (batches []record.IndexedBatch, err error) {
 	for _, held := range ranges {
 		select {
 		case <-ctx.Done():
@@ -125,42 +125,21 @@ func waitForRanges(ctx context.Context, ranges []*heldRange) (batches []hashedBa
 	return batches, nil
 }
 
-// hashedBatch is one batch of a log range, and the hashes of its record IDs.
-type hashedBatch struct {
-	data   []byte
-	hashes []uint64
-}
-
-func hashBatches(data []byte) (batches []hashedBatch, err error) {
-	for len(data) > 0 {
-		batch, remaining, err := record.ReadBatch(data)
-		if err != nil {
-			return nil, err
-		}
-		hashes := make([]uint64, 0, batch.RecordCount)
-		for _, operand := range batch.IterateRecords() {
-			hashes = append(hashes, collection.HashRecordID(operand.ID))
-		}
-		batches, data = append(batches, hashedBatch{data[:len(data)-len(remaining)], hashes}), remaining
-	}
-	return batches, nil
-}
-
 // selectRelatedRecords returns the batches of earlier with only the IDs that batches names. A delete by filter
 // alone may affect any ID, so it keeps everything.
-func selectRelatedRecords(earlier, batches []hashedBatch) (selected [][]byte, err error) {
+func selectRelatedRecords(earlier, batches []record.IndexedBatch) (selected [][]byte, err error) {
 	recordCount := 0
 	for _, batch := range batches {
-		if recordCount += len(batch.hashes); len(batch.hashes) == 0 {
+		if recordCount += len(batch.Hashes); len(batch.Hashes) == 0 {
 			for _, kept := range earlier {
-				selected = append(selected, kept.data)
+				selected = append(selected, kept.Data)
 			}
 			return selected, nil
 		}
 	}
 	hashes := make(map[uint64]struct{}, recordCount)
 	for _, batch := range batches {
-		for _, hash := range batch.hashes {
+		for _, hash := range batch.Hashes {
 			hashes[hash] = struct{}{}
 		}
 	}
@@ -170,11 +149,11 @@ func selectRelatedRecords(earlier, batches []hashedBatch) (selected [][]byte, er
 	}
 	var joined []byte
 	for _, batch := range earlier {
-		if slices.ContainsFunc(batch.hashes, isNamed) {
-			joined, err = record.SelectRecords(joined, batch.data, isNamed)
+		if slices.ContainsFunc(batch.Hashes, isNamed) {
+			joined, err = record.SelectRecords(joined, batch.Data, isNamed)
 		} else {
 			// Parsing the batch again would cost a cache miss per record.
-			joined, err = record.RemoveRecords(joined, batch.data)
+			joined, err = record.RemoveRecords(joined, batch.Data)
 		}
 		if err != nil {
 			return nil, err

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -102,6 +103,25 @@ func TestJoiningNodeLoadsItsPartitionsBeforeItServes(t *testing.T) {
 		}
 		if checkedCount == 0 {
 			t.Error("every coordinator moved")
+		}
+	})
+}
+
+func TestHedgeDoesNotMakeACopyFollowABulkLoad(t *testing.T) {
+	runClusterTest(t, clusterOptions{nodeCount: 2}, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 2)
+		_, other := cluster.findOwner(model)
+		model.insertRows(5000)
+		hedge := operation{kind: kindCount, key: view.Key{Collection: model.reference}, isHedge: true}
+		for range 2 {
+			model.insertRows(1000)
+			if answered, err := other.executeOperation(t.Context(), &hedge); err != nil || answered.count != len(model.rows) {
+				t.Fatalf("count=%d, error=%v, expected count=%d", answered.count, err, len(model.rows))
+			}
+		}
+		model.insertRows(9000)
+		if _, err := other.executeOperation(t.Context(), &hedge); !errors.Is(err, errHedgeRefused) {
+			t.Fatalf("error=%v, expected %v", err, errHedgeRefused)
 		}
 	})
 }

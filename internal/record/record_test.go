@@ -3,6 +3,7 @@ package record_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"reflect"
 	"testing"
 
@@ -96,6 +97,35 @@ func FuzzReadBatch(f *testing.F) {
 			record.MergeRecord(&decoded, &decoded, nil)
 		}
 	})
+}
+
+func TestIndexedBatchesAgreeWithFilteredBatches(t *testing.T) {
+	var data []byte
+	for _, recordCount := range []int{40, 1} {
+		builder := record.StartBatch(data, record.OperationUpsert, nil)
+		for index := range recordCount {
+			builder.AddRecord(&record.Record{ID: fmt.Append(nil, "id", index), Vector: []float32{float32(index)}})
+		}
+		data = builder.FinishBatch()
+	}
+	batches, err := record.IndexBatches(data)
+	if err != nil || len(batches) != 2 {
+		t.Fatalf("batch_count=%d, error=%v, expected 2 batches", len(batches), err)
+	}
+	for _, indexed := range batches {
+		for prefix := range uint32(4) {
+			hashes := collection.HashRange{Prefix: prefix, Bits: 2}
+			filtered, _ := record.FilterBatches(nil, indexed.Data, hashes)
+			expected, _, _ := record.ReadBatch(filtered)
+			if !reflect.DeepEqual(maps.Collect(indexed.IterateRange(hashes)), maps.Collect(expected.IterateRecords())) {
+				t.Errorf("prefix=%d: the records differ from those of the filtered batch", prefix)
+			}
+		}
+		expected, _ := record.SelectRecords(nil, indexed.Data, func(uint64) bool { return false })
+		if removed, err := record.RemoveRecords(nil, indexed.Data); err != nil || !bytes.Equal(removed, expected) {
+			t.Errorf("RemoveRecords returned %x and error=%v, expected %x", removed, err, expected)
+		}
+	}
 }
 
 func TestSplitBatchEqualsFilterBatches(t *testing.T) {

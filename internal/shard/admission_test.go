@@ -57,11 +57,16 @@ func TestAppendAtLimitWaitsForCommit(t *testing.T) {
 		reference := f.createCollection(1, "a")
 		f.appendRecords(reference, 100)
 		job := f.requireJob(ClassDrain)
-		result := make(chan error)
-		go func() { result <- f.tryAppend(reference, record.OperationAdd, 1) }()
+		const writerCount = 16
+		results := make(chan error)
+		for range writerCount {
+			go func() { results <- f.tryAppend(reference, record.OperationAdd, 1) }()
+		}
 		time.Sleep(3 * time.Second)
 		f.commitJob(job)
-		f.expectCode(<-result, errcode.OK)
+		for range writerCount {
+			f.expectCode(<-results, errcode.OK)
+		}
 	})
 }
 

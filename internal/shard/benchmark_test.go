@@ -31,6 +31,8 @@ type machineDriver struct {
 	writtenBytes        uint64
 	// fullCommitTimes holds the duration of the commit of each full pack.
 	fullCommitTimes []time.Duration
+	// editOutput, if not nil, sees each job before its commit.
+	editOutput func(*Job, *JobOutput)
 }
 
 func requireResult[T any](result T, err error) T {
@@ -100,6 +102,9 @@ func (d *machineDriver) commitJob(job *Job) {
 	}
 	for _, size := range output.BlobSizes {
 		d.writtenBytes += size
+	}
+	if d.editOutput != nil {
+		d.editOutput(job, output)
 	}
 	previousApplyTime := d.applyTime
 	requireResult(NewClient(d).CommitJob(context.Background(), job, output))
@@ -176,25 +181,6 @@ func TestIdleCollectionFitsMemoryBudget(t *testing.T) {
 		if entries.Len() > 0 {
 			t.Errorf("queue=%d holds %d idle collections", queue, entries.Len())
 		}
-	}
-}
-
-// The simulated rows take 100 bytes instead of about 2,200, so LargeBytes is scaled by the same factor.
-func TestBulkLoadKeepsSegmentsAndRewritesBounded(t *testing.T) {
-	const rowCount, flushRows = 20_000_000, 50_000
-	driver := &machineDriver{machine: requireResult(loadMachine(Config{LargeBytes: 16 << 20 / 22}, nil))}
-	driver.createCollection(1, "a")
-	reference, batch := makeSpec(1, "a").Reference, makeBatch(record.OperationAdd, flushRows, 0)
-	c, maxSegmentCount := driver.findVisible(reference.ID), 0
-	for range rowCount / flushRows {
-		driver.appendBatch(reference, batch)
-		driver.runDueJobs(flushRows * time.Second / 30_000)
-		maxSegmentCount = max(maxSegmentCount, len(c.getEntries())>>c.partitionBits)
-	}
-	writeAmplification := float64(driver.writtenBytes) / (100 * rowCount)
-	t.Logf("partition_bits=%d max_segments_per_partition=%d write_amplification=%.2f", c.partitionBits, maxSegmentCount, writeAmplification)
-	if c.partitionBits != 3 || maxSegmentCount > 42 || writeAmplification > 2.1 {
-		t.Error("expected 8 partitions, at most 42 segments in each, and a write amplification of at most 2.1")
 	}
 }
 

@@ -161,18 +161,26 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 
 func (v *version) stageBatch(config *Config, s *scratch, batch *record.Batch, startOffset collection.Offset) error {
 	needsVector := record.GetEffect(batch.Operation, false) == record.EffectInsert
-	for recordIndex, operand := range batch.IterateRecords() {
+	var err error
+	stageRecord := func(recordIndex int, operand record.Record) bool {
 		offset := startOffset + collection.Offset(recordIndex)
 		if needsVector || operand.Vector != nil {
-			if err := v.adoptDimension(len(operand.Vector)); err != nil {
-				return fmt.Errorf("apply record: offset=%d: %w", offset, err)
+			if err = v.adoptDimension(len(operand.Vector)); err != nil {
+				err = fmt.Errorf("apply record: offset=%d: %w", offset, err)
+				return false
 			}
 		}
 		if hash := collection.HashRecordID(operand.ID); config.Hashes.ContainsHash(hash) {
 			s.operations = append(s.operations, stagedOperation{operand: operand, operation: batch.Operation, offset: offset, batchOffset: startOffset, hash: hash})
 		}
+		return true
 	}
-	return nil
+	if indexed := config.indexedBatches[startOffset]; indexed != nil {
+		indexed.IterateRange(config.Hashes)(stageRecord)
+	} else {
+		batch.IterateRecords()(stageRecord)
+	}
+	return err
 }
 
 // fetchReplacedRows locates the staged IDs in the segments, and fetches the values that merges inherit.

@@ -25,6 +25,8 @@ type Compaction struct {
 	EarlierBatches [][]byte
 	Batches        []byte
 	BatchOffset    collection.Offset
+	// IndexedBatches, if not nil, is the index of Batches. It saves parsing the records of other partitions.
+	IndexedBatches []record.IndexedBatch
 	// StartOffset is where the output begins: a batch boundary that is not inside an indexed segment.
 	// Tombstones are dropped only if it is 0.
 	StartOffset collection.Offset
@@ -122,6 +124,13 @@ func resolveCompaction(ctx context.Context, config *Config, compaction *Compacti
 	for _, batches := range compaction.EarlierBatches {
 		if err := v.applyAllGroups(ctx, config, batches); err != nil {
 			return nil, err
+		}
+	}
+	if len(compaction.IndexedBatches) > 0 {
+		config.indexedBatches = make(map[collection.Offset]*record.IndexedBatch, len(compaction.IndexedBatches))
+		for index, offset := 0, v.offset; index < len(compaction.IndexedBatches); index++ {
+			batch := &compaction.IndexedBatches[index]
+			config.indexedBatches[offset], offset = batch, offset+batch.GetOffsetCount()
 		}
 	}
 	if err := v.applyAllGroups(ctx, config, compaction.Batches); err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/index"
+	"github.com/nerola/logvec/internal/record"
 	"github.com/nerola/logvec/internal/segment"
 )
 
@@ -41,6 +42,8 @@ type Config struct {
 	Searcher *index.Searcher
 	// maxWholeReadBytes, if not 0, lets tests read smaller indexed segments on demand.
 	maxWholeReadBytes uint64
+	// indexedBatches holds Compaction.IndexedBatches by start offset.
+	indexedBatches map[collection.Offset]*record.IndexedBatch
 }
 
 // isReadWhole reports whether an indexed segment is read with Fetcher.ReadRange.
