@@ -61,8 +61,12 @@ func (s *Service) sendHint(node *routing.Node, hint prefetch.Hint) {
 }
 
 // sendHints ignores a failure, because a lost hint only makes a later query slower.
-func (s *Service) sendHints(address string, message []byte) {
-	_ = s.config.Peers.Send(address, methodHints, message)
+func (s *Service) sendHints(address string, message []byte, isUrgent bool) {
+	if isUrgent {
+		_ = s.config.Peers.Send(address, methodHints, message)
+	} else {
+		_ = s.config.Peers.SendDeferred(address, methodHints, message)
+	}
 }
 
 func (s *Service) handleHint(hint prefetch.Hint) {

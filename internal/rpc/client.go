@@ -73,11 +73,20 @@ func (c *Client) Call(ctx context.Context, address string, method Method, parts 
 // Send queues a one-way message and never blocks. Messages to one address arrive in order, but any of
 // them may be lost.
 func (c *Client) Send(address string, method Method, parts ...[]byte) error {
+	return c.sendMessage(sendQueued, address, method, parts)
+}
+
+// SendDeferred is Send for a message that can wait 50 ms to share a packet with a later call or message.
+func (c *Client) SendDeferred(address string, method Method, parts ...[]byte) error {
+	return c.sendMessage(sendDeferred, address, method, parts)
+}
+
+func (c *Client) sendMessage(mode sendMode, address string, method Method, parts [][]byte) error {
 	connection := c.getConnection(address)
 	if connection == nil {
 		return wrapTransportError(ErrNotSent, address, net.ErrClosed)
 	}
-	return connection.sendMessage(method, parts)
+	return connection.sendFrame(mode, frameHeader{frameType: frameMessage, method: method}, parts)
 }
 
 // IsReachable is false from a failed connection to address until a new one is established, which it

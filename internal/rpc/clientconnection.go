@@ -63,9 +63,9 @@ func (c *clientConnection) sendCall(ctx context.Context, header frameHeader, par
 	c.lastCallID++
 	header.callID = c.lastCallID
 	c.pending[header.callID] = results
-	isAlone := len(c.pending) == 1
+	mode := selectSendMode(len(c.pending) - 1)
 	c.mutex.Unlock()
-	if err := c.sendFrame(isAlone, header, parts); err != nil {
+	if err := c.sendFrame(mode, header, parts); err != nil {
 		c.takePending(header.callID)
 		return nil, err
 	}
@@ -78,17 +78,13 @@ func (c *clientConnection) sendCall(ctx context.Context, header frameHeader, par
 	}
 }
 
-func (c *clientConnection) sendMessage(method Method, parts [][]byte) error {
-	return c.sendFrame(false, frameHeader{frameType: frameMessage, method: method}, parts)
-}
-
 // sendFrame wakes the silence monitor first, which ends a write that an unresponsive peer blocks.
-func (c *clientConnection) sendFrame(mayBlock bool, header frameHeader, parts [][]byte) error {
+func (c *clientConnection) sendFrame(mode sendMode, header frameHeader, parts [][]byte) error {
 	select {
 	case c.activity <- struct{}{}:
 	default:
 	}
-	if err := c.queue.sendFrame(mayBlock, header, parts); err != nil {
+	if err := c.queue.pushFrame(mode, header, parts...); err != nil {
 		return wrapTransportError(ErrNotSent, c.address, err)
 	}
 	return nil
@@ -176,7 +172,7 @@ func (c *clientConnection) monitorSilence() error {
 				return fmt.Errorf("peer was silent for %s", c.client.silenceTimeout)
 			}
 			if checkCount == 1 {
-				_ = c.queue.pushFrame(frameHeader{frameType: framePing})
+				_ = c.queue.pushFrame(sendQueued, frameHeader{frameType: framePing})
 			}
 		}
 	}

@@ -217,6 +217,37 @@ func TestOnlyABusyConnectionDelaysItsWrites(t *testing.T) {
 	})
 }
 
+func TestDeferredMessageSharesTheNextWriteOrIsSentAfterItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := rpctest.NewNetwork()
+		server, address := startServer(t, memory, "server:1")
+		arrivalTimes := make(chan time.Time, 2)
+		server.Handle(100, func(*rpc.ServerCall) { arrivalTimes <- time.Now() })
+		network := &writeCountingNetwork{Network: memory}
+		client := createClient(t, network, 0)
+		if _, err := client.Call(t.Context(), address, methodEcho); err != nil {
+			t.Fatal(err)
+		}
+		for _, expectedDelay := range []time.Duration{10 * time.Millisecond, 50 * time.Millisecond} {
+			synctest.Wait()
+			network.writeCount.Store(0)
+			startTime := time.Now()
+			err := client.SendDeferred(address, 100)
+			time.Sleep(10 * time.Millisecond)
+			if err = errors.Join(err, client.SendDeferred(address, 100)); err == nil && expectedDelay == time.Since(startTime) {
+				_, err = client.Call(t.Context(), address, methodEcho)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			<-arrivalTimes
+			if delay := (<-arrivalTimes).Sub(startTime); delay != expectedDelay || network.writeCount.Load() != 1 {
+				t.Errorf("delay=%v write_count=%d, expected %v and 1", delay, network.writeCount.Load(), expectedDelay)
+			}
+		}
+	})
+}
+
 func BenchmarkCall8KiB(b *testing.B) {
 	network := createTLSNetwork()
 	_, address := startServer(b, network, "127.0.0.1:0")

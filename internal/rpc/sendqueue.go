@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	maxPooledBytes = 32 << 20
 	// maxDirectWriteBytes fits in the buffer of an idle socket, so that writing it does not wait for the peer.
 	maxDirectWriteBytes = 32 << 10
+	// maxDeferral lets nine of ten deferred frames share a packet on a connection with 50 calls per second.
+	maxDeferral = 50 * time.Millisecond
 	// writeChunkBytes is the unit of one write, and of the progress that shows a peer to be alive.
 	writeChunkBytes = 512 << 10
 )
@@ -42,12 +45,35 @@ func releaseLargeBuffer(buffer []byte) {
 	}
 }
 
+// sendMode selects who writes a frame.
+type sendMode uint8
+
+const (
+	// sendQueued wakes the writer.
+	sendQueued sendMode = iota
+	// sendDirect lets the caller write a small frame to an idle socket, and so may block. That saves waking
+	// the writer's thread, and suits a frame that no other is likely to follow.
+	sendDirect
+	// sendDeferred leaves the frame to the next write, for at most maxDeferral.
+	sendDeferred
+)
+
+// selectSendMode returns the mode for a call or its reply, given the number of others in flight on the connection.
+func selectSendMode(otherCallCount int) sendMode {
+	if otherCallCount == 0 {
+		return sendDirect
+	}
+	return sendQueued
+}
+
 // sendQueue holds the encoded frames that wait for a connection's writer.
 type sendQueue struct {
 	wake chan struct{}
 
 	mutex  sync.Mutex // guards the fields below
 	frames []byte
+	// deferralTimer is set while frames holds only deferred frames.
+	deferralTimer *time.Timer
 	// spare is the buffer of the previous write.
 	spare    []byte
 	isClosed bool
@@ -59,14 +85,8 @@ type sendQueue struct {
 
 func newSendQueue() *sendQueue { return &sendQueue{wake: make(chan struct{}, 1)} }
 
-// pushFrame copies a frame into the queue. It never blocks.
-func (q *sendQueue) pushFrame(header frameHeader, parts ...[]byte) error {
-	return q.sendFrame(false, header, parts)
-}
-
-// sendFrame is pushFrame, except that with mayBlock the caller writes a small frame to an idle socket
-// itself. That saves waking the writer's thread, and suits a frame that no other is likely to follow.
-func (q *sendQueue) sendFrame(mayBlock bool, header frameHeader, parts [][]byte) error {
+// pushFrame copies a frame into the queue. It blocks only with sendDirect.
+func (q *sendQueue) pushFrame(mode sendMode, header frameHeader, parts ...[]byte) error {
 	bodyLength := sumLengths(parts)
 	if bodyLength > MaxBodyBytes {
 		return fmt.Errorf("body_length=%d exceeds %d", bodyLength, MaxBodyBytes)
@@ -79,7 +99,7 @@ func (q *sendQueue) sendFrame(mayBlock bool, header frameHeader, parts [][]byte)
 	if len(q.frames) > maxQueuedBytes {
 		return errQueueFull
 	}
-	wasEmpty := len(q.frames) == 0
+	isWriteDue := len(q.frames) > 0 && q.deferralTimer == nil
 	if size := len(q.frames) + frameHeaderBytes + bodyLength; size > max(cap(q.frames), maxRetainedBytes/4) {
 		q.frames = append(acquireLargeBuffer(size), q.frames...)
 	}
@@ -87,10 +107,17 @@ func (q *sendQueue) sendFrame(mayBlock bool, header frameHeader, parts [][]byte)
 	for _, part := range parts {
 		q.frames = append(q.frames, part...)
 	}
-	if !wasEmpty {
+	if isWriteDue {
 		return nil
 	}
-	if mayBlock && bodyLength <= maxDirectWriteBytes && q.idleSocket != nil {
+	if mode == sendDeferred {
+		if q.deferralTimer == nil {
+			q.deferralTimer = time.AfterFunc(maxDeferral, q.endDeferral)
+		}
+		return nil
+	}
+	q.stopDeferralLocked()
+	if mode == sendDirect && len(q.frames) <= maxDirectWriteBytes && q.idleSocket != nil {
 		// The peer may have received the frame, so a failure ends the connection instead of being returned.
 		if q.writeFramesLocked(nil); len(q.frames) == 0 && q.writeErr == nil {
 			return nil
@@ -98,6 +125,20 @@ func (q *sendQueue) sendFrame(mayBlock bool, header frameHeader, parts [][]byte)
 	}
 	q.wakeWriter()
 	return nil
+}
+
+func (q *sendQueue) stopDeferralLocked() {
+	if q.deferralTimer != nil {
+		q.deferralTimer.Stop()
+		q.deferralTimer = nil
+	}
+}
+
+func (q *sendQueue) endDeferral() {
+	q.mutex.Lock()
+	q.stopDeferralLocked()
+	q.mutex.Unlock()
+	q.wakeWriter()
 }
 
 func (q *sendQueue) wakeWriter() {
@@ -110,6 +151,7 @@ func (q *sendQueue) wakeWriter() {
 func (q *sendQueue) closeQueue() {
 	q.mutex.Lock()
 	q.frames, q.isClosed = nil, true
+	q.stopDeferralLocked()
 	q.mutex.Unlock()
 	q.wakeWriter()
 }
@@ -147,6 +189,7 @@ func (q *sendQueue) runWriter(socket io.Writer, onFullChunk, afterBatch func()) 
 // writeFramesLocked writes the queued frames to idleSocket, and releases the mutex meanwhile.
 // onFullChunk may be nil if they are shorter than writeChunkBytes.
 func (q *sendQueue) writeFramesLocked(onFullChunk func()) {
+	q.stopDeferralLocked()
 	socket, batch := q.idleSocket, q.frames
 	q.idleSocket, q.frames, q.spare = nil, q.spare[:0], nil
 	q.mutex.Unlock()

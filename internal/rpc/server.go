@@ -31,9 +31,9 @@ type ServerCall struct {
 
 // Reply sends err, or else the concatenation of parts, which it copies. It may be called once, from any
 // goroutine, and never blocks. It does nothing for a one-way message.
-func (c *ServerCall) Reply(err error, parts ...[]byte) { c.sendReply(false, err, parts...) }
+func (c *ServerCall) Reply(err error, parts ...[]byte) { c.sendReply(sendQueued, err, parts...) }
 
-func (c *ServerCall) sendReply(mayBlock bool, err error, parts ...[]byte) {
+func (c *ServerCall) sendReply(mode sendMode, err error, parts ...[]byte) {
 	if c.isOneWay {
 		return
 	}
@@ -41,10 +41,10 @@ func (c *ServerCall) sendReply(mayBlock bool, err error, parts ...[]byte) {
 		err = errcode.Errorf(errcode.TooLarge, "reply of %d bytes exceeds the limit of %d", length, MaxBodyBytes)
 	}
 	if err != nil {
-		c.connection.sendFrame(mayBlock, frameHeader{frameType: frameError, callID: c.callID}, errcode.AppendError(nil, err))
+		c.connection.sendFrame(mode, frameHeader{frameType: frameError, callID: c.callID}, errcode.AppendError(nil, err))
 		return
 	}
-	c.connection.sendFrame(mayBlock, frameHeader{frameType: frameReply, callID: c.callID}, parts...)
+	c.connection.sendFrame(mode, frameHeader{frameType: frameReply, callID: c.callID}, parts...)
 }
 
 type serverConnection struct {
@@ -57,8 +57,8 @@ type serverConnection struct {
 }
 
 // sendFrame ends the connection if the peer does not read, so that the peer's calls fail instead of waiting.
-func (c *serverConnection) sendFrame(mayBlock bool, header frameHeader, parts ...[]byte) {
-	if c.queue.sendFrame(mayBlock, header, parts) != nil {
+func (c *serverConnection) sendFrame(mode sendMode, header frameHeader, parts ...[]byte) {
+	if c.queue.pushFrame(mode, header, parts...) != nil {
 		c.cancel()
 	}
 }
@@ -103,8 +103,7 @@ func (s *Server) HandleBlocking(method Method, handler func(ctx context.Context,
 				defer cancel()
 			}
 			reply, err := handler(ctx, call.Body)
-			isAlone := call.connection.blockingCallCount.Add(-1) == 0
-			call.sendReply(isAlone, err, reply)
+			call.sendReply(selectSendMode(int(call.connection.blockingCallCount.Add(-1))), err, reply)
 		})
 	})
 }
@@ -191,7 +190,7 @@ func (s *Server) serveConnection(socket net.Conn) {
 			return
 		}
 		if header.frameType == framePing {
-			connection.sendFrame(false, frameHeader{frameType: framePong})
+			connection.sendFrame(sendQueued, frameHeader{frameType: framePong})
 			continue
 		}
 		call := &ServerCall{

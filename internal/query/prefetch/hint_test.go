@@ -31,7 +31,7 @@ func FuzzDecodeHints(f *testing.F) {
 func TestSenderLimitsAndBatchesHints(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var messages [][]int
-		sender := NewSender(func(_ string, message []byte) {
+		sender := NewSender(func(_ string, message []byte, _ bool) {
 			var byteCounts []int
 			DecodeHints(message, func(hint Hint) { byteCounts = append(byteCounts, hint.ByteCount) })
 			messages = append(messages, byteCounts)

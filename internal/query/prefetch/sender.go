@@ -26,14 +26,21 @@ const (
 
 // Sender limits the rate of hints per view, and batches them per node.
 type Sender struct {
-	sendMessage func(address string, message []byte)
+	sendMessage func(address string, message []byte, isUrgent bool)
 	hasMessages chan struct{}
 	startTime   time.Time
 
 	mutex    sync.Mutex // guards the fields below
-	messages map[string][]byte
+	messages map[string]pendingMessage
 	// recentHints is a direct-mapped cache. A collision only causes an extra hint.
 	recentHints [recentHintCount]recentHint
+}
+
+type pendingMessage struct {
+	hints []byte
+	// isUrgent is false if the hints report only small writes. Those are as frequent as writes, and a
+	// query that follows its write at once arrives too early for a prefetch anyway.
+	isUrgent bool
 }
 
 type recentHint struct {
@@ -44,9 +51,9 @@ type recentHint struct {
 }
 
 // NewSender returns a Sender whose RunSender calls sendMessage, which must not retain message.
-func NewSender(sendMessage func(address string, message []byte)) *Sender {
+func NewSender(sendMessage func(address string, message []byte, isUrgent bool)) *Sender {
 	return &Sender{
-		sendMessage: sendMessage, hasMessages: make(chan struct{}, 1), startTime: time.Now(), messages: map[string][]byte{},
+		sendMessage: sendMessage, hasMessages: make(chan struct{}, 1), startTime: time.Now(), messages: map[string]pendingMessage{},
 	}
 }
 
@@ -72,8 +79,9 @@ func (s *Sender) AdmitHint(hint *Hint) bool {
 // EnqueueHint adds hint to the next message for address. It never blocks.
 func (s *Sender) EnqueueHint(address string, hint *Hint) {
 	s.mutex.Lock()
-	if message := s.messages[address]; len(message) < maxMessageBytes {
-		s.messages[address] = appendHint(message, hint)
+	if message := s.messages[address]; len(message.hints) < maxMessageBytes {
+		isUrgent := message.isUrgent || hint.Kind != HintWrite || hint.ByteCount >= urgentByteCount
+		s.messages[address] = pendingMessage{hints: appendHint(message.hints, hint), isUrgent: isUrgent}
 	}
 	s.mutex.Unlock()
 	select {
@@ -84,7 +92,7 @@ func (s *Sender) EnqueueHint(address string, hint *Hint) {
 
 // RunSender sends messages until ctx is canceled.
 func (s *Sender) RunSender(ctx context.Context) {
-	messages := map[string][]byte{}
+	messages := map[string]pendingMessage{}
 	for {
 		select {
 		case <-ctx.Done():
@@ -95,7 +103,7 @@ func (s *Sender) RunSender(ctx context.Context) {
 		messages, s.messages = s.messages, messages
 		s.mutex.Unlock()
 		for address, message := range messages {
-			s.sendMessage(address, message)
+			s.sendMessage(address, message.hints, message.isUrgent)
 		}
 		clear(messages)
 		clock.SleepFor(ctx, sendInterval)
