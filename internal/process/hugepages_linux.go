@@ -21,7 +21,15 @@ func adviseHugePages(heapBytes int64) {
 	if !strings.Contains(string(mode), "[madvise]") || !canMapBytes(heapBytes+heapBytes/4) {
 		return
 	}
-	_ = unix.Madvise(make([]byte, heapBytes), unix.MADV_HUGEPAGE) // A refusal costs only speed.
+	// The runtime zeroes a whole allocation if any of its pages was used before, so the range is allocated in parts.
+	const partBytes = 64 << 20
+	parts := make([][]byte, heapBytes/partBytes)
+	previousPercent := debug.SetGCPercent(-1)
+	for index := range parts {
+		parts[index] = make([]byte, partBytes)
+		_ = unix.Madvise(parts[index], unix.MADV_HUGEPAGE) // A refusal costs only speed.
+	}
+	debug.SetGCPercent(previousPercent)
 	debug.FreeOSMemory()
 }
 

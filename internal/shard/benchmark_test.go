@@ -225,20 +225,39 @@ func BenchmarkScheduling(b *testing.B) {
 			for index := range bodies {
 				bodies[index] = appendReference(makeBatch(record.OperationUpsert, 4, 2), getReference(index*(collectionCount/activeCount)))
 			}
-			driver.applyTime, driver.readTime, driver.fullCommitTimes = 0, 0, nil
-			for b.Loop() {
-				for _, body := range bodies {
-					driver.applyCommand(commandAppend, body)
-				}
-				driver.runDueJobs(time.Minute)
-				driver.WriteChanges(discardedKeys{})
-			}
-			b.ReportMetric(float64(driver.applyTime)/float64(b.N*activeCount), "apply-ns/flush")
-			b.ReportMetric(float64(driver.readTime)/float64(b.N*activeCount), "read-ns/flush")
-			slices.Sort(driver.fullCommitTimes)
-			b.ReportMetric(driver.fullCommitTimes[len(driver.fullCommitTimes)/2].Seconds()*1000, "commit-ms/pack")
+			// On a log node, a minute of records passes through the CPU cache between a write and its flush. Without
+			// them, 30,000 collections stay in that cache.
+			b.Run("cpu_cache=cold", func(b *testing.B) { measureFlushes(b, driver, bodies, make([]byte, 256<<20)) })
+			b.Run("cpu_cache=warm", func(b *testing.B) { measureFlushes(b, driver, bodies, nil) })
 		})
 	}
+}
+
+// measureFlushes overwrites evictionBuffer, untimed, before the appends, the jobs and the checkpoint.
+func measureFlushes(b *testing.B, driver *machineDriver, bodies [][]byte, evictionBuffer []byte) {
+	evictCPUCache := func() {
+		const cacheLineBytes = 64
+		b.StopTimer()
+		for position := 0; position < len(evictionBuffer); position += cacheLineBytes {
+			evictionBuffer[position]++
+		}
+		b.StartTimer()
+	}
+	driver.applyTime, driver.readTime, driver.fullCommitTimes = 0, 0, nil
+	for b.Loop() {
+		evictCPUCache()
+		for _, body := range bodies {
+			driver.applyCommand(commandAppend, body)
+		}
+		evictCPUCache()
+		driver.runDueJobs(time.Minute)
+		evictCPUCache()
+		driver.WriteChanges(discardedKeys{})
+	}
+	b.ReportMetric(float64(driver.applyTime)/float64(b.N*len(bodies)), "apply-ns/flush")
+	b.ReportMetric(float64(driver.readTime)/float64(b.N*len(bodies)), "read-ns/flush")
+	slices.Sort(driver.fullCommitTimes)
+	b.ReportMetric(driver.fullCommitTimes[len(driver.fullCommitTimes)/2].Seconds()*1000, "commit-ms/pack")
 }
 
 // BenchmarkAppend is the leader's admission and application of one batch.

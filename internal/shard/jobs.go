@@ -72,7 +72,6 @@ func (m *machine) acquireJob(plan jobPlan, now statemachine.Time) (collection.Fe
 	}
 	// Collections point into the array of accepted tasks, so it must not be reallocated.
 	proposed := plan.Tasks
-	m.collections.preloadCollections(proposed)
 	plan.Tasks = make([]Task, 0, len(proposed))
 	for _, task := range proposed {
 		c := m.findVisible(task.ID)
@@ -194,7 +193,6 @@ func (m *machine) commitJob(request commitRequest, now statemachine.Time) (Commi
 	if err != nil {
 		return CommitResult{}, err
 	}
-	m.collections.preloadCollections(tasks)
 	for index := range tasks {
 		if c := m.findVisible(tasks[index].ID); c != nil && c.hasRunningPredecessor(&tasks[index]) {
 			err := errcode.Errorf(errcode.Overloaded,
@@ -294,7 +292,6 @@ func (m *machine) getJob(epoch collection.FencingEpoch, _ *statemachine.Query) (
 		return jobReply{}, err
 	}
 	reply := jobReply{Tasks: job.Plan.Tasks, Deletions: m.listDeletions(job.Plan.DeleteBefore)}
-	m.collections.preloadCollections(reply.Tasks)
 	for index, task := range reply.Tasks {
 		c := m.findVisible(task.ID)
 		canRun := c != nil && (!task.IsFlush() || task.Offsets.Start >= c.compactedOffset)

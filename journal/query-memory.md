@@ -1,0 +1,24 @@
+# A query node's memory budget
+
+## Problem
+
+`--query-cache-bytes` bounded only the views. With 256 MiB the process peaked at 821 MiB, and on 16 GiB machines nodes were resident with 15 GiB.
+A heap profile of a node with a budget of 340 MiB showed that the views were charged correctly. The rest had three causes:
+
+| Part | MiB |
+|---|---|
+| Views | 339 |
+| Send queues, parser and fetch buffers | 77 |
+| Garbage between collections, and pages that the runtime had not returned | 435 |
+| Mapped segments and the binary. These are page cache, but count as resident | Up to 558 |
+
+## Options
+
+| Option | Result |
+|---|---|
+| A fixed `GOMEMLIMIT` at the budget | Not built. A heap that does not fit would be collected continuously. |
+| A limit that is recomputed after each collection: the budget, or the surviving heap plus 20% if that is more | Chosen. |
+| Views get 70% of the budget, less whatever else survived the last collection, and at least 17.5% | Collapsed. On a saturated machine 450 requests in flight took 150 MiB, the views shrank to 60 MiB, the large collection was reloaded again and again, and that kept the requests in flight. |
+| The same with the lowest measurement of the last 10 to 20 s, and at least 35% | Chosen. A burst of requests exceeds the budget instead of evicting. |
+
+The default is 60% of the memory, so views get at most 42%, where they had 40%.
