@@ -48,3 +48,5 @@ It measured 50 and 46 us, and 122 and 106 us. This is `Config.BarrierInterval`. 
 been measured end to end, where saturated nodes batch more by themselves.
 
 Four processors cost twice the CPU of one for the same work, so GOMAXPROCS deserves the same attention.
+
+Both rules have since been replaced by [one pacer per node](raft-batching.md#one-pacer-per-node) (`c489ae9`), which removed `BarrierInterval`. A busy shard now has up to three entries in flight.

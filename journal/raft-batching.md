@@ -37,7 +37,46 @@ reads included, and has not been compared on a whole cluster at saturation, wher
 A first completion opens the gate, not the last, and a 2 ms timeout backs it up: otherwise one group without a quorum
 would stop all groups of the node. The timer is never moved while it runs, to avoid a thread wakeup per request.
 
-Log nodes have since switched to F: on a whole cluster it gave the lower p99 ([hot-path.md](hot-path.md)).
+Log nodes then switched to F, which gave the lower p99 on a whole cluster, and later to the pacer below.
+
+## One pacer per node
+
+A whole cluster at 6,000 steps/s still sent 1.3 Raft frames per step. F had four faults:
+
+1. It did not pace reads. The log node held reads back behind the round in flight, so the gate never saw them wait.
+2. A round was hedged to the second follower after 2 ms, which between machines is every round.
+3. A leader synced its own entry at once, and the two entries that it follows separately.
+4. When a gate opened, shards with a new request entered first and closed it again. A shard that was already blocked could miss several batches.
+   We found this last, by counting frames in virtual time: 8% of the requests were slow for no reason. It needs two leaders on a node, so `up` never showed it.
+
+Now one timer starts the entries and rounds of all shards (`pacer.go`). The interval is at most 4 ms, and at most 1.25 times as long as requests kept
+arriving in the previous one, so clients that wait for their replies do not keep it long. A leader's own entry waits for the next sync that
+another shard needs, because its two followers can commit it. The hedge waits for 2 ms plus two measured round trips.
+
+`go test ./internal/lognode -run RaftFrames -v` gives each of 6 nodes the load of the full workload on 24: two shards with 1,000 writes and 1,000 reads per second each.
+Time is virtual and a sync takes none. Latency is that of the client's call, whose floor is two round trips.
+
+| Round trip | Version | Raft frames per step | Write p50, p99 ms | Read p50, p99 ms |
+|---|---|---|---|---|
+| 2 ms | F (`9765d57`) | 1.76 | 5.2, 11.3 | 5.3, 12.1 |
+| | Pacer, with fault 4 | 0.70 | 6.1, 12.0 | 6.2, 13.3 |
+| | **Pacer** | 0.69 | 5.9, 8.0 | 6.0, 8.0 |
+| 5 ms | F | 1.58 | 12.6, 15.0 | 12.5, 15.0 |
+| | Pacer, one entry in flight | 0.66 | 13.8, 17.9 | 12.0, 14.0 |
+| | **Pacer, three entries in flight** | 0.69 | 11.9, 14.8 | 12.0, 14.0 |
+
+A commit has no message of its own, and a read round asks one follower, in the frame of the append. The frames of one step between nodes that cannot batch are then:
+
+| Frames | Before | Now |
+|---|---|---|
+| Gateway to leader and back | 2 | 2 |
+| Gateway to owner and back | 2 | 2 |
+| Owner to leader and back | 2 | 2 |
+| Raft, measured above | 1.76 | 0.69 |
+| Hint to the owner, estimated for 50 queries/s per pair of query nodes | up to 1 | up to 0.1: it waits 50 ms for another frame |
+
+The six that remain are the design's. Several barriers in flight per view would save a busy collection half a barrier of latency, and were not built: each would carry the same
+records again, and a second barrier without records helps only when no write commits between the two.
 
 ## What remains
 
