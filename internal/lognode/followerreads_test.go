@@ -1,7 +1,9 @@
 package lognode_test
 
 import (
+	"context"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,5 +58,37 @@ func TestBarrierDoesNotWaitBehindLargeCommands(t *testing.T) {
 			}
 		}
 		checkCode(t, (<-outcome).err, errcode.OK)
+	})
+}
+
+// A leader probes a lagging follower with one append, and the library repeats it after every heartbeat response.
+func TestBarriersDoNotMakeTheLeaderRepeatLargeAppends(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, lognodetest.Options{})
+		cluster.Network.SetDelay(func(string, string) time.Duration { return time.Millisecond })
+		leader, value := cluster.FindLeader(dataShard), strings.Repeat("x", 512<<10)
+		lagging := (leader + 1) % 3
+		cluster.appendValue("first")
+		cluster.Network.Block(cluster.GetAddress(leader), cluster.GetAddress(lagging))
+		cluster.appendValue(value)
+		cluster.appendValue(value)
+		cluster.Network.ResetConnections(cluster.GetAddress(lagging))
+		cluster.Network.Heal()
+		// The follower needs 250 ms to catch up.
+		cluster.Network.SetBandwidth(cluster.GetAddress(leader), 4<<20)
+		ctx, cancel := context.WithCancel(t.Context())
+		var reader sync.WaitGroup
+		defer reader.Wait()
+		defer cancel()
+		reader.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = cluster.Client.Read(ctx, getAddress(dataShard, kindGetTime), nil) // Only its heartbeats matter.
+			}
+		})
+		cluster.CrashNode((leader + 2) % 3)
+		startTime := time.Now()
+		if cluster.appendValue("last"); time.Since(startTime) > time.Second {
+			t.Fatalf("a write waited for %v", time.Since(startTime))
+		}
 	})
 }

@@ -168,6 +168,15 @@ func (s *session) requestSnapshot(p *peer, m *receivedMessage) {
 	s.queueMessage(p, m.group, response, replicaReport{})
 }
 
+// repeatedAppendTicks is the least interval between two copies of an append in peer.largeFrame.
+const repeatedAppendTicks = 3 * heartbeatTicks
+
+// queuedAppend is the term of an append, the index that precedes its entries, and when it was queued.
+type queuedAppend struct {
+	term, index uint64
+	tick        int64
+}
+
 // remoteReplica is another replica of a group. It is guarded by the loopLock.
 type remoteReplica struct {
 	peer                                       *peer
@@ -176,6 +185,7 @@ type remoteReplica struct {
 	isReceivingSnapshot, isHeartbeatUnanswered bool
 	// While lastLargeAppendTick is recent, all appends use peer.largeFrame, which keeps them in order.
 	lastLargeAppendTick int64
+	lastQueuedAppend    queuedAppend
 	// heldHeartbeat belongs to the latest read round, and is sent only if that is late.
 	heldHeartbeat *raftpb.Message
 	// latency is the follower's latest messageLatencyReport.
@@ -263,10 +273,7 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 			remote.lastLargeAppendTick = s.tickCount
 		}
 		if s.isRecent(remote.lastLargeAppendTick) {
-			// Empty appends pass too: during a bulk load, readers need the follower's commit index to be current.
-			remote.lastAppendTick = s.tickCount
-			remote.peer.largeFrame.appendMessage(r.group, m, r.getReport())
-			s.queuePeer(remote.peer, 0)
+			r.queueToLargeFrame(remote, m)
 			return
 		}
 		// The library follows each commit with an empty append, which would double the frames per entry.
@@ -289,6 +296,23 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 
 func (r *Replica) queueToRemote(remote *remoteReplica, m *raftpb.Message) {
 	r.session.queueMessage(remote.peer, r.group, m, r.getReport())
+}
+
+// queueToLargeFrame passes every empty append: during a bulk load, readers need the follower's commit index to be current.
+func (r *Replica) queueToLargeFrame(remote *remoteReplica, m *raftpb.Message) {
+	s := r.session
+	if len(m.Entries) > 0 {
+		// The library repeats a probe after each heartbeat response, and heartbeats overtake it. With frequent
+		// barriers, the copies would fill the connection faster than it drains.
+		last := &remote.lastQueuedAppend
+		if last.term == m.GetTerm() && last.index == m.GetIndex() && s.tickCount-last.tick < repeatedAppendTicks {
+			return
+		}
+		*last = queuedAppend{m.GetTerm(), m.GetIndex(), s.tickCount}
+	}
+	remote.lastAppendTick = s.tickCount
+	remote.peer.largeFrame.appendMessage(r.group, m, r.getReport())
+	s.queuePeer(remote.peer, 0)
 }
 
 func (r *Replica) getReport() replicaReport {
