@@ -78,9 +78,14 @@ func (c *Cache) readCachedRange(key rangeKey, verify func([]byte) error) []byte 
 func (c *Cache) FetchRun(ctx context.Context, run collection.SegmentRun, verify func(*collection.Segment, []byte) error) error {
 	ctx, cancel := context.WithTimeout(ctx, sharedFetchTimeout)
 	defer cancel()
-	buffer, _ := runBufferPool.Get().(*[maxRunBlocks * blockBytes]byte)
-	defer runBufferPool.Put(buffer)
-	data := slices.Grow(buffer[:0], int(run.GetLength()))[:run.GetLength()]
+	var data []byte
+	// Many short runs are in flight at once, and would each hold a whole buffer.
+	if run.GetLength() > maxRunBlocks*blockBytes/4 {
+		buffer, _ := runBufferPool.Get().(*[maxRunBlocks * blockBytes]byte)
+		defer runBufferPool.Put(buffer)
+		data = buffer[:0]
+	}
+	data = slices.Grow(data, int(run.GetLength()))[:run.GetLength()]
 	object, position := run[0].Object, int64(run[0].Position)
 	if err := objectstore.ReadBlobRange(ctx, c.config.Store, object.FormatKey(), position, data); err != nil {
 		return err

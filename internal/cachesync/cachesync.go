@@ -187,6 +187,7 @@ func (f *follower) queueOwnedSegments(change *shard.SegmentChange) {
 		return
 	}
 	pending := &f.pending
+	wasDeferred := len(pending.deferred[change.ID]) > 0
 	if len(change.Removed) > 0 {
 		pending.removeDeferred(change.ID, func(deferred deferredSegment) bool {
 			return slices.ContainsFunc(change.Removed, func(entry collection.Segment) bool { return getLocation(&entry) == getLocation(&deferred.entry) })
@@ -197,7 +198,7 @@ func (f *follower) queueOwnedSegments(change *shard.SegmentChange) {
 		return
 	}
 	residentOffset, queue := f.config.Views.GetResidentOffset(change.ID), &pending.speculative
-	if f.replacesCachedSegments(change) {
+	if wasDeferred || f.replacesCachedSegments(change) {
 		queue = &pending.recent
 	}
 	shared := segment.FindSharedObjects(change.Added)

@@ -17,7 +17,7 @@ type pendingSegments struct {
 	recent []collection.Segment
 	// speculative segments are fetched only into free space. Each is tried once, so eviction causes no fetch.
 	speculative []collection.Segment
-	// deferred holds the segments of collections that are in memory.
+	// deferred holds the segments of collections that are in memory, or were at their last flush.
 	deferred map[collection.ID][]deferredSegment
 }
 
@@ -51,12 +51,14 @@ func (p *pendingSegments) removeDeferred(id collection.ID, shouldRemove func(def
 	}
 }
 
-// resumeDeferred queues the deferred segments that are due, or whose collection has left memory.
+// resumeDeferred queues the deferred segments that are due, or whose collection has left memory. A collection with a
+// deferred delta waits for its merge, which replaces all its segments.
 func (p *pendingSegments) resumeDeferred(getResidentOffset func(collection.ID) collection.Offset, now time.Time) {
-	for id := range p.deferred {
+	for id, segments := range p.deferred {
 		residentOffset := getResidentOffset(id)
+		hasDelta := slices.ContainsFunc(segments, func(deferred deferredSegment) bool { return deferred.entry.Kind == collection.SegmentDelta })
 		p.removeDeferred(id, func(deferred deferredSegment) bool {
-			isDue := residentOffset < deferred.entry.Offsets.End || now.After(deferred.dueTime)
+			isDue := now.After(deferred.dueTime) || (!hasDelta && residentOffset < deferred.entry.Offsets.End)
 			if isDue {
 				p.recent = append(p.recent, deferred.entry)
 			}

@@ -50,6 +50,22 @@ func TestFillFetchesOnlyTheLastSegmentsOfACollectionInMemory(t *testing.T) {
 	}
 }
 
+func TestFillWaitsForTheMergeOfAnEvictedCollection(t *testing.T) {
+	runClusterTest(t, clusterOptions{diskCacheBytes: 64 << 20, shard: shard.Config{FlushAge: 5 * time.Second}}, func(t *testing.T, cluster *testCluster) {
+		model, node := cluster.createCollection("tenant", 64), cluster.nodes[0]
+		for range 2 {
+			model.insertRows(10)
+			model.checkCount(node)
+			time.Sleep(8 * time.Second)
+		}
+		node.views.RemoveView(view.Key{Collection: model.reference})
+		time.Sleep(time.Minute)
+		if fetchCount := cluster.fetchCount.Load(); fetchCount != 1 || !cluster.isOnDisk(node, model) {
+			t.Errorf("fetch_count = %d, expected one GET of the merged segment", fetchCount)
+		}
+	})
+}
+
 func TestFullDiskCacheKeepsRecentCollectionsAndStopsFetching(t *testing.T) {
 	runClusterTest(t, clusterOptions{diskCacheBytes: 256 << 10}, func(t *testing.T, cluster *testCluster) {
 		node := cluster.nodes[0]
