@@ -188,10 +188,14 @@ func (r *jobRun) writeBlobs(ctx context.Context, fetcher table.Fetcher) error {
 	// A segment also waits for its upload, so twice the cores keeps them busy.
 	group.SetLimit(2 * r.config.Concurrency)
 	caches := segmentCaches{lookups: &r.openSegments}
-	if r.job.Class == shard.ClassLargeMerge {
-		// The partitions of a large merge share their inputs. Those that start later find them verified.
+	if r.job.Class == shard.ClassLargeMerge && len(plans) > 1 {
+		// After a split the partitions share their inputs, which are fetched and verified once.
 		caches.inputs = new(table.SegmentCache)
 		defer caches.inputs.Close()
+		segments, firstReplaced := plans[0].selectSegments()
+		caches.inputs.PreloadSegments(ctx, fetcher, slices.DeleteFunc(segments[firstReplaced:], func(entry collection.Segment) bool {
+			return segment.IsSmall(&entry)
+		}), segment.AllColumns)
 		group.SetLimit(min(1+r.config.Concurrency/2, maxSplitConcurrency))
 	}
 	for sequence, plan := range plans {

@@ -92,7 +92,7 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 	var preload sync.WaitGroup
 	defer preload.Wait()
 	preload.Go(func() {
-		r.openSegments.PreloadSegments(ctx, table.CacheFetcher{Cache: r.config.Cache}, input.Manifest.Segments)
+		r.openSegments.PreloadSegments(ctx, table.CacheFetcher{Cache: r.config.Cache}, input.Manifest.Segments, 0)
 	})
 	// Flushes that shared the network would all finish late, and they commit in order.
 	earlier, err := waitForRanges(ctx, predecessors)

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/nerola/logvec/internal/collection"
 )
@@ -69,6 +70,14 @@ func (x *idIndex) findEntries(hash uint64) []uint64 {
 	return entries[start:end]
 }
 
+// selectEntries returns the entries in hashes.
+func (x *idIndex) selectEntries(hashes collection.HashRange) []uint64 {
+	findPrefix := func(prefix uint64) int {
+		return sort.Search(len(x.entries), func(index int) bool { return x.entries[index]>>(64-hashes.Bits) >= prefix })
+	}
+	return x.entries[findPrefix(uint64(hashes.Prefix)):findPrefix(uint64(hashes.Prefix)+1)]
+}
+
 // FindRow returns the row of id, whose collection.HashRecordID is hash. A tombstone is not found.
 func (s *Indexed) FindRow(hash uint64, id []byte) (row uint32, isFound bool) {
 	row, isFound = s.FindRowOrTombstone(hash, id)
@@ -116,16 +125,16 @@ func (s *Indexed) AppendCandidates(destination []uint32, hashes []uint64) []uint
 	return destination
 }
 
-// IterateShadowedRows yields the rows whose ID has a row or a tombstone in newer. Its cost follows the
-// smaller of the two segments.
-func (s *Indexed) IterateShadowedRows(newer *Indexed) iter.Seq[uint32] {
+// IterateShadowedRows yields the rows in hashes whose ID has a row or a tombstone in newer. Its cost follows
+// the smaller of the two segments.
+func (s *Indexed) IterateShadowedRows(newer *Indexed, hashes collection.HashRange) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		isOlderSmaller := len(s.ids.entries) < len(newer.ids.entries)
 		scanned, probed := newer, s
 		if isOlderSmaller {
 			scanned, probed = s, newer
 		}
-		for _, scannedEntry := range scanned.ids.entries {
+		for _, scannedEntry := range scanned.ids.selectEntries(hashes) {
 			for _, probedEntry := range probed.ids.findEntries(scannedEntry) {
 				row, newerRow := uint32(probedEntry), uint32(scannedEntry)
 				if isOlderSmaller {

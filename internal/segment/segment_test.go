@@ -244,7 +244,7 @@ func readEverything(ctx context.Context, s *Indexed) error {
 	if err := s.FetchColumns(ctx, AllColumns); err != nil || s.GetRowCount() == 0 {
 		return err
 	}
-	rows := slices.AppendSeq(slices.Collect(s.IterateShadowedRows(s)), s.IterateRowsOutside(collection.HashRange{Bits: 1}))
+	rows := slices.AppendSeq(slices.Collect(s.IterateShadowedRows(s, collection.HashRange{})), s.IterateRowsOutside(collection.HashRange{Bits: 1}))
 	for _, row := range rows {
 		for column := range columnCount {
 			value := s.GetValue(row, column)

@@ -30,8 +30,8 @@ type Compaction struct {
 	// StartOffset is where the output begins: a batch boundary that is not inside an indexed segment.
 	// Tombstones are dropped only if it is 0.
 	StartOffset collection.Offset
-	// Cache holds the segments that only resolve operations. InputCache holds the inputs for the merges of the other
-	// partitions that share them after a split. Either may be nil.
+	// Cache holds the segments that only resolve operations. InputCache holds inputs that were preloaded with all
+	// columns, for the partitions that share them after a split. Either may be nil.
 	Cache, InputCache *SegmentCache
 }
 
@@ -72,11 +72,7 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (col
 			compaction.Cache.addSegment(s)
 			return nil
 		}
-		err := s.FetchColumns(ctx, segment.AllColumns)
-		if err == nil {
-			compaction.InputCache.addSegment(s)
-		}
-		return err
+		return s.FetchColumns(ctx, segment.AllColumns)
 	}); err != nil {
 		return collection.Segment{}, err
 	}

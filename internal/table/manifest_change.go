@@ -97,7 +97,7 @@ func (p *part) removeShadowedRows(newerParts []part, hashes collection.HashRange
 	}
 	for partIndex := range newerParts {
 		if newer := newerParts[partIndex].segment; newer.entry.Offsets.End > shadowedUntil {
-			for row := range p.segment.IterateShadowedRows(newer.Indexed) {
+			for row := range p.segment.IterateShadowedRows(newer.Indexed, hashes) {
 				p.dead.addRow(row)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/segment"
 )
 
 const (
@@ -67,9 +68,9 @@ func (c *SegmentCache) addSegment(s *openSegment) {
 	}
 }
 
-// PreloadSegments opens the mapped indexed segments of entries that the cache lacks, in parallel. It ignores
-// failures, which the Compact that needs the segment reports.
-func (c *SegmentCache) PreloadSegments(ctx context.Context, fetcher Fetcher, entries []collection.Segment) {
+// PreloadSegments opens the mapped indexed segments of entries that the cache lacks, in parallel, and fetches
+// their columns. It ignores failures, which the Compact that needs the segment reports.
+func (c *SegmentCache) PreloadSegments(ctx context.Context, fetcher Fetcher, entries []collection.Segment, columns segment.Columns) {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentLoads)
 	for index := range entries {
@@ -83,9 +84,12 @@ func (c *SegmentCache) PreloadSegments(ctx context.Context, fetcher Fetcher, ent
 		}
 		group.Go(func() error {
 			s, err := openIndexed(ctx, &Config{Fetcher: fetcher}, entry, true)
-			if err == nil {
+			if err != nil {
+				return err
+			}
+			defer s.releaseReference()
+			if err = s.FetchColumns(ctx, columns); err == nil {
 				c.addSegment(s)
-				s.releaseReference()
 			}
 			return err
 		})
