@@ -14,6 +14,10 @@ import (
 // maxCallBytes bounds the duration of one system call, during which the garbage collector cannot stop the thread.
 const maxCallBytes = 256 << 10
 
+// minAcknowledgedBurstBytes is the size from which a reader acknowledges at once when it has emptied the socket. The
+// sender of a large message may be waiting for that, and the kernel delays it by 40 ms (journal/bulk-load-latency.md).
+const minAcknowledgedBurstBytes = 16 << 10
+
 // Wrap returns a connection with the behavior of socket. It returns socket itself unless that is TCP.
 func Wrap(socket net.Conn) net.Conn {
 	tcpSocket, isTCP := socket.(*net.TCPConn)
@@ -42,6 +46,8 @@ type transfer struct {
 	attempt   func(descriptor uintptr) bool
 	remaining []byte
 	errno     syscall.Errno
+	// burstBytes counts the bytes read since the socket was last empty.
+	burstBytes int
 }
 
 func (c *connection) Read(destination []byte) (int, error) {
@@ -73,8 +79,16 @@ func (t *transfer) runTransfer(name string, poll func(func(uintptr) bool) error,
 }
 
 func (t *transfer) attemptRead(descriptor uintptr) bool {
-	t.callKernel(syscall.SYS_RECVFROM, descriptor, 0)
-	return t.errno != syscall.EAGAIN
+	capacity := len(t.remaining)
+	if t.callKernel(syscall.SYS_RECVFROM, descriptor, 0); t.errno != syscall.EAGAIN {
+		t.burstBytes += capacity - len(t.remaining)
+		return true
+	}
+	if t.burstBytes >= minAcknowledgedBurstBytes {
+		_ = syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, 1) // The kernel acknowledges later instead.
+	}
+	t.burstBytes = 0
+	return false
 }
 
 func (t *transfer) attemptWrite(descriptor uintptr) bool {
