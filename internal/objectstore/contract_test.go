@@ -9,6 +9,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/nerola/logvec/internal/errcode"
@@ -69,6 +71,7 @@ func TestContract(t *testing.T) {
 	}
 	for name, store := range stores {
 		t.Run(name+"/objects", func(t *testing.T) { checkObjects(t, store) })
+		t.Run(name+"/preconditions", func(t *testing.T) { checkPreconditions(t, store) })
 		t.Run(name+"/listing", func(t *testing.T) { checkListing(t, store) })
 		t.Run(name+"/blobs", func(t *testing.T) { checkBlobs(t, store) })
 	}
@@ -93,6 +96,42 @@ func checkObjects(t *testing.T, store objectstore.Store) {
 	requireSuccess(t, store.DeleteObject(ctx, key))
 	requireSuccess(t, store.DeleteObject(ctx, key))
 	requireCode(t, store.ReadRange(ctx, key, 0, part), errcode.NotFound)
+}
+
+func checkPreconditions(t *testing.T, store objectstore.Store) {
+	const key = "conditional/key"
+	ctx := t.Context()
+	firstTag, err := store.PutObjectIfMatch(ctx, key, []byte("first"), "")
+	requireSuccess(t, err)
+	secondTag, err := store.PutObjectIfMatch(ctx, key, []byte("second"), firstTag)
+	requireSuccess(t, err)
+	for _, staleTag := range []objectstore.ETag{"", firstTag} {
+		_, err = store.PutObjectIfMatch(ctx, key, []byte("stale"), staleTag)
+		requireCode(t, err, errcode.Fenced)
+	}
+	data, tag, err := store.GetObjectWithETag(ctx, key)
+	if string(data) != "second" || tag != secondTag || err != nil {
+		t.Fatalf("object has data=%q etag=%q error=%v, expected the second with etag=%q", data, tag, err, secondTag)
+	}
+
+	var writers sync.WaitGroup
+	var successCount atomic.Int64
+	for index := range 8 {
+		writers.Go(func() {
+			if _, err := store.PutObjectIfMatch(ctx, key, fmt.Append(nil, "writer ", index), tag); err == nil {
+				successCount.Add(1)
+			}
+		})
+	}
+	if writers.Wait(); successCount.Load() != 1 {
+		t.Fatalf("concurrent writers with one etag have success_count=%d, expected 1", successCount.Load())
+	}
+
+	requireSuccess(t, store.DeleteObject(ctx, key))
+	_, err = store.PutObjectIfMatch(ctx, key, []byte("stale"), tag)
+	requireCode(t, err, errcode.Fenced)
+	_, _, err = store.GetObjectWithETag(ctx, key)
+	requireCode(t, err, errcode.NotFound)
 }
 
 func checkListing(t *testing.T, store objectstore.Store) {

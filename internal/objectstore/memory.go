@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/nerola/logvec/internal/errcode"
 )
@@ -68,6 +71,25 @@ func (m *Memory) PutObject(ctx context.Context, key string, data []byte) error {
 	})
 }
 
+// computeETag depends only on the contents, as in Amazon S3.
+func computeETag(data []byte) ETag { return ETag(strconv.FormatUint(xxhash.Sum64(data), 16)) }
+
+// PutObjectIfMatch implements Store.
+func (m *Memory) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected ETag) (ETag, error) {
+	data = bytes.Clone(data)
+	return computeETag(data), m.runRequest(ctx, MethodPut, key, func() error {
+		var actual ETag
+		if stored, isPresent := m.objects[key]; isPresent {
+			actual = computeETag(stored)
+		}
+		if actual != expected {
+			return createPreconditionError(key, expected)
+		}
+		m.objects[key] = data
+		return nil
+	})
+}
+
 func (m *Memory) findObject(ctx context.Context, key string) (data []byte, err error) {
 	err = m.runRequest(ctx, MethodGet, key, func() error {
 		var isPresent bool
@@ -83,6 +105,15 @@ func (m *Memory) findObject(ctx context.Context, key string) (data []byte, err e
 func (m *Memory) GetObject(ctx context.Context, key string) ([]byte, error) {
 	data, err := m.findObject(ctx, key)
 	return bytes.Clone(data), err
+}
+
+// GetObjectWithETag implements Store.
+func (m *Memory) GetObjectWithETag(ctx context.Context, key string) ([]byte, ETag, error) {
+	data, err := m.GetObject(ctx, key)
+	if err != nil {
+		return nil, "", err
+	}
+	return data, computeETag(data), nil
 }
 
 // ReadRange implements Store.
@@ -127,6 +158,10 @@ func selectFirstObjects(objects []Object, limit int) []Object {
 
 func createNotFoundError(key string) error {
 	return errcode.Errorf(errcode.NotFound, "object key=%s does not exist", key)
+}
+
+func createPreconditionError(key string, expected ETag) error {
+	return errcode.Errorf(errcode.Fenced, "object key=%s does not have etag=%q", key, expected)
 }
 
 func createShortObjectError(key string, position int64, length int) error {

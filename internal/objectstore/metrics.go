@@ -52,6 +52,16 @@ func (m *measuredStore) GetObject(ctx context.Context, key string) ([]byte, erro
 	return data, m.recordRequest(MethodGet, len(data), err)
 }
 
+func (m *measuredStore) GetObjectWithETag(ctx context.Context, key string) ([]byte, ETag, error) {
+	data, tag, err := m.store.GetObjectWithETag(ctx, key)
+	return data, tag, m.recordRequest(MethodGet, len(data), err)
+}
+
+func (m *measuredStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected ETag) (ETag, error) {
+	tag, err := m.store.PutObjectIfMatch(ctx, key, data, expected)
+	return tag, m.recordRequest(MethodPut, len(data), err)
+}
+
 func (m *measuredStore) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
 	return m.recordRequest(MethodGet, len(destination), m.store.ReadRange(ctx, key, position, destination))
 }

@@ -115,26 +115,50 @@ func classifyS3Error(method Method, key string, err error) error {
 	return fmt.Errorf("%w: %w", errcode.Errorf(errcode.Unavailable, "object store request %s key=%s failed", method, key), err)
 }
 
-// PutObject protects the body with a signed CRC-32C header instead of a SHA-256 of the payload, which
-// would cost more CPU than encoding the segment.
-func (s *s3Store) PutObject(ctx context.Context, key string, data []byte) error {
-	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{
-		Bucket: &s.bucket, Key: aws.String(s.prefix + key), Body: bytes.NewReader(data),
-		ChecksumCRC32C: aws.String(FormatChecksum(wire.ComputeChecksum(data))),
-	}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware), func(options *s3.Options) {
+// sendUpload protects the body with a signed CRC-32C header instead of a SHA-256 of the payload, which
+// would cost more CPU than encoding the segment. input holds the precondition, if any.
+func (s *s3Store) sendUpload(ctx context.Context, key string, data []byte, input *s3.PutObjectInput) (*s3.PutObjectOutput, error) {
+	input.Bucket, input.Key, input.Body = &s.bucket, aws.String(s.prefix+key), bytes.NewReader(data)
+	input.ChecksumCRC32C = aws.String(FormatChecksum(wire.ComputeChecksum(data)))
+	return s.client.PutObject(ctx, input, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware), func(options *s3.Options) {
 		options.RetryMaxAttempts = putAttemptLimit
 	})
+}
+
+func (s *s3Store) PutObject(ctx context.Context, key string, data []byte) error {
+	_, err := s.sendUpload(ctx, key, data, &s3.PutObjectInput{})
 	return classifyS3Error(MethodPut, key, err)
 }
 
+func (s *s3Store) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected ETag) (ETag, error) {
+	input := &s3.PutObjectInput{IfMatch: aws.String(string(expected))}
+	if expected == "" {
+		input = &s3.PutObjectInput{IfNoneMatch: aws.String("*")}
+	}
+	output, err := s.sendUpload(ctx, key, data, input)
+	if err == nil {
+		return ETag(aws.ToString(output.ETag)), nil
+	}
+	switch getAPIErrorCode(err) {
+	case "PreconditionFailed", "ConditionalRequestConflict", "NoSuchKey":
+		return "", createPreconditionError(key, expected)
+	}
+	return "", classifyS3Error(MethodPut, key, err)
+}
+
 func (s *s3Store) GetObject(ctx context.Context, key string) ([]byte, error) {
+	data, _, err := s.GetObjectWithETag(ctx, key)
+	return data, err
+}
+
+func (s *s3Store) GetObjectWithETag(ctx context.Context, key string) ([]byte, ETag, error) {
 	output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)})
 	if err != nil {
-		return nil, classifyS3Error(MethodGet, key, err)
+		return nil, "", classifyS3Error(MethodGet, key, err)
 	}
 	defer func() { _ = output.Body.Close() }()
 	data, err := io.ReadAll(output.Body)
-	return data, classifyS3Error(MethodGet, key, err)
+	return data, ETag(aws.ToString(output.ETag)), classifyS3Error(MethodGet, key, err)
 }
 
 func (s *s3Store) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {

@@ -21,6 +21,14 @@ func (s stripedStore) GetObject(ctx context.Context, key string) ([]byte, error)
 	return s.selectStore(key).GetObject(ctx, key)
 }
 
+func (s stripedStore) GetObjectWithETag(ctx context.Context, key string) ([]byte, ETag, error) {
+	return s.selectStore(key).GetObjectWithETag(ctx, key)
+}
+
+func (s stripedStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected ETag) (ETag, error) {
+	return s.selectStore(key).PutObjectIfMatch(ctx, key, data, expected)
+}
+
 func (s stripedStore) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
 	return s.selectStore(key).ReadRange(ctx, key, position, destination)
 }

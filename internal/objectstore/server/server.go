@@ -1,5 +1,5 @@
 // Package server is a durable stand-in for S3, for local clusters and tests. It serves one bucket in
-// path style: PutObject, GetObject with ranges, HeadObject, DeleteObject and ListObjectsV2.
+// path style: PutObject with preconditions, GetObject with ranges, HeadObject, DeleteObject and ListObjectsV2.
 package server
 
 import (
@@ -142,7 +142,16 @@ func (s *Server) setFaults(request *http.Request) error {
 }
 
 func (s *Server) getObject(writer http.ResponseWriter, request *http.Request, key string) error {
-	file, err := os.Open(s.storage.getObjectPath(key))
+	var file *os.File
+	var err error
+	if request.Header.Get("Range") == "" {
+		var etag string
+		file, etag, err = s.storage.openObject(key)
+		writer.Header().Set("ETag", etag)
+	} else {
+		// A ranged read has no ETag, so that it does not wait for the renames of uploads.
+		file, err = os.Open(s.storage.getObjectPath(key))
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return &apiError{http.StatusNotFound, "NoSuchKey", "key " + key + " does not exist"}
 	}
@@ -165,16 +174,29 @@ func (s *Server) getObject(writer http.ResponseWriter, request *http.Request, ke
 
 var errUploadCut = errors.New("injected end of upload")
 
+// checkPreconditions takes the ETag of the object that an upload would replace, or an empty one.
+func checkPreconditions(header http.Header, etag string) error {
+	switch ifMatch, ifNoneMatch := header.Get("If-Match"), header.Get("If-None-Match"); {
+	case ifNoneMatch != "" && ifNoneMatch != "*":
+		return &apiError{http.StatusNotImplemented, "NotImplemented", "If-None-Match supports only *"}
+	case ifMatch != "" && etag == "":
+		return &apiError{http.StatusNotFound, "NoSuchKey", "If-Match needs an existing object"}
+	case (ifMatch != "" && ifMatch != etag) || (ifNoneMatch != "" && etag != ""):
+		return &apiError{http.StatusPreconditionFailed, "PreconditionFailed", "the object has ETag " + etag}
+	}
+	return nil
+}
+
 func (s *Server) putObject(writer http.ResponseWriter, request *http.Request, key string, isCut bool) error {
 	payloadHash := request.Header.Get(payloadHashHeader)
-	if strings.HasPrefix(payloadHash, "STREAMING-") || request.URL.Query().Has("uploadId") ||
-		request.Header.Get("If-None-Match")+request.Header.Get("If-Match")+request.Header.Get("X-Amz-Copy-Source") != "" {
-		return &apiError{http.StatusNotImplemented, "NotImplemented", "aws-chunked, multipart, conditional and copy uploads are not implemented"}
+	if strings.HasPrefix(payloadHash, "STREAMING-") || request.URL.Query().Has("uploadId") || request.Header.Get("X-Amz-Copy-Source") != "" {
+		return &apiError{http.StatusNotImplemented, "NotImplemented", "aws-chunked, multipart and copy uploads are not implemented"}
 	}
 	if request.ContentLength < 0 {
 		return &apiError{http.StatusLengthRequired, "MissingContentLength", "an upload needs Content-Length"}
 	}
-	err := s.storage.putObject(key, func(file io.Writer) (int64, error) {
+	checkETag := func(etag string) error { return checkPreconditions(request.Header, etag) }
+	etag, err := s.storage.putObject(key, checkETag, func(file io.Writer) (int64, error) {
 		if isCut {
 			_, err := io.CopyN(file, request.Body, request.ContentLength/2)
 			return 0, errors.Join(errUploadCut, err)
@@ -201,6 +223,7 @@ func (s *Server) putObject(writer http.ResponseWriter, request *http.Request, ke
 		panic(http.ErrAbortHandler)
 	}
 	if err == nil {
+		writer.Header().Set("ETag", etag)
 		writer.WriteHeader(http.StatusOK)
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -29,7 +30,11 @@ type objectEntry struct {
 	key          string
 	size         int64
 	lastModified time.Time
+	// tag is random, which saves hashing the contents. It changes at a restart, so a writer has to read it again.
+	tag uint64
 }
+
+func (e objectEntry) formatETag() string { return fmt.Sprintf(`"%016x"`, e.tag) }
 
 // fileStorage stores objects durably and atomically.
 type fileStorage struct {
@@ -60,7 +65,7 @@ func openFileStorage(dataDirectory string) (*fileStorage, error) {
 		if err := errors.Join(nameErr, statErr); err != nil {
 			return nil, fmt.Errorf("load object file=%s: %w", file.Name(), err)
 		}
-		storage.entries.ReplaceOrInsert(objectEntry{key, info.Size(), info.ModTime()})
+		storage.entries.ReplaceOrInsert(objectEntry{key, info.Size(), info.ModTime(), rand.Uint64()})
 	}
 	storage.objectDirectory, err = os.Open(objectPath)
 	return storage, err
@@ -80,27 +85,47 @@ func (s *fileStorage) getObjectPath(key string) string {
 	return filepath.Join(s.objectDirectory.Name(), formatFileName(key))
 }
 
-// putObject stores what write produces, unless write fails.
-func (s *fileStorage) putObject(key string, write func(io.Writer) (int64, error)) error {
+// openObject returns an object together with its ETag.
+func (s *fileStorage) openObject(key string) (*os.File, string, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	file, err := os.Open(s.getObjectPath(key))
+	return file, s.getETagLocked(key), err
+}
+
+// getETagLocked returns an empty string for a missing object.
+func (s *fileStorage) getETagLocked(key string) string {
+	if entry, exists := s.entries.Get(objectEntry{key: key}); exists {
+		return entry.formatETag()
+	}
+	return ""
+}
+
+// putObject stores what write produces and returns its ETag, unless write fails or checkETag refuses the replaced object's.
+func (s *fileStorage) putObject(key string, checkETag func(string) error, write func(io.Writer) (int64, error)) (string, error) {
 	upload, err := os.CreateTemp(s.uploadPath, "")
 	if err != nil {
-		return err
+		return "", err
 	}
 	size, err := write(upload)
 	if err == nil {
 		err = upload.Sync()
 	}
+	entry := objectEntry{key, size, time.Now(), rand.Uint64()}
 	if err = errors.Join(err, upload.Close()); err == nil {
 		s.mutex.Lock()
-		if err = os.Rename(upload.Name(), s.getObjectPath(key)); err == nil {
-			s.entries.ReplaceOrInsert(objectEntry{key, size, time.Now()})
+		if err = checkETag(s.getETagLocked(key)); err == nil {
+			err = os.Rename(upload.Name(), s.getObjectPath(key))
+		}
+		if err == nil {
+			s.entries.ReplaceOrInsert(entry)
 		}
 		s.mutex.Unlock()
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(upload.Name()))
+		return "", errors.Join(err, os.Remove(upload.Name()))
 	}
-	return s.objectDirectory.Sync()
+	return entry.formatETag(), s.objectDirectory.Sync()
 }
 
 func (s *fileStorage) deleteObject(key string) error {
