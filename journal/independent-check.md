@@ -174,3 +174,47 @@ and Snappy's reference to them also takes the name's first character if an earli
 Matching a half made the failure much rarer, but still depended on the compressor, and could miss deleted data in the same way. The test now also
 searches the decoded keys and values of every table, obsolete ones included. That is stricter, because it keeps the search of the raw bytes.
 It keeps the halves too, because a WAL checksum can split a marker.
+
+## Witnesses and deletion locks
+
+A model that had written neither reviewed both, and the three tests that they had changed.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| `replaceDestroyedWitnesses` | **Justified, but too broad.** A crashed node cannot be told from a rolled-back one, so some waits need the operator. But any unconfirmed replica, for any reason, made it replace every destroyed node. It now replaces only a node that a replica names as its awaited witness, and any other wait fails the seed. It is still weaker than the check before it, by exactly the documented cost |
+| An unsynced rename in `kill_test.go` | As strict. The old model produced a file that no file system does. A kill keeps the new contents and a later power loss restores the old ones, so a missing directory sync is still found. Its test fails without the change. A replacement that only appends to the old contents is modelled as an append, which a checksum at the file's start excludes |
+| `TestOnlyALaterTermRejectsAnAmbiguousCommand`, replaced in `e25b4f3` | Stricter. The 504 that it asserted was needed only while a leader forgot its rejections. The new test adds a deposed leader. Four mutations were each detected: the old comparison of terms, no comparison, a temporary refusal taken as final, and a leader that ignores its stored rejections (by `lognode`'s test) |
+
+### Did an ordinary sequence need an operator?
+
+Yes. In each row one node restarts and another is destroyed, so two intact replicas are up. `TestOrdinaryRestartDoesNotWaitForADestroyedNode`
+has the first four rows, and all four failed.
+
+| Before the restart | Was | Is |
+|---|---|---|
+| One upload of 0.6 s, then a crash | Waits | Resumes. One slow request names no witness; its record goes to all peers instead |
+| One upload of 2 s, then a shutdown | Waits | Resumes. A shutdown publishes a last record that names nobody |
+| A shutdown during an outage | Waits | Resumes. The peers get that record |
+| A shutdown while the third node restarts | Waits | Resumes |
+| A crash while the store is failing or the third node is down | Waits | Waits. The destroyed node may have had the only other copy of acknowledged writes |
+
+Naming witnesses later has a cost: a node that fails 0.3 to 0.8 s after a request began to hang now stops writes until it or the store returns.
+That ends without an operator. The remaining wait was also hard to diagnose, because it stops the system shard and so `logvec cluster status`.
+The command now asks each log node directly (`TestStatusNamesAnAwaitedWitnessAndTheRemedy`, with real processes).
+
+### Findings in the code
+
+| Finding | Fix | Test, which failed first |
+|---|---|---|
+| Three replies confirmed one of five replicas, although one could be rolled back too | [All four, or three confirmed ones](rollback-witnesses.md#two-rollbacks-of-five-replicas) | `TestRollbackDuringStoreOutageLosesNoWrite` |
+| A node that started without the marker advanced its WAL sequence. Its next start then passed the marker's check, with no vote floor | The first start's sequence is stored until it is compared. A start checks the highest acknowledgement of all records, not that of the latest | `TestSecondRestartDetectsARollbackThatOnlyTheMarkerExposes` |
+| A process that was cut off while its node was replaced overwrote the new disk's marker | It discards its state instead | `TestMarkerOfALaterIncarnationIsNotOverwritten` |
+| A rollback repeats a start count, so an old record on a peer could outrank new ones | A start skips all versions of the latest start that it sees | None |
+
+No hole was found in `deletelock`. The review followed delayed locks, unlocks and aborts across epochs and across a tenant's incarnations, an abort
+of a committed deletion, chunked writes, and admission at a new leader. It was by reading only.
+
+This review itself changed `TestRestartWorksWithoutTheObjectStore`, for the [reason](rollback-witnesses.md#two-rollbacks-of-five-replicas)
+given with the five-replica rule. That change has not been checked independently.

@@ -30,7 +30,7 @@ tell "A crashed" from "the store failed, A and B continued, A was rolled back". 
 - **Raft positions, not the WAL sequence.** Replicas are confirmed per group, so that a group without a quorum does not hold up the
   others. Those then advance the WAL sequence, and a second restart would count its way past the witness. An unconfirmed replica's term and log do not move.
 - **An idle node reads its marker.** Otherwise an outage and a much later node failure are simultaneous from its point of view. This costs two GETs
-  per second, and also repairs a marker that a delayed upload has overwritten.
+  per second.
 - **A file of its own on the peers.** A WAL record would raise the peer's sequence, so that nodes keep each other busy. A checkpoint can take 1.7 s.
 - **Without a live quorum the marker names nobody.** The node acknowledges nothing then, and its restart should not wait for a particular peer.
 - **A restart uses the newest configuration among the replies.** Its own may name only nodes that are gone.
@@ -71,7 +71,35 @@ the 10-minute timeout. `TestRollbackDuringStoreOutageLosesNoWrite` fails on that
 2. **The simulated kill corrupted the witness file.** It modelled an unsynced rename as an overwrite without truncation, which no earlier file had met.
    `TestKillKeepsAnUnsyncedRenameAtomic` failed on the old model. The check that reported it, that no undamaged disk is discarded, is unchanged.
 
+## Delayed uploads
+
+A marker upload that took effect after a later one hid a rollback (`TestDelayedMarkerUploadDoesNotHideARollback`, which failed first).
+
+| Option | Why not, or why |
+|---|---|
+| A new key after each ambiguous upload | The S3 client retries by itself, so an upload that succeeds can have an attempt in flight. So can a crashed process |
+| A new key for every upload | A DELETE per PUT, a LIST of every endpoint at each start, and an order of keys that a rolled-back disk cannot supply |
+| **PUT with `If-Match`** | Chosen. The same key and requests, plus one GET after a conflict. A revision keeps a content-based ETag from returning, and older markers have revision 0 |
+
+[Amazon S3 documents](https://docs.aws.amazon.com/AmazonS3/latest/userguide/conditional-writes.html) both headers, but was not run.
+The contract test passes on SeaweedFS, with eight concurrent writers of which one wins. The stand-in's ETags are random, which saves hashing
+every blob. The simulation no longer skips rollbacks while the store fails requests or has late ones in flight.
+
+## Two rollbacks of five replicas
+
+The hole was wider than first recorded. A start also accepted any three replies in place of its named witnesses, and one of them could be the
+other rolled-back node. All ten double rollbacks that were added to `TestRollbackDuringStoreOutageLosesNoWrite` failed on that.
+
+A start hears two peers, of which one may be rolled back. So either a notice reaches all four, or a start hears three. The second would stop a
+shard after every power loss from which only three nodes return, so the first was chosen.
+
+Requiring all four replies also for a start without the marker failed `TestRestartWorksWithoutTheObjectStore`. Three replies are enough if those
+replicas are confirmed, because one of them then has every committed entry. Their witness files may still be rolled back, so the vote floor
+travels in the record and is never lifted. The rest of that test cannot hold under this rule, and was changed: a node that restarts
+while the store and a peer are down cannot notify that peer, so the test now requires that it does not count until the peer returns.
+
 ## Limits
 
-- A failed upload can overwrite a later marker, until the node's next request. Conditional uploads would close that.
-- With five replicas, a notice that reached only three peers is missed if one of them is rolled back together with its sender, and the other two are down.
+- A start without the marker limits its votes by the peers' logs, not by their terms. It could repeat a vote that only the marker has recorded,
+  if that term's leader has been silent since before its first entry reached any peer that answers. This is from reading the code, and has no test.
+- A node that was rolled back without losing an acknowledgement can repeat record versions that only a silent peer holds. It skips all that it can see.

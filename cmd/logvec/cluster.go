@@ -2,13 +2,11 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +16,7 @@ import (
 	"github.com/nerola/logvec/internal/localcluster"
 	"github.com/nerola/logvec/internal/logclient"
 	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -27,6 +26,8 @@ const statusPollInterval = 250 * time.Millisecond
 type connectionFlags struct {
 	dataDirectory, credentialsDirectory string
 	seeds                               []string
+	// network is set by connectToLog.
+	network rpc.Network
 }
 
 func (c *connectionFlags) addFlags(flags *pflag.FlagSet) {
@@ -48,6 +49,7 @@ func (c *connectionFlags) connectToLog(ctx context.Context) (*logclient.Client, 
 	if err != nil {
 		return nil, err
 	}
+	c.network = network
 	ctx, cancel := context.WithTimeout(ctx, statemachine.RequestTimeout)
 	defer cancel()
 	return logclient.Connect(ctx, logclient.Config{Seeds: c.seeds, Network: network})
@@ -60,7 +62,7 @@ func newClusterCommand() *cobra.Command {
 	cluster := &cobra.Command{Use: "cluster", Short: "Show and change the membership of a running cluster"}
 	connection.addFlags(cluster.PersistentFlags())
 	cluster.PersistentFlags().DurationVar(&timeout, "timeout", time.Hour, "limit on waiting for replicas to move")
-	addSubcommand := func(use, summary string, run func(ctx context.Context, client *membership.Client, name string, output io.Writer) error) *cobra.Command {
+	addSubcommand := func(use, summary string, run func(ctx context.Context, log *logclient.Client, name string, output io.Writer) error) *cobra.Command {
 		command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(strings.Count(use, "NAME"))}
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
@@ -70,29 +72,23 @@ func newClusterCommand() *cobra.Command {
 				return err
 			}
 			defer log.Close()
-			return run(ctx, membership.NewClient(log), strings.Join(arguments, ""), command.OutOrStdout())
+			return run(ctx, log, strings.Join(arguments, ""), command.OutOrStdout())
 		}
 		cluster.AddCommand(command)
 		return command
 	}
-	addSubcommand("status", "List the nodes and the shards", func(ctx context.Context, client *membership.Client, _ string, output io.Writer) error {
-		status, err := client.GetStatus(ctx)
-		switch {
-		case err != nil:
-			return err
-		case isJSON:
-			return json.NewEncoder(output).Encode(status)
-		default:
-			return writeStatusTables(output, status)
-		}
-	}).Flags().BoolVar(&isJSON, "json", false, "print JSON, with each node's statistics")
+	addSubcommand("status", "List the nodes, the shards and the replicas that wait for other nodes",
+		func(ctx context.Context, log *logclient.Client, _ string, output io.Writer) error {
+			return writeStatus(ctx, log, connection.network, isJSON, output)
+		}).Flags().BoolVar(&isJSON, "json", false, "print JSON, with each node's statistics")
 	addSubcommand("add NAME", "Wait until a new log node has its replicas, or return a drained one to service", addLogNode)
 	addSubcommand("drain NAME", "Move every replica off a log node, and wait until it can be stopped", drainLogNode)
 	addSubcommand("remove NAME", "Forget a drained or replaced log node whose process has stopped", removeLogNode)
 	return cluster
 }
 
-func addLogNode(ctx context.Context, client *membership.Client, name string, output io.Writer) error {
+func addLogNode(ctx context.Context, log *logclient.Client, name string, output io.Writer) error {
+	client := membership.NewClient(log)
 	err := waitForNode(ctx, client, name, output, "registered; start it with 'logvec log --name "+name+" --seeds ...'",
 		func(node membership.NodeStatus, _ *membership.Status) bool { return node.IsLive })
 	if err == nil {
@@ -109,7 +105,8 @@ func addLogNode(ctx context.Context, client *membership.Client, name string, out
 	})
 }
 
-func drainLogNode(ctx context.Context, client *membership.Client, name string, output io.Writer) error {
+func drainLogNode(ctx context.Context, log *logclient.Client, name string, output io.Writer) error {
+	client := membership.NewClient(log)
 	if err := client.DrainNode(ctx, name); err != nil {
 		return err
 	}
@@ -118,7 +115,8 @@ func drainLogNode(ctx context.Context, client *membership.Client, name string, o
 	})
 }
 
-func removeLogNode(ctx context.Context, client *membership.Client, name string, output io.Writer) error {
+func removeLogNode(ctx context.Context, log *logclient.Client, name string, output io.Writer) error {
+	client := membership.NewClient(log)
 	// A node that has just stopped still counts as live. If the wait fails, RemoveNode states the reason.
 	waitContext, cancel := context.WithTimeout(ctx, 2*membership.LivenessTimeout)
 	defer cancel()
@@ -159,25 +157,4 @@ func waitForNode(
 			return errors.Join(fmt.Errorf("wait until %s is %s: %w", name, goal, ctx.Err()), err)
 		}
 	}
-}
-
-func writeStatusTables(output io.Writer, status *membership.Status) error {
-	var rows strings.Builder
-	rows.WriteString("NODE\tROLE\tADDRESS\tZONE\tSTATE\tLIVE\tREPLICAS\tLEADERS\n")
-	for _, node := range status.Nodes {
-		fmt.Fprintf(&rows, "%s\t%s\t%s\t%s\t%s\t%t\t%d\t%d\n",
-			node.Name, node.Role, node.Address, node.Zone, node.State, node.IsLive, node.ReplicaCount, node.LeaderCount)
-	}
-	rows.WriteString("\nSHARD\tLEADER\tVOTERS\tLEARNERS\tTARGET\n")
-	for _, shard := range status.Shards {
-		label := fmt.Sprint(shard.Shard)
-		if shard.Shard == statemachine.SystemShard {
-			label = "system"
-		}
-		fmt.Fprintf(&rows, "%s\t%s\t%s\t%s\t%s\n",
-			label, shard.Leader, strings.Join(shard.Replicas, ","), strings.Join(shard.Learners, ","), strings.Join(shard.Target, ","))
-	}
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	_, err := io.WriteString(table, rows.String())
-	return errors.Join(err, table.Flush())
 }

@@ -107,6 +107,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found its disk corrupt or rolled back."
           description: "It recovers from the other replicas by itself. Check the disk."
+      - alert: LogvecReplicasUnconfirmed
+        expr: logvec_raft_unconfirmed_replicas > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} wait for {{ $labels.awaited_nodes }} to confirm their restart (reason {{ $labels.reason }})."
+          description: >-
+            Start {{ $labels.awaited_nodes }}{{ if eq $labels.reason "object_store" }}, or restore access to the object store{{ end }}.
+            {{ if eq $labels.reason "witness" }}If a disk is lost, use an empty one with the same name and address, unless the waiting node's disk was restored from an older copy.
+            {{ end }}logvec cluster status prints the addresses.
       - alert: LogvecObjectStoreFailing
         expr: sum(rate(logvec_object_errors_total[5m])) / sum(rate(logvec_object_requests_total[5m])) > 0.05
         for: 5m

@@ -8,6 +8,7 @@ tests:
       - {series: 'process_start_time_seconds{instance="a"}', values: 0x90}
       - {series: 'logvec_raft_leaders{instance="a"}', values: 3x90}
       - {series: 'logvec_raft_state_discards_total{instance="a"}', values: 0x90}
+      - {series: 'logvec_raft_unconfirmed_replicas{instance="a"}', values: 0x90}
       - {series: 'logvec_shard_collections{shard="1"}', values: 5x90}
       - {series: 'logvec_shard_collections{shard="2"}', values: 0x90}
       - {series: 'logvec_http_requests_total{route="query", status="200"}', values: 0+600x90}
@@ -97,3 +98,17 @@ tests:
           - {labels: '{alertname="LogvecStateDiscarded"}', value: 1}
           - {labels: '{alertname="LogvecObjectStoreFailing"}', value: 1}
           - {labels: '{alertname="LogvecBackupFailing"}', value: 1}
+  - name: A waiting replica names its witness and the remedy
+    interval: 1m
+    input_series:
+      - {series: 'logvec_raft_unconfirmed_replicas{instance="a", reason="witness", awaited_nodes="log-c"}', values: 5x5}
+    alert_rule_test:
+      - alertname: LogvecReplicasUnconfirmed
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, reason: witness, awaited_nodes: log-c}
+            exp_annotations:
+              summary: 5 replicas on a wait for log-c to confirm their restart (reason witness).
+              description: >-
+                Start log-c. If a disk is lost, use an empty one with the same name and address, unless the waiting node's disk
+                was restored from an older copy. logvec cluster status prints the addresses.

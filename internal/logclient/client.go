@@ -117,6 +117,13 @@ func (c *Client) Close() {
 // GetShardCount implements statemachine.Client.
 func (c *Client) GetShardCount() int { return len(c.shards) - 1 }
 
+// GetLogNodeAddresses returns the seeds and the log nodes of the latest route, which needs no quorum.
+func (c *Client) GetLogNodeAddresses() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.logNodes)
+}
+
 func (c *Client) checkShard(shard statemachine.ShardID) error {
 	if int(shard) >= len(c.shards) {
 		return errcode.Errorf(errcode.InvalidArgument, "shard=%d exceeds shard_count=%d", shard, c.GetShardCount())

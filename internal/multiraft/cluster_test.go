@@ -41,6 +41,8 @@ type testNode struct {
 	// isPoweredOff hides the process from clients and the object store while it is being stopped.
 	isPoweredOff atomic.Bool
 	applications sync.Map // by group
+	// interceptUpload runs before each upload of the marker, and may fail it. upload executes a copy of the request.
+	interceptUpload atomic.Pointer[func(upload func()) error]
 }
 
 // nodeStore is the object store as one node sees it.
@@ -57,18 +59,23 @@ func (s nodeStore) checkAvailable() error {
 	return nil
 }
 
-func (s nodeStore) GetObject(ctx context.Context, key string) ([]byte, error) {
+func (s nodeStore) GetObjectWithETag(ctx context.Context, key string) ([]byte, objectstore.ETag, error) {
 	if err := s.checkAvailable(); err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	return s.Store.GetObject(ctx, key)
+	return s.Store.GetObjectWithETag(ctx, key)
 }
 
-func (s nodeStore) PutObject(ctx context.Context, key string, data []byte) error {
-	if err := s.checkAvailable(); err != nil {
-		return err
+func (s nodeStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected objectstore.ETag) (objectstore.ETag, error) {
+	if intercept := s.node.interceptUpload.Load(); intercept != nil {
+		if err := (*intercept)(func() { _, _ = s.Store.PutObjectIfMatch(context.Background(), key, data, expected) }); err != nil {
+			return "", err
+		}
 	}
-	return s.Store.PutObject(ctx, key, data)
+	if err := s.checkAvailable(); err != nil {
+		return "", err
+	}
+	return s.Store.PutObjectIfMatch(ctx, key, data, expected)
 }
 
 type testCluster struct {

@@ -41,6 +41,7 @@ const (
 	methodVerify
 	methodReject
 	methodWitness
+	methodWaiting
 )
 
 const (
@@ -64,6 +65,7 @@ type Host struct {
 	client, largeClient, snapshotClient *rpc.Client
 	session                             atomic.Pointer[session]
 	replicas                            atomic.Pointer[[]*Replica] // the started ones, ordered by group
+	waitingReplicas                     atomic.Pointer[[]WaitingReplica]
 	isDraining                          atomic.Bool
 
 	closeOnce       sync.Once
@@ -96,6 +98,7 @@ func Open(config Config) (*Host, error) {
 		desiredNodes: map[statemachine.ShardID][]Node{},
 	}
 	h.replicas.Store(new([]*Replica))
+	h.waitingReplicas.Store(new([]WaitingReplica))
 	s, err := openSession(h, 0)
 	if errcode.GetCode(err) == errcode.Corruption {
 		s, err = h.discardState(err)
@@ -108,6 +111,7 @@ func Open(config Config) (*Host, error) {
 	config.Server.Handle(methodReject, func(call *rpc.ServerCall) { h.session.Load().handleRejection(call.Body) })
 	h.handleInSession(methodVerify, (*session).handleVerification)
 	h.handleInSession(methodWitness, (*session).handleWitnessRequest)
+	h.handleInSession(methodWaiting, (*session).handleWaitingRequest)
 	h.handleInSession(methodSnapshot, (*session).handleSnapshotChunk)
 	go h.superviseSessions(s)
 	return h, nil

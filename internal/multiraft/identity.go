@@ -10,7 +10,7 @@ import (
 )
 
 // incarnation numbers the disks of a node. The high half counts them, and the low half is random, so that
-// a marker restored by a delayed write cannot make two disks share a number.
+// two disks that succeed the same marker do not share a number.
 type incarnation uint64
 
 // initialIncarnation is fixed, so that the nodes of a new cluster compute equal configurations.
@@ -108,14 +108,14 @@ func (s *session) establishIdentity() error {
 	if s.state.Incarnation == 0 {
 		err = s.createIncarnation()
 	} else {
-		_, err = s.checkMarker(s.state.Incarnation) // a crash interrupted the steps below
+		_, err = s.checkMarker(s.state.Incarnation, s.startSequence) // a crash interrupted the steps below
 	}
 	if err != nil {
 		return err
 	}
 	own := s.state.Incarnation
 	err = s.retryStoreRequest(func(ctx context.Context, key string) error {
-		return s.config.Store.PutObject(ctx, key, s.encodeMarker(own, nil))
+		return s.uploadMarker(ctx, key, s.buildMarker(own, nil))
 	})
 	if err != nil {
 		return err

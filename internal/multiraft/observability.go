@@ -13,7 +13,7 @@ type metrics struct {
 	syncSeconds, checkpointSeconds                          prometheus.Histogram
 	replicas, leaders, walBytes, diskUsage                  prometheus.Gauge
 	appliedEntries, readRounds, electionsWon, droppedFrames prometheus.Counter
-	unconfirmedReplicas                                     prometheus.Gauge
+	unconfirmedReplicas                                     *prometheus.GaugeVec
 	sentFrames, slowLeaderships, lateMarkers                prometheus.Counter
 	snapshotsSent, snapshotsInstalled, stateDiscards        prometheus.Counter
 }
@@ -29,6 +29,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
+	unconfirmedReplicas := factory.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "logvec_raft_unconfirmed_replicas", Help: "Replicas that wait for other nodes to confirm this node's restart.",
+	}, []string{"reason", "awaited_nodes"})
+	unconfirmedReplicas.WithLabelValues("", "") // exports the metric while nothing waits
 	return &metrics{
 		syncSeconds:         newHistogram("logvec_wal_sync_seconds", "Duration of writing and syncing one WAL batch."),
 		checkpointSeconds:   newHistogram("logvec_raft_checkpoint_seconds", "Duration of a checkpoint of all groups."),
@@ -46,7 +50,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		snapshotsInstalled:  newCounter("logvec_raft_snapshots_installed_total", "Snapshots received and installed."),
 		stateDiscards:       newCounter("logvec_raft_state_discards_total", "Times that local state was found corrupt or rolled back."),
 		lateMarkers:         newCounter("logvec_raft_late_markers_total", "Requests for this node's marker that failed or were slow."),
-		unconfirmedReplicas: newGauge("logvec_raft_unconfirmed_replicas", "Replicas that wait for other nodes to confirm this node's restart."),
+		unconfirmedReplicas: unconfirmedReplicas,
 	}
 }
 

@@ -165,12 +165,15 @@ func TestRestartWorksWithoutTheObjectStore(t *testing.T) {
 		c.stopNode(c.nodes[3])
 		c.stopNode(c.nodes[4])
 		c.writeToAllGroups(2, 64)
-		c.startNodes(c.nodes[3]) // only the leaders confirm
+		c.startNodes(c.nodes[3]) // three running replicas confirm
 		c.waitUntil("the node starts", 5*time.Second, func() bool { return len(c.nodes[3].host.GetReplicas()) == 2 })
 		time.Sleep(2 * time.Second)
 		c.stopNode(c.nodes[0])
+		// The restarted replica counts only once every peer has heard of its witnesses.
+		c.checkNoWriteSucceeds()
+		c.startNodes(c.nodes[4])
 		c.writeToAllGroups(1, 64)
-		c.startNodes(c.nodes[0], c.nodes[4])
+		c.startNodes(c.nodes[0])
 		if id := c.nodes[3].getApplication(0).replica.id; id != 4 {
 			t.Errorf("replica_id=%d, expected 4", id)
 		}

@@ -64,10 +64,8 @@ type session struct {
 	isRunning     atomic.Bool // verified and not shutting down
 	inbox         inbox
 	latencyState
-	// isMarkerLate is set from a failed or slow request for the marker until a fast one.
-	isMarkerLate     atomic.Bool
-	markerLateSignal signal
-	copies           witnessCopies
+	markerState
+	copies witnessCopies
 
 	storageLock semaphore // serializes changes of the stored checkpoint
 	state       nodeState // what is stored
@@ -81,6 +79,7 @@ type session struct {
 	witnessStates     map[statemachine.ShardID]*witnessState
 	lastRecordVersion uint64
 	hasWitnessStall   bool // of any replica, as of the last tick
+	isShuttingDown    bool
 	// replacedGroups has the group whose stored replica is being swapped or destroyed, if any.
 	replacedGroups    map[statemachine.ShardID]bool
 	stagedSnapshots   map[instanceID]*stagedSnapshot
@@ -101,7 +100,7 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 		peers:             map[string]*peer{},
 		destroyedReplicas: map[statemachine.ShardID]uint64{},
 		witnessStates:     map[statemachine.ShardID]*witnessState{},
-		markerLateSignal:  make(signal, 1),
+		markerState:       markerState{markerLateSignal: make(signal, 1)},
 		copies:            witnessCopies{peers: map[string]*witnessedPeer{}, fileLock: make(semaphore, 1)},
 		replacedGroups:    map[statemachine.ShardID]bool{},
 		stagedSnapshots:   map[instanceID]*stagedSnapshot{},
@@ -193,7 +192,7 @@ func (s *session) publishReplicas() {
 	s.host.publishReplicas(started)
 }
 
-// shutDown stops the Raft loop, stores a last checkpoint and closes the session.
+// shutDown stops the Raft loop, stores a last checkpoint, releases the witnesses and closes the session.
 func (s *session) shutDown() {
 	if s.isRunning.Swap(false) {
 		timer := time.AfterFunc(finalCheckpointTimeout, func() { s.fail(errHostClosed) })
@@ -202,6 +201,7 @@ func (s *session) shutDown() {
 			s.logger.Warn("final checkpoint failed", "error", err)
 		}
 		s.storageLock.release()
+		s.releaseWitnesses()
 		timer.Stop()
 	}
 	s.close()

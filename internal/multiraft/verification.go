@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"time"
@@ -33,8 +34,10 @@ type verificationReply struct {
 
 type replicaSummary struct {
 	ReplicaID, AppliedIndex uint64
-	LastEntry               logPosition
-	Config                  groupConfig
+	// LastEntry is raised to the replica's vote floor. If IsConfirmed, it covers all that was committed with the replica.
+	LastEntry   logPosition
+	IsConfirmed bool
+	Config      groupConfig
 }
 
 // handleVerification also answers before this node is verified itself, so that a whole cluster can restart.
@@ -53,7 +56,11 @@ func (s *session) handleVerification(body []byte) ([]byte, error) {
 			reply.Records = maps.Clone(held.Records)
 		}
 		for group, r := range s.replicas {
-			reply.Replicas[group] = replicaSummary{ReplicaID: r.id, AppliedIndex: r.appliedIndex, LastEntry: r.getLastEntry(), Config: r.config}
+			summary := replicaSummary{ReplicaID: r.id, AppliedIndex: r.appliedIndex, LastEntry: r.getLastEntry(), Config: r.config}
+			if w := r.witness; w != nil && !w.isUnconfirmed {
+				summary.IsConfirmed, summary.LastEntry = true, selectLaterPosition(summary.LastEntry, w.getVoteFloor())
+			}
+			reply.Replicas[group] = summary
 		}
 	})
 	return wire.Marshal(reply), context.Cause(s.ctx)
@@ -67,7 +74,8 @@ type verification struct {
 	markerRecords   map[statemachine.ShardID]witnessRecord
 	replies         map[string]verificationReply
 	isQueried       map[string]bool
-	isWarningDue    bool
+	// waitingReplicas is rebuilt by each pass over the replicas.
+	waitingReplicas []WaitingReplica
 	changed         signal
 }
 
@@ -75,6 +83,10 @@ type verification struct {
 // A replica that is not confirmed yet stays out of Raft, and does not delay other groups. A witness that has
 // seen a later state ends the session, also after the return.
 func (s *session) verifyDisk(own incarnation) error {
+	start, err := s.loadUncheckedStart()
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	v := &verification{
 		session: s, queryContext: ctx, markerRecords: map[statemachine.ShardID]witnessRecord{},
@@ -87,7 +99,10 @@ func (s *session) verifyDisk(own incarnation) error {
 		}
 	})
 	s.startTask(func() error {
-		stored, err := s.checkMarker(own)
+		stored, err := s.checkMarker(own, start.sequence)
+		if err == nil {
+			err = start.markChecked()
+		}
 		if err != nil {
 			return err
 		}
@@ -103,20 +118,25 @@ func (s *session) verifyDisk(own incarnation) error {
 	})
 	select {
 	case <-startSignal:
+		err = start.storeUnlessChecked()
 	case <-s.ctx.Done():
 		cancel()
 	}
-	return context.Cause(s.ctx)
+	return cmp.Or(context.Cause(s.ctx), err)
 }
 
 func (v *verification) acceptMarker(stored marker) {
 	v.isMarkerFetched = true
 	for _, record := range stored.Records {
 		v.markerRecords[record.Group] = record
-		v.lastRecordVersion = max(v.lastRecordVersion, record.Version)
+		v.skipRecordVersions(record.Version)
 		// The next markers must name the same witnesses until those have answered.
-		if w := v.witnessStates[record.Group]; w != nil && w.isUnconfirmed && w.record.ReplicaID == record.ReplicaID {
+		switch w := v.witnessStates[record.Group]; {
+		case w == nil || w.record.ReplicaID != record.ReplicaID:
+		case w.isUnconfirmed:
 			w.record = record
+		default:
+			w.record.VoteFloor = selectLaterPosition(w.record.VoteFloor, record.VoteFloor)
 		}
 	}
 	for _, w := range v.witnessStates {
@@ -124,28 +144,39 @@ func (v *verification) acceptMarker(stored marker) {
 	}
 }
 
+// skipRecordVersions skips all versions of the start that has used version. A rollback repeats a start count,
+// and a silent peer may hold a later record of that start.
+func (v *verification) skipRecordVersions(version uint64) {
+	v.lastRecordVersion = max(v.lastRecordVersion, (version>>32+1)<<32)
+}
+
 // confirmReplicas returns when no replica is unconfirmed.
 func (v *verification) confirmReplicas(startSignal signal) {
 	ticker := time.NewTicker(verificationRetry)
 	defer ticker.Stop()
-	defer v.host.metrics.unconfirmedReplicas.Set(0)
+	defer v.host.reportWaitingReplicas(nil)
 	graceEndTime, warningTime := time.Now().Add(witnessGracePeriod), time.Now()
 	for isDone := false; ; {
 		v.runLocked(func() {
 			isGraceOver := !time.Now().Before(graceEndTime)
-			if v.isWarningDue = time.Since(warningTime) >= verificationWarningInterval; v.isWarningDue {
-				warningTime = time.Now()
-			}
 			unconfirmedCount := 0
+			v.waitingReplicas = nil
 			for _, r := range v.replicas {
 				if r.witness.isUnconfirmed && !v.tryConfirmReplica(r, isGraceOver) {
 					unconfirmedCount++
 				}
 			}
-			v.host.metrics.unconfirmedReplicas.Set(float64(unconfirmedCount))
+			v.host.reportWaitingReplicas(v.waitingReplicas)
+			if time.Since(warningTime) >= verificationWarningInterval {
+				warningTime = time.Now()
+				for _, w := range v.waitingReplicas {
+					v.logger.Warn("replica waits for other nodes to confirm its restart",
+						"group", w.Shard, "reason", w.Reason, "awaited_nodes", w.FormatAwaitedNames(), "remedy", w.FormatRemedy())
+				}
+			}
 			isDone = unconfirmedCount == 0 && (isGraceOver || v.isMarkerFetched)
 			if isDone && !v.isMarkerFetched {
-				v.setMarkerLate(true)
+				v.recordLateMarker(true)
 			}
 			if isDone || (isGraceOver && v.isMarkerFetched) {
 				startSignal.send()
@@ -163,23 +194,32 @@ func (v *verification) confirmReplicas(startSignal signal) {
 	}
 }
 
+// mergeRecords returns the later record. It keeps the higher positions of the same replica, because a start
+// without the marker has not carried those over.
+func mergeRecords(left, right witnessRecord) witnessRecord {
+	if left.compareTo(&right) < 0 {
+		left, right = right, left
+	}
+	if left.ReplicaID == right.ReplicaID {
+		left.Acknowledged = selectLaterPosition(left.Acknowledged, right.Acknowledged)
+		left.VoteFloor = selectLaterPosition(left.VoteFloor, right.VoteFloor)
+	}
+	return left
+}
+
 // tryConfirmReplica needs either the marker, the rest of a quorum and the witnesses that the latest record names,
-// or so many voters that every quorum has one of them.
+// or so many voters that every quorum has one of them that is intact or confirmed.
 func (v *verification) tryConfirmReplica(r *Replica, isGraceOver bool) bool {
 	// The stored configuration may be so old that its members are gone.
 	config, configIndex := r.config, r.appliedIndex
 	latest, voteFloor := v.markerRecords[r.group], logPosition{}
 	for _, reply := range v.replies {
-		if record := reply.Records[r.group]; record.compareTo(&latest) > 0 {
-			latest = record
-		}
+		latest = mergeRecords(latest, reply.Records[r.group])
 		summary := reply.Replicas[r.group]
 		if summary.AppliedIndex > configIndex {
 			config, configIndex = summary.Config, summary.AppliedIndex
 		}
-		if summary.LastEntry.compareTo(voteFloor) > 0 {
-			voteFloor = summary.LastEntry
-		}
+		voteFloor = selectLaterPosition(voteFloor, summary.LastEntry)
 	}
 	if latest.ReplicaID < r.id {
 		latest = witnessRecord{}
@@ -199,14 +239,22 @@ func (v *verification) tryConfirmReplica(r *Replica, isGraceOver bool) bool {
 		v.startQueries(Node{Name: remote.peer.name})
 	}
 	// A witness with a new disk counts. If this disk was rolled back too, a majority of that quorum has lost state.
-	var silentWitnesses []string
+	var silentWitnesses, silentVoters []Node
 	for _, node := range latest.Witnesses {
 		if v.startQueries(node); !v.replies[node.Name].IsAccepted {
-			silentWitnesses = append(silentWitnesses, node.Name)
+			silentWitnesses = append(silentWitnesses, v.getCurrentNode(node))
 		}
 	}
 	readCount, noticeCount := getQuorumSizes(len(voters))
-	replyCount := countMembers(voters, func(m member) bool { return v.replies[m.Name].Replicas[r.group].ReplicaID == m.ReplicaID })
+	confirmedCount := 0
+	for _, m := range voters {
+		if summary := v.replies[m.Name].Replicas[r.group]; summary.ReplicaID != m.ReplicaID {
+			silentVoters = append(silentVoters, v.getCurrentNode(m.Node))
+		} else if summary.IsConfirmed {
+			confirmedCount++
+		}
+	}
+	replyCount := len(voters) - len(silentVoters)
 	switch {
 	case !isGraceOver && (!v.isMarkerFetched || replyCount < len(voters)):
 		return false
@@ -214,17 +262,28 @@ func (v *verification) tryConfirmReplica(r *Replica, isGraceOver bool) bool {
 	case replyCount >= noticeCount:
 		// What only the marker has witnessed may be undetected, but the longest of these logs has all that was committed.
 		r.witness.voteFloor = voteFloor
+	case confirmedCount > len(voters)-readCount:
+		// A confirmed voter may still have lost the only reachable copy of a record, so the marker cannot lift this floor.
+		latest.VoteFloor = selectLaterPosition(latest.VoteFloor, voteFloor)
 	default:
-		if v.isWarningDue {
-			v.logger.Warn("replica waits for other nodes to confirm its restart", "group", r.group, "is_marker_fetched", v.isMarkerFetched,
-				"voter_reply_count", replyCount, "silent_witnesses", silentWitnesses)
+		waiting := WaitingReplica{Node: v.config.Node.Name, Shard: r.group, Reason: WaitForMajority, AwaitedNodes: silentVoters}
+		if !v.isMarkerFetched {
+			waiting.Reason = WaitForObjectStore
+		} else if replyCount >= readCount {
+			waiting.Reason, waiting.AwaitedNodes = WaitForWitnesses, silentWitnesses
 		}
+		v.waitingReplicas = append(v.waitingReplicas, waiting)
 		return false
 	}
-	v.lastRecordVersion = max(v.lastRecordVersion, latest.Version)
-	r.witness.isUnconfirmed = false
-	r.witness.record = witnessRecord{Group: r.group, ReplicaID: r.id, Acknowledged: latest.Acknowledged}
+	v.skipRecordVersions(latest.Version)
+	r.witness.isUnconfirmed, r.witness.isNamingWitnesses = false, len(latest.Witnesses) > 0
+	r.witness.record = witnessRecord{Group: r.group, ReplicaID: r.id, Acknowledged: latest.Acknowledged, VoteFloor: latest.VoteFloor}
 	return true
+}
+
+// getCurrentNode returns node with the address at which it is queried.
+func (v *verification) getCurrentNode(node Node) Node {
+	return Node{Name: node.Name, Address: v.getPeer(node).Address}
 }
 
 // startQueries asks node repeatedly, because its replicas and its address may change.

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -24,12 +25,16 @@ import (
 //     this one who are named by every record since the last one that counted. Every start is led to them.
 //
 // While too few voters are live for 1, the marker names the live ones in advance, so that 2 survives an outage.
+// During an outage the records name them too, so that 2 survives the loss of a voter. Otherwise they name nobody,
+// because a start would wait for a named witness even if that has been destroyed.
 
 const (
 	// maxUnwitnessedAge bounds, with one tick, the rollback that can go undetected.
 	maxUnwitnessedAge = 900 * time.Millisecond
 	// witnessStallAge makes a replica refuse writes and leadership, instead of only postponing writes.
 	witnessStallAge = 1500 * time.Millisecond
+	// witnessReleaseTimeout bounds a shutdown without the object store. Meanwhile the peers get the last records.
+	witnessReleaseTimeout = time.Second
 )
 
 // logPosition is ordered by term, then by index.
@@ -37,6 +42,13 @@ type logPosition struct{ Term, Index uint64 }
 
 func (p logPosition) compareTo(other logPosition) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+func selectLaterPosition(left, right logPosition) logPosition {
+	if left.compareTo(right) < 0 {
+		return right
+	}
+	return left
 }
 
 // witnessRecord is what a replica stores outside its own disk.
@@ -47,8 +59,11 @@ type witnessRecord struct {
 	Version uint64
 	// Acknowledged is the latest term in which the replica has voted or acknowledged, and its highest index there.
 	Acknowledged logPosition
-	// Witnesses may hold later records. Without any, no record on a peer is later.
+	// Witnesses may hold later records. Without any, a later record counts only by case 1.
 	Witnesses []Node
+	// VoteFloor covers what the replica may have lost before a start that could not consult all its witnesses.
+	// Every later record repeats it.
+	VoteFloor logPosition `cbor:",omitzero"`
 }
 
 func (r *witnessRecord) compareTo(other *witnessRecord) int {
@@ -67,6 +82,9 @@ type witnessState struct {
 	unwitnessedTime time.Time
 	isOverdue       bool // as of the last tick
 
+	// isNamingWitnesses is set from a record that names witnesses until the marker has a later one that names none.
+	isNamingWitnesses bool
+
 	// The fields below describe the records from delegationVersion on, all of which name witnesses. It is 0
 	// while the current record names none.
 	delegationVersion uint64
@@ -74,6 +92,10 @@ type witnessState struct {
 	holderIDs         map[uint64]bool
 	// commonWitnesses are named by every record since the last one that counted.
 	commonWitnesses []Node
+}
+
+func (w *witnessState) getVoteFloor() logPosition {
+	return selectLaterPosition(w.voteFloor, w.record.VoteFloor)
 }
 
 func (s *session) getWitnessState(r *Replica) *witnessState {
@@ -90,10 +112,12 @@ func (c groupConfig) getOtherVoters(id uint64) []member {
 	return slices.DeleteFunc(slices.Clone(c.Members), func(m member) bool { return m.IsLearner || m.ReplicaID == id })
 }
 
-// getQuorumSizes returns how many other voters complete a quorum, and how many intersect every such set.
+// getQuorumSizes returns how many other voters complete a quorum, and how many share an intact disk with every
+// such set. A rolled-back replica leaves minorityCount-1 others that may have lost state too.
 func getQuorumSizes(otherVoterCount int) (readCount, noticeCount int) {
 	readCount = (otherVoterCount + 1) / 2
-	return readCount, min(otherVoterCount, otherVoterCount-readCount+1)
+	minorityCount := max(1, otherVoterCount/2)
+	return readCount, min(otherVoterCount, otherVoterCount-readCount+minorityCount)
 }
 
 func countMembers(members []member, isCounted func(member) bool) (count int) {
@@ -143,9 +167,9 @@ func (r *Replica) isAdmittedByWitnesses(m *receivedMessage) bool {
 	case w.isUnconfirmed:
 		return false
 	case m.messageType == raftpb.MsgApp:
-		return !w.isOverdue && m.term >= w.voteFloor.Term
+		return !w.isOverdue && m.term >= w.getVoteFloor().Term
 	case m.messageType == raftpb.MsgHeartbeat:
-		return m.term >= w.voteFloor.Term
+		return m.term >= w.getVoteFloor().Term
 	case m.messageType == raftpb.MsgVote, m.messageType == raftpb.MsgPreVote:
 		return r.canVoteFor(logPosition{m.logTerm, m.index})
 	}
@@ -167,13 +191,30 @@ func (r *Replica) selectWitnesses(current []Node) []Node {
 		}
 	}
 	readCount, noticeCount := getQuorumSizes(len(voters))
-	switch isLate := s.isMarkerLate.Load(); {
-	case len(liveNodes) >= readCount && (isLate || len(liveNodes) < noticeCount):
+	switch {
+	case s.isShuttingDown:
+	case len(liveNodes) >= readCount && (s.isStoreOutage.Load() || len(liveNodes) < noticeCount):
 		return liveNodes
-	case isLate:
+	case len(liveNodes) < readCount && s.isMarkerLate.Load():
 		return current
 	}
 	return nil
+}
+
+// releaseWitnesses lets the next start proceed with any quorum. The Raft loop has stopped, so no record needs a successor.
+func (s *session) releaseWitnesses() {
+	for endTime := time.Now().Add(witnessReleaseTimeout); time.Now().Before(endTime); {
+		isReleased := true
+		s.runLocked(func() {
+			s.isShuttingDown = true
+			for _, w := range s.witnessStates {
+				isReleased = isReleased && (w.isUnconfirmed || !w.isNamingWitnesses)
+			}
+		})
+		if isReleased || !clock.SleepFor(s.ctx, tickInterval) {
+			return
+		}
+	}
 }
 
 func (s *session) updateWitnesses(w *witnessState, witnesses []Node) {
@@ -182,6 +223,7 @@ func (s *session) updateWitnesses(w *witnessState, witnesses []Node) {
 	}
 	s.lastRecordVersion++
 	w.record.Version, w.record.Witnesses = s.lastRecordVersion, witnesses
+	w.isNamingWitnesses = w.isNamingWitnesses || len(witnesses) > 0
 	switch {
 	case len(witnesses) == 0:
 		// Even a failed upload of this record may supersede the earlier ones.
@@ -232,27 +274,34 @@ func (p *publication) isOfCurrentDelegation() bool {
 // recordMarkerCopy notes that the object store has the record.
 func (p *publication) recordMarkerCopy() {
 	p.state.isInMarker = p.state.isInMarker || p.isOfCurrentDelegation()
+	if p.record.Version == p.state.record.Version && len(p.record.Witnesses) == 0 {
+		p.state.isNamingWitnesses = false
+	}
 	p.markWitnessed()
 }
 
 // recordPeerCopy notes that the named node has synced the record to the disk with the given incarnation.
 func (p *publication) recordPeerCopy(name string, disk incarnation) {
 	index := slices.IndexFunc(p.config.Members, func(m member) bool { return m.Name == name && m.Incarnation == disk })
-	if index < 0 || !p.isOfCurrentDelegation() {
+	if index < 0 {
 		return
 	}
 	if p.holderIDs == nil {
 		p.holderIDs = map[uint64]bool{}
 	}
 	w, id := p.state, p.config.Members[index].ReplicaID
-	p.holderIDs[id], w.holderIDs[id] = true, true
+	p.holderIDs[id] = true
 
 	voters := p.config.getOtherVoters(p.record.ReplicaID)
 	readCount, noticeCount := getQuorumSizes(len(voters))
-	copyCount := countMembers(voters, func(m member) bool { return p.holderIDs[m.ReplicaID] })
-	commonCount := countMembers(voters, func(m member) bool { return p.holderIDs[m.ReplicaID] && containsNode(p.commonWitnesses, m.Name) })
-	isAnnounced := w.isInMarker || countMembers(voters, func(m member) bool { return w.holderIDs[m.ReplicaID] }) >= noticeCount
-	if copyCount >= noticeCount || (isAnnounced && commonCount >= readCount) {
+	isWitnessed := countMembers(voters, func(m member) bool { return p.holderIDs[m.ReplicaID] }) >= noticeCount
+	if p.isOfCurrentDelegation() {
+		w.holderIDs[id] = true
+		commonCount := countMembers(voters, func(m member) bool { return p.holderIDs[m.ReplicaID] && containsNode(p.commonWitnesses, m.Name) })
+		isAnnounced := w.isInMarker || countMembers(voters, func(m member) bool { return w.holderIDs[m.ReplicaID] }) >= noticeCount
+		isWitnessed = isWitnessed || (isAnnounced && commonCount >= readCount)
+	}
+	if isWitnessed {
 		p.markWitnessed()
 	}
 }

@@ -155,22 +155,21 @@ func (s *session) syncWitnessFile(changeCount uint64) error {
 	if body == nil {
 		return errHostClosed
 	}
-	contents := append(wire.AppendUint32(nil, wire.ComputeChecksum(body)), body...)
-	if err := replaceFile(s.config.FS, s.host.getPath(stateDirectoryName, witnessFileName), contents); err != nil {
+	if err := replaceFile(s.config.FS, s.host.getPath(stateDirectoryName, witnessFileName), body); err != nil {
 		return fmt.Errorf("write the witness file: %w", err)
 	}
 	s.copies.storedChangeCount = changeCount
 	return nil
 }
 
-// replaceFile may be repeated after a failed sync, because each attempt writes a new file.
-func replaceFile(fileSystem vfs.FS, path string, contents []byte) error {
+// replaceFile stores a checksum and body. It may be repeated after a failed sync, because each attempt writes a new file.
+func replaceFile(fileSystem vfs.FS, path string, body []byte) error {
 	temporaryPath := path + ".tmp"
 	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(contents)
+	_, err = file.Write(append(wire.AppendUint32(nil, wire.ComputeChecksum(body)), body...))
 	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
@@ -180,10 +179,9 @@ func replaceFile(fileSystem vfs.FS, path string, contents []byte) error {
 	return syncDirectory(fileSystem, fileSystem.PathDir(path))
 }
 
-// loadWitnessFile runs after the checkpoint's peers are loaded, and may know later sequences.
-func (s *session) loadWitnessFile() error {
-	path := s.host.getPath(stateDirectoryName, witnessFileName)
-	file, err := s.config.FS.Open(path)
+// decodeFile reads the CBOR body that replaceFile has stored. A missing file leaves target unchanged.
+func decodeFile(fileSystem vfs.FS, path string, target any) error {
+	file, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -191,16 +189,21 @@ func (s *session) loadWitnessFile() error {
 	if err == nil {
 		contents, err = io.ReadAll(file)
 		// After a kill, the file's name may be only in the page cache.
-		err = cmp.Or(err, file.Close(), syncDirectory(s.config.FS, s.config.FS.PathDir(path)))
+		err = cmp.Or(err, file.Close(), syncDirectory(fileSystem, fileSystem.PathDir(path)))
 	}
 	if err != nil {
-		return fmt.Errorf("read the witness file: %w", err)
+		return fmt.Errorf("read path=%q: %w", path, err)
 	}
 	if len(contents) < checksumBytes || binary.LittleEndian.Uint32(contents) != wire.ComputeChecksum(contents[checksumBytes:]) {
-		return errcode.Errorf(errcode.Corruption, "witness file path=%q has a wrong checksum", path)
+		return errcode.Errorf(errcode.Corruption, "file path=%q has a wrong checksum", path)
 	}
-	stored := witnessFile{Peers: s.copies.peers}
-	if err := wire.Unmarshal(contents[checksumBytes:], &stored); err != nil {
+	return wire.Unmarshal(contents[checksumBytes:], target)
+}
+
+// loadWitnessFile runs after the checkpoint's peers are loaded, and may know later sequences.
+func (s *session) loadWitnessFile() error {
+	stored := witnessFile{Version: witnessFileVersion, Peers: s.copies.peers}
+	if err := decodeFile(s.config.FS, s.host.getPath(stateDirectoryName, witnessFileName), &stored); err != nil {
 		return err
 	}
 	if stored.Version != witnessFileVersion {

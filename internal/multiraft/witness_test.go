@@ -2,6 +2,8 @@ package multiraft
 
 import (
 	"fmt"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,26 +47,35 @@ func (c *testCluster) cutPowerOfNodes(nodes ...*testNode) {
 	}
 }
 
-// A bare majority acknowledges writes during a store outage. One of its nodes returns with an old disk while the
-// rest is down, and must not form a quorum with the replicas that lack the writes.
+// A bare majority acknowledges writes during a store outage. A minority of all nodes returns with old disks while the
+// rest of that majority is down, and must not form a quorum with the replicas that lack the writes.
 func TestRollbackDuringStoreOutageLosesNoWrite(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
 		for _, events := range [][]string{
 			{"image", "outage", "absence"}, {"outage", "image", "absence"}, {"outage", "absence", "image"},
 			{"absence", "outage", "image"}, {"absence", "image", "outage"},
 		} {
-			for rolledBackIndex, role := range []string{"leader", "follower"} {
+			roles := map[string][]int{"leader": {0}, "follower": {1}}
+			if replicaCount == 5 {
+				roles["leader and follower"], roles["two followers"] = []int{0, 1}, []int{1, 2}
+			}
+			for role, rolledBackIndexes := range roles {
 				t.Run(fmt.Sprint(replicaCount, events, role), func(t *testing.T) {
 					runCluster(t, replicaCount, replicaCount, 1, func(_ *testing.T, c *testCluster) {
 						c.checkConvergence()
 						majority, absent := c.nodes[:replicaCount/2+1], c.nodes[replicaCount/2+1:]
-						rolledBack := majority[rolledBackIndex]
-						var image *waltest.Disk
+						var rolledBack []*testNode
+						for _, index := range rolledBackIndexes {
+							rolledBack = append(rolledBack, majority[index])
+						}
+						images := map[*testNode]*waltest.Disk{}
 						for _, event := range events {
 							time.Sleep(detectionDelay)
 							switch event {
 							case "image":
-								image = rolledBack.disk.CloneAfterPowerLoss(nil, 0)
+								for _, n := range rolledBack {
+									images[n] = n.disk.CloneAfterPowerLoss(nil, 0)
+								}
 							case "outage":
 								c.isStoreDown.Store(true)
 							default:
@@ -73,17 +84,21 @@ func TestRollbackDuringStoreOutageLosesNoWrite(t *testing.T) {
 						}
 						c.checkWritesContinue(100 * time.Millisecond)
 						c.cutPowerOfNodes(majority...)
-						rolledBack.disk = image
+						for n, image := range images {
+							n.disk = image
+						}
 						c.isStoreDown.Store(false)
-						c.startNodes(rolledBack)
+						c.startNodes(rolledBack...)
 						c.startNodes(absent...)
 						c.checkNoWriteSucceeds()
 						// A restart after the node has published a marker must not forget the witnesses.
-						c.cutPowerOfNodes(rolledBack)
-						c.startNodes(rolledBack)
+						c.cutPowerOfNodes(rolledBack...)
+						c.startNodes(rolledBack...)
 						c.checkNoWriteSucceeds()
 						c.endFaults()
-						c.checkRejoined(rolledBack)
+						for _, n := range rolledBack {
+							c.checkRejoined(n)
+						}
 					})
 				})
 			}
@@ -91,10 +106,14 @@ func TestRollbackDuringStoreOutageLosesNoWrite(t *testing.T) {
 	}
 }
 
-// Neither the marker nor the absent replica can tell a restart about the remaining witness.
+// Neither the marker nor the absent replica can tell a restart about the remaining witnesses. With five
+// replicas, the other peer that answers the restart may be rolled back too.
 func TestSimultaneousLossOfStoreAndReplicaStopsWrites(t *testing.T) {
-	for _, isStoreRestored := range []bool{true, false} {
-		runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+	for _, test := range []struct {
+		replicaCount    int
+		isStoreRestored bool
+	}{{3, true}, {3, false}, {5, true}, {5, false}} {
+		runCluster(t, test.replicaCount, test.replicaCount, 1, func(t *testing.T, c *testCluster) {
 			c.checkConvergence()
 			c.isStoreDown.Store(true)
 			c.cutPowerOfNodes(c.nodes[2])
@@ -103,7 +122,7 @@ func TestSimultaneousLossOfStoreAndReplicaStopsWrites(t *testing.T) {
 			if _, leader := c.waitForLeader(0); leader.replica.CheckWritable() == nil || c.checkRead(leader) != nil {
 				t.Error("expected the leader to refuse writes and to serve reads")
 			}
-			if isStoreRestored {
+			if test.isStoreRestored {
 				c.isStoreDown.Store(false)
 			} else {
 				c.startNodes(c.nodes[2])
@@ -166,17 +185,40 @@ func TestMajorityRestartsWithTheStore(t *testing.T) {
 }
 
 func TestWitnessWithAnEmptyDiskReleasesARestart(t *testing.T) {
-	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
 		restarted, witness, absent := c.nodes[0], c.nodes[1], c.nodes[2]
 		c.cutPowerOfNodes(absent)
 		c.writeDuring(detectionDelay)
 		c.cutPowerOfNodes(restarted, witness)
 		c.startNodes(restarted, absent)
 		c.checkNoWriteSucceeds()
+		expected := []WaitingReplica{{Node: restarted.Name, Reason: WaitForWitnesses, AwaitedNodes: []Node{witness.Node}}}
+		if actual, err := FetchWaitingReplicas(t.Context(), absent.host.client, restarted.Address); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("waiting_replicas=%+v error=%v, expected %+v", actual, err, expected)
+		}
+		if series := restarted.listUnconfirmedSeries(); !slices.Equal(series, []string{"log1 witness 1"}) {
+			t.Errorf("unconfirmed_replicas has series=%q, expected one that names the witness", series)
+		}
 		witness.disk = waltest.NewDisk()
 		c.startNodes(witness)
 		c.checkRejoined(witness)
+		if series := restarted.listUnconfirmedSeries(); len(series) > 0 {
+			t.Errorf("unconfirmed_replicas has series=%q after the confirmation", series)
+		}
 	})
+}
+
+// listUnconfirmedSeries returns the label values and the value of each positive series.
+func (n *testNode) listUnconfirmedSeries() (series []string) {
+	families, _ := n.registry.Gather()
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			if labels, count := metric.GetLabel(), metric.GetGauge().GetValue(); family.GetName() == "logvec_raft_unconfirmed_replicas" && count > 0 {
+				series = append(series, fmt.Sprintf("%s %s %v", labels[0].GetValue(), labels[1].GetValue(), count))
+			}
+		}
+	}
+	return series
 }
 
 func TestRestartIsConfirmedByReplicasThatJoinedMeanwhile(t *testing.T) {

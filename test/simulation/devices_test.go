@@ -216,13 +216,13 @@ func (s processStore) sendChange(ctx context.Context, key string, change func() 
 	switch c.noise.IntN(3) {
 	case 0:
 		c.counters.addCount("lost store reply", 1)
-		return errors.Join(errStoreFailure, change())
+		_ = change() // The reply would have had its result.
 	case 1:
 		c.counters.addCount("late store request", 1)
 		c.backgroundCount.Add(1)
 		s.lateRequests.Go(func() {
 			time.Sleep(drawDuration(c.noise, 1500*time.Millisecond))
-			_ = change() // A memory store does not fail.
+			_ = change() // Only a precondition can fail it.
 			c.backgroundCount.Add(-1)
 		})
 	}
@@ -231,11 +231,30 @@ func (s processStore) sendChange(ctx context.Context, key string, change func() 
 
 func (s processStore) PutObject(ctx context.Context, key string, data []byte) error {
 	data = bytes.Clone(data)
-	err := s.sendChange(ctx, key, func() error { return s.putObject(key, data) })
-	if err == nil && path.Base(key) == s.process.host.name {
-		s.process.markerCount.Add(1)
+	return s.sendChange(ctx, key, func() error { return s.putObject(key, data) })
+}
+
+// PutObjectIfMatch uploads only markers.
+func (s processStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected objectstore.ETag) (objectstore.ETag, error) {
+	data, tags := bytes.Clone(data), make(chan objectstore.ETag, 1)
+	err := s.sendChange(ctx, key, func() error {
+		tag, err := s.memory.PutObjectIfMatch(context.Background(), key, data, expected)
+		tags <- tag
+		return err
+	})
+	if err != nil {
+		return "", err
 	}
-	return err
+	s.process.markerCount.Add(1)
+	return <-tags, nil
+}
+
+func (s processStore) GetObjectWithETag(ctx context.Context, key string) (data []byte, tag objectstore.ETag, err error) {
+	err = s.sendRead(ctx, key, func() (err error) {
+		data, tag, err = s.memory.GetObjectWithETag(ctx, key)
+		return err
+	})
+	return data, tag, err
 }
 
 func (s processStore) DeleteObject(ctx context.Context, key string) error {

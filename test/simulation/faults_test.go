@@ -211,11 +211,8 @@ func (f *fault) eraseDisk() {
 func (f *fault) rollBackDisk() {
 	f.damageDisk(func(h *host) bool {
 		p := h.process.Load()
-		if f.store.failurePercent.Load() > 0 || f.backgroundCount.Load() > 0 {
-			return false // A late upload could restore an older marker.
-		}
 		image, markerCount := p.disk.CloneAfterPowerLoss(f.random, 0), p.markerCount.Load()
-		if !clock.SleepFor(f.ctx, time.Second+f.duration) || p.markerCount.Load() < markerCount+3 || f.backgroundCount.Load() > 0 {
+		if !clock.SleepFor(f.ctx, time.Second+f.duration) || p.markerCount.Load() < markerCount+3 {
 			return false
 		}
 		return f.replaceDisk(h, func(*waltest.Disk) *waltest.Disk { return image })

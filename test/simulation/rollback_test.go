@@ -3,9 +3,11 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/multiraft"
 	"github.com/nerola/logvec/internal/wal/waltest"
 )
 
@@ -18,9 +20,6 @@ func (f *fault) rollBackDuringOutage() {
 	f.damageDisk(func(rolledBack *host) bool {
 		hosts := slices.DeleteFunc(f.pickHosts(membership.RoleLog, allHosts), func(h *host) bool { return h == rolledBack })
 		minority, others := hosts[:f.ReplicationFactor/2], hosts[f.ReplicationFactor/2:]
-		if f.backgroundCount.Load() > 0 {
-			return false // A late upload could restore an older marker.
-		}
 		var image *waltest.Disk
 		crashTime := time.Now().Add(3*stepInterval + writePeriod)
 		steps := []func(){
@@ -51,8 +50,9 @@ func (f *fault) rollBackDuringOutage() {
 
 // replaceDestroyedWitnesses is the operator's step in docs/guarantees.md. A replica whose witness was destroyed
 // cannot exclude that it was rolled back, until a node with that name answers from an empty disk.
+// Only a node that a replica reports as its awaited witness is replaced, so any other wait fails the seed.
 func (c *cluster) replaceDestroyedWitnesses() {
-	const unconfirmedMetric, confirmationTimeout = "logvec_raft_unconfirmed_replicas", 10 * time.Second
+	const confirmationTimeout = 10 * time.Second
 	c.waitUntil(func() error {
 		for _, h := range c.listHosts(membership.RoleLog) {
 			if p := h.process.Load(); p.node.Load() == nil || p.ctx.Err() != nil {
@@ -62,11 +62,7 @@ func (c *cluster) replaceDestroyedWitnesses() {
 		return nil
 	})
 	time.Sleep(confirmationTimeout)
-	if !slices.ContainsFunc(c.listHosts(membership.RoleLog), func(h *host) bool {
-		return h.process.Load().sumMetrics(unconfirmedMetric)[unconfirmedMetric] > 0
-	}) {
-		return
-	}
+	awaitedNames := c.listAwaitedWitnesses()
 	c.hostMutex.Lock()
 	defer c.hostMutex.Unlock()
 	logIndex := 0
@@ -74,11 +70,31 @@ func (c *cluster) replaceDestroyedWitnesses() {
 		if h.role != membership.RoleLog {
 			continue
 		}
-		if h.lifetime.Err() != nil {
+		if h.lifetime.Err() != nil && slices.Contains(awaitedNames, h.name) {
 			c.recordEvent("replaced destroyed witness", "node", h)
 			c.hosts[index] = newHost(c, h.role, logIndex)
 			c.supervisors.Go(c.hosts[index].superviseProcesses)
 		}
 		logIndex++
 	}
+}
+
+// listAwaitedWitnesses reads the labels that the alert LogvecReplicasUnconfirmed shows.
+func (c *cluster) listAwaitedWitnesses() (names []string) {
+	for _, h := range c.listHosts(membership.RoleLog) {
+		families, err := h.process.Load().registry.Gather()
+		requireNoError(c.t, err)
+		for _, family := range families {
+			for _, metric := range family.GetMetric() {
+				labels := map[string]string{}
+				for _, label := range metric.GetLabel() {
+					labels[label.GetName()] = label.GetValue()
+				}
+				if family.GetName() == "logvec_raft_unconfirmed_replicas" && labels["reason"] == string(multiraft.WaitForWitnesses) {
+					names = append(names, strings.Split(labels["awaited_nodes"], ",")...)
+				}
+			}
+		}
+	}
+	return names
 }

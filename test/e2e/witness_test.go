@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/nerola/logvec/internal/node/nodetest"
+)
+
+// The system shard waits too, so the status has no other source than the waiting node.
+func TestStatusNamesAnAwaitedWitnessAndTheRemedy(t *testing.T) {
+	port, directory := findFreePorts(t), t.TempDir()
+	formatAddress := func(offset int) string { return fmt.Sprint("127.0.0.1:", port+offset) }
+	t.Setenv("LOGVEC_CREDENTIALS_DIR", filepath.Join(directory, "credentials"))
+	t.Setenv("LOGVEC_S3_ENDPOINTS", "http://"+formatAddress(9))
+	t.Setenv("LOGVEC_SEEDS", formatAddress(2))
+	requireCommand(t, "init")
+	store := startProcess(t, binaryPath, "objectstore", "--data-dir=data", "--listen", formatAddress(9), "--latency=none")
+	founders := fmt.Sprintf("log-0=%s@a,log-1=%s@b,log-2=%s@c", formatAddress(0), formatAddress(1), formatAddress(2))
+	startLogNode := func(index int) *childProcess {
+		name := fmt.Sprint("log-", index)
+		return startProcess(t, binaryPath, "log", "--name", name, "--data-dir", filepath.Join(directory, name),
+			"--listen", formatAddress(index), "--initial-cluster", founders)
+	}
+	restarted, witness, absent := startLogNode(0), startLogNode(1), startLogNode(2)
+	requireCommand(t, "cluster", "add", "log-2")
+
+	absent.stopProcess(syscall.SIGKILL)
+	nodetest.WaitUntil(t, "the marker of log-0 names only log-1", func() bool {
+		marker, _ := os.ReadFile(filepath.Join(store.Dir, "data", "objects-v1", "knodes%2Flog-0"))
+		return strings.Contains(string(marker), "log-1") && !strings.Contains(string(marker), "log-2")
+	})
+	restarted.stopProcess(syscall.SIGKILL)
+	witness.stopProcess(syscall.SIGKILL)
+	requireNoError(t, os.RemoveAll(filepath.Join(directory, "log-1")))
+	startLogNode(0)
+	startLogNode(2)
+	var status string
+	nodetest.WaitUntil(t, "the status names the witness", func() bool {
+		status, _ = runCommand(t, "cluster", "status", "--timeout=1s")
+		return strings.Contains(status, "log-0 waits for log-1 to confirm its restart (reason witness, shards system,")
+	})
+	if !strings.Contains(status, "Remedy: start log-1 at "+formatAddress(1)) {
+		t.Fatalf("the status has no remedy:\n%s", status)
+	}
+
+	startLogNode(1)
+	nodetest.WaitUntil(t, "no replica waits", func() bool {
+		status, err := runCommand(t, "cluster", "status")
+		return err == nil && !strings.Contains(status, "waits")
+	})
+}
