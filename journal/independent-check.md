@@ -210,6 +210,7 @@ The command now asks each log node directly (`TestStatusNamesAnAwaitedWitnessAnd
 |---|---|---|
 | Three replies confirmed one of five replicas, although one could be rolled back too | [All four, or three confirmed ones](rollback-witnesses.md#two-rollbacks-of-five-replicas) | `TestRollbackDuringStoreOutageLosesNoWrite` |
 | A node that started without the marker advanced its WAL sequence. Its next start then passed the marker's check, with no vote floor | The first start's sequence is stored until it is compared. A start checks the highest acknowledgement of all records, not that of the latest | `TestSecondRestartDetectsARollbackThatOnlyTheMarkerExposes` |
+| A start without the marker could repeat a vote that was still on its way to a candidate, and so elect two leaders of one term | It votes only in a term after those of its peers | `TestStartWithoutTheMarkerDoesNotVoteInATermOfItsPeers` checks the rule, not the whole race |
 | A process that was cut off while its node was replaced overwrote the new disk's marker | It discards its state instead | `TestMarkerOfALaterIncarnationIsNotOverwritten` |
 | A rollback repeats a start count, so an old record on a peer could outrank new ones | A start skips all versions of the latest start that it sees | None |
 

@@ -100,6 +100,4 @@ while the store and a peer are down cannot notify that peer, so the test now req
 
 ## Limits
 
-- A start without the marker limits its votes by the peers' logs, not by their terms. It could repeat a vote that only the marker has recorded,
-  if that term's leader has been silent since before its first entry reached any peer that answers. This is from reading the code, and has no test.
 - A node that was rolled back without losing an acknowledgement can repeat record versions that only a silent peer holds. It skips all that it can see.

@@ -11,7 +11,7 @@ import (
 // last entry is below the vote floor.
 func (r *Replica) canVoteFor(lastEntry logPosition) bool {
 	w := r.witness
-	return !r.session.wal.IsFull() && !w.isUnconfirmed && !w.isOverdue && lastEntry.compareTo(w.getVoteFloor()) >= 0
+	return !r.session.wal.IsFull() && !w.isUnconfirmed && !w.isOverdue && lastEntry.compareTo(w.getVoteFloor().logPosition) >= 0
 }
 
 func (r *Replica) canCampaign() bool { return r.canVoteFor(r.getLastEntry()) }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/nerola/logvec/internal/wire"
 )
 
@@ -200,5 +202,44 @@ func TestVoteFloorOfAPartialConfirmationOutlastsARestart(t *testing.T) {
 				t.Errorf("vote_floor=%+v, expected %+v", r.witness.getVoteFloor(), floor)
 			}
 		})
+	})
+}
+
+// A vote that only the marker has recorded may still be on its way to the candidate, whose log does not show it.
+func TestStartWithoutTheMarkerDoesNotVoteInATermOfItsPeers(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		_, leader := c.waitForLeader(0)
+		term, restarted := leader.replica.GetStatus().Term, c.nodes[1]
+		c.cutPowerOfNodes(restarted)
+		c.isStoreDown.Store(true)
+		c.startNodes(restarted)
+		time.Sleep(time.Second)
+		s := restarted.host.session.Load()
+		s.runLocked(func() {
+			r := s.replicas[0]
+			// A granted pre-vote would make the replica vote for itself.
+			for _, messageType := range []raftpb.MessageType{raftpb.MsgVote, raftpb.MsgPreVoteResp} {
+				for voteTerm, expected := range map[uint64]bool{term: false, term + 1: true} {
+					m := &receivedMessage{messageType: messageType, term: voteTerm, logTerm: term, index: r.log.getLastIndex()}
+					if actual := r.isAdmittedByWitnesses(m); actual != expected {
+						t.Errorf("type=%v term=%d has is_admitted=%t, expected %t", messageType, voteTerm, actual, expected)
+					}
+				}
+			}
+		})
+	})
+}
+
+func TestStartWithoutTheMarkerWaitsForDiskSpace(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		n := c.nodes[1]
+		c.cutPowerOfNodes(n)
+		c.isStoreDown.Store(true)
+		c.startNodes(n)
+		time.Sleep(witnessGracePeriod / 2)
+		n.disk.IsFull.Store(true)
+		c.checkNoReplicas(n)
+		n.disk.IsFull.Store(false)
 	})
 }

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"sync"
 	"time"
 
 	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/wal"
 	"github.com/nerola/logvec/internal/wire"
 )
 
@@ -34,8 +36,9 @@ type verificationReply struct {
 
 type replicaSummary struct {
 	ReplicaID, AppliedIndex uint64
-	// LastEntry is raised to the replica's vote floor. If IsConfirmed, it covers all that was committed with the replica.
+	// LastEntry and Term are raised to the replica's vote floor. If IsConfirmed, they cover all that it has acknowledged.
 	LastEntry   logPosition
+	Term        uint64
 	IsConfirmed bool
 	Config      groupConfig
 }
@@ -56,9 +59,10 @@ func (s *session) handleVerification(body []byte) ([]byte, error) {
 			reply.Records = maps.Clone(held.Records)
 		}
 		for group, r := range s.replicas {
-			summary := replicaSummary{ReplicaID: r.id, AppliedIndex: r.appliedIndex, LastEntry: r.getLastEntry(), Config: r.config}
+			summary := replicaSummary{ReplicaID: r.id, AppliedIndex: r.appliedIndex, LastEntry: r.getLastEntry(), Term: r.term, Config: r.config}
 			if w := r.witness; w != nil && !w.isUnconfirmed {
-				summary.IsConfirmed, summary.LastEntry = true, selectLaterPosition(summary.LastEntry, w.getVoteFloor())
+				floor := w.getVoteFloor().raiseTo(voteFloor{summary.LastEntry, summary.Term})
+				summary.IsConfirmed, summary.LastEntry, summary.Term = true, floor.logPosition, floor.UsedTerm
 			}
 			reply.Replicas[group] = summary
 		}
@@ -118,7 +122,7 @@ func (s *session) verifyDisk(own incarnation) error {
 	})
 	select {
 	case <-startSignal:
-		err = start.storeUnlessChecked()
+		err = wal.RetryWhileFull(s.ctx, start.storeUnlessChecked, sync.OnceFunc(func() { s.logger.Warn("disk is full; the start waits for space") }))
 	case <-s.ctx.Done():
 		cancel()
 	}
@@ -136,11 +140,11 @@ func (v *verification) acceptMarker(stored marker) {
 		case w.isUnconfirmed:
 			w.record = record
 		default:
-			w.record.VoteFloor = selectLaterPosition(w.record.VoteFloor, record.VoteFloor)
+			w.record.VoteFloor = w.record.VoteFloor.raiseTo(record.VoteFloor)
 		}
 	}
 	for _, w := range v.witnessStates {
-		w.voteFloor = logPosition{}
+		w.voteFloor = voteFloor{}
 	}
 }
 
@@ -202,7 +206,7 @@ func mergeRecords(left, right witnessRecord) witnessRecord {
 	}
 	if left.ReplicaID == right.ReplicaID {
 		left.Acknowledged = selectLaterPosition(left.Acknowledged, right.Acknowledged)
-		left.VoteFloor = selectLaterPosition(left.VoteFloor, right.VoteFloor)
+		left.VoteFloor = left.VoteFloor.raiseTo(right.VoteFloor)
 	}
 	return left
 }
@@ -212,14 +216,14 @@ func mergeRecords(left, right witnessRecord) witnessRecord {
 func (v *verification) tryConfirmReplica(r *Replica, isGraceOver bool) bool {
 	// The stored configuration may be so old that its members are gone.
 	config, configIndex := r.config, r.appliedIndex
-	latest, voteFloor := v.markerRecords[r.group], logPosition{}
+	latest, floor := v.markerRecords[r.group], voteFloor{}
 	for _, reply := range v.replies {
 		latest = mergeRecords(latest, reply.Records[r.group])
 		summary := reply.Replicas[r.group]
 		if summary.AppliedIndex > configIndex {
 			config, configIndex = summary.Config, summary.AppliedIndex
 		}
-		voteFloor = selectLaterPosition(voteFloor, summary.LastEntry)
+		floor = floor.raiseTo(voteFloor{summary.LastEntry, summary.Term})
 	}
 	if latest.ReplicaID < r.id {
 		latest = witnessRecord{}
@@ -261,10 +265,10 @@ func (v *verification) tryConfirmReplica(r *Replica, isGraceOver bool) bool {
 	case v.isMarkerFetched && (replyCount >= noticeCount || (replyCount >= readCount && len(silentWitnesses) == 0)):
 	case replyCount >= noticeCount:
 		// What only the marker has witnessed may be undetected, but the longest of these logs has all that was committed.
-		r.witness.voteFloor = voteFloor
+		r.witness.voteFloor = floor
 	case confirmedCount > len(voters)-readCount:
 		// A confirmed voter may still have lost the only reachable copy of a record, so the marker cannot lift this floor.
-		latest.VoteFloor = selectLaterPosition(latest.VoteFloor, voteFloor)
+		latest.VoteFloor = latest.VoteFloor.raiseTo(floor)
 	default:
 		waiting := WaitingReplica{Node: v.config.Node.Name, Shard: r.group, Reason: WaitForMajority, AwaitedNodes: silentVoters}
 		if !v.isMarkerFetched {

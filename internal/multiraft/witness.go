@@ -51,6 +51,17 @@ func selectLaterPosition(left, right logPosition) logPosition {
 	return left
 }
 
+// voteFloor stands in for acknowledgements and votes that a replica may have lost. It votes only for a log that
+// reaches logPosition, and only in a term after UsedTerm.
+type voteFloor struct {
+	logPosition
+	UsedTerm uint64
+}
+
+func (f voteFloor) raiseTo(other voteFloor) voteFloor {
+	return voteFloor{selectLaterPosition(f.logPosition, other.logPosition), max(f.UsedTerm, other.UsedTerm)}
+}
+
 // witnessRecord is what a replica stores outside its own disk.
 type witnessRecord struct {
 	Group     statemachine.ShardID
@@ -63,7 +74,7 @@ type witnessRecord struct {
 	Witnesses []Node
 	// VoteFloor covers what the replica may have lost before a start that could not consult all its witnesses.
 	// Every later record repeats it.
-	VoteFloor logPosition `cbor:",omitzero"`
+	VoteFloor voteFloor `cbor:",omitzero"`
 }
 
 func (r *witnessRecord) compareTo(other *witnessRecord) int {
@@ -75,8 +86,8 @@ type witnessState struct {
 	record witnessRecord
 	// isUnconfirmed keeps a restarted replica out of Raft. Meanwhile record is that of the stored marker.
 	isUnconfirmed bool
-	// voteFloor is the longest log of the other replicas, if they confirmed a start without the marker.
-	voteFloor logPosition
+	// voteFloor is from the other replicas, if they confirmed a start without the marker.
+	voteFloor voteFloor
 
 	// unwitnessedTime is at or before the oldest acknowledgement that no record covers, or zero.
 	unwitnessedTime time.Time
@@ -94,9 +105,7 @@ type witnessState struct {
 	commonWitnesses []Node
 }
 
-func (w *witnessState) getVoteFloor() logPosition {
-	return selectLaterPosition(w.voteFloor, w.record.VoteFloor)
-}
+func (w *witnessState) getVoteFloor() voteFloor { return w.voteFloor.raiseTo(w.record.VoteFloor) }
 
 func (s *session) getWitnessState(r *Replica) *witnessState {
 	w := s.witnessStates[r.group]
@@ -170,8 +179,15 @@ func (r *Replica) isAdmittedByWitnesses(m *receivedMessage) bool {
 		return !w.isOverdue && m.term >= w.getVoteFloor().Term
 	case m.messageType == raftpb.MsgHeartbeat:
 		return m.term >= w.getVoteFloor().Term
-	case m.messageType == raftpb.MsgVote, m.messageType == raftpb.MsgPreVote:
+	case m.messageType == raftpb.MsgPreVote:
 		return r.canVoteFor(logPosition{m.logTerm, m.index})
+	case m.messageType == raftpb.MsgVote:
+		return r.canVoteFor(logPosition{m.logTerm, m.index}) && m.term > w.getVoteFloor().UsedTerm
+	// The next two make the replica vote for itself.
+	case m.messageType == raftpb.MsgPreVoteResp:
+		return m.isRejected || m.term > w.getVoteFloor().UsedTerm
+	case m.messageType == raftpb.MsgTimeoutNow:
+		return m.term >= w.getVoteFloor().UsedTerm
 	}
 	return true
 }
