@@ -77,6 +77,17 @@ func (p *segmentPlan) selectSegments() (segments []collection.Segment, firstRepl
 	return segments, len(segments)
 }
 
+// sumInputBytes returns the size of a large merge's inputs, which all of its partitions share.
+func (r *jobRun) sumInputBytes() (sizeBytes int64) {
+	if plans := r.planSegments(); len(plans) > 0 {
+		segments, firstReplaced := plans[0].selectSegments()
+		for _, entry := range segments[firstReplaced:] {
+			sizeBytes += int64(entry.Length)
+		}
+	}
+	return sizeBytes
+}
+
 // writeSegment returns an entry without Object and Position.
 func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, caches segmentCaches, output io.Writer) (entry collection.Segment, err error) {
 	input := p.input

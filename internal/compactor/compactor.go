@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nerola/logvec/internal/blobcache"
 	"github.com/nerola/logvec/internal/clock"
@@ -91,8 +92,11 @@ type Compactor struct {
 	// packReadSlots has one semaphore per shard. A busy log node paces reads, and jobs that shared its rate
 	// would all finish reading, and start building, at the same time.
 	packReadSlots []chan struct{}
-	cancel        context.CancelFunc
-	goroutines    sync.WaitGroup
+	// mergeSpace has mergeSpaceBytes units: the part of the disk cache that the inputs of large merges may fill.
+	mergeSpace      *semaphore.Weighted
+	mergeSpaceBytes int64
+	cancel          context.CancelFunc
+	goroutines      sync.WaitGroup
 }
 
 // getSlotCount bounds the jobs of a class, and so the memory: a pack job holds up to 64 MiB, and a drain
@@ -120,6 +124,10 @@ func Start(config Config) *Compactor {
 	for class := range shard.ClassCount {
 		c.slots[class] = make(chan struct{}, getSlotCount(class, config.Concurrency))
 	}
+	// The rest of the cache holds the ID sections against which flushes resolve their operations.
+	_, capacityBytes := config.Cache.GetUsage()
+	c.mergeSpaceBytes = capacityBytes / 4 * 3
+	c.mergeSpace = semaphore.NewWeighted(c.mergeSpaceBytes)
 	if config.MergeRate > 0 {
 		c.slots[shard.ClassPackMerge] = make(chan struct{}, 1)
 	}

@@ -110,6 +110,13 @@ func (r *jobRun) executeSteps(ctx context.Context) (shard.CommitResult, error) {
 		err = r.writePack(ctx, fetcher)
 	case shard.ClassDelete:
 		err = r.deleteObjects(ctx)
+	case shard.ClassLargeMerge:
+		// A merge that found the cache full would fail, and so would the flushes beside it.
+		inputBytes := min(r.sumInputBytes(), r.mergeSpaceBytes)
+		if err = r.mergeSpace.Acquire(ctx, inputBytes); err == nil {
+			err = r.writeBlobs(ctx, fetcher)
+			r.mergeSpace.Release(inputBytes)
+		}
 	default:
 		err = r.writeBlobs(ctx, fetcher)
 	}
