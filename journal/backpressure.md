@@ -11,7 +11,7 @@ Three stages, in `internal/shard/admission.go`:
 
 1. Above 80% of a limit an append is delayed. The delay grows with the square of the excess, so a writer settles where it matches
    the drain rate, and nothing estimates that rate.
-2. At the limit, four appends per collection wait, for at most 7 s after the collection became blocked. That covers the lease of a crashed
+2. At the limit, 32 appends per collection wait (at first four, which would refuse most writers of a parallel loader), for at most 7 s after the collection became blocked. That covers the lease of a crashed
    compactor (5 s).
 3. Everything else is refused at once, so that an open-loop overload holds little memory.
 

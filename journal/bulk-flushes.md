@@ -37,3 +37,31 @@ Whether overlap is needed at all, in a later and busier series:
 - Flushing every large tail as a delta and indexing it later writes and reads each byte once more, and indexing is then the serial step.
   It remains the path of a throttled or failing collection.
 - Building a flush as if no ID overlapped, and rebuilding on a conflict, fails for any load with overwrites of recent records.
+
+## Toward 130,000 records/s
+
+`tools/bulk/measure.sh` with 5 million records at no set rate for 30 s, on the quiet machine (AVX2 in this series). One run each unless two are given.
+
+| Version | Data on | Records/s | Mean flush | Mean WAL sync |
+|---|---|---|---|---|
+| 94623bc | The disk | 71,966 | 1.48 s | 6.4 ms |
+| ffb4f62 | The disk | 91,685; 96,614 | 0.93; 0.83 s | 6.3; 5.9 ms |
+| ffb4f62 | tmpfs | 145,326 | 0.68 s | 0.4 ms |
+
+In every run on the disk the rate fell to about 50,000/s after 15 s, or 20 GB, and write p99 rose to a second or more. Three WALs and the objects are 9.7 KB per record on one device.
+
+These changes are in ffb4f62, beside those in [merge-policy.md](merge-policy.md) and [bulk-load-latency.md](bulk-load-latency.md). **None was timed alone**; the shares are from profiles on a shared machine.
+
+| Observation | Change |
+|---|---|
+| Each of 8 partitions parsed all records of a flush: 12% of the compactor's CPU. Each flush parsed its predecessors again: 10% | One pass records each ID's hash and position |
+| A 2.7 MB request grew its parse buffers from nothing: 20% of the query node's CPU | Bodies of 1 to 8 MiB have their own pool, and so do large RPC write buffers |
+| A follower's window was 2 MiB, one batch, so it received nothing while it synced | 6 MiB |
+| A new ID is looked up in up to 40 segments, with two dependent cache misses each | The IDs of a group are tested against one segment at a time |
+| A flush opened the newest segments only after it had read the log | Both run at once |
+| Overlapping flushes shared the network and all finished late, though they commit in order | They read in order, and four overlap instead of three |
+
+Later, a profile of a split's merge showed 14% in checksums, because each partition verified all inputs, and 11% in joining IDs over the whole hash range. Both now happen once.
+
+A wrong guess: that the backlog limit bounds the rate. The loader also waits for three follow-up queries per ten batches, so the query latency of the
+collection throttles it. On separate machines that settled at 25,000 records/s and a latency of 2 s, whatever the compactors did.

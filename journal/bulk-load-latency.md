@@ -66,3 +66,44 @@ partitions of a node with a shared threshold, and locking the codes in memory, w
 Timing every route on a million rows showed one outlier: `where_document` without another condition read every document, in 110 to 310 ms against
 3 to 63 ms for the rest. A request with a limit now tests the earliest or nearest rows first, and reads all documents only if too few match.
 An index of trigrams would also serve rare strings, at the cost of a new section in every segment; it is not built.
+
+## Second round: the leader's network
+
+Separate machines: 3 log nodes of 6 cores, 4 query nodes and 2 compactors of 4, and 4 object stores of 2. Between two VMs one TCP connection carried 67 to 200 MB/s,
+and on one pair four connections carried 171 where one carried 93. A node sent at most about 250 MB/s. Some VMs lost one to three cores to other
+guests for minutes; a run in which that hit the leader is left out. One run per row, with 30,000 records/s offered and the [new merge policy](merge-policy.md).
+
+| Version | Leader sends | Its mean barrier | Records/s | Query p99 of other tenants | Of the collection, once spread |
+|---|---|---|---|---|---|
+| Everything from the leader, one Raft connection | 230 MB/s | 27 to 30 ms | 21,500 | 130 to 280 ms | Not reached in 100 s |
+| Followers serve records; large appends have their own connection | 150 MB/s | 5 ms | 30,000; 43,000 while catching up | 41 to 165 ms outside the start and the split | 180 to 480 ms |
+| With the changes below | 127 to 163 MB/s | 4 to 5 ms | 29,000 | Mostly 35 to 90 ms | 120 to 420 ms |
+
+Only one follower served: the other stayed gigabytes behind, because its link was slower than the load.
+
+| Observation | Change |
+|---|---|
+| Query nodes downloaded 35 GB for 8 GB of rows. Hedges kept second views following the load | A hedge is refused by a view that is 8,192 records behind |
+| After a split, each new owner downloaded all 2.9 GB of shared segments, and queries failed for 30 s | Partitions move, and the background fill fetches, only after the split's merges. The unpartitioned view serves until then, and replays up to 262,144 records instead of giving up at 32,768. The next run had no failed query at its split |
+| Eight partitions on one node exceeded the tenant's share of loads, and the coordinator switched to them unloaded | It retries |
+| A merge's download used 16 connections, beside one for the log | Two |
+| With 16 writers at the backlog limit, 12 would be refused | 32 wait |
+
+**The second Raft connection caused a stall.** At 12 million rows the shard's leadership changed, and its writes stopped for 35 s. A leader probes a lagging follower with
+one append, and the library repeats the probe after each heartbeat response. On one connection the heartbeat queued behind the probe, which limited the repetitions. On two,
+every barrier added 2 MB. The logs of that run were not kept, so this cause is inferred; in virtual time it delays a write by 3.7 s to beyond its deadline, against 0.3 to 0.4 s with
+at most one copy per 300 ms (`TestBarriersDoNotMakeTheLeaderRepeatLargeAppends`).
+
+**Still missed there:** until the partitions are spread, one node receives the whole log from one peer at about 50 MB/s, and the collection's p99 is 2 to 3 s. Not built: reading one view's log
+over several connections, and having gateways push committed batches to the owners.
+
+## Stalls of 90 ms on loopback
+
+On the quiet machine the collection's p99 was then 80 ms, worse than before. The first guesses were an object read during a swap, and a follower that lacked the commit index.
+Timers around each step showed neither: about once a second, a 2 MB reply spent 80 to 90 ms in TCP. The connections had spurious retransmissions, a
+congestion window of 16 segments under BBR, and acknowledgements 40 ms after the last segment. The shared connection had presumably hidden this, because other requests carried the acknowledgements.
+
+| 5,000 replies of 1.9 MB over loopback, both variants at once | Replies above 38 ms |
+|---|---|
+| Plain reads | 20, of 88 to 95 ms |
+| **`TCP_QUICKACK` when the reader empties the socket after 16 KiB or more** | 0 |

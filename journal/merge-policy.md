@@ -45,3 +45,35 @@ with 16 partitions.
 By calculation the flush is 1.0 of that, and the splits at 2, 4, 8 and 16 million rows are 1.5. Each half of a split also reads the
 whole parent segment. Flushes do not report how many rows they overwrite, so the row count that triggers a split counts an overwritten row once per segment
 until a merge, and a collection under heavy overwrites can split early.
+
+## Writing each row of a load twice
+
+The policy above wrote each row 5.1 times, and query nodes downloaded every copy. By calculation: the flush 1.0, two or three tiers, the four splits
+1.5, and the merge of a whole partition every five flush ages. The same simulation, now with one flush output per partition:
+
+| Policy, 20 million rows at 30,000/s | Write amplification | Most segments per partition | Partitions |
+|---|---|---|---|
+| The first policy | 5.12 | 13 | 16 |
+| **Split once into 8; merge once in 20 flushes; segments of 100,000 rows are final** | 1.98 | 30 | 8 |
+| The same, merging once in 6 flushes | 2.88 | 20 | 8 |
+| Once in 10 | 2.77 | 19 | 8 |
+| Once in 40 | 1.96 | 31 | 8 |
+| No final segments | 2.73 | 26 | 8 |
+| Split into 2, then quadruple | 2.37 | 26 | 8 |
+| Split into 4, then quadruple | 2.76 | 27 | 16 |
+| Split into 16 | 2.72 | 26 | 16 |
+
+With fewer flushes per merge, or more partitions, the first merge's output is below 100,000 rows and is merged again. Loads of 5, 10 and 50 million
+rows give 1.92, 1.96 and 2.91; the last splits from 8 to 32 partitions at 32 million rows.
+
+All partitions used to reach their merges in the same flush. Their intervals are now offset by the partition's prefix, so one merge of 290 MB follows
+every 2.5 flushes. That paces merges and downloads by the load itself, without a rate estimate or any state.
+
+The costs: a loaded collection of 1.25 to 8 million rows has 8 partitions instead of 1 to 4; a search visits two to three times as many segments; a partition
+can reach 4 million rows; and the merge of a whole partition is postponed by 3 hours, not avoided.
+
+Not built:
+
+- **Merges that keep float vectors and documents in place.** They would write 0.15 instead of 1.0 of a row, but a segment would refer to many blobs, and
+  deletion, backup, the disk cache and the purge of dead rows all follow one blob per segment. A split would still copy everything.
+- **Splitting at 250,000 rows.** It would take a load off its single owner sooner. Partitions cannot join, so every backfill of that size would keep 8.
