@@ -76,15 +76,15 @@ guests for minutes; a run in which that hit the leader is left out. One run per 
 | Version | Leader sends | Its mean barrier | Records/s | Query p99 of other tenants | Of the collection, once spread |
 |---|---|---|---|---|---|
 | Everything from the leader, one Raft connection | 230 MB/s | 27 to 30 ms | 21,500 | 130 to 280 ms | Not reached in 100 s |
-| Followers serve records; large appends have their own connection | 150 MB/s | 5 ms | 30,000; 43,000 while catching up | 41 to 165 ms outside the start and the split | 180 to 480 ms |
-| With the changes below | 127 to 163 MB/s | 4 to 5 ms | 29,000 | Mostly 35 to 90 ms | 120 to 420 ms |
+| Followers serve records; large appends have their own connection | 150 MB/s | 5 ms | 30,000; 43,000 while catching up | 41 to 180 ms outside the start and the split | 180 to 480 ms |
+| With the changes below | 127 to 163 MB/s | 4 to 6 ms | 29,000 | Mostly 35 to 90 ms | 120 to 420 ms |
 
-Only one follower served: the other stayed gigabytes behind, because its link was slower than the load.
+One follower served most reads. The other stayed gigabytes behind, presumably because its link was slower than the load.
 
 | Observation | Change |
 |---|---|
 | Query nodes downloaded 35 GB for 8 GB of rows. Hedges kept second views following the load | A hedge is refused by a view that is 8,192 records behind |
-| After a split, each new owner downloaded all 2.9 GB of shared segments, and queries failed for 30 s | Partitions move, and the background fill fetches, only after the split's merges. The unpartitioned view serves until then, and replays up to 262,144 records instead of giving up at 32,768. The next run had no failed query at its split |
+| After a split, each new owner downloaded all 2.9 GB of shared segments, and queries failed for about 30 s | Partitions move, and the background fill fetches, only after the split's merges. The unpartitioned view serves until then, and replays up to 262,144 records instead of giving up at 32,768. The next run had no failed query at its split |
 | Eight partitions on one node exceeded the tenant's share of loads, and the coordinator switched to them unloaded | It retries |
 | A merge's download used 16 connections, beside one for the log | Two |
 | With 16 writers at the backlog limit, 12 would be refused | 32 wait |

@@ -62,13 +62,15 @@ func TestMergesOfALoadAreStaggered(t *testing.T) {
 	s.loadRows(3_000_000, 30_000)
 	mergeCount, flushCount := 0, 0
 	s.editOutput = func(job *Job, _ *JobOutput) {
-		if job.Class == ClassDrain {
+		switch job.Class {
+		case ClassDrain:
 			flushCount = 1
-		} else if job.Class == ClassLargeMerge {
+		case ClassLargeMerge:
 			if mergeCount++; flushCount == 0 {
 				t.Errorf("merge number %d follows another without a flush in between", mergeCount)
 			}
 			flushCount = 0
+		default:
 		}
 	}
 	if s.loadRows(2*loadMergeFlushCount*simulatedFlushRows, 30_000); mergeCount != 2<<loadPartitionBits {
