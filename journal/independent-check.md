@@ -217,5 +217,9 @@ The command now asks each log node directly (`TestStatusNamesAnAwaitedWitnessAnd
 No hole was found in `deletelock`. The review followed delayed locks, unlocks and aborts across epochs and across a tenant's incarnations, an abort
 of a committed deletion, chunked writes, and admission at a new leader. It was by reading only.
 
+After the fixes (`eae82e8`), `TestSimulation` passed 2,000 seeds: 915,417 checked operations, 415 rollbacks, and 112 destroyed log nodes, of which
+none had to be replaced. `TestRandomFaults` passed 100 seeds. It had first found that storing the start's sequence stopped a node whose disk had
+just filled (`TestStartWithoutTheMarkerWaitsForDiskSpace`).
+
 This review itself changed `TestRestartWorksWithoutTheObjectStore`, for the [reason](rollback-witnesses.md#two-rollbacks-of-five-replicas)
 given with the five-replica rule. That change has not been checked independently.
