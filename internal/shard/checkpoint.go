@@ -284,7 +284,7 @@ func (m *machine) loadDatabase(id collection.DatabaseID, value []byte) error {
 	database := &databaseState{id: id, name: stored.Name, tenant: m.ensureTenant(stored.Tenant)}
 	m.insertDatabase(database)
 	if _, database.isDeleted = m.deletedDatabases[id]; database.isDeleted {
-		m.drainingDatabases[id] = database
+		m.collections.drainingDatabases[id] = database
 	}
 	return nil
 }

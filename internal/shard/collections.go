@@ -71,8 +71,11 @@ type collectionState struct {
 	hasOversizedMetadata bool
 }
 
-// isVisible is false from the deletion of the collection or of its database.
-func (c *collectionState) isVisible() bool { return c.table != nil && !c.getDatabase().isDeleted }
+// isVisible is false from the deletion of the collection or of its database. It reads the database, which costs three
+// cache misses, only while one is being deleted.
+func (c *collectionState) isVisible() bool {
+	return c.table != nil && (len(c.table.drainingDatabases) == 0 || !c.getDatabase().isDeleted)
+}
 
 func (c *collectionState) getDatabase() *databaseState { return c.table.databases[c.databaseIndex] }
 
@@ -102,6 +105,8 @@ type collectionTable struct {
 	entries             slab.Store
 	databases           []*databaseState
 	freeDatabaseIndexes []uint32
+	// drainingDatabases are deleted, and still have collections to remove.
+	drainingDatabases map[collection.DatabaseID]*databaseState
 }
 
 func (m *machine) insertDatabase(database *databaseState) {
@@ -122,6 +127,7 @@ func (m *machine) removeDatabase(database *databaseState) {
 
 func (t *collectionTable) initialize() {
 	t.slotCount = 1
+	t.drainingDatabases = map[collection.DatabaseID]*databaseState{}
 	t.byID = map[collection.ID]slot{}
 	t.ordered = btree.NewG(btreeDegree, func(left, right collection.ID) bool { return bytes.Compare(left[:], right[:]) < 0 })
 }
@@ -261,7 +267,7 @@ func (m *machine) deleteDatabase(id collection.DatabaseID, _ statemachine.Time) 
 	m.changes.databases = append(m.changes.databases, id)
 	if database := m.databases[id]; database != nil {
 		database.isDeleted = true
-		m.drainingDatabases[id] = database
+		m.collections.drainingDatabases[id] = database
 		m.releaseDatabase(database)
 	}
 	return empty{}, nil
@@ -270,7 +276,7 @@ func (m *machine) deleteDatabase(id collection.DatabaseID, _ statemachine.Time) 
 func (m *machine) releaseDatabase(database *databaseState) {
 	if database.isDeleted && database.firstSlot == 0 {
 		m.removeDatabase(database)
-		delete(m.drainingDatabases, database.id)
+		delete(m.collections.drainingDatabases, database.id)
 		m.changes.databases = append(m.changes.databases, database.id)
 	}
 }

@@ -84,8 +84,6 @@ type machine struct {
 	tombstones  tombstoneTable
 	// The tombstones of databases never expire, because a create may be delayed for any time.
 	deletedDatabases map[collection.DatabaseID]struct{}
-	// drainingDatabases are deleted, and still have collections to remove.
-	drainingDatabases map[collection.DatabaseID]*databaseState
 	// locks holds the collections, databases and tenants whose deletion may be committed.
 	locks deletelock.Table
 
@@ -112,19 +110,18 @@ type machine struct {
 
 func newMachine(shardID statemachine.ShardID, config *Config, metrics *metrics) *machine {
 	m := &machine{
-		shardID:           shardID,
-		config:            config,
-		tenants:           map[string]*tenantState{},
-		databases:         map[collection.DatabaseID]*databaseState{},
-		tombstones:        newTombstoneTable(),
-		deletedDatabases:  map[collection.DatabaseID]struct{}{},
-		drainingDatabases: map[collection.DatabaseID]*databaseState{},
-		nextEpoch:         1,
-		jobs:              map[collection.FencingEpoch]*jobState{},
-		objects:           map[collection.ObjectID]*objectState{},
-		heldObjects:       map[collection.ObjectID]*objectState{},
-		rewriteQueue:      btree.NewG(btreeDegree, isRewrittenBefore),
-		admission:         admissionState{metrics: metrics, writers: map[collection.ID]writerState{}},
+		shardID:          shardID,
+		config:           config,
+		tenants:          map[string]*tenantState{},
+		databases:        map[collection.DatabaseID]*databaseState{},
+		tombstones:       newTombstoneTable(),
+		deletedDatabases: map[collection.DatabaseID]struct{}{},
+		nextEpoch:        1,
+		jobs:             map[collection.FencingEpoch]*jobState{},
+		objects:          map[collection.ObjectID]*objectState{},
+		heldObjects:      map[collection.ObjectID]*objectState{},
+		rewriteQueue:     btree.NewG(btreeDegree, isRewrittenBefore),
+		admission:        admissionState{metrics: metrics, writers: map[collection.ID]writerState{}},
 	}
 	m.collections.initialize()
 	for queue := range m.queues {

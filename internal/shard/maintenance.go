@@ -40,7 +40,7 @@ func (m *machine) planMaintenance(_ empty, query *statemachine.Query) (maintenan
 		}
 	}
 	slices.Sort(work.ExpiredJobs)
-	for _, database := range m.drainingDatabases {
+	for _, database := range m.collections.drainingDatabases {
 		for index := database.firstSlot; index != 0 && len(work.Removals) < maxMaintenanceRemovals; {
 			c := m.collections.getSlot(index)
 			work.Removals, index = append(work.Removals, c.id), c.nextSlot
