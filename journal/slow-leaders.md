@@ -70,7 +70,12 @@ The first guess was BBR, the machines' congestion control: a restart with CUBIC 
 
 The leader's log had the cause: 76 transfers of one shard to its preferred leader, 1.8 s apart, and each paused proposals until it timed
 out. A follower counted as caught up within 2,048 entries, but that one lacked gigabytes in large entries. A voluntary transfer now needs a
-successor that has what was committed 200 ms ago. `TestLeadershipDoesNotMoveToALaggingFollower` saw a write of 594 ms before that.
+successor that has what the leader had 200 ms ago. `TestLeadershipDoesNotMoveToALaggingFollower` saw a write of 594 ms before that.
+The first fix compared with the commit index. The load of the full data set showed 25 transfers in a row again, probably because both followers
+lagged, and so the commit index with them.
+
+That load also showed a node that lagged for minutes in two shards that it followed. Its WAL could not be truncated, reached 95% of the budget, and
+it refused every write of the two shards that it led, while their followers were at 18%. Such a leader now hands over (`TestLeaderNearItsWALBudgetHandsOver`).
 
 ## An unreachable leader
 

@@ -21,6 +21,9 @@ const (
 	// maxSuccessorLagTicks bounds the age of the entries that a successor lacks, and so the pause of proposals.
 	// A count of entries does not, because an entry may have megabytes.
 	maxSuccessorLagTicks = electionTicks / 3
+	// Admission control refuses the writes of a leader whose WAL budget is nearly used. From handoverDiskUsage it
+	// therefore yields to a follower at successorDiskUsage or less, and gets leadership back at returnDiskUsage.
+	handoverDiskUsage, returnDiskUsage, successorDiskUsage = 0.8, 0.7, 0.6
 	// preferenceDelayTicks is how long the preferred leader must be healthy before it gets leadership back.
 	preferenceDelayTicks = 40
 	membershipQueryTicks = 2 * electionTicks
@@ -222,9 +225,9 @@ func (r *Replica) isCaughtUp(id uint64) bool {
 		remote.report.appliedIndex+maxCaughtUpLag >= r.commitIndex && r.getProgress(id).State == tracker.StateReplicate
 }
 
-// hasRecentEntries reports whether a follower has the entries that were committed maxSuccessorLagTicks ago.
+// hasRecentEntries reports whether a follower has the entries that this leader had maxSuccessorLagTicks ago.
 func (r *Replica) hasRecentEntries(id uint64) bool {
-	return r.getProgress(id).Match >= slices.Min(r.recentCommitIndexes[:])
+	return r.getProgress(id).Match >= slices.Min(r.recentLastIndexes[:])
 }
 
 // acceptsLeadership reports whether m is another live voter whose node has not refused leadership lately.
@@ -252,11 +255,13 @@ func (r *Replica) transferLeadership(desired []Node) {
 		if !r.acceptsLeadership(m) || !isDesired(desired, m.Name) {
 			continue
 		}
-		healthyTicks := s.tickCount - r.remotes[m.ReplicaID].peer.lastRefusalTick
+		p := r.remotes[m.ReplicaID].peer
+		healthyTicks := s.tickCount - p.lastRefusalTick
 		isFast := !r.isSlowFollower(m) && r.hasRecentEntries(m.ReplicaID)
-		isPreferred := len(desired) > 0 && desired[0].Name == m.Name && isFast
+		isPreferred := len(desired) > 0 && desired[0].Name == m.Name && isFast && p.diskUsage <= max(returnDiskUsage, s.retention.diskUsage)
 		// A stalled leader yields only to a follower that is ahead of it, because they may share the cause.
 		isUseful := mustTransfer || (isPreferred && healthyTicks >= preferenceDelayTicks) || (r.isYielding && isFast && r.isFasterFollower(m)) ||
+			(isFast && s.retention.diskUsage >= handoverDiskUsage && p.diskUsage <= successorDiskUsage) ||
 			(s.isWALStalled() && r.getProgress(m.ReplicaID).Match > r.getProgress(r.id).Match)
 		if !isUseful || !r.isCaughtUp(m.ReplicaID) {
 			continue

@@ -57,8 +57,8 @@ type Replica struct {
 	configChangeIndex                 uint64
 	nextTransferTick, lastPreVoteTick int64
 	latency                           leaderLatency // as of the last probes
-	// recentCommitIndexes is a ring of the commit index at each of the last ticks.
-	recentCommitIndexes [maxSuccessorLagTicks]uint64
+	// recentLastIndexes is a ring of the log's last index at each of the last ticks.
+	recentLastIndexes [maxSuccessorLagTicks]uint64
 	// slowStartTime is when a follower became much faster than this leader, or zero.
 	slowStartTime time.Time
 	isYielding    bool // to a faster follower

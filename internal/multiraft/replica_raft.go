@@ -71,7 +71,7 @@ func (r *Replica) stepMessage(m *raftpb.Message) {
 }
 
 func (r *Replica) tickRaft() {
-	r.recentCommitIndexes[r.session.tickCount%maxSuccessorLagTicks] = r.commitIndex
+	r.recentLastIndexes[r.session.tickCount%maxSuccessorLagTicks] = r.log.getLastIndex()
 	r.isSilenced = r.leaderID == r.id && !r.hasHeardQuorum()
 	r.checkWitnessAge()
 	if r.leaderID == r.id || r.canCampaign() {

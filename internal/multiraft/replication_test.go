@@ -178,6 +178,27 @@ func TestLeaderReportsTheDiskPressureOfFollowers(t *testing.T) {
 	})
 }
 
+// A node's WAL also fills while it lags in groups that it does not lead. Admission control would refuse every write.
+func TestLeaderNearItsWALBudgetHandsOver(t *testing.T) {
+	runBalancedCluster(t, 3, func(_ *testing.T, c *testCluster) {
+		node := c.nodes[0]
+		c.adjustConfig = func(config *Config) { config.WALBytes = 600 << 10 }
+		c.stopNode(node)
+		c.startNodes(node)
+		for group, nodes := range c.groups {
+			node.host.SetDesiredReplicas(group, nodes)
+		}
+		c.waitUntilLeaderIs(true, node, slowLeaderTimeout)
+		c.writeToAllGroups(11, 16<<10)
+		c.requireElectionCount(1, func() {
+			c.waitUntilLeaderIs(false, node, time.Second)
+			time.Sleep(10 * time.Second)
+		})
+		c.releasePayloads()
+		c.waitUntilLeaderIs(true, node, slowLeaderTimeout)
+	})
+}
+
 func FuzzFrameRoundTrip(f *testing.F) {
 	encodeFrame := func(m *raftpb.Message) []byte {
 		var builder frameBuilder
