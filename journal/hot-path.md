@@ -105,7 +105,7 @@ lined up with two things in `gctrace` instead:
 
 p99.9 was not examined: peerbench does not report it. Lowering the compactors' OS priority was rejected: on a saturated machine they would lose their leases.
 
-## Side by side: the target is missed
+## First side-by-side attempt: missed
 
 `CLIENT_CORES=8-23 tools/peerbench/compare.sh SYSTEM`, one run each, consecutively on the quiet machine, at `68ff6a6`, with its memory
 touched once beforehand. Every `totals` line that was obtained shows no wrong answer, and recall was 1.
@@ -123,8 +123,33 @@ for 170 s on the shared machine. No rate above that was confirmed for 120 s with
 ([figures](../docs/performance.md#one-machine)); the machine differed too, so the connections' own effect is not isolated. PostgreSQL with a quorum was not measured.
 At 50 steps/s the median query takes 2.1 ms and the median write 3.1 ms; PostgreSQL takes 1.4 and 2.1.
 
-Next to try: more than 64 connections per endpoint, because a query waits for a connection that a slow write holds; pinning the
-nodes of `up`, because threads waited as long as they ran while a fifth of the cores was idle; and profile-guided optimization.
+## Fewer messages
+
+A new profile at 6,000 steps/s (shared machine) gave the log nodes 39%, most of it per frame and per sync. [One pacer per node](raft-batching.md#one-pacer-per-node)
+addresses that. Quiet machine, alternating, `-collections 4000 -connections 256 -fixed-rate -start-rate 12000 -confirm-duration 32s`. Counts are one log node's, load included.
+
+| Version | CPU ms per step | Query p50 ms | Query p99 ms | Read rounds, frames, syncs (thousands) |
+|---|---|---|---|---|
+| `9765d57` | 0.559; 0.555; 0.557 | 7.8; 5.5; 5.5 | 57; 33; 26 | 25, 87, 24 |
+| `ccba9c1`: the pacer, one write per millisecond on a connection with 8 calls in flight, shared deadline timers | 0.532 (while profiled); 0.496; 0.495 | 10.4; 8.4; 8.3 | 45; 31; 33 | 7.6, 37, 14 |
+| The same with `--batch-interval 8ms`, once | 0.479 | 12.6 | 41 | 4.3, 22, 8 |
+
+The three changes were not timed singly. The deadline timers had 2% of the profile. Doubling the interval again gains only 3%, so what remains is paid per request and per byte.
+
+Smaller changes were compared on the shared machine, with both versions running at once on 3 cores each at about 3,000 steps/s, four times with the cores swapped.
+That cancels most of the noise: equal work differs by about 2%.
+
+| Change | Before; after | Kept |
+|---|---|---|
+| `SCHED_BATCH` for the nodes of `up` | CPU 0.776; 0.759 ms. p99 122, 221, 274; 25, 158, 101 ms, and one pair stalled together. Quiet, once: p99 45; 28 ms | Yes |
+| A connection's only call and reply are written by their own goroutines (500 steps/s, alternating) | Context switches of query nodes per step 10.0, 9.9, 10.5; 7.8, 8.5, 8.6. CPU within the noise | Yes, for clusters whose pairs cannot batch |
+| Key columns for segments without postings | The scan that they replace had 6.6% of a query node on separate machines. Not timed afterwards; peerbench has no filter | Yes |
+| Profile-guided optimization | CPU 0.760; 0.762 ms. Quiet, once: 0.532; 0.522. It adds 3 to 4 CPU minutes to a clean build | No |
+| Pinning the query nodes to 4 cores each; or to 3, with the log nodes mostly on the rest (quiet, once each) | 0.496; 0.485 and 0.495; 0.481 ms, p99 unchanged | No: under 3%, and a fixed split suits only one mix of reads and writes |
+| Reusing the receive buffers of proposals and replies (an unsafe ring, to find the upper bound) | 0.738; 0.729 ms | No: 1% does not pay for tracking their ownership |
+| Pooled HTTP connection buffers (`ReduceMemoryUsage`) | 0.728; 0.731 ms | No |
+| Rewriting a memtable at 100% dead rows instead of 50% | 0.720; 0.716 ms | No: the scan loses what the copy gains |
+| `TCP_QUICKACK` off on streams of Raft frames | 5,500; 5,600 pure acknowledgments per second | No: the kernel already acknowledged every second frame |
 
 ## Overload
 
