@@ -33,19 +33,28 @@ func computeByteProductsAVX512(products *float32, query *int8, dimension int, re
 func searchPanelAVX512(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
 
 //go:noescape
-func scanSignBlocksAVX2(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+func fillSignTablesAVX2(tables *byte, terms *float32, tableCount int, inverseStep float32)
 
 //go:noescape
-func fillSignTablesAVX2(tables *byte, query *float32, count int, inverseStep float32, midpoint float32)
+func scanSignBlocksAVX2x1(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
 
 //go:noescape
 func scanSignBlocksAVX512x1(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
 
 //go:noescape
+func scanSignBlocksAVX2x2(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+
+//go:noescape
 func scanSignBlocksAVX512x2(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
 
 //go:noescape
+func scanSignBlocksAVX2x3(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+
+//go:noescape
 func scanSignBlocksAVX512x3(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+
+//go:noescape
+func scanSignBlocksAVX2x4(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
 
 //go:noescape
 func scanSignBlocksAVX512x4(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)

@@ -32,6 +32,26 @@ DATA butterfly4<>+24(SB)/4, $(-1.0)
 DATA butterfly4<>+28(SB)/4, $(-1.0)
 GLOBL butterfly4<>(SB), RODATA|NOPTR, $32
 
+DATA lowHalfMask<>+0(SB)/4, $0x0000ffff
+DATA lowHalfMask<>+4(SB)/4, $0x0000ffff
+DATA lowHalfMask<>+8(SB)/4, $0x0000ffff
+DATA lowHalfMask<>+12(SB)/4, $0x0000ffff
+DATA lowHalfMask<>+16(SB)/4, $0x0000ffff
+DATA lowHalfMask<>+20(SB)/4, $0x0000ffff
+DATA lowHalfMask<>+24(SB)/4, $0x0000ffff
+DATA lowHalfMask<>+28(SB)/4, $0x0000ffff
+GLOBL lowHalfMask<>(SB), RODATA|NOPTR, $32
+
+DATA nibbleMask<>+0(SB)/4, $0x0f0f0f0f
+DATA nibbleMask<>+4(SB)/4, $0x0f0f0f0f
+DATA nibbleMask<>+8(SB)/4, $0x0f0f0f0f
+DATA nibbleMask<>+12(SB)/4, $0x0f0f0f0f
+DATA nibbleMask<>+16(SB)/4, $0x0f0f0f0f
+DATA nibbleMask<>+20(SB)/4, $0x0f0f0f0f
+DATA nibbleMask<>+24(SB)/4, $0x0f0f0f0f
+DATA nibbleMask<>+28(SB)/4, $0x0f0f0f0f
+GLOBL nibbleMask<>(SB), RODATA|NOPTR, $32
+
 // func computeDotProductAVX2(a *float32, b *float32, count int) (product float32)
 // Requires: AVX, FMA3
 TEXT ·computeDotProductAVX2(SB), NOSPLIT, $0-28
@@ -1052,57 +1072,96 @@ component0_end:
 	VZEROUPPER
 	RET
 
-// func scanSignBlocksAVX2(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+// func fillSignTablesAVX2(tables *byte, terms *float32, tableCount int, inverseStep float32)
+// Requires: AVX, AVX2, FMA3
+TEXT ·fillSignTablesAVX2(SB), NOSPLIT, $0-28
+	MOVQ         tables+0(FP), AX
+	MOVQ         terms+8(FP), CX
+	VBROADCASTSS inverseStep+24(FP), Y0
+	VMULPS       butterfly1<>+0(SB), Y0, Y1
+	VMULPS       butterfly2<>+0(SB), Y0, Y2
+	VMULPS       butterfly4<>+0(SB), Y0, Y3
+	MOVQ         tableCount+16(FP), DX
+	CMPQ         DX, $0x00000001
+	JL           table_end
+
+table:
+	VBROADCASTSS 24(CX), Y4
+	VMULPS       Y0, Y4, Y4
+	VBROADCASTSS (CX), Y6
+	VFMADD231PS  Y6, Y1, Y4
+	VBROADCASTSS 4(CX), Y6
+	VFMADD231PS  Y6, Y2, Y4
+	VBROADCASTSS 8(CX), Y6
+	VFMADD231PS  Y6, Y3, Y4
+	VBROADCASTSS 12(CX), Y6
+	VMOVUPS      Y4, Y5
+	VFMADD231PS  Y6, Y0, Y4
+	VFNMADD231PS Y6, Y0, Y5
+	VCVTPS2DQ    Y4, Y4
+	VCVTPS2DQ    Y5, Y5
+	VPACKUSDW    Y5, Y4, Y4
+	VPERMQ       $0xd8, Y4, Y4
+	VPACKUSWB    Y4, Y4, Y4
+	VPERMQ       $0x88, Y4, Y4
+	VMOVDQU      Y4, (AX)
+	ADDQ         $0x00000020, AX
+	ADDQ         $0x0000001c, CX
+	SUBQ         $0x00000001, DX
+	CMPQ         DX, $0x00000001
+	JGE          table
+
+table_end:
+	VZEROUPPER
+	RET
+
+// func scanSignBlocksAVX2x1(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
 // Requires: AVX, AVX2, FMA3, MMX+
-TEXT ·scanSignBlocksAVX2(SB), NOSPLIT, $8-88
-	MOVQ         parameters+0(FP), AX
-	MOVQ         blocks+8(FP), CX
-	MOVQ         prefetched+32(FP), DX
-	MOVQ         prefetchStep+40(FP), BX
-	MOVL         $0x0000ffff, SI
-	VMOVD        SI, X0
-	VPBROADCASTD X0, Y0
-	XORQ         SI, SI
-	MOVL         $0x0f0f0f0f, DI
-	VMOVD        DI, X1
-	VPBROADCASTD X1, Y1
-	MOVQ         rows+64(FP), DI
-	MOVQ         rowCount+72(FP), R8
-	LEAQ         (DI)(R8*4), R8
-	MOVQ         R8, (SP)
-	MOVQ         blockCount+16(FP), R8
-	CMPQ         R8, $0x00000001
-	JL           block_end
+TEXT ·scanSignBlocksAVX2x1(SB), $232-88
+	MOVQ parameters+0(FP), AX
+	MOVQ blocks+8(FP), CX
+	MOVQ prefetched+32(FP), DX
+	MOVQ prefetchStep+40(FP), BX
+	XORQ SI, SI
+	LEAQ 31(SP), DI
+	ANDQ $-32, DI
+	MOVQ rows+64(FP), R8
+	MOVQ rowCount+72(FP), R9
+	LEAQ (R8)(R9*4), R9
+	MOVQ R9, 224(SP)
+	MOVQ blockCount+16(FP), R9
+	CMPQ R9, $0x00000001
+	JL   block_end
 
 block:
-	MOVQ rowsPerBlock+80(FP), R9
-	CMPQ R9, $0x00000001
+	MOVQ rowsPerBlock+80(FP), R10
+	CMPQ R10, $0x00000001
 	JL   record_end
 
 record:
-	CMPQ       DI, (SP)
+	CMPQ       R8, 224(SP)
 	JAE        record_end
-	MOVL       (DI), R10
-	IMULQ      stride+56(FP), R10
-	ADDQ       records+48(FP), R10
-	PREFETCHT0 (R10)
-	MOVQ       stride+56(FP), R11
+	MOVL       (R8), R11
+	IMULQ      stride+56(FP), R11
+	ADDQ       records+48(FP), R11
+	PREFETCHT0 (R11)
+	MOVQ       stride+56(FP), R12
 
 record_line:
-	PREFETCHT0 -1(R10)(R11*1)
-	SUBQ       $0x40, R11
+	PREFETCHT0 -1(R11)(R12*1)
+	SUBQ       $0x40, R12
 	JG         record_line
-	ADDQ       $0x00000004, DI
-	SUBQ       $0x00000001, R9
-	CMPQ       R9, $0x00000001
+	ADDQ       $0x00000004, R8
+	SUBQ       $0x00000001, R10
+	CMPQ       R10, $0x00000001
 	JGE        record
 
 record_end:
-	MOVQ  dimension+24(FP), R9
-	LEAQ  (CX)(R9*8), R9
-	XORQ  R10, R10
-	MOVQ  8(AX), R11
-	ORQ   (R11)(SI*1), R10
+	MOVQ  dimension+24(FP), R10
+	LEAQ  (CX)(R10*8), R10
+	XORQ  R11, R11
+	MOVQ  8(AX), R12
+	ORQ   (R12)(SI*1), R11
 	JNZ   scan_block
 	MOVQ  dimension+24(FP), CX
 	SHRQ  $0x03, CX
@@ -1112,323 +1171,307 @@ record_end:
 	JMP   next_block
 
 scan_block:
-	MOVQ   CX, R10
-	MOVQ   (AX), R11
-	VXORPS Y2, Y2, Y2
-	VXORPS Y3, Y3, Y3
-	MOVQ   dimension+24(FP), R12
-	CMPQ   R12, $0x00000040
-	JL     dimensions0_end
+	VXORPS       Y0, Y0, Y0
+	MOVQ         (AX), R11
+	VMOVDQU      Y0, (DI)
+	VMOVDQU      Y0, 32(DI)
+	VMOVDQU      Y0, 96(DI)
+	VMOVDQU      Y0, 128(DI)
+	VPBROADCASTD nibbleMask<>+0(SB), Y0
+	MOVQ         dimension+24(FP), R12
+	CMPQ         R12, $0x00000040
+	JL           dimensions_end
 
-dimensions0:
+dimensions:
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    (R10), Y4
-	VPSRLW     $0x04, Y4, Y5
-	VMOVDQU    (R11), Y6
-	VPAND      Y1, Y4, Y4
-	VPSHUFB    Y4, Y6, Y6
-	VMOVDQU    32(R11), Y4
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y4, Y4
-	VMOVUPS    64(R10), Y5
-	VPSRLW     $0x04, Y5, Y7
-	VMOVDQU    64(R11), Y8
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y8, Y8
+	VPAND      (CX), Y0, Y1
+	VPAND      32(CX), Y0, Y2
+	VMOVDQU    (R11), Y3
+	VPSHUFB    Y1, Y3, Y1
+	VPSHUFB    Y2, Y3, Y2
+	VMOVDQU    (CX), Y3
+	VPSRLW     $0x04, Y3, Y3
+	VPAND      Y0, Y3, Y3
+	VMOVDQU    32(CX), Y4
+	VPSRLW     $0x04, Y4, Y4
+	VPAND      Y0, Y4, Y4
+	VMOVDQU    32(R11), Y5
+	VPSHUFB    Y3, Y5, Y3
+	VPADDB     Y3, Y1, Y1
+	VPSHUFB    Y4, Y5, Y3
+	VPADDB     Y3, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      64(CX), Y0, Y3
+	VPAND      96(CX), Y0, Y4
+	VMOVDQU    64(R11), Y5
+	VPSHUFB    Y3, Y5, Y3
+	VPADDB     Y3, Y1, Y1
+	VPSHUFB    Y4, Y5, Y3
+	VPADDB     Y3, Y2, Y2
+	VMOVDQU    64(CX), Y3
+	VPSRLW     $0x04, Y3, Y3
+	VPAND      Y0, Y3, Y3
+	VMOVDQU    96(CX), Y4
+	VPSRLW     $0x04, Y4, Y4
+	VPAND      Y0, Y4, Y4
 	VMOVDQU    96(R11), Y5
-	VPAND      Y1, Y7, Y7
-	VPSHUFB    Y7, Y5, Y5
-	VPADDB     Y4, Y6, Y6
-	VPADDB     Y5, Y8, Y8
-	VPADDB     Y8, Y6, Y6
+	VPSHUFB    Y3, Y5, Y3
+	VPADDB     Y3, Y1, Y1
+	VPSHUFB    Y4, Y5, Y3
+	VPADDB     Y3, Y2, Y2
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    128(R10), Y4
-	VPSRLW     $0x04, Y4, Y5
-	VMOVDQU    128(R11), Y7
-	VPAND      Y1, Y4, Y4
-	VPSHUFB    Y4, Y7, Y7
-	VMOVDQU    160(R11), Y4
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y4, Y4
-	VMOVUPS    192(R10), Y5
-	VPSRLW     $0x04, Y5, Y8
-	VMOVDQU    192(R11), Y9
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y9, Y9
+	VPAND      128(CX), Y0, Y3
+	VPAND      160(CX), Y0, Y4
+	VMOVDQU    128(R11), Y5
+	VPSHUFB    Y3, Y5, Y3
+	VPADDB     Y3, Y1, Y1
+	VPSHUFB    Y4, Y5, Y3
+	VPADDB     Y3, Y2, Y2
+	VMOVDQU    128(CX), Y3
+	VPSRLW     $0x04, Y3, Y3
+	VPAND      Y0, Y3, Y3
+	VMOVDQU    160(CX), Y4
+	VPSRLW     $0x04, Y4, Y4
+	VPAND      Y0, Y4, Y4
+	VMOVDQU    160(R11), Y5
+	VPSHUFB    Y3, Y5, Y3
+	VPADDB     Y3, Y1, Y1
+	VPSHUFB    Y4, Y5, Y3
+	VPADDB     Y3, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      192(CX), Y0, Y3
+	VPAND      224(CX), Y0, Y4
+	VMOVDQU    192(R11), Y5
+	VPSHUFB    Y3, Y5, Y3
+	VPADDB     Y3, Y1, Y1
+	VPSHUFB    Y4, Y5, Y3
+	VPADDB     Y3, Y2, Y2
+	VMOVDQU    192(CX), Y3
+	VPSRLW     $0x04, Y3, Y3
+	VPAND      Y0, Y3, Y3
+	VMOVDQU    224(CX), Y4
+	VPSRLW     $0x04, Y4, Y4
+	VPAND      Y0, Y4, Y4
 	VMOVDQU    224(R11), Y5
-	VPAND      Y1, Y8, Y8
-	VPSHUFB    Y8, Y5, Y5
-	VPADDB     Y4, Y7, Y7
-	VPADDB     Y5, Y9, Y9
-	VPADDB     Y9, Y7, Y7
+	VPSHUFB    Y3, Y5, Y3
+	VPADDB     Y3, Y1, Y1
+	VPSHUFB    Y4, Y5, Y3
+	VPADDB     Y3, Y2, Y2
+	VMOVDQU    Y1, 64(DI)
+	VMOVDQU    Y2, 160(DI)
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    256(R10), Y4
-	VPSRLW     $0x04, Y4, Y5
-	VMOVDQU    256(R11), Y8
-	VPAND      Y1, Y4, Y4
-	VPSHUFB    Y4, Y8, Y8
-	VMOVDQU    288(R11), Y4
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y4, Y4
-	VMOVUPS    320(R10), Y5
-	VPSRLW     $0x04, Y5, Y9
-	VMOVDQU    320(R11), Y10
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y10, Y10
+	VPAND      256(CX), Y0, Y1
+	VPAND      288(CX), Y0, Y2
+	VMOVDQU    256(R11), Y3
+	VPSHUFB    Y1, Y3, Y1
+	VPSHUFB    Y2, Y3, Y2
+	VMOVDQU    256(CX), Y3
+	VPSRLW     $0x04, Y3, Y3
+	VPAND      Y0, Y3, Y3
+	VMOVDQU    288(CX), Y4
+	VPSRLW     $0x04, Y4, Y4
+	VPAND      Y0, Y4, Y4
+	VMOVDQU    288(R11), Y5
+	VPSHUFB    Y3, Y5, Y3
+	VPADDB     Y3, Y1, Y1
+	VPSHUFB    Y4, Y5, Y3
+	VPADDB     Y3, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      320(CX), Y0, Y3
+	VPAND      352(CX), Y0, Y4
+	VMOVDQU    320(R11), Y5
+	VPSHUFB    Y3, Y5, Y3
+	VPADDB     Y3, Y1, Y1
+	VPSHUFB    Y4, Y5, Y3
+	VPADDB     Y3, Y2, Y2
+	VMOVDQU    320(CX), Y3
+	VPSRLW     $0x04, Y3, Y3
+	VPAND      Y0, Y3, Y3
+	VMOVDQU    352(CX), Y4
+	VPSRLW     $0x04, Y4, Y4
+	VPAND      Y0, Y4, Y4
 	VMOVDQU    352(R11), Y5
-	VPAND      Y1, Y9, Y9
-	VPSHUFB    Y9, Y5, Y5
-	VPADDB     Y4, Y8, Y8
-	VPADDB     Y5, Y10, Y10
-	VPADDB     Y10, Y8, Y8
+	VPSHUFB    Y3, Y5, Y3
+	VPADDB     Y3, Y1, Y1
+	VPSHUFB    Y4, Y5, Y3
+	VPADDB     Y3, Y2, Y2
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    384(R10), Y4
-	VPSRLW     $0x04, Y4, Y5
-	VMOVDQU    384(R11), Y9
-	VPAND      Y1, Y4, Y4
-	VPSHUFB    Y4, Y9, Y9
-	VMOVDQU    416(R11), Y4
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y4, Y4
-	VMOVUPS    448(R10), Y5
-	VPSRLW     $0x04, Y5, Y10
-	VMOVDQU    448(R11), Y11
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y11, Y11
+	VPAND      384(CX), Y0, Y3
+	VPAND      416(CX), Y0, Y4
+	VMOVDQU    384(R11), Y5
+	VPSHUFB    Y3, Y5, Y3
+	VPADDB     Y3, Y1, Y1
+	VPSHUFB    Y4, Y5, Y3
+	VPADDB     Y3, Y2, Y2
+	VMOVDQU    384(CX), Y3
+	VPSRLW     $0x04, Y3, Y3
+	VPAND      Y0, Y3, Y3
+	VMOVDQU    416(CX), Y4
+	VPSRLW     $0x04, Y4, Y4
+	VPAND      Y0, Y4, Y4
+	VMOVDQU    416(R11), Y5
+	VPSHUFB    Y3, Y5, Y3
+	VPADDB     Y3, Y1, Y1
+	VPSHUFB    Y4, Y5, Y3
+	VPADDB     Y3, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      448(CX), Y0, Y3
+	VPAND      480(CX), Y0, Y4
+	VMOVDQU    448(R11), Y5
+	VPSHUFB    Y3, Y5, Y3
+	VPADDB     Y3, Y1, Y1
+	VPSHUFB    Y4, Y5, Y3
+	VPADDB     Y3, Y2, Y2
+	VMOVDQU    448(CX), Y3
+	VPSRLW     $0x04, Y3, Y3
+	VPAND      Y0, Y3, Y3
+	VMOVDQU    480(CX), Y4
+	VPSRLW     $0x04, Y4, Y4
+	VPAND      Y0, Y4, Y4
 	VMOVDQU    480(R11), Y5
-	VPAND      Y1, Y10, Y10
-	VPSHUFB    Y10, Y5, Y5
-	VPADDB     Y4, Y9, Y9
-	VPADDB     Y5, Y11, Y11
-	VPADDB     Y11, Y9, Y9
-	VPAVGB     Y7, Y6, Y6
-	VPAVGB     Y9, Y8, Y8
-	VPAVGB     Y8, Y6, Y6
-	VPADDW     Y6, Y2, Y2
-	VPSRLW     $0x08, Y6, Y6
-	VPADDW     Y6, Y3, Y3
-	ADDQ       $0x00000200, R10
+	VPSHUFB    Y3, Y5, Y3
+	VPADDB     Y3, Y1, Y1
+	VPSHUFB    Y4, Y5, Y3
+	VPADDB     Y3, Y2, Y2
+	VPAVGB     64(DI), Y1, Y1
+	VPSRLW     $0x08, Y1, Y3
+	VPADDW     (DI), Y1, Y1
+	VMOVDQU    Y1, (DI)
+	VPADDW     32(DI), Y3, Y3
+	VMOVDQU    Y3, 32(DI)
+	VPAVGB     160(DI), Y2, Y2
+	VPSRLW     $0x08, Y2, Y1
+	VPADDW     96(DI), Y2, Y2
+	VMOVDQU    Y2, 96(DI)
+	VPADDW     128(DI), Y1, Y1
+	VMOVDQU    Y1, 128(DI)
+	ADDQ       $0x00000200, CX
 	ADDQ       $0x00000200, R11
 	SUBQ       $0x00000040, R12
 	CMPQ       R12, $0x00000040
-	JGE        dimensions0
+	JGE        dimensions
 
-dimensions0_end:
-	VMOVUPS      (R9), Y4
-	VANDNPS      Y4, Y0, Y5
-	VPSLLD       $0x10, Y4, Y4
-	VMOVUPS      64(R9), Y6
-	VANDNPS      Y6, Y0, Y7
-	VPSLLD       $0x10, Y6, Y6
-	VMOVUPS      128(R9), Y8
-	VANDNPS      Y8, Y0, Y9
-	VPSLLD       $0x10, Y8, Y8
-	VMOVUPS      192(R9), Y10
-	VANDNPS      Y10, Y0, Y11
-	VPSLLD       $0x10, Y10, Y10
-	VBROADCASTSS 16(AX), Y12
-	VBROADCASTSS 20(AX), Y13
-	VBROADCASTSS 24(AX), Y14
-	VPSLLW       $0x08, Y3, Y15
-	VPSUBW       Y15, Y2, Y2
-	XORQ         R10, R10
-	VANDPS       Y0, Y2, Y15
-	VCVTDQ2PS    Y15, Y15
-	VFMADD213PS  Y13, Y12, Y15
-	VFNMADD213PS Y5, Y4, Y15
-	VCMPPS       $0x01, Y15, Y14, Y15
-	VMOVMSKPS    Y15, R11
-	SHLQ         $0x00, R11
-	ORQ          R11, R10
-	VANDPS       Y0, Y3, Y4
-	VCVTDQ2PS    Y4, Y4
-	VFMADD213PS  Y13, Y12, Y4
-	VFNMADD213PS Y7, Y6, Y4
-	VCMPPS       $0x01, Y4, Y14, Y4
-	VMOVMSKPS    Y4, R11
-	SHLQ         $0x10, R11
-	ORQ          R11, R10
-	VPSRLD       $0x10, Y2, Y2
-	VCVTDQ2PS    Y2, Y2
-	VFMADD213PS  Y13, Y12, Y2
-	VFNMADD213PS Y9, Y8, Y2
-	VCMPPS       $0x01, Y2, Y14, Y2
-	VMOVMSKPS    Y2, R11
-	SHLQ         $0x20, R11
-	ORQ          R11, R10
-	VPSRLD       $0x10, Y3, Y2
-	VCVTDQ2PS    Y2, Y2
-	VFMADD213PS  Y13, Y12, Y2
-	VFNMADD213PS Y11, Y10, Y2
-	VCMPPS       $0x01, Y2, Y14, Y2
-	VMOVMSKPS    Y2, R11
-	SHLQ         $0x30, R11
-	ORQ          R11, R10
-	NOTQ         R10
-	MOVQ         8(AX), R11
-	ANDQ         R10, (R11)(SI*1)
-	MOVQ         (AX), R10
-	VXORPS       Y2, Y2, Y2
-	VXORPS       Y3, Y3, Y3
-	MOVQ         dimension+24(FP), R11
-	CMPQ         R11, $0x00000040
-	JL           dimensions1_end
-
-dimensions1:
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    32(CX), Y4
-	VPSRLW     $0x04, Y4, Y5
-	VMOVDQU    (R10), Y6
-	VPAND      Y1, Y4, Y4
-	VPSHUFB    Y4, Y6, Y6
-	VMOVDQU    32(R10), Y4
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y4, Y4
-	VMOVUPS    96(CX), Y5
-	VPSRLW     $0x04, Y5, Y7
-	VMOVDQU    64(R10), Y8
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y8, Y8
-	VMOVDQU    96(R10), Y5
-	VPAND      Y1, Y7, Y7
-	VPSHUFB    Y7, Y5, Y5
-	VPADDB     Y4, Y6, Y6
-	VPADDB     Y5, Y8, Y8
-	VPADDB     Y8, Y6, Y6
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    160(CX), Y4
-	VPSRLW     $0x04, Y4, Y5
-	VMOVDQU    128(R10), Y7
-	VPAND      Y1, Y4, Y4
-	VPSHUFB    Y4, Y7, Y7
-	VMOVDQU    160(R10), Y4
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y4, Y4
-	VMOVUPS    224(CX), Y5
-	VPSRLW     $0x04, Y5, Y8
-	VMOVDQU    192(R10), Y9
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y9, Y9
-	VMOVDQU    224(R10), Y5
-	VPAND      Y1, Y8, Y8
-	VPSHUFB    Y8, Y5, Y5
-	VPADDB     Y4, Y7, Y7
-	VPADDB     Y5, Y9, Y9
-	VPADDB     Y9, Y7, Y7
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    288(CX), Y4
-	VPSRLW     $0x04, Y4, Y5
-	VMOVDQU    256(R10), Y8
-	VPAND      Y1, Y4, Y4
-	VPSHUFB    Y4, Y8, Y8
-	VMOVDQU    288(R10), Y4
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y4, Y4
-	VMOVUPS    352(CX), Y5
-	VPSRLW     $0x04, Y5, Y9
-	VMOVDQU    320(R10), Y10
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y10, Y10
-	VMOVDQU    352(R10), Y5
-	VPAND      Y1, Y9, Y9
-	VPSHUFB    Y9, Y5, Y5
-	VPADDB     Y4, Y8, Y8
-	VPADDB     Y5, Y10, Y10
-	VPADDB     Y10, Y8, Y8
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    416(CX), Y4
-	VPSRLW     $0x04, Y4, Y5
-	VMOVDQU    384(R10), Y9
-	VPAND      Y1, Y4, Y4
-	VPSHUFB    Y4, Y9, Y9
-	VMOVDQU    416(R10), Y4
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y4, Y4
-	VMOVUPS    480(CX), Y5
-	VPSRLW     $0x04, Y5, Y10
-	VMOVDQU    448(R10), Y11
-	VPAND      Y1, Y5, Y5
-	VPSHUFB    Y5, Y11, Y11
-	VMOVDQU    480(R10), Y5
-	VPAND      Y1, Y10, Y10
-	VPSHUFB    Y10, Y5, Y5
-	VPADDB     Y4, Y9, Y9
-	VPADDB     Y5, Y11, Y11
-	VPADDB     Y11, Y9, Y9
-	VPAVGB     Y7, Y6, Y6
-	VPAVGB     Y9, Y8, Y8
-	VPAVGB     Y8, Y6, Y6
-	VPADDW     Y6, Y2, Y2
-	VPSRLW     $0x08, Y6, Y6
-	VPADDW     Y6, Y3, Y3
-	ADDQ       $0x00000200, CX
-	ADDQ       $0x00000200, R10
-	SUBQ       $0x00000040, R11
-	CMPQ       R11, $0x00000040
-	JGE        dimensions1
-
-dimensions1_end:
-	VMOVUPS      32(R9), Y4
-	VANDNPS      Y4, Y0, Y5
-	VPSLLD       $0x10, Y4, Y4
-	VMOVUPS      96(R9), Y6
-	VANDNPS      Y6, Y0, Y7
-	VPSLLD       $0x10, Y6, Y6
-	VMOVUPS      160(R9), Y8
-	VANDNPS      Y8, Y0, Y9
-	VPSLLD       $0x10, Y8, Y8
-	VMOVUPS      224(R9), Y10
-	VANDNPS      Y10, Y0, Y11
-	VPSLLD       $0x10, Y10, Y10
-	VBROADCASTSS 16(AX), Y12
-	VBROADCASTSS 20(AX), Y13
-	VBROADCASTSS 24(AX), Y14
-	VPSLLW       $0x08, Y3, Y15
-	VPSUBW       Y15, Y2, Y2
+dimensions_end:
+	VPBROADCASTD lowHalfMask<>+0(SB), Y0
+	VMOVUPS      (R10), Y1
+	VANDNPS      Y1, Y0, Y2
+	VPSLLD       $0x10, Y1, Y1
+	VMOVUPS      64(R10), Y3
+	VANDNPS      Y3, Y0, Y4
+	VPSLLD       $0x10, Y3, Y3
+	VMOVUPS      128(R10), Y5
+	VANDNPS      Y5, Y0, Y6
+	VPSLLD       $0x10, Y5, Y5
+	VMOVUPS      192(R10), Y7
+	VANDNPS      Y7, Y0, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VMOVDQU      (DI), Y9
+	VMOVDQU      32(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 16(AX), Y11
+	VBROADCASTSS 20(AX), Y12
+	VBROADCASTSS 24(AX), Y13
 	XORQ         CX, CX
-	VANDPS       Y0, Y2, Y15
-	VCVTDQ2PS    Y15, Y15
-	VFMADD213PS  Y13, Y12, Y15
-	VFNMADD213PS Y5, Y4, Y15
-	VCMPPS       $0x01, Y15, Y14, Y15
-	VMOVMSKPS    Y15, R10
-	SHLQ         $0x08, R10
-	ORQ          R10, CX
-	VANDPS       Y0, Y3, Y4
-	VCVTDQ2PS    Y4, Y4
-	VFMADD213PS  Y13, Y12, Y4
-	VFNMADD213PS Y7, Y6, Y4
-	VCMPPS       $0x01, Y4, Y14, Y4
-	VMOVMSKPS    Y4, R10
-	SHLQ         $0x18, R10
-	ORQ          R10, CX
-	VPSRLD       $0x10, Y2, Y2
-	VCVTDQ2PS    Y2, Y2
-	VFMADD213PS  Y13, Y12, Y2
-	VFNMADD213PS Y9, Y8, Y2
-	VCMPPS       $0x01, Y2, Y14, Y2
-	VMOVMSKPS    Y2, R10
-	SHLQ         $0x28, R10
-	ORQ          R10, CX
-	VPSRLD       $0x10, Y3, Y2
-	VCVTDQ2PS    Y2, Y2
-	VFMADD213PS  Y13, Y12, Y2
-	VFNMADD213PS Y11, Y10, Y2
-	VCMPPS       $0x01, Y2, Y14, Y2
-	VMOVMSKPS    Y2, R10
-	SHLQ         $0x38, R10
-	ORQ          R10, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y4, Y3, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y6, Y5, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y8, Y7, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
 	NOTQ         CX
-	MOVQ         8(AX), R10
-	ANDQ         CX, (R10)(SI*1)
+	MOVQ         8(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VPBROADCASTD lowHalfMask<>+0(SB), Y0
+	VMOVUPS      32(R10), Y1
+	VANDNPS      Y1, Y0, Y2
+	VPSLLD       $0x10, Y1, Y1
+	VMOVUPS      96(R10), Y3
+	VANDNPS      Y3, Y0, Y4
+	VPSLLD       $0x10, Y3, Y3
+	VMOVUPS      160(R10), Y5
+	VANDNPS      Y5, Y0, Y6
+	VPSLLD       $0x10, Y5, Y5
+	VMOVUPS      224(R10), Y7
+	VANDNPS      Y7, Y0, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VMOVDQU      96(DI), Y9
+	VMOVDQU      128(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 16(AX), Y11
+	VBROADCASTSS 20(AX), Y12
+	VBROADCASTSS 24(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y4, Y3, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y6, Y5, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y8, Y7, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         8(AX), R11
+	ANDQ         CX, (R11)(SI*1)
 	PREFETCHT0   (DX)
 	ADDQ         BX, DX
 	PREFETCHT0   (DX)
@@ -1439,56 +1482,13 @@ dimensions1_end:
 	ADDQ         BX, DX
 
 next_block:
-	LEAQ 256(R9), CX
+	LEAQ 256(R10), CX
 	ADDQ $0x00000008, SI
-	SUBQ $0x00000001, R8
-	CMPQ R8, $0x00000001
+	SUBQ $0x00000001, R9
+	CMPQ R9, $0x00000001
 	JGE  block
 
 block_end:
-	VZEROUPPER
-	RET
-
-// func fillSignTablesAVX2(tables *byte, query *float32, count int, inverseStep float32, midpoint float32)
-// Requires: AVX, AVX2, FMA3
-TEXT ·fillSignTablesAVX2(SB), NOSPLIT, $0-32
-	MOVQ         tables+0(FP), AX
-	MOVQ         query+8(FP), CX
-	VBROADCASTSS midpoint+28(FP), Y0
-	VBROADCASTSS inverseStep+24(FP), Y1
-	VMULPS       butterfly1<>+0(SB), Y1, Y2
-	VMULPS       butterfly2<>+0(SB), Y1, Y3
-	VMULPS       butterfly4<>+0(SB), Y1, Y4
-	MOVQ         count+16(FP), DX
-	CMPQ         DX, $0x00000004
-	JL           table_end
-
-table:
-	VMOVUPS      Y0, Y5
-	VBROADCASTSS (CX), Y7
-	VFMADD231PS  Y7, Y2, Y5
-	VBROADCASTSS 4(CX), Y7
-	VFMADD231PS  Y7, Y3, Y5
-	VBROADCASTSS 8(CX), Y7
-	VFMADD231PS  Y7, Y4, Y5
-	VBROADCASTSS 12(CX), Y7
-	VMOVUPS      Y5, Y6
-	VFMADD231PS  Y7, Y1, Y5
-	VFNMADD231PS Y7, Y1, Y6
-	VCVTTPS2DQ   Y5, Y5
-	VCVTTPS2DQ   Y6, Y6
-	VPACKUSDW    Y6, Y5, Y5
-	VPERMQ       $0xd8, Y5, Y5
-	VPACKUSWB    Y5, Y5, Y5
-	VPERMQ       $0x88, Y5, Y5
-	VMOVDQU      Y5, (AX)
-	ADDQ         $0x00000020, AX
-	ADDQ         $0x00000010, CX
-	SUBQ         $0x00000004, DX
-	CMPQ         DX, $0x00000004
-	JGE          table
-
-table_end:
 	VZEROUPPER
 	RET
 
@@ -1499,16 +1499,13 @@ TEXT ·scanSignBlocksAVX512x1(SB), NOSPLIT, $8-88
 	MOVQ         blocks+8(FP), CX
 	MOVQ         prefetched+32(FP), DX
 	MOVQ         prefetchStep+40(FP), BX
-	MOVL         $0x0000ffff, SI
-	VMOVD        SI, X0
-	VPBROADCASTD X0, Z0
 	XORQ         SI, SI
 	MOVL         $0x03030303, DI
+	VMOVD        DI, X0
+	VPBROADCASTD X0, Z0
+	MOVL         $0x0f0f0f0f, DI
 	VMOVD        DI, X1
 	VPBROADCASTD X1, Z1
-	MOVL         $0x0f0f0f0f, DI
-	VMOVD        DI, X2
-	VPBROADCASTD X2, Z2
 	MOVQ         rows+64(FP), DI
 	MOVQ         rowCount+72(FP), R8
 	LEAQ         (DI)(R8*4), R8
@@ -1556,8 +1553,8 @@ record_end:
 
 scan_block:
 	MOVQ   (AX), R10
+	VXORPS Z2, Z2, Z2
 	VXORPS Z3, Z3, Z3
-	VXORPS Z4, Z4, Z4
 	MOVQ   dimension+24(FP), R11
 	CMPQ   R11, $0x00000040
 	JL     dimensions_end
@@ -1565,65 +1562,65 @@ scan_block:
 dimensions:
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    (CX), Z5
-	VPERMB     (R10), Z5, Z6
-	VPSRLW     $0x06, Z5, Z5
+	VMOVUPS    (CX), Z4
+	VPERMB     (R10), Z4, Z5
+	VPSRLW     $0x06, Z4, Z4
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    64(CX), Z7
-	VPERMB     64(R10), Z7, Z8
-	VPADDB     Z8, Z6, Z6
-	VPSRLW     $0x04, Z7, Z7
-	VPTERNLOGD $0xe4, Z1, Z7, Z5
+	VMOVUPS    64(CX), Z6
+	VPERMB     64(R10), Z6, Z7
+	VPADDB     Z7, Z5, Z5
+	VPSRLW     $0x04, Z6, Z6
+	VPTERNLOGD $0xe4, Z0, Z6, Z4
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    128(CX), Z7
-	VPERMB     128(R10), Z7, Z8
-	VPADDB     Z8, Z6, Z6
-	VPSRLW     $0x02, Z7, Z7
-	VPTERNLOGD $0xe4, Z2, Z7, Z5
-	VPERMB     192(R10), Z5, Z5
-	VPADDB     Z5, Z6, Z6
+	VMOVUPS    128(CX), Z6
+	VPERMB     128(R10), Z6, Z7
+	VPADDB     Z7, Z5, Z5
+	VPSRLW     $0x02, Z6, Z6
+	VPTERNLOGD $0xe4, Z1, Z6, Z4
+	VPERMB     192(R10), Z4, Z4
+	VPADDB     Z4, Z5, Z5
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    192(CX), Z5
-	VPERMB     256(R10), Z5, Z7
-	VPADDB     Z7, Z6, Z6
-	VPSRLW     $0x06, Z5, Z5
+	VMOVUPS    192(CX), Z4
+	VPERMB     256(R10), Z4, Z6
+	VPADDB     Z6, Z5, Z5
+	VPSRLW     $0x06, Z4, Z4
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    256(CX), Z7
-	VPERMB     320(R10), Z7, Z8
-	VPSRLW     $0x04, Z7, Z7
-	VPTERNLOGD $0xe4, Z1, Z7, Z5
+	VMOVUPS    256(CX), Z6
+	VPERMB     320(R10), Z6, Z7
+	VPSRLW     $0x04, Z6, Z6
+	VPTERNLOGD $0xe4, Z0, Z6, Z4
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    320(CX), Z7
-	VPERMB     384(R10), Z7, Z9
-	VPADDB     Z9, Z8, Z8
-	VPSRLW     $0x02, Z7, Z7
-	VPTERNLOGD $0xe4, Z2, Z7, Z5
-	VPERMB     448(R10), Z5, Z5
-	VPADDB     Z5, Z8, Z8
+	VMOVUPS    320(CX), Z6
+	VPERMB     384(R10), Z6, Z8
+	VPADDB     Z8, Z7, Z7
+	VPSRLW     $0x02, Z6, Z6
+	VPTERNLOGD $0xe4, Z1, Z6, Z4
+	VPERMB     448(R10), Z4, Z4
+	VPADDB     Z4, Z7, Z7
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    384(CX), Z5
-	VPERMB     512(R10), Z5, Z7
-	VPADDB     Z7, Z8, Z8
-	VPSRLW     $0x06, Z5, Z5
+	VMOVUPS    384(CX), Z4
+	VPERMB     512(R10), Z4, Z6
+	VPADDB     Z6, Z7, Z7
+	VPSRLW     $0x06, Z4, Z4
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    448(CX), Z7
-	VPERMB     576(R10), Z7, Z9
-	VPADDB     Z9, Z8, Z8
-	VPSRLW     $0x04, Z7, Z7
-	VPTERNLOGD $0xe4, Z1, Z7, Z5
-	VPERMB     640(R10), Z5, Z5
-	VPADDB     Z5, Z8, Z8
-	VPAVGB     Z8, Z6, Z6
-	VPADDW     Z6, Z3, Z3
-	VPSRLW     $0x08, Z6, Z6
-	VPADDW     Z6, Z4, Z4
+	VMOVUPS    448(CX), Z6
+	VPERMB     576(R10), Z6, Z8
+	VPADDB     Z8, Z7, Z7
+	VPSRLW     $0x04, Z6, Z6
+	VPTERNLOGD $0xe4, Z0, Z6, Z4
+	VPERMB     640(R10), Z4, Z4
+	VPADDB     Z4, Z7, Z7
+	VPAVGB     Z7, Z5, Z5
+	VPADDW     Z5, Z2, Z2
+	VPSRLW     $0x08, Z5, Z5
+	VPADDW     Z5, Z3, Z3
 	ADDQ       $0x00000200, CX
 	ADDQ       $0x000002c0, R10
 	SUBQ       $0x00000040, R11
@@ -1631,25 +1628,26 @@ dimensions:
 	JGE        dimensions
 
 dimensions_end:
+	VPBROADCASTD lowHalfMask<>+0(SB), Z4
 	VMOVUPS      (R9), Z5
-	VANDNPS      Z5, Z0, Z6
+	VANDNPS      Z5, Z4, Z6
 	VPSLLD       $0x10, Z5, Z5
 	VMOVUPS      64(R9), Z7
-	VANDNPS      Z7, Z0, Z8
+	VANDNPS      Z7, Z4, Z8
 	VPSLLD       $0x10, Z7, Z7
 	VMOVUPS      128(R9), Z9
-	VANDNPS      Z9, Z0, Z10
+	VANDNPS      Z9, Z4, Z10
 	VPSLLD       $0x10, Z9, Z9
 	VMOVUPS      192(R9), Z11
-	VANDNPS      Z11, Z0, Z12
+	VANDNPS      Z11, Z4, Z12
 	VPSLLD       $0x10, Z11, Z11
+	VPSLLW       $0x08, Z3, Z13
+	VPSUBW       Z13, Z2, Z2
 	VBROADCASTSS 16(AX), Z13
 	VBROADCASTSS 20(AX), Z14
 	VBROADCASTSS 24(AX), Z15
-	VPSLLW       $0x08, Z4, Z16
-	VPSUBW       Z16, Z3, Z3
 	XORQ         CX, CX
-	VANDPS       Z0, Z3, Z16
+	VANDPS       Z4, Z2, Z16
 	VCVTDQ2PS    Z16, Z16
 	VFMADD213PS  Z14, Z13, Z16
 	VFNMADD213PS Z6, Z5, Z16
@@ -1657,27 +1655,27 @@ dimensions_end:
 	KMOVW        K1, R10
 	SHLQ         $0x00, R10
 	ORQ          R10, CX
-	VANDPS       Z0, Z4, Z5
-	VCVTDQ2PS    Z5, Z5
-	VFMADD213PS  Z14, Z13, Z5
-	VFNMADD213PS Z8, Z7, Z5
-	VCMPPS       $0x01, Z5, Z15, K1
+	VANDPS       Z4, Z3, Z4
+	VCVTDQ2PS    Z4, Z4
+	VFMADD213PS  Z14, Z13, Z4
+	VFNMADD213PS Z8, Z7, Z4
+	VCMPPS       $0x01, Z4, Z15, K1
 	KMOVW        K1, R10
 	SHLQ         $0x10, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z3, Z3
-	VCVTDQ2PS    Z3, Z3
-	VFMADD213PS  Z14, Z13, Z3
-	VFNMADD213PS Z10, Z9, Z3
-	VCMPPS       $0x01, Z3, Z15, K1
+	VPSRLD       $0x10, Z2, Z2
+	VCVTDQ2PS    Z2, Z2
+	VFMADD213PS  Z14, Z13, Z2
+	VFNMADD213PS Z10, Z9, Z2
+	VCMPPS       $0x01, Z2, Z15, K1
 	KMOVW        K1, R10
 	SHLQ         $0x20, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z4, Z3
-	VCVTDQ2PS    Z3, Z3
-	VFMADD213PS  Z14, Z13, Z3
-	VFNMADD213PS Z12, Z11, Z3
-	VCMPPS       $0x01, Z3, Z15, K1
+	VPSRLD       $0x10, Z3, Z2
+	VCVTDQ2PS    Z2, Z2
+	VFMADD213PS  Z14, Z13, Z2
+	VFNMADD213PS Z12, Z11, Z2
+	VCMPPS       $0x01, Z2, Z15, K1
 	KMOVW        K1, R10
 	SHLQ         $0x30, R10
 	ORQ          R10, CX
@@ -1704,6 +1702,567 @@ block_end:
 	VZEROUPPER
 	RET
 
+// func scanSignBlocksAVX2x2(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·scanSignBlocksAVX2x2(SB), $424-88
+	MOVQ parameters+0(FP), AX
+	MOVQ blocks+8(FP), CX
+	MOVQ prefetched+32(FP), DX
+	MOVQ prefetchStep+40(FP), BX
+	XORQ SI, SI
+	LEAQ 31(SP), DI
+	ANDQ $-32, DI
+	MOVQ rows+64(FP), R8
+	MOVQ rowCount+72(FP), R9
+	LEAQ (R8)(R9*4), R9
+	MOVQ R9, 416(SP)
+	MOVQ blockCount+16(FP), R9
+	CMPQ R9, $0x00000001
+	JL   block_end
+
+block:
+	MOVQ rowsPerBlock+80(FP), R10
+	CMPQ R10, $0x00000001
+	JL   record_end
+
+record:
+	CMPQ       R8, 416(SP)
+	JAE        record_end
+	MOVL       (R8), R11
+	IMULQ      stride+56(FP), R11
+	ADDQ       records+48(FP), R11
+	PREFETCHT0 (R11)
+	MOVQ       stride+56(FP), R12
+
+record_line:
+	PREFETCHT0 -1(R11)(R12*1)
+	SUBQ       $0x40, R12
+	JG         record_line
+	ADDQ       $0x00000004, R8
+	SUBQ       $0x00000001, R10
+	CMPQ       R10, $0x00000001
+	JGE        record
+
+record_end:
+	MOVQ  dimension+24(FP), R10
+	LEAQ  (CX)(R10*8), R10
+	XORQ  R11, R11
+	MOVQ  8(AX), R12
+	ORQ   (R12)(SI*1), R11
+	MOVQ  40(AX), R12
+	ORQ   (R12)(SI*1), R11
+	JNZ   scan_block
+	MOVQ  dimension+24(FP), CX
+	SHRQ  $0x03, CX
+	ADDQ  $0x04, CX
+	IMULQ BX, CX
+	ADDQ  CX, DX
+	JMP   next_block
+
+scan_block:
+	VXORPS       Y0, Y0, Y0
+	MOVQ         (AX), R11
+	VMOVDQU      Y0, (DI)
+	VMOVDQU      Y0, 32(DI)
+	VMOVDQU      Y0, 96(DI)
+	VMOVDQU      Y0, 128(DI)
+	MOVQ         32(AX), R12
+	VMOVDQU      Y0, 192(DI)
+	VMOVDQU      Y0, 224(DI)
+	VMOVDQU      Y0, 288(DI)
+	VMOVDQU      Y0, 320(DI)
+	VPBROADCASTD nibbleMask<>+0(SB), Y0
+	MOVQ         dimension+24(FP), R13
+	CMPQ         R13, $0x00000040
+	JL           dimensions_end
+
+dimensions:
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      (CX), Y0, Y1
+	VPAND      32(CX), Y0, Y2
+	VMOVDQU    (R11), Y3
+	VPSHUFB    Y1, Y3, Y4
+	VPSHUFB    Y2, Y3, Y3
+	VMOVDQU    (R12), Y5
+	VPSHUFB    Y1, Y5, Y1
+	VPSHUFB    Y2, Y5, Y2
+	VMOVDQU    (CX), Y5
+	VPSRLW     $0x04, Y5, Y5
+	VPAND      Y0, Y5, Y5
+	VMOVDQU    32(CX), Y6
+	VPSRLW     $0x04, Y6, Y6
+	VPAND      Y0, Y6, Y6
+	VMOVDQU    32(R11), Y7
+	VPSHUFB    Y5, Y7, Y8
+	VPADDB     Y8, Y4, Y4
+	VPSHUFB    Y6, Y7, Y7
+	VPADDB     Y7, Y3, Y3
+	VMOVDQU    32(R12), Y7
+	VPSHUFB    Y5, Y7, Y5
+	VPADDB     Y5, Y1, Y1
+	VPSHUFB    Y6, Y7, Y5
+	VPADDB     Y5, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      64(CX), Y0, Y5
+	VPAND      96(CX), Y0, Y6
+	VMOVDQU    64(R11), Y7
+	VPSHUFB    Y5, Y7, Y8
+	VPADDB     Y8, Y4, Y4
+	VPSHUFB    Y6, Y7, Y7
+	VPADDB     Y7, Y3, Y3
+	VMOVDQU    64(R12), Y7
+	VPSHUFB    Y5, Y7, Y5
+	VPADDB     Y5, Y1, Y1
+	VPSHUFB    Y6, Y7, Y5
+	VPADDB     Y5, Y2, Y2
+	VMOVDQU    64(CX), Y5
+	VPSRLW     $0x04, Y5, Y5
+	VPAND      Y0, Y5, Y5
+	VMOVDQU    96(CX), Y6
+	VPSRLW     $0x04, Y6, Y6
+	VPAND      Y0, Y6, Y6
+	VMOVDQU    96(R11), Y7
+	VPSHUFB    Y5, Y7, Y8
+	VPADDB     Y8, Y4, Y4
+	VPSHUFB    Y6, Y7, Y7
+	VPADDB     Y7, Y3, Y3
+	VMOVDQU    96(R12), Y7
+	VPSHUFB    Y5, Y7, Y5
+	VPADDB     Y5, Y1, Y1
+	VPSHUFB    Y6, Y7, Y5
+	VPADDB     Y5, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      128(CX), Y0, Y5
+	VPAND      160(CX), Y0, Y6
+	VMOVDQU    128(R11), Y7
+	VPSHUFB    Y5, Y7, Y8
+	VPADDB     Y8, Y4, Y4
+	VPSHUFB    Y6, Y7, Y7
+	VPADDB     Y7, Y3, Y3
+	VMOVDQU    128(R12), Y7
+	VPSHUFB    Y5, Y7, Y5
+	VPADDB     Y5, Y1, Y1
+	VPSHUFB    Y6, Y7, Y5
+	VPADDB     Y5, Y2, Y2
+	VMOVDQU    128(CX), Y5
+	VPSRLW     $0x04, Y5, Y5
+	VPAND      Y0, Y5, Y5
+	VMOVDQU    160(CX), Y6
+	VPSRLW     $0x04, Y6, Y6
+	VPAND      Y0, Y6, Y6
+	VMOVDQU    160(R11), Y7
+	VPSHUFB    Y5, Y7, Y8
+	VPADDB     Y8, Y4, Y4
+	VPSHUFB    Y6, Y7, Y7
+	VPADDB     Y7, Y3, Y3
+	VMOVDQU    160(R12), Y7
+	VPSHUFB    Y5, Y7, Y5
+	VPADDB     Y5, Y1, Y1
+	VPSHUFB    Y6, Y7, Y5
+	VPADDB     Y5, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      192(CX), Y0, Y5
+	VPAND      224(CX), Y0, Y6
+	VMOVDQU    192(R11), Y7
+	VPSHUFB    Y5, Y7, Y8
+	VPADDB     Y8, Y4, Y4
+	VPSHUFB    Y6, Y7, Y7
+	VPADDB     Y7, Y3, Y3
+	VMOVDQU    192(R12), Y7
+	VPSHUFB    Y5, Y7, Y5
+	VPADDB     Y5, Y1, Y1
+	VPSHUFB    Y6, Y7, Y5
+	VPADDB     Y5, Y2, Y2
+	VMOVDQU    192(CX), Y5
+	VPSRLW     $0x04, Y5, Y5
+	VPAND      Y0, Y5, Y5
+	VMOVDQU    224(CX), Y6
+	VPSRLW     $0x04, Y6, Y6
+	VPAND      Y0, Y6, Y6
+	VMOVDQU    224(R11), Y7
+	VPSHUFB    Y5, Y7, Y8
+	VPADDB     Y8, Y4, Y4
+	VPSHUFB    Y6, Y7, Y7
+	VPADDB     Y7, Y3, Y3
+	VMOVDQU    224(R12), Y7
+	VPSHUFB    Y5, Y7, Y5
+	VPADDB     Y5, Y1, Y1
+	VPSHUFB    Y6, Y7, Y5
+	VPADDB     Y5, Y2, Y2
+	VMOVDQU    Y4, 64(DI)
+	VMOVDQU    Y3, 160(DI)
+	VMOVDQU    Y1, 256(DI)
+	VMOVDQU    Y2, 352(DI)
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      256(CX), Y0, Y1
+	VPAND      288(CX), Y0, Y2
+	VMOVDQU    256(R11), Y3
+	VPSHUFB    Y1, Y3, Y4
+	VPSHUFB    Y2, Y3, Y3
+	VMOVDQU    256(R12), Y5
+	VPSHUFB    Y1, Y5, Y1
+	VPSHUFB    Y2, Y5, Y2
+	VMOVDQU    256(CX), Y5
+	VPSRLW     $0x04, Y5, Y5
+	VPAND      Y0, Y5, Y5
+	VMOVDQU    288(CX), Y6
+	VPSRLW     $0x04, Y6, Y6
+	VPAND      Y0, Y6, Y6
+	VMOVDQU    288(R11), Y7
+	VPSHUFB    Y5, Y7, Y8
+	VPADDB     Y8, Y4, Y4
+	VPSHUFB    Y6, Y7, Y7
+	VPADDB     Y7, Y3, Y3
+	VMOVDQU    288(R12), Y7
+	VPSHUFB    Y5, Y7, Y5
+	VPADDB     Y5, Y1, Y1
+	VPSHUFB    Y6, Y7, Y5
+	VPADDB     Y5, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      320(CX), Y0, Y5
+	VPAND      352(CX), Y0, Y6
+	VMOVDQU    320(R11), Y7
+	VPSHUFB    Y5, Y7, Y8
+	VPADDB     Y8, Y4, Y4
+	VPSHUFB    Y6, Y7, Y7
+	VPADDB     Y7, Y3, Y3
+	VMOVDQU    320(R12), Y7
+	VPSHUFB    Y5, Y7, Y5
+	VPADDB     Y5, Y1, Y1
+	VPSHUFB    Y6, Y7, Y5
+	VPADDB     Y5, Y2, Y2
+	VMOVDQU    320(CX), Y5
+	VPSRLW     $0x04, Y5, Y5
+	VPAND      Y0, Y5, Y5
+	VMOVDQU    352(CX), Y6
+	VPSRLW     $0x04, Y6, Y6
+	VPAND      Y0, Y6, Y6
+	VMOVDQU    352(R11), Y7
+	VPSHUFB    Y5, Y7, Y8
+	VPADDB     Y8, Y4, Y4
+	VPSHUFB    Y6, Y7, Y7
+	VPADDB     Y7, Y3, Y3
+	VMOVDQU    352(R12), Y7
+	VPSHUFB    Y5, Y7, Y5
+	VPADDB     Y5, Y1, Y1
+	VPSHUFB    Y6, Y7, Y5
+	VPADDB     Y5, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      384(CX), Y0, Y5
+	VPAND      416(CX), Y0, Y6
+	VMOVDQU    384(R11), Y7
+	VPSHUFB    Y5, Y7, Y8
+	VPADDB     Y8, Y4, Y4
+	VPSHUFB    Y6, Y7, Y7
+	VPADDB     Y7, Y3, Y3
+	VMOVDQU    384(R12), Y7
+	VPSHUFB    Y5, Y7, Y5
+	VPADDB     Y5, Y1, Y1
+	VPSHUFB    Y6, Y7, Y5
+	VPADDB     Y5, Y2, Y2
+	VMOVDQU    384(CX), Y5
+	VPSRLW     $0x04, Y5, Y5
+	VPAND      Y0, Y5, Y5
+	VMOVDQU    416(CX), Y6
+	VPSRLW     $0x04, Y6, Y6
+	VPAND      Y0, Y6, Y6
+	VMOVDQU    416(R11), Y7
+	VPSHUFB    Y5, Y7, Y8
+	VPADDB     Y8, Y4, Y4
+	VPSHUFB    Y6, Y7, Y7
+	VPADDB     Y7, Y3, Y3
+	VMOVDQU    416(R12), Y7
+	VPSHUFB    Y5, Y7, Y5
+	VPADDB     Y5, Y1, Y1
+	VPSHUFB    Y6, Y7, Y5
+	VPADDB     Y5, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      448(CX), Y0, Y5
+	VPAND      480(CX), Y0, Y6
+	VMOVDQU    448(R11), Y7
+	VPSHUFB    Y5, Y7, Y8
+	VPADDB     Y8, Y4, Y4
+	VPSHUFB    Y6, Y7, Y7
+	VPADDB     Y7, Y3, Y3
+	VMOVDQU    448(R12), Y7
+	VPSHUFB    Y5, Y7, Y5
+	VPADDB     Y5, Y1, Y1
+	VPSHUFB    Y6, Y7, Y5
+	VPADDB     Y5, Y2, Y2
+	VMOVDQU    448(CX), Y5
+	VPSRLW     $0x04, Y5, Y5
+	VPAND      Y0, Y5, Y5
+	VMOVDQU    480(CX), Y6
+	VPSRLW     $0x04, Y6, Y6
+	VPAND      Y0, Y6, Y6
+	VMOVDQU    480(R11), Y7
+	VPSHUFB    Y5, Y7, Y8
+	VPADDB     Y8, Y4, Y4
+	VPSHUFB    Y6, Y7, Y7
+	VPADDB     Y7, Y3, Y3
+	VMOVDQU    480(R12), Y7
+	VPSHUFB    Y5, Y7, Y5
+	VPADDB     Y5, Y1, Y1
+	VPSHUFB    Y6, Y7, Y5
+	VPADDB     Y5, Y2, Y2
+	VPAVGB     64(DI), Y4, Y4
+	VPSRLW     $0x08, Y4, Y5
+	VPADDW     (DI), Y4, Y4
+	VMOVDQU    Y4, (DI)
+	VPADDW     32(DI), Y5, Y5
+	VMOVDQU    Y5, 32(DI)
+	VPAVGB     160(DI), Y3, Y3
+	VPSRLW     $0x08, Y3, Y4
+	VPADDW     96(DI), Y3, Y3
+	VMOVDQU    Y3, 96(DI)
+	VPADDW     128(DI), Y4, Y4
+	VMOVDQU    Y4, 128(DI)
+	VPAVGB     256(DI), Y1, Y1
+	VPSRLW     $0x08, Y1, Y3
+	VPADDW     192(DI), Y1, Y1
+	VMOVDQU    Y1, 192(DI)
+	VPADDW     224(DI), Y3, Y3
+	VMOVDQU    Y3, 224(DI)
+	VPAVGB     352(DI), Y2, Y2
+	VPSRLW     $0x08, Y2, Y1
+	VPADDW     288(DI), Y2, Y2
+	VMOVDQU    Y2, 288(DI)
+	VPADDW     320(DI), Y1, Y1
+	VMOVDQU    Y1, 320(DI)
+	ADDQ       $0x00000200, CX
+	ADDQ       $0x00000200, R11
+	ADDQ       $0x00000200, R12
+	SUBQ       $0x00000040, R13
+	CMPQ       R13, $0x00000040
+	JGE        dimensions
+
+dimensions_end:
+	VPBROADCASTD lowHalfMask<>+0(SB), Y0
+	VMOVUPS      (R10), Y1
+	VANDNPS      Y1, Y0, Y2
+	VPSLLD       $0x10, Y1, Y1
+	VMOVUPS      64(R10), Y3
+	VANDNPS      Y3, Y0, Y4
+	VPSLLD       $0x10, Y3, Y3
+	VMOVUPS      128(R10), Y5
+	VANDNPS      Y5, Y0, Y6
+	VPSLLD       $0x10, Y5, Y5
+	VMOVUPS      192(R10), Y7
+	VANDNPS      Y7, Y0, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VMOVDQU      (DI), Y9
+	VMOVDQU      32(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 16(AX), Y11
+	VBROADCASTSS 20(AX), Y12
+	VBROADCASTSS 24(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         8(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      192(DI), Y9
+	VMOVDQU      224(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 48(AX), Y11
+	VBROADCASTSS 52(AX), Y12
+	VBROADCASTSS 56(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y4, Y3, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y6, Y5, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y8, Y7, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         40(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VPBROADCASTD lowHalfMask<>+0(SB), Y0
+	VMOVUPS      32(R10), Y1
+	VANDNPS      Y1, Y0, Y2
+	VPSLLD       $0x10, Y1, Y1
+	VMOVUPS      96(R10), Y3
+	VANDNPS      Y3, Y0, Y4
+	VPSLLD       $0x10, Y3, Y3
+	VMOVUPS      160(R10), Y5
+	VANDNPS      Y5, Y0, Y6
+	VPSLLD       $0x10, Y5, Y5
+	VMOVUPS      224(R10), Y7
+	VANDNPS      Y7, Y0, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VMOVDQU      96(DI), Y9
+	VMOVDQU      128(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 16(AX), Y11
+	VBROADCASTSS 20(AX), Y12
+	VBROADCASTSS 24(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         8(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      288(DI), Y9
+	VMOVDQU      320(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 48(AX), Y11
+	VBROADCASTSS 52(AX), Y12
+	VBROADCASTSS 56(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y4, Y3, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y6, Y5, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y8, Y7, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         40(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+
+next_block:
+	LEAQ 256(R10), CX
+	ADDQ $0x00000008, SI
+	SUBQ $0x00000001, R9
+	CMPQ R9, $0x00000001
+	JGE  block
+
+block_end:
+	VZEROUPPER
+	RET
+
 // func scanSignBlocksAVX512x2(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
 // Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, MMX+
 TEXT ·scanSignBlocksAVX512x2(SB), NOSPLIT, $8-88
@@ -1711,16 +2270,13 @@ TEXT ·scanSignBlocksAVX512x2(SB), NOSPLIT, $8-88
 	MOVQ         blocks+8(FP), CX
 	MOVQ         prefetched+32(FP), DX
 	MOVQ         prefetchStep+40(FP), BX
-	MOVL         $0x0000ffff, SI
-	VMOVD        SI, X0
-	VPBROADCASTD X0, Z0
 	XORQ         SI, SI
 	MOVL         $0x03030303, DI
+	VMOVD        DI, X0
+	VPBROADCASTD X0, Z0
+	MOVL         $0x0f0f0f0f, DI
 	VMOVD        DI, X1
 	VPBROADCASTD X1, Z1
-	MOVL         $0x0f0f0f0f, DI
-	VMOVD        DI, X2
-	VPBROADCASTD X2, Z2
 	MOVQ         rows+64(FP), DI
 	MOVQ         rowCount+72(FP), R8
 	LEAQ         (DI)(R8*4), R8
@@ -1770,11 +2326,11 @@ record_end:
 
 scan_block:
 	MOVQ   (AX), R10
+	VXORPS Z2, Z2, Z2
 	VXORPS Z3, Z3, Z3
-	VXORPS Z4, Z4, Z4
 	MOVQ   32(AX), R11
+	VXORPS Z4, Z4, Z4
 	VXORPS Z5, Z5, Z5
-	VXORPS Z6, Z6, Z6
 	MOVQ   dimension+24(FP), R12
 	CMPQ   R12, $0x00000040
 	JL     dimensions_end
@@ -1782,89 +2338,89 @@ scan_block:
 dimensions:
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    (CX), Z7
-	VPERMB     (R10), Z7, Z8
-	VPERMB     (R11), Z7, Z9
-	VPSRLW     $0x06, Z7, Z7
+	VMOVUPS    (CX), Z6
+	VPERMB     (R10), Z6, Z7
+	VPERMB     (R11), Z6, Z8
+	VPSRLW     $0x06, Z6, Z6
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    64(CX), Z10
-	VPERMB     64(R10), Z10, Z11
-	VPADDB     Z11, Z8, Z8
-	VPERMB     64(R11), Z10, Z11
-	VPADDB     Z11, Z9, Z9
-	VPSRLW     $0x04, Z10, Z10
-	VPTERNLOGD $0xe4, Z1, Z10, Z7
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    128(CX), Z10
-	VPERMB     128(R10), Z10, Z11
-	VPADDB     Z11, Z8, Z8
-	VPERMB     128(R11), Z10, Z11
-	VPADDB     Z11, Z9, Z9
-	VPSRLW     $0x02, Z10, Z10
-	VPTERNLOGD $0xe4, Z2, Z10, Z7
-	VPERMB     192(R10), Z7, Z10
+	VMOVUPS    64(CX), Z9
+	VPERMB     64(R10), Z9, Z10
+	VPADDB     Z10, Z7, Z7
+	VPERMB     64(R11), Z9, Z10
 	VPADDB     Z10, Z8, Z8
-	VPERMB     192(R11), Z7, Z7
-	VPADDB     Z7, Z9, Z9
+	VPSRLW     $0x04, Z9, Z9
+	VPTERNLOGD $0xe4, Z0, Z9, Z6
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    192(CX), Z7
-	VPERMB     256(R10), Z7, Z10
+	VMOVUPS    128(CX), Z9
+	VPERMB     128(R10), Z9, Z10
+	VPADDB     Z10, Z7, Z7
+	VPERMB     128(R11), Z9, Z10
 	VPADDB     Z10, Z8, Z8
-	VPERMB     256(R11), Z7, Z10
-	VPADDB     Z10, Z9, Z9
-	VPSRLW     $0x06, Z7, Z7
+	VPSRLW     $0x02, Z9, Z9
+	VPTERNLOGD $0xe4, Z1, Z9, Z6
+	VPERMB     192(R10), Z6, Z9
+	VPADDB     Z9, Z7, Z7
+	VPERMB     192(R11), Z6, Z6
+	VPADDB     Z6, Z8, Z8
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    256(CX), Z10
-	VPERMB     320(R10), Z10, Z11
-	VPERMB     320(R11), Z10, Z12
-	VPSRLW     $0x04, Z10, Z10
-	VPTERNLOGD $0xe4, Z1, Z10, Z7
+	VMOVUPS    192(CX), Z6
+	VPERMB     256(R10), Z6, Z9
+	VPADDB     Z9, Z7, Z7
+	VPERMB     256(R11), Z6, Z9
+	VPADDB     Z9, Z8, Z8
+	VPSRLW     $0x06, Z6, Z6
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    320(CX), Z10
-	VPERMB     384(R10), Z10, Z13
-	VPADDB     Z13, Z11, Z11
-	VPERMB     384(R11), Z10, Z13
-	VPADDB     Z13, Z12, Z12
-	VPSRLW     $0x02, Z10, Z10
-	VPTERNLOGD $0xe4, Z2, Z10, Z7
-	VPERMB     448(R10), Z7, Z10
-	VPADDB     Z10, Z11, Z11
-	VPERMB     448(R11), Z7, Z7
-	VPADDB     Z7, Z12, Z12
+	VMOVUPS    256(CX), Z9
+	VPERMB     320(R10), Z9, Z10
+	VPERMB     320(R11), Z9, Z11
+	VPSRLW     $0x04, Z9, Z9
+	VPTERNLOGD $0xe4, Z0, Z9, Z6
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    384(CX), Z7
-	VPERMB     512(R10), Z7, Z10
-	VPADDB     Z10, Z11, Z11
-	VPERMB     512(R11), Z7, Z10
-	VPADDB     Z10, Z12, Z12
-	VPSRLW     $0x06, Z7, Z7
+	VMOVUPS    320(CX), Z9
+	VPERMB     384(R10), Z9, Z12
+	VPADDB     Z12, Z10, Z10
+	VPERMB     384(R11), Z9, Z12
+	VPADDB     Z12, Z11, Z11
+	VPSRLW     $0x02, Z9, Z9
+	VPTERNLOGD $0xe4, Z1, Z9, Z6
+	VPERMB     448(R10), Z6, Z9
+	VPADDB     Z9, Z10, Z10
+	VPERMB     448(R11), Z6, Z6
+	VPADDB     Z6, Z11, Z11
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    448(CX), Z10
-	VPERMB     576(R10), Z10, Z13
-	VPADDB     Z13, Z11, Z11
-	VPERMB     576(R11), Z10, Z13
-	VPADDB     Z13, Z12, Z12
-	VPSRLW     $0x04, Z10, Z10
-	VPTERNLOGD $0xe4, Z1, Z10, Z7
-	VPERMB     640(R10), Z7, Z10
-	VPADDB     Z10, Z11, Z11
-	VPERMB     640(R11), Z7, Z7
-	VPADDB     Z7, Z12, Z12
+	VMOVUPS    384(CX), Z6
+	VPERMB     512(R10), Z6, Z9
+	VPADDB     Z9, Z10, Z10
+	VPERMB     512(R11), Z6, Z9
+	VPADDB     Z9, Z11, Z11
+	VPSRLW     $0x06, Z6, Z6
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    448(CX), Z9
+	VPERMB     576(R10), Z9, Z12
+	VPADDB     Z12, Z10, Z10
+	VPERMB     576(R11), Z9, Z12
+	VPADDB     Z12, Z11, Z11
+	VPSRLW     $0x04, Z9, Z9
+	VPTERNLOGD $0xe4, Z0, Z9, Z6
+	VPERMB     640(R10), Z6, Z9
+	VPADDB     Z9, Z10, Z10
+	VPERMB     640(R11), Z6, Z6
+	VPADDB     Z6, Z11, Z11
+	VPAVGB     Z10, Z7, Z7
+	VPADDW     Z7, Z2, Z2
+	VPSRLW     $0x08, Z7, Z7
+	VPADDW     Z7, Z3, Z3
 	VPAVGB     Z11, Z8, Z8
-	VPADDW     Z8, Z3, Z3
-	VPSRLW     $0x08, Z8, Z8
 	VPADDW     Z8, Z4, Z4
-	VPAVGB     Z12, Z9, Z9
-	VPADDW     Z9, Z5, Z5
-	VPSRLW     $0x08, Z9, Z9
-	VPADDW     Z9, Z6, Z6
+	VPSRLW     $0x08, Z8, Z8
+	VPADDW     Z8, Z5, Z5
 	ADDQ       $0x00000200, CX
 	ADDQ       $0x000002c0, R10
 	ADDQ       $0x000002c0, R11
@@ -1873,25 +2429,26 @@ dimensions:
 	JGE        dimensions
 
 dimensions_end:
+	VPBROADCASTD lowHalfMask<>+0(SB), Z6
 	VMOVUPS      (R9), Z7
-	VANDNPS      Z7, Z0, Z8
+	VANDNPS      Z7, Z6, Z8
 	VPSLLD       $0x10, Z7, Z7
 	VMOVUPS      64(R9), Z9
-	VANDNPS      Z9, Z0, Z10
+	VANDNPS      Z9, Z6, Z10
 	VPSLLD       $0x10, Z9, Z9
 	VMOVUPS      128(R9), Z11
-	VANDNPS      Z11, Z0, Z12
+	VANDNPS      Z11, Z6, Z12
 	VPSLLD       $0x10, Z11, Z11
 	VMOVUPS      192(R9), Z13
-	VANDNPS      Z13, Z0, Z14
+	VANDNPS      Z13, Z6, Z14
 	VPSLLD       $0x10, Z13, Z13
+	VPSLLW       $0x08, Z3, Z15
+	VPSUBW       Z15, Z2, Z2
 	VBROADCASTSS 16(AX), Z15
 	VBROADCASTSS 20(AX), Z16
 	VBROADCASTSS 24(AX), Z17
-	VPSLLW       $0x08, Z4, Z18
-	VPSUBW       Z18, Z3, Z3
 	XORQ         CX, CX
-	VANDPS       Z0, Z3, Z18
+	VANDPS       Z6, Z2, Z18
 	VCVTDQ2PS    Z18, Z18
 	VFMADD213PS  Z16, Z15, Z18
 	VFNMADD213PS Z8, Z7, Z18
@@ -1899,7 +2456,7 @@ dimensions_end:
 	KMOVW        K1, R10
 	SHLQ         $0x00, R10
 	ORQ          R10, CX
-	VANDPS       Z0, Z4, Z18
+	VANDPS       Z6, Z3, Z18
 	VCVTDQ2PS    Z18, Z18
 	VFMADD213PS  Z16, Z15, Z18
 	VFNMADD213PS Z10, Z9, Z18
@@ -1907,60 +2464,60 @@ dimensions_end:
 	KMOVW        K1, R10
 	SHLQ         $0x10, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z3, Z3
-	VCVTDQ2PS    Z3, Z3
-	VFMADD213PS  Z16, Z15, Z3
-	VFNMADD213PS Z12, Z11, Z3
-	VCMPPS       $0x01, Z3, Z17, K1
+	VPSRLD       $0x10, Z2, Z2
+	VCVTDQ2PS    Z2, Z2
+	VFMADD213PS  Z16, Z15, Z2
+	VFNMADD213PS Z12, Z11, Z2
+	VCMPPS       $0x01, Z2, Z17, K1
 	KMOVW        K1, R10
 	SHLQ         $0x20, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z4, Z3
-	VCVTDQ2PS    Z3, Z3
-	VFMADD213PS  Z16, Z15, Z3
-	VFNMADD213PS Z14, Z13, Z3
-	VCMPPS       $0x01, Z3, Z17, K1
+	VPSRLD       $0x10, Z3, Z2
+	VCVTDQ2PS    Z2, Z2
+	VFMADD213PS  Z16, Z15, Z2
+	VFNMADD213PS Z14, Z13, Z2
+	VCMPPS       $0x01, Z2, Z17, K1
 	KMOVW        K1, R10
 	SHLQ         $0x30, R10
 	ORQ          R10, CX
 	NOTQ         CX
 	MOVQ         8(AX), R10
 	ANDQ         CX, (R10)(SI*1)
-	VBROADCASTSS 48(AX), Z3
-	VBROADCASTSS 52(AX), Z4
+	VPSLLW       $0x08, Z5, Z2
+	VPSUBW       Z2, Z4, Z4
+	VBROADCASTSS 48(AX), Z2
+	VBROADCASTSS 52(AX), Z3
 	VBROADCASTSS 56(AX), Z15
-	VPSLLW       $0x08, Z6, Z16
-	VPSUBW       Z16, Z5, Z5
 	XORQ         CX, CX
-	VANDPS       Z0, Z5, Z16
+	VANDPS       Z6, Z4, Z16
 	VCVTDQ2PS    Z16, Z16
-	VFMADD213PS  Z4, Z3, Z16
+	VFMADD213PS  Z3, Z2, Z16
 	VFNMADD213PS Z8, Z7, Z16
 	VCMPPS       $0x01, Z16, Z15, K1
 	KMOVW        K1, R10
 	SHLQ         $0x00, R10
 	ORQ          R10, CX
-	VANDPS       Z0, Z6, Z7
-	VCVTDQ2PS    Z7, Z7
-	VFMADD213PS  Z4, Z3, Z7
-	VFNMADD213PS Z10, Z9, Z7
-	VCMPPS       $0x01, Z7, Z15, K1
+	VANDPS       Z6, Z5, Z6
+	VCVTDQ2PS    Z6, Z6
+	VFMADD213PS  Z3, Z2, Z6
+	VFNMADD213PS Z10, Z9, Z6
+	VCMPPS       $0x01, Z6, Z15, K1
 	KMOVW        K1, R10
 	SHLQ         $0x10, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z5, Z5
-	VCVTDQ2PS    Z5, Z5
-	VFMADD213PS  Z4, Z3, Z5
-	VFNMADD213PS Z12, Z11, Z5
-	VCMPPS       $0x01, Z5, Z15, K1
+	VPSRLD       $0x10, Z4, Z4
+	VCVTDQ2PS    Z4, Z4
+	VFMADD213PS  Z3, Z2, Z4
+	VFNMADD213PS Z12, Z11, Z4
+	VCMPPS       $0x01, Z4, Z15, K1
 	KMOVW        K1, R10
 	SHLQ         $0x20, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z6, Z5
-	VCVTDQ2PS    Z5, Z5
-	VFMADD213PS  Z4, Z3, Z5
-	VFNMADD213PS Z14, Z13, Z5
-	VCMPPS       $0x01, Z5, Z15, K1
+	VPSRLD       $0x10, Z5, Z4
+	VCVTDQ2PS    Z4, Z4
+	VFMADD213PS  Z3, Z2, Z4
+	VFNMADD213PS Z14, Z13, Z4
+	VCMPPS       $0x01, Z4, Z15, K1
 	KMOVW        K1, R10
 	SHLQ         $0x30, R10
 	ORQ          R10, CX
@@ -1987,6 +2544,751 @@ block_end:
 	VZEROUPPER
 	RET
 
+// func scanSignBlocksAVX2x3(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·scanSignBlocksAVX2x3(SB), $616-88
+	MOVQ parameters+0(FP), AX
+	MOVQ blocks+8(FP), CX
+	MOVQ prefetched+32(FP), DX
+	MOVQ prefetchStep+40(FP), BX
+	XORQ SI, SI
+	LEAQ 31(SP), DI
+	ANDQ $-32, DI
+	MOVQ rows+64(FP), R8
+	MOVQ rowCount+72(FP), R9
+	LEAQ (R8)(R9*4), R9
+	MOVQ R9, 608(SP)
+	MOVQ blockCount+16(FP), R9
+	CMPQ R9, $0x00000001
+	JL   block_end
+
+block:
+	MOVQ rowsPerBlock+80(FP), R10
+	CMPQ R10, $0x00000001
+	JL   record_end
+
+record:
+	CMPQ       R8, 608(SP)
+	JAE        record_end
+	MOVL       (R8), R11
+	IMULQ      stride+56(FP), R11
+	ADDQ       records+48(FP), R11
+	PREFETCHT0 (R11)
+	MOVQ       stride+56(FP), R12
+
+record_line:
+	PREFETCHT0 -1(R11)(R12*1)
+	SUBQ       $0x40, R12
+	JG         record_line
+	ADDQ       $0x00000004, R8
+	SUBQ       $0x00000001, R10
+	CMPQ       R10, $0x00000001
+	JGE        record
+
+record_end:
+	MOVQ  dimension+24(FP), R10
+	LEAQ  (CX)(R10*8), R10
+	XORQ  R11, R11
+	MOVQ  8(AX), R12
+	ORQ   (R12)(SI*1), R11
+	MOVQ  40(AX), R12
+	ORQ   (R12)(SI*1), R11
+	MOVQ  72(AX), R12
+	ORQ   (R12)(SI*1), R11
+	JNZ   scan_block
+	MOVQ  dimension+24(FP), CX
+	SHRQ  $0x03, CX
+	ADDQ  $0x04, CX
+	IMULQ BX, CX
+	ADDQ  CX, DX
+	JMP   next_block
+
+scan_block:
+	VXORPS       Y0, Y0, Y0
+	MOVQ         (AX), R11
+	VMOVDQU      Y0, (DI)
+	VMOVDQU      Y0, 32(DI)
+	VMOVDQU      Y0, 96(DI)
+	VMOVDQU      Y0, 128(DI)
+	MOVQ         32(AX), R12
+	VMOVDQU      Y0, 192(DI)
+	VMOVDQU      Y0, 224(DI)
+	VMOVDQU      Y0, 288(DI)
+	VMOVDQU      Y0, 320(DI)
+	MOVQ         64(AX), R13
+	VMOVDQU      Y0, 384(DI)
+	VMOVDQU      Y0, 416(DI)
+	VMOVDQU      Y0, 480(DI)
+	VMOVDQU      Y0, 512(DI)
+	VPBROADCASTD nibbleMask<>+0(SB), Y0
+	MOVQ         dimension+24(FP), R14
+	CMPQ         R14, $0x00000040
+	JL           dimensions_end
+
+dimensions:
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      (CX), Y0, Y1
+	VPAND      32(CX), Y0, Y2
+	VMOVDQU    (R11), Y3
+	VPSHUFB    Y1, Y3, Y4
+	VPSHUFB    Y2, Y3, Y3
+	VMOVDQU    (R12), Y5
+	VPSHUFB    Y1, Y5, Y6
+	VPSHUFB    Y2, Y5, Y5
+	VMOVDQU    (R13), Y7
+	VPSHUFB    Y1, Y7, Y1
+	VPSHUFB    Y2, Y7, Y2
+	VMOVDQU    (CX), Y7
+	VPSRLW     $0x04, Y7, Y7
+	VPAND      Y0, Y7, Y7
+	VMOVDQU    32(CX), Y8
+	VPSRLW     $0x04, Y8, Y8
+	VPAND      Y0, Y8, Y8
+	VMOVDQU    32(R11), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y4, Y4
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y3, Y3
+	VMOVDQU    32(R12), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y6, Y6
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y5, Y5
+	VMOVDQU    32(R13), Y9
+	VPSHUFB    Y7, Y9, Y7
+	VPADDB     Y7, Y1, Y1
+	VPSHUFB    Y8, Y9, Y7
+	VPADDB     Y7, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      64(CX), Y0, Y7
+	VPAND      96(CX), Y0, Y8
+	VMOVDQU    64(R11), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y4, Y4
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y3, Y3
+	VMOVDQU    64(R12), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y6, Y6
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y5, Y5
+	VMOVDQU    64(R13), Y9
+	VPSHUFB    Y7, Y9, Y7
+	VPADDB     Y7, Y1, Y1
+	VPSHUFB    Y8, Y9, Y7
+	VPADDB     Y7, Y2, Y2
+	VMOVDQU    64(CX), Y7
+	VPSRLW     $0x04, Y7, Y7
+	VPAND      Y0, Y7, Y7
+	VMOVDQU    96(CX), Y8
+	VPSRLW     $0x04, Y8, Y8
+	VPAND      Y0, Y8, Y8
+	VMOVDQU    96(R11), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y4, Y4
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y3, Y3
+	VMOVDQU    96(R12), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y6, Y6
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y5, Y5
+	VMOVDQU    96(R13), Y9
+	VPSHUFB    Y7, Y9, Y7
+	VPADDB     Y7, Y1, Y1
+	VPSHUFB    Y8, Y9, Y7
+	VPADDB     Y7, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      128(CX), Y0, Y7
+	VPAND      160(CX), Y0, Y8
+	VMOVDQU    128(R11), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y4, Y4
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y3, Y3
+	VMOVDQU    128(R12), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y6, Y6
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y5, Y5
+	VMOVDQU    128(R13), Y9
+	VPSHUFB    Y7, Y9, Y7
+	VPADDB     Y7, Y1, Y1
+	VPSHUFB    Y8, Y9, Y7
+	VPADDB     Y7, Y2, Y2
+	VMOVDQU    128(CX), Y7
+	VPSRLW     $0x04, Y7, Y7
+	VPAND      Y0, Y7, Y7
+	VMOVDQU    160(CX), Y8
+	VPSRLW     $0x04, Y8, Y8
+	VPAND      Y0, Y8, Y8
+	VMOVDQU    160(R11), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y4, Y4
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y3, Y3
+	VMOVDQU    160(R12), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y6, Y6
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y5, Y5
+	VMOVDQU    160(R13), Y9
+	VPSHUFB    Y7, Y9, Y7
+	VPADDB     Y7, Y1, Y1
+	VPSHUFB    Y8, Y9, Y7
+	VPADDB     Y7, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      192(CX), Y0, Y7
+	VPAND      224(CX), Y0, Y8
+	VMOVDQU    192(R11), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y4, Y4
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y3, Y3
+	VMOVDQU    192(R12), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y6, Y6
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y5, Y5
+	VMOVDQU    192(R13), Y9
+	VPSHUFB    Y7, Y9, Y7
+	VPADDB     Y7, Y1, Y1
+	VPSHUFB    Y8, Y9, Y7
+	VPADDB     Y7, Y2, Y2
+	VMOVDQU    192(CX), Y7
+	VPSRLW     $0x04, Y7, Y7
+	VPAND      Y0, Y7, Y7
+	VMOVDQU    224(CX), Y8
+	VPSRLW     $0x04, Y8, Y8
+	VPAND      Y0, Y8, Y8
+	VMOVDQU    224(R11), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y4, Y4
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y3, Y3
+	VMOVDQU    224(R12), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y6, Y6
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y5, Y5
+	VMOVDQU    224(R13), Y9
+	VPSHUFB    Y7, Y9, Y7
+	VPADDB     Y7, Y1, Y1
+	VPSHUFB    Y8, Y9, Y7
+	VPADDB     Y7, Y2, Y2
+	VMOVDQU    Y4, 64(DI)
+	VMOVDQU    Y3, 160(DI)
+	VMOVDQU    Y6, 256(DI)
+	VMOVDQU    Y5, 352(DI)
+	VMOVDQU    Y1, 448(DI)
+	VMOVDQU    Y2, 544(DI)
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      256(CX), Y0, Y1
+	VPAND      288(CX), Y0, Y2
+	VMOVDQU    256(R11), Y3
+	VPSHUFB    Y1, Y3, Y4
+	VPSHUFB    Y2, Y3, Y3
+	VMOVDQU    256(R12), Y5
+	VPSHUFB    Y1, Y5, Y6
+	VPSHUFB    Y2, Y5, Y5
+	VMOVDQU    256(R13), Y7
+	VPSHUFB    Y1, Y7, Y1
+	VPSHUFB    Y2, Y7, Y2
+	VMOVDQU    256(CX), Y7
+	VPSRLW     $0x04, Y7, Y7
+	VPAND      Y0, Y7, Y7
+	VMOVDQU    288(CX), Y8
+	VPSRLW     $0x04, Y8, Y8
+	VPAND      Y0, Y8, Y8
+	VMOVDQU    288(R11), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y4, Y4
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y3, Y3
+	VMOVDQU    288(R12), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y6, Y6
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y5, Y5
+	VMOVDQU    288(R13), Y9
+	VPSHUFB    Y7, Y9, Y7
+	VPADDB     Y7, Y1, Y1
+	VPSHUFB    Y8, Y9, Y7
+	VPADDB     Y7, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      320(CX), Y0, Y7
+	VPAND      352(CX), Y0, Y8
+	VMOVDQU    320(R11), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y4, Y4
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y3, Y3
+	VMOVDQU    320(R12), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y6, Y6
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y5, Y5
+	VMOVDQU    320(R13), Y9
+	VPSHUFB    Y7, Y9, Y7
+	VPADDB     Y7, Y1, Y1
+	VPSHUFB    Y8, Y9, Y7
+	VPADDB     Y7, Y2, Y2
+	VMOVDQU    320(CX), Y7
+	VPSRLW     $0x04, Y7, Y7
+	VPAND      Y0, Y7, Y7
+	VMOVDQU    352(CX), Y8
+	VPSRLW     $0x04, Y8, Y8
+	VPAND      Y0, Y8, Y8
+	VMOVDQU    352(R11), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y4, Y4
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y3, Y3
+	VMOVDQU    352(R12), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y6, Y6
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y5, Y5
+	VMOVDQU    352(R13), Y9
+	VPSHUFB    Y7, Y9, Y7
+	VPADDB     Y7, Y1, Y1
+	VPSHUFB    Y8, Y9, Y7
+	VPADDB     Y7, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      384(CX), Y0, Y7
+	VPAND      416(CX), Y0, Y8
+	VMOVDQU    384(R11), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y4, Y4
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y3, Y3
+	VMOVDQU    384(R12), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y6, Y6
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y5, Y5
+	VMOVDQU    384(R13), Y9
+	VPSHUFB    Y7, Y9, Y7
+	VPADDB     Y7, Y1, Y1
+	VPSHUFB    Y8, Y9, Y7
+	VPADDB     Y7, Y2, Y2
+	VMOVDQU    384(CX), Y7
+	VPSRLW     $0x04, Y7, Y7
+	VPAND      Y0, Y7, Y7
+	VMOVDQU    416(CX), Y8
+	VPSRLW     $0x04, Y8, Y8
+	VPAND      Y0, Y8, Y8
+	VMOVDQU    416(R11), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y4, Y4
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y3, Y3
+	VMOVDQU    416(R12), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y6, Y6
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y5, Y5
+	VMOVDQU    416(R13), Y9
+	VPSHUFB    Y7, Y9, Y7
+	VPADDB     Y7, Y1, Y1
+	VPSHUFB    Y8, Y9, Y7
+	VPADDB     Y7, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      448(CX), Y0, Y7
+	VPAND      480(CX), Y0, Y8
+	VMOVDQU    448(R11), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y4, Y4
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y3, Y3
+	VMOVDQU    448(R12), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y6, Y6
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y5, Y5
+	VMOVDQU    448(R13), Y9
+	VPSHUFB    Y7, Y9, Y7
+	VPADDB     Y7, Y1, Y1
+	VPSHUFB    Y8, Y9, Y7
+	VPADDB     Y7, Y2, Y2
+	VMOVDQU    448(CX), Y7
+	VPSRLW     $0x04, Y7, Y7
+	VPAND      Y0, Y7, Y7
+	VMOVDQU    480(CX), Y8
+	VPSRLW     $0x04, Y8, Y8
+	VPAND      Y0, Y8, Y8
+	VMOVDQU    480(R11), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y4, Y4
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y3, Y3
+	VMOVDQU    480(R12), Y9
+	VPSHUFB    Y7, Y9, Y10
+	VPADDB     Y10, Y6, Y6
+	VPSHUFB    Y8, Y9, Y9
+	VPADDB     Y9, Y5, Y5
+	VMOVDQU    480(R13), Y9
+	VPSHUFB    Y7, Y9, Y7
+	VPADDB     Y7, Y1, Y1
+	VPSHUFB    Y8, Y9, Y7
+	VPADDB     Y7, Y2, Y2
+	VPAVGB     64(DI), Y4, Y4
+	VPSRLW     $0x08, Y4, Y7
+	VPADDW     (DI), Y4, Y4
+	VMOVDQU    Y4, (DI)
+	VPADDW     32(DI), Y7, Y7
+	VMOVDQU    Y7, 32(DI)
+	VPAVGB     160(DI), Y3, Y3
+	VPSRLW     $0x08, Y3, Y4
+	VPADDW     96(DI), Y3, Y3
+	VMOVDQU    Y3, 96(DI)
+	VPADDW     128(DI), Y4, Y4
+	VMOVDQU    Y4, 128(DI)
+	VPAVGB     256(DI), Y6, Y6
+	VPSRLW     $0x08, Y6, Y3
+	VPADDW     192(DI), Y6, Y6
+	VMOVDQU    Y6, 192(DI)
+	VPADDW     224(DI), Y3, Y3
+	VMOVDQU    Y3, 224(DI)
+	VPAVGB     352(DI), Y5, Y5
+	VPSRLW     $0x08, Y5, Y3
+	VPADDW     288(DI), Y5, Y5
+	VMOVDQU    Y5, 288(DI)
+	VPADDW     320(DI), Y3, Y3
+	VMOVDQU    Y3, 320(DI)
+	VPAVGB     448(DI), Y1, Y1
+	VPSRLW     $0x08, Y1, Y3
+	VPADDW     384(DI), Y1, Y1
+	VMOVDQU    Y1, 384(DI)
+	VPADDW     416(DI), Y3, Y3
+	VMOVDQU    Y3, 416(DI)
+	VPAVGB     544(DI), Y2, Y2
+	VPSRLW     $0x08, Y2, Y1
+	VPADDW     480(DI), Y2, Y2
+	VMOVDQU    Y2, 480(DI)
+	VPADDW     512(DI), Y1, Y1
+	VMOVDQU    Y1, 512(DI)
+	ADDQ       $0x00000200, CX
+	ADDQ       $0x00000200, R11
+	ADDQ       $0x00000200, R12
+	ADDQ       $0x00000200, R13
+	SUBQ       $0x00000040, R14
+	CMPQ       R14, $0x00000040
+	JGE        dimensions
+
+dimensions_end:
+	VPBROADCASTD lowHalfMask<>+0(SB), Y0
+	VMOVUPS      (R10), Y1
+	VANDNPS      Y1, Y0, Y2
+	VPSLLD       $0x10, Y1, Y1
+	VMOVUPS      64(R10), Y3
+	VANDNPS      Y3, Y0, Y4
+	VPSLLD       $0x10, Y3, Y3
+	VMOVUPS      128(R10), Y5
+	VANDNPS      Y5, Y0, Y6
+	VPSLLD       $0x10, Y5, Y5
+	VMOVUPS      192(R10), Y7
+	VANDNPS      Y7, Y0, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VMOVDQU      (DI), Y9
+	VMOVDQU      32(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 16(AX), Y11
+	VBROADCASTSS 20(AX), Y12
+	VBROADCASTSS 24(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         8(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      192(DI), Y9
+	VMOVDQU      224(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 48(AX), Y11
+	VBROADCASTSS 52(AX), Y12
+	VBROADCASTSS 56(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         40(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      384(DI), Y9
+	VMOVDQU      416(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 80(AX), Y11
+	VBROADCASTSS 84(AX), Y12
+	VBROADCASTSS 88(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y4, Y3, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y6, Y5, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y8, Y7, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         72(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VPBROADCASTD lowHalfMask<>+0(SB), Y0
+	VMOVUPS      32(R10), Y1
+	VANDNPS      Y1, Y0, Y2
+	VPSLLD       $0x10, Y1, Y1
+	VMOVUPS      96(R10), Y3
+	VANDNPS      Y3, Y0, Y4
+	VPSLLD       $0x10, Y3, Y3
+	VMOVUPS      160(R10), Y5
+	VANDNPS      Y5, Y0, Y6
+	VPSLLD       $0x10, Y5, Y5
+	VMOVUPS      224(R10), Y7
+	VANDNPS      Y7, Y0, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VMOVDQU      96(DI), Y9
+	VMOVDQU      128(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 16(AX), Y11
+	VBROADCASTSS 20(AX), Y12
+	VBROADCASTSS 24(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         8(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      288(DI), Y9
+	VMOVDQU      320(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 48(AX), Y11
+	VBROADCASTSS 52(AX), Y12
+	VBROADCASTSS 56(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         40(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      480(DI), Y9
+	VMOVDQU      512(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 80(AX), Y11
+	VBROADCASTSS 84(AX), Y12
+	VBROADCASTSS 88(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y4, Y3, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y6, Y5, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y8, Y7, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         72(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+
+next_block:
+	LEAQ 256(R10), CX
+	ADDQ $0x00000008, SI
+	SUBQ $0x00000001, R9
+	CMPQ R9, $0x00000001
+	JGE  block
+
+block_end:
+	VZEROUPPER
+	RET
+
 // func scanSignBlocksAVX512x3(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
 // Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, MMX+
 TEXT ·scanSignBlocksAVX512x3(SB), NOSPLIT, $8-88
@@ -1994,16 +3296,13 @@ TEXT ·scanSignBlocksAVX512x3(SB), NOSPLIT, $8-88
 	MOVQ         blocks+8(FP), CX
 	MOVQ         prefetched+32(FP), DX
 	MOVQ         prefetchStep+40(FP), BX
-	MOVL         $0x0000ffff, SI
-	VMOVD        SI, X0
-	VPBROADCASTD X0, Z0
 	XORQ         SI, SI
 	MOVL         $0x03030303, DI
+	VMOVD        DI, X0
+	VPBROADCASTD X0, Z0
+	MOVL         $0x0f0f0f0f, DI
 	VMOVD        DI, X1
 	VPBROADCASTD X1, Z1
-	MOVL         $0x0f0f0f0f, DI
-	VMOVD        DI, X2
-	VPBROADCASTD X2, Z2
 	MOVQ         rows+64(FP), DI
 	MOVQ         rowCount+72(FP), R8
 	LEAQ         (DI)(R8*4), R8
@@ -2055,14 +3354,14 @@ record_end:
 
 scan_block:
 	MOVQ   (AX), R10
+	VXORPS Z2, Z2, Z2
 	VXORPS Z3, Z3, Z3
-	VXORPS Z4, Z4, Z4
 	MOVQ   32(AX), R11
+	VXORPS Z4, Z4, Z4
 	VXORPS Z5, Z5, Z5
-	VXORPS Z6, Z6, Z6
 	MOVQ   64(AX), R12
+	VXORPS Z6, Z6, Z6
 	VXORPS Z7, Z7, Z7
-	VXORPS Z8, Z8, Z8
 	MOVQ   dimension+24(FP), R13
 	CMPQ   R13, $0x00000040
 	JL     dimensions_end
@@ -2070,113 +3369,113 @@ scan_block:
 dimensions:
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    (CX), Z9
-	VPERMB     (R10), Z9, Z10
-	VPERMB     (R11), Z9, Z11
-	VPERMB     (R12), Z9, Z12
-	VPSRLW     $0x06, Z9, Z9
+	VMOVUPS    (CX), Z8
+	VPERMB     (R10), Z8, Z9
+	VPERMB     (R11), Z8, Z10
+	VPERMB     (R12), Z8, Z11
+	VPSRLW     $0x06, Z8, Z8
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    64(CX), Z13
-	VPERMB     64(R10), Z13, Z14
-	VPADDB     Z14, Z10, Z10
-	VPERMB     64(R11), Z13, Z14
-	VPADDB     Z14, Z11, Z11
-	VPERMB     64(R12), Z13, Z14
-	VPADDB     Z14, Z12, Z12
-	VPSRLW     $0x04, Z13, Z13
-	VPTERNLOGD $0xe4, Z1, Z13, Z9
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    128(CX), Z13
-	VPERMB     128(R10), Z13, Z14
-	VPADDB     Z14, Z10, Z10
-	VPERMB     128(R11), Z13, Z14
-	VPADDB     Z14, Z11, Z11
-	VPERMB     128(R12), Z13, Z14
-	VPADDB     Z14, Z12, Z12
-	VPSRLW     $0x02, Z13, Z13
-	VPTERNLOGD $0xe4, Z2, Z13, Z9
-	VPERMB     192(R10), Z9, Z13
+	VMOVUPS    64(CX), Z12
+	VPERMB     64(R10), Z12, Z13
+	VPADDB     Z13, Z9, Z9
+	VPERMB     64(R11), Z12, Z13
 	VPADDB     Z13, Z10, Z10
-	VPERMB     192(R11), Z9, Z13
+	VPERMB     64(R12), Z12, Z13
 	VPADDB     Z13, Z11, Z11
-	VPERMB     192(R12), Z9, Z9
-	VPADDB     Z9, Z12, Z12
+	VPSRLW     $0x04, Z12, Z12
+	VPTERNLOGD $0xe4, Z0, Z12, Z8
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    192(CX), Z9
-	VPERMB     256(R10), Z9, Z13
+	VMOVUPS    128(CX), Z12
+	VPERMB     128(R10), Z12, Z13
+	VPADDB     Z13, Z9, Z9
+	VPERMB     128(R11), Z12, Z13
 	VPADDB     Z13, Z10, Z10
-	VPERMB     256(R11), Z9, Z13
+	VPERMB     128(R12), Z12, Z13
 	VPADDB     Z13, Z11, Z11
-	VPERMB     256(R12), Z9, Z13
-	VPADDB     Z13, Z12, Z12
-	VPSRLW     $0x06, Z9, Z9
+	VPSRLW     $0x02, Z12, Z12
+	VPTERNLOGD $0xe4, Z1, Z12, Z8
+	VPERMB     192(R10), Z8, Z12
+	VPADDB     Z12, Z9, Z9
+	VPERMB     192(R11), Z8, Z12
+	VPADDB     Z12, Z10, Z10
+	VPERMB     192(R12), Z8, Z8
+	VPADDB     Z8, Z11, Z11
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    256(CX), Z13
-	VPERMB     320(R10), Z13, Z14
-	VPERMB     320(R11), Z13, Z15
-	VPERMB     320(R12), Z13, Z16
-	VPSRLW     $0x04, Z13, Z13
-	VPTERNLOGD $0xe4, Z1, Z13, Z9
+	VMOVUPS    192(CX), Z8
+	VPERMB     256(R10), Z8, Z12
+	VPADDB     Z12, Z9, Z9
+	VPERMB     256(R11), Z8, Z12
+	VPADDB     Z12, Z10, Z10
+	VPERMB     256(R12), Z8, Z12
+	VPADDB     Z12, Z11, Z11
+	VPSRLW     $0x06, Z8, Z8
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    320(CX), Z13
-	VPERMB     384(R10), Z13, Z17
-	VPADDB     Z17, Z14, Z14
-	VPERMB     384(R11), Z13, Z17
-	VPADDB     Z17, Z15, Z15
-	VPERMB     384(R12), Z13, Z17
-	VPADDB     Z17, Z16, Z16
-	VPSRLW     $0x02, Z13, Z13
-	VPTERNLOGD $0xe4, Z2, Z13, Z9
-	VPERMB     448(R10), Z9, Z13
-	VPADDB     Z13, Z14, Z14
-	VPERMB     448(R11), Z9, Z13
-	VPADDB     Z13, Z15, Z15
-	VPERMB     448(R12), Z9, Z9
-	VPADDB     Z9, Z16, Z16
+	VMOVUPS    256(CX), Z12
+	VPERMB     320(R10), Z12, Z13
+	VPERMB     320(R11), Z12, Z14
+	VPERMB     320(R12), Z12, Z15
+	VPSRLW     $0x04, Z12, Z12
+	VPTERNLOGD $0xe4, Z0, Z12, Z8
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    384(CX), Z9
-	VPERMB     512(R10), Z9, Z13
-	VPADDB     Z13, Z14, Z14
-	VPERMB     512(R11), Z9, Z13
-	VPADDB     Z13, Z15, Z15
-	VPERMB     512(R12), Z9, Z13
-	VPADDB     Z13, Z16, Z16
-	VPSRLW     $0x06, Z9, Z9
+	VMOVUPS    320(CX), Z12
+	VPERMB     384(R10), Z12, Z16
+	VPADDB     Z16, Z13, Z13
+	VPERMB     384(R11), Z12, Z16
+	VPADDB     Z16, Z14, Z14
+	VPERMB     384(R12), Z12, Z16
+	VPADDB     Z16, Z15, Z15
+	VPSRLW     $0x02, Z12, Z12
+	VPTERNLOGD $0xe4, Z1, Z12, Z8
+	VPERMB     448(R10), Z8, Z12
+	VPADDB     Z12, Z13, Z13
+	VPERMB     448(R11), Z8, Z12
+	VPADDB     Z12, Z14, Z14
+	VPERMB     448(R12), Z8, Z8
+	VPADDB     Z8, Z15, Z15
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    448(CX), Z13
-	VPERMB     576(R10), Z13, Z17
-	VPADDB     Z17, Z14, Z14
-	VPERMB     576(R11), Z13, Z17
-	VPADDB     Z17, Z15, Z15
-	VPERMB     576(R12), Z13, Z17
-	VPADDB     Z17, Z16, Z16
-	VPSRLW     $0x04, Z13, Z13
-	VPTERNLOGD $0xe4, Z1, Z13, Z9
-	VPERMB     640(R10), Z9, Z13
-	VPADDB     Z13, Z14, Z14
-	VPERMB     640(R11), Z9, Z13
-	VPADDB     Z13, Z15, Z15
-	VPERMB     640(R12), Z9, Z9
-	VPADDB     Z9, Z16, Z16
+	VMOVUPS    384(CX), Z8
+	VPERMB     512(R10), Z8, Z12
+	VPADDB     Z12, Z13, Z13
+	VPERMB     512(R11), Z8, Z12
+	VPADDB     Z12, Z14, Z14
+	VPERMB     512(R12), Z8, Z12
+	VPADDB     Z12, Z15, Z15
+	VPSRLW     $0x06, Z8, Z8
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    448(CX), Z12
+	VPERMB     576(R10), Z12, Z16
+	VPADDB     Z16, Z13, Z13
+	VPERMB     576(R11), Z12, Z16
+	VPADDB     Z16, Z14, Z14
+	VPERMB     576(R12), Z12, Z16
+	VPADDB     Z16, Z15, Z15
+	VPSRLW     $0x04, Z12, Z12
+	VPTERNLOGD $0xe4, Z0, Z12, Z8
+	VPERMB     640(R10), Z8, Z12
+	VPADDB     Z12, Z13, Z13
+	VPERMB     640(R11), Z8, Z12
+	VPADDB     Z12, Z14, Z14
+	VPERMB     640(R12), Z8, Z8
+	VPADDB     Z8, Z15, Z15
+	VPAVGB     Z13, Z9, Z9
+	VPADDW     Z9, Z2, Z2
+	VPSRLW     $0x08, Z9, Z9
+	VPADDW     Z9, Z3, Z3
 	VPAVGB     Z14, Z10, Z10
-	VPADDW     Z10, Z3, Z3
-	VPSRLW     $0x08, Z10, Z10
 	VPADDW     Z10, Z4, Z4
+	VPSRLW     $0x08, Z10, Z10
+	VPADDW     Z10, Z5, Z5
 	VPAVGB     Z15, Z11, Z11
-	VPADDW     Z11, Z5, Z5
-	VPSRLW     $0x08, Z11, Z11
 	VPADDW     Z11, Z6, Z6
-	VPAVGB     Z16, Z12, Z12
-	VPADDW     Z12, Z7, Z7
-	VPSRLW     $0x08, Z12, Z12
-	VPADDW     Z12, Z8, Z8
+	VPSRLW     $0x08, Z11, Z11
+	VPADDW     Z11, Z7, Z7
 	ADDQ       $0x00000200, CX
 	ADDQ       $0x000002c0, R10
 	ADDQ       $0x000002c0, R11
@@ -2186,25 +3485,26 @@ dimensions:
 	JGE        dimensions
 
 dimensions_end:
+	VPBROADCASTD lowHalfMask<>+0(SB), Z8
 	VMOVUPS      (R9), Z9
-	VANDNPS      Z9, Z0, Z10
+	VANDNPS      Z9, Z8, Z10
 	VPSLLD       $0x10, Z9, Z9
 	VMOVUPS      64(R9), Z11
-	VANDNPS      Z11, Z0, Z12
+	VANDNPS      Z11, Z8, Z12
 	VPSLLD       $0x10, Z11, Z11
 	VMOVUPS      128(R9), Z13
-	VANDNPS      Z13, Z0, Z14
+	VANDNPS      Z13, Z8, Z14
 	VPSLLD       $0x10, Z13, Z13
 	VMOVUPS      192(R9), Z15
-	VANDNPS      Z15, Z0, Z16
+	VANDNPS      Z15, Z8, Z16
 	VPSLLD       $0x10, Z15, Z15
+	VPSLLW       $0x08, Z3, Z17
+	VPSUBW       Z17, Z2, Z2
 	VBROADCASTSS 16(AX), Z17
 	VBROADCASTSS 20(AX), Z18
 	VBROADCASTSS 24(AX), Z19
-	VPSLLW       $0x08, Z4, Z20
-	VPSUBW       Z20, Z3, Z3
 	XORQ         CX, CX
-	VANDPS       Z0, Z3, Z20
+	VANDPS       Z8, Z2, Z20
 	VCVTDQ2PS    Z20, Z20
 	VFMADD213PS  Z18, Z17, Z20
 	VFNMADD213PS Z10, Z9, Z20
@@ -2212,7 +3512,7 @@ dimensions_end:
 	KMOVW        K1, R10
 	SHLQ         $0x00, R10
 	ORQ          R10, CX
-	VANDPS       Z0, Z4, Z20
+	VANDPS       Z8, Z3, Z20
 	VCVTDQ2PS    Z20, Z20
 	VFMADD213PS  Z18, Z17, Z20
 	VFNMADD213PS Z12, Z11, Z20
@@ -2220,101 +3520,101 @@ dimensions_end:
 	KMOVW        K1, R10
 	SHLQ         $0x10, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z3, Z3
-	VCVTDQ2PS    Z3, Z3
-	VFMADD213PS  Z18, Z17, Z3
-	VFNMADD213PS Z14, Z13, Z3
-	VCMPPS       $0x01, Z3, Z19, K1
+	VPSRLD       $0x10, Z2, Z2
+	VCVTDQ2PS    Z2, Z2
+	VFMADD213PS  Z18, Z17, Z2
+	VFNMADD213PS Z14, Z13, Z2
+	VCMPPS       $0x01, Z2, Z19, K1
 	KMOVW        K1, R10
 	SHLQ         $0x20, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z4, Z3
-	VCVTDQ2PS    Z3, Z3
-	VFMADD213PS  Z18, Z17, Z3
-	VFNMADD213PS Z16, Z15, Z3
-	VCMPPS       $0x01, Z3, Z19, K1
+	VPSRLD       $0x10, Z3, Z2
+	VCVTDQ2PS    Z2, Z2
+	VFMADD213PS  Z18, Z17, Z2
+	VFNMADD213PS Z16, Z15, Z2
+	VCMPPS       $0x01, Z2, Z19, K1
 	KMOVW        K1, R10
 	SHLQ         $0x30, R10
 	ORQ          R10, CX
 	NOTQ         CX
 	MOVQ         8(AX), R10
 	ANDQ         CX, (R10)(SI*1)
-	VBROADCASTSS 48(AX), Z3
-	VBROADCASTSS 52(AX), Z4
+	VPSLLW       $0x08, Z5, Z2
+	VPSUBW       Z2, Z4, Z4
+	VBROADCASTSS 48(AX), Z2
+	VBROADCASTSS 52(AX), Z3
 	VBROADCASTSS 56(AX), Z17
-	VPSLLW       $0x08, Z6, Z18
-	VPSUBW       Z18, Z5, Z5
 	XORQ         CX, CX
-	VANDPS       Z0, Z5, Z18
+	VANDPS       Z8, Z4, Z18
 	VCVTDQ2PS    Z18, Z18
-	VFMADD213PS  Z4, Z3, Z18
+	VFMADD213PS  Z3, Z2, Z18
 	VFNMADD213PS Z10, Z9, Z18
 	VCMPPS       $0x01, Z18, Z17, K1
 	KMOVW        K1, R10
 	SHLQ         $0x00, R10
 	ORQ          R10, CX
-	VANDPS       Z0, Z6, Z18
+	VANDPS       Z8, Z5, Z18
 	VCVTDQ2PS    Z18, Z18
-	VFMADD213PS  Z4, Z3, Z18
+	VFMADD213PS  Z3, Z2, Z18
 	VFNMADD213PS Z12, Z11, Z18
 	VCMPPS       $0x01, Z18, Z17, K1
 	KMOVW        K1, R10
 	SHLQ         $0x10, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z5, Z5
-	VCVTDQ2PS    Z5, Z5
-	VFMADD213PS  Z4, Z3, Z5
-	VFNMADD213PS Z14, Z13, Z5
-	VCMPPS       $0x01, Z5, Z17, K1
+	VPSRLD       $0x10, Z4, Z4
+	VCVTDQ2PS    Z4, Z4
+	VFMADD213PS  Z3, Z2, Z4
+	VFNMADD213PS Z14, Z13, Z4
+	VCMPPS       $0x01, Z4, Z17, K1
 	KMOVW        K1, R10
 	SHLQ         $0x20, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z6, Z5
-	VCVTDQ2PS    Z5, Z5
-	VFMADD213PS  Z4, Z3, Z5
-	VFNMADD213PS Z16, Z15, Z5
-	VCMPPS       $0x01, Z5, Z17, K1
+	VPSRLD       $0x10, Z5, Z4
+	VCVTDQ2PS    Z4, Z4
+	VFMADD213PS  Z3, Z2, Z4
+	VFNMADD213PS Z16, Z15, Z4
+	VCMPPS       $0x01, Z4, Z17, K1
 	KMOVW        K1, R10
 	SHLQ         $0x30, R10
 	ORQ          R10, CX
 	NOTQ         CX
 	MOVQ         40(AX), R10
 	ANDQ         CX, (R10)(SI*1)
-	VBROADCASTSS 80(AX), Z3
-	VBROADCASTSS 84(AX), Z4
-	VBROADCASTSS 88(AX), Z5
-	VPSLLW       $0x08, Z8, Z6
-	VPSUBW       Z6, Z7, Z7
+	VPSLLW       $0x08, Z7, Z2
+	VPSUBW       Z2, Z6, Z6
+	VBROADCASTSS 80(AX), Z2
+	VBROADCASTSS 84(AX), Z3
+	VBROADCASTSS 88(AX), Z4
 	XORQ         CX, CX
-	VANDPS       Z0, Z7, Z6
-	VCVTDQ2PS    Z6, Z6
-	VFMADD213PS  Z4, Z3, Z6
-	VFNMADD213PS Z10, Z9, Z6
-	VCMPPS       $0x01, Z6, Z5, K1
+	VANDPS       Z8, Z6, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z10, Z9, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
 	KMOVW        K1, R10
 	SHLQ         $0x00, R10
 	ORQ          R10, CX
-	VANDPS       Z0, Z8, Z6
-	VCVTDQ2PS    Z6, Z6
-	VFMADD213PS  Z4, Z3, Z6
-	VFNMADD213PS Z12, Z11, Z6
-	VCMPPS       $0x01, Z6, Z5, K1
+	VANDPS       Z8, Z7, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z12, Z11, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
 	KMOVW        K1, R10
 	SHLQ         $0x10, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z7, Z6
-	VCVTDQ2PS    Z6, Z6
-	VFMADD213PS  Z4, Z3, Z6
-	VFNMADD213PS Z14, Z13, Z6
-	VCMPPS       $0x01, Z6, Z5, K1
+	VPSRLD       $0x10, Z6, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z14, Z13, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
 	KMOVW        K1, R10
 	SHLQ         $0x20, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z8, Z6
-	VCVTDQ2PS    Z6, Z6
-	VFMADD213PS  Z4, Z3, Z6
-	VFNMADD213PS Z16, Z15, Z6
-	VCMPPS       $0x01, Z6, Z5, K1
+	VPSRLD       $0x10, Z7, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z16, Z15, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
 	KMOVW        K1, R10
 	SHLQ         $0x30, R10
 	ORQ          R10, CX
@@ -2341,6 +3641,935 @@ block_end:
 	VZEROUPPER
 	RET
 
+// func scanSignBlocksAVX2x4(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·scanSignBlocksAVX2x4(SB), $808-88
+	MOVQ parameters+0(FP), AX
+	MOVQ blocks+8(FP), CX
+	MOVQ prefetched+32(FP), DX
+	MOVQ prefetchStep+40(FP), BX
+	XORQ SI, SI
+	LEAQ 31(SP), DI
+	ANDQ $-32, DI
+	MOVQ rows+64(FP), R8
+	MOVQ rowCount+72(FP), R9
+	LEAQ (R8)(R9*4), R9
+	MOVQ R9, 800(SP)
+	MOVQ blockCount+16(FP), R9
+	CMPQ R9, $0x00000001
+	JL   block_end
+
+block:
+	MOVQ rowsPerBlock+80(FP), R10
+	CMPQ R10, $0x00000001
+	JL   record_end
+
+record:
+	CMPQ       R8, 800(SP)
+	JAE        record_end
+	MOVL       (R8), R11
+	IMULQ      stride+56(FP), R11
+	ADDQ       records+48(FP), R11
+	PREFETCHT0 (R11)
+	MOVQ       stride+56(FP), R12
+
+record_line:
+	PREFETCHT0 -1(R11)(R12*1)
+	SUBQ       $0x40, R12
+	JG         record_line
+	ADDQ       $0x00000004, R8
+	SUBQ       $0x00000001, R10
+	CMPQ       R10, $0x00000001
+	JGE        record
+
+record_end:
+	MOVQ  dimension+24(FP), R10
+	LEAQ  (CX)(R10*8), R10
+	XORQ  R11, R11
+	MOVQ  8(AX), R12
+	ORQ   (R12)(SI*1), R11
+	MOVQ  40(AX), R12
+	ORQ   (R12)(SI*1), R11
+	MOVQ  72(AX), R12
+	ORQ   (R12)(SI*1), R11
+	MOVQ  104(AX), R12
+	ORQ   (R12)(SI*1), R11
+	JNZ   scan_block
+	MOVQ  dimension+24(FP), CX
+	SHRQ  $0x03, CX
+	ADDQ  $0x04, CX
+	IMULQ BX, CX
+	ADDQ  CX, DX
+	JMP   next_block
+
+scan_block:
+	VXORPS       Y0, Y0, Y0
+	MOVQ         (AX), R11
+	VMOVDQU      Y0, (DI)
+	VMOVDQU      Y0, 32(DI)
+	VMOVDQU      Y0, 96(DI)
+	VMOVDQU      Y0, 128(DI)
+	MOVQ         32(AX), R12
+	VMOVDQU      Y0, 192(DI)
+	VMOVDQU      Y0, 224(DI)
+	VMOVDQU      Y0, 288(DI)
+	VMOVDQU      Y0, 320(DI)
+	MOVQ         64(AX), R13
+	VMOVDQU      Y0, 384(DI)
+	VMOVDQU      Y0, 416(DI)
+	VMOVDQU      Y0, 480(DI)
+	VMOVDQU      Y0, 512(DI)
+	MOVQ         96(AX), R14
+	VMOVDQU      Y0, 576(DI)
+	VMOVDQU      Y0, 608(DI)
+	VMOVDQU      Y0, 672(DI)
+	VMOVDQU      Y0, 704(DI)
+	VPBROADCASTD nibbleMask<>+0(SB), Y0
+	MOVQ         dimension+24(FP), R15
+	CMPQ         R15, $0x00000040
+	JL           dimensions_end
+
+dimensions:
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      (CX), Y0, Y1
+	VPAND      32(CX), Y0, Y2
+	VMOVDQU    (R11), Y3
+	VPSHUFB    Y1, Y3, Y4
+	VPSHUFB    Y2, Y3, Y3
+	VMOVDQU    (R12), Y5
+	VPSHUFB    Y1, Y5, Y6
+	VPSHUFB    Y2, Y5, Y5
+	VMOVDQU    (R13), Y7
+	VPSHUFB    Y1, Y7, Y8
+	VPSHUFB    Y2, Y7, Y7
+	VMOVDQU    (R14), Y9
+	VPSHUFB    Y1, Y9, Y1
+	VPSHUFB    Y2, Y9, Y2
+	VMOVDQU    (CX), Y9
+	VPSRLW     $0x04, Y9, Y9
+	VPAND      Y0, Y9, Y9
+	VMOVDQU    32(CX), Y10
+	VPSRLW     $0x04, Y10, Y10
+	VPAND      Y0, Y10, Y10
+	VMOVDQU    32(R11), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y4, Y4
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y3, Y3
+	VMOVDQU    32(R12), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y6, Y6
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y5, Y5
+	VMOVDQU    32(R13), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y8, Y8
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y7, Y7
+	VMOVDQU    32(R14), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VPADDB     Y9, Y1, Y1
+	VPSHUFB    Y10, Y11, Y9
+	VPADDB     Y9, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      64(CX), Y0, Y9
+	VPAND      96(CX), Y0, Y10
+	VMOVDQU    64(R11), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y4, Y4
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y3, Y3
+	VMOVDQU    64(R12), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y6, Y6
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y5, Y5
+	VMOVDQU    64(R13), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y8, Y8
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y7, Y7
+	VMOVDQU    64(R14), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VPADDB     Y9, Y1, Y1
+	VPSHUFB    Y10, Y11, Y9
+	VPADDB     Y9, Y2, Y2
+	VMOVDQU    64(CX), Y9
+	VPSRLW     $0x04, Y9, Y9
+	VPAND      Y0, Y9, Y9
+	VMOVDQU    96(CX), Y10
+	VPSRLW     $0x04, Y10, Y10
+	VPAND      Y0, Y10, Y10
+	VMOVDQU    96(R11), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y4, Y4
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y3, Y3
+	VMOVDQU    96(R12), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y6, Y6
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y5, Y5
+	VMOVDQU    96(R13), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y8, Y8
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y7, Y7
+	VMOVDQU    96(R14), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VPADDB     Y9, Y1, Y1
+	VPSHUFB    Y10, Y11, Y9
+	VPADDB     Y9, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      128(CX), Y0, Y9
+	VPAND      160(CX), Y0, Y10
+	VMOVDQU    128(R11), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y4, Y4
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y3, Y3
+	VMOVDQU    128(R12), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y6, Y6
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y5, Y5
+	VMOVDQU    128(R13), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y8, Y8
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y7, Y7
+	VMOVDQU    128(R14), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VPADDB     Y9, Y1, Y1
+	VPSHUFB    Y10, Y11, Y9
+	VPADDB     Y9, Y2, Y2
+	VMOVDQU    128(CX), Y9
+	VPSRLW     $0x04, Y9, Y9
+	VPAND      Y0, Y9, Y9
+	VMOVDQU    160(CX), Y10
+	VPSRLW     $0x04, Y10, Y10
+	VPAND      Y0, Y10, Y10
+	VMOVDQU    160(R11), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y4, Y4
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y3, Y3
+	VMOVDQU    160(R12), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y6, Y6
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y5, Y5
+	VMOVDQU    160(R13), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y8, Y8
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y7, Y7
+	VMOVDQU    160(R14), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VPADDB     Y9, Y1, Y1
+	VPSHUFB    Y10, Y11, Y9
+	VPADDB     Y9, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      192(CX), Y0, Y9
+	VPAND      224(CX), Y0, Y10
+	VMOVDQU    192(R11), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y4, Y4
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y3, Y3
+	VMOVDQU    192(R12), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y6, Y6
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y5, Y5
+	VMOVDQU    192(R13), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y8, Y8
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y7, Y7
+	VMOVDQU    192(R14), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VPADDB     Y9, Y1, Y1
+	VPSHUFB    Y10, Y11, Y9
+	VPADDB     Y9, Y2, Y2
+	VMOVDQU    192(CX), Y9
+	VPSRLW     $0x04, Y9, Y9
+	VPAND      Y0, Y9, Y9
+	VMOVDQU    224(CX), Y10
+	VPSRLW     $0x04, Y10, Y10
+	VPAND      Y0, Y10, Y10
+	VMOVDQU    224(R11), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y4, Y4
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y3, Y3
+	VMOVDQU    224(R12), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y6, Y6
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y5, Y5
+	VMOVDQU    224(R13), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y8, Y8
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y7, Y7
+	VMOVDQU    224(R14), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VPADDB     Y9, Y1, Y1
+	VPSHUFB    Y10, Y11, Y9
+	VPADDB     Y9, Y2, Y2
+	VMOVDQU    Y4, 64(DI)
+	VMOVDQU    Y3, 160(DI)
+	VMOVDQU    Y6, 256(DI)
+	VMOVDQU    Y5, 352(DI)
+	VMOVDQU    Y8, 448(DI)
+	VMOVDQU    Y7, 544(DI)
+	VMOVDQU    Y1, 640(DI)
+	VMOVDQU    Y2, 736(DI)
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      256(CX), Y0, Y1
+	VPAND      288(CX), Y0, Y2
+	VMOVDQU    256(R11), Y3
+	VPSHUFB    Y1, Y3, Y4
+	VPSHUFB    Y2, Y3, Y3
+	VMOVDQU    256(R12), Y5
+	VPSHUFB    Y1, Y5, Y6
+	VPSHUFB    Y2, Y5, Y5
+	VMOVDQU    256(R13), Y7
+	VPSHUFB    Y1, Y7, Y8
+	VPSHUFB    Y2, Y7, Y7
+	VMOVDQU    256(R14), Y9
+	VPSHUFB    Y1, Y9, Y1
+	VPSHUFB    Y2, Y9, Y2
+	VMOVDQU    256(CX), Y9
+	VPSRLW     $0x04, Y9, Y9
+	VPAND      Y0, Y9, Y9
+	VMOVDQU    288(CX), Y10
+	VPSRLW     $0x04, Y10, Y10
+	VPAND      Y0, Y10, Y10
+	VMOVDQU    288(R11), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y4, Y4
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y3, Y3
+	VMOVDQU    288(R12), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y6, Y6
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y5, Y5
+	VMOVDQU    288(R13), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y8, Y8
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y7, Y7
+	VMOVDQU    288(R14), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VPADDB     Y9, Y1, Y1
+	VPSHUFB    Y10, Y11, Y9
+	VPADDB     Y9, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      320(CX), Y0, Y9
+	VPAND      352(CX), Y0, Y10
+	VMOVDQU    320(R11), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y4, Y4
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y3, Y3
+	VMOVDQU    320(R12), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y6, Y6
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y5, Y5
+	VMOVDQU    320(R13), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y8, Y8
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y7, Y7
+	VMOVDQU    320(R14), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VPADDB     Y9, Y1, Y1
+	VPSHUFB    Y10, Y11, Y9
+	VPADDB     Y9, Y2, Y2
+	VMOVDQU    320(CX), Y9
+	VPSRLW     $0x04, Y9, Y9
+	VPAND      Y0, Y9, Y9
+	VMOVDQU    352(CX), Y10
+	VPSRLW     $0x04, Y10, Y10
+	VPAND      Y0, Y10, Y10
+	VMOVDQU    352(R11), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y4, Y4
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y3, Y3
+	VMOVDQU    352(R12), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y6, Y6
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y5, Y5
+	VMOVDQU    352(R13), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y8, Y8
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y7, Y7
+	VMOVDQU    352(R14), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VPADDB     Y9, Y1, Y1
+	VPSHUFB    Y10, Y11, Y9
+	VPADDB     Y9, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      384(CX), Y0, Y9
+	VPAND      416(CX), Y0, Y10
+	VMOVDQU    384(R11), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y4, Y4
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y3, Y3
+	VMOVDQU    384(R12), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y6, Y6
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y5, Y5
+	VMOVDQU    384(R13), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y8, Y8
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y7, Y7
+	VMOVDQU    384(R14), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VPADDB     Y9, Y1, Y1
+	VPSHUFB    Y10, Y11, Y9
+	VPADDB     Y9, Y2, Y2
+	VMOVDQU    384(CX), Y9
+	VPSRLW     $0x04, Y9, Y9
+	VPAND      Y0, Y9, Y9
+	VMOVDQU    416(CX), Y10
+	VPSRLW     $0x04, Y10, Y10
+	VPAND      Y0, Y10, Y10
+	VMOVDQU    416(R11), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y4, Y4
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y3, Y3
+	VMOVDQU    416(R12), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y6, Y6
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y5, Y5
+	VMOVDQU    416(R13), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y8, Y8
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y7, Y7
+	VMOVDQU    416(R14), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VPADDB     Y9, Y1, Y1
+	VPSHUFB    Y10, Y11, Y9
+	VPADDB     Y9, Y2, Y2
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VPAND      448(CX), Y0, Y9
+	VPAND      480(CX), Y0, Y10
+	VMOVDQU    448(R11), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y4, Y4
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y3, Y3
+	VMOVDQU    448(R12), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y6, Y6
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y5, Y5
+	VMOVDQU    448(R13), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y8, Y8
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y7, Y7
+	VMOVDQU    448(R14), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VPADDB     Y9, Y1, Y1
+	VPSHUFB    Y10, Y11, Y9
+	VPADDB     Y9, Y2, Y2
+	VMOVDQU    448(CX), Y9
+	VPSRLW     $0x04, Y9, Y9
+	VPAND      Y0, Y9, Y9
+	VMOVDQU    480(CX), Y10
+	VPSRLW     $0x04, Y10, Y10
+	VPAND      Y0, Y10, Y10
+	VMOVDQU    480(R11), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y4, Y4
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y3, Y3
+	VMOVDQU    480(R12), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y6, Y6
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y5, Y5
+	VMOVDQU    480(R13), Y11
+	VPSHUFB    Y9, Y11, Y12
+	VPADDB     Y12, Y8, Y8
+	VPSHUFB    Y10, Y11, Y11
+	VPADDB     Y11, Y7, Y7
+	VMOVDQU    480(R14), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VPADDB     Y9, Y1, Y1
+	VPSHUFB    Y10, Y11, Y9
+	VPADDB     Y9, Y2, Y2
+	VPAVGB     64(DI), Y4, Y4
+	VPSRLW     $0x08, Y4, Y9
+	VPADDW     (DI), Y4, Y4
+	VMOVDQU    Y4, (DI)
+	VPADDW     32(DI), Y9, Y9
+	VMOVDQU    Y9, 32(DI)
+	VPAVGB     160(DI), Y3, Y3
+	VPSRLW     $0x08, Y3, Y4
+	VPADDW     96(DI), Y3, Y3
+	VMOVDQU    Y3, 96(DI)
+	VPADDW     128(DI), Y4, Y4
+	VMOVDQU    Y4, 128(DI)
+	VPAVGB     256(DI), Y6, Y6
+	VPSRLW     $0x08, Y6, Y3
+	VPADDW     192(DI), Y6, Y6
+	VMOVDQU    Y6, 192(DI)
+	VPADDW     224(DI), Y3, Y3
+	VMOVDQU    Y3, 224(DI)
+	VPAVGB     352(DI), Y5, Y5
+	VPSRLW     $0x08, Y5, Y3
+	VPADDW     288(DI), Y5, Y5
+	VMOVDQU    Y5, 288(DI)
+	VPADDW     320(DI), Y3, Y3
+	VMOVDQU    Y3, 320(DI)
+	VPAVGB     448(DI), Y8, Y8
+	VPSRLW     $0x08, Y8, Y3
+	VPADDW     384(DI), Y8, Y8
+	VMOVDQU    Y8, 384(DI)
+	VPADDW     416(DI), Y3, Y3
+	VMOVDQU    Y3, 416(DI)
+	VPAVGB     544(DI), Y7, Y7
+	VPSRLW     $0x08, Y7, Y3
+	VPADDW     480(DI), Y7, Y7
+	VMOVDQU    Y7, 480(DI)
+	VPADDW     512(DI), Y3, Y3
+	VMOVDQU    Y3, 512(DI)
+	VPAVGB     640(DI), Y1, Y1
+	VPSRLW     $0x08, Y1, Y3
+	VPADDW     576(DI), Y1, Y1
+	VMOVDQU    Y1, 576(DI)
+	VPADDW     608(DI), Y3, Y3
+	VMOVDQU    Y3, 608(DI)
+	VPAVGB     736(DI), Y2, Y2
+	VPSRLW     $0x08, Y2, Y1
+	VPADDW     672(DI), Y2, Y2
+	VMOVDQU    Y2, 672(DI)
+	VPADDW     704(DI), Y1, Y1
+	VMOVDQU    Y1, 704(DI)
+	ADDQ       $0x00000200, CX
+	ADDQ       $0x00000200, R11
+	ADDQ       $0x00000200, R12
+	ADDQ       $0x00000200, R13
+	ADDQ       $0x00000200, R14
+	SUBQ       $0x00000040, R15
+	CMPQ       R15, $0x00000040
+	JGE        dimensions
+
+dimensions_end:
+	VPBROADCASTD lowHalfMask<>+0(SB), Y0
+	VMOVUPS      (R10), Y1
+	VANDNPS      Y1, Y0, Y2
+	VPSLLD       $0x10, Y1, Y1
+	VMOVUPS      64(R10), Y3
+	VANDNPS      Y3, Y0, Y4
+	VPSLLD       $0x10, Y3, Y3
+	VMOVUPS      128(R10), Y5
+	VANDNPS      Y5, Y0, Y6
+	VPSLLD       $0x10, Y5, Y5
+	VMOVUPS      192(R10), Y7
+	VANDNPS      Y7, Y0, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VMOVDQU      (DI), Y9
+	VMOVDQU      32(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 16(AX), Y11
+	VBROADCASTSS 20(AX), Y12
+	VBROADCASTSS 24(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         8(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      192(DI), Y9
+	VMOVDQU      224(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 48(AX), Y11
+	VBROADCASTSS 52(AX), Y12
+	VBROADCASTSS 56(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         40(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      384(DI), Y9
+	VMOVDQU      416(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 80(AX), Y11
+	VBROADCASTSS 84(AX), Y12
+	VBROADCASTSS 88(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         72(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      576(DI), Y9
+	VMOVDQU      608(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 112(AX), Y11
+	VBROADCASTSS 116(AX), Y12
+	VBROADCASTSS 120(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y4, Y3, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y6, Y5, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y8, Y7, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         104(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VPBROADCASTD lowHalfMask<>+0(SB), Y0
+	VMOVUPS      32(R10), Y1
+	VANDNPS      Y1, Y0, Y2
+	VPSLLD       $0x10, Y1, Y1
+	VMOVUPS      96(R10), Y3
+	VANDNPS      Y3, Y0, Y4
+	VPSLLD       $0x10, Y3, Y3
+	VMOVUPS      160(R10), Y5
+	VANDNPS      Y5, Y0, Y6
+	VPSLLD       $0x10, Y5, Y5
+	VMOVUPS      224(R10), Y7
+	VANDNPS      Y7, Y0, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VMOVDQU      96(DI), Y9
+	VMOVDQU      128(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 16(AX), Y11
+	VBROADCASTSS 20(AX), Y12
+	VBROADCASTSS 24(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         8(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      288(DI), Y9
+	VMOVDQU      320(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 48(AX), Y11
+	VBROADCASTSS 52(AX), Y12
+	VBROADCASTSS 56(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         40(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      480(DI), Y9
+	VMOVDQU      512(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 80(AX), Y11
+	VBROADCASTSS 84(AX), Y12
+	VBROADCASTSS 88(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         72(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      672(DI), Y9
+	VMOVDQU      704(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	VBROADCASTSS 112(AX), Y11
+	VBROADCASTSS 116(AX), Y12
+	VBROADCASTSS 120(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y4, Y3, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y6, Y5, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y8, Y7, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         104(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+
+next_block:
+	LEAQ 256(R10), CX
+	ADDQ $0x00000008, SI
+	SUBQ $0x00000001, R9
+	CMPQ R9, $0x00000001
+	JGE  block
+
+block_end:
+	VZEROUPPER
+	RET
+
 // func scanSignBlocksAVX512x4(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
 // Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, MMX+
 TEXT ·scanSignBlocksAVX512x4(SB), NOSPLIT, $8-88
@@ -2348,16 +4577,13 @@ TEXT ·scanSignBlocksAVX512x4(SB), NOSPLIT, $8-88
 	MOVQ         blocks+8(FP), CX
 	MOVQ         prefetched+32(FP), DX
 	MOVQ         prefetchStep+40(FP), BX
-	MOVL         $0x0000ffff, SI
-	VMOVD        SI, X0
-	VPBROADCASTD X0, Z0
 	XORQ         SI, SI
 	MOVL         $0x03030303, DI
+	VMOVD        DI, X0
+	VPBROADCASTD X0, Z0
+	MOVL         $0x0f0f0f0f, DI
 	VMOVD        DI, X1
 	VPBROADCASTD X1, Z1
-	MOVL         $0x0f0f0f0f, DI
-	VMOVD        DI, X2
-	VPBROADCASTD X2, Z2
 	MOVQ         rows+64(FP), DI
 	MOVQ         rowCount+72(FP), R8
 	LEAQ         (DI)(R8*4), R8
@@ -2411,17 +4637,17 @@ record_end:
 
 scan_block:
 	MOVQ   (AX), R10
+	VXORPS Z2, Z2, Z2
 	VXORPS Z3, Z3, Z3
-	VXORPS Z4, Z4, Z4
 	MOVQ   32(AX), R11
+	VXORPS Z4, Z4, Z4
 	VXORPS Z5, Z5, Z5
-	VXORPS Z6, Z6, Z6
 	MOVQ   64(AX), R12
+	VXORPS Z6, Z6, Z6
 	VXORPS Z7, Z7, Z7
-	VXORPS Z8, Z8, Z8
 	MOVQ   96(AX), R13
+	VXORPS Z8, Z8, Z8
 	VXORPS Z9, Z9, Z9
-	VXORPS Z10, Z10, Z10
 	MOVQ   dimension+24(FP), R14
 	CMPQ   R14, $0x00000040
 	JL     dimensions_end
@@ -2429,137 +4655,137 @@ scan_block:
 dimensions:
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    (CX), Z11
-	VPERMB     (R10), Z11, Z12
-	VPERMB     (R11), Z11, Z13
-	VPERMB     (R12), Z11, Z14
-	VPERMB     (R13), Z11, Z15
-	VPSRLW     $0x06, Z11, Z11
+	VMOVUPS    (CX), Z10
+	VPERMB     (R10), Z10, Z11
+	VPERMB     (R11), Z10, Z12
+	VPERMB     (R12), Z10, Z13
+	VPERMB     (R13), Z10, Z14
+	VPSRLW     $0x06, Z10, Z10
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    64(CX), Z16
-	VPERMB     64(R10), Z16, Z17
-	VPADDB     Z17, Z12, Z12
-	VPERMB     64(R11), Z16, Z17
-	VPADDB     Z17, Z13, Z13
-	VPERMB     64(R12), Z16, Z17
-	VPADDB     Z17, Z14, Z14
-	VPERMB     64(R13), Z16, Z17
-	VPADDB     Z17, Z15, Z15
-	VPSRLW     $0x04, Z16, Z16
-	VPTERNLOGD $0xe4, Z1, Z16, Z11
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    128(CX), Z16
-	VPERMB     128(R10), Z16, Z17
-	VPADDB     Z17, Z12, Z12
-	VPERMB     128(R11), Z16, Z17
-	VPADDB     Z17, Z13, Z13
-	VPERMB     128(R12), Z16, Z17
-	VPADDB     Z17, Z14, Z14
-	VPERMB     128(R13), Z16, Z17
-	VPADDB     Z17, Z15, Z15
-	VPSRLW     $0x02, Z16, Z16
-	VPTERNLOGD $0xe4, Z2, Z16, Z11
-	VPERMB     192(R10), Z11, Z16
+	VMOVUPS    64(CX), Z15
+	VPERMB     64(R10), Z15, Z16
+	VPADDB     Z16, Z11, Z11
+	VPERMB     64(R11), Z15, Z16
 	VPADDB     Z16, Z12, Z12
-	VPERMB     192(R11), Z11, Z16
+	VPERMB     64(R12), Z15, Z16
 	VPADDB     Z16, Z13, Z13
-	VPERMB     192(R12), Z11, Z16
+	VPERMB     64(R13), Z15, Z16
 	VPADDB     Z16, Z14, Z14
-	VPERMB     192(R13), Z11, Z11
-	VPADDB     Z11, Z15, Z15
+	VPSRLW     $0x04, Z15, Z15
+	VPTERNLOGD $0xe4, Z0, Z15, Z10
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    192(CX), Z11
-	VPERMB     256(R10), Z11, Z16
+	VMOVUPS    128(CX), Z15
+	VPERMB     128(R10), Z15, Z16
+	VPADDB     Z16, Z11, Z11
+	VPERMB     128(R11), Z15, Z16
 	VPADDB     Z16, Z12, Z12
-	VPERMB     256(R11), Z11, Z16
+	VPERMB     128(R12), Z15, Z16
 	VPADDB     Z16, Z13, Z13
-	VPERMB     256(R12), Z11, Z16
+	VPERMB     128(R13), Z15, Z16
 	VPADDB     Z16, Z14, Z14
-	VPERMB     256(R13), Z11, Z16
-	VPADDB     Z16, Z15, Z15
-	VPSRLW     $0x06, Z11, Z11
+	VPSRLW     $0x02, Z15, Z15
+	VPTERNLOGD $0xe4, Z1, Z15, Z10
+	VPERMB     192(R10), Z10, Z15
+	VPADDB     Z15, Z11, Z11
+	VPERMB     192(R11), Z10, Z15
+	VPADDB     Z15, Z12, Z12
+	VPERMB     192(R12), Z10, Z15
+	VPADDB     Z15, Z13, Z13
+	VPERMB     192(R13), Z10, Z10
+	VPADDB     Z10, Z14, Z14
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    256(CX), Z16
-	VPERMB     320(R10), Z16, Z17
-	VPERMB     320(R11), Z16, Z18
-	VPERMB     320(R12), Z16, Z19
-	VPERMB     320(R13), Z16, Z20
-	VPSRLW     $0x04, Z16, Z16
-	VPTERNLOGD $0xe4, Z1, Z16, Z11
+	VMOVUPS    192(CX), Z10
+	VPERMB     256(R10), Z10, Z15
+	VPADDB     Z15, Z11, Z11
+	VPERMB     256(R11), Z10, Z15
+	VPADDB     Z15, Z12, Z12
+	VPERMB     256(R12), Z10, Z15
+	VPADDB     Z15, Z13, Z13
+	VPERMB     256(R13), Z10, Z15
+	VPADDB     Z15, Z14, Z14
+	VPSRLW     $0x06, Z10, Z10
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    320(CX), Z16
-	VPERMB     384(R10), Z16, Z21
-	VPADDB     Z21, Z17, Z17
-	VPERMB     384(R11), Z16, Z21
-	VPADDB     Z21, Z18, Z18
-	VPERMB     384(R12), Z16, Z21
-	VPADDB     Z21, Z19, Z19
-	VPERMB     384(R13), Z16, Z21
-	VPADDB     Z21, Z20, Z20
-	VPSRLW     $0x02, Z16, Z16
-	VPTERNLOGD $0xe4, Z2, Z16, Z11
-	VPERMB     448(R10), Z11, Z16
-	VPADDB     Z16, Z17, Z17
-	VPERMB     448(R11), Z11, Z16
-	VPADDB     Z16, Z18, Z18
-	VPERMB     448(R12), Z11, Z16
-	VPADDB     Z16, Z19, Z19
-	VPERMB     448(R13), Z11, Z11
-	VPADDB     Z11, Z20, Z20
+	VMOVUPS    256(CX), Z15
+	VPERMB     320(R10), Z15, Z16
+	VPERMB     320(R11), Z15, Z17
+	VPERMB     320(R12), Z15, Z18
+	VPERMB     320(R13), Z15, Z19
+	VPSRLW     $0x04, Z15, Z15
+	VPTERNLOGD $0xe4, Z0, Z15, Z10
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    384(CX), Z11
-	VPERMB     512(R10), Z11, Z16
-	VPADDB     Z16, Z17, Z17
-	VPERMB     512(R11), Z11, Z16
-	VPADDB     Z16, Z18, Z18
-	VPERMB     512(R12), Z11, Z16
-	VPADDB     Z16, Z19, Z19
-	VPERMB     512(R13), Z11, Z16
-	VPADDB     Z16, Z20, Z20
-	VPSRLW     $0x06, Z11, Z11
+	VMOVUPS    320(CX), Z15
+	VPERMB     384(R10), Z15, Z20
+	VPADDB     Z20, Z16, Z16
+	VPERMB     384(R11), Z15, Z20
+	VPADDB     Z20, Z17, Z17
+	VPERMB     384(R12), Z15, Z20
+	VPADDB     Z20, Z18, Z18
+	VPERMB     384(R13), Z15, Z20
+	VPADDB     Z20, Z19, Z19
+	VPSRLW     $0x02, Z15, Z15
+	VPTERNLOGD $0xe4, Z1, Z15, Z10
+	VPERMB     448(R10), Z10, Z15
+	VPADDB     Z15, Z16, Z16
+	VPERMB     448(R11), Z10, Z15
+	VPADDB     Z15, Z17, Z17
+	VPERMB     448(R12), Z10, Z15
+	VPADDB     Z15, Z18, Z18
+	VPERMB     448(R13), Z10, Z10
+	VPADDB     Z10, Z19, Z19
 	PREFETCHT0 (DX)
 	ADDQ       BX, DX
-	VMOVUPS    448(CX), Z16
-	VPERMB     576(R10), Z16, Z21
-	VPADDB     Z21, Z17, Z17
-	VPERMB     576(R11), Z16, Z21
-	VPADDB     Z21, Z18, Z18
-	VPERMB     576(R12), Z16, Z21
-	VPADDB     Z21, Z19, Z19
-	VPERMB     576(R13), Z16, Z21
-	VPADDB     Z21, Z20, Z20
-	VPSRLW     $0x04, Z16, Z16
-	VPTERNLOGD $0xe4, Z1, Z16, Z11
-	VPERMB     640(R10), Z11, Z16
-	VPADDB     Z16, Z17, Z17
-	VPERMB     640(R11), Z11, Z16
-	VPADDB     Z16, Z18, Z18
-	VPERMB     640(R12), Z11, Z16
-	VPADDB     Z16, Z19, Z19
-	VPERMB     640(R13), Z11, Z11
-	VPADDB     Z11, Z20, Z20
+	VMOVUPS    384(CX), Z10
+	VPERMB     512(R10), Z10, Z15
+	VPADDB     Z15, Z16, Z16
+	VPERMB     512(R11), Z10, Z15
+	VPADDB     Z15, Z17, Z17
+	VPERMB     512(R12), Z10, Z15
+	VPADDB     Z15, Z18, Z18
+	VPERMB     512(R13), Z10, Z15
+	VPADDB     Z15, Z19, Z19
+	VPSRLW     $0x06, Z10, Z10
+	PREFETCHT0 (DX)
+	ADDQ       BX, DX
+	VMOVUPS    448(CX), Z15
+	VPERMB     576(R10), Z15, Z20
+	VPADDB     Z20, Z16, Z16
+	VPERMB     576(R11), Z15, Z20
+	VPADDB     Z20, Z17, Z17
+	VPERMB     576(R12), Z15, Z20
+	VPADDB     Z20, Z18, Z18
+	VPERMB     576(R13), Z15, Z20
+	VPADDB     Z20, Z19, Z19
+	VPSRLW     $0x04, Z15, Z15
+	VPTERNLOGD $0xe4, Z0, Z15, Z10
+	VPERMB     640(R10), Z10, Z15
+	VPADDB     Z15, Z16, Z16
+	VPERMB     640(R11), Z10, Z15
+	VPADDB     Z15, Z17, Z17
+	VPERMB     640(R12), Z10, Z15
+	VPADDB     Z15, Z18, Z18
+	VPERMB     640(R13), Z10, Z10
+	VPADDB     Z10, Z19, Z19
+	VPAVGB     Z16, Z11, Z11
+	VPADDW     Z11, Z2, Z2
+	VPSRLW     $0x08, Z11, Z11
+	VPADDW     Z11, Z3, Z3
 	VPAVGB     Z17, Z12, Z12
-	VPADDW     Z12, Z3, Z3
-	VPSRLW     $0x08, Z12, Z12
 	VPADDW     Z12, Z4, Z4
+	VPSRLW     $0x08, Z12, Z12
+	VPADDW     Z12, Z5, Z5
 	VPAVGB     Z18, Z13, Z13
-	VPADDW     Z13, Z5, Z5
-	VPSRLW     $0x08, Z13, Z13
 	VPADDW     Z13, Z6, Z6
+	VPSRLW     $0x08, Z13, Z13
+	VPADDW     Z13, Z7, Z7
 	VPAVGB     Z19, Z14, Z14
-	VPADDW     Z14, Z7, Z7
-	VPSRLW     $0x08, Z14, Z14
 	VPADDW     Z14, Z8, Z8
-	VPAVGB     Z20, Z15, Z15
-	VPADDW     Z15, Z9, Z9
-	VPSRLW     $0x08, Z15, Z15
-	VPADDW     Z15, Z10, Z10
+	VPSRLW     $0x08, Z14, Z14
+	VPADDW     Z14, Z9, Z9
 	ADDQ       $0x00000200, CX
 	ADDQ       $0x000002c0, R10
 	ADDQ       $0x000002c0, R11
@@ -2570,25 +4796,26 @@ dimensions:
 	JGE        dimensions
 
 dimensions_end:
+	VPBROADCASTD lowHalfMask<>+0(SB), Z10
 	VMOVUPS      (R9), Z11
-	VANDNPS      Z11, Z0, Z12
+	VANDNPS      Z11, Z10, Z12
 	VPSLLD       $0x10, Z11, Z11
 	VMOVUPS      64(R9), Z13
-	VANDNPS      Z13, Z0, Z14
+	VANDNPS      Z13, Z10, Z14
 	VPSLLD       $0x10, Z13, Z13
 	VMOVUPS      128(R9), Z15
-	VANDNPS      Z15, Z0, Z16
+	VANDNPS      Z15, Z10, Z16
 	VPSLLD       $0x10, Z15, Z15
 	VMOVUPS      192(R9), Z17
-	VANDNPS      Z17, Z0, Z18
+	VANDNPS      Z17, Z10, Z18
 	VPSLLD       $0x10, Z17, Z17
+	VPSLLW       $0x08, Z3, Z19
+	VPSUBW       Z19, Z2, Z2
 	VBROADCASTSS 16(AX), Z19
 	VBROADCASTSS 20(AX), Z20
 	VBROADCASTSS 24(AX), Z21
-	VPSLLW       $0x08, Z4, Z22
-	VPSUBW       Z22, Z3, Z3
 	XORQ         CX, CX
-	VANDPS       Z0, Z3, Z22
+	VANDPS       Z10, Z2, Z22
 	VCVTDQ2PS    Z22, Z22
 	VFMADD213PS  Z20, Z19, Z22
 	VFNMADD213PS Z12, Z11, Z22
@@ -2596,7 +4823,7 @@ dimensions_end:
 	KMOVW        K1, R10
 	SHLQ         $0x00, R10
 	ORQ          R10, CX
-	VANDPS       Z0, Z4, Z22
+	VANDPS       Z10, Z3, Z22
 	VCVTDQ2PS    Z22, Z22
 	VFMADD213PS  Z20, Z19, Z22
 	VFNMADD213PS Z14, Z13, Z22
@@ -2604,142 +4831,142 @@ dimensions_end:
 	KMOVW        K1, R10
 	SHLQ         $0x10, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z3, Z3
-	VCVTDQ2PS    Z3, Z3
-	VFMADD213PS  Z20, Z19, Z3
-	VFNMADD213PS Z16, Z15, Z3
-	VCMPPS       $0x01, Z3, Z21, K1
+	VPSRLD       $0x10, Z2, Z2
+	VCVTDQ2PS    Z2, Z2
+	VFMADD213PS  Z20, Z19, Z2
+	VFNMADD213PS Z16, Z15, Z2
+	VCMPPS       $0x01, Z2, Z21, K1
 	KMOVW        K1, R10
 	SHLQ         $0x20, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z4, Z3
-	VCVTDQ2PS    Z3, Z3
-	VFMADD213PS  Z20, Z19, Z3
-	VFNMADD213PS Z18, Z17, Z3
-	VCMPPS       $0x01, Z3, Z21, K1
+	VPSRLD       $0x10, Z3, Z2
+	VCVTDQ2PS    Z2, Z2
+	VFMADD213PS  Z20, Z19, Z2
+	VFNMADD213PS Z18, Z17, Z2
+	VCMPPS       $0x01, Z2, Z21, K1
 	KMOVW        K1, R10
 	SHLQ         $0x30, R10
 	ORQ          R10, CX
 	NOTQ         CX
 	MOVQ         8(AX), R10
 	ANDQ         CX, (R10)(SI*1)
-	VBROADCASTSS 48(AX), Z3
-	VBROADCASTSS 52(AX), Z4
+	VPSLLW       $0x08, Z5, Z2
+	VPSUBW       Z2, Z4, Z4
+	VBROADCASTSS 48(AX), Z2
+	VBROADCASTSS 52(AX), Z3
 	VBROADCASTSS 56(AX), Z19
-	VPSLLW       $0x08, Z6, Z20
-	VPSUBW       Z20, Z5, Z5
 	XORQ         CX, CX
-	VANDPS       Z0, Z5, Z20
+	VANDPS       Z10, Z4, Z20
 	VCVTDQ2PS    Z20, Z20
-	VFMADD213PS  Z4, Z3, Z20
+	VFMADD213PS  Z3, Z2, Z20
 	VFNMADD213PS Z12, Z11, Z20
 	VCMPPS       $0x01, Z20, Z19, K1
 	KMOVW        K1, R10
 	SHLQ         $0x00, R10
 	ORQ          R10, CX
-	VANDPS       Z0, Z6, Z20
+	VANDPS       Z10, Z5, Z20
 	VCVTDQ2PS    Z20, Z20
-	VFMADD213PS  Z4, Z3, Z20
+	VFMADD213PS  Z3, Z2, Z20
 	VFNMADD213PS Z14, Z13, Z20
 	VCMPPS       $0x01, Z20, Z19, K1
 	KMOVW        K1, R10
 	SHLQ         $0x10, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z5, Z5
-	VCVTDQ2PS    Z5, Z5
-	VFMADD213PS  Z4, Z3, Z5
-	VFNMADD213PS Z16, Z15, Z5
-	VCMPPS       $0x01, Z5, Z19, K1
+	VPSRLD       $0x10, Z4, Z4
+	VCVTDQ2PS    Z4, Z4
+	VFMADD213PS  Z3, Z2, Z4
+	VFNMADD213PS Z16, Z15, Z4
+	VCMPPS       $0x01, Z4, Z19, K1
 	KMOVW        K1, R10
 	SHLQ         $0x20, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z6, Z5
-	VCVTDQ2PS    Z5, Z5
-	VFMADD213PS  Z4, Z3, Z5
-	VFNMADD213PS Z18, Z17, Z5
-	VCMPPS       $0x01, Z5, Z19, K1
+	VPSRLD       $0x10, Z5, Z4
+	VCVTDQ2PS    Z4, Z4
+	VFMADD213PS  Z3, Z2, Z4
+	VFNMADD213PS Z18, Z17, Z4
+	VCMPPS       $0x01, Z4, Z19, K1
 	KMOVW        K1, R10
 	SHLQ         $0x30, R10
 	ORQ          R10, CX
 	NOTQ         CX
 	MOVQ         40(AX), R10
 	ANDQ         CX, (R10)(SI*1)
-	VBROADCASTSS 80(AX), Z3
-	VBROADCASTSS 84(AX), Z4
-	VBROADCASTSS 88(AX), Z5
-	VPSLLW       $0x08, Z8, Z6
-	VPSUBW       Z6, Z7, Z7
+	VPSLLW       $0x08, Z7, Z2
+	VPSUBW       Z2, Z6, Z6
+	VBROADCASTSS 80(AX), Z2
+	VBROADCASTSS 84(AX), Z3
+	VBROADCASTSS 88(AX), Z4
 	XORQ         CX, CX
-	VANDPS       Z0, Z7, Z6
-	VCVTDQ2PS    Z6, Z6
-	VFMADD213PS  Z4, Z3, Z6
-	VFNMADD213PS Z12, Z11, Z6
-	VCMPPS       $0x01, Z6, Z5, K1
+	VANDPS       Z10, Z6, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z12, Z11, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
 	KMOVW        K1, R10
 	SHLQ         $0x00, R10
 	ORQ          R10, CX
-	VANDPS       Z0, Z8, Z6
-	VCVTDQ2PS    Z6, Z6
-	VFMADD213PS  Z4, Z3, Z6
-	VFNMADD213PS Z14, Z13, Z6
-	VCMPPS       $0x01, Z6, Z5, K1
+	VANDPS       Z10, Z7, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z14, Z13, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
 	KMOVW        K1, R10
 	SHLQ         $0x10, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z7, Z6
-	VCVTDQ2PS    Z6, Z6
-	VFMADD213PS  Z4, Z3, Z6
-	VFNMADD213PS Z16, Z15, Z6
-	VCMPPS       $0x01, Z6, Z5, K1
+	VPSRLD       $0x10, Z6, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z16, Z15, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
 	KMOVW        K1, R10
 	SHLQ         $0x20, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z8, Z6
-	VCVTDQ2PS    Z6, Z6
-	VFMADD213PS  Z4, Z3, Z6
-	VFNMADD213PS Z18, Z17, Z6
-	VCMPPS       $0x01, Z6, Z5, K1
+	VPSRLD       $0x10, Z7, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z18, Z17, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
 	KMOVW        K1, R10
 	SHLQ         $0x30, R10
 	ORQ          R10, CX
 	NOTQ         CX
 	MOVQ         72(AX), R10
 	ANDQ         CX, (R10)(SI*1)
-	VBROADCASTSS 112(AX), Z3
-	VBROADCASTSS 116(AX), Z4
-	VBROADCASTSS 120(AX), Z5
-	VPSLLW       $0x08, Z10, Z6
-	VPSUBW       Z6, Z9, Z9
+	VPSLLW       $0x08, Z9, Z2
+	VPSUBW       Z2, Z8, Z8
+	VBROADCASTSS 112(AX), Z2
+	VBROADCASTSS 116(AX), Z3
+	VBROADCASTSS 120(AX), Z4
 	XORQ         CX, CX
-	VANDPS       Z0, Z9, Z6
-	VCVTDQ2PS    Z6, Z6
-	VFMADD213PS  Z4, Z3, Z6
-	VFNMADD213PS Z12, Z11, Z6
-	VCMPPS       $0x01, Z6, Z5, K1
+	VANDPS       Z10, Z8, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z12, Z11, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
 	KMOVW        K1, R10
 	SHLQ         $0x00, R10
 	ORQ          R10, CX
-	VANDPS       Z0, Z10, Z6
-	VCVTDQ2PS    Z6, Z6
-	VFMADD213PS  Z4, Z3, Z6
-	VFNMADD213PS Z14, Z13, Z6
-	VCMPPS       $0x01, Z6, Z5, K1
+	VANDPS       Z10, Z9, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z14, Z13, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
 	KMOVW        K1, R10
 	SHLQ         $0x10, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z9, Z6
-	VCVTDQ2PS    Z6, Z6
-	VFMADD213PS  Z4, Z3, Z6
-	VFNMADD213PS Z16, Z15, Z6
-	VCMPPS       $0x01, Z6, Z5, K1
+	VPSRLD       $0x10, Z8, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z16, Z15, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
 	KMOVW        K1, R10
 	SHLQ         $0x20, R10
 	ORQ          R10, CX
-	VPSRLD       $0x10, Z10, Z6
-	VCVTDQ2PS    Z6, Z6
-	VFMADD213PS  Z4, Z3, Z6
-	VFNMADD213PS Z18, Z17, Z6
-	VCMPPS       $0x01, Z6, Z5, K1
+	VPSRLD       $0x10, Z9, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z18, Z17, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
 	KMOVW        K1, R10
 	SHLQ         $0x30, R10
 	ORQ          R10, CX

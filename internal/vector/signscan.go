@@ -70,12 +70,14 @@ func ScanBlocks(scans []SignScan, blocks []byte, prefetch *ScanPrefetch) {
 		for index := range scans {
 			scans[index].testRows(blocks)
 		}
+	case activeInstructionSet == avx2 && len(scans) == 1:
+		scanSignBlocksAVX2x1(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
+	case activeInstructionSet == avx2 && len(scans) == 2:
+		scanSignBlocksAVX2x2(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
+	case activeInstructionSet == avx2 && len(scans) == 3:
+		scanSignBlocksAVX2x3(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
 	case activeInstructionSet == avx2:
-		step = (step + len(scans) - 1) / len(scans)
-		for index := range scans {
-			scanSignBlocksAVX2((*byte)(unsafe.Pointer(&parameters[index])), &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
-			address, rowsPerBlock = address+uintptr(step*len(blocks)/cacheLineBytes), 0
-		}
+		scanSignBlocksAVX2x4(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
 	case len(scans) == 1:
 		scanSignBlocksAVX512x1(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
 	case len(scans) == 2:
@@ -101,14 +103,13 @@ func (s *SignScan) testRows(blocks []byte) {
 // scoreRow reads narrow tables.
 func (t *SignTables) scoreRow(block []byte, blockRow int, offset float32) float32 {
 	lineCount, column, sum := t.dimension/8, getSignColumn(blockRow), 0
-	average := func(a, b int) int { return (a + b + 1) / 2 }
 	for firstLine := 0; firstLine < lineCount; firstLine += 8 {
-		var sums [4]int
+		var sums [2]int
 		for line := range 8 {
 			signs, tables := block[(firstLine+line)*BlockRowCount+column], (*[2 * narrowTableBytes]byte)(t.entries[(firstLine+line)*2*narrowTableBytes:])
-			sums[line/2] += int(tables[signs&15]) + int(tables[narrowTableBytes+signs>>4])
+			sums[line/4] += int(tables[signs&15]) + int(tables[narrowTableBytes+signs>>4])
 		}
-		sum += average(average(sums[0], sums[1]), average(sums[2], sums[3]))
+		sum += (sums[0] + sums[1] + 1) / 2
 	}
 	factors := binary.LittleEndian.Uint32(block[lineCount*BlockRowCount+4*blockRow:])
 	return math.Float32frombits(factors&^0xffff) - math.Float32frombits(factors<<16)*(float32(sum)*t.step+offset)

@@ -29,9 +29,9 @@ func main() {
 		generateByteProducts(set)
 		generatePanelSearch(set)
 	}
-	generateNarrowScan()
 	generateNarrowTables()
 	for scanCount := 1; scanCount <= maxScanCount; scanCount++ {
+		generateNarrowScan(scanCount)
 		generateWideScan(scanCount)
 	}
 	generateWideTables()

@@ -24,9 +24,15 @@ const (
 	// ternarySelect takes the bits of the last operand where the first is set, and otherwise of the second.
 	ternarySelect = 0xe4
 
-	scanSignature = "func(parameters, blocks *byte, blockCount, dimension int, prefetched uintptr, prefetchStep int, " +
+	// termCount float32 values define a table. The last is the sum of the magnitudes of the others.
+	termCount = 7
+
+	tablesSignature = "func(tables *byte, terms *float32, tableCount int, inverseStep float32)"
+	scanSignature   = "func(parameters, blocks *byte, blockCount, dimension int, prefetched uintptr, prefetchStep int, " +
 		"records *byte, stride int, rows *uint32, rowCount, rowsPerBlock int)"
 )
+
+var lowHalfMaskWord, nibbleMaskWord = declareConstant("lowHalfMask", U32(0xffff)), declareConstant("nibbleMask", U32(0x0f0f0f0f))
 
 // signScan holds the registers that all variants of the 1-bit scan use.
 type signScan struct {
@@ -34,15 +40,14 @@ type signScan struct {
 	scanCount                                    int
 	parameters, blocks, prefetched, prefetchStep Register
 	// maskOffset is the byte offset of the current block's word in the masks.
-	maskOffset  Register
-	lowHalfMask VecVirtual
+	maskOffset Register
 }
 
 func declareSignScan(name string, set instructionSet, scanCount int) *signScan {
 	declareFunction(name, scanSignature)
 	s := &signScan{
 		set, scanCount, loadParameter("parameters"), loadParameter("blocks"), loadParameter("prefetched"), loadParameter("prefetchStep"),
-		GP64(), set.broadcastWord(0xffff),
+		GP64(),
 	}
 	XORQ(s.maskOffset, s.maskOffset)
 	return s
@@ -102,35 +107,30 @@ func (s *signScan) emitBlockLoop(scanBlock func(factors Register)) {
 	emitReturn()
 }
 
-// addByteSums adds byteSums to sums[0] as 16-bit words, and its odd bytes to sums[1].
-func addByteSums(byteSums VecVirtual, sums []VecVirtual) {
-	VPADDW(byteSums, sums[0], sums[0])
-	VPSRLW(U8(8), byteSums, byteSums)
-	VPADDW(byteSums, sums[1], sums[1])
-}
-
-// testRows clears the mask bits of the rows that fail the limit. sums holds the results of addByteSums for each
-// scan, over one register of columns that starts with firstRow.
-func (s *signScan) testRows(sums [][]VecVirtual, firstRow int, factors Register) {
+// testRows clears the mask bits of the rows that fail the limit. For one register of columns that starts with
+// firstRow, getSums returns a scan's byte sums added as 16-bit words, and the sums of their odd bytes.
+func (s *signScan) testRows(getSums func(scan int) []VecVirtual, firstRow int, factors Register) {
 	var scales, biases [4]VecVirtual
+	lowHalfMask := s.newRegister()
+	VPBROADCASTD(lowHalfMaskWord, lowHalfMask)
 	for quarter := range 4 {
 		scales[quarter], biases[quarter] = s.newRegister(), s.newRegister()
 		VMOVUPS(formAddress(factors, 4*(firstRow+16*quarter)), scales[quarter])
-		VANDNPS(scales[quarter], s.lowHalfMask, biases[quarter])
+		VANDNPS(scales[quarter], lowHalfMask, biases[quarter])
 		VPSLLD(U8(16), scales[quarter], scales[quarter])
 	}
-	for scan, scanSums := range sums {
-		step, offset, limit, carried, failed := s.newRegister(), s.newRegister(), s.newRegister(), s.newRegister(), GP64()
+	for scan := range s.scanCount {
+		scanSums, step, offset, limit, carried, failed := getSums(scan), s.newRegister(), s.newRegister(), s.newRegister(), s.newRegister(), GP64()
+		VPSLLW(U8(8), scanSums[1], carried)
+		VPSUBW(carried, scanSums[0], scanSums[0])
 		VBROADCASTSS(s.locateField(scan, stepField), step)
 		VBROADCASTSS(s.locateField(scan, offsetField), offset)
 		VBROADCASTSS(s.locateField(scan, limitField), limit)
-		VPSLLW(U8(8), scanSums[1], carried)
-		VPSUBW(carried, scanSums[0], scanSums[0])
 		XORQ(failed, failed)
 		for quarter := range 4 {
 			scores, bits := s.newRegister(), GP64()
 			if quarter < 2 {
-				VANDPS(s.lowHalfMask, scanSums[quarter], scores)
+				VANDPS(lowHalfMask, scanSums[quarter], scores)
 			} else {
 				VPSRLD(U8(16), scanSums[quarter-2], scores)
 			}
@@ -153,54 +153,91 @@ func (s *signScan) testRows(sums [][]VecVirtual, firstRow int, factors Register)
 	}
 }
 
-// generateNarrowScan generates the AVX2 scan for one query. It looks up 4 sign bits at a time, in the two
-// halves of a block in turn.
-func generateNarrowScan() {
-	s := declareSignScan("scanSignBlocksAVX2", avx2, 1)
-	nibbleMask := avx2.broadcastWord(0x0f0f0f0f)
-	lookUp := func(table Mem, indexes VecVirtual) VecVirtual {
-		entries := YMM()
-		VMOVDQU(table, entries)
-		VPAND(nibbleMask, indexes, indexes)
-		VPSHUFB(indexes, entries, entries)
-		return entries
-	}
+// generateNarrowScan generates the AVX2 scan for scanCount queries, which share the loads of the codes and the
+// extraction of their nibbles. Each table serves both halves of a block. The byte sums of four queries fill the
+// registers, so all other sums are on the stack.
+func generateNarrowScan(scanCount int) {
+	s := declareSignScan(fmt.Sprintf("scanSignBlocksAVX2x%d", scanCount), avx2, scanCount)
+	Attributes(0)                          // The frame is too large for NOSPLIT.
+	const slotCount, firstGroupSlot = 3, 2 // after the two sums of testRows
+	stack, stackBytes := GP64(), 2*slotCount*32*scanCount
+	LEAQ(AllocLocal(stackBytes+32).Offset(31), stack)
+	ANDQ(I8(-32), stack)
+	locateSlot := func(scan, half, slot int) Mem { return formAddress(stack, 32*((2*scan+half)*slotCount+slot)) }
 	s.emitBlockLoop(func(factors Register) {
-		for half := range 2 {
-			codes, table, sums := copyRegister(s.blocks), s.loadPointer(0, tablesField), avx2.newZeroRegisters(2)
-			emitLoop(fmt.Sprint("dimensions", half), loadParameter("dimension"), 64, func() {
-				var byteSums []VecVirtual
-				for pair := range 4 {
-					s.prefetchLine()
-					var entries []VecVirtual
-					for line := 2 * pair; line < 2*pair+2; line++ {
-						low, high := YMM(), YMM()
-						VMOVUPS(formAddress(codes, blockRowCount*line+32*half), low)
-						VPSRLW(U8(4), low, high)
-						entries = append(entries,
-							lookUp(formAddress(table, 2*line*narrowTableBytes), low), lookUp(formAddress(table, (2*line+1)*narrowTableBytes), high))
+		tables, zero, nibbleMask := make([]Register, scanCount), avx2.newZeroRegisters(1)[0], YMM()
+		for scan := range scanCount {
+			tables[scan] = s.loadPointer(scan, tablesField)
+			for slot := range 4 {
+				VMOVDQU(zero, locateSlot(scan, slot/2, slot%2))
+			}
+		}
+		VPBROADCASTD(nibbleMaskWord, nibbleMask)
+		// sumGroup returns the byte sums of four lines, by scan and half.
+		sumGroup := func(firstLine int) (byteSums [maxScanCount][2]VecVirtual) {
+			for line := firstLine; line < firstLine+4; line++ {
+				s.prefetchLine()
+				for nibble := range 2 {
+					indexes := []VecVirtual{YMM(), YMM()}
+					for half, register := range indexes {
+						if signs := formAddress(s.blocks, blockRowCount*line+32*half); nibble == 0 {
+							VPAND(signs, nibbleMask, register)
+						} else {
+							VMOVDQU(signs, register)
+							VPSRLW(U8(4), register, register)
+							VPAND(nibbleMask, register, register)
+						}
 					}
-					// Four 6-bit entries fit in a byte.
-					VPADDB(entries[1], entries[0], entries[0])
-					VPADDB(entries[3], entries[2], entries[2])
-					VPADDB(entries[2], entries[0], entries[0])
-					byteSums = append(byteSums, entries[0])
+					for scan, pointer := range tables {
+						table := YMM()
+						VMOVDQU(formAddress(pointer, (2*line+nibble)*narrowTableBytes), table)
+						for half, register := range indexes {
+							entries := YMM()
+							if VPSHUFB(register, table, entries); byteSums[scan][half] == nil {
+								byteSums[scan][half] = entries
+							} else {
+								VPADDB(entries, byteSums[scan][half], byteSums[scan][half])
+							}
+						}
+					}
 				}
-				VPAVGB(byteSums[1], byteSums[0], byteSums[0])
-				VPAVGB(byteSums[3], byteSums[2], byteSums[2])
-				VPAVGB(byteSums[2], byteSums[0], byteSums[0])
-				addByteSums(byteSums[0], sums)
-				advancePointers(8*blockRowCount, codes)
-				advancePointers(16*narrowTableBytes, table)
-			})
-			s.testRows([][]VecVirtual{sums}, 8*half, factors)
+			}
+			return byteSums
+		}
+		emitLoop("dimensions", loadParameter("dimension"), 64, func() {
+			first := sumGroup(0)
+			for index := range 2 * scanCount {
+				VMOVDQU(first[index/2][index%2], locateSlot(index/2, index%2, firstGroupSlot))
+			}
+			second := sumGroup(4)
+			for index := range 2 * scanCount {
+				scan, half := index/2, index%2
+				sums := []VecVirtual{second[scan][half], YMM()}
+				VPAVGB(locateSlot(scan, half, firstGroupSlot), sums[0], sums[0])
+				VPSRLW(U8(8), sums[0], sums[1])
+				for slot, register := range sums {
+					VPADDW(locateSlot(scan, half, slot), register, register)
+					VMOVDQU(register, locateSlot(scan, half, slot))
+				}
+			}
+			advancePointers(8*blockRowCount, s.blocks)
+			advancePointers(16*narrowTableBytes, tables...)
+		})
+		for half := range 2 {
+			s.testRows(func(scan int) []VecVirtual {
+				sums := []VecVirtual{YMM(), YMM()}
+				for slot, register := range sums {
+					VMOVDQU(locateSlot(scan, half, slot), register)
+				}
+				return sums
+			}, 8*half, factors)
 		}
 	})
 }
 
 // generateWideScan generates the AVX-512 scan for scanCount queries, which share the loads of the codes and
 // the assembly of the indexes. VPERMB looks up 6 sign bits: the low six of a line, or the high two of three
-// lines. The order of the tables is that of vector.wideTableComponents.
+// lines. The order of the tables is that of vector.wideLayout.
 func generateWideScan(scanCount int) {
 	s := declareSignScan(fmt.Sprintf("scanSignBlocksAVX512x%d", scanCount), avx512, scanCount)
 	selectMasks := []VecVirtual{avx512.broadcastWord(0x03030303), avx512.broadcastWord(0x0f0f0f0f)}
@@ -243,19 +280,20 @@ func generateWideScan(scanCount int) {
 			}
 			for scan := range scanCount {
 				VPAVGB(byteSums[1][scan], byteSums[0][scan], byteSums[0][scan])
-				addByteSums(byteSums[0][scan], sums[scan])
+				VPADDW(byteSums[0][scan], sums[scan][0], sums[scan][0])
+				VPSRLW(U8(8), byteSums[0][scan], byteSums[0][scan])
+				VPADDW(byteSums[0][scan], sums[scan][1], sums[scan][1])
 			}
 			advancePointers(8*blockRowCount, s.blocks)
 			advancePointers(tableIndex*wideTableBytes, tables...)
 		})
-		s.testRows(sums, 0, factors)
+		s.testRows(func(scan int) []VecVirtual { return sums[scan] }, 0, factors)
 	})
 }
 
 func generateNarrowTables() {
-	declareFunction("fillSignTablesAVX2", "func(tables *byte, query *float32, count int, inverseStep, midpoint float32)")
-	tables, query := loadParameter("tables"), loadParameter("query")
-	midpoint, inverseStep := avx2.broadcastParameter("midpoint"), avx2.broadcastParameter("inverseStep")
+	declareFunction("fillSignTablesAVX2", tablesSignature)
+	tables, terms, inverseStep := loadParameter("tables"), loadParameter("terms"), avx2.broadcastParameter("inverseStep")
 	// weights[bit] holds inverseStep times the sign of component bit in entries 0 to 7.
 	var weights []VecVirtual
 	for _, signs := range butterflySigns {
@@ -263,37 +301,37 @@ func generateNarrowTables() {
 		VMULPS(signs, inverseStep, weight)
 		weights = append(weights, weight)
 	}
-	emitLoop("table", loadParameter("count"), 4, func() {
+	emitLoop("table", loadParameter("tableCount"), 1, func() {
 		low, high, component := YMM(), YMM(), YMM()
-		VMOVUPS(midpoint, low)
+		VBROADCASTSS(formAddress(terms, 4*(termCount-1)), low)
+		VMULPS(inverseStep, low, low)
 		for bit, weight := range weights {
-			VBROADCASTSS(formAddress(query, 4*bit), component)
+			VBROADCASTSS(formAddress(terms, 4*bit), component)
 			VFMADD231PS(component, weight, low)
 		}
-		VBROADCASTSS(formAddress(query, 12), component)
+		VBROADCASTSS(formAddress(terms, 12), component)
 		VMOVUPS(low, high)
 		VFMADD231PS(component, inverseStep, low)
 		VFNMADD231PS(component, inverseStep, high)
-		VCVTTPS2DQ(low, low)
-		VCVTTPS2DQ(high, high)
+		VCVTPS2DQ(low, low)
+		VCVTPS2DQ(high, high)
 		VPACKUSDW(high, low, low)
 		VPERMQ(U8(0xd8), low, low)
 		VPACKUSWB(low, low, low)
 		VPERMQ(U8(0x88), low, low)
 		VMOVDQU(low, formAddress(tables, 0))
 		advancePointers(narrowTableBytes, tables)
-		advancePointers(16, query)
+		advancePointers(4*termCount, terms)
 	})
 	emitReturn()
 }
 
-// generateWideTables generates the kernel that fills each table from 6 components and the sum of their magnitudes.
 func generateWideTables() {
 	signs := GLOBL("entrySigns", RODATA|NOPTR)
 	for index := range 4 * 16 {
 		DATA(4*index, F32(1-2*(index%16>>(index/16)&1)))
 	}
-	declareFunction("fillSignTablesAVX512", "func(tables *byte, terms *float32, tableCount int, inverseStep float32)")
+	declareFunction("fillSignTablesAVX512", tablesSignature)
 	tables, terms, inverseStep := loadParameter("tables"), loadParameter("terms"), avx512.broadcastParameter("inverseStep")
 	var weights [4]VecVirtual
 	for bit := range weights {
@@ -302,7 +340,7 @@ func generateWideTables() {
 	}
 	emitLoop("table", loadParameter("tableCount"), 1, func() {
 		quarters := []VecVirtual{ZMM()}
-		VMULPS_BCST(formAddress(terms, 4*6), inverseStep, quarters[0])
+		VMULPS_BCST(formAddress(terms, 4*(termCount-1)), inverseStep, quarters[0])
 		for bit, weight := range weights {
 			VFMADD231PS_BCST(formAddress(terms, 4*bit), weight, quarters[0])
 		}
@@ -320,7 +358,7 @@ func generateWideTables() {
 			VPMOVDB(entries, formAddress(tables, 16*index))
 		}
 		advancePointers(wideTableBytes, tables)
-		advancePointers(4*7, terms)
+		advancePointers(4*termCount, terms)
 	})
 	emitReturn()
 }
