@@ -69,10 +69,12 @@ On separate machines, after a load that saturated the links, write p99 stayed at
 The first guess was BBR, the machines' congestion control: a restart with CUBIC gave 56 ms. So did a restart with BBR (52 ms).
 
 The leader's log had the cause: 76 transfers of one shard to its preferred leader, 1.8 s apart, and each paused proposals until it timed
-out. A follower counted as caught up within 2,048 entries, but that one lacked gigabytes in large entries. A voluntary transfer now needs a
+out. A follower counted as caught up within 2,048 entries, but that one lacked gigabytes in large entries. A transfer to the preferred leader now needs a
 successor that has what the leader had 200 ms ago. `TestLeadershipDoesNotMoveToALaggingFollower` saw a write of 594 ms before that.
 The first fix compared with the commit index. The load of the full data set showed 25 transfers in a row again, probably because both followers
-lagged, and so the commit index with them.
+lagged, and so the commit index with them. Applying the rule to a slow leader's own transfer was a mistake, and is undone: its followers lag because
+it is slow. One that lost 73% of its CPU time to the hypervisor kept two shards for 45 s. It is not known how much of that was due to the rule: in virtual
+time a leader must still send its uncommitted entries first, and trying the transfer between two entries was no better.
 
 That load also showed a node that lagged for minutes in two shards that it followed. Its WAL could not be truncated, reached 95% of the budget, and
 it refused every write of the two shards that it led, while their followers were at 18%. Such a leader now hands over (`TestLeaderNearItsWALBudgetHandsOver`).

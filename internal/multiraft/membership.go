@@ -260,7 +260,7 @@ func (r *Replica) transferLeadership(desired []Node) {
 		isFast := !r.isSlowFollower(m) && r.hasRecentEntries(m.ReplicaID)
 		isPreferred := len(desired) > 0 && desired[0].Name == m.Name && isFast && p.diskUsage <= max(returnDiskUsage, s.retention.diskUsage)
 		// A stalled leader yields only to a follower that is ahead of it, because they may share the cause.
-		isUseful := mustTransfer || (isPreferred && healthyTicks >= preferenceDelayTicks) || (r.isYielding && isFast && r.isFasterFollower(m)) ||
+		isUseful := mustTransfer || (isPreferred && healthyTicks >= preferenceDelayTicks) || (r.isYielding && r.isFasterFollower(m)) ||
 			(isFast && s.retention.diskUsage >= handoverDiskUsage && p.diskUsage <= successorDiskUsage) ||
 			(s.isWALStalled() && r.getProgress(m.ReplicaID).Match > r.getProgress(r.id).Match)
 		if !isUseful || !r.isCaughtUp(m.ReplicaID) {
