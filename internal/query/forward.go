@@ -18,6 +18,8 @@ const (
 	hedgeRate      = 200
 	hedgeBurst     = 400
 	lateHedgeDelay = time.Second
+	// lostHedgePenalty is charged to that budget for a hedge that gave no answer first, as in an overload of all nodes.
+	lostHedgePenalty = 9
 
 	maxPooledBodyBytes = 64 << 10
 )
@@ -125,6 +127,8 @@ func callWithHedge[T any](ctx context.Context, s *Service, node *routing.Node, c
 		code := errcode.GetCode(hedge.err)
 		if hedge.isAnswered = code == errcode.OK || code == errcode.NotFound || code == errcode.InvalidArgument; hedge.isAnswered {
 			cancel()
+		} else if s.hedgeBudget.Tokens() > -hedgeBurst {
+			s.hedgeBudget.ReserveN(time.Now(), lostHedgePenalty)
 		}
 	})
 	answered, err := call(ctx)
