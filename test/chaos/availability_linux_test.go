@@ -30,6 +30,11 @@ func TestFailoverTime(t *testing.T) {
 	paths := c.createProbeCollections()
 	c.splitCollection(paths[0])
 	clients := c.startLoad()
+	c.measureFailoverTimes(paths)
+	clients.finishAndCheck()
+}
+
+func (c *cluster) measureFailoverTimes(paths []string) {
 	blockFlows := func(isBlocked func(f flow, target *node) bool) func(...*node) func() {
 		return func(targets ...*node) func() {
 			return c.network.blockFlows(func(f flow) bool { return isBlocked(f, targets[0]) })
@@ -65,13 +70,12 @@ func TestFailoverTime(t *testing.T) {
 				time.Sleep(time.Second)
 				result := stopProbes()
 				if gaps = append(gaps, result.longestGap.Round(time.Millisecond)); result.longestGap > unavailabilityLimit || result.getError() != nil {
-					defer t.Errorf("%s %s: a %s had no success for %s; error: %v", kind.name, target, result.slowestProbe, result.longestGap, result.getError())
+					defer c.t.Errorf("%s %s: a %s had no success for %s; error: %v", kind.name, target, result.slowestProbe, result.longestGap, result.getError())
 				}
 			}
 			c.logEvent("%s, %s node: longest gaps %v", kind.name, targets[0].role, gaps)
 		}
 	}
-	clients.finishAndCheck()
 }
 
 func TestRollingRestartFailsNoRequest(t *testing.T) {

@@ -63,11 +63,7 @@ func (l *load) waitForSuccesses(count int) {
 func (l *load) finishAndCheck() {
 	l.stopClients()
 	l.requireExactBucket()
-	for _, queryNode := range l.queryNodes {
-		queryNode.stopProcess(syscall.SIGKILL)
-		requireNoError(l.t, os.RemoveAll(queryNode.getDataPath()))
-		queryNode.startProcess()
-	}
+	l.emptyQueryCaches()
 	ctx, cancel := context.WithTimeout(l.t.Context(), hangTimeout)
 	defer cancel()
 	if err := l.recorder.Audit(ctx); err != nil {
@@ -78,6 +74,14 @@ func (l *load) finishAndCheck() {
 		result.CheckedCount, result.Outcomes, result.Deletions, result.ViolationCount, result.SlowestOperation)
 	if result.ViolationCount > 0 {
 		l.t.Errorf("%d violations with -chaos.seed=%d:\n%s", result.ViolationCount, *seedFlag, strings.Join(result.Violations, "\n"))
+	}
+}
+
+func (c *cluster) emptyQueryCaches() {
+	for _, queryNode := range c.queryNodes {
+		queryNode.stopProcess(syscall.SIGKILL)
+		requireNoError(c.t, os.RemoveAll(queryNode.getDataPath()))
+		queryNode.startProcess()
 	}
 }
 

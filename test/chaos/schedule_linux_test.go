@@ -13,13 +13,7 @@ import (
 // TestFaultSchedule runs rounds of one or two overlapping faults. Every kind leads one round before any leads a second.
 func TestFaultSchedule(t *testing.T) {
 	t.Parallel()
-	faults := slices.DeleteFunc(slices.Clone(allFaults), func(candidate fault) bool {
-		isSelected := *faultNamesFlag == "" || slices.Contains(strings.Split(*faultNamesFlag, ","), candidate.name)
-		return !isSelected || candidate.isAvailable != nil && !candidate.isAvailable()
-	})
-	if len(faults) == 0 {
-		t.Fatalf("-chaos.faults=%s names no available fault", *faultNamesFlag)
-	}
+	faults := selectFaults(t)
 	c := startCluster(t, clusterOptions{
 		logNodeCount: *replicasFlag + 1, replicationFactor: *replicasFlag, compactorCount: 2, hasSmallDisks: canMount(), hasSmallCache: true,
 		logFlags: slices.Concat(churnFlags, []string{"--replacement-delay=6s", fmt.Sprint("--partition-rows=", *partitionRowsFlag)}),
@@ -30,22 +24,38 @@ func TestFaultSchedule(t *testing.T) {
 	}
 	clients, random := c.startLoad(), rand.New(rand.NewPCG(*seedFlag, 0))
 	clients.waitForSuccesses(1000)
+	c.runRounds(random, faults, cmp.Or(*roundCountFlag, len(faults)), func() { clients.waitForSuccesses(200) })
+	finishBench()
+	clients.finishAndCheck()
+}
 
+// selectFaults returns the available faults that -chaos.faults names.
+func selectFaults(t *testing.T) []fault {
+	faults := slices.DeleteFunc(slices.Clone(allFaults), func(candidate fault) bool {
+		isSelected := *faultNamesFlag == "" || slices.Contains(strings.Split(*faultNamesFlag, ","), candidate.name)
+		return !isSelected || candidate.isAvailable != nil && !candidate.isAvailable()
+	})
+	if len(faults) == 0 {
+		t.Fatalf("-chaos.faults=%s names no available fault", *faultNamesFlag)
+	}
+	return faults
+}
+
+// runRounds calls waitForProgress after each round, and returns when the cluster is healthy.
+func (c *cluster) runRounds(random *rand.Rand, faults []fault, roundCount int, waitForProgress func()) {
 	var pending []fault
 	faultCount := 0
-	for roundIndex := 0; roundIndex < cmp.Or(*roundCountFlag, len(faults)) && !t.Failed(); roundIndex++ {
+	for roundIndex := 0; roundIndex < roundCount && !c.t.Failed(); roundIndex++ {
 		if len(pending) == 0 {
 			pending = shuffleCopy(random, faults)
 		}
 		round := append([]fault{pending[0]}, selectSecondFault(random, faults, pending[0])...)
 		pending, faultCount = pending[1:], faultCount+len(round)
 		c.runRound(random, round)
-		clients.waitForSuccesses(200)
+		waitForProgress()
 	}
 	c.waitUntilHealthy()
-	finishBench()
 	c.logEvent("fault_count=%d", faultCount)
-	clients.finishAndCheck()
 }
 
 // selectSecondFault returns at most one fault that can overlap first.
