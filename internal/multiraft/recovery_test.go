@@ -154,6 +154,15 @@ func TestPeersExposeARollbackThatTheMarkerMisses(t *testing.T) {
 }
 
 func TestRestartWorksWithoutTheObjectStore(t *testing.T) {
+	for name, restoreWitness := range map[string]func(*testCluster){
+		"the peer returns":  func(c *testCluster) { c.startNodes(c.nodes[4]) },
+		"the store returns": func(c *testCluster) { c.isStoreDown.Store(false) },
+	} {
+		t.Run(name, func(t *testing.T) { checkRestartWithoutTheObjectStore(t, restoreWitness) })
+	}
+}
+
+func checkRestartWithoutTheObjectStore(t *testing.T, restoreWitness func(*testCluster)) {
 	runCluster(t, 5, 5, 2, func(t *testing.T, c *testCluster) {
 		c.checkConvergence()
 		c.isStoreDown.Store(true)
@@ -171,9 +180,13 @@ func TestRestartWorksWithoutTheObjectStore(t *testing.T) {
 		c.stopNode(c.nodes[0])
 		// The restarted replica counts only once every peer has heard of its witnesses.
 		c.checkNoWriteSucceeds()
-		c.startNodes(c.nodes[4])
+		restoreWitness(c)
 		c.writeToAllGroups(1, 64)
-		c.startNodes(c.nodes[0])
+		// nodes[4] counts for maxUnwitnessedAge after its start, so only later writes need nodes[3].
+		c.checkWritesContinue(2 * time.Second)
+		if c.startNodes(c.nodes[0]); c.nodes[4].host == nil {
+			c.startNodes(c.nodes[4])
+		}
 		if id := c.nodes[3].getApplication(0).replica.id; id != 4 {
 			t.Errorf("replica_id=%d, expected 4", id)
 		}
