@@ -2,6 +2,7 @@ package logclient
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -50,16 +51,28 @@ func (c *Client) ReadFollower(ctx context.Context, address statemachine.Address,
 		if isTransportError(err) {
 			delay = silentFollowerDelay
 		}
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		routing.avoidedFollowers = append(routing.avoidedFollowers, avoidedFollower{follower, time.Now().Add(delay)})
+		c.avoidFollower(routing, follower, delay)
 	}
 	return nil, err
 }
 
-type avoidedFollower struct {
-	address string
-	endTime time.Time
+// avoidFollower keeps follower reads from address for at least delay.
+func (c *Client) avoidFollower(routing *shardRouting, address string, delay time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if routing.avoidanceEndTimes == nil {
+		routing.avoidanceEndTimes = map[string]time.Time{}
+	}
+	if endTime := time.Now().Add(delay); endTime.After(routing.avoidanceEndTimes[address]) {
+		routing.avoidanceEndTimes[address] = endTime
+	}
+}
+
+// invalidateSilentLeader is invalidateLeader after a transport error. A request that has waited for an election must not
+// wait for the same node as a follower: together they exceed the 2 s that a collection may be unavailable.
+func (c *Client) invalidateSilentLeader(shard statemachine.ShardID, failed *leaderRoute) {
+	c.avoidFollower(&c.shards[shard], failed.address, silentFollowerDelay)
+	c.invalidateLeader(shard, failed)
 }
 
 // selectFollower returns "" if leader is nil, or if every follower is avoided.
@@ -70,9 +83,9 @@ func (c *Client) selectFollower(routing *shardRouting, leader *leaderRoute, sele
 	now := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	routing.avoidedFollowers = slices.DeleteFunc(routing.avoidedFollowers, func(avoided avoidedFollower) bool { return now.After(avoided.endTime) })
+	maps.DeleteFunc(routing.avoidanceEndTimes, func(_ string, endTime time.Time) bool { return now.After(endTime) })
 	followers := slices.DeleteFunc(slices.Clone(routing.replicas), func(address string) bool {
-		return address == leader.address || slices.ContainsFunc(routing.avoidedFollowers, func(avoided avoidedFollower) bool { return avoided.address == address })
+		return address == leader.address || !routing.avoidanceEndTimes[address].IsZero()
 	})
 	if len(followers) == 0 {
 		return ""

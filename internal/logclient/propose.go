@@ -131,7 +131,7 @@ func (c *Client) sendAttempt(ctx context.Context, leader *leaderRoute, command *
 			command.markAmbiguous()
 		}
 		if ctx.Err() == nil {
-			c.invalidateLeader(command.address.Shard, leader)
+			c.invalidateSilentLeader(command.address.Shard, leader)
 		}
 		return false
 	}

@@ -48,7 +48,7 @@ func (c *Client) sendRead(ctx context.Context, transport *rpc.Client, method rpc
 				return nil, err
 			}
 			if ctx.Err() == nil {
-				c.invalidateLeader(address.Shard, leader)
+				c.invalidateSilentLeader(address.Shard, leader)
 			}
 			continue
 		}

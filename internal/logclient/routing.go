@@ -35,9 +35,10 @@ type shardRouting struct {
 	// leader is nil while unknown.
 	leader atomic.Pointer[leaderRoute]
 	// discoveryDone is closed when the running discovery ends, and is nil if none runs.
-	discoveryDone    chan struct{}
-	replicas         []string
-	avoidedFollowers []avoidedFollower
+	discoveryDone chan struct{}
+	replicas      []string
+	// avoidanceEndTimes holds the addresses that get no follower reads.
+	avoidanceEndTimes map[string]time.Time
 }
 
 // waitForLeader returns the cached leader, or waits for a discovery that all requests of the shard

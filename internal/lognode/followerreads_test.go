@@ -42,6 +42,28 @@ func TestFollowerReadAvoidsASilentFollowerAndNeverUsesTheLeader(t *testing.T) {
 	})
 }
 
+// A query waits for the election, and must not then wait for the former leader as a follower.
+func TestFollowerReadAvoidsASilentFormerLeader(t *testing.T) {
+	for name, sendRequest := range map[string]func(*testCluster){
+		"read":  func(cluster *testCluster) { cluster.readShardTime() },
+		"write": func(cluster *testCluster) { cluster.appendValue("second") },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := startCluster(t, lognodetest.Options{})
+			cluster.appendValue("first")
+			cluster.Network.Isolate(cluster.GetAddress(cluster.FindLeader(dataShard)))
+			sendRequest(cluster)
+			startTime := time.Now()
+			for selector := range 6 {
+				_, err := cluster.Client.ReadFollower(t.Context(), getAddress(dataShard, kindList), nil, selector)
+				if elapsed := time.Since(startTime); err != nil || elapsed > 0 {
+					t.Fatalf("after a %s: selector=%d has error=%v and elapsed=%s, expected an immediate answer", name, selector, err, elapsed)
+				}
+			}
+		})
+	}
+}
+
 func TestBarrierDoesNotWaitBehindLargeCommands(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, lognodetest.Options{})
