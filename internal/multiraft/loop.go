@@ -177,10 +177,10 @@ func (s *session) runTick() {
 	s.measureLatencies()
 	var cacheBytes int64
 	leaderCount := 0
-	s.hasWitnessStall = false
+	s.hasOverdueReplica = false
 	for _, r := range s.replicas {
 		r.tickRaft()
-		s.hasWitnessStall = s.hasWitnessStall || r.isWitnessStalled.Load()
+		s.hasOverdueReplica = s.hasOverdueReplica || r.witness.isOverdue
 		cacheBytes += r.log.cacheBytes
 		if r.leadership.IsLeader {
 			leaderCount++

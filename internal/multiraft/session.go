@@ -78,7 +78,7 @@ type session struct {
 	destroyedReplicas map[statemachine.ShardID]uint64 // the highest replica ID that this node has destroyed
 	witnessStates     map[statemachine.ShardID]*witnessState
 	lastRecordVersion uint64
-	hasWitnessStall   bool // of any replica, as of the last tick
+	hasOverdueReplica bool // as of the last tick; such a replica cannot vote for itself
 	isShuttingDown    bool
 	// replacedGroups has the group whose stored replica is being swapped or destroyed, if any.
 	replacedGroups    map[statemachine.ShardID]bool

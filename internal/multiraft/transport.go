@@ -58,7 +58,7 @@ func (s *session) queueMessage(p *peer, group statemachine.ShardID, m *raftpb.Me
 // sendFrames sends one frame to each peer with queued output.
 func (s *session) sendFrames() {
 	var flags uint8
-	if s.host.isDraining.Load() || s.wal.IsFull() || s.isWALStalled() || s.hasWitnessStall {
+	if s.host.isDraining.Load() || s.wal.IsFull() || s.isWALStalled() || s.hasOverdueReplica {
 		flags = flagRefusesLeadership
 	}
 	if s.holdDown.isActive {

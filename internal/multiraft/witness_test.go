@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -274,5 +275,22 @@ func TestDeposedLeaderDoesNotConfirmARolledBackNode(t *testing.T) {
 			t.Fatal("the deposed leader committed a write")
 		}
 		c.endFaults()
+	})
+}
+
+// A replica whose acknowledgements are overdue cannot vote, so a transfer to it ends in an election timeout.
+func TestStalledLeaderDoesNotYieldToAnOverdueFollower(t *testing.T) {
+	runBalancedCluster(t, 3, func(t *testing.T, c *testCluster) {
+		// The leader stalls first, while the remaining follower is only overdue.
+		c.stopNode(c.nodes[2])
+		c.nodes[0].interceptUpload.Store(new(func(func()) error { return errors.New("upload failed") }))
+		c.writeDuring(publishInterval + tickInterval)
+		c.isStoreDown.Store(true)
+		c.writeDuring(tickInterval)
+		time.Sleep(witnessStallAge - 2*tickInterval)
+		c.nodes[0].interceptUpload.Store(nil)
+		c.isStoreDown.Store(false)
+		c.checkWritesContinue(publishInterval + 2*tickInterval)
+		c.startNodes(c.nodes[2])
 	})
 }
