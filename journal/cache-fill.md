@@ -36,6 +36,32 @@ Each pack now has one sparse file with its ranges at their own positions. A dead
 file, and the object store's rewrite policy bounds the number of files. A read opens the file, so no descriptors are held.
 Eviction is CLOCK over ranges. The age limit is gone: it would have dropped live data that no change brings back.
 
+## A cache that is barely larger than the data
+
+At full load, query nodes fetched 510 MB/s throughout, and the guess was a cycle of evictions and fetches. `agents --scale 0.005 --rate 0.02` with
+`--flush-age 15s` and disk caches of 1.2 times the initial data reproduced the volume: 1.8 times the ingested bytes. There was no cycle. The fill fetches what
+compactors write, and they write each byte about twice. It also had the wrong priorities: above 90% it skipped even the merged segment of a collection in
+use, and other nodes' copies counted towards that share.
+
+One run each, of 150 s after 60 s, with a heap of about 800 MiB on each of two nodes. Compactors wrote more in the later two, which also had other commits.
+
+| Fill | Compactors' PUTs, MB/s | Query nodes' GETs, MB/s | GETs per second | Queries that waited for the object store |
+|---|---|---|---|---|
+| Every new segment, up to 90% | 12.1 | 12.9 | 17 | 0.40% |
+| Only once a collection leaves memory, and then with eviction | 15.9 | 15.5 | 31 | 0.15% |
+| **The same, but an evicted collection waits for its merge** | 16.0 | 14.4 | 25 | 0.28% |
+
+Three shorter alternating runs of the first two fills, with `--flush-age 5s`, were too uneven to rank them: 14.1, 2.1 and 14.1 MB/s with 0.7%, 0.1% and 0.7% cold
+queries, against 7.4, 14.2 and 7.6 MB/s with 0.5%, 0.3% and 0.04%. Deferral sends more GETs here, because it breaks up the runs of a pack. At full load a pack has about one
+collection per node, so there should be little to break up.
+
+The volume has a floor: a burst on a collection that is not in memory rewrites it, and so costs one download, either before or after. Two ways below it were not built:
+
+| Option | Why not |
+|---|---|
+| Write an evicted view to the disk | No manifest checksum would cover it, so it needs its own rules for deleted data and for a restore |
+| Repeat the merge on the query node, and check it against the manifest's checksum | By estimate, a merge takes more CPU than the GET |
+
 ## Wrong guesses
 
 - The first feed reader had 32 GETs of 4 MiB in flight and 128 MiB/s on any node. On 3-core machines with a slow network,

@@ -22,3 +22,19 @@ A heap profile of a node with a budget of 340 MiB showed that the views were cha
 | The same with the lowest measurement of the last 10 to 20 s, and at least 35% | Chosen. A burst of requests exceeds the budget instead of evicting. |
 
 The default is 60% of the memory, so views get at most 42%, where they had 40%.
+
+## Result
+
+Anonymous resident memory, sampled every 1 or 2 s under `agents --scale 0.005 --rate 0.02`:
+
+| Budget | Before | After |
+|---|---|---|
+| 340 MiB, peak with the initial load, three alternating runs | 959, 961, 915 | 587, 544, 561 |
+| 800 MiB, the same | | 838, 817, 803 |
+| 800 MiB, after the load, one run | | 746 to 796 |
+
+In the runs that kept the time series, the peak was during the load, which has 64 large writes in flight. The price is fewer views for the same flag, and more
+collections: at 256 MiB a node had 134 MiB of views, and collected about ten times per second while an audit read everything.
+
+Preparing huge pages allocated half of the memory as one slice. The runtime zeroes all of an allocation if any of its pages was used before, which touched 16 GiB
+in a benchmark process. It now allocates 64 MiB at a time.
