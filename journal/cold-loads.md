@@ -29,8 +29,9 @@ on a slow network. The limiter instead sleeps for 10 ms while loads run, and tak
 
 ## What is left
 
-- With empty caches, the background fill raises the warm p99 from 47 to 153 ms on a machine that is this full. Its pause needs eight GETs in flight, and these
-  small nodes had about five. A lower threshold could stop the fill under ordinary traffic, and was not tried.
+- With empty caches, the background fill raised the warm p99 from 47 to 153 ms on a machine that is this full. Its pause needs eight GETs in flight, and these
+  small nodes had about five. The fill now also slows down while warm queries take 20 ms. No gain was shown: on a contended host, three alternating runs of `tools/wake.sh empty` had a warm p99
+  of 1,958, 195 and 101 ms before and 881, 381 and 71 ms after. Runs on 6 shared cores followed the other work: 59 to 426 ms without the rule, and 253 to 463 ms with it.
 - On separate 3-core machines with round trips of 3 ms, before the limit adapted, a burst of 5% of the full size had a cold p99 of 203 ms and no refusal, and three times that
   burst saturated them. Warm queries had a p99 of 58 to 93 ms there without any burst, so the remaining runs used one machine.
 - A fifth of a loading node's profile is `memmove` into new memory, and an eighth is writing the disk cache.

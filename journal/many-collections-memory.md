@@ -40,6 +40,19 @@ and reads of a flush looks its collections up by ID, and at 3 million the active
 likely cause is cache and TLB misses; hardware counters did not confirm it. With packs of 2,048 one machine gave 2.4 times, and with 1,024 another gave 1.5.
 In the running cluster these functions were at most 60 ms of a 20 s profile at any size, so carrying slots in tasks was not built.
 
+A profile later attributed two thirds of the difference to `findVisible`: the map, the chunk's nil check, the state and its database are a chain of misses.
+Microseconds per flush, three alternating runs, beside other benchmarks:
+
+| Code | Runtime | 30,000 | 3 million |
+|---|---|---|---|
+| Unchanged | Go's defaults | 18.3, 15.4, 12.6 | 25.0, 23.9, 25.5 |
+| Unchanged | A log node's, with huge pages | 13.0, 10.2, 13.1 | 21.5, 21.2, 21.2 |
+| A job's collections preloaded in groups of 64, so that the misses overlap | Go's defaults | 16.6, 14.5, 13.8 | 28.8, 29.6, 27.5 |
+| The same | A log node's | 11.8, 12.7, 11.8 | 22.3, 19.5, 20.3 |
+
+The preload (4f0d5df) gained nothing, and dc959b9 removed it. The nil check and the read of the database are gone too, without a measurable gain. Evicting the CPU cache between
+the steps, as a minute of traffic does, gave ratios of 1.3 and 1.7 in two runs. Keeping active collections in a compact table of their own was not tried.
+
 A commit of 2,048 collections held the shard for 5 to 13 ms, and one of 1,024 for 4 to 6 ms on a slower machine.
 
 ## Idle CPU

@@ -34,7 +34,7 @@ Anonymous resident memory, sampled every 1 or 2 s under `agents --scale 0.005 --
 | 800 MiB, after the load, one run | | 746 to 796 |
 
 In the runs that kept the time series, the peak was during the load, which has 64 large writes in flight. The price is fewer views for the same flag, and more
-collections: at 256 MiB a node had 134 MiB of views, and collected about ten times per second while an audit read everything.
+collections: at 256 MiB a node had 134 MiB of views, and collected 384 times in about 35 s of traffic and audit.
 
 Preparing huge pages allocated half of the memory as one slice. The runtime zeroes all of an allocation if any of its pages was used before, which touched 16 GiB
 in a benchmark process. It now allocates 64 MiB at a time.
