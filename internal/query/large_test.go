@@ -201,6 +201,23 @@ func TestPartitionsDoNotTrustAStaleLeader(t *testing.T) {
 	})
 }
 
+// After a large page, an unpartitioned view reads its records without a quorum. The head must still come from a barrier.
+func TestLoadingViewDoesNotTrustAStaleReplica(t *testing.T) {
+	runClusterTest(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		model, node := cluster.createCollection("tenant", 1024), cluster.nodes[0]
+		model.insertRows(40)
+		model.checkCount(node)
+		cluster.repeatsHints.Store(true)
+		model.checkCount(node)
+		hintCount := cluster.hintCount.Load()
+		model.insertRows(1)
+		model.checkCount(node)
+		if cluster.hintCount.Load() == hintCount {
+			t.Error("the view read no page without a quorum")
+		}
+	})
+}
+
 // All nearest rows are in one partition, so its first answer is too short.
 func TestSearchAsksAgainIfOnePartitionHoldsTheResult(t *testing.T) {
 	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
