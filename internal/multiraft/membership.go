@@ -246,7 +246,7 @@ func (r *Replica) transferLeadership(desired []Node) {
 		return
 	}
 	isLeaving := !isDesired(desired, s.config.Node.Name) && r.hasAllVoters(desired)
-	mustTransfer := isLeaving || s.host.isDraining.Load() || s.wal.IsFull() || r.isWitnessStalled.Load()
+	mustTransfer := isLeaving || s.host.isDraining.Load() || s.wal.IsFull() || r.witness.isStalled
 	var targetID, targetMatch uint64
 	var isTargetFast bool
 	for i := range r.config.Members {

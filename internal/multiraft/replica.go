@@ -29,9 +29,9 @@ type Replica struct {
 	isInInbox, hasProposal atomic.Bool
 	// hasSuccessor is set on a leader while another voter accepts leadership.
 	hasSuccessor atomic.Bool
-	// isWitnessStalled is set while an acknowledgement has had no witness for witnessStallAge.
-	isWitnessStalled atomic.Bool
-	status           atomic.Pointer[Status]
+	// lacksWitnesses is set while an acknowledgement has had no witness for witnessRefusalAge.
+	lacksWitnesses atomic.Bool
+	status         atomic.Pointer[Status]
 	// The published LogStatus. diskUsageBits holds a float64.
 	statusFirstIndex, statusReclaimIndex, diskUsageBits atomic.Uint64
 
@@ -117,7 +117,7 @@ func (r *Replica) CheckWritable() error {
 	if r.session.wal.IsFull() {
 		return errcode.Errorf(errcode.Unavailable, "the disk of log node=%s is full", r.session.config.Node.Name)
 	}
-	if r.isWitnessStalled.Load() {
+	if r.lacksWitnesses.Load() {
 		return errcode.Errorf(errcode.Unavailable, "log node=%s reaches neither the object store nor enough replicas of group=%d", r.session.config.Node.Name, r.group)
 	}
 	return nil

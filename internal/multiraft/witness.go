@@ -31,8 +31,10 @@ import (
 const (
 	// maxUnwitnessedAge bounds, with one tick, the rollback that can go undetected.
 	maxUnwitnessedAge = 900 * time.Millisecond
-	// witnessStallAge makes a replica refuse writes and leadership, instead of only postponing writes.
+	// witnessStallAge makes a leader hand over its leadership, instead of only postponing writes.
 	witnessStallAge = 1500 * time.Millisecond
+	// witnessRefusalAge makes it refuse writes. That leaves time for the handover, because clients do not retry a refusal.
+	witnessRefusalAge = witnessStallAge + 900*time.Millisecond
 	// witnessReleaseTimeout bounds a shutdown without the object store. Meanwhile the peers get the last records.
 	witnessReleaseTimeout = time.Second
 )
@@ -90,8 +92,8 @@ type witnessState struct {
 	voteFloor voteFloor
 
 	// unwitnessedTime is at or before the oldest acknowledgement that no record covers, or zero.
-	unwitnessedTime time.Time
-	isOverdue       bool // as of the last tick
+	unwitnessedTime      time.Time
+	isOverdue, isStalled bool // as of the last tick
 
 	// isNamingWitnesses is set from a record that names witnesses until the marker has a later one that names none.
 	isNamingWitnesses bool
@@ -163,8 +165,9 @@ func (r *Replica) checkWitnessAge() {
 		age = time.Since(w.unwitnessedTime)
 	}
 	w.isOverdue = age > maxUnwitnessedAge
-	isStalled := age > witnessStallAge
-	if r.isWitnessStalled.Swap(isStalled) != isStalled {
+	r.lacksWitnesses.Store(age > witnessRefusalAge)
+	if isStalled := age > witnessStallAge; isStalled != w.isStalled {
+		w.isStalled = isStalled
 		r.session.logger.Warn("writes depend on the object store or on more replicas", "group", r.group, "is_stalled", isStalled)
 	}
 }

@@ -294,3 +294,19 @@ func TestStalledLeaderDoesNotYieldToAnOverdueFollower(t *testing.T) {
 		c.startNodes(c.nodes[2])
 	})
 }
+
+// Clients do not retry a refusal, so a write waits while a stall may end or the leadership may move.
+func TestShortStallRefusesNoWrite(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		c.isStoreDown.Store(true)
+		c.stopNode(c.nodes[2])
+		c.writeToAllGroups(1, 64)
+		time.Sleep(witnessStallAge + publishInterval)
+		time.AfterFunc(publishInterval, func() { c.isStoreDown.Store(false) })
+		if err := c.tryWrite(0, 64); err != nil {
+			t.Errorf("write during the stall: error=%v, expected success after it", err)
+		}
+		c.endFaults()
+	})
+}
