@@ -24,7 +24,11 @@ import (
 var binaryPath string
 
 func TestMain(m *testing.M) {
-	if err := installAndRun(m); err != nil {
+	runProcess := func() error { return installAndRun(m) }
+	if encodedLoad := os.Getenv(queryLoadVariable); encodedLoad != "" {
+		runProcess = func() error { return runQueryLoad(encodedLoad) }
+	}
+	if err := runProcess(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}

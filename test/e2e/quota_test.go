@@ -1,21 +1,24 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"slices"
+	"os"
+	"os/exec"
 	"strings"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/nerola/logvec/internal/node/nodetest"
 )
 
-var quotaDuration = flag.Duration("quota-duration", 0, "time for which TestTenantAtTenTimesItsQuota measures each protocol")
+var (
+	quotaDuration = flag.Duration("quota-duration", 0, "time for which TestTenantAtTenTimesItsQuota measures each protocol")
+	quotaCores    = flag.String("quota-cores", "", "taskset lists NODE:LIMITED:NEIGHBOR for the query node and the two clients (default: no affinity)")
+)
 
 const quotaRate, neighborRate = 1000, 200
 
@@ -29,13 +32,8 @@ func makeRandomVectors(vectorCount int) [][384]float32 {
 	return vectors
 }
 
-// queryingTenant has its own key and connections, and one collection of 1,000 records.
-type queryingTenant struct {
-	api       nodetest.API
-	queryPath string
-}
-
-func createQueryingTenant(t *testing.T, admin nodetest.API, name string, requestRate int) queryingTenant {
+// createQueryingTenant creates a tenant with one collection of 1,000 records, and returns a load without a rate.
+func createQueryingTenant(t *testing.T, admin nodetest.API, name string, requestRate int, certificatePath string) queryLoad {
 	var key struct{ Key string }
 	var created struct{ ID string }
 	tenantPath := "/tenants/" + name
@@ -49,62 +47,55 @@ func createQueryingTenant(t *testing.T, admin nodetest.API, name string, request
 		ids[index] = fmt.Sprint(index)
 	}
 	admin.RequireSuccess(t, http.MethodPost, collectionPath+"/add", map[string]any{"ids": ids, "embeddings": makeRandomVectors(len(ids))}, nil)
-	transport := admin.HTTPClient.Transport.(*http.Transport).Clone()
-	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = 1024, 1024
-	t.Cleanup(transport.CloseIdleConnections)
-	return queryingTenant{nodetest.API{HTTPClient: &http.Client{Transport: transport}, Endpoint: admin.Endpoint, Key: key.Key}, collectionPath + "/query"}
+	return queryLoad{URL: admin.Endpoint + "/api/v2" + collectionPath + "/query", Key: key.Key, CertificatePath: certificatePath, Duration: *quotaDuration}
 }
 
-// sendQueries sends Poisson arrivals, and returns the p99 of the successes from their scheduled times.
-func (q queryingTenant) sendQueries(t *testing.T, requestRate float64) (p99 time.Duration, countsByStatus map[int]int) {
-	bodies := make([]json.RawMessage, 256)
-	for index := range bodies {
-		bodies[index], _ = json.Marshal(map[string]any{"query_embeddings": makeRandomVectors(1)}) // The floats are finite.
+// startQueryLoad runs load in a new process on cores, or on any if that is empty. The result waits for the process.
+func startQueryLoad(t *testing.T, load queryLoad, requestRate float64, cores string) (waitForResult func() queryLoadResult) {
+	executablePath, err := os.Executable()
+	requireNoError(t, err)
+	load.RequestRate = requestRate
+	encodedLoad, err := json.Marshal(load)
+	requireNoError(t, err)
+	command := exec.CommandContext(t.Context(), executablePath)
+	if cores != "" {
+		command = exec.CommandContext(t.Context(), "taskset", "-c", cores, executablePath)
 	}
-	var mutex sync.Mutex
-	var requests sync.WaitGroup
-	var latencies []time.Duration
-	countsByStatus = map[int]int{}
-	for sendTime, endTime := time.Now(), time.Now().Add(*quotaDuration); sendTime.Before(endTime); {
-		time.Sleep(time.Until(sendTime))
-		scheduledTime := sendTime
-		requests.Go(func() {
-			status, _ := q.api.SendRequest(t.Context(), http.MethodPost, q.queryPath, bodies[rand.IntN(len(bodies))], nil)
-			latency := time.Since(scheduledTime)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if countsByStatus[status]++; status == http.StatusOK {
-				latencies = append(latencies, latency)
-			}
-		})
-		sendTime = sendTime.Add(time.Duration(rand.ExpFloat64() / requestRate * float64(time.Second)))
+	var output bytes.Buffer
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), queryLoadVariable+"="+string(encodedLoad)), &output, os.Stderr
+	requireNoError(t, command.Start())
+	return func() (result queryLoadResult) {
+		requireNoError(t, command.Wait())
+		requireNoError(t, json.Unmarshal(output.Bytes(), &result))
+		result.CPUTime = command.ProcessState.UserTime() + command.ProcessState.SystemTime()
+		return result
 	}
-	requests.Wait()
-	if slices.Sort(latencies); len(latencies) > 0 {
-		p99 = latencies[len(latencies)*99/100]
-	}
-	return p99, countsByStatus
 }
 
 func TestTenantAtTenTimesItsQuota(t *testing.T) {
 	if *quotaDuration == 0 {
 		t.Skip("this measurement needs -quota-duration")
 	}
+	nodeCores, clientCores, _ := strings.Cut(*quotaCores, ":")
+	limitedCores, neighborCores, _ := strings.Cut(clientCores, ":")
 	certificatePath, keyPath, httpsClient := createServerCertificate(t)
 	for scheme, flags := range map[string][]string{"http": nil, "https": {"--tls-cert", certificatePath, "--tls-key", keyPath}} {
 		t.Run(scheme, func(t *testing.T) {
 			c := startCluster(t, "--query-nodes", "1")
-			_, endpoint, _ := c.startQueryNode(append(flags, "--processors", "4")...)
+			node, endpoint, _ := c.startQueryNode(append(flags, "--processors", "4")...)
+			if nodeCores != "" {
+				requireNoError(t, exec.Command("taskset", "-a", "-p", "-c", nodeCores, fmt.Sprint(node.Process.Pid)).Run())
+			}
 			admin := nodetest.API{HTTPClient: httpsClient, Endpoint: strings.Replace(endpoint, "http", scheme, 1), Key: c.AdminKey}
-			limited, neighbor := createQueryingTenant(t, admin, "limited", quotaRate), createQueryingTenant(t, admin, "neighbor", 0)
-			aloneP99, _ := neighbor.sendQueries(t, neighborRate)
-			var overload sync.WaitGroup
-			var limitedCounts map[int]int
-			overload.Go(func() { _, limitedCounts = limited.sendQueries(t, 10*quotaRate) })
-			besideP99, neighborCounts := neighbor.sendQueries(t, neighborRate)
-			overload.Wait()
-			t.Logf("%s: p99 alone=%v, beside=%v; statuses: neighbor=%v, limited=%v", scheme, aloneP99, besideP99, neighborCounts, limitedCounts)
-			if maxCount := 1.1 * quotaRate * (quotaDuration.Seconds() + 1); len(neighborCounts) != 1 || besideP99 == 0 || float64(limitedCounts[http.StatusOK]) > maxCount {
+			limitedLoad := createQueryingTenant(t, admin, "limited", quotaRate, certificatePath)
+			neighborLoad := createQueryingTenant(t, admin, "neighbor", 0, certificatePath)
+			alone := startQueryLoad(t, neighborLoad, neighborRate, neighborCores)()
+			waitForLimited := startQueryLoad(t, limitedLoad, 10*quotaRate, limitedCores)
+			beside := startQueryLoad(t, neighborLoad, neighborRate, neighborCores)()
+			limited := waitForLimited()
+			t.Logf("%s\nneighbor alone: %+v\nneighbor beside: %+v\nlimited: %+v", scheme, alone, beside, limited)
+			maxCount := 1.1 * quotaRate * (quotaDuration.Seconds() + 1)
+			if len(beside.CountsByStatus) != 1 || beside.P99 == 0 || float64(limited.CountsByStatus[http.StatusOK]) > maxCount {
 				t.Errorf("expected only successes of the neighbor, and at most %.0f of the limited tenant", maxCount)
 			}
 		})
