@@ -16,17 +16,17 @@ const processorsPerHandshake = 4
 // that stalls holds none.
 type handshakeSocket struct {
 	net.Conn
-	// slots is nil after the handshake.
-	slots   chan struct{}
-	hasSlot bool
+	// queue is nil after the handshake.
+	queue              *handshakeQueue
+	hasSlot, isStarted bool
 }
 
 func (h *handshakeSocket) Read(buffer []byte) (int, error) {
 	h.releaseSlot()
 	count, err := h.Conn.Read(buffer)
-	if h.slots != nil && err == nil {
-		h.slots <- struct{}{}
-		h.hasSlot = true
+	if h.queue != nil && err == nil {
+		<-h.queue.requestSlot(getSourcePrefix(h.RemoteAddr()), h.isStarted)
+		h.hasSlot, h.isStarted = true, true
 	}
 	return count, err
 }
@@ -39,17 +39,17 @@ func (h *handshakeSocket) Write(buffer []byte) (int, error) {
 func (h *handshakeSocket) releaseSlot() {
 	if h.hasSlot {
 		h.hasSlot = false
-		<-h.slots
+		h.queue.releaseSlot()
 	}
 }
 
 // startTLS runs the handshake, and makes c use the TLS session.
 func (s *server) startTLS(c *connection) error {
-	socket := &handshakeSocket{Conn: c.socket, slots: s.handshakeSlots}
+	socket := &handshakeSocket{Conn: c.socket, queue: s.handshakes}
 	session := tls.Server(socket, s.gateway.config.TLS)
 	_ = socket.SetDeadline(time.Now().Add(transferTimeout))
 	err := session.HandshakeContext(context.Background())
 	socket.releaseSlot()
-	c.Conn, socket.slots = session, nil
+	c.Conn, socket.queue = session, nil
 	return err
 }

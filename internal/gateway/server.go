@@ -43,11 +43,10 @@ type server struct {
 	httpServer fasthttp.Server
 	// connectionSlots has one element per open connection.
 	connectionSlots chan struct{}
-	// handshakeSlots has one element per TLS handshake that is computing.
-	handshakeSlots chan struct{}
-	isDraining     atomic.Bool
-	drainStarted   chan struct{}
-	goroutines     sync.WaitGroup
+	handshakes      *handshakeQueue
+	isDraining      atomic.Bool
+	drainStarted    chan struct{}
+	goroutines      sync.WaitGroup
 
 	// mutex guards the fields below and the transition of isDraining.
 	mutex       sync.Mutex
@@ -62,7 +61,7 @@ type server struct {
 
 func (s *server) initialize(g *Gateway) {
 	s.gateway, s.connections, s.exemptCountsByTenant = g, map[*connection]struct{}{}, map[string]int{}
-	s.handshakeSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/processorsPerHandshake))
+	s.handshakes = newHandshakeQueue(max(1, runtime.GOMAXPROCS(0)/processorsPerHandshake))
 	s.connectionSlots, s.drainStarted = make(chan struct{}, g.config.MaxConnections), make(chan struct{})
 	s.httpServer = fasthttp.Server{
 		Handler: s.handleRequest, ErrorHandler: handleProtocolError, ConnState: observeConnectionState,
