@@ -75,8 +75,46 @@ open-loop generators: 200 queries/s, and 2,000 against a quota of 200 for 5 or 1
 With the machine's cores oversubscribed several times, 50 ms is still missed, and the run with 1,382 ms is unexplained.
 
 The cost is a lower rate of handshakes. At 2,000 new connections per second they now queue for 5 s to more than 10 s, where an
-otherwise idle node took 5 to 15 ms at the median. The queue is shared, so another tenant's *new* connections wait in it too: before
-the handshake nothing identifies a tenant. A deployment with such clients should end TLS at its load balancer.
+otherwise idle node took 5 to 15 ms at the median. The queue was first in, first out, so another tenant's *new* connections waited in it too.
+
+## The order of handshakes
+
+At 10,000 queries/s against a quota of 1,000, the other tenant's p99 was 74, 20 and 126 ms over HTTP, and 4,988, 107 and 78 ms over HTTPS.
+Both clients ran in one process on the server's cores, at a load average of up to 57.
+
+The HTTP misses came from the measurement. The same test and server on 8 otherwise nearly idle cores gave 3.5 ms (HTTPS: 40 ms; one run each).
+The test now gives each client a process, and `-quota-cores` separates their cores from the node's. The limited client needs 1.2 cores, more than the node.
+
+The HTTPS misses remained: 9.5 and 233 ms, with single requests of 0.4 and 1.3 s. A profile of the second run has 8.0 s of CPU in 9 s, on 4 processors:
+
+| Suspect | Finding |
+|---|---|
+| Cost of a refusal | Authorization, the error body and discarding the request take 0.28 s for about 80,000 refusals. Socket calls of all requests take 2.2 s |
+| Refusals lower the admission limit | No: the quota is checked before the gate, which never sees them |
+| Quota exchange | No samples |
+| Handshakes | 1.8 s for about 1,060, all through one slot |
+
+So the node was mostly idle, and the delay was the queue. The limited client opens 1,024 connections at its start, and the other
+tenant's first connections landed among them. A handshake also rejoined the end of the queue after every read. A TLS 1.3 client
+sends its request once it has sent `Finished`, so that request waited for a whole pass of the queue, even if the pool had another connection by then.
+
+| Option | Verdict |
+|---|---|
+| More slots | Not built: it divides the wait by at most 4, and takes the processors from established connections again |
+| Newest first | Not built: old waiters starve, and hold connection slots |
+| Round-robin by source address alone | No effect behind a load balancer, or in this test |
+| Round-robin by address; within one, started handshakes first, then new ones alternately from both ends | Chosen |
+
+The versions ran alternately over HTTPS, at a load average of 29 to 134 that came mostly from other cores. Both clients have one address,
+so the gain is that of the order within an address. Its two rules were not timed separately, and only a unit test covers the round-robin.
+
+| Order | Other tenant's p99, ms | Its slowest request, ms | Limited tenant's slowest success, ms |
+|---|---|---|---|
+| First in, first out | 7.5, 161, 133 | 804, 1,242, 1,542 | 1,066, 1,273, 1,530 |
+| Chosen | 3.9, 15, 11 | 9.3, 26, 18 | 256, 296, 280 |
+
+Still open: a sustained excess of handshakes delays new connections from the same address, because nothing identifies a tenant
+before the handshake. A deployment whose load balancer hides addresses should end TLS there.
 
 ## Connections
 
