@@ -115,7 +115,9 @@ def test_storage_quota_refuses_writes_but_not_deletes(admin, tenant, collection)
 
 def test_oversized_request_raises_batch_size_error(collection):
     with pytest.raises(errors.BatchSizeExceededError):
-        collection.add(ids=["b"], embeddings=[[0.0, 1.0]], documents=["x" * (193 << 20)])
+        collection.add(
+            ids=["b"], embeddings=[[0.0, 1.0]], documents=["x" * (193 << 20)]
+        )
     assert collection.count() == 1
 
 
