@@ -151,6 +151,28 @@ That cancels most of the noise: equal work differs by about 2%.
 | Rewriting a memtable at 100% dead rows instead of 50% | 0.720; 0.716 ms | No: the scan loses what the copy gains |
 | `TCP_QUICKACK` off on streams of Raft frames | 5,500; 5,600 pure acknowledgments per second | No: the kernel already acknowledged every second frame |
 
+Against `baseline` in the same way, at 3,000 steps/s: CPU 0.830, 0.827, 0.829, 0.825 ms; 0.741, 0.748, 0.760, 0.741 now. One run of the current version fell behind, and the shared machine set both tails.
+
+## Side by side, in one run
+
+[The figures](../docs/performance.md#one-machine) are from `9c3ed93`. The confirmations in order:
+
+| System | Rate: query p99 ms, CPU ms per step |
+|---|---|
+| logvec | 16,000: 410, 0.47. 13,600: 268, 0.53. **11,560: 30, 0.55** |
+| PostgreSQL | 5,657: 774, 1.43. 4,808: 733, 1.64. 4,087: 319, 1.83. 3,474: 130, 2.10. Then our timeout of 560 s |
+| PostgreSQL, 256 connections | 4,362: 604, 1.79. 3,708: 848, 2.36. 3,152: 1,057, 3.04. Then our timeout of 330 s |
+| PostgreSQL with a quorum | 4,000: 638, 1.81. 3,400: 866, 2.25. 2,890: 935, 2.98. 2,456: 1,020, 3.92. 2,088: 891, 3.97. **1,775: 14, 2.79** |
+
+The search is equal for all, but PostgreSQL's cost grows with each failed trial, probably from dead rows, so fresh data would give it a higher rate: an earlier run nearly passed 4,132, which is a ratio of 2.8.
+logvec was not confirmed on fresh data at this commit.
+
+A step takes 0.42 ms at 16,000/s before flushes and merges reach their steady state, and 0.53 to 0.55 ms in it: 2.1 and 2.7 times the roofline. The goal of 2 times is still **missed**. No remaining attempt above gained 3%.
+The largest parts are the payload's five or six transfers through TLS and loopback TCP, the HTTP sockets, and the fold and scan, which miss the CPU caches.
+
+Of the 1.39 million queries of the passing trial, about 1,100 took more than 50 ms, and 625 of those ended in three seconds between the 53rd and the 57th. So a few stalls set p99.9, not the steady load.
+They do not repeat with the flush age of 20 s, so flush times were not jittered. We did not match them to a collection or a merge.
+
 ## Overload
 
 `logvec bench --scale 0.001 --small-only --rate R` against `up` on 4 cores of the shared machine, one run each. The figures are
@@ -167,6 +189,11 @@ limit does not shorten. The last row keeps 89% of its own peak at 2.6 times that
 above, which ran at a quieter time. A refusal costs about a quarter of a served request; its latency was not measured. Afterwards
 5,000 requests/s had no failure, at a p99 of 150 ms. A log node stayed under 650 MiB. A query node grew to 6.2 GiB with the inserted
 data, within its budget of 16 GiB.
+
+On the quiet machine the cluster keeps [66%](../docs/performance.md#overload). A refusal takes about 50 µs there, nearly all in the socket calls and the HTTP parser, and a served request 200 µs.
+At twice the capacity, x + (2 - x) / 4 = 1 leaves x = 0.67 whatever the admission rule; 80% needs a refusal of 33 µs. Delaying refusals would slow clients that wait for a connection, but those are not quick refusals.
+The limit's floor is now 192 per processor instead of 768, and it falls from a minimum latency of 25 ms instead of 50. On the shared machine the second change moved the median of answered queries from 124 and 181 ms to 68 and 84,
+and did not raise throughput. The cores stay saturated, so a refusal still waits about 70 ms for one.
 
 With one tenant offered 10,000 requests/s against a quota of 1,000 (8 cores), the other tenants' query p99 was 14, 9 and 9 ms, against
 6, 7 and 10 ms without it.
