@@ -13,6 +13,36 @@ otherwise never learn of a compaction.
 Above 128 KiB each partition reads its own range, so that the coordinator's network does not carry a bulk load twice. The log
 leader then reads the tail once per partition. That cost is unmeasured beyond 4 partitions.
 
+## Who coordinates
+
+On the full cluster 86% of the queries on the two largest collections were refused. Each collection's owner made every call: for 50 million rows, 500 queries/s
+times about 41 calls, on a 4-core node where a packet cost on the order of 100 us. That cause is by count; no profile confirmed it.
+
+| Option | Why not, by count |
+|---|---|
+| Every node coordinates with its own barrier | Each reads the collection's whole write stream from the leader: 32 times 4 MB/s |
+| The same without records | Every partition reads the log for nearly every query: up to 16,000 reads/s on one leader |
+| A tree of relays | One more hop in each round |
+| **The owner returns a plan, and the receiving node coordinates** | Chosen: as many hops as before, and one call per query on the owner |
+
+Snapshots now reach a partition through many nodes, and in any order. One that lacks a snapshot would read the log, although most hold none of its
+records. The plan therefore has, per partition, the offset since which the log had none, and the partition skips to it
+(`TestPartitionsSkipSnapshotsWithoutTheirRecords`).
+
+## One rerank
+
+Each of 32 partitions reranked about 15 rows for its best 5: about 500 random reads per query, by count. Now a node searches its partitions as one table and returns
+estimates. The coordinator reranks at most 29 for a top 10. With 12 query nodes on one machine and 100 queries/s beside writes, a query took 2.004 rounds and
+19 calls, at a recall of 0.995. The price is more calls in the second round, because it has more rows than the result.
+
+Three costs of a filtered query were proportional to the number of segments:
+
+- A segment with at most 36 matches read all their float32 vectors. With 2,000 matches in 200 segments that is all of them. The matches of all segments now count.
+- Each segment read one row's metadata, to confirm that its postings were not those of another value with the same hash. A search now confirms its results instead.
+- The rerank read one segment after another. It now requests all blocks together.
+
+These landed together, so none has a gain of its own on record. [Figures](../docs/large-collections.md#queries).
+
 ## Owners
 
 Independent rendezvous hashes would give some node more than an even share of one collection's partitions, and a query is as slow

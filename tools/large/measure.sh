@@ -31,7 +31,7 @@ run_bench() {
 }
 fetch_url() { curl --silent --header "Authorization: Bearer $(jq -r .admin_key "$description")" "$1"; }
 read_cpu_ticks() { for pid in "${query_pids[@]}"; do cat "/proc/$pid/stat"; done | awk '{ticks += $14 + $15} END {print ticks}'; }
-read_cache_bytes() { du --summarize --total "${CACHE_DIRECTORY:-$directory}"/query-? | tail -1; }
+read_cache_bytes() { du --summarize --total --block-size 64M "${CACHE_DIRECTORY:-$directory}"/query-? | tail -1; }
 
 if [ "$mode" = load ]; then
   # A run ends after its duration, and the next one continues the load.
