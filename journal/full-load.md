@@ -12,7 +12,7 @@ on the nodes' own cores. In a rehearsal at 4,000 queries/s, five 2-core log node
 pair of nodes carried 40 to 240 MB/s. Single nodes lost up to 49% of their time to the hypervisor. 96 cores could therefore not carry the
 traffic, so the cluster had 224: 24 log nodes of 3, 32 query nodes of 4 and 12 compactors of 2, beside 44 object stores and 8 generators.
 
-## What happened, in order
+## The first run
 
 | Step | Observation | Consequence |
 |---|---|---|
@@ -22,9 +22,9 @@ traffic, so the cluster had 224: 24 log nodes of 3, 32 query nodes of 4 and 12 c
 | Load of the 50 million | 17,000 to 28,000 records/s once alone, bounded by the backlog limit and the leader's link; about 50 minutes in all | Not fixed |
 | Large collections alone, 1,000 queries/s, after a restart | Hedges loaded second and third copies of each partition. Most queries got 429 for 70 s; then p99 was about 250 ms | Hedges no longer load large partitions |
 | Everything, 45 s | About 5% of the large queries were answered, while query nodes used 57 cores. Any partition with a full scan queue refused a query on which the others had already worked | A coordinator admits 128 searches at once. 14% were answered over the next ten minutes, and query nodes used 43 cores. One run each, and other changes landed between them |
-| Everything, 10 minutes | [Figures](../docs/performance.md#full-load). One query node with a slow host refused most of its requests, and was stopped after 80 s. Another then did the same | The generator sent a failed node's whole share to the next one; it now spreads it |
+| Everything, 10 minutes | 46,000 queries/s and 185,000 records/s; 6% of the queries failed, among them 86% of the large ones, and the others had a p99 of 0.9 s. One query node with a slow host refused most of its requests, and was stopped after 80 s. Another then did the same | The generator sent a failed node's whole share to the next one; it now spreads it |
 
-## What limits it
+## What limited it
 
 1. **The virtual machines.** At rate 0.7 nodes were 25 to 45% idle, with a third of their time in the kernel and the tunnels. At rate 1 a
    health check of a query node took 10 to 70 ms at the median. A query crosses four such hops.
@@ -43,7 +43,37 @@ The servers' own CPU time was not the limit: 64 cores for 96% of the offered loa
   with a lagging compactor the fault runs' collections kept splitting: one query node held 2,228 views. That run's throughput fell to a third within five minutes, probably for this reason. The manifest
   now records overwrites (`TestOnlyInsertsSplitPartitions`).
 
+## The second run
+
+Before it, partitions got [one call per node and a faster scan](query-partitions.md), a load [two writes per row](bulk-flushes.md), and the heap a [budget](query-memory.md).
+The [figures](../docs/performance.md#full-load) are from `d5b6c7c` with the query nodes of `30844af`, and those with faults from `1472285`.
+
+**The floor.** A rehearsal with 3 log and 6 query nodes, at the per-node rate of the full load, had a query p50 of 21 ms and a p99 of 59 to 73. A bare TCP round trip took 3 ms at the median
+and 10 to 14 at p99, and a query needs almost four. So about two thirds of the median is the network, and p99 50 ms needs idle nodes on these machines.
+
+| Step | Observation | Consequence |
+|---|---|---|
+| Load | 208 million small records in 20 minutes, and 60 million large ones beside them in 33 | |
+| | Leadership transfers paused writes, and one node's full WAL refused them | [Fixed](slow-leaders.md#transfers-to-a-follower-that-lags) |
+| | Two log nodes and a query node lost 40 to 73% of their time to the hypervisor | They were replaced or removed under load. A fourth, at 31%, stayed |
+| The large collections alone | All of 1,000 queries/s were answered, on 45 cores | Each node has one or two partitions, so few queries share a pass: over 3 ns per row against 1.2 on two nodes |
+| Everything | 2.7% of the queries failed instead of 6%, and 52% of the large ones instead of 86%. The p99 of the others was worse, 1.8 s against 0.9, partly because generators fell behind | |
+| | Query nodes sent 7,400 hedges per second, their whole budget | A lost hedge now counts as ten |
+| Again for 30 s, with that and `nice 15`, so that the tunnels run first | 876 hedges per second, and a TCP round trip of 10 ms instead of 14. As many queries failed | The hedges were waste, but not the limit |
+
+A query node at full load spent 1.1 to 2 cores in logvec, 0.5 in the tunnel and about 0.6 in interrupts and to the hypervisor, and sent 12,000 packets per second. That is 9 per query and write, against
+5.5 in the rehearsal: more peers mean less batching, and probably more bare acknowledgements. A third of logvec's time on one profiled node was large scans.
+
+Another wrong guess: merges seemed to have starved for 13 minutes, because `logvec_shard_merge_lag_seconds` peaked at 800. The timeline showed single samples: a merge can enter the queue with a due time in the past.
+
+## Cold bursts
+
+The cluster loaded about 11,000 collections per second from the object store, whether 12,000 or 55,000 were asked for, with or without the fill, while query nodes used 45 to 51 of their 148 cores and the
+object stores 9 of 50. That is the rate of the load limiter's floor: 37 nodes with 8 loads of about 27 ms each. The limiter lowers its capacity when a timer fires 3 ms late, and on these machines, at `nice 15`,
+that happens without any load of its own. This is inferred from the numbers; the limiter exports no capacity, and no run without the adaptation confirmed it.
+
 ## Next
 
-Budget a query node's heap and its mapped segments together. Keep no standby of a large partition when the disk cache is short. Give
-each node fewer, larger partitions of one collection, so that a query makes one call per node and more queries share a pass.
+- Lower the load limit only when the process itself is using its cores.
+- Place a large collection on as few nodes as its memory and rate need, so that more queries share a pass and fewer nodes set its latency.
+- Fewer, larger nodes on a real network. The 24 GB disks forced 37 query nodes here.
