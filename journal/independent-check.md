@@ -222,4 +222,76 @@ none had to be replaced. `TestRandomFaults` passed 100 seeds. It had first found
 just filled (`TestStartWithoutTheMarkerWaitsForDiskSpace`).
 
 This review itself changed `TestRestartWorksWithoutTheObjectStore`, for the [reason](rollback-witnesses.md#two-rollbacks-of-five-replicas)
-given with the five-replica rule. That change has not been checked independently.
+given with the five-replica rule. It was [checked later](#the-changed-restart-test).
+
+## Large writes, follower reads and partitioned queries
+
+A model that had written none of the system read the changes since `faddfb0` that could affect a promise, and recorded clients under faults.
+It found no wrong answer and no lost write. It fixed three defects of availability. All runs shared 12 cores and one disk with other work,
+at a load average of 11 to 160.
+
+### A blind spot of the driver
+
+The history recorder writes at most 200 small records and reads by ID. It reached no chunked write, no search of several rounds and no read of
+a whole partitioned collection. `TestLargeWritesUnderFaults` (`0c4fdec`) does. Two writers per collection send up to 14 MB per request, and every
+get, count and search must match one state of each writer from the time of that read.
+
+| Mutation | Result |
+|---|---|
+| A partition ignores its superseded rows (I10) | Detected after 6 s |
+| A loading view takes its head from a follower (I9) | **Passed**, as did the tests of `query` and `node`. `TestLoadingViewDoesNotTrustAStaleReplica` (`7868234`) fails on it |
+
+### Findings
+
+Each regression test failed before its fix.
+
+| # | Finding | Fix | Test |
+|---|---|---|---|
+| 6 | **During large writes, queries stopped for 2.1 to 2.2 s** when a leader could not be connected to. They waited for the election, and then for 750 ms for the same node as a follower. A pause took 1.76 s, and an isolation 1.67 s | A leader that did not answer gets no follower reads for 10 s (`32a545d`). Those faults now take at most 1.49, 1.11 and 1.08 s | `lognode` `TestFollowerReadAvoidsASilentFormerLeader`; `TestFailoverTimeDuringLargeWrites` |
+| 7 | A leader without witnesses began a transfer to a follower that was overdue too, and so could not vote. One shard got its leader 1.05 s after the stall had ended | A node refuses leadership once it is overdue (`1472285`) | `multiraft` `TestStalledLeaderDoesNotYieldToAnOverdueFollower` |
+| 8 | A leader refused writes from the instant at which it began that transfer. One slow node failed 30 requests with 503, in a stall that ended 0.3 s later | It refuses 0.9 s later (`c63285e`) | `multiraft` `TestShortStallRefusesNoWrite` |
+
+Reading found nothing in chunked writes, follower pages, quiet offsets, deletion locks, the fold's limits, key columns, secondary cache copies,
+the split policy, shared deadlines or the pacer. No run exercised records above 16 MiB, or P6.
+
+### Failover times
+
+Each run has 42 faults.
+
+| Commit | Test | Result |
+|---|---|---|
+| `d56cf65` | `TestFailoverTime`, beside two fault schedules | **Failed**: 2.02 and 2.18 s. Each time a healthy node logged a witness stall while another was down |
+| Before the fixes | `TestFailoverTimeDuringLargeWrites` | **Failed**: finding 6, twice. 2.03 s in a witness stall of all three nodes. Nine writes got 503 while other work had filled the disk |
+| With 6 and 7 fixed | The same | **Failed**: 2.25 s for a slow log node, with finding 8 |
+| `7d6cfcd` | Both | Passed. The longest gap was 1.57 s for a log node, and 0.36 s for a query node |
+
+The four witness stalls are **not shown to be gone**. Findings 7 and 8 remove what prolonged them, but writes still wait while a marker is late.
+The probable cause is the shared disk, which holds both the store and the witness files: in the first run, 15 WAL syncs of one node took over 0.2 s.
+A probe of `fsync` latency was started only afterwards. It saw nothing above 0.3 s during the two runs that passed, so their conditions were easier.
+
+### The changed restart test
+
+`4265bc6` relaxed `TestRestartWorksWithoutTheObjectStore`. **That is justified.** With a notice to three of four peers the old test passes, and all ten
+double rollbacks of `TestRollbackDuringStoreOutageLosesNoWrite` fail. The rest was slightly less strict. A started replica counts for 0.9 s in any case, so the
+one last write did not show that the restarted replica counts again. The test now writes for 4 s, and also covers the return of the store (`93f60b8`).
+
+### Runs
+
+`f0a699c` has all three fixes.
+
+| Run | Commits | Faults | Checked | Violations |
+|---|---|---|---|---|
+| `TestFaultSchedule` with `logvec bench`: seed 101 with 256 dimensions, 102 with five replicas and clock skew, and 103 | `d56cf65`, `c63285e`, `f0a699c` | 313 | 297,038 operations | 0 |
+| `TestLargeWritesUnderFaults`: seed 201, 202 with five replicas, 203 with the race detector, and 204 | The last on `f0a699c` | 250 | 20,497 reads; 2,563 writes, 435 of them chunked. Recall 0.996 | 0 |
+| `logvec bench bulk` of 800,000 records that split into 8 partitions, twice, under the driver's faults | The second on `f0a699c` | 53 | 1,677,507 audited keys. Recall at least 0.986 | 0 |
+| `logvec check` and `logvec bench agents` on `logvec up`, with kills and pauses | `c63285e` | 24 | 265,224 operations; 338,765 audited keys | 0 |
+| `TestFailoverTime`, twice | `d56cf65`, `7d6cfcd` | 84 | 574,707 operations | 0 |
+| `TestSimulation`, seeds 100,000 to 100,999 and 200,000 to 200,599 | The second on `f0a699c` | | 699,390 operations | 0 |
+
+`make test-mutations` detected all 15 mutations. The rarest were the read barrier (3 of 826 runs) and the deletion lock (3 of 629).
+All Go tests ran twice with the race detector, and those of `internal` and `cmd` five more times without it. Besides the failover runs, two tests failed:
+
+| Test | Cause |
+|---|---|
+| `TestDeletionsDuringPartialOutages`, once | The shell that had started it in the background exited, and the two paused nodes got SIGHUP. A stopped `sleep` reproduced that. It passed in the foreground |
+| `TestSimulation`, seeds 200,000 to 200,599 | No seed failed, but none reached a refused append, which the test requires. They are rare, probably since `6a39eea` let more writers wait. **Still open**: in the 400 seeds of `make test`, seed 195 reached one in 200 of 200 runs, and seed 174 in 10 of 12 |
