@@ -65,3 +65,15 @@ Later, a profile of a split's merge showed 14% in checksums, because each partit
 
 A wrong guess: that the backlog limit bounds the rate. The loader also waits for three follow-up queries per ten batches, so the query latency of the
 collection throttles it. On separate machines that settled at 25,000 records/s and a latency of 2 s, whatever the compactors did.
+
+The final series, old and new alternately on the quiet machine (AVX2). The new version includes others' changes to small requests.
+
+| Version | Data on | Records/s | Per compactor core | Mean flush |
+|---|---|---|---|---|
+| 94623bc | The disk | 83,291; 97,927; 79,944 | 35,400; 34,500; 37,200 | 1.27 to 1.42 s |
+| b30c5d8 | The disk | 114,068; 82,347; 108,598 | 40,700; 32,500; 40,800 | 0.79 to 1.08 s |
+| b30c5d8 | tmpfs | 160,391; 149,595; 164,590 | 38,300; 39,200; 37,500 | 0.65 to 0.66 s |
+
+On the disk the median rose by 30%, but the ranges overlap, and two of the new runs had refusals while the disk was slow; the old runs had none. A run of 3 million rows
+has a write amplification of 1.8 in both versions, so it does not show the merge policy's gain. The compactor's profile is now flat: uploads 9%, writing merge inputs to its cache 8%,
+the k-means trial that uniform vectors always fail 7%, postings 7%, encoding 6%, checksums 5%, zeroing the log buffer 4%.

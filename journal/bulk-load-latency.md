@@ -107,3 +107,5 @@ congestion window of 16 segments under BBR, and acknowledgements 40 ms after the
 |---|---|
 | Plain reads | 20, of 88 to 95 ms |
 | **`TCP_QUICKACK` when the reader empties the socket after 16 KiB or more** | 0 |
+
+With that change, three runs on the quiet machine had a p99 of 24, 31 and 22 ms on the collection, against 80 ms in the one run before it.
