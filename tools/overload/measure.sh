@@ -27,5 +27,5 @@ for rate; do
   taskset -c "${CLIENT_CORES:-8-23}" "$logvec" bench --cluster-dir "$work_directory/data" --state "$work_directory/state" \
     --scale 0.001 --small-only --audit-share 0 --rate "$rate" --warmup 4s --duration "${DURATION:-20s}" \
     --json "$work_directory/report.json" >"$work_directory/bench.log" 2>&1 || { tail "$work_directory/bench.log" >&2 && exit 1; }
-  python3 "$(dirname "$0")/summarize.py" <"$work_directory/report.json"
+  python3 "$(dirname "$0")/summarize_overload.py" <"$work_directory/report.json"
 done
