@@ -11,10 +11,11 @@ truncation and object deletion running: `--flush-age 3s --deletion-delay 0s --wa
 | `8b8538b` | 46 | Power loss of every role, and of all log nodes; emptied log disks; clock steps of 10 minutes; partitions | 9,781,811 | 0 |
 | `4a9b111` | 49 | Power loss; partitions that split a majority; a paused object store; a log node, a query node and a compactor destroyed and replaced | 12,068,149 | 0 |
 | `17e0f84` | 47 | Power loss of one and of all log nodes; partitions; pauses; 100 ms of delay | 6,019,802 | 0 |
-| Total | 211 | | 33,106,422 | 0 |
+| `f0a699c`, a new cluster | 47 | Power loss of every role, the object store included, and 7 times of all log nodes; 4 emptied log disks; partitions, also one-way; pauses. The checker also deleted databases and tenants | 6,008,663 | 0 |
+| Total | 258 | | 39,115,085 | 0 |
 
-Only faults during which clients were sending count. From the third row on, each run upgraded the previous run's data in place. Every run
-ended with an audit, and the last one's read from emptied query caches.
+Only faults during which clients were sending count. In the third to fifth rows, each run upgraded the previous run's data in place. Every run
+ended with an audit, and the last two read from emptied query caches.
 
 ## Findings
 

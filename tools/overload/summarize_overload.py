@@ -8,20 +8,18 @@ report = json.load(sys.stdin)
 latency = report["latency"]
 
 
-def format_latency(name):
+def format_latency(name: str) -> str:
     series = latency.get(name)
     return (
         "{p50_ms:.0f}/{p99_ms:.0f}/{p999_ms:.0f}".format_map(series) if series else "-"
     )
 
 
-def count_per_second(name, *, is_failed):
+def count_per_second(name: str, *, is_failed: bool) -> int:
     series = latency[name]
     failure_count = sum(series["failures"].values())
-    return round(
-        (failure_count if is_failed else series["count"] - failure_count)
-        / report["duration_seconds"]
-    )
+    count = failure_count if is_failed else series["count"] - failure_count
+    return round(float(count / report["duration_seconds"]))
 
 
 failures = {
