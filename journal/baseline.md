@@ -38,5 +38,36 @@ wake-ups and system calls, not work on records.
 | Otherwise idle | 2.6, 23.2 | 31.4 | 6.4 |
 | 16 cores, shared with fault tests (load average up to 138), on `4da41f7` | 6.3, 131 | 129 | 4.2 |
 
-At this low rate the later code shows no CPU gain, and its median is 1 ms higher, as [paced Raft batches](raft-batching.md) predict. These runs did not alternate with the baseline's;
-[hot-path.md](hot-path.md) has the comparison that did.
+At this low rate the later code shows no CPU gain, and its median is 1 ms higher, as [paced Raft batches](raft-batching.md) predict. These runs did not alternate with the baseline's.
+
+## Alternating with `599f10a`
+
+```sh
+CGO_ENABLED=0 go build -o logvec ./cmd/logvec
+taskset -c 0-11 ./logvec bench --scale 0.002 --large-scale 0 --rate 0.16 --warmup 20s --duration 30s --audit-share 0.05
+```
+
+That is 7,916 queries/s and 30,600 records/s. The servers and the generator shared 12 cores of a 32-vCPU AMD EPYC VM without AVX-512
+that ran nothing else. Each commit ran its own generator, which used 2.0 to 2.1 cores. These are all six runs, in order.
+
+| Commit | Queries/s per used server core | Log, query cores | Query p50, p99, p99.9 ms | Write p50, p99 ms | Queries refused with 429 | Collections created per second |
+|---|---|---|---|---|---|---|
+| `baseline` | 954 | 3.52, 4.29 | 4.7, failed, failed | 5.8, 404 | 4,774 (2%) | 7,599 |
+| `599f10a` | 1,662 | 1.55, 3.05 | 5.5, 14.5, 33 | 5.9, 14.5 | 0 | 4,846 |
+| `baseline` | 984 | 3.57, 4.24 | 3.4, 246, 610 | 4.3, 162 | 0 | 9,376 |
+| `599f10a` | 1,622 | 1.60, 3.11 | 5.6, 14.9, 38 | 5.9, 15.6 | 0 | 4,768 |
+| `baseline` | 990 | 3.66, 4.12 | 2.6, 88, 283 | 3.5, 48 | 0 | 9,278 |
+| `599f10a` | 1,725 | 1.49, 2.95 | 5.5, 13.4, 22 | 5.8, 13.8 | 0 | 4,788 |
+
+The medians are 984 and 1,662: **1.69 times** the queries per core, with 57% less CPU on the log nodes and 28% less on the query nodes.
+No answer was wrong, and recall was at least 0.988 in every run. The baseline used 10 of the 12 cores with its generator,
+so part of its tail is probably CPU contention.
+
+Three figures are worse:
+
+- The median query takes 5.5 ms instead of 3.4, and the median write 5.9 instead of 4.3.
+- The load phase creates half as many collections per second. It is a closed loop of 64 requests that lasts about a second, so it measures
+  latency. Paced batches are the probable cause of both; this was not tested with a smaller `--batch-interval`.
+- A query node's peak memory is 3.6 to 3.7 GiB instead of 2.8 to 3.4.
+
+[hot-path.md](hot-path.md) has the profile and the earlier comparisons.
