@@ -69,11 +69,21 @@ Another wrong guess: merges seemed to have starved for 13 minutes, because `logv
 ## Cold bursts
 
 The cluster loaded about 11,000 collections per second from the object store, whether 12,000 or 55,000 were asked for, with or without the fill, while query nodes used 45 to 51 of their 148 cores and the
-object stores 9 of 50. That is the rate of the load limiter's floor: 37 nodes with 8 loads of about 27 ms each. The limiter lowers its capacity when a timer fires 3 ms late, and on these machines, at `nice 15`,
-that happens without any load of its own. This is inferred from the numbers; the limiter exports no capacity, and no run without the adaptation confirmed it.
+object stores 9 of 50. That is the rate of the load limiter's floor: 37 nodes with 8 loads of about 27 ms each. The limiter lowers its capacity when a timer fires 3 ms late,
+which a hypervisor can cause too. So three variants ran in turn on 3 query nodes and 4 object stores, with the same traffic per query node
+(`logvec bench wake --scale 0.02 --small-only --rate 0.033 --wake-factor 4`, 800 cold queries/s, empty caches):
+
+| Least capacity per core | Cold p50, ms | Cold p99, ms | Warm p99, ms |
+|---|---|---|---|
+| **2** | 510, 54, 67, 113 | 2,441, 1,557, 1,294, 1,204 | 51, 42, 41, 35 |
+| 8 | 56, 79, 59 | 502, 1,507, 717 | 91, 50, 43 |
+| 24, so no adaptation | 47, 70, 21, 283 | 114, 999, 113, 2,196 | 30, 56, 35, 53 |
+
+The limiter is at most part of the cause: without it, two of four runs missed as well, and it is what [protects warm queries](cold-loads.md) in a larger burst. It stays as it is.
+Not examined: `wake` queries collections that were loaded together, so its GETs may concentrate on a few packs, and so on a few one-core object stores.
 
 ## Next
 
-- Lower the load limit only when the process itself is using its cores.
+- Measure the object stores' own latency during a cold burst, and lower the load limit only when the process itself is using its cores.
 - Place a large collection on as few nodes as its memory and rate need, so that more queries share a pass and fewer nodes set its latency.
 - Fewer, larger nodes on a real network. The 24 GB disks forced 37 query nodes here.
