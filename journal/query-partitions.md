@@ -83,3 +83,9 @@ Traces of the slow barriers showed:
 
 The first profile was 57% `memmove` and `memclr`, apparently first touches of memory in this virtual machine. Later runs touched
 24 GiB of heap before starting, with a change to the benchmark that is not committed.
+
+## A split during an object-store outage
+
+`TestObjectStoreOutage` failed once with a 503 for a warm collection. The store had gone down during a split, the new partitions could not load, and the
+owner switched to them anyway, as it does after a timeout. It now keeps the old partitions and repeats the load, up to the same limit of records.
+`TestWarmQueriesContinueIfTheObjectStoreFailsDuringASplit` reproduces it. This change came after the last independent check.

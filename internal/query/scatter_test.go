@@ -204,3 +204,29 @@ func TestPartitionsSkipSnapshotsWithoutTheirRecords(t *testing.T) {
 		}
 	})
 }
+
+func TestWarmQueriesContinueIfTheObjectStoreFailsDuringASplit(t *testing.T) {
+	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
+		model, node := cluster.createCollection("tenant", 4), cluster.nodes[0]
+		model.checkCount(node)
+		cluster.interceptFetch.Store(new(interceptor(func(context.Context) error {
+			return errcode.Errorf(errcode.Unavailable, "the object store is down")
+		})))
+		checkQueries := func(duration time.Duration) {
+			for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(time.Second) {
+				model.checkCount(node)
+				cluster.log.Truncate()
+			}
+		}
+		cluster.growUntilSplit(model, 1, func() {
+			model.checkCount(node)
+			cluster.log.Truncate()
+		})
+		checkQueries(mergeWaitTimeout + 2*splitTimeout)
+		cluster.interceptFetch.Store(nil)
+		checkQueries(10 * time.Second)
+		if partitionBits := cluster.getManifest(model).PartitionBits; cluster.countHolders(model, collection.HashRange{Bits: partitionBits}) != 1 {
+			t.Errorf("no node holds a partition of %d bits after the outage", partitionBits)
+		}
+	})
+}

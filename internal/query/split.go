@@ -28,6 +28,7 @@ const (
 	splitTimeout        = 2 * time.Minute
 	maxSplitRecordCount = 1_500_000
 	splitPollInterval   = 250 * time.Millisecond
+	splitRetryDelay     = time.Second
 	// Before that, an unpartitioned collection waits for the split's merges, for at most mergeWaitTimeout and
 	// while its table takes less than Config.MemoryBytes / mergeWaitMemoryDivisor.
 	mergeWaitTimeout       = time.Minute
@@ -101,11 +102,23 @@ func (s *Service) splitPartitions(ctx context.Context, root *view.View, partitio
 		for root.GetLastState().HeadOffset < endOffset && clock.SleepFor(loadContext, splitPollInterval) {
 		}
 	})
-	if err := s.loadPartitions(loadContext, splitTimeout, reference, next, nil); err != nil && ctx.Err() == nil {
+	if err := s.loadSplitPartitions(loadContext, reference, next); err != nil && ctx.Err() == nil {
 		s.config.Logger.Warn("switching to partitions that are not loaded", "collection_id", reference.ID, "error", err)
 	}
 	if root.ReplacePlacement(current, next) && current != nil {
 		s.releasePartitions(reference, current, nil)
+	}
+}
+
+// loadSplitPartitions repeats a load that failed before splitTimeout because a node or the object store is
+// unavailable. The old partitions still answer then, and the new ones could not.
+func (s *Service) loadSplitPartitions(ctx context.Context, reference collection.Reference, next *routing.Placement) error {
+	for {
+		startTime := time.Now()
+		err := s.loadPartitions(ctx, splitTimeout, reference, next, nil)
+		if !isNodeFailure(err) || time.Since(startTime) >= splitTimeout || !clock.SleepFor(ctx, splitRetryDelay) {
+			return err
+		}
 	}
 }
 
