@@ -114,15 +114,12 @@ func (c *Client) sendAttempts(ctx context.Context, command *pendingCommand) bool
 	}
 }
 
-// minUploadBytes takes about 2 ms to send at 1 Gbit/s.
-const minUploadBytes = 256 << 10
-
 // sendAttempt returns true if the attempt decided the outcome of command.
 func (c *Client) sendAttempt(ctx context.Context, leader *leaderRoute, command *pendingCommand) bool {
 	var buffer [logproto.RequestHeaderBytes + logproto.EnvelopeBytes]byte
 	header := logproto.AppendEnvelope(logproto.AppendRequestHeader(buffer[:0], command.address), &command.envelope)
 	transport := c.transport
-	if len(command.body) >= minUploadBytes {
+	if len(command.body) >= rpc.MinLargeMessageBytes {
 		transport = c.uploadTransport
 	}
 	reply, err := leader.sendCall(ctx, transport, logproto.MethodPropose, header, command.body)

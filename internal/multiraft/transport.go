@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
 )
@@ -319,12 +320,11 @@ func (r *Replica) getReport() replicaReport {
 	return replicaReport{reclaimIndex: r.reclaimIndex, appliedIndex: r.appliedIndex}
 }
 
-// isLargeAppend reports whether m takes 2 ms or more to send at 1 Gbit/s.
+// isLargeAppend reports whether the entries of m belong in peer.largeFrame.
 func isLargeAppend(m *raftpb.Message) bool {
-	const minLargeBytes = 256 << 10
 	byteCount := 0
 	for _, entry := range m.Entries {
 		byteCount += len(entry.Data)
 	}
-	return byteCount >= minLargeBytes
+	return byteCount >= rpc.MinLargeMessageBytes
 }

@@ -8,6 +8,10 @@ import (
 	"time"
 )
 
+// MinLargeMessageBytes takes about 2 ms to send at 1 Gbit/s. Callers send such messages through a Client of
+// their own, so that small ones do not wait behind them.
+const MinLargeMessageBytes = 256 << 10
+
 // DefaultSilenceTimeout leaves time for an election within the 2 s that a collection may be unavailable.
 const DefaultSilenceTimeout = 750 * time.Millisecond
 
