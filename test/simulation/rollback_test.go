@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/membership"
-	"github.com/nerola/logvec/internal/multiraft"
 	"github.com/nerola/logvec/internal/wal/waltest"
 )
 
@@ -90,7 +89,7 @@ func (c *cluster) listAwaitedWitnesses() (names []string) {
 				for _, label := range metric.GetLabel() {
 					labels[label.GetName()] = label.GetValue()
 				}
-				if family.GetName() == "logvec_raft_unconfirmed_replicas" && labels["reason"] == string(multiraft.WaitForWitnesses) {
+				if family.GetName() == "logvec_raft_unconfirmed_replicas" {
 					names = append(names, strings.Split(labels["awaited_nodes"], ",")...)
 				}
 			}
