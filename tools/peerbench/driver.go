@@ -38,20 +38,23 @@ type driver interface {
 // driverOptions holds the flags that the mixed and bulk subcommands share.
 type driverOptions struct {
 	name, endpoints, grpcEndpoint, token, tenant, database, indexType, prefix string
-	connectionCount                                                           int
+	collectionConfig                                                          string
+	connectionCount, shardKeyCount                                            int
 	serverPIDs                                                                pidList
 }
 
 func (options *driverOptions) registerFlags(flags *flag.FlagSet) {
-	flags.StringVar(&options.name, "driver", "", "chroma, postgres or weaviate")
-	flags.StringVar(&options.endpoints, "endpoints", "", "chroma: comma-separated base URLs; postgres: connection URL; weaviate: REST base URL")
+	flags.StringVar(&options.name, "driver", "", "chroma, postgres, qdrant or weaviate")
+	flags.StringVar(&options.endpoints, "endpoints", "", "chroma: comma-separated base URLs; postgres: connection URL; qdrant: comma-separated gRPC host:port; weaviate: REST base URL")
 	flags.StringVar(&options.grpcEndpoint, "grpc-endpoint", "", "weaviate: gRPC host:port")
 	flags.StringVar(&options.token, "token", "", "chroma: x-chroma-token header value")
 	flags.StringVar(&options.tenant, "tenant", "default_tenant", "chroma: tenant name")
 	flags.StringVar(&options.database, "database", "default_database", "chroma: database name")
-	flags.StringVar(&options.indexType, "index", "flat", "postgres and weaviate: flat (exact scan) or hnsw (default parameters)")
+	flags.StringVar(&options.indexType, "index", "flat", "postgres, qdrant and weaviate: flat (exact scan) or hnsw (default parameters)")
 	flags.StringVar(&options.prefix, "prefix", fmt.Sprintf("bench%d", time.Now().Unix()), "lowercase alphanumeric prefix of collection, table and class names")
 	flags.IntVar(&options.connectionCount, "connections", 64, "maximum HTTP or PostgreSQL connections per endpoint")
+	flags.IntVar(&options.shardKeyCount, "shard-keys", 0, "qdrant: number of custom shard keys (requires cluster mode); 0 shards by point id")
+	flags.StringVar(&options.collectionConfig, "collection-config", "{}", "qdrant: CreateCollection fields to override, as protobuf JSON")
 	flags.Var(&options.serverPIDs, "pids", "comma-separated server process ids; descendants are included")
 }
 
@@ -70,10 +73,12 @@ func openDriver(ctx context.Context, options *driverOptions, collectionCount int
 		return openChromaDriver(ctx, options, collectionCount)
 	case "postgres":
 		return openPostgresDriver(ctx, options)
+	case "qdrant":
+		return openQdrantDriver(ctx, options)
 	case "weaviate":
 		return openWeaviateDriver(ctx, options)
 	}
-	return nil, fmt.Errorf("-driver=%q: expected chroma, postgres or weaviate", options.name)
+	return nil, fmt.Errorf("-driver=%q: expected chroma, postgres, qdrant or weaviate", options.name)
 }
 
 func createHTTPClient(connectionCount int) *http.Client {
