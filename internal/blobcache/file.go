@@ -31,6 +31,8 @@ type sharedFile struct {
 	closedAt       time.Time
 	// isObsolete removes the file when it is closed.
 	isObsolete bool
+	// isDeleted is set for an obsolete file whose blob may have left the object store.
+	isDeleted bool
 }
 
 // File is a reference to a lazily fetched segment. It is safe for concurrent use, except that no call
@@ -112,6 +114,20 @@ func (f *File) MarkObsolete() {
 	f.cache.mutex.Lock()
 	defer f.cache.mutex.Unlock()
 	f.shared.isObsolete = true
+}
+
+// IsObsolete reports whether the file is removed when its last reference is closed.
+func (f *File) IsObsolete() bool {
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	return f.shared.isObsolete
+}
+
+// IsDeleted reports whether the file may be the last copy of a deleted blob, so that it must be closed soon.
+func (f *File) IsDeleted() bool {
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	return f.shared.isDeleted
 }
 
 // releaseFile reports whether it dropped the last reference.

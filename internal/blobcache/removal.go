@@ -19,10 +19,10 @@ func makeSegmentKey(entry *collection.Segment) rangeKey {
 }
 
 // removeKeyLocked removes an open file when it is closed.
-func (c *Cache) removeKeyLocked(key rangeKey) {
+func (c *Cache) removeKeyLocked(key rangeKey, isDeleted bool) {
 	c.removeRangeLocked(key)
 	if file := c.files[key]; file != nil {
-		if file.isObsolete = true; file.referenceCount == 0 {
+		if file.isObsolete, file.isDeleted = true, file.isDeleted || isDeleted; file.referenceCount == 0 {
 			c.removeSharedFileLocked(file)
 		}
 	}
@@ -32,7 +32,7 @@ func (c *Cache) removeKeyLocked(key rangeKey) {
 func (c *Cache) RemoveSegments(segments []collection.Segment) {
 	for index := range segments {
 		c.mutex.Lock()
-		c.removeKeyLocked(makeSegmentKey(&segments[index]))
+		c.removeKeyLocked(makeSegmentKey(&segments[index]), false)
 		c.mutex.Unlock()
 	}
 	c.eraseRemovedRanges()
@@ -54,7 +54,7 @@ func (c *Cache) RemoveObject(object collection.ObjectID) {
 	}
 	for key := range c.files {
 		if key.object == object {
-			c.removeKeyLocked(key)
+			c.removeKeyLocked(key, true)
 		}
 	}
 }
@@ -106,7 +106,7 @@ func (s *Sweep) KeepSegment(entry *collection.Segment) (isCached bool) {
 func (s *Sweep) FinishSweep() {
 	for key := range s.unlisted {
 		s.cache.mutex.Lock()
-		s.cache.removeKeyLocked(key)
+		s.cache.removeKeyLocked(key, true)
 		s.cache.mutex.Unlock()
 	}
 	s.cache.eraseRemovedRanges()

@@ -53,8 +53,8 @@ type Ownership interface {
 type Views interface {
 	// GetResidentOffset returns the offset up to which an unpartitioned collection is in memory, or 0.
 	GetResidentOffset(id collection.ID) collection.Offset
-	// ReleaseStandbys closes the copies of other nodes' segments while owned segments need their disk space.
-	ReleaseStandbys()
+	// ReleaseFiles closes dropped segments, and the copies of other nodes' segments while owned segments need their disk space.
+	ReleaseFiles()
 }
 
 // Config holds the dependencies of RunSynchronization.
@@ -100,7 +100,7 @@ func RunSynchronization(ctx context.Context, config Config) {
 		followers.Go(func() { clock.RunPeriodically(ctx, pollInterval, f.pollShard) })
 	}
 	if config.Views != nil {
-		clock.RunPeriodically(ctx, pollInterval, func(context.Context) { config.Views.ReleaseStandbys() })
+		clock.RunPeriodically(ctx, pollInterval, func(context.Context) { config.Views.ReleaseFiles() })
 	}
 	followers.Wait()
 }

@@ -99,12 +99,14 @@ func (l interceptedLog) ReadHint(ctx context.Context, address statemachine.Addre
 	l.cluster.hintCount.Add(1)
 	reply, err := l.Client.ReadHint(ctx, address, body)
 	if err == nil && l.cluster.repeatsHints.Load() {
-		// The request's last uvarint, MinHeadOffset, is not part of the key.
-		keyLength := len(body) - 1
-		for keyLength > 0 && body[keyLength-1] >= 0x80 {
-			keyLength--
+		// The request's last three uvarints, MinHeadOffset and Mark, are not part of the key.
+		keyLength := len(body)
+		for range 3 {
+			for keyLength--; keyLength > 0 && body[keyLength-1] >= 0x80; {
+				keyLength--
+			}
 		}
-		if first, isRepeated := l.cluster.hintReplies.LoadOrStore(string(body[:keyLength]), reply); isRepeated {
+		if first, isRepeated := l.cluster.hintReplies.LoadOrStore(string(body[:max(0, keyLength)]), reply); isRepeated {
 			l.cluster.staleHintCount.Add(1)
 			reply = first.([]byte)
 		}

@@ -103,6 +103,20 @@ func readSnapshot(reader *wire.Reader) view.Snapshot {
 	}
 }
 
+// appendLineage appends uint32 head fingerprint and instance ID, or nothing if the log did not report them. It ends a message.
+func appendLineage(destination []byte, snapshot *view.Snapshot) []byte {
+	if snapshot.InstanceID == 0 {
+		return destination
+	}
+	return wire.AppendUint32(wire.AppendUint32(destination, snapshot.HeadFingerprint), snapshot.InstanceID)
+}
+
+func readLineage(reader *wire.Reader, snapshot *view.Snapshot) {
+	if reader.Len() > 0 {
+		snapshot.HeadFingerprint, snapshot.InstanceID = reader.ReadUint32(), reader.ReadUint32()
+	}
+}
+
 // appendByteStrings appends a uvarint count and the length-prefixed values.
 func appendByteStrings[T ~[]byte](destination []byte, values []T) []byte {
 	destination = wire.AppendUvarint(destination, uint64(len(values)))
@@ -129,6 +143,7 @@ func readByteStrings[T ~[]byte](reader *wire.Reader) []T {
 //	bool has IDs, the IDs
 //	uvarint count, length-prefixed float32 vectors
 //	for kindRerank, the candidate IDs of each vector
+//	the lineage of the snapshot
 func appendOperation(destination []byte, op *operation) []byte {
 	destination = view.AppendKey(append(destination, byte(op.kind), byte(op.include)), &op.key)
 	destination = wire.AppendUvarint(append(appendSnapshot(destination, &op.snapshot), op.partitionBits), uint64(len(op.partitions)))
@@ -150,7 +165,7 @@ func appendOperation(destination []byte, op *operation) []byte {
 	for _, ids := range op.candidateIDs {
 		destination = appendByteStrings(destination, ids)
 	}
-	return destination
+	return appendLineage(destination, &op.snapshot)
 }
 
 // maxRowCount caps skip counts and limits, so that their sum cannot overflow. No collection is that large.
@@ -184,6 +199,7 @@ func decodeOperation(body []byte) (operation, error) {
 			op.candidateIDs = append(op.candidateIDs, readByteStrings[[]byte](&reader))
 		}
 	}
+	readLineage(&reader, &op.snapshot)
 	if reader.Err() != nil || reader.Len() > 0 || op.kind < kindSearch || op.kind > kindRerank || op.partitionBits > view.MaxHashBits {
 		return operation{}, errcode.Errorf(errcode.Internal, "malformed query operation: kind=%d, length=%d", op.kind, len(body))
 	}
@@ -194,7 +210,7 @@ func decodeOperation(body []byte) (operation, error) {
 //
 //	uint8 tier, uvarint count, the lists
 //	uvarint count of candidate lists, each a uvarint count and per candidate its ID, float32 distance and margin
-//	uvarint partition count of the plan, or 0; per partition its owner and uvarint quiet offset; the snapshot
+//	uvarint partition count of the plan, or 0; per partition its owner and uvarint quiet offset; the snapshot and its lineage
 func encodeAnswer(answered *answer) []byte {
 	body := make([]byte, 0, answered.getSizeBytes()+8*len(answered.lists)+16)
 	body = appendByteStrings(wire.AppendUvarint(append(body, byte(answered.tier)), uint64(answered.count)), answered.lists)
@@ -214,7 +230,7 @@ func encodeAnswer(answered *answer) []byte {
 	for prefix, address := range plan.ownerAddresses {
 		body = wire.AppendUvarint(wire.AppendString(body, address), uint64(plan.quietOffsets[prefix]))
 	}
-	return appendSnapshot(body, &plan.snapshot)
+	return appendLineage(appendSnapshot(body, &plan.snapshot), &plan.snapshot)
 }
 
 // decodeAnswer returns an answer that aliases body.
@@ -240,6 +256,7 @@ func decodeAnswer(body []byte) (answer, error) {
 			plan.ownerAddresses[prefix], plan.quietOffsets[prefix] = reader.ReadString(), readOffset(&reader)
 		}
 		plan.snapshot, answered.plan = readSnapshot(&reader), plan
+		readLineage(&reader, &plan.snapshot)
 	}
 	if reader.Err() != nil || answered.tier >= view.TierCount || partitionCount&(partitionCount-1) != 0 {
 		return answer{}, errcode.Errorf(errcode.Internal, "malformed query answer: tier=%d, length=%d", uint8(answered.tier), len(body))

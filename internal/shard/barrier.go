@@ -46,6 +46,8 @@ type TailRequest struct {
 	MinHeadOffset collection.Offset
 	// PrefersFollower, with IsHint, asks a follower first.
 	PrefersFollower bool
+	// Mark makes a replica whose log does not start with that prefix answer errcode.Fenced.
+	Mark LogMark
 }
 
 // Tail is the reply to a TailRequest.
@@ -56,6 +58,9 @@ type Tail struct {
 	PartitionBits   uint8
 	Space           collection.Space
 	Dimension       int
+	// HeadFingerprint completes the LogMark of HeadOffset. InstanceID is a random value that changes whenever the
+	// answering replica loads its state. Both are 0 if the replica does not report them.
+	HeadFingerprint, InstanceID uint32
 	// IsReset means that Cursor was not used. Manifest is then set, and Offsets starts at CompactedOffset,
 	// which may be above the request's EndOffset.
 	IsReset bool
@@ -68,20 +73,27 @@ type Tail struct {
 }
 
 // A request is a reference, four booleans (StartAtManifest, OmitManifest, OmitBatches, IsBulk), uint8 hash bits,
-// and the uvarints hash prefix, Cursor, KnownVersion, MaxBytes, EndOffset and MinHeadOffset.
+// and the uvarints hash prefix, Cursor, KnownVersion, MaxBytes, EndOffset, MinHeadOffset, and the offset and
+// fingerprint of Mark. The last two are optional.
 //
 // A reply is the uvarints head, compacted offset, version, dimension, start and end offset; uint8 partition
-// bits and space; the booleans IsReset and "has a manifest"; the manifest; and the batches.
+// bits and space; the boolean IsReset; uint8 reply flags; if the request has a mark, uint32 head fingerprint and
+// instance ID; the manifest; and the batches.
+const (
+	replyHasManifest = 1 << iota
+	replyHasFingerprint
+)
 
 // ReadTail is the linearizable read barrier. The manifest and the batches of a reply never leave a gap.
 func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error) {
-	body := appendReference(make([]byte, 0, GetAppendOverhead(request.Reference)+32), request.Reference)
+	body := appendReference(make([]byte, 0, GetAppendOverhead(request.Reference)+48), request.Reference)
 	body = wire.AppendBool(wire.AppendBool(wire.AppendBool(body, request.StartAtManifest), request.OmitManifest), request.OmitBatches)
 	isBulkIndex := len(body)
 	body = append(wire.AppendBool(body, request.IsBulk), request.Hashes.Bits)
 	for _, value := range [...]uint64{
 		uint64(request.Hashes.Prefix), uint64(request.Cursor), uint64(request.KnownVersion),
 		uint64(max(0, request.MaxBytes)), uint64(request.EndOffset), uint64(request.MinHeadOffset),
+		uint64(request.Mark.Offset), uint64(request.Mark.Fingerprint),
 	} {
 		body = wire.AppendUvarint(body, value)
 	}
@@ -129,7 +141,11 @@ func decodeTail(reply []byte) (Tail, error) {
 		Space:           collection.Space(reader.ReadUint8()),
 		IsReset:         reader.ReadBool(),
 	}
-	if reader.ReadBool() {
+	flags := reader.ReadUint8()
+	if flags&replyHasFingerprint != 0 {
+		tail.HeadFingerprint, tail.InstanceID = reader.ReadUint32(), reader.ReadUint32()
+	}
+	if flags&replyHasManifest != 0 {
 		tail.Manifest = new(readManifest(&reader))
 	}
 	if reader.Err() != nil {
@@ -156,6 +172,11 @@ func (m *machine) readTail(query *statemachine.Query) (statemachine.Reply, error
 	maxBytes := min(cmp.Or(reader.ReadUvarint(), defaultTailBytes), maxTailBytes)
 	endOffset := collection.Offset(cmp.Or(reader.ReadUvarint(), math.MaxUint64))
 	minHeadOffset := collection.Offset(reader.ReadUvarint())
+	var mark LogMark
+	var flags uint8
+	if reader.Len() > 0 {
+		mark, flags = LogMark{collection.Offset(reader.ReadUvarint()), uint32(reader.ReadUvarint())}, replyHasFingerprint
+	}
 	if reader.Err() != nil || hashes.Bits > 32 {
 		return statemachine.Reply{}, errcode.Errorf(errcode.InvalidArgument, "read tail: malformed request of %d bytes", len(query.Body))
 	}
@@ -165,6 +186,9 @@ func (m *machine) readTail(query *statemachine.Query) (statemachine.Reply, error
 	}
 	if minHeadOffset > c.headOffset {
 		return statemachine.Reply{}, c.newCursorError(minHeadOffset)
+	}
+	if err := c.checkMark(mark); err != nil {
+		return statemachine.Reply{}, err
 	}
 
 	var batches []tailBatch
@@ -190,15 +214,20 @@ func (m *machine) readTail(query *statemachine.Query) (statemachine.Reply, error
 		return statemachine.Reply{}, errcode.Errorf(errcode.TooLarge, "read tail: a reply of %d bytes would delay other barriers; use the bulk connection", replyBytes)
 	}
 
-	hasManifest := isReset || (!omitManifest && knownVersion != c.version)
-	body := make([]byte, 0, 32)
+	if isReset || (!omitManifest && knownVersion != c.version) {
+		flags |= replyHasManifest
+	}
+	body := make([]byte, 0, 48)
 	for _, value := range [...]uint64{
 		uint64(c.headOffset), uint64(c.compactedOffset), uint64(c.version), uint64(c.dimension), uint64(offsets.Start), uint64(offsets.End),
 	} {
 		body = wire.AppendUvarint(body, value)
 	}
-	body = wire.AppendBool(wire.AppendBool(append(body, c.partitionBits, byte(c.space)), isReset), hasManifest)
-	if hasManifest {
+	body = append(wire.AppendBool(append(body, c.partitionBits, byte(c.space)), isReset), flags)
+	if flags&replyHasFingerprint != 0 {
+		body = wire.AppendUint32(wire.AppendUint32(body, c.getFingerprint(0)), m.instanceID)
+	}
+	if flags&replyHasManifest != 0 {
 		body = c.appendManifest(body)
 	}
 	if len(batches) == 0 {

@@ -14,6 +14,8 @@
 package shard
 
 import (
+	"math/rand/v2"
+
 	"github.com/google/btree"
 
 	"github.com/nerola/logvec/internal/collection"
@@ -77,6 +79,8 @@ func NewService(config Config) statemachine.Service {
 type machine struct {
 	shardID statemachine.ShardID
 	config  *Config
+	// instanceID is Tail.InstanceID.
+	instanceID uint32
 
 	collections collectionTable
 	tenants     map[string]*tenantState
@@ -112,6 +116,7 @@ func newMachine(shardID statemachine.ShardID, config *Config, metrics *metrics) 
 	m := &machine{
 		shardID:          shardID,
 		config:           config,
+		instanceID:       rand.Uint32() | 1,
 		tenants:          map[string]*tenantState{},
 		databases:        map[collection.DatabaseID]*databaseState{},
 		tombstones:       newTombstoneTable(),

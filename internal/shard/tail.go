@@ -245,6 +245,7 @@ func (m *machine) trimHistory(firstIndex statemachine.RaftIndex, now statemachin
 		m.history.batchCount -= entry.batchCount
 		if c := m.collections.findCollection(entry.id); c != nil {
 			activity := c.activity
+			c.trimmedFingerprint = activity.batches[entry.batchCount-1].computeFingerprint()
 			activity.batches = activity.batches[entry.batchCount:]
 			activity.compactedCount -= entry.batchCount
 			if len(activity.batches) <= entry.batchCount {

@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -99,6 +100,27 @@ func (s *openSegment) markObsolete() {
 	if file, isCached := s.file.(*blobcache.File); isCached {
 		file.MarkObsolete()
 	}
+}
+
+// isObsolete reports whether the disk cache waits for the segment to be closed, to erase it.
+func (s *openSegment) isObsolete() bool {
+	file, isCached := s.file.(*blobcache.File)
+	return isCached && file.IsObsolete()
+}
+
+// HasObsoleteSegment reports whether the table keeps a segment on the disk that a newer manifest has dropped.
+func (t *Table) HasObsoleteSegment() bool {
+	v := t.current.Load()
+	return v != nil && slices.ContainsFunc(v.getSegmentParts(), func(p part) bool { return p.segment.isObsolete() })
+}
+
+// HasDeletedSegment reports whether the table keeps a segment on the disk that has left the object store.
+func (t *Table) HasDeletedSegment() bool {
+	v := t.current.Load()
+	return v != nil && slices.ContainsFunc(v.getSegmentParts(), func(p part) bool {
+		file, isCached := p.segment.file.(*blobcache.File)
+		return isCached && file.IsDeleted()
+	})
 }
 
 // retainReference fails if the last reference has been released.

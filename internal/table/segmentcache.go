@@ -97,7 +97,7 @@ func (c *SegmentCache) PreloadSegments(ctx context.Context, fetcher Fetcher, ent
 	_ = group.Wait()
 }
 
-// ReleaseIdleSegments closes the segments that no recent flush has used. Call it periodically.
+// ReleaseIdleSegments closes the segments that no recent flush has used, or that a merge has replaced. Call it periodically.
 func (c *SegmentCache) ReleaseIdleSegments() { c.releaseUnusedSince(time.Now().Add(-segmentIdleTime)) }
 
 // Close releases every segment.
@@ -107,7 +107,7 @@ func (c *SegmentCache) releaseUnusedSince(cutoff time.Time) {
 	var released []part
 	c.mutex.Lock()
 	for key, cached := range c.segments {
-		if !cached.lastUseTime.After(cutoff) {
+		if !cached.lastUseTime.After(cutoff) || cached.isObsolete() {
 			released = append(released, part{segment: cached.openSegment})
 			delete(c.segments, key)
 		}

@@ -6,7 +6,7 @@
 //  2. A view is keyed by tenant, database and collection ID, and every barrier carries all three. A request
 //     that names another tenant therefore shares neither a table nor a barrier with the collection's owner.
 //  3. A table holds exactly the log prefix [0, offset). A truncated log, a missing object or a bad checksum
-//     makes the view resolve the manifest again, or fail.
+//     makes the view resolve the manifest again, or fail. A view that is not a prefix of the log is discarded.
 //  4. Views exceed the memory budget only while they are in use.
 //  5. An idle view has no goroutine and no timer.
 package view
@@ -303,6 +303,15 @@ func (c *Cache) RemoveView(key Key) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if view := c.views[key]; view != nil {
+		c.removeLocked(view)
+	}
+}
+
+// discardView is RemoveView that never removes a successor of view.
+func (c *Cache) discardView(view *View) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if view.queue != nil {
 		c.removeLocked(view)
 	}
 }

@@ -18,14 +18,17 @@ const (
 
 // makeSnapshot returns a snapshot without batches.
 func makeSnapshot(tail *shard.Tail) Snapshot {
-	return Snapshot{HeadOffset: tail.HeadOffset, Version: tail.Version, BatchOffset: tail.HeadOffset}
+	return Snapshot{
+		HeadOffset: tail.HeadOffset, Version: tail.Version, BatchOffset: tail.HeadOffset,
+		HeadFingerprint: tail.HeadFingerprint, InstanceID: tail.InstanceID,
+	}
 }
 
 // readSnapshot is the barrier of a view without a table. While batches are too large to pass on, it stops
 // asking for them, and the partitions read the log themselves.
 func (v *View) readSnapshot(ctx context.Context, previous *State, isPrefetch bool) (State, error) {
 	now := time.Now()
-	tail, err := v.cache.config.Shards.ReadTail(ctx, shard.TailRequest{
+	tail, err := v.readTail(ctx, shard.TailRequest{
 		Reference: v.key.Collection, Cursor: previous.HeadOffset, MaxBytes: maxSnapshotBytes, OmitManifest: true,
 		OmitBatches: isPrefetch || v.key.Hashes.Bits > 0 || now.Before(v.snapshotRetryTime),
 	})

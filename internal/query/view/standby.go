@@ -44,8 +44,8 @@ func (c *Cache) hasStandbySpace(segments []collection.Segment, share float64) bo
 	return occupancy.CapacityBytes == 0 || float64(sizeBytes) <= share*float64(occupancy.CapacityBytes)
 }
 
-// ReleaseStandbys removes unqueried views of other nodes' large segments while owned segments need their disk space.
-func (c *Cache) ReleaseStandbys() {
+// releaseStandbys removes unqueried views of other nodes' large segments while owned segments need their disk space.
+func (c *Cache) releaseStandbys() {
 	if c.hasStandbySpace(nil, standbyReleaseShare) {
 		return
 	}

@@ -14,10 +14,38 @@ const (
 	// another node, in memory.
 	maxIdleDuration = time.Hour
 	sweepBatchSize  = 1024
+	// maxObsoleteIdleDuration is how long an unused view that will not apply a newer manifest keeps deleted blobs.
+	maxObsoleteIdleDuration = 5 * time.Second
 )
 
 func (c *Cache) runSweeper(ctx context.Context) {
 	clock.RunPeriodically(ctx, c.config.SweepInterval, c.sweepViews)
+}
+
+// ReleaseFiles closes the files that the disk cache should erase or evict. Call it periodically.
+func (c *Cache) ReleaseFiles() {
+	c.releaseStandbys()
+	c.releaseObsoleteSegments()
+}
+
+// releaseObsoleteSegments makes unused views close the segments that their manifest has dropped. These may hold
+// deleted records, and the disk cache cannot erase an open file. A view in use learns of the manifest by itself.
+func (c *Cache) releaseObsoleteSegments() {
+	c.mutex.Lock()
+	idleDurations := make(map[*View]time.Duration, len(c.mappedViews))
+	for view := range c.mappedViews {
+		idleDurations[view] = time.Since(view.lastUseTime)
+	}
+	c.mutex.Unlock()
+	for view, idleDuration := range idleDurations {
+		switch rows := view.table.Load(); {
+		case rows == nil || !rows.HasObsoleteSegment():
+		case view.GetLastState().PartitionBits <= view.key.Hashes.Bits && !view.isSecondary():
+			view.startRefresh()
+		case idleDuration >= maxObsoleteIdleDuration && rows.HasDeletedSegment():
+			c.discardView(view)
+		}
+	}
 }
 
 // sweepViews removes the views of deleted collections. A view that was used during the last interval is

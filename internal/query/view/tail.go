@@ -109,15 +109,15 @@ func (v *View) readFirstPage(ctx context.Context, request shard.TailRequest, isS
 	isLoading := time.Since(v.lastLargePageTime) < largePageTimeout
 	request.IsBulk, request.PrefersFollower = isLoading, isLoading
 	switch {
-	case request.Cursor == 0 || isStale || (v.key.Hashes.Bits == 0 && !isLoading):
-		tail, err = v.cache.config.Shards.ReadTail(ctx, request)
+	case request.Cursor == 0 || isStale || (v.key.Hashes.Bits == 0 && !isLoading) || v.getLineage().needsQuorumRead:
+		tail, err = v.readTail(ctx, request)
 	case v.key.Hashes.Bits > 0:
 		tail, err = v.readCommittedPage(ctx, collection.Offset(v.requiredOffset.Load()), request.KnownVersion, request)
 	default:
 		// The leader confirms the head, and a follower sends the records.
 		barrier := request
 		barrier.OmitBatches, barrier.IsBulk = true, false
-		if tail, err = v.cache.config.Shards.ReadTail(ctx, barrier); err == nil && tail.HeadOffset > request.Cursor {
+		if tail, err = v.readTail(ctx, barrier); err == nil && tail.HeadOffset > request.Cursor {
 			tail, err = v.readCommittedPage(ctx, tail.HeadOffset, request.KnownVersion, request)
 		}
 	}
@@ -133,7 +133,7 @@ func (v *View) readCommittedPage(
 	ctx context.Context, minHeadOffset collection.Offset, minVersion collection.ManifestVersion, request shard.TailRequest,
 ) (shard.Tail, error) {
 	request.IsHint, request.MinHeadOffset = true, minHeadOffset
-	tail, err := v.cache.config.Shards.ReadTail(ctx, request)
+	tail, err := v.readTail(ctx, request)
 	hasRecords := err == nil && tail.HeadOffset >= minHeadOffset
 	if hasRecords && tail.Version >= minVersion {
 		return tail, nil
@@ -144,7 +144,7 @@ func (v *View) readCommittedPage(
 		return tail, nil
 	}
 	request.IsHint, request.MinHeadOffset = false, 0
-	return v.cache.config.Shards.ReadTail(ctx, request)
+	return v.readTail(ctx, request)
 }
 
 // foldPage applies the batches of tail. If cursor, the offset after them, is below headOffset, it reads the

@@ -55,6 +55,8 @@ type Snapshot struct {
 	// if they are small, so that a partition that has kept up needs no barrier of its own.
 	BatchOffset collection.Offset
 	Batches     []byte
+	// HeadFingerprint and InstanceID are those of the barrier's shard.Tail.
+	HeadFingerprint, InstanceID uint32
 }
 
 // View is the cached state of one hash range of a collection. It has at most one barrier in flight.
@@ -95,6 +97,7 @@ type View struct {
 	loadRetryTime time.Time
 	// download is nil without large segments.
 	download *download
+	lineage  lineage
 }
 
 // GetKey returns the view's key.
@@ -184,8 +187,11 @@ func (v *View) AdvanceToSnapshot(ctx context.Context, snapshot *Snapshot, quietO
 		v.requiredOffset.CompareAndSwap(required, uint64(snapshot.HeadOffset))
 	}
 	rows := v.table.Load()
-	if rows == nil || v.isManifestStale.Load() {
+	if rows == nil || v.isManifestStale.Load() || !v.matchLineage(snapshot) {
 		return v.Synchronize(ctx)
+	}
+	if rows.GetOffset() >= quietOffset && snapshot.HeadOffset != LatestOffset {
+		v.extendLineage(snapshot)
 	}
 	if err := rows.SkipOffsets(ctx, collection.OffsetRange{Start: quietOffset, End: snapshot.BatchOffset}); err != nil {
 		return State{}, v.ConvertTableError(err)
@@ -207,7 +213,8 @@ func (v *View) AdvanceToSnapshot(ctx context.Context, snapshot *Snapshot, quietO
 // CanAdvanceLocally reports whether AdvanceToSnapshot will probably return without reading the log.
 func (v *View) CanAdvanceLocally(snapshot *Snapshot, quietOffset collection.Offset) bool {
 	rows := v.table.Load()
-	return rows != nil && !v.isManifestStale.Load() && snapshot.HeadOffset != LatestOffset && rows.GetOffset() >= quietOffset
+	return rows != nil && !v.isManifestStale.Load() && snapshot.HeadOffset != LatestOffset && rows.GetOffset() >= quietOffset &&
+		v.matchLineage(snapshot)
 }
 
 // startRefresh fetches the manifest in the background, unless a barrier or a load is running.

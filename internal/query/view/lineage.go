@@ -1,0 +1,92 @@
+package view
+
+import (
+	"context"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/shard"
+)
+
+// lineage is what a view has seen of the log. It detects a log that has lost committed entries, as after a
+// rollback of all its disks. The View's mutex guards it.
+type lineage struct {
+	// mark is at or above the table's offset.
+	mark    shard.LogMark
+	version collection.ManifestVersion
+	// instanceID is the shard.Tail.InstanceID of the last quorum read, which confirmed mark.
+	instanceID      uint32
+	needsQuorumRead bool
+}
+
+func (l *lineage) extendTo(mark shard.LogMark) {
+	if mark.Offset > l.mark.Offset {
+		l.mark = mark
+	}
+}
+
+// readTail is shard.Client.ReadTail. If a quorum read shows that the view is not a prefix of the log, it
+// removes the view and returns errcode.Truncated, so that the caller continues with an empty one.
+func (v *View) readTail(ctx context.Context, request shard.TailRequest) (shard.Tail, error) {
+	seen := v.getLineage()
+	request.Mark = seen.mark
+	tail, err := v.cache.config.Shards.ReadTail(ctx, request)
+	if err == nil && !request.IsHint && tail.Version < seen.version {
+		err = errcode.Errorf(errcode.Fenced, "manifest version=%d is below the view's version=%d", tail.Version, seen.version)
+	}
+	if !request.IsHint && errcode.GetCode(err) == errcode.Fenced {
+		v.cache.config.Logger.Error("the log has lost committed entries; discarding the view", "collection_id", v.key.Collection.ID, "error", err)
+		return shard.Tail{}, v.discardForRetry(err.Error())
+	}
+	if err != nil {
+		return shard.Tail{}, err
+	}
+	if !request.IsHint && tail.IsReset && tail.InstanceID != seen.instanceID && v.HasTable() && keepsRows(tail.Manifest, v.key.Hashes, request.Cursor) {
+		return shard.Tail{}, v.discardForRetry("the replica has changed, and lacks the batches that would confirm the view")
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.lineage.extendTo(shard.LogMark{Offset: tail.HeadOffset, Fingerprint: tail.HeadFingerprint})
+	if v.lineage.version = max(v.lineage.version, tail.Version); !request.IsHint {
+		v.lineage.instanceID, v.lineage.needsQuorumRead = tail.InstanceID, false
+	}
+	return tail, nil
+}
+
+func (v *View) discardForRetry(reason string) error {
+	v.cache.discardView(v)
+	return errcode.Errorf(errcode.Truncated, "read collection %v: %s", v.key.Collection.ID, reason)
+}
+
+// matchLineage reports whether snapshot comes from the replica instance that has confirmed the view's mark. An instance
+// never loses entries, so both are then prefixes of one log. Otherwise the view's next barrier is a quorum read.
+func (v *View) matchLineage(snapshot *Snapshot) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if snapshot.InstanceID != v.lineage.instanceID && snapshot.InstanceID != 0 {
+		v.lineage.needsQuorumRead = true
+	}
+	return !v.lineage.needsQuorumRead
+}
+
+func (v *View) getLineage() lineage {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.lineage
+}
+
+func (v *View) extendLineage(snapshot *Snapshot) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.lineage.extendTo(shard.LogMark{Offset: snapshot.HeadOffset, Fingerprint: snapshot.HeadFingerprint})
+}
+
+// keepsRows reports whether a table at cursor keeps its rows when it applies manifest, and only folds deltas onto them.
+func keepsRows(manifest *collection.Manifest, hashes collection.HashRange, cursor collection.Offset) bool {
+	for _, entry := range manifest.SelectSegments(hashes) {
+		if entry.Kind == collection.SegmentIndexed && entry.Offsets.End > cursor {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,61 @@
+package view
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/table"
+)
+
+func TestViewThatIsNotAPrefixOfTheLogIsDiscarded(t *testing.T) {
+	for name, test := range map[string]struct {
+		batches      [][]string
+		idleDuration time.Duration
+		isBulkLoad   bool
+	}{
+		"shorter log":                  {batches: [][]string{{"a"}}},
+		"shorter log in a bulk load":   {batches: [][]string{{"a"}}, isBulkLoad: true},
+		"equal length":                 {batches: [][]string{{"a", "b"}}},
+		"longer log":                   {batches: [][]string{{"a", "b"}, {"c"}}},
+		"cursor inside a batch":        {batches: [][]string{{"a", "b", "c"}}},
+		"equal length, history pruned": {batches: [][]string{{"a", "b"}}, idleDuration: 3 * time.Second},
+		"longer log, history pruned":   {batches: [][]string{{"a", "b"}, {"c"}}, idleDuration: 3 * time.Second},
+		"longer log, merged":           {batches: [][]string{{"a", "b"}, {"c"}}, idleDuration: 10 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCacheTest(t, 0, func(_ *testing.T, f *fixture) {
+				f.insertIDs("lost1", "lost2")
+				f.requireIDs(f.advanceHalves(), "lost1", "lost2")
+				f.replaceLog()
+				for _, ids := range test.batches {
+					f.insertIDs(ids...)
+				}
+				time.Sleep(test.idleDuration)
+				f.log.Load().Truncate()
+				time.Sleep(test.idleDuration)
+				if test.isBulkLoad {
+					f.cache.views[Key{Collection: f.reference}].lastLargePageTime = time.Now()
+				}
+				f.requireIDs(table.Group{f.synchronizeRoot().Table}, slices.Concat(test.batches...)...)
+				f.requireIDs(f.advanceHalves(), slices.Concat(test.batches...)...)
+			})
+		})
+	}
+}
+
+func TestViewSurvivesFlushesAndRestartsOfAnIntactLog(t *testing.T) {
+	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		f.insertIDs("a")
+		root, halves := f.synchronizeRoot().Table, f.advanceHalves()
+		for index, step := range []func(){
+			f.log.Load().Restart, func() { time.Sleep(10 * time.Minute) }, f.log.Load().Truncate, f.log.Load().Restart,
+			func() { f.insertIDs("b") }, f.log.Load().Restart,
+		} {
+			if step(); f.synchronizeRoot().Table != root || !slices.Equal(f.advanceHalves(), halves) {
+				t.Fatalf("step %d replaced a table", index)
+			}
+		}
+		f.requireIDs(halves, "a", "b")
+	})
+}
