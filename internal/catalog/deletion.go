@@ -84,7 +84,9 @@ func DeleteTenantData(ctx context.Context, log statemachine.Client, owner *tenan
 			return err
 		}
 		if len(result.Intents) == 0 {
-			return deletelock.ReleaseLocks(ctx, log, client.listTenantParticipants(owner.Name), owner.CreateLock(0))
+			lock := owner.CreateLock(0)
+			lock.IsFinished = true
+			return deletelock.ReleaseLocks(ctx, log, client.listTenantParticipants(owner.Name), lock)
 		}
 	}
 }

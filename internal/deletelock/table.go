@@ -69,6 +69,8 @@ type Lock struct {
 	Database    string `cbor:"6,keyasint,omitempty"`
 	// ExpiryTime is set by the participant.
 	ExpiryTime statemachine.Time `cbor:"7,keyasint,omitempty"`
+	// IsFinished is set in the CommandUnlock of a deletion that was executed, not aborted.
+	IsFinished bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Table holds the locks of one participant, as part of its replicated state. The zero value is empty.
@@ -89,9 +91,7 @@ func (t *Table) ApplyCommand(command *statemachine.Command) error {
 	current, exists := t.locks[lock.Target]
 	switch {
 	case command.Kind == CommandUnlock:
-		if current.Epoch <= lock.Epoch {
-			t.RemoveLock(lock.Target)
-		}
+		t.ReleaseLock(lock)
 	case !exists && len(t.locks) >= maxLockCount:
 		return errcode.Errorf(errcode.Overloaded, "shard has deletion_locks=%d, which is its limit", len(t.locks))
 	case !exists || current.Epoch < lock.Epoch:
@@ -107,6 +107,16 @@ func (t *Table) insertLock(lock Lock) {
 		t.locks = map[Target]Lock{}
 	}
 	t.locks[lock.Target] = lock
+}
+
+// ReleaseLock executes CommandUnlock, and reports whether it removed a lock.
+func (t *Table) ReleaseLock(lock Lock) bool {
+	current, exists := t.locks[lock.Target]
+	if !exists || current.Epoch > lock.Epoch {
+		return false
+	}
+	t.RemoveLock(lock.Target)
+	return true
 }
 
 // RemoveLock is for a target that the participant has deleted.

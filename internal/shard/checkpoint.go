@@ -115,7 +115,11 @@ func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
 	}
 	for _, tenant := range changes.tenants {
 		tenant.isDirty = false
-		writer.SetKey(makeKey(keyTenant, []byte(tenant.name)), encodeRecord(tenant.usage.RecordsWritten))
+		if key := makeKey(keyTenant, []byte(tenant.name)); tenant.usage.RecordsWritten > 0 {
+			writer.SetKey(key, encodeRecord(tenant.usage.RecordsWritten))
+		} else {
+			writer.DeleteKey(key)
+		}
 	}
 	for _, id := range changes.databases {
 		if _, isDeleted := m.deletedDatabases[id]; isDeleted {

@@ -171,7 +171,9 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 		return applyControl(command, m.sealHold)
 	case commandReleaseHolds:
 		return applyControl(command, m.releaseHolds)
-	case deletelock.CommandLock, deletelock.CommandUnlock:
+	case deletelock.CommandUnlock:
+		return nil, m.applyUnlock(command)
+	case deletelock.CommandLock:
 		return nil, m.locks.ApplyCommand(command)
 	case commandNoOperation:
 		return nil, nil
