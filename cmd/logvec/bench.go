@@ -22,7 +22,7 @@ func newBenchCommand() *cobra.Command {
 	var clusterDirectory, jsonPath string
 	var metricsURLs []string
 	command := &cobra.Command{
-		Use:   "bench [agents|bulk|wake|catalog]",
+		Use:   "bench [agents|bulk|fleet|wake|catalog]",
 		Short: "Send a workload through the HTTP API and check every answer",
 		Long: "Loads a data set, sends open-loop traffic, measures recall and audits the result. Without --endpoint or\n" +
 			"--cluster-dir it starts a temporary cluster. The exit status is not zero after a wrong answer.",
@@ -30,7 +30,8 @@ func newBenchCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.Float64Var(&options.Scale, "scale", 0.001, "size of the data set; 1 is 3 million collections")
-	flags.Float64Var(&options.LargeScale, "large-scale", 0, "size of the two large collections; 1 is 10 and 50 million records (default: --scale)")
+	flags.Float64Var(&options.LargeScale, "large-scale", 0, "size of the large collections; 1 is 10 and 50 million records, or 100 million in all for fleet (default: --scale)")
+	flags.IntVar(&options.FleetCollectionCount, "fleet-collections", bench.DefaultFleetCollectionCount, "collections of the fleet workload")
 	flags.BoolVar(&options.IsSmallOnly, "small-only", false, "omit the medium and large collections")
 	flags.Float64Var(&options.Rate, "rate", 0.01, "traffic; 1 is 200,000 records and 50,000 queries per second")
 	flags.Uint64Var(&options.Seed, "seed", 1, "determines the data; each data set on a cluster needs its own")

@@ -122,6 +122,7 @@ func (r *runner) measureRecall(ctx context.Context) error {
 			sample := &recallSample{search: searchRequest{model: model, user: noUser, avoidedEndpoint: -1}}
 			if r.content.fillEmbedding(&sample.search.vector, rand.Uint64()); index%2 == 1 {
 				sample.search.user = rand.IntN(model.UserCount)
+				r.extendFilter(&sample.search, rand.Uint64())
 			}
 			if samples[model] = append(samples[model], sample); len(samples[model]) == 1 {
 				sampled = append(sampled, model)
@@ -162,10 +163,10 @@ func (r *runner) searchExactly(ctx context.Context, model *collectionModel, samp
 			if state&(slotLive|slotPending) != slotLive {
 				continue
 			}
-			r.content.fillEmbedding(&vector, r.content.hashRecord(model.Index, key, state.getVersion()))
-			user := model.getUser(key)
+			hash := r.content.hashRecord(model.Index, key, state.getVersion())
+			r.content.fillEmbedding(&vector, hash)
 			for index, sample := range samples {
-				if sample.search.user == noUser || sample.search.user == user {
+				if sample.search.matchesRecord(key, hash) {
 					chunkResults[index].addCandidate(returnedRecord{key: key, distance: computeDistance(&vector, &sample.search.vector)}, r.options.ResultCount)
 				}
 			}
@@ -198,7 +199,7 @@ func (r *runner) scoreSample(sample *recallSample) {
 		r.reportViolation(model, fmt.Errorf("query returned %d records, but at least %d match", len(sample.returned), len(sample.nearest)))
 	}
 	name := string(model.Class)
-	if sample.search.user != noUser {
+	if sample.search.isFiltered() {
 		name += "_filtered"
 	}
 	score := r.report.Recall[name]

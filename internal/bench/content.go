@@ -104,11 +104,19 @@ func appendUser(destination []byte, user int) []byte {
 	return append(strconv.AppendInt(append(destination, `"user-`...), int64(user), 10), '"')
 }
 
+const firstCreatedTime, createdTimeCount = 1_790_000_000, 10_000_000
+
+func getCreatedTime(hash uint64) uint64 { return firstCreatedTime + hash%createdTimeCount }
+
+func getKind(hash uint64) string {
+	return [...]string{"fact", "preference", "episode", "plan"}[hash>>62]
+}
+
 func appendMetadata(destination []byte, user int, version uint32, hash uint64) []byte {
 	destination = appendUser(append(destination, `{"user_id":`...), user)
 	destination = strconv.AppendUint(append(destination, `,"version":`...), uint64(version), 10)
-	destination = strconv.AppendUint(append(destination, `,"created_at":`...), 1_790_000_000+hash%10_000_000, 10)
-	return append(append(append(destination, `,"kind":"`...), [...]string{"fact", "preference", "episode", "plan"}[hash>>62]...), `"}`...)
+	destination = strconv.AppendUint(append(destination, `,"created_at":`...), getCreatedTime(hash), 10)
+	return append(append(append(destination, `,"kind":"`...), getKind(hash)...), `"}`...)
 }
 
 // computeDistance is the reference for the default space, independent of the server's kernels.

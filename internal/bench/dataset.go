@@ -45,6 +45,9 @@ func describeDataset(options *Options) string {
 	if options.IsSmallOnly {
 		description += " small-only"
 	}
+	if options.Workload == WorkloadFleet {
+		description += fmt.Sprint(" fleet-collections=", options.FleetCollectionCount)
+	}
 	return description
 }
 
@@ -55,6 +58,10 @@ func getPopularity(rank int) float64 { return math.Pow(float64(rank+1), -zipfExp
 func planDataset(options *Options) *dataset {
 	scale := options.Scale * options.getBackgroundShare()
 	planned := &dataset{FormatVersion: stateFormatVersion, Description: describeDataset(options), TenantKeys: map[int]string{}}
+	if options.Workload == WorkloadFleet {
+		planned.Large = planFleet(options)
+		return planned
+	}
 	random := rand.New(rand.NewPCG(options.Seed, 1))
 	mediumCount, tenants := scaleCount(mediumCollectionCount, scale), scaleCount(tenantCount, scale)
 	if options.IsSmallOnly {
@@ -80,12 +87,16 @@ func planDataset(options *Options) *dataset {
 	}
 	for index, size := range largeCollectionSizes {
 		if size = scaleCount(size, options.LargeScale*options.getBackgroundShare()); size > 0 && !options.IsSmallOnly {
-			model := planSharedCollection(options, -1-index, classLarge, sharedTenant, size)
-			model.InitialSize = model.Cap
-			planned.Large = append(planned.Large, model)
+			planned.Large = append(planned.Large, planLargeCollection(options, -1-index, size))
 		}
 	}
 	return planned
+}
+
+func planLargeCollection(options *Options, index, size int) *collectionModel {
+	model := planSharedCollection(options, index, classLarge, sharedTenant, size)
+	model.InitialSize = model.Cap
+	return model
 }
 
 func planSharedCollection(options *Options, index int, class sizeClass, tenant, size int) *collectionModel {

@@ -163,7 +163,7 @@ func (r *runner) loadDataset(ctx context.Context) error {
 	startTime := time.Now()
 	err := r.runPhase(ctx, "load", len(collections), func(index int) error {
 		if collections[index].Class == classLarge {
-			return r.loadCollection(ctx, collections[index], r.getSharedWriterCount())
+			return r.loadCollection(ctx, collections[index], max(1, r.getSharedWriterCount()*len(largeCollectionSizes)/len(r.data.Large)))
 		}
 		return r.loadCollection(ctx, collections[index], 1)
 	})

@@ -8,6 +8,7 @@ package bench
 import (
 	"fmt"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -15,6 +16,7 @@ import (
 const (
 	WorkloadAgents  = "agents"
 	WorkloadBulk    = "bulk"
+	WorkloadFleet   = "fleet"
 	WorkloadWake    = "wake"
 	WorkloadCatalog = "catalog"
 )
@@ -45,8 +47,9 @@ var largeCollectionSizes = [...]int{10_000_000, 50_000_000}
 type Options struct {
 	Workload string
 	// Scale multiplies the numbers of tenants and collections. LargeScale multiplies the sizes of the two
-	// large collections, which do not exist at zero.
-	Scale, LargeScale float64
+	// large collections, which do not exist at zero, or of the fleet's FleetCollectionCount collections.
+	Scale, LargeScale    float64
+	FleetCollectionCount int
 	// IsSmallOnly omits the medium and large collections.
 	IsSmallOnly bool
 	Rate        float64
@@ -87,8 +90,10 @@ type Options struct {
 
 func (o *Options) validateOptions() error {
 	switch {
-	case o.Workload != WorkloadAgents && o.Workload != WorkloadBulk && o.Workload != WorkloadWake && o.Workload != WorkloadCatalog:
-		return fmt.Errorf("workload %q is not one of agents, bulk, wake, catalog", o.Workload)
+	case !slices.Contains([]string{WorkloadAgents, WorkloadBulk, WorkloadFleet, WorkloadWake, WorkloadCatalog}, o.Workload):
+		return fmt.Errorf("workload %q is not one of agents, bulk, fleet, wake, catalog", o.Workload)
+	case o.Workload == WorkloadFleet && o.FleetCollectionCount < 1:
+		return fmt.Errorf("fleet-collections=%d must be at least 1", o.FleetCollectionCount)
 	case o.Distribution != distributionUniform && o.Distribution != distributionClustered:
 		return fmt.Errorf("distribution %q is not one of uniform, clustered", o.Distribution)
 	case o.CopyIndex < 0 || o.CopyIndex >= o.CopyCount:

@@ -78,6 +78,7 @@ type searchRequest struct {
 	vector embedding
 	// user is the filter's operand, or noUser.
 	user            int
+	filter          contentFilter
 	avoidedEndpoint int
 }
 
@@ -107,10 +108,7 @@ func (r *runner) sendSearch(search *searchRequest) (searchAnswer, error) {
 		return strconv.AppendFloat(body, float64(search.vector[index]), 'g', -1, 64)
 	})
 	*body = strconv.AppendInt(append(*body, `],"include":["documents","metadatas","distances"],"n_results":`...), int64(r.options.ResultCount), 10)
-	if search.user != noUser {
-		*body = append(appendUser(append(*body, `,"where":{"user_id":`...), search.user), '}')
-	}
-	*body = append(*body, '}')
+	*body = append(search.appendWhere(*body), '}')
 
 	model := search.model
 	var answer searchAnswer
@@ -143,8 +141,8 @@ func (r *runner) checkRecords(model *collectionModel, records []returnedRecord, 
 
 func (r *runner) checkRanking(search *searchRequest, records []returnedRecord) error {
 	for index, record := range records {
-		if search.user != noUser && search.model.getUser(record.key) != search.user {
-			return fmt.Errorf("key=%d does not match the filter on user=%d", record.key, search.user)
+		if !search.matchesRecord(record.key, r.content.hashRecord(search.model.Index, record.key, record.version)) {
+			return fmt.Errorf("key=%d does not match the filter on user=%d and %+v", record.key, search.user, search.filter)
 		}
 		for _, earlier := range records[:index] {
 			if earlier.key == record.key || earlier.distance > record.distance {

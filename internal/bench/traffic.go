@@ -112,6 +112,7 @@ func (r *runner) startSearch(random *rand.Rand, model *collectionModel, schedule
 	r.startRequest(scheduledTime, series[0], func() {
 		search := &searchRequest{model: model, user: user, avoidedEndpoint: -1}
 		r.content.fillEmbedding(&search.vector, hash)
+		r.extendFilter(search, hash)
 		_, _ = r.runSearch(search, scheduledTime, series)
 	})
 }
@@ -215,10 +216,18 @@ func (r *runner) runLargeTraffic(ctx context.Context) {
 	if len(r.data.Large) == 0 {
 		return
 	}
+	var weights cumulativeWeights
+	for rank := range r.data.Large {
+		if r.options.Workload == WorkloadFleet {
+			weights.addWeight(getPopularity(rank))
+		} else {
+			weights.addWeight(1)
+		}
+	}
 	random := r.createRandom(2)
 	perSecond := arrivalsPerSecond * largeCollectionShare * r.options.Rate * r.options.getBackgroundShare() / float64(r.options.CopyCount)
 	generateArrivals(ctx, random, perSecond, func(scheduledTime time.Time) {
-		r.startAgentRequest(random, r.data.Large[random.IntN(len(r.data.Large))], scheduledTime)
+		r.startAgentRequest(random, r.data.Large[weights.sampleIndex(random.Float64())], scheduledTime)
 	})
 }
 
