@@ -15,8 +15,8 @@ import (
 func (p *Parser) ParseCreateCollection(body []byte) (catalog.CreateRequest, error) {
 	var request catalog.CreateRequest
 	var metadata record.Metadata
-	var fromConfiguration, fromSchema indexSettings
-	hasSchema := false
+	var fromConfiguration indexSettings
+	var fromSchema *indexSettings
 	err := p.parseSettings(body, func(name []byte) bool {
 		switch string(name) {
 		case "name":
@@ -28,8 +28,7 @@ func (p *Parser) ParseCreateCollection(body []byte) (catalog.CreateRequest, erro
 		case "configuration":
 			p.readConfiguration(&fromConfiguration)
 		case "schema":
-			p.readSchema(&fromSchema)
-			hasSchema = true
+			fromSchema = p.readSchema()
 		default:
 			return false
 		}
@@ -45,12 +44,9 @@ func (p *Parser) ParseCreateCollection(body []byte) (catalog.CreateRequest, erro
 	if err != nil {
 		return request, err
 	}
-	if hasSchema && (fromMetadata.hasIndex || fromConfiguration.hasIndex) {
-		return request, newInvalidError("schema: cannot be combined with configuration.hnsw, configuration.spann or hnsw:* metadata")
-	}
-	settings := defaultSettings
-	for _, source := range []*indexSettings{&fromMetadata, &fromSchema, &fromConfiguration} {
-		settings.applyOverrides(source)
+	settings, err := combineSettings(&fromMetadata, &fromConfiguration, fromSchema)
+	if err != nil {
+		return request, err
 	}
 	request.Space, request.Configuration = settings.getSpace(), settings.encodeConfiguration()
 	if metadata != nil {
@@ -62,21 +58,30 @@ func (p *Parser) ParseCreateCollection(body []byte) (catalog.CreateRequest, erro
 // ParseUpdateCollection decodes the body that modifies a collection.
 func (p *Parser) ParseUpdateCollection(body []byte) (catalog.UpdateRequest, error) {
 	var request catalog.UpdateRequest
+	var changes indexSettings
+	var metadataSpace string
+	hasConfiguration := false
 	err := p.parseSettings(body, func(name []byte) bool {
 		switch string(name) {
 		case "new_name":
 			request.Name = p.readName()
 		case "new_metadata":
-			request.Metadata = appendMetadata(nil, p.readCollectionMetadata(metadataRules{allowsNull: true}))
+			metadata := p.readCollectionMetadata(metadataRules{allowsNull: true})
+			request.Metadata = appendMetadata(nil, metadata)
+			if space := metadata.FindValue([]byte("hnsw:space")); space.GetType() != record.TypeNull {
+				metadataSpace = string(appendScalar(nil, space))
+			}
 		case "new_configuration":
-			changes := &indexSettings{}
-			p.readConfiguration(changes)
-			request.UpdateConfiguration = changes.updateConfiguration
+			p.readConfiguration(&changes)
+			hasConfiguration = true
 		default:
 			return false
 		}
 		return true
 	})
+	if hasConfiguration || metadataSpace != "" {
+		request.UpdateConfiguration = func(current []byte) ([]byte, error) { return changes.updateConfiguration(current, metadataSpace) }
+	}
 	return request, err
 }
 
@@ -100,7 +105,7 @@ func convertLegacySettings(metadata record.Metadata) (indexSettings, error) {
 		if index < 0 {
 			return settings, newInvalidError("metadata.%.40s: unknown index setting", key)
 		}
-		settings.values[index], settings.hasIndex = string(appendScalar(nil, value)), true
+		settings.values[index] = string(appendScalar(nil, value))
 		if err := checkSetting(index, settings.values[index]); err != nil {
 			return settings, newInvalidError("metadata.%s: %v", key, err)
 		}

@@ -30,8 +30,6 @@ var spaceTexts = []string{collection.SpaceL2: `"l2"`, collection.SpaceCosine: `"
 type indexSettings struct {
 	values            [len(knownSettings)]string
 	embeddingFunction string
-	// hasIndex says that the source had an hnsw or spann object, or an hnsw:* key.
-	hasIndex bool
 }
 
 var defaultSettings = indexSettings{values: [len(knownSettings)]string{`"l2"`, "100", "100", "16", "1.2", "1000"}}
@@ -67,6 +65,43 @@ func (s *indexSettings) applyOverrides(overrides *indexSettings) {
 	s.embeddingFunction = cmp.Or(overrides.embeddingFunction, s.embeddingFunction)
 }
 
+// hasOnlyDefaults reports whether every index setting is absent or has its default value.
+func (s *indexSettings) hasOnlyDefaults() bool {
+	for index, value := range s.values {
+		if value != "" && value != defaultSettings.values[index] {
+			return false
+		}
+	}
+	return true
+}
+
+// combineSettings returns the settings of a new collection. fromSchema is nil without a schema.
+//
+// The Python client adds the space l2 and its default embedding function to the configuration by itself, so
+// neither may override a value that the caller chose elsewhere (journal/collection-settings.md).
+func combineSettings(fromMetadata, fromConfiguration, fromSchema *indexSettings) (settings indexSettings, err error) {
+	settings = defaultSettings
+	settings.applyOverrides(fromMetadata)
+	hasIndexConfiguration := !fromConfiguration.hasOnlyDefaults()
+	if hasIndexConfiguration {
+		metadataSpace := settings.values[spaceSettingIndex]
+		if settings.applyOverrides(fromConfiguration); settings.getSpace() == collection.SpaceL2 {
+			settings.values[spaceSettingIndex] = metadataSpace
+		}
+	}
+	settings.embeddingFunction = fromConfiguration.embeddingFunction
+	if fromSchema == nil {
+		return settings, nil
+	}
+	if hasIndexConfiguration || *fromMetadata != (indexSettings{}) {
+		return settings, newInvalidError("schema: cannot be combined with configuration.hnsw, configuration.spann or hnsw:* metadata; " +
+			"set the space and the embedding function in the schema's vector index")
+	}
+	settings.applyOverrides(fromSchema)
+	settings.embeddingFunction, err = selectEmbeddingFunction(fromConfiguration.embeddingFunction, fromSchema.embeddingFunction)
+	return settings, err
+}
+
 // encodeConfiguration returns configuration_json. Like single-node Chroma, it reports spann settings
 // as hnsw, where frameworks look for the space.
 func (s *indexSettings) encodeConfiguration() []byte {
@@ -82,8 +117,9 @@ func (s *indexSettings) encodeConfiguration() []byte {
 	return append(text, '}')
 }
 
-// updateConfiguration returns the stored configuration current with the changes in s.
-func (s *indexSettings) updateConfiguration(current []byte) ([]byte, error) {
+// updateConfiguration returns the stored configuration current with the changes in s. metadataSpace is the
+// hnsw:space of the request's new metadata, or empty.
+func (s *indexSettings) updateConfiguration(current []byte, metadataSpace string) ([]byte, error) {
 	var parser Parser
 	settings := defaultSettings
 	if len(current) > 0 {
@@ -93,8 +129,10 @@ func (s *indexSettings) updateConfiguration(current []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
-	if space := s.values[spaceSettingIndex]; space != "" && space != settings.values[spaceSettingIndex] {
-		return nil, newInvalidError("new_configuration: the space %s cannot change to %s", settings.values[spaceSettingIndex], space)
+	for _, space := range [...]string{s.values[spaceSettingIndex], metadataSpace} {
+		if space != "" && space != settings.values[spaceSettingIndex] {
+			return nil, newInvalidError("the collection's space %s cannot change to %.40s", settings.values[spaceSettingIndex], space)
+		}
 	}
 	settings.applyOverrides(s)
 	return settings.encodeConfiguration(), nil
@@ -111,7 +149,7 @@ func (p *Parser) readConfiguration(settings *indexSettings) {
 			if hasIndex {
 				p.decoder.Failf("hnsw and spann cannot both be set")
 			}
-			hasIndex, settings.hasIndex = true, true
+			hasIndex = true
 			for settingName := range p.decoder.IterateObject() {
 				p.readSetting(settingName, settings)
 			}
@@ -122,53 +160,29 @@ func (p *Parser) readConfiguration(settings *indexSettings) {
 				p.decoder.FailExpected("an object")
 			}
 			settings.embeddingFunction = string(p.decoder.SkipValue())
+		case string(name) == "source_key":
+			if key := p.decoder.ReadString(); string(key) != "#document" {
+				p.decoder.Failf(`expected "#document", the only supported source of embeddings, got %.40q`, key)
+			}
 		default:
-			p.decoder.SkipValue()
+			p.decoder.Failf("unknown field; expected hnsw, spann or embedding_function")
 		}
 	}
 }
 
-// readSetting ignores an unknown name: each Chroma release adds tuning fields.
+// readSetting ignores an unknown tuning field, because each Chroma release adds some. Those are numbers or booleans,
+// except for quantize. Any other unknown field could be a misspelled space.
 func (p *Parser) readSetting(name []byte, settings *indexSettings) {
+	kind := p.decoder.PeekKind()
 	text := string(p.decoder.SkipValue())
-	if index := findSetting(func(candidate *setting) bool { return candidate.name == string(name) }); index >= 0 && text != "null" {
+	switch index := findSetting(func(candidate *setting) bool { return candidate.name == string(name) }); {
+	case kind == jsoncodec.KindNull:
+	case index >= 0:
 		if err := checkSetting(index, text); err != nil {
 			p.decoder.Fail(err)
 		}
 		settings.values[index] = text
-	}
-}
-
-// readSchema reads the vector index of the #embedding key, over the default vector index. Every
-// metadata key can be filtered, whatever else the schema says.
-func (p *Parser) readSchema(settings *indexSettings) {
-	var keySettings indexSettings
-	for name := range p.decoder.IterateObject() {
-		switch string(name) {
-		case "defaults":
-			p.readNestedConfiguration([]string{"float_list", "vector_index", "config"}, settings)
-		case "keys":
-			p.readNestedConfiguration([]string{"#embedding", "float_list", "vector_index", "config"}, &keySettings)
-		default:
-			p.decoder.SkipValue()
-		}
-	}
-	settings.applyOverrides(&keySettings)
-}
-
-func (p *Parser) readNestedConfiguration(path []string, settings *indexSettings) {
-	if p.decoder.SkipNull() {
-		return
-	}
-	if len(path) == 0 {
-		p.readConfiguration(settings)
-		return
-	}
-	for name := range p.decoder.IterateObject() {
-		if string(name) == path[0] {
-			p.readNestedConfiguration(path[1:], settings)
-		} else {
-			p.decoder.SkipValue()
-		}
+	case kind != jsoncodec.KindNumber && kind != jsoncodec.KindBool && string(name) != "quantize":
+		p.decoder.Failf("unknown index setting with the value %.40s; the distance function is named space", text)
 	}
 }

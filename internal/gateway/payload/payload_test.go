@@ -82,7 +82,21 @@ var invalidRequests = [][3]string{
 	{"create", `{"name":"abc","metadata":{"hnsw:space":"l1"}}`, `metadata.hnsw:space: expected one of ["l2" "cosine" "ip"], got "l1"`},
 	{"create", `{"name":"abc","configuration":{"hnsw":{"ef_search":"x"}}}`, "configuration.hnsw.ef_search: expected a number"},
 	{"create", `{"name":"abc","configuration":{"hnsw":{},"spann":{}}}`, "configuration.spann: hnsw and spann"},
-	{"create", `{"name":"abc","configuration":{"hnsw":{}},"schema":{}}`, "schema: cannot be combined"},
+	{"create", `{"name":"abc","configuration":{"hnsw":{"ef_search":5}},"schema":{}}`, "schema: cannot be combined"},
+	{"create", `{"name":"abc","metadata":{"hnsw:space":"ip"},"schema":{}}`, "schema: cannot be combined"},
+	{"create", `{"name":"abc","configuration":{"hnsw":{"distance":"cosine"}}}`, "configuration.hnsw.distance: unknown index setting"},
+	{"create", `{"name":"abc","configuration":{"hnsw:space":"cosine"}}`, "configuration.hnsw:space: unknown field"},
+	{"create", `{"name":"abc","schema":{"cmek":{"gcp":"projects/p"}}}`, "schema.cmek: customer-managed encryption keys are not supported"},
+	{"create", `{"name":"abc","schema":{"other":1}}`, "schema.other: unknown field"},
+	{"create", `{"name":"abc","schema":{"keys":{"k":{"sparse_vector":{"sparse_vector_index":{"config":{},"enabled":true}}}}}}`,
+		"schema.keys.k.sparse_vector.sparse_vector_index.enabled: the index is not supported"},
+	{"create", `{"name":"abc","schema":{"defaults":{"sparse_vector":{"sparse_vector_index":{"enabled":true}}}}}`,
+		"schema.defaults.sparse_vector.sparse_vector_index.enabled: the index is not supported"},
+	{"create", `{"name":"abc","schema":{"keys":{"k":{"float_list":{"vector_index":{"enabled":true}}}}}}`,
+		"schema.keys.k.float_list.vector_index.enabled: the index is not supported"},
+	{"create", `{"name":"abc",` + formatSchema(`"source_key":"title"`) + `}`, "schema.keys.#embedding.float_list.vector_index.config.source_key: expected"},
+	{"create", `{"name":"abc",` + formatSchema(customFunction) + `,"configuration":{"embedding_function":{"type":"known","name":"other"}}}`,
+		"schema: its embedding function differs"},
 	{"modify", `{"new_name":"a..b"}`, "new_name: expected 3 to 512"},
 	{"tenant", `{"name":"a/b"}`, "name: expected at least 3"},
 	{"quota", `{"max_bytes":1}`, "max_bytes: unknown field"},
@@ -215,6 +229,33 @@ func TestFilterOperators(t *testing.T) {
 const sampleSchema = `"schema":{"keys":{"k":{},"#embedding":{"float_list":{"vector_index":{"enabled":true,"config":{"space":"ip","hnsw":null}}}}},` +
 	`"defaults":{"float_list":{"vector_index":{"config":{"space":"l2","embedding_function":{"type":"legacy"}}}}}}`
 
+const (
+	defaultFunction = `"embedding_function":{"name":"default","type":"known","config":{}}`
+	customFunction  = `"embedding_function":{"name":"openai","type":"known","config":{}}`
+	// clientConfiguration is what the Python client sends when the caller passes no configuration.
+	clientConfiguration = `"configuration":{"hnsw":{"space":"l2"},"spann":null,` + defaultFunction + `}`
+)
+
+func formatSchema(vectorIndexFields string) string {
+	return `"schema":{"keys":{"#embedding":{"float_list":{"vector_index":{"enabled":true,"config":{` + vectorIndexFields + `}}}}}}`
+}
+
+func TestModificationCannotChangeTheSpace(t *testing.T) {
+	for body, isAccepted := range map[string]bool{
+		`{"new_metadata":{"hnsw:space":"l2"}}`: true, `{"new_metadata":{"hnsw:space":"ip"}}`: false,
+		`{"new_configuration":{"hnsw":{"space":"ip"}}}`:                                    false,
+		`{"new_metadata":{"hnsw:space":"ip"},"new_configuration":{"hnsw":{"space":"l2"}}}`: false,
+	} {
+		request, err := new(Parser).ParseUpdateCollection([]byte(body))
+		if err == nil && request.UpdateConfiguration != nil {
+			_, err = request.UpdateConfiguration(defaultSettings.encodeConfiguration())
+		}
+		if (err == nil) != isAccepted {
+			t.Errorf("body=%s: err=%v, expected is_accepted=%t", body, err, isAccepted)
+		}
+	}
+}
+
 func TestSpaceComesFromEverySource(t *testing.T) {
 	var parser Parser
 	for _, testCase := range []struct {
@@ -226,6 +267,11 @@ func TestSpaceComesFromEverySource(t *testing.T) {
 			`"resize_factor":1.2,"sync_threshold":1000},"spann":null,"embedding_function":null}`},
 		{`"metadata":{"hnsw:space":"cosine","hnsw:M":32},"configuration":{"hnsw":{"ef_search":5}}`, collection.SpaceCosine, `"ef_search":5,"max_neighbors":32`},
 		{`"configuration":{"spann":{"space":"ip","search_nprobe":4},"hnsw":null},"metadata":{"hnsw:space":"cosine"}`, collection.SpaceInnerProduct, `"space":"ip"`},
+		{`"metadata":{"hnsw:space":"cosine","hnsw:search_ef":7},"configuration":{"hnsw":{"ef_search":100,"space":"l2"}}`, collection.SpaceCosine, `"ef_search":7`},
+		{`"metadata":{"hnsw:space":"cosine"},"configuration":{"hnsw":{"ef_search":5,"space":"l2"}}`, collection.SpaceCosine, `"ef_search":5`},
+		{`"metadata":{"hnsw:space":"ip"},"configuration":{"spann":{"search_nprobe":4,"space":"l2"}}`, collection.SpaceInnerProduct, `"space":"ip"`},
+		{formatSchema(`"space":"cosine","source_key":"#document",`+customFunction) + "," + clientConfiguration, collection.SpaceCosine, customFunction},
+		{formatSchema(defaultFunction) + `,"configuration":{` + customFunction + `}`, collection.SpaceL2, customFunction},
 		{sampleSchema, collection.SpaceInnerProduct, `"embedding_function":{"type":"legacy"}`},
 	} {
 		request, err := parser.ParseCreateCollection([]byte(`{"name":"a.b",` + testCase.fields + `}`))
