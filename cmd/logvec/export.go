@@ -29,7 +29,9 @@ func newExportCommand() *cobra.Command {
 	var target transferFlags
 	var data dataFlags
 	var timeout time.Duration
+	var mayOverwrite bool
 	target.addFlags(command)
+	command.Flags().BoolVar(&mayOverwrite, "overwrite", false, "replace FILE if it exists")
 	data.addFlags(command.Flags())
 	command.Flags().DurationVar(&timeout, "timeout", 12*time.Hour, "limit on the export, and on keeping its objects if this process is killed")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -39,6 +41,10 @@ func newExportCommand() *cobra.Command {
 			return err
 		} else if target.collection == "" {
 			return errors.New("--collection is required")
+		}
+		// An empty file, as from mktemp, has nothing to lose.
+		if info, err := os.Stat(path); err == nil && path != "-" && info.Mode().IsRegular() && info.Size() > 0 && !mayOverwrite {
+			return fmt.Errorf("%s exists; choose another path, or set --overwrite to replace it", path)
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), timeout)
 		defer cancel()
@@ -53,8 +59,8 @@ func newExportCommand() *cobra.Command {
 					err = atomicfile.StreamFile(path, writeRecords)
 				}
 				if bar.finishBar(); err == nil {
-					_, err = fmt.Fprintf(summary, "Exported %d records at log offset %d in %s. Import them with --space=%s.\n",
-						snapshot.RowCount, snapshot.Offset, time.Since(startTime).Round(time.Millisecond), transfer.SpaceNames[snapshot.Space])
+					_, err = fmt.Fprintf(summary, "Exported %d records at log offset %d in %s.\n",
+						snapshot.RowCount, snapshot.Offset, time.Since(startTime).Round(time.Millisecond))
 				}
 				return err
 			})

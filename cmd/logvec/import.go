@@ -51,7 +51,7 @@ func newImportCommand() *cobra.Command {
 	var isDryRun bool
 	target.addFlags(command)
 	flags := command.Flags()
-	flags.StringVar(&space, "space", "", "l2, cosine or ip, for a new collection (default: that of an exported Parquet file, or l2)")
+	flags.StringVar(&space, "space", "", "l2, cosine or ip, for a new collection (default: that of an exported file, or l2)")
 	flags.StringVar(&dataDirectory, "data-dir", defaultDataDirectory, "directory of a running 'logvec up'; ignored with --endpoints")
 	flags.StringSliceVar(&client.Endpoints, "endpoints", nil, "URLs of query nodes")
 	flags.StringVar(&client.Key, "key", "", "API key; prefer LOGVEC_KEY (default: the admin key of --data-dir)")

@@ -76,7 +76,7 @@ func (s *Source) readChunks(ctx context.Context, maxLineCount int, emit func(*ch
 // bytePosition ends a message of the JSON decoder. It has no meaning for a row of Parquet.
 var bytePosition = regexp.MustCompile(` at byte \d+$`)
 
-func (c *chunk) encodeBatch(unit string, options *ImportOptions) *batch {
+func (c *chunk) encodeBatch(source *Source, options *ImportOptions) *batch {
 	defer chunkPool.Put(c)
 	encoded, lineStart := &batch{position: c.position}, 0
 	c.builder.ReserveBytes(len(c.text))
@@ -85,7 +85,7 @@ func (c *chunk) encodeBatch(unit string, options *ImportOptions) *batch {
 		if lineStart = lineEnd; len(bytes.TrimSpace(line)) == 0 {
 			continue
 		}
-		parsed, err := c.parseRecord(line, options)
+		parsed, err := c.parseRecord(line, source, options)
 		if encoded.dimension == 0 {
 			encoded.dimension, encoded.firstNumber = len(parsed.Vector), number
 		}
@@ -93,10 +93,10 @@ func (c *chunk) encodeBatch(unit string, options *ImportOptions) *batch {
 			err = newDimensionError(options, len(parsed.Vector), encoded.dimension)
 		}
 		if err != nil {
-			if unit == "row" {
+			if source.unit == "row" {
 				err = errors.New(bytePosition.ReplaceAllString(err.Error(), ""))
 			}
-			encoded.err = fmt.Errorf("%s %d: %w", unit, number, err)
+			encoded.err = fmt.Errorf("%s %d: %w", source.unit, number, err)
 			break
 		}
 		c.builder.AddRecord(&parsed)
@@ -110,12 +110,15 @@ func newDimensionError(options *ImportOptions, dimension, expected int) error {
 	return fmt.Errorf("%s: has dimension %d, expected %d", options.Fields[1], dimension, expected)
 }
 
-func (c *chunk) parseRecord(line []byte, options *ImportOptions) (record.Record, error) {
+func (c *chunk) parseRecord(line []byte, source *Source, options *ImportOptions) (record.Record, error) {
 	if trimmed := bytes.TrimSpace(line); trimmed[0] == '[' || len(trimmed) == 1 {
 		return record.Record{}, fmt.Errorf("expected one whole JSON object per line, got %.20q; jq -c converts other JSON", trimmed)
 	}
 	c.otherFields = c.otherFields[:0]
 	parsed, err := c.parser.ParseLine(line, &options.Fields, func(name, value []byte) error {
+		if string(name) == spaceKey {
+			return source.checkLineSpace(value)
+		}
 		switch options.OtherFields {
 		case RejectOtherFields:
 			return fmt.Errorf("unknown field %.80q, expected %s; rename it with a flag such as --document-field, or set --other-fields to metadata or ignore",

@@ -6,16 +6,12 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
-	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/table"
 )
 
 // pagesPerRowGroup makes a row group about 64 MiB, which the writer holds in memory.
 const pagesPerRowGroup = 64 << 20 / maxMergedBytes
-
-// SpaceNames holds the API's name of each distance function.
-var SpaceNames = [...]string{collection.SpaceL2: "l2", collection.SpaceCosine: "cosine", collection.SpaceInnerProduct: "ip"}
 
 // parquetRow stores the metadata as JSON text, because the types of a key can differ between records.
 type parquetRow struct {
@@ -29,12 +25,17 @@ type parquetRow struct {
 // Export writes every record. progress may be nil.
 func (s *Snapshot) Export(ctx context.Context, output io.Writer, format Format, progress Progress) error {
 	if format == FormatJSONLines {
-		return exportPages(ctx, s, progress, encodeLines, func(text []byte) error {
+		spaceField := formatSpaceField(s.Space)
+		if s.RowCount == 0 && spaceField != "" {
+			_, err := io.WriteString(output, "{"+spaceField+"}\n")
+			return err
+		}
+		return exportPages(ctx, s, progress, func(rows []table.Row) []byte { return encodeLines(rows, spaceField) }, func(text []byte) error {
 			_, err := output.Write(text)
 			return err
 		})
 	}
-	writer := parquet.NewGenericWriter[parquetRow](output, parquet.KeyValueMetadata(spaceKey, SpaceNames[s.Space]), parquet.WriteBufferSize(1<<20))
+	writer := parquet.NewGenericWriter[parquetRow](output, parquet.KeyValueMetadata(spaceKey, spaceNames[s.Space]), parquet.WriteBufferSize(1<<20))
 	pageCount := 0
 	if err := exportPages(ctx, s, progress, convertToParquet, func(rows []parquetRow) error {
 		_, err := writer.Write(rows)
@@ -62,9 +63,13 @@ func exportPages[Page any](ctx context.Context, s *Snapshot, progress Progress, 
 	})
 }
 
-func encodeLines(rows []table.Row) (text []byte) {
+func encodeLines(rows []table.Row, spaceField string) (text []byte) {
+	const lineEnd = "}\n"
 	for index := range rows {
-		if text = payload.AppendLine(text, &rows[index].Record); index == 0 {
+		if text = payload.AppendLine(text, &rows[index].Record); spaceField != "" {
+			text = append(append(append(text[:len(text)-len(lineEnd)], ','), spaceField...), lineEnd...)
+		}
+		if index == 0 {
 			text = append(make([]byte, 0, min(len(text)*len(rows)*9/8, 4*maxMergedBytes)), text...)
 		}
 	}

@@ -100,8 +100,18 @@ func TestRoundTripKeepsBitsTypesAndOrder(t *testing.T) {
 		}
 		copied := cluster.openCollection("copied", source.Space)
 		requireNoError(t, importBytes(t.Context(), FormatParquet, data, copied, ImportOptions{}))
-		if actual, _ := cluster.exportCollection(copied, FormatJSONLines, 0); !bytes.Equal(actual, original) {
-			t.Fatalf("the export differs from the original; it starts with %.400s", actual)
+		lines, _ := cluster.exportCollection(copied, FormatJSONLines, 0)
+		if !bytes.Equal(lines, bytes.ReplaceAll(original, []byte("}\n"), []byte(`,"logvec.space":"cosine"}`+"\n"))) {
+			t.Fatalf("the export differs from the original; it starts with %.400s", lines)
+		}
+		emptyLines, _ := cluster.exportCollection(cluster.openCollection("empty-cosine", "cosine"), FormatJSONLines, 0)
+		for text, expected := range map[string][]byte{"\n" + string(lines): original, string(emptyLines): nil} {
+			var recorder lineRecorder
+			source := OpenJSONLines(strings.NewReader(text), -1)
+			_, err := Import(t.Context(), source, &recorder, &ImportOptions{Fields: payload.DefaultLineFields, OtherFields: RejectOtherFields})
+			if err != nil || source.Space != "cosine" || !bytes.Equal(recorder.lines, expected) {
+				t.Fatalf("text=%.100s: space=%q error=%v records=%.100s", text, source.Space, err, recorder.lines)
+			}
 		}
 		if err := copied.OpenCollection(t.Context(), "copied", "ip"); err == nil || !strings.Contains(err.Error(), "space=cosine") {
 			t.Fatalf("opening with another space returned %v", err)

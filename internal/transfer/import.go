@@ -74,7 +74,7 @@ func Import(ctx context.Context, source *Source, destination Destination, option
 		func(ctx context.Context, emit func(*chunk) error) error {
 			return source.readChunks(ctx, cmp.Or(options.BatchSize, DefaultBatchSize), emit)
 		},
-		func(c *chunk) *batch { return c.encodeBatch(source.unit, options) },
+		func(c *chunk) *batch { return c.encodeBatch(source, options) },
 		func(encoded *batch) error { return cmp.Or(i.sendBatch(ctx, encoded), encoded.err) })
 	err = cmp.Or(requests.Wait(), err)
 	return i.recordCount, err

@@ -114,6 +114,34 @@ func TestFilesOfOtherWritersGiveTheSameRecords(t *testing.T) {
 	}
 }
 
+func TestEmptyParquetFilesImportNoRecord(t *testing.T) {
+	for _, name := range []string{"empty-no-columns", "empty-untyped", "empty-filtered"} {
+		if actual, err := importSample(t, name+".parquet"); err != nil || actual != "" {
+			t.Errorf("%s: error = %v, records:\n%s", name, err, actual)
+		}
+	}
+}
+
+func TestNarrowFloatMetadataKeepsItsDecimalValue(t *testing.T) {
+	for _, name := range []string{"special-float16-metadata", "special-float32-metadata"} {
+		actual, err := importSample(t, name+".parquet")
+		for _, expected := range []string{`{"score":0.7}`, `{"score":0.1}`, `{"score":2.0}`} {
+			if err != nil || !strings.Contains(actual, expected) {
+				t.Errorf("%s: error = %v, expected %s in:\n%s", name, err, expected, actual)
+			}
+		}
+	}
+}
+
+func TestEmptyListsAreAbsentKeys(t *testing.T) {
+	var recorder lineRecorder
+	const line = `{"id":"a","embedding":[1],"labels":[],"metadata":{"tags":[ ],"kept":[1]}}`
+	requireNoError(t, importBytes(t.Context(), FormatJSONLines, []byte(line), &recorder, ImportOptions{OtherFields: StoreOtherFields}))
+	if expected := `{"id":"a","embedding":[1.0],"metadata":{"kept":[1]}}` + "\n"; string(recorder.lines) != expected {
+		t.Fatalf("records=%s, expected %s", recorder.lines, expected)
+	}
+}
+
 func TestErrorNamesTheLineAndTheFieldAndEndsTheImportThere(t *testing.T) {
 	const validLine = `{"id":"a","embedding":[1.0,2.0]}` + "\n"
 	for line, expected := range map[string]string{
@@ -121,6 +149,7 @@ func TestErrorNamesTheLineAndTheFieldAndEndsTheImportThere(t *testing.T) {
 		`{"id":"b","embedding":[1,NaN]}`:                       "embedding[1]: expected",
 		`{"id":1.5,"embedding":[1,2]}`:                         "id: expected a string or an integer",
 		`{"id":"b","embedding":[1,2],}`:                        "not one JSON object: expected a string",
+		`{"id":"b","embedding":[1,2],"logvec.space":"ip"}`:     "logvec.space: expected one of",
 		`{"embedding":[1,2]}`:                                  "id: the field is missing",
 		`{"id":"b","embedding":[1,2],"text":"x"}`:              `text: unknown field`,
 		`{"id":"b","embedding":[1,2],"metadata":{"k":{}}}`:     "metadata.k: expected a string, number or boolean",

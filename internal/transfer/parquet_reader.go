@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// spaceKey is the key-value metadata in which an export names its collection's distance function.
-	spaceKey = "logvec.space"
 	// pandasIndexPrefix starts the name of the column in which pandas stores an unnamed index.
 	pandasIndexPrefix = "__index_level_"
 	readRowCount      = 64
@@ -55,17 +53,21 @@ func OpenParquet(input io.ReaderAt, size int64, options *ImportOptions) (_ *Sour
 	var selected []*parquet.Column
 	for _, column := range file.Root().Columns() {
 		names = append(names, column.Name())
-		if slices.Contains(options.Fields[:], column.Name()) || (options.OtherFields != IgnoreOtherFields && !strings.HasPrefix(column.Name(), pandasIndexPrefix)) {
+		if slices.Contains(options.Fields[:], column.Name()) || column.Name() == spaceKey ||
+			(options.OtherFields != IgnoreOtherFields && !strings.HasPrefix(column.Name(), pandasIndexPrefix)) {
 			selected = append(selected, column)
 		}
 	}
 	embeddingName, metadataName := options.Fields[1], options.Fields[4]
 	for index, name := range options.Fields[:2] {
-		if !slices.Contains(names, name) {
+		// An empty data frame has no columns.
+		if !slices.Contains(names, name) && file.NumRows() > 0 {
 			return nil, fmt.Errorf("the file has no column %q; set --%s-field to one of %q", name, payload.DefaultLineFields[index], names)
 		}
 	}
-	reader := &parquetReader{groups: file.RowGroups(), buffer: make([]parquet.Row, readRowCount), columns: make([][]parquet.Value, len(file.Schema().Columns()))}
+	// pyarrow writes a row group without data pages for an empty table, which the library cannot read.
+	groups := slices.DeleteFunc(slices.Clone(file.RowGroups()), func(group parquet.RowGroup) bool { return group.NumRows() == 0 })
+	reader := &parquetReader{groups: groups, buffer: make([]parquet.Row, readRowCount), columns: make([][]parquet.Value, len(file.Schema().Columns()))}
 	reader.encodeRecord = createObjectEncoder(selected, func(column *parquet.Column) valueEncoder {
 		switch {
 		case column.Name() == embeddingName && isList(column):
@@ -75,8 +77,11 @@ func OpenParquet(input io.ReaderAt, size int64, options *ImportOptions) (_ *Sour
 		}
 		return createEncoder(column)
 	})
-	space, _ := file.Lookup(spaceKey)
-	return &Source{Space: space, unit: "row", appendLine: reader.appendLine, getPosition: func() int64 { return reader.rowCount }, total: file.NumRows()}, nil
+	source := &Source{unit: "row", appendLine: reader.appendLine, getPosition: func() int64 { return reader.rowCount }, total: file.NumRows()}
+	if source.Space, _ = file.Lookup(spaceKey); source.Space == "" {
+		source.peekSpace() // A file that was converted from JSON Lines has it as a column.
+	}
+	return source, nil
 }
 
 // recoverDecoderPanic reports the panics with which the Parquet library meets some malformed files.
@@ -308,7 +313,7 @@ func createScalarEncoder(leaf *parquet.Column) scalarEncoder {
 			} else if math.IsNaN(number) {
 				return append(destination, "null"...), nil // pandas marks a missing number with NaN.
 			}
-			return jsoncodec.AppendFloat(destination, number, 64), nil
+			return appendShortestFloat(destination, number, kind), nil
 		case isText && utf8.Valid(value.ByteArray()):
 			return jsoncodec.AppendString(destination, value.ByteArray()), nil
 		case isText:
@@ -318,4 +323,23 @@ func createScalarEncoder(leaf *parquet.Column) scalarEncoder {
 		}
 		return destination, fmt.Errorf("the Parquet type %s has no equivalent; convert the column to strings or numbers", typeName)
 	}
+}
+
+// appendShortestFloat appends the shortest decimal that identifies number in its column's precision. Metadata is
+// float64, so the exact value of a float32 0.7 would be less than a filter's 0.7.
+func appendShortestFloat(destination []byte, number float64, kind parquet.Kind) []byte {
+	switch {
+	case kind == parquet.Double || number == math.Trunc(number):
+	case kind == parquet.Float:
+		return jsoncodec.AppendFloat(destination, number, 32)
+	default:
+		const maxFloat16Digits = 5
+		for digitCount := 1; digitCount <= maxFloat16Digits; digitCount++ {
+			rounded, _ := strconv.ParseFloat(strconv.FormatFloat(number, 'g', digitCount, 64), 64)
+			if float64(float16.Fromfloat32(float32(rounded)).Float32()) == number {
+				return jsoncodec.AppendFloat(destination, rounded, 64)
+			}
+		}
+	}
+	return jsoncodec.AppendFloat(destination, number, 64)
 }

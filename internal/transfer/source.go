@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -36,13 +37,14 @@ func (r *countingReader) Read(destination []byte) (int, error) {
 	return length, err
 }
 
-// OpenJSONLines reads UTF-8, or the encoding that a byte order mark names. size is -1 if unknown.
+// OpenJSONLines reads UTF-8, or the encoding that a byte order mark names. size is -1 if unknown. It waits for the
+// first line that is not blank, which gives the Source its Space.
 func OpenJSONLines(input io.Reader, size int64) *Source {
 	const bufferBytes = 1 << 20
 	counter := &countingReader{Reader: input}
 	scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(counter, bufferBytes), unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(make([]byte, bufferBytes), payload.MaxBodyBytes)
-	return &Source{unit: "line", total: size, getPosition: func() int64 { return counter.count }, appendLine: func(destination []byte) ([]byte, error) {
+	source := &Source{unit: "line", total: size, getPosition: func() int64 { return counter.count }, appendLine: func(destination []byte) ([]byte, error) {
 		switch {
 		case scanner.Scan():
 			return append(destination, scanner.Bytes()...), nil
@@ -53,4 +55,27 @@ func OpenJSONLines(input io.Reader, size int64) *Source {
 		}
 		return destination, io.EOF
 	}}
+	source.peekSpace()
+	return source
+}
+
+// peekSpace sets Space from the first line that is not blank. appendLine then repeats what was read.
+func (s *Source) peekSpace() {
+	appendNextLine, blankCount := s.appendLine, 0
+	firstLine, err := appendNextLine(nil)
+	for ; err == nil && len(bytes.TrimSpace(firstLine)) == 0; blankCount++ {
+		firstLine, err = appendNextLine(nil)
+	}
+	var isOnlyField bool
+	if s.Space, isOnlyField = parseLineSpace(firstLine); isOnlyField {
+		firstLine = nil
+	}
+	s.appendLine = func(destination []byte) ([]byte, error) {
+		if blankCount > 0 {
+			blankCount--
+			return destination, nil
+		}
+		s.appendLine = appendNextLine
+		return append(destination, firstLine...), err
+	}
 }

@@ -114,6 +114,16 @@ func (d *Decoder) skipWhitespace() byte {
 	return 0
 }
 
+// SkipEmptyArray consumes the next value if it is [].
+func (d *Decoder) SkipEmptyArray() bool {
+	startPosition := d.position
+	if d.skipByte('[') && d.skipByte(']') {
+		return true
+	}
+	d.position = startPosition
+	return false
+}
+
 func (d *Decoder) skipByte(expected byte) bool {
 	if d.skipWhitespace() != expected {
 		return false

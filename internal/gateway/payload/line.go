@@ -17,6 +17,9 @@ type LineFields [len(columnNames)]string
 // DefaultLineFields are the names that AppendLine writes.
 var DefaultLineFields = LineFields{"id", "embedding", "document", "uri", "metadata"}
 
+// lineMetadataRules accept empty arrays, which data frame libraries write for an absent value.
+var lineMetadataRules = metadataRules{allowsNull: true, allowsArray: true, isEmptyArrayNull: true}
+
 // ParseLine decodes one record by the rules of an upsert, except that an integer ID becomes its text.
 // visitOther receives each other field that is not null, with its JSON text, and may reject it.
 func (p *Parser) ParseLine(line []byte, fields *LineFields, visitOther func(name, value []byte) error) (parsed record.Record, _ error) {
@@ -31,7 +34,7 @@ func (p *Parser) ParseLine(line []byte, fields *LineFields, visitOther func(name
 		case columnURIs:
 			parsed.URI = p.readText(maxURIBytes)
 		case columnMetadatas:
-			parsed.Metadata = p.readMetadata(metadataRules{allowsNull: true, allowsArray: true})
+			parsed.Metadata = p.readMetadata(lineMetadataRules)
 		default:
 			if err := visitOther(name, p.decoder.SkipValue()); err != nil {
 				p.decoder.Fail(err)
@@ -64,7 +67,7 @@ func (p *Parser) readLineID() []byte {
 func (p *Parser) ParseMetadata(text []byte) (record.Metadata, error) {
 	p.decoder.Reset(text)
 	p.resetArenas()
-	metadata := p.readMetadata(metadataRules{allowsNull: true, allowsArray: true})
+	metadata := p.readMetadata(lineMetadataRules)
 	return metadata, p.decoder.Finish()
 }
 

@@ -10,7 +10,11 @@ import (
 )
 
 // metadataRules says which values a metadata object may have besides scalars.
-type metadataRules struct{ allowsNull, allowsArray bool }
+type metadataRules struct {
+	allowsNull, allowsArray bool
+	// isEmptyArrayNull reads [] as null.
+	isEmptyArrayNull bool
+}
 
 // readMetadata reads an object into metadataArena. It returns nil for {}.
 func (p *Parser) readMetadata(rules metadataRules) record.Metadata {
@@ -25,7 +29,7 @@ func (p *Parser) readMetadata(rules metadataRules) record.Metadata {
 		}
 		startIndex := len(p.valueArena)
 		switch {
-		case rules.allowsNull && p.decoder.SkipNull():
+		case rules.allowsNull && p.decoder.SkipNull(), rules.isEmptyArrayNull && p.decoder.SkipEmptyArray():
 			p.valueArena = record.AppendNullValue(p.valueArena)
 		case rules.allowsArray && p.decoder.PeekKind() == jsoncodec.KindArray:
 			p.readArrayValue()

@@ -73,3 +73,14 @@ write_table(
 write_table(
     "special-nested.parquet", "metadata", pa.array([{"owner": {"name": "ann"}}] * 3)
 )
+
+for dtype in ("float16", "float32"):
+    scores = frame[["id", "embedding"]].assign(score=np.array([0.7, 0.1, 2], dtype))
+    scores.to_parquet(directory / f"special-{dtype}-metadata.parquet")
+
+pd.DataFrame().to_parquet(directory / "empty-no-columns.parquet")
+pd.DataFrame(columns=table.column_names).to_parquet(directory / "empty-untyped.parquet")
+frame.iloc[:0].to_parquet(directory / "empty-filtered.parquet")
+frame.assign(note=None, labels=[[], [], []]).to_parquet(
+    directory / "pandas-null-columns.parquet"
+)
