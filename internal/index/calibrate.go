@@ -99,10 +99,9 @@ func calibrateProbes(ctx context.Context, x *Index, queries []calibrationQuery) 
 			continue
 		}
 		allowDistinctRows(allowed, x, encoder, query)
-		state.scans = state.scans[:0]
 		// The search reads float32 vectors only if a handful of rows is allowed; zeros then leave no bounds.
 		parts := []Part{{Index: x, AllowedBitmap: allowed, Fetch: func(context.Context, []uint32, []float32) error { return nil }}}
-		if err := state.collectCandidates(ctx, nil, Query{Space: x.space, Vector: query.values, Count: slices.Max(calibratedCounts[:])}, parts); err != nil {
+		if err := state.collectCandidates(ctx, nil, Query{Space: x.space, Vector: query.values, Count: slices.Max(calibratedCounts[:])}, parts, infinity); err != nil {
 			return probeRowCounts, err
 		}
 		neighbors, precedingRowCounts := state.candidates.upperBounds.rows, countPrecedingRows(&prepared, &x.listCentroids, listRowCounts)

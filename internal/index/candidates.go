@@ -8,12 +8,10 @@ import (
 )
 
 const (
-	// maxCandidateCount, plus 4 per requested result, bounds the float32 rows that a query reads. It is
-	// reached only if that many rows are within the 4-bit error of the last result.
+	// maxCandidateCount, plus 4 per requested result, bounds the rows whose bounds a search stores. It is
+	// reached only if that many rows are within the 4-bit error of the last result. Further rows are deferred.
 	maxCandidateCount = 1 << 15
-	// maxMatchCandidateCount is the bound for rows that may equal the query vector.
-	maxMatchCandidateCount = 1 << 20
-	minPruneLength         = 1024
+	minPruneLength    = 1024
 	// FindCandidates reports up to maxEstimateCount rows, plus estimatesPerResult per requested result. Rows
 	// without structure yield about 8 per result.
 	maxEstimateCount, estimatesPerResult = 64, 16
@@ -40,6 +38,8 @@ type candidateSet struct {
 	threshold atomic.Uint64
 	// minDistance is the smallest distance that any row can have.
 	minDistance float64
+	// hasFixedThreshold keeps upper bounds from lowering the threshold.
+	hasFixedThreshold bool
 	// hasDuplicates is set once the best rows were closer to each other than distinct rows are.
 	hasDuplicates atomic.Bool
 
@@ -49,13 +49,16 @@ type candidateSet struct {
 	rows          []candidate
 	pruneLength   int
 	minUpperBound float64
+	// deferred is indexed by part. It is nil until a row is deferred.
+	deferred []deferredRows
 }
 
-func (c *candidateSet) reset(count int, minDistance float64) {
+// reset empties the set. exactThreshold is the distance of the count-th of some allowed rows, or +Inf.
+func (c *candidateSet) reset(count int, minDistance, exactThreshold float64) {
 	c.upperBounds.reset(count)
 	c.rows, c.pruneLength, c.minDistance = c.rows[:0], minPruneLength, minDistance
-	c.threshold.Store(math.Float64bits(infinity))
-	c.minUpperBound = infinity
+	c.threshold.Store(math.Float64bits(exactThreshold))
+	c.minUpperBound, c.deferred, c.hasFixedThreshold = infinity, nil, exactThreshold < infinity
 	c.hasDuplicates.Store(false)
 }
 
@@ -83,7 +86,9 @@ func (c *candidateSet) addRows(partIndex int, rows []boundedRow) {
 func (c *candidateSet) addRowLocked(partIndex int, row boundedRow) {
 	c.rows = append(c.rows, candidate{scoredRow{row.lower, int32(partIndex), row.row}, row.upper})
 	c.upperBounds.addRow(scoredRow{row.upper, int32(partIndex), row.row})
-	c.lowerThresholdLocked(c.upperBounds.limit)
+	if !c.hasFixedThreshold {
+		c.lowerThresholdLocked(c.upperBounds.limit)
+	}
 	c.minUpperBound = min(c.minUpperBound, row.upper)
 	if row.upper < infinity && c.upperBounds.limit-c.minUpperBound < getDuplicateSpread(c.upperBounds.capacity)*(row.upper-row.lower) {
 		c.hasDuplicates.Store(true)
@@ -94,14 +99,14 @@ func (c *candidateSet) addRowLocked(partIndex int, row boundedRow) {
 	}
 }
 
-// pruneRowsLocked removes the rows above the threshold, and then those beyond the size bounds.
+// pruneRowsLocked removes the rows above the threshold, and defers those beyond the size bound.
 func (c *candidateSet) pruneRowsLocked() {
 	threshold := c.getThreshold()
 	c.rows = slices.DeleteFunc(c.rows, func(row candidate) bool { return row.distance > threshold })
 	if keptCount := maxCandidateCount + 4*c.upperBounds.capacity; len(c.rows) > keptCount {
 		slices.SortFunc(c.rows, compareLowerBounds)
-		for keptCount < min(len(c.rows), maxMatchCandidateCount) && c.rows[keptCount].distance <= c.minDistance {
-			keptCount++
+		for _, row := range c.rows[keptCount:] {
+			c.deferRowLocked(row.scoredRow)
 		}
 		c.rows = c.rows[:keptCount]
 	}
@@ -109,7 +114,7 @@ func (c *candidateSet) pruneRowsLocked() {
 
 // canReportEstimates reports whether the pruned rows are few, have finite bounds, and differ from the query.
 func (c *candidateSet) canReportEstimates() bool {
-	return len(c.rows) <= maxEstimateCount+estimatesPerResult*c.upperBounds.capacity && !slices.ContainsFunc(c.rows, func(row candidate) bool {
+	return c.deferred == nil && len(c.rows) <= maxEstimateCount+estimatesPerResult*c.upperBounds.capacity && !slices.ContainsFunc(c.rows, func(row candidate) bool {
 		return !(c.minDistance < row.distance && row.upper < math.MaxFloat32/2)
 	})
 }

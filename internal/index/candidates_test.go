@@ -86,8 +86,7 @@ func TestDuplicatesWidenTheSignMargin(t *testing.T) {
 		data, state := newDataset(name, 2*MinIndexedRowCount, 128, 10), new(search)
 		parts := []Part{data.buildIndexPart(t, collection.SpaceL2)}
 		for _, values := range data.queries {
-			state.scans, state.filters = nil, nil
-			if err := state.collectCandidates(t.Context(), nil, Query{Vector: values, Count: 10}, parts); err != nil {
+			if err := state.collectCandidates(t.Context(), nil, Query{Vector: values, Count: 10}, parts, infinity); err != nil {
 				t.Fatal(err)
 			}
 			if deviationCount := state.scans[0].getSignDeviationCount(); state.candidates.hasDuplicates.Load() != expected || expected && deviationCount < duplicateSignDeviationCount {

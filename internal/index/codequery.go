@@ -20,6 +20,8 @@ const (
 	queryDeviationCount = 7
 	// relativeRoundingError bounds the float32 rounding of a sum over one vector.
 	relativeRoundingError = 2e-6
+	// cosineRoundingError bounds the float32 rounding of an exact cosine distance, which is a difference from 1.
+	cosineRoundingError = 4e-7
 )
 
 // codeQuery is a query in the code space of one quantizer. It is read-only during a scan.
@@ -32,6 +34,8 @@ type codeQuery struct {
 	// distance = distanceOffset + distanceScale*score
 	distanceOffset, distanceScale float64
 	nibbleDeviationCount          float64
+	// distanceError bounds the rounding of an exact distance, as a score.
+	distanceError float64
 
 	tables vector.SignTables
 	bytes  []int8
@@ -43,7 +47,7 @@ type codeQuery struct {
 func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables bool) bool {
 	scale := getRowScale(q.space, q.inputScale, values)
 	c.isInnerProduct, c.distanceOffset, c.distanceScale = q.space == collection.SpaceInnerProduct, 0, 1
-	c.nibbleDeviationCount = getNibbleDeviationCount(q.dimension)
+	c.nibbleDeviationCount, c.distanceError = getNibbleDeviationCount(q.dimension), 0
 	switch q.space {
 	case collection.SpaceL2:
 		c.distanceScale = 2 / (scale * scale)
@@ -52,6 +56,7 @@ func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables boo
 		scale = getRowScale(collection.SpaceCosine, 1, values) * max(q.rowNorm, minResidualNorm)
 		c.distanceOffset, c.distanceScale = 1, 1/(scale*q.inputScale)
 	case collection.SpaceCosine:
+		c.distanceError = cosineRoundingError
 	}
 	c.transformed, c.uncentered = resizeSlice(c.transformed, q.paddedDimension), resizeSlice(c.uncentered, q.paddedDimension)
 	if scale == 0 || !q.transformVector(c.transformed, c.uncentered, values, scale) {
@@ -111,7 +116,7 @@ func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
 	}
 	return centroidTerms{
 		base:          base,
-		roundingError: relativeRoundingError*math.Abs(base) + minResidualNorm*(minResidualNorm+math.Sqrt(squaredDistance)),
+		roundingError: c.distanceError + relativeRoundingError*math.Abs(base) + minResidualNorm*(minResidualNorm+math.Sqrt(squaredDistance)),
 		signDeviation: computeDeviation(signErrorFactor, c.tables.GetErrorDeviation()),
 		minSignMargin: queryDeviationCount * c.tables.GetErrorDeviation(),
 		nibbleMargin:  max(c.nibbleDeviationCount*computeDeviation(nibbleErrorFactor, c.byteErrorDeviation), queryDeviationCount*c.byteErrorDeviation),

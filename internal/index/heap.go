@@ -35,6 +35,19 @@ func (h *nearestRows) addRow(row scoredRow) {
 	}
 }
 
+// mergeRows adds those of the distinct rows that the heap does not hold.
+func (h *nearestRows) mergeRows(rows []scoredRow) {
+	isRetained := make(map[scoredRow]bool, len(h.rows))
+	for _, row := range h.rows {
+		isRetained[row] = true
+	}
+	for _, row := range rows {
+		if !isRetained[row] {
+			h.addRow(row)
+		}
+	}
+}
+
 func (h *nearestRows) insertRow(row scoredRow) {
 	if len(h.rows) < h.capacity {
 		index := len(h.rows)

@@ -12,6 +12,8 @@
 //
 // Invariants:
 //   - A search returns exactly min(k, allowed rows) distinct allowed rows, with exact distances.
+//   - A scanned row is rejected only if its lower bound exceeds the exact distance of the last result. No size
+//     bound rejects a row.
 //   - For l2 and cosine, the lower bound of a row for its own vector is at most 0, the threshold is at
 //     least 0, and the row's IVF list is probed. A query for a stored vector therefore returns it, unless
 //     k other rows are at distance 0.
@@ -113,13 +115,12 @@ func (s *Searcher) runSearch(ctx context.Context, query Query, parts []Part, des
 	state := searchPool.Get().(*search)
 	defer state.release()
 	state.allowsEstimates = allowsEstimates
-	if err := state.collectCandidates(ctx, s, query, parts); err != nil {
+	if err := state.collectCandidates(ctx, s, query, parts, infinity); err != nil {
 		return destination, err
 	}
-	state.candidates.pruneRowsLocked()
 	if allowsEstimates && state.candidates.canReportEstimates() {
 		destination = state.candidates.appendEstimates(destination)
-	} else if err := state.rerankCandidates(ctx); err != nil {
+	} else if err := state.completeResult(ctx, s); err != nil {
 		return destination, err
 	}
 	slices.SortFunc(state.nearest.rows, compareDistances)
@@ -129,20 +130,54 @@ func (s *Searcher) runSearch(ctx context.Context, query Query, parts []Part, des
 	return destination, nil
 }
 
-// release drops the references to the caller's memory, and returns the state to the pool.
-func (s *search) release() {
+// completeResult reranks the candidates, and verifies the threshold. Upper bounds are statistical, and the
+// smallest of very many can all be too low. The scan has then rejected rows that are nearer than the last
+// result, so it is repeated with that exact distance as its threshold.
+func (s *search) completeResult(ctx context.Context, searcher *Searcher) error {
+	threshold := s.candidates.getThreshold()
+	if err := s.rerankAllRows(ctx); err != nil || s.nearest.limit <= threshold+relativeRoundingError*math.Abs(threshold) {
+		return err
+	}
+	firstRows := slices.Clone(s.nearest.rows)
+	if err := s.collectCandidates(ctx, searcher, s.query, s.parts, s.nearest.limit); err != nil {
+		return err
+	}
+	if err := s.rerankAllRows(ctx); err != nil {
+		return err
+	}
+	s.nearest.mergeRows(firstRows)
+	return nil
+}
+
+func (s *search) rerankAllRows(ctx context.Context) error {
+	if err := s.rerankCandidates(ctx); err != nil {
+		return err
+	}
+	return s.rerankDeferredRows(ctx)
+}
+
+func (s *search) clearPlan() {
 	for _, scan := range s.scans {
 		scan.scanTarget = scanTarget{}
 	}
-	clear(s.parts)
 	clear(s.filters)
-	s.query, s.scans, s.filters, s.done = Query{}, s.scans[:0], s.filters[:0], nil
+	s.scans, s.filters = s.scans[:0], s.filters[:0]
+}
+
+// release drops the references to the caller's memory, and returns the state to the pool.
+func (s *search) release() {
+	s.clearPlan()
+	clear(s.parts)
+	s.query, s.done, s.candidates.deferred = Query{}, nil, nil
 	if max(cap(s.candidates.rows), cap(s.nearest.rows)) <= maxPooledRowCount {
 		searchPool.Put(s)
 	}
 }
 
-func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, query Query, parts []Part) error {
+// collectCandidates scans parts. exactThreshold is as in candidateSet.reset.
+func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, query Query, parts []Part, exactThreshold float64) error {
+	defer s.candidates.pruneRowsLocked()
+	s.clearPlan()
 	queryNorm, minDistance := vector.ComputeNorm(query.Vector), 0.0
 	if query.Space != collection.SpaceL2 && queryNorm == 0 {
 		minDistance = 1
@@ -153,7 +188,7 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 	query.Count = min(query.Count, math.MaxInt32)
 	s.query, s.parts = query, append(s.parts[:0], parts...)
 	s.nearest.reset(query.Count)
-	s.candidates.reset(query.Count, minDistance)
+	s.candidates.reset(query.Count, minDistance, exactThreshold)
 	s.scannedRowCount.Store(0)
 	totalCost, totalAllowedCount := 0, 0
 	for partIndex := range parts {

@@ -17,12 +17,12 @@ import (
 const (
 	// maxSingleRoundRowCount is the number of rows from all nodes up to which a second round costs more than it saves.
 	maxSingleRoundRowCount = 40
-	// The second round reranks at most rerankRatio candidates per result, plus extraRerankCount.
-	rerankRatio, extraRerankCount = 2.5, 4
-	// A third round reranks the other candidates if they are expected to hold more than maxMissedShare of the result,
-	// as a large group of duplicates does. The expectation disregards that good estimates are more often too good than
-	// too bad, and so exceeds the true share several times.
-	maxMissedShare = 0.15
+	// Candidates stay without a rerank only if each belongs to the result with at most maxMissedProbability, and all
+	// together are expected to hold at most maxMissedShare of it. The probabilities disregard that good estimates are
+	// more often too good than too bad, and so exceed the true ones several times.
+	maxMissedProbability, maxMissedShare = 0.1, 0.03
+	// estimateBiasShare is the share of its margin by which the last estimate of a result is too good, on rows without structure.
+	estimateBiasShare = 0.13
 )
 
 // computeNodeLimit returns a row count that partitionCount partitions rarely contribute to a result of limit rows.
@@ -32,15 +32,20 @@ func computeNodeLimit(limit, partitionCount int, partitionBits uint8) int {
 	return min(limit, max(index.SmallResultCount, int(math.Ceil(mean+3.5*math.Sqrt(mean)+1.5))))
 }
 
-// candidateList holds the candidates of one vector that have not been reranked, by ascending lower bound.
+// candidateList holds the candidates of one vector that have not been reranked.
 type candidateList struct {
 	candidates []table.Candidate
 	// omittedDistance is a lower bound on the distance of every row that no node has reported.
 	omittedDistance float64
 }
 
-func getLowerBound(candidate table.Candidate) float64 {
-	return float64(candidate.Distance) - float64(candidate.Margin)
+// computeNearerProbability returns the probability that candidate is nearer than distance, or 0 beyond its margin.
+func computeNearerProbability(candidate table.Candidate, distance float64) float64 {
+	excess := float64(candidate.Distance) - distance
+	if excess >= float64(candidate.Margin) {
+		return 0
+	}
+	return math.Erfc(excess/(float64(candidate.Margin)/index.MarginDeviationCount*math.Sqrt2)) / 2
 }
 
 // findNthBound returns the count-th smallest Distance + marginShare*Margin, or +Inf if there are fewer candidates.
@@ -64,40 +69,31 @@ func (s *scatter) mergeCandidates(answers []nodeAnswer, listIndex, limit int) ca
 		list.omittedDistance = min(list.omittedDistance, findNthBound(candidates, nodeLimit, 1))
 		list.candidates = append(list.candidates, candidates...)
 	}
-	slices.SortFunc(list.candidates, func(a, b table.Candidate) int { return cmp.Compare(getLowerBound(a), getLowerBound(b)) })
 	return list
-}
-
-// takeIDs removes and returns the IDs of at most maxCount candidates whose lower bound is at most maxDistance.
-func (l *candidateList) takeIDs(maxDistance float64, maxCount int) (ids [][]byte) {
-	for ; len(l.candidates) > 0 && len(ids) < maxCount && getLowerBound(l.candidates[0]) <= maxDistance; l.candidates = l.candidates[1:] {
-		ids = append(ids, l.candidates[0].ID)
-	}
-	return ids
 }
 
 // takeBestIDs returns the candidates to rerank first. The error of the limit-th estimate falls with the root of limit.
 func (l *candidateList) takeBestIDs(limit int) [][]byte {
-	return l.takeIDs(findNthBound(l.candidates, limit, 1/math.Sqrt(float64(limit))), int(rerankRatio*float64(limit))+extraRerankCount)
+	return l.takeLikelyIDs(math.Nextafter(findNthBound(l.candidates, limit, estimateBiasShare+0.5/math.Sqrt(float64(limit))), math.Inf(1)), limit)
 }
 
-// takeRemainingIDs returns the candidates to rerank next, given the last distance of the result so far.
-func (l *candidateList) takeRemainingIDs(lastDistance float64, limit int) [][]byte {
-	expectedCount := 0.0
-	for _, candidate := range l.candidates {
-		switch {
-		case getLowerBound(candidate) >= lastDistance:
-		case float64(candidate.Distance)+float64(candidate.Margin) <= lastDistance:
-			return l.takeIDs(lastDistance, math.MaxInt)
-		default:
-			deviation := float64(candidate.Margin) / index.MarginDeviationCount
-			expectedCount += math.Erfc((float64(candidate.Distance)-lastDistance)/(deviation*math.Sqrt2)) / 2
+// takeLikelyIDs removes and returns the candidates to rerank for a result of limit rows that ends at lastDistance.
+func (l *candidateList) takeLikelyIDs(lastDistance float64, limit int) (ids [][]byte) {
+	slices.SortFunc(l.candidates, func(a, b table.Candidate) int {
+		return cmp.Compare(computeNearerProbability(a, lastDistance), computeNearerProbability(b, lastDistance))
+	})
+	keptCount := 0
+	for missedCount := 0.0; keptCount < len(l.candidates); keptCount++ {
+		probability := computeNearerProbability(l.candidates[keptCount], lastDistance)
+		if missedCount += probability; probability > maxMissedProbability || missedCount > maxMissedShare*float64(limit) {
+			break
 		}
 	}
-	if expectedCount > maxMissedShare*float64(limit) {
-		return l.takeIDs(lastDistance, math.MaxInt)
+	for _, candidate := range l.candidates[keptCount:] {
+		ids = append(ids, candidate.ID)
 	}
-	return nil
+	l.candidates = l.candidates[:keptCount]
+	return ids
 }
 
 // getLastDistance returns the distance of row limit, or +Inf if rows is shorter.
@@ -134,7 +130,7 @@ func (s *scatter) searchInRounds(ctx context.Context, op *operation) ([]table.Ro
 		results, isFinal, isComplete := mergeLists(op, answers, 0), true, true
 		for listIndex := range lists {
 			lastDistance := getLastDistance(results[listIndex], op.limit)
-			round.candidateIDs[listIndex] = lists[listIndex].takeRemainingIDs(lastDistance, op.limit)
+			round.candidateIDs[listIndex] = lists[listIndex].takeLikelyIDs(lastDistance, op.limit)
 			isFinal = isFinal && round.candidateIDs[listIndex] == nil
 			isComplete = isComplete && lastDistance <= lists[listIndex].omittedDistance
 		}

@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,20 +57,36 @@ func TestThirdRoundReranksOnlyLikelyCandidates(t *testing.T) {
 	// The tail of a Gaussian distribution, as in 20 million rows without structure.
 	getTailDistance := func(rank int) float64 { return 100 + math.Log(float64(rank+1))/0.57 }
 	tail := createList(200, getTailDistance)
-	if ids := tail.takeBestIDs(limit); len(ids) < 2*limit || len(ids) > 3*limit {
+	if ids := tail.takeBestIDs(limit); len(ids) < 2*limit || len(ids) > 4*limit {
 		t.Errorf("the second round reranks %d rows for limit=%d", len(ids), limit)
 	}
-	if ids := tail.takeRemainingIDs(getTailDistance(limit-1)+0.3, limit); ids != nil {
+	if ids := tail.takeLikelyIDs(getTailDistance(limit-1)+0.3, limit); ids != nil {
 		t.Errorf("a third round reranks %d rows of a Gaussian tail", len(ids))
 	}
-	if ids := tail.takeRemainingIDs(math.Inf(1), limit); len(tail.candidates) > 0 {
+	if ids := tail.takeLikelyIDs(math.Inf(1), limit); len(tail.candidates) > 0 {
 		t.Errorf("a short result reranks %d more rows, and leaves %d", len(ids), len(tail.candidates))
 	}
 
 	// Two groups of 50 duplicates, of which the second has the worse estimate.
 	groups := createList(100, func(rank int) float64 { return 100 + 1.5*float64(rank/50) })
 	groups.takeBestIDs(limit)
-	if groups.takeRemainingIDs(100, limit); len(groups.candidates) > 0 {
+	if groups.takeLikelyIDs(100, limit); len(groups.candidates) > 0 {
 		t.Errorf("%d duplicates are never reranked", len(groups.candidates))
+	}
+}
+
+// Each of the wide candidates has a smaller lower bound than the narrow one, which is almost surely the nearest.
+func TestWideMarginsDoNotDisplaceLikelyCandidates(t *testing.T) {
+	const limit, lastDistance = 10, 100
+	list := candidateList{candidates: []table.Candidate{{ID: []byte("narrow"), Distance: 99.1, Margin: 1}}}
+	for rank := range limit {
+		list.candidates = append(list.candidates, table.Candidate{ID: fmt.Append(nil, "near", rank), Distance: lastDistance, Margin: 20})
+	}
+	for rank := range 2 * limit {
+		list.candidates = append(list.candidates, table.Candidate{ID: fmt.Append(nil, "far", rank), Distance: 117, Margin: 20})
+	}
+	ids := append(list.takeBestIDs(limit), list.takeLikelyIDs(lastDistance, limit)...)
+	if !slices.ContainsFunc(ids, func(id []byte) bool { return string(id) == "narrow" }) {
+		t.Errorf("reranked ids=%q, expected the narrow candidate among them", ids)
 	}
 }
