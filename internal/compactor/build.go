@@ -172,7 +172,7 @@ func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
 			continue
 		}
 		position := pack.GetSize()
-		entry, err := plan.writeSegment(ctx, fetcher, segmentCaches{}, pack)
+		entry, err := r.buildSegment(ctx, &plan, fetcher, segmentCaches{}, pack)
 		entry.Object, entry.Position = object, uint64(position)
 		segments := &r.output.Segments[plan.inputIndex]
 		if *segments = append(*segments, entry); err != nil {
@@ -199,7 +199,7 @@ func (r *jobRun) writeBlobs(ctx context.Context, fetcher table.Fetcher) error {
 	// A segment also waits for its upload, so twice the cores keeps them busy.
 	group.SetLimit(2 * r.config.Concurrency)
 	caches := segmentCaches{lookups: &r.openSegments}
-	if r.job.Class == shard.ClassLargeMerge && len(plans) > 1 {
+	if r.job.Class == shard.ClassLargeMerge && len(plans) > 1 && !r.exceedsCache {
 		// After a split the partitions share their inputs, which are fetched and verified once.
 		caches.inputs = new(table.SegmentCache)
 		defer caches.inputs.Close()
@@ -213,7 +213,7 @@ func (r *jobRun) writeBlobs(ctx context.Context, fetcher table.Fetcher) error {
 		group.Go(func() error {
 			object := r.getObjectID(sequence)
 			blob := objectstore.NewBlobWriter(ctx, r.config.Store, object.FormatKey())
-			entry, err := plan.writeSegment(ctx, fetcher, caches, blob)
+			entry, err := r.buildSegment(ctx, &plan, fetcher, caches, blob)
 			entry.Object, entry.Position = object, 0
 			entries[sequence], r.output.BlobSizes[sequence] = entry, uint64(blob.GetSize())
 			return errors.Join(err, blob.Close())

@@ -95,6 +95,7 @@ type Compactor struct {
 	// mergeSpace has mergeSpaceBytes units: the part of the disk cache that the inputs of large merges may fill.
 	mergeSpace      *semaphore.Weighted
 	mergeSpaceBytes int64
+	uncachedBuilds  *semaphore.Weighted
 	cancel          context.CancelFunc
 	goroutines      sync.WaitGroup
 }
@@ -127,7 +128,7 @@ func Start(config Config) *Compactor {
 	// The rest of the cache holds the ID sections against which flushes resolve their operations.
 	_, capacityBytes := config.Cache.GetUsage()
 	c.mergeSpaceBytes = capacityBytes / 4 * 3
-	c.mergeSpace = semaphore.NewWeighted(c.mergeSpaceBytes)
+	c.mergeSpace, c.uncachedBuilds = semaphore.NewWeighted(c.mergeSpaceBytes), semaphore.NewWeighted(maxUncachedBuildCount)
 	if config.MergeRate > 0 {
 		c.slots[shard.ClassPackMerge] = make(chan struct{}, 1)
 	}

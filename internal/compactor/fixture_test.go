@@ -55,7 +55,10 @@ func (f *fixture) openCache(store objectstore.Store) *blobcache.Cache {
 
 func (f *fixture) startCompactor(config Config) {
 	config.Store, config.Concurrency = cmp.Or[objectstore.Store](config.Store, f.store), cmp.Or(config.Concurrency, 4)
-	config.Log, config.Cache = cmp.Or[statemachine.Client](config.Log, f.cluster), f.openCache(config.Store)
+	config.Log = cmp.Or[statemachine.Client](config.Log, f.cluster)
+	if config.Cache == nil {
+		config.Cache = f.openCache(config.Store)
+	}
 	compactor := Start(config)
 	f.Cleanup(func() {
 		compactor.Close()

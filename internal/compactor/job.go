@@ -38,6 +38,8 @@ type jobRun struct {
 	// ownRange and earlierBatches are set for a large indexed flush.
 	ownRange       *heldRange
 	earlierBatches [][]byte
+	// exceedsCache is set for a large merge whose inputs do not fit the disk cache.
+	exceedsCache bool
 }
 
 // runJob reports whether the job committed.
@@ -111,12 +113,7 @@ func (r *jobRun) executeSteps(ctx context.Context) (shard.CommitResult, error) {
 	case shard.ClassDelete:
 		err = r.deleteObjects(ctx)
 	case shard.ClassLargeMerge:
-		// A merge that found the cache full would fail, and so would the flushes beside it.
-		inputBytes := min(r.sumInputBytes(), r.mergeSpaceBytes)
-		if err = r.mergeSpace.Acquire(ctx, inputBytes); err == nil {
-			err = r.writeBlobs(ctx, fetcher)
-			r.mergeSpace.Release(inputBytes)
-		}
+		err = r.writeLargeMerge(ctx, fetcher)
 	default:
 		err = r.writeBlobs(ctx, fetcher)
 	}
@@ -130,6 +127,18 @@ func (r *jobRun) executeSteps(ctx context.Context) (shard.CommitResult, error) {
 		r.reachStep(StepCommitted)
 	}
 	return result, err
+}
+
+// writeLargeMerge reserves the disk cache for the inputs. A merge that filled it would slow the flushes beside it.
+func (r *jobRun) writeLargeMerge(ctx context.Context, fetcher *jobFetcher) error {
+	inputBytes := r.sumInputBytes()
+	if r.exceedsCache = inputBytes > r.mergeSpaceBytes; !r.exceedsCache {
+		if err := r.mergeSpace.Acquire(ctx, inputBytes); err != nil {
+			return err
+		}
+		defer r.mergeSpace.Release(inputBytes)
+	}
+	return r.writeBlobs(ctx, fetcher)
 }
 
 func (r *jobRun) readInputs(ctx context.Context) error {

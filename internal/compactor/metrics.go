@@ -14,6 +14,7 @@ type metrics struct {
 	jobs, tasks, writtenBytes *prometheus.CounterVec
 	jobSeconds                *prometheus.HistogramVec
 	logReadBytes, orphans     prometheus.Counter
+	uncachedBuilds            prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -33,6 +34,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}, []string{"class"}),
 		logReadBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "logvec_compactor_log_read_bytes_total", Help: "Log bytes read by committed jobs.",
+		}),
+		uncachedBuilds: factory.NewCounter(prometheus.CounterOpts{
+			Name: "logvec_compactor_uncached_builds_total", Help: "Segments whose inputs were streamed because they did not fit the disk cache.",
 		}),
 		orphans: factory.NewCounter(prometheus.CounterOpts{
 			Name: "logvec_compactor_orphans_total", Help: "Blobs that the sweep found and a shard queued for deletion.",

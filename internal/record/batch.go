@@ -95,6 +95,14 @@ func (b *Batch) GetOffsetCount() collection.Offset {
 	return collection.Offset(b.RecordCount)
 }
 
+// GetRecordOffset returns the offset of the record at recordIndex, in a batch that starts at startOffset.
+func (b *Batch) GetRecordOffset(startOffset collection.Offset, recordIndex int) collection.Offset {
+	return startOffset + min(collection.Offset(recordIndex), b.GetOffsetCount()-1)
+}
+
+// HasFilter reports whether the batch's fold evaluates a filter. Any other batch affects only the IDs that it lists.
+func (b *Batch) HasFilter() bool { return len(b.Filter) > 0 }
+
 // IterateRecords yields each record with its index in the batch, omitting those that FilterBatches removed.
 func (b *Batch) IterateRecords() iter.Seq2[int, Record] {
 	return func(yield func(int, Record) bool) {

@@ -12,8 +12,8 @@ const (
 	OperationUpdate
 	// OperationDelete removes records by ID.
 	OperationDelete
-	// OperationDeleteWhere removes the records that match the batch's filter at the batch's offset. If
-	// the batch lists records, only those IDs are candidates.
+	// OperationDeleteWhere takes one offset. Without a filter it removes the listed records. With one it removes the
+	// records that match at the batch's offset, and if the batch lists records, only those IDs are candidates.
 	OperationDeleteWhere
 )
 

@@ -40,10 +40,14 @@ func (s *Indexed) GetValue(row uint32, column Column) []byte {
 	if location.length == 0 {
 		return nil
 	}
-	if column.hasPresenceByte() {
-		return s.file.getBytes(location)[1:]
+	return column.removePresenceByte(s.file.getBytes(location))
+}
+
+func (c Column) removePresenceByte(stored []byte) []byte {
+	if c.hasPresenceByte() {
+		return stored[1:]
 	}
-	return s.file.getBytes(location)
+	return stored
 }
 
 func (s *Indexed) locateVector(row uint32) extent {

@@ -35,6 +35,8 @@ type Config struct {
 	MaxTenantLogBytes int64
 	// PartitionRows is the row count above which partitions split. The default is 2,000,000.
 	PartitionRows int
+	// PartitionBytes is the same limit in bytes. Twice the default of 5 GiB fits the merge space of a default compactor.
+	PartitionBytes int64
 	// LargeBytes is the size from which a tail or a collection gets its own jobs and blobs instead of a
 	// share of a pack. The default is 16 MiB.
 	LargeBytes int64
@@ -54,6 +56,7 @@ func (c *Config) applyDefaults() {
 	c.MaxBacklogBytes = cmp.Or(c.MaxBacklogBytes, 1<<30)
 	c.MaxTenantLogBytes = cmp.Or(c.MaxTenantLogBytes, 2<<30)
 	c.PartitionRows = cmp.Or(c.PartitionRows, 2_000_000)
+	c.PartitionBytes = cmp.Or(c.PartitionBytes, 5<<30)
 	c.LargeBytes = cmp.Or(c.LargeBytes, 16<<20)
 	c.MaxPackCollections = cmp.Or(c.MaxPackCollections, 1024)
 }

@@ -13,9 +13,9 @@ import (
 const (
 	// tierRatio is how many times larger than its largest input a tiered merge's total input must be.
 	tierRatio = 6
-	// A segment with Config.PartitionRows / finalRowsDivisor rows and finalBytesFactor * Config.LargeBytes bytes is
+	// A segment with 1/finalDivisor of a partition's limit and finalBytesFactor * Config.LargeBytes bytes is
 	// final: its fixed cost per query is small beside its scan, so only a merge of the whole partition rewrites it.
-	finalRowsDivisor = 20
+	finalDivisor     = 20
 	finalBytesFactor = 4
 	// maxFinalSegments exceeds what the live rows of a full partition need, so only dead rows reach it.
 	maxFinalSegments = 48
@@ -47,11 +47,24 @@ func (c *collectionState) isLoading(entries []manifestEntry) bool {
 	return false
 }
 
+// getRowLimit returns Config.PartitionRows, or fewer if that many rows of mean size exceed Config.PartitionBytes.
+// The mean includes the backlog, because the rows that a job adds count against the limit too.
+func (m *machine) getRowLimit(entries []manifestEntry, backlog logSize) int {
+	rowCount, byteCount := backlog.records, backlog.bytes
+	for index := range entries {
+		if entry := &entries[index]; entry.Kind == collection.SegmentIndexed {
+			rowCount, byteCount = rowCount+entry.getShare(uint64(entry.RowCount)), byteCount+entry.getByteShare()
+		}
+	}
+	meanRowBytes := max(1, byteCount/max(1, rowCount))
+	return min(m.config.PartitionRows, int(max(1, uint64(m.config.PartitionBytes)/meanRowBytes)))
+}
+
 // getPartitionRows returns the jobPlan.PartitionRows of a job on one large collection. A split rewrites every row,
 // so a loading collection splits early, and into enough partitions for 25 times its size.
 func (m *machine) getPartitionRows(c *collectionState) int {
-	entries, partitionRows := c.getEntries(), m.config.PartitionRows
-	rowCount := int(estimateRowCount(entries))
+	entries := c.getEntries()
+	rowCount, partitionRows := int(estimateRowCount(entries)), m.getRowLimit(entries, c.getBacklog())
 	switch meanRowCount := rowCount >> c.partitionBits; {
 	case c.partitionBits >= loadPartitionBits && meanRowCount <= 2*partitionRows:
 		return 4 * partitionRows // This job's own rows cause no split. The next job does.
@@ -63,8 +76,8 @@ func (m *machine) getPartitionRows(c *collectionState) int {
 }
 
 func (m *machine) isFinal(entry *manifestEntry) bool {
-	return entry.sharedBits == 0 && int(entry.RowCount) >= m.config.PartitionRows/finalRowsDivisor &&
-		entry.Length >= finalBytesFactor*uint64(m.config.LargeBytes)
+	isLarge := int(entry.RowCount) >= m.config.PartitionRows/finalDivisor || entry.Length >= uint64(m.config.PartitionBytes/finalDivisor)
+	return entry.sharedBits == 0 && isLarge && entry.Length >= finalBytesFactor*uint64(m.config.LargeBytes)
 }
 
 // appendIndexedMerges plans a merge of the whole partition, and one merge in each run between final or claimed segments.
@@ -105,15 +118,15 @@ func (m *machine) isLoadMergeDue(run []manifestEntry) bool {
 }
 
 // selectSharedRun returns the oldest entries that a split has left shared with other partitions. The run ends
-// once its segments hold Config.PartitionRows rows, which bounds the disk space that its merge needs.
+// once its segments reach a partition's limit, which bounds the disk space that its merge needs.
 func (m *machine) selectSharedRun(entries []manifestEntry) []manifestEntry {
 	start := slices.IndexFunc(entries, func(entry manifestEntry) bool { return entry.sharedBits > 0 })
 	if start < 0 {
 		return nil
 	}
-	end, rowCount := start, 0
-	for index := start; index < len(entries) && rowCount < m.config.PartitionRows; index++ {
-		if rowCount += int(entries[index].RowCount); entries[index].sharedBits > 0 {
+	end, total, limit := start, logSize{}, logSize{uint64(m.config.PartitionRows), uint64(m.config.PartitionBytes)}
+	for index := start; index < len(entries) && !total.reachesLimit(limit); index++ {
+		if total = total.addSize(logSize{uint64(entries[index].RowCount), entries[index].Length}); entries[index].sharedBits > 0 {
 			end = index + 1
 		}
 	}

@@ -104,3 +104,29 @@ func TestLoadOfOverwritesNeitherSplitsNorAccumulatesSegments(t *testing.T) {
 	}
 	t.Logf("max_segment_count=%d", s.maxSegmentCount)
 }
+
+func TestWideRowsSplitByBytes(t *testing.T) {
+	const rowBytes, defaultMergeSpaceBytes = 14_000, 12 << 30 // 3,072 dimensions
+	for _, rowsPerSecond := range []int{500, 30_000} {
+		s := newLoadSimulation()
+		s.editOutput = func(_ *Job, output *JobOutput) {
+			var packBytes uint64
+			for _, segments := range output.Segments {
+				for index := range segments {
+					segments[index].Position, segments[index].Length = packBytes, rowBytes*uint64(max(1, segments[index].RowCount))
+					packBytes += segments[index].Length
+					output.BlobSizes = []uint64{packBytes}
+				}
+			}
+		}
+		for range 100 {
+			s.loadRows(100_000, rowsPerSecond)
+			if meanBytes := s.collection.segmentBytes >> s.collection.partitionBits; meanBytes > defaultMergeSpaceBytes {
+				t.Fatalf("rows_per_second=%d: partition_bits=%d, mean_partition_bytes=%d", rowsPerSecond, s.collection.partitionBits, meanBytes)
+			}
+		}
+		if s.collection.partitionBits > 6 {
+			t.Errorf("rows_per_second=%d: partition_bits=%d for 140 GB", rowsPerSecond, s.collection.partitionBits)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"math"
@@ -72,6 +73,9 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (col
 			compaction.Cache.addSegment(s)
 			return nil
 		}
+		if _, isStreamed := s.file.(segment.StreamSource); isStreamed {
+			return nil
+		}
 		return s.FetchColumns(ctx, segment.AllColumns)
 	}); err != nil {
 		return collection.Segment{}, err
@@ -80,12 +84,19 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (col
 	if err != nil {
 		return collection.Segment{}, err
 	}
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	rows, err := openRowReader(ctx, abort, v.collectRows(firstInput, startOffset))
+	if err != nil {
+		return collection.Segment{}, err
+	}
 	entry, err := segment.WriteIndexed(ctx, output, &segment.Contents{
 		Space: config.Space, Dimension: v.dimension, Offsets: collection.OffsetRange{Start: startOffset, End: v.offset},
 		IsPartition: config.Hashes.Bits > 0,
-		Rows:        v.collectRows(firstInput, startOffset),
+		Rows:        rows,
 		Tombstones:  v.collectTombstones(firstInput, startOffset, config.Hashes),
 	})
+	err = cmp.Or(context.Cause(ctx), err)
 	for _, input := range load.parts[firstInput:] {
 		if err == nil {
 			input.segment.markObsolete()
@@ -103,7 +114,7 @@ func resolveCompaction(ctx context.Context, config *Config, compaction *Compacti
 	}
 	// A lookup by ID stops at the newest segment that names the ID. Only a filter sees the shadowed rows of the others.
 	firstScanned := load.lookupOnlyCount
-	if slices.ContainsFunc(slices.Concat(load.deltaBatches, compaction.EarlierBatches, [][]byte{compaction.Batches}), hasDeleteWhere) {
+	if slices.ContainsFunc(slices.Concat(load.deltaBatches, compaction.EarlierBatches, [][]byte{compaction.Batches}), hasLoggedFilter) {
 		firstScanned = 0
 	}
 	for partIndex := firstScanned; partIndex < len(v.parts); partIndex++ {
@@ -138,11 +149,11 @@ func resolveCompaction(ctx context.Context, config *Config, compaction *Compacti
 	return v, nil
 }
 
-// hasDeleteWhere is also true for malformed batches, which the fold then reports.
-func hasDeleteWhere(batches []byte) bool {
+// hasLoggedFilter is also true for malformed batches, which the fold then reports.
+func hasLoggedFilter(batches []byte) bool {
 	for len(batches) > 0 {
 		batch, remaining, err := record.ReadBatch(batches)
-		if err != nil || batch.Operation == record.OperationDeleteWhere {
+		if err != nil || batch.HasFilter() {
 			return true
 		}
 		batches = remaining
