@@ -113,7 +113,7 @@ func (f *fixture) checkLaterWrites(owner *tenant.Tenant, references []collection
 		writeErrs = append(writeErrs, f.appendRecord(reference))
 	}
 	// A delete by filter that matches nothing is acknowledged after this call and a read.
-	filterErr := f.data.WaitForEarlierWrites(ctx, references[0].ID)
+	_, filterErr := f.data.WaitForEarlierWrites(ctx, references[0])
 	descriptions, err := f.data.DescribeCollections(ctx, references[:1])
 	requireCode(f.t, err, errcode.OK)
 	// The catalog's write comes last, because it executes the unfinished intents.

@@ -26,8 +26,7 @@ const (
 	kindSearch operationKind = iota + 1
 	kindGet
 	kindCount
-	// kindCountRemoved asks how many records the delete by filter at deleteOffset removed.
-	kindCountRemoved
+	_ // The value 4 is retired.
 	// kindLoad brings a view up to date, and downloads its segments.
 	kindLoad
 	// kindFindCandidates is the first round of a search over many nodes. limit is that of the whole search.
@@ -54,7 +53,6 @@ type operation struct {
 	include      Include
 	// limit is the result count of a search, or the limit of a get.
 	skipCount, limit int
-	deleteOffset     collection.Offset
 	// isHedge is transmitted as the RPC method.
 	isHedge bool
 }
@@ -138,7 +136,7 @@ func readByteStrings[T ~[]byte](reader *wire.Reader) []T {
 //
 //	uint8 kind, uint8 include, the view key, the snapshot
 //	uint8 partition bits, uvarint count, and per partition uvarint prefix and quiet offset
-//	uvarints: insertion start and end, deleteOffset, skipCount, limit + 1
+//	uvarints: insertion start and end, a reserved 0, skipCount, limit + 1
 //	length-prefixed filter
 //	bool has IDs, the IDs
 //	uvarint count, length-prefixed float32 vectors
@@ -151,7 +149,7 @@ func appendOperation(destination []byte, op *operation) []byte {
 		destination = wire.AppendUvarint(wire.AppendUvarint(destination, uint64(partition.prefix)), uint64(partition.quietOffset))
 	}
 	for _, value := range [...]uint64{
-		uint64(op.insertionOffsets.Start), uint64(op.insertionOffsets.End), uint64(op.deleteOffset),
+		uint64(op.insertionOffsets.Start), uint64(op.insertionOffsets.End), 0,
 		uint64(op.skipCount), uint64(op.limit + 1),
 	} {
 		destination = wire.AppendUvarint(destination, value)
@@ -184,7 +182,7 @@ func decodeOperation(body []byte) (operation, error) {
 			reader.Fail()
 		}
 	}
-	op.insertionOffsets, op.deleteOffset = collection.OffsetRange{Start: readOffset(&reader), End: readOffset(&reader)}, readOffset(&reader)
+	op.insertionOffsets, _ = collection.OffsetRange{Start: readOffset(&reader), End: readOffset(&reader)}, readOffset(&reader)
 	op.skipCount, op.limit = int(min(reader.ReadUvarint(), maxRowCount)), int(min(reader.ReadUvarint(), maxRowCount+1))-1
 	op.Filter = reader.ReadBytes()
 	if hasIDs, ids := reader.ReadBool(), readByteStrings[[]byte](&reader); hasIDs {

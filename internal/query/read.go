@@ -126,8 +126,6 @@ func (s *Service) readTables(ctx context.Context, views []*view.View, tables tab
 		})
 	case kindCount:
 		answered.count, err = tables.Count(ctx, &selector)
-	case kindCountRemoved:
-		answered.count, err = countRemovedRows(tables, op)
 	case kindLoad:
 		for _, rows := range tables {
 			_ = rows.Prefetch(ctx) // Without the download the view still answers, so a failure is not reported.
@@ -153,17 +151,6 @@ func convertTableError(views []*view.View, err error) error {
 		}
 	}
 	return views[0].ConvertTableError(err)
-}
-
-func countRemovedRows(tables table.Group, op *operation) (totalCount int, err error) {
-	for _, rows := range tables {
-		count, isKnown := rows.GetRemovedCount(op.deleteOffset)
-		if !isKnown {
-			return 0, errcode.Errorf(errcode.Unavailable, "the delete at offset=%d was compacted before this node read it", op.deleteOffset)
-		}
-		totalCount += count
-	}
-	return totalCount, nil
 }
 
 // rerankCandidates runs search for each vector among its IDs.

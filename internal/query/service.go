@@ -26,6 +26,7 @@ import (
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/index"
 	"github.com/nerola/logvec/internal/query/admission"
+	"github.com/nerola/logvec/internal/query/deletion"
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
@@ -98,6 +99,7 @@ type Service struct {
 	hints          *prefetch.Sender
 	refreshes      *prefetch.Scheduler
 	fillPacer      *cachesync.Pacer
+	deletions      *deletion.Coordinator
 	recall         recallSampler
 	metrics        *metrics
 }
@@ -135,6 +137,7 @@ func NewService(config Config) *Service {
 	if config.WatchHeap != nil {
 		config.WatchHeap(s.views.FitToHeap)
 	}
+	s.deletions = deletion.NewCoordinator(config.Shards, matchReader{s})
 	s.hints = prefetch.NewSender(s.sendHints)
 	s.refreshes = prefetch.NewScheduler(prefetch.SchedulerConfig{
 		RefreshView: s.refreshView, GetBarrierTime: s.views.GetBarrierTime, StartTask: s.views.StartTask,

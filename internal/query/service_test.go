@@ -188,44 +188,6 @@ func TestWarmViewIsNotServedWithoutTheLog(t *testing.T) {
 	})
 }
 
-func TestDeleteWhereIsEvaluatedAtItsOffset(t *testing.T) {
-	runClusterTest(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
-		model, node := cluster.createCollection("tenant", 4), cluster.nodes[0]
-		model.insertRows(100)
-		// Every row changes between the first read and the append.
-		cluster.interceptBarrier.Store(new(interceptor(func(context.Context) error {
-			cluster.interceptBarrier.Store(nil)
-			model.writeRows(record.OperationUpsert, formatIDs(0, 200))
-			return nil
-		})))
-		request := &DeleteRequest{Collection: model.reference, Selector: Selector{Filter: createGroupFilter(1)}, Limit: NoLimit}
-		removedCount, err := node.DeleteWhere(t.Context(), request)
-		if _, expected := model.selectRows(1, nil); err != nil || removedCount != len(expected) {
-			t.Fatalf("removed %d rows, error = %v; expected %d", removedCount, err, len(expected))
-		}
-
-		// A failure before the append is a rejection, and one after it an unknown outcome.
-		request.Filter = createGroupFilter(2)
-		for failingBarrier, expectedCode := range []errcode.Code{errcode.Unavailable, errcode.UnknownOutcome} {
-			cluster.barrierCount.Store(0)
-			cluster.interceptBarrier.Store(new(interceptor(func(context.Context) error {
-				if cluster.barrierCount.Load() > int64(failingBarrier) {
-					return errcode.Errorf(errcode.Unavailable, "no quorum")
-				}
-				return nil
-			})))
-			_, err = node.DeleteWhere(t.Context(), request)
-			requireCode(t, err, expectedCode)
-			cluster.interceptBarrier.Store(nil)
-			var result Result
-			requireNoError(t, node.Get(t.Context(), &GetRequest{Collection: model.reference, Selector: request.Selector, Limit: NoLimit}, &result))
-			if isApplied := len(result.Lists[0]) == 0; isApplied != (expectedCode == errcode.UnknownOutcome) {
-				t.Errorf("is_applied = %v after the error %v", isApplied, err)
-			}
-		}
-	})
-}
-
 func TestLargeScansOfOneTenantDoNotDelaySmallQueries(t *testing.T) {
 	runClusterTest(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 		model, node := cluster.createCollection("flooding", 64), cluster.nodes[0]

@@ -43,6 +43,10 @@ const (
 // writerState exists while a collection has appends in flight or is at a limit.
 type writerState struct {
 	inFlight logSize
+	// pacingEndTime is when the last of the appends in flight is proposed.
+	pacingEndTime statemachine.Time
+	// hasConditionalAppend means that the only append in flight is conditional.
+	hasConditionalAppend bool
 
 	isBlocked   bool
 	blockedTime statemachine.Time
@@ -55,10 +59,11 @@ type writerState struct {
 type admissionState struct {
 	metrics *metrics
 
-	mutex   sync.Mutex // guards writers and blockedCount
+	mutex   sync.Mutex // guards the fields below
 	writers map[collection.ID]writerState
 	// blockedCount counts the writers with isBlocked.
 	blockedCount int
+	reservations reservationTable
 }
 
 // limitUsage is the share of one limit that an append would bring into use.
@@ -111,12 +116,22 @@ func (m *machine) checkLocks(c *collectionState, now statemachine.Time) (statema
 
 // Admit implements statemachine.Admitter. Only appends are limited.
 func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
-	if command.Kind == commandNoOperation && len(command.Body) == len(collection.ID{}) {
+	switch kind := command.Kind; {
+	case isAppend(kind):
+		return m.admitAppend(command, nil, log)
+	case kind == commandAppendConditional || kind == commandAppendConditionalChunk:
+		return m.admitConditionalAppend(command, log)
+	case kind == commandPrepareAppend:
+		return m.admitPreparation(command)
+	case kind == commandNoOperation && len(command.Body) == len(collection.ID{}):
 		return m.checkLocks(m.findVisible(collection.ID(command.Body)), command.Time)
-	}
-	if !isAppend(command.Kind) {
+	default:
 		return statemachine.Admission{}, nil
 	}
+}
+
+// admitAppend gets a nil condition for an unconditional append.
+func (m *machine) admitAppend(command *statemachine.Command, condition *AppendCondition, log statemachine.LogStatus) (statemachine.Admission, error) {
 	decoded, err := m.decodeAppend(command)
 	if err != nil {
 		return statemachine.Admission{}, err
@@ -125,7 +140,7 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 		return admission, err
 	}
 	// The first chunk of an upload is checked like the whole batch, so that a refused write uses no log space.
-	if !decoded.isFinal() && decoded.chunk.position > 0 && log.DiskUsage <= maxDiskUsage {
+	if !decoded.isFinal() && decoded.chunk.position > 0 && log.DiskUsage <= maxDiskUsage && condition == nil {
 		return statemachine.Admission{}, nil
 	}
 	size := logSize{uint64(decoded.batch.GetOffsetCount()), uint64(decoded.batchLength)}
@@ -144,6 +159,9 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	writer := state.writers[id]
+	if admission, err := state.reservations.checkAppend(decoded.target, &writer, condition, command.Time); admission.Retry || err != nil {
+		return admission, err
+	}
 	limit := m.findTightestLimit(decoded.target, writer.inFlight.addSize(size), size.bytes, isDelete, log.DiskUsage)
 	if limit.getShare() > 1 {
 		return state.blockAppendLocked(id, limit, size.bytes, command.Time)
@@ -153,7 +171,6 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 		state.blockedCount--
 	}
 	writer.inFlight = writer.inFlight.addSize(size)
-	state.storeWriterLocked(id, writer)
 	tenant.inFlightBytes.Add(int64(size.bytes))
 	var delay time.Duration
 	if decoded.isFinal() {
@@ -161,7 +178,12 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	}
 	if delay > 0 {
 		state.metrics.pacingSeconds.Add(delay.Seconds())
+		writer.pacingEndTime = max(writer.pacingEndTime, command.Time+statemachine.Time(delay+time.Millisecond))
 	}
+	if writer.hasConditionalAppend = condition != nil; condition != nil {
+		state.reservations.recordAdmission(&decoded, condition, command.Time)
+	}
+	state.storeWriterLocked(id, writer)
 	return statemachine.Admission{Delay: delay, Release: func() { state.releaseAppend(id, tenant, size) }}, nil
 }
 
@@ -224,5 +246,6 @@ func (s *admissionState) releaseAppend(id collection.ID, tenant *tenantState, si
 	defer s.mutex.Unlock()
 	writer := s.writers[id]
 	writer.inFlight = logSize{writer.inFlight.records - size.records, writer.inFlight.bytes - size.bytes}
+	writer.hasConditionalAppend = false
 	s.storeWriterLocked(id, writer)
 }

@@ -135,21 +135,22 @@ func GetAppendOverhead(reference collection.Reference) int {
 // dimension. Append may overwrite batch[len(batch):cap(batch)], and does not retain batch.
 // An upsert or update gets errcode.CheckRequired while a segment of the collection HasOversizedMetadata.
 func (c *Client) Append(ctx context.Context, reference collection.Reference, batch []byte) (collection.OffsetRange, error) {
-	return c.proposeAppend(ctx, commandAppend, reference, batch)
+	return c.proposeAppend(ctx, commandAppend, reference, batch, nil)
 }
 
 // AppendChecked is Append for a caller that has checked the sizes of the merged records.
 func (c *Client) AppendChecked(ctx context.Context, reference collection.Reference, batch []byte) (collection.OffsetRange, error) {
-	return c.proposeAppend(ctx, commandAppendChecked, reference, batch)
+	return c.proposeAppend(ctx, commandAppendChecked, reference, batch, nil)
 }
 
-func (c *Client) proposeAppend(ctx context.Context, kind statemachine.Kind, reference collection.Reference, batch []byte) (collection.OffsetRange, error) {
+// proposeAppend adds suffix to each of its commands.
+func (c *Client) proposeAppend(ctx context.Context, kind statemachine.Kind, reference collection.Reference, batch, suffix []byte) (collection.OffsetRange, error) {
 	var reply []byte
 	var err error
 	if len(batch) > maxChunkBytes {
-		reply, err = c.appendInChunks(ctx, reference, batch, kind == commandAppendChecked)
+		reply, err = c.appendInChunks(ctx, kind, reference, batch, suffix)
 	} else {
-		reply, err = c.log.Propose(ctx, getAddress(c.SelectShard(reference.ID), kind), appendReference(batch, reference))
+		reply, err = c.log.Propose(ctx, getAddress(c.SelectShard(reference.ID), kind), append(appendReference(batch, reference), suffix...))
 	}
 	if err != nil {
 		return collection.OffsetRange{}, err
@@ -157,16 +158,6 @@ func (c *Client) proposeAppend(ctx context.Context, kind statemachine.Kind, refe
 	reader := wire.NewReader(reply)
 	offsets := readOffsets(&reader)
 	return offsets, reader.Err()
-}
-
-// WaitForEarlierWrites returns when every earlier write or deletion of a collection whose outcome was unknown is
-// either applied or permanently lost. A read barrier does not ensure that: it ignores uncommitted entries.
-func (c *Client) WaitForEarlierWrites(ctx context.Context, id collection.ID) error {
-	_, err := c.log.Propose(ctx, getAddress(c.SelectShard(id), commandNoOperation), id[:])
-	if errcode.GetCode(err) == errcode.UnknownOutcome {
-		return errcode.Errorf(errcode.Unavailable, "shard=%d committed nothing before the request's deadline", c.SelectShard(id))
-	}
-	return err
 }
 
 // Description is the mutable part of a collection.

@@ -45,6 +45,10 @@ const (
 	commandReleaseHolds
 	commandAppendChecked
 	commandAppendChunk
+	commandPrepareAppend
+	// Admit turns these two into commandAppend and commandAppendChunk, so they are never logged.
+	commandAppendConditional
+	commandAppendConditionalChunk
 )
 
 const (
@@ -126,7 +130,7 @@ func newMachine(shardID statemachine.ShardID, config *Config, metrics *metrics) 
 		objects:          map[collection.ObjectID]*objectState{},
 		heldObjects:      map[collection.ObjectID]*objectState{},
 		rewriteQueue:     btree.NewG(btreeDegree, isRewrittenBefore),
-		admission:        admissionState{metrics: metrics, writers: map[collection.ID]writerState{}},
+		admission:        admissionState{metrics: metrics, writers: map[collection.ID]writerState{}, reservations: reservationTable{}},
 	}
 	m.collections.initialize()
 	for queue := range m.queues {
@@ -147,6 +151,8 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 		return applyControl(command, m.deleteCollection)
 	case commandExecuteDeleteIntent:
 		return applyControl(command, m.executeDeleteIntent)
+	case commandPrepareAppend:
+		return applyControl(command, m.prepareAppend)
 	case commandRequestIndexing:
 		return applyControl(command, m.requestIndexing)
 	case commandDeleteDatabase:

@@ -51,19 +51,22 @@ type chunkHeader struct {
 }
 
 // appendInChunks is proposeAppend for a batch above maxChunkBytes.
-func (c *Client) appendInChunks(ctx context.Context, reference collection.Reference, encodedBatch []byte, isChecked bool) ([]byte, error) {
+func (c *Client) appendInChunks(ctx context.Context, kind statemachine.Kind, reference collection.Reference, encodedBatch, suffix []byte) ([]byte, error) {
 	batch, _, err := record.ReadBatch(encodedBatch)
 	if err != nil {
 		return nil, errcode.Errorf(errcode.InvalidArgument, "append: %v", err)
 	}
-	header := append(wire.AppendBool(wire.AppendUint64(appendReference(nil, reference), rand.Uint64()), isChecked), byte(batch.Operation))
+	header := append(wire.AppendBool(wire.AppendUint64(appendReference(nil, reference), rand.Uint64()), kind == commandAppendChecked), byte(batch.Operation))
 	for _, value := range [...]int{batch.RecordCount, batch.Dimension, len(encodedBatch)} {
 		header = wire.AppendUint32(header, uint32(value))
 	}
-	body, address := slices.Grow(header, 4+maxChunkBytes), getAddress(c.SelectShard(reference.ID), commandAppendChunk)
+	body, address := slices.Grow(header, 4+maxChunkBytes+len(suffix)), getAddress(c.SelectShard(reference.ID), commandAppendChunk)
+	if kind == commandAppendConditional {
+		address.Kind = commandAppendConditionalChunk
+	}
 	for position := 0; ; position += maxChunkBytes {
 		end := min(position+maxChunkBytes, len(encodedBatch))
-		reply, err := c.log.Propose(ctx, address, append(wire.AppendUint32(body, uint32(position)), encodedBatch[position:end]...))
+		reply, err := c.log.Propose(ctx, address, append(append(wire.AppendUint32(body, uint32(position)), encodedBatch[position:end]...), suffix...))
 		switch {
 		case end == len(encodedBatch):
 			return reply, err

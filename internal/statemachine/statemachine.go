@@ -146,8 +146,12 @@ type Admission struct {
 
 // Admitter is a Machine with admission control. The leader calls Admit, after deduplication and before
 // it proposes a command. An error rejects the command without a log entry.
+//
+// Conditional appends rely on the host for this: if an admitted command is applied, then every command before it in the
+// log was either applied when Admit ran, or admitted by the same machine and not released when Admit ran.
 type Admitter interface {
-	// Admit may run concurrently with Admit and Read, so it guards its in-flight counters itself.
+	// Admit may run concurrently with Admit and Read, so it guards its in-flight counters itself. When it accepts
+	// a command, it may change its Kind and shorten its Body, and the host logs the result.
 	Admit(command *Command, log LogStatus) (Admission, error)
 }
 

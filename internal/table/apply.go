@@ -1,10 +1,8 @@
 package table
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/errcode"
@@ -13,17 +11,8 @@ import (
 	"github.com/nerola/logvec/internal/segment"
 )
 
-const (
-	// maxGroupOperationCount ends a group of batches. A group shares one round of fetches and one publication.
-	maxGroupOperationCount = 8192
-	maxRemovedCountEntries = 1024
-)
-
-// removedCount is the outcome of the DeleteWhere batch at offset.
-type removedCount struct {
-	offset   collection.Offset
-	rowCount int
-}
+// maxGroupOperationCount ends a group of batches. A group shares one round of fetches and one publication.
+const maxGroupOperationCount = 8192
 
 // stagedOperation is one validated record of a batch.
 type stagedOperation struct {
@@ -86,19 +75,6 @@ func (t *Table) SkipOffsets(ctx context.Context, offsets collection.OffsetRange)
 	return t.publishVersion(locked, next)
 }
 
-// GetRemovedCount returns how many rows the DeleteWhere batch at offset removed. It knows the latest
-// 1,024 such batches that this table folded, and not those resolved in an indexed segment.
-func (t *Table) GetRemovedCount(offset collection.Offset) (rowCount int, isKnown bool) {
-	if v := t.current.Load(); v != nil {
-		if index, isFound := slices.BinarySearchFunc(v.removedCounts, offset, func(entry removedCount, offset collection.Offset) int {
-			return cmp.Compare(entry.offset, offset)
-		}); isFound {
-			return v.removedCounts[index].rowCount, true
-		}
-	}
-	return 0, false
-}
-
 // skipAppliedBatches returns the batches from tableOffset on.
 func skipAppliedBatches(batches []byte, startOffset, tableOffset collection.Offset) ([]byte, error) {
 	offset := startOffset
@@ -126,7 +102,7 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 		if err != nil {
 			return nil, err
 		}
-		if batch.Operation == record.OperationDeleteWhere {
+		if batch.HasFilter() {
 			if endOffset == v.offset {
 				return remaining, v.applyDeleteWhere(ctx, config, s, &batch)
 			}
@@ -163,7 +139,7 @@ func (v *version) stageBatch(config *Config, s *scratch, batch *record.Batch, st
 	needsVector := record.GetEffect(batch.Operation, false) == record.EffectInsert
 	var err error
 	stageRecord := func(recordIndex int, operand record.Record) bool {
-		offset := startOffset + collection.Offset(recordIndex)
+		offset := batch.GetRecordOffset(startOffset, recordIndex)
 		if needsVector || operand.Vector != nil {
 			if err = v.adoptDimension(len(operand.Vector)); err != nil {
 				err = fmt.Errorf("apply record: offset=%d: %w", offset, err)
@@ -282,14 +258,11 @@ func (v *version) applyDeleteWhere(ctx context.Context, config *Config, s *scrat
 	if err != nil {
 		return err
 	}
-	outcome := removedCount{offset: v.offset}
 	for partIndex := range selections {
 		for row := range selections[partIndex].iterateRows() {
 			v.deleteRow(config, rowLocation{uint32(partIndex), row}, v.offset)
-			outcome.rowCount++
 		}
 	}
-	v.removedCounts = append(v.removedCounts[max(0, len(v.removedCounts)+1-maxRemovedCountEntries):], outcome)
 	v.offset++
 	return nil
 }

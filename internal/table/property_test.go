@@ -25,8 +25,6 @@ type loggedBatch struct {
 	offsets collection.OffsetRange
 	data    []byte
 	state   model
-	// removedIDs is non-nil for a DeleteWhere batch.
-	removedIDs [][]byte
 }
 
 // scenario runs random writes, compactions and reads on one partition, and compares with the model.
@@ -124,14 +122,15 @@ func (s *scenario) appendRandomBatch() {
 	var selector table.Selector
 	if operation == record.OperationDeleteWhere {
 		selector.Filter = filter.NewAnd(s.generateFilter(1), s.generateFilter(0))
-		records = records[:s.IntN(2)*len(records)]
+		if records = records[:s.IntN(2)*len(records)]; len(records) > 0 && s.IntN(2) == 0 {
+			selector.Filter = nil
+		}
 		for _, candidate := range records {
 			selector.IDs = append(selector.IDs, candidate.ID)
 		}
-		batch.offsets.End, batch.removedIDs = batch.offsets.Start+1, [][]byte{}
+		batch.offsets.End = batch.offsets.Start + 1
 		for _, row := range batch.state.selectRows(collection.HashRange{}, &selector) {
 			delete(batch.state, string(row.ID))
-			batch.removedIDs = append(batch.removedIDs, row.ID)
 		}
 	} else {
 		batch.offsets.End = batch.offsets.Start + collection.Offset(len(records))
@@ -224,14 +223,6 @@ func (s *scenario) applyLog() {
 	}
 	requireNoError(s.t, s.table.ApplyBatches(s.t.Context(), s.log[startIndex].offsets.End, batches))
 	clear(batches)
-	for _, batch := range s.log[appliedIndex+1 : s.findLogIndex(s.table.GetOffset())+1] {
-		expected := len(slices.DeleteFunc(slices.Clone(batch.removedIDs), func(id []byte) bool {
-			return !s.config.Hashes.ContainsHash(collection.HashRecordID(id))
-		}))
-		if count, isKnown := s.table.GetRemovedCount(batch.offsets.Start); count != expected || isKnown != (batch.removedIDs != nil) {
-			s.t.Fatalf("removed_count=%d is_known=%v at offset=%d, expected %d", count, isKnown, batch.offsets.Start, expected)
-		}
-	}
 }
 
 func (s *scenario) checkReads() {

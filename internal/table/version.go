@@ -31,7 +31,6 @@ type version struct {
 	// length-prefixed ID. It shadows the rows of segments that a later manifest adds.
 	deletionLog       []byte
 	deletionLogOffset collection.Offset
-	removedCounts     []removedCount
 	// partHashes is set in the union of a Group, and holds the hash range of each part's table.
 	partHashes []collection.HashRange
 	// borrowsVectors is set in a compaction, whose inputs outlive the version and which never searches.
@@ -194,7 +193,7 @@ func (v *version) reclaimRows(space collection.Space) {
 
 func (v *version) getMemoryBytes() int64 {
 	const writerSlotSize = 112
-	size := int64(unsafe.Sizeof(Table{})+unsafe.Sizeof(*v)) + int64(writerSlotSize+cap(v.deletionLog)+16*cap(v.removedCounts))
+	size := int64(unsafe.Sizeof(Table{})+unsafe.Sizeof(*v)) + int64(writerSlotSize+cap(v.deletionLog))
 	for partIndex := range v.parts {
 		size += v.parts[partIndex].getMemoryBytes()
 	}

@@ -59,8 +59,8 @@ func (s *State) computeNextQuietOffsets() error {
 	}
 	for batches := s.Batches; len(batches) > 0; {
 		batch, remaining, err := record.ReadBatch(batches)
-		if err != nil || batch.Operation == record.OperationDeleteWhere {
-			return err // Every partition must fold a delete by filter, to report its count.
+		if err != nil || batch.HasFilter() {
+			return err // A logged filter may affect every partition.
 		}
 		for _, written := range batch.IterateRecords() {
 			next[collection.HashRecordID(written.ID)>>(64-s.PartitionBits)] = s.HeadOffset

@@ -80,8 +80,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 		if err != nil {
 			return State{}, err
 		}
-		// The manifest is applied only once the log is folded up to it, so that the table sees every
-		// delete by filter and can report its count.
+		// The manifest is applied only once the log is folded up to it, so that the table needs none of its delta segments.
 		if tail.Manifest != nil && cursor >= tail.CompactedOffset {
 			if isSplit || needsSegments || !rows.NeedsManifest(tail.Manifest) {
 				v.knownVersion.Store(uint64(tail.Version))

@@ -1,0 +1,212 @@
+// Package deletion resolves a delete by filter to record IDs, and logs those, so that no fold evaluates the filter.
+//
+// A delete reads its matches, and appends them on the condition that the collection's head offset has not changed. After
+// a conflict it reserves the collection, evaluates the filter on the records that changed, and appends again. Concurrent
+// deletes of one collection on one node share these steps. See journal/delete-by-filter.md.
+//
+// Invariants:
+//  1. A delete takes effect at its batch's offset, and removes exactly the first matches there. One that finds no match
+//     takes effect at that read.
+//  2. Only the conditional append changes the collection, so every other failure is a rejection.
+package deletion
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/record"
+	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/table"
+)
+
+// A group's batch has at most 16 MiB of IDs. A delete with more than maxMemberBytes of them commits alone.
+const (
+	maxGroupLength = 256
+	maxMemberBytes = 64 << 10
+)
+
+// Selector restricts a read to the records that match both fields.
+type Selector struct {
+	// IDs is nil for no restriction.
+	IDs [][]byte
+	// Filter is the output of filter.AppendFilter.
+	Filter []byte
+}
+
+// Reader runs linearizable reads of a collection.
+type Reader interface {
+	// ListMatches returns the IDs of the first limit matches in insertion order. limit may be table.NoLimit.
+	ListMatches(ctx context.Context, reference collection.Reference, selector Selector, limit int) (table.Rows, error)
+	CountMatches(ctx context.Context, reference collection.Reference, selector Selector) (int, error)
+	// NotifyWrite reports an applied batch, which the collection's views have yet to fold.
+	NotifyWrite(reference collection.Reference, byteCount int)
+}
+
+// Coordinator runs the deletes by filter that one node receives. It is safe for concurrent use.
+type Coordinator struct {
+	shards *shard.Client
+	reader Reader
+
+	mutex sync.Mutex // guards queues
+	// queues has a key for each collection with a running group, and holds the deletes that wait for the next one.
+	queues map[collection.Reference][]*pendingDelete
+}
+
+// NewCoordinator returns a Coordinator that reads through reader and appends through shards.
+func NewCoordinator(shards *shard.Client, reader Reader) *Coordinator {
+	return &Coordinator{shards: shards, reader: reader, queues: map[collection.Reference][]*pendingDelete{}}
+}
+
+// DeleteMatches removes the first limit matches of selector, and returns their count. limit may be table.NoLimit.
+// ctx must have a deadline.
+func (c *Coordinator) DeleteMatches(ctx context.Context, reference collection.Reference, selector Selector, limit int) (int, error) {
+	if len(selector.Filter) == 0 {
+		return 0, errcode.Errorf(errcode.InvalidArgument, "delete by filter in collection %v has an empty filter", reference.ID)
+	}
+	headOffset, err := c.shards.WaitForEarlierWrites(ctx, reference)
+	if err != nil {
+		return 0, err
+	}
+	pending := &pendingDelete{
+		ctx: ctx, reader: c.reader, reference: reference, selector: selector, limit: limit, validOffset: headOffset, isDone: make(chan struct{}),
+	}
+	if pending.evaluateAll(0); pending.err != nil || len(pending.matches) == 0 && !pending.isFilterLogged {
+		return 0, pending.err
+	}
+	if pending.isFilterLogged || pending.sumIDBytes() > maxMemberBytes {
+		c.commitGroup(reference, []*pendingDelete{pending})
+	} else {
+		c.waitForGroup(pending)
+	}
+	if pending.err != nil {
+		return 0, pending.err
+	}
+	return pending.removedCount, nil
+}
+
+// waitForGroup returns when a group has committed pending, or when its context ends before a group has taken it.
+func (c *Coordinator) waitForGroup(pending *pendingDelete) {
+	reference := pending.reference
+	c.mutex.Lock()
+	queue, isRunning := c.queues[reference]
+	c.queues[reference] = append(queue, pending)
+	c.mutex.Unlock()
+	if !isRunning {
+		go c.drainQueue(reference)
+	}
+	stop := context.AfterFunc(pending.ctx, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if index := slices.Index(c.queues[reference], pending); index >= 0 {
+			c.queues[reference] = slices.Delete(c.queues[reference], index, index+1)
+			pending.err = errcode.Errorf(errcode.Unavailable, "delete in collection %v waited for earlier deletes by filter until its deadline", reference.ID)
+			close(pending.isDone)
+		}
+	})
+	defer stop()
+	<-pending.isDone
+}
+
+func (c *Coordinator) drainQueue(reference collection.Reference) {
+	for group := c.takeGroup(reference); len(group) > 0; group = c.takeGroup(reference) {
+		c.commitGroup(reference, group)
+	}
+}
+
+// takeGroup removes the next group from a collection's queue, and removes the queue if it is empty.
+func (c *Coordinator) takeGroup(reference collection.Reference) []*pendingDelete {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	queue := c.queues[reference]
+	groupLength := min(len(queue), maxGroupLength)
+	if c.queues[reference] = queue[groupLength:]; groupLength == 0 {
+		delete(c.queues, reference)
+	}
+	return queue[:groupLength]
+}
+
+// commitGroup logs group as one batch, in which its members take effect in order, and then completes them.
+func (c *Coordinator) commitGroup(reference collection.Reference, group []*pendingDelete) {
+	deadline, _ := group[0].ctx.Deadline()
+	for _, member := range group {
+		if memberDeadline, _ := member.ctx.Deadline(); memberDeadline.Before(deadline) {
+			deadline = memberDeadline
+		}
+	}
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(group[0].ctx), deadline)
+	defer cancel()
+	err := c.appendUntilUnchanged(ctx, reference, group)
+	for _, member := range group {
+		if member.err == nil {
+			member.err = err
+		}
+		close(member.isDone)
+	}
+}
+
+func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collection.Reference, group []*pendingDelete) error {
+	condition := shard.AppendCondition{Token: rand.Uint64()}
+	for _, member := range group {
+		condition.HeadOffset = max(condition.HeadOffset, member.validOffset)
+	}
+	for {
+		startTime := time.Now()
+		c.refreshGroup(ctx, reference, group, condition.HeadOffset)
+		batch := buildBatch(group)
+		reservation := max(shard.MinReservation, 2*time.Since(startTime))
+		err := c.shards.AppendIfUnchanged(ctx, reference, batch, condition)
+		if err == nil {
+			c.reader.NotifyWrite(reference, len(batch))
+		}
+		if errcode.GetCode(err) != errcode.Fenced {
+			return err
+		}
+		if condition.HeadOffset, err = c.shards.ReserveAppend(ctx, reference, condition.Token, reservation); err != nil {
+			return err
+		}
+	}
+}
+
+// refreshGroup advances the validOffset of every member to headOffset. The reads run in parallel, so they share barriers.
+func (c *Coordinator) refreshGroup(ctx context.Context, reference collection.Reference, group []*pendingDelete, headOffset collection.Offset) {
+	offsets := collection.OffsetRange{Start: headOffset, End: headOffset}
+	stale := slices.DeleteFunc(slices.Clone(group), func(member *pendingDelete) bool { return member.err != nil || member.validOffset == headOffset })
+	for _, member := range stale {
+		offsets.Start = min(offsets.Start, member.validOffset)
+	}
+	changes := readChanges(ctx, c.shards, reference, offsets)
+	var reads sync.WaitGroup
+	for _, member := range stale {
+		reads.Go(func() { member.evaluateChanges(changes, headOffset) })
+	}
+	reads.Wait()
+}
+
+// buildBatch sets the removedCount of each member, and returns the batch that removes those records.
+func buildBatch(group []*pendingDelete) []byte {
+	if first := group[0]; first.isFilterLogged && first.err == nil {
+		builder := record.StartBatch(nil, record.OperationDeleteWhere, first.selector.Filter)
+		return builder.FinishBatch()
+	}
+	builder := record.StartBatch(nil, record.OperationDeleteWhere, nil)
+	removedIDs, totalCount := map[string]struct{}{}, 0
+	for index, member := range group {
+		selected := member.selectMatches(removedIDs)
+		member.removedCount, totalCount = len(selected), totalCount+len(selected)
+		for _, row := range selected {
+			if builder.AddRecord(&record.Record{ID: row.id}); index < len(group)-1 {
+				removedIDs[string(row.id)] = struct{}{}
+			}
+		}
+	}
+	if totalCount == 0 {
+		// This batch takes no offset. It confirms that the reads saw one state, and ends the reservation.
+		builder = record.StartBatch(nil, record.OperationDelete, nil)
+	}
+	return builder.FinishBatch()
+}
