@@ -105,7 +105,7 @@ groups:
         expr: logvec_raft_state_discards_total > 0 and time() - process_start_time_seconds < 3600 or increase(logvec_raft_state_discards_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} found its disk corrupt or rolled back."
+          summary: "{{ $labels.instance }} found its disk corrupt or superseded."
           description: "It recovers from the other replicas by itself. Check the disk."
       - alert: LogvecReplicasUnconfirmed
         expr: logvec_raft_unconfirmed_replicas > 0
@@ -114,8 +114,8 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} wait for {{ $labels.awaited_nodes }} to confirm their restart (reason {{ $labels.reason }})."
           description: >-
-            Start {{ $labels.awaited_nodes }}{{ if eq $labels.reason "object_store" }}, or restore access to the object store{{ end }}.
-            {{ if eq $labels.reason "witness" }}If a disk is lost, use an empty one with the same name and address, unless the waiting node's disk was restored from an older copy.
+            {{ if eq $labels.reason "data" }}The other members have empty disks. Restore the cluster from a backup.
+            {{ else }}Start {{ $labels.awaited_nodes }}. If a disk is lost, use an empty one with the same name and address, unless the waiting node's disk was restored from an older copy.
             {{ end }}logvec cluster status prints the addresses.
       - alert: LogvecObjectStoreFailing
         expr: sum(rate(logvec_object_errors_total[5m])) / sum(rate(logvec_object_requests_total[5m])) > 0.05

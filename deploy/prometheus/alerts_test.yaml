@@ -98,17 +98,17 @@ tests:
           - {labels: '{alertname="LogvecStateDiscarded"}', value: 1}
           - {labels: '{alertname="LogvecObjectStoreFailing"}', value: 1}
           - {labels: '{alertname="LogvecBackupFailing"}', value: 1}
-  - name: A waiting replica names its witness and the remedy
+  - name: A waiting replica names the silent member and the remedy
     interval: 1m
     input_series:
-      - {series: 'logvec_raft_unconfirmed_replicas{instance="a", reason="witness", awaited_nodes="log-c"}', values: 5x5}
+      - {series: 'logvec_raft_unconfirmed_replicas{instance="a", reason="member", awaited_nodes="log-c"}', values: 5x5}
     alert_rule_test:
       - alertname: LogvecReplicasUnconfirmed
         eval_time: 2m
         exp_alerts:
-          - exp_labels: {severity: critical, instance: a, reason: witness, awaited_nodes: log-c}
+          - exp_labels: {severity: critical, instance: a, reason: member, awaited_nodes: log-c}
             exp_annotations:
-              summary: 5 replicas on a wait for log-c to confirm their restart (reason witness).
+              summary: 5 replicas on a wait for log-c to confirm their restart (reason member).
               description: >-
                 Start log-c. If a disk is lost, use an empty one with the same name and address, unless the waiting node's disk
                 was restored from an older copy. logvec cluster status prints the addresses.

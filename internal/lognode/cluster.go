@@ -92,7 +92,7 @@ func (n *Node) getDiskUsage() float64 {
 	return diskUsage
 }
 
-// IsReady reports whether the node is registered and is a voter, with a known leader, of every shard placed on it.
+// IsReady reports whether the node is registered and is a recovered voter, with a known leader, of every shard placed on it.
 func (n *Node) IsReady() bool {
 	placement := n.placement.Load()
 	if placement == nil || n.Err() != nil {
@@ -110,7 +110,7 @@ func (n *Node) IsReady() bool {
 		isVoter := slices.ContainsFunc(status.Members, func(member multiraft.Member) bool {
 			return member.ReplicaID == status.ReplicaID && !member.IsLearner
 		})
-		if !isVoter || status.Leader.Name == "" {
+		if !isVoter || status.IsRecovering || status.Leader.Name == "" {
 			return false
 		}
 	}

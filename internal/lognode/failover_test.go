@@ -257,7 +257,12 @@ func TestWithoutQuorumRequestsFailAndThenResume(t *testing.T) {
 		_, err = proposeValue(cluster.Client, "rejected")
 		checkCode(t, err, errcode.Unavailable)
 
+		// A restarted replica needs an answer from every other member.
 		cluster.StartNode((leader + 1) % 3)
+		_, err = proposeValue(cluster.Client, "rejected")
+		checkCode(t, err, errcode.Unavailable)
+
+		cluster.StartNode((leader + 2) % 3)
 		cluster.appendValue("last")
 		if values := cluster.listValues(dataShard); !slices.Equal(values, []string{"first", "ambiguous", "last"}) {
 			cluster.checkValues("first", "last")

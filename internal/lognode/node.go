@@ -61,7 +61,7 @@ type Config struct {
 	LoadInitialKeys func(ctx context.Context, shard statemachine.ShardID, writer statemachine.ChangeWriter) error
 	// RegisterHandlers, if not nil, adds methods to the node's server before it serves.
 	RegisterHandlers func(node *Node, server *rpc.Server)
-	// ObjectStore holds the marker that lets the node detect a lost or rolled-back disk (I3).
+	// ObjectStore holds the marker that lets the node tell a lost disk from a first start (I3).
 	ObjectStore objectstore.Store
 	// WALBytes, CacheBytes, CheckpointInterval, RetentionPeriod and PurgeInterval are passed to multiraft.Config.
 	WALBytes, CacheBytes                               int64

@@ -43,6 +43,9 @@ type Member struct {
 type Status struct {
 	Leadership
 	ReplicaID uint64
+	// IsRecovering is set from a restart until the other members have answered and the log has every entry that
+	// the replica may have acknowledged. It stays set for a replica that has diverged from its leader.
+	IsRecovering bool
 	// Members is immutable.
 	Members                   []Member
 	CommitIndex, AppliedIndex statemachine.RaftIndex

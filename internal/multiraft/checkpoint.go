@@ -112,7 +112,8 @@ func (s *session) destroyRemovedReplicas() error {
 		s.runLocked(func() {
 			if isRemoved = r.isRemoved; isRemoved {
 				s.destroyedReplicas[r.group] = r.id
-				s.state.DestroyedReplicas = maps.Clone(s.destroyedReplicas)
+				s.learnConfig(r.group, r.getCommittedConfig())
+				s.state.DestroyedReplicas, s.state.LearnedConfigs = maps.Clone(s.destroyedReplicas), maps.Clone(s.learnedConfigs)
 				s.beginReplacement(r.group)
 			}
 		})
@@ -129,7 +130,7 @@ func (s *session) destroyRemovedReplicas() error {
 // beginReplacement stops the group's replica, if any. The caller holds both locks, and keeps the
 // storageLock until commitReplacement returns. No WAL file is deleted in between.
 func (s *session) beginReplacement(group statemachine.ShardID) {
-	s.replacedGroups[group] = true
+	s.replacedReplicas[group] = s.replicas[group]
 	if previous := s.replicas[group]; previous != nil {
 		delete(s.replicas, group)
 		s.publishReplicas()
@@ -159,14 +160,13 @@ func (s *session) commitReplacement(group statemachine.ShardID, next *Replica) (
 	if err := s.store.commitBatch(batch, &s.state); err != nil {
 		return err
 	}
-	// This also raises the WAL sequence, so that peers detect a rollback to before the replacement.
 	record := walRecord{kind: recordGeneration, generation: s.state.Generation}
 	s.wal.Append(record.appendPrefix(nil), nil)
 	if _, err := s.wal.Sync(s.ctx); err != nil {
 		return err
 	}
 	s.runLocked(func() {
-		delete(s.replacedGroups, group)
+		delete(s.replacedReplicas, group)
 		if next != nil {
 			s.replicas[group] = next
 			next.start()

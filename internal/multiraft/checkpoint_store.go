@@ -39,8 +39,6 @@ type nodeState struct {
 	Incarnation incarnation
 	// IsPublished is set once the object store has a marker for Incarnation.
 	IsPublished bool
-	// StartCount is the high half of the versions of this node's witness records.
-	StartCount uint64
 	// Generation counts the replicas that were installed or destroyed. The WAL repeats it, which exposes a
 	// checkpoint store that has lost such a change.
 	Generation uint64
@@ -49,6 +47,8 @@ type nodeState struct {
 	Replicas                       map[statemachine.ShardID]replicaState
 	DestroyedReplicas              map[statemachine.ShardID]uint64
 	Peers                          map[string]peerRecord
+	// LearnedConfigs has the configuration that removed each destroyed replica. It leads a poll to the current members.
+	LearnedConfigs map[statemachine.ShardID]groupConfig `cbor:",omitempty"`
 }
 
 // replicaState is the Raft state that belongs to a replica's stored keys.

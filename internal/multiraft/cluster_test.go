@@ -384,3 +384,37 @@ func (c *testCluster) readPayloads(group statemachine.ShardID) error {
 	}
 	return nil
 }
+
+// writeDuring writes to group 0 for duration, and returns the longest time without a success.
+func (c *testCluster) writeDuring(duration time.Duration) (longestGap time.Duration) {
+	startTime := time.Now()
+	for successTime := startTime; time.Since(startTime) < duration; time.Sleep(20 * time.Millisecond) {
+		err := c.tryWrite(0, 64)
+		longestGap = max(longestGap, time.Since(successTime))
+		if err == nil {
+			successTime = time.Now()
+		}
+	}
+	return longestGap
+}
+
+func (c *testCluster) checkWritesContinue(maxGap time.Duration) {
+	c.t.Helper()
+	if gap := c.writeDuring(4 * time.Second); gap > maxGap {
+		c.t.Fatalf("writes paused for duration=%v, expected at most %v\n%s", gap, maxGap, c.formatStatuses())
+	}
+}
+
+func (c *testCluster) checkNoWriteSucceeds() {
+	c.t.Helper()
+	acknowledgedCount := len(c.acknowledgedIDs[0])
+	if c.writeDuring(5 * time.Second); len(c.acknowledgedIDs[0]) > acknowledgedCount {
+		c.t.Fatalf("a write succeeded\n%s", c.formatStatuses())
+	}
+}
+
+func (c *testCluster) cutPowerOfNodes(nodes ...*testNode) {
+	for _, n := range nodes {
+		c.cutPower(n, newRandom())
+	}
+}

@@ -7,11 +7,10 @@ import (
 // The rules in this file only drop messages or start pre-votes, so they cannot violate Raft's safety.
 // They make an election succeed in its first round (journal/raft-failover.md).
 
-// canVoteFor is false while the replica cannot store a vote or lacks witnesses, and for a candidate whose
+// canVoteFor is false while the replica cannot store a vote or takes no part in Raft, and for a candidate whose
 // last entry is below the vote floor.
 func (r *Replica) canVoteFor(lastEntry logPosition) bool {
-	w := r.witness
-	return !r.session.wal.IsFull() && !w.isUnconfirmed && !w.isOverdue && lastEntry.compareTo(w.getVoteFloor().logPosition) >= 0
+	return !r.session.wal.IsFull() && !r.restart.isExcludedFromRaft() && lastEntry.compareTo(r.restart.voteFloor) >= 0
 }
 
 func (r *Replica) canCampaign() bool { return r.canVoteFor(r.getLastEntry()) }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"sync"
@@ -17,8 +18,23 @@ const cacheOverheadBytes = 1024
 
 // slot locates an entry in the WAL.
 type slot struct {
-	term     uint64
-	location wal.Location
+	term      uint64
+	location  wal.Location
+	entryType raftpb.EntryType
+}
+
+// logPosition is ordered by term, then by index.
+type logPosition struct{ Term, Index uint64 }
+
+func (p logPosition) compareTo(other logPosition) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+func selectLaterPosition(left, right logPosition) logPosition {
+	if left.compareTo(right) < 0 {
+		return right
+	}
+	return left
 }
 
 // entryLog indexes one replica's entries. An entry that the WAL has not synced is always cached.
@@ -81,7 +97,7 @@ func (l *entryLog) appendEntry(entry *raftpb.Entry, location wal.Location) {
 	keptCount := int(entry.GetIndex() - l.firstIndex)
 	keptCacheCount := max(0, len(l.cache)-(len(l.slots)-keptCount))
 	l.releaseCached(l.cache[keptCacheCount:])
-	l.slots = append(l.slots[:keptCount], slot{term: entry.GetTerm(), location: location})
+	l.slots = append(l.slots[:keptCount], slot{entry.GetTerm(), location, entry.GetType()})
 	l.cache = append(l.cache[:keptCacheCount], entry)
 	l.cacheBytes += getCachedSize(entry)
 }

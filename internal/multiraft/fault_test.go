@@ -117,12 +117,6 @@ func (c *testCluster) injectFault(random *rand.Rand, damaged *testNode, oldDisk 
 }
 
 func (c *testCluster) damageDisk(random *rand.Rand, n *testNode, oldDisk *waltest.Disk) {
-	// A rollback is certain to be detected only if the marker is current.
-	if n.host == nil || c.isStoreDown.Load() {
-		return
-	}
-	n.host.session.Load().isRunning.Store(false)
-	time.Sleep(2*time.Duration(n.disk.SyncDelay.Load()) + 2*publishInterval)
 	c.cutPower(n, random)
 	switch paths := findFiles(n, []string{".wal", ".sst"}[random.IntN(2)]); {
 	case random.IntN(3) == 0 || len(paths) == 0:
@@ -136,7 +130,6 @@ func (c *testCluster) damageDisk(random *rand.Rand, n *testNode, oldDisk *waltes
 		}
 	}
 	c.restartNode(n)
-	time.Sleep(publishInterval)
 }
 
 // runRandomClient uses any replica that believes that it leads, so deposed leaders are tested too.

@@ -10,10 +10,11 @@
 //     only after the WAL has synced what it describes.
 //   - A checkpoint is stored only after the WAL has synced every entry that it has applied.
 //   - A WAL file is deleted only if the stored checkpoint needs none of its records.
-//   - A replica ID belongs to one incarnation of a node's disk. A node that may have lost state takes a
-//     new incarnation, and so never acts under an ID that has voted or acknowledged before.
-//   - A replica accepts entries and votes only while a witness outside its disk knows all but the last
-//     second of its acknowledgements (witness.go).
+//   - A replica ID belongs to one incarnation of a node's disk, and is created by one process. A node whose
+//     disk is empty or corrupt takes a new incarnation, and rejoins under new IDs.
+//   - A replica that is loaded from disk may have lost any suffix of its writes. It acts only after every
+//     other member has told it what it may have acknowledged (restart.go).
+//   - A message is handled only by the node that it is meant for (rpc.FormatTarget).
 //
 // docs/log.md describes the formats and the recovery procedure.
 package multiraft
@@ -38,9 +39,9 @@ import (
 const (
 	methodFrame rpc.Method = 0x0100 + iota
 	methodSnapshot
-	methodVerify
+	methodPoll
 	methodReject
-	methodWitness
+	_ // reserved: release 49a45f1 sends it
 	methodWaiting
 )
 
@@ -75,9 +76,9 @@ type Host struct {
 	desiredNodes map[statemachine.ShardID][]Node
 }
 
-// Open recovers local state, and waits for neither peers nor the object store. Replicas start in the
-// background, once the state is known not to be rolled back. After disk loss, corruption or rollback the
-// host discards its state, and its replicas return as learners.
+// Open recovers local state, and waits for neither peers nor the object store. Replicas join their groups in
+// the background, once the other members have answered them. After disk loss or corruption the host discards
+// its state, and its replicas return as learners.
 func Open(config Config) (*Host, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
@@ -107,10 +108,10 @@ func Open(config Config) (*Host, error) {
 		return nil, errors.Join(err, h.releaseResources())
 	}
 	h.session.Store(s)
+	config.Server.SetIdentity(config.Node.Name, config.Node.Address)
 	config.Server.Handle(methodFrame, func(call *rpc.ServerCall) { h.session.Load().receiveFrame(call.Body) })
 	config.Server.Handle(methodReject, func(call *rpc.ServerCall) { h.session.Load().handleRejection(call.Body) })
-	h.handleInSession(methodVerify, (*session).handleVerification)
-	h.handleInSession(methodWitness, (*session).handleWitnessRequest)
+	h.handleInSession(methodPoll, (*session).handlePoll)
 	h.handleInSession(methodWaiting, (*session).handleWaitingRequest)
 	h.handleInSession(methodSnapshot, (*session).handleSnapshotChunk)
 	go h.superviseSessions(s)
@@ -165,8 +166,8 @@ func (h *Host) discardState(reason error) (*session, error) {
 	h.config.Logger.Error("discarding local state; replicas rejoin as learners", "reason", reason, "quarantine", quarantinePath)
 	h.metrics.stateDiscards.Inc()
 	var lostIncarnation incarnation
-	if rollback, ok := errors.AsType[*rollbackError](reason); ok {
-		lostIncarnation = rollback.incarnation
+	if superseded, ok := errors.AsType[*supersededDiskError](reason); ok {
+		lostIncarnation = superseded.incarnation
 	}
 	err := fs.RemoveAll(quarantinePath)
 	if err == nil {

@@ -177,15 +177,15 @@ func (s *session) runTick() {
 	s.measureLatencies()
 	var cacheBytes int64
 	leaderCount := 0
-	s.hasOverdueReplica = false
 	for _, r := range s.replicas {
 		r.tickRaft()
-		s.hasOverdueReplica = s.hasOverdueReplica || r.witness.isOverdue
 		cacheBytes += r.log.cacheBytes
 		if r.leadership.IsLeader {
 			leaderCount++
 		}
 	}
+	s.sendPolls()
+	s.reportWaitingReplicas()
 	if cacheBytes > s.config.CacheBytes {
 		keptShare := float64(s.config.CacheBytes) / float64(cacheBytes)
 		for _, r := range s.replicas {

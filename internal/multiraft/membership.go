@@ -1,13 +1,11 @@
 package multiraft
 
 import (
-	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/nerola/logvec/internal/wire"
 )
@@ -26,63 +24,7 @@ const (
 	handoverDiskUsage, returnDiskUsage, successorDiskUsage = 0.8, 0.7, 0.6
 	// preferenceDelayTicks is how long the preferred leader must be healthy before it gets leadership back.
 	preferenceDelayTicks = 40
-	membershipQueryTicks = 2 * electionTicks
 )
-
-// member is a replica in a stored configuration.
-type member struct {
-	Node
-	ReplicaID   uint64
-	Incarnation incarnation
-	IsLearner   bool
-}
-
-// groupConfig is an immutable configuration. A configuration change entry carries the whole new one.
-type groupConfig struct {
-	Members       []member
-	NextReplicaID uint64
-}
-
-func (c groupConfig) findMember(id uint64) *member {
-	for i := range c.Members {
-		if c.Members[i].ReplicaID == id {
-			return &c.Members[i]
-		}
-	}
-	return nil
-}
-
-func (c groupConfig) isRemoved(id uint64) bool {
-	return id < c.NextReplicaID && c.findMember(id) == nil
-}
-
-func (c groupConfig) addMember(node Node, incarnation incarnation, isLearner bool) groupConfig {
-	added := member{Node: node, ReplicaID: c.NextReplicaID, Incarnation: incarnation, IsLearner: isLearner}
-	return groupConfig{Members: append(slices.Clone(c.Members), added), NextReplicaID: c.NextReplicaID + 1}
-}
-
-func (c groupConfig) promoteMember(id uint64) groupConfig {
-	c.Members = slices.Clone(c.Members)
-	c.findMember(id).IsLearner = false
-	return c
-}
-
-func (c groupConfig) removeMember(id uint64) groupConfig {
-	c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(m member) bool { return m.ReplicaID == id })
-	return c
-}
-
-func (c groupConfig) getConfState() *raftpb.ConfState {
-	state := &raftpb.ConfState{AutoLeave: new(false)}
-	for _, m := range c.Members {
-		if m.IsLearner {
-			state.Learners = append(state.Learners, m.ReplicaID)
-		} else {
-			state.Voters = append(state.Voters, m.ReplicaID)
-		}
-	}
-	return state
-}
 
 func (r *Replica) proposeConfigChange(changeType raftpb.ConfChangeType, id uint64, config groupConfig) {
 	change := &raftpb.ConfChange{Type: &changeType, NodeId: &id, Context: wire.Marshal(config)}
@@ -94,27 +36,22 @@ func (r *Replica) proposeConfigChange(changeType raftpb.ConfChangeType, id uint6
 }
 
 func (r *Replica) applyConfigChange(entry *raftpb.Entry) {
-	var config groupConfig
-	change := &raftpb.ConfChange{}
-	err := proto.Unmarshal(entry.Data, change)
-	if err == nil {
-		err = wire.Unmarshal(change.Context, &config)
-	}
-	if err != nil {
-		panic(storageFailure{fmt.Errorf("apply configuration change: group=%d index=%d: %w", r.group, entry.GetIndex(), err)})
-	}
+	change, config := r.decodeConfigChange(entry)
 	r.config, r.configChangeIndex = config, entry.GetIndex()
 	r.updateMembers()
 	r.node.ApplyConfChange(change)
-	r.session.checkpointSignal.send() // a removed replica is told so only from a stored configuration
+	r.session.checkpointSignal.send() // a removed replica waits until every voter has stored its removal
+	r.notifyLoop()                    // for the proposals that the change has postponed
 }
+
+// isChangingConfig reports whether this leader has proposed a configuration change that it has not applied.
+func (r *Replica) isChangingConfig() bool { return r.appliedIndex < r.configChangeIndex }
 
 // reconcileMembers takes the next step from the group's configuration toward its desired nodes.
 func (r *Replica) reconcileMembers() {
 	desired := r.session.host.getDesiredNodes(r.group)
 	r.hasSuccessor.Store(slices.ContainsFunc(r.config.Members, r.acceptsLeadership))
-	isSettled := r.appliedIndex >= r.configChangeIndex
-	if isSettled && (r.addMissingReplica(desired) || r.changeExistingReplica(desired)) {
+	if !r.isChangingConfig() && (r.addMissingReplica(desired) || r.changeExistingReplica(desired)) {
 		return
 	}
 	r.transferLeadership(desired)
@@ -125,9 +62,19 @@ func isDesired(desired []Node, name string) bool {
 	return len(desired) == 0 || containsNode(desired, name)
 }
 
-// isLost reports whether the node of m has since announced a newer disk.
+func containsNode(nodes []Node, name string) bool {
+	return slices.ContainsFunc(nodes, func(node Node) bool { return node.Name == name })
+}
+
+// isLost reports whether m must be replaced: its node has a later disk, or has restarted and cannot have m as a voter.
 func (r *Replica) isLost(m member) bool {
-	return m.ReplicaID != r.id && r.remotes[m.ReplicaID].peer.Incarnation > m.Incarnation
+	if m.ReplicaID == r.id {
+		return false
+	}
+	remote := r.remotes[m.ReplicaID]
+	hasRestarted := r.session.isRecent(remote.peer.lastHeardTick) && remote.peer.bootID != m.BootID
+	return remote.peer.Incarnation > m.Incarnation || remote.isMissing || (m.IsLearner && hasRestarted) ||
+		r.config.hasSuccessor(m.Name, m.ReplicaID)
 }
 
 func (r *Replica) findIntactMember(name string) *member {
@@ -152,17 +99,13 @@ func (r *Replica) addMissingReplica(desired []Node) bool {
 			return false
 		}
 		r.proposeConfigChange(raftpb.ConfChangeAddLearnerNode, r.config.NextReplicaID,
-			r.config.addMember(Node{Name: p.name, Address: p.Address}, p.Incarnation, true))
+			r.config.addMember(member{Node: p.getNode(), Incarnation: p.Incarnation, BootID: p.bootID, IsLearner: true}))
 		return true
 	}
 	if len(desired) == 0 {
 		return slices.ContainsFunc(r.members, func(m Member) bool { return addLearner(m.Node) })
 	}
-	for _, node := range desired {
-		if p := s.peers[node.Name]; p != nil && !s.isRecent(p.lastHeardTick) {
-			p.Address = node.Address // a silent node may have moved
-		}
-	}
+	s.updateSilentAddresses(desired)
 	return slices.ContainsFunc(desired, addLearner)
 }
 
@@ -175,7 +118,7 @@ func (r *Replica) changeExistingReplica(desired []Node) bool {
 		case r.isLost(m):
 			// Its successor goes first, because without a desired placement only a member records the node.
 			isRemovable = !isKept || r.findIntactMember(m.Name) != nil
-		case m.IsLearner && isKept && r.isCaughtUp(m.ReplicaID):
+		case m.IsLearner && isKept && r.isCaughtUp(m.ReplicaID) && !r.config.hasPredecessor(m.Name, m.ReplicaID):
 			r.proposeConfigChange(raftpb.ConfChangeAddNode, m.ReplicaID, r.config.promoteMember(m.ReplicaID))
 			return true
 		case !isKept:
@@ -232,7 +175,7 @@ func (r *Replica) hasRecentEntries(id uint64) bool {
 
 // acceptsLeadership reports whether m is another live voter whose node has not refused leadership lately.
 func (r *Replica) acceptsLeadership(m member) bool {
-	if m.ReplicaID == r.id || m.IsLearner {
+	if m.ReplicaID == r.id || m.IsLearner || r.isLost(m) {
 		return false
 	}
 	remote := r.remotes[m.ReplicaID]
@@ -246,7 +189,7 @@ func (r *Replica) transferLeadership(desired []Node) {
 		return
 	}
 	isLeaving := !isDesired(desired, s.config.Node.Name) && r.hasAllVoters(desired)
-	mustTransfer := isLeaving || s.host.isDraining.Load() || s.wal.IsFull() || r.witness.isStalled
+	mustTransfer := isLeaving || s.host.isDraining.Load() || s.wal.IsFull() || r.config.hasSuccessor(s.config.Node.Name, r.id)
 	var targetID, targetMatch uint64
 	var isTargetFast bool
 	for i := range r.config.Members {
@@ -279,24 +222,5 @@ func (r *Replica) transferLeadership(desired []Node) {
 		r.nextTransferTick = s.tickCount + transferBackoffTicks
 		s.logger.Info("transferring leadership", "group", r.group, "successor", r.getNode(targetID).Name)
 		r.node.TransferLeader(targetID)
-	}
-}
-
-// queryMembership asks whether a replica that hears no leader was removed, because a leader stops
-// replicating to a replica before that has learned of its removal.
-func (r *Replica) queryMembership() {
-	s := r.session
-	if s.tickCount%membershipQueryTicks != 0 || r.hasLiveLeader() {
-		return
-	}
-	query := &raftpb.Message{Type: messageMembershipQuery.Enum(), From: &r.id}
-	nodes := slices.Clone(s.host.getDesiredNodes(r.group))
-	for _, m := range r.members {
-		nodes = append(nodes, m.Node)
-	}
-	for _, node := range nodes {
-		if node.Name != s.config.Node.Name {
-			s.queueMessage(s.getPeer(node), r.group, query, replicaReport{})
-		}
 	}
 }

@@ -4,14 +4,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/wal"
 	"github.com/nerola/logvec/internal/wire"
 )
 
 // A frame carries the messages of all groups from one node to another. Fields without a type are uvarints.
 //
 //	frame   = version:u8 flags:u8 diskUsage:u8 name:bytes address:bytes incarnation:u64 bootID:u64
-//	          startSequence syncedSequence message*
+//	          startSequence reserved message*
 //	message = type:u8 group from to term logTerm index commitIndex isRejected:u8 rejectHint context:bytes
 //	          reclaimIndex appliedIndex entryCount entry*
 //	entry   = term index type:u8 data:bytes
@@ -27,10 +26,8 @@ const (
 
 	diskUsageScale = 255
 
-	// messageMembershipQuery asks any replica of the group whether the sender was removed.
-	messageMembershipQuery raftpb.MessageType = 100
-	// messageRemoved answers that it was.
-	messageRemoved raftpb.MessageType = 101
+	// Types 100 and 101 are reserved: release 49a45f1 sends them.
+
 	// messageProbe belongs to no group. term is the sender's boot ID, index its clock, and commitIndex its
 	// median round trip to the receiver, or zero. Times are in nanoseconds.
 	messageProbe raftpb.MessageType = 102
@@ -47,9 +44,8 @@ const (
 type nodeIdentity struct {
 	Incarnation incarnation
 	BootID      uint64
-	// StartSequence is the WAL sequence that the node found when it started with BootID.
-	StartSequence  wal.Sequence
-	SyncedSequence wal.Sequence
+	// StartSequence is read only by release 49a45f1, which rejects a node that announces less than it had synced.
+	StartSequence uint64
 }
 
 type frameHeader struct {
@@ -62,20 +58,22 @@ func appendFrameHeader(destination []byte, flags, diskUsage uint8, node Node, id
 	destination = append(destination, frameVersion, flags, diskUsage)
 	destination = wire.AppendString(wire.AppendString(destination, node.Name), node.Address)
 	destination = wire.AppendUint64(wire.AppendUint64(destination, uint64(identity.Incarnation)), identity.BootID)
-	return appendUvarints(destination, uint64(identity.StartSequence), uint64(identity.SyncedSequence))
+	return appendUvarints(destination, identity.StartSequence, 0)
 }
 
 func readFrameHeader(reader *wire.Reader) frameHeader {
 	if reader.ReadUint8() != frameVersion {
 		reader.Fail()
 	}
-	return frameHeader{
+	header := frameHeader{
 		flags: reader.ReadUint8(), diskUsage: reader.ReadUint8(), name: reader.ReadBytes(), address: reader.ReadBytes(),
 		nodeIdentity: nodeIdentity{
 			Incarnation: incarnation(reader.ReadUint64()), BootID: reader.ReadUint64(),
-			StartSequence: wal.Sequence(reader.ReadUvarint()), SyncedSequence: wal.Sequence(reader.ReadUvarint()),
+			StartSequence: reader.ReadUvarint(),
 		},
 	}
+	reader.ReadUvarint() // reserved
+	return header
 }
 
 func appendUvarints(destination []byte, values ...uint64) []byte {

@@ -14,7 +14,7 @@ type metrics struct {
 	replicas, leaders, walBytes, diskUsage                  prometheus.Gauge
 	appliedEntries, readRounds, electionsWon, droppedFrames prometheus.Counter
 	unconfirmedReplicas                                     *prometheus.GaugeVec
-	sentFrames, slowLeaderships, lateMarkers                prometheus.Counter
+	sentFrames, slowLeaderships                             prometheus.Counter
 	snapshotsSent, snapshotsInstalled, stateDiscards        prometheus.Counter
 }
 
@@ -48,8 +48,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		droppedFrames:       newCounter("logvec_raft_dropped_frames_total", "Frames dropped at a full queue or an unreachable peer."),
 		snapshotsSent:       newCounter("logvec_raft_snapshots_sent_total", "Snapshots sent completely."),
 		snapshotsInstalled:  newCounter("logvec_raft_snapshots_installed_total", "Snapshots received and installed."),
-		stateDiscards:       newCounter("logvec_raft_state_discards_total", "Times that local state was found corrupt or rolled back."),
-		lateMarkers:         newCounter("logvec_raft_late_markers_total", "Requests for this node's marker that failed or were slow."),
+		stateDiscards:       newCounter("logvec_raft_state_discards_total", "Times that local state was found corrupt or superseded by a later disk."),
 		unconfirmedReplicas: unconfirmedReplicas,
 	}
 }

@@ -70,8 +70,11 @@ func (s *session) recoverState() (err error) {
 	for name, record := range s.state.Peers {
 		s.peers[name] = &peer{name: name, peerRecord: record}
 	}
-	if err := s.loadWitnessFile(); err != nil {
-		return err
+	maps.Copy(s.learnedConfigs, s.state.LearnedConfigs)
+	for _, name := range []string{"witness", "unchecked-start"} { // files of release 49a45f1
+		if err := s.config.FS.RemoveAll(s.host.getPath(stateDirectoryName, name)); err != nil {
+			return err
+		}
 	}
 	// A configured address overrides a stored one: if every node has moved, none can announce its new address.
 	for _, nodes := range s.config.InitialGroups {
@@ -100,6 +103,7 @@ func (s *session) recoverState() (err error) {
 		if err := r.log.finishRecovery(&r.checkpoint); err != nil {
 			return fmt.Errorf("recover group=%d: %w", r.group, err)
 		}
+		r.commitIndex, r.restart.isUnconfirmed = min(r.commitIndex, r.log.getLastIndex()), true
 	}
 	return s.store.deleteOrphanKeys(instances)
 }
@@ -125,14 +129,13 @@ func (s *session) recoverWAL(path string, instances map[instanceID]*Replica) (er
 	if err != nil {
 		return err
 	}
-	s.startSequence = s.wal.GetSyncedSequence()
-	firstSequence := s.wal.GetFirstSequence()
-	if s.startSequence < s.state.SyncedSequence || firstSequence > s.state.ReplaySequence+1 {
+	firstSequence, lastSequence := s.wal.GetFirstSequence(), s.wal.GetSyncedSequence()
+	if lastSequence < s.state.SyncedSequence || firstSequence > s.state.ReplaySequence+1 {
 		return errcode.Errorf(errcode.Corruption, "WAL has sequences %d to %d, but the checkpoint needs %d to %d",
-			firstSequence, s.startSequence, s.state.ReplaySequence+1, s.state.SyncedSequence)
+			firstSequence, lastSequence, s.state.ReplaySequence+1, s.state.SyncedSequence)
 	}
-	if s.state.Incarnation == 0 && s.startSequence > 0 {
-		return errcode.Errorf(errcode.Corruption, "WAL has sequence=%d, but there is no checkpoint", s.startSequence)
+	if s.state.Incarnation == 0 && lastSequence > 0 {
+		return errcode.Errorf(errcode.Corruption, "WAL has sequence=%d, but there is no checkpoint", lastSequence)
 	}
 	return nil
 }
@@ -140,7 +143,7 @@ func (s *session) recoverWAL(path string, instances map[instanceID]*Replica) (er
 func (r *Replica) recoverRecord(record *walRecord, location wal.Location) error {
 	if record.kind == recordEntry {
 		r.commitIndex = max(r.commitIndex, record.commitIndex)
-		return r.log.recoverSlot(record.index, slot{term: record.term, location: location})
+		return r.log.recoverSlot(record.index, slot{record.term, location, record.entryType})
 	}
 	if record.term > r.term || (record.term == r.term && r.vote == 0) {
 		r.term, r.vote = record.term, record.vote
@@ -171,7 +174,7 @@ func (s *session) createInitialReplicas() (map[statemachine.ShardID]*Replica, er
 		state := replicaState{Instance: instanceID(generateRandomID()), Term: 1, AppliedIndex: 1, AppliedTerm: 1, RetainedIndex: 2}
 		state.Config.NextReplicaID = 1
 		for _, node := range nodes {
-			state.Config = state.Config.addMember(node, initialIncarnation, false)
+			state.Config = state.Config.addMember(member{Node: node, Incarnation: initialIncarnation})
 			if node.Name == s.config.Node.Name {
 				state.ReplicaID = state.Config.NextReplicaID - 1
 			}

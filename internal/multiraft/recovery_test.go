@@ -48,14 +48,13 @@ func TestDamagedNodeRejoinsUnderNewReplicaIDs(t *testing.T) {
 			}
 		}
 	}
-	for name, damageDisk := range map[string]func(t *testing.T, n *testNode, oldDisk *waltest.Disk){
-		"empty disk":     func(_ *testing.T, n *testNode, _ *waltest.Disk) { n.disk = waltest.NewDisk() },
-		"rollback":       func(_ *testing.T, n *testNode, oldDisk *waltest.Disk) { n.disk = oldDisk },
-		"WAL bit flip":   func(t *testing.T, n *testNode, _ *waltest.Disk) { n.disk.FlipBit(t, findFiles(n, ".wal")[1], 600) },
-		"no WAL":         func(t *testing.T, n *testNode, _ *waltest.Disk) { removeFiles(t, n, "/data/state/wal") },
-		"no oldest file": func(t *testing.T, n *testNode, _ *waltest.Disk) { removeFiles(t, n, findFiles(n, ".wal")[0]) },
-		"no checkpoint":  func(t *testing.T, n *testNode, _ *waltest.Disk) { removeFiles(t, n, "/data/state/checkpoint") },
-		"checkpoint bit flip": func(t *testing.T, n *testNode, _ *waltest.Disk) {
+	for name, damageDisk := range map[string]func(t *testing.T, n *testNode){
+		"empty disk":     func(_ *testing.T, n *testNode) { n.disk = waltest.NewDisk() },
+		"WAL bit flip":   func(t *testing.T, n *testNode) { n.disk.FlipBit(t, findFiles(n, ".wal")[1], 600) },
+		"no WAL":         func(t *testing.T, n *testNode) { removeFiles(t, n, "/data/state/wal") },
+		"no oldest file": func(t *testing.T, n *testNode) { removeFiles(t, n, findFiles(n, ".wal")[0]) },
+		"no checkpoint":  func(t *testing.T, n *testNode) { removeFiles(t, n, "/data/state/checkpoint") },
+		"checkpoint bit flip": func(t *testing.T, n *testNode) {
 			for _, path := range findFiles(n, ".sst") {
 				n.disk.FlipBit(t, path, 20)
 			}
@@ -64,10 +63,9 @@ func TestDamagedNodeRejoinsUnderNewReplicaIDs(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 3, 3, 3, func(t *testing.T, c *testCluster) {
 				n := c.nodes[0]
-				oldDisk := n.disk.CloneAfterPowerLoss(nil, 0)
 				c.writeToAllGroups(10, 8000)
 				c.stopNode(n)
-				damageDisk(t, n, oldDisk)
+				damageDisk(t, n)
 				c.startNodes(n)
 				c.checkRejoined(n)
 				if files := n.disk.ReadFiles("/data/quarantine"); len(files) != 0 {
@@ -107,89 +105,6 @@ func TestEmptiedDisksDoNotFormANewCluster(t *testing.T) {
 		}
 		clear(c.acknowledgedIDs)
 		c.startNodes(c.nodes...)
-	})
-}
-
-// A write is on the leader and one follower. That follower returns with an old disk while the leader is
-// down, and must not elect the other follower, which lacks the write.
-func TestMarkerStopsARolledBackNodeFromVoting(t *testing.T) {
-	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
-		c.checkConvergence()
-		leader, rolledBack, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
-		oldDisk := rolledBack.disk.CloneAfterPowerLoss(nil, 0)
-		c.stopNode(lagging)
-		c.writeToAllGroups(1, 64)
-		time.Sleep(2 * publishInterval)
-		c.stopNode(leader)
-		c.stopNode(rolledBack)
-		rolledBack.disk = oldDisk
-		c.isStoreDown.Store(true)
-		c.startNodes(rolledBack, lagging)
-		c.checkNoReplicas(rolledBack, lagging)
-		c.isStoreDown.Store(false)
-		c.checkNoReplicas(rolledBack)
-		c.startNodes(leader)
-		c.checkRejoined(rolledBack)
-	})
-}
-
-func TestPeersExposeARollbackThatTheMarkerMisses(t *testing.T) {
-	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
-		c.checkConvergence()
-		time.Sleep(time.Second)
-		n := c.nodes[1]
-		oldDisk := n.disk.CloneAfterPowerLoss(nil, 0)
-		c.isStoreDown.Store(true)
-		c.writeToAllGroups(3, 64)
-		time.Sleep(time.Second)
-		c.stopAllNodes() // a new leader does not know what n has acknowledged, so only the sequence tells
-		c.isStoreDown.Store(false)
-		n.disk = oldDisk
-		c.network.Isolate(n.Address)
-		c.startNodes(c.nodes...)
-		c.waitUntil("the marker confirms the disk", 5*time.Second, func() bool { return len(n.host.GetReplicas()) == 1 })
-		c.network.Heal()
-		c.checkRejoined(n)
-	})
-}
-
-func TestRestartWorksWithoutTheObjectStore(t *testing.T) {
-	for name, restoreWitness := range map[string]func(*testCluster){
-		"the peer returns":  func(c *testCluster) { c.startNodes(c.nodes[4]) },
-		"the store returns": func(c *testCluster) { c.isStoreDown.Store(false) },
-	} {
-		t.Run(name, func(t *testing.T) { checkRestartWithoutTheObjectStore(t, restoreWitness) })
-	}
-}
-
-func checkRestartWithoutTheObjectStore(t *testing.T, restoreWitness func(*testCluster)) {
-	runCluster(t, 5, 5, 2, func(t *testing.T, c *testCluster) {
-		c.checkConvergence()
-		c.isStoreDown.Store(true)
-		for _, n := range c.nodes {
-			c.cutPower(n, newRandom())
-		}
-		c.startNodes(c.nodes...) // all other replicas confirm
-		c.checkConvergence()
-		c.stopNode(c.nodes[3])
-		c.stopNode(c.nodes[4])
-		c.writeToAllGroups(2, 64)
-		c.startNodes(c.nodes[3]) // three running replicas confirm
-		c.waitUntil("the node starts", 5*time.Second, func() bool { return len(c.nodes[3].host.GetReplicas()) == 2 })
-		time.Sleep(2 * time.Second)
-		c.stopNode(c.nodes[0])
-		// The restarted replica counts only once every peer has heard of its witnesses.
-		c.checkNoWriteSucceeds()
-		restoreWitness(c)
-		c.writeToAllGroups(1, 64)
-		// nodes[4] counts for maxUnwitnessedAge after its start, so only later writes need nodes[3].
-		c.checkWritesContinue(2 * time.Second)
-		if c.startNodes(c.nodes[0]); c.nodes[4].host == nil {
-			c.startNodes(c.nodes[4])
-		}
-		if id := c.nodes[3].getApplication(0).replica.id; id != 4 {
-			t.Errorf("replica_id=%d, expected 4", id)
-		}
 	})
 }
 

@@ -29,15 +29,13 @@ type Replica struct {
 	isInInbox, hasProposal atomic.Bool
 	// hasSuccessor is set on a leader while another voter accepts leadership.
 	hasSuccessor atomic.Bool
-	// lacksWitnesses is set while an acknowledgement has had no witness for witnessRefusalAge.
-	lacksWitnesses atomic.Bool
-	status         atomic.Pointer[Status]
+	status       atomic.Pointer[Status]
 	// The published LogStatus. diskUsageBits holds a float64.
 	statusFirstIndex, statusReclaimIndex, diskUsageBits atomic.Uint64
 
 	// The fields below are guarded by the session's loopLock.
 	node                         *raft.RawNode
-	witness                      *witnessState
+	restart                      restartState
 	isActive, isDirty, isRemoved bool
 	hasHeldHeartbeats            bool
 	isSilenced                   bool   // a leader without hasHeardQuorum at the last tick
@@ -71,7 +69,7 @@ func (s *session) newReplica(group statemachine.ShardID, state replicaState) *Re
 		appliedIndex: state.AppliedIndex, appliedTerm: state.AppliedTerm,
 		config: state.Config, checkpoint: state, remotes: map[uint64]*remoteReplica{},
 	}
-	r.status.Store(&Status{ReplicaID: r.id})
+	r.status.Store(&Status{ReplicaID: r.id, IsRecovering: true})
 	return r
 }
 
@@ -112,13 +110,10 @@ func (r *Replica) GetLogStatus() statemachine.LogStatus {
 	}
 }
 
-// CheckWritable returns errcode.Unavailable while the local disk is full, or the replica lacks witnesses.
+// CheckWritable returns errcode.Unavailable while the local disk is full.
 func (r *Replica) CheckWritable() error {
 	if r.session.wal.IsFull() {
 		return errcode.Errorf(errcode.Unavailable, "the disk of log node=%s is full", r.session.config.Node.Name)
-	}
-	if r.lacksWitnesses.Load() {
-		return errcode.Errorf(errcode.Unavailable, "log node=%s reaches neither the object store nor enough replicas of group=%d", r.session.config.Node.Name, r.group)
 	}
 	return nil
 }
@@ -129,7 +124,9 @@ func (r *Replica) GetStatus() Status { return *r.status.Load() }
 func (r *Replica) publishStatus() {
 	commitIndex, appliedIndex := statemachine.RaftIndex(r.commitIndex), statemachine.RaftIndex(r.appliedIndex)
 	previous := r.status.Load()
-	isChanged := previous.Leadership != r.leadership || previous.CommitIndex != commitIndex || previous.AppliedIndex != appliedIndex
+	isRecovering := r.restart.isExcludedFromRaft() || r.restart.needsRounds()
+	isChanged := previous.Leadership != r.leadership || previous.IsRecovering != isRecovering ||
+		previous.CommitIndex != commitIndex || previous.AppliedIndex != appliedIndex
 	for _, m := range r.members {
 		if m.Address != r.getNode(m.ReplicaID).Address {
 			r.updateMembers()
@@ -139,7 +136,8 @@ func (r *Replica) publishStatus() {
 	}
 	if isChanged {
 		r.status.Store(&Status{
-			Leadership: r.leadership, ReplicaID: r.id, Members: r.members, CommitIndex: commitIndex, AppliedIndex: appliedIndex,
+			Leadership: r.leadership, ReplicaID: r.id, IsRecovering: isRecovering, Members: r.members,
+			CommitIndex: commitIndex, AppliedIndex: appliedIndex,
 		})
 	}
 }
@@ -150,7 +148,7 @@ func (r *Replica) getNode(id uint64) Node {
 		return r.session.config.Node
 	}
 	if remote := r.remotes[id]; remote != nil {
-		return Node{Name: remote.peer.name, Address: remote.peer.Address}
+		return remote.peer.getNode()
 	}
 	return Node{}
 }
@@ -160,7 +158,9 @@ func (r *Replica) updateMembers() {
 	r.members = make([]Member, len(r.config.Members))
 	for i, m := range r.config.Members {
 		if m.ReplicaID != r.id {
-			r.getRemote(m.ReplicaID, r.session.getPeer(m.Node))
+			p := r.session.getPeer(m.Node)
+			p.Incarnation = max(p.Incarnation, m.Incarnation)
+			r.getRemote(m.ReplicaID, p).peer = p
 		}
 		r.members[i] = Member{Node: r.getNode(m.ReplicaID), ReplicaID: m.ReplicaID, IsLearner: m.IsLearner}
 	}

@@ -25,8 +25,8 @@ const (
 	uncommittedOverheadBytes = maxUncommittedBytes / maxInflightMessages
 )
 
-func (r *Replica) start() {
-	r.commitIndex = min(r.commitIndex, r.log.getLastIndex())
+// createRawNode makes the replica a follower with its current term, vote and log.
+func (r *Replica) createRawNode() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.id, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
 		Storage: raftStorage{r}, Applied: r.appliedIndex, AsyncStorageWrites: true,
@@ -39,7 +39,12 @@ func (r *Replica) start() {
 	if err != nil {
 		panic(fmt.Sprintf("start group=%d: %v", r.group, err))
 	}
-	r.node, r.isActive, r.witness = node, true, r.session.getWitnessState(r)
+	r.node = node
+}
+
+func (r *Replica) start() {
+	r.createRawNode()
+	r.isActive = true
 	r.updateMembers()
 	r.publishLogStatus()
 	r.publishStatus()
@@ -73,18 +78,17 @@ func (r *Replica) stepMessage(m *raftpb.Message) {
 func (r *Replica) tickRaft() {
 	r.recentLastIndexes[r.session.tickCount%maxSuccessorLagTicks] = r.log.getLastIndex()
 	r.isSilenced = r.leaderID == r.id && !r.hasHeardQuorum()
-	r.checkWitnessAge()
+	r.tickRestart()
 	if r.leaderID == r.id || r.canCampaign() {
 		r.node.Tick()
 		r.campaignEarly()
+	} else if !r.hasLiveLeader() {
+		_ = r.node.ForgetLeader() // without ticks the library would ignore every vote request; it never fails
 	}
 	r.markDirty()
 	if r.leadership.IsLeader {
 		r.reconcileMembers()
-	} else {
-		r.queryMembership()
 	}
-	r.announceSequence()
 	r.publishLogStatus()
 	r.publishStatus()
 }
@@ -113,7 +117,7 @@ func (r *Replica) buildProposal() {
 	}
 	// A postponed proposal is tried again at the next message or tick.
 	if !r.leadership.IsLeader || !r.hasProposal.Load() || r.uncommittedBytes >= maxUncommittedBytes ||
-		r.witness.isOverdue || r.session.isWALBlocked() || !r.session.tryEnterGate(&r.session.proposalGate) {
+		r.isChangingConfig() || r.session.isWALBlocked() || !r.session.tryEnterGate(&r.session.proposalGate) {
 		return
 	}
 	// A message of this iteration may have deposed the leader.
@@ -176,11 +180,7 @@ func (r *Replica) appendRecords(ready *raft.Ready) {
 	if state := ready.HardState; !raft.IsEmptyHardState(state) {
 		r.commitIndex = state.GetCommit()
 		if state.GetTerm() != r.term || state.GetVote() != r.vote {
-			r.term, r.vote = state.GetTerm(), state.GetVote()
-			record := walRecord{kind: recordVote, instance: r.instance, term: r.term, vote: r.vote}
-
-			_, r.walSequence = s.wal.Append(record.appendPrefix(nil), nil)
-			s.hasAppendedRecords = true
+			r.writeVote(state.GetTerm(), state.GetVote())
 		}
 	}
 	for _, entry := range ready.Entries {

@@ -56,7 +56,7 @@ func (s *session) runRetention() error {
 		var limit wal.FileNumber
 		s.runLocked(func() {
 			s.expireStagedSnapshots()
-			if len(s.replacedGroups) == 0 {
+			if len(s.replacedReplicas) == 0 {
 				limit = s.releaseFiles(files)
 			}
 		})

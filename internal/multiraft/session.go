@@ -58,14 +58,11 @@ type session struct {
 	snapshotSendSlots            semaphore
 	// lostIncarnation is the highest incarnation of this node that a previous session found to be lost.
 	lostIncarnation incarnation
-	// bootID and startSequence tell peers with which WAL this session started.
-	bootID        uint64
-	startSequence wal.Sequence
-	isRunning     atomic.Bool // verified and not shutting down
-	inbox         inbox
+	// bootID distinguishes this session from all others of the node.
+	bootID    uint64
+	isRunning atomic.Bool // from establishIdentity until the shutdown
+	inbox     inbox
 	latencyState
-	markerState
-	copies witnessCopies
 
 	storageLock semaphore // serializes changes of the stored checkpoint
 	state       nodeState // what is stored
@@ -76,12 +73,10 @@ type session struct {
 	replicas          map[statemachine.ShardID]*Replica
 	peers             map[string]*peer
 	destroyedReplicas map[statemachine.ShardID]uint64 // the highest replica ID that this node has destroyed
-	witnessStates     map[statemachine.ShardID]*witnessState
-	lastRecordVersion uint64
-	hasOverdueReplica bool // as of the last tick; such a replica cannot vote for itself
-	isShuttingDown    bool
-	// replacedGroups has the group whose stored replica is being swapped or destroyed, if any.
-	replacedGroups    map[statemachine.ShardID]bool
+	// learnedConfigs holds the newest committed configurations that polls have brought, also of destroyed replicas.
+	learnedConfigs map[statemachine.ShardID]groupConfig
+	// replacedReplicas has the group whose stored replica is being swapped or destroyed, with its stopped Replica or nil.
+	replacedReplicas  map[statemachine.ShardID]*Replica
 	stagedSnapshots   map[instanceID]*stagedSnapshot
 	obsoleteInstances []instanceID // whose keys the next checkpoint deletes
 	retention         retentionState
@@ -99,10 +94,8 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 		replicas:          map[statemachine.ShardID]*Replica{},
 		peers:             map[string]*peer{},
 		destroyedReplicas: map[statemachine.ShardID]uint64{},
-		witnessStates:     map[statemachine.ShardID]*witnessState{},
-		markerState:       markerState{markerLateSignal: make(signal, 1)},
-		copies:            witnessCopies{peers: map[string]*witnessedPeer{}, fileLock: make(semaphore, 1)},
-		replacedGroups:    map[statemachine.ShardID]bool{},
+		learnedConfigs:    map[statemachine.ShardID]groupConfig{},
+		replacedReplicas:  map[statemachine.ShardID]*Replica{},
 		stagedSnapshots:   map[instanceID]*stagedSnapshot{},
 		retention:         retentionState{pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}},
 	}
@@ -164,7 +157,7 @@ func (s *session) runLocked(function func()) {
 	}
 }
 
-// run verifies the state, starts the replicas and drives the Raft loop.
+// run starts the replicas and drives the Raft loop.
 func (s *session) run() error {
 	if err := s.establishIdentity(); err != nil {
 		return err
@@ -176,7 +169,6 @@ func (s *session) run() error {
 		s.publishReplicas()
 		s.isRunning.Store(true)
 	})
-	s.startTask(s.runPeerPublications)
 	s.startTask(s.runCheckpoints)
 	s.startTask(s.runRetention)
 	s.startTask(s.runPurges)
@@ -192,7 +184,7 @@ func (s *session) publishReplicas() {
 	s.host.publishReplicas(started)
 }
 
-// shutDown stops the Raft loop, stores a last checkpoint, releases the witnesses and closes the session.
+// shutDown stops the Raft loop, stores a last checkpoint and closes the session.
 func (s *session) shutDown() {
 	if s.isRunning.Swap(false) {
 		timer := time.AfterFunc(finalCheckpointTimeout, func() { s.fail(errHostClosed) })
@@ -201,7 +193,6 @@ func (s *session) shutDown() {
 			s.logger.Warn("final checkpoint failed", "error", err)
 		}
 		s.storageLock.release()
-		s.releaseWitnesses()
 		timer.Stop()
 	}
 	s.close()

@@ -244,15 +244,22 @@ func TestLeadershipDoesNotMoveToALaggingFollower(t *testing.T) {
 	runBalancedCluster(t, 3, func(t *testing.T, c *testCluster) {
 		preferred := c.nodes[0]
 		c.stopNode(preferred)
-		leader, _ := c.waitForLeader(0)
+		c.waitForLeader(0)
 		for range 300 {
 			if err := c.tryWrite(0, 10_000); err != nil {
 				t.Fatal(err)
 			}
 		}
+		// The writes exceed the WAL budget, so the node that notices that first may hand over.
+		time.Sleep(time.Second)
+		leader, _ := c.waitForLeader(0)
 		// At this bandwidth the preferred leader needs 15 s for the 3 MB that it lacks.
 		c.network.SetBandwidth(leader.Address, 200_000)
 		c.startNodes(preferred)
+		c.waitUntil("the election that confirms the restart has ended", time.Second, func() bool {
+			a := preferred.getApplication(0)
+			return a != nil && a.replica.GetStatus().Leader == leader.Node && leader.getApplication(0).replica.GetStatus().IsLeader
+		})
 		for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 			startTime := time.Now()
 			if err := c.tryWrite(0, 64); err != nil || time.Since(startTime) > 300*time.Millisecond {

@@ -91,6 +91,7 @@ func (h *snapshotHeader) validateState() error {
 func (s *session) checkSnapshot(header *snapshotHeader) error {
 	state, current := &header.State, s.replicas[header.Group]
 	own := state.Config.findMember(state.ReplicaID)
+	isExisting := current != nil && current.id == state.ReplicaID
 	var reason string
 	switch {
 	case !s.isRunning.Load() || s.wal.IsFull():
@@ -99,14 +100,18 @@ func (s *session) checkSnapshot(header *snapshotHeader) error {
 		reason = "the replica belongs to another node or incarnation"
 	case state.ReplicaID <= s.destroyedReplicas[header.Group] || (current != nil && state.ReplicaID < current.id):
 		reason = "the replica was removed"
-	case current != nil && current.id == state.ReplicaID && state.Term < current.term:
+	case !isExisting && own.BootID != s.bootID:
+		reason = "an earlier process may have created the replica"
+	case !isExisting && current != nil && !state.Config.isRemoved(current.id):
+		reason = "the node's previous replica is still a member"
+	case isExisting && state.Term < current.term:
 		reason = "the replica has a later term"
-	case current != nil && current.id == state.ReplicaID && current.witness.isUnconfirmed:
-		reason = "the replica's witnesses have not confirmed its restart"
+	case isExisting && current.restart.isExcludedFromRaft():
+		reason = "the replica is unconfirmed or diverged"
 	case current != nil && current.instance == state.Instance:
 		reason = "the snapshot is already installed"
 	case !s.getPeer(header.Sender).acceptIdentity(header.Identity):
-		reason = "the sender's disk is rolled back"
+		reason = "the sender's disk is superseded"
 	default:
 		return nil
 	}
@@ -197,7 +202,7 @@ func (r *Replica) stageEntry(entry *raftpb.Entry) error {
 		return errcode.Errorf(errcode.InvalidArgument, "entry index=%d term=%d is out of order: expected_index=%d applied_index=%d applied_term=%d",
 			index, term, expectedIndex, state.AppliedIndex, state.AppliedTerm)
 	}
-	return r.log.recoverSlot(index, slot{term: term, location: r.writeEntry(entry)})
+	return r.log.recoverSlot(index, slot{term, r.writeEntry(entry), entry.GetType()})
 }
 
 // installSnapshot makes next the group's replica, durably, and then acknowledges its index to the leader.
@@ -218,6 +223,7 @@ func (s *session) installSnapshot(next *Replica, header *snapshotHeader) error {
 		if current := s.replicas[header.Group]; current != nil && current.id == next.id {
 			// A log that has the snapshot's last entry may have acknowledged later ones, and must keep them.
 			isNeeded = current.commitIndex < state.AppliedIndex && current.log.getTerm(state.AppliedIndex) != state.AppliedTerm
+			next.restart = current.restart
 			if current.term == state.Term {
 				state.Vote, next.vote = current.vote, current.vote
 			}

@@ -43,7 +43,7 @@ type snapshotHeader struct {
 // snapshotSender streams one snapshot.
 type snapshotSender struct {
 	replica *Replica
-	address string
+	target  string
 	header  snapshotHeader
 	items   []byte
 }
@@ -54,7 +54,7 @@ func (r *Replica) startSnapshotSend(id uint64, remote *remoteReplica) {
 	}
 	remote.isReceivingSnapshot = true
 	s := r.session
-	sender := &snapshotSender{replica: r, address: remote.peer.Address, header: snapshotHeader{
+	sender := &snapshotSender{replica: r, target: remote.peer.getTarget(), header: snapshotHeader{
 		Sender: s.config.Node, Identity: s.getIdentity(), Group: r.group, LeaderID: r.id,
 	}}
 	term := r.term
@@ -64,7 +64,7 @@ func (r *Replica) startSnapshotSend(id uint64, remote *remoteReplica) {
 			s.host.metrics.snapshotsSent.Inc()
 		} else if clock.SleepFor(s.ctx, snapshotRetryDelay) {
 			result = raft.SnapshotFailure
-			s.logger.Warn("sending a snapshot failed", "group", r.group, "address", sender.address, "error", err)
+			s.logger.Warn("sending a snapshot failed", "group", r.group, "target", sender.target, "error", err)
 		}
 		s.runLocked(func() {
 			remote.isReceivingSnapshot = false
@@ -141,7 +141,7 @@ func (w *snapshotSender) sendChunk() error {
 	s := w.replica.session
 	ctx, cancel := context.WithTimeout(s.ctx, snapshotChunkTimeout)
 	defer cancel()
-	_, err := s.host.snapshotClient.Call(ctx, w.address, methodSnapshot, wire.AppendBytes(nil, wire.Marshal(&w.header)), w.items)
+	_, err := s.host.snapshotClient.Call(ctx, w.target, methodSnapshot, wire.AppendBytes(nil, wire.Marshal(&w.header)), w.items)
 	w.header.ChunkNumber++
 	w.items = w.items[:0]
 	return err

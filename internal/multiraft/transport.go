@@ -15,18 +15,42 @@ import (
 type peer struct {
 	name string
 	peerRecord
-	lastHeardTick      int64 // 0 if not in this session
-	isSilentSinceStart bool  // it has not answered a verificationRequest
-	lastRefusalTick    int64 // when it last refused leadership, or returned from silence
-	lastLateReadTime   time.Time
-	latency            peerLatency
-	holdDownStartTime  time.Time // of its current or last period
-	lastHeldDownTick   int64
-	diskUsage          float64
+	// target caches the rpc target for targetAddress.
+	target, targetAddress string
+	bootID                uint64 // in its latest frame
+	lastHeardTick         int64  // 0 if not in this session
+	lastRefusalTick       int64  // when it last refused leadership, or returned from silence
+	lastLateReadTime      time.Time
+	latency               peerLatency
+	holdDownStartTime     time.Time // of its current or last period
+	lastHeldDownTick      int64
+	diskUsage             float64
 	// largeFrame has its own connection, so that heartbeats and other groups do not wait behind megabytes of entries.
 	frame, largeFrame frameBuilder
 	flags             uint8
 	isQueuedForOutput bool
+	// queuedRounds holds the rounds for the next poll, or is nil.
+	queuedRounds   map[statemachine.ShardID]*pollRound
+	isPollInFlight bool
+}
+
+func (p *peer) getNode() Node { return Node{Name: p.name, Address: p.Address} }
+
+// getTarget returns the rpc target that reaches only this node, whichever has its address.
+func (p *peer) getTarget() string {
+	if p.targetAddress != p.Address {
+		p.target, p.targetAddress = rpc.FormatTarget(p.name, p.Address), p.Address
+	}
+	return p.target
+}
+
+// updateSilentAddresses takes the addresses of the nodes that are silent, because they may have moved.
+func (s *session) updateSilentAddresses(nodes []Node) {
+	for _, node := range nodes {
+		if p := s.peers[node.Name]; p != nil && !s.isRecent(p.lastHeardTick) {
+			p.Address = node.Address
+		}
+	}
 }
 
 // getPeer returns the peer named like node. The address of node is used only for a new peer, because a
@@ -59,7 +83,7 @@ func (s *session) queueMessage(p *peer, group statemachine.ShardID, m *raftpb.Me
 // sendFrames sends one frame to each peer with queued output.
 func (s *session) sendFrames() {
 	var flags uint8
-	if s.host.isDraining.Load() || s.wal.IsFull() || s.isWALStalled() || s.hasOverdueReplica {
+	if s.host.isDraining.Load() || s.wal.IsFull() || s.isWALStalled() {
 		flags = flagRefusesLeadership
 	}
 	if s.holdDown.isActive {
@@ -69,10 +93,10 @@ func (s *session) sendFrames() {
 		s.headerBuffer = appendFrameHeader(s.headerBuffer[:0], flags|p.flags,
 			uint8(s.retention.diskUsage*diskUsageScale), s.config.Node, s.getIdentity())
 		hasOnlyLargeFrame := p.frame.isEmpty() && !p.largeFrame.isEmpty()
-		if !hasOnlyLargeFrame && s.host.client.Send(p.Address, methodFrame, p.frame.finishFrame(s.headerBuffer)...) != nil {
+		if !hasOnlyLargeFrame && s.host.client.Send(p.getTarget(), methodFrame, p.frame.finishFrame(s.headerBuffer)...) != nil {
 			s.host.metrics.droppedFrames.Inc() // Raft repeats what matters
 		}
-		if !p.largeFrame.isEmpty() && s.host.largeClient.Send(p.Address, methodFrame, p.largeFrame.finishFrame(s.headerBuffer)...) != nil {
+		if !p.largeFrame.isEmpty() && s.host.largeClient.Send(p.getTarget(), methodFrame, p.largeFrame.finishFrame(s.headerBuffer)...) != nil {
 			s.host.metrics.droppedFrames.Inc()
 		}
 		p.frame.reset()
@@ -142,20 +166,17 @@ func (s *session) routeMessage(p *peer, m *receivedMessage) {
 		s.answerProbe(p, m)
 	case m.messageType == messageProbeReply:
 		s.recordProbeReply(p, m)
-	case m.messageType == messageMembershipQuery:
-		// Only a stored configuration may answer: after a restart this replica must not need the sender's vote.
-		if r != nil && r.checkpoint.Config.isRemoved(m.from) {
-			s.queueMessage(p, m.group, &raftpb.Message{Type: messageRemoved.Enum(), To: &m.from}, replicaReport{})
-		}
 	case r != nil && r.id == m.to:
 		r.receiveMessage(p, m)
-	case (r == nil || r.id < m.to) && m.to > s.destroyedReplicas[m.group] && !s.replacedGroups[m.group]:
-		s.requestSnapshot(p, m)
+	case (r == nil || r.id < m.to) && m.to > s.destroyedReplicas[m.group]:
+		if _, isReplaced := s.replacedReplicas[m.group]; !isReplaced {
+			s.requestSnapshot(p, m)
+		}
 	}
 }
 
 // requestSnapshot answers for a replica that does not exist yet like one with an empty log, which makes
-// the leader send a snapshot. The leader ignores the answer if the ID belongs to an earlier incarnation.
+// the leader send a snapshot. If this session may not create the replica, the leader replaces it instead.
 func (s *session) requestSnapshot(p *peer, m *receivedMessage) {
 	response := &raftpb.Message{From: &m.to, To: &m.from, Term: &m.term}
 	switch m.messageType {
@@ -184,6 +205,8 @@ type remoteReplica struct {
 	report                                     replicaReport
 	lastHeardTick, lastAppendTick              int64
 	isReceivingSnapshot, isHeartbeatUnanswered bool
+	// isMissing is set if the node lacks the replica, and may not create it.
+	isMissing bool
 	// While lastLargeAppendTick is recent, all appends use peer.largeFrame, which keeps them in order.
 	lastLargeAppendTick int64
 	lastQueuedAppend    queuedAppend
@@ -206,12 +229,8 @@ func (r *Replica) getRemote(id uint64, p *peer) *remoteReplica {
 
 func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 	s := r.session
-	if m.messageType == messageRemoved {
-		r.isRemoved = true
-		s.checkpointSignal.send()
-		return
-	}
-	if sender := r.config.findMember(m.from); sender != nil && (sender.Name != p.name || sender.Incarnation != p.Incarnation) {
+	sender := r.config.findMember(m.from)
+	if sender != nil && (sender.Name != p.name || sender.Incarnation != p.Incarnation) {
 		return
 	}
 	remote := r.getRemote(m.from, p)
@@ -220,13 +239,17 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		remote.latency, remote.latencyReportTime = leaderLatency{time.Duration(m.index), time.Duration(m.commitIndex)}, time.Now()
 		return
 	}
+	// Only requestSnapshot sends a report without an applied index.
+	if remote.isMissing = m.report.appliedIndex == 0 && sender != nil && sender.BootID != p.bootID; remote.isMissing {
+		return
+	}
 	remote.report, remote.lastHeardTick = m.report, s.tickCount
-	if !r.isAdmittedByWitnesses(m) {
+	if !r.admitMessage(m) {
 		return
 	}
 	switch m.messageType {
 	case raftpb.MsgHeartbeat:
-		if m.commitIndex > r.log.getLastIndex() {
+		if m.term >= r.term && m.commitIndex > r.log.getLastIndex() {
 			s.fail(errcode.Errorf(errcode.Corruption, "group=%d has last_index=%d, but has acknowledged index=%d to node=%s",
 				r.group, r.log.getLastIndex(), m.commitIndex, p.name))
 			return
@@ -239,13 +262,9 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		if r.contestPreVote(m) {
 			return
 		}
-	case raftpb.MsgTimeoutNow:
-		if !r.canCampaign() {
-			return
-		}
 	case raftpb.MsgHeartbeatResp:
 		remote.isHeartbeatUnanswered = false
-	case raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	case raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
 	default:
 		return
 	}
@@ -254,7 +273,6 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 
 func (r *Replica) sendMessage(m *raftpb.Message) {
 	s := r.session
-	r.witness.recordAcknowledgement(m)
 	if m.GetTo() == r.id {
 		r.stepMessage(m)
 		return

@@ -17,15 +17,20 @@ type WaitReason string
 
 // The reasons of a WaitingReplica.
 const (
-	// WaitForWitnesses needs every awaited node, although a majority has answered.
-	WaitForWitnesses WaitReason = "witness"
-	// WaitForMajority needs enough of the awaited nodes for a majority.
-	WaitForMajority WaitReason = "majority"
-	// WaitForObjectStore needs the marker, or the awaited nodes.
-	WaitForObjectStore WaitReason = "object_store"
+	// WaitForMembers needs an answer from every awaited node.
+	WaitForMembers WaitReason = "member"
+	// WaitForData means that every other member has answered from an empty disk.
+	WaitForData WaitReason = "data"
 )
 
-// WaitingReplica stays out of Raft until other nodes confirm that its disk is not rolled back.
+const (
+	// waitReportTicks is the age of an incomplete round from which its replica is reported as waiting.
+	waitReportTicks = electionTicks
+	// waitWarningTicks separates the log messages of a waiting replica.
+	waitWarningTicks = 200
+)
+
+// WaitingReplica cannot serve until other nodes tell it what it may have acknowledged before its restart.
 type WaitingReplica struct {
 	Node         string
 	Shard        statemachine.ShardID
@@ -51,19 +56,43 @@ func (w WaitingReplica) FormatRemedy() string {
 	}
 	slices.Sort(descriptions)
 	awaited := strings.Join(descriptions, ", ")
-	switch w.Reason {
-	case WaitForWitnesses:
-		return fmt.Sprintf("start %s; if a disk is lost, use an empty one with the same name and address, "+
-			"which is safe unless the disk of %s was restored from an older copy", awaited, w.Node)
-	case WaitForObjectStore:
-		return "restore access to the object store, or start " + awaited
-	default:
-		return "restore a majority with intact disks from " + awaited
+	if w.Reason == WaitForData {
+		return fmt.Sprintf("the disks of %s are empty, so the shard has lost its majority; restore the cluster from a backup", awaited)
 	}
+	return fmt.Sprintf("start %s; if a disk is lost, use an empty one with the same name and address, "+
+		"which is safe unless the disk of %s has lost data too", awaited, w.Node)
 }
 
-// reportWaitingReplicas publishes the replicas for the metrics and for FetchWaitingReplicas. One goroutine calls it.
-func (h *Host) reportWaitingReplicas(replicas []WaitingReplica) {
+// listWaitingReplicas includes the confirmed replicas whose vote floor may be the reason that they have no leader.
+func (s *session) listWaitingReplicas() (replicas []WaitingReplica) {
+	for _, r := range s.replicas {
+		if round := r.restart.round; round == nil || s.tickCount-round.startTick < waitReportTicks || !r.restart.needsRounds() || r.hasLiveLeader() {
+			continue
+		}
+		_, silentNodes, hasData := r.evaluateRound()
+		waiting := WaitingReplica{Node: s.config.Node.Name, Shard: r.group, Reason: WaitForMembers, AwaitedNodes: silentNodes}
+		if len(silentNodes) == 0 && !hasData {
+			waiting.Reason = WaitForData
+			for _, m := range r.restart.round.config.Members {
+				if m.Name != waiting.Node && !containsNode(waiting.AwaitedNodes, m.Name) {
+					waiting.AwaitedNodes = append(waiting.AwaitedNodes, s.getPeer(m.Node).getNode())
+				}
+			}
+		}
+		replicas = append(replicas, waiting)
+	}
+	return replicas
+}
+
+// reportWaitingReplicas publishes the waiting replicas to the log, the metrics and FetchWaitingReplicas.
+func (s *session) reportWaitingReplicas() {
+	h, replicas := s.host, s.listWaitingReplicas()
+	if s.tickCount%waitWarningTicks == 0 || len(*h.waitingReplicas.Load()) == 0 {
+		for _, w := range replicas {
+			s.logger.Warn("replica waits for other nodes to confirm its restart",
+				"group", w.Shard, "reason", w.Reason, "awaited_nodes", w.FormatAwaitedNames(), "remedy", w.FormatRemedy())
+		}
+	}
 	slices.SortFunc(replicas, func(a, b WaitingReplica) int { return cmp.Compare(a.Shard, b.Shard) })
 	counts := map[[2]string]float64{}
 	for _, w := range replicas {

@@ -75,3 +75,11 @@ func (r *Replica) writeEntry(entry *raftpb.Entry) (location wal.Location) {
 	location, r.walSequence = r.session.wal.Append(record.appendPrefix(prefix[:0]), entry.Data)
 	return location
 }
+
+// writeVote sets the term and the vote, and appends them to the WAL without waiting for it.
+func (r *Replica) writeVote(term, vote uint64) {
+	r.term, r.vote = term, vote
+	record := walRecord{kind: recordVote, instance: r.instance, term: term, vote: vote}
+	_, r.walSequence = r.session.wal.Append(record.appendPrefix(nil), nil)
+	r.session.hasAppendedRecords = true
+}

@@ -53,6 +53,7 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 		return collectQueryStatistics(startedService.Load(), startedGateway.Load(), cache)
 	})
 	shards, server, peers := shard.NewClient(client), rpc.NewServer(), rpc.NewClient(config.Network, rpc.ClientOptions{})
+	server.SetIdentity(config.Name, config.Address)
 	node.addClose(peers.Close)
 	settings := config.Query
 	settings.Address, settings.Nodes, settings.Server, settings.Peers = config.Address, &addressLister{member: member}, server, peers

@@ -105,13 +105,13 @@ func (c *Client) getConnection(address string) *clientConnection {
 	c.mutex.RLock()
 	connection := c.connections[address]
 	c.mutex.RUnlock()
-	if connection != nil && !connection.hasFailed.Load() {
+	if connection != nil && connection.acceptsCalls() {
 		return connection
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	previous := c.connections[address]
-	if previous != nil && !previous.hasFailed.Load() {
+	if previous != nil && previous.acceptsCalls() {
 		return previous
 	}
 	if c.ctx.Err() != nil {
@@ -119,7 +119,7 @@ func (c *Client) getConnection(address string) *clientConnection {
 	}
 	connection = newClientConnection(c, address)
 	var dialDelay time.Duration
-	if previous != nil {
+	if previous != nil && !previous.isRetired.Load() {
 		dialDelay = redialDelay - time.Since(previous.failedAt)
 		connection.isSuspect.Store(true)
 	}

@@ -40,6 +40,7 @@ type clientConnection struct {
 	activity    chan struct{}
 	hasProgress atomic.Bool
 	isSuspect   atomic.Bool
+	isRetired   atomic.Bool
 	// hasFailed publishes failedAt.
 	hasFailed atomic.Bool
 	failedAt  time.Time
@@ -51,10 +52,12 @@ type clientConnection struct {
 
 func newClientConnection(client *Client, address string) *clientConnection {
 	ctx, cancel := context.WithCancelCause(client.ctx)
-	return &clientConnection{
+	connection := &clientConnection{
 		client: client, address: address, queue: newSendQueue(), ctx: ctx, cancel: cancel,
 		activity: make(chan struct{}, 1), pending: map[uint64]chan callResult{},
 	}
+	_ = connection.queue.pushFrame(sendQueued, frameHeader{frameType: frameTarget}, []byte(address)) // the queue is empty
+	return connection
 }
 
 func (c *clientConnection) sendCall(ctx context.Context, header frameHeader, parts [][]byte) ([]byte, error) {
@@ -143,7 +146,8 @@ func (c *clientConnection) connectToPeer(dialDelay time.Duration) (io.ReadWriter
 	deadline := time.Now().Add(c.client.silenceTimeout)
 	dialContext, cancel := context.WithDeadline(c.ctx, deadline)
 	defer cancel()
-	socket, err := c.client.network.Dial(dialContext, c.address)
+	_, address := parseTarget(c.address)
+	socket, err := c.client.network.Dial(dialContext, address)
 	if err != nil {
 		return nil, err
 	}
@@ -196,6 +200,9 @@ func (c *clientConnection) readReplies(socket io.Reader) error {
 		header, body, err := reader.readFrame()
 		if err != nil {
 			return err
+		}
+		if header.frameType == frameAlias {
+			c.client.goroutines.Go(c.retireAlias)
 		}
 		results := c.takePending(header.callID)
 		if results == nil {

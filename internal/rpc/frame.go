@@ -51,6 +51,10 @@ const (
 	frameError
 	framePing
 	framePong
+	// frameTarget is a client's first frame. Its body is the target that the client has dialed.
+	frameTarget
+	// frameAlias answers that the target is not the server's own address.
+	frameAlias
 )
 
 type frameHeader struct {

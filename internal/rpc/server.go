@@ -71,6 +71,7 @@ type Server struct {
 	// tasks is unbuffered, so a send succeeds only if a worker is idle.
 	tasks           chan func()
 	idleWorkerCount atomic.Int32
+	identity        serverIdentity
 
 	mutex    sync.RWMutex // guards handlers, and orders Serve before Close
 	handlers map[Method]func(*ServerCall)
@@ -191,6 +192,12 @@ func (s *Server) serveConnection(socket net.Conn) {
 		}
 		if header.frameType == framePing {
 			connection.sendFrame(sendQueued, frameHeader{frameType: framePong})
+			continue
+		}
+		if header.frameType == frameTarget {
+			if !s.acceptTarget(connection, string(body)) {
+				return
+			}
 			continue
 		}
 		call := &ServerCall{

@@ -20,9 +20,8 @@ type Visitor func(location Location, prefix []byte) error
 //
 // An invalid batch is a torn write if no later batch exists: a later batch is written only after the sync
 // of its predecessor. Otherwise synced data is damaged, and Open returns errcode.Corruption. Damage to
-// the last synced batch looks like a torn write. It lowers GetSyncedSequence, which the caller must
-// compare with a copy outside this disk. Open writes no batch, so repeated restarts cannot hide that.
-// Likewise only the caller can tell that the oldest files are missing or unreadable, with GetFirstSequence.
+// the last synced batch looks like a torn write. The caller must therefore assume that synced records
+// may be missing from the end. Only the caller can tell that the oldest files are missing or unreadable, with GetFirstSequence.
 func Open(config Config, visit Visitor) (*Log, error) {
 	directory, err := config.FS.OpenDir(config.Directory)
 	if err != nil {
