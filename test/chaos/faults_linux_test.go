@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -57,6 +56,8 @@ var allFaults = []fault{
 	{"slow-log", classProcess, func(i *injection) func() { return slowNodes(i.logNode) }, nil},
 	{"slow-query", classProcess, func(i *injection) func() { return slowNodes(i.queryNode) }, nil},
 	{"corrupt-query-cache", classProcess, func(i *injection) func() { return i.corruptDisk(i.queryNode, 50) }, nil},
+	{"reuse-log-address", classProcess, func(i *injection) func() { return i.reuseAddress(i.logNode, i.logNodes) }, nil},
+	{"reuse-query-address", classProcess, func(i *injection) func() { return i.reuseAddress(i.queryNode, slices.Concat(i.logNodes, i.queryNodes)) }, nil},
 	{"isolate-log", classEnvironment, func(i *injection) func() { return i.isolateNodes(i.logNode) }, nil},
 	{"isolate-query", classEnvironment, func(i *injection) func() { return i.isolateNodes(i.queryNode) }, nil},
 	{"split-network", classEnvironment, func(i *injection) func() { return i.isolateNodes(i.logNode, i.queryNode, i.compactor) }, nil},
@@ -209,27 +210,34 @@ func (i *injection) loseDisk() func() {
 	return restart
 }
 
-// rollBackDisk restores a copy that is older than the node's marker in the object store.
-func (i *injection) rollBackDisk() func() {
-	target, copyPath := i.logNode, filepath.Join(i.directory, "disk-copy")
-	restart := killNodes(target)
-	requireNoError(i.t, os.CopyFS(copyPath, os.DirFS(target.getDataPath())))
-	restart()
-	i.waitUntil("the node is ready", target.checkReadiness)
-	var previous []byte
-	for range 3 {
-		i.waitUntil("the node publishes a marker", func() error {
-			marker, err := i.store.GetObject(i.t.Context(), "nodes/"+target.name)
-			if err != nil || bytes.Equal(marker, previous) {
-				return errors.Join(err, errors.New("the marker is unchanged"))
-			}
-			previous = marker
-			return nil
-		})
+// copyDisk takes a crash-consistent copy of a running node's data. The returned function restores it on the stopped node.
+func (c *cluster) copyDisk(target *node) (restore func()) {
+	copyPath := filepath.Join(c.directory, target.name+"-copy")
+	defer pauseNodes(target)()
+	target.waitUntilPaused()
+	requireNoError(c.t, os.CopyFS(copyPath, os.DirFS(target.getDataPath())))
+	return func() {
+		requireNoError(c.t, errors.Join(os.RemoveAll(target.getDataPath()), os.CopyFS(target.getDataPath(), os.DirFS(copyPath)), os.RemoveAll(copyPath)))
 	}
-	restart = killNodes(target)
-	requireNoError(i.t, errors.Join(os.RemoveAll(target.getDataPath()), os.CopyFS(target.getDataPath(), os.DirFS(copyPath)), os.RemoveAll(copyPath)))
+}
+
+// rollBackDisk undoes between a few milliseconds and a few seconds of the node's writes.
+func (i *injection) rollBackDisk() func() {
+	restore := i.copyDisk(i.logNode)
+	time.Sleep(10 * time.Millisecond << i.random.IntN(9))
+	restart := killNodes(i.logNode)
+	restore()
 	return restart
+}
+
+// reuseAddress kills target, and lets its address reach another node of candidates, as a reused IP address does.
+func (i *injection) reuseAddress(target *node, candidates []*node) func() {
+	restart := killNodes(target)
+	target.addressHolder.Store(slices.DeleteFunc(shuffleCopy(i.random, candidates), func(candidate *node) bool { return candidate == target })[0])
+	return func() {
+		target.addressHolder.Store(nil)
+		restart()
+	}
 }
 
 // corruptDisk flips random bits in the files of a killed node.

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -30,6 +31,7 @@ var (
 	measureFlag       = flag.Int("chaos.measure", 0, "repetitions of the tests that assert durations, which need an idle machine")
 	clockSkewFlag     = flag.Bool("chaos.clock-skew", false, "build logvec with an adjustable wall clock; this recompiles the standard library")
 	raceFlag          = flag.Bool("chaos.race", false, "build logvec with the race detector")
+	binaryFlag        = flag.String("chaos.binary", "", "path of the logvec binary under test (default: a build of this source)")
 	artifactsFlag     = flag.String("chaos.artifacts", "", "directory that keeps the nodes' output after a failure")
 )
 
@@ -83,7 +85,19 @@ func buildAndRunTests(m *testing.M) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
-	logvecPath = filepath.Join(directory, "logvec")
+	if logvecPath = cmp.Or(*binaryFlag, filepath.Join(directory, "logvec")); *binaryFlag == "" {
+		if err := buildBinary(directory); err != nil {
+			return err
+		}
+	}
+	if code := m.Run(); code != 0 {
+		return fmt.Errorf("tests ended with code=%d", code)
+	}
+	return nil
+}
+
+// buildBinary writes logvecPath, and its temporary files to directory.
+func buildBinary(directory string) error {
 	build := exec.Command("go", "build", "-buildvcs=false", "-o", logvecPath)
 	if *raceFlag {
 		build.Args = append(build.Args, "-race")
@@ -100,9 +114,6 @@ func buildAndRunTests(m *testing.M) error {
 	build.Args = append(build.Args, "github.com/nerola/logvec/cmd/logvec")
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)
-	}
-	if code := m.Run(); code != 0 {
-		return fmt.Errorf("tests ended with code=%d", code)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -97,7 +98,7 @@ func (n *network) forwardConnection(inbound net.Conn, target *node) {
 	defer func() { _ = inbound.Close() }()
 	dialer := n.findDialer(inbound)
 	n.waitUntilOpen(flow{dialer, dialer, target})
-	outbound, err := net.Dial("tcp", target.formatAddress(servicePort))
+	outbound, err := net.Dial("tcp", cmp.Or(target.addressHolder.Load(), target).formatAddress(servicePort))
 	if err != nil {
 		n.waitUntilOpen(flow{dialer, target, dialer})
 		return

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Every node has its own loopback address, and these ports on it.
@@ -30,6 +33,8 @@ type node struct {
 	arguments, environment []string
 	// process is nil while the node is stopped.
 	process *nodeProcess
+	// addressHolder, if not nil, receives the new connections to this node's advertised address.
+	addressHolder atomic.Pointer[node]
 }
 
 type nodeProcess struct {
@@ -74,6 +79,15 @@ func (n *node) sendSignal(signal syscall.Signal) {
 	if n.process != nil {
 		_ = n.process.Signal(signal) // It fails only after an exit, which startProcess reports.
 	}
+}
+
+// waitUntilPaused returns when every thread has handled SIGSTOP, which is asynchronous.
+func (n *node) waitUntilPaused() {
+	err := error(unix.EINTR)
+	for errors.Is(err, unix.EINTR) {
+		err = unix.Waitid(unix.P_PID, n.process.Pid, &unix.Siginfo{}, unix.WSTOPPED|unix.WNOWAIT, nil)
+	}
+	requireNoError(n.cluster.t, err)
 }
 
 func (n *node) stopProcess(signal syscall.Signal) {

@@ -56,6 +56,10 @@ type cluster struct {
 
 	// slowLinks holds an additional delay for what some hosts send.
 	slowLinks atomic.Pointer[map[string]time.Duration]
+	// redirections maps an address to the address that its new connections reach.
+	redirections sync.Map
+	// auditOverflow, if not nil, checks the writes of overflowBacklog after the faults.
+	auditOverflow func() error
 	// jobPause, if not nil, pauses the next job that reaches its step.
 	jobPause atomic.Pointer[jobPause]
 	// backgroundCount counts delayed requests and paused jobs.

@@ -36,6 +36,9 @@ func (n processNetwork) Dial(ctx context.Context, address string) (net.Conn, err
 	if n.process.isCrashed.Load() {
 		return nil, errCrashed
 	}
+	if redirected, exists := n.process.host.cluster.redirections.Load(address); exists {
+		address = redirected.(string)
+	}
 	connection, err := n.Network.Dial(ctx, address)
 	if err != nil {
 		return nil, err
@@ -245,7 +248,6 @@ func (s processStore) PutObjectIfMatch(ctx context.Context, key string, data []b
 	if err != nil {
 		return "", err
 	}
-	s.process.markerCount.Add(1)
 	return <-tags, nil
 }
 

@@ -3,9 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +11,6 @@ import (
 	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/compactor"
 	"github.com/nerola/logvec/internal/membership"
-	"github.com/nerola/logvec/internal/wal/waltest"
 )
 
 const (
@@ -49,8 +46,9 @@ var faultKinds = []faultKind{
 	{name: "graceful restart", inject: (*fault).restartGracefully},
 	{name: "empty disk", inject: (*fault).eraseDisk},
 	{name: "rolled-back disk", inject: (*fault).rollBackDisk},
-	{name: "rollback during a store outage", inject: (*fault).rollBackDuringOutage, isExclusive: true},
-	{name: "corrupt disk", inject: (*fault).corruptDisk, isExclusive: true},
+	{name: "damaged last batch", inject: (*fault).damageLastBatch},
+	{name: "damage in a minimal quorum", inject: (*fault).damageMinimalQuorum, isExclusive: true},
+	{name: "corrupt disk", inject: (*fault).corruptDisk},
 	{name: "full disk", inject: (*fault).fillDisks},
 	{name: "slow disk", inject: (*fault).slowDownDisk},
 	{name: "failed fsync", inject: (*fault).failSync},
@@ -60,6 +58,8 @@ var faultKinds = []faultKind{
 	{name: "one-way partition", inject: (*fault).blockLinks},
 	{name: "slow network", inject: (*fault).delayLinks},
 	{name: "connection resets", inject: (*fault).resetConnections},
+	{name: "misdirected connections", inject: (*fault).misdirectConnections},
+	{name: "backlog overflow", inject: (*fault).overflowBacklog},
 	{name: "object store failures", inject: (*fault).failStoreRequests},
 	{name: "compactor pause", inject: (*fault).pauseJobs},
 	{name: "added log node", inject: func(f *fault) { f.addLogNode() }},
@@ -74,6 +74,7 @@ type injector struct {
 	// isDiskDamaged is set from the loss of a disk until its replicas have been replaced.
 	isDiskDamaged  atomic.Bool
 	addedNodeCount atomic.Int64
+	hasOverflowed  atomic.Bool
 }
 
 // injectFaults starts overlapping faults until ctx ends, and returns when all have ended. A seed uses only a
@@ -86,6 +87,9 @@ func (c *cluster) injectFaults(ctx context.Context, random *rand.Rand) {
 	meanInterval := pickValue(random, c.FaultPeriod/18, c.FaultPeriod/7)
 	shared := &injector{cluster: c}
 	var running sync.WaitGroup
+	for _, h := range c.listHosts(membership.RoleLog) {
+		h.saveImage()
+	}
 	for clock.SleepFor(ctx, drawDuration(random, meanInterval)) {
 		kind := pickValue(random, kinds...)
 		next := &fault{injector: shared, ctx: ctx, random: deriveRandom(random), name: kind.name, duration: drawDuration(random, c.FaultDuration)}
@@ -176,70 +180,6 @@ func (f *fault) restartGracefully() {
 	if h := f.pickHosts("", 1)[0]; h.stopProcess(outage{isGraceful: true, duration: f.duration / 2}) {
 		f.recordFault("node", h)
 	}
-}
-
-// damageDisk calls damage once the cluster is fully replicated, and prevents other damage until it is again.
-// damage reports whether it did anything.
-func (f *fault) damageDisk(damage func(*host) bool) {
-	if !f.isDiskDamaged.CompareAndSwap(false, true) {
-		return
-	}
-	if pollUntil(f.ctx, f.checkReplication) != nil {
-		return
-	}
-	if h := f.pickLogHost(); damage(h) {
-		f.recordFault("node", h)
-		if !clock.SleepFor(f.ctx, statusDelay) || pollUntil(f.ctx, f.checkReadiness) != nil || !clock.SleepFor(f.ctx, statusDelay) {
-			return
-		}
-	}
-	f.isDiskDamaged.Store(false)
-}
-
-func (f *fault) replaceDisk(h *host, replace func(*waltest.Disk) *waltest.Disk) bool {
-	return h.stopProcess(outage{duration: f.duration / 2, replaceDisk: replace})
-}
-
-func (f *fault) eraseDisk() {
-	f.damageDisk(func(h *host) bool {
-		return f.replaceDisk(h, func(*waltest.Disk) *waltest.Disk { return waltest.NewDisk() })
-	})
-}
-
-// rollBackDisk restores an image that is older than the node's marker. A rollback that the marker cannot
-// expose, together with a second fault, is a failure of the majority.
-func (f *fault) rollBackDisk() {
-	f.damageDisk(func(h *host) bool {
-		p := h.process.Load()
-		image, markerCount := p.disk.CloneAfterPowerLoss(f.random, 0), p.markerCount.Load()
-		if !clock.SleepFor(f.ctx, time.Second+f.duration) || p.markerCount.Load() < markerCount+3 {
-			return false
-		}
-		return f.replaceDisk(h, func(*waltest.Disk) *waltest.Disk { return image })
-	})
-}
-
-// corruptDisk flips one bit. It runs alone, because damage to the last WAL batch is a rollback that the marker
-// cannot expose. No disk is damaged after it, because the node may find the flipped bit much later.
-func (f *fault) corruptDisk() {
-	if f.isDiskDamaged.Swap(true) || pollUntil(f.ctx, f.checkReplication) != nil {
-		return
-	}
-	h := f.pickLogHost()
-	f.replaceDisk(h, func(disk *waltest.Disk) *waltest.Disk {
-		files := disk.ReadFiles(dataDirectory)
-		maps.DeleteFunc(files, func(_ string, contents []byte) bool { return len(contents) == 0 })
-		path := pickValue(f.random, slices.Sorted(maps.Keys(files))...)
-		offset := f.random.IntN(len(files[path]))
-		// Most of a WAL file is padding.
-		for offset > 0 && files[path][offset] == 0 {
-			offset--
-		}
-		f.recordFault("node", h, "path", path, "offset", offset)
-		disk.FlipBit(f.t, path, offset)
-		return disk
-	})
-	_ = pollUntil(f.ctx, f.checkReadiness) // The final checks report a node that does not recover.
 }
 
 func (f *fault) fillDisks() {
@@ -346,6 +286,24 @@ func (f *fault) resetConnections() {
 			return
 		}
 	}
+}
+
+// misdirectConnections lets the addresses of some nodes reach other nodes, as reused IP addresses do.
+func (f *fault) misdirectConnections() {
+	hosts := f.pickHosts(pickValue(f.random, membership.RoleLog, membership.RoleLog, membership.RoleQuery, ""), 3)
+	count := 1 + f.random.IntN(len(hosts))
+	f.recordFault("nodes", hosts, "count", count)
+	for index, h := range hosts[:count] {
+		defer f.redirectAddress(h, hosts[(index+1)%len(hosts)])()
+	}
+	clock.SleepFor(f.ctx, 2*f.duration)
+}
+
+// redirectAddress sends new connections for owner to holder. They stay open after restore, as they do when a name is resolved anew.
+func (c *cluster) redirectAddress(owner, holder *host) (restore func()) {
+	c.redirections.Store(owner.name+rpcPort, holder.name+rpcPort)
+	c.network.ResetConnections(owner.name)
+	return func() { c.redirections.Delete(owner.name + rpcPort) }
 }
 
 func (f *fault) failStoreRequests() {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -50,6 +51,8 @@ type host struct {
 	cacheGeneration atomic.Int64
 	// stepTrigger, if not nil, runs at a later durable step, also of a later process.
 	stepTrigger atomic.Pointer[stepTrigger]
+	// image is the latest copy of the disk, or nil.
+	image atomic.Pointer[waltest.Disk]
 }
 
 type stepTrigger struct {
@@ -79,8 +82,6 @@ type process struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	isCrashed atomic.Bool
-	// markerCount counts the acknowledged uploads of a log node's marker.
-	markerCount atomic.Int64
 
 	mutex    sync.Mutex // guards the fields below
 	outage   *outage
@@ -138,6 +139,21 @@ func (h *host) stopProcess(ended outage) bool {
 	}
 	p.cancel()
 	return true
+}
+
+// saveImage copies the synced data of a running process.
+func (h *host) saveImage() {
+	p := h.process.Load()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.outage == nil {
+		h.image.Store(p.disk.CloneAfterPowerLoss(nil, 0))
+	}
+}
+
+// restoreImage is an outage.replaceDisk. Without an image, the disk returns to its empty state.
+func (h *host) restoreImage(*waltest.Disk) *waltest.Disk {
+	return cmp.Or(h.image.Load(), waltest.NewDisk()).CloneAfterPowerLoss(nil, 0)
 }
 
 func (h *host) isReady() bool {

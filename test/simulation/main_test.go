@@ -26,8 +26,10 @@ const (
 	countersPrefix = "counters: "
 	// seedTimeout is real time. It ends a seed whose virtual time has stopped.
 	seedTimeout = 10 * time.Minute
-	// coverageSeedCount is the number of seeds that must reach every counter in requiredCounters.
-	coverageSeedCount = 200
+	// Of coverageSeedCount seeds or more, minCoveringSeedCount must reach each counter in requiredCounters.
+	coverageSeedCount, minCoveringSeedCount = 400, 3
+	// coveringPrefix marks the counter of the runs that reached another counter.
+	coveringPrefix = "runs with "
 )
 
 var (
@@ -97,11 +99,13 @@ func runSeeds(t *testing.T, seedsPerCore int, requiredCounters []string, runSeed
 	}
 	_ = children.Wait() // Failures are reported through t.
 	for _, name := range slices.Sorted(maps.Keys(totals.values)) {
-		t.Logf("%12d %s", totals.values[name], name)
+		if !strings.HasPrefix(name, coveringPrefix) {
+			t.Logf("%6d runs have %10d %s", totals.values[coveringPrefix+name], totals.values[name], name)
+		}
 	}
 	for _, name := range requiredCounters {
-		if seedCount >= coverageSeedCount && !t.Failed() && totals.values[name] == 0 {
-			t.Errorf("counter=%q is 0 after seed_count=%d", name, seedCount)
+		if count := totals.values[coveringPrefix+name]; seedCount >= coverageSeedCount && totals.values["failures"] == 0 && count < minCoveringSeedCount {
+			t.Errorf("%d of seed_count=%d reached counter=%q, expected at least %d", count, seedCount, name, minCoveringSeedCount)
 		}
 	}
 }
@@ -135,6 +139,7 @@ func runChild(t *testing.T, seed uint64, totals *counters) ([]byte, error) {
 	}
 	for name, count := range values {
 		totals.addCount(name, count)
+		totals.addCount(coveringPrefix+name, min(count, 1))
 	}
 	return output, nil
 }

@@ -89,7 +89,7 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 	clients.Wait()
 
 	if c.counters.getCount("destroyed log node") > 0 {
-		c.replaceDestroyedWitnesses()
+		c.replaceAwaitedNodes()
 		c.waitUntil(c.resumeDrainedNodes)
 	}
 	c.waitUntil(model.compareAllRows)
@@ -103,6 +103,9 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 	defer cancel()
 	if err := errors.Join(recorder.Audit(auditContext), pollUntil(auditContext, model.compareEveryRead)); err != nil {
 		c.reportViolation("%v", err)
+	}
+	if c.auditOverflow != nil {
+		c.waitUntil(c.auditOverflow)
 	}
 	c.compareReplicas()
 }
