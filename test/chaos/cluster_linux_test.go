@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -47,6 +48,8 @@ type clusterOptions struct {
 	hasSmallDisks bool
 	// hasSmallCache makes one query node evict and reload its views all the time.
 	hasSmallCache bool
+	// binaryPath defaults to logvecPath.
+	binaryPath string
 }
 
 type cluster struct {
@@ -72,7 +75,8 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 128}, Timeout: 30 * time.Second},
 	}
 	t.Cleanup(c.stopCluster)
-	requireNoError(t, credentials.Generate(c.getCredentialsPath()))
+	c.binaryPath = cmp.Or(c.binaryPath, logvecPath)
+	c.runCommand("init")
 	var err error
 	c.adminKey, err = credentials.LoadSecret(c.getCredentialsPath(), credentials.AdminKey)
 	requireNoError(t, err)
@@ -111,7 +115,17 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	t.Cleanup(c.log.Close)
 	c.membership = membership.NewClient(c.log)
 	c.waitUntilHealthy()
+	c.startInterference()
 	return c
+}
+
+// runCommand runs a subcommand of logvec with the cluster's credentials.
+func (c *cluster) runCommand(arguments ...string) {
+	c.t.Helper()
+	output, err := exec.CommandContext(c.t.Context(), c.binaryPath, append(arguments, "--credentials-dir="+c.getCredentialsPath())...).CombinedOutput()
+	if err != nil {
+		c.t.Fatalf("logvec %v: %v\n%s", arguments, err, output)
+	}
 }
 
 func createClients(credentialsPath, storeEndpoint string) (rpc.Network, objectstore.Store, error) {
@@ -149,7 +163,7 @@ func (c *cluster) addNode(role string, flags ...string) *node {
 		requireNoError(c.t, syscall.Mount("tmpfs", added.diskPath, "tmpfs", 0, smallDisk))
 	}
 	added.arguments = append([]string{
-		logvecPath, role, "--name=" + added.name, "--data-dir=" + added.getDataPath(), "--credentials-dir=" + c.getCredentialsPath(),
+		c.binaryPath, role, "--name=" + added.name, "--data-dir=" + added.getDataPath(), "--credentials-dir=" + c.getCredentialsPath(),
 		"--metrics-listen=" + added.formatAddress(metricsPort),
 	}, flags...)
 	if role != localcluster.RoleCompactor {

@@ -1,0 +1,44 @@
+package chaos
+
+import (
+	"errors"
+	"os"
+	"sync"
+
+	"github.com/nerola/logvec/internal/clock"
+)
+
+// startInterference applies -chaos.busy-disk and -chaos.store-stall until the test ends.
+func (c *cluster) startInterference() {
+	var tasks sync.WaitGroup
+	c.t.Cleanup(tasks.Wait)
+	if *busyDiskFlag {
+		tasks.Go(func() {
+			if err := c.saturateDisk(); err != nil {
+				c.t.Errorf("saturate the disk: %v", err)
+			}
+		})
+	}
+	tasks.Go(func() {
+		for *storeStallFlag > 0 && clock.SleepFor(c.t.Context(), *storeStallFlag) {
+			reconnect := c.isolateNodes(c.storeNode)
+			clock.SleepFor(c.t.Context(), *storeStallFlag)
+			reconnect()
+		}
+	})
+}
+
+func (c *cluster) saturateDisk() error {
+	const writeBytes, fileBytes = 8 << 20, 256 << 20
+	file, err := os.CreateTemp(c.directory, "busy")
+	if err != nil {
+		return err
+	}
+	data, writtenBytes := make([]byte, writeBytes), int64(0)
+	for ; err == nil && c.t.Context().Err() == nil; writtenBytes += writeBytes {
+		_, err = file.WriteAt(data, writtenBytes%fileBytes)
+		err = errors.Join(err, file.Sync())
+	}
+	c.logEvent("busy disk: synced_bytes=%d", writtenBytes)
+	return errors.Join(err, file.Close())
+}

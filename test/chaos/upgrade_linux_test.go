@@ -1,0 +1,62 @@
+package chaos
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+)
+
+// startPreviousRelease returns a cluster of -chaos.previous-binary with a partitioned collection, running clients and a backup.
+func startPreviousRelease(t *testing.T) (clients *load, probePaths []string) {
+	if *previousFlag == "" {
+		t.Skip("set -chaos.previous-binary")
+	}
+	t.Parallel()
+	c := startCluster(t, clusterOptions{logNodeCount: 3, replicationFactor: 3, compactorCount: 2, logFlags: churnFlags, binaryPath: *previousFlag})
+	probePaths = c.createProbeCollections()[:8]
+	c.splitCollection(probePaths[0])
+	clients = c.startLoad()
+	clients.waitForSuccesses(5000)
+	c.runCommand("backup", "create", c.formatSeedsFlag(), "--s3-endpoints="+c.getStoreEndpoint())
+	c.binaryPath = logvecPath
+	return clients, probePaths
+}
+
+// finishUpgrade rebuilds a replica from the upgraded state, and then checks the backup and the history.
+func (l *load) finishUpgrade() {
+	l.waitUntilHealthy()
+	(&injection{cluster: l.cluster, logNode: l.logNodes[0]}).loseDisk()()
+	l.waitUntilHealthy()
+	l.waitForSuccesses(5000)
+	for _, arguments := range [][]string{{"verify", "--backup=1"}, {"backup", "delete", "1"}} {
+		l.runCommand(append(arguments, l.formatSeedsFlag(), "--s3-endpoints="+l.getStoreEndpoint())...)
+	}
+	l.finishAndCheck()
+}
+
+// TestRollingUpgradeFailsNoRequest follows the procedure in docs/operations.md.
+func TestRollingUpgradeFailsNoRequest(t *testing.T) {
+	clients, paths := startPreviousRelease(t)
+	for _, target := range slices.Concat(clients.logNodes, clients.queryNodes, clients.compactors) {
+		stopProbes := clients.startProbes(paths, target)
+		target.stopProcess(syscall.SIGTERM)
+		target.arguments[0] = logvecPath
+		target.startProcess()
+		clients.waitUntil(target.name+" is ready", target.checkReadiness)
+		clients.waitForSuccesses(2000)
+		result := stopProbes()
+		clients.logEvent("upgrade of %s: successes=%d longest_gap=%s", target, result.successCount, result.longestGap)
+		requireNoError(t, result.getError())
+	}
+	clients.finishUpgrade()
+}
+
+func TestUpgradeAfterACrashLosesNoWrite(t *testing.T) {
+	clients, _ := startPreviousRelease(t)
+	restart := killNodes(clients.listMembers()...)
+	for _, member := range clients.listMembers() {
+		member.arguments[0] = logvecPath
+	}
+	restart()
+	clients.finishUpgrade()
+}
