@@ -2,12 +2,16 @@ package chaos
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/nerola/logvec/internal/node/nodetest"
 )
 
 // TestFaultSchedule runs rounds of one or two overlapping faults. Every kind leads one round before any leads a second.
@@ -23,10 +27,30 @@ func TestFaultSchedule(t *testing.T) {
 		finishBench = c.startBench()
 	}
 	clients, random := c.startLoad(), rand.New(rand.NewPCG(*seedFlag, 0))
+	stopCheckers := c.startCheckers()
 	clients.waitForSuccesses(1000)
 	c.runRounds(random, faults, cmp.Or(*roundCountFlag, len(faults)), func() { clients.waitForSuccesses(200) })
 	finishBench()
+	stopCheckers()
 	clients.finishAndCheck()
+}
+
+// startCheckers runs clients for the promises that the history does not cover.
+func (c *cluster) startCheckers() (stop func()) {
+	var apis []nodetest.API
+	for _, queryNode := range c.queryNodes {
+		apis = append(apis, c.getAPI(queryNode))
+	}
+	owner, other, path := c.createIsolatedTenant("owner"), c.createIsolatedTenant("other"), apis[0].GetOrCreateCollection(c.t, "limited-deletes")
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var clients sync.WaitGroup
+	clients.Go(func() { c.checkTenantIsolation(ctx, apis, owner, other) })
+	clients.Go(func() { c.checkLimitedDeletes(ctx, apis, path) })
+	c.t.Cleanup(clients.Wait)
+	return func() {
+		cancel()
+		clients.Wait()
+	}
 }
 
 // selectFaults returns the available faults that -chaos.faults names.

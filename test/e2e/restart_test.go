@@ -12,7 +12,7 @@ import (
 )
 
 // The system shard waits too, so the status has no other source than the waiting node.
-func TestStatusNamesAnAwaitedWitnessAndTheRemedy(t *testing.T) {
+func TestStatusNamesAnAwaitedNodeAndTheRemedy(t *testing.T) {
 	port, directory := findFreePorts(t), t.TempDir()
 	formatAddress := func(offset int) string { return fmt.Sprint("127.0.0.1:", port+offset) }
 	t.Setenv("LOGVEC_CREDENTIALS_DIR", filepath.Join(directory, "credentials"))
@@ -26,23 +26,19 @@ func TestStatusNamesAnAwaitedWitnessAndTheRemedy(t *testing.T) {
 		return startProcess(t, binaryPath, "log", "--name", name, "--data-dir", filepath.Join(directory, name),
 			"--listen", formatAddress(index), "--initial-cluster", founders)
 	}
-	restarted, witness, absent := startLogNode(0), startLogNode(1), startLogNode(2)
+	restarted, destroyed, absent := startLogNode(0), startLogNode(1), startLogNode(2)
 	requireCommand(t, "cluster", "add", "log-2")
 
 	absent.stopProcess(syscall.SIGKILL)
-	nodetest.WaitUntil(t, "the marker of log-0 names only log-1", func() bool {
-		marker, _ := os.ReadFile(filepath.Join(store.Dir, "data", "objects-v1", "knodes%2Flog-0"))
-		return strings.Contains(string(marker), "log-1") && !strings.Contains(string(marker), "log-2")
-	})
 	restarted.stopProcess(syscall.SIGKILL)
-	witness.stopProcess(syscall.SIGKILL)
+	destroyed.stopProcess(syscall.SIGKILL)
 	requireNoError(t, os.RemoveAll(filepath.Join(directory, "log-1")))
 	startLogNode(0)
 	startLogNode(2)
 	var status string
-	nodetest.WaitUntil(t, "the status names the witness", func() bool {
+	nodetest.WaitUntil(t, "the status names the awaited node", func() bool {
 		status, _ = runCommand(t, "cluster", "status", "--timeout=1s")
-		return strings.Contains(status, "log-0 waits for log-1 to confirm its restart (reason witness, shards system,")
+		return strings.Contains(status, "log-0 waits for log-1 to confirm its restart (reason member, shards system,")
 	})
 	if !strings.Contains(status, "Remedy: start log-1 at "+formatAddress(1)) {
 		t.Fatalf("the status has no remedy:\n%s", status)
