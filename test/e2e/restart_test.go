@@ -19,7 +19,7 @@ func TestStatusNamesAnAwaitedNodeAndTheRemedy(t *testing.T) {
 	t.Setenv("LOGVEC_S3_ENDPOINTS", "http://"+formatAddress(9))
 	t.Setenv("LOGVEC_SEEDS", formatAddress(2))
 	requireCommand(t, "init")
-	store := startProcess(t, binaryPath, "objectstore", "--data-dir=data", "--listen", formatAddress(9), "--latency=none")
+	startProcess(t, binaryPath, "objectstore", "--data-dir=data", "--listen", formatAddress(9), "--latency=none")
 	founders := fmt.Sprintf("log-0=%s@a,log-1=%s@b,log-2=%s@c", formatAddress(0), formatAddress(1), formatAddress(2))
 	startLogNode := func(index int) *childProcess {
 		name := fmt.Sprint("log-", index)
