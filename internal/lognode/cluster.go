@@ -27,7 +27,7 @@ func (n *Node) runMembership() {
 	member := membership.StartMember(membership.MemberConfig{
 		Node:   membership.Node{Name: n.config.Name, Role: membership.RoleLog, Address: n.config.Address, Zone: n.config.Zone},
 		Client: client, Logger: n.config.Logger,
-		GetStatistics: n.collectStatistics, GetShardReports: n.collectShardReports, OnPlacement: n.applyPlacement,
+		GetStatistics: n.collectStatistics, GetShardReports: n.collectShardReports, OnPlacement: n.applyPlacement, OnRetired: n.setFailure,
 	})
 	<-n.ctx.Done()
 	// The client closes first, because that is what interrupts an ambiguous proposal.

@@ -163,6 +163,7 @@ func (c *Config) applyDefaults() error {
 	}
 	c.Services = append(slices.Clone(c.Services), membership.NewService(membership.ServiceConfig{
 		InitialCluster: c.InitialCluster, ReplacementDelay: c.ReplacementDelay, Logger: c.Logger,
+		RetireNode: func(ctx context.Context, name string) error { return multiraft.RetireNode(ctx, c.ObjectStore, name) },
 	}))
 	return nil
 }

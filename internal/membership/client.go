@@ -2,7 +2,9 @@ package membership
 
 import (
 	"context"
+	"slices"
 
+	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
@@ -38,7 +40,7 @@ func (c *Client) ResumeNode(ctx context.Context, name string) error {
 	return proposeCommand(ctx, c.client, commandSetDraining, drainCommand{Name: name})
 }
 
-// RemoveNode forgets a drained or replaced log node. Its process must have stopped, or it would join again.
+// RemoveNode forgets a drained or replaced log node whose process has stopped, and returns once its name is retired.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	status, err := c.GetStatus(ctx)
 	if err != nil {
@@ -53,5 +55,13 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 			return errcode.Errorf(errcode.InvalidArgument, "node=%q sent a heartbeat %s ago; stop it and wait %s", name, node.HeartbeatAge, LivenessTimeout)
 		}
 	}
-	return proposeCommand(ctx, c.client, commandRemove, name)
+	if err := proposeCommand(ctx, c.client, commandRemove, name); err != nil {
+		return err
+	}
+	for clock.SleepFor(ctx, planInterval) {
+		if status, err := c.GetStatus(ctx); err == nil && slices.Contains(status.RetiredNames, name) {
+			return nil
+		}
+	}
+	return errcode.Errorf(errcode.UnknownOutcome, "node=%q is removed, but its retired name is not in the object store yet: %v", name, ctx.Err())
 }

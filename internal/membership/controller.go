@@ -17,13 +17,18 @@ import (
 // planInterval is the time between two comparisons of the heartbeats with the replicated state.
 const planInterval = 500 * time.Millisecond
 
+// retirementTimeout keeps a plan within maxObservationGap while the object store stalls.
+const retirementTimeout = time.Second
+
 // ServiceConfig configures the membership service. The zero value describes a cluster of one log node, for unit tests.
 type ServiceConfig struct {
 	// InitialCluster is created if the system shard is empty.
 	InitialCluster InitialCluster
 	// ReplacementDelay is the silence after which a log node's replicas move. The default is DefaultReplacementDelay.
 	ReplacementDelay time.Duration
-	Logger           *slog.Logger
+	// RetireNode, if not nil, records a removed log node's name where a node with an empty disk finds it without a quorum.
+	RetireNode func(ctx context.Context, name string) error
+	Logger     *slog.Logger
 }
 
 // NewService returns the membership service. Its leader task creates the cluster, expires silent nodes and moves replicas.
@@ -60,9 +65,31 @@ func (c *controller) executePlan(ctx context.Context) error {
 		if plan.NeedsCreation {
 			return c.createCluster(ctx)
 		}
+		plan.RetiredNames = slices.DeleteFunc(plan.RetiredNames, func(name string) bool { return !c.retireNode(ctx, name) })
+		if plan.isEmpty() {
+			return nil
+		}
 		c.config.Logger.Info("changing membership", "expired_nodes", plan.ExpiredNames, "dead_log_nodes", plan.DeadNames, "targets", plan.Targets)
 		return proposeCommand(ctx, c.client, commandApplyPlan, plan)
 	})
+}
+
+// retireNode reports whether ServiceConfig.RetireNode succeeded. The next plan repeats a failed call.
+func (c *controller) retireNode(ctx context.Context, name string) bool {
+	if c.config.RetireNode == nil {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, retirementTimeout)
+	defer cancel()
+	err := c.config.RetireNode(ctx, name)
+	if err != nil {
+		c.config.Logger.Warn("recording a retired name in the object store failed; retrying", "node", name, "error", err)
+	}
+	return err == nil
+}
+
+func (p *plan) isEmpty() bool {
+	return len(p.ExpiredNames)+len(p.DeadNames)+len(p.RetiredNames)+len(p.Targets) == 0
 }
 
 func (c *controller) createCluster(ctx context.Context) error {
@@ -86,7 +113,7 @@ func (m *machine) encodePlanLocked(now statemachine.Time) []byte {
 		_, isRegistered := m.state.Nodes[name]
 		return !isRegistered
 	})
-	plan := plan{PlacementVersion: m.state.PlacementVersion}
+	plan := plan{PlacementVersion: m.state.PlacementVersion, RetiredNames: m.state.listRetiredNames(false)}
 	var candidates []candidateNode
 	for name, registered := range m.state.Nodes {
 		silence := m.observations.getSilenceLocked(registered, now)
@@ -110,7 +137,7 @@ func (m *machine) encodePlanLocked(now statemachine.Time) []byte {
 	if targets := improveTargets(candidates, m.state.Targets, isConverged); !slices.EqualFunc(targets, m.state.Targets, slices.Equal) {
 		plan.Targets = targets
 	}
-	if plan.ExpiredNames == nil && plan.DeadNames == nil && plan.Targets == nil {
+	if plan.isEmpty() {
 		return nil
 	}
 	return wire.Marshal(plan)

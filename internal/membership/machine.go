@@ -25,6 +25,8 @@ type replicatedState struct {
 	Targets [][]string
 	// PlacementVersion counts changes of log nodes and Targets, and QueryVersion changes of query nodes.
 	PlacementVersion, QueryVersion uint64
+	// RetiredNames holds the removed log nodes. A value is true once ServiceConfig.RetireNode has succeeded.
+	RetiredNames map[string]bool `cbor:",omitempty"`
 }
 
 type registeredNode struct {
@@ -110,7 +112,10 @@ func (s *replicatedState) joinNode(node Node, now statemachine.Time) error {
 		return err
 	}
 	existing, isRegistered := s.Nodes[node.Name]
+	_, isRetired := s.RetiredNames[node.Name]
 	switch {
+	case isRetired && node.Role == RoleLog:
+		return errcode.Errorf(errcode.Fenced, "log node=%q was removed from the cluster and its name is retired; start it with a new name and an empty directory", node.Name)
 	case isRegistered && existing.Node.Role != node.Role:
 		return errcode.Errorf(errcode.AlreadyExists, "node=%q is registered with role=%s, not %s", node.Name, existing.Node.Role, node.Role)
 	case !isRegistered && len(s.Nodes) >= maxNodeCount:
@@ -162,7 +167,12 @@ func (s *replicatedState) setDraining(command drainCommand) error {
 	return nil
 }
 
+// removeLogNode retires name. An empty node with a former member's name would answer the poll of a rolled-back
+// replica without the newer configuration, which could then lose acknowledged writes (I3).
 func (s *replicatedState) removeLogNode(name string) error {
+	if _, isRetired := s.RetiredNames[name]; isRetired {
+		return nil
+	}
 	registered, err := s.getLogNode(name)
 	if err != nil {
 		return err
@@ -173,7 +183,16 @@ func (s *replicatedState) removeLogNode(name string) error {
 		}
 	}
 	s.deleteNode(registered.Node)
+	if s.RetiredNames == nil {
+		s.RetiredNames = map[string]bool{}
+	}
+	s.RetiredNames[name] = false
 	return nil
+}
+
+// listRetiredNames returns the sorted names whose retirement is finished or unfinished.
+func (s *replicatedState) listRetiredNames(isFinished bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.RetiredNames)), func(name string) bool { return s.RetiredNames[name] != isFinished })
 }
 
 // applyPlan ignores the placement changes of a plan that an intervening command has made stale.
@@ -190,6 +209,11 @@ func (s *replicatedState) applyPlan(plan plan) error {
 	for _, name := range plan.ExpiredNames {
 		if registered, isRegistered := s.Nodes[name]; isRegistered && registered.Node.Role != RoleLog {
 			s.deleteNode(registered.Node)
+		}
+	}
+	for _, name := range plan.RetiredNames {
+		if _, isRetired := s.RetiredNames[name]; isRetired {
+			s.RetiredNames[name] = true
 		}
 	}
 	for _, name := range plan.DeadNames {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/clock"
+	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/wire"
 )
@@ -28,7 +29,9 @@ type MemberConfig struct {
 	GetShardReports func() []ShardReport
 	// OnPlacement gives a log node each newer placement.
 	OnPlacement func(*Placement)
-	Logger      *slog.Logger
+	// OnRetired receives the refusal of a removed log node's name.
+	OnRetired func(error)
+	Logger    *slog.Logger
 }
 
 // Member keeps one node registered, and receives changes in the replies to its heartbeats.
@@ -92,6 +95,10 @@ func (m *Member) runHeartbeats(ctx context.Context) {
 		}
 		if err != nil {
 			m.lastError.Store(&err)
+			if errcode.GetCode(err) == errcode.Fenced && m.config.OnRetired != nil {
+				m.config.OnRetired(err)
+				return
+			}
 			if !isFailing {
 				m.config.Logger.Warn("heartbeat failed; retrying", "error", err)
 			}

@@ -41,6 +41,8 @@ type plan struct {
 	PlacementVersion uint64
 	// ExpiredNames holds silent query nodes and compactors, and DeadNames silent log nodes.
 	ExpiredNames, DeadNames []string
+	// RetiredNames holds the removed log nodes for which the controller calls ServiceConfig.RetireNode.
+	RetiredNames []string `cbor:",omitempty"`
 	// Targets is nil if no shard changes.
 	Targets [][]string
 }

@@ -15,6 +15,8 @@ type Status struct {
 	Nodes []NodeStatus `json:"nodes"`
 	// Shards is indexed by ShardID.
 	Shards []ShardStatus `json:"shards"`
+	// RetiredNames holds the names of removed log nodes, which no log node may use again.
+	RetiredNames []string `json:"retired_names,omitempty"`
 }
 
 // NodeStatus describes one node. The counts include the system shard.
@@ -39,7 +41,7 @@ type ShardStatus struct {
 }
 
 func (m *machine) buildStatusLocked(now statemachine.Time) *Status {
-	status := &Status{ShardCount: len(m.state.Targets) - 1, ReplicationFactor: m.state.ReplicationFactor}
+	status := &Status{ShardCount: len(m.state.Targets) - 1, ReplicationFactor: m.state.ReplicationFactor, RetiredNames: m.state.listRetiredNames(true)}
 	for shard, report := range m.collectReportsLocked(now) {
 		status.Shards = append(status.Shards, ShardStatus{
 			Shard: statemachine.ShardID(shard), Leader: report.leader,
