@@ -18,11 +18,16 @@ from chromadb.config import Settings
 DIMENSION = 384
 
 
-def connect_client() -> ClientAPI:
+def get_url_and_key() -> tuple[str, str]:
     url, key = os.environ.get("LOGVEC_URL"), os.environ.get("LOGVEC_TOKEN", "")
     if not url:
         cluster = json.loads(Path("logvec-data/cluster.json").read_text())
         url, key = cluster["endpoints"][0], cluster["admin_key"]
+    return url, key
+
+
+def connect_client() -> ClientAPI:
+    url, key = get_url_and_key()
     return chromadb.HttpClient(
         host=url,
         headers={"x-chroma-token": key},

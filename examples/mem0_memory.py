@@ -15,8 +15,8 @@ memory = Memory.from_config(
     {
         "vector_store": {
             "provider": "chroma",
-            # mem0 cannot send a key itself, so it gets a client. It then requires a
-            # path, but does not use it.
+            # Beside a client, mem0 requires a path but does not use it. With "host"
+            # and "port" instead, it takes the key from the environment: see README.md.
             "config": {
                 "client": client,
                 "collection_name": "mem0-example",

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -30,6 +31,10 @@ EXPECTED_LINES = {
         "found: [['Ann drinks green tea']]",
         "after update: [['Ann drinks water']]",
         "after delete: ['bob-drink']",
+    ],
+    "async_tenants.py": [
+        "example-ann: [['Ann drinks tea']]",
+        "example-bob: [['Bob drinks coffee']]",
     ],
     "langchain_store.py": [
         "found: Ann drinks green tea (0.75)",
@@ -73,6 +78,23 @@ def test_python_example(server, tmp_path, name):
     arguments = [RESTRICTED_RUNNER, server.endpoints[0], EXAMPLES / name]
     lines = run_example([sys.executable, "-c", *arguments], server, tmp_path)
     assert lines == EXPECTED_LINES[name]
+
+
+def test_mem0_sends_the_key_of_the_environment(server, tmp_path, monkeypatch):
+    provider = "chromadb.auth.token_authn.TokenAuthClientProvider"
+    key = server.auth_headers.get("x-chroma-token", "unused")
+    monkeypatch.setenv("CHROMA_CLIENT_AUTH_PROVIDER", provider)
+    monkeypatch.setenv("CHROMA_CLIENT_AUTH_CREDENTIALS", key)
+    monkeypatch.setenv("MEM0_TELEMETRY", "false")
+    endpoint, program = urlsplit(server.endpoints[0]), tmp_path / "connect.py"
+    program.write_text(
+        "from mem0.vector_stores.chroma import ChromaDB\n"
+        f"store = ChromaDB('mem0-key', host={endpoint.hostname!r}, port={endpoint.port})\n"
+        "print(store.collection.count())\n"
+        "store.delete_col()\n"
+    )
+    command = [sys.executable, "-c", RESTRICTED_RUNNER, server.endpoints[0], program]
+    assert run_example(command, server, tmp_path) == ["0"]
 
 
 @pytest.mark.skipif(
