@@ -38,6 +38,15 @@ paths:
       responses:
         "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Heartbeat"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v2:
+    get:
+      operationId: getRootHeartbeat
+      summary: Server time, at the path that the asynchronous Python client uses
+      x-access: public
+      security: []
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Heartbeat"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v2/healthcheck:
     get:
       operationId: checkHealth

@@ -116,6 +116,22 @@ so the gain is that of the order within an address. Its two rules were not timed
 Still open: a sustained excess of handshakes delays new connections from the same address, because nothing identifies a tenant
 before the handshake. A deployment whose load balancer hides addresses should end TLS there.
 
+## A tenant at ten times its quota
+
+One tenant sent 10,000 queries/s against a quota of 1,000, and another 200 queries/s, to a query node with 4 processors. The
+other tenant's p99 stayed within the target of 50 ms in all three runs of each protocol. The node and each client had their own
+process and cores, which they shared with the rest of the cluster: 8 cores of a 32-core AMD EPYC whose other cores were busy (load
+average 43 to 164). Both clients start without connections, from one address, and the limited one opens up to 1,024.
+
+| Protocol | Other tenant's p99 alone, ms | Beside the limited tenant, ms | Its slowest request, ms | Limited tenant's successes; 11,000 expected |
+|---|---|---|---|---|
+| HTTP | 5.4, 5.8, 4.4 | 13, 9.1, 5.1 | 34 | 10,996 to 10,998 |
+| HTTPS, RSA-2048 | 3.7, 9.7, 9.6 | 3.9, 15, 11 | 26 | 10,855 to 10,933 |
+
+```sh
+taskset -c 12-19 go test ./test/e2e -run TenTimes -v -count 3 -quota-duration 10s -quota-cores 12-15:16-18:19
+```
+
 ## Connections
 
 Clients without a key could hold all 16,384 connections of a node for two minutes at a time. A limit per address does not

@@ -153,7 +153,7 @@ func (m *machine) createCollection(arguments *request, result *reply) error {
 	case existing != nil || m.findEntryByID(created.ID) != nil:
 		return newCollectionExistsError(created.Name)
 	case arguments.MaxCollections > 0 && m.tenants[database.incarnation].collectionCount >= arguments.MaxCollections:
-		return errcode.Errorf(errcode.Overloaded,
+		return errcode.Errorf(errcode.QuotaExceeded,
 			"Quota exceeded: tenant [%s] has reached max_collections=%d", arguments.Tenant, arguments.MaxCollections)
 	case m.intents.Len() >= maxUnfinishedIntents:
 		return errcode.Errorf(errcode.Overloaded, "catalog has unfinished_intents=%d, which is its limit", m.intents.Len())

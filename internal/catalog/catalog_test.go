@@ -283,7 +283,7 @@ func TestTenantIsolationQuotaAndDeletion(t *testing.T) {
 		for index := range limited.Quota.MaxCollections {
 			created = f.createCollection(&limited, fmt.Sprint("name", index), errcode.OK)
 		}
-		f.createCollection(&limited, "excess", errcode.Overloaded)
+		f.createCollection(&limited, "excess", errcode.QuotaExceeded)
 		_, err := f.GetCollectionByID(t.Context(), defaultTenant, DefaultDatabaseName, created.ID)
 		requireCode(t, err, errcode.NotFound)
 		_, err = f.GetCollectionByID(t.Context(), owner, "database0", created.ID)

@@ -162,7 +162,7 @@ func (m *machine) findDatabase(arguments *request) (*databaseState, error) {
 	}
 	database, exists := state.databases.Get(arguments.Database)
 	if !exists {
-		return nil, errcode.Errorf(errcode.NotFound, "Database [%s] not found for tenant [%s]", arguments.Database, arguments.Tenant)
+		return nil, errcode.Errorf(errcode.NotFound, "Database [%s] not found. Are you sure it exists?", arguments.Database)
 	}
 	return database, nil
 }

@@ -44,6 +44,8 @@ const (
 	Truncated
 	// CheckRequired means that a merge was not applied: check the merged sizes, and repeat it as a checked append.
 	CheckRequired
+	// QuotaExceeded is a rejection that lasts until the tenant deletes data or gets a higher quota (422).
+	QuotaExceeded
 )
 
 // Error is an error with a Code. Message is safe to show to the client that caused it.

@@ -25,6 +25,10 @@ const (
 	accessAdmin
 )
 
+// wildcardName is the tenant or database of an identity that is not restricted to one. Chroma's Rust client copies it
+// into its paths, where it selects the default.
+const wildcardName = "*"
+
 // authorizeRequest checks the key against the route, resolves the path's tenant, and charges its rate quota.
 func (g *Gateway) authorizeRequest(ctx context.Context, e *exchange) (err error) {
 	if e.route.access == accessPublic {
@@ -34,6 +38,11 @@ func (g *Gateway) authorizeRequest(ctx context.Context, e *exchange) (err error)
 		return err
 	}
 	e.connection.exemptFromEviction(e.principal.Tenant)
+	if e.reference.Tenant == wildcardName && e.route.access != accessAdmin {
+		if e.reference.Tenant = tenant.DefaultName; e.principal.Tenant != nil {
+			e.reference.Tenant = e.principal.Tenant.Name
+		}
+	}
 	switch e.owner = e.principal.Tenant; {
 	case e.owner == nil:
 		if e.route.hasTenant {
@@ -50,7 +59,26 @@ func (g *Gateway) authorizeRequest(ctx context.Context, e *exchange) (err error)
 	if err != nil || e.owner == nil || e.route.access == accessAdmin {
 		return err
 	}
-	return g.config.Tenants.AdmitRequest(e.owner)
+	if err := g.config.Tenants.AdmitRequest(e.owner); err != nil || e.reference.Database != wildcardName || e.route.name == "delete_database" {
+		return err
+	}
+	e.reference.Database, err = g.selectDefaultDatabase(ctx, e.owner)
+	return err
+}
+
+// selectDefaultDatabase returns the database that wildcardName stands for in a path.
+func (g *Gateway) selectDefaultDatabase(ctx context.Context, owner *tenant.Tenant) (string, error) {
+	if owner.Name == tenant.DefaultName {
+		return catalog.DefaultDatabaseName, nil
+	}
+	databases, err := g.config.Catalog.ListDatabases(ctx, owner, 0, 2)
+	if err != nil {
+		return "", err
+	}
+	if len(databases) != 1 {
+		return "", errcode.Errorf(errcode.InvalidArgument, "the path has database [*], but tenant [%s] does not have exactly one database; name one in the client", owner.Name)
+	}
+	return databases[0].Name, nil
 }
 
 // confirmMissingTenant returns err, unless that reports a tenant of the admin key's request as missing while its name
@@ -95,7 +123,7 @@ func (g *Gateway) getIdentity(_ context.Context, e *exchange) error {
 		UserID    string   `json:"user_id"`
 		Tenant    string   `json:"tenant"`
 		Databases []string `json:"databases"`
-	}{UserID: "admin", Tenant: "*", Databases: []string{"*"}}
+	}{UserID: "admin", Tenant: wildcardName, Databases: []string{wildcardName}}
 	if g.config.NoAuth {
 		identity.UserID, identity.Tenant, identity.Databases[0] = "", tenant.DefaultName, catalog.DefaultDatabaseName
 	} else if e.owner != nil {

@@ -27,6 +27,7 @@ var statusesByCode = map[errcode.Code]int{
 	errcode.NotFound:         http.StatusNotFound,
 	errcode.AlreadyExists:    http.StatusConflict,
 	errcode.TooLarge:         http.StatusRequestEntityTooLarge,
+	errcode.QuotaExceeded:    http.StatusUnprocessableEntity,
 	errcode.Overloaded:       http.StatusTooManyRequests,
 	errcode.Unavailable:      http.StatusServiceUnavailable,
 	errcode.UnknownOutcome:   http.StatusGatewayTimeout,
@@ -40,6 +41,7 @@ var errorNamesByStatus = map[int]string{
 	http.StatusNotFound:              "NotFoundError",
 	http.StatusConflict:              "UniqueConstraintError",
 	http.StatusRequestEntityTooLarge: "BatchSizeExceededError",
+	http.StatusUnprocessableEntity:   "QuotaError",
 	http.StatusTooManyRequests:       "RateLimitError",
 	http.StatusInternalServerError:   "InternalError",
 }
@@ -83,15 +85,17 @@ func appendErrorBody(destination []byte, status int, message string) []byte {
 	return append(jsoncodec.AppendString(destination, []byte(strings.ToValidUTF8(message, "?"))), '}')
 }
 
-// logExchange logs server errors as warnings, and all other requests at the debug level.
+// logExchange logs server errors as warnings, administrative changes and deletions as information, and all other requests at the debug level.
 func (g *Gateway) logExchange(e *exchange, duration time.Duration, err error) {
 	level := slog.LevelDebug
 	if e.status == http.StatusInternalServerError {
 		level = slog.LevelError
 	} else if e.status > http.StatusNotImplemented && e.route.access != accessPublic {
 		level = slog.LevelWarn
+	} else if e.route.isAudited && err == nil {
+		level = slog.LevelInfo
 	}
-	if !g.config.Logger.Enabled(context.Background(), level) || (level > slog.LevelDebug && !g.logLimiter.Allow()) {
+	if !g.config.Logger.Enabled(context.Background(), level) || (level > slog.LevelInfo && !g.logLimiter.Allow()) {
 		return
 	}
 	g.config.Logger.LogAttrs(context.Background(), level, "request",

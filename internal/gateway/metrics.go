@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -10,6 +12,11 @@ import (
 )
 
 var durationBuckets = [...]float64{0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10}
+
+// statusesByRouteName holds the statuses that only one route returns.
+var statusesByRouteName = map[string]int{
+	"add": http.StatusCreated, "unknown": http.StatusMethodNotAllowed, "api_v1": http.StatusGone, "not_implemented": http.StatusNotImplemented,
+}
 
 type metrics struct {
 	windows            []*latencyWindow
@@ -51,7 +58,10 @@ func newMetrics(g *Gateway) *metrics {
 func (m *metrics) createRouteMetrics(routeName string) routeMetrics {
 	requests := m.requests.MustCurryWith(prometheus.Labels{"route": routeName})
 	// A series that first appears with a failure has no earlier sample, so rate() would miss that failure.
-	for _, status := range [...]int{http.StatusTooManyRequests, http.StatusInternalServerError, http.StatusServiceUnavailable, http.StatusGatewayTimeout} {
+	for _, status := range slices.AppendSeq([]int{http.StatusInternalServerError}, maps.Values(statusesByCode)) {
+		requests.WithLabelValues(strconv.Itoa(status))
+	}
+	if status, hasOwnStatus := statusesByRouteName[routeName]; hasOwnStatus {
 		requests.WithLabelValues(strconv.Itoa(status))
 	}
 	return routeMetrics{requests: requests, successes: requests.WithLabelValues("200"), durations: m.durations.WithLabelValues(routeName)}

@@ -38,7 +38,9 @@ type route struct {
 
 	segments                            []string
 	hasTenant, hasCollectionID, hasBody bool
-	metrics                             routeMetrics
+	// isAudited says that each successful request is logged.
+	isAudited bool
+	metrics   routeMetrics
 }
 
 // createRoutes returns the routes in matching order, which starts with the most frequent.
@@ -49,8 +51,9 @@ func (g *Gateway) createRoutes() []route {
 			method: method, pattern: pattern, name: name, access: required, handleRequest: handleRequest,
 			segments:  strings.Split(pattern[1:], "/"),
 			hasTenant: strings.HasPrefix(pattern, tenantPath), hasCollectionID: strings.Contains(pattern, "{collection_id}"),
-			hasBody: method == http.MethodPost || method == http.MethodPut || method == http.MethodPatch,
-			metrics: g.metrics.createRouteMetrics(name),
+			hasBody:   method == http.MethodPost || method == http.MethodPut || method == http.MethodPatch,
+			isAudited: method == http.MethodDelete || (required == accessAdmin && method != http.MethodGet),
+			metrics:   g.metrics.createRouteMetrics(name),
 		})
 	}
 	addRoute("POST", collectionPath+"/query", "query", accessRead, g.queryRecords)
@@ -90,6 +93,7 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("GET", tenantPath+"/usage", "get_usage", accessRead, g.getUsage)
 
 	addRoute("GET", apiPath+"/heartbeat", "heartbeat", accessPublic, getHeartbeat)
+	addRoute("GET", apiPath, "heartbeat", accessPublic, getHeartbeat)
 	addRoute("GET", apiPath+"/version", "version", accessPublic, getVersion)
 	addRoute("GET", apiPath+"/pre-flight-checks", "pre_flight_checks", accessPublic, getPreFlightChecks)
 	addRoute("GET", apiPath+"/healthcheck", "readiness", accessPublic, g.checkReadiness)
@@ -120,10 +124,13 @@ func (g *Gateway) matchRoute(e *exchange) (collectionID string, err error) {
 			segments = append(segments, segment)
 		}
 	}
-	isPathKnown := false
+	isPathKnown, method := false, e.method
+	if method == http.MethodHead { // The server omits the body.
+		method = http.MethodGet
+	}
 	for index := range g.routes {
 		if candidate := &g.routes[index]; candidate.matchPath(segments) {
-			if isPathKnown = true; candidate.method == e.method || candidate.method == anyMethod {
+			if isPathKnown = true; candidate.method == method || candidate.method == anyMethod {
 				e.route = candidate
 				return e.bindParameters(segments), nil
 			}

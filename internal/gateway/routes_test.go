@@ -138,11 +138,11 @@ func TestQuotasRefuseOnlyTheTenantAtFault(t *testing.T) {
 		s.requireResponse(testAdminKey, "PUT", limited.path+"/quota", `{"max_collections":1,"max_stored_bytes":1}`, 200)
 		s.requireResponse(limited.key, "GET", limited.path+"/quota", "", 200, `"max_collections":1`)
 		s.requireResponse(limited.key, "GET", limited.path+"/usage", "", 200, `"collection_count":1,"records_written":1`)
-		s.requireResponse(limited.key, "POST", limited.databasePath+"/collections", `{"name":"second"}`, 429, "Quota exceeded")
+		s.requireResponse(limited.key, "POST", limited.databasePath+"/collections", `{"name":"second"}`, 422, `"QuotaError","message":"Quota exceeded`)
 		const write = `{"ids":["a"],"embeddings":[[1]]}`
 		s.sendText(limited.key, "POST", limited.collectionPath+"/upsert", write) // This starts the measurement.
 		time.Sleep(time.Second)
-		s.requireResponse(limited.key, "POST", limited.collectionPath+"/upsert", write, 429, "max_stored_bytes")
+		s.requireResponse(limited.key, "POST", limited.collectionPath+"/upsert", write, 422, "max_stored_bytes")
 		s.requireResponse(limited.key, "POST", limited.collectionPath+"/delete", `{"ids":["a"]}`, 200)
 		s.requireResponse(other.key, "POST", other.collectionPath+"/upsert", write, 200)
 	})

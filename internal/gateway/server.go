@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,7 +65,7 @@ func (s *server) initialize(g *Gateway) {
 	s.handshakes = newHandshakeQueue(max(1, runtime.GOMAXPROCS(0)/processorsPerHandshake))
 	s.connectionSlots, s.drainStarted = make(chan struct{}, g.config.MaxConnections), make(chan struct{})
 	s.httpServer = fasthttp.Server{
-		Handler: s.handleRequest, ErrorHandler: handleProtocolError, ConnState: observeConnectionState,
+		Handler: s.handleRequest, ErrorHandler: handleProtocolError, ConnState: observeConnectionState, HeaderReceived: normalizeExpectation,
 		ReadBufferSize: connectionBufferBytes, WriteBufferSize: connectionBufferBytes,
 		ReadTimeout: transferTimeout, WriteTimeout: transferTimeout, IdleTimeout: idleTimeout,
 		// Streaming leaves the body in the socket until the request is authorized.
@@ -207,6 +208,15 @@ func (s *server) handleRequest(ctx *fasthttp.RequestCtx) {
 	if c.hasUnreadInput || s.isDraining.Load() {
 		ctx.SetConnectionClose()
 	}
+}
+
+// normalizeExpectation makes fasthttp answer "Expect: 100-Continue", which it recognizes only in lower case.
+func normalizeExpectation(header *fasthttp.RequestHeader) fasthttp.RequestConfig {
+	const expectation = "100-continue"
+	if strings.EqualFold(aliasString(header.Peek(fasthttp.HeaderExpect)), expectation) {
+		header.Set(fasthttp.HeaderExpect, expectation)
+	}
+	return fasthttp.RequestConfig{}
 }
 
 func discardBody(e *exchange) bool {

@@ -45,10 +45,8 @@ func (c *Client) AdmitWrite(tenant *Tenant) error {
 		}
 	}
 	if storedBytes := tenant.usage.storedBytes.Load(); storedBytes >= maxStoredBytes {
-		err := errcode.Errorf(errcode.Overloaded,
+		return errcode.Errorf(errcode.QuotaExceeded,
 			"Quota exceeded: tenant [%s] has stored_bytes=%d and max_stored_bytes=%d", tenant.Name, storedBytes, maxStoredBytes)
-		err.RetryAfter = measurementInterval
-		return err
 	}
 	return nil
 }

@@ -107,7 +107,7 @@ def test_storage_quota_refuses_writes_but_not_deletes(admin, tenant, collection)
     quota = {"max_stored_bytes": 1}
     admin.put(f"/tenants/{tenant.name}/quota", json=quota).raise_for_status()
     wait_for_error(
-        errors.RateLimitError,
+        errors.QuotaError,
         lambda: collection.upsert(ids=["a"], embeddings=[[1.0, 0.0]]),
     )
     assert collection.delete(ids=["a"]) == {"deleted": 1}
