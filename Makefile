@@ -23,7 +23,7 @@ STAGES := test-go lint-go test-simulation test-clients test-examples test-s3 lin
 .PHONY: build test lint test-mutations fuzz $(STAGES)
 
 build:
-	CGO_ENABLED=0 go build -o bin/logvec ./cmd/logvec
+	CGO_ENABLED=0 go build -ldflags "-X main.commit=$$(git describe --always --dirty --abbrev=40 --exclude '*' 2>/dev/null)" -o bin/logvec ./cmd/logvec
 
 test:
 	@echo "Running $(STAGES), $(JOBS) at a time."

@@ -1,11 +1,12 @@
-# From the repository root: docker build --file deploy/Dockerfile --tag logvec .
+# From the repository root: docker build --file deploy/Dockerfile --build-arg COMMIT=$(git rev-parse HEAD) --tag logvec .
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./
 RUN go mod download
 COPY cmd cmd
 COPY internal internal
-RUN CGO_ENABLED=0 go build -trimpath -o /image/logvec ./cmd/logvec \
+ARG COMMIT
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X main.commit=$COMMIT" -o /image/logvec ./cmd/logvec \
     && install -D -m 644 /etc/ssl/certs/ca-certificates.crt /image/etc/ssl/certs/ca-certificates.crt \
     && mkdir -p /writable/var/lib/logvec /writable/tmp
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -28,12 +27,10 @@ func newRootCommand() *cobra.Command {
 		Short: "A multi-tenant vector database on a replicated log, with Chroma's HTTP API",
 		Long: "A multi-tenant vector database on a replicated log, with Chroma's HTTP API.\n\n" +
 			"Every flag is also an environment variable: --data-dir is LOGVEC_DATA_DIR.",
+		Version:           formatVersion(),
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyEnvironment(command.Flags()) },
-	}
-	if info, isKnown := debug.ReadBuildInfo(); isKnown {
-		root.Version = info.Main.Version
 	}
 	root.AddCommand(
 		newUpCommand(),
@@ -51,5 +48,23 @@ func newRootCommand() *cobra.Command {
 		newBenchCommand(),
 		newCheckCommand(),
 	)
+	root.InitDefaultCompletionCmd()
+	for _, command := range root.Commands() {
+		if !command.Runnable() {
+			command.RunE = rejectUnknownSubcommand
+		}
+	}
 	return root
+}
+
+// rejectUnknownSubcommand runs a command that only groups others. cobra would print its help and report success.
+func rejectUnknownSubcommand(command *cobra.Command, arguments []string) error {
+	if len(arguments) == 0 {
+		return command.Help()
+	}
+	var names []string
+	for _, subcommand := range command.Commands() {
+		names = append(names, subcommand.Name())
+	}
+	return fmt.Errorf("unknown command %q for %q; expected one of %q", arguments[0], command.CommandPath(), names)
 }

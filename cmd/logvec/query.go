@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -12,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nerola/logvec/internal/credentials"
+	"github.com/nerola/logvec/internal/gateway"
 	"github.com/nerola/logvec/internal/localcluster"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/process"
@@ -36,11 +36,9 @@ func newQueryCommand() *cobra.Command {
 				return nil, err
 			}
 			if certificatePath != "" || keyPath != "" {
-				certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
-				if err != nil {
+				if config.Gateway.TLS, err = gateway.LoadTLSConfig(certificatePath, keyPath, config.Logger); err != nil {
 					return nil, fmt.Errorf("--tls-cert=%s --tls-key=%s: %w", certificatePath, keyPath, err)
 				}
-				config.Gateway.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
 			}
 			if config.HTTPListener, err = listenForClients(httpAddress, config.Gateway.NoAuth || config.Gateway.AllowReset); err != nil {
 				return nil, err
@@ -51,7 +49,7 @@ func newQueryCommand() *cobra.Command {
 		})
 	flags := command.Flags()
 	flags.StringVar(&httpAddress, "http-listen", "127.0.0.1:8000", "HOST:PORT of the public HTTP API")
-	flags.StringVar(&certificatePath, "tls-cert", "", "PEM certificate chain that makes the public API use HTTPS")
+	flags.StringVar(&certificatePath, "tls-cert", "", "PEM certificate chain that makes the public API use HTTPS; a renewed file is loaded without a restart")
 	flags.StringVar(&keyPath, "tls-key", "", "PEM private key of --tls-cert")
 	member.addFlags(flags, "127.0.0.1:7001")
 	flags.AddFlagSet(newQueryPolicyFlags(&config))

@@ -109,6 +109,9 @@ func Open(config Config) (*Cache, error) {
 			Name: "logvec_blob_cache_reads_total", Help: "Reads of small ranges, by source.",
 		}, []string{"source"}),
 	}
+	// Prometheus cannot see the first increment of a series that does not start at zero.
+	cache.reads.WithLabelValues("disk")
+	cache.reads.WithLabelValues("object_store")
 	cache.ctx, cache.cancel = context.WithCancel(context.Background())
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_blob_cache_bytes", Help: "Bytes in the disk cache."}, func() float64 {
 		usedBytes, _ := cache.GetUsage()

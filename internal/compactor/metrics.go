@@ -19,7 +19,7 @@ type metrics struct {
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
-	return &metrics{
+	created := &metrics{
 		jobs: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "logvec_compactor_jobs_total", Help: "Ended jobs, by class and outcome: committed, fenced or failed.",
 		}, []string{"class", "outcome"}),
@@ -42,6 +42,18 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "logvec_compactor_orphans_total", Help: "Blobs that the sweep found and a shard queued for deletion.",
 		}),
 	}
+	// Prometheus cannot see the first increment of a series that does not start at zero.
+	for class := range shard.ClassCount {
+		for _, outcome := range []string{"committed", "fenced", "failed"} {
+			created.jobs.WithLabelValues(class.String(), outcome)
+		}
+		for _, outcome := range []string{"accepted", "rejected"} {
+			created.tasks.WithLabelValues(class.String(), outcome)
+		}
+		created.writtenBytes.WithLabelValues(class.String())
+		created.jobSeconds.WithLabelValues(class.String())
+	}
+	return created
 }
 
 func (m *metrics) recordJob(job *shard.Job, output *shard.JobOutput, result shard.CommitResult, err error, duration time.Duration) {
