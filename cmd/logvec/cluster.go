@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nerola/logvec/internal/clock"
+	"github.com/nerola/logvec/internal/identity"
 	"github.com/nerola/logvec/internal/localcluster"
 	"github.com/nerola/logvec/internal/logclient"
 	"github.com/nerola/logvec/internal/membership"
@@ -45,14 +46,18 @@ func (c *connectionFlags) connectToLog(ctx context.Context) (*logclient.Client, 
 		}
 		c.seeds, c.credentialsDirectory = description.Seeds, description.CredentialsDirectory
 	}
-	network, err := loadNetwork(c.credentialsDirectory)
+	tlsConfig, err := loadNodeTLS(c.credentialsDirectory)
 	if err != nil {
 		return nil, err
 	}
-	c.network = network
-	ctx, cancel := context.WithTimeout(ctx, statemachine.RequestTimeout)
+	c.network = rpc.NewTLSNetwork(tlsConfig)
+	connectContext, cancel := context.WithTimeout(ctx, statemachine.RequestTimeout)
 	defer cancel()
-	return logclient.Connect(ctx, logclient.Config{Seeds: c.seeds, Network: network})
+	client, err := logclient.Connect(connectContext, logclient.Config{Seeds: c.seeds, Network: c.network})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s", err, identity.DescribePeers(ctx, c.network, c.seeds))
+	}
+	return client, nil
 }
 
 func newClusterCommand() *cobra.Command {

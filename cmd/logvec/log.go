@@ -26,7 +26,7 @@ func newLogCommand() *cobra.Command {
 	var member memberFlags
 	var config node.LogConfig
 	var founders []string
-	command := newRoleCommand(localcluster.RoleLog, "Run a log node", heapGrowthPercent, func(_ context.Context, p *roleProcess) (_ runningRole, err error) {
+	command := newRoleCommand(localcluster.RoleLog, "Run a log node", heapGrowthPercent, func(ctx context.Context, p *roleProcess) (_ runningRole, err error) {
 		if len(founders) == 0 && len(member.seeds) == 0 {
 			return nil, errors.New("set --initial-cluster on a founding node, or --seeds on a node that joins later")
 		}
@@ -46,7 +46,7 @@ func newLogCommand() *cobra.Command {
 		}
 		config.Policy.DeletionDelay = cmp.Or(config.Policy.DeletionDelay, shard.NoDelay)
 		config.Backup.Interval = cmp.Or(config.Backup.Interval, backup.NoSchedule)
-		return node.StartLog(config)
+		return node.StartLog(ctx, config)
 	})
 	flags := command.Flags()
 	member.addFlags(flags, "127.0.0.1:7000")

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nerola/logvec/internal/credentials"
+	"github.com/nerola/logvec/internal/identity"
 	"github.com/nerola/logvec/internal/localcluster"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/objectstore"
@@ -191,9 +193,12 @@ func (m *memberFlags) createConfig(p *roleProcess) (config node.Config, err erro
 	if len(m.store.Endpoints) == 0 {
 		return config, errors.New("--s3-endpoints is required")
 	}
-	if config.Network, err = loadNetwork(p.credentialsDirectory); err != nil {
+	tlsConfig, err := loadNodeTLS(p.credentialsDirectory)
+	if err != nil {
 		return config, err
 	}
+	config.Network = rpc.NewTLSNetwork(tlsConfig)
+	config.CreateClusterNetwork = func(id identity.ClusterID) rpc.Network { return identity.NewClusterNetwork(tlsConfig, id) }
 	if m.store.AccessKey, m.store.SecretKey, err = p.loadObjectStoreKeys(); err != nil {
 		return config, err
 	}
@@ -212,13 +217,9 @@ func (m *memberFlags) createClientConfig(p *roleProcess) (node.Config, error) {
 	return m.createConfig(p)
 }
 
-func loadNetwork(credentialsDirectory string) (rpc.Network, error) {
+func loadNodeTLS(credentialsDirectory string) (*tls.Config, error) {
 	if credentialsDirectory == "" {
 		return nil, errors.New("--credentials-dir is required; 'logvec init' creates it")
 	}
-	config, err := credentials.LoadNodeTLS(credentialsDirectory)
-	if err != nil {
-		return nil, err
-	}
-	return rpc.NewTLSNetwork(config), nil
+	return credentials.LoadNodeTLS(credentialsDirectory)
 }

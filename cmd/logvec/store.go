@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/credentials"
+	"github.com/nerola/logvec/internal/identity"
 	"github.com/nerola/logvec/internal/localcluster"
 	"github.com/nerola/logvec/internal/objectstore"
 )
@@ -65,7 +66,7 @@ func (d *dataFlags) runWithStore(ctx context.Context, run func(objectstore.Store
 	if err != nil {
 		return err
 	}
-	return errors.Join(run(store), store.Close())
+	return errors.Join(run(store.Store), store.Close())
 }
 
 func (d *dataFlags) runWithCluster(ctx context.Context, run func(backup.Cluster) error) error {
@@ -78,11 +79,10 @@ func (d *dataFlags) runWithCluster(ctx context.Context, run func(backup.Cluster)
 		return err
 	}
 	defer log.Close()
-	network, err := loadNetwork(connection.credentialsDirectory)
-	if err != nil {
-		return err
-	}
 	return d.runWithStore(ctx, func(store objectstore.Store) error {
-		return run(backup.Cluster{Log: log, Network: network, Store: store})
+		if err := identity.CheckClusterPrefix(ctx, connection.network, connection.seeds, store); err != nil {
+			return err
+		}
+		return run(backup.Cluster{Log: log, Network: connection.network, Store: store})
 	})
 }

@@ -208,9 +208,7 @@ func TestQueryNodeOfTheSourceRefusesTheRestoredCluster(t *testing.T) {
 			c.CrashNode(name)
 			c.EraseDisk(name)
 		}
-		for _, name := range c.Names[:3] {
-			c.StartNode(name)
-		}
+		c.StartNodes(c.Names[:3]...)
 		for _, route := range []string{"/upsert", "/get"} {
 			body := object{"ids": []string{"a", "b", "c", "d"}, "embeddings": [][]int{{1, 1}, {1, 1}, {1, 1}, {1, 1}}}
 			if status, err := c.api.SendRequest(t.Context(), http.MethodPost, collectionPath+route, body, nil); status != http.StatusServiceUnavailable {

@@ -11,7 +11,6 @@ package backup
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -76,20 +75,10 @@ func formatCheckpointPrefix(id ID, shardID statemachine.ShardID) string {
 	return fmt.Sprintf("%s%016x/%04x-", checkpointPrefix, uint64(id), uint32(shardID))
 }
 
-// A document is a JSON object: "format_version", "content", and "checksum", the CRC-32C of the content's text.
-type document struct {
-	FormatVersion int             `json:"format_version"`
-	Checksum      uint32          `json:"checksum"`
-	Content       json.RawMessage `json:"content"`
-}
-
 const documentFormatVersion = 1
 
 func putDocument(ctx context.Context, store objectstore.Store, key string, content any) error {
-	encoded, err := json.Marshal(content)
-	if err == nil {
-		encoded, err = json.Marshal(document{FormatVersion: documentFormatVersion, Checksum: wire.ComputeChecksum(encoded), Content: encoded})
-	}
+	encoded, err := wire.EncodeDocument(documentFormatVersion, content)
 	if err != nil {
 		return err
 	}
@@ -101,24 +90,10 @@ func getDocument(ctx context.Context, store objectstore.Store, key string, conte
 	if err != nil {
 		return err
 	}
-	if err := decodeDocument(data, content); err != nil {
+	if err := wire.DecodeDocument(data, documentFormatVersion, content); err != nil {
 		return errcode.Errorf(errcode.Corruption, "read key=%s: %v", key, err)
 	}
 	return nil
-}
-
-func decodeDocument(data []byte, content any) error {
-	var stored document
-	if err := json.Unmarshal(data, &stored); err != nil {
-		return err
-	}
-	if stored.FormatVersion != documentFormatVersion {
-		return fmt.Errorf("format_version=%d, expected %d", stored.FormatVersion, documentFormatVersion)
-	}
-	if checksum := wire.ComputeChecksum(stored.Content); checksum != stored.Checksum {
-		return fmt.Errorf("checksum=%08x, expected %08x", checksum, stored.Checksum)
-	}
-	return json.Unmarshal(stored.Content, content)
 }
 
 func listKeys(ctx context.Context, store objectstore.Store, prefix string) (keys []string, _ error) {

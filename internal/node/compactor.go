@@ -2,11 +2,11 @@ package node
 
 import (
 	"context"
-	"sync"
 
 	"github.com/nerola/logvec/internal/cachesync"
 	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/compactor"
+	"github.com/nerola/logvec/internal/identity"
 	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/shard"
@@ -20,10 +20,17 @@ type CompactorConfig struct {
 	Compactor compactor.Config
 }
 
-// StartCompactor starts pulling jobs. It waits until a seed answers; ctx bounds only that wait.
+// StartCompactor starts pulling jobs. It waits until a seed and the object store answer; ctx bounds only that wait.
 func StartCompactor(ctx context.Context, config CompactorConfig) (*Node, error) {
 	config.applyDefaults()
-	node := &Node{}
+	node := newNode()
+	err := node.identifyClient(ctx, &config.Config, identity.ReadWrite)
+	if err == nil {
+		err = node.waitUnlessFailed(ctx, node.store.WaitUntilVerified)
+	}
+	if err != nil {
+		return node.abortStart(err)
+	}
 	client, cache, err := node.openClients(ctx, &config.Config, config.DiskCacheBytes)
 	if err != nil {
 		return node.abortStart(err)
@@ -39,16 +46,10 @@ func StartCompactor(ctx context.Context, config CompactorConfig) (*Node, error) 
 	settings.GetCacheOwner = func(id collection.ID) string { return router.RouteCollection(id).Owner.Address }
 	node.addClose(compactor.Start(settings).Close)
 
-	var synchronization sync.WaitGroup
-	synchronizationContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	synchronization.Go(func() {
-		cachesync.RunSynchronization(synchronizationContext, cachesync.Config{
+	node.startTask(func(ctx context.Context) {
+		cachesync.RunSynchronization(ctx, cachesync.Config{
 			Shards: shard.NewClient(client), Blobs: cache, Logger: config.Logger, Registerer: config.Registerer,
 		})
-	})
-	node.addClose(func() {
-		cancel()
-		synchronization.Wait()
 	})
 	return node, nil
 }

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/catalog"
+	"github.com/nerola/logvec/internal/identity"
 	"github.com/nerola/logvec/internal/lognode"
 	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/multiraft"
@@ -29,9 +31,19 @@ type LogConfig struct {
 	Backup                               backup.Policy
 }
 
-// StartLog recovers a log node and starts serving. It does not wait for a quorum.
-func StartLog(config LogConfig) (*Node, error) {
+// StartLog recovers a log node and starts serving. It does not wait for a quorum. With a directory that has no
+// cluster ID yet, it waits for other log nodes and the object store; ctx bounds only that wait.
+func StartLog(ctx context.Context, config LogConfig) (*Node, error) {
 	config.applyDefaults()
+	initialCluster, err := config.InitialCluster.ApplyDefaults()
+	if err != nil && len(config.InitialCluster.LogNodes) > 0 {
+		return nil, err
+	}
+	node := newNode()
+	clusterID, identityConfig, err := node.identifyLog(ctx, &config)
+	if err != nil {
+		return node.abortStart(err)
+	}
 	config.Policy.Registerer = config.Registerer
 	// The WAL and the checkpoint store drop deleted data within a fraction of the purge age.
 	purgeInterval := config.Policy.PurgeAge / 4
@@ -41,8 +53,6 @@ func StartLog(config LogConfig) (*Node, error) {
 	backups := backup.NewService(backup.ServiceConfig{
 		Policy: config.Backup, Network: config.Network, Store: config.Store, Logger: config.Logger, Registerer: config.Registerer,
 	})
-	// lognode.Start reports an invalid cluster.
-	initialCluster, _ := config.InitialCluster.ApplyDefaults()
 	restored := &backup.InitialLoader{Store: config.Store, ShardCount: initialCluster.ShardCount, Logger: config.Logger}
 	logNode, err := lognode.Start(lognode.Config{
 		Name: config.Name, Zone: config.Zone, Address: config.Address, ListenAddress: config.ListenAddress,
@@ -51,14 +61,25 @@ func StartLog(config LogConfig) (*Node, error) {
 		WALBytes: config.WALBytes, CacheBytes: config.CacheBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
 		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BatchInterval: config.BatchInterval,
 		Logger: config.Logger, Registerer: config.Registerer,
-		Services:         []statemachine.Service{shard.NewService(config.Policy), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData), backups},
-		LoadInitialKeys:  restored.LoadKeys,
-		RegisterHandlers: func(logNode *lognode.Node, server *rpc.Server) { backup.RegisterHandler(logNode, server, config.Store) },
+		Services:        []statemachine.Service{shard.NewService(config.Policy), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData), backups},
+		LoadInitialKeys: restored.LoadKeys,
+		RegisterHandlers: func(logNode *lognode.Node, server *rpc.Server) {
+			backup.RegisterHandler(logNode, server, config.Store)
+			identity.RegisterHandler(server, clusterID)
+		},
 	})
 	if err != nil {
-		return nil, err
+		return node.abortStart(err)
 	}
-	node := &Node{isReady: logNode.IsReady, failed: logNode.Failed(), getFailure: logNode.Err}
+	node.isReady = logNode.IsReady
 	node.addStop(logNode.Shutdown)
+	node.startTask(func(ctx context.Context) {
+		select {
+		case <-logNode.Failed():
+			node.setFailure(logNode.Err())
+		case <-ctx.Done():
+		}
+	})
+	node.startTask(func(ctx context.Context) { identity.ReportPeers(ctx, identityConfig, clusterID, logNode.IsReady) })
 	return node, nil
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/nerola/logvec/internal/blobcache"
+	"github.com/nerola/logvec/internal/identity"
 	"github.com/nerola/logvec/internal/logclient"
 	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/objectstore"
@@ -41,7 +42,9 @@ type Config struct {
 	Directory string
 
 	Network rpc.Network
-	Store   objectstore.Store
+	// CreateClusterNetwork, unless nil, replaces Network once the cluster is known, with one that refuses the nodes of other clusters.
+	CreateClusterNetwork func(identity.ClusterID) rpc.Network
+	Store                objectstore.Store
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -56,9 +59,10 @@ func (c *Config) applyDefaults() {
 type Node struct {
 	isReady    func() bool
 	isStopping atomic.Bool
-	// failed and getFailure are nil for a role without fatal errors.
-	failed     <-chan struct{}
-	getFailure func() error
+	// failure ends with the first fatal error as its cause.
+	failure    context.Context
+	setFailure context.CancelCauseFunc
+	store      *identity.GuardedStore
 	// statusPage is nil except on a query node.
 	statusPage http.Handler
 
@@ -67,8 +71,16 @@ type Node struct {
 	stopErr       error
 }
 
+func newNode() *Node {
+	node := &Node{}
+	node.failure, node.setFailure = context.WithCancelCause(context.Background())
+	return node
+}
+
 // IsReady reports whether the node has joined the cluster and serves its role.
-func (n *Node) IsReady() bool { return !n.isStopping.Load() && n.isReady() }
+func (n *Node) IsReady() bool {
+	return !n.isStopping.Load() && n.store.GetConfigurationError() == nil && n.isReady()
+}
 
 // GetStatusPage returns the handler of the cluster's status page, or nil if this role has none. It does not authenticate.
 func (n *Node) GetStatusPage() http.Handler { return n.statusPage }
@@ -76,8 +88,8 @@ func (n *Node) GetStatusPage() http.Handler { return n.statusPage }
 // WaitForFailure returns the fatal error after which the node must be restarted, or nil when ctx ends.
 func (n *Node) WaitForFailure(ctx context.Context) error {
 	select {
-	case <-n.failed:
-		return n.getFailure()
+	case <-n.failure.Done():
+		return context.Cause(n.failure)
 	case <-ctx.Done():
 		return nil
 	}
@@ -115,6 +127,17 @@ func (n *Node) addClose(closePart func()) {
 	})
 }
 
+// startTask runs task on a goroutine. This point of a shutdown cancels its context, and waits for it.
+func (n *Node) startTask(task func(context.Context)) {
+	var running sync.WaitGroup
+	ctx, cancel := context.WithCancel(context.Background())
+	running.Go(func() { task(ctx) })
+	n.addClose(func() {
+		cancel()
+		running.Wait()
+	})
+}
+
 // abortStart stops the parts that have started, and returns err.
 func (n *Node) abortStart(err error) (*Node, error) { return nil, errors.Join(err, n.Close()) }
 
@@ -146,16 +169,12 @@ func (n *Node) joinCluster(
 		Client: client, GetStatistics: getStatistics, Logger: config.Logger,
 	})
 	var hasJoined atomic.Bool
-	var waiter sync.WaitGroup
-	ctx, cancel := context.WithCancel(context.Background())
-	waiter.Go(func() { hasJoined.Store(member.WaitUntilJoined(ctx) == nil) })
 	n.addClose(func() {
-		cancel()
-		waiter.Wait()
 		// Closing the client interrupts a heartbeat that waits for a quorum.
 		client.Close()
 		member.Close()
 	})
+	n.startTask(func(ctx context.Context) { hasJoined.Store(member.WaitUntilJoined(ctx) == nil) })
 	return member, &hasJoined
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/blobcache"
 	"github.com/nerola/logvec/internal/catalog"
 	"github.com/nerola/logvec/internal/gateway"
+	"github.com/nerola/logvec/internal/identity"
 	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/rpc"
@@ -35,8 +36,11 @@ type QueryConfig struct {
 // StartQuery starts serving. It waits until a seed answers; ctx bounds only that wait.
 func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	config.applyDefaults()
-	node := &Node{}
+	node := newNode()
 	node.addClose(func() { _ = config.HTTPListener.Close() }) // The gateway has usually closed it already.
+	if err := node.identifyClient(ctx, &config.Config, identity.ReadOnly); err != nil {
+		return node.abortStart(err)
+	}
 	client, cache, err := node.openClients(ctx, &config.Config, config.DiskCacheBytes)
 	if err != nil {
 		return node.abortStart(err)
@@ -94,12 +98,12 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 
 func (n *Node) serveGateway(server *gateway.Gateway, listener net.Listener) {
 	stopped := make(chan struct{})
-	var serveErr error
 	go func() {
 		defer close(stopped)
-		serveErr = server.Serve(listener)
+		if err := server.Serve(listener); err != nil {
+			n.setFailure(err)
+		}
 	}()
-	n.failed, n.getFailure = stopped, func() error { return serveErr }
 	n.addStop(func(ctx context.Context) error {
 		err := server.Shutdown(ctx)
 		_ = listener.Close() // Ends a Serve that began only after Shutdown.

@@ -5,11 +5,11 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -17,9 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/smithy-go"
 
-	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/wire"
 )
 
@@ -54,6 +52,7 @@ const (
 type s3Store struct {
 	client         *s3.Client
 	bucket, prefix string
+	isVersioned    atomic.Bool
 }
 
 // NewS3 returns a Store over the S3 API. The bucket must exist.
@@ -71,7 +70,7 @@ func NewS3(config S3Config) (Store, error) {
 		IdleConnTimeout:     idleConnectionExpiry,
 		DisableCompression:  true,
 	}}
-	var stores stripedStore
+	var stores []Store
 	for _, endpoint := range config.Endpoints {
 		client := s3.New(s3.Options{
 			BaseEndpoint: aws.String(endpoint), Region: config.Region, UsePathStyle: true, HTTPClient: httpClient,
@@ -87,32 +86,12 @@ func NewS3(config S3Config) (Store, error) {
 		})
 		stores = append(stores, &s3Store{client: client, bucket: config.Bucket, prefix: config.Prefix})
 	}
-	if len(stores) == 1 {
-		return stores[0], nil
-	}
-	return stores, nil
+	return NewStriped(stores...), nil
 }
 
 // FormatChecksum returns the value of the x-amz-checksum-crc32c header.
 func FormatChecksum(checksum uint32) string {
 	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, checksum))
-}
-
-func getAPIErrorCode(err error) string {
-	if apiError, ok := errors.AsType[smithy.APIError](err); ok {
-		return apiError.ErrorCode()
-	}
-	return ""
-}
-
-func classifyS3Error(method Method, key string, err error) error {
-	if err == nil {
-		return nil
-	}
-	if getAPIErrorCode(err) == "NoSuchKey" {
-		return createNotFoundError(key)
-	}
-	return fmt.Errorf("%w: %w", errcode.Errorf(errcode.Unavailable, "object store request %s key=%s failed", method, key), err)
 }
 
 // sendUpload protects the body with a signed CRC-32C header instead of a SHA-256 of the payload, which
@@ -127,7 +106,7 @@ func (s *s3Store) sendUpload(ctx context.Context, key string, data []byte, input
 
 func (s *s3Store) PutObject(ctx context.Context, key string, data []byte) error {
 	_, err := s.sendUpload(ctx, key, data, &s3.PutObjectInput{})
-	return classifyS3Error(MethodPut, key, err)
+	return s.classifyError(actionPut, key, err)
 }
 
 func (s *s3Store) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected ETag) (ETag, error) {
@@ -143,7 +122,7 @@ func (s *s3Store) PutObjectIfMatch(ctx context.Context, key string, data []byte,
 	case "PreconditionFailed", "ConditionalRequestConflict", "NoSuchKey":
 		return "", createPreconditionError(key, expected)
 	}
-	return "", classifyS3Error(MethodPut, key, err)
+	return "", s.classifyError(actionPut, key, err)
 }
 
 func (s *s3Store) GetObject(ctx context.Context, key string) ([]byte, error) {
@@ -154,11 +133,11 @@ func (s *s3Store) GetObject(ctx context.Context, key string) ([]byte, error) {
 func (s *s3Store) GetObjectWithETag(ctx context.Context, key string) ([]byte, ETag, error) {
 	output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)})
 	if err != nil {
-		return nil, "", classifyS3Error(MethodGet, key, err)
+		return nil, "", s.classifyError(actionGet, key, err)
 	}
 	defer func() { _ = output.Body.Close() }()
 	data, err := io.ReadAll(output.Body)
-	return data, ETag(aws.ToString(output.ETag)), classifyS3Error(MethodGet, key, err)
+	return data, ETag(aws.ToString(output.ETag)), s.classifyError(actionGet, key, err)
 }
 
 func (s *s3Store) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
@@ -173,19 +152,14 @@ func (s *s3Store) ReadRange(ctx context.Context, key string, position int64, des
 		return createShortObjectError(key, position, len(destination))
 	}
 	if err != nil {
-		return classifyS3Error(MethodGet, key, err)
+		return s.classifyError(actionGet, key, err)
 	}
 	defer func() { _ = output.Body.Close() }()
 	if aws.ToInt64(output.ContentLength) != int64(len(destination)) {
 		return createShortObjectError(key, position, len(destination))
 	}
 	_, err = io.ReadFull(output.Body, destination)
-	return classifyS3Error(MethodGet, key, err)
-}
-
-func (s *s3Store) DeleteObject(ctx context.Context, key string) error {
-	_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)})
-	return classifyS3Error(MethodDelete, key, err)
+	return s.classifyError(actionGet, key, err)
 }
 
 func (s *s3Store) ListObjects(ctx context.Context, prefix, startAfter string, limit int) ([]Object, error) {
@@ -197,7 +171,7 @@ func (s *s3Store) ListObjects(ctx context.Context, prefix, startAfter string, li
 	for pages := s3.NewListObjectsV2Paginator(s.client, input); pages.HasMorePages() && len(objects) < limit; {
 		page, err := pages.NextPage(ctx)
 		if err != nil {
-			return nil, classifyS3Error(MethodList, prefix, err)
+			return nil, s.classifyError(actionList, prefix, err)
 		}
 		for _, object := range page.Contents {
 			objects = append(objects, Object{Key: aws.ToString(object.Key)[len(s.prefix):], Size: aws.ToInt64(object.Size)})

@@ -26,7 +26,7 @@ type Store interface {
 	PutObjectIfMatch(ctx context.Context, key string, data []byte, expected ETag) (ETag, error)
 	// ReadRange fills destination from position. An object that ends earlier is errcode.Corruption.
 	ReadRange(ctx context.Context, key string, position int64, destination []byte) error
-	// DeleteObject removes an object. A missing key is not an error.
+	// DeleteObject removes an object with all its versions. A missing key is not an error.
 	DeleteObject(ctx context.Context, key string) error
 	// ListObjects returns at most limit objects whose keys start with prefix and sort after startAfter,
 	// in ascending order. Fewer than limit means that the listing is complete.

@@ -11,7 +11,36 @@ import (
 // stripedStore keeps each key on one store, chosen by the key's hash.
 type stripedStore []Store
 
-func (s stripedStore) selectStore(key string) Store { return s[xxhash.Sum64String(key)%uint64(len(s))] }
+// NewStriped returns a Store that spreads its keys over stripes.
+func NewStriped(stripes ...Store) Store {
+	if len(stripes) == 1 {
+		return stripes[0]
+	}
+	return stripedStore(stripes)
+}
+
+// SelectStripe returns the index of the endpoint that holds key.
+func SelectStripe(key string, stripeCount int) int {
+	return int(xxhash.Sum64String(key) % uint64(stripeCount))
+}
+
+// GetStripes returns a store for each endpoint of store, in the configured order.
+func GetStripes(store Store) []Store {
+	switch wrapper := store.(type) {
+	case stripedStore:
+		return slices.Clone(wrapper)
+	case *measuredStore:
+		stripes := GetStripes(wrapper.store)
+		for index, stripe := range stripes {
+			measured := *wrapper
+			measured.store, stripes[index] = stripe, &measured
+		}
+		return stripes
+	}
+	return []Store{store}
+}
+
+func (s stripedStore) selectStore(key string) Store { return s[SelectStripe(key, len(s))] }
 
 func (s stripedStore) PutObject(ctx context.Context, key string, data []byte) error {
 	return s.selectStore(key).PutObject(ctx, key, data)

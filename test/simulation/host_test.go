@@ -218,7 +218,7 @@ func (p *process) startNode() (*node.Node, error) {
 		if h.isFounder {
 			config.InitialCluster = c.initial
 		}
-		return node.StartLog(config)
+		return node.StartLog(p.ctx, config)
 	case membership.RoleQuery:
 		listener, err := common.Network.Listen(h.name + httpPort)
 		if err != nil {

@@ -5,6 +5,7 @@ package nodetest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -77,6 +78,14 @@ type host struct {
 // Start returns when every node is ready. The cluster stops when the test ends.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	c := New(t, options)
+	c.StartNodes(c.Names...)
+	c.WaitUntilReady()
+	return c
+}
+
+// New returns a cluster whose nodes have never started.
+func New(t testing.TB, options Options) *Cluster {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	c := &Cluster{Network: rpctest.NewNetwork(), Store: cmp.Or(options.Store, objectstore.NewMemory()), t: t, options: options, hosts: map[string]*host{}}
 	c.HTTPClient = &http.Client{Transport: &http.Transport{
@@ -104,10 +113,6 @@ func Start(t testing.TB, options Options) *Cluster {
 		}
 		stops.Wait()
 	})
-	for _, name := range c.Names {
-		c.StartNode(name)
-	}
-	c.WaitUntilReady()
 	return c
 }
 
@@ -126,9 +131,35 @@ func (c *Cluster) GetSeeds() (seeds []string) {
 }
 
 // StartNode starts a stopped node: a log node on its disk, any other with empty caches. It does not wait
-// until the node is ready, but a query node or compactor waits until it reaches a log node.
+// until the node is ready, but only a log node with an intact disk starts without reaching a log node.
 func (c *Cluster) StartNode(name string) {
 	c.t.Helper()
+	c.StartNodes(name)
+}
+
+// StartNodes is StartNode for nodes that wait for each other.
+func (c *Cluster) StartNodes(names ...string) {
+	c.t.Helper()
+	if err := errors.Join(c.TryStartNodes(names...)...); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// TryStartNodes starts nodes concurrently, and returns the error of each.
+func (c *Cluster) TryStartNodes(names ...string) []error {
+	errs := make([]error, len(names))
+	var starts sync.WaitGroup
+	for index, name := range names {
+		starts.Go(func() { errs[index] = c.startHost(name) })
+	}
+	starts.Wait()
+	return errs
+}
+
+// GetNode returns nil for a stopped node.
+func (c *Cluster) GetNode(name string) *node.Node { return c.hosts[name].running.Load() }
+
+func (c *Cluster) startHost(name string) error {
 	machine := c.hosts[name]
 	machine.store = &objectstoretest.RevocableStore{Store: c.Store}
 	started, err := c.startRole(machine, node.Config{
@@ -136,9 +167,10 @@ func (c *Cluster) StartNode(name string) {
 		Network: c.Network.GetHost(name), Store: machine.store, Logger: c.options.Logger.With("node", name),
 	})
 	if err != nil {
-		c.t.Fatalf("start node=%s: %v", name, err)
+		return fmt.Errorf("start node=%s: %w", name, err)
 	}
 	machine.running.Store(started)
+	return nil
 }
 
 func (c *Cluster) startRole(machine *host, common node.Config) (*node.Node, error) {
@@ -147,7 +179,7 @@ func (c *Cluster) startRole(machine *host, common node.Config) (*node.Node, erro
 	switch machine.role {
 	case membership.RoleLog:
 		common.Directory = "data"
-		return node.StartLog(applyEdit(node.LogConfig{Config: common, FS: machine.disk, InitialCluster: c.initial, WALBytes: walBytes}, c.options.ConfigureLog))
+		return node.StartLog(ctx, applyEdit(node.LogConfig{Config: common, FS: machine.disk, InitialCluster: c.initial, WALBytes: walBytes}, c.options.ConfigureLog))
 	case membership.RoleQuery:
 		listener, err := common.Network.Listen(common.Name + httpPort)
 		if err != nil {
@@ -195,6 +227,9 @@ func (c *Cluster) CrashNode(name string) {
 	c.Network.ResetConnections(name)
 	c.Network.Reconnect(name)
 }
+
+// GetDisk returns the disk of a log node.
+func (c *Cluster) GetDisk(name string) *vfs.MemFS { return c.hosts[name].disk }
 
 // EraseDisk gives a stopped log node an empty disk.
 func (c *Cluster) EraseDisk(name string) { c.hosts[name].disk = vfs.NewCrashableMem() }

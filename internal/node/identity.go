@@ -1,0 +1,84 @@
+package node
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerola/logvec/internal/identity"
+)
+
+func (c *Config) createIdentityConfig(fs vfs.FS) *identity.Config {
+	return &identity.Config{
+		NodeName: c.Name, Address: c.Address, ListenAddress: c.ListenAddress, Seeds: c.Seeds,
+		FS: cmp.Or(fs, vfs.Default), Directory: c.Directory, Network: c.Network, Store: c.Store, Logger: c.Logger,
+	}
+}
+
+// bindCluster replaces config.Network and config.Store with ones that reach only the cluster id. The node
+// fails if the prefix is found to be another one.
+func (n *Node) bindCluster(config *Config, settings *identity.Config, id identity.ClusterID, access identity.Access) {
+	config.Logger.Info("node has identified its cluster", "cluster_id", id)
+	if config.CreateClusterNetwork != nil && id != "" {
+		config.Network = config.CreateClusterNetwork(id)
+	}
+	n.store = identity.NewGuardedStore(settings, id, access)
+	config.Store = n.store
+	n.startCheck(n.store.VerifyPrefix)
+}
+
+// startCheck runs check in the background. Its error is fatal.
+func (n *Node) startCheck(check func(context.Context) error) {
+	n.startTask(func(ctx context.Context) {
+		if err := check(ctx); err != nil && ctx.Err() == nil {
+			n.setFailure(err)
+		}
+	})
+}
+
+// identifyClient is bindCluster for a role that takes the cluster ID from its seeds. It waits until one answers or ctx ends.
+func (n *Node) identifyClient(ctx context.Context, config *Config, access identity.Access) error {
+	settings := config.createIdentityConfig(nil)
+	id, err := identity.WaitForClusterID(ctx, settings)
+	if err != nil {
+		return err
+	}
+	n.bindCluster(config, settings, id, access)
+	if err := n.store.WaitForFirstCheck(ctx); err != nil {
+		return err
+	}
+	return identity.BindCacheDirectory(settings, id)
+}
+
+// identifyLog is bindCluster for a log node.
+func (n *Node) identifyLog(ctx context.Context, config *LogConfig) (identity.ClusterID, *identity.Config, error) {
+	settings := config.createIdentityConfig(config.FS)
+	for _, founder := range config.InitialCluster.LogNodes {
+		if founder.Name == config.Name {
+			settings.IsFounder = true
+		} else {
+			settings.Founders = append(settings.Founders, founder.Address)
+		}
+	}
+	id, err := identity.IdentifyLogNode(ctx, settings)
+	if err != nil {
+		return "", nil, err
+	}
+	n.bindCluster(&config.Config, settings, id, identity.ReadWrite)
+	registration := identity.NewRegistration(n.store)
+	n.startCheck(registration.RunRegistration)
+	if err = n.store.WaitForFirstCheck(ctx); err == nil && n.store.IsVerified() {
+		err = n.waitUnlessFailed(ctx, registration.WaitUntilAccepted)
+	}
+	return id, settings, err
+}
+
+// waitUnlessFailed ends wait with the node's fatal error, if there is one.
+func (n *Node) waitUnlessFailed(ctx context.Context, wait func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.failure, cancel)()
+	err := wait(ctx)
+	return cmp.Or(context.Cause(n.failure), err)
+}

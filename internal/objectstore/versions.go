@@ -1,0 +1,57 @@
+package objectstore
+
+import (
+	"context"
+	"slices"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+// DeleteObject also removes the noncurrent versions that a versioned bucket would keep. The first deletion,
+// which is a node's check at its start, shows whether the bucket is versioned.
+func (s *s3Store) DeleteObject(ctx context.Context, key string) error {
+	if !s.isVersioned.Load() {
+		output, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)})
+		if err != nil || !aws.ToBool(output.DeleteMarker) {
+			return s.classifyError(actionDelete, key, err)
+		}
+		s.isVersioned.Store(true)
+	}
+	versionIDs, err := s.listVersionIDs(ctx, key)
+	if err != nil {
+		return err
+	}
+	// The current version is deleted last, so that a listing still finds the key after an interruption.
+	for _, versionID := range slices.Backward(versionIDs) {
+		input := &s3.DeleteObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key), VersionId: versionID}
+		if _, err := s.client.DeleteObject(ctx, input); err != nil && getAPIErrorCode(err) != "NoSuchVersion" {
+			return s.classifyError(actionDeleteVersion, key, err)
+		}
+	}
+	return nil
+}
+
+// listVersionIDs returns the versions of key, newest first, and then its delete markers.
+func (s *s3Store) listVersionIDs(ctx context.Context, key string) ([]*string, error) {
+	var versionIDs, markerIDs []*string
+	fullKey := s.prefix + key
+	pages := s3.NewListObjectVersionsPaginator(s.client, &s3.ListObjectVersionsInput{Bucket: &s.bucket, Prefix: &fullKey})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return nil, s.classifyError(actionListVersions, key, err)
+		}
+		for _, version := range page.Versions {
+			if aws.ToString(version.Key) == fullKey {
+				versionIDs = append(versionIDs, version.VersionId)
+			}
+		}
+		for _, marker := range page.DeleteMarkers {
+			if aws.ToString(marker.Key) == fullKey {
+				markerIDs = append(markerIDs, marker.VersionId)
+			}
+		}
+	}
+	return append(versionIDs, markerIDs...), nil
+}
