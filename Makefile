@@ -8,7 +8,7 @@ PYTHON_BIN := $(abspath $(TOOLS))/python/bin
 PYTHON_READY := $(TOOLS)/python/installed
 NODE_READY := examples/javascript/node_modules/.package-lock.json
 PYTEST := LOGVEC_BINARY=$(abspath bin/logvec) $(PYTHON_BIN)/pytest
-GO_MODULES := $(dir go.mod $(wildcard tools/*/go.mod internal/*/*/go.mod))
+GO_MODULES := $(dir go.mod $(wildcard tools/*/go.mod internal/*/*/*/go.mod))
 
 # Each stage uses several cores, so small machines run one at a time.
 JOBS ?= $(shell expr $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) / 8 + 1)

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nerola/logvec/internal/bench"
-	"github.com/nerola/logvec/internal/localcluster"
+	"github.com/nerola/logvec/internal/tools/bench"
+	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nerola/logvec/internal/history"
+	"github.com/nerola/logvec/internal/tools/history"
 )
 
 func newCheckCommand() *cobra.Command {

@@ -12,13 +12,13 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/nerola/logvec/internal/clock"
-	"github.com/nerola/logvec/internal/identity"
-	"github.com/nerola/logvec/internal/localcluster"
-	"github.com/nerola/logvec/internal/logclient"
-	"github.com/nerola/logvec/internal/membership"
-	"github.com/nerola/logvec/internal/rpc"
-	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/log/logclient"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/identity"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 const statusPollInterval = 250 * time.Millisecond

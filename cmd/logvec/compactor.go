@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nerola/logvec/internal/localcluster"
 	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 func newCompactorCommand() *cobra.Command {

@@ -10,14 +10,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nerola/logvec/internal/atomicfile"
 	"github.com/nerola/logvec/internal/backup"
-	"github.com/nerola/logvec/internal/blobcache"
-	"github.com/nerola/logvec/internal/catalog"
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/table"
-	"github.com/nerola/logvec/internal/tenant"
-	"github.com/nerola/logvec/internal/transfer"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/atomicfile"
+	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/tools/transfer"
 )
 
 func newExportCommand() *cobra.Command {

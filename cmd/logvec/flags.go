@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/nerola/logvec/internal/credentials"
+	"github.com/nerola/logvec/internal/platform/credentials"
 )
 
 // applyEnvironment sets each flag that the command line omits from its environment variable.

@@ -13,11 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nerola/logvec/internal/catalog"
 	"github.com/nerola/logvec/internal/gateway/payload"
-	"github.com/nerola/logvec/internal/localcluster"
-	"github.com/nerola/logvec/internal/tenant"
-	"github.com/nerola/logvec/internal/transfer"
+	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/tools/localcluster"
+	"github.com/nerola/logvec/internal/tools/transfer"
 )
 
 // transferFlags names the collection and the file format of an import or an export.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nerola/logvec/internal/credentials"
+	"github.com/nerola/logvec/internal/platform/credentials"
 )
 
 func newInitCommand() *cobra.Command {

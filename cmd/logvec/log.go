@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nerola/logvec/internal/backup"
-	"github.com/nerola/logvec/internal/localcluster"
-	"github.com/nerola/logvec/internal/lognode"
-	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/node"
-	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 func newLogCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nerola/logvec/internal/localcluster"
-	"github.com/nerola/logvec/internal/objectstore/server"
+	"github.com/nerola/logvec/internal/platform/objectstore/server"
+	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 // objectStoreRole is the running stand-in for S3.

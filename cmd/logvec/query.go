@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/nerola/logvec/internal/credentials"
 	"github.com/nerola/logvec/internal/gateway"
-	"github.com/nerola/logvec/internal/localcluster"
 	"github.com/nerola/logvec/internal/node"
-	"github.com/nerola/logvec/internal/process"
-	"github.com/nerola/logvec/internal/tenant"
+	"github.com/nerola/logvec/internal/platform/credentials"
+	"github.com/nerola/logvec/internal/platform/process"
+	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 // defaultCachePercent of the memory leaves the rest to the page cache, from which large collections read their vectors.

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nerola/logvec/internal/backup"
-	"github.com/nerola/logvec/internal/localcluster"
-	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 func newRestoreCommand() *cobra.Command {

@@ -17,14 +17,14 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/nerola/logvec/internal/credentials"
-	"github.com/nerola/logvec/internal/identity"
-	"github.com/nerola/logvec/internal/localcluster"
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/node"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/process"
-	"github.com/nerola/logvec/internal/rpc"
-	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/platform/credentials"
+	"github.com/nerola/logvec/internal/platform/identity"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/process"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 const (

@@ -12,11 +12,11 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/nerola/logvec/internal/logclient"
-	"github.com/nerola/logvec/internal/membership"
-	"github.com/nerola/logvec/internal/multiraft"
-	"github.com/nerola/logvec/internal/rpc"
-	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/log/logclient"
+	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/rpc"
 )
 
 // waitingRequestTimeout bounds the delay that an unreachable log node adds to the status.

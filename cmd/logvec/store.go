@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nerola/logvec/internal/backup"
-	"github.com/nerola/logvec/internal/credentials"
-	"github.com/nerola/logvec/internal/identity"
-	"github.com/nerola/logvec/internal/localcluster"
-	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/platform/credentials"
+	"github.com/nerola/logvec/internal/platform/identity"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 // storeFlags locates the object store of a multi-host cluster.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nerola/logvec/internal/localcluster"
 	"github.com/nerola/logvec/internal/node"
-	"github.com/nerola/logvec/internal/objectstore/server"
+	"github.com/nerola/logvec/internal/platform/objectstore/server"
+	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 const defaultDataDirectory = "logvec-data"

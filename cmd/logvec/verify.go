@@ -8,12 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nerola/logvec/internal/backup"
-	"github.com/nerola/logvec/internal/catalog"
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/tenant"
-	"github.com/nerola/logvec/internal/verify"
+	"github.com/nerola/logvec/internal/backup/verify"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 func newVerifyCommand() *cobra.Command {

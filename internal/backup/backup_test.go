@@ -18,14 +18,14 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/nerola/logvec/internal/backup"
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/logclient"
+	"github.com/nerola/logvec/internal/backup/verify"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/verify"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 type object = nodetest.Object

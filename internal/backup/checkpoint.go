@@ -6,13 +6,13 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 
-	"github.com/nerola/logvec/internal/lognode"
-	"github.com/nerola/logvec/internal/multiraft"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/rpc"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/wire"
+	"github.com/nerola/logvec/internal/log/lognode"
+	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 // methodWriteCheckpoint takes a checkpointRequest and returns a Checkpoint. Any replica of the shard serves it.

@@ -10,14 +10,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nerola/logvec/internal/catalog"
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/lognode"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/tenant"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/lognode"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 // loadConcurrency bounds the shards that are loaded at once.

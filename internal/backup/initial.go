@@ -6,10 +6,10 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/nerola/logvec/internal/clock"
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
 )
 
 // The keys that a restore adds to its destination:

@@ -5,9 +5,9 @@ import (
 	"context"
 	"io"
 
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/wire"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // A key file is a blob of pairs in ascending key order. The File that refers to it has its checksum.

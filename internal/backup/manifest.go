@@ -15,10 +15,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/wire"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // The keys of backups:

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/wire"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // Command kinds are stored: never renumber them.

@@ -10,13 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/record"
-	"github.com/nerola/logvec/internal/segment"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/table"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 // maxSplitConcurrency bounds the partitions that one merge job builds at once, each with about 0.2 GB of memory.

@@ -20,13 +20,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nerola/logvec/internal/blobcache"
-	"github.com/nerola/logvec/internal/clock"
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/table"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 // Step is a point in a job at which Config.OnStep runs.

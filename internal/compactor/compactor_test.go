@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/filter"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/record"
-	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 // A compactor pauses for 60 s. Its replacement commits later versions, the log is truncated and objects are

@@ -6,11 +6,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/segment"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/table"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nerola/logvec/internal/clock"
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 const (

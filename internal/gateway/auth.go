@@ -6,9 +6,9 @@ import (
 	"crypto/subtle"
 	"strings"
 
-	"github.com/nerola/logvec/internal/catalog"
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/tenant"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 // access is what a route requires. Routes up to accessRead change nothing.

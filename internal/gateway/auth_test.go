@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nerola/logvec/internal/tenant"
+	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 // validBodies holds bodies that would succeed on a testTenant's collection, by route name.

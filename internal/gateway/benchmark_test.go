@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/wire"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // serveWithStandardLibrary is the net/http alternative to server.go. journal/http-and-json.md compares them.

@@ -3,9 +3,9 @@ package gateway
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/catalog"
-	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/catalog"
 )
 
 // createCollection lets a read-only key use get_or_create on an existing collection, because

@@ -3,7 +3,7 @@ package gateway
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/catalog"
+	"github.com/nerola/logvec/internal/state/catalog"
 )
 
 type databaseResponse struct {

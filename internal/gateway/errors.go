@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 // statusError is a rejection that only HTTP has a status for.

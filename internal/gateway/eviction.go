@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"github.com/nerola/logvec/internal/tenant"
+	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 // authenticationGracePeriod is the time in which a new connection can complete its TLS handshake and

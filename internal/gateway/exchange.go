@@ -14,12 +14,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/query/admission"
-	"github.com/nerola/logvec/internal/tenant"
+	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 // largeBodyBytes separates bulk transfers from ordinary requests. A larger request has its own pool of buffers,

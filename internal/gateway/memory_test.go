@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 func TestDecodedIDsAreCountedAndMakeOnlyTheirTenantWait(t *testing.T) {

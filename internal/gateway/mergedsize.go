@@ -3,10 +3,10 @@ package gateway
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query"
-	"github.com/nerola/logvec/internal/record"
 )
 
 // checkMergedSizes rejects an upsert or update that would leave a record's metadata above

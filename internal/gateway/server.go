@@ -19,7 +19,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/nerola/logvec/internal/rawsocket"
+	"github.com/nerola/logvec/internal/platform/rawsocket"
 )
 
 const (

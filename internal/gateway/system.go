@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/nerola/logvec/internal/errcode"
 	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 func getHeartbeat(_ context.Context, e *exchange) error {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/nerola/logvec/internal/tenant"
+	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 type tenantResponse struct {

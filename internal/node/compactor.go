@@ -3,13 +3,13 @@ package node
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/cachesync"
-	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/compactor"
-	"github.com/nerola/logvec/internal/identity"
-	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/identity"
+	"github.com/nerola/logvec/internal/query/cachesync"
 	"github.com/nerola/logvec/internal/query/routing"
-	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 // CompactorConfig configures a compactor.

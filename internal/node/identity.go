@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nerola/logvec/internal/identity"
+	"github.com/nerola/logvec/internal/platform/identity"
 )
 
 func (c *Config) createIdentityConfig(fs vfs.FS) *identity.Config {

@@ -11,11 +11,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nerola/logvec/internal/atomicfile"
-	"github.com/nerola/logvec/internal/identity"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
-	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/platform/atomicfile"
+	"github.com/nerola/logvec/internal/platform/identity"
+	"github.com/nerola/logvec/internal/platform/objectstore"
 )
 
 const logIdentityPath = "data/log-identity.json"

@@ -7,15 +7,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerola/logvec/internal/backup"
-	"github.com/nerola/logvec/internal/catalog"
-	"github.com/nerola/logvec/internal/identity"
-	"github.com/nerola/logvec/internal/lognode"
-	"github.com/nerola/logvec/internal/membership"
-	"github.com/nerola/logvec/internal/multiraft"
-	"github.com/nerola/logvec/internal/rpc"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/tenant"
+	"github.com/nerola/logvec/internal/log/lognode"
+	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/identity"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 // LogConfig configures a log node. Zero fields get the defaults of lognode.Config and shard.Config.

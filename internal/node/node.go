@@ -18,12 +18,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/nerola/logvec/internal/blobcache"
-	"github.com/nerola/logvec/internal/identity"
-	"github.com/nerola/logvec/internal/logclient"
-	"github.com/nerola/logvec/internal/membership"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/rpc"
+	"github.com/nerola/logvec/internal/log/logclient"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/platform/identity"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/rpc"
 )
 
 // leaveTimeout bounds deregistration. Without it the node is removed after a few seconds of silence.

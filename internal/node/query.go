@@ -8,16 +8,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nerola/logvec/internal/blobcache"
-	"github.com/nerola/logvec/internal/catalog"
 	"github.com/nerola/logvec/internal/gateway"
-	"github.com/nerola/logvec/internal/identity"
-	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/node/statuspage"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/platform/identity"
+	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query"
-	"github.com/nerola/logvec/internal/rpc"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/statuspage"
-	"github.com/nerola/logvec/internal/tenant"
+	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 // QueryConfig configures a query node: the query service and the HTTP gateway.

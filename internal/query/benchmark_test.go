@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/record"
-	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 // BenchmarkWarmSearch measures a top-10 search of 60 rows, with a barrier to an in-memory log.

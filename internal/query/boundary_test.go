@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/record"
+	"github.com/nerola/logvec/internal/engine/record"
 )
 
 // Every write depends on the previous one, so a skipped or repeated offset changes the result.

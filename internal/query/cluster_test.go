@@ -12,17 +12,17 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/nerola/logvec/internal/blobcache"
-	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/compactor"
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/objectstore"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/log/statemachine/statemachinetest"
+	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
 	"github.com/nerola/logvec/internal/query/view"
-	"github.com/nerola/logvec/internal/rpc"
-	"github.com/nerola/logvec/internal/rpc/rpctest"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 type clusterOptions struct {

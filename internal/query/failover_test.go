@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/clock"
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 func TestFailedOwnerIsReplacedByItsWarmStandby(t *testing.T) {

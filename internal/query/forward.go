@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/routing"
-	"github.com/nerola/logvec/internal/rpc"
 )
 
 const (

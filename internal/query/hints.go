@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
-	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // maxHintShareBits makes a write of 1 MiB urgent for every partition, however many there are.

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/query/view"
-	"github.com/nerola/logvec/internal/record"
-	"github.com/nerola/logvec/internal/segment"
-	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 var partitionedCollectionCount = flag.Int("partitioned-collections", 24, "collections in TestNoPartitionedCollectionStarves")

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/filter"
-	"github.com/nerola/logvec/internal/record"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/vector"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/vector"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 const (

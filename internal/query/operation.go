@@ -3,12 +3,12 @@ package query
 import (
 	"math"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/query/view"
-	"github.com/nerola/logvec/internal/rpc"
-	"github.com/nerola/logvec/internal/table"
-	"github.com/nerola/logvec/internal/wire"
 )
 
 // The method number is the version of its message format.

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/query/view"
-	"github.com/nerola/logvec/internal/table"
 )
 
 func FuzzDecodeOperation(f *testing.F) {

@@ -6,11 +6,11 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/filter"
+	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query/admission"
 	"github.com/nerola/logvec/internal/query/view"
-	"github.com/nerola/logvec/internal/table"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nerola/logvec/internal/clock"
-	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/table"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 const (

@@ -3,9 +3,9 @@ package query
 import (
 	"slices"
 
-	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/query/view"
-	"github.com/nerola/logvec/internal/table"
 )
 
 // Include selects the columns of returned rows. IDs and distances are always returned.

@@ -7,13 +7,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/admission"
 	"github.com/nerola/logvec/internal/query/routing"
-	"github.com/nerola/logvec/internal/record"
-	"github.com/nerola/logvec/internal/rpc"
-	"github.com/nerola/logvec/internal/table"
 )
 
 // A coordinator has scatterCapacity units for searches, each of which takes one per node, up to maxScatterCost.

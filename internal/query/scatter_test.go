@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/record"
-	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 var partitionedOptions = clusterOptions{nodeCount: 3, shard: shard.Config{PartitionRows: 200, LargeBytes: 4 << 10, MaxBacklogRecords: 2000}}

@@ -3,7 +3,7 @@ package query
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/engine/collection"
 )
 
 // pageSlackRowCount is how many rows outside a page the partitions may send, per end of the page.

@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/nerola/logvec/internal/index"
-	"github.com/nerola/logvec/internal/table"
+	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/engine/table"
 )
 
 // Each row that a node ranks exactly costs about five random reads of its disk cache, and the coordinator drops most

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/index"
-	"github.com/nerola/logvec/internal/record"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/table"
+	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 // The partitions have 1-bit and 4-bit codes, so their first answers are estimates.

@@ -17,14 +17,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/credentials"
-	"github.com/nerola/logvec/internal/localcluster"
-	"github.com/nerola/logvec/internal/logclient"
-	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/node/nodetest"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/objectstore/server"
-	"github.com/nerola/logvec/internal/rpc"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/credentials"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/objectstore/server"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 const (

@@ -18,13 +18,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/compactor"
-	"github.com/nerola/logvec/internal/localcluster"
+	"github.com/nerola/logvec/internal/engine/collection"
 	roles "github.com/nerola/logvec/internal/node"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/objectstore/server"
-	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/objectstore/server"
+	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 // compactorVariable makes the test binary run as a compactor. It holds a testCompactorConfig as JSON.

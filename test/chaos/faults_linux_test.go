@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/nerola/logvec/internal/membership"
-	"github.com/nerola/logvec/internal/objectstore/server"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/objectstore/server"
 )
 
 // injection is the context of one fault. The two faults of a round have different targets.

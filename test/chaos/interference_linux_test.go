@@ -5,7 +5,7 @@ import (
 	"os"
 	"sync"
 
-	"github.com/nerola/logvec/internal/clock"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 // startInterference applies -chaos.busy-disk and -chaos.store-stall until the test ends.

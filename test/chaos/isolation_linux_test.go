@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 // isolatedTenant has one collection, whose only record has the tenant's name as its ID.

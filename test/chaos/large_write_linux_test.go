@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 // largeWriteFlags give the log room for several writes of 14 MB.

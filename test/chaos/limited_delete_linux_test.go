@@ -8,8 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 // checkLimitedDeletes adds groups of records until ctx ends, and removes each group with concurrent deletes that have a

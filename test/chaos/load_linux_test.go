@@ -15,10 +15,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/history"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/tools/history"
 )
 
 // load is the history recorder's clients.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/node/nodetest"
-	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 const (

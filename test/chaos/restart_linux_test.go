@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 // restartScenario has one collection on three log nodes. While absent is down, only damaged and intact store its writes.

@@ -16,8 +16,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/localcluster"
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 // binaryPath is the result of `go install`.

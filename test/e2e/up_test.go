@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/nerola/logvec/internal/localcluster"
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 // frequentCompaction makes flushes, truncation and object deletion run during a short test.

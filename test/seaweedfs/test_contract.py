@@ -80,7 +80,7 @@ def s3_url(tmp_path):
 def test_contract(s3_url):
     arguments = ["-count=1", "-v", "-run=^TestContract$/external"]
     result = subprocess.run(
-        ["go", "test", "./internal/objectstore", *arguments],
+        ["go", "test", "./internal/platform/objectstore", *arguments],
         cwd=REPOSITORY,
         env=os.environ | {"LOGVEC_TEST_S3_ENDPOINT": s3_url},
         capture_output=True,

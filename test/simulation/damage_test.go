@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/log/wal/waltest"
 	"github.com/nerola/logvec/internal/node/nodetest"
-	"github.com/nerola/logvec/internal/wal/waltest"
+	"github.com/nerola/logvec/internal/placement/membership"
 )
 
 // TestDamagedReplicaLeadsWithoutLosingOrRestoringData damages the disk of the first data shard's leader, and

@@ -15,10 +15,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/nerola/logvec/internal/clock"
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/rpc"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/rpc"
 )
 
 var (

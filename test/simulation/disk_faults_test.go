@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nerola/logvec/internal/clock"
-	"github.com/nerola/logvec/internal/membership"
-	"github.com/nerola/logvec/internal/wal/waltest"
+	"github.com/nerola/logvec/internal/log/wal/waltest"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 // damageDisk calls damage once the cluster is fully replicated, and prevents other damage until it is again.

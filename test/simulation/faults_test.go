@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/compactor"
-	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 const (

@@ -11,15 +11,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/compactor"
 	"github.com/nerola/logvec/internal/gateway"
-	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/log/wal/waltest"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/query"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/wal/waltest"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nerola/logvec/internal/wal/waltest"
+	"github.com/nerola/logvec/internal/log/wal/waltest"
 )
 
 // cloneAfterKill returns a disk with all the data, on which what was unsynced is still unsynced, so that a

@@ -22,7 +22,7 @@ type mutation struct {
 
 var mutations = []mutation{
 	// The map is shared by the replicas, so that the mutation does not make them diverge.
-	{"epoch_check", "shard/jobs.go", []string{
+	{"epoch_check", "state/shard/jobs.go", []string{
 		`"slices"`, `"slices"; "sync"`,
 		"type jobState struct {", "var revokedJobs sync.Map\ntype jobState struct {",
 		"\tdelete(m.jobs, epoch)\n", `if job.Plan.Class != ClassDelete { revokedJobs.Store([2]uint64{uint64(m.shardID), uint64(epoch)}, *job) }
@@ -33,22 +33,22 @@ var mutations = []mutation{
 			}` + "\n",
 		"\tc.activity.tasks = slices.DeleteFunc(", "c.ensureActivity()\nc.activity.tasks = slices.DeleteFunc(",
 	}},
-	{"fsync", "wal/writer.go", []string{"err = f.handle.SyncData()", "err = nil"}},
-	{"read_barrier", "lognode/reads.go", []string{"if !needsBarrier {", "if true {"}},
-	{"retry_deduplication", "lognode/deduplication.go", []string{"position, isFound := bucket.positions[id]; isFound", "position := 0; false"}},
-	{"tombstone_rule", "table/compact.go", []string{"if startOffset == 0 {", "if true {"}},
-	{"truncation_bound", "multiraft/checkpoint.go", []string{"r.application.GetRetainedIndex(); ok", "r.application.GetRetainedIndex(); ok && false"}},
+	{"fsync", "log/wal/writer.go", []string{"err = f.handle.SyncData()", "err = nil"}},
+	{"read_barrier", "log/lognode/reads.go", []string{"if !needsBarrier {", "if true {"}},
+	{"retry_deduplication", "log/lognode/deduplication.go", []string{"position, isFound := bucket.positions[id]; isFound", "position := 0; false"}},
+	{"tombstone_rule", "engine/table/compact.go", []string{"if startOffset == 0 {", "if true {"}},
+	{"truncation_bound", "log/multiraft/checkpoint.go", []string{"r.application.GetRetainedIndex(); ok", "r.application.GetRetainedIndex(); ok && false"}},
 
-	{"sync_before_acknowledgment", "multiraft/replica_raft.go", []string{"r.sendAfterSync(response)", "if response.GetTo() == r.id { r.sendAfterSync(response) } else { r.sendMessage(response) }"}},
-	{"sync_before_checkpoint", "multiraft/checkpoint.go", []string{
+	{"sync_before_acknowledgment", "log/multiraft/replica_raft.go", []string{"r.sendAfterSync(response)", "if response.GetTo() == r.id { r.sendAfterSync(response) } else { r.sendMessage(response) }"}},
+	{"sync_before_checkpoint", "log/multiraft/checkpoint.go", []string{
 		"replaySequence\n\t\tif s.state.SyncedSequence, err = s.wal.Sync(s.ctx); err != nil {", "replaySequence\nif false {",
 	}},
-	{"directory_sync", "wal/file.go", []string{"return f, l.directory.Sync()", "return f, nil"}},
-	{"sync_during_recovery", "wal/recovery.go", []string{"if err := handle.SyncData(); err != nil {", "if err := error(nil); err != nil {"}},
-	{"new_incarnation", "multiraft/identity.go", []string{"previous := max(stored.Incarnation, s.lostIncarnation); previous != 0", "previous := stored.Incarnation; false"}},
+	{"directory_sync", "log/wal/file.go", []string{"return f, l.directory.Sync()", "return f, nil"}},
+	{"sync_during_recovery", "log/wal/recovery.go", []string{"if err := handle.SyncData(); err != nil {", "if err := error(nil); err != nil {"}},
+	{"new_incarnation", "log/multiraft/identity.go", []string{"previous := max(stored.Incarnation, s.lostIncarnation); previous != 0", "previous := stored.Incarnation; false"}},
 	{"barrier_after_arrival", "query/view/view.go", []string{"arrivalNumber := v.sentNumber", "arrivalNumber := v.finishedNumber"}},
-	{"orphan_of_ended_job", "shard/objects.go", []string{" && m.jobs[id.Epoch] == nil", ""}},
-	{"deletion_lock", "deletelock/table.go", []string{"if !exists {\n\t\t\tcontinue", "if true || !exists {\ncontinue"}},
+	{"orphan_of_ended_job", "state/shard/objects.go", []string{" && m.jobs[id.Epoch] == nil", ""}},
+	{"deletion_lock", "state/deletelock/table.go", []string{"if !exists {\n\t\t\tcontinue", "if true || !exists {\ncontinue"}},
 	{"orphan_sweep", "compactor/sweep.go", []string{"if len(objects) > 0 {", "if false {"}},
 }
 

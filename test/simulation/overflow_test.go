@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 // overflowBacklog sends more concurrent writes than may wait at the backlog limit, while no flush succeeds. It runs

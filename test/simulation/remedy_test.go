@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nerola/logvec/internal/membership"
+	"github.com/nerola/logvec/internal/placement/membership"
 )
 
 // replaceAwaitedNodes is the operator's step in docs/guarantees.md. A replica that restarts while a destroyed node

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 // scenario is the configuration that a seed selects. Sizes and ages are tiny, so that a few seconds of

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/clock"
 	"github.com/nerola/logvec/internal/compactor"
-	"github.com/nerola/logvec/internal/history"
-	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/node/nodetest"
-	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/tools/history"
 )
 
 func listCompactionCounters() []string {

@@ -10,7 +10,7 @@ import (
 	"iter"
 	"strings"
 
-	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 // Kind is the type of a JSON value, judged by its first byte.

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
-	"github.com/nerola/logvec/internal/wire"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 const testMaxDimension = 1000

@@ -10,7 +10,7 @@ import (
 
 	"github.com/segmentio/asm/base64"
 
-	"github.com/nerola/logvec/internal/wire"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // decimalWindowBytes covers a digit, the point, 24 fraction digits and the byte after them.

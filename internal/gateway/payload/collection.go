@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/nerola/logvec/internal/catalog"
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
-	"github.com/nerola/logvec/internal/record"
+	"github.com/nerola/logvec/internal/state/catalog"
 )
 
 // ParseCreateCollection decodes the body that creates a collection. The catalog stores the metadata and

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 )
 

@@ -5,9 +5,9 @@ import (
 
 	"github.com/segmentio/asm/base64"
 
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
-	"github.com/nerola/logvec/internal/record"
-	"github.com/nerola/logvec/internal/wire"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // LineFields names the fields of a record in JSON Lines, in the order of a write's columns: ID, embedding,

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
-	"github.com/nerola/logvec/internal/record"
 )
 
 // metadataRules says which values a metadata object may have besides scalars.

@@ -7,9 +7,9 @@ package payload
 import (
 	"slices"
 
-	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
-	"github.com/nerola/logvec/internal/record"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 // Parser decodes request bodies into buffers that it reuses. A result aliases the Parser and the

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/filter"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query"
-	"github.com/nerola/logvec/internal/record"
 )
 
 func parseByRoute(p *Parser, routeName, body string) (err error) {

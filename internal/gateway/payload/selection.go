@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/filter"
+	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query"
 )
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/tenant"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 // parseSettings is parseBody for a request without records.

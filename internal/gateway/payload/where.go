@@ -1,7 +1,7 @@
 package payload
 
 import (
-	"github.com/nerola/logvec/internal/filter"
+	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 )
 

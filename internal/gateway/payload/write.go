@@ -3,7 +3,7 @@ package payload
 import (
 	"slices"
 
-	"github.com/nerola/logvec/internal/record"
+	"github.com/nerola/logvec/internal/engine/record"
 )
 
 type writeColumn int

@@ -19,11 +19,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerola/logvec/internal/gateway"
-	"github.com/nerola/logvec/internal/membership"
 	"github.com/nerola/logvec/internal/node"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/objectstore/objectstoretest"
-	"github.com/nerola/logvec/internal/rpc/rpctest"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/objectstore/objectstoretest"
+	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
 )
 
 const (

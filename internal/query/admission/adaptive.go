@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/nerola/logvec/internal/clock"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 const (

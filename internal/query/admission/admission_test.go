@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 func admitUntilRefused(t *testing.T, gate *Gate, getTenant func(index int) string) (tickets []Ticket) {

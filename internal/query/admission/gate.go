@@ -9,7 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 const (

@@ -3,9 +3,9 @@ package deletion
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/record"
-	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 // maxChangeBytes bounds the log that is read for one changeSet. A link carries it in about a second.

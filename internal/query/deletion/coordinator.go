@@ -17,11 +17,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/record"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/table"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 // A group's batch has at most 16 MiB of IDs. A delete with more than maxMemberBytes of them commits alone.

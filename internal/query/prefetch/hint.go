@@ -5,8 +5,8 @@
 package prefetch
 
 import (
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/query/view"
-	"github.com/nerola/logvec/internal/wire"
 )
 
 // HintKind is the reason for a hint. The values are transmitted.

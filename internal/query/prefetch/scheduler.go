@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/nerola/logvec/internal/clock"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/query/view"
 )
 

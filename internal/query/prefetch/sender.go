@@ -7,7 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/nerola/logvec/internal/clock"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 const (

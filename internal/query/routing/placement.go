@@ -3,7 +3,7 @@ package routing
 import (
 	"slices"
 
-	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/engine/collection"
 )
 
 // Placement assigns the partitions of one collection to nodes. It is immutable. The collection's owner keeps using

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/engine/collection"
 )
 
 type testNodes struct {

@@ -20,11 +20,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/nerola/logvec/internal/blobcache"
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/index"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/query/admission"
-	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 const (

@@ -12,17 +12,17 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/nerola/logvec/internal/blobcache"
-	"github.com/nerola/logvec/internal/cachesync"
-	"github.com/nerola/logvec/internal/collection"
 	"github.com/nerola/logvec/internal/compactor"
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/objectstore"
-	"github.com/nerola/logvec/internal/record"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
-	"github.com/nerola/logvec/internal/table"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/log/statemachine/statemachinetest"
+	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/query/cachesync"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 // switchedLog sends reads to a log that the test can replace.

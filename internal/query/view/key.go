@@ -3,8 +3,8 @@ package view
 import (
 	"strings"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/wire"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // MaxHashBits is the width of collection.HashRange.Prefix.

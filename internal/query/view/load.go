@@ -5,11 +5,11 @@ import (
 	"errors"
 	"time"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/errcode"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query/admission"
-	"github.com/nerola/logvec/internal/segment"
-	"github.com/nerola/logvec/internal/table"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/shard"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 // A standby of large segments is loaded only if it and the owned segments fit in standbyAdmissionShare of the disk

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/clock"
-	"github.com/nerola/logvec/internal/collection"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 const (

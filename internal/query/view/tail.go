@@ -7,11 +7,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nerola/logvec/internal/collection"
-	"github.com/nerola/logvec/internal/errcode"
-	"github.com/nerola/logvec/internal/shard"
-	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/table"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/table"
+	"github.com/nerola/logvec/internal/engine/table"
 )
 
 func TestViewThatIsNotAPrefixOfTheLogIsDiscarded(t *testing.T) {

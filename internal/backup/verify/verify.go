@@ -1,0 +1,203 @@
+// Package verify checks manifests against the objects and the checksums that they refer to.
+//
+// Invariant: a collection of a running cluster is reported only if its manifest still has the segment after
+// the read failed. A blob is deleted only after it has left every manifest, so compaction causes no report.
+package verify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/state/shard"
+)
+
+const (
+	// readConcurrency bounds the reads in progress, each of up to 32 MiB.
+	readConcurrency = 16
+	// maxRunBytes bounds the neighbours in a pack that share one request.
+	maxRunBytes = objectstore.PartBytes
+	// maxGroupLength bounds the manifests in memory. A pack is read once per group that refers to it.
+	maxGroupLength = 1 << 18
+)
+
+// Damage is a segment that is missing or fails its checksum.
+type Damage struct {
+	Collection shard.CollectionSpec
+	Segment    collection.Segment
+	Err        error
+}
+
+// Report is the result of a check.
+type Report struct {
+	CollectionCount, SegmentCount int
+	SegmentBytes                  int64
+	Damages                       []Damage
+}
+
+// AddReport adds the counts and the damages of other.
+func (r *Report) AddReport(other Report) {
+	r.CollectionCount += other.CollectionCount
+	r.SegmentCount += other.SegmentCount
+	r.SegmentBytes += other.SegmentBytes
+	r.Damages = append(r.Damages, other.Damages...)
+}
+
+// GetError returns nil if nothing is damaged.
+func (r *Report) GetError() error {
+	if len(r.Damages) == 0 {
+		return nil
+	}
+	first := r.Damages[0]
+	return fmt.Errorf("damaged_segment_count=%d; the first is in collection_id=%s of tenant=%q: %w",
+		len(r.Damages), first.Collection.Reference.ID, first.Collection.Reference.Tenant, first.Err)
+}
+
+// CheckCluster checks the collections of a running cluster for which isSelected is true.
+func CheckCluster(ctx context.Context, shards *shard.Client, store objectstore.Store, isSelected func(collection.Reference) bool) (total Report, _ error) {
+	for shardID := statemachine.ShardID(1); int(shardID) <= shards.GetShardCount(); shardID++ {
+		var group []shard.CollectionInfo
+		for after, isLast := (collection.ID{}), false; !isLast; {
+			page, err := shards.ScanCollections(ctx, shardID, after, maxGroupLength)
+			if err != nil {
+				return total, err
+			}
+			for _, info := range page {
+				if after = info.Reference.ID; isSelected(info.Reference) {
+					group = append(group, info)
+				}
+			}
+			if isLast = len(page) == 0; isLast || len(group) >= maxGroupLength {
+				report, err := checkLiveCollections(ctx, shards, store, group)
+				if total.AddReport(report); err != nil {
+					return total, err
+				}
+				group = nil
+			}
+		}
+	}
+	return total, nil
+}
+
+// checkLiveCollections checks again, with its current manifest, each collection whose failed segment was replaced.
+func checkLiveCollections(ctx context.Context, shards *shard.Client, store objectstore.Store, infos []shard.CollectionInfo) (Report, error) {
+	report, err := CheckCollections(ctx, store, infos)
+	suspects := report.Damages
+	report.Damages = nil
+	for err == nil && len(suspects) > 0 {
+		var changed []shard.CollectionInfo
+		suspectsByCollection := map[shard.CollectionSpec][]Damage{}
+		for _, suspect := range suspects {
+			suspectsByCollection[suspect.Collection] = append(suspectsByCollection[suspect.Collection], suspect)
+		}
+		for spec, suspects := range suspectsByCollection {
+			tail, err := shards.ReadTail(ctx, shard.TailRequest{Reference: spec.Reference, StartAtManifest: true, OmitBatches: true})
+			if errcode.GetCode(err) == errcode.NotFound {
+				continue
+			} else if err != nil {
+				return report, err
+			}
+			confirmed := slices.DeleteFunc(suspects, func(suspect Damage) bool {
+				return !slices.ContainsFunc(tail.Manifest.Segments, func(entry collection.Segment) bool { return compareSegments(entry, suspect.Segment) == 0 })
+			})
+			if report.Damages = append(report.Damages, confirmed...); len(confirmed) == 0 {
+				changed = append(changed, shard.CollectionInfo{CollectionSpec: spec, Manifest: *tail.Manifest})
+			}
+		}
+		var repeated Report
+		repeated, err = CheckCollections(ctx, store, changed)
+		suspects = repeated.Damages
+	}
+	return report, err
+}
+
+// compareSegments orders by location. The partitions of a split refer to equal segments.
+func compareSegments(left, right collection.Segment) int {
+	return cmp.Or(cmp.Compare(left.Object.Epoch, right.Object.Epoch), cmp.Compare(left.Object.Sequence, right.Object.Sequence), cmp.Compare(left.Position, right.Position))
+}
+
+// CheckCollections reads every segment of manifests of one shard. An unavailable store is an error, not damage.
+func CheckCollections(ctx context.Context, store objectstore.Store, infos []shard.CollectionInfo) (Report, error) {
+	// A candidate is a Damage without an error.
+	var candidates []Damage
+	for index := range infos {
+		for _, entry := range infos[index].Manifest.Segments {
+			candidates = append(candidates, Damage{Collection: infos[index].CollectionSpec, Segment: entry})
+		}
+	}
+	slices.SortFunc(candidates, func(left, right Damage) int { return compareSegments(left.Segment, right.Segment) })
+	candidates = slices.CompactFunc(candidates, func(left, right Damage) bool { return compareSegments(left.Segment, right.Segment) == 0 })
+
+	report := Report{CollectionCount: len(infos), SegmentCount: len(candidates)}
+	var mutex sync.Mutex // guards report
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(readConcurrency)
+	for len(candidates) > 0 {
+		first, runLength := &candidates[0].Segment, 1
+		for ; runLength < len(candidates); runLength++ {
+			if next := &candidates[runLength].Segment; next.Object != first.Object || next.Position+next.Length-first.Position > maxRunBytes {
+				break
+			}
+		}
+		run := candidates[:runLength]
+		candidates = candidates[runLength:]
+		reads.Go(func() (err error) {
+			checkRun(ctx, store, run)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, checked := range run {
+				report.SegmentBytes += int64(checked.Segment.Length)
+				if isDamage(checked.Err) {
+					report.Damages = append(report.Damages, checked)
+				} else {
+					err = cmp.Or(err, checked.Err)
+				}
+			}
+			return err
+		})
+	}
+	err := reads.Wait()
+	return report, err
+}
+
+func isDamage(err error) bool {
+	coded, isCoded := errors.AsType[*errcode.Error](err)
+	return isCoded && (coded.Code == errcode.NotFound || coded.Code == errcode.Corruption)
+}
+
+// checkRun sets the Err of segments that are neighbours in one blob.
+func checkRun(ctx context.Context, store objectstore.Store, run []Damage) {
+	first, last := &run[0].Segment, &run[len(run)-1].Segment
+	key := first.Object.FormatKey()
+	if len(run) == 1 && first.Length > maxRunBytes {
+		run[0].Err = segment.VerifyRanges(first, func(position int64, destination []byte) error {
+			return objectstore.ReadBlobRange(ctx, store, key, int64(first.Position)+position, destination)
+		})
+		return
+	}
+	data := make([]byte, last.Position+last.Length-first.Position)
+	err := objectstore.ReadBlobRange(ctx, store, key, int64(first.Position), data)
+	if len(run) > 1 && isDamage(err) {
+		// The blob may be truncated or lack one part, which leaves some of the segments intact.
+		checkRun(ctx, store, run[:len(run)/2])
+		checkRun(ctx, store, run[len(run)/2:])
+		return
+	}
+	for index := range run {
+		if entry := &run[index].Segment; err == nil {
+			run[index].Err = segment.Verify(entry, data[entry.Position-first.Position:][:entry.Length])
+		} else {
+			run[index].Err = err
+		}
+	}
+}

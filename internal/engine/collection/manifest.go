@@ -1,0 +1,126 @@
+package collection
+
+import (
+	"fmt"
+
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// ManifestVersion increases with every commit to a collection's manifest.
+type ManifestVersion uint64
+
+// FencingEpoch identifies one compaction job of a shard. It is never reused.
+type FencingEpoch uint64
+
+// ObjectID names an immutable blob: a pack of many small segments, or one large segment.
+type ObjectID struct {
+	Epoch    FencingEpoch
+	Shard    uint32
+	Sequence uint32
+}
+
+// SegmentKeyPrefix starts the key of every segment blob.
+const SegmentKeyPrefix = "segments/"
+
+// FormatJobPrefix returns the prefix of the keys that one job uploads.
+func FormatJobPrefix(shard uint32, epoch FencingEpoch) string {
+	return fmt.Sprintf("%s%04x/%016x/", SegmentKeyPrefix, shard, uint64(epoch))
+}
+
+// FormatKey returns the blob's key in the object store.
+func (id ObjectID) FormatKey() string {
+	return fmt.Sprintf("%s%04x", FormatJobPrefix(id.Shard, id.Epoch), id.Sequence)
+}
+
+// SegmentKind is the format of a segment. The values are stored.
+type SegmentKind uint8
+
+const (
+	// SegmentDelta holds the unresolved batches of its offset range.
+	SegmentDelta SegmentKind = iota + 1
+	// SegmentIndexed holds resolved rows and tombstones, which shadow older segments by record ID.
+	SegmentIndexed
+)
+
+// Segment is a manifest entry: a byte range of a blob, and the part of the log that it covers.
+type Segment struct {
+	Object           ObjectID
+	Position, Length uint64
+	Offsets          OffsetRange
+	// Hashes is the range of record IDs for which this entry is valid. The blob may hold more.
+	Hashes HashRange
+	// RowCount counts the operations of a delta segment, or the live rows of an indexed segment.
+	RowCount       uint32
+	TombstoneCount uint32
+	// OverwriteCount counts the rows of an indexed segment that were inserted before Offsets, and so replace an older row.
+	OverwriteCount uint32
+	// Checksum is defined by the segment format, and transitively covers all Length bytes.
+	Checksum uint32
+	Kind     SegmentKind
+	// HasOversizedMetadata is set if a row of an indexed segment exceeds record.MaxMetadataBytes.
+	HasOversizedMetadata bool
+}
+
+// oversizedMetadataFlag is stored in the byte of the SegmentKind.
+const oversizedMetadataFlag = 0x80
+
+// Manifest lists the segments of one version of a collection.
+//
+// Invariant: for every record ID hash, the segments that contain it, in list order, cover
+// [0, CompactedOffset) without gap or overlap, and indexed segments precede delta segments.
+type Manifest struct {
+	Version         ManifestVersion
+	CompactedOffset Offset
+	// PartitionBits splits the collection into 2^PartitionBits partitions. It never decreases, and no
+	// segment has a narrower hash range than a partition.
+	PartitionBits uint8
+	Segments      []Segment
+}
+
+// SelectSegments returns the segments that overlap hashes, oldest first.
+func (m *Manifest) SelectSegments(hashes HashRange) []Segment {
+	var selected []Segment
+	for _, segment := range m.Segments {
+		if segment.Hashes.OverlapsRange(hashes) {
+			selected = append(selected, segment)
+		}
+	}
+	return selected
+}
+
+// AppendSegment appends the encoding of segment. The enclosing format carries the version.
+func AppendSegment(destination []byte, segment *Segment) []byte {
+	kindAndFlag := byte(segment.Kind)
+	if segment.HasOversizedMetadata {
+		kindAndFlag |= oversizedMetadataFlag
+	}
+	destination = append(destination, kindAndFlag, segment.Hashes.Bits)
+	for _, value := range [...]uint64{
+		uint64(segment.Hashes.Prefix),
+		uint64(segment.Object.Epoch), uint64(segment.Object.Shard), uint64(segment.Object.Sequence),
+		segment.Position, segment.Length, uint64(segment.Offsets.Start), uint64(segment.Offsets.End),
+		uint64(segment.RowCount), uint64(segment.TombstoneCount), uint64(segment.OverwriteCount),
+	} {
+		destination = wire.AppendUvarint(destination, value)
+	}
+	return wire.AppendUint32(destination, segment.Checksum)
+}
+
+// ReadSegment decodes a segment written by AppendSegment.
+func ReadSegment(reader *wire.Reader) Segment {
+	kindAndFlag := reader.ReadUint8()
+	return Segment{
+		Kind: SegmentKind(kindAndFlag &^ oversizedMetadataFlag), HasOversizedMetadata: kindAndFlag&oversizedMetadataFlag != 0,
+		Hashes: HashRange{Bits: reader.ReadUint8(), Prefix: uint32(reader.ReadUvarint())},
+		Object: ObjectID{
+			Epoch: FencingEpoch(reader.ReadUvarint()), Shard: uint32(reader.ReadUvarint()), Sequence: uint32(reader.ReadUvarint()),
+		},
+		Position:       reader.ReadUvarint(),
+		Length:         reader.ReadUvarint(),
+		Offsets:        OffsetRange{Start: Offset(reader.ReadUvarint()), End: Offset(reader.ReadUvarint())},
+		RowCount:       uint32(reader.ReadUvarint()),
+		TombstoneCount: uint32(reader.ReadUvarint()),
+		OverwriteCount: uint32(reader.ReadUvarint()),
+		Checksum:       reader.ReadUint32(),
+	}
+}

@@ -1,0 +1,133 @@
+package filter
+
+import (
+	"math"
+
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// An encoded filter is a uint8 format version and the root node. The enclosing format carries the checksum.
+//
+//	uint8 Kind
+//	uint8 Comparison for KindRange; otherwise 1 if negated, else 0
+//	KindAnd, KindOr:                          uvarint child count, the child nodes
+//	KindEquals, KindRange, KindArrayContains: bytes key, uvarint value count, bytes for each record.Value
+//	KindDocumentContains, KindDocumentRegex:  bytes text
+const formatVersion = 1
+
+// MaxDepth is the greatest number of nodes on a path from the root that Decode accepts.
+const MaxDepth = 256
+
+// AppendFilter appends the encoding of filter, which is empty for nil.
+func AppendFilter(destination []byte, filter *Filter) []byte {
+	if filter == nil {
+		return destination
+	}
+	return appendNode(append(destination, formatVersion), filter)
+}
+
+func appendNode(destination []byte, node *Filter) []byte {
+	destination = append(destination, byte(node.Kind))
+	if node.Kind == KindRange {
+		destination = append(destination, byte(node.Comparison))
+	} else {
+		destination = wire.AppendBool(destination, node.IsNegated)
+	}
+	switch node.Kind {
+	case KindAnd, KindOr:
+		destination = wire.AppendUvarint(destination, uint64(len(node.Children)))
+		for _, child := range node.Children {
+			destination = appendNode(destination, child)
+		}
+	case KindDocumentContains, KindDocumentRegex:
+		destination = wire.AppendBytes(destination, node.Text)
+	default:
+		destination = wire.AppendUvarint(wire.AppendBytes(destination, node.Key), uint64(len(node.Values)))
+		for _, value := range node.Values {
+			destination = wire.AppendBytes(destination, value)
+		}
+	}
+	return destination
+}
+
+// Decode returns the filter that AppendFilter encoded, or a Corruption error. The result does not alias data.
+func Decode(data []byte) (*Filter, error) {
+	if len(data) == 0 {
+		return nil, nil
+	}
+	reader := wire.NewReader(data[1:])
+	if data[0] == formatVersion {
+		if root := readNode(&reader, 1); root != nil && reader.Err() == nil && reader.Len() == 0 {
+			return root, nil
+		}
+	}
+	return nil, errcode.Errorf(errcode.Corruption, "malformed filter: version=%d, length=%d", data[0], len(data))
+}
+
+// readNode returns nil for a malformed node.
+func readNode(reader *wire.Reader, depth int) *Filter {
+	kind, modifier := Kind(reader.ReadUint8()), reader.ReadUint8()
+	var node *Filter
+	switch kind {
+	case KindAnd, KindOr:
+		var children []*Filter
+		for range reader.ReadCount() {
+			if depth == MaxDepth {
+				return nil
+			}
+			child := readNode(reader, depth+1)
+			if child == nil {
+				return nil
+			}
+			children = append(children, child)
+		}
+		node = newCombination(kind, children)
+	case KindEquals, KindRange, KindArrayContains:
+		node = readMetadataLeaf(reader, kind, Comparison(modifier))
+	case KindDocumentContains:
+		node = NewDocumentContains(reader.ReadBytes())
+	case KindDocumentRegex:
+		node, _ = NewDocumentRegex(reader.ReadBytes())
+	}
+	if node != nil && kind.isNegatable() {
+		node.IsNegated = modifier != 0
+	}
+	return node
+}
+
+func readMetadataLeaf(reader *wire.Reader, kind Kind, comparison Comparison) *Filter {
+	key := reader.ReadBytes()
+	values := make([]record.Value, 0, maxLinearSearchCount)
+	for range reader.ReadCount() {
+		value := reader.ReadBytes()
+		if !isValidScalar(value) {
+			return nil
+		}
+		values = append(values, value)
+	}
+	switch {
+	case kind == KindEquals && len(values) > 0:
+		return NewEquals(key, values...)
+	case kind == KindArrayContains && len(values) == 1:
+		return NewArrayContains(key, values[0])
+	case kind == KindRange && len(values) == 1 && isNumber(values[0]) && comparison >= Less && comparison <= GreaterOrEqual:
+		return NewRange(key, comparison, values[0])
+	default:
+		return nil
+	}
+}
+
+func isValidScalar(value record.Value) bool {
+	switch value.GetType() {
+	case record.TypeBool:
+		return len(value) == 2 && value[1] <= 1
+	case record.TypeInt:
+		return len(value) == numberValueSize
+	case record.TypeFloat:
+		return len(value) == numberValueSize && !math.IsNaN(value.GetFloat())
+	default:
+		return value.GetType() == record.TypeString
+	}
+}

@@ -1,0 +1,170 @@
+// Package filter defines the where and where_document predicates as one tree that a planner can
+// inspect, evaluate on a record, and store in the log.
+//
+// Invariants: a Filter is immutable and safe for concurrent use. Evaluation cannot fail and does not
+// allocate. A negated leaf is the exact complement of the positive leaf, so it matches a record
+// that lacks the key or the document.
+package filter
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/nerola/logvec/internal/engine/record"
+)
+
+// Kind is the type of a node. The values are stored.
+type Kind uint8
+
+const (
+	// KindAnd matches if all Children match.
+	KindAnd Kind = iota + 1
+	// KindOr matches if any of Children matches.
+	KindOr
+	// KindEquals matches if the scalar value of Key equals one of Values ($eq, $in). It never matches an array.
+	KindEquals
+	// KindRange matches if the scalar number of Key satisfies Comparison with Values[0].
+	KindRange
+	// KindArrayContains matches if the array value of Key has an element equal to Values[0].
+	KindArrayContains
+	// KindDocumentContains matches if the document has the substring Text.
+	KindDocumentContains
+	// KindDocumentRegex matches if the pattern Text occurs in the document.
+	KindDocumentRegex
+)
+
+// Comparison relates a stored number, on the left, to the bound of a range. The values are stored.
+type Comparison uint8
+
+// The comparisons are $lt, $lte, $gt and $gte.
+const (
+	Less Comparison = iota + 1
+	LessOrEqual
+	Greater
+	GreaterOrEqual
+)
+
+// maxLinearSearchCount is the largest number of Values that is searched without a hash set.
+const maxLinearSearchCount = 8
+
+// Filter is a node of the tree. A nil *Filter matches every record. Only the constructors and Decode
+// produce a valid Filter.
+type Filter struct {
+	Kind Kind
+	// IsNegated is false for KindAnd, KindOr and KindRange.
+	IsNegated  bool
+	Comparison Comparison
+	// Children has at least two elements for KindAnd and KindOr.
+	Children []*Filter
+	Key      []byte
+	// Values are canonical (see AppendCanonicalValue), distinct and sorted by their bytes.
+	Values []record.Value
+	Text   []byte
+
+	needsDocument, needsMetadata bool
+	valueSet                     map[string]struct{}
+	regex                        *documentRegex
+}
+
+// NewAnd returns the conjunction of the non-nil children: nil for none, and the child itself for one.
+func NewAnd(children ...*Filter) *Filter { return newCombination(KindAnd, children) }
+
+// NewOr returns the disjunction of children, of which at least one is non-nil.
+func NewOr(children ...*Filter) *Filter { return newCombination(KindOr, children) }
+
+func newCombination(kind Kind, children []*Filter) *Filter {
+	var lastChild *Filter
+	childCount := 0
+	for _, child := range children {
+		if child != nil {
+			lastChild = child
+			childCount++
+		}
+	}
+	if childCount < 2 {
+		return lastChild
+	}
+	combination := &Filter{Kind: kind, Children: make([]*Filter, 0, childCount)}
+	for _, child := range children {
+		if child != nil {
+			combination.Children = append(combination.Children, child)
+			combination.needsDocument = combination.needsDocument || child.needsDocument
+			combination.needsMetadata = combination.needsMetadata || child.needsMetadata
+		}
+	}
+	return combination
+}
+
+// NewEquals returns a KindEquals leaf for one or more scalar values. It copies its arguments.
+func NewEquals(key []byte, values ...record.Value) *Filter {
+	leaf := newMetadataLeaf(KindEquals, key, values)
+	if len(leaf.Values) > maxLinearSearchCount {
+		leaf.valueSet = make(map[string]struct{}, len(leaf.Values))
+		for _, value := range leaf.Values {
+			leaf.valueSet[string(value)] = struct{}{}
+		}
+	}
+	return leaf
+}
+
+// NewRange returns a KindRange leaf. bound is a TypeInt or TypeFloat value. It copies its arguments.
+func NewRange(key []byte, comparison Comparison, bound record.Value) *Filter {
+	leaf := newMetadataLeaf(KindRange, key, []record.Value{bound})
+	leaf.Comparison = comparison
+	return leaf
+}
+
+// NewArrayContains returns a KindArrayContains leaf for a scalar element. It copies its arguments.
+func NewArrayContains(key []byte, element record.Value) *Filter {
+	return newMetadataLeaf(KindArrayContains, key, []record.Value{element})
+}
+
+func newMetadataLeaf(kind Kind, key []byte, values []record.Value) *Filter {
+	sizeBytes := len(key)
+	for _, value := range values {
+		sizeBytes += len(value)
+	}
+	storage := append(make([]byte, 0, sizeBytes), key...)
+	leaf := &Filter{Kind: kind, Key: slices.Clip(storage), Values: make([]record.Value, len(values)), needsMetadata: true}
+	for index, value := range values {
+		startIndex := len(storage)
+		storage = AppendCanonicalValue(storage, value)
+		leaf.Values[index] = slices.Clip(storage[startIndex:])
+	}
+	slices.SortFunc(leaf.Values, func(left, right record.Value) int { return bytes.Compare(left, right) })
+	leaf.Values = slices.CompactFunc(leaf.Values, func(left, right record.Value) bool { return bytes.Equal(left, right) })
+	return leaf
+}
+
+// NewDocumentContains returns a KindDocumentContains leaf. It copies text.
+func NewDocumentContains(text []byte) *Filter {
+	return &Filter{Kind: KindDocumentContains, Text: bytes.Clone(text), needsDocument: true}
+}
+
+// NewDocumentRegex returns a KindDocumentRegex leaf for a pattern in the syntax of Rust's regex
+// crate, or an InvalidArgument error. It copies pattern.
+func NewDocumentRegex(pattern []byte) (*Filter, error) {
+	regex, err := compileRegex(string(pattern))
+	if err != nil {
+		return nil, err
+	}
+	return &Filter{Kind: KindDocumentRegex, Text: bytes.Clone(pattern), needsDocument: true, regex: regex}, nil
+}
+
+// Negate returns the complement of leaf. It panics for KindAnd, KindOr and KindRange.
+func Negate(leaf *Filter) *Filter {
+	if !leaf.Kind.isNegatable() {
+		panic("negate filter: kind is KindAnd, KindOr or KindRange")
+	}
+	complement := *leaf
+	complement.IsNegated = !leaf.IsNegated
+	return &complement
+}
+
+func (k Kind) isNegatable() bool { return k != KindAnd && k != KindOr && k != KindRange }
+
+// NeedsDocument reports whether MatchRecord reads its document argument.
+func (f *Filter) NeedsDocument() bool { return f != nil && f.needsDocument }
+
+// NeedsMetadata reports whether MatchRecord reads its metadata argument.
+func (f *Filter) NeedsMetadata() bool { return f != nil && f.needsMetadata }

@@ -1,0 +1,172 @@
+package filter
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"regexp/syntax"
+	"slices"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// Matching takes time proportional to the document length times the instruction count. A logged
+// filter must always decode, so these limits may rise but never fall.
+const (
+	// MaxPatternBytes is the greatest length of a $regex pattern.
+	MaxPatternBytes     = 2048
+	maxTranslatedBytes  = 256 << 10
+	maxInstructionCount = 10_000
+)
+
+// documentRegex is a compiled pattern with the semantics of Rust's regex crate.
+type documentRegex struct {
+	compiled *regexp.Regexp
+	program  *syntax.Prog
+	// prefix starts every match.
+	prefix []byte
+	// hasWordBoundary is set if the pattern has \b or \B, which regexp defines for ASCII only.
+	hasWordBoundary bool
+	automata        sync.Pool
+}
+
+func compileRegex(pattern string) (*documentRegex, error) {
+	regex, err := buildRegex(pattern)
+	if err != nil {
+		if syntaxError, ok := errors.AsType[*syntax.Error](err); ok {
+			err = fmt.Errorf("%s: %.40s", syntaxError.Code, syntaxError.Expr)
+		}
+		return nil, errcode.Errorf(errcode.InvalidArgument, "invalid regular expression %.100q: %v", pattern, err)
+	}
+	return regex, nil
+}
+
+func buildRegex(pattern string) (*documentRegex, error) {
+	if len(pattern) > MaxPatternBytes {
+		return nil, fmt.Errorf("length %d exceeds the limit of %d bytes", len(pattern), MaxPatternBytes)
+	}
+	translated, err := translatePattern(pattern)
+	if err != nil {
+		return nil, err
+	}
+	if len(translated) > maxTranslatedBytes {
+		return nil, fmt.Errorf("character classes expand to %d bytes, above the limit of %d", len(translated), maxTranslatedBytes)
+	}
+	parsed, err := syntax.Parse(translated, syntax.Perl)
+	if err != nil {
+		return nil, err
+	}
+	program, err := syntax.Compile(parsed.Simplify())
+	if err != nil {
+		return nil, err
+	}
+	if len(program.Inst) > maxInstructionCount {
+		return nil, fmt.Errorf("compiles to %d instructions, above the limit of %d", len(program.Inst), maxInstructionCount)
+	}
+	prefix, _ := program.Prefix()
+	regex := &documentRegex{program: program, prefix: []byte(prefix), hasWordBoundary: slices.ContainsFunc(program.Inst, isWordBoundaryAssertion)}
+	regex.compiled, err = regexp.Compile(translated)
+	return regex, err
+}
+
+func isWordBoundaryAssertion(instruction syntax.Inst) bool {
+	return instruction.Op == syntax.InstEmptyWidth &&
+		syntax.EmptyOp(instruction.Arg)&(syntax.EmptyWordBoundary|syntax.EmptyNoWordBoundary) != 0
+}
+
+func (r *documentRegex) matchDocument(document []byte) bool {
+	if !bytes.Contains(document, r.prefix) {
+		return false
+	}
+	automaton, ok := r.automata.Get().(*lazyDFA)
+	if !ok {
+		automaton = newLazyDFA(r.program)
+	}
+	defer r.automata.Put(automaton)
+	if state := automaton.matchDocument(document); state != stateOverflow {
+		return state == stateMatched
+	}
+	return r.matchWithoutDFA(document, &automaton.simulation)
+}
+
+func (r *documentRegex) matchWithoutDFA(document []byte, simulation *nfaSimulation) bool {
+	if r.hasWordBoundary && slices.ContainsFunc(document, func(value byte) bool { return value >= utf8.RuneSelf }) {
+		return simulation.matchDocument(document)
+	}
+	return r.compiled.Match(document)
+}
+
+// nfaSimulation runs a compiled pattern with Unicode word boundaries, in linear time.
+type nfaSimulation struct {
+	program *syntax.Prog
+	// visitedAt holds the last stepNumber at which each instruction was visited.
+	visitedAt             []int
+	stepNumber            int
+	states, successorList []uint32
+}
+
+func (s *nfaSimulation) matchDocument(document []byte) bool {
+	s.states = s.states[:0]
+	for previous := endOfText; ; {
+		current, width := utf8.DecodeRune(document)
+		if width == 0 {
+			current = endOfText
+		}
+		s.states = append(s.states, uint32(s.program.Start))
+		if s.advanceStates(syntax.EmptyOpContext(foldWordRune(previous), foldWordRune(current)), current) {
+			return true
+		}
+		if width == 0 {
+			return false
+		}
+		previous, document = current, document[width:]
+	}
+}
+
+// advanceStates replaces states with their successors after current, and reports whether a match
+// ends before current.
+func (s *nfaSimulation) advanceStates(assertions syntax.EmptyOp, current rune) bool {
+	s.stepNumber++
+	s.successorList = s.successorList[:0]
+	for index := 0; index < len(s.states); index++ {
+		state := s.states[index]
+		if s.visitedAt[state] == s.stepNumber {
+			continue
+		}
+		s.visitedAt[state] = s.stepNumber
+		switch instruction := &s.program.Inst[state]; instruction.Op {
+		case syntax.InstMatch:
+			return true
+		case syntax.InstFail:
+		case syntax.InstAlt, syntax.InstAltMatch:
+			s.states = append(s.states, instruction.Out, instruction.Arg)
+		case syntax.InstCapture, syntax.InstNop:
+			s.states = append(s.states, instruction.Out)
+		case syntax.InstEmptyWidth:
+			if syntax.EmptyOp(instruction.Arg)&^assertions == 0 {
+				s.states = append(s.states, instruction.Out)
+			}
+		default:
+			if instruction.MatchRune(current) {
+				s.successorList = append(s.successorList, instruction.Out)
+			}
+		}
+	}
+	s.states, s.successorList = s.successorList, s.states
+	return false
+}
+
+var getWordBounds = sync.OnceValue(func() []rune { return parseClass("[" + wordClass + "]") })
+
+// foldWordRune maps a non-ASCII word character to an ASCII one, for syntax.EmptyOpContext.
+func foldWordRune(value rune) rune {
+	if value >= utf8.RuneSelf {
+		if index, isBound := slices.BinarySearch(getWordBounds(), value); isBound || index%2 == 1 {
+			return 'a'
+		}
+	}
+	return value
+}

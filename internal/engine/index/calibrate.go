@@ -1,0 +1,146 @@
+package index
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/nerola/logvec/internal/engine/vector"
+)
+
+// See journal/search-ivf.md for the measurements behind these constants.
+const (
+	calibrationQueryCount = 256
+	// calibratedListRecall is the share of true neighbours that must lie in the probed lists.
+	calibratedListRecall = 0.985
+	// maxProbedShare: an index whose queries scan more of its rows has one list, because concurrent
+	// queries share a full scan but not a probe.
+	maxProbedShare = 0.4
+	// maxSampleProbedShare is the same bound for the estimate from the training sample, which saves the
+	// assignment of all rows. Neighbours within a sample are farther apart, so it is looser.
+	maxSampleProbedShare = 0.5
+	sampleQueryCount     = 64
+	sampleNeighborCount  = 3
+	sampleListRecall     = 0.9
+	// duplicateCosine: a row whose residual is this well aligned with a calibration query's is excluded
+	// from its neighbours. A duplicate shares the query's list, which a fresh query's neighbours need not.
+	duplicateCosine = 0.85
+)
+
+// calibratedCounts are the result counts for which an index stores the number of rows to probe.
+var calibratedCounts = [...]int{10, 100}
+
+// calibrationQuery is a row that was not used to train the centroids.
+type calibrationQuery struct {
+	row    uint32
+	values []float32
+}
+
+// countPrecedingRows returns, for each list, the number of rows in the lists that query probes before it.
+func countPrecedingRows(query *codeQuery, lists *listCentroids, listRowCounts []int) []int {
+	var queue listQueue
+	queue.rankLists(query, lists)
+	counts, total := make([]int, len(listRowCounts)), 0
+	for queue.Len() > 0 {
+		listIndex, _ := queue.popNearestList()
+		counts[listIndex], total = total, total+listRowCounts[listIndex]
+	}
+	return counts
+}
+
+// computeQuantile returns the quantile of values, which it sorts, or fallback if there are none.
+func computeQuantile(values []int, quantile float64, fallback int) int {
+	if len(values) == 0 {
+		return fallback
+	}
+	slices.Sort(values)
+	return values[int(quantile*float64(len(values)))]
+}
+
+// estimateProbedShare returns the share of the sample that queries must probe to find their nearest sample rows.
+func estimateProbedShare(q *quantizer, lists *listCentroids, sample []float32, sampleLists []uint32, queries []calibrationQuery) float64 {
+	listRowCounts := make([]int, len(lists.spreads))
+	for _, listIndex := range sampleLists {
+		listRowCounts[listIndex]++
+	}
+	var query codeQuery
+	var nearest nearestRows
+	var depths []int
+	for index := 0; index < len(queries); index += calibrationQueryCount / sampleQueryCount {
+		if !query.prepareQuery(q, queries[index].values, false) {
+			continue
+		}
+		nearest.reset(sampleNeighborCount)
+		for row := range sampleLists {
+			nearest.addRow(scoredRow{distance: query.scoreCentroid(sample[row*q.paddedDimension:][:q.paddedDimension]), row: uint32(row)})
+		}
+		precedingRowCounts := countPrecedingRows(&query, lists, listRowCounts)
+		for _, neighbor := range nearest.rows {
+			depths = append(depths, precedingRowCounts[sampleLists[neighbor.row]])
+		}
+	}
+	return float64(computeQuantile(depths, sampleListRecall, len(sampleLists))) / float64(len(sampleLists))
+}
+
+// calibrateProbes returns, for each of calibratedCounts, how many rows a query must probe to reach
+// calibratedListRecall. It ranks neighbours by their 4-bit bounds in a scan of all lists, so it reads no
+// float32 vector. x.probeRowCounts must be the row count.
+func calibrateProbes(ctx context.Context, x *Index, queries []calibrationQuery) (probeRowCounts [len(calibratedCounts)]uint32, err error) {
+	listRowCounts := make([]int, x.listCount)
+	for listIndex := range listRowCounts {
+		list := x.getList(listIndex)
+		listRowCounts[listIndex] = list.end - list.start
+	}
+	var depths [len(calibratedCounts)][]int
+	var prepared codeQuery
+	state, encoder, allowed := new(search), newRowEncoder(x.quantizer), make([]uint64, (x.rowCount+63)/64)
+	for _, query := range queries {
+		if !prepared.prepareQuery(x.quantizer, query.values, false) {
+			continue
+		}
+		allowDistinctRows(allowed, x, encoder, query)
+		// The search reads float32 vectors only if a handful of rows is allowed; zeros then leave no bounds.
+		parts := []Part{{Index: x, AllowedBitmap: allowed, Fetch: func(context.Context, []uint32, []float32) error { return nil }}}
+		if err := state.collectCandidates(ctx, nil, Query{Space: x.space, Vector: query.values, Count: slices.Max(calibratedCounts[:])}, parts, infinity); err != nil {
+			return probeRowCounts, err
+		}
+		neighbors, precedingRowCounts := state.candidates.upperBounds.rows, countPrecedingRows(&prepared, &x.listCentroids, listRowCounts)
+		slices.SortFunc(neighbors, compareDistances)
+		for index, count := range calibratedCounts {
+			for _, neighbor := range neighbors[:min(count, len(neighbors))] {
+				depths[index] = append(depths[index], precedingRowCounts[x.findList(x.positions[neighbor.row])]+1)
+			}
+		}
+	}
+	for index := range probeRowCounts {
+		probeRowCounts[index] = uint32(computeQuantile(depths[index], calibratedListRecall, x.rowCount))
+	}
+	return probeRowCounts, nil
+}
+
+// allowDistinctRows sets allowed to all rows except the query's own row and its duplicates.
+func allowDistinctRows(allowed []uint64, x *Index, encoder *rowEncoder, query calibrationQuery) {
+	for index := range allowed {
+		allowed[index] = math.MaxUint64
+	}
+	list, residual := x.getList(x.findList(x.positions[query.row])), encoder.transformed
+	encoder.transformRow(residual, query.values)
+	vector.ScaleAndSubtract(residual, residual, 1, list.centroid)
+	codes := make([]int8, len(residual))
+	vector.QuantizeToBytes(codes, residual)
+	var codeSum, squaredNorm float64
+	for _, code := range codes {
+		codeSum, squaredNorm = codeSum+float64(code), squaredNorm+float64(code)*float64(code)
+	}
+	minProduct := duplicateCosine*nibbleMagnitude*math.Sqrt(squaredNorm*float64(len(codes))) + vector.NibbleMidpoint*codeSum
+	positions, products := make([]uint32, list.end-list.start), make([]float32, list.end-list.start)
+	for index := range positions {
+		positions[index] = uint32(list.start + index)
+	}
+	vector.ComputeNibbleProducts(products, codes, x.records, x.getRecordSize(), positions)
+	for index, row := range x.rows[list.start:list.end] {
+		if float64(products[index]) >= minProduct || row == query.row {
+			allowed[row/64] &^= 1 << (row % 64)
+		}
+	}
+}

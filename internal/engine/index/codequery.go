@@ -1,0 +1,142 @@
+package index
+
+import (
+	"math"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/vector"
+)
+
+// The error model. For a Gaussian residual, the standard deviation of the estimated score is the row's
+// scale times |query - centroid| times one of the first two constants. See journal/search-cascade.md.
+const (
+	signErrorFactor   = 0.603
+	nibbleErrorFactor = 0.323
+	// nibbleMagnitude is the root mean square of a decoded 4-bit code.
+	nibbleMagnitude = 2.97
+
+	// The only error in the estimate of a row for its own vector is the quantization of the query. A
+	// margin of 7 standard deviations of that error misses the row with probability 1e-12.
+	queryDeviationCount = 7
+	// relativeRoundingError bounds the float32 rounding of a sum over one vector.
+	relativeRoundingError = 2e-6
+	// cosineRoundingError bounds the float32 rounding of an exact cosine distance, which is a difference from 1.
+	cosineRoundingError = 4e-7
+)
+
+// codeQuery is a query in the code space of one quantizer. It is read-only during a scan.
+type codeQuery struct {
+	isInnerProduct bool
+	transformed    []float32
+	// uncentered is transformed + origin, and originProduct its dot product with origin (inner product only).
+	uncentered    []float32
+	originProduct float64
+	// distance = distanceOffset + distanceScale*score
+	distanceOffset, distanceScale float64
+	nibbleDeviationCount          float64
+	// distanceError bounds the rounding of an exact distance, as a score.
+	distanceError float64
+
+	tables vector.SignTables
+	bytes  []int8
+	// The dot product with a decoded 4-bit code is byteStep*(product of bytes and nibbles) - nibbleOffset.
+	byteStep, nibbleOffset, byteErrorDeviation float64
+}
+
+// prepareQuery transforms values. It returns false if the query cannot be represented in the code space.
+func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables bool) bool {
+	scale := getRowScale(q.space, q.inputScale, values)
+	c.isInnerProduct, c.distanceOffset, c.distanceScale = q.space == collection.SpaceInnerProduct, 0, 1
+	c.nibbleDeviationCount, c.distanceError = getNibbleDeviationCount(q.dimension), 0
+	switch q.space {
+	case collection.SpaceL2:
+		c.distanceScale = 2 / (scale * scale)
+	case collection.SpaceInnerProduct:
+		// The ranking does not depend on the query's norm, and the error is least near that of the rows.
+		scale = getRowScale(collection.SpaceCosine, 1, values) * max(q.rowNorm, minResidualNorm)
+		c.distanceOffset, c.distanceScale = 1, 1/(scale*q.inputScale)
+	case collection.SpaceCosine:
+		c.distanceError = cosineRoundingError
+	}
+	c.transformed, c.uncentered = resizeSlice(c.transformed, q.paddedDimension), resizeSlice(c.uncentered, q.paddedDimension)
+	if scale == 0 || !q.transformVector(c.transformed, c.uncentered, values, scale) {
+		return false
+	}
+	if c.isInnerProduct {
+		for index, value := range c.transformed {
+			c.uncentered[index] = value + q.origin[index]
+		}
+		c.originProduct = float64(vector.ComputeDotProduct(c.uncentered, q.origin))
+	}
+	if needsTables {
+		c.tables.Build(c.transformed)
+	}
+	c.bytes = resizeSlice(c.bytes, q.paddedDimension)
+	step, errorNorm := vector.QuantizeToBytes(c.bytes, c.transformed)
+	byteSum := 0
+	for _, value := range c.bytes {
+		byteSum += int(value)
+	}
+	c.byteStep, c.byteErrorDeviation = float64(step), float64(errorNorm)*nibbleMagnitude
+	c.nibbleOffset = c.byteStep * vector.NibbleMidpoint * float64(byteSum)
+	return true
+}
+
+// scoreCentroid returns the score that a row equal to centroid would have.
+func (c *codeQuery) scoreCentroid(centroid []float32) float64 {
+	if c.isInnerProduct {
+		return -c.originProduct - float64(vector.ComputeDotProduct(c.uncentered, centroid))
+	}
+	return float64(vector.ComputeSquaredDistance(c.transformed, centroid)) / 2
+}
+
+func (c *codeQuery) convertToScore(distance float64) float64 {
+	return (distance - c.distanceOffset) / c.distanceScale
+}
+
+// centroidTerms are the parts of a row's score bounds that depend only on the query and the centroid.
+type centroidTerms struct {
+	base, roundingError float64
+	// The error of the 1-bit estimate and the bound of the 4-bit one, per unit of the row's scale.
+	signDeviation, minSignMargin, nibbleMargin float64
+}
+
+func (t *centroidTerms) getSignMargin(deviationCount float64) float32 {
+	return float32(max(deviationCount*t.signDeviation, t.minSignMargin))
+}
+
+func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
+	base := c.scoreCentroid(centroid)
+	squaredDistance := 2 * base
+	if c.isInnerProduct {
+		squaredDistance = float64(vector.ComputeSquaredDistance(c.transformed, centroid))
+	}
+	computeDeviation := func(errorFactor, queryDeviation float64) float64 {
+		return math.Sqrt(errorFactor*errorFactor*squaredDistance + queryDeviation*queryDeviation)
+	}
+	return centroidTerms{
+		base:          base,
+		roundingError: c.distanceError + relativeRoundingError*math.Abs(base) + minResidualNorm*(minResidualNorm+math.Sqrt(squaredDistance)),
+		signDeviation: computeDeviation(signErrorFactor, c.tables.GetErrorDeviation()),
+		minSignMargin: queryDeviationCount * c.tables.GetErrorDeviation(),
+		nibbleMargin:  max(c.nibbleDeviationCount*computeDeviation(nibbleErrorFactor, c.byteErrorDeviation), queryDeviationCount*c.byteErrorDeviation),
+	}
+}
+
+// getScoreLimit returns the value that bias - scale*(product+margin) does not exceed for a row whose
+// lower bound is at most threshold.
+func (c *codeQuery) getScoreLimit(terms *centroidTerms, threshold float64) float32 {
+	limit := c.convertToScore(threshold) - terms.base + terms.roundingError
+	return float32(limit + relativeRoundingError*math.Abs(limit))
+}
+
+// boundDistance returns bounds on the distance of a row from its factors and its nibble product.
+func (c *codeQuery) boundDistance(terms *centroidTerms, factors []byte, product float32) (lower, upper float64) {
+	scale, bias := readFloat(factors), readFloat(factors[4:])
+	if bias < -math.MaxFloat32 {
+		return -infinity, infinity
+	}
+	distance := c.distanceOffset + c.distanceScale*(terms.base+bias-scale*(c.byteStep*float64(product)-c.nibbleOffset))
+	margin := c.distanceScale * (scale*terms.nibbleMargin + terms.roundingError)
+	return distance - margin, distance + margin
+}

@@ -1,0 +1,232 @@
+package index
+
+import (
+	"math"
+	"slices"
+
+	"github.com/nerola/logvec/internal/engine/vector"
+)
+
+const (
+	// tileRowCount rows are scanned between threshold updates. Their sign blocks (104 KiB at 384
+	// dimensions) stay in the L2 cache while the queries of a shared pass scan them in turn.
+	tileRowCount   = 2048
+	tileBlockCount = tileRowCount / vector.BlockRowCount
+	// unitTileCount tiles form a work unit: about 70 us for one query, and 0.3 ms for 16 that share it.
+	unitTileCount = 16
+	unitRowCount  = unitTileCount * tileRowCount
+	// gatherCostRatio is the cost of scoring one 4-bit record at a random address, in rows of a 1-bit scan.
+	gatherCostRatio = 40
+	// batchRowCount bounds the rows of one gather or fetch.
+	batchRowCount = 256
+)
+
+// scanScratch holds the buffers of one scanning goroutine.
+type scanScratch struct {
+	pipeline    scanPipeline
+	scanIndexes []int
+	// refinedCounts is parallel to the scans of the running work unit.
+	refinedCounts []int
+	rows          [batchRowCount]uint32
+	positions     [tileRowCount]uint32
+	products      [tileRowCount]float32
+	bounded       []boundedRow
+	// hasImproved is set when a refined row lowers the threshold.
+	hasImproved bool
+	lists       listQueue
+	listTerms   []centroidTerms
+}
+
+type scanMethod uint8
+
+const (
+	// scanAllTiles scans the 1-bit codes of every row. Concurrent queries can share its pass.
+	scanAllTiles scanMethod = iota
+	// scanNearestLists scans the 1-bit codes of the IVF lists nearest to the query.
+	scanNearestLists
+	// gatherAllowedRows scores the 4-bit codes of the allowed rows.
+	gatherAllowedRows
+)
+
+// codeScan is the work of one search on one part that has 1-bit and 4-bit codes.
+type codeScan struct {
+	scanTarget
+	query codeQuery
+	// terms belong to the only list of an Index.
+	terms centroidTerms
+	// bitmap is the storage for an allowed-row list converted to a bitmap.
+	bitmap []uint64
+	// remainingUnitCount is guarded by the mutex of the Searcher.
+	remainingUnitCount int
+}
+
+// scanTarget holds the fields of a codeScan that reference the caller's memory.
+type scanTarget struct {
+	search    *search
+	partIndex int
+	filter    rowFilter
+	method    scanMethod
+	quantizer *quantizer
+	// Either index or tiles is set.
+	index *Index
+	tiles []codeTile
+}
+
+// chooseMethod selects the cheapest method, and returns its cost in rows of a 1-bit scan.
+func (c *codeScan) chooseMethod() (cost int) {
+	filter := &c.filter
+	c.method, cost = scanAllTiles, filter.rowCount
+	if c.index != nil && c.index.listCount > 1 {
+		probedShare := float64(c.index.getProbeRowCount(c.search.query.Count)) / float64(filter.allowedCount)
+		c.method, cost = scanNearestLists, int(min(probedShare, 1)*float64(filter.rowCount))
+	}
+	if gatherCost := gatherCostRatio * filter.allowedCount; gatherCost <= cost {
+		c.method, cost = gatherAllowedRows, gatherCost
+	} else if filter.rows != nil {
+		c.bitmap = resizeSlice(c.bitmap, (filter.rowCount+63)/64)
+		clear(c.bitmap)
+		for _, row := range filter.rows {
+			c.bitmap[row/64] |= 1 << (row % 64)
+		}
+		filter.bitmap, filter.rows = c.bitmap, nil
+	}
+	return cost
+}
+
+// getUnitCount returns the number of independent work units of the scan.
+func (c *codeScan) getUnitCount() int {
+	if c.method == scanAllTiles {
+		return (c.filter.rowCount + unitRowCount - 1) / unitRowCount
+	}
+	return 1
+}
+
+// runUnit runs one work unit for scans, which are one scan or the members of a shared pass. Units may run
+// concurrently and in any order.
+func runUnit(scans []*codeScan, unit int, scratch *scanScratch) {
+	scratch.refinedCounts = resizeSlice(scratch.refinedCounts, len(scans))
+	clear(scratch.refinedCounts)
+	switch c := scans[0]; {
+	case c.method == scanAllTiles:
+		scanTiles(scans, unit*unitTileCount, (unit+1)*unitTileCount, scratch)
+	case c.method == scanNearestLists:
+		c.scanNearestLists(scratch)
+	case c.index != nil:
+		c.gatherIndexRows(scratch)
+	default:
+		c.gatherSetRows(scratch)
+	}
+}
+
+// codeList is a range of positions in a code array that share a centroid.
+type codeList struct {
+	codeArray
+	centroid   []float32
+	start, end int
+	// The row at a position is rows[position], or firstRow+position if rows is nil.
+	rows     []uint32
+	firstRow int
+}
+
+func (c *codeScan) getTile(tileIndex int) codeList {
+	start := tileIndex * tileRowCount
+	end := min(start+tileRowCount, c.filter.rowCount)
+	if c.index != nil {
+		return codeList{codeArray: c.index.codeArray, centroid: c.index.getCentroid(0), start: start, end: end}
+	}
+	tile := &c.tiles[tileIndex]
+	return codeList{codeArray: tile.codeArray, centroid: tile.centroid, end: end - start, firstRow: start}
+}
+
+var fullMasks = slices.Repeat([]uint64{math.MaxUint64}, tileBlockCount)
+
+// fillAllowedMasks sets masks to the allowed positions of list in the sign blocks from firstBlock on.
+func (c *codeScan) fillAllowedMasks(masks []uint64, list *codeList, firstBlock int) {
+	start, bitmap := firstBlock*vector.BlockRowCount, c.filter.bitmap
+	switch {
+	case bitmap == nil:
+		copy(masks, fullMasks)
+	case list.rows == nil:
+		clear(masks[copy(masks, bitmap[min((list.firstRow+start)/64, len(bitmap)):]):])
+	default:
+		for index := range masks {
+			var mask uint64
+			for bit, row := range list.rows[start+64*index : min(start+64*index+64, list.end)] {
+				if wordIndex := int(row / 64); wordIndex < len(bitmap) {
+					mask |= (bitmap[wordIndex] >> (row % 64) & 1) << (bit & 63)
+				}
+			}
+			masks[index] = mask
+		}
+	}
+	masks[0] &^= getLowBits(list.start - start)
+	masks[len(masks)-1] &= getLowBits(list.end - start - 64*(len(masks)-1))
+}
+
+// refinePositions bounds the distances at the positions firstPosition+offsets[i] of list with the 4-bit codes.
+func (c *codeScan) refinePositions(list *codeList, terms *centroidTerms, firstPosition int, offsets []uint32, scratch *scanScratch) {
+	products, recordSize := scratch.products[:len(offsets)], c.quantizer.getRecordSize()
+	records := list.records[firstPosition*recordSize:]
+	vector.ComputeNibbleProducts(products, c.query.bytes, records, recordSize, offsets)
+	bounded, threshold := scratch.bounded[:0], c.search.candidates.getThreshold()
+	limit := float64(c.query.getScoreLimit(terms, threshold))
+	step, productOffset := c.query.byteStep, terms.nibbleMargin-c.query.nibbleOffset
+	for index, offset := range offsets {
+		factors := (*[recordFactorBytes]byte)(records[(int(offset)+1)*recordSize-recordFactorBytes:])[:]
+		if readFloat(factors[4:])-readFloat(factors)*(step*float64(products[index])+productOffset) <= limit {
+			lower, upper := c.query.boundDistance(terms, factors, products[index])
+			position := firstPosition + int(offset)
+			row := uint32(list.firstRow + position)
+			if list.rows != nil {
+				row = list.rows[position]
+			}
+			if c.filter.isExcluded == nil || !c.filter.isExcluded(row) {
+				bounded, scratch.hasImproved = append(bounded, boundedRow{lower, upper, row}), scratch.hasImproved || upper < threshold
+			}
+		}
+	}
+	c.search.candidates.addRows(c.partIndex, bounded)
+	scratch.bounded = bounded
+}
+
+func (c *codeScan) gatherSetRows(scratch *scanScratch) {
+	cursor := 0
+	for rows := c.filter.readBatch(&cursor, scratch.rows[:]); len(rows) > 0; rows = c.filter.readBatch(&cursor, scratch.rows[:]) {
+		for len(rows) > 0 {
+			list, positions := c.getTile(int(rows[0])/tileRowCount), scratch.positions[:0]
+			for ; len(rows) > 0 && int(rows[0]) < list.firstRow+tileRowCount; rows = rows[1:] {
+				positions = append(positions, rows[0]%tileRowCount)
+			}
+			terms := c.query.computeCentroidTerms(list.centroid)
+			c.refinePositions(&list, &terms, 0, positions, scratch)
+		}
+	}
+}
+
+// gatherIndexRows gathers across lists, because a selective filter leaves too few rows per list to prefetch.
+func (c *codeScan) gatherIndexRows(scratch *scanScratch) {
+	x, recordSize, cursor := c.index, c.quantizer.getRecordSize(), 0
+	scratch.listTerms = resizeSlice(scratch.listTerms, x.listCount)
+	clear(scratch.listTerms)
+	for rows := c.filter.readBatch(&cursor, scratch.rows[:]); len(rows) > 0; rows = c.filter.readBatch(&cursor, scratch.rows[:]) {
+		positions, products := scratch.positions[:len(rows)], scratch.products[:len(rows)]
+		for index, row := range rows {
+			positions[index] = x.getPosition(row)
+		}
+		vector.ComputeNibbleProducts(products, c.query.bytes, x.records, recordSize, positions)
+		bounded, threshold := scratch.bounded[:0], c.search.candidates.getThreshold()
+		for index, position := range positions {
+			listIndex := x.findList(position)
+			terms := &scratch.listTerms[listIndex]
+			if terms.roundingError == 0 { // positive once computed
+				*terms = c.query.computeCentroidTerms(x.getCentroid(listIndex))
+			}
+			factors := x.records[(int(position)+1)*recordSize-recordFactorBytes:]
+			if lower, upper := c.query.boundDistance(terms, factors, products[index]); lower <= threshold {
+				bounded = append(bounded, boundedRow{lower, upper, rows[index]})
+			}
+		}
+		c.search.candidates.addRows(c.partIndex, bounded)
+		scratch.bounded = bounded
+	}
+}

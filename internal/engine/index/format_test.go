@@ -1,0 +1,60 @@
+package index
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+func TestBuildIsDeterministicAndOpenChecksTheSize(t *testing.T) {
+	data := newDataset("clustered", 1000, 20, 0)
+	serialized := data.serializeIndex(t, collection.SpaceCosine)
+	if !bytes.Equal(serialized, data.serializeIndex(t, collection.SpaceCosine)) {
+		t.Error("two builds of the same input differ")
+	}
+	if x, err := Open(append([]byte{0}, serialized...)[1:]); err != nil || x.GetRowCount() != 1000 || x.GetDimension() != 20 || x.GetMemorySize() > 4096 {
+		t.Errorf("Open at an odd address: error=%v", err)
+	}
+	futureVersion := bytes.Clone(serialized)
+	futureVersion[4]++
+	for _, invalid := range [][]byte{nil, serialized[:64], serialized[:len(serialized)-1], futureVersion} {
+		if _, err := Open(invalid); errcode.GetCode(err) != errcode.Corruption {
+			t.Errorf("Open of %d bytes: error=%v, expected Corruption", len(invalid), err)
+		}
+	}
+}
+
+// FuzzOpen checks that a search of any index that opens stays within bounds.
+func FuzzOpen(f *testing.F) {
+	f.Add(newDataset("uniform", 70, 3, 0).serializeIndex(f, collection.SpaceInnerProduct))
+	header := indexHeader{formatMagic, formatVersion, 0, 3, 70, 2, [...]uint32{1, 2}, 1, 1}
+	partitioned := make([]byte, header.getSectionOffsets()[sectionCount])
+	copy(mapIndex(&header, partitioned).listEnds, []uint32{30, 70})
+	if _, err := binary.Encode(partitioned, binary.LittleEndian, &header); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(partitioned)
+	f.Fuzz(func(t *testing.T, serialized []byte) {
+		x, err := Open(serialized)
+		if err != nil {
+			return
+		}
+		data := &dataset{rowCount: x.rowCount}
+		query := Query{Space: x.space, Vector: make([]float32, x.dimension), Count: 1}
+		query.Vector[0] = 1
+		part := Part{Index: x, Fetch: func(_ context.Context, rows []uint32, _ []float32) error {
+			if row := slices.Max(rows); int(row) >= x.rowCount {
+				t.Errorf("fetch of row=%d with row_count=%d", row, x.rowCount)
+			}
+			return nil
+		}}
+		searchParts(t, nil, query, part)
+		part.AllowedRows = data.chooseRows(0.5)
+		searchParts(t, nil, query, part)
+	})
+}

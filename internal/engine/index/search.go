@@ -1,0 +1,365 @@
+// Package index answers nearest-neighbour queries over append-only vector sets and immutable indexes.
+//
+// Every search has two phases. A scan of compact codes gives each allowed row a lower and an upper
+// bound on its distance; the k-th smallest upper bound is a threshold that all parts share. A rerank
+// then reads float32 vectors by ascending lower bound, until no bound is below the k-th exact distance.
+//
+//	rows of a part   codes
+//	below 128        none: float32 scan
+//	below 4,096      int8, with strict bounds: the result is exact
+//	more             1-bit scan and 4-bit refinement, with statistical bounds; an Index adds IVF lists
+//	                 if calibration shows that they prune
+//
+// Invariants:
+//   - A search returns exactly min(k, allowed rows) distinct allowed rows, with exact distances.
+//   - A scanned row is rejected only if its lower bound exceeds the exact distance of the last result. No size
+//     bound rejects a row.
+//   - For l2 and cosine, the lower bound of a row for its own vector is at most 0, the threshold is at
+//     least 0, and the row's IVF list is probed. A query for a stored vector therefore returns it, unless
+//     k other rows are at distance 0.
+package index
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/vector"
+)
+
+const (
+	// maxInlineCost, in rows of a 1-bit scan, is the most that a search scans on the calling goroutine:
+	// about 0.3 ms.
+	maxInlineCost = 1 << 17
+	// maxPooledRowCount bounds the candidate buffer that an idle search state retains.
+	maxPooledRowCount = 1 << 16
+	// exactPrefetchRowCount is how many float32 rows ahead the exact scan of a Set prefetches.
+	exactPrefetchRowCount = 3
+)
+
+var infinity = math.Inf(1)
+
+// Query is a nearest-neighbour query.
+type Query struct {
+	// Space must be that of every part.
+	Space  collection.Space
+	Vector []float32
+	// Count is the number of results.
+	Count int
+	// Exact computes the float32 distance of every allowed row. It gives recall 1 at 8 or more times the
+	// cost on a large part, so it is meant for measuring recall (journal/search-cascade.md).
+	Exact bool
+	// Prefetch, if not nil, is called with rows of several parts before their FetchFuncs run in turn, so that
+	// it can read them in parallel. Only PartIndex and Row are set.
+	Prefetch func(ctx context.Context, rows []Result) error
+}
+
+// Result is one row of a search result.
+type Result struct {
+	PartIndex int
+	Row       uint32
+	// Distance equals vector.ComputeDistance of the query and the row, unless Margin is positive.
+	Distance float32
+	// Margin is set by FindCandidates only. It is MarginDeviationCount standard deviations of the error of Distance, or more.
+	Margin float32
+}
+
+// search is the state of one query. It is pooled, so a query on the calling goroutine does not allocate.
+type search struct {
+	query           Query
+	allowsEstimates bool
+	parts           []Part
+	filters         []rowFilter
+	candidates      candidateSet
+	nearest         nearestRows
+	// scannedRowCount counts the allowed rows of the first 1-bit scans.
+	scannedRowCount atomic.Int64
+	margin          signMargin
+	scans           []*codeScan
+	schedule
+
+	scratch    scanScratch
+	queryBytes []int8
+	fetched    []float32
+	prefetched []Result
+}
+
+var searchPool = sync.Pool{New: func() any { return new(search) }}
+
+// Search appends the min(query.Count, allowed rows) nearest rows of parts to destination, by ascending
+// distance. No worker reads the parts after it returns, also on cancellation.
+func (s *Searcher) Search(ctx context.Context, query Query, parts []Part, destination []Result) ([]Result, error) {
+	return s.runSearch(ctx, query, parts, destination, false)
+}
+
+// FindCandidates is Search without the rerank, for a caller that reranks the candidates of several nodes together.
+// It appends, in no order, the rows whose Distance-Margin does not exceed the query.Count-th smallest Distance+Margin.
+// If they are many, or one may equal the query, it returns the result of Search.
+func (s *Searcher) FindCandidates(ctx context.Context, query Query, parts []Part, destination []Result) ([]Result, error) {
+	return s.runSearch(ctx, query, parts, destination, true)
+}
+
+func (s *Searcher) runSearch(ctx context.Context, query Query, parts []Part, destination []Result, allowsEstimates bool) ([]Result, error) {
+	for index := range parts {
+		if err := parts[index].validateQuery(&query); err != nil {
+			return destination, err
+		}
+	}
+	if query.Count <= 0 {
+		return destination, nil
+	}
+	state := searchPool.Get().(*search)
+	defer state.release()
+	state.allowsEstimates = allowsEstimates
+	if err := state.collectCandidates(ctx, s, query, parts, infinity); err != nil {
+		return destination, err
+	}
+	if allowsEstimates && state.candidates.canReportEstimates() {
+		destination = state.candidates.appendEstimates(destination)
+	} else if err := state.completeResult(ctx, s); err != nil {
+		return destination, err
+	}
+	slices.SortFunc(state.nearest.rows, compareDistances)
+	for _, row := range state.nearest.rows {
+		destination = append(destination, Result{PartIndex: int(row.partIndex), Row: row.row, Distance: float32(row.distance)})
+	}
+	return destination, nil
+}
+
+// completeResult reranks the candidates, and verifies the threshold. Upper bounds are statistical, and the
+// smallest of very many can all be too low. The scan has then rejected rows that are nearer than the last
+// result, so it is repeated with that exact distance as its threshold.
+func (s *search) completeResult(ctx context.Context, searcher *Searcher) error {
+	threshold := s.candidates.getThreshold()
+	if err := s.rerankAllRows(ctx); err != nil || s.nearest.limit <= threshold+relativeRoundingError*math.Abs(threshold) {
+		return err
+	}
+	firstRows := slices.Clone(s.nearest.rows)
+	if err := s.collectCandidates(ctx, searcher, s.query, s.parts, s.nearest.limit); err != nil {
+		return err
+	}
+	if err := s.rerankAllRows(ctx); err != nil {
+		return err
+	}
+	s.nearest.mergeRows(firstRows)
+	return nil
+}
+
+func (s *search) rerankAllRows(ctx context.Context) error {
+	if err := s.rerankCandidates(ctx); err != nil {
+		return err
+	}
+	return s.rerankDeferredRows(ctx)
+}
+
+func (s *search) clearPlan() {
+	for _, scan := range s.scans {
+		scan.scanTarget = scanTarget{}
+	}
+	clear(s.filters)
+	s.scans, s.filters = s.scans[:0], s.filters[:0]
+}
+
+// release drops the references to the caller's memory, and returns the state to the pool.
+func (s *search) release() {
+	s.clearPlan()
+	clear(s.parts)
+	s.query, s.done, s.candidates.deferred = Query{}, nil, nil
+	if max(cap(s.candidates.rows), cap(s.nearest.rows)) <= maxPooledRowCount {
+		searchPool.Put(s)
+	}
+}
+
+// collectCandidates scans parts. exactThreshold is as in candidateSet.reset.
+func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, query Query, parts []Part, exactThreshold float64) error {
+	defer s.candidates.pruneRowsLocked()
+	s.clearPlan()
+	queryNorm, minDistance := vector.ComputeNorm(query.Vector), 0.0
+	if query.Space != collection.SpaceL2 && queryNorm == 0 {
+		minDistance = 1
+	} else if query.Space == collection.SpaceInnerProduct {
+		minDistance = -math.MaxFloat32
+	}
+	// No search has 2^31 rows; the bound keeps arithmetic on the count from overflowing.
+	query.Count = min(query.Count, math.MaxInt32)
+	s.query, s.parts = query, append(s.parts[:0], parts...)
+	s.nearest.reset(query.Count)
+	s.candidates.reset(query.Count, minDistance, exactThreshold)
+	s.scannedRowCount.Store(0)
+	totalCost, totalAllowedCount := 0, 0
+	for partIndex := range parts {
+		s.filters = append(s.filters, newRowFilter(&parts[partIndex]))
+		totalAllowedCount += s.filters[partIndex].allowedCount
+	}
+	for partIndex := range parts {
+		cost, err := s.planPart(ctx, partIndex, queryNorm, totalAllowedCount)
+		if err != nil {
+			return err
+		}
+		totalCost += cost
+	}
+	allowedCount := 0
+	for _, scan := range s.scans {
+		if scan.method == scanAllTiles {
+			allowedCount += scan.filter.allowedCount
+		}
+	}
+	s.margin.reset(&query, allowedCount)
+	if totalCost > maxInlineCost && searcher != nil && searcher.submitScans(s, totalCost) {
+		return searcher.waitForScans(ctx, s)
+	}
+	for scanIndex, scan := range s.scans {
+		for unit := range scan.getUnitCount() {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			runUnit(s.scans[scanIndex:scanIndex+1], unit, &s.scratch)
+		}
+	}
+	return nil
+}
+
+// planPart searches a small part at once. For a part with 1-bit codes it adds a scan, and returns its cost.
+func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64, totalAllowedCount int) (cost int, err error) {
+	part := &s.parts[partIndex]
+	target := scanTarget{search: s, partIndex: partIndex, filter: s.filters[partIndex], index: part.Index}
+	// A rerank would read most of so few rows anyway. The vectors of an Index may be on a disk, so there the
+	// rows of all parts count, and the rerank reads them together.
+	maxExactCount := 2*s.query.Count + 16
+	if s.query.Exact || target.filter.allowedCount == 0 || part.Index == nil && target.filter.allowedCount <= maxExactCount {
+		return 0, s.scanExactly(ctx, partIndex, &target.filter)
+	}
+	if part.Index != nil && totalAllowedCount <= maxExactCount && !s.allowsEstimates {
+		s.addUnboundedRows(partIndex, &target.filter)
+		return 0, nil
+	}
+	if part.Index != nil {
+		target.quantizer = part.Index.quantizer
+	} else {
+		storage := part.Set.storage.Load()
+		if storage.byteRecords != nil && minByteCodedNorm <= queryNorm && queryNorm <= maxByteCodedNorm {
+			s.scanByteRecords(partIndex, &target.filter, storage.byteRecords, queryNorm)
+			return 0, nil
+		}
+		target.quantizer, target.tiles = storage.quantizer, storage.tiles
+	}
+	if target.quantizer != nil {
+		scan := s.addScan(target)
+		if cost = scan.chooseMethod(); scan.query.prepareQuery(scan.quantizer, s.query.Vector, scan.method != gatherAllowedRows) {
+			if scan.method == scanAllTiles && part.Index != nil {
+				scan.terms = scan.query.computeCentroidTerms(part.Index.getCentroid(0))
+			}
+			return cost, nil
+		}
+		scan.scanTarget, s.scans = scanTarget{}, s.scans[:len(s.scans)-1]
+	}
+	return 0, s.scanExactly(ctx, partIndex, &target.filter)
+}
+
+// addScan appends a scan, reusing the buffers of an earlier search.
+func (s *search) addScan(target scanTarget) *codeScan {
+	s.scans = slices.Grow(s.scans, 1)[:len(s.scans)+1]
+	scan := &s.scans[len(s.scans)-1]
+	if *scan == nil {
+		*scan = new(codeScan)
+	}
+	(*scan).scanTarget = target
+	return *scan
+}
+
+// addUnboundedRows leaves the allowed rows to the rerank.
+func (s *search) addUnboundedRows(partIndex int, filter *rowFilter) {
+	cursor := 0
+	for rows := filter.readBatch(&cursor, s.scratch.rows[:]); len(rows) > 0; rows = filter.readBatch(&cursor, s.scratch.rows[:]) {
+		for _, row := range rows {
+			s.candidates.addRowLocked(partIndex, boundedRow{-infinity, infinity, row})
+		}
+	}
+}
+
+func (s *search) scanExactly(ctx context.Context, partIndex int, filter *rowFilter) error {
+	for cursor := 0; s.nearest.limit > s.candidates.minDistance; {
+		rows := filter.readBatch(&cursor, s.scratch.rows[:])
+		if len(rows) == 0 {
+			break
+		}
+		if err := s.computeExactDistances(ctx, partIndex, rows); err != nil {
+			return err
+		}
+	}
+	s.candidates.lowerThresholdLocked(s.nearest.limit)
+	return nil
+}
+
+// rerankCandidates computes exact distances by ascending lower bound, while a candidate can improve the result.
+func (s *search) rerankCandidates(ctx context.Context) error {
+	candidates := s.candidates.rows
+	slices.SortFunc(candidates, compareLowerBounds)
+	// The first batch holds most of the result, and its last distance excludes most other candidates.
+	maxBatchLength := min(s.query.Count+s.query.Count/4+1, batchRowCount)
+	for s.nearest.limit > s.candidates.minDistance {
+		length := 0
+		for length < min(len(candidates), maxBatchLength) && candidates[length].distance < s.nearest.limit {
+			length++
+		}
+		if length == 0 {
+			break
+		}
+		batch := candidates[:length]
+		candidates, maxBatchLength = candidates[length:], batchRowCount
+		slices.SortFunc(batch, func(a, b candidate) int {
+			return cmp.Compare(int64(a.partIndex)<<32|int64(a.row), int64(b.partIndex)<<32|int64(b.row))
+		})
+		if s.query.Prefetch != nil && batch[0].partIndex != batch[length-1].partIndex {
+			s.prefetched = s.prefetched[:0]
+			for _, row := range batch {
+				s.prefetched = append(s.prefetched, Result{PartIndex: int(row.partIndex), Row: row.row})
+			}
+			if err := s.query.Prefetch(ctx, s.prefetched); err != nil {
+				return err
+			}
+		}
+		for len(batch) > 0 {
+			partIndex, rows := batch[0].partIndex, s.scratch.rows[:0]
+			for ; len(batch) > 0 && batch[0].partIndex == partIndex; batch = batch[1:] {
+				rows = append(rows, batch[0].row)
+			}
+			if err := s.computeExactDistances(ctx, int(partIndex), rows); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// computeExactDistances offers the ascending rows of one part to the result.
+func (s *search) computeExactDistances(ctx context.Context, partIndex int, rows []uint32) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	part, dimension := &s.parts[partIndex], len(s.query.Vector)
+	if part.Index != nil {
+		s.fetched = resizeSlice(s.fetched, len(rows)*dimension)
+		if err := part.Fetch(ctx, rows, s.fetched); err != nil {
+			return err
+		}
+	}
+	prefetchedCount := 0
+	for index, row := range rows {
+		var values []float32
+		if part.Index != nil {
+			values = s.fetched[index*dimension:][:dimension]
+		} else {
+			for ; prefetchedCount < min(len(rows), index+exactPrefetchRowCount); prefetchedCount++ {
+				vector.Prefetch(part.Set.GetVector(rows[prefetchedCount]))
+			}
+			values = part.Set.GetVector(row)
+		}
+		s.nearest.addRow(scoredRow{float64(vector.ComputeDistance(s.query.Space, s.query.Vector, values)), int32(partIndex), row})
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/nerola/logvec/internal/engine/vector"
+)
+
+// warmUpRowCount: the threshold falls fastest at the start of a search, so it scans this many rows in short batches.
+const warmUpRowCount = 2 * tileRowCount
+
+// signBatch is the 1-bit scan of up to tileBlockCount consecutive blocks of a list, for a group of queries.
+type signBatch struct {
+	list          codeList
+	firstPosition int
+	members       []batchMember
+	// offsets lists the rows that passed, relative to firstPosition, for one member after another.
+	offsets []uint32
+	// allowedCount is the number of rows that the filter allowed, if there is one member.
+	allowedCount int
+
+	memberBuffer [vector.MaxScanCount]batchMember
+	masks        [vector.MaxScanCount][tileBlockCount]uint64
+}
+
+type batchMember struct {
+	scan  *codeScan
+	terms centroidTerms
+	// scanIndex is the index of scan in its work unit, and endIndex the end of its rows in offsets.
+	scanIndex, endIndex int
+}
+
+func (b *signBatch) addMember(member batchMember) {
+	b.members = append(b.memberBuffer[:len(b.members)], member)
+}
+
+// scanBlocks lists the rows of b.list that pass for each member, in blockCount blocks from firstBlock on. It
+// prefetches nextBlocks and the listed records of pending.
+func (b *signBatch) scanBlocks(firstBlock, blockCount int, nextBlocks []byte, pending *signBatch) {
+	var scans [vector.MaxScanCount]vector.SignScan
+	for index := range b.members {
+		c, terms, masks := b.members[index].scan, &b.members[index].terms, b.masks[index][:blockCount]
+		c.fillAllowedMasks(masks, &b.list, firstBlock)
+		scans[index] = vector.SignScan{
+			Tables: &c.query.tables, Masks: masks, Margin: terms.getSignMargin(c.getSignDeviationCount()),
+			Limit: c.query.getScoreLimit(terms, c.search.candidates.getThreshold()),
+		}
+	}
+	if len(b.members) == 1 {
+		b.allowedCount = countSetBits(scans[0].Masks)
+	}
+	q := b.members[0].scan.quantizer
+	prefetch := vector.ScanPrefetch{Blocks: nextBlocks, Stride: q.getRecordSize(), Rows: pending.offsets}
+	if len(pending.offsets) > 0 {
+		prefetch.Records = pending.list.records[pending.firstPosition*prefetch.Stride:]
+	}
+	vector.ScanBlocks(scans[:len(b.members)], b.list.getBlocks(firstBlock, blockCount, q.getBlockSize()), &prefetch)
+	b.firstPosition = firstBlock * vector.BlockRowCount
+	for index := range b.members {
+		b.offsets = slices.Grow(b.offsets, blockCount*vector.BlockRowCount)
+		b.members[index].endIndex = len(b.offsets) + len(vector.ListPositions(b.offsets[len(b.offsets):], scans[index].Masks))
+		b.offsets = b.offsets[:b.members[index].endIndex]
+	}
+}
+
+// refineRows refines the listed rows, and empties the batch.
+func (b *signBatch) refineRows(scratch *scanScratch) {
+	startIndex := 0
+	for index := range b.members {
+		member := &b.members[index]
+		if member.endIndex > startIndex {
+			member.scan.refinePositions(&b.list, &member.terms, b.firstPosition, b.offsets[startIndex:member.endIndex], scratch)
+			scratch.refinedCounts[member.scanIndex] += member.endIndex - startIndex
+		}
+		startIndex, member.scan = member.endIndex, nil
+	}
+	b.list, b.members, b.offsets = codeList{}, nil, b.offsets[:0]
+}
+
+// getBlocks returns up to blockCount sign blocks from firstBlock on.
+func (l *codeList) getBlocks(firstBlock, blockCount, blockSize int) []byte {
+	return l.blocks[firstBlock*blockSize : min((firstBlock+blockCount)*blockSize, len(l.blocks))]
+}
+
+// scanPipeline refines each batch after the scan of the next one, which prefetches its records.
+type scanPipeline struct {
+	batches [2]signBatch
+	// nextIndex is the index of the empty batch.
+	nextIndex int
+}
+
+func (p *scanPipeline) getNextBatch() *signBatch { return &p.batches[p.nextIndex] }
+
+func (p *scanPipeline) runNextBatch(firstBlock, blockCount int, nextBlocks []byte, scratch *scanScratch) {
+	p.getNextBatch().scanBlocks(firstBlock, blockCount, nextBlocks, &p.batches[1-p.nextIndex])
+	p.refinePendingBatch(scratch)
+	p.nextIndex = 1 - p.nextIndex
+}
+
+func (p *scanPipeline) refinePendingBatch(scratch *scanScratch) {
+	p.batches[1-p.nextIndex].refineRows(scratch)
+}
+
+// scanList scans list for one query, refines the rows that pass, and returns the number of allowed rows.
+func (c *codeScan) scanList(list *codeList, scanIndex int, scratch *scanScratch) (allowedCount int) {
+	pipeline, terms := &scratch.pipeline, c.query.computeCentroidTerms(list.centroid)
+	endBlock := (list.end + vector.BlockRowCount - 1) / vector.BlockRowCount
+	for blockIndex := list.start / vector.BlockRowCount; blockIndex < endBlock; {
+		scannedCount := int(c.search.scannedRowCount.Load())
+		blockCount := min(endBlock-blockIndex, 1+scannedCount/(2*vector.BlockRowCount), tileBlockCount)
+		batch := pipeline.getNextBatch()
+		batch.list = *list
+		batch.addMember(batchMember{scan: c, terms: terms, scanIndex: scanIndex})
+		pipeline.runNextBatch(blockIndex, blockCount, nil, scratch)
+		pipeline.refinePendingBatch(scratch)
+		if scannedCount < warmUpRowCount {
+			c.search.scannedRowCount.Add(int64(batch.allowedCount))
+		}
+		blockIndex, allowedCount = blockIndex+blockCount, allowedCount+batch.allowedCount
+	}
+	return allowedCount
+}
+
+// scanTiles scans the tiles [firstTile, endTile) of one part for all scans. Each call of the kernel serves a
+// group of queries and prefetches its share of the next tile, so that memory is read throughout.
+func scanTiles(scans []*codeScan, firstTile, endTile int, scratch *scanScratch) {
+	for tileIndex := firstTile; tileIndex < endTile; tileIndex++ {
+		scanIndexes := scratch.scanIndexes[:0]
+		for scanIndex, c := range scans {
+			// A partial tile of a Set has a different length in each snapshot.
+			switch remainingRowCount := c.filter.rowCount - tileIndex*tileRowCount; {
+			case remainingRowCount >= tileRowCount && c.search.scannedRowCount.Load() >= warmUpRowCount:
+				scanIndexes = append(scanIndexes, scanIndex)
+			case remainingRowCount > 0:
+				list := c.getTile(tileIndex)
+				c.scanList(&list, scanIndex, scratch)
+			}
+		}
+		if scratch.scanIndexes = scanIndexes; len(scanIndexes) == 0 {
+			continue
+		}
+		first, groupCount := scans[scanIndexes[0]], (len(scanIndexes)+vector.MaxScanCount-1)/vector.MaxScanCount
+		list := first.getTile(tileIndex)
+		var nextBlocks []byte
+		if groupCount > 1 && tileIndex+1 < endTile && (tileIndex+1)*tileRowCount < first.filter.rowCount {
+			next := first.getTile(tileIndex + 1)
+			nextBlocks = next.getBlocks(next.start/vector.BlockRowCount, tileBlockCount, first.quantizer.getBlockSize())
+		}
+		for group := range groupCount {
+			batch := scratch.pipeline.getNextBatch()
+			batch.list = list
+			for _, scanIndex := range getShare(scanIndexes, group, groupCount) {
+				c := scans[scanIndex]
+				terms := c.terms
+				if c.index == nil {
+					terms = c.query.computeCentroidTerms(list.centroid)
+				}
+				batch.addMember(batchMember{scan: c, terms: terms, scanIndex: scanIndex})
+			}
+			scratch.pipeline.runNextBatch(list.start/vector.BlockRowCount, tileBlockCount, getShare(nextBlocks, group, groupCount), scratch)
+		}
+	}
+	scratch.pipeline.refinePendingBatch(scratch)
+	for scanIndex, c := range scans {
+		rowCount := min(endTile*tileRowCount, c.filter.rowCount) - firstTile*tileRowCount
+		c.search.margin.recordUnit(rowCount*c.filter.allowedCount/c.filter.rowCount, scratch.refinedCounts[scanIndex])
+	}
+}
+
+// getShare returns part index of count nearly equal parts of values.
+func getShare[T any](values []T, index, count int) []T {
+	return values[index*len(values)/count : (index+1)*len(values)/count]
+}

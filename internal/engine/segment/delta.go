@@ -1,0 +1,68 @@
+package segment
+
+import (
+	"encoding/binary"
+	"io"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+)
+
+// The body of a delta segment is:
+//
+//	uint64 start offset
+//	       the batches, as the log holds them
+const deltaHeaderSize = 8
+
+// WriteDelta writes the concatenated batches that start at startOffset as a delta segment. The caller
+// sets Object, Position and Hashes of the returned entry.
+func WriteDelta(output io.Writer, startOffset collection.Offset, batches []byte) (collection.Segment, error) {
+	offsetCount, err := countOffsets(batches)
+	if err != nil {
+		return collection.Segment{}, err
+	}
+	writer := acquireEnvelopeWriter(output)
+	defer writer.releaseWriter()
+	var header [deltaHeaderSize]byte
+	binary.LittleEndian.PutUint64(header[:], uint64(startOffset))
+	writer.writeBytes(header[:])
+	writer.writeBytes(batches)
+	return writer.finishSegment(collection.Segment{
+		Kind:     collection.SegmentDelta,
+		Offsets:  collection.OffsetRange{Start: startOffset, End: startOffset + offsetCount},
+		RowCount: uint32(offsetCount),
+	})
+}
+
+// ReadDelta returns the batches of a delta segment whose bytes passed Verify. The result aliases data.
+func ReadDelta(entry *collection.Segment, data []byte) ([]byte, error) {
+	body, _, err := splitEnvelope(entry, data)
+	if err != nil {
+		return nil, err
+	}
+	if len(body) < deltaHeaderSize {
+		return nil, newCorruptionError(entry, "delta body_size=%d", len(body))
+	}
+	startOffset, batches := collection.Offset(binary.LittleEndian.Uint64(body)), body[deltaHeaderSize:]
+	offsetCount, err := countOffsets(batches)
+	if err != nil {
+		return nil, newCorruptionError(entry, "%v", err)
+	}
+	if offsets := (collection.OffsetRange{Start: startOffset, End: startOffset + offsetCount}); offsets != entry.Offsets {
+		return nil, newCorruptionError(entry, "offsets=%v, expected %v", offsets, entry.Offsets)
+	}
+	return batches, nil
+}
+
+func countOffsets(batches []byte) (collection.Offset, error) {
+	var offsetCount collection.Offset
+	for len(batches) > 0 {
+		batch, remaining, err := record.ReadBatch(batches)
+		if err != nil {
+			return 0, err
+		}
+		offsetCount += batch.GetOffsetCount()
+		batches = remaining
+	}
+	return offsetCount, nil
+}

@@ -1,0 +1,180 @@
+package segment
+
+import (
+	"bytes"
+	"iter"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+)
+
+// minBucketedEntryCount is the size from which a bucket table beats a binary search.
+const minBucketedEntryCount = 256
+
+// idIndex finds rows by the high 32 bits of their ID hash. Because the entries are sorted by hash, a
+// hash range is contiguous, and a join of two segments reads both sequentially.
+type idIndex struct {
+	entries []uint64
+	// bucketStarts[(hash - first hash) >> bucketShift] is the first entry of a bucket of 4 to 16 entries.
+	bucketStarts []uint32
+	bucketShift  int
+}
+
+func makeIDEntry(hash uint64, row uint32) uint64 { return hash>>32<<32 | uint64(row) }
+
+// openIndex reports whether entries are ascending and name valid rows.
+func (x *idIndex) openIndex(entries []uint64) bool {
+	x.entries = entries
+	for index, entry := range entries {
+		if int(uint32(entry)) >= len(entries) || (index > 0 && entry <= entries[index-1]) {
+			return false
+		}
+	}
+	if len(entries) < minBucketedEntryCount {
+		return true
+	}
+	firstHash := entries[0] >> 32
+	hashSpan := entries[len(entries)-1]>>32 - firstHash
+	x.bucketShift = max(0, bits.Len64(hashSpan)-bits.Len(uint(len(entries)/8)))
+	x.bucketStarts = make([]uint32, hashSpan>>x.bucketShift+2)
+	for _, entry := range entries {
+		x.bucketStarts[(entry>>32-firstHash)>>x.bucketShift+1]++
+	}
+	for bucket := 1; bucket < len(x.bucketStarts); bucket++ {
+		x.bucketStarts[bucket] += x.bucketStarts[bucket-1]
+	}
+	return true
+}
+
+// findEntries returns the entries whose high 32 bits equal those of hash.
+func (x *idIndex) findEntries(hash uint64) []uint64 {
+	entries, firstEntry := x.entries, makeIDEntry(hash, 0)
+	var start int
+	if x.bucketStarts == nil {
+		start, _ = slices.BinarySearch(entries, firstEntry)
+	} else {
+		bucket := (hash>>32 - entries[0]>>32) >> x.bucketShift
+		if bucket >= uint64(len(x.bucketStarts)-1) {
+			return nil
+		}
+		for start = int(x.bucketStarts[bucket]); start < len(entries) && entries[start] < firstEntry; {
+			start++
+		}
+	}
+	end := start
+	for end < len(entries) && entries[end]>>32 == hash>>32 {
+		end++
+	}
+	return entries[start:end]
+}
+
+// selectEntries returns the entries in hashes.
+func (x *idIndex) selectEntries(hashes collection.HashRange) []uint64 {
+	findPrefix := func(prefix uint64) int {
+		return sort.Search(len(x.entries), func(index int) bool { return x.entries[index]>>(64-hashes.Bits) >= prefix })
+	}
+	return x.entries[findPrefix(uint64(hashes.Prefix)):findPrefix(uint64(hashes.Prefix)+1)]
+}
+
+// FindRow returns the row of id, whose collection.HashRecordID is hash. A tombstone is not found.
+func (s *Indexed) FindRow(hash uint64, id []byte) (row uint32, isFound bool) {
+	row, isFound = s.FindRowOrTombstone(hash, id)
+	return row, isFound && int(row) < s.directory.rowCount
+}
+
+// FindRowOrTombstone is FindRow that also finds a tombstone, whose number is GetRowCount or more.
+func (s *Indexed) FindRowOrTombstone(hash uint64, id []byte) (row uint32, isFound bool) {
+	for _, entry := range s.ids.findEntries(hash) {
+		if row := uint32(entry); bytes.Equal(s.GetValue(row, ColumnID), id) {
+			return row, true
+		}
+	}
+	return 0, false
+}
+
+// maxPreloadCount lookups touch 8 KiB, which stays in the L1 cache.
+const maxPreloadCount = 64
+
+// AppendCandidates appends the indexes of those hashes that may have a row or a tombstone. Its loads are independent,
+// so their cache misses overlap, unlike those of consecutive calls of FindRowOrTombstone.
+func (s *Indexed) AppendCandidates(destination []uint32, hashes []uint64) []uint32 {
+	x := &s.ids
+	if len(x.entries) == 0 {
+		return destination
+	}
+	firstHash, lastIndex := x.entries[0]>>32, len(x.entries)-1
+	var starts [maxPreloadCount]uint64
+	for base := 0; base < len(hashes); base += maxPreloadCount {
+		chunk := hashes[base:min(base+maxPreloadCount, len(hashes))]
+		if x.bucketStarts != nil {
+			for index, hash := range chunk {
+				starts[index] = uint64(x.bucketStarts[min((hash>>32-firstHash)>>x.bucketShift, uint64(len(x.bucketStarts)-1))])
+			}
+			for index, start := range starts[:len(chunk)] {
+				starts[index] = x.entries[min(int(start), lastIndex)] ^ x.entries[min(int(start)+7, lastIndex)]
+			}
+		}
+		for index, hash := range chunk {
+			if len(x.findEntries(hash)) > 0 {
+				destination = append(destination, uint32(base+index))
+			}
+		}
+	}
+	return destination
+}
+
+// IterateShadowedRows yields the rows in hashes whose ID has a row or a tombstone in newer. Its cost follows
+// the smaller of the two segments.
+func (s *Indexed) IterateShadowedRows(newer *Indexed, hashes collection.HashRange) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		isOlderSmaller := len(s.ids.entries) < len(newer.ids.entries)
+		scanned, probed := newer, s
+		if isOlderSmaller {
+			scanned, probed = s, newer
+		}
+		for _, scannedEntry := range scanned.ids.selectEntries(hashes) {
+			for _, probedEntry := range probed.ids.findEntries(scannedEntry) {
+				row, newerRow := uint32(probedEntry), uint32(scannedEntry)
+				if isOlderSmaller {
+					row, newerRow = newerRow, row
+				}
+				if int(row) < s.directory.rowCount && bytes.Equal(s.GetValue(row, ColumnID), newer.GetValue(newerRow, ColumnID)) && !yield(row) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// HasRowsOutside reports whether the ID hash of a row or a tombstone is not in hashes.
+func (s *Indexed) HasRowsOutside(hashes collection.HashRange) bool {
+	entries := s.ids.entries
+	return len(entries) > 0 && (!hashes.ContainsHash(entries[0]) || !hashes.ContainsHash(entries[len(entries)-1]))
+}
+
+// IterateRowsOutside yields the rows whose ID hash is not in hashes.
+func (s *Indexed) IterateRowsOutside(hashes collection.HashRange) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		if !s.HasRowsOutside(hashes) {
+			return
+		}
+		for _, entry := range s.ids.entries {
+			if row := uint32(entry); !hashes.ContainsHash(entry) && int(row) < s.directory.rowCount && !yield(row) {
+				return
+			}
+		}
+	}
+}
+
+// IterateTombstones yields the deleted IDs. They alias the segment.
+func (s *Indexed) IterateTombstones() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for row := s.directory.rowCount; row < s.directory.countValues(ColumnID); row++ {
+			if !yield(s.GetValue(uint32(row), ColumnID)) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package segment
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// Indexed reads an indexed segment in place. IDs, the ID index and insertion offsets are readable once
+// it is open; other values are readable after FetchRows or FetchColumns. It is safe for concurrent use.
+type Indexed struct {
+	file      blockFile
+	directory directory
+	// fetchedColumns is the Columns whose values are all verified.
+	fetchedColumns atomic.Uint32
+	// isFieldFetched is parallel to directory.fields.
+	isFieldFetched   []atomic.Bool
+	insertionOffsets []collection.Offset
+	ids              idIndex
+}
+
+// OpenBytes opens an indexed segment whose bytes passed Verify. The result aliases data.
+func OpenBytes(entry *collection.Segment, data []byte) (*Indexed, error) {
+	body, trailer, err := splitEnvelope(entry, data)
+	if err != nil {
+		return nil, err
+	}
+	s := &Indexed{file: blockFile{entry: *entry, body: body, trailer: trailer}}
+	if err := s.openBody(context.Background(), AllColumns); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// OpenSource opens an indexed segment that is fetched on demand. source must outlive the result.
+func OpenSource(ctx context.Context, entry *collection.Segment, source Source) (*Indexed, error) {
+	body, trailer, err := splitEnvelope(entry, source.GetBytes())
+	if err != nil {
+		return nil, err
+	}
+	s := &Indexed{file: blockFile{
+		entry: *entry, body: body, trailer: trailer,
+		source: source, verifiedBlocks: make([]atomic.Uint64, countBlocks(len(body))/64+1),
+	}}
+	if err := s.file.fetchVerified(ctx, extent{len(body), len(trailer)}, func() error { return verifyTrailer(entry, trailer) }); err != nil {
+		return nil, err
+	}
+	if err := s.openBody(ctx, ColumnID.GetMask()); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Indexed) openBody(ctx context.Context, columns Columns) error {
+	if err := s.readDirectory(ctx); err != nil {
+		return err
+	}
+	d := &s.directory
+	s.isFieldFetched = make([]atomic.Bool, len(d.fields))
+	if err := s.fetchColumnsAndExtents(ctx, columns, d.insertionOffsets, d.idIndex); err != nil {
+		return err
+	}
+	s.insertionOffsets = wire.CastFromBytes[collection.Offset](s.file.getBytes(d.insertionOffsets))
+	if !slices.IsSorted(s.insertionOffsets) || (d.rowCount > 0 && s.insertionOffsets[d.rowCount-1] >= d.offsets.End) {
+		return newCorruptionError(&s.file.entry, "insertion offsets are not ascending and below end_offset=%d", d.offsets.End)
+	}
+	if !s.ids.openIndex(wire.CastFromBytes[uint64](s.file.getBytes(d.idIndex))) {
+		return newCorruptionError(&s.file.entry, "malformed ID index: entry_count=%d", d.countValues(ColumnID))
+	}
+	return nil
+}
+
+func (s *Indexed) readDirectory(ctx context.Context) error {
+	file, d := &s.file, &s.directory
+	end := len(file.body) - directorySizeBytes
+	if end < 0 {
+		return newCorruptionError(&file.entry, "indexed body_size=%d", len(file.body))
+	}
+	if err := file.fetchExtents(ctx, extent{end, directorySizeBytes}); err != nil {
+		return err
+	}
+	size := int(binary.LittleEndian.Uint32(file.body[end:]))
+	if size > end {
+		return newCorruptionError(&file.entry, "directory_size=%d exceeds the body", size)
+	}
+	if err := file.fetchExtents(ctx, extent{end - size, size}); err != nil {
+		return err
+	}
+	if !d.decodeDirectory(file.body[end-size:end], end-size) {
+		return newCorruptionError(&file.entry, "malformed directory: directory_size=%d", size)
+	}
+	if d.offsets != file.entry.Offsets {
+		return newCorruptionError(&file.entry, "offsets=%v, expected %v", d.offsets, file.entry.Offsets)
+	}
+	return nil
+}
+
+// GetSpace returns the distance function.
+func (s *Indexed) GetSpace() collection.Space { return s.directory.space }
+
+// GetDimension returns the vector dimension, which may be 0 if there are no rows.
+func (s *Indexed) GetDimension() int { return s.directory.dimension }
+
+// GetRowCount returns the number of rows. Tombstones are numbered from it.
+func (s *Indexed) GetRowCount() int { return s.directory.rowCount }
+
+// GetInsertionOffset returns the insertion offset of a row. It ascends with the row number.
+func (s *Indexed) GetInsertionOffset(row uint32) collection.Offset { return s.insertionOffsets[row] }
+
+// GetMemoryBytes returns the size of the bytes that every lookup or search reads: all of them for a
+// segment on the heap.
+func (s *Indexed) GetMemoryBytes() int64 {
+	size := len(s.file.body)
+	if d := &s.directory; s.file.source != nil {
+		size = d.vectorIndex.length + d.idIndex.length + d.insertionOffsets.length + len(s.file.trailer)
+	}
+	return int64(size + 4*len(s.ids.bucketStarts))
+}
+
+// OpenVectors fetches what a search scans, and returns it as a part that allows every row, with the
+// memory that it adds to GetMemoryBytes. The segment must have rows.
+func (s *Indexed) OpenVectors(ctx context.Context) (part index.Part, memoryBytes int64, err error) {
+	d := &s.directory
+	if d.vectorIndex.length == 0 {
+		if err := s.FetchColumns(ctx, ColumnVector.GetMask()); err != nil {
+			return index.Part{}, 0, err
+		}
+		vectors := s.file.getBytes(d.columns[ColumnVector].values)
+		set := index.NewSetFromVectors(d.space, d.dimension, wire.CastFromBytes[float32](vectors))
+		if memoryBytes = set.GetMemorySize(); s.file.source == nil {
+			memoryBytes -= int64(len(vectors))
+		}
+		return index.Part{Set: set, RowCount: d.rowCount}, memoryBytes, nil
+	}
+	if err := s.file.fetchExtents(ctx, d.vectorIndex); err != nil {
+		return index.Part{}, 0, err
+	}
+	vectorIndex, err := index.Open(s.file.getBytes(d.vectorIndex))
+	if err != nil {
+		return index.Part{}, 0, newCorruptionError(&s.file.entry, "%v", err)
+	}
+	if vectorIndex.GetRowCount() != d.rowCount || vectorIndex.GetDimension() != d.dimension {
+		return index.Part{}, 0, newCorruptionError(&s.file.entry, "vector index has row_count=%d dimension=%d, expected %d and %d",
+			vectorIndex.GetRowCount(), vectorIndex.GetDimension(), d.rowCount, d.dimension)
+	}
+	return index.Part{Index: vectorIndex, Fetch: s.copyVectors}, vectorIndex.GetMemorySize(), nil
+}
+
+// copyVectors is an index.FetchFunc.
+func (s *Indexed) copyVectors(ctx context.Context, rows []uint32, destination []float32) error {
+	var plan fetchPlan
+	for _, row := range rows {
+		plan.addExtent(&s.file, s.locateVector(row))
+	}
+	if err := plan.runPlan(ctx); err != nil {
+		return err
+	}
+	output := wire.CastToBytes(destination)
+	for _, row := range rows {
+		output = output[copy(output, s.file.getBytes(s.locateVector(row))):]
+	}
+	return nil
+}
+
+// Prefetch makes the whole segment present in its Source. Blocks are still verified on first use.
+func (s *Indexed) Prefetch(ctx context.Context) error {
+	// A window at a time leaves fetch capacity for the reads that requests wait for.
+	const windowSize = 32 << 20
+	for position, size := int64(0), int64(s.file.entry.Length); s.file.source != nil && position < size; position += windowSize {
+		if err := s.file.source.FetchRange(ctx, position, min(windowSize, size-position)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,157 @@
+package segment
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"io"
+	"slices"
+	"sort"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// RowReader gives random access to rows with distinct IDs, numbered in ascending insertion offset.
+type RowReader interface {
+	GetRowCount() int
+	GetInsertionOffset(row uint32) collection.Offset
+	// GetValue has the contract of Indexed.GetValue.
+	GetValue(row uint32, column Column) []byte
+}
+
+// Contents is the input of WriteIndexed.
+type Contents struct {
+	Space     collection.Space
+	Dimension int
+	Offsets   collection.OffsetRange
+	Rows      RowReader
+	// Tombstones are distinct IDs that have no row.
+	Tombstones [][]byte
+	// IsPartition is set for the rows of a partitioned collection.
+	IsPartition bool
+}
+
+type indexedWriter struct {
+	output    *envelopeWriter
+	contents  *Contents
+	directory directory
+	// integers holds one value per row and tombstone for the section being written.
+	integers         []uint64
+	maxMetadataBytes int
+}
+
+// WriteIndexed streams an indexed segment to output, one column at a time. It holds the vector index
+// and a few integers per row, and no values. The caller sets Object, Position and Hashes of the
+// returned entry.
+func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (collection.Segment, error) {
+	w := indexedWriter{output: acquireEnvelopeWriter(output), contents: contents, directory: directory{
+		space: contents.Space, dimension: contents.Dimension, offsets: contents.Offsets,
+		rowCount: contents.Rows.GetRowCount(), tombstoneCount: len(contents.Tombstones),
+	}}
+	defer w.output.releaseWriter()
+	d := &w.directory
+	w.integers = make([]uint64, d.countValues(ColumnID))
+	// The sections that opening reads are last, beside the directory and the trailer.
+	for _, column := range [...]Column{ColumnVector, ColumnDocument, ColumnURI, ColumnMetadata} {
+		if err := cmp.Or(ctx.Err(), w.output.err); err != nil {
+			return collection.Segment{}, err
+		}
+		w.writeColumn(column)
+	}
+	if d.rowCount >= minPostingsRowCount || (contents.IsPartition && d.rowCount >= minPartitionPostingsRowCount) {
+		if err := w.writePostings(ctx); err != nil {
+			return collection.Segment{}, err
+		}
+	}
+	if d.rowCount >= index.MinIndexedRowCount {
+		if err := w.writeVectorIndex(ctx); err != nil {
+			return collection.Segment{}, err
+		}
+	}
+	w.writeColumn(ColumnID)
+	w.writeInsertionOffsets()
+	w.writeIDIndex()
+	var directoryBuffer [128]byte
+	w.output.writeBytes(appendDirectory(directoryBuffer[:0], d))
+	return w.output.finishSegment(collection.Segment{
+		Kind: collection.SegmentIndexed, Offsets: d.offsets, RowCount: uint32(d.rowCount), TombstoneCount: uint32(d.tombstoneCount),
+		HasOversizedMetadata: w.maxMetadataBytes > record.MaxMetadataBytes,
+		OverwriteCount:       uint32(sort.Search(d.rowCount, func(row int) bool { return contents.Rows.GetInsertionOffset(uint32(row)) >= d.offsets.Start })),
+	})
+}
+
+func (w *indexedWriter) getValue(row int, column Column) []byte {
+	if row >= w.directory.rowCount {
+		return w.contents.Tombstones[row-w.directory.rowCount]
+	}
+	return w.contents.Rows.GetValue(uint32(row), column)
+}
+
+func (w *indexedWriter) writeColumn(column Column) {
+	ends, position := w.integers[:w.directory.countValues(column)], w.output.bodySize
+	for row := range ends {
+		value := w.getValue(row, column)
+		if value != nil && column.hasPresenceByte() {
+			w.output.writeBytes([]byte{0})
+		}
+		if column == ColumnMetadata {
+			w.maxMetadataBytes = max(w.maxMetadataBytes, len(value))
+		}
+		w.output.writeBytes(value)
+		ends[row] = uint64(w.output.bodySize - position)
+	}
+	sections := &w.directory.columns[column]
+	sections.values = extent{position, w.output.bodySize - position}
+	endSize := getEndSize(sections.values.length)
+	if column == ColumnVector || endSize == 0 {
+		return
+	}
+	sections.ends = extent{w.output.bodySize, endSize * len(ends)}
+	var encoded [8]byte
+	for _, end := range ends {
+		w.output.writeBytes(binary.LittleEndian.AppendUint64(encoded[:0], end)[:endSize])
+	}
+}
+
+func (w *indexedWriter) writeIntegers(integers []uint64) extent {
+	w.output.alignBody(8)
+	section := extent{w.output.bodySize, 8 * len(integers)}
+	w.output.writeBytes(wire.CastToBytes(integers))
+	return section
+}
+
+func (w *indexedWriter) writeInsertionOffsets() {
+	offsets := w.integers[:w.directory.rowCount]
+	for row := range offsets {
+		offsets[row] = uint64(w.contents.Rows.GetInsertionOffset(uint32(row)))
+	}
+	w.directory.insertionOffsets = w.writeIntegers(offsets)
+}
+
+func (w *indexedWriter) writeIDIndex() {
+	for row := range w.integers {
+		w.integers[row] = makeIDEntry(collection.HashRecordID(w.getValue(row, ColumnID)), uint32(row))
+	}
+	slices.Sort(w.integers)
+	w.directory.idIndex = w.writeIntegers(w.integers)
+}
+
+func (w *indexedWriter) writeVectorIndex(ctx context.Context) error {
+	w.output.alignBody(maxSectionPadBytes)
+	position, reader := w.output.bodySize, w.contents.Rows
+	_, err := index.Build(ctx, index.BuildInput{
+		Space: w.directory.space, Dimension: w.directory.dimension, RowCount: w.directory.rowCount,
+		Fetch: func(_ context.Context, rows []uint32, destination []float32) error {
+			output := wire.CastToBytes(destination)
+			for _, row := range rows {
+				output = output[copy(output, reader.GetValue(row, ColumnVector)):]
+			}
+			return nil
+		},
+	}, w.output)
+	w.directory.vectorIndex = extent{position, w.output.bodySize - position}
+	return err
+}

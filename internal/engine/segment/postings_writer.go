@@ -1,0 +1,143 @@
+package segment
+
+import (
+	"context"
+	"encoding/binary"
+	"hash/maphash"
+	"maps"
+	"slices"
+
+	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/record"
+)
+
+// maxPassPostingCount bounds the postings that one pass over the metadata holds to 128 MiB, unless a
+// single field has more.
+const maxPassPostingCount = 8 << 20
+
+// posting is the unit of sorting. valueCheck is a second, randomly seeded hash that detects different
+// values with one sort key.
+type posting struct {
+	sortKey         uint64
+	row, valueCheck uint32
+}
+
+type fieldBuilder struct {
+	postingCount int
+	// postings is nil outside the pass that collects the field.
+	postings []posting
+}
+
+// writePostings writes a section for each field, in as few passes as maxPassPostingCount allows.
+func (w *indexedWriter) writePostings(ctx context.Context) error {
+	builders := map[string]*fieldBuilder{}
+	w.directory.hasAllFields = true
+	w.visitFieldValues(func(name []byte, _ uint32, _ record.Value) {
+		builder := builders[string(name)]
+		if builder == nil {
+			if len(builders) == maxFieldCount || len(name) > maxFieldKeySize {
+				w.directory.hasAllFields = false
+				return
+			}
+			builder = &fieldBuilder{}
+			builders[string(name)] = builder
+		}
+		builder.postingCount++
+	})
+	seed := maphash.MakeSeed()
+	var canonical record.Value
+	var sortBuffer []posting
+	for names := slices.Sorted(maps.Keys(builders)); len(names) > 0 && ctx.Err() == nil; {
+		passFieldCount := allocatePass(builders, names)
+		w.visitFieldValues(func(name []byte, row uint32, value record.Value) {
+			if builder := builders[string(name)]; builder != nil && builder.postings != nil {
+				canonical = filter.AppendCanonicalValue(canonical[:0], value)
+				builder.postings = append(builder.postings,
+					posting{computeSortKey(fieldClass(name[0]), canonical), row, uint32(maphash.Bytes(seed, canonical))})
+			}
+		})
+		for _, name := range names[:passFieldCount] {
+			postings := builders[name].postings
+			sortBuffer = slices.Grow(sortBuffer[:0], len(postings))
+			w.writeField(name, sortPostings(postings, sortBuffer[:len(postings)]))
+			delete(builders, name)
+		}
+		names = names[passFieldCount:]
+	}
+	return ctx.Err()
+}
+
+// allocatePass allocates the postings of a prefix of names, and returns its length.
+func allocatePass(builders map[string]*fieldBuilder, names []string) int {
+	postingCount := 0
+	for nameIndex, name := range names {
+		builder := builders[name]
+		if postingCount += builder.postingCount; nameIndex > 0 && postingCount > maxPassPostingCount {
+			return nameIndex
+		}
+		builder.postings = make([]posting, 0, builder.postingCount)
+	}
+	return len(names)
+}
+
+// visitFieldValues calls visit for every scalar and array element, in row order. name is reused.
+func (w *indexedWriter) visitFieldValues(visit func(name []byte, row uint32, value record.Value)) {
+	var name []byte
+	for row := range uint32(w.directory.rowCount) {
+		for key, value := range record.Metadata(w.contents.Rows.GetValue(row, ColumnMetadata)).IterateFields() {
+			name = append(append(name[:0], byte(classifyScalar(value))), key...)
+			if value.GetType() != record.TypeArray {
+				visit(name, row, value)
+				continue
+			}
+			name[0] = byte(classElement)
+			for element := range value.IterateElements() {
+				visit(name, row, element)
+			}
+		}
+	}
+}
+
+func (w *indexedWriter) writeField(name string, postings []posting) {
+	w.output.alignBody(8)
+	field := fieldSection{name: name, postings: extent{w.output.bodySize, postingSize * len(postings)}}
+	var encoded [8]byte
+	for index, current := range postings {
+		if index > 0 && current.sortKey == postings[index-1].sortKey && current.valueCheck != postings[index-1].valueCheck {
+			field.hasCollisions = true
+		}
+		w.output.writeBytes(binary.LittleEndian.AppendUint64(encoded[:0], current.sortKey))
+	}
+	for _, current := range postings {
+		w.output.writeBytes(binary.LittleEndian.AppendUint32(encoded[:0], current.row))
+	}
+	w.directory.fields = append(w.directory.fields, field)
+}
+
+// sortPostings is a stable radix sort by sort key. It returns postings or buffer, which has the same length.
+func sortPostings(postings, buffer []posting) []posting {
+	var differingBits uint64
+	for _, current := range postings {
+		differingBits |= current.sortKey ^ postings[0].sortKey
+	}
+	for shift := 0; shift < 64; shift += 8 {
+		if byte(differingBits>>shift) == 0 {
+			continue
+		}
+		var starts [256]int
+		for index := range postings {
+			starts[byte(postings[index].sortKey>>shift)]++
+		}
+		total := 0
+		for digit, count := range starts {
+			starts[digit], total = total, total+count
+		}
+		for _, current := range postings {
+			start := &starts[byte(current.sortKey>>shift)]
+			buffer[*start] = current
+			*start++
+		}
+		postings, buffer = buffer, postings
+	}
+	return postings
+}

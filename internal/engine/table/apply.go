@@ -1,0 +1,268 @@
+package table
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// maxGroupOperationCount ends a group of batches. A group shares one round of fetches and one publication.
+const maxGroupOperationCount = 8192
+
+// stagedOperation is one validated record of a batch.
+type stagedOperation struct {
+	operand   record.Record
+	operation record.Operation
+	offset    collection.Offset
+	// batchOffset identifies the batch.
+	batchOffset collection.Offset
+	hash        uint64
+	// segmentRow is the live row that a segment had for the ID before the group, if isInSegment.
+	segmentRow  rowLocation
+	isInSegment bool
+}
+
+// ApplyBatches folds concatenated batches, the first at startOffset. Batches that are already applied
+// are skipped, and a gap is an error. After an error the table is at a batch boundary, and the call can
+// be repeated. batches is not retained.
+func (t *Table) ApplyBatches(ctx context.Context, startOffset collection.Offset, batches []byte) error {
+	if len(batches) == 0 && startOffset <= t.GetOffset() {
+		return nil
+	}
+	locked, err := t.lockWriter(ctx)
+	if err != nil {
+		return err
+	}
+	defer t.unlockWriter(locked)
+	if batches, err = skipAppliedBatches(batches, startOffset, locked.offset); err != nil {
+		return err
+	}
+	for current := locked; len(batches) > 0; {
+		next := current.cloneVersion()
+		if batches, err = next.applyGroup(ctx, &t.config, batches); err != nil {
+			return err
+		}
+		if err := t.publishVersion(current, next); err != nil {
+			return err
+		}
+		current = next
+	}
+	return nil
+}
+
+// SkipOffsets advances the table to the end of offsets if it is within them. The log must have no operation on
+// the table's hash range there, and both ends must be batch boundaries.
+func (t *Table) SkipOffsets(ctx context.Context, offsets collection.OffsetRange) error {
+	isWithin := func(offset collection.Offset) bool { return offsets.Start <= offset && offset < offsets.End }
+	if !isWithin(t.GetOffset()) {
+		return nil
+	}
+	locked, err := t.lockWriter(ctx)
+	if err != nil {
+		return err
+	}
+	defer t.unlockWriter(locked)
+	if !isWithin(locked.offset) {
+		return nil
+	}
+	next := locked.cloneVersion()
+	next.offset = offsets.End
+	return t.publishVersion(locked, next)
+}
+
+// skipAppliedBatches returns the batches from tableOffset on.
+func skipAppliedBatches(batches []byte, startOffset, tableOffset collection.Offset) ([]byte, error) {
+	offset := startOffset
+	for offset < tableOffset && len(batches) > 0 {
+		batch, remaining, err := record.ReadBatch(batches)
+		if err != nil {
+			return nil, err
+		}
+		offset, batches = offset+batch.GetOffsetCount(), remaining
+	}
+	if offset > tableOffset {
+		return nil, errcode.Errorf(errcode.Internal, "apply batches: start_offset=%d has no batch boundary at table_offset=%d", startOffset, tableOffset)
+	}
+	return batches, nil
+}
+
+// applyGroup applies a non-empty prefix of batches and returns the rest. After an error it has appended
+// nothing to the arrays that v shares.
+func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte) ([]byte, error) {
+	s := acquireScratch()
+	defer s.releaseScratch()
+	endOffset, groupBatches, inheritedBytes := v.offset, batches, 0
+	for len(batches) > 0 && len(s.operations) < maxGroupOperationCount {
+		batch, remaining, err := record.ReadBatch(batches)
+		if err != nil {
+			return nil, err
+		}
+		if batch.HasFilter() {
+			if endOffset == v.offset {
+				return remaining, v.applyDeleteWhere(ctx, config, s, &batch)
+			}
+			break
+		}
+		if err := v.stageBatch(config, s, &batch, endOffset); err != nil {
+			return nil, err
+		}
+		if endOffset == v.offset && record.GetEffect(batch.Operation, false) == record.EffectInsert {
+			v.expectedRowCount = len(s.operations) // Later batches may repeat these IDs.
+		}
+		endOffset, batches = endOffset+batch.GetOffsetCount(), remaining
+	}
+	if err := v.fetchReplacedRows(ctx, s); err != nil {
+		return nil, err
+	}
+	for index := range s.operations {
+		// With history, merges of different batches are not combined, so the group ends early to reclaim their copies.
+		if staged := &s.operations[index]; inheritedBytes >= deadByteCheckInterval && config.HistoryDuration > 0 &&
+			staged.batchOffset != s.operations[index-1].batchOffset {
+			// The staged batches were decoded before, so this cannot fail.
+			batches, _ = skipAppliedBatches(groupBatches, v.offset, staged.batchOffset)
+			endOffset = staged.batchOffset
+			break
+		}
+		inheritedBytes += v.applyOperation(config, s, index)
+	}
+	v.expectedRowCount = 0
+	v.offset = endOffset
+	return batches, nil
+}
+
+func (v *version) stageBatch(config *Config, s *scratch, batch *record.Batch, startOffset collection.Offset) error {
+	needsVector := record.GetEffect(batch.Operation, false) == record.EffectInsert
+	var err error
+	stageRecord := func(recordIndex int, operand record.Record) bool {
+		offset := batch.GetRecordOffset(startOffset, recordIndex)
+		if needsVector || operand.Vector != nil {
+			if err = v.adoptDimension(len(operand.Vector)); err != nil {
+				err = fmt.Errorf("apply record: offset=%d: %w", offset, err)
+				return false
+			}
+		}
+		if hash := collection.HashRecordID(operand.ID); config.Hashes.ContainsHash(hash) {
+			s.operations = append(s.operations, stagedOperation{operand: operand, operation: batch.Operation, offset: offset, batchOffset: startOffset, hash: hash})
+		}
+		return true
+	}
+	if indexed := config.indexedBatches[startOffset]; indexed != nil {
+		indexed.IterateRange(config.Hashes)(stageRecord)
+	} else {
+		batch.IterateRecords()(stageRecord)
+	}
+	return err
+}
+
+// fetchReplacedRows locates the staged IDs in the segments, and fetches the values that merges inherit.
+func (v *version) fetchReplacedRows(ctx context.Context, s *scratch) error {
+	if v.segmentCount == 0 {
+		return nil
+	}
+	// Most IDs of a bulk load are in no segment. Testing them against one segment at a time avoids most cache misses.
+	s.hashes = s.hashes[:0]
+	for index := range s.operations {
+		s.hashes = append(s.hashes, s.operations[index].hash)
+	}
+	candidates := s.rows.allocateSlice(len(s.operations))
+	for _, p := range v.getSegmentParts() {
+		for _, index := range p.segment.AppendCandidates(candidates[:0], s.hashes) {
+			s.operations[index].isInSegment = true
+		}
+	}
+	s.hashes = s.hashes[:0]
+	for index := range s.operations {
+		staged := &s.operations[index]
+		if !staged.isInSegment {
+			continue
+		}
+		staged.segmentRow, staged.isInSegment = v.findLiveRow(staged.hash, staged.operand.ID, 0, v.segmentCount)
+		if record.GetEffect(staged.operation, staged.isInSegment) == record.EffectReplace {
+			s.requests = v.parts[staged.segmentRow.partIndex].appendRowRequest(s.requests, staged.segmentRow.row, getInheritedColumns(&staged.operand))
+		}
+	}
+	return s.fetchRequests(ctx)
+}
+
+// getInheritedColumns returns the columns of the current row that record.MergeRecord reads.
+func getInheritedColumns(operand *record.Record) segment.Columns {
+	columns := segment.ColumnMetadata.GetMask()
+	if operand.Vector == nil {
+		columns |= segment.ColumnVector.GetMask()
+	}
+	if operand.Document == nil {
+		columns |= segment.ColumnDocument.GetMask()
+	}
+	if operand.URI == nil {
+		columns |= segment.ColumnURI.GetMask()
+	}
+	return columns
+}
+
+// applyOperation returns the bytes that it copied from a replaced row.
+func (v *version) applyOperation(config *Config, s *scratch, operationIndex int) int {
+	staged := &s.operations[operationIndex]
+	location, isPresent := staged.segmentRow, staged.isInSegment
+	if !isPresent || v.parts[location.partIndex].dead.containsRow(location.row) {
+		location, isPresent = v.findLiveRow(staged.hash, staged.operand.ID, v.segmentCount, len(v.parts))
+	}
+	var current record.Record
+	insertionOffset := staged.offset
+	switch record.GetEffect(staged.operation, isPresent) {
+	case record.EffectNone:
+		return 0
+	case record.EffectRemove:
+		v.deleteRow(config, location, staged.offset)
+		return 0
+	case record.EffectReplace:
+		p := &v.parts[location.partIndex]
+		current, insertionOffset = p.getRecord(location.row, getInheritedColumns(&staged.operand)), p.getInsertionOffset(location.row)
+		if getInheritedSize(&current) >= minCombinedRowBytes && s.deferMerge(operationIndex, config.HistoryDuration > 0) {
+			return 0
+		}
+		p.removeRow(location.row, staged.offset, config.HistoryDuration > 0)
+	case record.EffectInsert:
+	}
+	merged := record.MergeRecord(&current, &staged.operand, s.metadata)
+	if merged.Metadata != nil {
+		s.metadata = merged.Metadata
+	}
+	v.appendRow(config.Space, &merged, staged.hash, insertionOffset, staged.offset)
+	return getInheritedSize(&current)
+}
+
+func (v *version) deleteRow(config *Config, location rowLocation, offset collection.Offset) {
+	p := &v.parts[location.partIndex]
+	p.removeRow(location.row, offset, config.HistoryDuration > 0)
+	v.logDeletion(offset, p.getValue(location.row, segment.ColumnID))
+}
+
+func (v *version) applyDeleteWhere(ctx context.Context, config *Config, s *scratch, batch *record.Batch) error {
+	var selector Selector
+	var err error
+	if selector.Filter, err = filter.Decode(batch.Filter); err != nil {
+		return err
+	}
+	if batch.RecordCount > 0 {
+		selector.IDs = make([][]byte, 0, batch.RecordCount)
+		for _, candidate := range batch.IterateRecords() {
+			selector.IDs = append(selector.IDs, candidate.ID)
+		}
+	}
+	selections, err := v.selectRows(ctx, s, &selector)
+	if err != nil {
+		return err
+	}
+	for partIndex := range selections {
+		for row := range selections[partIndex].iterateRows() {
+			v.deleteRow(config, rowLocation{uint32(partIndex), row}, v.offset)
+		}
+	}
+	v.offset++
+	return nil
+}

@@ -1,0 +1,231 @@
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// Compaction describes one indexed segment to write: an indexing flush, a merge, or one half of a split.
+type Compaction struct {
+	// Config gives the space, the dimension, the fetcher and the hash range of the output.
+	Config Config
+	// Segments are the manifest's entries from the oldest through the last input. Those that end at or
+	// before StartOffset only resolve later operations, and the others are the inputs.
+	Segments []collection.Segment
+	// EarlierBatches and then Batches are the log records from BatchOffset, which is the end of Segments. Both
+	// may be empty. EarlierBatches end at or before StartOffset, and need only the records that Batches affect.
+	EarlierBatches [][]byte
+	Batches        []byte
+	BatchOffset    collection.Offset
+	// IndexedBatches, if not nil, is the index of Batches. It saves parsing the records of other partitions.
+	IndexedBatches []record.IndexedBatch
+	// StartOffset is where the output begins: a batch boundary that is not inside an indexed segment.
+	// Tombstones are dropped only if it is 0.
+	StartOffset collection.Offset
+	// Cache holds the segments that only resolve operations. InputCache holds inputs that were preloaded with all
+	// columns, for the partitions that share them after a split. Either may be nil.
+	Cache, InputCache *SegmentCache
+}
+
+// Compact streams an indexed segment to output. The caller sets Object and Position of the returned
+// entry. A result without rows is still a segment, which keeps the offset range covered.
+func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (collection.Segment, error) {
+	config, startOffset := compaction.Config, compaction.StartOffset
+	config.HistoryDuration = 0
+	chain, err := selectChain(compaction.Segments, &config)
+	if err != nil {
+		return collection.Segment{}, err
+	}
+	load := segmentLoad{indexed: chain.indexed, deltas: chain.deltas}
+	firstInput := len(chain.indexed)
+	if startOffset < chain.indexedOffset {
+		firstInput = slices.IndexFunc(chain.indexed, func(entry collection.Segment) bool { return entry.Offsets.Start == startOffset })
+		if firstInput < 0 {
+			return collection.Segment{}, errcode.Errorf(errcode.Internal, "compact: start_offset=%d is inside an indexed segment", startOffset)
+		}
+	}
+	if len(chain.deltas) == 0 && len(compaction.Batches) == 0 {
+		load.indexed, firstInput = chain.indexed[firstInput:], 0
+	}
+	load.parts = make([]part, len(load.indexed))
+	defer releaseSegments(load.parts)
+	load.lookupOnlyCount = firstInput
+	for partIndex := range load.parts {
+		cache := compaction.Cache
+		if partIndex >= firstInput {
+			cache = compaction.InputCache
+		}
+		if s := cache.acquireSegment(&load.indexed[partIndex]); s != nil {
+			load.parts[partIndex] = part{segment: s, rowCount: s.GetRowCount()}
+		}
+	}
+	if err := load.loadSegments(ctx, &config, func(ctx context.Context, s *openSegment) error {
+		if s.entry.Offsets.Start < startOffset {
+			compaction.Cache.addSegment(s)
+			return nil
+		}
+		if _, isStreamed := s.file.(segment.StreamSource); isStreamed {
+			return nil
+		}
+		return s.FetchColumns(ctx, segment.AllColumns)
+	}); err != nil {
+		return collection.Segment{}, err
+	}
+	v, err := resolveCompaction(ctx, &config, compaction, &load, chain.indexedOffset)
+	if err != nil {
+		return collection.Segment{}, err
+	}
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	rows, err := openRowReader(ctx, abort, v.collectRows(firstInput, startOffset))
+	if err != nil {
+		return collection.Segment{}, err
+	}
+	entry, err := segment.WriteIndexed(ctx, output, &segment.Contents{
+		Space: config.Space, Dimension: v.dimension, Offsets: collection.OffsetRange{Start: startOffset, End: v.offset},
+		IsPartition: config.Hashes.Bits > 0,
+		Rows:        rows,
+		Tombstones:  v.collectTombstones(firstInput, startOffset, config.Hashes),
+	})
+	err = cmp.Or(context.Cause(ctx), err)
+	for _, input := range load.parts[firstInput:] {
+		if err == nil {
+			input.segment.markObsolete()
+		}
+	}
+	entry.Hashes = config.Hashes
+	return entry, err
+}
+
+// resolveCompaction returns the unpublished version that results from the loaded segments and the batches.
+func resolveCompaction(ctx context.Context, config *Config, compaction *Compaction, load *segmentLoad, indexedOffset collection.Offset) (*version, error) {
+	v := &version{offset: indexedOffset, dimension: config.Dimension, parts: slices.Clone(load.parts), segmentCount: len(load.parts), borrowsVectors: true}
+	if err := v.adoptSegments(config.Space, v.parts); err != nil {
+		return nil, err
+	}
+	// A lookup by ID stops at the newest segment that names the ID. Only a filter sees the shadowed rows of the others.
+	firstScanned := load.lookupOnlyCount
+	if slices.ContainsFunc(slices.Concat(load.deltaBatches, compaction.EarlierBatches, [][]byte{compaction.Batches}), hasLoggedFilter) {
+		firstScanned = 0
+	}
+	for partIndex := firstScanned; partIndex < len(v.parts); partIndex++ {
+		v.parts[partIndex].removeShadowedRows(v.parts[partIndex+1:], config.Hashes, 0)
+	}
+	for _, batches := range load.deltaBatches {
+		if err := v.applyAllGroups(ctx, config, batches); err != nil {
+			return nil, err
+		}
+	}
+	if len(compaction.Batches) > 0 && compaction.BatchOffset != v.offset {
+		return nil, errcode.Errorf(errcode.Internal, "compact: batch_offset=%d, but segments end at offset=%d", compaction.BatchOffset, v.offset)
+	}
+	for _, batches := range compaction.EarlierBatches {
+		if err := v.applyAllGroups(ctx, config, batches); err != nil {
+			return nil, err
+		}
+	}
+	if len(compaction.IndexedBatches) > 0 {
+		config.indexedBatches = make(map[collection.Offset]*record.IndexedBatch, len(compaction.IndexedBatches))
+		for index, offset := 0, v.offset; index < len(compaction.IndexedBatches); index++ {
+			batch := &compaction.IndexedBatches[index]
+			config.indexedBatches[offset], offset = batch, offset+batch.GetOffsetCount()
+		}
+	}
+	if err := v.applyAllGroups(ctx, config, compaction.Batches); err != nil {
+		return nil, err
+	}
+	if compaction.StartOffset > v.offset {
+		return nil, errcode.Errorf(errcode.Internal, "compact: start_offset=%d is beyond end_offset=%d", compaction.StartOffset, v.offset)
+	}
+	return v, nil
+}
+
+// hasLoggedFilter is also true for malformed batches, which the fold then reports.
+func hasLoggedFilter(batches []byte) bool {
+	for len(batches) > 0 {
+		batch, remaining, err := record.ReadBatch(batches)
+		if err != nil || batch.HasFilter() {
+			return true
+		}
+		batches = remaining
+	}
+	return false
+}
+
+func (v *version) applyAllGroups(ctx context.Context, config *Config, batches []byte) (err error) {
+	for len(batches) > 0 && err == nil {
+		if batches, err = v.applyGroup(ctx, config, batches); err == nil {
+			v.reclaimLargeRows(config.Space)
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+// compactedRows is the segment.RowReader of a compaction.
+type compactedRows struct {
+	parts     []part
+	locations []rowLocation
+}
+
+func (r *compactedRows) GetRowCount() int { return len(r.locations) }
+
+func (r *compactedRows) GetInsertionOffset(row uint32) collection.Offset {
+	location := r.locations[row]
+	return r.parts[location.partIndex].getInsertionOffset(location.row)
+}
+
+func (r *compactedRows) GetValue(row uint32, column segment.Column) []byte {
+	location := r.locations[row]
+	return r.parts[location.partIndex].getValue(location.row, column)
+}
+
+// collectRows returns the live rows of the parts from firstInput on that were written at or after startOffset.
+func (v *version) collectRows(firstInput int, startOffset collection.Offset) *compactedRows {
+	s := acquireScratch()
+	defer s.releaseScratch()
+	inputs := version{parts: v.parts[firstInput:]}
+	rowCount := 0
+	for partIndex := range inputs.parts {
+		p := &inputs.parts[partIndex]
+		s.selections = append(s.selections, rowSet{rowCount: p.rowCount})
+		selection := &s.selections[partIndex]
+		p.removeDeadRows(s, selection, v.offset)
+		if p.memtable != nil && p.memtable.rows[0].writeOffset < startOffset {
+			selection.removeRows(s, func(row uint32) bool { return p.memtable.rows[row].writeOffset < startOffset })
+		}
+		rowCount += selection.countRows()
+	}
+	cursors := inputs.openCursors(s, s.selections, collection.OffsetRange{})
+	return &compactedRows{parts: inputs.parts, locations: appendMergedRows(make([]rowLocation, 0, rowCount), cursors, math.MaxInt)}
+}
+
+// collectTombstones returns the IDs in hashes that were deleted at or after startOffset and have no live row.
+func (v *version) collectTombstones(firstInput int, startOffset collection.Offset, hashes collection.HashRange) [][]byte {
+	if startOffset == 0 {
+		return nil
+	}
+	var ids [][]byte
+	for _, input := range v.getSegmentParts()[firstInput:] {
+		ids = slices.AppendSeq(ids, input.segment.IterateTombstones())
+	}
+	for _, id := range v.iterateDeletions(startOffset) {
+		ids = append(ids, id)
+	}
+	ids = slices.DeleteFunc(ids, func(id []byte) bool {
+		hash := collection.HashRecordID(id)
+		_, isLive := v.findLiveRow(hash, id, firstInput, len(v.parts))
+		return isLive || !hashes.ContainsHash(hash)
+	})
+	slices.SortFunc(ids, bytes.Compare)
+	return slices.CompactFunc(ids, bytes.Equal)
+}

@@ -1,0 +1,59 @@
+package table
+
+import (
+	"sync"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// Group reads one or more tables of disjoint hash ranges of one collection as a single table. With several
+// tables, each Selector must have an offset.
+type Group []*Table
+
+var unionPool = sync.Pool{New: func() any { return new(version) }}
+
+// acquireVersion returns the union of the tables' current versions, which can only be read. The caller
+// passes it to releaseVersion.
+func (g Group) acquireVersion(selector *Selector) (*version, error) {
+	if len(g) == 1 {
+		return g[0].acquireVersion()
+	}
+	union, members := unionPool.Get().(*version), make([]*version, 0, len(g))
+	for _, t := range g {
+		v, err := t.acquireVersion()
+		if err == nil {
+			members = append(members, v)
+			union.addParts(t, v.getSegmentParts())
+			union.segmentCount += v.segmentCount
+			union.offset, union.historyOffset = max(union.offset, v.offset), max(union.historyOffset, v.historyOffset)
+			union.dimension = max(union.dimension, v.dimension)
+			if !selector.HasOffset || selector.AtOffset > v.offset {
+				err = errcode.Errorf(errcode.Internal, "read of %d tables: has_offset=%t, read_offset=%d, table_offset=%d",
+					len(g), selector.HasOffset, selector.AtOffset, v.offset)
+			}
+		}
+		if err != nil {
+			releaseVersion(union)
+			return nil, err
+		}
+	}
+	for index, v := range members {
+		union.addParts(g[index], v.getMemtableParts())
+	}
+	return union, nil
+}
+
+func (v *version) addParts(t *Table, parts []part) {
+	v.parts = append(v.parts, parts...)
+	for range parts {
+		v.partHashes = append(v.partHashes, t.config.Hashes)
+	}
+}
+
+func releaseVersion(v *version) {
+	releaseSegments(v.getSegmentParts())
+	if v.partHashes != nil {
+		*v = version{parts: resetSlice(v.parts), partHashes: v.partHashes[:0]}
+		unionPool.Put(v)
+	}
+}

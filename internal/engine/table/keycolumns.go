@@ -1,0 +1,265 @@
+package table
+
+import (
+	"hash/maphash"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// maxKeyColumnCount bounds the columns to 192 bytes per row. Filters on further keys read the metadata.
+const maxKeyColumnCount = 24
+
+// A segment with a row count in this range, and without postings, gets key columns at its third filter.
+// Building them costs about as much as three scans of the metadata.
+const (
+	minKeyColumnRowCount, maxKeyColumnRowCount = 16, 1024
+	keyColumnFilterCount                       = 3
+)
+
+// A cell summarizes one metadata value in 64 bits, so that a filter scans 8 contiguous bytes per row:
+//
+//	0                 the key is missing
+//	(0, cellArray)    a number: cellZero plus or minus its magnitude as a float64 without the two lowest
+//	                  bits. Order is preserved. An odd cell is inexact, and ties are resolved from the metadata.
+//	cellArray | bits  an array: a Bloom filter of its elements, confirmed from the metadata
+//	cellText | hash   a string or boolean: a 63-bit hash. Equal hashes are taken as equal values: the seed
+//	                  is random and private, so two values collide with probability 2^-63.
+const (
+	cellZero  uint64 = 1 << 61
+	cellArray uint64 = 1 << 62
+	cellText  uint64 = 1 << 63
+)
+
+// keyColumns holds one column of cells per metadata key of a memtable or a small segment. A copy of the struct is a snapshot.
+type keyColumns struct {
+	// keys is the length-prefixed key of each column.
+	keys        []byte
+	columnCount int
+	// cells holds columnCount columns of rowCapacity cells.
+	cells       []uint64
+	rowCapacity int
+	// hasOverflow is set once a key has been left without a column.
+	hasOverflow bool
+	seed        maphash.Seed
+}
+
+// getKeyColumns counts a filter that postings did not answer. It returns nil if the segment has no key columns.
+func (s *openSegment) getKeyColumns() *keyColumns {
+	rowCount := s.GetRowCount()
+	if k := s.keyColumns.Load(); k != nil || rowCount < minKeyColumnRowCount || rowCount > maxKeyColumnRowCount ||
+		s.GetMissingColumns(segment.ColumnMetadata.GetMask()) != 0 || s.filterCount.Add(1) != keyColumnFilterCount {
+		return k
+	}
+	k := &keyColumns{seed: maphash.MakeSeed(), rowCapacity: rowCount}
+	for row := range uint32(rowCount) {
+		k.setRow(row, s.GetValue(row, segment.ColumnMetadata))
+	}
+	s.keyColumns.Store(k)
+	return k
+}
+
+func (k *keyColumns) getMemoryBytes() int {
+	if k == nil {
+		return 0
+	}
+	return 8*len(k.cells) + cap(k.keys)
+}
+
+// resizeColumns moves the cells to a new array with room for every column.
+func (k *keyColumns) resizeColumns(rowCapacity int) {
+	cells := make([]uint64, k.columnCount*rowCapacity)
+	for column := 0; column*k.rowCapacity < len(k.cells); column++ {
+		copy(cells[column*rowCapacity:], k.getColumn(column))
+	}
+	k.cells, k.rowCapacity = cells, rowCapacity
+}
+
+func (k *keyColumns) getColumn(column int) []uint64 {
+	return k.cells[column*k.rowCapacity:][:k.rowCapacity]
+}
+
+// findColumn returns the column of key, or -1.
+func (k *keyColumns) findColumn(key []byte) int {
+	reader := wire.NewReader(k.keys)
+	for column := range k.columnCount {
+		if string(reader.ReadBytes()) == string(key) {
+			return column
+		}
+	}
+	return -1
+}
+
+// addColumns adds a column for each new key of metadata, as far as maxKeyColumnCount allows.
+func (k *keyColumns) addColumns(metadata record.Metadata) {
+	for key := range metadata.IterateFields() {
+		if k.findColumn(key) >= 0 {
+			continue
+		}
+		if k.hasOverflow = k.columnCount == maxKeyColumnCount; k.hasOverflow {
+			break
+		}
+		k.keys = wire.AppendBytes(k.keys, key)
+		k.columnCount++
+	}
+	k.resizeColumns(k.rowCapacity)
+}
+
+// setRow fills the cells of a new row below rowCapacity.
+func (k *keyColumns) setRow(row uint32, metadata record.Metadata) {
+	// Rows usually have the same keys as the first, and so in the order of the columns.
+	expectedKeys, expectedColumn := wire.NewReader(k.keys), 0
+	for key, value := range metadata.IterateFields() {
+		column := expectedColumn
+		if expectedColumn++; expectedKeys.Len() == 0 || string(expectedKeys.ReadBytes()) != string(key) {
+			if column = k.findColumn(key); column < 0 && !k.hasOverflow {
+				k.addColumns(metadata)
+				column = k.findColumn(key)
+			}
+		}
+		if column >= 0 {
+			k.getColumn(column)[row] = k.computeCell(value)
+		}
+	}
+}
+
+func (k *keyColumns) computeCell(value record.Value) uint64 {
+	switch value.GetType() {
+	case record.TypeInt:
+		return computeNumberCell(float64(value.GetInt()))
+	case record.TypeFloat:
+		return computeNumberCell(value.GetFloat())
+	case record.TypeArray:
+		cell := cellArray
+		for element := range value.IterateElements() {
+			cell |= k.computeElementBits(element)
+		}
+		return cell
+	default:
+		return cellText | maphash.Bytes(k.seed, value)
+	}
+}
+
+func computeNumberCell(number float64) uint64 {
+	floatBits := math.Float64bits(math.Abs(number))
+	magnitude := floatBits >> 2
+	// From 2^53 on, the conversion of an integer to float64 may have rounded.
+	if floatBits&3 != 0 || math.Abs(number) >= 1<<53 {
+		magnitude |= 1
+	}
+	if number < 0 {
+		return cellZero - magnitude
+	}
+	return cellZero + magnitude
+}
+
+func isInexactCell(cell uint64) bool { return cell < cellArray && cell&1 != 0 }
+
+// computeElementBits returns cellArray with the two Bloom filter bits of a scalar.
+func (k *keyColumns) computeElementBits(element record.Value) uint64 {
+	var hash uint64
+	if element.GetType() != record.TypeArray {
+		hash = k.computeCell(element)
+	}
+	hash = (hash ^ hash>>32) * 0x9e3779b97f4a7c15
+	return cellArray | 1<<(hash>>48%62) | 1<<(hash>>32%62)
+}
+
+// markInterval sets, in the empty bitmap, the bit of each cell in [low, high].
+func markInterval(bitmap, cells []uint64, low, high uint64) {
+	width := high - low + 1
+	// shiftIn compiles to a subtraction and an add with carry.
+	shiftIn := func(word, cell uint64) uint64 {
+		_, isInside := bits.Sub64(cell-low, width, 0)
+		word, _ = bits.Add64(word, word, isInside)
+		return word
+	}
+	fullWordCount := len(cells) / 64
+	for wordIndex := range fullWordCount {
+		wordCells := (*[64]uint64)(cells[wordIndex*64:])
+		var word uint64
+		for index := 60; index >= 0; index -= 4 {
+			word = shiftIn(shiftIn(shiftIn(shiftIn(word, wordCells[index+3]), wordCells[index+2]), wordCells[index+1]), wordCells[index])
+		}
+		bitmap[wordIndex] = word
+	}
+	for row := len(cells) - 1; row >= fullWordCount*64; row-- {
+		bitmap[fullWordCount] = shiftIn(bitmap[fullWordCount], cells[row])
+	}
+}
+
+// matchColumn returns a bitmap of the rows below rowCount that match a metadata leaf, disregarding its
+// IsNegated, or nil if the leaf's key has no column.
+func (p *part) matchColumn(s *scratch, k *keyColumns, leaf *filter.Filter, rowCount int) []uint64 {
+	column := k.findColumn(leaf.Key)
+	if column < 0 && k.hasOverflow {
+		return nil
+	}
+	matches := makeBitmap(s, rowCount)
+	if column < 0 {
+		return matches
+	}
+	cells := k.getColumn(column)[:rowCount]
+	confirmRow := func(row int) {
+		matches[row/64] &^= 1 << (row % 64)
+		if leaf.MatchValue(record.Metadata(p.getValue(uint32(row), segment.ColumnMetadata)).FindValue(leaf.Key)) != leaf.IsNegated {
+			matches[row/64] |= 1 << (row % 64)
+		}
+	}
+	switch {
+	case leaf.Kind == filter.KindArrayContains:
+		elementBits := k.computeElementBits(leaf.Values[0])
+		for row, cell := range cells {
+			if cell&(cellText|elementBits) == elementBits {
+				confirmRow(row)
+			}
+		}
+	case len(leaf.Values) == 1:
+		operand := k.computeCell(leaf.Values[0])
+		low, high := getMatchingInterval(leaf, operand)
+		markInterval(matches, cells, low, high)
+		if isInexactCell(operand) {
+			for row, cell := range cells {
+				if cell == operand {
+					confirmRow(row)
+				}
+			}
+		}
+	default:
+		operands := s.words.allocateSlice(len(leaf.Values))
+		for index, value := range leaf.Values {
+			operands[index] = k.computeCell(value)
+		}
+		slices.Sort(operands)
+		for row, cell := range cells {
+			if _, isFound := slices.BinarySearch(operands, cell); isFound && isInexactCell(cell) {
+				confirmRow(row)
+			} else if isFound {
+				matches[row/64] |= 1 << (row % 64)
+			}
+		}
+	}
+	return matches
+}
+
+// getMatchingInterval returns the cells that match an equality or range leaf whose operand has the given cell.
+func getMatchingInterval(leaf *filter.Filter, operand uint64) (low, high uint64) {
+	if leaf.Kind != filter.KindRange {
+		return operand, operand
+	}
+	switch leaf.Comparison {
+	case filter.Less:
+		return 1, operand - 1
+	case filter.LessOrEqual:
+		return 1, operand
+	case filter.Greater:
+		return operand + 1, cellArray - 1
+	default:
+		return operand, cellArray - 1
+	}
+}

@@ -1,0 +1,148 @@
+package table
+
+import (
+	"bytes"
+	"hash/maphash"
+	"sort"
+	"unsafe"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+const (
+	// maxMemtableRowCount bounds the memory that a new manifest covers but cannot free.
+	maxMemtableRowCount = 32768
+	minArenaBlockSize   = 1 << 10
+	maxArenaBlockSize   = 1 << 20
+)
+
+// memtable holds rows in memory, in ascending write offset. It is append-only: a copy of the struct is
+// a snapshot, and the writer appends through its own copy.
+type memtable struct {
+	// vectors is nil if borrowedVectors holds the vectors instead.
+	vectors         *index.Set
+	borrowedVectors [][]float32
+	rows            []memtableRow
+	// arena holds the ID, metadata, document and URI of each row, contiguously and in that order.
+	arena                     [][]byte
+	arenaSize, lastBlockBytes int
+	expectedRowCount          int
+	// rows, ids and keyColumns have the same capacity.
+	ids        idTable
+	keyColumns keyColumns
+}
+
+type memtableRow struct {
+	insertionOffset, writeOffset collection.Offset
+	block, position              uint32
+	idSize, metadataSize         uint32
+	// documentSize and uriSize are -1 for an absent value.
+	documentSize, uriSize int32
+}
+
+// newMemtable returns an empty memtable with room for about expectedRowCount rows.
+func newMemtable(vectors *index.Set, expectedRowCount int) *memtable {
+	m := &memtable{vectors: vectors, keyColumns: keyColumns{seed: maphash.MakeSeed()}}
+	m.reserveRows(expectedRowCount)
+	if m.expectedRowCount = expectedRowCount; vectors != nil {
+		vectors.ExpectRows(expectedRowCount)
+	}
+	return m
+}
+
+// reserveRows makes room for rowCount rows and some growth.
+func (m *memtable) reserveRows(rowCount int) {
+	rowCapacity := min(rowCount+rowCount/2+8, maxMemtableRowCount)
+	m.ids = m.ids.copyTable(len(m.rows), rowCapacity)
+	m.keyColumns.resizeColumns(rowCapacity)
+	m.rows = append(make([]memtableRow, 0, rowCapacity), m.rows...)
+}
+
+func getOptionalSize(value []byte) int32 {
+	if value == nil {
+		return -1
+	}
+	return int32(len(value))
+}
+
+// appendRow copies stored, whose ID has the given hash.
+func (m *memtable) appendRow(stored *record.Record, hash uint64, insertionOffset, writeOffset collection.Offset) {
+	size := len(stored.ID) + len(stored.Metadata) + len(stored.Document) + len(stored.URI)
+	if len(m.arena) == 0 || m.lastBlockBytes+size > len(m.arena[len(m.arena)-1]) {
+		blockSize := max(size, min(max(minArenaBlockSize, m.arenaSize/4, min(size, minArenaBlockSize)*(m.expectedRowCount-len(m.rows))), maxArenaBlockSize))
+		m.arena = append(m.arena, make([]byte, blockSize))
+		m.arenaSize, m.lastBlockBytes = m.arenaSize+blockSize, 0
+	}
+	if len(m.rows) == cap(m.rows) {
+		m.reserveRows(len(m.rows))
+	}
+	block := m.arena[len(m.arena)-1]
+	m.rows = append(m.rows, memtableRow{
+		insertionOffset: insertionOffset, writeOffset: writeOffset,
+		block: uint32(len(m.arena) - 1), position: uint32(m.lastBlockBytes),
+		idSize: uint32(len(stored.ID)), metadataSize: uint32(len(stored.Metadata)),
+		documentSize: getOptionalSize(stored.Document), uriSize: getOptionalSize(stored.URI),
+	})
+	for _, value := range [...][]byte{stored.ID, stored.Metadata, stored.Document, stored.URI} {
+		m.lastBlockBytes += copy(block[m.lastBlockBytes:], value)
+	}
+	if m.vectors != nil {
+		m.vectors.Append(stored.Vector)
+	} else {
+		m.borrowedVectors = append(m.borrowedVectors, stored.Vector)
+	}
+	row := uint32(len(m.rows) - 1)
+	m.ids.insertRow(hash, row)
+	m.keyColumns.setRow(row, stored.Metadata)
+}
+
+// getValue has the contract of segment.Indexed.GetValue.
+func (m *memtable) getValue(row uint32, column segment.Column) []byte {
+	if column == segment.ColumnVector {
+		if m.vectors == nil {
+			return wire.CastToBytes(m.borrowedVectors[row])
+		}
+		return wire.CastToBytes(m.vectors.GetVector(row))
+	}
+	stored := &m.rows[row]
+	start, size := int(stored.position), int(stored.idSize)
+	if column != segment.ColumnID {
+		start, size = start+size, int(stored.metadataSize)
+		if column != segment.ColumnMetadata {
+			start, size = start+size, int(stored.documentSize)
+			if column != segment.ColumnDocument {
+				start, size = start+max(size, 0), int(stored.uriSize)
+			}
+		} else if size == 0 {
+			return nil
+		}
+	}
+	if size < 0 {
+		return nil
+	}
+	return m.arena[stored.block][start : start+size : start+size]
+}
+
+// findRow returns the newest row of id below rowCount.
+func (m *memtable) findRow(hash uint64, id []byte, rowCount int) (uint32, bool) {
+	for row := range m.ids.iterateRows(hash, rowCount) {
+		if bytes.Equal(m.getValue(row, segment.ColumnID), id) {
+			return row, true
+		}
+	}
+	return 0, false
+}
+
+// countRowsBefore returns the number of rows written before offset.
+func (m *memtable) countRowsBefore(offset collection.Offset) int {
+	return sort.Search(len(m.rows), func(row int) bool { return m.rows[row].writeOffset >= offset })
+}
+
+func (m *memtable) getMemoryBytes() int64 {
+	return m.vectors.GetMemorySize() + int64(int(unsafe.Sizeof(*m))+cap(m.rows)*int(unsafe.Sizeof(memtableRow{}))+
+		24*cap(m.arena)+m.arenaSize+m.ids.getMemoryBytes()+m.keyColumns.getMemoryBytes())
+}

@@ -1,0 +1,158 @@
+package table
+
+import (
+	"slices"
+	"sort"
+	"unsafe"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// part is a segment or a memtable, and the liveness of its rows in one version.
+type part struct {
+	// Exactly one of segment and memtable is set.
+	segment  *openSegment
+	memtable *memtable
+	rowCount int
+	dead     deadSet
+	// history lists, in ascending offset, the dead rows that a read at an earlier offset may still see.
+	history []rowRemoval
+	// uncheckedDeadBytes is the size of the memtable rows that died since reclaimLargeRows measured the part.
+	uncheckedDeadBytes int
+}
+
+// rowRemoval records that the operation at offset replaced or deleted row.
+type rowRemoval struct {
+	offset collection.Offset
+	row    uint32
+}
+
+func (p *part) getLiveCount() int { return p.rowCount - p.dead.rowCount }
+
+// forkPart returns a copy of a published segment part that can change independently of later versions.
+func (p *part) forkPart() part {
+	forked := *p
+	forked.dead.markShared()
+	forked.history = slices.Clip(p.history)
+	return forked
+}
+
+func (p *part) getValue(row uint32, column segment.Column) []byte {
+	if p.memtable != nil {
+		return p.memtable.getValue(row, column)
+	}
+	return p.segment.GetValue(row, column)
+}
+
+// getRecord returns the ID and the given columns of a row. The columns must have been fetched.
+func (p *part) getRecord(row uint32, columns segment.Columns) record.Record {
+	stored := record.Record{ID: p.getValue(row, segment.ColumnID)}
+	if columns.HasColumn(segment.ColumnVector) {
+		stored.Vector = wire.CastFromBytes[float32](p.getValue(row, segment.ColumnVector))
+	}
+	if columns.HasColumn(segment.ColumnDocument) {
+		stored.Document = p.getValue(row, segment.ColumnDocument)
+	}
+	if columns.HasColumn(segment.ColumnURI) {
+		stored.URI = p.getValue(row, segment.ColumnURI)
+	}
+	if columns.HasColumn(segment.ColumnMetadata) {
+		stored.Metadata = p.getValue(row, segment.ColumnMetadata)
+	}
+	return stored
+}
+
+func (p *part) getInsertionOffset(row uint32) collection.Offset {
+	if p.memtable != nil {
+		return p.memtable.rows[row].insertionOffset
+	}
+	return p.segment.GetInsertionOffset(row)
+}
+
+// findRow returns the newest row of id below rowCount, live or dead.
+func (p *part) findRow(hash uint64, id []byte, rowCount int) (uint32, bool) {
+	if p.memtable != nil {
+		return p.memtable.findRow(hash, id, rowCount)
+	}
+	return p.segment.FindRow(hash, id)
+}
+
+// appendRowRequest appends the request that makes columns of row readable, if one is needed.
+func (p *part) appendRowRequest(requests []segment.RowRequest, row uint32, columns segment.Columns) []segment.RowRequest {
+	if p.segment != nil {
+		if columns = p.segment.GetMissingColumns(columns); columns != 0 {
+			return append(requests, segment.RowRequest{Segment: p.segment.Indexed, Row: row, Columns: columns})
+		}
+	}
+	return requests
+}
+
+// removeRow marks row dead from offset on.
+func (p *part) removeRow(row uint32, offset collection.Offset, keepsHistory bool) {
+	if !p.dead.addRow(row) {
+		return
+	}
+	if p.memtable != nil {
+		p.uncheckedDeadBytes += p.memtable.rows[row].getArenaBytes()
+	}
+	if keepsHistory {
+		p.history = append(p.history, rowRemoval{offset, row})
+	}
+}
+
+// getHistoryFrom returns the removals at or after offset.
+func (p *part) getHistoryFrom(offset collection.Offset) []rowRemoval {
+	if len(p.history) == 0 || p.history[len(p.history)-1].offset < offset {
+		return nil
+	}
+	return p.history[sort.Search(len(p.history), func(index int) bool { return p.history[index].offset >= offset }):]
+}
+
+// removeRowsBefore removes the rows of a memtable that were written before offset, also from history.
+func (p *part) removeRowsBefore(offset collection.Offset) {
+	endRow := uint32(p.memtable.countRowsBefore(offset))
+	for row := range endRow {
+		p.dead.addRow(row)
+	}
+	p.history = slices.DeleteFunc(slices.Clone(p.history), func(removal rowRemoval) bool { return removal.row < endRow })
+}
+
+// rewriteMemtable returns the part without the dead rows that no read can see.
+func (p *part) rewriteMemtable(vectors *index.Set) part {
+	rowCount := p.getLiveCount() + len(p.history)
+	rewritten := part{memtable: newMemtable(vectors, rowCount), rowCount: rowCount, history: slices.Clone(p.history)}
+	historyIndexes := make(map[uint32]int, len(p.history))
+	for historyIndex, removal := range p.history {
+		historyIndexes[removal.row] = historyIndex
+	}
+	for row := range uint32(p.rowCount) {
+		if p.dead.containsRow(row) {
+			historyIndex, isInHistory := historyIndexes[row]
+			if !isInHistory {
+				continue
+			}
+			rewrittenRow := uint32(len(rewritten.memtable.rows))
+			rewritten.history[historyIndex].row = rewrittenRow
+			rewritten.dead.addRow(rewrittenRow)
+		}
+		stored, offsets := p.getRecord(row, segment.AllColumns), &p.memtable.rows[row]
+		rewritten.memtable.appendRow(&stored, collection.HashRecordID(stored.ID), offsets.insertionOffset, offsets.writeOffset)
+	}
+	return rewritten
+}
+
+func (p *part) getMemoryBytes() int64 {
+	size := int64(int(unsafe.Sizeof(*p)) + p.rowCount/8 + cap(p.history)*int(unsafe.Sizeof(rowRemoval{})))
+	if p.memtable != nil {
+		return size + p.memtable.getMemoryBytes()
+	}
+	size += int64(p.segment.keyColumns.Load().getMemoryBytes())
+	if p.segment.isShared {
+		return size + p.segment.GetMemoryBytes()/2 + p.segment.vectorMemoryBytes
+	}
+	return size + p.segment.GetMemoryBytes() + p.segment.vectorMemoryBytes
+}

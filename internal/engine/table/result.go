@@ -1,0 +1,79 @@
+package table
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// resultFetchRowCount is the number of rows fetched at once, and so the most that an oversized result wastes.
+const resultFetchRowCount = 4096
+
+// AdmitResultFunc is called with the size of a result before it is allocated. If it succeeds, release is
+// called once the result is encoded.
+type AdmitResultFunc func(sizeBytes int) (release func(), err error)
+
+// resultEncoder encodes the result lists of one request. It measures all of them first, so an oversized
+// result allocates nothing, and any other is allocated once.
+type resultEncoder struct {
+	columns             segment.Columns
+	admitResult         AdmitResultFunc
+	sizeBytes, maxBytes int
+}
+
+func (r *SearchRequest) makeEncoder() resultEncoder {
+	return resultEncoder{columns: segment.Columns(r.Include), admitResult: r.AdmitResult, maxBytes: r.MaxResultBytes}
+}
+
+// addList fetches and measures the rows at s.locations. searchResults is nil, or has the distance of each.
+func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch, searchResults []index.Result) error {
+	for rowIndex, location := range s.locations {
+		if v.segmentCount > 0 && rowIndex%resultFetchRowCount == 0 {
+			for _, fetched := range s.locations[rowIndex:min(rowIndex+resultFetchRowCount, len(s.locations))] {
+				s.requests = v.parts[fetched.partIndex].appendRowRequest(s.requests, fetched.row, e.columns)
+			}
+			if err := s.fetchRequests(ctx); err != nil {
+				return err
+			}
+		}
+		stored := v.parts[location.partIndex].getRecord(location.row, e.columns)
+		if e.sizeBytes += rowHeaderBytes + stored.GetEncodedSize(); e.maxBytes > 0 && e.sizeBytes > e.maxBytes {
+			return errcode.Errorf(errcode.TooLarge,
+				"result exceeds max_result_bytes=%d at row %d of %d: request fewer rows or fields", e.maxBytes, rowIndex+1, len(s.locations))
+		}
+	}
+	s.resultLocations = append(s.resultLocations, s.locations...)
+	s.resultListEnds = append(s.resultListEnds, len(s.resultLocations))
+	for _, result := range searchResults {
+		s.resultDistances = append(s.resultDistances, result.Distance)
+	}
+	return nil
+}
+
+// encodeLists sets one element of lists for each call of addList.
+func (e *resultEncoder) encodeLists(v *version, s *scratch, lists []Rows) error {
+	if e.admitResult != nil {
+		release, err := e.admitResult(e.sizeBytes)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	output, rowIndex := make(Rows, 0, e.sizeBytes), 0
+	for listIndex, endIndex := range s.resultListEnds {
+		for ; rowIndex < endIndex; rowIndex++ {
+			location := s.resultLocations[rowIndex]
+			p := &v.parts[location.partIndex]
+			row := Row{Record: p.getRecord(location.row, e.columns), InsertionOffset: p.getInsertionOffset(location.row)}
+			if len(s.resultDistances) > 0 {
+				row.Distance = s.resultDistances[rowIndex]
+			}
+			output = AppendRow(output, &row)
+		}
+		lists[listIndex], output = slices.Clip(output), output[len(output):]
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package table
+
+import (
+	"context"
+	"sync"
+
+	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/engine/segment"
+)
+
+// scratch holds the temporary memory of one call. Its slices are empty when it is acquired.
+type scratch struct {
+	words       bumpAllocator[uint64]
+	rows        bumpAllocator[uint32]
+	selections  []rowSet
+	hashes      []uint64
+	postings    [][]uint32
+	requests    []segment.RowRequest
+	operations  []stagedOperation
+	successors  []int
+	metadata    []byte
+	cursors     []cursor
+	locations   []rowLocation
+	searchParts []index.Part
+	results     []index.Result
+	// allowsSuperset lets a filter select rows whose value only has the same sort key in a segment's postings.
+	allowsSuperset bool
+	// defersDeadRows lets a selection of all rows of a segment set rowSet.isDead instead of building a bitmap.
+	defersDeadRows bool
+	// These hold the lists that a resultEncoder has measured.
+	resultLocations []rowLocation
+	resultDistances []float32
+	resultListEnds  []int
+}
+
+var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+
+func acquireScratch() *scratch { return scratchPool.Get().(*scratch) }
+
+// resetSlice empties values, and drops its references.
+func resetSlice[T any](values []T) []T {
+	clear(values)
+	return values[:0]
+}
+
+func (s *scratch) releaseScratch() {
+	s.words.usedCount, s.rows.usedCount, s.successors = 0, 0, s.successors[:0]
+	s.selections, s.postings, s.requests = resetSlice(s.selections), resetSlice(s.postings), resetSlice(s.requests)
+	s.operations, s.cursors, s.searchParts = resetSlice(s.operations), resetSlice(s.cursors), resetSlice(s.searchParts)
+	s.hashes, s.locations, s.results = s.hashes[:0], s.locations[:0], s.results[:0]
+	s.resultLocations, s.resultDistances, s.resultListEnds = s.resultLocations[:0], s.resultDistances[:0], s.resultListEnds[:0]
+	if cap(s.metadata) > maxArenaBlockSize {
+		s.metadata = nil
+	}
+	s.allowsSuperset, s.defersDeadRows = false, false
+	scratchPool.Put(s)
+}
+
+// fetchRequests runs and empties requests.
+func (s *scratch) fetchRequests(ctx context.Context) error {
+	if len(s.requests) == 0 {
+		return nil
+	}
+	err := segment.FetchRows(ctx, s.requests)
+	s.requests = resetSlice(s.requests)
+	return err
+}
+
+// bumpAllocator returns slices that stay valid until the scratch is released.
+type bumpAllocator[T any] struct {
+	buffer    []T
+	usedCount int
+}
+
+// allocateSlice returns a non-nil slice with undefined contents.
+func (a *bumpAllocator[T]) allocateSlice(length int) []T {
+	if a.buffer == nil || a.usedCount+length > len(a.buffer) {
+		a.buffer, a.usedCount = make([]T, max(256, 2*(a.usedCount+length))), 0
+	}
+	a.usedCount += length
+	return a.buffer[a.usedCount-length : a.usedCount : a.usedCount]
+}

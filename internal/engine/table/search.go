@@ -1,0 +1,188 @@
+package table
+
+import (
+	"context"
+
+	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// Candidate is a row that may be among the nearest. Its distance is within Margin of Distance, as in index.Result.
+type Candidate struct {
+	ID               []byte
+	Distance, Margin float32
+}
+
+// Search returns, for each vector, the nearest selected rows in ascending exact distance.
+func (t *Table) Search(ctx context.Context, request *SearchRequest) ([]Rows, error) {
+	return Group{t}.Search(ctx, request)
+}
+
+// Search is Table.Search over all tables, with one threshold and one rerank.
+func (g Group) Search(ctx context.Context, request *SearchRequest) ([]Rows, error) {
+	v, err := g.acquireVersion(&request.Selector)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseVersion(v)
+	if err := v.validateDimensions(request.Vectors); err != nil {
+		return nil, err
+	}
+	config := &g[0].config
+	if results, err := v.probeNearestRows(ctx, config, request); results != nil || err != nil {
+		return results, err
+	}
+	// An exact selection reads the metadata of one row per segment. With many segments it is cheaper to search
+	// a superset and test the results, whose metadata is usually returned anyway.
+	if request.Filter != nil && request.IDs == nil && 2*v.segmentCount/max(1, len(request.Vectors)) > request.ResultCount {
+		if results, err := v.searchSelection(ctx, config, request, true); results != nil || err != nil {
+			return results, err
+		}
+	}
+	return v.searchSelection(ctx, config, request, false)
+}
+
+func (v *version) validateDimensions(vectors [][]float32) error {
+	for _, vector := range vectors {
+		if v.dimension != 0 && len(vector) != v.dimension {
+			return errcode.Errorf(errcode.InvalidArgument,
+				"Collection expecting embedding with dimension of %d, got %d (dimension mismatch)", v.dimension, len(vector))
+		}
+	}
+	return nil
+}
+
+// searchSelection returns nil if allowsSuperset is set and a result does not match the filter.
+func (v *version) searchSelection(ctx context.Context, config *Config, request *SearchRequest, allowsSuperset bool) ([]Rows, error) {
+	s := acquireScratch()
+	defer s.releaseScratch()
+	s.allowsSuperset, s.defersDeadRows = allowsSuperset, true
+	selections, err := v.selectRows(ctx, s, &request.Selector)
+	if err != nil {
+		return nil, err
+	}
+	partIndexes := v.prepareSearchParts(s, selections)
+	results := make([]Rows, len(request.Vectors))
+	if len(partIndexes) == 0 {
+		return results, nil
+	}
+	encoder, prefetch := request.makeEncoder(), v.makeVectorPrefetch(s, partIndexes)
+	for _, vector := range request.Vectors {
+		query := index.Query{Space: config.Space, Vector: vector, Count: request.ResultCount, Exact: request.IsExact, Prefetch: prefetch}
+		if s.results, err = config.Searcher.Search(ctx, query, s.searchParts, s.results[:0]); err != nil {
+			return nil, err
+		}
+		s.setLocations(partIndexes, s.results)
+		if allowsSuperset {
+			matchCount := 0
+			if err := v.matchLocations(ctx, s, request.Filter, s.locations, func(int) { matchCount++ }); err != nil || matchCount < len(s.locations) {
+				return nil, err
+			}
+		}
+		if err := encoder.addList(ctx, v, s, s.results); err != nil {
+			return nil, err
+		}
+	}
+	return results, encoder.encodeLists(v, s, results)
+}
+
+// FindCandidates is index.Searcher.FindCandidates for each vector. It usually reads no vector and no metadata,
+// and may return rows that do not match the filter: the search of their IDs must apply it again.
+func (g Group) FindCandidates(ctx context.Context, request *SearchRequest) ([][]Candidate, error) {
+	lists := make([][]Candidate, len(request.Vectors))
+	if _, hasText := removeTextConditions(request.Selector); hasText {
+		results, err := g.Search(ctx, &SearchRequest{
+			Selector: request.Selector, Vectors: request.Vectors, ResultCount: request.ResultCount, MaxResultBytes: request.MaxResultBytes,
+		})
+		for listIndex, rows := range results {
+			for row := range rows.IterateRows() {
+				lists[listIndex] = append(lists[listIndex], Candidate{ID: row.ID, Distance: row.Distance})
+			}
+		}
+		return lists, err
+	}
+	v, err := g.acquireVersion(&request.Selector)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseVersion(v)
+	if err := v.validateDimensions(request.Vectors); err != nil {
+		return nil, err
+	}
+	s := acquireScratch()
+	defer s.releaseScratch()
+	s.allowsSuperset, s.defersDeadRows = true, true
+	selections, err := v.selectRows(ctx, s, &request.Selector)
+	if err != nil {
+		return nil, err
+	}
+	partIndexes, config, sizeBytes := v.prepareSearchParts(s, selections), &g[0].config, 0
+	for listIndex, vector := range request.Vectors {
+		query := index.Query{Space: config.Space, Vector: vector, Count: request.ResultCount, Prefetch: v.makeVectorPrefetch(s, partIndexes)}
+		if s.results, err = config.Searcher.FindCandidates(ctx, query, s.searchParts, s.results[:0]); err != nil {
+			return nil, err
+		}
+		lists[listIndex] = make([]Candidate, len(s.results))
+		var ids []byte
+		for resultIndex, result := range s.results {
+			startIndex := len(ids)
+			ids = append(ids, v.parts[partIndexes[result.PartIndex]].getValue(result.Row, segment.ColumnID)...)
+			lists[listIndex][resultIndex] = Candidate{ids[startIndex:len(ids):len(ids)], result.Distance, result.Margin}
+		}
+		if sizeBytes += len(ids) + rowHeaderBytes*len(s.results); request.MaxResultBytes > 0 && sizeBytes > request.MaxResultBytes {
+			return nil, errcode.Errorf(errcode.TooLarge, "candidates exceed max_result_bytes=%d: request fewer rows", request.MaxResultBytes)
+		}
+	}
+	return lists, nil
+}
+
+// makeVectorPrefetch returns the index.Query.Prefetch that reads the vectors of all segments in one round.
+func (v *version) makeVectorPrefetch(s *scratch, partIndexes []uint32) func(context.Context, []index.Result) error {
+	if v.segmentCount < 2 {
+		return nil
+	}
+	return func(ctx context.Context, rows []index.Result) error {
+		for _, row := range rows {
+			s.requests = v.parts[partIndexes[row.PartIndex]].appendRowRequest(s.requests, row.Row, segment.ColumnVector.GetMask())
+		}
+		return s.fetchRequests(ctx)
+	}
+}
+
+// setLocations sets s.locations to the rows of results. partIndexes comes from prepareSearchParts.
+func (s *scratch) setLocations(partIndexes []uint32, results []index.Result) {
+	s.locations = s.locations[:0]
+	for _, result := range results {
+		s.locations = append(s.locations, rowLocation{partIndexes[result.PartIndex], result.Row})
+	}
+}
+
+// prepareSearchParts fills s.searchParts with the parts that have selected rows, and returns their indexes in v.
+func (v *version) prepareSearchParts(s *scratch, selections []rowSet) []uint32 {
+	partIndexes := s.rows.allocateSlice(len(selections))[:0]
+	for partIndex := range selections {
+		if selectedCount := selections[partIndex].countRows(); selectedCount > 0 {
+			s.searchParts = append(s.searchParts, v.parts[partIndex].makeSearchPart(s, &selections[partIndex], selectedCount))
+			partIndexes = append(partIndexes, uint32(partIndex))
+		}
+	}
+	return partIndexes
+}
+
+func (p *part) makeSearchPart(s *scratch, selection *rowSet, selectedCount int) index.Part {
+	var searchPart index.Part
+	if p.memtable != nil {
+		searchPart = index.Part{Set: p.memtable.vectors, RowCount: selection.rowCount}
+	} else {
+		searchPart = p.segment.vectors
+	}
+	if selectedCount*sparseRatio <= selection.rowCount {
+		selection.convertToList(s)
+	}
+	if selectedCount < selection.rowCount {
+		searchPart.AllowedRows, searchPart.AllowedBitmap = selection.list, selection.bitmap
+	}
+	searchPart.IsExcluded = selection.isDead
+	return searchPart
+}

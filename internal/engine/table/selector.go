@@ -1,0 +1,123 @@
+package table
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// Selector chooses rows. The zero value selects all current rows.
+type Selector struct {
+	// IDs is nil for no restriction. Duplicate and missing IDs are allowed.
+	IDs    [][]byte
+	Filter *filter.Filter
+	// AtOffset, if HasOffset, is a batch boundary that the table has reached. The answer reflects exactly
+	// the operations before it.
+	AtOffset  collection.Offset
+	HasOffset bool
+	// InsertionOffsets restricts Get and Count to the rows inserted in the range. An End of 0 is no upper bound.
+	InsertionOffsets collection.OffsetRange
+}
+
+// selectRows returns the selected rows of each part. It disregards InsertionOffsets.
+func (v *version) selectRows(ctx context.Context, s *scratch, selector *Selector) ([]rowSet, error) {
+	readOffset := v.offset
+	if selector.HasOffset {
+		readOffset = selector.AtOffset
+		if readOffset > v.offset {
+			return nil, errcode.Errorf(errcode.Internal, "read_offset=%d is beyond table_offset=%d", readOffset, v.offset)
+		}
+		if readOffset < v.historyOffset {
+			return nil, fmt.Errorf("read_offset=%d, oldest_offset=%d: %w", readOffset, v.historyOffset, ErrOffsetNotRetained)
+		}
+	}
+	for _, id := range selector.IDs {
+		s.hashes = append(s.hashes, collection.HashRecordID(id))
+	}
+	for partIndex := range v.parts {
+		p := &v.parts[partIndex]
+		s.selections = append(s.selections, rowSet{rowCount: p.rowCount})
+		selection := &s.selections[partIndex]
+		if p.memtable != nil && readOffset < v.offset {
+			selection.rowCount = p.memtable.countRowsBefore(readOffset)
+		}
+		if selector.IDs != nil {
+			var hashes collection.HashRange
+			if v.partHashes != nil {
+				hashes = v.partHashes[partIndex]
+			}
+			p.selectIDs(s, selection, selector.IDs, hashes)
+		}
+		if selector.Filter != nil {
+			if err := p.applyFilter(ctx, s, selection, selector.Filter); err != nil {
+				return nil, err
+			}
+		}
+		p.removeDeadRows(s, selection, readOffset)
+	}
+	return s.selections, nil
+}
+
+// selectIDs sets selection to the rows of ids, whose hashes are s.hashes. The part has no live row outside hashes.
+func (p *part) selectIDs(s *scratch, selection *rowSet, ids [][]byte, hashes collection.HashRange) {
+	list := s.rows.allocateSlice(len(ids))[:0]
+	for idIndex, id := range ids {
+		if !hashes.ContainsHash(s.hashes[idIndex]) {
+			continue
+		}
+		if row, isFound := p.findRow(s.hashes[idIndex], id, selection.rowCount); isFound {
+			list = append(list, row)
+		}
+	}
+	slices.Sort(list)
+	selection.list = slices.Compact(list)
+}
+
+// canDeferDeadRows reports whether a search refines fewer dead rows of the part than a bitmap would cost.
+func (p *part) canDeferDeadRows(laterRemovals []rowRemoval) bool {
+	const maxDeadShare, maxLaterRemovalCount = 0.25, 256
+	return p.segment != nil && p.segment.vectors.Index != nil && !p.segment.vectors.Index.HasLists() &&
+		float64(p.dead.rowCount) <= maxDeadShare*float64(p.rowCount) && len(laterRemovals) <= maxLaterRemovalCount
+}
+
+// removeDeadRows removes the rows that were dead at readOffset.
+func (p *part) removeDeadRows(s *scratch, selection *rowSet, readOffset collection.Offset) {
+	laterRemovals := p.getHistoryFrom(readOffset)
+	if p.dead.rowCount == len(laterRemovals) {
+		return
+	}
+	if s.defersDeadRows && selection.isFull() && p.canDeferDeadRows(laterRemovals) {
+		selection.isDead = func(row uint32) bool {
+			return p.dead.containsRow(row) && !slices.ContainsFunc(laterRemovals, func(removal rowRemoval) bool { return removal.row == row })
+		}
+		return
+	}
+	restoredRows := s.rows.allocateSlice(len(laterRemovals))[:0]
+	if selection.list != nil {
+		for _, removal := range laterRemovals {
+			if _, isSelected := slices.BinarySearch(selection.list, removal.row); isSelected {
+				restoredRows = append(restoredRows, removal.row)
+			}
+		}
+		selection.removeRows(s, p.dead.containsRow)
+		if len(restoredRows) > 0 {
+			selection.list = append(selection.list, restoredRows...)
+			slices.Sort(selection.list)
+		}
+		return
+	}
+	selection.convertToBitmap(s)
+	for _, removal := range laterRemovals {
+		if int(removal.row) < selection.rowCount && hasBit(selection.bitmap, removal.row) {
+			restoredRows = append(restoredRows, removal.row)
+		}
+	}
+	p.dead.clearRows(selection.bitmap)
+	for _, row := range restoredRows {
+		selection.bitmap[row/64] |= 1 << (row % 64)
+	}
+}

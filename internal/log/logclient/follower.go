@@ -1,0 +1,94 @@
+package logclient
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+const (
+	// followerConnectionCount connections carried twice as much as one between two VMs (journal/bulk-load-latency.md).
+	followerConnectionCount = 4
+	// followerTimeout is what a paused follower adds to a read, once per silentFollowerDelay.
+	followerTimeout     = time.Second
+	silentFollowerDelay = 10 * time.Second
+	// laggingFollowerDelay is how long a follower is avoided after it has answered with an error.
+	laggingFollowerDelay = 250 * time.Millisecond
+)
+
+var _ statemachine.FollowerReader = (*Client)(nil)
+
+// ReadFollower implements statemachine.FollowerReader.
+func (c *Client) ReadFollower(ctx context.Context, address statemachine.Address, body []byte, selector int) ([]byte, error) {
+	if err := c.checkShard(address.Shard); err != nil {
+		return nil, err
+	}
+	routing := &c.shards[address.Shard]
+	leader := routing.leader.Load()
+	follower := c.selectFollower(routing, leader, selector)
+	if follower == "" {
+		return nil, errcode.Errorf(errcode.Unavailable, "shard=%d has no available follower", address.Shard)
+	}
+	callContext, cancel := context.WithTimeout(ctx, followerTimeout)
+	defer cancel()
+	transport := c.followerTransports[selector%followerConnectionCount]
+	reply, err := transport.Call(callContext, follower, logproto.MethodReadFollower, logproto.AppendRequestHeader(nil, address), body)
+	reader := wire.NewReader(reply)
+	if header := logproto.ReadReplyHeader(&reader); err == nil && (reader.Err() != nil || header.Stamp.RestoreID != leader.stamp.RestoreID) {
+		err = errcode.Errorf(errcode.Unavailable, "address=%s is not a replica of this cluster's shard=%d", follower, address.Shard)
+	}
+	if err == nil {
+		return reader.PeekRemaining(), nil
+	}
+	if ctx.Err() == nil {
+		delay := laggingFollowerDelay
+		if isTransportError(err) {
+			delay = silentFollowerDelay
+		}
+		c.avoidFollower(routing, follower, delay)
+	}
+	return nil, err
+}
+
+// avoidFollower keeps follower reads from address for at least delay.
+func (c *Client) avoidFollower(routing *shardRouting, address string, delay time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if routing.avoidanceEndTimes == nil {
+		routing.avoidanceEndTimes = map[string]time.Time{}
+	}
+	if endTime := time.Now().Add(delay); endTime.After(routing.avoidanceEndTimes[address]) {
+		routing.avoidanceEndTimes[address] = endTime
+	}
+}
+
+// invalidateSilentLeader is invalidateLeader after a transport error. A request that has waited for an election must not
+// wait for the same node as a follower: together they exceed the 2 s that a collection may be unavailable.
+func (c *Client) invalidateSilentLeader(shard statemachine.ShardID, failed *leaderRoute) {
+	c.avoidFollower(&c.shards[shard], failed.address, silentFollowerDelay)
+	c.invalidateLeader(shard, failed)
+}
+
+// selectFollower returns "" if leader is nil, or if every follower is avoided.
+func (c *Client) selectFollower(routing *shardRouting, leader *leaderRoute, selector int) string {
+	if leader == nil {
+		return ""
+	}
+	now := time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(routing.avoidanceEndTimes, func(_ string, endTime time.Time) bool { return now.After(endTime) })
+	followers := slices.DeleteFunc(slices.Clone(routing.replicas), func(address string) bool {
+		return address == leader.address || !routing.avoidanceEndTimes[address].IsZero()
+	})
+	if len(followers) == 0 {
+		return ""
+	}
+	return followers[selector%len(followers)]
+}

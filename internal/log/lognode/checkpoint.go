@@ -1,0 +1,35 @@
+package lognode
+
+import (
+	"context"
+
+	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// ReadCheckpoint is multiraft.Replica.ReadCheckpoint for this node's replica of shard.
+func (n *Node) ReadCheckpoint(
+	ctx context.Context, shard statemachine.ShardID, minIndex statemachine.RaftIndex, read func(context.Context, *multiraft.CheckpointReader) error,
+) error {
+	replica := n.getReplicas()[shard]
+	if replica == nil {
+		return errcode.Errorf(errcode.Unavailable, "node=%s has no replica of shard=%d", n.config.Name, shard)
+	}
+	return replica.handle.ReadCheckpoint(ctx, minIndex, read)
+}
+
+// HeaderKey is the checkpoint key of the shard's time and the shard count. It sorts first. Every key of
+// a machine is its statemachine.ServiceID followed by the machine's own key.
+const HeaderKey = string(rune(keyPrefixHeader))
+
+// RestoreIDKey is the checkpoint key of logproto.Stamp.RestoreID, as a uint64. Only a restore writes it.
+const RestoreIDKey = "\xfe"
+
+// ReadHeaderTime returns the shard time in the value of HeaderKey.
+func ReadHeaderTime(value []byte) (statemachine.Time, error) {
+	reader := wire.NewReader(value)
+	header, err := readShardHeader(&reader)
+	return header.time, err
+}

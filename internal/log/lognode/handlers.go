@@ -1,0 +1,111 @@
+package lognode
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// A node answers errcode.Overloaded when a request would exceed one of these limits.
+const (
+	// maxCommandBytes bounds commands from arrival until they are applied: about a second of a fast disk.
+	maxCommandBytes = 384 << 20
+	// maxPacedBytes is the part of maxCommandBytes that delayed commands may hold, so that they cannot displace all others.
+	maxPacedBytes = 256 << 20
+	// maxReadBytes bounds reads from arrival until they are answered: about 100,000 small ones.
+	maxReadBytes = 64 << 20
+	// maxRelayBytes bounds the requests that wait for another node's reply.
+	maxRelayBytes = 128 << 20
+	// requestOverheadBytes is charged to each request for its bookkeeping.
+	requestOverheadBytes = 512
+)
+
+// byteBudget bounds the memory of requests in flight.
+type byteBudget struct {
+	used  atomic.Int64
+	limit int64
+}
+
+func (b *byteBudget) reserveRequest(call *rpc.ServerCall) bool {
+	if b.used.Add(int64(len(call.Body))+requestOverheadBytes) > b.limit {
+		b.releaseRequest(call)
+		return false
+	}
+	return true
+}
+
+func (b *byteBudget) releaseRequest(call *rpc.ServerCall) {
+	b.used.Add(-int64(len(call.Body)) - requestOverheadBytes)
+}
+
+func createOverloadedError(format string, arguments ...any) error {
+	err := errcode.Errorf(errcode.Overloaded, format, arguments...)
+	err.RetryAfter = time.Second
+	return err
+}
+
+func (n *Node) registerHandlers() {
+	n.server.Handle(logproto.MethodPropose, n.handlePropose)
+	n.server.Handle(logproto.MethodRead, func(call *rpc.ServerCall) { n.handleRead(call, true) })
+	n.server.Handle(logproto.MethodReadHint, func(call *rpc.ServerCall) { n.handleRead(call, false) })
+	n.server.Handle(logproto.MethodReadFollower, n.handleFollowerRead)
+	n.server.Handle(logproto.MethodRelay, n.handleRelay)
+	n.server.Handle(logproto.MethodGetRoute, func(call *rpc.ServerCall) {
+		reader := wire.NewReader(call.Body)
+		shard := logproto.ReadRequestHeader(&reader).Shard
+		call.Reply(reader.Err(), wire.Marshal(n.buildRoute(shard)))
+	})
+}
+
+func (n *Node) handlePropose(call *rpc.ServerCall) {
+	reader := wire.NewReader(call.Body)
+	address, envelope := logproto.ReadRequestHeader(&reader), logproto.ReadEnvelope(&reader)
+	if reader.Len() > logproto.MaxCommandBytes {
+		reader.Fail()
+	}
+	if leadership := n.routeRequest(call, address, reader.Err()); leadership != nil {
+		leadership.submitProposal(&proposal{
+			call: call, service: address.Service, envelope: envelope,
+			command: statemachine.Command{Kind: address.Kind, Body: reader.PeekRemaining()},
+		})
+	}
+}
+
+func (n *Node) handleRead(call *rpc.ServerCall, needsBarrier bool) {
+	reader := wire.NewReader(call.Body)
+	address := logproto.ReadRequestHeader(&reader)
+	if leadership := n.routeRequest(call, address, reader.Err()); leadership != nil {
+		leadership.submitRead(&read{
+			call: call, service: address.Service,
+			query: statemachine.Query{Kind: address.Kind, Body: reader.PeekRemaining()},
+		}, needsBarrier)
+	}
+}
+
+// routeRequest returns the leadership that serves address, or answers call and returns nil.
+func (n *Node) routeRequest(call *rpc.ServerCall, address statemachine.Address, decodeErr error) *leadership {
+	if decodeErr != nil {
+		call.Reply(errcode.Errorf(errcode.InvalidArgument, "log request of %d bytes: %v", len(call.Body), decodeErr))
+		return nil
+	}
+	leadership := n.getLeadership(address.Shard)
+	if leadership == nil {
+		sendReply(call, logproto.ReplyHeader{Status: logproto.StatusNotLeader}, nil)
+		return nil
+	}
+	if leadership.replica.getMachine(address.Service) == nil {
+		call.Reply(errcode.Errorf(errcode.InvalidArgument, "shard=%d does not host service=%d", address.Shard, address.Service))
+		return nil
+	}
+	return leadership
+}
+
+func sendReply(call *rpc.ServerCall, header logproto.ReplyHeader, payload []byte) {
+	var buffer [logproto.ReplyHeaderBytes]byte
+	call.Reply(nil, logproto.AppendReplyHeader(buffer[:0], header), payload)
+}

@@ -1,0 +1,298 @@
+package lognode
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/rpc"
+)
+
+const (
+	// queueExpiryInterval is how late a command is rejected if Raft takes no entries. It is below the client's reply margin.
+	queueExpiryInterval = 100 * time.Millisecond
+	// maxPipelinedEntryCount lets a busy shard fill every batch of its node while replication takes three
+	// batch intervals. Later commands stay queued, where a leader without a quorum can still reject them.
+	maxPipelinedEntryCount = 3
+	// pipelineBytes is the queue size at which an entry is built without waiting for any previous one.
+	pipelineBytes = 256 << 10
+	// maxQueueDelay is the wait of the oldest queued command above which a leader refuses the commands that
+	// reserve capacity at admission: writes, but not the commits of compactors. A leader without a quorum has
+	// stepped down by then.
+	maxQueueDelay = 1500 * time.Millisecond
+)
+
+// proposal is a command on its way through the leader: deduplication, admission, an optional delay,
+// the queue, the Raft log, and Apply. One goroutine at a time advances it, but endLeadership may finish it at any step.
+type proposal struct {
+	// call is the first attempt. It owns command.Body.
+	call        *rpc.ServerCall
+	service     statemachine.ServiceID
+	envelope    logproto.Envelope
+	command     statemachine.Command
+	arrivalTime statemachine.Time
+
+	// leadership.mutex guards the fields below.
+
+	// replyCall is the latest attempt.
+	replyCall   *rpc.ServerCall
+	release     func()
+	enqueueTime statemachine.Time
+	// delayTimer is set once the proposal has been delayed, which charges it to Node.pacedBytes until it finishes.
+	delayTimer             *time.Timer
+	isAppended, isFinished bool
+}
+
+// submitProposal deduplicates an attempt, and starts the admission of a new command.
+func (l *leadership) submitProposal(attempt *proposal) {
+	// The read lock spans both lookups: Apply records a result before the proposal leaves l.proposals.
+	l.replica.stateMutex.RLock()
+	recorded, isApplied := l.replica.results.findResult(getBucketNumber(attempt.envelope.FirstAttemptTime), attempt.envelope.ID)
+	isNew := !isApplied && l.registerProposal(attempt)
+	l.replica.stateMutex.RUnlock()
+	if isApplied {
+		l.replica.node.metrics.duplicateCount.Inc()
+		l.sendStatus(attempt.call, recorded.status, recorded.payload)
+	}
+	if isNew {
+		l.replica.node.background.countRequest(len(attempt.command.Body))
+		l.admitProposal(attempt, false)
+	}
+}
+
+// registerProposal returns true if attempt became a new proposal. Otherwise it has been answered, or waits for an earlier attempt.
+func (l *leadership) registerProposal(attempt *proposal) bool {
+	node, now := l.replica.node, l.getTime()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.rejections.expireBuckets(now)
+	rejection, isRejected := l.rejections.findResult(getBucketNumber(attempt.envelope.FirstAttemptTime), attempt.envelope.ID)
+	switch earlier := l.proposals[attempt.envelope.ID]; {
+	case l.proposals == nil:
+		sendReply(attempt.call, logproto.ReplyHeader{Status: logproto.StatusNotLeader}, nil)
+	case earlier != nil:
+		node.metrics.duplicateCount.Inc()
+		l.sendStatus(earlier.replyCall, logproto.StatusAmbiguous, nil)
+		earlier.replyCall = attempt.call
+	case attempt.envelope.Deadline.Term != l.term || attempt.envelope.Deadline.RestoreID != l.replica.restoreID ||
+		now >= attempt.envelope.Deadline.Time ||
+		getBucketNumber(attempt.envelope.FirstAttemptTime) < getFirstLiveBucket(now):
+		l.sendStatus(attempt.call, logproto.StatusStaleEnvelope, nil)
+	case isRejected:
+		node.metrics.duplicateCount.Inc()
+		l.sendStatus(attempt.call, logproto.StatusRejected, rejection.payload)
+	case !node.commandBytes.reserveRequest(attempt.call):
+		node.metrics.rejectionCount.Inc()
+		l.sendError(attempt.call, logproto.StatusRejected, createOverloadedError("log node=%q has more than %d bytes of commands in flight", node.config.Name, maxCommandBytes))
+	default:
+		attempt.replyCall, attempt.arrivalTime = attempt.call, now
+		l.proposals[attempt.envelope.ID] = attempt
+		return true
+	}
+	return false
+}
+
+func (l *leadership) requestAdmission(pending *proposal) (statemachine.Admission, error) {
+	if err := l.replica.handle.CheckWritable(); err != nil {
+		return statemachine.Admission{}, err
+	}
+	admitter, isAdmitter := l.replica.machines[pending.service].(statemachine.Admitter)
+	if !isAdmitter {
+		return statemachine.Admission{}, nil
+	}
+	l.replica.stateMutex.RLock()
+	defer l.replica.stateMutex.RUnlock()
+	pending.command.Time = l.getTime()
+	return admitter.Admit(&pending.command, l.replica.handle.GetLogStatus())
+}
+
+// admitProposal queues, delays or rejects pending. isConfirmed says that a read barrier has followed its arrival.
+func (l *leadership) admitProposal(pending *proposal, isConfirmed bool) {
+	admission, err := l.requestAdmission(pending)
+	if admission.Release != nil && (err != nil || admission.Retry) {
+		admission.Release()
+		admission.Release = nil
+	}
+	if !isConfirmed && logproto.IsRejectionPermanent(err) {
+		l.confirmRejection(pending)
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if pending.isFinished {
+		if admission.Release != nil {
+			admission.Release()
+		}
+		return
+	}
+	pending.release = admission.Release
+	switch {
+	case err != nil:
+		l.rejectProposalLocked(pending, err)
+	case admission.Release != nil && len(l.queue) > 0 && l.getTime()-l.queue[0].enqueueTime > statemachine.Time(maxQueueDelay):
+		l.rejectProposalLocked(pending, createOverloadedError("shard=%d has writes that waited more than %v for replication; retry at a lower rate",
+			l.replica.handle.GetGroup(), maxQueueDelay))
+	case admission.Delay > 0 || admission.Retry:
+		l.delayProposalLocked(pending, max(admission.Delay, time.Millisecond), admission.Retry)
+	default:
+		l.enqueueProposalLocked(pending)
+	}
+}
+
+// confirmRejection repeats the admission after a read barrier. A rejection such as NotFound states a
+// fact about the shard, and a deposed leader's state may be stale.
+func (l *leadership) confirmRejection(pending *proposal) {
+	l.replica.handle.ReadIndex(func(err error) {
+		if err == nil {
+			l.admitProposal(pending, true)
+			return
+		}
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.finishProposalLocked(pending, logproto.ReplyHeader{Status: logproto.StatusNotLeader}, nil)
+	})
+}
+
+func (l *leadership) delayProposalLocked(pending *proposal, delay time.Duration, needsAdmission bool) {
+	if l.getTime()+statemachine.Time(delay) >= pending.envelope.Deadline.Time {
+		l.rejectProposalLocked(pending, createOverloadedError("the write backlog did not shrink before the request's deadline; retry at a lower rate"))
+		return
+	}
+	if node := l.replica.node; pending.delayTimer == nil && !node.pacedBytes.reserveRequest(pending.call) {
+		l.rejectProposalLocked(pending, createOverloadedError("log node=%q is delaying more than %d bytes of writes; retry at a lower rate", node.config.Name, maxPacedBytes))
+		return
+	}
+	pending.delayTimer = time.AfterFunc(delay, func() {
+		if needsAdmission {
+			l.admitProposal(pending, false)
+			return
+		}
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if !pending.isFinished {
+			l.enqueueProposalLocked(pending)
+		}
+	})
+}
+
+func (l *leadership) enqueueProposalLocked(pending *proposal) {
+	pending.enqueueTime = l.getTime()
+	l.queue = append(l.queue, pending)
+	l.queuedBytes += len(pending.command.Body)
+	l.replica.handle.RecordArrival()
+	l.requestEntryLocked()
+	if l.expiryTimer == nil {
+		l.expiryTimer = time.AfterFunc(queueExpiryInterval, l.expireQueue)
+	}
+}
+
+// isEntryDueLocked lets small commands accumulate while earlier entries are in flight, because most of
+// an entry's cost is its messages and system calls. Each entry in flight asks for one more command in the next.
+func (l *leadership) isEntryDueLocked() bool {
+	return len(l.queue) > l.unappliedEntryCount && l.unappliedEntryCount < maxPipelinedEntryCount || l.queuedBytes >= pipelineBytes
+}
+
+func (l *leadership) requestEntryLocked() {
+	if l.isEntryDueLocked() {
+		l.replica.handle.NotifyProposal()
+	}
+}
+
+// expireQueue answers expired commands while Raft takes no entries, which turns unknown outcomes into rejections.
+func (l *leadership) expireQueue() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.rejectExpiredLocked(l.getTime())
+	l.expiryTimer = nil
+	if len(l.queue) > 0 {
+		l.expiryTimer = time.AfterFunc(queueExpiryInterval, l.expireQueue)
+	}
+}
+
+func (l *leadership) rejectExpiredLocked(now statemachine.Time) {
+	l.queue = slices.DeleteFunc(l.queue, func(pending *proposal) bool {
+		if now >= pending.envelope.Deadline.Time {
+			l.rejectProposalLocked(pending, errcode.Errorf(errcode.Unavailable, "shard=%d could not replicate the request before its deadline", l.replica.handle.GetGroup()))
+		}
+		if pending.isFinished {
+			l.queuedBytes -= len(pending.command.Body)
+		}
+		return pending.isFinished
+	})
+}
+
+// buildEntry encodes the head of the queue. This is the deadline check that I2 relies on: the entry's
+// position in the log is already fixed, so a pause after the check cannot let a later command overtake.
+func (l *leadership) buildEntry() []byte {
+	now := l.getTime()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.rejectExpiredLocked(now); !l.isEntryDueLocked() {
+		return nil
+	}
+	commandCount, entryBytes := 0, maxShardHeaderBytes
+	for _, pending := range l.queue {
+		commandBytes := maxCommandOverheadBytes + len(pending.command.Body)
+		if commandCount > 0 && entryBytes+commandBytes > targetEntryBytes {
+			break
+		}
+		commandCount, entryBytes = commandCount+1, entryBytes+commandBytes
+	}
+	entry := appendShardHeader(make([]byte, 0, entryBytes), shardHeader{time: now, shardCount: int(l.replica.node.shardCount.Load())})
+	for _, pending := range l.queue[:commandCount] {
+		pending.isAppended = true
+		l.queuedBytes -= len(pending.command.Body)
+		entry = appendLoggedCommand(entry, loggedCommand{
+			id: pending.envelope.ID, bucket: getBucketNumber(pending.envelope.FirstAttemptTime),
+			service: pending.service, kind: pending.command.Kind, body: pending.command.Body,
+		})
+	}
+	l.queue = slices.Delete(l.queue, 0, commandCount)
+	l.unappliedEntryCount++
+	l.requestEntryLocked()
+	l.replica.node.metrics.entryCount.Inc()
+	return entry
+}
+
+// completeProposals answers the commands of an applied entry.
+func (l *leadership) completeProposals(commands []appliedCommand) {
+	stamp := l.getStamp()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.unappliedEntryCount--
+	l.requestEntryLocked()
+	for _, applied := range commands {
+		if pending := l.proposals[applied.id]; pending != nil {
+			l.replica.node.metrics.proposalSeconds.Observe(time.Duration(stamp.Time - pending.arrivalTime).Seconds())
+			l.finishProposalLocked(pending, logproto.ReplyHeader{Status: applied.result.status, Stamp: stamp}, applied.result.payload)
+		}
+	}
+}
+
+func (l *leadership) rejectProposalLocked(pending *proposal, err error) {
+	l.replica.node.metrics.rejectionCount.Inc()
+	if logproto.IsRejectionPermanent(err) {
+		l.rejections.recordResult(getBucketNumber(pending.envelope.FirstAttemptTime), pending.envelope.ID, nil, err)
+	}
+	l.finishProposalLocked(pending, logproto.ReplyHeader{Status: logproto.StatusRejected, Stamp: l.getStamp()}, errcode.AppendError(nil, err))
+}
+
+// finishProposalLocked releases everything that pending holds and answers it, unless that has been done.
+func (l *leadership) finishProposalLocked(pending *proposal, header logproto.ReplyHeader, payload []byte) {
+	if pending.isFinished {
+		return
+	}
+	pending.isFinished = true
+	delete(l.proposals, pending.envelope.ID)
+	l.replica.node.commandBytes.releaseRequest(pending.call)
+	if pending.delayTimer != nil {
+		pending.delayTimer.Stop()
+		l.replica.node.pacedBytes.releaseRequest(pending.call)
+	}
+	if pending.release != nil {
+		pending.release()
+	}
+	sendReply(pending.replyCall, header, payload)
+}

@@ -1,0 +1,180 @@
+package lognode
+
+import (
+	"sync"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/rpc"
+)
+
+const (
+	// largeReadBytes is the payload size from which a read gets its own goroutine, so that it does not delay barriers.
+	largeReadBytes = 256 << 10
+	// largeReadConcurrency bounds the large replies that a node assembles at once.
+	largeReadConcurrency = 8
+	// maxPooledReplyBytes holds a page of a compactor's log read.
+	maxPooledReplyBytes = 4 << 20
+	// replySlackBytes holds the checksums and chunk remainders that a read from the WAL puts after its result.
+	replySlackBytes = 16 << 10
+)
+
+type read struct {
+	call        *rpc.ServerCall
+	service     statemachine.ServiceID
+	query       statemachine.Query
+	arrivalTime statemachine.Time
+	hasBarrier  bool
+}
+
+// readQueue passes reads whose barrier is complete from the Raft goroutine, which serves every shard
+// and must not wait for a disk, to the leadership's read goroutine. Node.readBytes bounds it.
+type readQueue struct {
+	wake chan struct{}
+
+	mutex    sync.Mutex // guards reads and isClosed
+	reads    []*read
+	isClosed bool
+}
+
+func (q *readQueue) pushRead(ready *read) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed {
+		return false
+	}
+	if q.reads = append(q.reads, ready); len(q.reads) == 1 {
+		select {
+		case q.wake <- struct{}{}:
+		default:
+		}
+	}
+	return true
+}
+
+// takeReads returns the queued reads, and reuses buffer for the next.
+func (q *readQueue) takeReads(buffer []*read, shouldClose bool) []*read {
+	clear(buffer)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	reads := q.reads
+	q.reads, q.isClosed = buffer[:0], shouldClose
+	return reads
+}
+
+func (l *leadership) submitRead(pending *read, needsBarrier bool) {
+	if node := l.replica.node; !node.readBytes.reserveRequest(pending.call) {
+		node.metrics.rejectionCount.Inc()
+		l.sendError(pending.call, logproto.StatusFailed, createOverloadedError("log node=%q has more than %d bytes of reads in flight", node.config.Name, maxReadBytes))
+		return
+	}
+	if !needsBarrier {
+		l.enqueueRead(pending)
+		return
+	}
+	l.replica.node.background.countRequest(0)
+	pending.arrivalTime, pending.hasBarrier = l.getTime(), true
+	l.replica.handle.RecordArrival()
+	// Reads share a round only if it starts after their arrival (I9).
+	l.replica.handle.ReadIndex(func(err error) {
+		switch {
+		case err == nil:
+			l.enqueueRead(pending)
+		case errcode.GetCode(err) == errcode.Overloaded:
+			l.finishRead(pending, nil, err)
+		default:
+			l.redirectRead(pending)
+		}
+	})
+}
+
+func (l *leadership) enqueueRead(pending *read) {
+	if !l.reads.pushRead(pending) {
+		l.redirectRead(pending)
+	}
+}
+
+func (l *leadership) runReads() {
+	var batch []*read
+	for {
+		select {
+		case <-l.reads.wake:
+			batch = l.reads.takeReads(batch, false)
+			for _, ready := range batch {
+				l.executeRead(ready)
+			}
+		case <-l.ctx.Done():
+			for _, ready := range l.reads.takeReads(nil, true) {
+				l.redirectRead(ready)
+			}
+			return
+		}
+	}
+}
+
+func (l *leadership) executeRead(ready *read) {
+	replica, node := l.replica, l.replica.node
+	replica.stateMutex.RLock()
+	ready.query.Time, ready.query.Log = l.getTime(), replica.handle.GetLogStatus()
+	reply, err := replica.machines[ready.service].Read(&ready.query)
+	replica.stateMutex.RUnlock()
+	if ready.hasBarrier {
+		node.metrics.barrierSeconds.Observe(time.Duration(ready.query.Time - ready.arrivalTime).Seconds())
+	}
+	switch {
+	case err != nil || reply.Complete == nil:
+		l.finishRead(ready, reply.Body, err)
+	case reply.PayloadBytes < largeReadBytes:
+		l.completeRead(ready, reply)
+	default:
+		l.startLargeRead(ready, reply)
+	}
+}
+
+func (l *leadership) startLargeRead(ready *read, reply statemachine.Reply) {
+	node := l.replica.node
+	var delay time.Duration
+	if reply.IsBackground && ready.query.Log.DiskUsage < maxPacedDiskUsage {
+		delay = node.background.reserveRead(time.Now(), reply.PayloadBytes)
+	}
+	node.goroutines.Go(func() {
+		clock.SleepFor(l.ctx, delay)
+		select {
+		case node.largeReadSlots <- struct{}{}:
+			l.completeRead(ready, reply)
+			<-node.largeReadSlots
+		case <-l.ctx.Done():
+			l.redirectRead(ready)
+		}
+	})
+}
+
+func (l *leadership) completeRead(ready *read, reply statemachine.Reply) {
+	buffers := &l.replica.node.replyBuffers
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	body, err := l.replica.assembleReply(buffer, reply)
+	if err != nil && l.ctx.Err() != nil {
+		// The replica may have been removed with its entries. The next leader has them.
+		l.redirectRead(ready)
+		return
+	}
+	l.finishRead(ready, body, err)
+}
+
+func (l *leadership) finishRead(ready *read, body []byte, err error) {
+	l.replica.node.readBytes.releaseRequest(ready.call)
+	if err != nil {
+		l.sendError(ready.call, logproto.StatusFailed, err)
+	} else {
+		l.sendStatus(ready.call, logproto.StatusSucceeded, body)
+	}
+}
+
+func (l *leadership) redirectRead(pending *read) {
+	l.replica.node.readBytes.releaseRequest(pending.call)
+	sendReply(pending.call, logproto.ReplyHeader{Status: logproto.StatusNotLeader}, nil)
+}

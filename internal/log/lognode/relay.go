@@ -1,0 +1,58 @@
+package lognode
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// getRemoteLeader returns the address of the leader that the local replica of shard follows, or "".
+func (n *Node) getRemoteLeader(shard statemachine.ShardID) string {
+	if replica := n.getReplicas()[shard]; replica != nil {
+		if leader := replica.handle.GetStatus().Leader; leader.Name != n.config.Name {
+			return leader.Address
+		}
+	}
+	return ""
+}
+
+// handleRelay forwards a request to its shard's leader once, unchanged. The client's envelope and the
+// leader's stamp pass through, so to both a relay is only a network delay.
+func (n *Node) handleRelay(call *rpc.ServerCall) {
+	reader := wire.NewReader(call.Body)
+	method := logproto.ReadRelayHeader(&reader)
+	request := reader.PeekRemaining()
+	shard := logproto.ReadRequestHeader(&reader).Shard
+	if reader.Err() != nil {
+		call.Reply(errcode.Errorf(errcode.InvalidArgument, "relay request of %d bytes for method=%#04x: %v", len(call.Body), uint16(method), reader.Err()))
+		return
+	}
+	leaderAddress := n.getRemoteLeader(shard)
+	if leaderAddress == "" {
+		call.Reply(nil, []byte{logproto.RelayNotSent})
+		return
+	}
+	if !n.relayBytes.reserveRequest(call) {
+		call.Reply(createOverloadedError("log node=%s has relay_bytes=%d in flight, which is its limit", n.config.Name, maxRelayBytes))
+		return
+	}
+	n.metrics.relayCount.Inc()
+	n.goroutines.Go(func() {
+		defer n.relayBytes.releaseRequest(call)
+		ctx, cancel := context.WithTimeout(n.ctx, statemachine.RequestTimeout)
+		defer cancel()
+		switch reply, err := n.relayTransport.Call(ctx, leaderAddress, method, request); {
+		case errors.Is(err, rpc.ErrNotSent):
+			call.Reply(nil, []byte{logproto.RelayNotSent})
+		case errors.Is(err, rpc.ErrNoReply):
+			call.Reply(nil, []byte{logproto.RelayNoReply})
+		default:
+			call.Reply(err, []byte{logproto.RelayAnswered}, reply)
+		}
+	})
+}

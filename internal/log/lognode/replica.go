@@ -1,0 +1,238 @@
+package lognode
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// The first byte of a checkpoint key is a statemachine.ServiceID, followed by that machine's key, or one of these.
+const (
+	// keyPrefixHeader is the whole key of the shardHeader, whose version also covers the deduplication table.
+	keyPrefixHeader = 0
+	// keyPrefixDeduplication precedes the keys of the deduplicationTable.
+	keyPrefixDeduplication = 0xff
+)
+
+// replica is the state of one shard on this node. It implements multiraft.Application.
+type replica struct {
+	node   *Node
+	handle *multiraft.Replica
+	// machines is indexed by ServiceID, and has nil for a service that the shard does not host.
+	machines []statemachine.Machine
+	// restoreID is the value of RestoreIDKey. It never changes after the load.
+	restoreID uint64
+	// leadership is nil unless this replica leads.
+	leadership atomic.Pointer[leadership]
+	// command and applied are buffers of Apply.
+	command statemachine.Command
+	applied []appliedCommand
+
+	stateMutex sync.RWMutex // guards the machines and the fields below; precedes leadership.mutex
+	header     shardHeader
+	results    *deduplicationTable
+}
+
+type appliedCommand struct {
+	id     logproto.RequestID
+	result result
+}
+
+func newReplica(node *Node, handle *multiraft.Replica) *replica {
+	created := &replica{node: node, handle: handle, results: newDeduplicationTable()}
+	for _, service := range created.listServices() {
+		for len(created.machines) <= int(service.ID) {
+			created.machines = append(created.machines, nil)
+		}
+		created.machines[service.ID] = service.NewMachine(handle.GetGroup())
+	}
+	return created
+}
+
+func (r *replica) listServices() []statemachine.Service {
+	var services []statemachine.Service
+	for _, service := range r.node.config.Services {
+		if service.IsSystem == (r.handle.GetGroup() == statemachine.SystemShard) {
+			services = append(services, service)
+		}
+	}
+	return services
+}
+
+func (r *replica) getMachine(service statemachine.ServiceID) statemachine.Machine {
+	if int(service) >= len(r.machines) {
+		return nil
+	}
+	return r.machines[service]
+}
+
+func (r *replica) Start() { r.node.setReplica(r.handle.GetGroup(), r) }
+
+func (r *replica) Stop() {
+	r.SetLeadership(multiraft.Leadership{})
+	r.node.setReplica(r.handle.GetGroup(), nil)
+}
+
+func (r *replica) SetLeadership(state multiraft.Leadership) {
+	current := r.leadership.Load()
+	if current != nil && state.IsLeader && state.Term == current.term {
+		return
+	}
+	if current != nil {
+		r.leadership.Store(nil)
+		current.endLeadership()
+	}
+	if state.IsLeader {
+		r.leadership.Store(startLeadership(r, state.Term, r.header.time))
+	}
+}
+
+func (r *replica) BuildProposal(term uint64, _ statemachine.RaftIndex) []byte {
+	if leadership := r.leadership.Load(); leadership != nil && leadership.term == term {
+		return leadership.buildEntry()
+	}
+	return nil
+}
+
+// Apply panics on an entry that it cannot execute, because skipping it would make the replicas diverge.
+func (r *replica) Apply(entry multiraft.Entry) {
+	if len(entry.Data) == 0 {
+		return
+	}
+	r.stateMutex.Lock()
+	err := r.applyEntryLocked(entry)
+	r.stateMutex.Unlock()
+	if err != nil {
+		panic(fmt.Sprintf("apply index=%d of shard=%d: %v", entry.Index, r.handle.GetGroup(), err))
+	}
+	if leadership := r.leadership.Load(); leadership != nil {
+		leadership.completeProposals(r.applied)
+	}
+	clear(r.applied)
+	r.applied, r.command = r.applied[:0], statemachine.Command{}
+}
+
+func (r *replica) applyEntryLocked(entry multiraft.Entry) error {
+	reader := wire.NewReader(entry.Data)
+	header, err := readShardHeader(&reader)
+	if err != nil {
+		return err
+	}
+	r.advanceHeaderLocked(header)
+	for reader.Len() > 0 {
+		logged := readLoggedCommand(&reader)
+		if err := reader.Err(); err != nil {
+			return err
+		}
+		machine := r.getMachine(logged.service)
+		if machine == nil {
+			return fmt.Errorf("service=%d is not configured", logged.service)
+		}
+		recorded, isDuplicate := r.results.findResult(logged.bucket, logged.id)
+		switch {
+		case isDuplicate:
+		case logged.bucket < r.results.firstLiveBucket:
+			recorded.status = logproto.StatusStaleEnvelope
+		default:
+			r.command = statemachine.Command{Kind: logged.kind, Body: logged.body, Time: r.header.time, Location: statemachine.PayloadLocation{
+				Index: entry.Index, Position: uint32(len(entry.Data) - reader.Len() - len(logged.body)), Length: uint32(len(logged.body)),
+			}}
+			payload, err := machine.Apply(&r.command)
+			recorded = r.results.recordResult(logged.bucket, logged.id, payload, err)
+		}
+		r.applied = append(r.applied, appliedCommand{id: logged.id, result: recorded})
+	}
+	return nil
+}
+
+func (r *replica) advanceHeaderLocked(header shardHeader) {
+	r.header.time = max(r.header.time, header.time)
+	r.results.expireBuckets(r.header.time)
+	if r.header.shardCount == 0 {
+		r.header.shardCount = header.shardCount
+		// A mismatch is reported through Node.Failed. The entry itself is valid.
+		_ = r.node.recordShardCount(header.shardCount)
+	}
+}
+
+// prefixWriter prepends one byte to each key.
+type prefixWriter struct {
+	writer statemachine.ChangeWriter
+	key    []byte
+}
+
+func (w *prefixWriter) SetKey(key, value []byte) {
+	w.key = append(w.key[:1], key...)
+	w.writer.SetKey(w.key, value)
+}
+
+func (w *prefixWriter) DeleteKey(key []byte) {
+	w.key = append(w.key[:1], key...)
+	w.writer.DeleteKey(w.key)
+}
+
+func (r *replica) WriteChanges(writer statemachine.ChangeWriter) {
+	r.stateMutex.Lock()
+	defer r.stateMutex.Unlock()
+	writer.SetKey([]byte{keyPrefixHeader}, appendShardHeader(nil, r.header))
+	r.results.writeChanges(&prefixWriter{writer: writer, key: []byte{keyPrefixDeduplication}})
+	for service, machine := range r.machines {
+		if machine != nil {
+			machine.WriteChanges(&prefixWriter{writer: writer, key: []byte{byte(service)}})
+		}
+	}
+}
+
+func (r *replica) GetRetainedIndex() (statemachine.RaftIndex, bool) {
+	r.stateMutex.Lock()
+	defer r.stateMutex.Unlock()
+	var oldestIndex statemachine.RaftIndex
+	isAnyRetained := false
+	for _, machine := range r.machines {
+		if retainer, isRetainer := machine.(statemachine.Retainer); isRetainer {
+			if index, isRetained := retainer.GetRetainedIndex(); isRetained && (!isAnyRetained || index < oldestIndex) {
+				oldestIndex, isAnyRetained = index, true
+			}
+		}
+	}
+	return oldestIndex, isAnyRetained
+}
+
+func (r *replica) LoadKey(key, value []byte) error {
+	switch {
+	case len(key) == 1 && key[0] == keyPrefixHeader:
+		reader := wire.NewReader(value)
+		header, err := readShardHeader(&reader)
+		if err == nil {
+			r.advanceHeaderLocked(header)
+		}
+		return err
+	case string(key) == RestoreIDKey:
+		reader := wire.NewReader(value)
+		r.restoreID = reader.ReadUint64()
+		return reader.Err()
+	case len(key) > 0 && key[0] == keyPrefixDeduplication:
+		return r.results.loadChunk(key[1:], value)
+	case len(key) > 0 && r.getMachine(statemachine.ServiceID(key[0])) != nil:
+		return r.machines[key[0]].LoadKey(key[1:], value)
+	}
+	return errcode.Errorf(errcode.Internal, "checkpoint key=%x of shard=%d belongs to no configured service", key, r.handle.GetGroup())
+}
+
+func (r *replica) FinishLoad() error {
+	for service, machine := range r.machines {
+		if machine == nil {
+			continue
+		}
+		if err := machine.FinishLoad(); err != nil {
+			return fmt.Errorf("load service=%d of shard=%d: %w", service, r.handle.GetGroup(), err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+// Package logproto defines the messages between logclient and lognode. The rpc preamble carries their version.
+//
+// A read request is a RequestHeader and the body. A proposal is a RequestHeader, an Envelope and the
+// body. Every reply to either is a ReplyHeader and a payload.
+package logproto
+
+import (
+	"math/rand/v2"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+const (
+	// MethodPropose applies a command at most once.
+	MethodPropose rpc.Method = 0x0200 + iota
+	// MethodRead answers a query after a read barrier.
+	MethodRead
+	// MethodReadHint answers a query from the presumed leader's state.
+	MethodReadHint
+	// MethodGetRoute takes a request header and returns a Route. Any log node answers it, without a quorum.
+	MethodGetRoute
+	// MethodRelay takes a relay header and a request of one of the methods above, which a follower passes to its leader.
+	MethodRelay
+	// MethodReadFollower answers a query from the state that any replica has applied. The reply's Stamp has only a RestoreID.
+	MethodReadFollower
+)
+
+// The reply to MethodRelay starts with one of these bytes. An error means that the request was not appended.
+const (
+	// RelayAnswered precedes the leader's reply.
+	RelayAnswered byte = iota + 1
+	// RelayNotSent means that no leader has received the request or will.
+	RelayNotSent
+	// RelayNoReply means that a leader may have received the request.
+	RelayNoReply
+)
+
+// AppendRelayHeader appends method as a uvarint.
+func AppendRelayHeader(destination []byte, method rpc.Method) []byte {
+	return wire.AppendUvarint(destination, uint64(method))
+}
+
+// ReadRelayHeader decodes the output of AppendRelayHeader, and fails reader for a method that is not relayed.
+func ReadRelayHeader(reader *wire.Reader) rpc.Method {
+	method := reader.ReadUvarint()
+	if method < uint64(MethodPropose) || method > uint64(MethodGetRoute) {
+		reader.Fail()
+	}
+	return rpc.Method(method)
+}
+
+// MaxCommandBytes bounds the body of one command, so that it fits in a Raft entry.
+const MaxCommandBytes = 47 << 20
+
+// RequestID identifies all attempts of one command.
+type RequestID [16]byte
+
+// NewRequestID returns 128 random bits.
+func NewRequestID() RequestID {
+	var id RequestID
+	wire.AppendUint64(wire.AppendUint64(id[:0], rand.Uint64()), rand.Uint64())
+	return id
+}
+
+// ReadRequestID decodes the 16 bytes of a RequestID.
+func ReadRequestID(reader *wire.Reader) RequestID {
+	var id RequestID
+	copy(id[:], reader.ReadFixed(len(id)))
+	return id
+}
+
+// RequestHeaderBytes is the size of: uint32 shard, uint8 service, uint8 kind.
+const RequestHeaderBytes = 6
+
+// AppendRequestHeader appends the encoding of address.
+func AppendRequestHeader(destination []byte, address statemachine.Address) []byte {
+	return append(wire.AppendUint32(destination, uint32(address.Shard)), byte(address.Service), byte(address.Kind))
+}
+
+// ReadRequestHeader decodes the output of AppendRequestHeader.
+func ReadRequestHeader(reader *wire.Reader) statemachine.Address {
+	return statemachine.Address{
+		Shard:   statemachine.ShardID(reader.ReadUint32()),
+		Service: statemachine.ServiceID(reader.ReadUint8()),
+		Kind:    statemachine.Kind(reader.ReadUint8()),
+	}
+}
+
+// Stamp is a reading of the clock of the leader of Term.
+type Stamp struct {
+	Term uint64
+	Time statemachine.Time
+	// RestoreID is random in a restored cluster, and otherwise zero. A restored cluster has its source's
+	// collection IDs with another history, so a client accepts only the value that it saw first.
+	RestoreID uint64
+}
+
+func appendStamp(destination []byte, stamp Stamp) []byte {
+	return wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(destination, stamp.Term), uint64(stamp.Time)), stamp.RestoreID)
+}
+
+func readStamp(reader *wire.Reader) Stamp {
+	return Stamp{Term: reader.ReadUint64(), Time: statemachine.Time(reader.ReadUint64()), RestoreID: reader.ReadUint64()}
+}
+
+// Envelope makes a command safe to retry and safe to abandon.
+type Envelope struct {
+	ID RequestID
+	// Deadline names the only leader that may append this attempt, and the time on its clock from which it may not.
+	Deadline Stamp
+	// FirstAttemptTime selects the deduplication bucket. It is equal in all attempts that can have been appended.
+	FirstAttemptTime statemachine.Time
+}
+
+// EnvelopeBytes is the size of: 16 bytes ID, uint64 term, uint64 deadline, uint64 restore ID, uint64 first attempt time.
+const EnvelopeBytes = 48
+
+// AppendEnvelope appends the encoding of envelope.
+func AppendEnvelope(destination []byte, envelope *Envelope) []byte {
+	destination = appendStamp(append(destination, envelope.ID[:]...), envelope.Deadline)
+	return wire.AppendUint64(destination, uint64(envelope.FirstAttemptTime))
+}
+
+// ReadEnvelope decodes the output of AppendEnvelope.
+func ReadEnvelope(reader *wire.Reader) Envelope {
+	return Envelope{ID: ReadRequestID(reader), Deadline: readStamp(reader), FirstAttemptTime: statemachine.Time(reader.ReadUint64())}
+}
+
+// Status is the outcome of one attempt. StatusSucceeded and StatusFailed are stored in the deduplication table.
+type Status uint8
+
+const (
+	// StatusSucceeded is final. The payload is the machine's result.
+	StatusSucceeded Status = iota + 1
+	// StatusFailed is final. The payload is the machine's error, encoded by errcode.AppendError.
+	StatusFailed
+	// StatusRejected means that this attempt was not appended. The payload is the reason, encoded by errcode.AppendError.
+	StatusRejected
+	// StatusNotLeader means that this attempt was not appended, because the node does not lead the shard.
+	StatusNotLeader
+	// StatusStaleEnvelope means that this attempt was not appended, because its term is not the
+	// leader's, its deadline has passed or its deduplication bucket has expired.
+	StatusStaleEnvelope
+	// StatusAmbiguous means that the command may be appended, and that this node will not report its result.
+	StatusAmbiguous
+)
+
+// IsRejectionPermanent reports whether the reason of StatusRejected states a fact about the shard. The leader then
+// appends no other attempt of the command in its term.
+func IsRejectionPermanent(reason error) bool {
+	code := errcode.GetCode(reason)
+	return code != errcode.OK && code != errcode.Overloaded && code != errcode.Unavailable
+}
+
+// ReplyHeader starts every reply. Stamp is zero unless the node leads the shard.
+type ReplyHeader struct {
+	Status Status
+	Stamp  Stamp
+}
+
+// ReplyHeaderBytes is the size of: uint8 status, uint64 term, uint64 time, uint64 restore ID.
+const ReplyHeaderBytes = 25
+
+// AppendReplyHeader appends the encoding of header.
+func AppendReplyHeader(destination []byte, header ReplyHeader) []byte {
+	return appendStamp(append(destination, byte(header.Status)), header.Stamp)
+}
+
+// ReadReplyHeader decodes the output of AppendReplyHeader.
+func ReadReplyHeader(reader *wire.Reader) ReplyHeader {
+	return ReplyHeader{Status: Status(reader.ReadUint8()), Stamp: readStamp(reader)}
+}
+
+// Route is what one log node knows about a shard. It is encoded by wire.Marshal.
+type Route struct {
+	// ShardCount is zero if the node has not learned it yet.
+	ShardCount int `cbor:"1,keyasint"`
+	// Stamp is zero unless the answering node leads the shard.
+	Stamp Stamp `cbor:"2,keyasint"`
+	// Replicas holds the addresses of the shard's replicas.
+	Replicas []string `cbor:"3,keyasint"`
+	// LogNodes holds the addresses of all known log nodes.
+	LogNodes []string `cbor:"4,keyasint"`
+	// Leader is the address of the leader that the answering node follows, if any.
+	Leader string `cbor:"5,keyasint,omitempty"`
+}

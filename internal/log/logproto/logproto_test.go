@@ -1,0 +1,34 @@
+package logproto
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+func TestRequestIDsDiffer(t *testing.T) {
+	if first, second := NewRequestID(), NewRequestID(); bytes.Equal(first[:8], second[:8]) || bytes.Equal(first[8:], second[8:]) {
+		t.Errorf("request IDs %x and %x share a half", first, second)
+	}
+}
+
+func FuzzHeadersRoundTrip(f *testing.F) {
+	seed := AppendRequestHeader(nil, statemachine.Address{Shard: 7, Service: 2, Kind: 3})
+	seed = AppendEnvelope(seed, &Envelope{ID: RequestID{1, 15: 2}, Deadline: Stamp{Term: 4, Time: 5}, FirstAttemptTime: 6})
+	f.Add(AppendReplyHeader(seed, ReplyHeader{Status: StatusRejected, Stamp: Stamp{Term: 8, Time: 9}}))
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		const length = RequestHeaderBytes + EnvelopeBytes + ReplyHeaderBytes
+		reader := wire.NewReader(data)
+		address, envelope, reply := ReadRequestHeader(&reader), ReadEnvelope(&reader), ReadReplyHeader(&reader)
+		if (reader.Err() == nil) != (len(data) >= length) {
+			t.Fatalf("%d bytes gave error=%v", len(data), reader.Err())
+		}
+		encoded := AppendReplyHeader(AppendEnvelope(AppendRequestHeader(nil, address), &envelope), reply)
+		if reader.Err() == nil && !bytes.Equal(encoded, data[:length]) {
+			t.Errorf("encoded=%x, expected %x", encoded, data[:length])
+		}
+	})
+}

@@ -1,0 +1,112 @@
+package multiraft
+
+import (
+	"context"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// catchUpTimeout bounds the wait of ReadCheckpoint for a replica that is behind.
+const catchUpTimeout = 2 * time.Second
+
+// CheckpointReader reads one stored checkpoint of a replica, without any lock.
+type CheckpointReader struct {
+	replica *Replica
+	state   replicaState
+	keys    keyIterator
+	pin     *filePin
+}
+
+// ReadCheckpoint stores a checkpoint that has applied minIndex, and keeps it readable until read returns.
+// The context of read also ends when the host stops.
+func (r *Replica) ReadCheckpoint(ctx context.Context, minIndex statemachine.RaftIndex, read func(context.Context, *CheckpointReader) error) error {
+	s := r.session
+	if !s.addTask() {
+		return errHostClosed
+	}
+	defer s.tasks.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	for deadline := time.Now().Add(catchUpTimeout); r.GetStatus().AppliedIndex < minIndex; {
+		if time.Now().After(deadline) || !clock.SleepFor(ctx, tickInterval) {
+			return errcode.Errorf(errcode.Unavailable, "replica of group=%d has applied_index=%d, expected at least %d", r.group, r.GetStatus().AppliedIndex, minIndex)
+		}
+	}
+	reader := &CheckpointReader{replica: r}
+	defer reader.ReleaseEntries()
+	s.storageLock.acquire()
+	var err error
+	reader.state, reader.keys, reader.pin, err = r.openCheckpoint()
+	s.storageLock.release()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = reader.keys.iterator.Close() }() // VisitKeys has reported its errors.
+	return read(ctx, reader)
+}
+
+// openCheckpoint stores a checkpoint and keeps it readable. The caller holds the storageLock, and removes
+// the pin, also after an error.
+func (r *Replica) openCheckpoint() (state replicaState, keys keyIterator, pin *filePin, err error) {
+	s := r.session
+	if err := s.writeCheckpoint(); err != nil {
+		return state, keys, nil, err
+	}
+	s.runLocked(func() {
+		if r.isActive {
+			state = r.checkpoint
+			pin = s.pinFiles(r.log.getOldestFile(state.RetainedIndex, s.wal.GetSyncedFile()))
+		}
+	})
+	if pin == nil {
+		return state, keys, nil, errcode.Errorf(errcode.Unavailable, "replica of group=%d was stopped", r.group)
+	}
+	keys, err = s.store.newKeyIterator(r.instance)
+	return state, keys, pin, err
+}
+
+// VisitKeys passes the keys in ascending order. It may be called again.
+func (c *CheckpointReader) VisitKeys(visit func(key, value []byte) error) error {
+	return c.keys.visitKeys(visit)
+}
+
+// VisitEntries passes the retained entries in ascending order. It must precede ReleaseEntries.
+func (c *CheckpointReader) VisitEntries(visit func(index statemachine.RaftIndex, data []byte) error) error {
+	s := c.replica.session
+	for index := c.state.RetainedIndex; index <= c.state.AppliedIndex; index++ {
+		entry, err := c.replica.log.readEntry(s.wal, index)
+		if errcode.GetCode(err) == errcode.Corruption {
+			s.fail(err)
+		}
+		if err == nil {
+			err = visit(statemachine.RaftIndex(index), entry.Data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReleaseEntries lets the WAL delete the retained entries.
+func (c *CheckpointReader) ReleaseEntries() {
+	s := c.replica.session
+	s.runLocked(func() { delete(s.retention.pins, c.pin) })
+}
+
+// storeInitialKeys stages the keys that a replica of a new cluster starts with.
+func (s *session) storeInitialKeys(group statemachine.ShardID, instance instanceID) error {
+	if s.config.LoadInitialKeys == nil {
+		return nil
+	}
+	batch := s.store.newBatch()
+	batch.selectInstance(instance)
+	if err := s.config.LoadInitialKeys(s.ctx, group, batch); err != nil {
+		return err
+	}
+	return s.store.stageBatch(batch)
+}

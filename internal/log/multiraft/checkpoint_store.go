@@ -1,0 +1,245 @@
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/log/wal"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// The checkpoint store is a Pebble database with these keys:
+//
+//	'k' instance:u64be key   a value of an Application
+//	'n'                      the nodeState, as CBOR
+const (
+	applicationKeyTag   = 'k'
+	nodeStateKey        = "n"
+	instancePrefixBytes = 9
+	nodeStateVersion    = 1
+)
+
+// nodeState is everything in a checkpoint except the Applications' keys.
+type nodeState struct {
+	Version     int
+	Incarnation incarnation
+	// IsPublished is set once the object store has a marker for Incarnation.
+	IsPublished bool
+	// Generation counts the replicas that were installed or destroyed. The WAL repeats it, which exposes a
+	// checkpoint store that has lost such a change.
+	Generation uint64
+	// Recovery needs the WAL batches after ReplaySequence, at least up to SyncedSequence.
+	ReplaySequence, SyncedSequence wal.Sequence
+	Replicas                       map[statemachine.ShardID]replicaState
+	DestroyedReplicas              map[statemachine.ShardID]uint64
+	Peers                          map[string]peerRecord
+	// LearnedConfigs has the configuration that removed each destroyed replica. It leads a poll to the current members.
+	LearnedConfigs map[statemachine.ShardID]groupConfig `cbor:",omitempty"`
+}
+
+// replicaState is the Raft state that belongs to a replica's stored keys.
+type replicaState struct {
+	Instance                  instanceID
+	ReplicaID                 uint64
+	Term, Vote                uint64
+	AppliedIndex, AppliedTerm uint64
+	// RetainedIndex is the first entry that the replica needs, at most AppliedIndex + 1.
+	RetainedIndex uint64
+	Config        groupConfig
+}
+
+// checkpointStore runs Pebble without its own log: a commit is a flush, and the shared WAL covers the rest.
+type checkpointStore struct {
+	ctx context.Context
+	db  *pebble.DB
+	fs  *checkpointFS
+	// hasChanged is set by each commit, and cleared by a purge.
+	hasChanged atomic.Bool
+}
+
+// pebbleLogger ends the session where Pebble would exit the process.
+type pebbleLogger struct {
+	libraryLogger
+	fail func(error)
+}
+
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.fail(errcode.Errorf(errcode.Internal, "checkpoint store: "+format, arguments...))
+}
+
+func openCheckpointStore(ctx context.Context, baseFS vfs.FS, path string, logger *slog.Logger, fail func(error)) (*checkpointStore, error) {
+	store := &checkpointStore{ctx: ctx, fs: &checkpointFS{FS: baseFS, ctx: ctx, logger: logger}}
+	var err error
+	store.db, err = pebble.Open(path, &pebble.Options{
+		FS: store.fs, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
+		MemTableSize: 16 << 20, CacheSize: 4 << 20, DisableTableStats: true,
+		// Every checkpoint adds a sublevel, and each compaction of level 0 rewrites the level below it. The store is
+		// only scanned, at a start or for a snapshot, so many sublevels cost little (journal/many-collections-memory.md).
+		L0CompactionThreshold: 48, L0StopWritesThreshold: 1000,
+		Logger: pebbleLogger{libraryLogger{logger}, fail},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { fail(classifyStoreError(err)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				fail(errcode.Errorf(errcode.Corruption, "checkpoint store: path=%q: %v", info.Path, info.Details))
+			},
+		},
+	})
+	if err != nil {
+		// Pebble does not mark every damaged or missing file as corruption.
+		if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errors.Is(err, fs.ErrNotExist) {
+			return nil, errcode.Errorf(errcode.Corruption, "open checkpoint store: path=%q: %v", path, err)
+		}
+		return nil, fmt.Errorf("open checkpoint store: path=%q: %w", path, err)
+	}
+	return store, nil
+}
+
+func classifyStoreError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case pebble.IsCorruptionError(err):
+		return errcode.Errorf(errcode.Corruption, "checkpoint store: %v", err)
+	}
+	return fmt.Errorf("checkpoint store: %w", err)
+}
+
+func (c *checkpointStore) close() {
+	_ = c.db.Close() // every commit was flushed
+}
+
+func (c *checkpointStore) loadNodeState() (nodeState, error) {
+	state := nodeState{Version: nodeStateVersion, Replicas: map[statemachine.ShardID]replicaState{}}
+	value, closer, err := c.db.Get([]byte(nodeStateKey))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return state, nil
+	}
+	if err != nil {
+		return state, classifyStoreError(err)
+	}
+	if err := cmp.Or(wire.Unmarshal(value, &state), closer.Close()); err != nil {
+		return state, err
+	}
+	if state.Version != nodeStateVersion {
+		return state, fmt.Errorf("checkpoint has format version=%d, expected %d", state.Version, nodeStateVersion)
+	}
+	return state, nil
+}
+
+func getInstancePrefix(instance instanceID) []byte {
+	return binary.BigEndian.AppendUint64([]byte{applicationKeyTag}, uint64(instance))
+}
+
+// getInstanceLimit returns the first key after those of instance.
+func getInstanceLimit(instance instanceID) []byte {
+	if instance+1 == 0 {
+		return []byte{applicationKeyTag + 1}
+	}
+	return getInstancePrefix(instance + 1)
+}
+
+// deleteOrphanKeys removes what interrupted snapshots have left.
+func (c *checkpointStore) deleteOrphanKeys(instances map[instanceID]*Replica) error {
+	batch := c.newBatch()
+	start := []byte{applicationKeyTag}
+	for _, instance := range slices.Sorted(maps.Keys(instances)) {
+		batch.deleteRange(start, getInstancePrefix(instance))
+		start = getInstanceLimit(instance)
+	}
+	batch.deleteRange(start, []byte{applicationKeyTag + 1})
+	return c.stageBatch(batch)
+}
+
+// checkpointBatch collects changes. As a statemachine.ChangeWriter it writes to the selected instance.
+type checkpointBatch struct {
+	batch     *pebble.Batch
+	keyBuffer []byte
+}
+
+func (c *checkpointStore) newBatch() *checkpointBatch {
+	return &checkpointBatch{batch: c.db.NewBatch()}
+}
+
+func (b *checkpointBatch) selectInstance(instance instanceID) {
+	b.keyBuffer = getInstancePrefix(instance)
+}
+
+func (b *checkpointBatch) formatKey(key []byte) []byte {
+	b.keyBuffer = append(b.keyBuffer[:instancePrefixBytes], key...)
+	return b.keyBuffer
+}
+
+// The methods of a pebble.Batch fail only if it is indexed.
+
+func (b *checkpointBatch) SetKey(key, value []byte)      { _ = b.batch.Set(b.formatKey(key), value, nil) }
+func (b *checkpointBatch) DeleteKey(key []byte)          { _ = b.batch.Delete(b.formatKey(key), nil) }
+func (b *checkpointBatch) deleteRange(start, end []byte) { _ = b.batch.DeleteRange(start, end, nil) }
+
+func (b *checkpointBatch) deleteInstance(instance instanceID) {
+	b.deleteRange(getInstancePrefix(instance), getInstanceLimit(instance))
+}
+
+// stageBatch applies batch, which becomes durable no later than the next commit.
+func (c *checkpointStore) stageBatch(b *checkpointBatch) error {
+	if c.ctx.Err() != nil {
+		return context.Cause(c.ctx)
+	}
+	return classifyStoreError(cmp.Or(c.db.Apply(b.batch, pebble.NoSync), b.batch.Close()))
+}
+
+// commitBatch stores batch and state atomically and durably.
+func (c *checkpointStore) commitBatch(b *checkpointBatch, state *nodeState) error {
+	_ = b.batch.Set([]byte(nodeStateKey), wire.Marshal(state), nil)
+	if err := c.stageBatch(b); err != nil {
+		return err
+	}
+	flushed, err := c.db.AsyncFlush()
+	if err != nil {
+		return classifyStoreError(err)
+	}
+	select {
+	case <-flushed:
+		c.hasChanged.Store(true)
+	case <-c.ctx.Done():
+	}
+	return context.Cause(c.ctx)
+}
+
+// keyIterator reads the keys that an instance had when the iterator was created.
+type keyIterator struct{ iterator *pebble.Iterator }
+
+func (c *checkpointStore) newKeyIterator(instance instanceID) (keyIterator, error) {
+	iterator, err := c.db.NewIter(&pebble.IterOptions{LowerBound: getInstancePrefix(instance), UpperBound: getInstanceLimit(instance)})
+	return keyIterator{iterator}, classifyStoreError(err)
+}
+
+func (k keyIterator) visitAndClose(visit func(key, value []byte) error) error {
+	err := k.visitKeys(visit)
+	return cmp.Or(classifyStoreError(k.iterator.Close()), err)
+}
+
+func (k keyIterator) visitKeys(visit func(key, value []byte) error) error {
+	var err error
+	for ok := k.iterator.First(); ok && err == nil; ok = k.iterator.Next() {
+		var value []byte
+		value, err = k.iterator.ValueAndErr()
+		if err = classifyStoreError(err); err == nil {
+			err = visit(k.iterator.Key()[instancePrefixBytes:], value)
+		}
+	}
+	return cmp.Or(classifyStoreError(k.iterator.Error()), err)
+}

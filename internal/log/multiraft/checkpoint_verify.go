@@ -1,0 +1,53 @@
+package multiraft
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// verifyTables checks every block of every table in directory. Loading the live keys skips blocks that only
+// a later compaction reads, and damage found that late can coincide with the loss of another replica.
+func (c *checkpointStore) verifyTables(directory string) error {
+	levels, err := c.db.SSTables()
+	if err != nil {
+		return classifyStoreError(err)
+	}
+	for _, table := range slices.Concat(levels...) {
+		path := c.fs.PathJoin(directory, table.BackingSSTNum.String()+".sst")
+		err := c.verifyTable(path)
+		// A table that is gone was read whole by a compaction, because opening the store has checked that it exists.
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
+			return classifyStoreError(err)
+		}
+		return errcode.Errorf(errcode.Corruption, "checkpoint store: path=%q: %v", path, err)
+	}
+	return nil
+}
+
+func (c *checkpointStore) verifyTable(path string) error {
+	file, err := c.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	options := &pebble.Options{}
+	options.EnsureDefaults()
+	reader, err := sstable.NewReader(c.ctx, readable, options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}

@@ -1,0 +1,94 @@
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/rpc"
+)
+
+const (
+	tickInterval   = 50 * time.Millisecond
+	heartbeatTicks = 2
+	// electionTicks makes a follower campaign 0.6 to 1.15 s after its last message from the leader.
+	electionTicks = 12
+)
+
+// DefaultRetentionPeriod is the default of Config.RetentionPeriod.
+const DefaultRetentionPeriod = 5 * time.Minute
+
+// Config describes a Host.
+type Config struct {
+	Node      Node
+	Directory string
+	// FS defaults to vfs.Default.
+	FS      vfs.FS
+	Network rpc.Network
+	// Server receives the host's handlers during Open. The caller serves and closes it.
+	Server *rpc.Server
+	// Store holds each node's marker, under nodes/NAME.
+	Store objectstore.Store
+	// InitialGroups is the placement of a new cluster, and must be identical on all nodes that it names.
+	// It is used only if the disk is empty and Store has no marker for this node. The first node of a group
+	// campaigns at once. Every other replica is created by a snapshot from its group's leader. At every
+	// start its addresses override the stored ones.
+	InitialGroups map[statemachine.ShardID][]Node
+	// LoadInitialKeys, if not nil, writes the keys that a replica of InitialGroups starts with. They must be
+	// equal on all nodes, and refer to no entry. An error is fatal.
+	LoadInitialKeys func(ctx context.Context, group statemachine.ShardID, writer statemachine.ChangeWriter) error
+	// NewApplication returns empty state for a replica: at startup, concurrently for different groups, and
+	// for every received snapshot, while the group's previous Application still runs. The result may be
+	// discarded without Start or Stop.
+	NewApplication func(replica *Replica) Application
+	// WALBytes is the disk budget of the WAL. The default is 2 GiB.
+	WALBytes int64
+	// CacheBytes bounds the recent entries kept in memory. The default is 128 MiB.
+	CacheBytes int64
+	// CheckpointInterval defaults to 5 s. Checkpoints come sooner as the WAL budget fills.
+	CheckpointInterval time.Duration
+	// RetentionPeriod is how long entries that no replica needs stay readable, budget permitting. They are
+	// deleted within 1.5 times this period. The default is 5 minutes.
+	RetentionPeriod time.Duration
+	// PurgeInterval is the time within which deleted values leave the checkpoint store. The default is 6 hours.
+	PurgeInterval time.Duration
+	// BatchInterval is the longest time by which a busy node spaces its batches of proposals and read rounds.
+	// It counts the calls of Replica.RecordArrival, and never delays a lone request. Zero disables it.
+	BatchInterval time.Duration
+	// OnFatal reports that the host has stopped, for example after a failed fsync, and that the process
+	// should exit. The default panics.
+	OnFatal    func(error)
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+func (c *Config) applyDefaults() error {
+	if c.Node.Name == "" || c.Node.Address == "" || c.Directory == "" {
+		return errcode.Errorf(errcode.InvalidArgument, "open Raft host: name=%q, address=%q and directory=%q must not be empty",
+			c.Node.Name, c.Node.Address, c.Directory)
+	}
+	if c.Network == nil || c.Server == nil || c.Store == nil || c.NewApplication == nil {
+		return errcode.Errorf(errcode.InvalidArgument, "open Raft host: Network, Server, Store and NewApplication must not be nil")
+	}
+	c.FS = cmp.Or(c.FS, vfs.Default)
+	c.WALBytes = cmp.Or(c.WALBytes, 2<<30)
+	c.CacheBytes = cmp.Or(c.CacheBytes, 128<<20)
+	c.CheckpointInterval = cmp.Or(c.CheckpointInterval, 5*time.Second)
+	c.RetentionPeriod = cmp.Or(c.RetentionPeriod, DefaultRetentionPeriod)
+	c.PurgeInterval = cmp.Or(c.PurgeInterval, 6*time.Hour)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.OnFatal == nil {
+		c.OnFatal = func(err error) { panic(err) }
+	}
+	return nil
+}
+
+// getWALFileBytes makes a file a small share of the budget, because space is reclaimed by whole files.
+func (c *Config) getWALFileBytes() int64 { return min(max(c.WALBytes/32, 16<<10), 64<<20) }

@@ -1,0 +1,240 @@
+// Package multiraft runs many Raft groups over one WAL, one checkpoint store and one transport.
+//
+// One Raft loop drives all groups of a Host. Application methods and ReadIndex callbacks run in it, so
+// they must not block or call Close or TransferLeaderships. All other Host and Replica methods may be
+// called from anywhere.
+//
+// Invariants:
+//
+//   - A vote, a vote request or an append response leaves, and a leader counts its own copy of an entry,
+//     only after the WAL has synced what it describes.
+//   - A checkpoint is stored only after the WAL has synced every entry that it has applied.
+//   - A WAL file is deleted only if the stored checkpoint needs none of its records.
+//   - A replica ID belongs to one incarnation of a node's disk, and is created by one process. A node whose
+//     disk is empty or corrupt takes a new incarnation, and rejoins under new IDs.
+//   - A replica that is loaded from disk may have lost any suffix of its writes. It acts only after every
+//     other member has told it what it may have acknowledged (restart.go).
+//   - A message is handled only by the node that it is meant for (rpc.FormatTarget).
+//
+// docs/log.md describes the formats and the recovery procedure.
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/rpc"
+)
+
+const (
+	methodFrame rpc.Method = 0x0100 + iota
+	methodSnapshot
+	methodPoll
+	methodReject
+	_ // reserved: release 49a45f1 sends it
+	methodWaiting
+)
+
+const (
+	stateDirectoryName = "state"
+	// quarantineDirectoryName holds discarded state for manual recovery, until a snapshot arrives.
+	quarantineDirectoryName = "quarantine"
+
+	// finalCheckpointTimeout bounds Close on a stalled or full disk. The checkpoint only shortens the next replay.
+	finalCheckpointTimeout = 3 * time.Second
+	// snapshotSilenceTimeout tolerates a connection that is saturated with chunks.
+	snapshotSilenceTimeout = 5 * time.Second
+)
+
+var errHostClosed = errcode.Errorf(errcode.Unavailable, "Raft host is closed")
+
+// Host runs the replicas of one node.
+type Host struct {
+	config                              Config
+	metrics                             *metrics
+	directoryLock                       io.Closer
+	client, largeClient, snapshotClient *rpc.Client
+	session                             atomic.Pointer[session]
+	replicas                            atomic.Pointer[[]*Replica] // the started ones, ordered by group
+	waitingReplicas                     atomic.Pointer[[]WaitingReplica]
+	isDraining                          atomic.Bool
+
+	closeOnce       sync.Once
+	closing, closed chan struct{}
+
+	desiredMutex sync.Mutex
+	desiredNodes map[statemachine.ShardID][]Node
+}
+
+// Open recovers local state, and waits for neither peers nor the object store. Replicas join their groups in
+// the background, once the other members have answered them. After disk loss or corruption the host discards
+// its state, and its replicas return as learners.
+func Open(config Config) (*Host, error) {
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
+	}
+	if err := createDirectory(config.FS, config.Directory); err != nil {
+		return nil, err
+	}
+	directoryLock, err := config.FS.Lock(config.FS.PathJoin(config.Directory, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("lock directory=%q: %w", config.Directory, err)
+	}
+	h := &Host{
+		config: config, metrics: newMetrics(config.Registerer), directoryLock: directoryLock,
+		client:         rpc.NewClient(config.Network, rpc.ClientOptions{}),
+		largeClient:    rpc.NewClient(config.Network, rpc.ClientOptions{}),
+		snapshotClient: rpc.NewClient(config.Network, rpc.ClientOptions{SilenceTimeout: snapshotSilenceTimeout}),
+		closing:        make(chan struct{}), closed: make(chan struct{}),
+		desiredNodes: map[statemachine.ShardID][]Node{},
+	}
+	h.replicas.Store(new([]*Replica))
+	h.waitingReplicas.Store(new([]WaitingReplica))
+	s, err := openSession(h, 0)
+	if errcode.GetCode(err) == errcode.Corruption {
+		s, err = h.discardState(err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, h.releaseResources())
+	}
+	h.session.Store(s)
+	config.Server.SetIdentity(config.Node.Name, config.Node.Address)
+	config.Server.Handle(methodFrame, func(call *rpc.ServerCall) { h.session.Load().receiveFrame(call.Body) })
+	config.Server.Handle(methodReject, func(call *rpc.ServerCall) { h.session.Load().handleRejection(call.Body) })
+	h.handleInSession(methodPoll, (*session).handlePoll)
+	h.handleInSession(methodWaiting, (*session).handleWaitingRequest)
+	h.handleInSession(methodSnapshot, (*session).handleSnapshotChunk)
+	go h.superviseSessions(s)
+	return h, nil
+}
+
+func (h *Host) handleInSession(method rpc.Method, handler func(*session, []byte) ([]byte, error)) {
+	h.config.Server.HandleBlocking(method, func(_ context.Context, body []byte) ([]byte, error) {
+		s := h.session.Load()
+		if !s.addTask() {
+			return nil, errHostClosed
+		}
+		defer s.tasks.Done()
+		return handler(s, body)
+	})
+}
+
+// superviseSessions replaces a session that finds its state damaged, and ends on Close or a fatal error.
+func (h *Host) superviseSessions(s *session) {
+	defer close(h.closed)
+	for {
+		s.startTask(s.run)
+		select {
+		case <-h.closing:
+			s.shutDown()
+			return
+		case <-s.ctx.Done():
+		}
+		err := context.Cause(s.ctx)
+		if errcode.GetCode(err) != errcode.Corruption {
+			h.reportFatal(err)
+			s.close()
+			return
+		}
+		s.close()
+		if s, err = h.discardState(err); err != nil {
+			h.reportFatal(err)
+			return
+		}
+		h.session.Store(s)
+	}
+}
+
+func (h *Host) reportFatal(err error) {
+	h.config.Logger.Error("Raft host stopped", "error", err)
+	go h.config.OnFatal(err) // it may call Close, which waits for this goroutine
+}
+
+// discardState moves the state directory away in one atomic step, and opens an empty one.
+func (h *Host) discardState(reason error) (*session, error) {
+	fs, quarantinePath := h.config.FS, h.getPath(quarantineDirectoryName)
+	h.config.Logger.Error("discarding local state; replicas rejoin as learners", "reason", reason, "quarantine", quarantinePath)
+	h.metrics.stateDiscards.Inc()
+	var lostIncarnation incarnation
+	if superseded, ok := errors.AsType[*supersededDiskError](reason); ok {
+		lostIncarnation = superseded.incarnation
+	}
+	err := fs.RemoveAll(quarantinePath)
+	if err == nil {
+		err = fs.Rename(h.getPath(stateDirectoryName), quarantinePath)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("discard state in directory=%q: %w", h.config.Directory, err)
+	}
+	return openSession(h, lostIncarnation)
+}
+
+func (h *Host) getPath(names ...string) string {
+	return h.config.FS.PathJoin(append([]string{h.config.Directory}, names...)...)
+}
+
+// Close checkpoints, stops all Applications and waits for every goroutine.
+func (h *Host) Close() error {
+	var err error
+	h.closeOnce.Do(func() {
+		close(h.closing)
+		<-h.closed
+		err = h.releaseResources()
+	})
+	return err
+}
+
+func (h *Host) releaseResources() error {
+	h.client.Close()
+	h.largeClient.Close()
+	h.snapshotClient.Close()
+	return h.directoryLock.Close()
+}
+
+// SetDesiredReplicas sets the placement that this node reconciles whenever it leads group: it adds
+// learners, promotes them, transfers leadership and removes replicas. nodes[0] is the preferred leader.
+// The placement is not stored, so call it on every node. Without it the group keeps its nodes, and still
+// replaces replicas that lost their disk.
+func (h *Host) SetDesiredReplicas(group statemachine.ShardID, nodes []Node) {
+	h.desiredMutex.Lock()
+	defer h.desiredMutex.Unlock()
+	h.desiredNodes[group] = slices.Clone(nodes)
+}
+
+func (h *Host) getDesiredNodes(group statemachine.ShardID) []Node {
+	h.desiredMutex.Lock()
+	defer h.desiredMutex.Unlock()
+	return h.desiredNodes[group]
+}
+
+// GetReplicas returns the started replicas, ordered by group.
+func (h *Host) GetReplicas() []*Replica { return slices.Clone(*h.replicas.Load()) }
+
+func (h *Host) publishReplicas(replicas []*Replica) {
+	slices.SortFunc(replicas, func(a, b *Replica) int { return cmp.Compare(a.group, b.group) })
+	h.replicas.Store(&replicas)
+}
+
+// TransferLeaderships prepares a shutdown: from now on this node hands every group that it leads to
+// another voter. It returns when no such group has a live voter that accepts leadership, or when ctx ends.
+func (h *Host) TransferLeaderships(ctx context.Context) {
+	h.isDraining.Store(true)
+	isTransferable := func(r *Replica) bool {
+		return r.GetStatus().IsLeader && r.hasSuccessor.Load()
+	}
+	for slices.ContainsFunc(*h.replicas.Load(), isTransferable) {
+		if !clock.SleepFor(ctx, tickInterval) {
+			return
+		}
+	}
+}

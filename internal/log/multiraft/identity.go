@@ -1,0 +1,114 @@
+package multiraft
+
+import (
+	"maps"
+	"math"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// incarnation numbers the disks of a node. The high half counts them, and the low half is random, so that
+// two disks that succeed the same marker do not share a number.
+type incarnation uint64
+
+// initialIncarnation is fixed, so that the nodes of a new cluster compute equal configurations.
+const initialIncarnation incarnation = 1 << 32
+
+func (i incarnation) generateSuccessor() incarnation {
+	return (i>>32+1)<<32 | incarnation(uint32(generateRandomID()))
+}
+
+// peerRecord is what this node stores about another node.
+type peerRecord struct {
+	Address string
+	// Incarnation is the highest that this node has seen.
+	Incarnation incarnation
+}
+
+// acceptIdentity records identity, or returns false if the peer has had a later disk.
+func (p *peer) acceptIdentity(identity nodeIdentity) bool {
+	if identity.Incarnation < p.Incarnation {
+		return false
+	}
+	p.Incarnation, p.bootID = identity.Incarnation, identity.BootID
+	return true
+}
+
+func (s *session) getIdentity() nodeIdentity {
+	return nodeIdentity{Incarnation: s.incarnation, BootID: s.bootID, StartSequence: math.MaxInt64}
+}
+
+// supersededDiskError reports that this node has had a later disk than its current one. It has errcode.Corruption.
+type supersededDiskError struct {
+	cause       error
+	incarnation incarnation
+}
+
+func (e *supersededDiskError) Error() string { return e.cause.Error() }
+func (e *supersededDiskError) Unwrap() error { return e.cause }
+
+func newSupersededDiskError(source string, seen incarnation) error {
+	return &supersededDiskError{incarnation: seen, cause: errcode.Errorf(errcode.Corruption,
+		"disk is superseded: %s has seen the later incarnation=%#x of this node", source, uint64(seen))}
+}
+
+// rejection tells the process with BootID that Sender has seen a later disk of its node.
+type rejection struct {
+	Sender string `cbor:"Witness"`
+	BootID uint64
+	Seen   peerRecord
+}
+
+func (s *session) sendRejection(address string, p *peer, bootID uint64) {
+	body := wire.Marshal(rejection{Sender: s.config.Node.Name, BootID: bootID, Seen: p.peerRecord})
+	_ = s.host.client.Send(rpc.FormatTarget(p.name, address), methodReject, body) // repeated for each frame
+}
+
+func (s *session) handleRejection(body []byte) {
+	var message rejection
+	// A delayed frame of an earlier process is rejected too, which says nothing about this one.
+	if wire.Unmarshal(body, &message) == nil && message.BootID == s.bootID {
+		s.fail(newSupersededDiskError("node "+message.Sender, message.Seen.Incarnation))
+	}
+}
+
+// establishIdentity returns once this disk has an incarnation with a marker. Only the first start of a disk needs
+// the object store. It runs before any other user of s.state.
+func (s *session) establishIdentity() error {
+	if s.state.IsPublished {
+		return nil
+	}
+	if s.state.Incarnation == 0 {
+		if err := s.createIncarnation(); err != nil {
+			return err
+		}
+	}
+	if err := s.publishMarker(s.state.Incarnation); err != nil {
+		return err
+	}
+	s.state.IsPublished = true
+	return s.store.commitBatch(s.store.newBatch(), &s.state)
+}
+
+// createIncarnation decides whether an empty disk belongs to a new node or replaces a lost one.
+func (s *session) createIncarnation() error {
+	stored, err := s.fetchMarker()
+	if err != nil {
+		return err
+	}
+	if previous := max(stored.Incarnation, s.lostIncarnation); previous != 0 {
+		s.state.Incarnation = previous.generateSuccessor()
+		s.logger.Warn("the disk of this node was lost; replicas rejoin as learners", "incarnation", s.state.Incarnation>>32)
+	} else {
+		s.state.Incarnation = initialIncarnation
+		replicas, err := s.createInitialReplicas()
+		if err != nil {
+			return err
+		}
+		s.runLocked(func() { maps.Copy(s.replicas, replicas) })
+	}
+	s.runLocked(func() { s.incarnation = s.state.Incarnation })
+	return s.store.commitBatch(s.store.newBatch(), &s.state)
+}

@@ -1,0 +1,227 @@
+package multiraft
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nerola/logvec/internal/log/wal"
+)
+
+const (
+	// maxInboxBytes bounds the frames that wait for the loop. Later ones are dropped.
+	maxInboxBytes = 256 << 20
+	// maxPendingWALBytes bounds the records that wait for a sync. Above it, proposals are postponed and
+	// appends are dropped.
+	maxPendingWALBytes = 64 << 20
+	// walStallTicks without a finished sync make the node transfer leadership.
+	walStallTicks = 20
+)
+
+// inbox collects the loop's input from other goroutines.
+type inbox struct {
+	mutex      sync.Mutex
+	frames     [][]byte
+	frameBytes int
+	replicas   []*Replica // with a proposal or reads
+}
+
+func (i *inbox) addFrame(frame []byte) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.frameBytes >= maxInboxBytes {
+		return false
+	}
+	i.frames, i.frameBytes = append(i.frames, frame), i.frameBytes+len(frame)
+	return true
+}
+
+func (i *inbox) addReplica(r *Replica) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.replicas = append(i.replicas, r)
+}
+
+// swapContents takes the contents, and reuses the given slices.
+func (i *inbox) swapContents(frames [][]byte, replicas []*Replica) ([][]byte, []*Replica) {
+	clear(frames)
+	clear(replicas)
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	frames, replicas, i.frames, i.replicas, i.frameBytes = i.frames, i.replicas, frames[:0], replicas[:0], 0
+	return frames, replicas
+}
+
+// deferredMessage may be sent once the WAL has synced sequence.
+type deferredMessage struct {
+	sequence wal.Sequence
+	replica  *Replica
+	message  *raftpb.Message
+}
+
+// loopState is the part of a session that only the Raft loop uses.
+type loopState struct {
+	tickCount int64
+	hasTicked bool // since the last iteration
+	// dirtyReplicas may have work for the current iteration.
+	dirtyReplicas, spareReplicas []*Replica
+	outputPeers                  []*peer
+	deferredMessages             []deferredMessage
+	// hasAppendedRecords asks for a sync. hasLeaderRecords marks entries that the followers can commit
+	// without one: while the pacer holds, they wait for the sync of another group's entry.
+	hasAppendedRecords, hasLeaderRecords bool
+
+	proposalGate, readGate batchGate
+	pacer                  batchPacer
+	batchTimer             *time.Timer
+	// batchTimerTime is when batchTimer fires, and hedgeTime when a read round may be late. Zero means never.
+	batchTimerTime, hedgeTime time.Time
+
+	lastSyncedSequence wal.Sequence
+	lastWALProgress    int64 // a tick
+	holdDown           holdDown
+
+	inputFrames   [][]byte
+	inputReplicas []*Replica
+	headerBuffer  []byte
+}
+
+func (s *session) runLoop() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	iterate, tick := s.runIteration, s.runTick
+	// A ticker drops the ticks of a stall, so a paused follower reads its leader's messages before it campaigns.
+	for s.runLocked(tick); ; s.runLocked(iterate) {
+		select {
+		case <-s.loopSignal:
+		case <-ticker.C:
+			s.runLocked(tick)
+		case <-s.batchTimer.C:
+			s.runLocked(s.handleBatchTimer)
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// runIterationOrSignal runs an iteration on the calling goroutine if the loop is idle, which saves the
+// wakeup of another thread for each frame and each sync.
+func (s *session) runIterationOrSignal() {
+	if !s.loopLock.tryAcquire() {
+		s.loopSignal.send()
+		return
+	}
+	defer s.releaseLoopLock()
+	s.runIteration()
+}
+
+func (s *session) runIteration() {
+	if !s.isRunning.Load() || s.ctx.Err() != nil {
+		return
+	}
+	s.inputFrames, s.inputReplicas = s.inbox.swapContents(s.inputFrames, s.inputReplicas)
+	for _, frame := range s.inputFrames {
+		s.processFrame(frame)
+	}
+	if s.ctx.Err() != nil {
+		return
+	}
+	for _, r := range s.inputReplicas {
+		r.isInInbox.Store(false)
+		r.markDirty()
+	}
+	s.sendDeferredMessages()
+
+	s.advanceReplicas()
+	if s.releaseBlockedReplicas() {
+		s.advanceReplicas()
+	}
+	now := time.Now()
+	s.closeUsedGates(now)
+	s.releaseBlockedReplicas() // for the next iteration, if the second pass opened a gate
+	s.scheduleBatchTimer(now)
+	s.hasTicked = false
+
+	if s.hasAppendedRecords || s.hasLeaderRecords && !s.pacer.isHolding.Load() {
+		s.hasAppendedRecords, s.hasLeaderRecords = false, false
+		s.wal.Flush()
+	}
+	s.sendFrames()
+	if len(s.dirtyReplicas) > 0 {
+		s.loopSignal.send()
+	}
+}
+
+func (s *session) advanceReplicas() {
+	replicas := s.dirtyReplicas
+	s.dirtyReplicas = s.spareReplicas
+	for _, r := range replicas {
+		r.advanceRaft()
+	}
+	clear(replicas)
+	s.spareReplicas = replicas[:0]
+}
+
+func (s *session) runTick() {
+	if !s.isRunning.Load() {
+		return
+	}
+	s.tickCount++
+	s.hasTicked = true
+	if sequence := s.wal.GetSyncedSequence(); sequence != s.lastSyncedSequence || s.wal.GetPendingBytes() == 0 {
+		s.lastSyncedSequence, s.lastWALProgress = sequence, s.tickCount
+	}
+	s.holdDown.isActive = time.Now().Before(s.holdDown.endTime)
+	s.measureLatencies()
+	var cacheBytes int64
+	leaderCount := 0
+	for _, r := range s.replicas {
+		r.tickRaft()
+		cacheBytes += r.log.cacheBytes
+		if r.leadership.IsLeader {
+			leaderCount++
+		}
+	}
+	s.sendPolls()
+	s.reportWaitingReplicas()
+	if cacheBytes > s.config.CacheBytes {
+		keptShare := float64(s.config.CacheBytes) / float64(cacheBytes)
+		for _, r := range s.replicas {
+			r.log.shrinkCache(s.wal, int64(float64(r.log.cacheBytes)*keptShare))
+		}
+	}
+	s.host.metrics.replicas.Set(float64(len(s.replicas)))
+	s.host.metrics.leaders.Set(float64(leaderCount))
+}
+
+func (s *session) isWALStalled() bool { return s.tickCount-s.lastWALProgress > walStallTicks }
+
+func (s *session) isWALBlocked() bool {
+	return s.wal.IsFull() || s.wal.GetPendingBytes() > maxPendingWALBytes
+}
+
+// sendAfterSync sends m once everything that r has appended to the WAL is durable.
+func (r *Replica) sendAfterSync(m *raftpb.Message) {
+	s := r.session
+	if r.walSequence <= s.wal.GetSyncedSequence() && r.deferredCount == 0 {
+		r.sendMessage(m)
+		return
+	}
+	r.deferredCount++
+	s.deferredMessages = append(s.deferredMessages, deferredMessage{sequence: r.walSequence, replica: r, message: m})
+}
+
+func (s *session) sendDeferredMessages() {
+	syncedSequence := s.wal.GetSyncedSequence()
+	s.deferredMessages = slices.DeleteFunc(s.deferredMessages, func(deferred deferredMessage) bool {
+		if deferred.sequence > syncedSequence {
+			return false
+		}
+		if deferred.replica.deferredCount--; deferred.replica.isActive {
+			deferred.replica.sendMessage(deferred.message)
+		}
+		return true
+	})
+}

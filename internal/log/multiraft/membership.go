@@ -1,0 +1,226 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+const (
+	// maxCaughtUpLag is how many entries a replica may have left to apply when it becomes a voter or the
+	// leader. Its reports are up to a heartbeat old, so under load the lag is never zero.
+	maxCaughtUpLag = 2048
+	// transferBackoffTicks separates leadership transfers, each of which pauses proposals.
+	transferBackoffTicks = 3 * electionTicks
+	// maxSuccessorLagTicks bounds the age of the entries that a successor lacks, and so the pause of proposals.
+	// A count of entries does not, because an entry may have megabytes.
+	maxSuccessorLagTicks = electionTicks / 3
+	// Admission control refuses the writes of a leader whose WAL budget is nearly used. From handoverDiskUsage it
+	// therefore yields to a follower at successorDiskUsage or less, and gets leadership back at returnDiskUsage.
+	handoverDiskUsage, returnDiskUsage, successorDiskUsage = 0.8, 0.7, 0.6
+	// preferenceDelayTicks is how long the preferred leader must be healthy before it gets leadership back.
+	preferenceDelayTicks = 40
+)
+
+func (r *Replica) proposeConfigChange(changeType raftpb.ConfChangeType, id uint64, config groupConfig) {
+	change := &raftpb.ConfChange{Type: &changeType, NodeId: &id, Context: wire.Marshal(config)}
+	if r.node.ProposeConfChange(change) == nil { // refused during a leadership transfer
+		r.session.logger.Info("changing configuration", "group", r.group, "change", changeType.String(), "replica_id", id)
+		r.configChangeIndex = r.log.getLastIndex() + 1
+		r.processReady() // buildProposal expects every entry to be in the log
+	}
+}
+
+func (r *Replica) applyConfigChange(entry *raftpb.Entry) {
+	change, config := r.decodeConfigChange(entry)
+	r.config, r.configChangeIndex = config, entry.GetIndex()
+	r.updateMembers()
+	r.node.ApplyConfChange(change)
+	r.session.checkpointSignal.send() // a removed replica waits until every voter has stored its removal
+	r.notifyLoop()                    // for the proposals that the change has postponed
+}
+
+// isChangingConfig reports whether this leader has proposed a configuration change that it has not applied.
+func (r *Replica) isChangingConfig() bool { return r.appliedIndex < r.configChangeIndex }
+
+// reconcileMembers takes the next step from the group's configuration toward its desired nodes.
+func (r *Replica) reconcileMembers() {
+	desired := r.session.host.getDesiredNodes(r.group)
+	r.hasSuccessor.Store(slices.ContainsFunc(r.config.Members, r.acceptsLeadership))
+	if !r.isChangingConfig() && (r.addMissingReplica(desired) || r.changeExistingReplica(desired)) {
+		return
+	}
+	r.transferLeadership(desired)
+}
+
+// isDesired reports whether the group should have a replica on the named node.
+func isDesired(desired []Node, name string) bool {
+	return len(desired) == 0 || containsNode(desired, name)
+}
+
+func containsNode(nodes []Node, name string) bool {
+	return slices.ContainsFunc(nodes, func(node Node) bool { return node.Name == name })
+}
+
+// isLost reports whether m must be replaced: its node has a later disk, or has restarted and cannot have m as a voter.
+func (r *Replica) isLost(m member) bool {
+	if m.ReplicaID == r.id {
+		return false
+	}
+	remote := r.remotes[m.ReplicaID]
+	hasRestarted := r.session.isRecent(remote.peer.lastHeardTick) && remote.peer.bootID != m.BootID
+	return remote.peer.Incarnation > m.Incarnation || remote.isMissing || (m.IsLearner && hasRestarted) ||
+		r.config.hasSuccessor(m.Name, m.ReplicaID)
+}
+
+func (r *Replica) findIntactMember(name string) *member {
+	for i, m := range r.config.Members {
+		if m.Name == name && !r.isLost(m) {
+			return &r.config.Members[i]
+		}
+	}
+	return nil
+}
+
+// addMissingReplica adds a learner on a desired node that has no replica, or has lost it.
+func (r *Replica) addMissingReplica(desired []Node) bool {
+	s := r.session
+	addLearner := func(node Node) bool {
+		if node.Name == s.config.Node.Name || r.findIntactMember(node.Name) != nil {
+			return false
+		}
+		p := s.getPeer(node)
+		if !s.isRecent(p.lastHeardTick) {
+			s.queuePeer(p, flagReplyRequested) // the reply has its incarnation
+			return false
+		}
+		r.proposeConfigChange(raftpb.ConfChangeAddLearnerNode, r.config.NextReplicaID,
+			r.config.addMember(member{Node: p.getNode(), Incarnation: p.Incarnation, BootID: p.bootID, IsLearner: true}))
+		return true
+	}
+	if len(desired) == 0 {
+		return slices.ContainsFunc(r.members, func(m Member) bool { return addLearner(m.Node) })
+	}
+	s.updateSilentAddresses(desired)
+	return slices.ContainsFunc(desired, addLearner)
+}
+
+func (r *Replica) changeExistingReplica(desired []Node) bool {
+	for _, m := range r.config.Members {
+		isKept := isDesired(desired, m.Name)
+		var isRemovable bool
+		switch {
+		case m.ReplicaID == r.id:
+		case r.isLost(m):
+			// Its successor goes first, because without a desired placement only a member records the node.
+			isRemovable = !isKept || r.findIntactMember(m.Name) != nil
+		case m.IsLearner && isKept && r.isCaughtUp(m.ReplicaID) && !r.config.hasPredecessor(m.Name, m.ReplicaID):
+			r.proposeConfigChange(raftpb.ConfChangeAddNode, m.ReplicaID, r.config.promoteMember(m.ReplicaID))
+			return true
+		case !isKept:
+			isRemovable = m.IsLearner || r.hasAllVoters(desired)
+		}
+		if isRemovable && r.hasLiveQuorumWithout(m.ReplicaID) {
+			r.proposeConfigChange(raftpb.ConfChangeRemoveNode, m.ReplicaID, r.config.removeMember(m.ReplicaID))
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Replica) hasAllVoters(nodes []Node) bool {
+	return !slices.ContainsFunc(nodes, func(node Node) bool {
+		m := r.findIntactMember(node.Name)
+		return m == nil || m.IsLearner
+	})
+}
+
+func (r *Replica) hasLiveQuorumWithout(id uint64) bool {
+	voterCount, liveCount := 0, 0
+	for _, m := range r.config.Members {
+		if m.ReplicaID != id && !m.IsLearner {
+			voterCount++
+			if m.ReplicaID == r.id || r.session.isRecent(r.remotes[m.ReplicaID].lastHeardTick) {
+				liveCount++
+			}
+		}
+	}
+	return liveCount > voterCount/2
+}
+
+func (r *Replica) getProgress(id uint64) (found tracker.Progress) {
+	r.node.WithProgress(func(progressID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progressID == id {
+			found = progress
+		}
+	})
+	return found
+}
+
+// isCaughtUp reports whether a replica is live, has applied the current configuration and is near the commit index.
+func (r *Replica) isCaughtUp(id uint64) bool {
+	remote := r.remotes[id]
+	return r.session.isRecent(remote.lastHeardTick) && remote.report.appliedIndex >= r.configChangeIndex &&
+		remote.report.appliedIndex+maxCaughtUpLag >= r.commitIndex && r.getProgress(id).State == tracker.StateReplicate
+}
+
+// hasRecentEntries reports whether a follower has the entries that this leader had maxSuccessorLagTicks ago.
+func (r *Replica) hasRecentEntries(id uint64) bool {
+	return r.getProgress(id).Match >= slices.Min(r.recentLastIndexes[:])
+}
+
+// acceptsLeadership reports whether m is another live voter whose node has not refused leadership lately.
+func (r *Replica) acceptsLeadership(m member) bool {
+	if m.ReplicaID == r.id || m.IsLearner || r.isLost(m) {
+		return false
+	}
+	remote := r.remotes[m.ReplicaID]
+	return r.session.isRecent(remote.lastHeardTick) && r.session.tickCount-remote.peer.lastRefusalTick > 2*heartbeatTicks
+}
+
+// transferLeadership leaves a node that should not lead or is slow, or returns to the preferred one.
+func (r *Replica) transferLeadership(desired []Node) {
+	s := r.session
+	if s.tickCount < r.nextTransferTick {
+		return
+	}
+	isLeaving := !isDesired(desired, s.config.Node.Name) && r.hasAllVoters(desired)
+	mustTransfer := isLeaving || s.host.isDraining.Load() || s.wal.IsFull() || r.config.hasSuccessor(s.config.Node.Name, r.id)
+	var targetID, targetMatch uint64
+	var isTargetFast bool
+	for i := range r.config.Members {
+		// The start depends on the group, which spreads a node's groups over followers of equal rank.
+		m := r.config.Members[(i+int(r.group))%len(r.config.Members)]
+		if !r.acceptsLeadership(m) || !isDesired(desired, m.Name) {
+			continue
+		}
+		p := r.remotes[m.ReplicaID].peer
+		healthyTicks := s.tickCount - p.lastRefusalTick
+		isFast := !r.isSlowFollower(m) && r.hasRecentEntries(m.ReplicaID)
+		isPreferred := len(desired) > 0 && desired[0].Name == m.Name && isFast && p.diskUsage <= max(returnDiskUsage, s.retention.diskUsage)
+		// A stalled leader yields only to a follower that is ahead of it, because they may share the cause.
+		isUseful := mustTransfer || (isPreferred && healthyTicks >= preferenceDelayTicks) || (r.isYielding && r.isFasterFollower(m)) ||
+			(isFast && s.retention.diskUsage >= handoverDiskUsage && p.diskUsage <= successorDiskUsage) ||
+			(s.isWALStalled() && r.getProgress(m.ReplicaID).Match > r.getProgress(r.id).Match)
+		if !isUseful || !r.isCaughtUp(m.ReplicaID) {
+			continue
+		}
+		if isPreferred {
+			targetID = m.ReplicaID
+			break
+		}
+		match := r.getProgress(m.ReplicaID).Match
+		if targetID == raft.None || (isFast && !isTargetFast) || (isFast == isTargetFast && match > targetMatch) {
+			targetID, targetMatch, isTargetFast = m.ReplicaID, match, isFast
+		}
+	}
+	if targetID != raft.None {
+		r.nextTransferTick = s.tickCount + transferBackoffTicks
+		s.logger.Info("transferring leadership", "group", r.group, "successor", r.getNode(targetID).Name)
+		r.node.TransferLeader(targetID)
+	}
+}

@@ -1,0 +1,184 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// A frame carries the messages of all groups from one node to another. Fields without a type are uvarints.
+//
+//	frame   = version:u8 flags:u8 diskUsage:u8 name:bytes address:bytes incarnation:u64 bootID:u64
+//	          startSequence reserved message*
+//	message = type:u8 group from to term logTerm index commitIndex isRejected:u8 rejectHint context:bytes
+//	          reclaimIndex appliedIndex entryCount entry*
+//	entry   = term index type:u8 data:bytes
+const (
+	frameVersion = 1
+
+	// flagReplyRequested asks for a frame in return, even without messages.
+	flagReplyRequested = 1 << 0
+	// flagRefusesLeadership marks a node that is shutting down, or whose disk is full or stalled.
+	flagRefusesLeadership = 1 << 1
+	// flagHeldDown marks a node that was a slow leader lately.
+	flagHeldDown = 1 << 2
+
+	diskUsageScale = 255
+
+	// Types 100 and 101 are reserved: release 49a45f1 sends them.
+
+	// messageProbe belongs to no group. term is the sender's boot ID, index its clock, and commitIndex its
+	// median round trip to the receiver, or zero. Times are in nanoseconds.
+	messageProbe raftpb.MessageType = 102
+	// messageProbeReply returns the term and index of a probe.
+	messageProbeReply raftpb.MessageType = 103
+	// messageLatencyReport carries a follower's leaderLatency in index and commitIndex.
+	messageLatencyReport raftpb.MessageType = 104
+
+	// minReferencedBytes is the entry size from which a frame references data instead of copying it.
+	minReferencedBytes = 512
+)
+
+// nodeIdentity says with which disk a node speaks.
+type nodeIdentity struct {
+	Incarnation incarnation
+	BootID      uint64
+	// StartSequence is read only by release 49a45f1, which rejects a node that announces less than it had synced.
+	StartSequence uint64
+}
+
+type frameHeader struct {
+	flags, diskUsage uint8
+	name, address    []byte
+	nodeIdentity
+}
+
+func appendFrameHeader(destination []byte, flags, diskUsage uint8, node Node, identity nodeIdentity) []byte {
+	destination = append(destination, frameVersion, flags, diskUsage)
+	destination = wire.AppendString(wire.AppendString(destination, node.Name), node.Address)
+	destination = wire.AppendUint64(wire.AppendUint64(destination, uint64(identity.Incarnation)), identity.BootID)
+	return appendUvarints(destination, identity.StartSequence, 0)
+}
+
+func readFrameHeader(reader *wire.Reader) frameHeader {
+	if reader.ReadUint8() != frameVersion {
+		reader.Fail()
+	}
+	header := frameHeader{
+		flags: reader.ReadUint8(), diskUsage: reader.ReadUint8(), name: reader.ReadBytes(), address: reader.ReadBytes(),
+		nodeIdentity: nodeIdentity{
+			Incarnation: incarnation(reader.ReadUint64()), BootID: reader.ReadUint64(),
+			StartSequence: reader.ReadUvarint(),
+		},
+	}
+	reader.ReadUvarint() // reserved
+	return header
+}
+
+func appendUvarints(destination []byte, values ...uint64) []byte {
+	for _, value := range values {
+		destination = wire.AppendUvarint(destination, value)
+	}
+	return destination
+}
+
+// replicaReport is what a replica tells its leader beside each message.
+type replicaReport struct{ reclaimIndex, appliedIndex uint64 }
+
+// frameBuilder encodes a frame as parts that alternate between its buffer and entry data.
+type frameBuilder struct {
+	buffer    []byte
+	partStart int
+	parts     [][]byte // the first is reserved for the header
+}
+
+func (b *frameBuilder) appendMessage(group statemachine.ShardID, m *raftpb.Message, report replicaReport) {
+	buffer := append(b.buffer, byte(m.GetType()))
+	buffer = appendUvarints(buffer, uint64(group), m.GetFrom(), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit())
+	buffer = wire.AppendUvarint(wire.AppendBool(buffer, m.GetReject()), m.GetRejectHint())
+	buffer = wire.AppendBytes(buffer, m.Context)
+	b.buffer = appendUvarints(buffer, report.reclaimIndex, report.appliedIndex, uint64(len(m.Entries)))
+	for _, entry := range m.Entries {
+		b.buffer = appendEntryHeader(b.buffer, entry)
+		if len(entry.Data) < minReferencedBytes {
+			b.buffer = append(b.buffer, entry.Data...)
+			continue
+		}
+		b.finishPart()
+		b.parts = append(b.parts, entry.Data)
+	}
+}
+
+func (b *frameBuilder) isEmpty() bool { return len(b.buffer) == 0 }
+
+func (b *frameBuilder) finishPart() {
+	if len(b.parts) == 0 {
+		b.parts = append(b.parts, nil)
+	}
+	b.parts = append(b.parts, b.buffer[b.partStart:])
+	b.partStart = len(b.buffer)
+}
+
+// finishFrame returns the parts of the frame, which are valid until reset.
+func (b *frameBuilder) finishFrame(header []byte) [][]byte {
+	b.finishPart()
+	b.parts[0] = header
+	return b.parts
+}
+
+func (b *frameBuilder) reset() {
+	clear(b.parts)
+	b.buffer, b.partStart, b.parts = b.buffer[:0], 0, b.parts[:0]
+}
+
+// appendEntryHeader appends an entry up to the length of its data.
+func appendEntryHeader(destination []byte, entry *raftpb.Entry) []byte {
+	destination = append(appendUvarints(destination, entry.GetTerm(), entry.GetIndex()), byte(entry.GetType()))
+	return wire.AppendUvarint(destination, uint64(len(entry.Data)))
+}
+
+func readEntry(reader *wire.Reader) *raftpb.Entry {
+	return newEntry(reader.ReadUvarint(), reader.ReadUvarint(), raftpb.EntryType(reader.ReadUint8()), reader.ReadBytes())
+}
+
+// newEntry allocates an entry together with the fields that it points to.
+func newEntry(term, index uint64, entryType raftpb.EntryType, data []byte) *raftpb.Entry {
+	e := &struct {
+		entry       raftpb.Entry
+		term, index uint64
+		entryType   raftpb.EntryType
+	}{term: term, index: index, entryType: entryType}
+	e.entry.Term, e.entry.Index, e.entry.Type, e.entry.Data = &e.term, &e.index, &e.entryType, data
+	return &e.entry
+}
+
+// receivedMessage holds a message together with the fields that it points to. It aliases its frame.
+type receivedMessage struct {
+	message                                                 raftpb.Message
+	group                                                   statemachine.ShardID
+	messageType                                             raftpb.MessageType
+	from, to, term, logTerm, index, commitIndex, rejectHint uint64
+	isRejected                                              bool
+	report                                                  replicaReport
+}
+
+func readMessage(reader *wire.Reader) *receivedMessage {
+	r := &receivedMessage{
+		messageType: raftpb.MessageType(reader.ReadUint8()), group: statemachine.ShardID(reader.ReadUvarint()),
+		from: reader.ReadUvarint(), to: reader.ReadUvarint(), term: reader.ReadUvarint(), logTerm: reader.ReadUvarint(),
+		index: reader.ReadUvarint(), commitIndex: reader.ReadUvarint(), isRejected: reader.ReadBool(), rejectHint: reader.ReadUvarint(),
+	}
+	m := &r.message
+	m.Type, m.From, m.To, m.Term, m.LogTerm = &r.messageType, &r.from, &r.to, &r.term, &r.logTerm
+	m.Index, m.Commit, m.Reject, m.RejectHint = &r.index, &r.commitIndex, &r.isRejected, &r.rejectHint
+	m.Context = reader.ReadBytes()
+	r.report = replicaReport{reclaimIndex: reader.ReadUvarint(), appliedIndex: reader.ReadUvarint()}
+	if entryCount := reader.ReadCount(); entryCount > 0 {
+		m.Entries = make([]*raftpb.Entry, entryCount)
+		for i := 0; i < entryCount && reader.Err() == nil; i++ {
+			m.Entries[i] = readEntry(reader)
+		}
+	}
+	return r
+}

@@ -1,0 +1,147 @@
+package multiraft
+
+import (
+	"context"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// One call carries the polls of all groups (restart.go) from one node to another. A reply belongs to its call,
+// so it counts only for the rounds that existed when the request was sent.
+
+const pollTimeout = 5 * time.Second
+
+type pollRequest struct {
+	// Configs holds the committed configuration of each polled round.
+	Configs map[statemachine.ShardID]groupConfig
+}
+
+type pollReply struct {
+	// Name is empty in a reply of release 49a45f1, which also needs IsAccepted to be true.
+	Name       string
+	IsAccepted bool
+	// Replicas lacks the groups for which the node is empty.
+	Replicas map[statemachine.ShardID]replicaSummary
+}
+
+// replicaSummary is a node's answer for one group. Without a replica only NewestConfig can be set.
+type replicaSummary struct {
+	ReplicaID, Term uint64
+	// LastEntry may not be synced yet.
+	LastEntry logPosition
+	// Config is as of the replica's commit index.
+	Config groupConfig
+	// NewestConfig is a committed configuration that the node has learned from a poll.
+	NewestConfig        groupConfig `cbor:",omitzero"`
+	StoredConfigVersion configVersion
+}
+
+func (a *replicaSummary) getNewestConfig() groupConfig {
+	return selectNewerConfig(a.Config, a.NewestConfig)
+}
+
+// getSenderName returns the node that gave the reply, or "" if that is unknown.
+func (reply *pollReply) getSenderName() string {
+	for _, summary := range reply.Replicas {
+		if own := summary.Config.findMember(summary.ReplicaID); own != nil {
+			return own.Name
+		}
+	}
+	return reply.Name
+}
+
+// learnConfig records a committed configuration of a group of which this node has a replica.
+func (s *session) learnConfig(group statemachine.ShardID, config groupConfig) {
+	s.learnedConfigs[group] = selectNewerConfig(s.learnedConfigs[group], config)
+}
+
+func (r *Replica) getNewestConfig() groupConfig {
+	return selectNewerConfig(r.getCommittedConfig(), r.session.learnedConfigs[r.group])
+}
+
+// handlePoll also answers for unconfirmed replicas and from an empty disk, so that a whole cluster can restart.
+// A disk without a marker does not answer, because its node's name may be retired.
+func (s *session) handlePoll(body []byte) ([]byte, error) {
+	if !s.isRunning.Load() {
+		return nil, errHostClosed
+	}
+	var request pollRequest
+	if err := wire.Unmarshal(body, &request); err != nil {
+		return nil, err
+	}
+	reply := pollReply{Name: s.config.Node.Name, IsAccepted: true, Replicas: map[statemachine.ShardID]replicaSummary{}}
+	s.runLocked(func() {
+		for group, config := range s.learnedConfigs {
+			reply.Replicas[group] = replicaSummary{NewestConfig: config}
+		}
+		// A replica that a snapshot is replacing still answers for what it has acknowledged.
+		for _, replicas := range []map[statemachine.ShardID]*Replica{s.replacedReplicas, s.replicas} {
+			for group, r := range replicas {
+				if r == nil {
+					continue
+				}
+				s.learnConfig(group, request.Configs[group])
+				reply.Replicas[group] = replicaSummary{
+					ReplicaID: r.id, Term: r.term, LastEntry: r.getLastEntry(), Config: r.getCommittedConfig(),
+					NewestConfig: s.learnedConfigs[group], StoredConfigVersion: r.checkpoint.Config.getVersion(),
+				}
+			}
+		}
+	})
+	return wire.Marshal(reply), context.Cause(s.ctx)
+}
+
+// queuePoll adds the current round of r to the next request to p.
+func (s *session) queuePoll(p *peer, r *Replica) {
+	if p.name == s.config.Node.Name {
+		return
+	}
+	if p.queuedRounds == nil {
+		p.queuedRounds = map[statemachine.ShardID]*pollRound{}
+	}
+	p.queuedRounds[r.group] = r.restart.round
+}
+
+// sendPolls starts a call to each peer that has queued rounds and no call in flight.
+func (s *session) sendPolls() {
+	for _, p := range s.peers {
+		if p.queuedRounds == nil || p.isPollInFlight {
+			continue
+		}
+		rounds, target := p.queuedRounds, p.getTarget()
+		p.queuedRounds, p.isPollInFlight = nil, true
+		s.startTask(func() error {
+			reply, err := s.fetchAnswers(target, rounds)
+			s.runLocked(func() {
+				p.isPollInFlight = false
+				if err != nil || reply.getSenderName() != p.name {
+					return // tickRestart repeats the request
+				}
+				for group, round := range rounds {
+					if r := s.replicas[group]; r != nil && r.restart.round == round {
+						r.recordAnswer(p.name, reply.Replicas[group])
+					}
+				}
+				s.sendPolls()
+				s.runIteration()
+			})
+			return nil
+		})
+	}
+}
+
+func (s *session) fetchAnswers(target string, rounds map[statemachine.ShardID]*pollRound) (reply pollReply, err error) {
+	request := pollRequest{Configs: map[statemachine.ShardID]groupConfig{}}
+	for group, round := range rounds {
+		request.Configs[group] = round.config
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+	defer cancel()
+	body, err := s.host.client.Call(ctx, target, methodPoll, wire.Marshal(request))
+	if err == nil {
+		err = wire.Unmarshal(body, &reply)
+	}
+	return reply, err
+}

@@ -1,0 +1,25 @@
+package multiraft
+
+import (
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/clock"
+)
+
+// maxFirstPurgeDelay keeps a node that restarts more often than Config.PurgeInterval purging.
+const maxFirstPurgeDelay = 10 * time.Minute
+
+// runPurges compacts the whole checkpoint store if it has changed, because Pebble keeps a deleted or
+// overwritten value until a compaction happens to reach it.
+func (s *session) runPurges() error {
+	s.store.hasChanged.Store(true)
+	for delay := min(s.config.PurgeInterval, maxFirstPurgeDelay); clock.SleepFor(s.ctx, delay); delay = s.config.PurgeInterval {
+		if !s.store.hasChanged.Swap(false) {
+			continue
+		}
+		if err := s.store.db.Compact(s.ctx, []byte{applicationKeyTag}, []byte{applicationKeyTag + 1}, false); err != nil && s.ctx.Err() == nil {
+			return classifyStoreError(err)
+		}
+	}
+	return nil
+}

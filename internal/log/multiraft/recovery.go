@@ -1,0 +1,195 @@
+package multiraft
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/log/wal"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// createDirectory creates path and its parents durably.
+func createDirectory(fs vfs.FS, path string) error {
+	parentPath := fs.PathDir(path)
+	if _, err := fs.Stat(parentPath); err != nil && parentPath != path {
+		if err := createDirectory(fs, parentPath); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return fmt.Errorf("create directory=%q: %w", path, err)
+	}
+	return syncDirectory(fs, parentPath)
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err == nil {
+		err = cmp.Or(directory.Sync(), directory.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("sync directory=%q: %w", path, err)
+	}
+	return nil
+}
+
+// openSession loads the checkpoint and the WAL. It returns errcode.Corruption if they are damaged or do
+// not belong together.
+func openSession(h *Host, lostIncarnation incarnation) (*session, error) {
+	s := newSession(h, lostIncarnation)
+	if err := s.recoverState(); err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *session) recoverState() (err error) {
+	checkpointPath, walPath := s.host.getPath(stateDirectoryName, "checkpoint"), s.host.getPath(stateDirectoryName, "wal")
+	if err := cmp.Or(createDirectory(s.config.FS, checkpointPath), createDirectory(s.config.FS, walPath)); err != nil {
+		return err
+	}
+	if s.store, err = openCheckpointStore(s.ctx, s.config.FS, checkpointPath, s.logger, s.fail); err != nil {
+		return err
+	}
+	if err = s.store.verifyTables(checkpointPath); err != nil {
+		return err
+	}
+	if s.state, err = s.store.loadNodeState(); err != nil {
+		return err
+	}
+	s.incarnation = s.state.Incarnation
+	maps.Copy(s.destroyedReplicas, s.state.DestroyedReplicas)
+	for name, record := range s.state.Peers {
+		s.peers[name] = &peer{name: name, peerRecord: record}
+	}
+	maps.Copy(s.learnedConfigs, s.state.LearnedConfigs)
+	for _, name := range []string{"witness", "unchecked-start"} { // files of release 49a45f1
+		if err := s.config.FS.RemoveAll(s.host.getPath(stateDirectoryName, name)); err != nil {
+			return err
+		}
+	}
+	// A configured address overrides a stored one: if every node has moved, none can announce its new address.
+	for _, nodes := range s.config.InitialGroups {
+		for _, node := range nodes {
+			if node.Name != s.config.Node.Name {
+				s.getPeer(node).Address = node.Address
+			}
+		}
+	}
+	instances := map[instanceID]*Replica{}
+	for group, state := range s.state.Replicas {
+		s.replicas[group] = s.newReplica(group, state)
+		instances[state.Instance] = s.replicas[group]
+	}
+
+	var loaders errgroup.Group
+	loaders.SetLimit(runtime.GOMAXPROCS(0) + 1)
+	loaders.Go(func() error { return s.recoverWAL(walPath, instances) })
+	for _, r := range s.replicas {
+		loaders.Go(r.loadApplication)
+	}
+	if err := loaders.Wait(); err != nil {
+		return err
+	}
+	for _, r := range s.replicas {
+		if err := r.log.finishRecovery(&r.checkpoint); err != nil {
+			return fmt.Errorf("recover group=%d: %w", r.group, err)
+		}
+		r.commitIndex, r.restart.isUnconfirmed = min(r.commitIndex, r.log.getLastIndex()), true
+	}
+	return s.store.deleteOrphanKeys(instances)
+}
+
+func (s *session) recoverWAL(path string, instances map[instanceID]*Replica) (err error) {
+	s.wal, err = wal.Open(wal.Config{
+		FS: s.config.FS, Directory: path, FileBytes: int(s.config.getWALFileBytes()),
+		OnSync: s.runIterationOrSignal, OnFailure: s.fail, SyncSeconds: prometheus.ObserverFunc(s.recordSyncSeconds),
+	}, func(location wal.Location, prefix []byte) error {
+		record, err := decodeWALRecord(prefix)
+		if err != nil {
+			return err
+		}
+		if record.kind == recordGeneration && record.generation > s.state.Generation {
+			return errcode.Errorf(errcode.Corruption, "checkpoint has generation=%d, but the WAL has recorded generation=%d",
+				s.state.Generation, record.generation)
+		}
+		if r := instances[record.instance]; r != nil && record.kind != recordGeneration {
+			return r.recoverRecord(&record, location)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	firstSequence, lastSequence := s.wal.GetFirstSequence(), s.wal.GetSyncedSequence()
+	if lastSequence < s.state.SyncedSequence || firstSequence > s.state.ReplaySequence+1 {
+		return errcode.Errorf(errcode.Corruption, "WAL has sequences %d to %d, but the checkpoint needs %d to %d",
+			firstSequence, lastSequence, s.state.ReplaySequence+1, s.state.SyncedSequence)
+	}
+	if s.state.Incarnation == 0 && lastSequence > 0 {
+		return errcode.Errorf(errcode.Corruption, "WAL has sequence=%d, but there is no checkpoint", lastSequence)
+	}
+	return nil
+}
+
+func (r *Replica) recoverRecord(record *walRecord, location wal.Location) error {
+	if record.kind == recordEntry {
+		r.commitIndex = max(r.commitIndex, record.commitIndex)
+		return r.log.recoverSlot(record.index, slot{record.term, location, record.entryType})
+	}
+	if record.term > r.term || (record.term == r.term && r.vote == 0) {
+		r.term, r.vote = record.term, record.vote
+	}
+	return nil
+}
+
+func (r *Replica) loadApplication() error {
+	r.application = r.session.config.NewApplication(r)
+	iterator, err := r.session.store.newKeyIterator(r.checkpoint.Instance)
+	if err == nil {
+		err = iterator.visitAndClose(r.application.LoadKey)
+	}
+	if err == nil {
+		err = r.application.FinishLoad()
+	}
+	if err != nil {
+		return fmt.Errorf("load checkpoint of group=%d: %w", r.group, err)
+	}
+	return nil
+}
+
+// createInitialReplicas adds this node's replicas of a new cluster to state. Their logs start after a
+// virtual entry 1, so that every later replica needs a snapshot, which carries the configuration.
+func (s *session) createInitialReplicas() (map[statemachine.ShardID]*Replica, error) {
+	replicas := map[statemachine.ShardID]*Replica{}
+	for group, nodes := range s.config.InitialGroups {
+		state := replicaState{Instance: instanceID(generateRandomID()), Term: 1, AppliedIndex: 1, AppliedTerm: 1, RetainedIndex: 2}
+		state.Config.NextReplicaID = 1
+		for _, node := range nodes {
+			state.Config = state.Config.addMember(member{Node: node, Incarnation: initialIncarnation})
+			if node.Name == s.config.Node.Name {
+				state.ReplicaID = state.Config.NextReplicaID - 1
+			}
+		}
+		if state.ReplicaID == 0 {
+			continue
+		}
+		if err := s.storeInitialKeys(group, state.Instance); err != nil {
+			return nil, err
+		}
+		r := s.newReplica(group, state)
+		if err := cmp.Or(r.loadApplication(), r.log.finishRecovery(&state)); err != nil {
+			return nil, err
+		}
+		replicas[group], s.state.Replicas[group] = r, state
+	}
+	return replicas, nil
+}

@@ -1,0 +1,172 @@
+package multiraft
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/log/wal"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// instanceID names the WAL records and checkpoint keys of one Replica. A snapshot creates a new instance
+// beside the current one, so that installing it is a single change of the stored node state.
+type instanceID uint64
+
+// Replica is the handle of one Application: a member of a group, from startup or a snapshot until Stop.
+type Replica struct {
+	session     *session
+	group       statemachine.ShardID
+	id          uint64
+	instance    instanceID
+	application Application
+	log         entryLog
+	reads       readQueue
+
+	isInInbox, hasProposal atomic.Bool
+	// hasSuccessor is set on a leader while another voter accepts leadership.
+	hasSuccessor atomic.Bool
+	status       atomic.Pointer[Status]
+	// The published LogStatus. diskUsageBits holds a float64.
+	statusFirstIndex, statusReclaimIndex, diskUsageBits atomic.Uint64
+
+	// The fields below are guarded by the session's loopLock.
+	node                         *raft.RawNode
+	restart                      restartState
+	isActive, isDirty, isRemoved bool
+	hasHeldHeartbeats            bool
+	isSilenced                   bool   // a leader without hasHeardQuorum at the last tick
+	term, vote, commitIndex      uint64 // as of the last Ready
+	appliedIndex, appliedTerm    uint64
+	leaderID                     uint64
+	leadership                   Leadership
+	config                       groupConfig // as of appliedIndex
+	members                      []Member
+	remotes                      map[uint64]*remoteReplica
+	checkpoint                   replicaState // as stored
+	walSequence                  wal.Sequence // of the last appended record
+	deferredCount                int          // messages that wait for a sync
+	uncommittedBytes             int          // proposed in this term
+	reclaimIndex                 uint64       // for the local disk only
+	// configChangeIndex is the index of the last configuration change that was proposed or applied.
+	configChangeIndex                 uint64
+	nextTransferTick, lastPreVoteTick int64
+	latency                           leaderLatency // as of the last probes
+	// recentLastIndexes is a ring of the log's last index at each of the last ticks.
+	recentLastIndexes [maxSuccessorLagTicks]uint64
+	// slowStartTime is when a follower became much faster than this leader, or zero.
+	slowStartTime time.Time
+	isYielding    bool // to a faster follower
+}
+
+func (s *session) newReplica(group statemachine.ShardID, state replicaState) *Replica {
+	r := &Replica{
+		session: s, group: group, id: state.ReplicaID, instance: state.Instance,
+		term: state.Term, vote: state.Vote, commitIndex: state.AppliedIndex,
+		appliedIndex: state.AppliedIndex, appliedTerm: state.AppliedTerm,
+		config: state.Config, checkpoint: state, remotes: map[uint64]*remoteReplica{},
+	}
+	r.status.Store(&Status{ReplicaID: r.id, IsRecovering: true})
+	return r
+}
+
+// GetGroup returns the group of the replica.
+func (r *Replica) GetGroup() statemachine.ShardID { return r.group }
+
+// NotifyProposal schedules a call of BuildProposal. Calls are coalesced.
+func (r *Replica) NotifyProposal() {
+	r.hasProposal.Store(true)
+	r.notifyLoop()
+}
+
+func (r *Replica) notifyLoop() {
+	if !r.isInInbox.Swap(true) {
+		r.session.inbox.addReplica(r)
+		if !r.session.pacer.isHolding.Load() {
+			r.session.loopSignal.send()
+		}
+	}
+}
+
+// AppendPayload implements statemachine.PayloadReader for applied entries. It reads the disk unless the
+// entry is cached. Corruption also makes the host discard its state and rejoin.
+func (r *Replica) AppendPayload(destination []byte, location statemachine.PayloadLocation) ([]byte, error) {
+	destination, err := r.log.appendPayload(r.session.wal, destination, location)
+	if errcode.GetCode(err) == errcode.Corruption {
+		r.session.fail(err)
+	}
+	return destination, err
+}
+
+// GetLogStatus describes the local log and, on a leader, the disk pressure of its followers.
+func (r *Replica) GetLogStatus() statemachine.LogStatus {
+	return statemachine.LogStatus{
+		FirstIndex:   statemachine.RaftIndex(r.statusFirstIndex.Load()),
+		ReclaimIndex: statemachine.RaftIndex(r.statusReclaimIndex.Load()),
+		DiskUsage:    math.Float64frombits(r.diskUsageBits.Load()),
+	}
+}
+
+// CheckWritable returns errcode.Unavailable while the local disk is full.
+func (r *Replica) CheckWritable() error {
+	if r.session.wal.IsFull() {
+		return errcode.Errorf(errcode.Unavailable, "the disk of log node=%s is full", r.session.config.Node.Name)
+	}
+	return nil
+}
+
+// GetStatus returns the status as of the last tick or leadership change.
+func (r *Replica) GetStatus() Status { return *r.status.Load() }
+
+func (r *Replica) publishStatus() {
+	commitIndex, appliedIndex := statemachine.RaftIndex(r.commitIndex), statemachine.RaftIndex(r.appliedIndex)
+	previous := r.status.Load()
+	isRecovering := r.restart.isExcludedFromRaft() || r.restart.needsRounds()
+	isChanged := previous.Leadership != r.leadership || previous.IsRecovering != isRecovering ||
+		previous.CommitIndex != commitIndex || previous.AppliedIndex != appliedIndex
+	for _, m := range r.members {
+		if m.Address != r.getNode(m.ReplicaID).Address {
+			r.updateMembers()
+			isChanged = true
+			break
+		}
+	}
+	if isChanged {
+		r.status.Store(&Status{
+			Leadership: r.leadership, ReplicaID: r.id, IsRecovering: isRecovering, Members: r.members,
+			CommitIndex: commitIndex, AppliedIndex: appliedIndex,
+		})
+	}
+}
+
+// getNode returns the node of a replica with its current address, or zero.
+func (r *Replica) getNode(id uint64) Node {
+	if id == r.id {
+		return r.session.config.Node
+	}
+	if remote := r.remotes[id]; remote != nil {
+		return remote.peer.getNode()
+	}
+	return Node{}
+}
+
+// updateMembers derives the routes and the published members from the configuration.
+func (r *Replica) updateMembers() {
+	r.members = make([]Member, len(r.config.Members))
+	for i, m := range r.config.Members {
+		if m.ReplicaID != r.id {
+			p := r.session.getPeer(m.Node)
+			p.Incarnation = max(p.Incarnation, m.Incarnation)
+			r.getRemote(m.ReplicaID, p).peer = p
+		}
+		r.members[i] = Member{Node: r.getNode(m.ReplicaID), ReplicaID: m.ReplicaID, IsLearner: m.IsLearner}
+	}
+	for id := range r.remotes {
+		if r.config.isRemoved(id) {
+			delete(r.remotes, id)
+		}
+	}
+}

@@ -1,0 +1,235 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+)
+
+const (
+	maxMessageBytes = 512 << 10
+	// maxInflightBytes bounds what a leader reads and queues per group for a follower that catches up. It
+	// holds three batches of a bulk load, so that the follower receives one while it syncs another.
+	maxInflightBytes    = 6 << 20
+	maxInflightMessages = 1024
+	// maxApplyBytes bounds one Ready, so that replaying a long log does not delay other groups.
+	maxApplyBytes = 1 << 20
+	// maxReadyCount per iteration lets a single voter propose, commit and apply without yielding.
+	maxReadyCount = 3
+	// maxUncommittedBytes postpones proposals, so that commands wait where they can still be rejected.
+	maxUncommittedBytes = 16 << 20
+	// uncommittedOverheadBytes is charged per uncommitted entry, which also bounds their number.
+	uncommittedOverheadBytes = maxUncommittedBytes / maxInflightMessages
+)
+
+// createRawNode makes the replica a follower with its current term, vote and log.
+func (r *Replica) createRawNode() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: r.id, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
+		Storage: raftStorage{r}, Applied: r.appliedIndex, AsyncStorageWrites: true,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyBytes,
+		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		CheckQuorum: true, PreVote: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+		ReadOnlyOption: raft.ReadOnlySafe,
+		Logger:         libraryLogger{r.session.logger.With("group", r.group)},
+	})
+	if err != nil {
+		panic(fmt.Sprintf("start group=%d: %v", r.group, err))
+	}
+	r.node = node
+}
+
+func (r *Replica) start() {
+	r.createRawNode()
+	r.isActive = true
+	r.updateMembers()
+	r.publishLogStatus()
+	r.publishStatus()
+	r.application.Start()
+	r.markDirty()
+}
+
+func (r *Replica) stop() {
+	if !r.isActive {
+		return
+	}
+	r.isActive = false
+	if r.leadership.IsLeader {
+		r.setLeadership(Leadership{Term: r.term})
+	}
+	r.application.Stop()
+}
+
+func (r *Replica) markDirty() {
+	if !r.isDirty {
+		r.isDirty = true
+		r.session.dirtyReplicas = append(r.session.dirtyReplicas, r)
+	}
+}
+
+func (r *Replica) stepMessage(m *raftpb.Message) {
+	_ = r.node.Step(m) // fails only for a response from a replica that was removed
+	r.markDirty()
+}
+
+func (r *Replica) tickRaft() {
+	r.recentLastIndexes[r.session.tickCount%maxSuccessorLagTicks] = r.log.getLastIndex()
+	r.isSilenced = r.leaderID == r.id && !r.hasHeardQuorum()
+	r.tickRestart()
+	if r.leaderID == r.id || r.canCampaign() {
+		r.node.Tick()
+		r.campaignEarly()
+	} else if !r.hasLiveLeader() {
+		_ = r.node.ForgetLeader() // without ticks the library would ignore every vote request; it never fails
+	}
+	r.markDirty()
+	if r.leadership.IsLeader {
+		r.reconcileMembers()
+	}
+	r.publishLogStatus()
+	r.publishStatus()
+}
+
+// advanceRaft runs one loop iteration for the replica.
+func (r *Replica) advanceRaft() {
+	if r.isActive {
+		r.issueReads()
+		r.buildProposal()
+		for i := 0; i < maxReadyCount && r.node.HasReady(); i++ {
+			r.processReady()
+			if i == maxReadyCount-1 {
+				r.isDirty = false
+				r.markDirty()
+				return
+			}
+		}
+	}
+	r.isDirty = false
+}
+
+func (r *Replica) buildProposal() {
+	// A yielding leader keeps one entry in flight, so that its successor can catch up within the transfer's timeout.
+	if r.isYielding && r.uncommittedBytes > 0 {
+		return
+	}
+	// A postponed proposal is tried again at the next message or tick.
+	if !r.leadership.IsLeader || !r.hasProposal.Load() || r.uncommittedBytes >= maxUncommittedBytes ||
+		r.isChangingConfig() || r.session.isWALBlocked() || !r.session.tryEnterGate(&r.session.proposalGate) {
+		return
+	}
+	// A message of this iteration may have deposed the leader.
+	if status := r.node.BasicStatus(); status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None {
+		return
+	}
+	r.hasProposal.Store(false)
+	data := r.application.BuildProposal(r.term, statemachine.RaftIndex(r.log.getLastIndex()+1))
+	if len(data) == 0 {
+		return
+	}
+	if len(data) > MaxEntryBytes {
+		panic(fmt.Sprintf("propose in group=%d: length=%d exceeds MaxEntryBytes=%d", r.group, len(data), MaxEntryBytes))
+	}
+	if err := r.node.Propose(data); err != nil {
+		panic(fmt.Sprintf("propose in group=%d as its leader: %v", r.group, err))
+	}
+	r.uncommittedBytes += len(data) + uncommittedOverheadBytes
+	if len(data) >= unpacedEntryBytes {
+		r.session.pacer.hasLargeEntry = true
+	}
+}
+
+func (r *Replica) processReady() {
+	ready := r.node.Ready()
+	if ready.SoftState != nil {
+		r.leaderID = ready.Lead
+	}
+	r.appendRecords(&ready)
+	r.updateLeadership()
+	for _, m := range ready.Messages {
+		switch m.GetType() {
+		case raftpb.MsgStorageAppend:
+			for _, response := range m.Responses {
+				if response.GetType() == raftpb.MsgStorageAppendResp {
+					// The entries are readable from the log now. Confirming that before the sync lets a leader
+					// apply what its followers have committed, however slow its own disk is.
+					r.stepMessage(response)
+				} else {
+					r.sendAfterSync(response)
+				}
+			}
+		case raftpb.MsgStorageApply:
+			r.applyEntries(m.Entries)
+			r.stepMessage(m.Responses[0])
+			r.updateLeadership()
+		case raftpb.MsgVote:
+			// A candidate that won on the votes of others and then lost its term in a crash could lead
+			// that term twice.
+			r.sendAfterSync(m)
+		default:
+			r.sendMessage(m)
+		}
+	}
+	r.completeReads(ready.ReadStates)
+}
+
+func (r *Replica) appendRecords(ready *raft.Ready) {
+	s := r.session
+	if state := ready.HardState; !raft.IsEmptyHardState(state) {
+		r.commitIndex = state.GetCommit()
+		if state.GetTerm() != r.term || state.GetVote() != r.vote {
+			r.writeVote(state.GetTerm(), state.GetVote())
+		}
+	}
+	for _, entry := range ready.Entries {
+		r.log.appendEntry(entry, r.writeEntry(entry))
+		if r.leadership.IsLeader && r.leaderID == r.id && len(r.remotes) > 1 {
+			s.hasLeaderRecords = true
+		} else {
+			s.hasAppendedRecords = true
+		}
+	}
+}
+
+func (r *Replica) applyEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		r.appliedIndex, r.appliedTerm = entry.GetIndex(), entry.GetTerm()
+		data := entry.Data
+		if entry.GetType() != raftpb.EntryNormal {
+			r.applyConfigChange(entry)
+			data = nil
+		}
+		if len(data) > 0 && r.leadership.IsLeader {
+			r.uncommittedBytes -= len(data) + uncommittedOverheadBytes
+		}
+		r.application.Apply(Entry{Index: statemachine.RaftIndex(r.appliedIndex), Term: r.appliedTerm, Data: data})
+	}
+	if r.leadership.IsLeader {
+		r.session.proposalGate.open()
+	}
+	r.session.host.metrics.appliedEntries.Add(float64(len(entries)))
+}
+
+func (r *Replica) updateLeadership() {
+	leadership := Leadership{Term: r.term, IsLeader: r.leaderID == r.id && r.appliedTerm == r.term, Leader: r.getNode(r.leaderID)}
+	if leadership != r.leadership {
+		r.setLeadership(leadership)
+	}
+}
+
+func (r *Replica) setLeadership(leadership Leadership) {
+	if leadership.IsLeader {
+		r.session.logger.Info("became leader", "group", r.group, "term", r.term)
+		r.session.host.metrics.electionsWon.Inc()
+		r.configChangeIndex = r.appliedIndex
+	}
+	r.leadership, r.uncommittedBytes = leadership, 0
+	r.publishStatus()
+	failedReads := r.reads.reset(leadership.IsLeader)
+	r.application.SetLeadership(leadership)
+	for _, done := range failedReads {
+		done(ErrNotLeader)
+	}
+}

@@ -1,0 +1,220 @@
+package multiraft
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/log/wal"
+)
+
+// semaphore is a lock that may be held across I/O.
+type semaphore chan struct{}
+
+func (s semaphore) acquire() { s <- struct{}{} }
+func (s semaphore) release() { <-s }
+
+func (s semaphore) tryAcquire() bool {
+	select {
+	case s <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// signal wakes one goroutine, and coalesces.
+type signal chan struct{}
+
+func (s signal) send() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// session is a Host's life with one state directory. It ends when ctx is canceled. A cause with
+// errcode.Corruption makes the host discard the directory and open a new session; any other is fatal.
+//
+// Lock order: storageLock, loopLock, then any mutex.
+type session struct {
+	host   *Host
+	config *Config
+	logger *slog.Logger
+	wal    *wal.Log
+	store  *checkpointStore
+
+	ctx       context.Context
+	fail      context.CancelCauseFunc
+	taskMutex sync.Mutex // orders addTask with the end of ctx
+	tasks     sync.WaitGroup
+
+	loopSignal, checkpointSignal signal
+	snapshotSendSlots            semaphore
+	// lostIncarnation is the highest incarnation of this node that a previous session found to be lost.
+	lostIncarnation incarnation
+	// bootID distinguishes this session from all others of the node.
+	bootID    uint64
+	isRunning atomic.Bool // from establishIdentity until the shutdown
+	inbox     inbox
+	latencyState
+
+	storageLock semaphore // serializes changes of the stored checkpoint
+	state       nodeState // what is stored
+
+	loopLock semaphore // guards the fields below, and the Raft state of every Replica
+	loopState
+	incarnation       incarnation // 0 until the node has one
+	replicas          map[statemachine.ShardID]*Replica
+	peers             map[string]*peer
+	destroyedReplicas map[statemachine.ShardID]uint64 // the highest replica ID that this node has destroyed
+	// learnedConfigs holds the newest committed configurations that polls have brought, also of destroyed replicas.
+	learnedConfigs map[statemachine.ShardID]groupConfig
+	// replacedReplicas has the group whose stored replica is being swapped or destroyed, with its stopped Replica or nil.
+	replacedReplicas  map[statemachine.ShardID]*Replica
+	stagedSnapshots   map[instanceID]*stagedSnapshot
+	obsoleteInstances []instanceID // whose keys the next checkpoint deletes
+	retention         retentionState
+}
+
+func newSession(h *Host, lostIncarnation incarnation) *session {
+	s := &session{
+		host: h, config: &h.config, logger: h.config.Logger,
+		loopSignal: make(signal, 1), checkpointSignal: make(signal, 1),
+		snapshotSendSlots: make(semaphore, maxSnapshotSendCount),
+		lostIncarnation:   lostIncarnation, bootID: generateRandomID(),
+		storageLock: make(semaphore, 1), loopLock: make(semaphore, 1),
+		loopState:         loopState{batchTimer: time.NewTimer(batchTimeout)},
+		latencyState:      latencyState{probeEpoch: time.Now()},
+		replicas:          map[statemachine.ShardID]*Replica{},
+		peers:             map[string]*peer{},
+		destroyedReplicas: map[statemachine.ShardID]uint64{},
+		learnedConfigs:    map[statemachine.ShardID]groupConfig{},
+		replacedReplicas:  map[statemachine.ShardID]*Replica{},
+		stagedSnapshots:   map[instanceID]*stagedSnapshot{},
+		retention:         retentionState{pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}},
+	}
+	s.pacer.maxInterval, s.pacer.epoch = h.config.BatchInterval, time.Now()
+	s.ctx, s.fail = context.WithCancelCause(context.Background())
+	return s
+}
+
+func generateRandomID() uint64 {
+	var id [8]byte
+	_, _ = rand.Read(id[:]) // never fails
+	return binary.LittleEndian.Uint64(id[:])
+}
+
+// addTask registers work that close waits for, unless the session has ended.
+func (s *session) addTask() bool {
+	s.taskMutex.Lock()
+	defer s.taskMutex.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.tasks.Add(1)
+	return true
+}
+
+// startTask runs task on a new goroutine, and ends the session if it returns an error.
+func (s *session) startTask(task func() error) {
+	if s.addTask() {
+		go func() {
+			defer s.tasks.Done()
+			if err := task(); err != nil {
+				s.fail(err)
+			}
+		}()
+	}
+}
+
+// storageFailure unwinds the Raft library, which cannot return an error from a read of the log.
+type storageFailure struct{ err error }
+
+// releaseLoopLock must be deferred directly, so that it recovers a storageFailure.
+func (s *session) releaseLoopLock() {
+	if recovered := recover(); recovered != nil {
+		failure, ok := recovered.(storageFailure)
+		if !ok {
+			panic(recovered)
+		}
+		s.fail(failure.err)
+	}
+	s.loopLock.release()
+}
+
+// runLocked runs function between two iterations of the Raft loop, unless the session has ended.
+func (s *session) runLocked(function func()) {
+	s.loopLock.acquire()
+	defer s.releaseLoopLock()
+	if s.ctx.Err() == nil {
+		function()
+	}
+}
+
+// run starts the replicas and drives the Raft loop.
+func (s *session) run() error {
+	if err := s.establishIdentity(); err != nil {
+		return err
+	}
+	s.runLocked(func() {
+		for _, r := range s.replicas {
+			r.start()
+		}
+		s.publishReplicas()
+		s.isRunning.Store(true)
+	})
+	s.startTask(s.runCheckpoints)
+	s.startTask(s.runRetention)
+	s.startTask(s.runPurges)
+	s.runLoop()
+	return nil
+}
+
+func (s *session) publishReplicas() {
+	var started []*Replica
+	for _, r := range s.replicas {
+		started = append(started, r)
+	}
+	s.host.publishReplicas(started)
+}
+
+// shutDown stops the Raft loop, stores a last checkpoint and closes the session.
+func (s *session) shutDown() {
+	if s.isRunning.Swap(false) {
+		timer := time.AfterFunc(finalCheckpointTimeout, func() { s.fail(errHostClosed) })
+		s.storageLock.acquire()
+		if err := s.writeCheckpoint(); err != nil {
+			s.logger.Warn("final checkpoint failed", "error", err)
+		}
+		s.storageLock.release()
+		timer.Stop()
+	}
+	s.close()
+}
+
+func (s *session) close() {
+	s.taskMutex.Lock()
+	s.fail(errHostClosed)
+	s.taskMutex.Unlock()
+	s.loopLock.acquire()
+	s.isRunning.Store(false)
+	s.host.publishReplicas(nil)
+	for _, r := range s.replicas {
+		r.stop()
+	}
+	s.loopLock.release()
+	s.tasks.Wait()
+	// The store goes first, because Pebble repeats a failed compaction without delay until it is closed.
+	if s.store != nil {
+		s.store.close()
+	}
+	if s.wal != nil {
+		s.wal.Close()
+	}
+}

@@ -1,0 +1,256 @@
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"reflect"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// maxStagedSnapshotCount bounds the snapshots that a node receives at once.
+const maxStagedSnapshotCount = 16
+
+// stagedSnapshot is a Replica under construction. Its keys and entries are stored under an instance that
+// no checkpoint names yet, so a crash leaves only garbage.
+type stagedSnapshot struct {
+	replica         *Replica
+	pin             *filePin
+	nextChunkNumber int
+	// idleSince is zero while a handler owns the snapshot.
+	idleSince time.Time
+}
+
+func (s *session) handleSnapshotChunk(body []byte) ([]byte, error) {
+	reader := wire.NewReader(body)
+	var header snapshotHeader
+	if err := wire.Unmarshal(reader.ReadBytes(), &header); err != nil {
+		return nil, err
+	}
+	if err := header.validateState(); err != nil {
+		return nil, err
+	}
+	var staged *stagedSnapshot
+	var err error = errHostClosed
+	s.runLocked(func() { staged, err = s.claimSnapshot(&header) })
+	if err != nil {
+		return nil, err
+	}
+	r := staged.replica
+	if header.ChunkNumber == 0 {
+		// A leader has the data, so discarded state is no longer the last copy, and its space is needed.
+		s.storageLock.acquire()
+		err = s.config.FS.RemoveAll(s.host.getPath(quarantineDirectoryName))
+		s.storageLock.release()
+		r.application = s.config.NewApplication(r)
+	}
+	if err == nil {
+		err = s.stageItems(r, &reader)
+	}
+	if err == nil && header.IsLast {
+		err = s.installSnapshot(r, &header)
+	}
+	s.runLocked(func() {
+		staged.nextChunkNumber, staged.idleSince = header.ChunkNumber+1, time.Now()
+		if err != nil || header.IsLast {
+			s.releaseSnapshot(staged)
+		}
+	})
+	if err != nil {
+		return nil, fmt.Errorf("receive snapshot: group=%d chunk=%d: %w", header.Group, header.ChunkNumber, err)
+	}
+	return nil, nil
+}
+
+// validateState refuses what no leader sends. Installing it would make the Raft library panic, at every start.
+func (h *snapshotHeader) validateState() error {
+	isInRange := func(value, limit uint64) bool { return value >= 1 && value <= limit }
+	state, config := &h.State, &h.State.Config
+	isValid := isInRange(state.Term, math.MaxInt64) && isInRange(state.AppliedTerm, state.Term) &&
+		isInRange(state.AppliedIndex, math.MaxInt64) && isInRange(state.RetainedIndex, state.AppliedIndex+1) &&
+		isInRange(config.NextReplicaID, math.MaxInt64) && isInRange(h.LeaderID, math.MaxInt64) && h.LeaderID != state.ReplicaID
+	hasVoter := false
+	for i := range config.Members {
+		m := &config.Members[i]
+		isValid = isValid && isInRange(m.ReplicaID, config.NextReplicaID-1) && config.findMember(m.ReplicaID) == m
+		hasVoter = hasVoter || !m.IsLearner
+	}
+	if !isValid || !hasVoter {
+		return errcode.Errorf(errcode.InvalidArgument, "refused snapshot for group=%d: leader_id=%d state=%+v is inconsistent", h.Group, h.LeaderID, *state)
+	}
+	return nil
+}
+
+// checkSnapshot returns an error if this node must not accept the snapshot.
+func (s *session) checkSnapshot(header *snapshotHeader) error {
+	state, current := &header.State, s.replicas[header.Group]
+	own := state.Config.findMember(state.ReplicaID)
+	isExisting := current != nil && current.id == state.ReplicaID
+	var reason string
+	switch {
+	case !s.isRunning.Load() || s.wal.IsFull():
+		reason = "the node is not running or its disk is full"
+	case own == nil || own.Name != s.config.Node.Name || own.Incarnation != s.incarnation:
+		reason = "the replica belongs to another node or incarnation"
+	case state.ReplicaID <= s.destroyedReplicas[header.Group] || (current != nil && state.ReplicaID < current.id):
+		reason = "the replica was removed"
+	case !isExisting && own.BootID != s.bootID:
+		reason = "an earlier process may have created the replica"
+	case !isExisting && current != nil && !state.Config.isRemoved(current.id):
+		reason = "the node's previous replica is still a member"
+	case isExisting && state.Term < current.term:
+		reason = "the replica has a later term"
+	case isExisting && current.restart.isExcludedFromRaft():
+		reason = "the replica is unconfirmed or diverged"
+	case current != nil && current.instance == state.Instance:
+		reason = "the snapshot is already installed"
+	case !s.getPeer(header.Sender).acceptIdentity(header.Identity):
+		reason = "the sender's disk is superseded"
+	default:
+		return nil
+	}
+	return errcode.Errorf(errcode.Unavailable, "refused snapshot for group=%d replica_id=%d term=%d: %s",
+		header.Group, state.ReplicaID, state.Term, reason)
+}
+
+func (s *session) claimSnapshot(header *snapshotHeader) (*stagedSnapshot, error) {
+	if err := s.checkSnapshot(header); err != nil {
+		return nil, err
+	}
+	staged := s.stagedSnapshots[header.State.Instance]
+	if staged == nil && header.ChunkNumber == 0 {
+		for _, other := range s.stagedSnapshots {
+			if other.replica.group == header.Group && !other.idleSince.IsZero() {
+				s.releaseSnapshot(other)
+			}
+		}
+		if len(s.stagedSnapshots) >= maxStagedSnapshotCount {
+			return nil, errcode.Errorf(errcode.Overloaded, "refused snapshot: staged_count=%d has reached the limit", len(s.stagedSnapshots))
+		}
+		staged = &stagedSnapshot{replica: s.newReplica(header.Group, header.State), pin: s.pinFiles(s.wal.GetSyncedFile())}
+		s.stagedSnapshots[header.State.Instance] = staged
+		return staged, nil
+	}
+	if staged == nil || staged.idleSince.IsZero() || staged.nextChunkNumber != header.ChunkNumber ||
+		staged.replica.group != header.Group || !reflect.DeepEqual(staged.replica.checkpoint, header.State) {
+		return nil, errcode.Errorf(errcode.Unavailable, "refused snapshot for group=%d: chunk=%d is unexpected", header.Group, header.ChunkNumber)
+	}
+	staged.idleSince = time.Time{}
+	return staged, nil
+}
+
+func (s *session) releaseSnapshot(staged *stagedSnapshot) {
+	r := staged.replica
+	delete(s.stagedSnapshots, r.instance)
+	delete(s.retention.pins, staged.pin)
+	if r.node == nil { // never installed
+		s.obsoleteInstances = append(s.obsoleteInstances, r.instance)
+	}
+}
+
+func (s *session) expireStagedSnapshots() {
+	for _, staged := range s.stagedSnapshots {
+		if !staged.idleSince.IsZero() && time.Since(staged.idleSince) > snapshotChunkTimeout {
+			s.releaseSnapshot(staged)
+		}
+	}
+}
+
+func (s *session) stageItems(r *Replica, reader *wire.Reader) error {
+	batch := s.store.newBatch()
+	batch.selectInstance(r.instance)
+	for reader.Len() > 0 {
+		var err error
+		switch reader.ReadUint8() {
+		case itemKey:
+			if key, value := reader.ReadBytes(), reader.ReadBytes(); reader.Err() == nil {
+				batch.SetKey(key, value)
+				err = r.application.LoadKey(key, value)
+			}
+		case itemEntry:
+			if entry := readEntry(reader); reader.Err() == nil {
+				err = r.stageEntry(entry)
+			}
+		default:
+			reader.Fail()
+		}
+		if err = cmp.Or(err, reader.Err()); err != nil {
+			return err
+		}
+	}
+	if err := s.store.stageBatch(batch); err != nil {
+		return err
+	}
+	_, err := s.wal.Sync(s.ctx)
+	return err
+}
+
+// stageEntry accepts the entries from RetainedIndex to AppliedIndex, in order.
+func (r *Replica) stageEntry(entry *raftpb.Entry) error {
+	state, index, term := &r.checkpoint, entry.GetIndex(), entry.GetTerm()
+	expectedIndex, minTerm := state.RetainedIndex, uint64(1)
+	if count := len(r.log.slots); count > 0 {
+		expectedIndex, minTerm = r.log.getLastIndex()+1, r.log.slots[count-1].term
+	}
+	if index != expectedIndex || index > state.AppliedIndex || term < minTerm || term > state.AppliedTerm {
+		return errcode.Errorf(errcode.InvalidArgument, "entry index=%d term=%d is out of order: expected_index=%d applied_index=%d applied_term=%d",
+			index, term, expectedIndex, state.AppliedIndex, state.AppliedTerm)
+	}
+	return r.log.recoverSlot(index, slot{term, r.writeEntry(entry), entry.GetType()})
+}
+
+// installSnapshot makes next the group's replica, durably, and then acknowledges its index to the leader.
+func (s *session) installSnapshot(next *Replica, header *snapshotHeader) error {
+	state := &next.checkpoint
+	if err := cmp.Or(next.application.FinishLoad(), next.log.finishRecovery(state)); err != nil {
+		return err
+	}
+	s.storageLock.acquire()
+	defer s.storageLock.release()
+	var err error = errHostClosed
+	isNeeded := true
+	s.runLocked(func() {
+		s.runIteration() // brings the term, the vote and the log of the current replica up to date
+		if err = s.checkSnapshot(header); err != nil {
+			return
+		}
+		if current := s.replicas[header.Group]; current != nil && current.id == next.id {
+			// A log that has the snapshot's last entry may have acknowledged later ones, and must keep them.
+			isNeeded = current.commitIndex < state.AppliedIndex && current.log.getTerm(state.AppliedIndex) != state.AppliedTerm
+			next.restart = current.restart
+			if current.term == state.Term {
+				state.Vote, next.vote = current.vote, current.vote
+			}
+		}
+		if isNeeded {
+			s.beginReplacement(header.Group)
+		}
+	})
+	if err = cmp.Or(err, context.Cause(s.ctx)); err != nil {
+		return err
+	}
+	if isNeeded {
+		if err := s.commitReplacement(header.Group, next); err != nil {
+			return err
+		}
+		s.host.metrics.snapshotsInstalled.Inc()
+		s.logger.Info("installed snapshot", "group", header.Group, "replica_id", next.id, "index", header.State.AppliedIndex)
+	}
+	s.runLocked(func() {
+		// The response to this empty append is the acknowledgement.
+		r, sent := s.replicas[header.Group], &header.State
+		r.getRemote(header.LeaderID, s.getPeer(header.Sender))
+		r.stepMessage(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: &header.LeaderID, To: &sent.ReplicaID, Term: &sent.Term,
+			Index: &sent.AppliedIndex, LogTerm: &sent.AppliedTerm, Commit: &sent.AppliedIndex,
+		})
+		s.runIteration()
+	})
+	return nil
+}

@@ -1,0 +1,148 @@
+package multiraft
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// A snapshot is a sequence of calls with one chunk each: first all keys of a checkpoint, in ascending
+// order, then its retained entries. The next chunk follows the reply, so the receiver's disk sets the pace.
+//
+//	chunk = header:bytes item*    (header is a snapshotHeader, as CBOR)
+//	item  = 1:u8 key:bytes value:bytes | 2:u8 entry    (entry as in a frame)
+const (
+	itemKey = iota + 1
+	itemEntry
+
+	snapshotChunkBytes = 1 << 20
+	// maxSnapshotSendCount bounds the snapshots that a node sends at once.
+	maxSnapshotSendCount = 4
+	snapshotChunkTimeout = 30 * time.Second
+	// snapshotRetryDelay follows a failure, because each attempt costs a checkpoint.
+	snapshotRetryDelay = 500 * time.Millisecond
+)
+
+type snapshotHeader struct {
+	Sender   Node
+	Identity nodeIdentity
+	Group    statemachine.ShardID
+	LeaderID uint64
+	// State is what the receiver stores: its ReplicaID, a new Instance and the leader's Term.
+	State       replicaState
+	ChunkNumber int
+	IsLast      bool
+}
+
+// snapshotSender streams one snapshot.
+type snapshotSender struct {
+	replica *Replica
+	target  string
+	header  snapshotHeader
+	items   []byte
+}
+
+func (r *Replica) startSnapshotSend(id uint64, remote *remoteReplica) {
+	if remote.isReceivingSnapshot {
+		return
+	}
+	remote.isReceivingSnapshot = true
+	s := r.session
+	sender := &snapshotSender{replica: r, target: remote.peer.getTarget(), header: snapshotHeader{
+		Sender: s.config.Node, Identity: s.getIdentity(), Group: r.group, LeaderID: r.id,
+	}}
+	term := r.term
+	s.startTask(func() error {
+		result := raft.SnapshotFinish
+		if err := sender.sendSnapshot(id, term); err == nil {
+			s.host.metrics.snapshotsSent.Inc()
+		} else if clock.SleepFor(s.ctx, snapshotRetryDelay) {
+			result = raft.SnapshotFailure
+			s.logger.Warn("sending a snapshot failed", "group", r.group, "target", sender.target, "error", err)
+		}
+		s.runLocked(func() {
+			remote.isReceivingSnapshot = false
+			r.node.ReportSnapshot(id, result)
+		})
+		return nil
+	})
+}
+
+func (w *snapshotSender) sendSnapshot(id, term uint64) error {
+	r, s := w.replica, w.replica.session
+	s.snapshotSendSlots.acquire()
+	defer s.snapshotSendSlots.release()
+	keys, pin, err := w.openCheckpoint(term)
+	defer s.runLocked(func() { delete(s.retention.pins, pin) })
+	if err != nil {
+		return err
+	}
+	state := &w.header.State
+	state.Instance, state.ReplicaID, state.Term, state.Vote = instanceID(generateRandomID()), id, term, 0
+	if err := keys.visitAndClose(func(key, value []byte) error {
+		w.items = wire.AppendBytes(wire.AppendBytes(append(w.items, itemKey), key), value)
+		return w.sendFullChunk()
+	}); err != nil {
+		return err
+	}
+	for index := state.RetainedIndex; index <= state.AppliedIndex; index++ {
+		entry, err := r.log.readEntry(s.wal, index)
+		if err != nil {
+			if errcode.GetCode(err) == errcode.Corruption {
+				s.fail(err)
+			}
+			return err
+		}
+		w.items = append(appendEntryHeader(append(w.items, itemEntry), entry), entry.Data...)
+		if err := w.sendFullChunk(); err != nil {
+			return err
+		}
+	}
+	w.header.IsLast = true
+	return w.sendChunk()
+}
+
+func (w *snapshotSender) checkLeadership(term uint64) error {
+	if status := w.replica.GetStatus(); status.Term != term || status.Leader.Name != w.header.Sender.Name {
+		return ErrNotLeader
+	}
+	return nil
+}
+
+// openCheckpoint stores a checkpoint, so that its configuration has the receiver, and keeps it readable.
+func (w *snapshotSender) openCheckpoint(term uint64) (keys keyIterator, pin *filePin, err error) {
+	r, s := w.replica, w.replica.session
+	s.storageLock.acquire()
+	defer s.storageLock.release()
+	if err := w.checkLeadership(term); err != nil {
+		return keys, nil, err
+	}
+	w.header.State, keys, pin, err = r.openCheckpoint()
+	return keys, pin, err
+}
+
+func (w *snapshotSender) sendFullChunk() error {
+	if len(w.items) < snapshotChunkBytes {
+		return nil
+	}
+	return w.sendChunk()
+}
+
+func (w *snapshotSender) sendChunk() error {
+	if err := w.checkLeadership(w.header.State.Term); err != nil {
+		return err
+	}
+	s := w.replica.session
+	ctx, cancel := context.WithTimeout(s.ctx, snapshotChunkTimeout)
+	defer cancel()
+	_, err := s.host.snapshotClient.Call(ctx, w.target, methodSnapshot, wire.AppendBytes(nil, wire.Marshal(&w.header)), w.items)
+	w.header.ChunkNumber++
+	w.items = w.items[:0]
+	return err
+}

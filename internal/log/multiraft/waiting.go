@@ -1,0 +1,122 @@
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// WaitReason says what a restarted replica lacks.
+type WaitReason string
+
+// The reasons of a WaitingReplica.
+const (
+	// WaitForMembers needs an answer from every awaited node.
+	WaitForMembers WaitReason = "member"
+	// WaitForData means that every other member has answered from an empty disk.
+	WaitForData WaitReason = "data"
+)
+
+const (
+	// waitReportTicks is the age of an incomplete round from which its replica is reported as waiting.
+	waitReportTicks = electionTicks
+	// waitWarningTicks separates the log messages of a waiting replica.
+	waitWarningTicks = 200
+)
+
+// WaitingReplica cannot serve until other nodes tell it what it may have acknowledged before its restart.
+type WaitingReplica struct {
+	Node         string
+	Shard        statemachine.ShardID
+	Reason       WaitReason
+	AwaitedNodes []Node
+}
+
+// FormatAwaitedNames returns the names of the awaited nodes, sorted and separated by commas.
+func (w WaitingReplica) FormatAwaitedNames() string {
+	var names []string
+	for _, node := range w.AwaitedNodes {
+		names = append(names, node.Name)
+	}
+	slices.Sort(names)
+	return strings.Join(names, ",")
+}
+
+// FormatRemedy returns the operator's step that ends the wait.
+func (w WaitingReplica) FormatRemedy() string {
+	var descriptions []string
+	for _, node := range w.AwaitedNodes {
+		descriptions = append(descriptions, node.Name+" at "+node.Address)
+	}
+	slices.Sort(descriptions)
+	awaited := strings.Join(descriptions, ", ")
+	if w.Reason == WaitForData {
+		return fmt.Sprintf("the disks of %s are empty, so the shard has lost its majority; restore the cluster from a backup", awaited)
+	}
+	return fmt.Sprintf("start %s; if a disk is lost, use an empty one with the same name and address, "+
+		"which is safe unless the disk of %s has lost data too", awaited, w.Node)
+}
+
+// listWaitingReplicas includes the confirmed replicas whose vote floor may be the reason that they have no leader.
+func (s *session) listWaitingReplicas() (replicas []WaitingReplica) {
+	for _, r := range s.replicas {
+		if round := r.restart.round; round == nil || s.tickCount-round.startTick < waitReportTicks || !r.restart.needsRounds() || r.hasLiveLeader() {
+			continue
+		}
+		_, silentNodes, hasData := r.evaluateRound()
+		waiting := WaitingReplica{Node: s.config.Node.Name, Shard: r.group, Reason: WaitForMembers, AwaitedNodes: silentNodes}
+		if len(silentNodes) == 0 && !hasData {
+			waiting.Reason = WaitForData
+			for _, m := range r.restart.round.config.Members {
+				if m.Name != waiting.Node && !containsNode(waiting.AwaitedNodes, m.Name) {
+					waiting.AwaitedNodes = append(waiting.AwaitedNodes, s.getPeer(m.Node).getNode())
+				}
+			}
+		}
+		replicas = append(replicas, waiting)
+	}
+	return replicas
+}
+
+// reportWaitingReplicas publishes the waiting replicas to the log, the metrics and FetchWaitingReplicas.
+func (s *session) reportWaitingReplicas() {
+	h, replicas := s.host, s.listWaitingReplicas()
+	if s.tickCount%waitWarningTicks == 0 || len(*h.waitingReplicas.Load()) == 0 {
+		for _, w := range replicas {
+			s.logger.Warn("replica waits for other nodes to confirm its restart",
+				"group", w.Shard, "reason", w.Reason, "awaited_nodes", w.FormatAwaitedNames(), "remedy", w.FormatRemedy())
+		}
+	}
+	slices.SortFunc(replicas, func(a, b WaitingReplica) int { return cmp.Compare(a.Shard, b.Shard) })
+	counts := map[[2]string]float64{}
+	for _, w := range replicas {
+		counts[[2]string{string(w.Reason), w.FormatAwaitedNames()}]++
+	}
+	for labels, count := range counts {
+		h.metrics.unconfirmedReplicas.WithLabelValues(labels[:]...).Set(count)
+	}
+	for _, w := range *h.waitingReplicas.Swap(&replicas) {
+		if labels := [2]string{string(w.Reason), w.FormatAwaitedNames()}; counts[labels] == 0 {
+			h.metrics.unconfirmedReplicas.DeleteLabelValues(labels[:]...)
+		}
+	}
+}
+
+func (s *session) handleWaitingRequest([]byte) ([]byte, error) {
+	return wire.Marshal(*s.host.waitingReplicas.Load()), nil
+}
+
+// FetchWaitingReplicas asks the node at address, which needs no quorum to answer. The replicas are ordered by shard.
+func FetchWaitingReplicas(ctx context.Context, client *rpc.Client, address string) (replicas []WaitingReplica, err error) {
+	body, err := client.Call(ctx, address, methodWaiting)
+	if err == nil {
+		err = wire.Unmarshal(body, &replicas)
+	}
+	return replicas, err
+}

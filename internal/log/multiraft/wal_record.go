@@ -1,0 +1,85 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nerola/logvec/internal/log/wal"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// WAL records. Integers are little-endian, and a changed layout takes a new kind.
+//
+//	entry      = 1:u8 instance:u64 term:u64 index:u64 commitIndex:u64 type:u8 data
+//	vote       = 2:u8 instance:u64 term:u64 vote:u64
+//	generation = 3:u8 generation:u64
+//
+// An entry replaces the instance's entries from its index on. The commit index has no record of its own:
+// the copy in each entry ensures that a replica with a configuration change has committed the previous one.
+const (
+	recordEntry = iota + 1
+	recordVote
+	recordGeneration
+
+	entryPrefixBytes = 34
+)
+
+type walRecord struct {
+	kind                                       uint8
+	instance                                   instanceID
+	term, index, commitIndex, vote, generation uint64
+	entryType                                  raftpb.EntryType
+}
+
+func (r *walRecord) appendPrefix(destination []byte) []byte {
+	destination = append(destination, r.kind)
+	if r.kind == recordGeneration {
+		return wire.AppendUint64(destination, r.generation)
+	}
+	destination = wire.AppendUint64(wire.AppendUint64(destination, uint64(r.instance)), r.term)
+	if r.kind == recordVote {
+		return wire.AppendUint64(destination, r.vote)
+	}
+	return append(wire.AppendUint64(wire.AppendUint64(destination, r.index), r.commitIndex), byte(r.entryType))
+}
+
+func decodeWALRecord(prefix []byte) (walRecord, error) {
+	reader := wire.NewReader(prefix)
+	record := walRecord{kind: reader.ReadUint8()}
+	switch record.kind {
+	case recordEntry:
+		record.instance, record.term = instanceID(reader.ReadUint64()), reader.ReadUint64()
+		record.index, record.commitIndex = reader.ReadUint64(), reader.ReadUint64()
+		record.entryType = raftpb.EntryType(reader.ReadUint8())
+	case recordVote:
+		record.instance, record.term, record.vote = instanceID(reader.ReadUint64()), reader.ReadUint64(), reader.ReadUint64()
+	case recordGeneration:
+		record.generation = reader.ReadUint64()
+	default:
+		reader.Fail()
+	}
+	if reader.Err() != nil {
+		// The checksum was valid, so a newer version wrote it: this must not discard the state as corrupt.
+		return record, errcode.Errorf(errcode.Internal, "decode WAL record: unsupported kind=%d length=%d", record.kind, len(prefix))
+	}
+	return record, nil
+}
+
+// writeEntry appends entry to the WAL, without waiting for it.
+func (r *Replica) writeEntry(entry *raftpb.Entry) (location wal.Location) {
+	record := walRecord{
+		kind: recordEntry, instance: r.instance, term: entry.GetTerm(), index: entry.GetIndex(),
+		commitIndex: min(r.commitIndex, entry.GetIndex()), entryType: entry.GetType(),
+	}
+	var prefix [entryPrefixBytes]byte
+	location, r.walSequence = r.session.wal.Append(record.appendPrefix(prefix[:0]), entry.Data)
+	return location
+}
+
+// writeVote sets the term and the vote, and appends them to the WAL without waiting for it.
+func (r *Replica) writeVote(term, vote uint64) {
+	r.term, r.vote = term, vote
+	record := walRecord{kind: recordVote, instance: r.instance, term: term, vote: vote}
+	_, r.walSequence = r.session.wal.Append(record.appendPrefix(nil), nil)
+	r.session.hasAppendedRecords = true
+}

@@ -1,0 +1,51 @@
+package statuspage
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement/membership"
+)
+
+func requirePage(t *testing.T, status *membership.Status, statusErr error, expectedParts ...string) {
+	t.Helper()
+	recorder := httptest.NewRecorder()
+	NewHandler(Config{
+		NodeName: "<i>", ShardCount: 2,
+		GetClusterStatus: func(context.Context) (*membership.Status, error) { return status, statusErr },
+		GetShardStatistics: func(_ context.Context, shard statemachine.ShardID) (map[string]float64, error) {
+			if shard == 2 {
+				return nil, errors.New("no leader <i>")
+			}
+			return map[string]float64{"logvec_shard_tail_bytes": 3 << 19, "logvec_shard_oldest_tail_seconds": 61.52}, nil
+		},
+	}).ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
+	body := recorder.Body.String()
+	for _, part := range append(expectedParts, "1.5 MiB", "1m1.5s", "Shard 2 did not answer: no leader &lt;i&gt;", "</html>") {
+		if !strings.Contains(body, part) || strings.Contains(body, "<i>") {
+			t.Fatalf("expected %q and no <i> element in:\n%s", part, body)
+		}
+	}
+}
+
+func TestPageShowsStatisticsAndProblemsAsText(t *testing.T) {
+	requirePage(t, &membership.Status{
+		Nodes: []membership.NodeStatus{
+			{Node: membership.Node{Name: "log<i>", Role: membership.RoleLog, Zone: "<i>", Address: "<i>"}, HeartbeatAge: 7 * time.Second},
+			{Node: membership.Node{Name: "query", Role: membership.RoleQuery}, IsLive: true, Statistics: map[string]float64{
+				"read_p99_seconds": 0.025, "recall": 0.975, "recall_sample_count": 4, "cold_read_count": 1, "warm_read_count": 7,
+			}},
+		},
+		Shards: []membership.ShardStatus{{Leader: "log<i>", Replicas: []string{"log<i>"}, Learners: []string{"new<i>"}}},
+	}, nil, "Node log&lt;i&gt; has sent no heartbeat for 7s", "No compactor", "25 ms", "97.5% (4 samples)", "12.5%", "catching up: new&lt;i&gt;")
+}
+
+func TestPageShowsDataShardsWithoutSystemShard(t *testing.T) {
+	requirePage(t, nil, errors.New("no quorum"), "Shard 0 did not answer: no quorum")
+}

@@ -1,0 +1,67 @@
+package membership
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// Client inspects and administers a cluster. There is no call to add a node: a node adds itself when it starts.
+type Client struct{ client statemachine.Client }
+
+// NewClient returns a Client that sends its requests through client.
+func NewClient(client statemachine.Client) *Client { return &Client{client: client} }
+
+// GetStatus returns the nodes and shards.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	body, err := c.client.Read(ctx, getAddress(readStatus), nil)
+	if err != nil {
+		return nil, err
+	}
+	status := &Status{}
+	if err := wire.Unmarshal(body, status); err != nil {
+		return nil, err
+	}
+	return status, nil
+}
+
+// DrainNode starts moving every replica off a log node, which is then reported as StateDraining and
+// finally StateDrained. It fails if fewer active log nodes than the replication factor would remain.
+func (c *Client) DrainNode(ctx context.Context, name string) error {
+	return proposeCommand(ctx, c.client, commandSetDraining, drainCommand{Name: name, IsDraining: true})
+}
+
+// ResumeNode undoes DrainNode.
+func (c *Client) ResumeNode(ctx context.Context, name string) error {
+	return proposeCommand(ctx, c.client, commandSetDraining, drainCommand{Name: name})
+}
+
+// RemoveNode forgets a drained or replaced log node whose process has stopped, and returns once its name is retired.
+func (c *Client) RemoveNode(ctx context.Context, name string) error {
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for _, node := range status.Nodes {
+		switch {
+		case node.Name != name || node.Role != RoleLog:
+		case status.mayUseNode(name):
+			return errcode.Errorf(errcode.InvalidArgument, "node=%q with state=%s may still hold replicas; drain it and wait for state=%s", name, node.State, StateDrained)
+		case node.IsLive:
+			return errcode.Errorf(errcode.InvalidArgument, "node=%q sent a heartbeat %s ago; stop it and wait %s", name, node.HeartbeatAge, LivenessTimeout)
+		}
+	}
+	if err := proposeCommand(ctx, c.client, commandRemove, name); err != nil {
+		return err
+	}
+	for clock.SleepFor(ctx, planInterval) {
+		if status, err := c.GetStatus(ctx); err == nil && slices.Contains(status.RetiredNames, name) {
+			return nil
+		}
+	}
+	return errcode.Errorf(errcode.UnknownOutcome, "node=%q is removed, but its retired name is not in the object store yet: %v", name, ctx.Err())
+}

@@ -1,0 +1,266 @@
+package membership
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+const (
+	stateKey           = "state"
+	stateFormatVersion = 1
+)
+
+// replicatedState is stored under stateKey as one wire.Marshal value.
+type replicatedState struct {
+	FormatVersion     int
+	ReplicationFactor int
+	Nodes             map[string]registeredNode
+	// Targets is empty until the cluster is created. Each name in it is a log node in Nodes.
+	Targets [][]string
+	// PlacementVersion counts changes of log nodes and Targets, and QueryVersion changes of query nodes.
+	PlacementVersion, QueryVersion uint64
+	// RetiredNames holds the removed log nodes. A value is true once ServiceConfig.RetireNode has succeeded.
+	RetiredNames map[string]bool `cbor:",omitempty"`
+}
+
+type registeredNode struct {
+	Node  Node
+	State NodeState
+	// JoinTime is when the node last joined. It counts as a heartbeat.
+	JoinTime statemachine.Time
+}
+
+type machine struct {
+	replacementDelay time.Duration
+	state            replicatedState
+	isDirty          bool
+	observations     observations
+}
+
+func newMachine(replacementDelay time.Duration) *machine {
+	return &machine{
+		replacementDelay: replacementDelay,
+		state:            replicatedState{FormatVersion: stateFormatVersion, Nodes: map[string]registeredNode{}, QueryVersion: 1},
+		observations:     observations{heartbeats: map[string]receivedHeartbeat{}},
+	}
+}
+
+func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
+	m.isDirty = true
+	if command.Kind != commandCreate && !m.state.isCreated() {
+		return nil, errcode.Errorf(errcode.Unavailable, "the cluster is not created yet")
+	}
+	switch command.Kind {
+	case commandCreate:
+		return nil, handleMessage(command.Body, m.state.createCluster)
+	case commandJoin:
+		return nil, handleMessage(command.Body, func(node Node) error { return m.state.joinNode(node, command.Time) })
+	case commandLeave:
+		return nil, handleMessage(command.Body, m.state.leaveNode)
+	case commandSetDraining:
+		return nil, handleMessage(command.Body, m.state.setDraining)
+	case commandRemove:
+		return nil, handleMessage(command.Body, m.state.removeLogNode)
+	case commandApplyPlan:
+		return nil, handleMessage(command.Body, m.state.applyPlan)
+	}
+	return nil, errcode.Errorf(errcode.InvalidArgument, "unknown membership command kind=%d", command.Kind)
+}
+
+func (s *replicatedState) isCreated() bool { return len(s.Targets) > 0 }
+
+func (s *replicatedState) createCluster(command createCommand) error {
+	if s.isCreated() {
+		return nil
+	}
+	s.ReplicationFactor, s.Targets = command.ReplicationFactor, command.Placement.Targets
+	for _, node := range command.Placement.LogNodes {
+		s.storeNode(node, StateActive)
+	}
+	return nil
+}
+
+func (s *replicatedState) storeNode(node Node, state NodeState) {
+	if registered := s.Nodes[node.Name]; registered.Node != node || registered.State != state {
+		s.Nodes[node.Name] = registeredNode{Node: node, State: state, JoinTime: registered.JoinTime}
+		s.incrementVersion(node.Role)
+	}
+}
+
+func (s *replicatedState) deleteNode(node Node) {
+	delete(s.Nodes, node.Name)
+	s.incrementVersion(node.Role)
+}
+
+func (s *replicatedState) incrementVersion(role Role) {
+	if role == RoleLog {
+		s.PlacementVersion++
+	}
+	if role == RoleQuery {
+		s.QueryVersion++
+	}
+}
+
+func (s *replicatedState) joinNode(node Node, now statemachine.Time) error {
+	if err := node.validateFields(); err != nil {
+		return err
+	}
+	existing, isRegistered := s.Nodes[node.Name]
+	_, isRetired := s.RetiredNames[node.Name]
+	switch {
+	case isRetired && node.Role == RoleLog:
+		return errcode.Errorf(errcode.Fenced, "log node=%q was removed from the cluster and its name is retired; start it with a new name and an empty directory", node.Name)
+	case isRegistered && existing.Node.Role != node.Role:
+		return errcode.Errorf(errcode.AlreadyExists, "node=%q is registered with role=%s, not %s", node.Name, existing.Node.Role, node.Role)
+	case !isRegistered && len(s.Nodes) >= maxNodeCount:
+		return errcode.Errorf(errcode.Overloaded, "node=%q exceeds the limit of %d nodes", node.Name, maxNodeCount)
+	}
+	if existing.State != StateDraining {
+		existing.State = StateActive
+	}
+	s.Nodes[node.Name] = registeredNode{Node: node, State: existing.State, JoinTime: now}
+	s.incrementVersion(node.Role)
+	return nil
+}
+
+func (s *replicatedState) leaveNode(node Node) error {
+	if node.Role != RoleLog && s.Nodes[node.Name].Node == node {
+		s.deleteNode(node)
+	}
+	return nil
+}
+
+func (s *replicatedState) getLogNode(name string) (registeredNode, error) {
+	registered := s.Nodes[name]
+	if registered.Node.Role != RoleLog {
+		return registered, errcode.Errorf(errcode.NotFound, "no log node has name=%q", name)
+	}
+	return registered, nil
+}
+
+func (s *replicatedState) setDraining(command drainCommand) error {
+	registered, err := s.getLogNode(command.Name)
+	if err != nil {
+		return err
+	}
+	if !command.IsDraining {
+		s.storeNode(registered.Node, StateActive)
+		return nil
+	}
+	otherNodeCount := 0
+	for name, other := range s.Nodes {
+		if name != command.Name && other.Node.Role == RoleLog && other.State == StateActive {
+			otherNodeCount++
+		}
+	}
+	if otherNodeCount < s.ReplicationFactor {
+		return errcode.Errorf(errcode.InvalidArgument, "draining node=%q would leave %d active log nodes, fewer than replication_factor=%d; add a log node first",
+			command.Name, otherNodeCount, s.ReplicationFactor)
+	}
+	s.storeNode(registered.Node, StateDraining)
+	return nil
+}
+
+// removeLogNode retires name. An empty node with a former member's name would answer the poll of a rolled-back
+// replica without the newer configuration, which could then lose acknowledged writes (I3).
+func (s *replicatedState) removeLogNode(name string) error {
+	if _, isRetired := s.RetiredNames[name]; isRetired {
+		return nil
+	}
+	registered, err := s.getLogNode(name)
+	if err != nil {
+		return err
+	}
+	for shard, target := range s.Targets {
+		if slices.Contains(target, name) {
+			return errcode.Errorf(errcode.InvalidArgument, "node=%q still has a replica of shard=%d; drain it first", name, shard)
+		}
+	}
+	s.deleteNode(registered.Node)
+	if s.RetiredNames == nil {
+		s.RetiredNames = map[string]bool{}
+	}
+	s.RetiredNames[name] = false
+	return nil
+}
+
+// listRetiredNames returns the sorted names whose retirement is finished or unfinished.
+func (s *replicatedState) listRetiredNames(isFinished bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.RetiredNames)), func(name string) bool { return s.RetiredNames[name] != isFinished })
+}
+
+// applyPlan ignores the placement changes of a plan that an intervening command has made stale.
+func (s *replicatedState) applyPlan(plan plan) error {
+	if plan.PlacementVersion != s.PlacementVersion {
+		plan.DeadNames, plan.Targets = nil, nil
+	}
+	for shard, target := range plan.Targets {
+		isInvalid := slices.ContainsFunc(target, func(name string) bool { return s.Nodes[name].Node.Role != RoleLog })
+		if isInvalid || len(target) != s.ReplicationFactor {
+			return errcode.Errorf(errcode.InvalidArgument, "target=%v of shard=%d does not name %d log nodes", target, shard, s.ReplicationFactor)
+		}
+	}
+	for _, name := range plan.ExpiredNames {
+		if registered, isRegistered := s.Nodes[name]; isRegistered && registered.Node.Role != RoleLog {
+			s.deleteNode(registered.Node)
+		}
+	}
+	for _, name := range plan.RetiredNames {
+		if _, isRetired := s.RetiredNames[name]; isRetired {
+			s.RetiredNames[name] = true
+		}
+	}
+	for _, name := range plan.DeadNames {
+		if registered, err := s.getLogNode(name); err == nil {
+			s.storeNode(registered.Node, StateDead)
+		}
+	}
+	if len(plan.Targets) == len(s.Targets) {
+		s.Targets = plan.Targets
+		s.PlacementVersion++
+	}
+	return nil
+}
+
+// listNodes returns the nodes with role, sorted by name.
+func (s *replicatedState) listNodes(role Role) []Node {
+	var nodes []Node
+	for registered := range maps.Values(s.Nodes) {
+		if registered.Node.Role == role {
+			nodes = append(nodes, registered.Node)
+		}
+	}
+	slices.SortFunc(nodes, compareNames)
+	return nodes
+}
+
+func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
+	if m.isDirty {
+		writer.SetKey([]byte(stateKey), wire.Marshal(&m.state))
+		m.isDirty = false
+	}
+}
+
+func (m *machine) LoadKey(key, value []byte) error {
+	if string(key) != stateKey {
+		return errcode.Errorf(errcode.Corruption, "unknown membership key=%q", key)
+	}
+	var state replicatedState
+	if err := wire.Unmarshal(value, &state); err != nil {
+		return fmt.Errorf("load membership state: %w", err)
+	}
+	if state.FormatVersion != stateFormatVersion || state.Nodes == nil {
+		return errcode.Errorf(errcode.Corruption, "membership state has format_version=%d and %d nodes, expected version %d",
+			state.FormatVersion, len(state.Nodes), stateFormatVersion)
+	}
+	m.state = state
+	return nil
+}
+
+func (m *machine) FinishLoad() error { return nil }

@@ -1,0 +1,80 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+)
+
+// Status describes the cluster as the system shard's leader sees it. Liveness and replicas lag by up to HeartbeatInterval.
+type Status struct {
+	ShardCount        int `json:"shard_count"`
+	ReplicationFactor int `json:"replication_factor"`
+	// Nodes holds log nodes, query nodes and compactors, in that order, each sorted by name.
+	Nodes []NodeStatus `json:"nodes"`
+	// Shards is indexed by ShardID.
+	Shards []ShardStatus `json:"shards"`
+	// RetiredNames holds the names of removed log nodes, which no log node may use again.
+	RetiredNames []string `json:"retired_names,omitempty"`
+}
+
+// NodeStatus describes one node. The counts include the system shard.
+type NodeStatus struct {
+	Node
+	State        NodeState          `json:"state"`
+	IsLive       bool               `json:"is_live"`
+	HeartbeatAge time.Duration      `json:"heartbeat_age_ns"`
+	ReplicaCount int                `json:"replica_count"`
+	LeaderCount  int                `json:"leader_count"`
+	Statistics   map[string]float64 `json:"statistics"`
+}
+
+// ShardStatus describes one shard by node names. Only Target is set if no live node reports that it leads the shard.
+type ShardStatus struct {
+	Shard    statemachine.ShardID `json:"shard"`
+	Leader   string               `json:"leader"`
+	Replicas []string             `json:"replicas"`
+	Learners []string             `json:"learners"`
+	// Target holds the desired voters, the preferred leader first. It differs from Replicas during a move.
+	Target []string `json:"target"`
+}
+
+func (m *machine) buildStatusLocked(now statemachine.Time) *Status {
+	status := &Status{ShardCount: len(m.state.Targets) - 1, ReplicationFactor: m.state.ReplicationFactor, RetiredNames: m.state.listRetiredNames(true)}
+	for shard, report := range m.collectReportsLocked(now) {
+		status.Shards = append(status.Shards, ShardStatus{
+			Shard: statemachine.ShardID(shard), Leader: report.leader,
+			Replicas: report.Voters, Learners: report.Learners, Target: m.state.Targets[shard],
+		})
+	}
+	for _, role := range []Role{RoleLog, RoleQuery, RoleCompactor} {
+		for _, node := range m.state.listNodes(role) {
+			registered := m.state.Nodes[node.Name]
+			nodeStatus := NodeStatus{
+				Node: node, State: registered.State, IsLive: m.observations.isLiveLocked(node.Name, now),
+				HeartbeatAge: m.observations.getSilenceLocked(registered, now), Statistics: m.observations.heartbeats[node.Name].Statistics,
+			}
+			for _, shard := range status.Shards {
+				if slices.Contains(shard.Replicas, node.Name) || slices.Contains(shard.Learners, node.Name) {
+					nodeStatus.ReplicaCount++
+				}
+				if shard.Leader == node.Name {
+					nodeStatus.LeaderCount++
+				}
+			}
+			if nodeStatus.State == StateDraining && !status.mayUseNode(node.Name) {
+				nodeStatus.State = StateDrained
+			}
+			status.Nodes = append(status.Nodes, nodeStatus)
+		}
+	}
+	return status
+}
+
+// mayUseNode is false only if every shard has a leader that confirms that it does not need the node.
+func (s *Status) mayUseNode(name string) bool {
+	return slices.ContainsFunc(s.Shards, func(shard ShardStatus) bool {
+		return shard.Leader == "" || slices.Contains(slices.Concat(shard.Target, shard.Replicas, shard.Learners), name)
+	})
+}

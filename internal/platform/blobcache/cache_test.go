@@ -1,0 +1,238 @@
+package blobcache_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+)
+
+var object = collection.ObjectID{Epoch: 7, Shard: 3, Sequence: 1}
+
+type fixture struct {
+	*testing.T
+	config   blobcache.Config
+	cache    *blobcache.Cache
+	blob     []byte
+	getCount atomic.Int64
+	// firstGetDelay delays the first GET.
+	firstGetDelay time.Duration
+}
+
+func createFixture(t *testing.T, capacityBytes int64) *fixture {
+	store := objectstore.NewMemory()
+	f := &fixture{T: t, blob: make([]byte, 10<<20), config: blobcache.Config{Directory: t.TempDir(), CapacityBytes: capacityBytes, Store: store}}
+	_, _ = rand.Read(f.blob)
+	writer := objectstore.NewBlobWriter(t.Context(), store, object.FormatKey())
+	_, err := writer.Write(f.blob)
+	f.requireSuccess(errors.Join(err, writer.Close()))
+	store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, _ string, execute func() error) error {
+		delay := time.Millisecond
+		if f.getCount.Add(1) == 1 {
+			delay += f.firstGetDelay
+		}
+		select {
+		case <-time.After(delay):
+			return execute()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	f.reopenCache()
+	t.Cleanup(func() { f.requireSuccess(f.cache.Close()) })
+	return f
+}
+
+func (f *fixture) requireSuccess(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) reopenCache() {
+	if f.cache != nil {
+		f.requireSuccess(f.cache.Close())
+	}
+	var err error
+	f.cache, err = blobcache.Open(f.config)
+	f.requireSuccess(err)
+}
+
+func (f *fixture) readRange(position, length int64) {
+	expected := f.blob[position:][:length]
+	data, err := f.cache.ReadRange(f.Context(), object, position, length, func(data []byte) error {
+		if !bytes.Equal(data, expected) {
+			return errors.New("checksum mismatch")
+		}
+		return nil
+	})
+	if err != nil || !bytes.Equal(data, expected) {
+		f.Errorf("range at position=%d is wrong: %v", position, err)
+	}
+}
+
+func (f *fixture) requireGetCount(expected int64) {
+	f.Helper()
+	if count := f.getCount.Load(); count != expected {
+		f.Fatalf("object store received %d GETs, expected %d", count, expected)
+	}
+}
+
+func (f *fixture) listFiles(pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(f.config.Directory, "*", pattern))
+	f.requireSuccess(err)
+	return paths
+}
+
+func TestRangeIsFetchedOnceAndRepairedAfterDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createFixture(t, 0)
+		var readers sync.WaitGroup
+		for range 20 {
+			readers.Go(func() { f.readRange(100, 5000) })
+		}
+		readers.Wait()
+		f.reopenCache()
+		f.readRange(100, 5000)
+		f.requireGetCount(1)
+		f.requireSuccess(os.WriteFile(f.listFiles("*.ranges")[0], make([]byte, 5000), 0o600))
+		f.readRange(100, 5000)
+		f.readRange(100, 5000)
+		f.requireGetCount(2)
+	})
+}
+
+func TestSlowRequestIsHedged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createFixture(t, 0)
+		f.firstGetDelay = 5 * time.Second
+		start := time.Now()
+		f.readRange(0, 100)
+		if elapsed := time.Since(start); elapsed > 100*time.Millisecond {
+			t.Fatalf("read took %s of virtual time", elapsed)
+		}
+		f.requireGetCount(2)
+	})
+}
+
+func TestEvictionKeepsUsedRangeAndDeletionRemovesAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createFixture(t, 1<<20)
+		for index := range int64(500) {
+			f.readRange(index*10_000, 10_000)
+			f.readRange(0, 10_000)
+		}
+		f.requireGetCount(500)
+		if usedBytes, capacityBytes := f.cache.GetUsage(); usedBytes > capacityBytes || f.cache.ContainsRange(object, 10_000, 10_000) {
+			t.Fatalf("nothing was evicted: used_bytes=%d", usedBytes)
+		}
+		f.cache.RemoveObject(object)
+		f.readRange(0, 10_000)
+		if paths := f.listFiles("*"); len(paths) != 0 {
+			t.Fatalf("files remain after RemoveObject: %v", paths)
+		}
+	})
+}
+
+func TestFileFetchesLazilySurvivesReopeningAndIsPinned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const position, length = 1000, 9<<20 + 17
+		f := createFixture(t, 12<<20)
+		file, err := f.cache.OpenFile(object, position, length)
+		f.requireSuccess(err)
+		f.requireSuccess(file.FetchRange(t.Context(), 3<<20, 100))
+		f.requireGetCount(1)
+		f.requireSuccess(errors.Join(file.FetchAll(t.Context()), file.Close()))
+		getCount := f.getCount.Load()
+
+		f.reopenCache()
+		file, err = f.cache.OpenFile(object, position, length)
+		f.requireSuccess(err)
+		file.DiscardRange(length-1, 1)
+		f.requireSuccess(file.FetchAll(t.Context()))
+		f.requireGetCount(getCount + 1)
+
+		other, err := f.cache.OpenFile(object, 0, length)
+		f.requireSuccess(err)
+		if err := other.FetchAll(t.Context()); errcode.GetCode(err) != errcode.Overloaded {
+			t.Fatalf("fetch beyond the capacity returned %v", err)
+		}
+		if !bytes.Equal(file.GetBytes(), f.blob[position:][:length]) {
+			t.Fatal("mapped bytes differ from the blob")
+		}
+		f.requireSuccess(file.Close())
+		f.requireSuccess(errors.Join(other.FetchAll(t.Context()), other.Close()))
+	})
+}
+
+func TestRunIsFetchedOnceAndRemovedSegmentsAreErased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createFixture(t, 0)
+		var run collection.SegmentRun
+		for index := range uint64(4) {
+			run = append(run, collection.Segment{Object: object, Position: 100 + index*10_000, Length: 10_000 - index})
+		}
+		f.requireSuccess(f.cache.FetchRun(t.Context(), run, func(*collection.Segment, []byte) error { return nil }))
+		f.cache.RemoveSegments(run[:1])
+		f.reopenCache()
+		sweep := f.cache.BeginSweep(object.Shard)
+		sweep.KeepSegment(&run[1])
+		sweep.KeepSegment(&run[3])
+		sweep.FinishSweep()
+		stored, err := os.ReadFile(f.listFiles("*.ranges")[0])
+		f.requireSuccess(err)
+		for index, entry := range run {
+			position, length, isExpected := int64(entry.Position), int64(entry.Length), index%2 == 1
+			for _, part := range [][]byte{f.blob[position:][:16], f.blob[position+length-16:][:16]} {
+				if bytes.Contains(stored, part) != isExpected || f.cache.ContainsRange(object, position, length) != isExpected {
+					t.Errorf("presence of segment %d is not %t", index, isExpected)
+				}
+			}
+			if isExpected {
+				f.readRange(position, length)
+			}
+		}
+		f.requireGetCount(1)
+	})
+}
+
+func TestSecondaryCopiesAreEvictedFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const length = 1 << 20
+		f := createFixture(t, 4*length+length/2)
+		f.readRange(0, length)
+		f.readRange(length, length)
+		f.readRange(2*length, length)
+		f.requireSuccess(f.cache.FetchFile(t.Context(), object, 3*length, length))
+		f.cache.SetSecondary(object, length, length, true)
+		f.cache.SetSecondary(object, length, length, false)
+		f.cache.SetSecondary(object, 2*length, length, true)
+		f.cache.SetSecondary(object, 3*length, length, true)
+		if occupancy := f.cache.GetOccupancy(); occupancy.PrimaryBytes/length != 2 || occupancy.OpenSecondaryBytes != 0 {
+			t.Fatalf("occupancy = %+v, expected two primary ranges", occupancy)
+		}
+		f.readRange(4*length, length)
+		f.readRange(5*length, length)
+		for index, isExpected := range []bool{true, true, false, false, true, true} {
+			if f.cache.ContainsRange(object, int64(index)*length, length) != isExpected {
+				t.Errorf("presence of segment %d is not %t", index, isExpected)
+			}
+		}
+		if usedBytes, _ := f.cache.GetUsage(); f.cache.GetOccupancy().PrimaryBytes != usedBytes {
+			t.Errorf("occupancy = %+v, expected used_bytes=%d as primary", f.cache.GetOccupancy(), usedBytes)
+		}
+	})
+}

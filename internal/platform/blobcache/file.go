@@ -1,0 +1,220 @@
+package blobcache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+)
+
+const fileNameFormat = "%x-%x-%x-%x-%x.segment"
+
+func formatFileName(key rangeKey) string {
+	return fmt.Sprintf(fileNameFormat, key.object.Shard, key.object.Epoch, key.object.Sequence, key.position, key.length)
+}
+
+// sharedFile is the cache's entry for one large segment.
+type sharedFile struct {
+	key rangeKey
+	// Cache.mutex guards the fields below.
+	mapping        *mapping
+	referenceCount int
+	storedBytes    int64
+	closedAt       time.Time
+	// isObsolete removes the file when it is closed.
+	isObsolete bool
+	// isDeleted is set for an obsolete file whose blob may have left the object store.
+	isDeleted bool
+}
+
+// File is a reference to a lazily fetched segment. It is safe for concurrent use, except that no call
+// may overlap or follow Close. An open file is never evicted.
+type File struct {
+	*mapping
+	closeOnce sync.Once
+}
+
+// OpenFile maps a range of a blob without fetching any of it.
+func (c *Cache) OpenFile(object collection.ObjectID, position, length int64) (*File, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	key := rangeKey{object, position, length}
+	shared := c.files[key]
+	if shared == nil {
+		shared = &sharedFile{key: key}
+	}
+	if shared.mapping == nil {
+		opened, err := c.createMappingLocked(shared)
+		if err != nil {
+			return nil, fmt.Errorf("open cache file for key=%s: %w", object.FormatKey(), err)
+		}
+		shared.mapping, c.files[key] = opened, shared
+	}
+	shared.referenceCount++
+	return &File{mapping: shared.mapping}, nil
+}
+
+func (c *Cache) createMappingLocked(shared *sharedFile) (*mapping, error) {
+	opened := newMapping(c, shared)
+	if c.directory == "" {
+		opened.data = make([]byte, shared.key.length)
+		return opened, nil
+	}
+	var err error
+	if opened.file, err = os.OpenFile(filepath.Join(c.directory, formatFileName(shared.key)), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return nil, err
+	}
+	if err = opened.file.Truncate(shared.key.length); err == nil {
+		opened.data, err = unix.Mmap(int(opened.file.Fd()), 0, int(shared.key.length), unix.PROT_READ, unix.MAP_SHARED)
+	}
+	if err != nil {
+		return nil, errors.Join(err, opened.file.Close())
+	}
+	// Without this advice, the page fault for one vector reads its neighbours too.
+	_ = unix.Madvise(opened.data, unix.MADV_RANDOM)
+	storedBytes := opened.findStoredBlocks()
+	c.usedBytes += storedBytes - shared.storedBytes
+	shared.storedBytes = storedBytes
+	return opened, nil
+}
+
+// Close releases the reference. The bytes from GetBytes become invalid.
+func (f *File) Close() error {
+	f.closeOnce.Do(func() {
+		if f.cache.releaseFile(f.shared) && f.file != nil {
+			f.cache.goroutines.Go(f.unmapFile)
+		}
+	})
+	return nil
+}
+
+// unmapFile takes about 0.1 s per GiB, so it does not run on the goroutine of the last query. It first drops
+// the pages in steps, because unmapping them at once would block every page fault of the process.
+func (m *mapping) unmapFile() {
+	const stepBytes = 8 << 20
+	for pages := range slices.Chunk(m.data, stepBytes) {
+		_ = unix.Madvise(pages, unix.MADV_DONTNEED) // Munmap drops what remains.
+	}
+	if err := errors.Join(unix.Munmap(m.data), m.file.Close()); err != nil {
+		m.cache.config.Logger.Warn("cannot close cache file", "error", err)
+	}
+}
+
+// MarkObsolete removes the file when its last reference is closed. During a bulk load most segments are
+// merged within seconds, and a file that is removed so soon is never written to the disk.
+func (f *File) MarkObsolete() {
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	f.shared.isObsolete = true
+}
+
+// IsObsolete reports whether the file is removed when its last reference is closed.
+func (f *File) IsObsolete() bool {
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	return f.shared.isObsolete
+}
+
+// IsDeleted reports whether the file may be the last copy of a deleted blob, so that it must be closed soon.
+func (f *File) IsDeleted() bool {
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	return f.shared.isDeleted
+}
+
+// releaseFile reports whether it dropped the last reference.
+func (c *Cache) releaseFile(shared *sharedFile) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if shared.referenceCount--; shared.referenceCount > 0 {
+		return false
+	}
+	shared.mapping, shared.closedAt = nil, time.Now()
+	if c.directory == "" {
+		delete(c.files, shared.key)
+	} else if shared.isObsolete || shared.storedBytes == 0 {
+		c.removeSharedFileLocked(shared)
+	}
+	return true
+}
+
+// FetchAll fetches the whole segment in the background, at about 85 MB/s from S3. More connections would take
+// the network from the log reads that queries wait for (journal/bulk-load-latency.md).
+func (f *File) FetchAll(ctx context.Context) error {
+	const windowBytes = 2 * maxRunBlocks * blockBytes
+	for position, length := int64(0), int64(len(f.data)); position < length; position += windowBytes {
+		if err := f.FetchRange(ctx, position, min(windowBytes, length-position)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FetchFile copies a range to the disk, from which a later OpenFile reads it.
+func (c *Cache) FetchFile(ctx context.Context, object collection.ObjectID, position, length int64) error {
+	file, err := c.OpenFile(object, position, length)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.FetchAll(ctx), file.Close())
+}
+
+// GetOpenBytes returns the size that the open files have once they are fetched whole.
+func (c *Cache) GetOpenBytes() (sizeBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, file := range c.files {
+		if file.referenceCount > 0 {
+			sizeBytes += file.key.length
+		}
+	}
+	return sizeBytes
+}
+
+// findOldestClosedFile needs Cache.mutex.
+func findOldestClosedFile(files map[rangeKey]*sharedFile) (oldest *sharedFile) {
+	for _, file := range files {
+		if file.referenceCount == 0 && (oldest == nil || file.closedAt.Before(oldest.closedAt)) {
+			oldest = file
+		}
+	}
+	return oldest
+}
+
+func (c *Cache) removeSharedFileLocked(file *sharedFile) {
+	delete(c.files, file.key)
+	delete(c.secondaryFiles, file.key)
+	c.usedBytes -= file.storedBytes
+	c.removePathsLocked(filepath.Join(c.directory, formatFileName(file.key)))
+}
+
+// loadSharedFiles runs before the cache is shared.
+func (c *Cache) loadSharedFiles() error {
+	entries, err := os.ReadDir(c.directory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		var key rangeKey
+		if _, err := fmt.Sscanf(entry.Name(), fileNameFormat, &key.object.Shard, &key.object.Epoch, &key.object.Sequence, &key.position, &key.length); err != nil {
+			continue
+		}
+		var status unix.Stat_t
+		if err := unix.Stat(filepath.Join(c.directory, entry.Name()), &status); err != nil {
+			return err
+		}
+		const statBlockBytes = 512
+		file := &sharedFile{key: key, storedBytes: min(status.Blocks*statBlockBytes, key.length), closedAt: time.Unix(status.Mtim.Unix())}
+		c.files[key] = file
+		c.usedBytes += file.storedBytes
+	}
+	return nil
+}

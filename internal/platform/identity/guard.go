@@ -1,0 +1,150 @@
+package identity
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+)
+
+const (
+	// storeCheckTimeout bounds one attempt to check a prefix.
+	storeCheckTimeout = 10 * time.Second
+	// startCheckTimeout is how long a stalled object store delays the start of a node.
+	startCheckTimeout = time.Second
+)
+
+// GuardedStore is an objectstore.Store whose requests wait until the prefix has shown the node's cluster ID.
+// It lets a node start while the object store is down.
+type GuardedStore struct {
+	config *Config
+	id     ClusterID
+	access Access
+	// attempted is closed after the first check, and verified after the successful one.
+	attempted, verified chan struct{}
+	lastErr             atomic.Pointer[error]
+}
+
+// NewGuardedStore wraps config.Store. The caller runs VerifyPrefix once.
+func NewGuardedStore(config *Config, id ClusterID, access Access) *GuardedStore {
+	store := &GuardedStore{config: config, id: id, access: access, attempted: make(chan struct{}), verified: make(chan struct{})}
+	store.lastErr.Store(new(error))
+	return store
+}
+
+// VerifyPrefix checks the prefix until it passes, the check returns ErrRefused, or ctx ends. It retries
+// after denied access, because an operator can correct that at the object store.
+func (g *GuardedStore) VerifyPrefix(ctx context.Context) error {
+	recordAttempt := sync.OnceFunc(func() { close(g.attempted) })
+	return retryCheck(ctx, g.config.Logger, "waiting for the object store", isRefusal, func() error {
+		ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)
+		defer cancel()
+		defer recordAttempt()
+		err := checkPrefix(ctx, g.config.Store, g.id, g.access)
+		if g.lastErr.Store(&err); err == nil {
+			close(g.verified)
+		}
+		return err
+	})
+}
+
+// GetConfigurationError returns the error of the last check, unless that is an outage.
+func (g *GuardedStore) GetConfigurationError() error {
+	if err := *g.lastErr.Load(); isPermanentError(err) {
+		return err
+	}
+	return nil
+}
+
+// WaitForFirstCheck is GetConfigurationError after the first check, or after startCheckTimeout.
+func (g *GuardedStore) WaitForFirstCheck(ctx context.Context) error {
+	select {
+	case <-g.attempted:
+	case <-time.After(startCheckTimeout):
+	case <-ctx.Done():
+	}
+	return g.GetConfigurationError()
+}
+
+// IsVerified reports whether the prefix has passed the check.
+func (g *GuardedStore) IsVerified() bool {
+	select {
+	case <-g.verified:
+		return true
+	default:
+		return false
+	}
+}
+
+// WaitUntilVerified returns errcode.Unavailable if ctx ends first.
+func (g *GuardedStore) WaitUntilVerified(ctx context.Context) error {
+	if g.IsVerified() {
+		return nil
+	}
+	select {
+	case <-g.verified:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", errcode.Errorf(errcode.Unavailable, "the object store has not answered since this node started"), ctx.Err())
+	}
+}
+
+// PutObject implements objectstore.Store.
+func (g *GuardedStore) PutObject(ctx context.Context, key string, data []byte) error {
+	if err := g.WaitUntilVerified(ctx); err != nil {
+		return err
+	}
+	return g.config.Store.PutObject(ctx, key, data)
+}
+
+// GetObject implements objectstore.Store.
+func (g *GuardedStore) GetObject(ctx context.Context, key string) ([]byte, error) {
+	if err := g.WaitUntilVerified(ctx); err != nil {
+		return nil, err
+	}
+	return g.config.Store.GetObject(ctx, key)
+}
+
+// GetObjectWithETag implements objectstore.Store.
+func (g *GuardedStore) GetObjectWithETag(ctx context.Context, key string) ([]byte, objectstore.ETag, error) {
+	if err := g.WaitUntilVerified(ctx); err != nil {
+		return nil, "", err
+	}
+	return g.config.Store.GetObjectWithETag(ctx, key)
+}
+
+// PutObjectIfMatch implements objectstore.Store.
+func (g *GuardedStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected objectstore.ETag) (objectstore.ETag, error) {
+	if err := g.WaitUntilVerified(ctx); err != nil {
+		return "", err
+	}
+	return g.config.Store.PutObjectIfMatch(ctx, key, data, expected)
+}
+
+// ReadRange implements objectstore.Store.
+func (g *GuardedStore) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
+	if err := g.WaitUntilVerified(ctx); err != nil {
+		return err
+	}
+	return g.config.Store.ReadRange(ctx, key, position, destination)
+}
+
+// DeleteObject implements objectstore.Store.
+func (g *GuardedStore) DeleteObject(ctx context.Context, key string) error {
+	if err := g.WaitUntilVerified(ctx); err != nil {
+		return err
+	}
+	return g.config.Store.DeleteObject(ctx, key)
+}
+
+// ListObjects implements objectstore.Store.
+func (g *GuardedStore) ListObjects(ctx context.Context, prefix, startAfter string, limit int) ([]objectstore.Object, error) {
+	if err := g.WaitUntilVerified(ctx); err != nil {
+		return nil, err
+	}
+	return g.config.Store.ListObjects(ctx, prefix, startAfter, limit)
+}

@@ -1,0 +1,210 @@
+package identity
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// The keys of this package:
+//
+//	identity/endpoints/INDEX  a prefixRecord as a wire document, on the endpoint with that index
+//	identity/processes/NAME   a processRecord as a wire document
+const (
+	keyPrefix             = "identity/"
+	recordKeyPrefix       = keyPrefix + "endpoints/"
+	registrationKeyPrefix = keyPrefix + "processes/"
+	// probeKey is deleted, and never written.
+	probeKey = keyPrefix + "probe"
+	// sampleKeyCount keys of each endpoint are checked against the order of the endpoints.
+	sampleKeyCount = 100
+
+	storeRemedy = "correct --s3-endpoints, --s3-bucket and --s3-prefix"
+)
+
+// prefixRecord is immutable.
+type prefixRecord struct {
+	ClusterID     ClusterID `json:"cluster_id"`
+	EndpointIndex int       `json:"endpoint_index"`
+	EndpointCount int       `json:"endpoint_count"`
+	// IsUpgraded is set if the cluster is older than its ID, so that a log directory may lack an identity file.
+	IsUpgraded bool `json:"is_upgraded"`
+}
+
+func formatRecordKey(endpointIndex int) string {
+	return fmt.Sprintf("%s%04d", recordKeyPrefix, endpointIndex)
+}
+
+// visitEndpoints calls visit concurrently for the store of each endpoint.
+func visitEndpoints(store objectstore.Store, visit func(index int, endpoint objectstore.Store) error) error {
+	var visits errgroup.Group
+	for index, endpoint := range objectstore.GetStripes(store) {
+		visits.Go(func() error { return visit(index, endpoint) })
+	}
+	return visits.Wait()
+}
+
+// readPrefixRecords returns the record of each endpoint, which is zero if the endpoint has none.
+func readPrefixRecords(ctx context.Context, store objectstore.Store) ([]prefixRecord, error) {
+	records := make([]prefixRecord, len(objectstore.GetStripes(store)))
+	return records, visitEndpoints(store, func(index int, endpoint objectstore.Store) error {
+		// The listing finds the record of another index too. Several endpoints may serve one bucket.
+		objects, err := endpoint.ListObjects(ctx, recordKeyPrefix, "", len(records))
+		if err != nil || len(objects) == 0 {
+			return err
+		}
+		key := objects[max(0, slices.IndexFunc(objects, func(object objectstore.Object) bool { return object.Key == formatRecordKey(index) }))].Key
+		data, err := endpoint.GetObject(ctx, key)
+		if err != nil {
+			return err
+		}
+		if err := wire.DecodeDocument(data, formatVersion, &records[index]); err != nil {
+			return createRefusal("object key=%s is not a valid identity record: %v", key, err)
+		}
+		return nil
+	})
+}
+
+// compareRecords requires id on every endpoint, and the endpoints in their original order.
+func compareRecords(records []prefixRecord, id ClusterID) error {
+	for index, record := range records {
+		switch {
+		case record.ClusterID == "":
+			return createRefusal("the bucket prefix at endpoint_index=%d is not that of cluster_id=%s, because it lacks key=%s; %s", index, id, formatRecordKey(index), storeRemedy)
+		case record.ClusterID != id:
+			return createRefusal("the bucket prefix belongs to cluster_id=%s, but --data-dir or --seeds belong to cluster_id=%s; %s, or those flags", record.ClusterID, id, storeRemedy)
+		case record.EndpointCount != len(records):
+			return createRefusal("--s3-endpoints has endpoint_count=%d, but the cluster was created with %d", len(records), record.EndpointCount)
+		case record.EndpointIndex != index:
+			return createRefusal("--s3-endpoints is reordered: the endpoint at index=%d had index=%d when the cluster was created", index, record.EndpointIndex)
+		}
+	}
+	return nil
+}
+
+func putRecord(ctx context.Context, endpoint objectstore.Store, record prefixRecord, expected objectstore.ETag) error {
+	data, err := wire.EncodeDocument(formatVersion, record)
+	if err == nil {
+		_, err = endpoint.PutObjectIfMatch(ctx, formatRecordKey(record.EndpointIndex), data, expected)
+	}
+	return err
+}
+
+// claimPrefix writes the first record, which decides between concurrent claims. The loser gets errcode.Fenced.
+func claimPrefix(ctx context.Context, store objectstore.Store, record prefixRecord) error {
+	// The objects of a restore or of an earlier release are the only evidence of the endpoints' order.
+	err := visitEndpoints(store, func(index int, endpoint objectstore.Store) error {
+		objects, err := endpoint.ListObjects(ctx, "", "", sampleKeyCount)
+		if err != nil {
+			return err
+		}
+		for _, object := range objects {
+			if expectedIndex := objectstore.SelectStripe(object.Key, record.EndpointCount); expectedIndex != index && isDataKey(object.Key) {
+				return checkSharedBucket(ctx, objectstore.GetStripes(store), object.Key, index, expectedIndex)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return putRecord(ctx, objectstore.GetStripes(store)[0], record, "")
+}
+
+// isDataKey excludes the keys of a cluster whose prefix extends this one's.
+func isDataKey(key string) bool {
+	return slices.ContainsFunc([]string{"backups/", markerKeyPrefix, "restore/", "segments/"}, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+}
+
+// checkSharedBucket requires that a key which the endpoint at index has is also at expectedIndex.
+func checkSharedBucket(ctx context.Context, endpoints []objectstore.Store, key string, index, expectedIndex int) error {
+	if exists, err := hasKeyWithPrefix(ctx, endpoints[expectedIndex], key); exists || err != nil {
+		return err
+	}
+	if exists, err := hasKeyWithPrefix(ctx, endpoints[index], key); !exists || err != nil {
+		return cmp.Or(err, fmt.Errorf("key=%s was deleted during the check", key))
+	}
+	return createRefusal("--s3-endpoints is reordered or incomplete: key=%s is on the endpoint at index=%d, expected index=%d", key, index, expectedIndex)
+}
+
+func hasKeyWithPrefix(ctx context.Context, store objectstore.Store, prefix string) (bool, error) {
+	objects, err := store.ListObjects(ctx, prefix, "", 1)
+	return len(objects) > 0, err
+}
+
+// completeClaim copies the first record to each endpoint that has none, and updates records.
+func completeClaim(ctx context.Context, store objectstore.Store, records []prefixRecord) error {
+	first := records[0]
+	return visitEndpoints(store, func(index int, endpoint objectstore.Store) error {
+		if records[index].ClusterID != "" || first.EndpointIndex != 0 || first.EndpointCount != len(records) {
+			return nil
+		}
+		records[index] = first
+		records[index].EndpointIndex = index
+		return putRecord(ctx, endpoint, records[index], "")
+	})
+}
+
+// checkWrites requires that every endpoint evaluates preconditions and permits deletion. An endpoint that
+// ignores a precondition replaces its record with an equal one.
+func checkWrites(ctx context.Context, store objectstore.Store, records []prefixRecord) error {
+	const wrongETag = `"00000000000000000000000000000000"`
+	return visitEndpoints(store, func(index int, endpoint objectstore.Store) error {
+		var checks errgroup.Group
+		for header, expected := range map[string]objectstore.ETag{"If-None-Match": "", "If-Match": wrongETag} {
+			checks.Go(func() error {
+				err := putRecord(ctx, endpoint, records[index], expected)
+				if err == nil {
+					return createRefusal("the object store at endpoint_index=%d ignores %s; use a store that supports conditional PUTs", index, header)
+				}
+				if errcode.GetCode(err) == errcode.Fenced {
+					return nil
+				}
+				return err
+			})
+		}
+		checks.Go(func() error { return endpoint.DeleteObject(ctx, probeKey) })
+		return checks.Wait()
+	})
+}
+
+// Access is what a node does with the object store.
+type Access bool
+
+// The kinds of access.
+const (
+	ReadOnly  Access = false
+	ReadWrite Access = true
+)
+
+func checkRecords(ctx context.Context, store objectstore.Store, records []prefixRecord, id ClusterID, access Access) error {
+	if err := compareRecords(records, id); err != nil || access == ReadOnly {
+		return err
+	}
+	return checkWrites(ctx, store, records)
+}
+
+func checkPrefix(ctx context.Context, store objectstore.Store, id ClusterID, access Access) error {
+	records, err := readPrefixRecords(ctx, store)
+	if err != nil {
+		return err
+	}
+	if id == "" && records[0].ClusterID == "" {
+		if hasMarkers, err := hasKeyWithPrefix(ctx, store, markerKeyPrefix); hasMarkers || err != nil {
+			return err
+		}
+		return createRefusal("the bucket prefix has no key below %s, so no cluster uses it; %s", markerKeyPrefix, storeRemedy)
+	}
+	if id == "" && records[0].IsUpgraded {
+		id = records[0].ClusterID
+	}
+	return checkRecords(ctx, store, records, id, access)
+}

@@ -1,0 +1,57 @@
+package objectstore
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/aws/smithy-go"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// ErrMisconfigured marks a request that fails until an operator corrects the credentials, the permissions or the bucket.
+var ErrMisconfigured = errors.New("object store is misconfigured")
+
+// action is the IAM action that permits a request.
+type action string
+
+const (
+	actionGet           action = "s3:GetObject"
+	actionPut           action = "s3:PutObject"
+	actionDelete        action = "s3:DeleteObject"
+	actionDeleteVersion action = "s3:DeleteObjectVersion"
+	actionList          action = "s3:ListBucket"
+	actionListVersions  action = "s3:ListBucketVersions"
+)
+
+func getAPIErrorCode(err error) string {
+	if apiError, ok := errors.AsType[smithy.APIError](err); ok {
+		return apiError.ErrorCode()
+	}
+	return ""
+}
+
+func (s *s3Store) classifyError(requested action, key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	var remedy string
+	switch getAPIErrorCode(err) {
+	case "NoSuchKey":
+		return createNotFoundError(key)
+	case "AccessDenied":
+		remedy = fmt.Sprintf("the credentials need the permission %s on bucket=%s", requested, s.bucket)
+	case "InvalidAccessKeyId", "SignatureDoesNotMatch", "InvalidToken", "ExpiredToken":
+		remedy = "the access key, the secret key or the session token is wrong"
+	case "NoSuchBucket":
+		remedy = fmt.Sprintf("bucket=%s does not exist", s.bucket)
+	case "AuthorizationHeaderMalformed", "PermanentRedirect":
+		remedy = fmt.Sprintf("the region or the endpoint is not that of bucket=%s", s.bucket)
+	case "NotImplemented":
+		remedy = "it does not implement this request or one of its headers, such as the precondition of a conditional PUT"
+	}
+	if remedy != "" {
+		err = fmt.Errorf("%w: %s: %w", ErrMisconfigured, remedy, err)
+	}
+	return fmt.Errorf("%w: %w", errcode.Errorf(errcode.Unavailable, "object store request %s key=%s failed", requested, key), err)
+}

@@ -1,0 +1,82 @@
+package objectstore_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/nerola/logvec/internal/platform/objectstore"
+)
+
+type objectVersion struct{ elementName, key, id string }
+
+// versionedBucket answers DeleteObject and ListObjectVersions as a bucket with versioning does.
+type versionedBucket struct {
+	mutex sync.Mutex // guards versions
+	// versions has the newest first.
+	versions        []objectVersion
+	deniedVersionID string
+}
+
+func (b *versionedBucket) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	key, versionID := strings.TrimPrefix(request.URL.Path, "/logvec/"), request.URL.Query().Get("versionId")
+	switch {
+	case request.URL.Query().Has("versions"):
+		var listing strings.Builder
+		for _, version := range b.versions {
+			if strings.HasPrefix(version.key, request.URL.Query().Get("prefix")) {
+				fmt.Fprintf(&listing, "<%[1]s><Key>%s</Key><VersionId>%s</VersionId></%[1]s>", version.elementName, version.key, version.id)
+			}
+		}
+		_, _ = fmt.Fprintf(writer, "<ListVersionsResult>%s</ListVersionsResult>", listing.String())
+	case versionID == "":
+		b.versions = slices.Insert(b.versions, 0, objectVersion{"DeleteMarker", key, "marker"})
+		writer.Header().Set("X-Amz-Delete-Marker", "true")
+	case versionID == b.deniedVersionID:
+		writeAccessDenied(writer, request)
+	default:
+		b.versions = slices.DeleteFunc(b.versions, func(version objectVersion) bool { return version.key == key && version.id == versionID })
+	}
+}
+
+func writeAccessDenied(writer http.ResponseWriter, _ *http.Request) {
+	http.Error(writer, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+}
+
+func startMock(t *testing.T, handler http.Handler) string {
+	listener := httptest.NewServer(handler)
+	t.Cleanup(listener.Close)
+	return listener.URL
+}
+
+func requireMisconfiguration(t *testing.T, err error, reason string) {
+	t.Helper()
+	if !errors.Is(err, objectstore.ErrMisconfigured) || !strings.Contains(err.Error(), reason) {
+		t.Fatalf("error = %v, expected a misconfiguration with %q", err, reason)
+	}
+}
+
+func TestDeletionRemovesEveryVersion(t *testing.T) {
+	kept := []objectVersion{{"Version", "ab", "1"}, {"Version", "locked", "2"}, {"Version", "locked", "denied"}}
+	bucket := &versionedBucket{deniedVersionID: "denied", versions: append([]objectVersion{{"Version", "a", "2"}, {"Version", "a", "null"}, {"Version", "b", "1"}}, kept...)}
+	store := createStore(t, "secret", startMock(t, bucket))
+	for _, key := range []string{"a", "b", "missing"} {
+		requireSuccess(t, store.DeleteObject(t.Context(), key))
+	}
+	requireMisconfiguration(t, store.DeleteObject(t.Context(), "locked"), "need the permission s3:DeleteObjectVersion")
+	if !slices.Equal(bucket.versions, kept) {
+		t.Fatalf("versions = %v, expected %v", bucket.versions, kept)
+	}
+}
+
+func TestDeniedListingNamesThePermission(t *testing.T) {
+	_, err := createStore(t, "secret", startMock(t, http.HandlerFunc(writeAccessDenied))).ListObjects(t.Context(), "", "", 1)
+	requireMisconfiguration(t, err, "need the permission s3:ListBucket on bucket=logvec")
+}

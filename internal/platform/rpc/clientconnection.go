@@ -1,0 +1,218 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// silentCheckLimit is the number of consecutive checks without progress that end a connection. Counting
+// checks, not elapsed time, keeps a pause of this process from being blamed on the peer.
+const silentCheckLimit = 5
+
+// A connection with busyCallCount unanswered calls writes once per busyWriteInterval. Each write costs about
+// 25 µs of CPU in the two kernels and schedulers, whatever it carries (journal/hot-path.md).
+const (
+	busyCallCount     = 8
+	busyWriteInterval = time.Millisecond
+)
+
+type callResult struct {
+	body []byte
+	err  error
+}
+
+// clientConnection is one attempt to connect to a peer, and its lifetime. Frames queue while it connects.
+type clientConnection struct {
+	client  *Client
+	address string
+	queue   *sendQueue
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	// activity wakes the silence monitor after a send.
+	activity    chan struct{}
+	hasProgress atomic.Bool
+	isSuspect   atomic.Bool
+	isRetired   atomic.Bool
+	// hasFailed publishes failedAt.
+	hasFailed atomic.Bool
+	failedAt  time.Time
+
+	mutex      sync.Mutex // guards the fields below
+	lastCallID uint64
+	pending    map[uint64]chan callResult
+}
+
+func newClientConnection(client *Client, address string) *clientConnection {
+	ctx, cancel := context.WithCancelCause(client.ctx)
+	connection := &clientConnection{
+		client: client, address: address, queue: newSendQueue(), ctx: ctx, cancel: cancel,
+		activity: make(chan struct{}, 1), pending: map[uint64]chan callResult{},
+	}
+	_ = connection.queue.pushFrame(sendQueued, frameHeader{frameType: frameTarget}, []byte(address)) // the queue is empty
+	return connection
+}
+
+func (c *clientConnection) sendCall(ctx context.Context, header frameHeader, parts [][]byte) ([]byte, error) {
+	results := make(chan callResult, 1)
+	c.mutex.Lock()
+	c.lastCallID++
+	header.callID = c.lastCallID
+	c.pending[header.callID] = results
+	mode := selectSendMode(len(c.pending) - 1)
+	c.mutex.Unlock()
+	if err := c.sendFrame(mode, header, parts); err != nil {
+		c.takePending(header.callID)
+		return nil, err
+	}
+	select {
+	case result := <-results:
+		return result.body, result.err
+	case <-ctx.Done():
+		c.takePending(header.callID)
+		return nil, wrapTransportError(ErrNoReply, c.address, ctx.Err())
+	}
+}
+
+// sendFrame wakes the silence monitor first, which ends a write that an unresponsive peer blocks.
+func (c *clientConnection) sendFrame(mode sendMode, header frameHeader, parts [][]byte) error {
+	select {
+	case c.activity <- struct{}{}:
+	default:
+	}
+	if err := c.queue.pushFrame(mode, header, parts...); err != nil {
+		return wrapTransportError(ErrNotSent, c.address, err)
+	}
+	return nil
+}
+
+func (c *clientConnection) takePending(callID uint64) chan callResult {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	results := c.pending[callID]
+	delete(c.pending, callID)
+	return results
+}
+
+func (c *clientConnection) countPendingCalls() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.pending)
+}
+
+// waitWhileBusy lets the calls of a busy connection accumulate between two writes.
+func (c *clientConnection) waitWhileBusy() {
+	if c.countPendingCalls() >= busyCallCount {
+		clock.SleepFor(c.ctx, busyWriteInterval)
+	}
+}
+
+// runConnection connects, serves until the first failure, and then fails the outstanding calls.
+func (c *clientConnection) runConnection(dialDelay time.Duration) {
+	class := ErrNotSent
+	socket, err := c.connectToPeer(dialDelay)
+	if err == nil {
+		class = ErrNoReply
+		c.isSuspect.Store(false)
+		c.client.goroutines.Go(func() { c.cancel(c.queue.runWriter(socket, func() { c.hasProgress.Store(true) }, c.waitWhileBusy)) })
+		c.client.goroutines.Go(func() { c.cancel(c.readReplies(socket)) })
+		err = c.monitorSilence()
+	}
+	c.cancel(err)
+	c.isSuspect.Store(true)
+	c.failedAt = time.Now()
+	c.hasFailed.Store(true)
+	// A call that registers after this point finds the queue closed.
+	c.queue.closeQueue()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, results := range c.pending {
+		results <- callResult{err: wrapTransportError(class, c.address, err)}
+	}
+	clear(c.pending)
+}
+
+func (c *clientConnection) connectToPeer(dialDelay time.Duration) (io.ReadWriter, error) {
+	if dialDelay > 0 && !clock.SleepFor(c.ctx, dialDelay) {
+		return nil, context.Cause(c.ctx)
+	}
+	deadline := time.Now().Add(c.client.silenceTimeout)
+	dialContext, cancel := context.WithDeadline(c.ctx, deadline)
+	defer cancel()
+	_, address := parseTarget(c.address)
+	socket, err := c.client.network.Dial(dialContext, address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
+	return socket, exchangePreambles(socket, deadline)
+}
+
+// monitorSilence returns when the connection fails. It has no timer while the connection is idle.
+func (c *clientConnection) monitorSilence() error {
+	for {
+		if c.countPendingCalls() == 0 {
+			select {
+			case <-c.activity:
+			case <-c.ctx.Done():
+				return context.Cause(c.ctx)
+			}
+		}
+		for checkCount := 1; ; checkCount++ {
+			if !clock.SleepFor(c.ctx, c.client.silenceTimeout/silentCheckLimit) {
+				return context.Cause(c.ctx)
+			}
+			if c.hasProgress.Swap(false) {
+				break
+			}
+			if checkCount == silentCheckLimit {
+				return fmt.Errorf("peer was silent for %s", c.client.silenceTimeout)
+			}
+			if checkCount == 1 {
+				_ = c.queue.pushFrame(sendQueued, frameHeader{frameType: framePing})
+			}
+		}
+	}
+}
+
+// progressReader records that bytes arrived, also within a large frame.
+type progressReader struct {
+	source      io.Reader
+	hasProgress *atomic.Bool
+}
+
+func (r progressReader) Read(destination []byte) (int, error) {
+	length, err := r.source.Read(destination)
+	r.hasProgress.Store(true)
+	return length, err
+}
+
+func (c *clientConnection) readReplies(socket io.Reader) error {
+	reader := frameReader{source: progressReader{socket, &c.hasProgress}}
+	for {
+		header, body, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		if header.frameType == frameAlias {
+			c.client.goroutines.Go(c.retireAlias)
+		}
+		results := c.takePending(header.callID)
+		if results == nil {
+			continue
+		}
+		if header.frameType == frameError {
+			errorReader := wire.NewReader(body)
+			results <- callResult{err: errcode.ReadError(&errorReader)}
+		} else {
+			results <- callResult{body: body}
+		}
+	}
+}

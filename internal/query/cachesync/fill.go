@@ -1,0 +1,113 @@
+package cachesync
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+const (
+	// windowBytes bounds the bytes in flight, so that the fill slows down on a congested network instead of queueing
+	// in front of barriers. It sustains about 100 MiB/s with the latency of S3 (journal/cache-fill.md).
+	windowBytes = 2 * collection.MaxRunBytes
+	// The fill pauses while queries have this many GETs in flight: about 250 per second.
+	busyFetchCount = 8
+	// maxGapBytes is read and discarded instead of starting another GET. It is small, because the gaps belong to
+	// other nodes, which read them too.
+	maxGapBytes = 32 << 10
+	// maxFillUsage is the share of the disk cache above which a speculative fill would only evict what queries have read.
+	maxFillUsage = 0.9
+)
+
+// filler fetches segments within limits that all shards share.
+type filler struct {
+	blobs                    *blobcache.Cache
+	pacer                    *Pacer
+	window                   *semaphore.Weighted
+	fetchCount, fetchedBytes prometheus.Counter
+}
+
+func newFiller(blobs *blobcache.Cache, pacer *Pacer, metrics promauto.Factory) *filler {
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_cache_fill_rate_limit_bytes", Help: "Bytes per second that the background fill may fetch now."}, pacer.getRate)
+	return &filler{
+		blobs: blobs, pacer: pacer, window: semaphore.NewWeighted(windowBytes),
+		fetchCount:   metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_fill_fetches_total", Help: "Runs of segments fetched by the background fill."}),
+		fetchedBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_fill_bytes_total", Help: "Bytes fetched by the background fill."}),
+	}
+}
+
+func (f *filler) isCached(entry collection.Segment) bool {
+	return f.blobs.ContainsRange(entry.Object, int64(entry.Position), int64(entry.Length))
+}
+
+func (f *filler) hasSpace(sizeBytes uint64) bool {
+	occupancy := f.blobs.GetOccupancy()
+	return float64(occupancy.PrimaryBytes)+float64(sizeBytes) < maxFillUsage*float64(occupancy.CapacityBytes)
+}
+
+// fetchSegments starts fetches until deadline, and returns the segments to try again. It skips those that a merge has
+// deleted, and unless mayEvict is set, those that do not fit.
+func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segment, mayEvict bool, deadline time.Time) (remaining []collection.Segment, lastErr error) {
+	var mutex sync.Mutex // guards remaining and lastErr
+	postponeRun := func(run collection.SegmentRun, err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if remaining = append(remaining, run...); err != nil {
+			lastErr = err
+		}
+	}
+	var fetches sync.WaitGroup
+	isPaused := false
+	for run := range collection.CoalesceSegments(segments, maxGapBytes) {
+		isPaused = isPaused || f.blobs.GetRunningFetchCount() >= busyFetchCount
+		windowShare := int64(min(max(run.GetLength(), minFetchBytes), collection.MaxRunBytes))
+		switch {
+		case isPaused || time.Now().After(deadline):
+			postponeRun(run, nil)
+		case (len(run) == 1 && f.isCached(run[0])) || (!mayEvict && !f.hasSpace(run.GetLength())):
+		case f.pacer.waitForBytes(ctx, run.GetLength()) && f.window.Acquire(ctx, windowShare) == nil:
+			fetches.Go(func() {
+				defer f.window.Release(windowShare)
+				err := f.fetchRun(ctx, run)
+				if code := errcode.GetCode(err); err != nil && code != errcode.NotFound && code != errcode.Corruption && !errors.Is(err, blobcache.ErrFull) {
+					postponeRun(run, err)
+				}
+			})
+		}
+	}
+	fetches.Wait()
+	return remaining, lastErr
+}
+
+// fetchRun stores each segment in the form in which a table reads it.
+func (f *filler) fetchRun(ctx context.Context, run collection.SegmentRun) error {
+	f.fetchCount.Inc()
+	f.fetchedBytes.Add(float64(run.GetLength()))
+	for len(run) > 0 {
+		smallCount := 0
+		for smallCount < len(run) && segment.IsSmall(&run[smallCount]) {
+			smallCount++
+		}
+		var err error
+		if smallCount > 0 {
+			err = f.blobs.FetchRun(ctx, run[:smallCount], segment.Verify)
+		} else {
+			err = f.blobs.FetchFile(ctx, run[0].Object, int64(run[0].Position), int64(run[0].Length))
+		}
+		if err != nil {
+			return err
+		}
+		run = run[max(1, smallCount):]
+	}
+	return nil
+}

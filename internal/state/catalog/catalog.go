@@ -1,0 +1,81 @@
+// Package catalog maps (tenant, database, collection name) to a collection's ID, metadata and
+// configuration. All entries of a tenant are in the data shard of the hash of its name, so its database
+// list and its collection quota need no coordination between shards.
+//
+// A collection's log is in another shard. Creation and deletion therefore change the catalog and record
+// an intent in one command, then change the data shard, then finish the intent (see intent.go). A
+// deletion first locks its target in the data shards (see deletion.go).
+//
+// Invariants:
+//   - Every operation takes effect at its catalog command or read. A client reveals a collection's ID
+//     only after the data shard has it, and reports a name as absent only after the data shard has
+//     deleted it, whichever client recorded the intent.
+//   - Collection and database IDs are never reused. The data shard keeps tombstones, so a delayed
+//     creation cannot undo a deletion.
+//   - No write that begins after a deletion's answer is acknowledged and then deleted by it.
+//   - A deleted tenant incarnation is refused forever.
+package catalog
+
+import (
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+const (
+	// DefaultDatabaseName is the database of the default tenant that exists from the first start.
+	DefaultDatabaseName = "default_database"
+	// MaxAttributeBytes bounds a collection's metadata, and its configuration.
+	MaxAttributeBytes = 1 << 20
+)
+
+// Database is one incarnation of a database name.
+type Database struct {
+	ID   collection.DatabaseID `cbor:"1,keyasint"`
+	Name string                `cbor:"2,keyasint"`
+}
+
+// Collection describes a collection.
+type Collection struct {
+	ID    collection.ID    `cbor:"1,keyasint"`
+	Name  string           `cbor:"2,keyasint,omitempty"`
+	Space collection.Space `cbor:"3,keyasint,omitempty"`
+	// Dimension is read from the data shard. It is 0 until the first write.
+	Dimension int `cbor:"-"`
+	// Metadata and Configuration are opaque. Equal configurations are stored once per shard.
+	Metadata      []byte `cbor:"4,keyasint,omitempty"`
+	Configuration []byte `cbor:"5,keyasint,omitempty"`
+}
+
+// CreateRequest describes a new collection.
+type CreateRequest struct {
+	Name                    string
+	Space                   collection.Space
+	Metadata, Configuration []byte
+	// GetOrCreate returns an existing collection of that name unchanged, instead of errcode.AlreadyExists.
+	GetOrCreate bool
+}
+
+// UpdateRequest changes a collection atomically. Zero fields change nothing.
+type UpdateRequest struct {
+	Name string
+	// Metadata replaces the collection's metadata.
+	Metadata []byte
+	// UpdateConfiguration computes the new configuration. It is called again after a concurrent change.
+	UpdateConfiguration func(current []byte) ([]byte, error)
+}
+
+func validateAttributes(attributes *Collection) error {
+	if max(len(attributes.Metadata), len(attributes.Configuration)) > MaxAttributeBytes {
+		return errcode.Errorf(errcode.TooLarge, "collection has metadata_bytes=%d and configuration_bytes=%d; the limit for each is %d",
+			len(attributes.Metadata), len(attributes.Configuration), MaxAttributeBytes)
+	}
+	return nil
+}
+
+func newCollectionNotFoundError(nameOrID string) error {
+	return errcode.Errorf(errcode.NotFound, "Collection [%s] does not exist", nameOrID)
+}
+
+func newCollectionExistsError(name string) error {
+	return errcode.Errorf(errcode.AlreadyExists, "Collection [%s] already exists", name)
+}

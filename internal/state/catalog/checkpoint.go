@@ -1,0 +1,184 @@
+package catalog
+
+import (
+	"encoding/binary"
+
+	"github.com/google/uuid"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/state/tenant"
+)
+
+// Checkpoint format, version 1. A key is a kind byte and a 16-byte identifier; a number is big-endian
+// in the last eight bytes. Kinds are ordered so that a record loads after those it refers to.
+//
+//	1 header         0                   -> format version (1 byte), next intent sequence (uvarint)
+//	2 configuration  hash                -> configuration (string)
+//	3 database       database ID         -> tenant (string), incarnation (uvarint), name (string), is deleted (1 byte)
+//	4 entry          collection ID       -> database ID (16 bytes), configuration hash (16 bytes), space (1 byte),
+//	                                        name (string), metadata (string)
+//	5 intent         sequence            -> intent (CBOR)
+//	6 deleted tenant incarnation         -> 1 (1 byte)
+//	7 deletion epoch incarnation         -> epoch (uvarint)
+//	8 locks          0                   -> deletelock.Table
+const formatVersion = 1
+
+const (
+	keyHeader byte = iota + 1
+	keyConfiguration
+	keyDatabase
+	keyEntry
+	keyIntent
+	keyDeletedTenant
+	keyDeletionEpoch
+	keyLocks
+)
+
+const identifierLength = 16
+
+type checkpointKey [1 + identifierLength]byte
+
+var defaultDatabaseID = collection.DatabaseID(uuid.NewSHA1(uuid.NameSpaceURL, []byte("logvec:"+DefaultDatabaseName)))
+
+func encodeKeyNumber[Number ~uint64](number Number) (identifier [identifierLength]byte) {
+	binary.BigEndian.PutUint64(identifier[8:], uint64(number))
+	return identifier
+}
+
+func decodeKeyNumber(identifier [identifierLength]byte) uint64 {
+	return binary.BigEndian.Uint64(identifier[8:])
+}
+
+func readIdentifier(reader *wire.Reader) (identifier [identifierLength]byte) {
+	copy(identifier[:], reader.ReadFixed(identifierLength))
+	return identifier
+}
+
+func (m *machine) markDirty(kind byte, identifier [identifierLength]byte) {
+	key := checkpointKey{kind}
+	copy(key[1:], identifier[:])
+	m.dirtyKeys[key] = struct{}{}
+}
+
+// WriteChanges implements statemachine.Machine.
+func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
+	m.locks.WriteChanges(writer, (&checkpointKey{keyLocks})[:])
+	if len(m.dirtyKeys) == 0 {
+		return
+	}
+	m.dirtyKeys[checkpointKey{keyHeader}] = struct{}{}
+	var key checkpointKey
+	var value []byte
+	for key = range m.dirtyKeys {
+		if value = m.appendValue(value[:0], key[0], [identifierLength]byte(key[1:])); len(value) == 0 {
+			writer.DeleteKey(key[:])
+		} else {
+			writer.SetKey(key[:], value)
+		}
+	}
+	m.dirtyKeys = map[checkpointKey]struct{}{}
+}
+
+// appendValue appends nothing if the record does not exist.
+func (m *machine) appendValue(value []byte, kind byte, identifier [identifierLength]byte) []byte {
+	switch kind {
+	case keyHeader:
+		value = wire.AppendUvarint(append(value, formatVersion), uint64(m.nextIntent))
+	case keyConfiguration:
+		if shared := m.configurations[identifier]; shared != nil {
+			value = wire.AppendString(value, shared.data)
+		}
+	case keyDatabase:
+		if database := m.databases[identifier]; database != nil {
+			value = wire.AppendUvarint(wire.AppendString(value, database.tenantName), database.incarnation)
+			value = wire.AppendBool(wire.AppendString(value, database.Name), database.isDeleted)
+		}
+	case keyEntry:
+		if handle, exists := m.entries[identifier]; exists {
+			value = append(value, m.records.GetBytes(handle)[identifierLength:]...)
+		}
+	case keyIntent:
+		if unfinished, exists := m.intents.Get(intentSequence(decodeKeyNumber(identifier))); exists {
+			value = append(value, wire.Marshal(unfinished)...)
+		}
+	case keyDeletedTenant:
+		value = append(value, 1)
+	case keyDeletionEpoch:
+		if epoch, exists := m.deletionEpochs[decodeKeyNumber(identifier)]; exists {
+			value = wire.AppendUvarint(value, uint64(epoch))
+		}
+	}
+	return value
+}
+
+// LoadKey implements statemachine.Machine.
+func (m *machine) LoadKey(key, value []byte) error {
+	reader := wire.NewReader(value)
+	if len(key) != len(checkpointKey{}) {
+		reader.Fail()
+	} else if key[0] == keyHeader {
+		if version := reader.ReadUint8(); version != formatVersion {
+			return errcode.Errorf(errcode.Corruption, "catalog checkpoint has format_version=%d, expected %d", version, formatVersion)
+		}
+		m.nextIntent = intentSequence(reader.ReadUvarint())
+	} else {
+		m.loadValue(&reader, key[0], [identifierLength]byte(key[1:]))
+	}
+	if reader.Err() != nil {
+		return errcode.Errorf(errcode.Corruption, "catalog checkpoint entry is malformed or refers to a missing one: key=%x", key)
+	}
+	return nil
+}
+
+func (m *machine) loadValue(reader *wire.Reader, kind byte, identifier [identifierLength]byte) {
+	switch kind {
+	case keyConfiguration:
+		m.configurations[identifier] = &configuration{hash: identifier, data: reader.ReadString()}
+	case keyDatabase:
+		m.insertDatabase(&databaseState{
+			tenantName: reader.ReadString(), incarnation: reader.ReadUvarint(),
+			Database: Database{ID: identifier, Name: reader.ReadString()}, isDeleted: reader.ReadBool(),
+		})
+	case keyEntry:
+		loaded := m.readEntry(identifier, reader)
+		if loaded.database == nil || loaded.configuration == nil {
+			reader.Fail()
+			return
+		}
+		m.insertEntry(loaded)
+	case keyIntent:
+		loaded := &intent{}
+		if wire.Unmarshal(reader.PeekRemaining(), loaded) != nil {
+			reader.Fail()
+			return
+		}
+		m.insertIntent(loaded)
+	case keyDeletedTenant:
+		m.deletedTenants[decodeKeyNumber(identifier)] = struct{}{}
+	case keyDeletionEpoch:
+		m.deletionEpochs[decodeKeyNumber(identifier)] = deletelock.Epoch(reader.ReadUvarint())
+	case keyLocks:
+		if m.locks.LoadLocks(reader.PeekRemaining()) != nil {
+			reader.Fail()
+		}
+	default:
+		reader.Fail()
+	}
+}
+
+// FinishLoad implements statemachine.Machine. In a new cluster it creates the default database. A
+// machine does not know the shard count, so every shard gets one; only the default tenant's is ever used.
+func (m *machine) FinishLoad() error {
+	if m.nextIntent != 0 {
+		m.hasResults = true
+		return nil
+	}
+	m.nextIntent = 1
+	return m.createDatabase(&request{
+		Tenant: tenant.DefaultName, Incarnation: tenant.DefaultIncarnation, Database: DefaultDatabaseName, DatabaseID: defaultDatabaseID,
+	})
+}

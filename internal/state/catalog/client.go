@@ -1,0 +1,280 @@
+package catalog
+
+import (
+	"context"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/google/uuid"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/tenant"
+)
+
+// Client reads and changes the catalog. Every method is linearizable, and returns errcode.NotFound for
+// a missing database.
+type Client struct {
+	log      statemachine.Client
+	data     *shard.Client
+	deferred deferredIntents
+	// dimensions is nil in a client that only executes intents.
+	dimensions *dimensionCache
+}
+
+// NewClient returns a Client. It has no goroutine.
+func NewClient(log statemachine.Client) *Client {
+	client := newIntentClient(log)
+	client.dimensions = &dimensionCache{}
+	return client
+}
+
+func newIntentClient(log statemachine.Client) *Client {
+	return &Client{log: log, data: shard.NewClient(log)}
+}
+
+// CreateDatabase creates an empty database.
+func (c *Client) CreateDatabase(ctx context.Context, owner *tenant.Tenant, name string) error {
+	arguments := newRequest(owner, name)
+	arguments.DatabaseID = collection.DatabaseID(uuid.New())
+	_, err := c.proposeCommand(ctx, commandCreateDatabase, arguments)
+	return err
+}
+
+// GetDatabase returns a database by name.
+func (c *Client) GetDatabase(ctx context.Context, owner *tenant.Tenant, name string) (Database, error) {
+	result, err := c.sendRead(ctx, readDatabase, newRequest(owner, name))
+	return Database{ID: result.DatabaseID, Name: name}, err
+}
+
+// ListDatabases returns a page of a tenant's databases in name order. A negative limit means all.
+func (c *Client) ListDatabases(ctx context.Context, owner *tenant.Tenant, offset, limit int) ([]Database, error) {
+	arguments := newRequest(owner, "")
+	arguments.Offset, arguments.Limit = offset, limit
+	result, err := c.sendRead(ctx, readDatabasePage, arguments)
+	return result.Databases, err
+}
+
+// CreateCollection creates an empty collection, within the tenant's collection quota.
+func (c *Client) CreateCollection(ctx context.Context, owner *tenant.Tenant, database string, create CreateRequest) (Collection, error) {
+	created := Collection{Name: create.Name, Space: create.Space, Metadata: create.Metadata, Configuration: create.Configuration}
+	if err := validateAttributes(&created); err != nil {
+		return Collection{}, err
+	}
+	if create.GetOrCreate {
+		if existing, err := c.GetCollection(ctx, owner, database, create.Name); errcode.GetCode(err) != errcode.NotFound {
+			return existing, err
+		}
+	}
+	created.ID = collection.ID(uuid.New())
+	arguments := newRequest(owner, database)
+	arguments.Collection, arguments.GetOrCreate, arguments.MaxCollections = created, create.GetOrCreate, owner.Quota.MaxCollections
+	result, err := c.proposeCommand(ctx, commandCreateCollection, arguments)
+	if err != nil {
+		return Collection{}, err
+	}
+	if len(result.Collections) > 0 {
+		// A concurrent request created the collection first.
+		_, err := c.describeCollections(ctx, arguments, &result)
+		return result.Collections[0], err
+	}
+	// If the collection is already deleted, this creation still succeeded: it precedes that deletion.
+	if _, err := c.createInDataShard(ctx, owner.Name, Database{ID: result.DatabaseID, Name: database}, created.ID, created.Space, result.NextIntent); err != nil {
+		return Collection{}, newIncompleteError(true, err)
+	}
+	c.deferred.addSequence(c.selectShard(owner.Name), result.Sequence)
+	return created, nil
+}
+
+// GetCollection returns a collection by name.
+func (c *Client) GetCollection(ctx context.Context, owner *tenant.Tenant, database, name string) (Collection, error) {
+	return c.findCollection(ctx, owner, database, Collection{Name: name})
+}
+
+// GetCollectionByID returns a collection of the given database by ID.
+func (c *Client) GetCollectionByID(ctx context.Context, owner *tenant.Tenant, database string, id collection.ID) (Collection, error) {
+	return c.findCollection(ctx, owner, database, Collection{ID: id})
+}
+
+func (c *Client) findCollection(ctx context.Context, owner *tenant.Tenant, database string, selector Collection) (Collection, error) {
+	arguments := newRequest(owner, database)
+	arguments.Collection = selector
+	for {
+		result, err := c.sendRead(ctx, readCollection, arguments)
+		if err != nil {
+			return Collection{}, err
+		}
+		// After a concurrent deletion the name may already belong to another collection: read again.
+		if isAnyDeleted, err := c.describeCollections(ctx, arguments, &result); err != nil || !isAnyDeleted {
+			return result.Collections[0], err
+		}
+	}
+}
+
+// ListCollections returns a page of a database's collections in name order. A negative limit means all.
+func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, database string, offset, limit int) ([]Collection, error) {
+	arguments := newRequest(owner, database)
+	arguments.Offset, arguments.Limit = offset, limit
+	result, err := c.sendRead(ctx, readCollectionPage, arguments)
+	if err == nil {
+		_, err = c.describeCollections(ctx, arguments, &result)
+	}
+	return result.Collections, err
+}
+
+// CountCollections returns the number of collections in a database.
+func (c *Client) CountCollections(ctx context.Context, owner *tenant.Tenant, database string) (int, error) {
+	result, err := c.sendRead(ctx, readCollectionCount, newRequest(owner, database))
+	return result.Count, err
+}
+
+// CountTenantCollections returns the number of collections in all databases of a tenant.
+func (c *Client) CountTenantCollections(ctx context.Context, owner *tenant.Tenant) (int, error) {
+	result, err := c.sendRead(ctx, readTenantCollectionCount, newRequest(owner, ""))
+	return result.Count, err
+}
+
+// UpdateCollection renames a collection, or replaces its metadata or configuration.
+func (c *Client) UpdateCollection(ctx context.Context, owner *tenant.Tenant, database string, id collection.ID, update UpdateRequest) error {
+	for {
+		arguments := newRequest(owner, database)
+		arguments.Collection = Collection{ID: id}
+		if update.UpdateConfiguration != nil {
+			result, err := c.sendRead(ctx, readCollection, arguments)
+			if err != nil {
+				return err
+			}
+			current := result.Collections[0].Configuration
+			arguments.ExpectedConfiguration = new(hashConfiguration(current))
+			if arguments.Collection.Configuration, err = update.UpdateConfiguration(current); err != nil {
+				return err
+			}
+		}
+		arguments.Collection.Name, arguments.Collection.Metadata = update.Name, update.Metadata
+		if err := validateAttributes(&arguments.Collection); err != nil {
+			return err
+		}
+		if _, err := c.proposeCommand(ctx, commandUpdateCollection, arguments); errcode.GetCode(err) != errcode.Fenced {
+			return err
+		}
+	}
+}
+
+// Reset deletes every database and every tenant but the default one, and creates the default database.
+// It is meant for test suites, and is not atomic.
+func (c *Client) Reset(ctx context.Context, tenants *tenant.Client) error {
+	if err := tenants.DeleteAllTenants(ctx, c.lockTenant); err != nil {
+		return err
+	}
+	owner := &tenant.Tenant{Name: tenant.DefaultName, Incarnation: tenant.DefaultIncarnation}
+	databases, err := c.ListDatabases(ctx, owner, 0, -1)
+	for _, database := range databases {
+		if err == nil || errcode.GetCode(err) == errcode.NotFound {
+			err = c.DeleteDatabase(ctx, owner, database.Name)
+		}
+	}
+	if err == nil || errcode.GetCode(err) == errcode.NotFound {
+		err = c.CreateDatabase(ctx, owner, DefaultDatabaseName)
+	}
+	if err == nil || errcode.GetCode(err) == errcode.AlreadyExists {
+		return nil
+	}
+	return errcode.Errorf(errcode.UnknownOutcome, "reset is incomplete: %v", err)
+}
+
+// describeCollections sets the dimensions of result.Collections, and executes their unfinished creations.
+// It reports whether one of them was deleted after the catalog was read.
+func (c *Client) describeCollections(ctx context.Context, arguments *request, result *reply) (isAnyDeleted bool, err error) {
+	var uncached []*Collection
+	var references []collection.Reference
+	for index := range result.Collections {
+		listed := &result.Collections[index]
+		if listed.Dimension = c.dimensions.getDimension(listed.ID); listed.Dimension == 0 {
+			uncached = append(uncached, listed)
+			references = append(references, collection.Reference{Tenant: arguments.Tenant, Database: arguments.Database, ID: listed.ID})
+		}
+	}
+	if len(uncached) == 0 {
+		return false, nil
+	}
+	descriptions, err := c.data.DescribeCollections(ctx, references)
+	if err != nil {
+		return false, err
+	}
+	for index, description := range descriptions {
+		described := uncached[index]
+		described.Dimension = description.Dimension
+		c.dimensions.storeDimension(described.ID, described.Dimension)
+		if !description.Exists {
+			database := Database{ID: result.DatabaseID, Name: arguments.Database}
+			exists, err := c.createInDataShard(ctx, arguments.Tenant, database, described.ID, described.Space, result.NextIntent)
+			if err != nil {
+				return false, newIncompleteError(false, err)
+			}
+			isAnyDeleted = isAnyDeleted || !exists
+		}
+	}
+	return isAnyDeleted, nil
+}
+
+func newRequest(owner *tenant.Tenant, database string) *request {
+	return &request{Tenant: owner.Name, Incarnation: owner.Incarnation, Database: database}
+}
+
+func (c *Client) selectShard(tenantName string) statemachine.ShardID {
+	return statemachine.SelectShard(xxhash.Sum64String(tenantName), c.log.GetShardCount())
+}
+
+// proposeCommand applies a command, and completes the deletions that its answer depends on.
+func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
+	shardID := c.selectShard(arguments.Tenant)
+	arguments.FinishedIntents = c.deferred.takeSequences(shardID)
+	result, err := sendRequest(ctx, c.log.Propose, shardID, kind, arguments)
+	if err != nil {
+		return reply{}, err
+	}
+	if err := c.completeIntents(ctx, shardID, result.Intents); err != nil {
+		return reply{}, newIncompleteError(result.ErrorCode == errcode.OK, err)
+	}
+	return result, result.getError()
+}
+
+// sendRead is a linearizable read that completes the deletions that its answer depends on.
+func (c *Client) sendRead(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
+	const maxSmallPageLimit = 100
+	shardID, send := c.selectShard(arguments.Tenant), c.log.Read
+	if arguments.Limit < 0 || arguments.Limit > maxSmallPageLimit {
+		send = c.log.ReadBulk
+	}
+	result, err := sendRequest(ctx, send, shardID, kind, arguments)
+	if err != nil {
+		return reply{}, err
+	}
+	if err := c.completeIntents(ctx, shardID, result.Intents); err != nil {
+		return reply{}, newIncompleteError(false, err)
+	}
+	return result, result.getError()
+}
+
+func sendRequest(
+	ctx context.Context, send func(context.Context, statemachine.Address, []byte) ([]byte, error),
+	shardID statemachine.ShardID, kind statemachine.Kind, arguments *request,
+) (result reply, err error) {
+	body, err := send(ctx, statemachine.Address{Shard: shardID, Service: statemachine.ServiceCatalog, Kind: kind}, wire.Marshal(arguments))
+	if err == nil {
+		err = wire.Unmarshal(body, &result)
+	}
+	return result, err
+}
+
+// newIncompleteError reports a failure of a data shard. If the request has already changed the catalog,
+// it must not be reported as rejected.
+func newIncompleteError(isCatalogChanged bool, cause error) error {
+	code := errcode.Unavailable
+	if isCatalogChanged {
+		code = errcode.UnknownOutcome
+	}
+	return errcode.Errorf(code, "apply a catalog change to its data shard: %v", cause)
+}

@@ -1,0 +1,116 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/state/tenant"
+)
+
+// Every deletion follows the protocol of package deletelock:
+//
+//	target      coordinator    participants
+//	collection  the catalog    the collection's data shard
+//	database    the catalog    every data shard
+//	tenant      system shard   every data shard, and the tenant's catalog
+//
+// The coordinator's own log orders its other commands after the commit. A read does not wait for a commit with an
+// unknown outcome, so a deletion that reads no target still sends its commit, whose "not found" is ordered.
+
+// DeleteCollection deletes a collection by name.
+func (c *Client) DeleteCollection(ctx context.Context, owner *tenant.Tenant, database, name string) error {
+	return deletelock.RunDeletion(ctx, func(ctx context.Context, lockTimeout time.Duration) error {
+		arguments := newRequest(owner, database)
+		arguments.Collection.Name = name
+		found, err := c.sendRead(ctx, readCollection, arguments)
+		if err == nil {
+			id := found.Collections[0].ID
+			arguments.LockedID, arguments.Epoch = id, found.Epoch
+			participant := deletelock.Participant{Shard: c.data.SelectShard(id), Service: statemachine.ServiceCollections}
+			err = deletelock.AcquireLocks(ctx, c.log, []deletelock.Participant{participant}, arguments.createLock(lockTimeout))
+		}
+		return c.commitDeletion(ctx, commandDeleteCollection, arguments, err)
+	})
+}
+
+// DeleteDatabase deletes a database and its collections.
+func (c *Client) DeleteDatabase(ctx context.Context, owner *tenant.Tenant, name string) error {
+	return deletelock.RunDeletion(ctx, func(ctx context.Context, lockTimeout time.Duration) error {
+		arguments := newRequest(owner, name)
+		found, err := c.sendRead(ctx, readDatabase, arguments)
+		if err == nil {
+			arguments.LockedID, arguments.Epoch = found.DatabaseID, found.Epoch
+			err = deletelock.AcquireLocks(ctx, c.log, c.listDataParticipants(), arguments.createLock(lockTimeout))
+		}
+		return c.commitDeletion(ctx, commandDeleteDatabase, arguments, err)
+	})
+}
+
+// commitDeletion returns prepareErr, the error of the read or of the locks, unless that is nil or errcode.NotFound.
+func (c *Client) commitDeletion(ctx context.Context, kind statemachine.Kind, arguments *request, prepareErr error) error {
+	if prepareErr != nil && errcode.GetCode(prepareErr) != errcode.NotFound {
+		return prepareErr
+	}
+	_, err := c.proposeCommand(ctx, kind, arguments)
+	return err
+}
+
+func (r *request) createLock(timeout time.Duration) deletelock.Lock {
+	return deletelock.Lock{
+		Target: deletelock.Target{ID: r.LockedID}, Epoch: r.Epoch, Timeout: timeout,
+		Tenant: r.Tenant, Incarnation: r.Incarnation, Database: r.Database,
+	}
+}
+
+// DeleteTenant deletes a tenant with its keys and all its data.
+func (c *Client) DeleteTenant(ctx context.Context, tenants *tenant.Client, name string) error {
+	return tenants.DeleteTenant(ctx, name, c.lockTenant)
+}
+
+// lockTenant is the tenant.LockFunc.
+func (c *Client) lockTenant(ctx context.Context, lock deletelock.Lock) error {
+	return deletelock.AcquireLocks(ctx, c.log, c.listTenantParticipants(lock.Target.Tenant), lock)
+}
+
+// DeleteTenantData is the tenant.DeleteDataFunc that deletes all databases of a tenant.
+func DeleteTenantData(ctx context.Context, log statemachine.Client, owner *tenant.Tenant) error {
+	client := newIntentClient(log)
+	for {
+		result, err := client.proposeCommand(ctx, commandDeleteTenant, newRequest(owner, ""))
+		if err != nil {
+			return err
+		}
+		if len(result.Intents) == 0 {
+			lock := owner.CreateLock(0)
+			lock.IsFinished = true
+			return deletelock.ReleaseLocks(ctx, log, client.listTenantParticipants(owner.Name), lock)
+		}
+	}
+}
+
+func (c *Client) listDataParticipants() []deletelock.Participant {
+	participants := make([]deletelock.Participant, c.log.GetShardCount())
+	for index := range participants {
+		participants[index] = deletelock.Participant{Shard: statemachine.ShardID(index + 1), Service: statemachine.ServiceCollections}
+	}
+	return participants
+}
+
+func (c *Client) listTenantParticipants(tenantName string) []deletelock.Participant {
+	return append(c.listDataParticipants(), deletelock.Participant{Shard: c.selectShard(tenantName), Service: statemachine.ServiceCatalog})
+}
+
+// abortDeletion is the deletelock.AbortFunc. Like every command, the abort executes the committed deletions of its target.
+func (c *Client) abortDeletion(ctx context.Context, lock deletelock.Lock) error {
+	if lock.Target.Tenant != "" {
+		return tenant.AbortDeletion(ctx, c.log, lock)
+	}
+	_, err := c.proposeCommand(ctx, commandAbortDeletions, &request{
+		Tenant: lock.Tenant, Incarnation: lock.Incarnation, Database: lock.Database,
+		Collection: Collection{ID: lock.Target.ID}, Epoch: lock.Epoch,
+	})
+	return err
+}

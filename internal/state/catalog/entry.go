@@ -1,0 +1,73 @@
+package catalog
+
+import (
+	"bytes"
+	"sort"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/slab"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// entry is a decoded copy of a collection's record. The machine keeps only records, which have no pointers.
+type entry struct {
+	id             collection.ID
+	name, metadata string
+	database       *databaseState
+	configuration  *configuration
+	space          collection.Space
+}
+
+// A record is the collection ID followed by the value of the entry's checkpoint key.
+const recordNamePosition = 3*identifierLength + 1
+
+func appendRecord(destination []byte, stored *entry) []byte {
+	destination = append(append(append(destination, stored.id[:]...), stored.database.ID[:]...), stored.configuration.hash[:]...)
+	return wire.AppendString(wire.AppendString(append(destination, byte(stored.space)), stored.name), stored.metadata)
+}
+
+// readEntry decodes the part of a record after the ID. An unknown database or configuration is nil.
+func (m *machine) readEntry(id collection.ID, reader *wire.Reader) *entry {
+	return &entry{
+		id: id, database: m.databases[readIdentifier(reader)], configuration: m.configurations[readIdentifier(reader)],
+		space: collection.Space(reader.ReadUint8()), name: reader.ReadString(), metadata: reader.ReadString(),
+	}
+}
+
+func (m *machine) getEntry(handle slab.Handle) *entry {
+	reader := wire.NewReader(m.records.GetBytes(handle))
+	return m.readEntry(readIdentifier(&reader), &reader)
+}
+
+func (m *machine) getName(handle slab.Handle) []byte {
+	reader := wire.NewReader(m.records.GetBytes(handle)[recordNamePosition:])
+	return reader.ReadBytes()
+}
+
+func (m *machine) isNameBefore(left, right slab.Handle) bool {
+	return bytes.Compare(m.getName(left), m.getName(right)) < 0
+}
+
+// findEntryByID returns nil for an unknown ID.
+func (m *machine) findEntryByID(id collection.ID) *entry {
+	if handle, exists := m.entries[id]; exists {
+		return m.getEntry(handle)
+	}
+	return nil
+}
+
+// findEntryByName returns nil for an unknown name. It searches by offset, because name has no handle to compare.
+func (m *machine) findEntryByName(database *databaseState, name string) *entry {
+	offset := sort.Search(database.entries.Len(), func(offset int) bool {
+		handle, _ := database.entries.GetAt(offset)
+		return string(m.getName(handle)) >= name
+	})
+	if handle, exists := database.entries.GetAt(offset); exists && string(m.getName(handle)) == name {
+		return m.getEntry(handle)
+	}
+	return nil
+}
+
+func (e *entry) toCollection() Collection {
+	return Collection{ID: e.id, Name: e.name, Space: e.space, Metadata: []byte(e.metadata), Configuration: []byte(e.configuration.data)}
+}

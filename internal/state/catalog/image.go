@@ -1,0 +1,65 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/state/shard"
+)
+
+// skippedIntentCount exceeds the intents that a catalog records during one backup.
+const skippedIntentCount = 1 << 32
+
+// Image is a catalog checkpoint, loaded outside a cluster so that a restore can edit it.
+type Image struct {
+	// Machine loads the keys, and writes the edits.
+	statemachine.Machine
+	machine *machine
+}
+
+// NewImage returns an empty Image.
+func NewImage() *Image {
+	m := newMachine()
+	return &Image{Machine: m, machine: m}
+}
+
+// Deletions reports what the other checkpoints of a backup have deleted.
+type Deletions interface {
+	IsTenantDeleted(incarnation uint64) bool
+	IsDatabaseDeleted(id collection.DatabaseID) bool
+	IsCollectionDeleted(spec *shard.CollectionSpec) bool
+}
+
+// ApplyDeletions repeats deletions that followed this checkpoint, and returns the remaining collections.
+// The restored cluster finishes the resulting intents.
+func (i *Image) ApplyDeletions(shardID statemachine.ShardID, deletions Deletions) (specs []shard.CollectionSpec) {
+	m := i.machine
+	m.locks.RemoveAllLocks()
+	position := shard.IntentPosition{Catalog: shardID, Sequence: uint64(m.nextIntent)}
+	// A later checkpoint of a data shard refuses the sequences that it has seen finished.
+	m.nextIntent += skippedIntentCount
+	m.markDirty(keyHeader, [identifierLength]byte{})
+	for _, database := range slices.Collect(maps.Values(m.databases)) {
+		if !database.isDeleted && (deletions.IsTenantDeleted(database.incarnation) || deletions.IsDatabaseDeleted(database.ID)) {
+			m.deleteDatabase(database)
+		}
+	}
+	for id := range m.entries {
+		stored := m.findEntryByID(id)
+		database := stored.database
+		spec := shard.CollectionSpec{
+			Reference:  collection.Reference{Tenant: database.tenantName, Database: database.Name, ID: id},
+			DatabaseID: database.ID, Space: stored.space, Position: position,
+		}
+		switch {
+		case database.isDeleted:
+		case deletions.IsCollectionDeleted(&spec):
+			m.removeEntry(stored)
+		default:
+			specs = append(specs, spec)
+		}
+	}
+	return specs
+}

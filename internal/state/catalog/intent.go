@@ -1,0 +1,195 @@
+package catalog
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/state/shard"
+)
+
+// An intent is a change that the catalog has made and a data shard may not have yet. Executing one is
+// idempotent and safe at any later time, so any client and any leader, also a deposed one, may do it.
+//
+//   - After a crash before the data shard's change, a reader that would observe the difference executes
+//     the intent first, and the catalog's leader does so within two resumeIntervals.
+//   - After a crash before the intent is finished, the leader executes it again and finishes it.
+//
+// A creation returns without finishing its intent. The client's next command to that shard does it, so
+// that a creation costs two Raft entries instead of three.
+type intent struct {
+	Sequence       intentSequence   `cbor:"1,keyasint"`
+	Kind           intentKind       `cbor:"2,keyasint"`
+	Tenant         string           `cbor:"3,keyasint"`
+	Incarnation    uint64           `cbor:"4,keyasint"`
+	Database       Database         `cbor:"5,keyasint"`
+	CollectionID   collection.ID    `cbor:"6,keyasint,omitzero"`
+	CollectionName string           `cbor:"7,keyasint,omitempty"`
+	Space          collection.Space `cbor:"8,keyasint,omitempty"`
+	// FinishedBefore was the oldest unfinished intent when this deletion was recorded.
+	FinishedBefore intentSequence `cbor:"9,keyasint,omitempty"`
+}
+
+// intentSequence identifies an intent within one shard. It is never reused.
+type intentSequence uint64
+
+// intentKind values are stored.
+type intentKind uint8
+
+const (
+	intentCreateCollection intentKind = iota + 1
+	intentDeleteCollection
+	intentDeleteDatabase
+)
+
+const (
+	resumeInterval    = time.Second
+	resumeBatchSize   = 1024
+	intentConcurrency = 64
+	// maxDeferredIntents bounds the sequences that wait for a client's next command. The leader finishes the excess.
+	maxDeferredIntents = 4096
+)
+
+// NewService returns the catalog service of the data shards.
+func NewService() statemachine.Service {
+	return statemachine.Service{
+		ID:         statemachine.ServiceCatalog,
+		NewMachine: func(statemachine.ShardID) statemachine.Machine { return newMachine() },
+		RunLeader: func(ctx context.Context, shardID statemachine.ShardID, log statemachine.Client) {
+			client := newIntentClient(log)
+			var resolvers sync.WaitGroup
+			defer resolvers.Wait()
+			for _, service := range []statemachine.ServiceID{statemachine.ServiceCollections, statemachine.ServiceCatalog} {
+				resolvers.Go(func() {
+					deletelock.RunResolver(ctx, log, deletelock.Participant{Shard: shardID, Service: service}, client.abortDeletion)
+				})
+			}
+			var end intentSequence
+			for {
+				// Intents younger than one interval are left to their clients.
+				end = client.resumeIntents(ctx, shardID, end)
+				if !clock.SleepFor(ctx, resumeInterval) {
+					return
+				}
+			}
+		},
+	}
+}
+
+// resumeIntents executes and finishes the intents before end, and returns the shard's next sequence.
+// The next call repeats whatever fails.
+func (c *Client) resumeIntents(ctx context.Context, shardID statemachine.ShardID, end intentSequence) intentSequence {
+	for start := intentSequence(0); ; {
+		result, err := sendRequest(ctx, c.log.ReadHint, shardID, readIntents, &request{StartIntent: start, EndIntent: end, Limit: resumeBatchSize})
+		if err != nil {
+			return end
+		}
+		if len(result.Intents) == 0 {
+			if result.HasExpiredResults {
+				_, _ = sendRequest(ctx, c.log.Propose, shardID, commandFinishIntents, &request{})
+			}
+			return result.NextIntent
+		}
+		_ = c.completeIntents(ctx, shardID, result.Intents)
+		start = result.Intents[len(result.Intents)-1].Sequence + 1
+	}
+}
+
+// completeIntents executes intents concurrently, and finishes those that succeeded. It returns the
+// first error of an execution; a failure to finish only leaves work for the leader.
+func (c *Client) completeIntents(ctx context.Context, shardID statemachine.ShardID, intents []*intent) error {
+	if len(intents) == 0 {
+		return nil
+	}
+	errs := make([]error, len(intents))
+	var group errgroup.Group
+	group.SetLimit(intentConcurrency)
+	for index, executed := range intents {
+		group.Go(func() error {
+			errs[index] = c.executeIntent(ctx, executed)
+			return errs[index]
+		})
+	}
+	err := group.Wait()
+	var finished []intentSequence
+	for index, executed := range intents {
+		if errs[index] == nil {
+			finished = append(finished, executed.Sequence)
+		}
+	}
+	// The reply counts the intents that remain because their databases still have entries to purge.
+	for len(finished) > 0 {
+		result, finishErr := sendRequest(ctx, c.log.Propose, shardID, commandFinishIntents, &request{FinishedIntents: finished})
+		if finishErr != nil || result.Count == 0 {
+			break
+		}
+	}
+	return err
+}
+
+func (c *Client) executeIntent(ctx context.Context, executed *intent) error {
+	switch executed.Kind {
+	case intentCreateCollection:
+		_, err := c.createInDataShard(ctx, executed.Tenant, executed.Database, executed.CollectionID, executed.Space, executed.Sequence+1)
+		return err
+	case intentDeleteCollection:
+		return c.data.ExecuteDeleteIntent(ctx, shard.DeleteIntent{
+			ID: executed.CollectionID, Position: c.getPosition(executed.Tenant, executed.Sequence), FinishedBefore: uint64(executed.FinishedBefore),
+		})
+	case intentDeleteDatabase:
+		return c.data.DeleteDatabase(ctx, executed.Database.ID)
+	default:
+		return errcode.Errorf(errcode.Corruption, "intent sequence=%d has unknown kind=%d", executed.Sequence, executed.Kind)
+	}
+}
+
+func (c *Client) getPosition(tenantName string, sequence intentSequence) shard.IntentPosition {
+	return shard.IntentPosition{Catalog: c.selectShard(tenantName), Sequence: uint64(sequence)}
+}
+
+// createInDataShard returns false if the collection or its database was deleted in the meantime. nextIntent is the
+// catalog's next sequence at some time when it held the collection.
+func (c *Client) createInDataShard(
+	ctx context.Context, tenantName string, database Database, id collection.ID, space collection.Space, nextIntent intentSequence,
+) (bool, error) {
+	err := c.data.CreateCollection(ctx, shard.CollectionSpec{
+		Reference: collection.Reference{Tenant: tenantName, Database: database.Name, ID: id}, DatabaseID: database.ID, Space: space,
+		Position: c.getPosition(tenantName, nextIntent),
+	})
+	if errcode.GetCode(err) == errcode.NotFound {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// deferredIntents holds executed intents until the next command to their shard.
+type deferredIntents struct {
+	mutex     sync.Mutex
+	sequences map[statemachine.ShardID][]intentSequence
+}
+
+func (d *deferredIntents) addSequence(shardID statemachine.ShardID, sequence intentSequence) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.sequences == nil {
+		d.sequences = map[statemachine.ShardID][]intentSequence{}
+	}
+	if len(d.sequences[shardID]) < maxDeferredIntents {
+		d.sequences[shardID] = append(d.sequences[shardID], sequence)
+	}
+}
+
+func (d *deferredIntents) takeSequences(shardID statemachine.ShardID) []intentSequence {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	sequences := d.sequences[shardID]
+	delete(d.sequences, shardID)
+	return sequences
+}

@@ -1,0 +1,89 @@
+package catalog
+
+import (
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/deletelock"
+)
+
+// Commands. The values are stored in the Raft log. Each takes a CBOR request and returns a CBOR reply.
+const (
+	commandCreateDatabase statemachine.Kind = iota + 1
+	commandDeleteDatabase
+	commandDeleteTenant
+	commandCreateCollection
+	commandUpdateCollection
+	commandDeleteCollection
+	commandFinishIntents
+	commandAbortDeletions
+)
+
+// Reads. Each takes a CBOR request and returns a CBOR reply.
+const (
+	readDatabase statemachine.Kind = iota + 1
+	readDatabasePage
+	readCollection
+	readCollectionPage
+	readCollectionCount
+	readTenantCollectionCount
+	readIntents
+)
+
+// request holds the arguments of every command and read. Each kind uses a subset.
+type request struct {
+	Tenant      string                `cbor:"1,keyasint,omitempty"`
+	Incarnation uint64                `cbor:"2,keyasint,omitempty"`
+	Database    string                `cbor:"3,keyasint,omitempty"`
+	DatabaseID  collection.DatabaseID `cbor:"4,keyasint,omitzero"`
+	// Collection is the new collection, the changed fields, or the name or ID to look up.
+	Collection     Collection `cbor:"5,keyasint,omitzero"`
+	GetOrCreate    bool       `cbor:"6,keyasint,omitempty"`
+	MaxCollections int64      `cbor:"7,keyasint,omitempty"`
+	// ExpectedConfiguration, if not nil, replaces the configuration only if its current hash is this one.
+	ExpectedConfiguration *configurationHash `cbor:"8,keyasint,omitempty"`
+	// FinishedIntents may accompany any command.
+	FinishedIntents []intentSequence `cbor:"9,keyasint,omitempty"`
+	Offset          int              `cbor:"10,keyasint,omitempty"`
+	Limit           int              `cbor:"11,keyasint,omitempty"`
+	// StartIntent and EndIntent are the half-open range of readIntents.
+	StartIntent intentSequence `cbor:"12,keyasint,omitempty"`
+	EndIntent   intentSequence `cbor:"13,keyasint,omitempty"`
+	// LockedID is the collection or database that a deletion has locked with Epoch, or zero if it found none.
+	LockedID [16]byte         `cbor:"14,keyasint,omitzero"`
+	Epoch    deletelock.Epoch `cbor:"15,keyasint,omitempty"`
+}
+
+// reply holds the results of every command and read. An error is part of it, because an answer such as
+// "not found" may be given only after the deletions in Intents have reached the data shards.
+type reply struct {
+	ErrorCode    errcode.Code `cbor:"1,keyasint,omitempty"`
+	ErrorMessage string       `cbor:"2,keyasint,omitempty"`
+	// Intents must be executed before the answer is returned to the user.
+	Intents     []*intent             `cbor:"3,keyasint,omitempty"`
+	DatabaseID  collection.DatabaseID `cbor:"4,keyasint,omitzero"`
+	Databases   []Database            `cbor:"5,keyasint,omitempty"`
+	Collections []Collection          `cbor:"6,keyasint,omitempty"`
+	Count       int                   `cbor:"7,keyasint,omitempty"`
+	// Sequence is the intent of a new collection.
+	Sequence intentSequence `cbor:"8,keyasint,omitempty"`
+	// HasExpiredResults belongs to readIntents.
+	HasExpiredResults bool `cbor:"9,keyasint,omitempty"`
+	// NextIntent is the next sequence to be assigned.
+	NextIntent intentSequence `cbor:"10,keyasint,omitempty"`
+	// Epoch is the tenant's deletion epoch at a read.
+	Epoch deletelock.Epoch `cbor:"11,keyasint,omitempty"`
+}
+
+func (r *reply) setError(err error) {
+	if err != nil {
+		r.ErrorCode, r.ErrorMessage = errcode.GetCode(err), err.Error()
+	}
+}
+
+func (r *reply) getError() error {
+	if r.ErrorCode == errcode.OK {
+		return nil
+	}
+	return &errcode.Error{Code: r.ErrorCode, Message: r.ErrorMessage}
+}

@@ -1,0 +1,186 @@
+package catalog
+
+import (
+	"crypto/sha256"
+
+	"github.com/tidwall/btree"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/slab"
+	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/state/tenant"
+)
+
+// machine is the catalog of one shard.
+type machine struct {
+	// tenants is keyed by incarnation. An entry is created by its first database.
+	tenants        map[uint64]*tenantState
+	deletedTenants map[uint64]struct{}
+	// deletionEpochs is keyed by incarnation. An entry is created by the tenant's first aborted deletion.
+	deletionEpochs map[uint64]deletelock.Epoch
+	// locks holds the tenants whose deletion may be committed.
+	locks deletelock.Table
+	// databases and entries include those of deleted databases, until finishIntents purges them.
+	databases      map[collection.DatabaseID]*databaseState
+	entries        map[collection.ID]slab.Handle
+	records        slab.Store
+	configurations map[configurationHash]*configuration
+	intents        btree.Map[intentSequence, *intent]
+	// nextIntent is zero only before the load.
+	nextIntent intentSequence
+	dirtyKeys  map[checkpointKey]struct{}
+	// resultTime is the time of the last command whose result may hold a name or metadata. It is not stored.
+	resultTime statemachine.Time
+	hasResults bool
+}
+
+type tenantState struct {
+	// databases holds the live databases by name.
+	databases       btree.Map[string, *databaseState]
+	collectionCount int64
+	// deletions holds the tenant's unfinished deletion intents.
+	deletions btree.Map[intentSequence, *intent]
+}
+
+type databaseState struct {
+	Database
+	tenantName  string
+	incarnation uint64
+	isDeleted   bool
+	// entries is ordered by name, and finds an offset in logarithmic time.
+	entries *btree.BTreeG[slab.Handle]
+}
+
+// configurationHash is the first half of the SHA-256 hash of a configuration.
+type configurationHash [16]byte
+
+// configuration is shared by all entries with equal configuration bytes.
+type configuration struct {
+	hash           configurationHash
+	data           string
+	referenceCount int
+}
+
+func newMachine() *machine {
+	return &machine{
+		tenants:        map[uint64]*tenantState{},
+		deletedTenants: map[uint64]struct{}{},
+		deletionEpochs: map[uint64]deletelock.Epoch{},
+		databases:      map[collection.DatabaseID]*databaseState{},
+		entries:        map[collection.ID]slab.Handle{},
+		configurations: map[configurationHash]*configuration{},
+		dirtyKeys:      map[checkpointKey]struct{}{},
+	}
+}
+
+func hashConfiguration(data []byte) configurationHash {
+	sum := sha256.Sum256(data)
+	return configurationHash(sum[:len(configurationHash{})])
+}
+
+// internConfiguration returns the shared copy of data. The caller must insert an entry that uses it.
+func (m *machine) internConfiguration(data []byte) *configuration {
+	hash := hashConfiguration(data)
+	shared := m.configurations[hash]
+	if shared == nil {
+		shared = &configuration{hash: hash, data: string(data)}
+		m.configurations[hash] = shared
+		m.markDirty(keyConfiguration, hash)
+	}
+	return shared
+}
+
+func (m *machine) releaseConfiguration(shared *configuration) {
+	if shared.referenceCount--; shared.referenceCount == 0 {
+		delete(m.configurations, shared.hash)
+		m.markDirty(keyConfiguration, shared.hash)
+	}
+}
+
+func (m *machine) getOrCreateTenant(incarnation uint64) *tenantState {
+	state := m.tenants[incarnation]
+	if state == nil {
+		state = &tenantState{}
+		m.tenants[incarnation] = state
+	}
+	return state
+}
+
+func (m *machine) insertDatabase(database *databaseState) {
+	database.entries = btree.NewBTreeGOptions(m.isNameBefore, btree.Options{NoLocks: true})
+	m.databases[database.ID] = database
+	if !database.isDeleted {
+		m.getOrCreateTenant(database.incarnation).databases.Set(database.Name, database)
+	}
+}
+
+func (m *machine) insertEntry(inserted *entry) {
+	var buffer [256]byte
+	handle := m.records.AddBytes(appendRecord(buffer[:0], inserted))
+	m.entries[inserted.id] = handle
+	inserted.database.entries.Set(handle)
+	inserted.configuration.referenceCount++
+	if !inserted.database.isDeleted {
+		m.tenants[inserted.database.incarnation].collectionCount++
+	}
+}
+
+// unlinkEntry reverses insertEntry, except for the configuration's reference count.
+func (m *machine) unlinkEntry(unlinked *entry) {
+	handle := m.entries[unlinked.id]
+	delete(m.entries, unlinked.id)
+	unlinked.database.entries.Delete(handle)
+	m.records.RemoveBytes(handle)
+	if !unlinked.database.isDeleted {
+		m.tenants[unlinked.database.incarnation].collectionCount--
+	}
+	m.markDirty(keyEntry, unlinked.id)
+}
+
+func (m *machine) removeEntry(removed *entry) {
+	m.unlinkEntry(removed)
+	m.releaseConfiguration(removed.configuration)
+}
+
+// findTenant returns an empty state for a tenant that has no database yet.
+func (m *machine) findTenant(arguments *request) (*tenantState, error) {
+	if _, isDeleted := m.deletedTenants[arguments.Incarnation]; isDeleted {
+		return nil, tenant.NewNotFoundError(arguments.Tenant)
+	}
+	if state := m.tenants[arguments.Incarnation]; state != nil {
+		return state, nil
+	}
+	return &tenantState{}, nil
+}
+
+func (m *machine) findDatabase(arguments *request) (*databaseState, error) {
+	state, err := m.findTenant(arguments)
+	if err != nil {
+		return nil, err
+	}
+	database, exists := state.databases.Get(arguments.Database)
+	if !exists {
+		return nil, errcode.Errorf(errcode.NotFound, "Database [%s] not found. Are you sure it exists?", arguments.Database)
+	}
+	return database, nil
+}
+
+// findEntry looks up the request's collection by its ID if it has one, and otherwise by its name.
+func (m *machine) findEntry(arguments *request) (*entry, error) {
+	database, err := m.findDatabase(arguments)
+	if err != nil {
+		return nil, err
+	}
+	if id := arguments.Collection.ID; id != (collection.ID{}) || arguments.Collection.Name == "" {
+		if found := m.findEntryByID(id); found != nil && found.database == database {
+			return found, nil
+		}
+		return nil, newCollectionNotFoundError(id.String())
+	}
+	if found := m.findEntryByName(database, arguments.Collection.Name); found != nil {
+		return found, nil
+	}
+	return nil, newCollectionNotFoundError(arguments.Collection.Name)
+}

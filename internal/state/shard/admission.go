@@ -1,0 +1,251 @@
+package shard
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/deletelock"
+)
+
+// The numbers are explained in journal/backpressure.md.
+const (
+	// pacingThreshold is the share of a limit above which appends are delayed.
+	pacingThreshold = 0.8
+	// pacedRecordDelay is the delay per record at the limit. It falls quadratically to zero at pacingThreshold.
+	pacedRecordDelay = 200 * time.Microsecond
+	// maxPacingDelay leaves most of statemachine.RequestTimeout for the append itself.
+	maxPacingDelay = 3 * time.Second
+	// deleteHeadroom lets deletes pass a collection or tenant limit that refuses other writes.
+	deleteHeadroom = 1.1
+
+	// At a limit, maxWaiters appends of a collection wait for room, for at most maxWaitTime, which outlasts the
+	// replacement of a failed compactor. Others are refused at once, and so are those beyond maxWaitingBytes.
+	maxWaiters        = 32
+	maxWaitingBytes   = 64 << 20
+	maxWaitTime       = statemachine.Time(7 * time.Second)
+	waitPollInterval  = 50 * time.Millisecond
+	refusalRetryAfter = time.Second
+	// maxBlockedWriters bounds the collections that are remembered as being at a limit.
+	maxBlockedWriters = 1 << 14
+
+	// A tenant with a quarter of the shard's tail is stopped at offenderDiskUsage of the WAL budget, all others at
+	// maxDiskUsage, and deletes at deleteDiskUsage. The rest is left for the commits that free the log.
+	offenderDiskUsage = 0.85
+	maxDiskUsage      = 0.93
+	deleteDiskUsage   = 0.96
+)
+
+// writerState exists while a collection has appends in flight or is at a limit.
+type writerState struct {
+	inFlight logSize
+	// pacingEndTime is when the last of the appends in flight is proposed.
+	pacingEndTime statemachine.Time
+	// hasConditionalAppend means that the only append in flight is conditional.
+	hasConditionalAppend bool
+
+	isBlocked   bool
+	blockedTime statemachine.Time
+	// A waiting append calls Admit once per waitPollInterval, so the calls in one interval count the waiters.
+	intervalStart statemachine.Time
+	waiterCount   int
+	waitingBytes  uint64
+}
+
+type admissionState struct {
+	metrics *metrics
+
+	mutex   sync.Mutex // guards the fields below
+	writers map[collection.ID]writerState
+	// blockedCount counts the writers with isBlocked.
+	blockedCount int
+	reservations reservationTable
+}
+
+// limitUsage is the share of one limit that an append would bring into use.
+type limitUsage struct {
+	name       string
+	used, size float64
+}
+
+func (u limitUsage) getShare() float64 { return u.used / u.size }
+
+// findTightestLimit returns the limit of the collection or tenant that is closest to being exceeded.
+func (m *machine) findTightestLimit(c *collectionState, pending logSize, requestBytes uint64, isDelete bool, diskUsage float64) limitUsage {
+	headroom := 1.0
+	if isDelete {
+		headroom = deleteHeadroom
+	}
+	backlog, tenant := c.getBacklog().addSize(pending), c.getDatabase().tenant
+	tenantBytes := tenant.logBytes + uint64(tenant.inFlightBytes.Load()) + requestBytes
+	tightest := limitUsage{"backlog_records", float64(backlog.records), headroom * float64(m.config.MaxBacklogRecords)}
+	disk := limitUsage{"wal_usage", diskUsage, maxDiskUsage}
+	switch {
+	case isDelete:
+		disk.size = deleteDiskUsage
+	case 4*tenant.logBytes >= m.logBytes && tenant.logBytes >= uint64(m.config.LargeBytes):
+		disk.size = offenderDiskUsage
+	}
+	if disk.size != offenderDiskUsage && disk.used <= disk.size {
+		disk.used = 0 // Only the offender is paced.
+	}
+	for _, usage := range [...]limitUsage{
+		{"backlog_bytes", float64(backlog.bytes), headroom * float64(m.config.MaxBacklogBytes)},
+		{"tenant_log_bytes", float64(tenantBytes), headroom * float64(m.config.MaxTenantLogBytes)},
+		disk,
+	} {
+		if usage.getShare() > tightest.getShare() {
+			tightest = usage
+		}
+	}
+	return tightest
+}
+
+// checkLocks stops a write to a collection whose deletion may be committed. c may be nil.
+func (m *machine) checkLocks(c *collectionState, now statemachine.Time) (statemachine.Admission, error) {
+	if m.locks.IsEmpty() || c == nil {
+		return statemachine.Admission{}, nil
+	}
+	database := c.getDatabase()
+	return m.locks.AdmitWrite(now, deletelock.Target{ID: c.id}, deletelock.Target{ID: database.id}, deletelock.Target{Tenant: database.tenant.name})
+}
+
+// Admit implements statemachine.Admitter. Only appends are limited.
+func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+	switch kind := command.Kind; {
+	case isAppend(kind):
+		return m.admitAppend(command, nil, log)
+	case kind == commandAppendConditional || kind == commandAppendConditionalChunk:
+		return m.admitConditionalAppend(command, log)
+	case kind == commandPrepareAppend:
+		return m.admitPreparation(command)
+	case kind == commandNoOperation && len(command.Body) == len(collection.ID{}):
+		return m.checkLocks(m.findVisible(collection.ID(command.Body)), command.Time)
+	default:
+		return statemachine.Admission{}, nil
+	}
+}
+
+// admitAppend gets a nil condition for an unconditional append.
+func (m *machine) admitAppend(command *statemachine.Command, condition *AppendCondition, log statemachine.LogStatus) (statemachine.Admission, error) {
+	decoded, err := m.decodeAppend(command)
+	if err != nil {
+		return statemachine.Admission{}, err
+	}
+	if admission, err := m.checkLocks(decoded.target, command.Time); admission.Retry || err != nil {
+		return admission, err
+	}
+	// The first chunk of an upload is checked like the whole batch, so that a refused write uses no log space.
+	if !decoded.isFinal() && decoded.chunk.position > 0 && log.DiskUsage <= maxDiskUsage && condition == nil {
+		return statemachine.Admission{}, nil
+	}
+	size := logSize{uint64(decoded.batch.GetOffsetCount()), uint64(decoded.batchLength)}
+	if maxBytes := min(m.config.MaxBacklogBytes, m.config.MaxTenantLogBytes); size.records > uint64(m.config.MaxBacklogRecords) || size.bytes > uint64(maxBytes) {
+		return statemachine.Admission{}, errcode.Errorf(errcode.TooLarge,
+			"a write of %d records and %d bytes exceeds the backlog limit of %d records and %d bytes",
+			size.records, size.bytes, m.config.MaxBacklogRecords, maxBytes)
+	}
+	if decoded.target.hasOversizedMetadata && !decoded.isChecked && record.GetEffect(decoded.batch.Operation, true) == record.EffectReplace {
+		return statemachine.Admission{}, errcode.Errorf(errcode.CheckRequired,
+			"collection_id=%s has a record with more than %d bytes of metadata", decoded.target.id, record.MaxMetadataBytes)
+	}
+	isDelete := decoded.batch.Operation == record.OperationDelete || decoded.batch.Operation == record.OperationDeleteWhere
+	id, tenant, state := decoded.target.id, decoded.target.getDatabase().tenant, &m.admission
+
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	writer := state.writers[id]
+	if admission, err := state.reservations.checkAppend(decoded.target, &writer, condition, command.Time); admission.Retry || err != nil {
+		return admission, err
+	}
+	limit := m.findTightestLimit(decoded.target, writer.inFlight.addSize(size), size.bytes, isDelete, log.DiskUsage)
+	if limit.getShare() > 1 {
+		return state.blockAppendLocked(id, limit, size.bytes, command.Time)
+	}
+	if writer.isBlocked && !isDelete {
+		writer.isBlocked = false
+		state.blockedCount--
+	}
+	writer.inFlight = writer.inFlight.addSize(size)
+	tenant.inFlightBytes.Add(int64(size.bytes))
+	var delay time.Duration
+	if decoded.isFinal() {
+		delay = m.getPacingDelay(writer.inFlight.records, limit.getShare())
+	}
+	if delay > 0 {
+		state.metrics.pacingSeconds.Add(delay.Seconds())
+		writer.pacingEndTime = max(writer.pacingEndTime, command.Time+statemachine.Time(delay+time.Millisecond))
+	}
+	if writer.hasConditionalAppend = condition != nil; condition != nil {
+		state.reservations.recordAdmission(&decoded, condition, command.Time)
+	}
+	state.storeWriterLocked(id, writer)
+	return statemachine.Admission{Delay: delay, Release: func() { state.releaseAppend(id, tenant, size) }}, nil
+}
+
+// getPacingDelay is a proportional controller: a writer settles at the share where it matches the drain rate.
+// recordCount includes the other appends in flight, so the resulting rate does not depend on the number of writers.
+func (m *machine) getPacingDelay(recordCount uint64, share float64) time.Duration {
+	if share <= pacingThreshold {
+		return 0
+	}
+	pressure := (share - pacingThreshold) / (1 - pacingThreshold)
+	delayAtLimit := max(time.Duration(recordCount)*pacedRecordDelay, 2*time.Duration(m.config.getIndexingTime(recordCount)))
+	return min(time.Duration(pressure*pressure*float64(delayAtLimit)), maxPacingDelay)
+}
+
+func (s *admissionState) blockAppendLocked(id collection.ID, limit limitUsage, byteCount uint64, now statemachine.Time) (statemachine.Admission, error) {
+	if s.blockedCount >= maxBlockedWriters {
+		s.forgetBlockedWritersLocked()
+	}
+	writer := s.writers[id]
+	if !writer.isBlocked {
+		writer.isBlocked, writer.blockedTime = true, now
+		s.blockedCount++
+	}
+	if now-writer.intervalStart >= statemachine.Time(waitPollInterval) {
+		writer.intervalStart, writer.waiterCount, writer.waitingBytes = now, 0, 0
+	}
+	hasRoom := writer.waiterCount < maxWaiters && writer.waitingBytes < maxWaitingBytes
+	writer.waiterCount, writer.waitingBytes = writer.waiterCount+1, writer.waitingBytes+byteCount
+	s.writers[id] = writer
+	if hasRoom && now-writer.blockedTime < maxWaitTime {
+		return statemachine.Admission{Delay: waitPollInterval, Retry: true}, nil
+	}
+	s.metrics.refusedAppends.WithLabelValues(limit.name).Inc()
+	return statemachine.Admission{}, &errcode.Error{
+		Code: errcode.Overloaded, RetryAfter: refusalRetryAfter,
+		Message: fmt.Sprintf("Collection [%s] is waiting for compaction: this write would bring %s to %.10g, above the limit of %.10g",
+			id, limit.name, limit.used, limit.size),
+	}
+}
+
+func (s *admissionState) forgetBlockedWritersLocked() {
+	for id, writer := range s.writers {
+		writer.isBlocked = false
+		s.storeWriterLocked(id, writer)
+	}
+	s.blockedCount = 0
+}
+
+func (s *admissionState) storeWriterLocked(id collection.ID, writer writerState) {
+	if writer.isBlocked || writer.inFlight.bytes > 0 {
+		s.writers[id] = writer
+	} else {
+		delete(s.writers, id)
+	}
+}
+
+func (s *admissionState) releaseAppend(id collection.ID, tenant *tenantState, size logSize) {
+	tenant.inFlightBytes.Add(-int64(size.bytes))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	writer := s.writers[id]
+	writer.inFlight = logSize{writer.inFlight.records - size.records, writer.inFlight.bytes - size.bytes}
+	writer.hasConditionalAppend = false
+	s.storeWriterLocked(id, writer)
+}

@@ -1,0 +1,113 @@
+package shard
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+func (f *fixture) tryAppend(reference collection.Reference, operation record.Operation, recordCount int) error {
+	_, err := f.client.Append(f.Context(), reference, makeBatch(operation, recordCount, 2))
+	return err
+}
+
+func (f *fixture) expectImmediateAppend(reference collection.Reference) {
+	f.Helper()
+	startTime := time.Now()
+	if f.appendRecords(reference, 1); time.Since(startTime) > 0 {
+		f.Fatalf("an append to collection_id=%s was delayed by %v", reference.ID, time.Since(startTime))
+	}
+}
+
+func TestBacklogLimitCountsAppendsInFlight(t *testing.T) {
+	runWithFixture(t, Config{MaxBacklogRecords: 1000}, func(f *fixture) {
+		reference, neighbour := f.createCollection(1, "a"), f.createCollection(2, "a")
+		var writers sync.WaitGroup
+		for range 200 {
+			writers.Go(func() {
+				err := f.tryAppend(reference, record.OperationAdd, 10)
+				if coded, _ := errors.AsType[*errcode.Error](err); err != nil && (coded.Code != errcode.Overloaded || coded.RetryAfter <= 0) {
+					f.Errorf("error=%v, expected Overloaded with a retry delay", err)
+				}
+			})
+		}
+		writers.Wait()
+		if backlog := f.describeCollection(reference).BacklogRecords; backlog != 1000 {
+			f.Fatalf("backlog=%d, expected the limit of 1000", backlog)
+		}
+		f.expectImmediateAppend(neighbour)
+		f.expectCode(f.tryAppend(reference, record.OperationDelete, 100), errcode.OK)
+		f.expectCode(f.tryAppend(reference, record.OperationDelete, 1), errcode.Overloaded)
+		f.expectCode(f.tryAppend(neighbour, record.OperationAdd, 1001), errcode.TooLarge)
+
+		for range 2 {
+			f.commitJob(f.requireJob(ClassDrain))
+		}
+		f.expectImmediateAppend(reference)
+	})
+}
+
+func TestAppendAtLimitWaitsForCommit(t *testing.T) {
+	runWithFixture(t, Config{MaxBacklogRecords: 100}, func(f *fixture) {
+		reference := f.createCollection(1, "a")
+		f.appendRecords(reference, 100)
+		job := f.requireJob(ClassDrain)
+		const writerCount = 16
+		results := make(chan error)
+		for range writerCount {
+			go func() { results <- f.tryAppend(reference, record.OperationAdd, 1) }()
+		}
+		time.Sleep(3 * time.Second)
+		f.commitJob(job)
+		for range writerCount {
+			f.expectCode(<-results, errcode.OK)
+		}
+	})
+}
+
+func TestDeltaSegmentsCountAsBacklog(t *testing.T) {
+	runWithFixture(t, Config{FlushAge: time.Second, MaxBacklogRecords: 100, CompactionRate: 1000}, func(f *fixture) {
+		reference := f.createCollection(1, "a")
+		f.appendRecords(reference, 100)
+		f.commitJob(f.requireJob(ClassDrain))
+		f.cluster.Restart()
+		f.expectCode(f.tryAppend(reference, record.OperationAdd, 1), errcode.Overloaded)
+		f.commitJob(f.requireJob(ClassDrain))
+		f.expectImmediateAppend(reference)
+	})
+}
+
+func TestByteLimitsStopOnlyTheOffender(t *testing.T) {
+	batchBytes := int64(len(makeBatch(record.OperationUpsert, 100, 2)))
+	runWithFixture(t, Config{MaxBacklogBytes: 2 * batchBytes, MaxTenantLogBytes: 3 * batchBytes}, func(f *fixture) {
+		first, second, other := f.createCollection(1, "a"), f.createCollection(2, "a"), f.createCollection(3, "b")
+		f.appendRecords(first, 100)
+		f.appendRecords(first, 100)
+		f.expectCode(f.tryAppend(first, record.OperationAdd, 1), errcode.Overloaded)
+		f.appendRecords(second, 100)
+		f.expectCode(f.tryAppend(second, record.OperationAdd, 1), errcode.Overloaded)
+		f.expectImmediateAppend(other)
+	})
+}
+
+func TestFullLogStopsOffenderThenWritesThenDeletes(t *testing.T) {
+	runWithFixture(t, Config{LargeBytes: 1000}, func(f *fixture) {
+		offender, other := f.createCollection(1, "a"), f.createCollection(2, "b")
+		f.appendRecords(offender, 1000)
+		f.cluster.SetDiskPressure(0.9, false)
+		f.expectCode(f.tryAppend(offender, record.OperationAdd, 1), errcode.Overloaded)
+		f.expectImmediateAppend(other)
+		f.cluster.SetDiskPressure(0.95, false)
+		f.expectCode(f.tryAppend(other, record.OperationAdd, 1), errcode.Overloaded)
+		f.expectCode(f.tryAppend(other, record.OperationDelete, 1), errcode.OK)
+		f.cluster.SetDiskPressure(0.99, false)
+		f.expectCode(f.tryAppend(other, record.OperationDelete, 1), errcode.Overloaded)
+		f.cluster.SetDiskPressure(0.1, false)
+		f.expectImmediateAppend(offender)
+	})
+}

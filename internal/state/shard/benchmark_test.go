@@ -1,0 +1,287 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/process"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// machineDriver is a statemachine.Client that calls one machine directly, keeps no payload, and has a manual clock.
+type machineDriver struct {
+	*machine
+	now         statemachine.Time
+	lastIndex   statemachine.RaftIndex
+	isRecording bool
+	commands    []statemachine.Command
+	// applyTime and readTime are the time spent inside the machine.
+	applyTime, readTime time.Duration
+	writtenBytes        uint64
+	// fullCommitTimes holds the duration of the commit of each full pack.
+	fullCommitTimes []time.Duration
+	// editOutput, if not nil, sees each job before its commit.
+	editOutput func(*Job, *JobOutput)
+}
+
+func requireResult[T any](result T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return result
+}
+
+func (d *machineDriver) applyCommand(kind statemachine.Kind, body []byte) []byte {
+	d.lastIndex++
+	command := statemachine.Command{Kind: kind, Body: body, Time: d.now, Location: statemachine.PayloadLocation{Index: d.lastIndex}}
+	if d.isRecording {
+		d.commands = append(d.commands, command)
+	}
+	return requireResult(d.Apply(&command))
+}
+
+func (d *machineDriver) Propose(_ context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	defer func(startTime time.Time) { d.applyTime += time.Since(startTime) }(time.Now())
+	return d.applyCommand(address.Kind, body), nil
+}
+
+func (d *machineDriver) Read(_ context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	defer func(startTime time.Time) { d.readTime += time.Since(startTime) }(time.Now())
+	reply, err := d.machine.Read(&statemachine.Query{Kind: address.Kind, Body: body, Time: d.now})
+	return reply.Body, err
+}
+
+func (d *machineDriver) ReadBulk(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	return d.Read(ctx, address, body)
+}
+
+func (d *machineDriver) ReadBulkHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	return d.Read(ctx, address, body)
+}
+
+func (d *machineDriver) ReadHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	return d.Read(ctx, address, body)
+}
+
+func (d *machineDriver) GetShardCount() int { return 1 }
+
+func (d *machineDriver) createCollection(number int, tenant string) {
+	d.applyCommand(commandCreateCollection, wire.Marshal(makeSpec(number, tenant)))
+}
+
+func (d *machineDriver) appendBatch(reference collection.Reference, batch []byte) {
+	d.applyCommand(commandAppend, appendReference(batch, reference))
+}
+
+func (d *machineDriver) acquireJob(class JobClass) *Job {
+	client := NewClient(d)
+	job := requireResult(client.AcquireJob(context.Background(), 1, class))
+	if job != nil {
+		requireResult(empty{}, client.ReadJob(context.Background(), job))
+	}
+	return job
+}
+
+func (d *machineDriver) commitJob(job *Job) {
+	output := simulateOutput(job)
+	for index, input := range job.Inputs {
+		if input.Kind == TaskFlushIndexed && input.Manifest.PartitionBits > 0 {
+			output.Segments[index] = splitSimulatedSegment(output.Segments[index][0], input.Manifest.PartitionBits)
+		}
+	}
+	for _, size := range output.BlobSizes {
+		d.writtenBytes += size
+	}
+	if d.editOutput != nil {
+		d.editOutput(job, output)
+	}
+	previousApplyTime := d.applyTime
+	requireResult(NewClient(d).CommitJob(context.Background(), job, output))
+	if len(job.Inputs) == d.config.MaxPackCollections {
+		d.fullCommitTimes = append(d.fullCommitTimes, d.applyTime-previousApplyTime)
+	}
+}
+
+// splitSimulatedSegment returns one segment per partition, as a compactor writes an indexed flush.
+func splitSimulatedSegment(whole collection.Segment, partitionBits uint8) (segments []collection.Segment) {
+	part := whole
+	part.RowCount, part.Length = whole.RowCount>>partitionBits, whole.Length>>partitionBits
+	for prefix := range uint32(1) << partitionBits {
+		part.Hashes = collection.HashRange{Prefix: prefix, Bits: partitionBits}
+		segments = append(segments, part)
+		part.Position += part.Length
+	}
+	return segments
+}
+
+// runDueJobs advances the clock by duration, and runs every job that is then due.
+func (d *machineDriver) runDueJobs(duration time.Duration) {
+	d.now += statemachine.Time(duration)
+	for class := range ClassCount {
+		for job := d.acquireJob(class); job != nil; job = d.acquireJob(class) {
+			d.commitJob(job)
+		}
+	}
+	d.trimHistory(d.lastIndex, d.now, 1<<30)
+}
+
+type discardedKeys struct{}
+
+func (discardedKeys) SetKey(_, _ []byte) {}
+func (discardedKeys) DeleteKey([]byte)   {}
+
+// getScatteredNumber spreads IDs over the key space, as UUIDs are.
+func getScatteredNumber(index int) int {
+	return int(xxhash.Sum64(wire.AppendUint64(nil, uint64(index))) >> 1)
+}
+
+// createIdleCollections returns the references of collections that each have one segment.
+func createIdleCollections(collectionCount, collectionsPerTenant int) (*machineDriver, func(index int) collection.Reference) {
+	driver := &machineDriver{machine: requireResult(loadMachine(Config{}, nil))}
+	getSpec := func(index int) CollectionSpec {
+		return makeSpec(getScatteredNumber(index), fmt.Sprint("tenant-", index/collectionsPerTenant))
+	}
+	batch := makeBatch(record.OperationAdd, 4, 2)
+	for index := range collectionCount {
+		spec := getSpec(index)
+		driver.applyCommand(commandCreateCollection, wire.Marshal(spec))
+		driver.appendBatch(spec.Reference, batch)
+	}
+	driver.runDueJobs(time.Minute)
+	return driver, func(index int) collection.Reference { return getSpec(index).Reference }
+}
+
+func measureHeapBytes() float64 {
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
+}
+
+func TestIdleCollectionFitsMemoryBudget(t *testing.T) {
+	const collectionCount = 30_000
+	before := measureHeapBytes()
+	driver, _ := createIdleCollections(collectionCount, 3)
+	driver.WriteChanges(discardedKeys{})
+	if bytesPerCollection := (measureHeapBytes() - before) / collectionCount; bytesPerCollection > 500 {
+		t.Errorf("an idle collection takes %.0f bytes, expected at most 500", bytesPerCollection)
+	}
+	for queue, entries := range driver.queues {
+		if entries.Len() > 0 {
+			t.Errorf("queue=%d holds %d idle collections", queue, entries.Len())
+		}
+	}
+}
+
+// BenchmarkIdleCollections reports the memory and the load time of a shard.
+func BenchmarkIdleCollections(b *testing.B) {
+	const collectionCount = 3_000_000
+	for _, collectionsPerTenant := range []int{3, 75} {
+		b.Run(fmt.Sprint("per_tenant=", collectionsPerTenant), func(b *testing.B) {
+			for b.Loop() {
+				driver, _ := createIdleCollections(collectionCount, collectionsPerTenant)
+				keys := storedKeys{}
+				driver.WriteChanges(keys)
+				var stream []byte
+				for _, key := range slices.Sorted(maps.Keys(keys)) {
+					stream = wire.AppendBytes(wire.AppendString(stream, key), keys[key])
+				}
+				withMachine := measureHeapBytes()
+				runtime.KeepAlive(driver)
+				b.ReportMetric((withMachine-measureHeapBytes())/collectionCount, "bytes/collection")
+				startTime := time.Now()
+				loaded := requireResult(loadMachine(Config{}, nil))
+				for reader := wire.NewReader(stream); reader.Len() > 0; {
+					requireResult(empty{}, loaded.LoadKey(reader.ReadBytes(), reader.ReadBytes()))
+				}
+				b.ReportMetric(time.Since(startTime).Seconds(), "load-s")
+			}
+		})
+	}
+}
+
+// BenchmarkScheduling writes to the same 10,000 collections beside a growing number of idle ones. One
+// operation is one flush of all of them, with the merges, deletions and checkpoint that follow.
+func BenchmarkScheduling(b *testing.B) {
+	const activeCount = 10_000
+	// These are a log node's settings. With Go's defaults only the smallest heap would reuse its garbage within the CPU cache.
+	process.ConfigureRuntime(60, 0)
+	for _, collectionCount := range []int{30_000, 300_000, 3_000_000} {
+		b.Run(fmt.Sprint("collections=", collectionCount), func(b *testing.B) {
+			driver, getReference := createIdleCollections(collectionCount, 75)
+			driver.WriteChanges(discardedKeys{})
+			bodies := make([][]byte, activeCount)
+			for index := range bodies {
+				bodies[index] = appendReference(makeBatch(record.OperationUpsert, 4, 2), getReference(index*(collectionCount/activeCount)))
+			}
+			// On a log node, a minute of records passes through the CPU cache between a write and its flush. Without
+			// them, 30,000 collections stay in that cache.
+			b.Run("cpu_cache=cold", func(b *testing.B) { measureFlushes(b, driver, bodies, make([]byte, 256<<20)) })
+			b.Run("cpu_cache=warm", func(b *testing.B) { measureFlushes(b, driver, bodies, nil) })
+		})
+	}
+}
+
+// measureFlushes overwrites evictionBuffer, untimed, before the appends, the jobs and the checkpoint.
+func measureFlushes(b *testing.B, driver *machineDriver, bodies [][]byte, evictionBuffer []byte) {
+	evictCPUCache := func() {
+		const cacheLineBytes = 64
+		b.StopTimer()
+		for position := 0; position < len(evictionBuffer); position += cacheLineBytes {
+			evictionBuffer[position]++
+		}
+		b.StartTimer()
+	}
+	driver.applyTime, driver.readTime, driver.fullCommitTimes = 0, 0, nil
+	for b.Loop() {
+		evictCPUCache()
+		for _, body := range bodies {
+			driver.applyCommand(commandAppend, body)
+		}
+		evictCPUCache()
+		driver.runDueJobs(time.Minute)
+		evictCPUCache()
+		driver.WriteChanges(discardedKeys{})
+	}
+	b.ReportMetric(float64(driver.applyTime)/float64(b.N*len(bodies)), "apply-ns/flush")
+	b.ReportMetric(float64(driver.readTime)/float64(b.N*len(bodies)), "read-ns/flush")
+	slices.Sort(driver.fullCommitTimes)
+	b.ReportMetric(driver.fullCommitTimes[len(driver.fullCommitTimes)/2].Seconds()*1000, "commit-ms/pack")
+}
+
+// BenchmarkAppend is the leader's admission and application of one batch.
+func BenchmarkAppend(b *testing.B) {
+	driver, getReference := createIdleCollections(10_000, 3)
+	commands := make([]statemachine.Command, 10_000)
+	for index := range commands {
+		commands[index] = statemachine.Command{Kind: commandAppend, Body: appendReference(makeBatch(record.OperationUpsert, 4, 2), getReference(index))}
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		command := &commands[rand.IntN(len(commands))]
+		admission := requireResult(driver.Admit(command, statemachine.LogStatus{}))
+		driver.applyCommand(commandAppend, command.Body)
+		admission.Release()
+	}
+}
+
+// BenchmarkReadBarrier is a barrier without new records, including the client's encoding and decoding.
+func BenchmarkReadBarrier(b *testing.B) {
+	driver, getReference := createIdleCollections(1, 1)
+	client, request := NewClient(driver), TailRequest{Reference: getReference(0), Cursor: 4, OmitManifest: true}
+	b.ReportAllocs()
+	for b.Loop() {
+		requireResult(client.ReadTail(b.Context(), request))
+	}
+}

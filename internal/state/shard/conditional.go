@@ -1,0 +1,193 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// A conditional append is applied only at the head offset that its sender expects, so the sender can compute a batch
+// from a read. The leader compares the offset while the collection has no append in flight, logs an ordinary append, and
+// admits no other until that is released. Replicas of any release therefore apply it alike.
+//
+// For progress, a sender reserves the collection: the leader then delays other appends until the conditional one
+// arrives. Losing a reservation costs only a retry. See journal/delete-by-filter.md.
+const (
+	// MinReservation is how long the writes of a collection wait after its reservation's holder has crashed.
+	MinReservation = 500 * time.Millisecond
+	// maxReservation leaves a delayed write half of statemachine.RequestTimeout.
+	maxReservation = statemachine.RequestTimeout / 2
+)
+
+// AppendCondition is the precondition of AppendIfUnchanged. It is encoded as two uint64 at the end of a command.
+type AppendCondition struct {
+	// Token identifies the sender's reservation, if it has one.
+	Token      uint64
+	HeadOffset collection.Offset
+}
+
+type prepareRequest struct {
+	Reference   collection.Reference
+	Token       uint64        `cbor:",omitempty"`
+	Reservation time.Duration `cbor:",omitempty"`
+}
+
+// WaitForEarlierWrites returns a collection's head offset once every earlier write or deletion whose outcome was unknown
+// is either applied or permanently lost. A read barrier does not ensure that: it ignores uncommitted entries.
+func (c *Client) WaitForEarlierWrites(ctx context.Context, reference collection.Reference) (collection.Offset, error) {
+	return c.ReserveAppend(ctx, reference, 0, 0)
+}
+
+// ReserveAppend is WaitForEarlierWrites, and also delays other appends until AppendIfUnchanged is called with token,
+// for at most duration.
+func (c *Client) ReserveAppend(ctx context.Context, reference collection.Reference, token uint64, duration time.Duration) (collection.Offset, error) {
+	shardID := c.SelectShard(reference.ID)
+	headOffset, err := callControl[collection.Offset](ctx, c.log.Propose, shardID, commandPrepareAppend, prepareRequest{reference, token, duration})
+	if errcode.GetCode(err) == errcode.UnknownOutcome {
+		return 0, errcode.Errorf(errcode.Unavailable, "shard=%d committed nothing before the request's deadline", shardID)
+	}
+	return headOffset, err
+}
+
+// AppendIfUnchanged is Append that returns errcode.Fenced, and logs nothing, unless the batch starts at
+// condition.HeadOffset. It ends the reservation of condition.Token. A batch without offsets only checks the condition.
+func (c *Client) AppendIfUnchanged(ctx context.Context, reference collection.Reference, batch []byte, condition AppendCondition) error {
+	suffix := wire.AppendUint64(wire.AppendUint64(nil, condition.Token), uint64(condition.HeadOffset))
+	_, err := c.proposeAppend(ctx, commandAppendConditional, reference, batch, suffix)
+	return err
+}
+
+func (m *machine) admitConditionalAppend(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+	const conditionBytes = 16
+	reader := wire.NewReader(command.Body)
+	ordinary := statemachine.Command{Kind: commandAppend, Body: reader.ReadFixed(max(0, len(command.Body)-conditionBytes)), Time: command.Time}
+	if command.Kind == commandAppendConditionalChunk {
+		ordinary.Kind = commandAppendChunk
+	}
+	admission, err := m.admitAppend(&ordinary, &AppendCondition{reader.ReadUint64(), collection.Offset(reader.ReadUint64())}, log)
+	if err == nil && !admission.Retry {
+		*command = ordinary
+	}
+	return admission, err
+}
+
+func (m *machine) resolvePrepareRequest(request *prepareRequest) (*collectionState, error) {
+	reference := &request.Reference
+	return m.resolveReference(&encodedReference{id: reference.ID, tenant: []byte(reference.Tenant), database: []byte(reference.Database)})
+}
+
+func (m *machine) prepareAppend(request prepareRequest, _ statemachine.Time) (collection.Offset, error) {
+	c, err := m.resolvePrepareRequest(&request)
+	if err != nil {
+		return 0, err
+	}
+	return c.headOffset, nil
+}
+
+func (m *machine) admitPreparation(command *statemachine.Command) (statemachine.Admission, error) {
+	var request prepareRequest
+	if err := decodeRequest(command.Body, &request); err != nil {
+		return statemachine.Admission{}, err
+	}
+	c, err := m.resolvePrepareRequest(&request)
+	if err != nil {
+		return statemachine.Admission{}, err
+	}
+	if admission, err := m.checkLocks(c, command.Time); admission.Retry || err != nil || request.Reservation <= 0 {
+		return admission, err
+	}
+	state := &m.admission
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	return state.reservations.reserveCollection(&request, state.writers[c.id].pacingEndTime, command.Time), nil
+}
+
+type reservation struct {
+	token              uint64
+	startTime, endTime statemachine.Time
+	// resumeTime is when every append that the reservation delayed has asked again. The next reservation waits
+	// for it, so that a series of reservations cannot starve the appends.
+	resumeTime statemachine.Time
+}
+
+// getRetryAdmission polls less often as the reservation ages.
+func (r *reservation) getRetryAdmission(now statemachine.Time) statemachine.Admission {
+	return statemachine.Admission{Delay: min(max(time.Duration(now-r.startTime)/8, time.Millisecond), waitPollInterval), Retry: true}
+}
+
+// reservationTable is guarded by admissionState.mutex.
+type reservationTable map[collection.ID]reservation
+
+// reserveCollection delays the request until pacingEndTime, so that it follows the appends that were already admitted.
+func (t reservationTable) reserveCollection(request *prepareRequest, pacingEndTime, now statemachine.Time) statemachine.Admission {
+	id := request.Reference.ID
+	if current := t[id]; now < current.resumeTime && now >= current.endTime || now < current.endTime && current.token != request.Token {
+		return current.getRetryAdmission(now)
+	}
+	t.removeExpiredSample(now)
+	startTime := max(now, pacingEndTime)
+	t[id] = reservation{
+		token: request.Token, startTime: now, endTime: startTime + statemachine.Time(min(request.Reservation, maxReservation)), resumeTime: t[id].resumeTime,
+	}
+	return statemachine.Admission{Delay: time.Duration(startTime - now)}
+}
+
+// removeExpiredSample visits more entries than one call of reserveCollection adds, which bounds the table.
+func (t reservationTable) removeExpiredSample(now statemachine.Time) {
+	remainingCount := 4
+	for id, sampled := range t {
+		if now >= max(sampled.endTime, sampled.resumeTime) {
+			delete(t, id)
+		}
+		if remainingCount--; remainingCount == 0 {
+			return
+		}
+	}
+}
+
+// checkCondition accepts a conditional append only if it will be applied at condition.HeadOffset.
+func (t reservationTable) checkCondition(c *collectionState, writer *writerState, condition *AppendCondition, now statemachine.Time) (statemachine.Admission, error) {
+	current, exists := t[c.id]
+	isHolder, isIdle := exists && current.token == condition.Token, writer.inFlight.bytes == 0
+	if c.headOffset != condition.HeadOffset || !isHolder && (!isIdle || now < max(current.endTime, current.resumeTime)) {
+		return statemachine.Admission{}, errcode.Errorf(errcode.Fenced,
+			"append: collection_id=%s has other writes after expected_head_offset=%d", c.id, condition.HeadOffset)
+	}
+	if !isIdle {
+		return current.getRetryAdmission(now), nil
+	}
+	return statemachine.Admission{}, nil
+}
+
+// checkAppend delays an append during a reservation or a conditional append. condition may be nil.
+func (t reservationTable) checkAppend(c *collectionState, writer *writerState, condition *AppendCondition, now statemachine.Time) (statemachine.Admission, error) {
+	if condition != nil {
+		return t.checkCondition(c, writer, condition, now)
+	}
+	current, exists := t[c.id]
+	if now >= current.endTime && !writer.hasConditionalAppend {
+		return statemachine.Admission{}, nil
+	}
+	if !exists {
+		t.removeExpiredSample(now)
+		current.startTime = now
+	}
+	admission := current.getRetryAdmission(now)
+	current.resumeTime = max(current.resumeTime, now+statemachine.Time(admission.Delay+time.Millisecond))
+	t[c.id] = current
+	return admission, nil
+}
+
+// recordAdmission ends the reservation of an admitted conditional append. A chunk before the last one extends it.
+func (t reservationTable) recordAdmission(decoded *appendCommand, condition *AppendCondition, now statemachine.Time) {
+	if current, exists := t[decoded.target.id]; exists && current.token == condition.Token {
+		if current.endTime = now; !decoded.isFinal() {
+			current.endTime += statemachine.Time(MinReservation)
+		}
+		t[decoded.target.id] = current
+	}
+}

@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+)
+
+// NoDelay as Config.DeletionDelay deletes objects at once.
+const NoDelay time.Duration = -1
+
+// Config is a log node's compaction and admission policy. Zero fields get defaults. Nodes may differ:
+// the policy of a shard is that of its leader.
+type Config struct {
+	// FlushAge is the longest that a record waits for a flush. The default is one minute.
+	FlushAge time.Duration
+	// DeletionDelay keeps an unreferenced object for readers of older manifests. The default is ten minutes.
+	DeletionDelay time.Duration
+	// PurgeAge is the time within which deleted and overwritten rows leave the object store. The last
+	// fifth of it is reserved for the rewrite and DeletionDelay. The default is 24 hours.
+	PurgeAge time.Duration
+	// LeaseDuration is how long a job may go without a renewal. The default is five seconds.
+	LeaseDuration time.Duration
+	// CompactionRate caps the records per second indexed for one collection. It gains nothing, and is off
+	// by default: it reproduces a slow compactor (journal/backpressure.md).
+	CompactionRate int
+	// MaxBacklogRecords limits a collection's tail plus delta segments. The default is 250,000.
+	MaxBacklogRecords int
+	// MaxBacklogBytes is the same limit in bytes. The default is 1 GiB.
+	MaxBacklogBytes int64
+	// MaxTenantLogBytes limits the uncompacted bytes of one tenant in one shard. The default is 2 GiB.
+	MaxTenantLogBytes int64
+	// PartitionRows is the row count above which partitions split. The default is 2,000,000.
+	PartitionRows int
+	// PartitionBytes is the same limit in bytes. Twice the default of 5 GiB fits the merge space of a default compactor.
+	PartitionBytes int64
+	// LargeBytes is the size from which a tail or a collection gets its own jobs and blobs instead of a
+	// share of a pack. The default is 16 MiB.
+	LargeBytes int64
+	// MaxPackCollections bounds the collections of one pack, and so the time for which its commit holds the
+	// shard: 4 to 6 ms at the default of 1,024 (journal/many-collections-memory.md).
+	MaxPackCollections int
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+func (c *Config) applyDefaults() {
+	c.FlushAge = cmp.Or(c.FlushAge, time.Minute)
+	c.DeletionDelay = max(0, cmp.Or(c.DeletionDelay, 10*time.Minute))
+	c.PurgeAge = cmp.Or(c.PurgeAge, 24*time.Hour)
+	c.LeaseDuration = cmp.Or(c.LeaseDuration, 5*time.Second)
+	c.MaxBacklogRecords = cmp.Or(c.MaxBacklogRecords, 250_000)
+	c.MaxBacklogBytes = cmp.Or(c.MaxBacklogBytes, 1<<30)
+	c.MaxTenantLogBytes = cmp.Or(c.MaxTenantLogBytes, 2<<30)
+	c.PartitionRows = cmp.Or(c.PartitionRows, 2_000_000)
+	c.PartitionBytes = cmp.Or(c.PartitionBytes, 5<<30)
+	c.LargeBytes = cmp.Or(c.LargeBytes, 16<<20)
+	c.MaxPackCollections = cmp.Or(c.MaxPackCollections, 1024)
+}
+
+// logSize is an amount of log in both units that limits use.
+type logSize struct{ records, bytes uint64 }
+
+func (s logSize) addSize(other logSize) logSize {
+	return logSize{s.records + other.records, s.bytes + other.bytes}
+}
+
+func (s logSize) reachesLimit(limit logSize) bool {
+	return s.records >= limit.records || s.bytes >= limit.bytes
+}
+
+// getDrainSize returns the backlog that starts a job regardless of its age, and at which that job's input
+// ends. At a fifth of the limit, four jobs can build before pacing begins.
+func (c *Config) getDrainSize() logSize {
+	size := logSize{uint64(c.MaxBacklogRecords / 5), uint64(c.MaxBacklogBytes / 5)}
+	if c.CompactionRate > 0 {
+		// One second of work keeps the drain smooth. The lower bound limits the number of delta segments.
+		size.records = min(size.records, uint64(max(c.CompactionRate, c.MaxBacklogRecords/64)))
+	}
+	return logSize{max(1, size.records), max(1, size.bytes)}
+}
+
+// getIndexingTime returns the time that CompactionRate charges for recordCount records.
+func (c *Config) getIndexingTime(recordCount uint64) statemachine.Time {
+	if c.CompactionRate <= 0 {
+		return 0
+	}
+	return statemachine.Time(float64(recordCount) / float64(c.CompactionRate) * float64(time.Second))
+}
+
+// getIdleDelay returns the time after its last flush at which a collection's burst is taken to be over.
+func (c *Config) getIdleDelay() statemachine.Time { return statemachine.Time(5 * c.FlushAge) }
+
+// getMaxIdleMultiple caps the idle time, in units of getIdleDelay, of a collection whose changes are small
+// beside its size: one hour by default. A FlushAge of seconds asks for prompt compaction, and gets no extension.
+func (c *Config) getMaxIdleMultiple() uint64 {
+	return uint64(min(max(c.FlushAge/(5*time.Second), 1), 12))
+}
+
+// getPollDelay returns the interval at which compactors poll a shard without urgent work.
+func (c *Config) getPollDelay() time.Duration {
+	return min(max(c.FlushAge/8, urgentPollDelay), 250*time.Millisecond)
+}
+
+// urgentPollDelay is the poll interval while a collection drains by size.
+const urgentPollDelay = 20 * time.Millisecond
+
+// idlePollDelay is the poll interval of a shard without tails and jobs.
+const idlePollDelay = time.Second

@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"context"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// segmentSet holds the byte ranges that a reader of the feed takes to be live.
+type segmentSet map[[2]uint64]bool
+
+func (s segmentSet) applyChange(change *SegmentChange) {
+	for _, entry := range change.Added {
+		s[[2]uint64{uint64(entry.Object.Epoch), entry.Position}] = true
+	}
+	for _, entry := range change.Removed {
+		delete(s, [2]uint64{uint64(entry.Object.Epoch), entry.Position})
+	}
+}
+
+func TestFeedAgreesWithAScanThroughMergesSplitsAndDeletions(t *testing.T) {
+	runWithFixture(t, Config{PartitionRows: 100, DeletionDelay: NoDelay}, func(f *fixture) {
+		var references []collection.Reference
+		for number := range maxPageLength + 10 {
+			references = append(references, f.createCollection(number+1, "a"))
+			f.appendRecords(references[number], 1)
+		}
+		followed, position, deletedBlobCount := segmentSet{}, FeedPosition(0), 0
+		visitor := SegmentVisitor{VisitChange: followed.applyChange, VisitDeletedBlob: func(collection.ObjectID) { deletedBlobCount++ }}
+		for round := range 20 {
+			f.appendRecords(references[0], 60)
+			f.appendRecords(references[1+round%3], 1)
+			f.expectCode(f.client.DeleteCollection(f.Context(), references[100+round].ID), errcode.OK)
+			time.Sleep(3 * time.Minute)
+			for class := range ClassCount {
+				if job := f.acquireJob(class); job != nil {
+					f.commitJob(job)
+				}
+			}
+			var err error
+			position, err = f.client.ReadSegmentFeed(f.Context(), 1, position, visitor)
+			f.expectCode(err, errcode.OK)
+			scanned := segmentSet{}
+			f.expectCode(f.client.ScanSegments(f.Context(), 1, context.Context.Err, scanned.applyChange), errcode.OK)
+			if !maps.Equal(followed, scanned) {
+				f.Fatalf("round=%d: the feed gives %d segments, and a scan %d", round, len(followed), len(scanned))
+			}
+		}
+		if bits := f.readTail(TailRequest{Reference: references[0], OmitBatches: true}).PartitionBits; bits == 0 || deletedBlobCount == 0 {
+			f.Fatalf("partition_bits=%d deleted_blob_count=%d, expected both above 0", bits, deletedBlobCount)
+		}
+
+		// A restarted replica has the position, but not the records before it.
+		f.cluster.Restart()
+		_, err := f.client.ReadSegmentFeed(f.Context(), 1, position, visitor)
+		f.expectCode(err, errcode.OK)
+		_, err = f.client.ReadSegmentFeed(f.Context(), 1, 0, visitor)
+		f.expectCode(err, errcode.Truncated)
+	})
+}
+
+func FuzzDecodeFeed(f *testing.F) {
+	f.Add(appendSegmentRecord([]byte{feedDeletedBlob, 1, 2}, &collectionState{}, appendEntry(nil, &manifestEntry{}), nil))
+	f.Fuzz(func(t *testing.T, records []byte) {
+		_ = decodeFeed(1, records, SegmentVisitor{VisitChange: func(change *SegmentChange) {
+			if change.PartitionBits > maxPartitionBits {
+				t.Errorf("partition_bits=%d was accepted", change.PartitionBits)
+			}
+		}, VisitDeletedBlob: func(collection.ObjectID) {}})
+	})
+}

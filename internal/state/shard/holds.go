@@ -1,0 +1,121 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// A hold is a reference (I6) to every blob that a manifest referred to at any time between OpenHold and
+// SealHold. A backup or an export reads the shard's state between the two. A held blob stays in
+// machine.objects, so the orphan sweep ignores it, and enters the deletion queue with its last hold's release.
+
+// HoldID identifies a hold. The caller never reuses one.
+type HoldID uint64
+
+type holdRecord struct {
+	ID                 HoldID
+	OpenTime, SealTime statemachine.Time
+	IsSealed           bool
+}
+
+// IsHoldKey reports whether a checkpoint key stores the holds, which are not part of a backup.
+func IsHoldKey(key []byte) bool { return bytes.Equal(key, []byte{keyHolds}) }
+
+// isHeld applies to a blob that lost its last manifest reference at object.unreferencedTime.
+func (m *machine) isHeld(object *objectState) bool {
+	return slices.ContainsFunc(m.holds, func(hold holdRecord) bool {
+		return hold.OpenTime <= object.unreferencedTime && (!hold.IsSealed || object.createTime <= hold.SealTime)
+	})
+}
+
+// retireObject moves a blob that no manifest refers to into the held set or into the deletion queue.
+func (m *machine) retireObject(object *objectState, now statemachine.Time) {
+	if object.unreferencedTime = now; m.isHeld(object) {
+		m.heldObjects[object.id] = object
+		m.changes.objects = append(m.changes.objects, object.id)
+	} else {
+		m.queueDeletion(deletionEntry{Scope: scopeBlob, Object: object.id}, now)
+	}
+}
+
+func (m *machine) findHold(id HoldID) int {
+	return slices.IndexFunc(m.holds, func(hold holdRecord) bool { return hold.ID == id })
+}
+
+func (m *machine) openHold(id HoldID, command *statemachine.Command) statemachine.RaftIndex {
+	if m.findHold(id) < 0 {
+		m.holds, m.changes.areHoldsDirty = append(m.holds, holdRecord{ID: id, OpenTime: command.Time}), true
+	}
+	return command.Location.Index
+}
+
+func (m *machine) sealHold(id HoldID, now statemachine.Time) (empty, error) {
+	index := m.findHold(id)
+	if index < 0 {
+		return empty{}, errcode.Errorf(errcode.Fenced, "hold_id=%d of shard=%d was released", id, m.shardID)
+	}
+	if hold := &m.holds[index]; !hold.IsSealed {
+		hold.SealTime, hold.IsSealed, m.changes.areHoldsDirty = now, true, true
+	}
+	return empty{}, nil
+}
+
+func (m *machine) releaseHolds(ids []HoldID, now statemachine.Time) (empty, error) {
+	m.holds = slices.DeleteFunc(m.holds, func(hold holdRecord) bool { return slices.Contains(ids, hold.ID) })
+	m.changes.areHoldsDirty = true
+	released := slices.DeleteFunc(slices.Collect(maps.Values(m.heldObjects)), m.isHeld)
+	slices.SortFunc(released, func(left, right *objectState) int {
+		return cmp.Or(cmp.Compare(left.id.Epoch, right.id.Epoch), cmp.Compare(left.id.Sequence, right.id.Sequence))
+	})
+	for _, object := range released {
+		delete(m.heldObjects, object.id)
+		m.changes.objects = append(m.changes.objects, object.id)
+		m.queueDeletion(deletionEntry{Scope: scopeBlob, Object: object.id}, now)
+	}
+	return empty{}, nil
+}
+
+// Holds describes the holds of one shard.
+type Holds struct {
+	IDs []HoldID
+	// HeldBytes is the size of the blobs that only holds refer to.
+	HeldBytes uint64
+}
+
+func (m *machine) listHolds(empty, *statemachine.Query) (holds Holds, _ error) {
+	for _, hold := range m.holds {
+		holds.IDs = append(holds.IDs, hold.ID)
+	}
+	for _, object := range m.heldObjects {
+		holds.HeldBytes += object.size
+	}
+	return holds, nil
+}
+
+// OpenHold is idempotent. The hold covers the state of any replica that has applied the returned index.
+func (c *Client) OpenHold(ctx context.Context, shardID statemachine.ShardID, id HoldID) (statemachine.RaftIndex, error) {
+	return callControl[statemachine.RaftIndex](ctx, c.log.Propose, shardID, commandOpenHold, id)
+}
+
+// SealHold excludes the blobs of later commits from the hold. It returns errcode.Fenced if the hold was released.
+func (c *Client) SealHold(ctx context.Context, shardID statemachine.ShardID, id HoldID) error {
+	_, err := callControl[empty](ctx, c.log.Propose, shardID, commandSealHold, id)
+	return err
+}
+
+// ReleaseHolds queues for deletion the blobs that only these holds refer to. It ignores an unknown ID.
+func (c *Client) ReleaseHolds(ctx context.Context, shardID statemachine.ShardID, ids ...HoldID) error {
+	_, err := callControl[empty](ctx, c.log.Propose, shardID, commandReleaseHolds, ids)
+	return err
+}
+
+// ListHolds is a linearizable read.
+func (c *Client) ListHolds(ctx context.Context, shardID statemachine.ShardID) (Holds, error) {
+	return callControl[Holds](ctx, c.log.Read, shardID, readHolds, empty{})
+}

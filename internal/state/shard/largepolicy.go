@@ -1,0 +1,181 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
+)
+
+// When the indexed segments of a large collection are merged, and when it splits. A bulk load writes each row
+// about twice: in its flush, and in one merge. The numbers are compared in journal/merge-policy.md.
+const (
+	// tierRatio is how many times larger than its largest input a tiered merge's total input must be.
+	tierRatio = 6
+	// A segment with 1/finalDivisor of a partition's limit and finalBytesFactor * Config.LargeBytes bytes is
+	// final: its fixed cost per query is small beside its scan, so only a merge of the whole partition rewrites it.
+	finalDivisor     = 20
+	finalBytesFactor = 4
+	// maxFinalSegments exceeds what the live rows of a full partition need, so only dead rows reach it.
+	maxFinalSegments = 48
+
+	// A collection is loading while it gets loadRecordRate records or loadByteRate bytes per second, measured
+	// over as many as it gets in loadWindowSeconds at that rate.
+	loadRecordRate    = 5000
+	loadByteRate      = 10 << 20
+	loadWindowSeconds = 40
+	// While it is loading, each partition merges once in loadMergeFlushCount flushes.
+	loadMergeFlushCount = 20
+	// loadPartitionBits is the least that the split of a loading collection produces. With that many partitions,
+	// a split rewrites tens of gigabytes, so they grow to twice Config.PartitionRows.
+	loadPartitionBits = 3
+)
+
+// isLoading reports whether a bulk load was running at the collection's last flush.
+func (c *collectionState) isLoading(entries []manifestEntry) bool {
+	var total logSize
+	for _, entry := range slices.Backward(entries) {
+		total = total.addSize(logSize{entry.getLogSize().records, entry.getByteShare() << c.partitionBits})
+		if seconds := max(total.records/loadRecordRate, total.bytes/loadByteRate); seconds >= loadWindowSeconds {
+			return time.Duration(c.lastFlushTime-entry.writeTime).Seconds() <= float64(seconds)
+		}
+		if entry.Offsets.Start == 0 {
+			break
+		}
+	}
+	return false
+}
+
+// getRowLimit returns Config.PartitionRows, or fewer if that many rows of mean size exceed Config.PartitionBytes.
+// The mean includes the backlog, because the rows that a job adds count against the limit too.
+func (m *machine) getRowLimit(entries []manifestEntry, backlog logSize) int {
+	rowCount, byteCount := backlog.records, backlog.bytes
+	for index := range entries {
+		if entry := &entries[index]; entry.Kind == collection.SegmentIndexed {
+			rowCount, byteCount = rowCount+entry.getShare(uint64(entry.RowCount)), byteCount+entry.getByteShare()
+		}
+	}
+	meanRowBytes := max(1, byteCount/max(1, rowCount))
+	return min(m.config.PartitionRows, int(max(1, uint64(m.config.PartitionBytes)/meanRowBytes)))
+}
+
+// getPartitionRows returns the jobPlan.PartitionRows of a job on one large collection. A split rewrites every row,
+// so a loading collection splits early, and into enough partitions for 25 times its size.
+func (m *machine) getPartitionRows(c *collectionState) int {
+	entries := c.getEntries()
+	rowCount, partitionRows := int(estimateRowCount(entries)), m.getRowLimit(entries, c.getBacklog())
+	switch meanRowCount := rowCount >> c.partitionBits; {
+	case c.partitionBits >= loadPartitionBits && meanRowCount <= 2*partitionRows:
+		return 4 * partitionRows // This job's own rows cause no split. The next job does.
+	case c.partitionBits < loadPartitionBits && 8*meanRowCount > 5*partitionRows && c.isLoading(entries):
+		// Up to twice rowCount, this gives exactly loadPartitionBits.
+		return max(1, min(partitionRows, rowCount>>(loadPartitionBits-1)-1))
+	}
+	return partitionRows
+}
+
+func (m *machine) isFinal(entry *manifestEntry) bool {
+	isLarge := int(entry.RowCount) >= m.config.PartitionRows/finalDivisor || entry.Length >= uint64(m.config.PartitionBytes/finalDivisor)
+	return entry.sharedBits == 0 && isLarge && entry.Length >= finalBytesFactor*uint64(m.config.LargeBytes)
+}
+
+// appendIndexedMerges plans a merge of the whole partition, and one merge in each run between final or claimed segments.
+func (m *machine) appendIndexedMerges(merges []plannedMerge, c *collectionState, indexed []manifestEntry, isLoading bool) []plannedMerge {
+	if !c.hasClaimedEntry(indexed) && len(indexed) > 1 {
+		merges = append(merges, newMerge(c, TaskMerge, indexed, queueLargeMerge, m.getFullMergeTime(c, indexed, isLoading)))
+	}
+	for end := len(indexed); end > 0; {
+		start := end
+		for start > 0 && !c.isClaimed(&indexed[start-1]) && !m.isFinal(&indexed[start-1]) {
+			start--
+		}
+		if run := m.selectSharedRun(indexed[start:end]); len(run) > 0 {
+			merges = append(merges, newMerge(c, TaskMerge, run, queueLargeMerge, run[len(run)-1].writeTime))
+		} else if run := m.selectTier(indexed[start:end]); len(run) > 0 {
+			dueTime := run[len(run)-1].writeTime
+			if isLoading && !m.isLoadMergeDue(run) {
+				dueTime = c.lastFlushTime + statemachine.Time(loadWindowSeconds*time.Second)
+			}
+			merges = append(merges, newMerge(c, TaskMerge, run, queueLargeMerge, dueTime))
+		}
+		end = start - 1
+	}
+	return merges
+}
+
+// isLoadMergeDue reports whether run crosses the end of one of its partition's merge intervals. The intervals of the
+// partitions are staggered, so that merges and the downloads of their outputs follow the load at an even rate.
+func (m *machine) isLoadMergeDue(run []manifestEntry) bool {
+	hashes := run[0].Hashes
+	if len(run) >= 2*loadMergeFlushCount || hashes.Bits == 0 {
+		// Before that many flushes, a growing collection splits, which would rewrite the merge's output.
+		return len(run) >= 2*loadMergeFlushCount
+	}
+	interval := collection.Offset(loadMergeFlushCount * m.config.getDrainSize().records)
+	phase := interval * collection.Offset(hashes.Prefix) >> hashes.Bits
+	return (run[0].Offsets.Start+phase)/interval != (run[len(run)-1].Offsets.End+phase)/interval
+}
+
+// selectSharedRun returns the oldest entries that a split has left shared with other partitions. The run ends
+// once its segments reach a partition's limit, which bounds the disk space that its merge needs.
+func (m *machine) selectSharedRun(entries []manifestEntry) []manifestEntry {
+	start := slices.IndexFunc(entries, func(entry manifestEntry) bool { return entry.sharedBits > 0 })
+	if start < 0 {
+		return nil
+	}
+	end, total, limit := start, logSize{}, logSize{uint64(m.config.PartitionRows), uint64(m.config.PartitionBytes)}
+	for index := start; index < len(entries) && !total.reachesLimit(limit); index++ {
+		if total = total.addSize(logSize{uint64(entries[index].RowCount), entries[index].Length}); entries[index].sharedBits > 0 {
+			end = index + 1
+		}
+	}
+	return entries[start:end]
+}
+
+// getFullMergeTime bounds the space amplification to about two, the segment count, and the time for which dead rows remain.
+func (m *machine) getFullMergeTime(c *collectionState, indexed []manifestEntry, isLoading bool) statemachine.Time {
+	var newerRows, deadRows uint64
+	finalCount := 0
+	for _, entry := range indexed[1:] {
+		newerRows += entry.getShare(uint64(entry.RowCount) + 2*uint64(entry.TombstoneCount))
+		deadRows += entry.getShare(uint64(entry.OverwriteCount) + 2*uint64(entry.TombstoneCount))
+		if m.isFinal(&entry) {
+			finalCount++
+		}
+	}
+	oldestRows, changeTime := indexed[0].getShare(uint64(indexed[0].RowCount)), indexed[1].writeTime
+	purgeTime := m.getPurgeTime(changeTime)
+	switch {
+	case finalCount >= maxFinalSegments:
+		return changeTime
+	case newerRows < oldestRows:
+		return purgeTime
+	case 2*deadRows >= oldestRows+newerRows:
+	case c.partitionBits > 0 && finalCount > 0:
+		// The partition has grown, unless IDs were deleted and inserted again, which the counts do not show.
+		return changeTime + statemachine.Time(m.config.PurgeAge/8)
+	case isLoading:
+		changeTime = c.lastFlushTime
+	}
+	return min(purgeTime, changeTime+m.config.getIdleDelay())
+}
+
+// selectTier returns the longest run of entries whose total size is tierRatio times its largest member.
+// Segments below a floor count as that floor, so that they cannot form tiers of their own.
+func (m *machine) selectTier(entries []manifestEntry) []manifestEntry {
+	floorBytes := max(1, uint64(m.config.LargeBytes)/4)
+	var selected []manifestEntry
+	for start := 0; len(entries)-start > len(selected); start++ {
+		var totalBytes, largestBytes uint64
+		for end := start; end < len(entries); end++ {
+			size := max(entries[end].getByteShare(), floorBytes)
+			totalBytes, largestBytes = totalBytes+size, max(largestBytes, size)
+			// The tolerance lets tierRatio segments of nearly equal size qualify.
+			if 2*totalBytes >= (2*tierRatio-1)*largestBytes && end+1-start > len(selected) {
+				selected = entries[start : end+1]
+			}
+		}
+	}
+	return selected
+}

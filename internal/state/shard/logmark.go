@@ -1,0 +1,42 @@
+package shard
+
+import (
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// LogMark identifies a prefix of a collection's log. A log whose replicas were all rolled back assigns the lost offsets
+// again, so an offset alone does not. The zero value matches every log.
+type LogMark struct {
+	Offset collection.Offset
+	// Fingerprint is that of the batch that ends at Offset, or 0 if it is unknown.
+	Fingerprint uint32
+}
+
+// computeFingerprint hashes the Raft index and the shard time, which are the same on every replica. It never returns 0.
+func (b *tailBatch) computeFingerprint() uint32 {
+	const multiplier = 0x9e3779b97f4a7c15
+	return uint32((uint64(b.location.Index)*multiplier+uint64(b.time))*multiplier>>32) | 1
+}
+
+// getFingerprint returns the fingerprint of the batch that precedes the last followingCount known batches.
+func (c *collectionState) getFingerprint(followingCount int) uint32 {
+	if c.activity == nil || len(c.activity.batches) == followingCount {
+		return c.trimmedFingerprint
+	}
+	return c.activity.batches[len(c.activity.batches)-followingCount-1].computeFingerprint()
+}
+
+// checkMark returns errcode.Fenced if mark is not a prefix of this replica's log. A mark below the known batches passes,
+// because its reader gets Tail.IsReset.
+func (c *collectionState) checkMark(mark LogMark) error {
+	following, isBoundary := c.findBatches(mark.Offset)
+	if isBoundary {
+		if fingerprint := c.getFingerprint(len(following)); fingerprint == mark.Fingerprint || fingerprint == 0 || mark.Fingerprint == 0 {
+			return nil
+		}
+	} else if mark.Offset < c.compactedOffset {
+		return nil
+	}
+	return errcode.Errorf(errcode.Fenced, "read tail: collection_id=%s mark=%+v is not a prefix of the log with head_offset=%d", c.id, mark, c.headOffset)
+}

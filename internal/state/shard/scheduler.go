@@ -1,0 +1,287 @@
+package shard
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
+)
+
+const (
+	// maxPackBytes bounds the input of a pack job, which the compactor holds in memory.
+	maxPackBytes = 32 << 20
+	// maxPackSegments bounds the GETs of a pack job whose inputs cannot be coalesced.
+	maxPackSegments = 8192
+	// drainGracePeriod is how long an overdue large tail waits for a ClassDrain job before it is flushed as a delta.
+	drainGracePeriod = statemachine.Time(5 * time.Second)
+)
+
+// planner builds one jobPlan from the queues. It only reads the machine.
+type planner struct {
+	*machine
+	now          statemachine.Time
+	reclaimIndex statemachine.RaftIndex
+	held         []HeldLog
+	maxTasks     int
+
+	tasks        []Task
+	byteCount    uint64
+	segmentCount int
+}
+
+func (m *machine) buildPlan(class JobClass, held []HeldLog, query *statemachine.Query, maxTasks int) jobPlan {
+	p := planner{machine: m, now: query.Time, reclaimIndex: query.Log.ReclaimIndex, held: held, maxTasks: maxTasks}
+	plan := jobPlan{Class: class, LeaseDuration: m.config.LeaseDuration, PartitionRows: m.config.PartitionRows}
+	switch class {
+	case ClassFlush:
+		p.planPackFlush()
+	case ClassDrain:
+		p.planDrain()
+	case ClassPackMerge:
+		p.planPackMerge()
+	case ClassLargeMerge:
+		p.visitQueue(queueLargeMerge, makeQueueKey(p.now), p.planLargeMerge)
+	case ClassDelete:
+		plan.DeleteBefore = m.planDeletions(p.now)
+	case ClassCount:
+	}
+	plan.Tasks = p.tasks
+	return plan
+}
+
+func (m *machine) planJob(request planRequest, query *statemachine.Query) (jobPlan, error) {
+	maxTasks := m.config.MaxPackCollections
+	if request.Class == ClassDrain {
+		maxTasks = 1 << maxPartitionBits
+	}
+	plan := m.buildPlan(request.Class, request.Held, query, maxTasks)
+	for index := range plan.Tasks {
+		c := m.findVisible(plan.Tasks[index].ID)
+		if request.Class == ClassDrain || request.Class == ClassLargeMerge {
+			plan.PartitionRows = m.getPartitionRows(c)
+			break
+		}
+		// The collections of a pack share one limit. The highest only postpones a split.
+		if c.partitionBits >= loadPartitionBits {
+			plan.PartitionRows = max(plan.PartitionRows, m.getPartitionRows(c))
+		}
+	}
+	return plan, nil
+}
+
+func (m *machine) getDueClasses(held []HeldLog, query *statemachine.Query) (DueClasses, error) {
+	due := DueClasses{PollDelay: m.config.getPollDelay()}
+	for class := range ClassCount {
+		if plan := m.buildPlan(class, held, query, 1); !plan.isEmpty() {
+			due.Classes = append(due.Classes, class)
+		}
+	}
+	isDraining := m.queues[queueLargeTail].Len() > 0
+	for _, job := range m.jobs {
+		isDraining = isDraining || job.Plan.Class == ClassDrain
+	}
+	if isDraining {
+		due.PollDelay = urgentPollDelay
+	} else if len(m.jobs) == 0 && m.queues[queueRetention].Len() == 0 {
+		due.PollDelay = max(due.PollDelay, min(m.config.FlushAge/8, idlePollDelay))
+	}
+	return due, nil
+}
+
+func (p *planner) hasRoom() bool {
+	return len(p.tasks) < p.maxTasks && p.byteCount < maxPackBytes && p.segmentCount < maxPackSegments
+}
+
+// isFlushDue leaves one poll interval, so that the flush starts within FlushAge.
+func (p *planner) isFlushDue(oldest *tailBatch) bool {
+	return oldest.location.Index < p.reclaimIndex || p.now-oldest.time >= statemachine.Time(p.config.FlushAge-p.config.getPollDelay())
+}
+
+func newFlush(c *collectionState, kind TaskKind, batches []tailBatch, limit logSize) (Task, uint64) {
+	batches, endOffset := c.cutBatches(batches, limit)
+	return Task{ID: c.id, Kind: kind, Offsets: collection.OffsetRange{Start: batches[0].startOffset, End: endOffset}}, sumBatchBytes(batches)
+}
+
+// canIndex is false for a failing or throttled collection, whose log and segments are moved without indexing.
+func (p *planner) canIndex(c *collectionState) bool {
+	return c.failureCount == 0 && p.config.CompactionRate <= 0
+}
+
+func (p *planner) getDeltaLimit() logSize {
+	limit := p.config.getDrainSize()
+	limit.bytes = min(limit.bytes, maxPackBytes)
+	return limit
+}
+
+// planPackFlush starts when the oldest tail is due, and then also takes the tails of at least half that
+// age. Packs are therefore large, and few.
+func (p *planner) planPackFlush() {
+	p.visitQueue(queueFlush, math.MaxUint64, func(c *collectionState) bool {
+		batches, _ := c.findBatches(c.compactedOffset)
+		age := p.now - batches[0].time
+		if !p.isFlushDue(&batches[0]) && (len(p.tasks) == 0 || age < statemachine.Time(p.config.FlushAge/2)) {
+			return false
+		}
+		if p.now < c.activity.flushRetryTime {
+			return true
+		}
+		if c.queueKeys[queueLargeTail] != notQueued && age < statemachine.Time(p.config.FlushAge)+drainGracePeriod {
+			return true
+		}
+		kind := TaskFlushDelta
+		if c.compactedOffset == 0 && p.canIndex(c) {
+			// With no older segment, indexing reads no object either, and saves a merge.
+			kind = TaskFlushIndexed
+		}
+		task, byteCount := newFlush(c, kind, batches, p.getDeltaLimit())
+		p.tasks = append(p.tasks, task)
+		p.byteCount += byteCount
+		return p.hasRoom()
+	})
+}
+
+// planDrain plans one large flush, or else the indexing of one collection's deltas in all partitions.
+func (p *planner) planDrain() {
+	var flush Task
+	flushKey := uint64(math.MaxUint64)
+	p.visitQueue(queueLargeTail, math.MaxUint64, func(c *collectionState) bool {
+		task, oldest, isPlanned := p.planLargeFlush(c)
+		if isPlanned {
+			flush, flushKey = task, makeQueueKey(oldest)
+		}
+		return !isPlanned
+	})
+	// The older work goes first, so that busy tails cannot starve the deltas of another collection.
+	p.visitQueue(queueDrain, min(makeQueueKey(p.now), flushKey), func(c *collectionState) bool {
+		if c.id != flush.ID || flush.Kind != TaskFlushIndexed {
+			p.addDueMerges(c, queueDrain)
+		}
+		return len(p.tasks) == 0
+	})
+	if len(p.tasks) == 0 && flush.Kind != 0 {
+		p.tasks = append(p.tasks, flush)
+	}
+}
+
+// planLargeFlush also returns the time of the task's oldest batch.
+func (p *planner) planLargeFlush(c *collectionState) (Task, statemachine.Time, bool) {
+	offset, flushCount, _ := c.getFlushProgress()
+	if flushCount > 0 && !slices.Contains(p.held, HeldLog{c.id, offset}) {
+		return Task{}, 0, false
+	}
+	batches, _ := c.findBatches(offset)
+	isOld := flushCount == 0 && p.isFlushDue(&batches[0])
+	if !isOld && !c.getTailSize(offset).reachesLimit(p.config.getDrainSize()) {
+		return Task{}, 0, false
+	}
+	if p.canIndex(c) {
+		task, _ := newFlush(c, TaskFlushIndexed, batches, p.config.getDrainSize())
+		if canStart := c.canStartTask(&task, c.getEntries()); canStart || !isOld {
+			// While a merge holds deltas, a young tail waits for it: more deltas would have to be indexed in turn.
+			return task, batches[0].time, canStart
+		}
+	}
+	task, _ := newFlush(c, TaskFlushDelta, batches, p.getDeltaLimit())
+	return task, batches[0].time, flushCount == 0 && p.now >= c.activity.flushRetryTime
+}
+
+// planLargeMerge adds the collection's most overdue merge, and returns true if it has none. The partitions that share
+// the inputs after a split are merged in the same job, so that one compactor reads them once.
+func (p *planner) planLargeMerge(c *collectionState) bool {
+	merges := slices.DeleteFunc(p.listMerges(c, c.getEntries()), func(merge plannedMerge) bool {
+		return merge.queue != queueLargeMerge || merge.dueTime > p.now
+	})
+	if len(merges) == 0 {
+		return true
+	}
+	first := slices.MinFunc(merges, func(left, right plannedMerge) int { return cmp.Compare(left.dueTime, right.dueTime) })
+	// Within a partition, the order of preference decides.
+	first = merges[slices.IndexFunc(merges, func(merge plannedMerge) bool { return merge.task.Hashes == first.task.Hashes })]
+	for _, merge := range merges {
+		isNewPartition := len(p.tasks) == 0 || p.tasks[len(p.tasks)-1].Hashes != merge.task.Hashes
+		if merge.firstObject == first.firstObject && merge.task.Offsets == first.task.Offsets && isNewPartition && len(p.tasks) < p.maxTasks {
+			p.addMerge(c, &merge)
+		}
+	}
+	return false
+}
+
+// addDueMerges adds the collection's due merges of one queue, and reports whether the job has room for more.
+func (p *planner) addDueMerges(c *collectionState, queue queueID) bool {
+	firstIndex := len(p.tasks)
+	for _, merge := range p.listMerges(c, c.getEntries()) {
+		isSamePartition := func(task Task) bool { return task.Hashes == merge.task.Hashes }
+		if merge.queue == queue && merge.dueTime <= p.now && len(p.tasks) < p.maxTasks && !slices.ContainsFunc(p.tasks[firstIndex:], isSamePartition) {
+			p.addMerge(c, &merge)
+		}
+	}
+	return p.hasRoom()
+}
+
+func (p *planner) addMerge(c *collectionState, merge *plannedMerge) {
+	p.tasks = append(p.tasks, merge.task)
+	p.byteCount += merge.byteCount
+	p.segmentCount += merge.segmentCount
+	if merge.queue == queuePackMerge {
+		// Each failure shrinks the job, which isolates a collection that crashes compactors.
+		p.maxTasks = min(p.maxTasks, max(1, p.config.MaxPackCollections>>(2*c.failureCount)))
+	}
+}
+
+// planPackMerge serves the merge queue and the rewrite queue, starting with the one that is more overdue.
+func (p *planner) planPackMerge() {
+	merge, hasMerge := p.queues[queuePackMerge].Min()
+	pack, hasPack := p.rewriteQueue.Min()
+	if hasPack && (!hasMerge || pack.rewriteKey < merge.key) {
+		p.planRewrites()
+	}
+	if len(p.tasks) == 0 {
+		p.visitQueue(queuePackMerge, makeQueueKey(p.now), func(c *collectionState) bool { return p.addDueMerges(c, queuePackMerge) })
+	}
+	if len(p.tasks) == 0 {
+		p.planRewrites()
+	}
+}
+
+// planRewrites copies the live segments out of packs that are under half live or hold old dead rows.
+func (p *planner) planRewrites() {
+	p.rewriteQueue.Ascend(func(pack *objectState) bool {
+		if pack.rewriteKey > makeQueueKey(p.now) {
+			return false
+		}
+		for _, member := range pack.members {
+			c := p.collections.getSlot(member)
+			// Polls repeat this scan while the copies run, so it skips busy small collections without decoding them.
+			isBusy := len(c.getTasks()) > 0 && p.isSmall(c)
+			if !c.isVisible() || p.now < c.retryTime || isBusy {
+				continue
+			}
+			p.addRewrites(c, pack.id)
+			if !p.hasRoom() {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// addRewrites moves a collection's segments out of a pack. If that would copy most of a collection that
+// needs a merge later, the merge runs now instead.
+func (p *planner) addRewrites(c *collectionState, pack collection.ObjectID) {
+	entries := c.getEntries()
+	for index := range entries {
+		// A shared segment is not copied once per partition: the merges that replace it are already planned.
+		entry := &entries[index]
+		if entry.Object != pack || entry.sharedBits > 0 || c.isClaimed(entry) {
+			continue
+		}
+		if len(entries) > 1 && 2*entry.Length >= c.segmentBytes && p.isSmall(c) && p.canIndex(c) {
+			p.addMerge(c, new(newMerge(c, TaskMerge, entries, queuePackMerge, 0)))
+			return
+		}
+		p.addMerge(c, new(newMerge(c, TaskCopy, entries[index:index+1], queuePackMerge, 0)))
+	}
+}

@@ -1,0 +1,42 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/deletelock"
+)
+
+func TestFinishedTenantDeletionResetsUsageOnce(t *testing.T) {
+	runWithFixture(t, Config{}, func(f *fixture) {
+		requireUsage := func(expected Usage) {
+			f.Helper()
+			usage, err := f.client.GetTenantUsage(f.Context(), "a")
+			if usage.StoredBytes = min(usage.StoredBytes, 1); err != nil || usage != expected {
+				f.Fatalf("usage=%+v, error=%v, expected %+v", usage, err, expected)
+			}
+		}
+		deleted := f.createCollection(1, "a")
+		f.appendRecords(deleted, 7)
+		participants := []deletelock.Participant{{Shard: f.client.SelectShard(deleted.ID), Service: statemachine.ServiceCollections}}
+		lock := deletelock.Lock{Target: deletelock.Target{Tenant: "a"}, Epoch: 2}
+		f.expectCode(deletelock.AcquireLocks(f.Context(), f.cluster, participants, lock), errcode.OK)
+		f.expectCode(f.client.DeleteDatabase(f.Context(), makeSpec(1, "a").DatabaseID), errcode.OK)
+		lock.IsFinished = true
+		f.expectCode(deletelock.ReleaseLocks(f.Context(), f.cluster, participants, lock), errcode.OK)
+		requireUsage(Usage{})
+		f.cluster.Restart()
+		requireUsage(Usage{})
+
+		recreated := makeSpec(2, "a")
+		recreated.DatabaseID[15]++
+		f.expectCode(f.client.CreateCollection(f.Context(), recreated), errcode.OK)
+		f.appendRecords(recreated.Reference, 3)
+		f.expectCode(deletelock.ReleaseLocks(f.Context(), f.cluster, participants, lock), errcode.OK)
+		time.Sleep(5 * time.Second)
+		f.cluster.Restart()
+		requireUsage(Usage{CollectionCount: 1, StoredBytes: 1, RecordsWritten: 3})
+	})
+}

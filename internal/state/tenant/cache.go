@@ -1,0 +1,191 @@
+package tenant
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+const (
+	// refreshInterval bounds how long another node accepts a revoked key. An idle refresh is a few bytes.
+	refreshInterval = 200 * time.Millisecond
+	// maxRefreshesPerSecond bounds the load that unknown keys and names put on the system shard, per node.
+	maxRefreshesPerSecond = 500
+	refreshBurst          = 100
+)
+
+// cache is a copy of all live tenants. Only runRefreshes writes it; lookups take no lock.
+type cache struct {
+	client statemachine.Client
+	logger *slog.Logger
+
+	// refreshTime is when the latest successful refresh was sent, in nanoseconds since creationTime.
+	creationTime time.Time
+	refreshTime  atomic.Int64
+
+	version    atomic.Uint64
+	tenants    sync.Map // name -> *Tenant
+	principals sync.Map // KeyHash -> *Principal
+
+	// nextRefresh has not been sent yet, so its answer reflects every change before a waiter joined it.
+	nextRefresh atomic.Pointer[refresh]
+	demand      chan struct{}
+}
+
+type refresh struct {
+	done chan struct{}
+	err  error
+}
+
+func newRefresh() *refresh { return &refresh{done: make(chan struct{})} }
+
+func (r *refresh) finishRefresh(err error) {
+	r.err = err
+	close(r.done)
+}
+
+func newCache(client statemachine.Client, logger *slog.Logger) *cache {
+	c := &cache{client: client, logger: logger, creationTime: time.Now(), demand: make(chan struct{}, 1)}
+	c.nextRefresh.Store(newRefresh())
+	return c
+}
+
+func (c *cache) lookUpTenant(name string) *Tenant {
+	value, _ := c.tenants.Load(name)
+	tenant, _ := value.(*Tenant)
+	return tenant
+}
+
+func (c *cache) lookUpKey(hash KeyHash) (Principal, bool) {
+	value, _ := c.principals.Load(hash)
+	if principal, exists := value.(*Principal); exists {
+		return *principal, true
+	}
+	return Principal{}, false
+}
+
+// getAge bounds the age of any change that the cache lacks.
+func (c *cache) getAge() time.Duration {
+	return time.Since(c.creationTime) - time.Duration(c.refreshTime.Load())
+}
+
+// waitForRefresh returns once the cache reflects every change that completed before the call.
+func (c *cache) waitForRefresh(ctx context.Context) error {
+	pending := c.nextRefresh.Load()
+	select {
+	case c.demand <- struct{}{}:
+	default:
+	}
+	select {
+	case <-pending.done:
+		return pending.err
+	case <-ctx.Done():
+		return errcode.Errorf(errcode.Unavailable, "read tenants from the system shard: %v", ctx.Err())
+	}
+}
+
+func (c *cache) runRefreshes(ctx context.Context) {
+	defer func() {
+		c.nextRefresh.Load().finishRefresh(errcode.Errorf(errcode.Unavailable, "tenant client is closed"))
+	}()
+	limiter := rate.NewLimiter(maxRefreshesPerSecond, refreshBurst)
+	ticker := time.NewTicker(refreshInterval)
+	defer ticker.Stop()
+	wasFailing := false
+	for limiter.Wait(ctx) == nil {
+		pending := c.nextRefresh.Swap(newRefresh())
+		startTime := time.Since(c.creationTime)
+		err := c.fetchChanges(ctx)
+		if err == nil {
+			c.refreshTime.Store(int64(startTime))
+		}
+		pending.finishRefresh(err)
+		if err != nil && !wasFailing && ctx.Err() == nil {
+			c.logger.Warn("tenant refresh failed; serving cached tenants and keys", "version", c.version.Load(), "error", err)
+		}
+		wasFailing = err != nil
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		case <-c.demand:
+		}
+	}
+}
+
+func (c *cache) fetchChanges(ctx context.Context) error {
+	version, read := c.version.Load(), c.client.Read
+	if version == 0 {
+		read = c.client.ReadBulk
+	}
+	body, err := read(ctx, getAddress(readChanges), wire.Marshal(request{Version: version}))
+	if err != nil {
+		return err
+	}
+	var changes changeSet
+	if err := wire.Unmarshal(body, &changes); err != nil {
+		return err
+	}
+	if changes.IsComplete {
+		changes.DeletedNames = c.findAbsentNames(changes.Tenants)
+	}
+	for _, name := range changes.DeletedNames {
+		c.deleteKeys(c.lookUpTenant(name), nil)
+		c.tenants.Delete(name)
+	}
+	for _, tenant := range changes.Tenants {
+		c.storeTenant(tenant)
+	}
+	c.version.Store(changes.Version)
+	return nil
+}
+
+// findAbsentNames returns the cached names that are not in tenants.
+func (c *cache) findAbsentNames(tenants []*Tenant) (absentNames []string) {
+	isPresent := make(map[string]bool, len(tenants))
+	for _, tenant := range tenants {
+		isPresent[tenant.Name] = true
+	}
+	c.tenants.Range(func(key, _ any) bool {
+		if name, _ := key.(string); !isPresent[name] {
+			absentNames = append(absentNames, name)
+		}
+		return true
+	})
+	return absentNames
+}
+
+// storeTenant replaces a tenant. A key of both versions is never absent in between.
+func (c *cache) storeTenant(tenant *Tenant) {
+	previous := c.lookUpTenant(tenant.Name)
+	if previous != nil && previous.Incarnation == tenant.Incarnation {
+		tenant.usage = previous.usage
+	} else {
+		tenant.usage = &usage{creationTime: time.Now()}
+	}
+	c.deleteKeys(previous, tenant.Keys)
+	c.tenants.Store(tenant.Name, tenant)
+	for _, key := range tenant.Keys {
+		c.principals.Store(key.Hash, &Principal{Tenant: tenant, KeyID: key.ID, IsReadOnly: key.IsReadOnly})
+	}
+}
+
+// deleteKeys removes the keys of tenant, which may be nil, except retainedKeys.
+func (c *cache) deleteKeys(tenant *Tenant, retainedKeys []Key) {
+	if tenant == nil {
+		return
+	}
+	for _, key := range tenant.Keys {
+		if !slices.ContainsFunc(retainedKeys, func(retained Key) bool { return retained.Hash == key.Hash }) {
+			c.principals.Delete(key.Hash)
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package tenant
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// DefaultKeyCacheTimeout outlasts the reboot of a majority of the system shard's replicas.
+const DefaultKeyCacheTimeout = 5 * time.Minute
+
+// Config holds the dependencies of a Client.
+type Config struct {
+	Client statemachine.Client
+	// GetStoredBytes measures a tenant. If it is nil, Quota.MaxStoredBytes is not enforced.
+	GetStoredBytes func(ctx context.Context, tenant string) (int64, error)
+	// KeyCacheTimeout is the time for which keys are accepted without a successful refresh, and so
+	// bounds the use of a revoked key on a node that cannot reach the system shard.
+	KeyCacheTimeout time.Duration
+	Logger          *slog.Logger
+}
+
+// Client changes tenants through the system shard, and answers lookups from a copy of all tenants.
+type Client struct {
+	config           Config
+	cache            *cache
+	measurementQueue chan *Tenant
+	activeTenants    tenantList
+	cancel           context.CancelFunc
+	goroutines       sync.WaitGroup
+}
+
+// NewClient starts loading the tenants in the background. The caller must call Close.
+func NewClient(config Config) *Client {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	config.KeyCacheTimeout = cmp.Or(config.KeyCacheTimeout, DefaultKeyCacheTimeout)
+	ctx, cancel := context.WithCancel(context.Background())
+	client := &Client{
+		config:           config,
+		cache:            newCache(config.Client, config.Logger),
+		measurementQueue: make(chan *Tenant, maxQueuedMeasurements),
+		cancel:           cancel,
+	}
+	client.goroutines.Go(func() { client.cache.runRefreshes(ctx) })
+	client.goroutines.Go(func() { client.runRateExchanges(ctx) })
+	if config.GetStoredBytes != nil {
+		for range measurementConcurrency {
+			client.goroutines.Go(func() { client.runMeasurements(ctx) })
+		}
+	}
+	return client
+}
+
+// Close stops the background goroutines.
+func (c *Client) Close() {
+	c.cancel()
+	c.goroutines.Wait()
+}
+
+// IsFresh reports whether the tenants are loaded and were refreshed within Config.KeyCacheTimeout.
+func (c *Client) IsFresh() bool {
+	return c.cache.version.Load() != 0 && c.cache.getAge() <= c.config.KeyCacheTimeout
+}
+
+// Authenticate returns the principal of an API key, or errcode.Unauthenticated. It returns
+// errcode.Unavailable if the key is not cached or the cache has expired, and a refresh fails.
+func (c *Client) Authenticate(ctx context.Context, secret string) (Principal, error) {
+	if hash, isWellFormed := hashSecret(secret); isWellFormed {
+		// Freshness is read first, so that it describes the cache that answers the lookup.
+		isFresh := c.IsFresh()
+		principal, exists := c.cache.lookUpKey(hash)
+		if !exists || !isFresh {
+			if err := c.cache.waitForRefresh(ctx); err != nil {
+				return Principal{}, err
+			}
+			principal, exists = c.cache.lookUpKey(hash)
+		}
+		if exists {
+			return principal, nil
+		}
+	}
+	return Principal{}, errcode.Errorf(errcode.Unauthenticated, "API key is missing, unknown or revoked")
+}
+
+// GetTenant returns a tenant from the cache, and falls back to ReadTenant.
+func (c *Client) GetTenant(ctx context.Context, name string) (*Tenant, error) {
+	if tenant := c.cache.lookUpTenant(name); tenant != nil {
+		return tenant, nil
+	}
+	return c.ReadTenant(ctx, name)
+}
+
+// ReadTenant returns a tenant as of a linearizable read. It reports a deleted tenant as absent only once its
+// data is deleted, because a node with a stale cache can read that data until then.
+func (c *Client) ReadTenant(ctx context.Context, name string) (*Tenant, error) {
+	if err := c.cache.waitForRefresh(ctx); err != nil {
+		return nil, err
+	}
+	if tenant := c.cache.lookUpTenant(name); tenant != nil {
+		return tenant, nil
+	}
+	if name != "" && !c.waitForDeletion(ctx, name) {
+		return nil, errcode.Errorf(errcode.Unavailable, "Tenant [%s] may have an unfinished deletion", name)
+	}
+	return nil, NewNotFoundError(name)
+}
+
+// ListTenants returns a page of the tenants in name order. A negative limit means all.
+func (c *Client) ListTenants(ctx context.Context, offset, limit int) ([]*Tenant, error) {
+	return decodeTenants(c.config.Client.ReadBulk(ctx, getAddress(readPage), wire.Marshal(request{Offset: offset, Limit: limit})))
+}
+
+// CreateTenant creates a tenant without keys, databases or quotas.
+func (c *Client) CreateTenant(ctx context.Context, name string) error {
+	_, err := c.proposeCommand(ctx, commandCreate, request{Name: name})
+	return err
+}
+
+// SetResourceName sets Chroma's resource_name of a tenant.
+func (c *Client) SetResourceName(ctx context.Context, name, resourceName string) error {
+	_, err := c.proposeAndRefresh(ctx, commandSetResourceName, request{Name: name, ResourceName: resourceName})
+	return err
+}
+
+// SetQuota replaces all quotas of a tenant.
+func (c *Client) SetQuota(ctx context.Context, name string, quota Quota) error {
+	if min(quota.RequestsPerSecond, quota.MaxCollections, quota.MaxStoredBytes) < 0 {
+		return errcode.Errorf(errcode.InvalidArgument,
+			"quotas must not be negative: requests_per_second=%d max_collections=%d max_stored_bytes=%d",
+			quota.RequestsPerSecond, quota.MaxCollections, quota.MaxStoredBytes)
+	}
+	_, err := c.proposeAndRefresh(ctx, commandSetQuota, request{Name: name, Quota: quota})
+	return err
+}
+
+// CreateKey adds an API key to a tenant. The secret cannot be retrieved again.
+func (c *Client) CreateKey(ctx context.Context, name string, isReadOnly bool) (Key, string, error) {
+	key, secret := generateKey(generateRandomHex(keyIDRandomBytes), isReadOnly)
+	if _, err := c.proposeCommand(ctx, commandCreateKey, request{Name: name, Key: key}); err != nil {
+		return Key{}, "", err
+	}
+	return key, secret, nil
+}
+
+// RotateKey replaces the secret of a key, and keeps its ID and access. The old secret stops working.
+func (c *Client) RotateKey(ctx context.Context, name, keyID string) (Key, string, error) {
+	key, secret := generateKey(keyID, false)
+	result, err := c.proposeAndRefresh(ctx, commandRotateKey, request{Name: name, Key: key})
+	if err == nil {
+		err = wire.Unmarshal(result, &key)
+	}
+	if err != nil {
+		return Key{}, "", err
+	}
+	return key, secret, nil
+}
+
+// RevokeKey deletes a key. Other nodes refuse it after their next refresh.
+func (c *Client) RevokeKey(ctx context.Context, name, keyID string) error {
+	_, err := c.proposeAndRefresh(ctx, commandRevokeKey, request{Name: name, Key: Key{ID: keyID}})
+	return err
+}
+
+func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arguments request) ([]byte, error) {
+	return c.config.Client.Propose(ctx, getAddress(kind), wire.Marshal(arguments))
+}
+
+// proposeAndRefresh is for changes that a cache hit would hide.
+func (c *Client) proposeAndRefresh(ctx context.Context, kind statemachine.Kind, arguments request) ([]byte, error) {
+	result, err := c.proposeCommand(ctx, kind, arguments)
+	if err == nil {
+		// The change is committed even if this refresh fails; the periodic one then delivers it.
+		_ = c.cache.waitForRefresh(ctx)
+	}
+	return result, err
+}
+
+func decodeTenants(body []byte, err error) ([]*Tenant, error) {
+	var tenants []*Tenant
+	if err == nil {
+		err = wire.Unmarshal(body, &tenants)
+	}
+	return tenants, err
+}

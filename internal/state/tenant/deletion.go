@@ -1,0 +1,155 @@
+package tenant
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/deletelock"
+)
+
+// Once its data is locked (see package deletelock), a tenant is deleted in three steps. A crash after any of them
+// is resumed by the system shard's leader.
+//
+//  1. commandStartDeletion, the commit, hides the tenant and drops its keys. The name stays reserved.
+//  2. The leader calls DeleteDataFunc, which also makes the catalog refuse this incarnation.
+//  3. commandFinishDeletion frees the name.
+const (
+	deletionPollInterval = 250 * time.Millisecond
+	deletionWaitInterval = 50 * time.Millisecond
+	// nameReservation keeps a name reserved until every connected cache has dropped its old
+	// incarnation, so that a new tenant of that name works at once on every node.
+	nameReservation     = 3 * refreshInterval
+	deletionBatchSize   = 1024
+	deletionConcurrency = 32
+)
+
+// LockFunc acquires lock on every machine that accepts writes of its tenant.
+type LockFunc func(ctx context.Context, lock deletelock.Lock) error
+
+// DeleteDataFunc deletes all data of a tenant, prevents the creation of more, and releases its locks. It is idempotent.
+type DeleteDataFunc func(ctx context.Context, client statemachine.Client, tenant *Tenant) error
+
+// NewService returns the system shard's tenant service.
+func NewService(deleteData DeleteDataFunc) statemachine.Service {
+	return statemachine.Service{
+		ID:         statemachine.ServiceTenants,
+		IsSystem:   true,
+		NewMachine: func(statemachine.ShardID) statemachine.Machine { return newMachine() },
+		RunLeader: func(ctx context.Context, _ statemachine.ShardID, client statemachine.Client) {
+			for clock.SleepFor(ctx, deletionPollInterval) {
+				resumeDeletions(ctx, client, deleteData)
+			}
+		},
+	}
+}
+
+// resumeDeletions runs steps 2 and 3 for one batch of tenants. The next call repeats whatever fails.
+func resumeDeletions(ctx context.Context, client statemachine.Client, deleteData DeleteDataFunc) {
+	// A stale answer is safe: a committed deletion is never aborted, and both steps name the incarnation.
+	tenants, err := decodeTenants(client.ReadHint(ctx, getAddress(readDeletions), wire.Marshal(request{Limit: deletionBatchSize})))
+	if err != nil {
+		return
+	}
+	reservationEnd := time.Now().Add(nameReservation)
+	var group errgroup.Group
+	group.SetLimit(deletionConcurrency)
+	for _, tenant := range tenants {
+		group.Go(func() error {
+			if deleteData(ctx, client, tenant) == nil && clock.SleepFor(ctx, time.Until(reservationEnd)) {
+				_, _ = client.Propose(ctx, getAddress(commandFinishDeletion),
+					wire.Marshal(request{Name: tenant.Name, Incarnation: tenant.Incarnation}))
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+}
+
+// DeleteTenant deletes a tenant with its keys and all its data. If that is committed and outlasts the request
+// timeout, it returns errcode.UnknownOutcome, and the deletion continues while the locks refuse the tenant's writes.
+func (c *Client) DeleteTenant(ctx context.Context, name string, lockData LockFunc) error {
+	if name == DefaultName {
+		return errcode.Errorf(errcode.InvalidArgument, "Tenant [%s] cannot be deleted", name)
+	}
+	ctx, cancel := statemachine.LimitDeadline(ctx)
+	defer cancel()
+	if err := c.commitDeletion(ctx, name, lockData); err != nil {
+		return err
+	}
+	return c.finishDeletion(ctx, name)
+}
+
+// DeleteAllTenants is DeleteTenant for every tenant except the default one. It is not atomic.
+func (c *Client) DeleteAllTenants(ctx context.Context, lockData LockFunc) error {
+	tenants, err := c.ListTenants(ctx, 0, -1)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(deletionConcurrency)
+	for _, tenant := range tenants {
+		if tenant.Name != DefaultName {
+			group.Go(func() error {
+				if err := c.commitDeletion(ctx, tenant.Name, lockData); errcode.GetCode(err) != errcode.NotFound {
+					return err
+				}
+				return nil
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return errcode.Errorf(errcode.UnknownOutcome, "some tenants may have been deleted: %v", err)
+	}
+	return c.finishDeletion(ctx, "")
+}
+
+func (c *Client) commitDeletion(ctx context.Context, name string, lockData LockFunc) error {
+	return deletelock.RunDeletion(ctx, func(ctx context.Context, lockTimeout time.Duration) error {
+		if err := c.cache.waitForRefresh(ctx); err != nil {
+			return err
+		}
+		commit := request{Name: name}
+		if tenant := c.cache.lookUpTenant(name); tenant != nil {
+			if err := lockData(ctx, tenant.CreateLock(lockTimeout)); err != nil {
+				return err
+			}
+			commit.Epoch = tenant.getDeletionEpoch()
+		}
+		_, err := c.proposeAndRefresh(ctx, commandStartDeletion, commit)
+		return err
+	})
+}
+
+func (c *Client) finishDeletion(ctx context.Context, name string) error {
+	if !c.waitForDeletion(ctx, name) {
+		return errcode.Errorf(errcode.UnknownOutcome, "tenant deletion is committed and continues in the background")
+	}
+	return nil
+}
+
+// waitForDeletion returns true once the tenant, or for an empty name every tenant, has no unfinished deletion.
+func (c *Client) waitForDeletion(ctx context.Context, name string) bool {
+	ctx, cancel := statemachine.LimitDeadline(ctx)
+	defer cancel()
+	for {
+		remaining, err := decodeTenants(c.config.Client.Read(ctx, getAddress(readDeletions), wire.Marshal(request{Name: name, Limit: 1})))
+		if err == nil && len(remaining) == 0 {
+			return true
+		}
+		if !clock.SleepFor(ctx, deletionWaitInterval) {
+			return false
+		}
+	}
+}
+
+// AbortDeletion is the deletelock.AbortFunc for the lock of a tenant.
+func AbortDeletion(ctx context.Context, client statemachine.Client, lock deletelock.Lock) error {
+	_, err := client.Propose(ctx, getAddress(commandAbortDeletion), wire.Marshal(request{Name: lock.Target.Tenant, Epoch: lock.Epoch}))
+	return err
+}

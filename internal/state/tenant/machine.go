@@ -1,0 +1,230 @@
+package tenant
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/deletelock"
+)
+
+// maxRecentChanges bounds the change history. A cache that is further behind loads all tenants.
+const maxRecentChanges = 1 << 16
+
+// machine is the replicated state. A *Tenant is never modified once it is stored, so a Reply may
+// encode it after the lock is released.
+type machine struct {
+	// version counts changes. A new tenant's incarnation is the version that creates it.
+	version uint64
+	// A name is in at most one of live and deleting.
+	live     btree.Map[string, *Tenant]
+	deleting map[string]*Tenant
+	// recentChanges has the name that each of the latest versions changed. It is not stored.
+	recentChanges []string
+	dirtyNames    map[string]struct{}
+	ledger        debtLedger
+}
+
+func newMachine() *machine {
+	return &machine{deleting: map[string]*Tenant{}, dirtyNames: map[string]struct{}{}}
+}
+
+func (m *machine) recordChange(name string) {
+	m.version++
+	m.dirtyNames[name] = struct{}{}
+	if len(m.recentChanges) == maxRecentChanges {
+		m.recentChanges = slices.Delete(m.recentChanges, 0, maxRecentChanges/2)
+	}
+	m.recentChanges = append(m.recentChanges, name)
+}
+
+func (m *machine) storeTenant(tenant *Tenant) {
+	m.live.Set(tenant.Name, tenant)
+	m.recordChange(tenant.Name)
+}
+
+// Apply implements statemachine.Machine.
+func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
+	var arguments request
+	if err := wire.Unmarshal(command.Body, &arguments); err != nil {
+		return nil, err
+	}
+	switch command.Kind {
+	case commandCreate:
+		return nil, m.createTenant(arguments.Name)
+	case commandStartDeletion:
+		return nil, m.startDeletion(arguments.Name, arguments.Epoch)
+	case commandAbortDeletion:
+		return nil, m.abortDeletion(arguments.Name, arguments.Epoch)
+	case commandFinishDeletion:
+		if tenant := m.deleting[arguments.Name]; tenant != nil && tenant.Incarnation == arguments.Incarnation {
+			delete(m.deleting, tenant.Name)
+			m.recordChange(tenant.Name)
+		}
+		return nil, nil
+	default:
+		return m.updateTenant(command.Kind, &arguments)
+	}
+}
+
+func (m *machine) createTenant(name string) error {
+	if name == "" {
+		return errcode.Errorf(errcode.InvalidArgument, "tenant name is empty")
+	}
+	if _, exists := m.live.Get(name); exists {
+		return errcode.Errorf(errcode.AlreadyExists, "Tenant [%s] already exists", name)
+	}
+	if m.deleting[name] != nil {
+		return errcode.Errorf(errcode.AlreadyExists, "Tenant [%s] already exists and is being deleted", name)
+	}
+	m.storeTenant(&Tenant{Name: name, Incarnation: m.version + 1})
+	return nil
+}
+
+func (m *machine) startDeletion(name string, epoch deletelock.Epoch) error {
+	tenant, exists := m.live.Get(name)
+	switch {
+	case m.deleting[name] != nil:
+		return nil
+	case !exists:
+		return NewNotFoundError(name)
+	case tenant.getDeletionEpoch() != epoch:
+		return errcode.Errorf(errcode.Fenced, "deletion of tenant [%s] has epoch=%d, expected %d", name, epoch, tenant.getDeletionEpoch())
+	}
+	m.live.Delete(name)
+	m.deleting[name] = &Tenant{Name: name, Incarnation: tenant.Incarnation, AbortVersion: tenant.AbortVersion}
+	m.recordChange(name)
+	return nil
+}
+
+// abortDeletion refuses commandStartDeletion up to epoch. It fails while a committed deletion is unfinished.
+func (m *machine) abortDeletion(name string, epoch deletelock.Epoch) error {
+	if m.deleting[name] != nil {
+		return errcode.Errorf(errcode.Fenced, "deletion of tenant [%s] is committed", name)
+	}
+	if current, exists := m.live.Get(name); exists && current.getDeletionEpoch() <= epoch {
+		updated := *current
+		updated.AbortVersion = m.version + 1
+		m.storeTenant(&updated)
+	}
+	return nil
+}
+
+// updateTenant replaces a live tenant with a modified copy. For commandRotateKey it returns the new key.
+func (m *machine) updateTenant(kind statemachine.Kind, arguments *request) (result []byte, err error) {
+	current, exists := m.live.Get(arguments.Name)
+	if !exists {
+		return nil, NewNotFoundError(arguments.Name)
+	}
+	updated := *current
+	updated.Keys = slices.Clone(current.Keys)
+	keyIndex := slices.IndexFunc(updated.Keys, func(key Key) bool { return key.ID == arguments.Key.ID })
+	if keyIndex < 0 && (kind == commandRotateKey || kind == commandRevokeKey) {
+		return nil, errcode.Errorf(errcode.NotFound, "Key [%s] of tenant [%s] does not exist", arguments.Key.ID, arguments.Name)
+	}
+	switch kind {
+	case commandSetResourceName:
+		updated.ResourceName = arguments.ResourceName
+	case commandSetQuota:
+		updated.Quota = arguments.Quota
+	case commandCreateKey:
+		if len(updated.Keys) >= MaxKeyCount {
+			return nil, errcode.Errorf(errcode.InvalidArgument,
+				"Tenant [%s] already has the maximum of %d keys; revoke one first", arguments.Name, MaxKeyCount)
+		}
+		updated.Keys = append(updated.Keys, arguments.Key)
+	case commandRotateKey:
+		key := &updated.Keys[keyIndex]
+		key.Hash, key.CreatedAt = arguments.Key.Hash, arguments.Key.CreatedAt
+		result = wire.Marshal(key)
+	case commandRevokeKey:
+		updated.Keys = slices.Delete(updated.Keys, keyIndex, keyIndex+1)
+	default:
+		return nil, errcode.Errorf(errcode.Internal, "unknown tenant command kind=%d", kind)
+	}
+	m.storeTenant(&updated)
+	return result, nil
+}
+
+// Read implements statemachine.Machine.
+func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
+	var arguments request
+	if err := wire.Unmarshal(query.Body, &arguments); err != nil {
+		return statemachine.Reply{}, err
+	}
+	switch query.Kind {
+	case readChanges:
+		changes := m.collectChanges(arguments.Version)
+		return createReply(changes, len(changes.Tenants)), nil
+	case readPage:
+		page := m.collectPage(arguments.Offset, arguments.Limit)
+		return createReply(page, len(page)), nil
+	case readDebts:
+		return statemachine.Reply{Body: wire.Marshal(m.ledger.addCharges(arguments.Charges, query.Time))}, nil
+	case readDeletions:
+		tenants := m.collectDeletions(arguments.Name, arguments.Limit)
+		return createReply(tenants, len(tenants)), nil
+	default:
+		return statemachine.Reply{}, errcode.Errorf(errcode.Internal, "unknown tenant read kind=%d", query.Kind)
+	}
+}
+
+// createReply encodes message after the machine's lock is released.
+func createReply(message any, tenantCount int) statemachine.Reply {
+	const estimatedTenantBytes = 256
+	return statemachine.Reply{
+		Complete:     func([]byte, statemachine.PayloadReader) ([]byte, error) { return wire.Marshal(message), nil },
+		PayloadBytes: tenantCount * estimatedTenantBytes,
+	}
+}
+
+func (m *machine) collectChanges(sinceVersion uint64) *changeSet {
+	changes := &changeSet{Version: m.version}
+	if sinceVersion == 0 || sinceVersion > m.version || m.version-sinceVersion > uint64(len(m.recentChanges)) {
+		changes.IsComplete, changes.Tenants = true, m.live.Values()
+		return changes
+	}
+	names := slices.Clone(m.recentChanges[len(m.recentChanges)-int(m.version-sinceVersion):])
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		if tenant, exists := m.live.Get(name); exists {
+			changes.Tenants = append(changes.Tenants, tenant)
+		} else {
+			changes.DeletedNames = append(changes.DeletedNames, name)
+		}
+	}
+	return changes
+}
+
+func (m *machine) collectPage(offset, limit int) (page []*Tenant) {
+	firstName, _, exists := m.live.GetAt(offset)
+	if !exists || limit == 0 {
+		return nil
+	}
+	m.live.Ascend(firstName, func(_ string, tenant *Tenant) bool {
+		page = append(page, tenant)
+		return len(page) != limit
+	})
+	return page
+}
+
+func (m *machine) collectDeletions(name string, limit int) (tenants []*Tenant) {
+	if name != "" {
+		if tenant := m.deleting[name]; tenant != nil {
+			return []*Tenant{tenant}
+		}
+		return nil
+	}
+	// Map order is random, so a deletion that keeps failing does not starve the others.
+	for tenant := range maps.Values(m.deleting) {
+		if len(tenants) >= limit {
+			break
+		}
+		tenants = append(tenants, tenant)
+	}
+	return tenants
+}

@@ -1,0 +1,59 @@
+package tenant
+
+import (
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/state/deletelock"
+)
+
+// Commands. The values are stored in the Raft log; each body is a CBOR request.
+const (
+	commandCreate statemachine.Kind = iota + 1
+	commandStartDeletion
+	commandAbortDeletion
+	commandFinishDeletion
+	commandSetResourceName
+	commandSetQuota
+	commandCreateKey
+	commandRotateKey
+	commandRevokeKey
+)
+
+// Reads. Each body is a CBOR request.
+const (
+	// readChanges returns a changeSet.
+	readChanges statemachine.Kind = iota + 1
+	// readPage returns live tenants in name order.
+	readPage
+	// readDeletions returns tenants that are being deleted: the one named, or any if the name is empty.
+	readDeletions
+	// readDebts adds Charges to the leader's ledger, and returns the debt of each of their tenants.
+	readDebts
+)
+
+// request holds the arguments of every command and read. Each kind uses a subset.
+type request struct {
+	Name         string   `cbor:"1,keyasint,omitempty"`
+	Incarnation  uint64   `cbor:"2,keyasint,omitempty"`
+	ResourceName string   `cbor:"3,keyasint,omitempty"`
+	Quota        Quota    `cbor:"4,keyasint,omitzero"`
+	Key          Key      `cbor:"5,keyasint,omitzero"`
+	Version      uint64   `cbor:"6,keyasint,omitempty"`
+	Offset       int      `cbor:"7,keyasint,omitempty"`
+	Limit        int      `cbor:"8,keyasint,omitempty"`
+	Charges      []charge `cbor:"9,keyasint,omitempty"`
+	// Epoch is that of a deletion's locks, or zero if it found no tenant to lock.
+	Epoch deletelock.Epoch `cbor:"10,keyasint,omitempty"`
+}
+
+// changeSet brings a cache from the requested version to Version.
+type changeSet struct {
+	Version uint64 `cbor:"1,keyasint"`
+	// IsComplete means that Tenants lists every live tenant.
+	IsComplete   bool      `cbor:"2,keyasint,omitempty"`
+	Tenants      []*Tenant `cbor:"3,keyasint,omitempty"`
+	DeletedNames []string  `cbor:"4,keyasint,omitempty"`
+}
+
+func getAddress(kind statemachine.Kind) statemachine.Address {
+	return statemachine.Address{Shard: statemachine.SystemShard, Service: statemachine.ServiceTenants, Kind: kind}
+}

@@ -1,0 +1,122 @@
+// Package tenant holds tenants, their API keys and their quotas in the system shard, and a copy of
+// them on every query node.
+//
+// Invariants:
+//   - A secret is never stored or logged: only its SHA-256 hash leaves the node that generated it.
+//   - An incarnation number is never reused, so the keys and data of a deleted tenant never belong to a
+//     later tenant of the same name.
+//   - A tenant's name becomes free, and a lookup reports it as absent, only after all its data is deleted.
+//   - A cache miss is answered from a linearizable read that started after the miss. A cache hit is at
+//     most refreshInterval stale while the system shard has a leader, and a key at most Config.KeyCacheTimeout
+//     stale without one.
+package tenant
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"strings"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/deletelock"
+)
+
+const (
+	// DefaultName is the tenant that exists from the first start. It cannot be deleted.
+	DefaultName = "default_tenant"
+	// DefaultIncarnation is the incarnation of the default tenant.
+	DefaultIncarnation = 1
+	// MaxKeyCount bounds the keys of one tenant, which are stored and sent as part of its record.
+	MaxKeyCount = 256
+
+	secretPrefix      = "lv_"
+	secretRandomBytes = 20
+	secretLength      = len(secretPrefix) + 2*secretRandomBytes
+	keyIDRandomBytes  = 8
+)
+
+// Tenant is one immutable version of a tenant's record.
+type Tenant struct {
+	Name string `cbor:"1,keyasint"`
+	// Incarnation differs between two tenants that had the same name.
+	Incarnation  uint64 `cbor:"2,keyasint"`
+	ResourceName string `cbor:"3,keyasint,omitempty"`
+	Quota        Quota  `cbor:"4,keyasint"`
+	Keys         []Key  `cbor:"5,keyasint,omitempty"`
+	// AbortVersion is the machine's version at the latest aborted deletion of this incarnation, or zero.
+	AbortVersion uint64 `cbor:"6,keyasint,omitempty"`
+
+	// usage is set only in a Client's cache, and is shared by all versions of one incarnation.
+	usage *usage
+}
+
+// getDeletionEpoch is a version of the machine, so it also grows from one incarnation of a name to the next.
+func (t *Tenant) getDeletionEpoch() deletelock.Epoch {
+	return deletelock.Epoch(max(t.Incarnation, t.AbortVersion))
+}
+
+// CreateLock returns the lock for a deletion of this version of the tenant.
+func (t *Tenant) CreateLock(timeout time.Duration) deletelock.Lock {
+	return deletelock.Lock{Target: deletelock.Target{Tenant: t.Name}, Epoch: t.getDeletionEpoch(), Timeout: timeout}
+}
+
+// Quota limits a tenant. A zero field means no limit.
+type Quota struct {
+	// RequestsPerSecond is shared by all query nodes, with a burst of one second.
+	RequestsPerSecond int64 `cbor:"1,keyasint,omitempty" json:"requests_per_second"`
+	// MaxCollections is enforced exactly by the catalog.
+	MaxCollections int64 `cbor:"2,keyasint,omitempty" json:"max_collections"`
+	// MaxStoredBytes rejects writes once a periodic measurement reaches it.
+	MaxStoredBytes int64 `cbor:"3,keyasint,omitempty" json:"max_stored_bytes"`
+}
+
+// KeyHash is the SHA-256 hash of a secret. Secrets have 160 random bits, so they need no salt or slow hash.
+type KeyHash = [sha256.Size]byte
+
+// Key is the stored form of an API key.
+type Key struct {
+	ID         string    `cbor:"1,keyasint"`
+	Hash       KeyHash   `cbor:"2,keyasint"`
+	IsReadOnly bool      `cbor:"3,keyasint,omitempty"`
+	CreatedAt  time.Time `cbor:"4,keyasint"`
+}
+
+// Principal is an authenticated tenant key.
+type Principal struct {
+	Tenant     *Tenant
+	KeyID      string
+	IsReadOnly bool
+}
+
+// NewNotFoundError returns the error for a missing or deleted tenant.
+func NewNotFoundError(name string) error {
+	return errcode.Errorf(errcode.NotFound, "Tenant [%s] not found", name)
+}
+
+// IsNotFoundError reports whether err is NewNotFoundError(name), also after an RPC.
+func IsNotFoundError(err error, name string) bool {
+	return errcode.GetCode(err) == errcode.NotFound && err.Error() == NewNotFoundError(name).Error()
+}
+
+func generateRandomHex(byteCount int) string {
+	random := make([]byte, byteCount)
+	_, _ = rand.Read(random) // crypto/rand.Read never returns an error.
+	return hex.EncodeToString(random)
+}
+
+func generateKey(id string, isReadOnly bool) (Key, string) {
+	secret := secretPrefix + generateRandomHex(secretRandomBytes)
+	hash, _ := hashSecret(secret)
+	return Key{ID: id, Hash: hash, IsReadOnly: isReadOnly, CreatedAt: time.Now().UTC().Truncate(time.Second)}, secret
+}
+
+// hashSecret returns false if secret does not have the format of a generated secret.
+func hashSecret(secret string) (KeyHash, bool) {
+	if len(secret) != secretLength || !strings.HasPrefix(secret, secretPrefix) {
+		return KeyHash{}, false
+	}
+	var buffer [secretLength]byte
+	copy(buffer[:], secret)
+	return sha256.Sum256(buffer[:]), true
+}

@@ -1,0 +1,234 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/platform/clock"
+)
+
+const progressInterval = 5 * time.Second
+
+type runner struct {
+	options  *Options
+	client   *apiClient
+	content  *contentGenerator
+	data     *dataset
+	recorder *recorder
+	requests errgroup.Group
+
+	loadedRecordCount, auditedKeyCount atomic.Int64
+	// violationMutex guards the violation fields of report.
+	violationMutex sync.Mutex
+	report         *Report
+}
+
+// Run loads the data, sends the traffic and audits the result. Wrong answers are in the report, not in the error.
+func Run(ctx context.Context, options *Options) (*Report, error) {
+	if err := options.validateOptions(); err != nil {
+		return nil, err
+	}
+	client, err := newAPIClient(options.Endpoints)
+	if err != nil {
+		return nil, err
+	}
+	defer client.closeConnections()
+	r := &runner{options: options, client: client, content: newContentGenerator(options.Seed, options.Distribution), report: &Report{
+		FormatVersion: reportFormatVersion, Workload: options.Workload, Dataset: describeDataset(options), Rate: options.Rate,
+		DurationSeconds: options.Duration.Seconds(), Rates: map[string]float64{}, Recall: map[string]RecallScore{},
+	}}
+	r.requests.SetLimit(maxRequestsInFlight)
+	steps := []func(context.Context) error{r.prepareDataset, r.runTraffic, r.saveDataset, r.verifyDataset}
+	if options.Workload == WorkloadCatalog {
+		steps = append(steps[:0], r.runCatalog)
+	}
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return r.report, nil
+}
+
+func (r *runner) printProgress(format string, arguments ...any) {
+	_, _ = fmt.Fprintf(r.options.Progress, format+"\n", arguments...)
+}
+
+// reportViolation records a wrong answer, unless violation is nil.
+func (r *runner) reportViolation(model *collectionModel, violation error) {
+	if violation == nil {
+		return
+	}
+	r.violationMutex.Lock()
+	defer r.violationMutex.Unlock()
+	if r.report.ViolationCount++; r.report.ViolationCount <= maxListedViolations {
+		r.report.Violations = append(r.report.Violations, fmt.Sprintf("%s: %v", model.Path, violation))
+		r.printProgress("WRONG ANSWER: %s: %v", model.Path, violation)
+	}
+}
+
+// runPeriodically calls tick every progressInterval until the returned function is called.
+func runPeriodically(tick func()) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var ticks sync.WaitGroup
+	ticks.Go(func() {
+		for next := time.Now().Add(progressInterval); clock.SleepUntil(ctx, next); next = next.Add(progressInterval) {
+			tick()
+		}
+	})
+	return func() {
+		cancel()
+		ticks.Wait()
+	}
+}
+
+// runPhase runs closed-loop work with progress, and reports its rate.
+func (r *runner) runPhase(ctx context.Context, name string, count int, work func(index int) error) error {
+	var doneCount atomic.Int64
+	startTime := time.Now()
+	printPhase := func() {
+		r.printProgress("%s: %d of %d after %.0f s, %d records loaded", name, doneCount.Load(), count, time.Since(startTime).Seconds(), r.loadedRecordCount.Load())
+	}
+	stop := runPeriodically(printPhase)
+	err := runInParallel(ctx, r.options.LoadConcurrency, count, func(index int) error {
+		defer doneCount.Add(1)
+		return work(index)
+	})
+	stop()
+	printPhase()
+	if name == "collections" {
+		r.report.Rates["created_collections"] = float64(count) / time.Since(startTime).Seconds()
+	}
+	return err
+}
+
+func (r *runner) prepareDataset(ctx context.Context) (err error) {
+	if r.data, err = readDataset(r.options); errors.Is(err, fs.ErrNotExist) {
+		r.data = planDataset(r.options)
+		err = r.loadDataset(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	r.data.RunCount++
+	if r.options.BulkRecordCount > 0 && r.data.Bulk == nil {
+		r.data.Bulk = planSharedCollection(r.options, -1-len(largeCollectionSizes), classBulk, bulkTenant, r.options.BulkRecordCount)
+		err = r.createModelCollection(r.data.Bulk)
+	} else if r.data.Bulk != nil {
+		// A later run continues the load, also to a larger size.
+		r.data.Bulk.Cap = max(r.data.Bulk.Cap, r.options.BulkRecordCount/r.options.CopyCount)
+	}
+	if err == nil && r.options.Workload == WorkloadWake && r.options.ClearCaches != nil {
+		err = r.options.ClearCaches()
+	}
+	if err != nil {
+		return err
+	}
+	return r.waitForCopies(ctx, "traffic")
+}
+
+func (r *runner) saveDataset(context.Context) error {
+	if r.options.StatePath == "" {
+		return nil
+	}
+	return r.data.writeDataset(r.options.StatePath)
+}
+
+func (r *runner) verifyDataset(ctx context.Context) error {
+	if r.options.AuditShare == 0 {
+		return nil
+	}
+	err := r.waitForCopies(ctx, "audit")
+	if err == nil {
+		err = r.measureRecall(ctx)
+	}
+	if err == nil && r.options.ClearCaches != nil {
+		err = r.options.ClearCaches()
+	}
+	if err == nil {
+		err = r.auditDataset(ctx)
+	}
+	r.report.AuditedKeyCount = r.auditedKeyCount.Load()
+	return err
+}
+
+func getProcessCPU() time.Duration {
+	var usage syscall.Rusage
+	// The call cannot fail with these arguments.
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func (r *runner) runTraffic(ctx context.Context) error {
+	startTime := time.Now().Add(r.options.Warmup)
+	r.recorder = newRecorder(startTime)
+	trafficContext, cancel := context.WithDeadline(ctx, startTime.Add(r.options.Duration))
+	defer cancel()
+	var generators sync.WaitGroup
+	generators.Go(func() { r.runRankedTraffic(trafficContext) })
+	generators.Go(func() { r.runLargeTraffic(trafficContext) })
+
+	stopProgress := runPeriodically(func() { r.recordInterval(nil) })
+	clock.SleepUntil(ctx, startTime)
+	stopProgress()
+	_, _ = r.recorder.takeInterval()
+	if r.data.Bulk != nil {
+		generators.Go(func() { r.runBulkLoader(trafficContext) })
+		generators.Go(func() { r.runBulkQueries(trafficContext) })
+	}
+	if r.options.Workload == WorkloadWake {
+		generators.Go(func() { r.runWakeBurst(trafficContext) })
+	}
+	monitor, startCPU := newServerMonitor(r.options.MetricsURLs, r.options.Duration), getProcessCPU()
+	monitor.sampleServers(ctx)
+	stopProgress = runPeriodically(func() { r.recordInterval(monitor.sampleServers(ctx)) })
+	<-trafficContext.Done()
+	stopProgress()
+	monitor.sampleServers(ctx)
+	r.report.GeneratorCores = (getProcessCPU() - startCPU).Seconds() / r.options.Duration.Seconds()
+	generators.Wait()
+	_ = r.requests.Wait()
+
+	r.report.Latency, r.report.Servers = r.recorder.total, monitor.usage
+	for name, recordCount := range r.recorder.recordCounts {
+		r.report.Rates[name+"_records"] = float64(recordCount) / r.options.Duration.Seconds()
+	}
+	return ctx.Err()
+}
+
+func (r *runner) recordInterval(gauges map[string]float64) {
+	interval, firstFailure := r.recorder.takeInterval()
+	point := TimelinePoint{Seconds: time.Since(r.recorder.startTime).Seconds(), P99: map[string]float64{}, Rates: map[string]float64{}, Gauges: gauges}
+	for name, series := range interval {
+		point.P99[name] = series.getPercentile(99)
+		point.Rates[name] = float64(series.histogram.TotalCount()-series.getFailureCount()) / progressInterval.Seconds()
+	}
+	line := fmt.Sprintf("%4.0f s:", point.Seconds)
+	for _, name := range []string{seriesQuery, seriesWrite, seriesBulkQuery, seriesBulkWrite, seriesWakeQuery} {
+		if interval[name] != nil {
+			line += fmt.Sprintf("  %s %.0f/s p99 %.1f ms", name, point.Rates[name], point.P99[name])
+		}
+	}
+	if model := r.data.Bulk; model != nil {
+		var status struct {
+			Backlog int64 `json:"num_unindexed_ops"`
+		}
+		if r.client.callSetup(model.Path+"/indexing_status", r.data.TenantKeys[model.Tenant], nil, &status) == nil {
+			point.BulkBacklog = status.Backlog
+			line += fmt.Sprintf("  backlog %d", status.Backlog)
+		}
+	}
+	if firstFailure != nil {
+		line += fmt.Sprintf("  first failure: %v", firstFailure)
+	}
+	r.report.Timeline = append(r.report.Timeline, point)
+	r.printProgress("%s", line)
+}

@@ -1,0 +1,279 @@
+// Package localcluster runs a whole cluster as child processes on loopback. It is `logvec up`.
+//
+// A data directory holds:
+//
+//	cluster.json   the running cluster's Description; absent until it is ready, and after it stops
+//	layout.json    the settings that are fixed at creation
+//	credentials/   shared by all nodes, and outside every node's directory
+//	logs/NAME.log  each node's output
+//	NAME/          each node's data
+//	lock           held by the supervisor
+//
+// On Linux the children die with the supervisor, also if it is killed.
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/credentials"
+	"github.com/nerola/logvec/internal/platform/process"
+)
+
+const (
+	readinessPollInterval = 25 * time.Millisecond
+	readinessProbeTimeout = time.Second
+	waitReportInterval    = 10 * time.Second
+)
+
+// Options configures a Cluster. A zero field gets the value that the data directory was created with, or its default.
+type Options struct {
+	// Binary is the logvec executable. The default is the running one.
+	Binary        string
+	DataDirectory string
+	// Port is the first of PortCount ports. Zero selects a free range.
+	Port int
+
+	LogNodeCount, QueryNodeCount, CompactorCount, ObjectStoreCount int
+	ShardCount, ReplicationFactor, ZoneCount                       int
+	// NoCompactors starts no compactor, so that the backlog only grows.
+	NoCompactors bool
+	// ObjectLatency is s3, express or none.
+	ObjectLatency string
+	// LogArguments and QueryArguments are further flags of `logvec log` and `logvec query`, such as --flush-age=50ms.
+	LogArguments, QueryArguments []string
+	// NoRestart leaves a node that exits stopped, for fault tests.
+	NoRestart bool
+	// Logger receives the supervisor's events.
+	Logger *slog.Logger
+}
+
+// Cluster supervises the processes of a local cluster. It is safe for concurrent use.
+type Cluster struct {
+	options      Options
+	lock         io.Closer
+	children     []*child
+	closeCluster func() error
+
+	mutex       sync.Mutex // guards the fields below
+	description Description
+	// isPublished is set once the cluster has become ready. Until then a node that exits fails Start.
+	isPublished bool
+}
+
+// Start creates or reopens a cluster, and returns when every node is ready. ctx bounds only the start.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(filepath.Join(options.DataDirectory, logDirectoryName), 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(options.DataDirectory, "lock"))
+	if err != nil {
+		return nil, fmt.Errorf("another cluster is running in --data-dir=%s: %w", options.DataDirectory, err)
+	}
+	cluster := &Cluster{options: options, lock: lock}
+	cluster.closeCluster = sync.OnceValue(cluster.stopChildren)
+	if err := cluster.startChildren(ctx); err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return cluster, nil
+}
+
+func (o *Options) applyDefaults() (err error) {
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	if o.DataDirectory == "" {
+		return errors.New("--data-dir is empty")
+	}
+	if err := validateCounts(o); err != nil {
+		return err
+	}
+	if o.Binary == "" {
+		if o.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if o.Port == 0 {
+		if o.Port, err = FindFreePorts(); err != nil {
+			return err
+		}
+	}
+	if o.Binary, err = filepath.Abs(o.Binary); err != nil {
+		return err
+	}
+	o.DataDirectory, err = filepath.Abs(o.DataDirectory)
+	return err
+}
+
+func (c *Cluster) startChildren(ctx context.Context) error {
+	if err := c.prepareDirectory(); err != nil {
+		return err
+	}
+	for index, node := range c.description.Nodes {
+		c.children = append(c.children, newChild(c, index, node))
+	}
+	// Log nodes read the object store when they start, and the other roles wait for a log node.
+	for _, roles := range [][]string{{RoleObjectStore}, {RoleLog, RoleQuery, RoleCompactor}} {
+		started := c.selectChildren(roles...)
+		for _, child := range started {
+			if err := child.startProcess(); err != nil {
+				return err
+			}
+		}
+		if err := c.waitForChildren(ctx, started); err != nil {
+			return err
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isPublished = true
+	return writeJSONFile(c.getDescriptionPath(), c.description)
+}
+
+// prepareDirectory plans the nodes, checks their ports, and creates what is missing in the data directory.
+func (c *Cluster) prepareDirectory() error {
+	if err := c.removeDescription(); err != nil {
+		return err
+	}
+	resolved, err := resolveLayout(&c.options)
+	if err != nil {
+		return err
+	}
+	planned := createPlan(&c.options, resolved)
+	for _, address := range planned.listenAddresses {
+		if err := checkAddressIsFree(address); err != nil {
+			return fmt.Errorf("the cluster needs ports %d to %d; stop the other program or choose another --port: %w",
+				c.options.Port, c.options.Port+PortCount-1, err)
+		}
+	}
+	c.description = planned.description
+	directory := c.description.CredentialsDirectory
+	if _, err := os.Stat(directory); errors.Is(err, os.ErrNotExist) {
+		if err := credentials.Generate(directory); err != nil {
+			return err
+		}
+	}
+	if c.description.AdminKey, err = credentials.ReadSecretFile(directory, credentials.AdminKey); err != nil {
+		return err
+	}
+	return writeJSONFile(filepath.Join(c.options.DataDirectory, layoutFile), resolved)
+}
+
+func (c *Cluster) getDescriptionPath() string {
+	return filepath.Join(c.options.DataDirectory, DescriptionFile)
+}
+
+func (c *Cluster) removeDescription() error {
+	if err := os.Remove(c.getDescriptionPath()); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (c *Cluster) selectChildren(roles ...string) []*child {
+	return slices.DeleteFunc(slices.Clone(c.children), func(child *child) bool { return !slices.Contains(roles, child.node.Role) })
+}
+
+// recordPID publishes the new process of a node.
+func (c *Cluster) recordPID(index, pid int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.description.Nodes[index].PID = pid
+	if c.isPublished {
+		if err := writeJSONFile(c.getDescriptionPath(), c.description); err != nil {
+			c.options.Logger.Error("cluster description is out of date", "error", err)
+		}
+	}
+}
+
+func (c *Cluster) shouldRestart() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isPublished && !c.options.NoRestart
+}
+
+// GetDescription returns the current content of DescriptionFile.
+func (c *Cluster) GetDescription() Description {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	description := c.description
+	description.Nodes = slices.Clone(description.Nodes)
+	return description
+}
+
+// WaitUntilReady returns when every node is ready. It fails if a node has exited and is not restarted.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	return c.waitForChildren(ctx, slices.Clone(c.children))
+}
+
+func (c *Cluster) waitForChildren(ctx context.Context, pending []*child) error {
+	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: readinessProbeTimeout}
+	all, reportTime := slices.Clone(pending), time.Now().Add(waitReportInterval)
+	for {
+		for _, child := range all {
+			if err := child.getExitError(); err != nil {
+				return err
+			}
+		}
+		if pending = slices.DeleteFunc(pending, func(child *child) bool { return probeReadiness(ctx, client, child.node) }); len(pending) == 0 {
+			return nil
+		}
+		if time.Now().After(reportTime) {
+			reportTime = reportTime.Add(waitReportInterval)
+			c.options.Logger.Info("waiting for a node", "node", pending[0].node.Name, "log", pending[0].logPath)
+		}
+		if !clock.SleepFor(ctx, readinessPollInterval) {
+			return fmt.Errorf("wait until node %s is ready: %w\n%s", pending[0].node.Name, ctx.Err(), pending[0].readLogTail())
+		}
+	}
+}
+
+func probeReadiness(ctx context.Context, client *http.Client, node Node) bool {
+	url := strings.TrimSuffix(node.MetricsURL, process.MetricsPath) + process.ReadinessPath
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return false
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = response.Body.Close() }()
+	return response.StatusCode == http.StatusOK
+}
+
+// Close stops every node gracefully, each role before those it depends on. It may be called again.
+func (c *Cluster) Close() error { return c.closeCluster() }
+
+func (c *Cluster) stopChildren() error {
+	c.mutex.Lock()
+	c.isPublished = false
+	c.mutex.Unlock()
+	err := c.removeDescription()
+	var stops sync.WaitGroup
+	for _, child := range c.selectChildren(RoleQuery, RoleCompactor) {
+		stops.Go(func() { child.stopProcess(stopTimeout) })
+	}
+	stops.Wait()
+	// Log nodes that stop together refuse each other's leaderships, and wait for the handover's timeout.
+	for _, child := range append(c.selectChildren(RoleLog), c.selectChildren(RoleObjectStore)...) {
+		child.stopProcess(stopTimeout)
+	}
+	return errors.Join(err, c.lock.Close())
+}

@@ -1,0 +1,155 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+	"sync"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/gateway/jsoncodec"
+	"github.com/nerola/logvec/internal/gateway/payload"
+)
+
+// maxChunkBytes ends a chunk early. The request body is at most about three times as large, beside its last record.
+const maxChunkBytes = 8 << 20
+
+// chunk is consecutive lines of a Source, with the buffers that convert them to one request.
+type chunk struct {
+	text []byte
+	// lineEnds holds the end of each line in text.
+	lineEnds    []int
+	firstNumber int64
+	position    int64
+
+	parser, otherParser payload.Parser
+	builder             payload.WriteBuilder
+	// otherFields is the JSON object, without its last brace, of the fields that become metadata.
+	otherFields []byte
+}
+
+// chunkPool allocates the text at its full size, because growing it costs as much as decoding Parquet.
+var chunkPool = sync.Pool{New: func() any { return &chunk{text: make([]byte, 0, maxChunkBytes+maxChunkBytes/8)} }}
+
+// batch is the valid records at the start of a chunk.
+type batch struct {
+	body []byte
+	// idHashes has one element per record.
+	idHashes []uint64
+	// firstNumber and lastNumber are lines or rows, counted from 1.
+	firstNumber, lastNumber int64
+	position                int64
+	dimension               int
+	// err describes the record that follows the batch.
+	err error
+}
+
+// readChunks emits the lines before a read error, and then returns that error.
+func (s *Source) readChunks(ctx context.Context, maxLineCount int, emit func(*chunk) error) error {
+	for number := int64(1); ctx.Err() == nil; {
+		c := chunkPool.Get().(*chunk)
+		c.text, c.lineEnds, c.firstNumber = c.text[:0], c.lineEnds[:0], number
+		var err error
+		for len(c.lineEnds) < maxLineCount && len(c.text) < maxChunkBytes {
+			var text []byte
+			if text, err = s.appendLine(c.text); err != nil {
+				break
+			}
+			c.text, c.lineEnds = text, append(c.lineEnds, len(text))
+			number++
+		}
+		c.position = s.getPosition()
+		if emitErr := emit(c); emitErr != nil || errors.Is(err, io.EOF) {
+			return emitErr
+		} else if err != nil {
+			return fmt.Errorf("%s %d: %w", s.unit, number, err)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// bytePosition ends a message of the JSON decoder. It has no meaning for a row of Parquet.
+var bytePosition = regexp.MustCompile(` at byte \d+$`)
+
+func (c *chunk) encodeBatch(source *Source, options *ImportOptions) *batch {
+	defer chunkPool.Put(c)
+	encoded, lineStart := &batch{position: c.position}, 0
+	c.builder.ReserveBytes(len(c.text))
+	for index, lineEnd := range c.lineEnds {
+		line, number := c.text[lineStart:lineEnd], c.firstNumber+int64(index)
+		if lineStart = lineEnd; len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		parsed, err := c.parseRecord(line, source, options)
+		if encoded.dimension == 0 {
+			encoded.dimension, encoded.firstNumber = len(parsed.Vector), number
+		}
+		if err == nil && len(parsed.Vector) != encoded.dimension {
+			err = newDimensionError(options, len(parsed.Vector), encoded.dimension)
+		}
+		if err != nil {
+			if source.unit == "row" {
+				err = errors.New(bytePosition.ReplaceAllString(err.Error(), ""))
+			}
+			encoded.err = fmt.Errorf("%s %d: %w", source.unit, number, err)
+			break
+		}
+		c.builder.AddRecord(&parsed)
+		encoded.idHashes, encoded.lastNumber = append(encoded.idHashes, collection.HashRecordID(parsed.ID)), number
+	}
+	encoded.body = c.builder.FinishBody()
+	return encoded
+}
+
+func newDimensionError(options *ImportOptions, dimension, expected int) error {
+	return fmt.Errorf("%s: has dimension %d, expected %d", options.Fields[1], dimension, expected)
+}
+
+func (c *chunk) parseRecord(line []byte, source *Source, options *ImportOptions) (record.Record, error) {
+	if trimmed := bytes.TrimSpace(line); trimmed[0] == '[' || len(trimmed) == 1 {
+		return record.Record{}, fmt.Errorf("expected one whole JSON object per line, got %.20q; jq -c converts other JSON", trimmed)
+	}
+	c.otherFields = c.otherFields[:0]
+	parsed, err := c.parser.ParseLine(line, &options.Fields, func(name, value []byte) error {
+		if string(name) == spaceKey {
+			return source.checkLineSpace(value)
+		}
+		switch options.OtherFields {
+		case RejectOtherFields:
+			return fmt.Errorf("unknown field %.80q, expected %s; rename it with a flag such as --document-field, or set --other-fields to metadata or ignore",
+				name, strings.Join(options.Fields[:], ", "))
+		case StoreOtherFields:
+			c.otherFields = append(append(jsoncodec.AppendString(append(c.otherFields, ','), name), ':'), value...)
+		}
+		return nil
+	})
+	if err != nil {
+		if cause, isSyntax := strings.CutPrefix(err.Error(), "request body: "); isSyntax {
+			err = errors.New("not one JSON object: " + cause)
+			if bytes.Contains(line, []byte("}\r{")) {
+				err = errors.New(`the lines end with a carriage return alone; convert them with tr '\r' '\n'`)
+			}
+		}
+		return parsed, err
+	} else if len(c.otherFields) == 0 {
+		return parsed, nil
+	}
+	c.otherFields[0] = '{'
+	other, err := c.otherParser.ParseMetadata(append(c.otherFields, '}'))
+	if err != nil {
+		return parsed, errors.New(bytePosition.ReplaceAllString(err.Error(), ""))
+	}
+	for key := range other.IterateFields() {
+		if parsed.Metadata.FindValue(key).GetType() != record.TypeNull {
+			return parsed, fmt.Errorf("%s: is both a field and a key of %s", key, options.Fields[4])
+		}
+	}
+	current := record.Record{Metadata: parsed.Metadata}
+	parsed.Metadata = other
+	return record.MergeRecord(&current, &parsed, nil), nil
+}

@@ -1,0 +1,156 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
+)
+
+const (
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = 5 * time.Second
+	// attemptTimeout covers the gateway's limits on an upload, a wait for memory and the request itself.
+	attemptTimeout = 90 * time.Second
+	// abandonedRequestDelay follows a request without a response. The gateway may still wait for memory and
+	// then apply it, which must not happen after a later write of the same ID.
+	abandonedRequestDelay = 2*statemachine.RequestTimeout + time.Second
+	maxResponseBytes      = 4 << 20
+)
+
+// Client is the Destination for one collection of a cluster's HTTP API.
+type Client struct {
+	HTTPClient *http.Client
+	// Endpoints holds base URLs of query nodes, which are used in turn.
+	Endpoints             []string
+	Key, Tenant, Database string
+	// RetryTimeout bounds the retries of one request.
+	RetryTimeout time.Duration
+	// ReportRetry may be nil, and is called concurrently.
+	ReportRetry func(cause error, delay time.Duration)
+
+	attemptCount atomic.Uint64
+	collection   struct {
+		ID            string
+		Dimension     int
+		Configuration struct{ HNSW struct{ Space string } } `json:"configuration_json"`
+	}
+}
+
+// OpenCollection creates the collection unless it exists. A space that is not empty must be the collection's.
+func (c *Client) OpenCollection(ctx context.Context, name, space string) error {
+	request := map[string]any{"name": name, "get_or_create": true}
+	if space != "" {
+		request["configuration"] = map[string]any{"hnsw": map[string]any{"space": space}}
+	}
+	body, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	// A wrong address fails at once, instead of after RetryTimeout.
+	for range c.Endpoints {
+		var attempt attemptResult
+		if attempt, err = c.sendAttempt(ctx, "", body); attempt.isRetryable && attempt.response != nil {
+			attempt.response, err = c.sendRequest(ctx, "", body)
+		}
+		if err == nil {
+			err = json.Unmarshal(attempt.response, &c.collection)
+		}
+		if attempt.response != nil {
+			break
+		}
+	}
+	if actual := c.collection.Configuration.HNSW.Space; err == nil && space != "" && space != actual {
+		err = fmt.Errorf("it exists with space=%s, not %s; set --space=%s to import into it", actual, space, actual)
+	}
+	if err != nil {
+		return fmt.Errorf("open collection %q: %w", name, err)
+	}
+	return nil
+}
+
+// GetDimension implements Destination.
+func (c *Client) GetDimension() int { return c.collection.Dimension }
+
+// UpsertRecords implements Destination. An upsert is idempotent, so an unknown outcome is retried too.
+func (c *Client) UpsertRecords(ctx context.Context, body []byte) error {
+	_, err := c.sendRequest(ctx, "/"+c.collection.ID+"/upsert", body)
+	return err
+}
+
+func (c *Client) sendRequest(ctx context.Context, path string, body []byte) ([]byte, error) {
+	deadline := time.Now().Add(c.RetryTimeout)
+	for backoff := minRetryDelay; ; backoff = min(2*backoff, maxRetryDelay) {
+		attempt, err := c.sendAttempt(ctx, path, body)
+		if !attempt.isRetryable || ctx.Err() != nil {
+			return attempt.response, err
+		}
+		if time.Now().After(deadline) {
+			return nil, fmt.Errorf("still failing after --retry-timeout=%s: %w", c.RetryTimeout, err)
+		}
+		delay := max(backoff, attempt.minDelay)
+		if c.ReportRetry != nil {
+			c.ReportRetry(err, delay)
+		}
+		if !clock.SleepFor(ctx, delay) {
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+type attemptResult struct {
+	// response is nil if none arrived.
+	response    []byte
+	isRetryable bool
+	minDelay    time.Duration
+}
+
+// sendAttempt posts to a path below the database's collections.
+func (c *Client) sendAttempt(ctx context.Context, path string, body []byte) (result attemptResult, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	endpoint := strings.TrimSuffix(c.Endpoints[c.attemptCount.Add(1)%uint64(len(c.Endpoints))], "/")
+	address := fmt.Sprintf("%s/api/v2/tenants/%s/databases/%s/collections%s", endpoint, url.PathEscape(c.Tenant), url.PathEscape(c.Database), path)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
+	if err != nil {
+		return result, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("X-Chroma-Token", c.Key)
+	response, err := c.HTTPClient.Do(request)
+	if err == nil {
+		result.response, err = io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+		_ = response.Body.Close() // The body was read.
+	}
+	if err != nil {
+		if failure, isNetwork := errors.AsType[*net.OpError](err); !isNetwork || failure.Op != "dial" {
+			result.minDelay = abandonedRequestDelay
+		}
+		return attemptResult{isRetryable: true, minDelay: result.minDelay}, err
+	}
+	status := response.StatusCode
+	if status == http.StatusOK {
+		return result, nil
+	}
+	var failure struct{ Message string }
+	_ = json.Unmarshal(result.response, &failure) // A proxy's response is quoted instead.
+	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
+	result.isRetryable = status == http.StatusTooManyRequests || (status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout)
+	if result.minDelay = time.Duration(seconds) * time.Second; failure.Message == "" && status != http.StatusTooManyRequests {
+		result.minDelay = abandonedRequestDelay
+	}
+	return result, fmt.Errorf("HTTP status %d: %.500s", status, cmp.Or(failure.Message, string(result.response)))
+}

@@ -1,0 +1,172 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/log/logclient"
+	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/tenant"
+)
+
+// testCluster splits collections early, and deletes an unreferenced object at once.
+type testCluster struct {
+	*nodetest.Cluster
+	t       *testing.T
+	backups backup.Cluster
+}
+
+func startCluster(t *testing.T) *testCluster {
+	cluster := nodetest.Start(t, nodetest.Options{ConfigureLog: func(config *node.LogConfig) {
+		config.Policy = shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay, PartitionRows: 500, LargeBytes: 16 << 10}
+	}})
+	log, err := logclient.Connect(t.Context(), logclient.Config{Seeds: cluster.GetSeeds(), Network: cluster.Network.GetHost("operator")})
+	requireNoError(t, err)
+	t.Cleanup(log.Close)
+	return &testCluster{Cluster: cluster, t: t, backups: backup.Cluster{Log: log, Store: cluster.Store}}
+}
+
+func (c *testCluster) openCollection(name, space string) *Client {
+	client := &Client{HTTPClient: c.HTTPClient, Endpoints: c.Endpoints, Key: nodetest.AdminKey, Tenant: tenant.DefaultName, Database: catalog.DefaultDatabaseName}
+	requireNoError(c.t, client.OpenCollection(c.t.Context(), name, space))
+	return client
+}
+
+// delayedFetcher reads only after a delay, in which compaction replaces the segments.
+type delayedFetcher struct {
+	table.Fetcher
+	delay time.Duration
+}
+
+func (f delayedFetcher) ReadRange(ctx context.Context, object collection.ObjectID, position, length int64, verify func([]byte) error) ([]byte, error) {
+	time.Sleep(f.delay)
+	return f.Fetcher.ReadRange(ctx, object, position, length, verify)
+}
+
+func (c *testCluster) exportCollection(client *Client, format Format, fetchDelay time.Duration) ([]byte, *Snapshot) {
+	c.t.Helper()
+	cache, err := blobcache.Open(blobcache.Config{Store: c.Store})
+	requireNoError(c.t, err)
+	defer func() { _ = cache.Close() }()
+	reference := collection.Reference{Tenant: client.Tenant, Database: client.Database, ID: collection.ID(uuid.MustParse(client.collection.ID))}
+	snapshot, err := OpenSnapshot(c.t.Context(), c.backups, delayedFetcher{table.CacheFetcher{Cache: cache}, fetchDelay}, reference, time.Hour)
+	requireNoError(c.t, err)
+	defer snapshot.Close()
+	var output bytes.Buffer
+	requireNoError(c.t, snapshot.Export(c.t.Context(), &output, format, nil))
+	return output.Bytes(), snapshot
+}
+
+func TestRoundTripKeepsBitsTypesAndOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, random := startCluster(t), rand.New(rand.NewPCG(2, 2))
+		original := []byte(`{"id":"edge\n\u0000","embedding":[-0.0,1e-45,3.4028235e+38],"document":"","uri":"","metadata":` +
+			`{"a":1,"b":1.0,"c":"1","d":true,"e":[1.0,2.0],"f":[9223372036854775807],"g":-0.0}}` + "\n")
+		for _, index := range random.Perm(3000) {
+			vector := make([]float32, 3)
+			for element := range vector {
+				vector[element] = math.Float32frombits(random.Uint32() &^ (1 << 30))
+			}
+			original = payload.AppendLine(original, &record.Record{ID: fmt.Append(nil, index), Vector: vector})
+		}
+		client := cluster.openCollection("original", "cosine")
+		requireNoError(t, importBytes(t.Context(), FormatJSONLines, original, client, ImportOptions{BatchSize: 700}))
+		time.Sleep(3 * time.Second)
+		data, snapshot := cluster.exportCollection(client, FormatParquet, 0)
+		source, err := OpenParquet(bytes.NewReader(data), int64(len(data)), &ImportOptions{Fields: payload.DefaultLineFields})
+		requireNoError(t, err)
+		if source.Space != "cosine" || len(snapshot.partitions) < 2 {
+			t.Fatalf("space=%q, partition_count=%d", source.Space, len(snapshot.partitions))
+		}
+		copied := cluster.openCollection("copied", source.Space)
+		requireNoError(t, importBytes(t.Context(), FormatParquet, data, copied, ImportOptions{}))
+		lines, _ := cluster.exportCollection(copied, FormatJSONLines, 0)
+		if !bytes.Equal(lines, bytes.ReplaceAll(original, []byte("}\n"), []byte(`,"logvec.space":"cosine"}`+"\n"))) {
+			t.Fatalf("the export differs from the original; it starts with %.400s", lines)
+		}
+		emptyLines, _ := cluster.exportCollection(cluster.openCollection("empty-cosine", "cosine"), FormatJSONLines, 0)
+		for text, expected := range map[string][]byte{"\n" + string(lines): original, string(emptyLines): nil} {
+			var recorder lineRecorder
+			source := OpenJSONLines(strings.NewReader(text), -1)
+			_, err := Import(t.Context(), source, &recorder, &ImportOptions{Fields: payload.DefaultLineFields, OtherFields: RejectOtherFields})
+			if err != nil || source.Space != "cosine" || !bytes.Equal(recorder.lines, expected) {
+				t.Fatalf("text=%.100s: space=%q error=%v records=%.100s", text, source.Space, err, recorder.lines)
+			}
+		}
+		if err := copied.OpenCollection(t.Context(), "copied", "ip"); err == nil || !strings.Contains(err.Error(), "space=cosine") {
+			t.Fatalf("opening with another space returned %v", err)
+		}
+		for _, format := range []Format{FormatJSONLines, FormatParquet} {
+			empty := cluster.openCollection("empty", "")
+			data, _ := cluster.exportCollection(empty, format, 0)
+			requireNoError(t, importBytes(t.Context(), format, data, empty, ImportOptions{}))
+		}
+	})
+}
+
+// Each write sets all records, in every partition, to one version, so a snapshot has exactly one.
+func TestExportIsOneSnapshotUnderWritesMergesAndDeletion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const recordCount = 2000
+		cluster := startCluster(t)
+		client := cluster.openCollection("notes", "")
+		writeVersion := func(ctx context.Context, version int) error {
+			var builder payload.WriteBuilder
+			for index := range recordCount {
+				builder.AddRecord(&record.Record{ID: fmt.Append(nil, index), Vector: []float32{float32(version)}})
+			}
+			return client.UpsertRecords(ctx, builder.FinishBody())
+		}
+		requireNoError(t, writeVersion(t.Context(), 1))
+		var writer sync.WaitGroup
+		ctx, stopWriter := context.WithCancel(t.Context())
+		defer writer.Wait()
+		defer stopWriter()
+		writer.Go(func() {
+			for version := 2; writeVersion(ctx, version) == nil; version++ {
+				time.Sleep(700 * time.Millisecond)
+			}
+		})
+		for round := range 3 {
+			time.Sleep(3 * time.Second)
+			if round == 2 {
+				writer.Go(func() {
+					time.Sleep(time.Second)
+					cluster.GetAPI(0).RequireSuccess(t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/notes", nil, nil)
+				})
+			}
+			actual, snapshot := cluster.exportCollection(client, FormatJSONLines, 8*time.Second)
+			var expected []byte
+			for index := range recordCount {
+				expected = payload.AppendLine(expected, &record.Record{ID: fmt.Append(nil, index), Vector: []float32{float32(snapshot.Offset / recordCount)}})
+			}
+			if !bytes.Equal(actual, expected) || len(snapshot.partitions) < 2 {
+				t.Fatalf("the export of %d partitions at offset=%d is not one version: %.200s", len(snapshot.partitions), snapshot.Offset, actual)
+			}
+		}
+		nodetest.WaitUntil(t, "the objects of the exports are deleted", func() bool {
+			objects, err := cluster.Store.ListObjects(t.Context(), collection.SegmentKeyPrefix, "", 1)
+			return err == nil && len(objects) == 0
+		})
+	})
+}

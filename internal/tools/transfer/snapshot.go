@@ -1,0 +1,195 @@
+package transfer
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard"
+)
+
+const (
+	// maxPageBytes bounds the pages of all partitions together, unless single records are larger.
+	maxPageBytes = 64 << 20
+	// pageRowCount is shared by all partitions, down to minPageRowCount each.
+	pageRowCount, minPageRowCount = 16384, 256
+	// maxMergedBytes ends a page of merged rows.
+	maxMergedBytes = 2 << 20
+	// partitionConcurrency bounds the partitions that are loaded at once.
+	partitionConcurrency = 8
+)
+
+// Snapshot is one collection at one log offset. Its blobs are held until Close.
+type Snapshot struct {
+	Space    collection.Space
+	Offset   collection.Offset
+	RowCount int64
+
+	partitions  []*table.Table
+	releaseHold func()
+}
+
+// OpenSnapshot takes one read barrier, and loads its manifest and its tail. The hold on the manifest's blobs
+// ends after timeout if the process dies.
+func OpenSnapshot(ctx context.Context, cluster backup.Cluster, fetcher table.Fetcher, reference collection.Reference, timeout time.Duration) (*Snapshot, error) {
+	shards, snapshot := shard.NewClient(cluster.Log), &Snapshot{}
+	var barrier shard.Tail
+	var tails []shard.Tail
+	var err error
+	snapshot.releaseHold, err = cluster.HoldShard(ctx, shards.SelectShard(reference.ID), timeout, func() (err error) {
+		barrier, tails, err = readLog(ctx, shards, reference)
+		return err
+	})
+	if err == nil {
+		snapshot.Space, snapshot.Offset = barrier.Space, barrier.HeadOffset
+		err = snapshot.loadPartitions(ctx, fetcher, &barrier, tails)
+	}
+	if err != nil {
+		snapshot.Close()
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// readLog returns a barrier and the pages from its manifest to its head. If the log has meanwhile dropped a
+// page, that reply is a later barrier, and the read starts again from it.
+func readLog(ctx context.Context, shards *shard.Client, reference collection.Reference) (barrier shard.Tail, pages []shard.Tail, _ error) {
+	const pageBytes = 32 << 20
+	request := shard.TailRequest{Reference: reference, StartAtManifest: true, OmitManifest: true, MaxBytes: pageBytes, IsBulk: true}
+	for {
+		page, err := shards.ReadTail(ctx, request)
+		if err != nil {
+			return barrier, nil, err
+		}
+		if page.IsReset {
+			barrier, pages = page, nil
+		}
+		if pages = append(pages, page); page.Offsets.End >= barrier.HeadOffset {
+			return barrier, pages, nil
+		}
+		request.StartAtManifest, request.Cursor, request.EndOffset = false, page.Offsets.End, barrier.HeadOffset
+	}
+}
+
+func (s *Snapshot) loadPartitions(ctx context.Context, fetcher table.Fetcher, barrier *shard.Tail, tails []shard.Tail) error {
+	s.partitions = make([]*table.Table, 1<<barrier.PartitionBits)
+	loads, ctx := errgroup.WithContext(ctx)
+	loads.SetLimit(partitionConcurrency)
+	for index := range s.partitions {
+		loads.Go(func() (err error) {
+			hashes := collection.HashRange{Prefix: uint32(index), Bits: barrier.PartitionBits}
+			config := table.Config{Space: barrier.Space, Dimension: barrier.Dimension, Hashes: hashes, Fetcher: fetcher}
+			s.partitions[index], err = table.Load(ctx, config, barrier.Manifest)
+			for page := 0; page < len(tails) && err == nil; page++ {
+				err = s.partitions[index].ApplyBatches(ctx, tails[page].Offsets.Start, tails[page].Batches)
+			}
+			return err
+		})
+	}
+	if err := loads.Wait(); err != nil {
+		return err
+	}
+	for _, partition := range s.partitions {
+		s.RowCount += int64(partition.GetRowCount())
+	}
+	return nil
+}
+
+// Close releases the tables and the hold.
+func (s *Snapshot) Close() {
+	for _, partition := range s.partitions {
+		if partition != nil {
+			partition.Close()
+		}
+	}
+	s.releaseHold()
+}
+
+// readPartition sends the rows of one partition in insertion order, and closes pages at their end.
+func (s *Snapshot) readPartition(ctx context.Context, partition *table.Table, pages chan<- []table.Row) error {
+	maxLimit := max(pageRowCount/len(s.partitions), minPageRowCount)
+	request := table.GetRequest{Limit: maxLimit, Include: table.IncludeVector | table.IncludeDocument | table.IncludeURI | table.IncludeMetadata}
+	for {
+		if request.MaxResultBytes = maxPageBytes / len(s.partitions); request.Limit == 1 {
+			request.MaxResultBytes = 0
+		}
+		encoded, err := partition.Get(ctx, &request)
+		if errcode.GetCode(err) == errcode.TooLarge {
+			request.Limit /= 2
+			continue
+		} else if err != nil {
+			return err
+		} else if len(encoded) == 0 {
+			close(pages)
+			return nil
+		}
+		rows := make([]table.Row, 0, request.Limit)
+		for row := range encoded.IterateRows() {
+			rows = append(rows, row)
+		}
+		select {
+		case pages <- rows:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		request.InsertionOffsets.Start = rows[len(rows)-1].InsertionOffset + 1
+		if len(encoded) < maxPageBytes/len(s.partitions)/4 {
+			request.Limit = min(2*request.Limit, maxLimit)
+		}
+	}
+}
+
+// readPages emits all rows in insertion order. Each partition fetches its next page meanwhile.
+func (s *Snapshot) readPages(ctx context.Context, emit func([]table.Row) error) error {
+	readers, ctx := errgroup.WithContext(ctx)
+	cursors := make([]*partitionCursor, len(s.partitions))
+	for index, partition := range s.partitions {
+		cursor := &partitionCursor{pages: make(chan []table.Row)}
+		cursors[index] = cursor
+		readers.Go(func() error { return s.readPartition(ctx, partition, cursor.pages) })
+	}
+	readers.Go(func() error { return mergePartitions(ctx, cursors, emit) })
+	return readers.Wait()
+}
+
+type partitionCursor struct {
+	pages   chan []table.Row
+	rows    []table.Row
+	isEnded bool
+}
+
+func mergePartitions(ctx context.Context, cursors []*partitionCursor, emit func([]table.Row) error) error {
+	var page []table.Row
+	for pageBytes := 0; ; {
+		var first *partitionCursor
+		for _, cursor := range cursors {
+			if len(cursor.rows) == 0 && !cursor.isEnded {
+				select {
+				case cursor.rows = <-cursor.pages:
+					cursor.isEnded = cursor.rows == nil
+				case <-ctx.Done():
+					return context.Cause(ctx)
+				}
+			}
+			if !cursor.isEnded && (first == nil || cursor.rows[0].InsertionOffset < first.rows[0].InsertionOffset) {
+				first = cursor
+			}
+		}
+		if first == nil {
+			return emit(page)
+		}
+		row := first.rows[0]
+		page, first.rows = append(page, row), first.rows[1:]
+		if pageBytes += len(row.ID) + 4*len(row.Vector) + len(row.Document) + len(row.URI) + len(row.Metadata); pageBytes >= maxMergedBytes {
+			if err := emit(page); err != nil {
+				return err
+			}
+			page, pageBytes = nil, 0
+		}
+	}
+}
