@@ -52,12 +52,13 @@ func newLogCommand() *cobra.Command {
 	member.addFlags(flags, "127.0.0.1:7000")
 	flags.StringSliceVar(&founders, "initial-cluster", nil, "NAME=HOST:PORT[@ZONE] of every founding log node; equal on all of them, at every start")
 	addShardFlags(flags, &config.InitialCluster.ShardCount, &config.InitialCluster.ReplicationFactor)
+	flags.IntVar(&config.InitialCluster.CellSize, "cell-size", 0, "log nodes that share their shards, fixed at creation (default: the replication factor)")
 	flags.AddFlagSet(newLogPolicyFlags(&config))
 	return command
 }
 
 func addShardFlags(flags *pflag.FlagSet, shardCount, replicationFactor *int) {
-	flags.IntVar(shardCount, "shards", 0, "number of data shards, fixed at creation (default: one per founding log node)")
+	flags.IntVar(shardCount, "shards", 0, "number of data shards, fixed at creation (default: 10 per founding log node, at most 1024)")
 	flags.IntVar(replicationFactor, "replication-factor", 0, "replicas per shard, fixed at creation: 1, 3 or 5 (default 3, or 1 with fewer than 3 log nodes)")
 }
 

@@ -42,7 +42,7 @@ func StartCompactor(ctx context.Context, config CompactorConfig) (*Node, error) 
 	settings := config.Compactor
 	settings.Log, settings.Store, settings.Cache = client, config.Store, cache
 	settings.Logger, settings.Registerer = config.Logger, config.Registerer
-	router := routing.NewRouter(routing.Config{GetAddresses: (&addressLister{member: member}).GetQueryAddresses})
+	router := routing.NewRouter(routing.Config{GetMap: member.GetMap})
 	settings.GetCacheOwner = func(id collection.ID) string { return router.RouteCollection(id).Owner.Address }
 	node.addClose(compactor.Start(settings).Close)
 

@@ -55,7 +55,7 @@ func StartLog(ctx context.Context, config LogConfig) (*Node, error) {
 	})
 	restored := &backup.InitialLoader{Store: config.Store, ShardCount: initialCluster.ShardCount, Logger: config.Logger}
 	logNode, err := lognode.Start(lognode.Config{
-		Name: config.Name, Zone: config.Zone, Address: config.Address, ListenAddress: config.ListenAddress,
+		Name: config.Name, Zone: config.Zone, Machine: config.Machine, Address: config.Address, ListenAddress: config.ListenAddress,
 		InitialCluster: config.InitialCluster, Seeds: config.Seeds,
 		Directory: config.Directory, FS: config.FS, Network: config.Network, ObjectStore: config.Store,
 		WALBytes: config.WALBytes, CacheBytes: config.CacheBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,

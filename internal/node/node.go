@@ -33,6 +33,9 @@ const leaveTimeout = time.Second
 type Config struct {
 	// Name is stable and unique in the cluster.
 	Name, Zone string
+	// Machine and IsPool are those of placement.Node.
+	Machine string
+	IsPool  bool
 	// Address is the advertised RPC address, and the default of ListenAddress. A compactor has neither.
 	Address, ListenAddress string
 	// Seeds holds the RPC addresses of some log nodes.
@@ -165,7 +168,7 @@ func (n *Node) joinCluster(
 	config *Config, role membership.Role, client *logclient.Client, getStatistics func() map[string]float64,
 ) (*membership.Member, *atomic.Bool) {
 	member := membership.StartMember(membership.MemberConfig{
-		Node:   membership.Node{Name: config.Name, Role: role, Address: config.Address, Zone: config.Zone},
+		Node:   membership.Node{Name: config.Name, Role: role, Address: config.Address, Zone: config.Zone, Machine: config.Machine, IsPool: config.IsPool},
 		Client: client, GetStatistics: getStatistics, Logger: config.Logger,
 	})
 	var hasJoined atomic.Bool

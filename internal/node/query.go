@@ -50,7 +50,7 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 		return node.abortStart(fmt.Errorf("listen on address=%s: %w", config.ListenAddress, err))
 	}
 
-	// The service needs the member's node list, and the member's heartbeats report the service's status.
+	// The service needs the member's map, and the member's heartbeats report the service's status.
 	var startedService atomic.Pointer[query.Service]
 	var startedGateway atomic.Pointer[gateway.Gateway]
 	member, hasJoined := node.joinCluster(&config.Config, membership.RoleQuery, client, func() map[string]float64 {
@@ -60,7 +60,7 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	server.SetIdentity(config.Name, config.Address)
 	node.addClose(peers.Close)
 	settings := config.Query
-	settings.Address, settings.Nodes, settings.Server, settings.Peers = config.Address, &addressLister{member: member}, server, peers
+	settings.Address, settings.GetMap, settings.Server, settings.Peers = config.Address, member.GetMap, server, peers
 	settings.Shards, settings.Blobs, settings.Logger, settings.Registerer = shards, cache, config.Logger, config.Registerer
 	service := query.NewService(settings)
 	startedService.Store(service)
@@ -126,28 +126,4 @@ func collectQueryStatistics(service *query.Service, httpServer *gateway.Gateway,
 	}
 	maps.Copy(statistics, httpServer.GetStatistics())
 	return statistics
-}
-
-// addressLister is the query.NodeLister of a member. It converts each version of the node list once.
-type addressLister struct {
-	member *membership.Member
-	latest atomic.Pointer[addressList]
-}
-
-type addressList struct {
-	source    *membership.QueryNodes
-	addresses []string
-}
-
-// GetQueryAddresses implements query.NodeLister.
-func (l *addressLister) GetQueryAddresses() []string {
-	source, list := l.member.GetQueryNodes(), l.latest.Load()
-	if list == nil || list.source != source {
-		list = &addressList{source: source}
-		for _, node := range source.Nodes {
-			list.addresses = append(list.addresses, node.Address)
-		}
-		l.latest.Store(list)
-	}
-	return list.addresses
 }

@@ -217,7 +217,7 @@ func TestDiskCacheFollowsManifestsAndOwnership(t *testing.T) {
 		for _, model := range models[20:40] {
 			model.checkTier(cluster.nodes[0], TierDisk)
 		}
-		cluster.addresses.Store(new(cluster.GetQueryAddresses()[:1]))
+		cluster.publishNodes(cluster.nodes[:1])
 		time.Sleep(15 * time.Second)
 		for _, model := range models[40:] {
 			model.checkTier(cluster.nodes[0], TierDisk)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +15,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/log/statemachine/statemachinetest"
+	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/placement/placementtest"
 	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/objectstore"
@@ -35,15 +36,15 @@ type clusterOptions struct {
 
 // testCluster runs query nodes, the collections service and a compactor on an in-memory network and object store.
 type testCluster struct {
-	t         testing.TB
-	options   clusterOptions
-	directory string
-	log       *statemachinetest.Cluster
-	shards    *shard.Client
-	store     *objectstore.Memory
-	network   *rpctest.Network
-	nodes     []*testNode
-	addresses atomic.Pointer[[]string]
+	t          testing.TB
+	options    clusterOptions
+	directory  string
+	log        *statemachinetest.Cluster
+	shards     *shard.Client
+	store      *objectstore.Memory
+	network    *rpctest.Network
+	nodes      []*testNode
+	currentMap atomic.Pointer[placement.Map]
 	// These count the requests of the query nodes, without those of the compactor and the test.
 	barrierCount, hintCount, fetchCount atomic.Int64
 	// interceptBarrier runs after the log has answered a query node's read, and interceptFetch before its GET.
@@ -145,7 +146,7 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 		log: statemachinetest.NewCluster(2, shard.NewService(options.shard)),
 	}
 	cluster.shards = shard.NewClient(cluster.log)
-	cluster.addresses.Store(new([]string))
+	cluster.publishNodes(nil)
 	blobs, err := blobcache.Open(blobcache.Config{Store: cluster.store})
 	requireNoError(t, err)
 	running := compactor.Start(compactor.Config{Log: cluster.log, Store: cluster.store, Cache: blobs, Concurrency: 8})
@@ -163,7 +164,14 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 	return cluster
 }
 
-func (c *testCluster) GetQueryAddresses() []string { return *c.addresses.Load() }
+// publishNodes replaces the placement map with one of nodes.
+func (c *testCluster) publishNodes(nodes []*testNode) {
+	var addresses []string
+	for _, node := range nodes {
+		addresses = append(addresses, node.address)
+	}
+	c.currentMap.Store(placementtest.NewMap(c.log.GetShardCount(), placementtest.DescribeQueryNodes(addresses...)...))
+}
 
 func (c *testCluster) addNode() *testNode {
 	node := &testNode{address: fmt.Sprintf("query%d:1", len(c.nodes))}
@@ -172,7 +180,7 @@ func (c *testCluster) addNode() *testNode {
 	}
 	c.startNode(node)
 	c.nodes = append(c.nodes, node)
-	c.addresses.Store(new(append(slices.Clone(c.GetQueryAddresses()), node.address)))
+	c.publishNodes(c.nodes)
 	return node
 }
 
@@ -181,7 +189,7 @@ func (c *testCluster) startNode(node *testNode) {
 	listener, err := host.Listen(node.address)
 	requireNoError(c.t, err)
 	config := c.options.query
-	config.Address, config.Nodes, config.Shards = node.address, c, shard.NewClient(interceptedLog{c.log, c})
+	config.Address, config.GetMap, config.Shards = node.address, c.currentMap.Load, shard.NewClient(interceptedLog{c.log, c})
 	config.Server, config.Peers = rpc.NewServer(), rpc.NewClient(host, rpc.ClientOptions{})
 	config.Blobs, err = blobcache.Open(blobcache.Config{
 		Store: interceptedStore{c.store, c}, Directory: node.cacheDirectory, CapacityBytes: c.options.diskCacheBytes,

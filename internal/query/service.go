@@ -23,6 +23,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -35,19 +36,12 @@ import (
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
-// NodeLister gives the live query nodes. It is called on every request.
-type NodeLister interface {
-	// GetQueryAddresses returns their RPC addresses, as the same immutable slice until the set changes. An
-	// address is also the node's identity in rendezvous hashing, so it should survive a restart.
-	GetQueryAddresses() []string
-}
-
 // Config holds the dependencies and limits of a Service. Zero limits get their defaults.
 type Config struct {
-	// Address is this node's RPC address, as Nodes reports it.
+	// Address is this node's RPC address, as in the placement map.
 	Address string
-	// Nodes is nil for a node that owns everything. Such a node needs neither Server nor Peers.
-	Nodes  NodeLister
+	// GetMap is nil for a node that owns everything. Such a node needs neither Server nor Peers.
+	GetMap func() *placement.Map
 	Shards *shard.Client
 	Blobs  *blobcache.Cache
 	// Server receives the query methods. Peers calls them on other nodes; close it after the Service.
@@ -110,14 +104,10 @@ func NewService(config Config) *Service {
 	config.MaxLoadCount = cmp.Or(config.MaxLoadCount, 24*max(2, runtime.GOMAXPROCS(0)))
 	config.HedgeDelay = cmp.Or(config.HedgeDelay, 150*time.Millisecond)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	getAddresses := func() []string { return nil }
-	if config.Nodes != nil {
-		getAddresses = config.Nodes.GetQueryAddresses
-	}
 	s := &Service{
 		config: config,
 		router: routing.NewRouter(routing.Config{
-			LocalAddress: config.Address, GetAddresses: getAddresses, IsReachable: config.Peers.IsReachable,
+			LocalAddress: config.Address, GetMap: config.GetMap, IsReachable: config.Peers.IsReachable,
 			HotReadRate: cmp.Or(config.HotReadRate, 2000),
 		}),
 		searcher:       index.NewSearcher(index.SearcherConfig{}),

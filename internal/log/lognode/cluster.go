@@ -2,13 +2,14 @@ package lognode
 
 import (
 	"cmp"
-	"maps"
+	"context"
 	"slices"
 
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
 )
 
@@ -25,9 +26,9 @@ func (n *Node) runMembership() {
 	n.client = client
 	close(n.connected)
 	member := membership.StartMember(membership.MemberConfig{
-		Node:   membership.Node{Name: n.config.Name, Role: membership.RoleLog, Address: n.config.Address, Zone: n.config.Zone},
-		Client: client, Logger: n.config.Logger,
-		GetStatistics: n.collectStatistics, GetShardReports: n.collectShardReports, OnPlacement: n.applyPlacement, OnRetired: n.setFailure,
+		Node:   membership.Node{Name: n.config.Name, Role: membership.RoleLog, Address: n.config.Address, Zone: n.config.Zone, Machine: n.config.Machine},
+		Client: client, Logger: n.config.Logger, ReportRequests: n.reportRequests,
+		GetStatistics: n.collectStatistics, GetLogReport: n.collectLogReport, OnMap: n.applyMap, OnRetired: n.setFailure,
 	})
 	<-n.ctx.Done()
 	// The client closes first, because that is what interrupts an ambiguous proposal.
@@ -35,74 +36,46 @@ func (n *Node) runMembership() {
 	member.Close()
 }
 
-func convertPlacement(placement *membership.Placement) map[statemachine.ShardID][]multiraft.Node {
+func listDesiredNodes(current *placement.Map) map[statemachine.ShardID][]multiraft.Node {
 	groups := map[statemachine.ShardID][]multiraft.Node{}
-	for shard := range statemachine.ShardID(len(placement.Targets)) {
-		for _, node := range placement.GetTargetNodes(shard) {
+	for shard := range statemachine.ShardID(len(current.Shards)) {
+		for _, node := range current.Shards[shard].Replicas {
 			groups[shard] = append(groups[shard], multiraft.Node{Name: node.Name, Address: node.Address})
 		}
 	}
 	return groups
 }
 
-func (n *Node) applyPlacement(placement *membership.Placement) {
-	if n.recordShardCount(len(placement.Targets)-1) != nil {
+func (n *Node) applyMap(current *placement.Map) {
+	if n.recordShardCount(current.GetShardCount()) != nil {
 		return
 	}
-	for shard, nodes := range convertPlacement(placement) {
+	for shard, nodes := range listDesiredNodes(current) {
 		n.host.SetDesiredReplicas(shard, nodes)
 	}
-	n.placement.Store(placement)
+	n.currentMap.Store(current)
 }
 
-func (n *Node) collectShardReports() []membership.ShardReport {
-	var reports []membership.ShardReport
-	for shard, replica := range n.getReplicas() {
-		status := replica.handle.GetStatus()
-		if !status.IsLeader {
-			continue
-		}
-		report := membership.ShardReport{Shard: shard, Term: status.Term}
-		for _, member := range status.Members {
-			if member.IsLearner {
-				report.Learners = append(report.Learners, member.Name)
-			} else {
-				report.Voters = append(report.Voters, member.Name)
-			}
-		}
-		reports = append(reports, report)
+// loadInitialKeys stores the shard count with each initial replica, so that later starts do not depend on its default.
+func (n *Node) loadInitialKeys(ctx context.Context, shard statemachine.ShardID, writer statemachine.ChangeWriter) error {
+	writer.SetKey([]byte(HeaderKey), appendShardHeader(nil, shardHeader{shardCount: n.config.InitialCluster.ShardCount}))
+	if n.config.LoadInitialKeys == nil {
+		return nil
 	}
-	return reports
-}
-
-func (n *Node) collectStatistics() map[string]float64 {
-	statistics := map[string]float64{"wal_usage": n.getDiskUsage(), "command_bytes_in_flight": float64(n.commandBytes.used.Load())}
-	if n.config.GetStatistics != nil {
-		maps.Copy(statistics, n.config.GetStatistics())
-	}
-	return statistics
-}
-
-// getDiskUsage returns the highest statemachine.LogStatus.DiskUsage of the local replicas.
-func (n *Node) getDiskUsage() float64 {
-	diskUsage := 0.0
-	for _, replica := range n.getReplicas() {
-		diskUsage = max(diskUsage, replica.handle.GetLogStatus().DiskUsage)
-	}
-	return diskUsage
+	return n.config.LoadInitialKeys(ctx, shard, writer)
 }
 
 // IsReady reports whether the node is registered and is a recovered voter, with a known leader, of every shard placed on it.
 func (n *Node) IsReady() bool {
-	placement := n.placement.Load()
-	if placement == nil || n.Err() != nil {
+	current := n.currentMap.Load()
+	if current == nil || n.Err() != nil {
 		return false
 	}
-	for shard, target := range placement.Targets {
-		if !slices.Contains(target, n.config.Name) {
+	for shard, assignment := range current.Assignments {
+		if !slices.Contains(assignment.Replicas, n.config.Name) {
 			continue
 		}
-		replica := n.getReplicas()[statemachine.ShardID(shard)]
+		replica := n.getReplicas()[shard]
 		if replica == nil {
 			return false
 		}
@@ -123,12 +96,12 @@ func (n *Node) IsLeader(shard statemachine.ShardID) bool { return n.getLeadershi
 // buildRoute combines the placement, which may be stale or unknown, with the Raft configurations of the local replicas.
 func (n *Node) buildRoute(shard statemachine.ShardID) *logproto.Route {
 	route := &logproto.Route{ShardCount: int(n.shardCount.Load()), Leader: n.getRemoteLeader(shard)}
-	placement := cmp.Or(n.placement.Load(), n.initialPlacement)
-	for _, node := range placement.LogNodes {
+	current := cmp.Or(n.currentMap.Load(), n.initialMap)
+	for _, node := range current.LogNodes {
 		route.LogNodes = append(route.LogNodes, node.Address)
 	}
-	for _, node := range placement.GetTargetNodes(shard) {
-		route.Replicas = append(route.Replicas, node.Address)
+	for _, name := range current.Assignments[shard].Replicas {
+		route.Replicas = append(route.Replicas, current.Members[name].Address)
 	}
 	for replicaShard, replica := range n.getReplicas() {
 		for _, member := range replica.handle.GetStatus().Members {

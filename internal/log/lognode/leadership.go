@@ -20,9 +20,10 @@ type leadership struct {
 	startShardTime statemachine.Time
 	startTime      time.Time
 	// ctx is canceled when the leadership ends.
-	ctx    context.Context
-	cancel context.CancelFunc
-	reads  readQueue
+	ctx      context.Context
+	cancel   context.CancelFunc
+	reads    readQueue
+	requests requestMeter
 
 	mutex sync.Mutex // guards the fields below and the mutable fields of the proposals
 	// proposals holds each command from its arrival until it is answered. It is nil after the leadership has ended.
@@ -78,6 +79,12 @@ func (l *leadership) endLeadership() {
 		l.expiryTimer.Stop()
 	}
 	l.proposals, l.queue = nil, nil
+}
+
+// countRequest records a read barrier, or a command of commandBytes.
+func (l *leadership) countRequest(commandBytes int) {
+	l.requests.count.Add(1)
+	l.replica.node.background.countRequest(commandBytes)
 }
 
 func (l *leadership) getTime() statemachine.Time {

@@ -28,6 +28,7 @@ import (
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/objectstore"
@@ -46,7 +47,7 @@ type Config struct {
 	Name string
 	// Address is the advertised RPC address, and the default of ListenAddress.
 	Address, ListenAddress string
-	Zone                   string
+	Zone, Machine          string
 	Directory              string
 	// FS defaults to vfs.Default.
 	FS      vfs.FS
@@ -84,10 +85,11 @@ type Node struct {
 	metrics *metrics
 	// replicas holds the started replicas. The map is immutable; only the Raft goroutine replaces it.
 	replicas atomic.Pointer[map[statemachine.ShardID]*replica]
-	// placement is the latest from the system shard, or nil.
-	placement atomic.Pointer[membership.Placement]
-	// initialPlacement gives routing hints until placement is known. It is empty unless this is a founding node.
-	initialPlacement *membership.Placement
+	// currentMap is the latest from the system shard, or nil.
+	currentMap atomic.Pointer[placement.Map]
+	// initialMap gives routing hints until currentMap is known. It is empty unless this is a founding node.
+	initialMap     *placement.Map
+	reportRequests chan struct{}
 	// shardCount is zero until known.
 	shardCount                          atomic.Int64
 	commandBytes, pacedBytes, readBytes byteBudget
@@ -111,6 +113,8 @@ type Node struct {
 
 // Start recovers the node's state and starts serving. It does not wait for a quorum.
 func Start(config Config) (*Node, error) {
+	// The default applies only to a new cluster. An existing one has its count on disk.
+	requiredShardCount := config.InitialCluster.ShardCount
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
@@ -119,10 +123,13 @@ func Start(config Config) (*Node, error) {
 		return nil, fmt.Errorf("listen on address=%s: %w", config.ListenAddress, err)
 	}
 	node := newNode(config)
+	if len(config.InitialCluster.LogNodes) > 0 {
+		node.shardCount.Store(int64(requiredShardCount))
+	}
 	node.host, err = multiraft.Open(multiraft.Config{
 		Node:      multiraft.Node{Name: config.Name, Address: config.Address},
 		Directory: config.Directory, FS: config.FS, Network: config.Network, Server: node.server, Store: config.ObjectStore,
-		InitialGroups: convertPlacement(node.initialPlacement), LoadInitialKeys: config.LoadInitialKeys,
+		InitialGroups: listDesiredNodes(node.initialMap), LoadInitialKeys: node.loadInitialKeys,
 		NewApplication: func(handle *multiraft.Replica) multiraft.Application { return newReplica(node, handle) },
 		WALBytes:       config.WALBytes, CacheBytes: config.CacheBytes,
 		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,
@@ -170,7 +177,7 @@ func (c *Config) applyDefaults() error {
 
 func newNode(config Config) *Node {
 	node := &Node{
-		config: config, server: rpc.NewServer(), initialPlacement: &membership.Placement{},
+		config: config, server: rpc.NewServer(), initialMap: &placement.Map{}, reportRequests: make(chan struct{}, 1),
 		largeReadSlots: make(chan struct{}, largeReadConcurrency), connected: make(chan struct{}),
 		replyBuffers: sync.Pool{New: func() any { return new([]byte) }}, background: backgroundPacer{windowStartTime: time.Now()},
 	}
@@ -180,8 +187,7 @@ func newNode(config Config) *Node {
 	node.failure, node.setFailure = context.WithCancelCause(context.Background())
 	node.replicas.Store(&map[statemachine.ShardID]*replica{})
 	if len(config.InitialCluster.LogNodes) > 0 {
-		node.initialPlacement = config.InitialCluster.ComputePlacement()
-		node.shardCount.Store(int64(config.InitialCluster.ShardCount))
+		node.initialMap = config.InitialCluster.ComputeMap()
 	}
 	node.metrics = newMetrics(node)
 	node.closeNode = sync.OnceValue(func() error {

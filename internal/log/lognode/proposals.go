@@ -57,7 +57,7 @@ func (l *leadership) submitProposal(attempt *proposal) {
 		l.sendStatus(attempt.call, recorded.status, recorded.payload)
 	}
 	if isNew {
-		l.replica.node.background.countRequest(len(attempt.command.Body))
+		l.countRequest(len(attempt.command.Body))
 		l.admitProposal(attempt, false)
 	}
 }

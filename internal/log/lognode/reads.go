@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -75,7 +76,7 @@ func (l *leadership) submitRead(pending *read, needsBarrier bool) {
 		l.enqueueRead(pending)
 		return
 	}
-	l.replica.node.background.countRequest(0)
+	l.countRequest(0)
 	pending.arrivalTime, pending.hasBarrier = l.getTime(), true
 	l.replica.handle.RecordArrival()
 	// Reads share a round only if it starts after their arrival (I9).
@@ -125,6 +126,8 @@ func (l *leadership) executeRead(ready *read) {
 		node.metrics.barrierSeconds.Observe(time.Duration(ready.query.Time - ready.arrivalTime).Seconds())
 	}
 	switch {
+	case err == nil && reply.Await != nil:
+		l.startLongPoll(ready, reply.Await)
 	case err != nil || reply.Complete == nil:
 		l.finishRead(ready, reply.Body, err)
 	case reply.PayloadBytes < largeReadBytes:
@@ -132,6 +135,16 @@ func (l *leadership) executeRead(ready *read) {
 	default:
 		l.startLargeRead(ready, reply)
 	}
+}
+
+func (l *leadership) startLongPoll(ready *read, await func(context.Context) []byte) {
+	l.replica.node.goroutines.Go(func() {
+		if body := await(l.ctx); l.ctx.Err() == nil {
+			l.finishRead(ready, body, nil)
+		} else {
+			l.redirectRead(ready)
+		}
+	})
 }
 
 func (l *leadership) startLargeRead(ready *read, reply statemachine.Reply) {

@@ -90,6 +90,7 @@ func (r *replica) SetLeadership(state multiraft.Leadership) {
 	}
 	if state.IsLeader {
 		r.leadership.Store(startLeadership(r, state.Term, r.header.time))
+		r.node.requestReport()
 	}
 }
 

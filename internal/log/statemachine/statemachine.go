@@ -95,6 +95,9 @@ type Reply struct {
 	// Complete, if not nil, receives Body after the machine's lock is released and returns the final body.
 	// It must not touch the machine's mutable state. It may append to body, which the host reuses afterwards.
 	Complete func(body []byte, payloads PayloadReader) ([]byte, error)
+	// Await, if not nil, makes the read a long poll, and replaces the other fields. The host calls it on a goroutine of its
+	// own without the machine's lock, and does not modify the body that it returns. It must return when ctx ends.
+	Await func(ctx context.Context) []byte
 	// PayloadBytes estimates what Complete reads, so that the host runs large reads on another goroutine.
 	PayloadBytes int
 	// IsBackground lets a busy host delay a large read, for which no client request waits.

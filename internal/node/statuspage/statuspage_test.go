@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
 )
 
@@ -37,8 +38,8 @@ func requirePage(t *testing.T, status *membership.Status, statusErr error, expec
 func TestPageShowsStatisticsAndProblemsAsText(t *testing.T) {
 	requirePage(t, &membership.Status{
 		Nodes: []membership.NodeStatus{
-			{Node: membership.Node{Name: "log<i>", Role: membership.RoleLog, Zone: "<i>", Address: "<i>"}, HeartbeatAge: 7 * time.Second},
-			{Node: membership.Node{Name: "query", Role: membership.RoleQuery}, IsLive: true, Statistics: map[string]float64{
+			{Member: placement.Member{Node: membership.Node{Name: "log<i>", Role: membership.RoleLog, Zone: "<i>", Address: "<i>"}}, HeartbeatAge: 7 * time.Second},
+			{Member: placement.Member{Node: membership.Node{Name: "query", Role: membership.RoleQuery}}, IsLive: true, Statistics: map[string]float64{
 				"read_p99_seconds": 0.025, "recall": 0.975, "recall_sample_count": 4, "cold_read_count": 1, "warm_read_count": 7,
 			}},
 		},

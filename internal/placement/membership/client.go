@@ -58,7 +58,7 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	if err := proposeCommand(ctx, c.client, commandRemove, name); err != nil {
 		return err
 	}
-	for clock.SleepFor(ctx, planInterval) {
+	for clock.SleepFor(ctx, layoutInterval) {
 		if status, err := c.GetStatus(ctx); err == nil && slices.Contains(status.RetiredNames, name) {
 			return nil
 		}

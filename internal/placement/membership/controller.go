@@ -4,21 +4,24 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
-// planInterval is the time between two comparisons of the heartbeats with the replicated state.
-const planInterval = 500 * time.Millisecond
-
-// retirementTimeout keeps a plan within maxObservationGap while the object store stalls.
-const retirementTimeout = time.Second
+const (
+	// planInterval bounds the delay between a leader's first report and its appearance in the map.
+	planInterval = 100 * time.Millisecond
+	// layoutInterval is the time between two comparisons of all else in the heartbeats with the replicated state.
+	layoutInterval = 500 * time.Millisecond
+	// retirementTimeout keeps a plan within maxObservationGap while the object store stalls.
+	retirementTimeout = time.Second
+)
 
 // ServiceConfig configures the membership service. The zero value describes a cluster of one log node, for unit tests.
 type ServiceConfig struct {
@@ -31,7 +34,7 @@ type ServiceConfig struct {
 	Logger     *slog.Logger
 }
 
-// NewService returns the membership service. Its leader task creates the cluster, expires silent nodes and moves replicas.
+// NewService returns the membership service. Its leader task creates the cluster, expires silent nodes and runs the planner.
 func NewService(config ServiceConfig) statemachine.Service {
 	config.ReplacementDelay = cmp.Or(config.ReplacementDelay, DefaultReplacementDelay)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -54,6 +57,8 @@ type controller struct {
 	config ServiceConfig
 	client statemachine.Client
 	id     uint64
+	// loggedBackoffs is from the last logged layout.
+	loggedBackoffs map[string]placement.Backoff
 }
 
 func (c *controller) executePlan(ctx context.Context) error {
@@ -69,9 +74,24 @@ func (c *controller) executePlan(ctx context.Context) error {
 		if plan.isEmpty() {
 			return nil
 		}
-		c.config.Logger.Info("changing membership", "expired_nodes", plan.ExpiredNames, "dead_log_nodes", plan.DeadNames, "targets", plan.Targets)
+		c.logPlan(&plan)
 		return proposeCommand(ctx, c.client, commandApplyPlan, plan)
 	})
+}
+
+func (c *controller) logPlan(plan *plan) {
+	if len(plan.ExpiredNames)+len(plan.DeadNames) > 0 {
+		c.config.Logger.Info("changing membership", "expired_nodes", plan.ExpiredNames, "dead_log_nodes", plan.DeadNames)
+	}
+	if plan.Targets == nil {
+		return
+	}
+	for name, backoff := range plan.Backoffs {
+		if backoff.Level != c.loggedBackoffs[name].Level {
+			c.config.Logger.Warn("setting the load share of a slow node", "node", name, "load_share", backoff.GetLoadShare(), "hold_down", backoff.HoldDown)
+		}
+	}
+	c.loggedBackoffs = plan.Backoffs
 }
 
 // retireNode reports whether ServiceConfig.RetireNode succeeded. The next plan repeats a failed call.
@@ -89,19 +109,22 @@ func (c *controller) retireNode(ctx context.Context, name string) bool {
 }
 
 func (p *plan) isEmpty() bool {
-	return len(p.ExpiredNames)+len(p.DeadNames)+len(p.RetiredNames)+len(p.Targets) == 0
+	return len(p.ExpiredNames)+len(p.DeadNames)+len(p.RetiredNames)+len(p.Targets)+len(p.Leaders) == 0 && p.MinMapVersion == 0
 }
 
 func (c *controller) createCluster(ctx context.Context) error {
 	cluster := c.config.InitialCluster
 	if len(cluster.LogNodes) == 0 {
-		cluster = InitialCluster{LogNodes: []Node{{Name: "log-0", Address: "log-0"}}, ShardCount: c.client.GetShardCount()}
+		cluster.LogNodes = []Node{{Name: "log-0", Address: "log-0"}}
 	}
+	cluster.ShardCount = c.client.GetShardCount()
 	cluster, err := cluster.ApplyDefaults()
 	if err != nil {
 		return err
 	}
-	return proposeCommand(ctx, c.client, commandCreate, createCommand{ReplicationFactor: cluster.ReplicationFactor, Placement: *cluster.ComputePlacement()})
+	return proposeCommand(ctx, c.client, commandCreate, createCommand{
+		ReplicationFactor: cluster.ReplicationFactor, CellSize: cluster.CellSize, Placement: *cluster.computePlacement(),
+	})
 }
 
 // encodePlanLocked returns the encoded plan, or nil if nothing should change.
@@ -109,36 +132,61 @@ func (m *machine) encodePlanLocked(now statemachine.Time) []byte {
 	if !m.state.isCreated() {
 		return wire.Marshal(plan{NeedsCreation: true})
 	}
-	maps.DeleteFunc(m.observations.heartbeats, func(name string, _ receivedHeartbeat) bool {
-		_, isRegistered := m.state.Nodes[name]
-		return !isRegistered
-	})
-	plan := plan{PlacementVersion: m.state.PlacementVersion, RetiredNames: m.state.listRetiredNames(false)}
-	var candidates []candidateNode
-	for name, registered := range m.state.Nodes {
-		silence := m.observations.getSilenceLocked(registered, now)
-		if registered.Node.Role != RoleLog {
-			if silence >= LivenessTimeout {
-				plan.ExpiredNames = append(plan.ExpiredNames, name)
-			}
-			continue
+	plan := plan{PlacementVersion: m.state.PlacementVersion, Leaders: map[statemachine.ShardID]leaderRecord{}}
+	reports := m.collectReportsLocked(now)
+	for _, report := range reports {
+		if report.Term > m.state.Leaders[report.Shard].Term {
+			plan.Leaders[report.Shard] = leaderRecord{Name: report.leader, Term: report.Term}
 		}
-		if registered.State == StateActive && silence >= max(m.replacementDelay, LivenessTimeout) {
-			plan.DeadNames = append(plan.DeadNames, name)
+	}
+	if now >= m.observations.nextLayoutTime {
+		m.observations.nextLayoutTime = now + statemachine.Time(layoutInterval)
+		m.planNodesLocked(&plan, now)
+		if layout := m.observations.planner.PlanLayout(&m.state.Layout, m.buildObservationLocked(reports, now)); !layout.IsEqual(&m.state.Layout) {
+			plan.Layout = layout
 		}
-		candidates = append(candidates, candidateNode{
-			Node: registered.Node, isActive: registered.State == StateActive, isLive: m.observations.isLiveLocked(name, now),
-		})
-	}
-	isConverged := make([]bool, len(m.state.Targets))
-	for shard, report := range m.collectReportsLocked(now) {
-		isConverged[shard] = report.matchesTarget(m.state.Targets[shard])
-	}
-	if targets := improveTargets(candidates, m.state.Targets, isConverged); !slices.EqualFunc(targets, m.state.Targets, slices.Equal) {
-		plan.Targets = targets
 	}
 	if plan.isEmpty() {
 		return nil
 	}
 	return wire.Marshal(plan)
+}
+
+// planNodesLocked adds the silent and the removed nodes to plan.
+func (m *machine) planNodesLocked(plan *plan, now statemachine.Time) {
+	plan.RetiredNames = m.state.listRetiredNames(false)
+	for name, received := range m.observations.heartbeats {
+		if _, isRegistered := m.state.Nodes[name]; !isRegistered {
+			delete(m.observations.heartbeats, name)
+		} else if received.MapVersion != nil && *received.MapVersion > m.state.MapVersion {
+			plan.MinMapVersion = max(plan.MinMapVersion, *received.MapVersion)
+		}
+	}
+	for name, registered := range m.state.Nodes {
+		switch silence := m.observations.getSilenceLocked(registered, now); {
+		case silence < LivenessTimeout:
+		case registered.Node.Role != RoleLog:
+			plan.ExpiredNames = append(plan.ExpiredNames, name)
+		case registered.State == StateActive && silence >= m.replacementDelay:
+			plan.DeadNames = append(plan.DeadNames, name)
+		}
+	}
+}
+
+func (m *machine) buildObservationLocked(reports []leaderReport, now statemachine.Time) *placement.Observation {
+	observed := &placement.Observation{Time: now, CellSize: m.state.CellSize}
+	for name, registered := range m.state.Nodes {
+		if registered.Node.Role == RoleLog {
+			observed.Nodes = append(observed.Nodes, placement.NodeObservation{
+				Node: registered.Node, IsActive: registered.State == StateActive, IsLive: m.observations.isLiveLocked(name, now),
+				Delay: m.observations.heartbeats[name].Delay,
+			})
+		}
+	}
+	for _, report := range reports {
+		observed.Shards = append(observed.Shards, placement.ShardObservation{
+			Leader: report.leader, Voters: report.Voters, Learners: report.Learners, RequestRate: report.RequestRate,
+		})
+	}
+	return observed
 }

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -21,9 +23,13 @@ type replicatedState struct {
 	FormatVersion     int
 	ReplicationFactor int
 	Nodes             map[string]registeredNode
-	// Targets is empty until the cluster is created. Each name in it is a log node in Nodes.
-	Targets [][]string
-	// PlacementVersion counts changes of log nodes and Targets, and QueryVersion changes of query nodes.
+	CellSize          int `cbor:",omitempty"`
+	// Layout is empty until the cluster is created. Each name in its Targets is a log node in Nodes.
+	placement.Layout
+	Leaders map[statemachine.ShardID]leaderRecord `cbor:",omitempty"`
+	// MapVersion is that of the placement map.
+	MapVersion uint64 `cbor:",omitempty"`
+	// PlacementVersion counts changes of log nodes and Layout, and QueryVersion changes of query nodes.
 	PlacementVersion, QueryVersion uint64
 	// RetiredNames holds the removed log nodes. A value is true once ServiceConfig.RetireNode has succeeded.
 	RetiredNames map[string]bool `cbor:",omitempty"`
@@ -36,41 +42,64 @@ type registeredNode struct {
 	JoinTime statemachine.Time
 }
 
+type leaderRecord struct {
+	Name string
+	Term uint64
+}
+
+func newReplicatedState() replicatedState {
+	return replicatedState{FormatVersion: stateFormatVersion, Nodes: map[string]registeredNode{}, QueryVersion: 1}
+}
+
 type machine struct {
 	replacementDelay time.Duration
-	state            replicatedState
 	isDirty          bool
-	observations     observations
+
+	mutex        sync.Mutex // guards the fields below; reads run concurrently, and a readMap outlasts the host's lock
+	state        replicatedState
+	observations observations
+	publisher    publisher
 }
 
 func newMachine(replacementDelay time.Duration) *machine {
 	return &machine{
 		replacementDelay: replacementDelay,
-		state:            replicatedState{FormatVersion: stateFormatVersion, Nodes: map[string]registeredNode{}, QueryVersion: 1},
+		state:            newReplicatedState(),
 		observations:     observations{heartbeats: map[string]receivedHeartbeat{}},
 	}
 }
 
 func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err := m.state.applyCommand(command); err != nil {
+		return nil, err
+	}
 	m.isDirty = true
-	if command.Kind != commandCreate && !m.state.isCreated() {
-		return nil, errcode.Errorf(errcode.Unavailable, "the cluster is not created yet")
+	m.state.MapVersion++
+	m.publisher.invalidateLocked()
+	return nil, nil
+}
+
+func (s *replicatedState) applyCommand(command *statemachine.Command) error {
+	if command.Kind != commandCreate && !s.isCreated() {
+		return errcode.Errorf(errcode.Unavailable, "the cluster is not created yet")
 	}
 	switch command.Kind {
 	case commandCreate:
-		return nil, handleMessage(command.Body, m.state.createCluster)
+		return handleMessage(command.Body, s.createCluster)
 	case commandJoin:
-		return nil, handleMessage(command.Body, func(node Node) error { return m.state.joinNode(node, command.Time) })
+		return handleMessage(command.Body, func(node Node) error { return s.joinNode(node, command.Time) })
 	case commandLeave:
-		return nil, handleMessage(command.Body, m.state.leaveNode)
+		return handleMessage(command.Body, s.leaveNode)
 	case commandSetDraining:
-		return nil, handleMessage(command.Body, m.state.setDraining)
+		return handleMessage(command.Body, s.setDraining)
 	case commandRemove:
-		return nil, handleMessage(command.Body, m.state.removeLogNode)
+		return handleMessage(command.Body, s.removeLogNode)
 	case commandApplyPlan:
-		return nil, handleMessage(command.Body, m.state.applyPlan)
+		return handleMessage(command.Body, s.applyPlan)
 	}
-	return nil, errcode.Errorf(errcode.InvalidArgument, "unknown membership command kind=%d", command.Kind)
+	return errcode.Errorf(errcode.InvalidArgument, "unknown membership command kind=%d", command.Kind)
 }
 
 func (s *replicatedState) isCreated() bool { return len(s.Targets) > 0 }
@@ -79,11 +108,16 @@ func (s *replicatedState) createCluster(command createCommand) error {
 	if s.isCreated() {
 		return nil
 	}
-	s.ReplicationFactor, s.Targets = command.ReplicationFactor, command.Placement.Targets
-	for _, node := range command.Placement.LogNodes {
+	s.ReplicationFactor, s.CellSize = command.ReplicationFactor, command.CellSize
+	s.setPlacement(&command.Placement)
+	return nil
+}
+
+func (s *replicatedState) setPlacement(initial *initialPlacement) {
+	s.Layout = initial.Layout
+	for _, node := range initial.LogNodes {
 		s.storeNode(node, StateActive)
 	}
-	return nil
 }
 
 func (s *replicatedState) storeNode(node Node, state NodeState) {
@@ -108,7 +142,7 @@ func (s *replicatedState) incrementVersion(role Role) {
 }
 
 func (s *replicatedState) joinNode(node Node, now statemachine.Time) error {
-	if err := node.validateFields(); err != nil {
+	if err := validateNode(node); err != nil {
 		return err
 	}
 	existing, isRegistered := s.Nodes[node.Name]
@@ -222,9 +256,18 @@ func (s *replicatedState) applyPlan(plan plan) error {
 		}
 	}
 	if len(plan.Targets) == len(s.Targets) {
-		s.Targets = plan.Targets
+		s.Layout = plan.Layout
 		s.PlacementVersion++
 	}
+	if s.Leaders == nil {
+		s.Leaders = map[statemachine.ShardID]leaderRecord{}
+	}
+	for shard, leader := range plan.Leaders {
+		if leader.Term > s.Leaders[shard].Term {
+			s.Leaders[shard] = leader
+		}
+	}
+	s.MapVersion = max(s.MapVersion, plan.MinMapVersion)
 	return nil
 }
 
@@ -236,7 +279,7 @@ func (s *replicatedState) listNodes(role Role) []Node {
 			nodes = append(nodes, registered.Node)
 		}
 	}
-	slices.SortFunc(nodes, compareNames)
+	slices.SortFunc(nodes, placement.CompareNames)
 	return nodes
 }
 

@@ -5,45 +5,52 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
-// joinRetryInterval replaces HeartbeatInterval until the first successful heartbeat.
-const joinRetryInterval = 100 * time.Millisecond
+const (
+	// joinRetryInterval replaces HeartbeatInterval until the first successful heartbeat.
+	joinRetryInterval = 100 * time.Millisecond
+	// minRequestInterval separates two heartbeats, and two updates of the map, so that a burst of elections shares them.
+	minRequestInterval = 20 * time.Millisecond
+)
 
-// MemberConfig configures a Member. The optional callbacks run on its goroutine.
+// MemberConfig configures a Member. The optional callbacks run on its goroutines.
 type MemberConfig struct {
 	Node   Node
 	Client statemachine.Client
 	// GetStatistics returns up to 32 values for Status. A larger map is dropped.
 	GetStatistics func() map[string]float64
-	// GetShardReports returns the shards that a log node leads.
-	GetShardReports func() []ShardReport
-	// OnPlacement gives a log node each newer placement.
-	OnPlacement func(*Placement)
+	GetLogReport  func() LogReport
+	// OnMap receives each new map, in order.
+	OnMap func(*placement.Map)
+	// ReportRequests, if not nil, causes a heartbeat before its interval has passed.
+	ReportRequests <-chan struct{}
 	// OnRetired receives the refusal of a removed log node's name.
 	OnRetired func(error)
 	Logger    *slog.Logger
 }
 
-// Member keeps one node registered, and receives changes in the replies to its heartbeats.
+// Member keeps one node registered, and follows the placement map.
 type Member struct {
 	config     MemberConfig
-	queryNodes atomic.Pointer[QueryNodes]
-	// version belongs to the heartbeat goroutine.
-	version    uint64
-	joined     chan struct{}
-	lastError  atomic.Pointer[error]
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	currentMap atomic.Pointer[placement.Map]
+	// listVersion is that of the last nodeLists. It belongs to the heartbeat goroutine.
+	listVersion uint64
+	joined      chan struct{}
+	lastError   atomic.Pointer[error]
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
+
+	mutex sync.Mutex // orders the changes of currentMap
 }
 
 // StartMember registers the node and sends its heartbeats, in the background.
@@ -51,12 +58,12 @@ func StartMember(config MemberConfig) *Member {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	ctx, cancel := context.WithCancel(context.Background())
 	member := &Member{config: config, joined: make(chan struct{}), cancel: cancel}
-	member.queryNodes.Store(&QueryNodes{})
+	member.currentMap.Store(&placement.Map{})
 	member.goroutines.Go(func() { member.runHeartbeats(ctx) })
 	return member
 }
 
-// WaitUntilJoined returns once the node is registered and has received its first list of nodes.
+// WaitUntilJoined returns once the node is registered and has received its first map.
 func (m *Member) WaitUntilJoined(ctx context.Context) error {
 	select {
 	case <-m.joined:
@@ -70,9 +77,8 @@ func (m *Member) WaitUntilJoined(ctx context.Context) error {
 	}
 }
 
-// GetQueryNodes returns the latest list, with one atomic load. It is never nil, and the pointer changes
-// only when the list does. It is empty before the node has joined, and always on a log node.
-func (m *Member) GetQueryNodes() *QueryNodes { return m.queryNodes.Load() }
+// GetMap returns the latest map, with one atomic load. It is empty before the node has joined.
+func (m *Member) GetMap() *placement.Map { return m.currentMap.Load() }
 
 // Leave stops the heartbeats and deregisters a query node or compactor.
 func (m *Member) Leave(ctx context.Context) error {
@@ -104,13 +110,53 @@ func (m *Member) runHeartbeats(ctx context.Context) {
 			}
 		}
 		isFailing = err != nil
-		if interval == joinRetryInterval && m.version > 0 {
+		if interval == joinRetryInterval && err == nil {
 			interval = HeartbeatInterval
-			close(m.joined)
+			m.goroutines.Go(func() { m.watchMap(ctx) })
 		}
-		if !clock.SleepFor(ctx, interval) {
+		select {
+		case <-time.After(interval):
+		case <-m.config.ReportRequests:
+			clock.SleepFor(ctx, minRequestInterval)
+		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// watchMap keeps one readMap waiting at the system shard's leader.
+func (m *Member) watchMap(ctx context.Context) {
+	var known publication
+	for interval := time.Duration(0); clock.SleepFor(ctx, interval); {
+		body, err := m.config.Client.ReadHint(ctx, getAddress(readMap), wire.Marshal(mapRequest{Version: known.state.Version, Checksum: known.checksum}))
+		if err == nil && len(body) > 0 {
+			err = handleMessage(body, func(update mapUpdate) error {
+				if update.IsWhole {
+					known = publication{}
+				}
+				known = publication{state: known.state.ApplyDelta(&update.Delta), checksum: update.Checksum}
+				m.storeMap(known.state)
+				return nil
+			})
+		}
+		if interval = minRequestInterval; err != nil {
+			interval = HeartbeatInterval
+			m.lastError.Store(&err)
+		}
+	}
+}
+
+func (m *Member) storeMap(state placement.State) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := m.GetMap()
+	current := placement.NewMap(state, previous)
+	m.currentMap.Store(current)
+	if m.config.OnMap != nil {
+		m.config.OnMap(current)
+	}
+	if previous.Shards == nil {
+		close(m.joined)
 	}
 }
 
@@ -122,26 +168,20 @@ func (m *Member) sendHeartbeat(ctx context.Context) error {
 			reply, err = m.exchangeHeartbeat(ctx)
 		}
 	}
-	if err != nil {
-		return err
+	if err == nil && reply.Version > m.listVersion {
+		m.listVersion = reply.Version
+		m.storeMap(reply.buildMapState(m.config.Client.GetShardCount()))
 	}
-	if reply.Placement != nil && m.config.OnPlacement != nil {
-		m.config.OnPlacement(reply.Placement)
-	}
-	if reply.QueryNodes != nil && !slices.Equal(reply.QueryNodes.Nodes, m.GetQueryNodes().Nodes) {
-		m.queryNodes.Store(reply.QueryNodes)
-	}
-	m.version = max(m.version, reply.Version)
-	return nil
+	return err
 }
 
 func (m *Member) exchangeHeartbeat(ctx context.Context) (heartbeatReply, error) {
-	message := heartbeat{Node: m.config.Node, Version: m.version}
+	message := heartbeat{Node: m.config.Node, MapVersion: new(m.GetMap().Version), Version: m.listVersion}
 	if m.config.GetStatistics != nil {
 		message.Statistics = m.config.GetStatistics()
 	}
-	if m.config.GetShardReports != nil {
-		message.Shards = m.config.GetShardReports()
+	if m.config.GetLogReport != nil {
+		message.LogReport = m.config.GetLogReport()
 	}
 	var reply heartbeatReply
 	body, err := m.config.Client.ReadHint(ctx, getAddress(readHeartbeat), wire.Marshal(&message))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/log/statemachine/statemachinetest"
+	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -37,7 +38,7 @@ func joinMember(t *testing.T, client statemachine.Client, name string, role Role
 func checkQueryNodes(t *testing.T, member *Member, expected ...string) {
 	t.Helper()
 	var names []string
-	for _, node := range member.GetQueryNodes().Nodes {
+	for _, node := range member.GetMap().QueryNodes {
 		names = append(names, node.Name)
 	}
 	if !slices.Equal(names, expected) {
@@ -54,12 +55,11 @@ func TestQueryNodesJoinLeaveAndExpire(t *testing.T) {
 		time.Sleep(2 * HeartbeatInterval)
 		checkQueryNodes(t, observer, "query-a", "query-b", "query-c")
 
-		before := observer.GetQueryNodes()
-		joinMember(t, cluster, "compactor-a", RoleCompactor)
+		before := observer.GetMap()
 		cluster.Restart()
 		time.Sleep(2 * LivenessTimeout)
-		if observer.GetQueryNodes() != before {
-			t.Error("the list was replaced although no query node changed")
+		if observer.GetMap() != before {
+			t.Error("the map was replaced although nothing changed")
 		}
 
 		crashing.Close()
@@ -149,12 +149,12 @@ func FuzzMachineRequests(f *testing.F) {
 	node := Node{Name: "query-a", Role: RoleQuery, Address: "query-a:1"}
 	f.Add(uint8(commandJoin), wire.Marshal(node))
 	f.Add(uint8(commandSetDraining), wire.Marshal(drainCommand{Name: "log-00", IsDraining: true}))
-	f.Add(uint8(commandApplyPlan), wire.Marshal(plan{PlacementVersion: 3, Targets: [][]string{{"unknown"}, {}}}))
-	f.Add(uint8(readHeartbeat), wire.Marshal(heartbeat{Node: createLogNodes(1, 0)[0], Shards: []ShardReport{{Shard: 7, Term: 1}}}))
+	f.Add(uint8(commandApplyPlan), wire.Marshal(plan{PlacementVersion: 3, Layout: placement.Layout{Targets: [][]string{{"unknown"}, {}}}}))
+	f.Add(uint8(readHeartbeat), wire.Marshal(heartbeat{Node: createLogNodes(1, 0)[0], LogReport: LogReport{Shards: []ShardReport{{Shard: 7, Term: 1}}}}))
 	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {
 		fuzzed := newMachine(time.Minute)
-		placement := InitialCluster{LogNodes: createLogNodes(3, 0), ShardCount: 1, ReplicationFactor: 3}.ComputePlacement()
-		if err := fuzzed.state.createCluster(createCommand{ReplicationFactor: 3, Placement: *placement}); err != nil {
+		initial := InitialCluster{LogNodes: createLogNodes(3, 0), ShardCount: 1, ReplicationFactor: 3}.computePlacement()
+		if err := fuzzed.state.createCluster(createCommand{ReplicationFactor: 3, Placement: *initial}); err != nil {
 			t.Fatal(err)
 		}
 		_, _ = fuzzed.Apply(&statemachine.Command{Kind: statemachine.Kind(kind), Body: body})

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -19,14 +20,16 @@ const (
 )
 
 const (
-	readHeartbeat statemachine.Kind = iota + 64 // heartbeat -> heartbeatReply, or nothing if the sender is up to date
+	readHeartbeat statemachine.Kind = iota + 64 // heartbeat -> heartbeatReply, or nothing if the sender is registered
 	readPlan                                    // controller ID -> plan, or nothing if no change is needed
 	readStatus                                  // nothing -> Status
+	readMap                                     // mapRequest -> mapUpdate, or nothing after watchTimeout
 )
 
 type createCommand struct {
 	ReplicationFactor int
-	Placement         Placement
+	CellSize          int `cbor:",omitempty"`
+	Placement         initialPlacement
 }
 
 type drainCommand struct {
@@ -37,29 +40,42 @@ type drainCommand struct {
 // plan holds the changes that the controller derives from heartbeats.
 type plan struct {
 	NeedsCreation bool
-	// PlacementVersion is the version from which DeadNames and Targets were derived.
+	// PlacementVersion is the version from which DeadNames and Layout were derived.
 	PlacementVersion uint64
 	// ExpiredNames holds silent query nodes and compactors, and DeadNames silent log nodes.
 	ExpiredNames, DeadNames []string
 	// RetiredNames holds the removed log nodes for which the controller calls ServiceConfig.RetireNode.
 	RetiredNames []string `cbor:",omitempty"`
-	// Targets is nil if no shard changes.
-	Targets [][]string
+	// Layout is empty if it does not change.
+	placement.Layout
+	// Leaders holds the shards that have elected a leader.
+	Leaders map[statemachine.ShardID]leaderRecord `cbor:",omitempty"`
+	// MinMapVersion is set if a member has a higher version than this replica, which was then upgraded after another.
+	MinMapVersion uint64 `cbor:",omitempty"`
 }
 
 type heartbeat struct {
 	Node Node
-	// Version is that of the sender's Placement if it is a log node, and otherwise of its QueryNodes.
+	// MapVersion is that of the sender's map. It is nil if the sender needs nodeLists, and Version is that of its lists.
+	MapVersion *uint64 `cbor:",omitempty"`
 	Version    uint64
 	Statistics map[string]float64 `cbor:",omitempty"`
-	Shards     []ShardReport      `cbor:",omitempty"`
+	LogReport
 }
 
 type heartbeatReply struct {
-	NeedsJoin  bool
-	Version    uint64
-	Placement  *Placement
-	QueryNodes *QueryNodes
+	NeedsJoin bool
+	nodeLists
+}
+
+// mapRequest identifies the map that a member has.
+type mapRequest struct{ Version, Checksum uint64 }
+
+type mapUpdate struct {
+	// IsWhole is set if Delta starts from the empty state instead of the member's.
+	IsWhole  bool `cbor:",omitempty"`
+	Delta    placement.Delta
+	Checksum uint64
 }
 
 func getAddress(kind statemachine.Kind) statemachine.Address {

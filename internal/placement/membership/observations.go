@@ -1,28 +1,27 @@
 package membership
 
 import (
+	"context"
 	"maps"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // maxObservationGap is the longest time between two plans that does not suggest a pause of the leader itself.
-const maxObservationGap = 4 * planInterval
+const maxObservationGap = 2 * time.Second
 
 // observations is the leader's soft state. It is neither replicated nor stored.
 type observations struct {
-	mutex      sync.Mutex // guards the fields below; reads run concurrently
 	heartbeats map[string]receivedHeartbeat
 	// controllerID identifies the leadership that has been listening since startTime. Silence before that time does not count.
 	controllerID            uint64
 	startTime, lastPlanTime statemachine.Time
-	// The encoded replies to outdated nodes are shared, so that a change is encoded once, not once per node.
-	placementReply, queryNodesReply cachedReply
+	planner                 placement.Planner
+	nextLayoutTime          statemachine.Time
 }
 
 type receivedHeartbeat struct {
@@ -30,14 +29,9 @@ type receivedHeartbeat struct {
 	receiveTime statemachine.Time
 }
 
-type cachedReply struct {
-	version uint64
-	body    []byte
-}
-
 func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
-	m.observations.mutex.Lock()
-	defer m.observations.mutex.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	var reply statemachine.Reply
 	var err error
 	switch {
@@ -52,6 +46,11 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	case query.Kind == readHeartbeat:
 		err = handleMessage(query.Body, func(message heartbeat) error {
 			reply.Body = m.recordHeartbeatLocked(message, query.Time)
+			return nil
+		})
+	case query.Kind == readMap:
+		err = handleMessage(query.Body, func(request mapRequest) error {
+			reply.Await = func(ctx context.Context) []byte { return m.waitForUpdate(ctx, request) }
 			return nil
 		})
 	case query.Kind == readStatus:
@@ -71,30 +70,17 @@ func (m *machine) recordHeartbeatLocked(message heartbeat, now statemachine.Time
 		message.Statistics = nil
 	}
 	m.observations.heartbeats[message.Node.Name] = receivedHeartbeat{heartbeat: message, receiveTime: now}
-	version, cached := m.state.QueryVersion, &m.observations.queryNodesReply
-	if message.Node.Role == RoleLog {
-		version, cached = m.state.PlacementVersion, &m.observations.placementReply
+	if message.MapVersion == nil {
+		return m.state.encodeNodeLists(&message)
 	}
-	if message.Version >= version {
-		return nil
-	}
-	if cached.version != version {
-		reply := heartbeatReply{Version: version}
-		if message.Node.Role == RoleLog {
-			reply.Placement = &Placement{LogNodes: m.state.listNodes(RoleLog), Targets: m.state.Targets}
-		} else {
-			reply.QueryNodes = &QueryNodes{Nodes: m.state.listNodes(RoleQuery)}
-		}
-		*cached = cachedReply{version: version, body: wire.Marshal(reply)}
-	}
-	return cached.body
+	return nil
 }
 
 // recordControllerLocked restarts the measurement of silence after a leader change or a pause, during
 // which this replica could not have received heartbeats.
 func (o *observations) recordControllerLocked(controllerID uint64, now statemachine.Time) {
 	if controllerID != o.controllerID || time.Duration(now-o.lastPlanTime) > maxObservationGap {
-		o.controllerID, o.startTime = controllerID, now
+		o.controllerID, o.startTime, o.planner, o.nextLayoutTime = controllerID, now, placement.Planner{}, now
 		maps.DeleteFunc(o.heartbeats, func(name string, _ receivedHeartbeat) bool { return !o.isLiveLocked(name, now) })
 	}
 	o.lastPlanTime = now
@@ -114,10 +100,6 @@ func (o *observations) getSilenceLocked(node registeredNode, now statemachine.Ti
 type leaderReport struct {
 	ShardReport
 	leader string
-}
-
-func (r *leaderReport) matchesTarget(target []string) bool {
-	return len(r.Learners) == 0 && slices.Equal(slices.Sorted(slices.Values(r.Voters)), slices.Sorted(slices.Values(target)))
 }
 
 // collectReportsLocked returns one report per ShardID.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement"
 )
 
 // Status describes the cluster as the system shard's leader sees it. Liveness and replicas lag by up to HeartbeatInterval.
@@ -21,10 +22,11 @@ type Status struct {
 
 // NodeStatus describes one node. The counts include the system shard.
 type NodeStatus struct {
-	Node
+	placement.Member
 	State        NodeState          `json:"state"`
 	IsLive       bool               `json:"is_live"`
 	HeartbeatAge time.Duration      `json:"heartbeat_age_ns"`
+	Delay        time.Duration      `json:"delay_ns,omitempty"`
 	ReplicaCount int                `json:"replica_count"`
 	LeaderCount  int                `json:"leader_count"`
 	Statistics   map[string]float64 `json:"statistics"`
@@ -33,6 +35,7 @@ type NodeStatus struct {
 // ShardStatus describes one shard by node names. Only Target is set if no live node reports that it leads the shard.
 type ShardStatus struct {
 	Shard    statemachine.ShardID `json:"shard"`
+	Cell     placement.CellID     `json:"cell"`
 	Leader   string               `json:"leader"`
 	Replicas []string             `json:"replicas"`
 	Learners []string             `json:"learners"`
@@ -42,9 +45,11 @@ type ShardStatus struct {
 
 func (m *machine) buildStatusLocked(now statemachine.Time) *Status {
 	status := &Status{ShardCount: len(m.state.Targets) - 1, ReplicationFactor: m.state.ReplicationFactor, RetiredNames: m.state.listRetiredNames(true)}
-	for shard, report := range m.collectReportsLocked(now) {
+	published := m.publishLocked().state
+	for index, report := range m.collectReportsLocked(now) {
+		shard := statemachine.ShardID(index)
 		status.Shards = append(status.Shards, ShardStatus{
-			Shard: statemachine.ShardID(shard), Leader: report.leader,
+			Shard: shard, Cell: published.Assignments[shard].Cell, Leader: report.leader,
 			Replicas: report.Voters, Learners: report.Learners, Target: m.state.Targets[shard],
 		})
 	}
@@ -52,8 +57,9 @@ func (m *machine) buildStatusLocked(now statemachine.Time) *Status {
 		for _, node := range m.state.listNodes(role) {
 			registered := m.state.Nodes[node.Name]
 			nodeStatus := NodeStatus{
-				Node: node, State: registered.State, IsLive: m.observations.isLiveLocked(node.Name, now),
+				Member: published.Members[node.Name], State: registered.State, IsLive: m.observations.isLiveLocked(node.Name, now),
 				HeartbeatAge: m.observations.getSilenceLocked(registered, now), Statistics: m.observations.heartbeats[node.Name].Statistics,
+				Delay: m.observations.heartbeats[node.Name].Delay,
 			}
 			for _, shard := range status.Shards {
 				if slices.Contains(shard.Replicas, node.Name) || slices.Contains(shard.Learners, node.Name) {

@@ -21,7 +21,10 @@ type Placement struct {
 // the parent's owner, whose disk holds their segments: with as many partitions as nodes, hardly any moves.
 func (r *Router) PlacePartitions(id collection.ID, partitionBits uint8) *Placement {
 	nodes := r.getNodeSet()
-	routes := []Route{r.createRoute(nodes, computeKey(id, collection.HashRange{}), 0)}
+	routes := []Route{r.createHashedRoute(nodes, computeKey(id, collection.HashRange{}))}
+	if owner := r.RouteCollection(id).Owner; slices.Contains(nodes.nodes, owner) {
+		routes[0].Owner = owner
+	}
 	for bits := uint8(1); bits <= partitionBits; bits++ {
 		routes = splitRoutes(id, routes, bits)
 		maxAssignedCount := (len(routes) + len(nodes.nodes) - 1) / len(nodes.nodes)

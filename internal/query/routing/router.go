@@ -1,11 +1,11 @@
-// Package routing assigns collections and partitions to query nodes by rendezvous hashing.
+// Package routing selects the query nodes for a collection or a partition, from the placement map and the health of peers.
 //
 // An assignment only decides where data is cached: every node can answer for every collection, so nodes
-// with different node lists or different opinions of a peer's health still give correct answers.
+// with different maps or different opinions of a peer's health still give correct answers.
 package routing
 
 import (
-	"math"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/placement"
 )
 
 const (
@@ -24,9 +25,9 @@ const (
 // Config holds the dependencies of a Router.
 type Config struct {
 	LocalAddress string
-	// GetAddresses returns the live query nodes, as the same immutable slice until the set changes.
-	GetAddresses func() []string
-	IsReachable  func(address string) bool
+	// GetMap is nil for a node that owns everything.
+	GetMap      func() *placement.Map
+	IsReachable func(address string) bool
 	// HotReadRate is the cluster-wide reads per second of one collection that each node serves.
 	HotReadRate int
 }
@@ -56,54 +57,76 @@ func (n *Node) ReportSlowCall() {
 	}
 }
 
-// computeScore is the SplitMix64 finalizer of the node's seed and the routing key.
-func (n *Node) computeScore(key uint64) uint64 {
-	score := n.seed ^ key
-	score = (score ^ score>>30) * 0xbf58476d1ce4e5b9
-	score = (score ^ score>>27) * 0x94d049bb133111eb
-	return score ^ score>>31
-}
-
 // Router computes routes. It is safe for concurrent use.
 type Router struct {
 	config    Config
 	localNode *Node
-	nodeSet   atomic.Pointer[nodeSet]
+	table     atomic.Pointer[routingTable]
 	readRates rateSketch
 }
 
-// nodeSet is immutable. nodes is never empty: without a node list it holds the local node.
-type nodeSet struct {
-	addresses      []string
-	nodes          []*Node
-	nodesByAddress map[string]*Node
-	version        uint64
+// routingTable is a placement map and its query nodes. It is immutable.
+type routingTable struct {
+	*placement.Map
+	nodes *nodeSet
+	// ownershipVersion is a hash of the nodes, and of the ranges that the local node owns.
+	ownershipVersion uint64
 }
 
-// NewRouter returns a Router that follows the node list of config.
+// nodeSet is immutable.
+type nodeSet struct {
+	// nodes hold large collections. Without a map that is the local node.
+	nodes          []*Node
+	nodesByAddress map[string]*Node
+}
+
+// NewRouter returns a Router that follows the map of config.
 func NewRouter(config Config) *Router {
 	router := &Router{
 		config:    config,
 		localNode: &Node{Address: config.LocalAddress, IsLocal: true, seed: xxhash.Sum64String(config.LocalAddress)},
 	}
-	router.nodeSet.Store(&nodeSet{nodes: []*Node{router.localNode}})
+	router.table.Store(&routingTable{Map: &placement.Map{}, nodes: &nodeSet{nodes: []*Node{router.localNode}}})
 	return router
 }
 
-func (r *Router) getNodeSet() *nodeSet {
-	addresses, current := r.config.GetAddresses(), r.nodeSet.Load()
-	if len(addresses) == 0 || (len(addresses) == len(current.addresses) && &addresses[0] == &current.addresses[0]) {
-		return current
+func (r *Router) getTable() *routingTable {
+	table := r.table.Load()
+	if r.config.GetMap == nil {
+		return table
 	}
-	next := &nodeSet{addresses: addresses, nodesByAddress: make(map[string]*Node, len(addresses))}
-	for _, address := range addresses {
-		node := r.findNode(current, address)
-		next.nodes, next.nodesByAddress[address] = append(next.nodes, node), node
-		next.version += node.seed
+	if latest := r.config.GetMap(); latest != table.Map && len(latest.QueryNodes)+len(latest.PoolNodes) > 0 {
+		table = r.buildTable(latest, table.nodes)
+		r.table.Store(table)
 	}
-	r.nodeSet.Store(next)
-	return next
+	return table
 }
+
+func (r *Router) buildTable(latest *placement.Map, previous *nodeSet) *routingTable {
+	nodes := &nodeSet{nodesByAddress: map[string]*Node{}}
+	table := &routingTable{Map: latest, nodes: nodes}
+	for _, member := range slices.Concat(latest.QueryNodes, latest.PoolNodes) {
+		node := r.findNode(previous, member.Address)
+		if nodes.nodesByAddress[member.Address] = node; member.IsPool || len(latest.PoolNodes) == 0 {
+			nodes.nodes = append(nodes.nodes, node)
+			table.ownershipVersion += node.seed
+		}
+	}
+	if maps.Equal(nodes.nodesByAddress, previous.nodesByAddress) && slices.Equal(nodes.nodes, previous.nodes) {
+		table.nodes = previous
+	}
+	for index, assigned := range latest.Ranges {
+		if assigned.Owners[0].Address == r.localNode.Address {
+			table.ownershipVersion += r.localNode.computeScore(uint64(index))
+		}
+	}
+	return table
+}
+
+func (r *Router) getNodeSet() *nodeSet { return r.getTable().nodes }
+
+// GetMap returns the map from which routes are computed.
+func (r *Router) GetMap() *placement.Map { return r.getTable().Map }
 
 // findNode returns a new Node if nodes lacks address.
 func (r *Router) findNode(nodes *nodeSet, address string) *Node {
@@ -116,52 +139,67 @@ func (r *Router) findNode(nodes *nodeSet, address string) *Node {
 	return &Node{Address: address, seed: xxhash.Sum64String(address)}
 }
 
-// GetNodeSetVersion returns a value that changes when the set of nodes does.
-func (r *Router) GetNodeSetVersion() uint64 { return r.getNodeSet().version }
+// GetNodeSetVersion returns a value that changes when the set of nodes or the ranges of this node do.
+func (r *Router) GetNodeSetVersion() uint64 { return r.getTable().ownershipVersion }
 
-// computeKey aligns the prefix to the left, so that the lower half of a split keeps its parent's key, and
-// with it the owner whose disk cache holds the parent's segments.
-func computeKey(id collection.ID, hashes collection.HashRange) uint64 {
-	return xxhash.Sum64(id[:]) + (uint64(hashes.Prefix)<<(32-hashes.Bits))*0x9e3779b97f4a7c15
+// CreateRoute returns the route that asks owners in order, and then the local node.
+func (r *Router) CreateRoute(owners []*placement.Member) Route {
+	return r.createRoute(r.getNodeSet(), owners)
 }
 
-// findBestNode returns the index of the eligible node with the highest score for key, or -1.
-func (s *nodeSet) findBestNode(key uint64, isEligible func(index int, score uint64) bool) int {
-	bestIndex, bestScore := -1, uint64(0)
-	for index, node := range s.nodes {
-		if score := node.computeScore(key); score >= bestScore && isEligible(index, score) {
-			bestIndex, bestScore = index, score
-		}
-	}
-	return bestIndex
-}
-
-func (r *Router) createRoute(nodes *nodeSet, key uint64, rank int) Route {
-	route := Route{router: r, nodes: nodes, key: key, Owner: nodes.nodes[0]}
-	maxScore := uint64(math.MaxUint64)
-	for range rank + 1 {
-		if index := nodes.findBestNode(key, func(_ int, score uint64) bool { return score <= maxScore }); index >= 0 {
-			route.Owner = nodes.nodes[index]
-			maxScore = route.Owner.computeScore(key) - 1
-		}
+func (r *Router) createRoute(nodes *nodeSet, owners []*placement.Member) Route {
+	route := Route{router: r, nodes: nodes, owners: owners, Owner: r.localNode}
+	if len(owners) > 0 {
+		route.Owner = r.findNode(nodes, owners[0].Address)
 	}
 	return route
 }
 
 // RouteCollection returns the route to the node that serves an unpartitioned collection, or coordinates a partitioned one.
 func (r *Router) RouteCollection(id collection.ID) Route {
-	return r.createRoute(r.getNodeSet(), computeKey(id, collection.HashRange{}), 0)
+	table := r.getTable()
+	return r.createRoute(table.nodes, table.GetRange(xxhash.Sum64(id[:])).Owners)
 }
 
-// RouteRead is RouteCollection, but rotates the reads of a hot collection over its highest-ranked nodes.
-// It assumes that clients spread their requests evenly over the query nodes.
+// RouteRead is RouteCollection, but spreads the reads of a hot collection over several nodes.
+//
+// A routing load balancer sends all of a collection's reads to one of its owners, and any other load balancer sends an
+// equal share to every node. So an owner knows only that the collection's rate is at least its local rate, and any
+// other node multiplies its local rate by the node count.
 func (r *Router) RouteRead(id collection.ID, now time.Time) Route {
-	nodes, key := r.getNodeSet(), computeKey(id, collection.HashRange{})
-	localRate, sequence := r.readRates.countEvent(key, now)
-	replicaCount := min(len(nodes.nodes), 1+localRate*len(nodes.nodes)/r.config.HotReadRate)
-	route := r.createRoute(nodes, key, sequence%replicaCount)
-	route.LocalRate = localRate
+	table, hash := r.getTable(), xxhash.Sum64(id[:])
+	route := r.createRoute(table.nodes, table.GetRange(hash).Owners)
+	localRate, sequence := r.readRates.countEvent(hash, now)
+	if localRate < r.config.HotReadRate {
+		route.LocalRate = localRate
+	}
+	rate := localRate * len(table.QueryNodes)
+	if rate < r.config.HotReadRate {
+		return route
+	}
+	if slices.ContainsFunc(route.owners, func(owner *placement.Member) bool { return owner.Address == r.localNode.Address && !owner.IsSlow }) {
+		route.PreferLocalNode()
+	}
+	if route.Owner.IsLocal {
+		rate = localRate
+	}
+	route.Owner = r.selectReader(table, &route, hash, sequence, 1+rate/r.config.HotReadRate)
 	return route
+}
+
+// selectReader returns the node for read number sequence, among up to readerCount nodes that are not slow: the first of
+// route, its other owners, and then further nodes from a position that depends on hash.
+func (r *Router) selectReader(table *routingTable, route *Route, hash uint64, sequence, readerCount int) *Node {
+	addresses := append(make([]string, 0, 8), route.Owner.Address)
+	start := hash % uint64(len(table.QueryNodes))
+	for _, members := range [][]*placement.Member{route.owners, table.QueryNodes[start:], table.QueryNodes[:start]} {
+		for index := 0; index < len(members) && len(addresses) < readerCount; index++ {
+			if member := members[index]; !member.IsSlow && !slices.Contains(addresses, member.Address) {
+				addresses = append(addresses, member.Address)
+			}
+		}
+	}
+	return r.findNode(table.nodes, addresses[sequence%len(addresses)])
 }
 
 // IsOwner reports whether this node owns an unpartitioned collection, or a partition in the balanced placement.
@@ -192,17 +230,21 @@ func (r *Router) AppendOwnedSegments(destination []collection.Segment, id collec
 
 // SelectStandby returns the node that takes over the partition if this node fails, or nil.
 func (r *Router) SelectStandby(id collection.ID, hashes collection.HashRange) *Node {
-	return r.createRoute(r.getNodeSet(), computeKey(id, hashes), 0).SelectNode(r.localNode)
+	if hashes.Bits == 0 {
+		return r.RouteCollection(id).SelectNode(r.localNode)
+	}
+	return r.createHashedRoute(r.getNodeSet(), computeKey(id, hashes)).SelectNode(r.localNode)
 }
 
-// Route is the order in which nodes are asked for one partition: Owner, then the others by score.
+// Route is the order in which nodes are asked for one partition: Owner, then owners, or without those all nodes by score.
 type Route struct {
 	// Owner is the assigned node, whatever its health.
 	Owner *Node
-	// LocalRate is the collection's reads per second that arrive at this node. Only RouteRead sets it.
+	// LocalRate is the collection's reads per second that arrive at this node. RouteRead sets it if one node can serve them.
 	LocalRate int
 	router    *Router
 	nodes     *nodeSet
+	owners    []*placement.Member
 	key       uint64
 }
 
@@ -216,8 +258,15 @@ func (r Route) SelectNode(excluded ...*Node) *Node {
 	if isEligible(r.Owner) {
 		return r.Owner
 	}
-	if index := r.nodes.findBestNode(r.key, func(index int, _ uint64) bool { return isEligible(r.nodes.nodes[index]) }); index >= 0 {
-		return r.nodes.nodes[index]
+	for _, owner := range r.owners {
+		if node := r.router.findNode(r.nodes, owner.Address); isEligible(node) {
+			return node
+		}
+	}
+	if r.owners == nil {
+		if index := r.nodes.findBestNode(r.key, func(index int, _ uint64) bool { return isEligible(r.nodes.nodes[index]) }); index >= 0 {
+			return r.nodes.nodes[index]
+		}
 	}
 	if isEligible(r.router.localNode) {
 		return r.router.localNode

@@ -8,18 +8,21 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/placement/placementtest"
 )
 
 type testNodes struct {
-	addresses          []string
+	currentMap         *placement.Map
 	unreachableAddress string
 }
 
 func (n *testNodes) setNodeCount(nodeCount int) {
-	n.addresses = nil
+	var addresses []string
 	for index := range nodeCount {
-		n.addresses = append(n.addresses, fmt.Sprint("query", index))
+		addresses = append(addresses, fmt.Sprint("query", index))
 	}
+	n.currentMap = placementtest.NewMap(3, placementtest.DescribeQueryNodes(addresses...)...)
 }
 
 func createRouter(nodeCount int, localAddress string) (*Router, *testNodes) {
@@ -27,41 +30,14 @@ func createRouter(nodeCount int, localAddress string) (*Router, *testNodes) {
 	nodes.setNodeCount(nodeCount)
 	return NewRouter(Config{
 		LocalAddress: localAddress, HotReadRate: 1000,
-		GetAddresses: func() []string { return nodes.addresses },
-		IsReachable:  func(address string) bool { return address != nodes.unreachableAddress },
+		GetMap:      func() *placement.Map { return nodes.currentMap },
+		IsReachable: func(address string) bool { return address != nodes.unreachableAddress },
 	}), nodes
 }
 
 func createID(number int) (id collection.ID) {
 	binary.LittleEndian.PutUint64(id[:], uint64(number))
 	return id
-}
-
-func TestJoiningNodeTakesAnEvenShareAndNothingElseMoves(t *testing.T) {
-	const collectionCount = 10000
-	router, nodes := createRouter(9, "query0")
-	previousOwners := make([]string, collectionCount)
-	for number := range previousOwners {
-		previousOwners[number] = router.RouteCollection(createID(number)).Owner.Address
-	}
-	previousVersion := router.GetNodeSetVersion()
-	nodes.setNodeCount(10)
-	ownedCounts := map[string]int{}
-	for number, previousOwner := range previousOwners {
-		route := router.RouteCollection(createID(number))
-		ownedCounts[route.Owner.Address]++
-		if owner := route.Owner.Address; owner != previousOwner && (owner != "query9" || route.SelectNode(route.Owner).Address != previousOwner) {
-			t.Fatalf("collection %d moved from %s to %s, with the next node %s", number, previousOwner, owner, route.SelectNode(route.Owner).Address)
-		}
-	}
-	for _, address := range nodes.addresses {
-		if count := ownedCounts[address]; count < 900 || count > 1100 {
-			t.Errorf("%s owns %d collections, expected about 1000", address, count)
-		}
-	}
-	if router.GetNodeSetVersion() == previousVersion {
-		t.Error("the node set version did not change")
-	}
 }
 
 func TestPartitionsAreBalancedAndFailOverToTheStandby(t *testing.T) {
@@ -117,17 +93,29 @@ func TestSlowNodeIsAvoidedTemporarily(t *testing.T) {
 }
 
 func TestHotCollectionSpreadsWithItsRate(t *testing.T) {
-	for localRate, expectedNodeCount := range map[int]int{50: 1, 250: 3, 5000: 10} {
-		router, _ := createRouter(10, "query0")
+	observer, _ := createRouter(10, "unlisted")
+	owners := observer.RouteCollection(createID(1)).owners
+	for _, test := range []struct {
+		localAddress                 string
+		localRate, expectedNodeCount int
+	}{
+		{"unlisted", 50, 1}, {"unlisted", 250, 3}, {"unlisted", 5000, 10},
+		// A routing load balancer sends every read to the owner, or to the standby.
+		{owners[0].Address, 900, 1}, {owners[1].Address, 900, 1}, {owners[0].Address, 4500, 5},
+	} {
+		router, _ := createRouter(10, test.localAddress)
 		startTime, readers := time.Unix(1000, 0), map[*Node]bool{}
-		for index := range 3 * localRate {
-			readers[router.RouteRead(createID(1), startTime.Add(time.Duration(index)*time.Second/time.Duration(localRate))).Owner] = true
+		for index := range 3 * test.localRate {
+			route := router.RouteRead(createID(1), startTime.Add(time.Duration(index)*time.Second/time.Duration(test.localRate)))
+			if index >= test.localRate {
+				readers[route.Owner] = true
+			}
 		}
-		if len(readers) != expectedNodeCount {
-			t.Errorf("local_rate=%d: %d nodes serve the collection, expected %d", localRate, len(readers), expectedNodeCount)
+		if len(readers) != test.expectedNodeCount {
+			t.Errorf("%+v: %d nodes serve the collection", test, len(readers))
 		}
-		if router.RouteRead(createID(1), startTime.Add(time.Minute)).Owner != router.RouteCollection(createID(1)).Owner {
-			t.Errorf("local_rate=%d: an idle collection did not return to its owner", localRate)
+		if router.RouteRead(createID(1), startTime.Add(time.Minute)).Owner.Address != owners[0].Address {
+			t.Errorf("%+v: an idle collection did not return to its owner", test)
 		}
 	}
 }
@@ -137,7 +125,7 @@ func TestSplitMovesNoPartitionOnceNodesHaveEqualShares(t *testing.T) {
 	for number := range 100 {
 		inPlace := router.PlacePartitions(createID(number), 2).SplitInPlace(createID(number), 5)
 		for prefix, route := range router.PlacePartitions(createID(number), 5).Routes {
-			if expected := inPlace.Routes[prefix]; route != expected {
+			if expected := inPlace.Routes[prefix]; route.Owner != expected.Owner || route.key != expected.key {
 				t.Fatalf("collection %d, partition %d moved from %s to %s", number, prefix, expected.Owner.Address, route.Owner.Address)
 			}
 		}

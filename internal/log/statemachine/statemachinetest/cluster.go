@@ -226,6 +226,9 @@ func (c *Cluster) Read(ctx context.Context, address statemachine.Address, body [
 		shard.mutex.RLock()
 		reply, err := shard.machines[address.Service].Read(&statemachine.Query{Kind: address.Kind, Body: body, Time: c.getTime(), Log: shard.log})
 		shard.mutex.RUnlock()
+		if err == nil && reply.Await != nil {
+			reply.Body = reply.Await(ctx)
+		}
 		if err != nil || reply.Complete == nil {
 			return bytes.Clone(reply.Body), err
 		}

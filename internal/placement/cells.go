@@ -1,0 +1,206 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+)
+
+// cellFormation groups the active nodes into cells. It changes the cell of as few nodes as it can, because such a
+// node replaces all of its replicas. Every cell can spread a shard over zones as well as the whole cluster could.
+type cellFormation struct {
+	replicationFactor, cellSize int
+	// maxZoneReplicaCount is the least number of a shard's replicas that some zone must hold.
+	maxZoneReplicaCount int
+	cells               []*draftCell
+	// unassigned holds the nodes without a cell.
+	unassigned *draftCell
+}
+
+func (d *draft) formCells(cellSize int) {
+	active := slices.DeleteFunc(slices.Clone(d.nodes), func(node *draftNode) bool { return !node.IsActive })
+	f := cellFormation{replicationFactor: d.replicationFactor, cellSize: max(cellSize, d.replicationFactor), maxZoneReplicaCount: 1}
+	zoneSizes := map[string]int{}
+	for _, node := range active {
+		zoneSizes[node.zone]++
+	}
+	hasEnoughZones := func(cellCount int) bool {
+		usableCount := 0
+		for _, size := range zoneSizes {
+			usableCount += min(size, f.maxZoneReplicaCount*cellCount)
+		}
+		return usableCount >= f.replicationFactor*cellCount
+	}
+	for f.maxZoneReplicaCount < f.replicationFactor && !hasEnoughZones(1) {
+		f.maxZoneReplicaCount++
+	}
+	cellCount := max(1, len(active)/f.cellSize)
+	for cellCount > 1 && !hasEnoughZones(cellCount) {
+		cellCount--
+	}
+	for !f.groupNodes(active, cellCount) {
+		cellCount--
+	}
+	for _, node := range d.nodes {
+		node.cellID = NoCell
+	}
+	d.cells = slices.SortedFunc(slices.Values(f.cells), func(left, right *draftCell) int { return cmp.Compare(left.id, right.id) })
+	for _, cell := range d.cells {
+		cell.maxZoneReplicaCount = f.maxZoneReplicaCount
+		slices.SortFunc(cell.nodes, compareDraftNodes)
+		for _, node := range cell.nodes {
+			node.cellID = cell.id
+		}
+	}
+}
+
+// groupNodes reports whether it formed cellCount cells. One cell always succeeds.
+func (f *cellFormation) groupNodes(active []*draftNode, cellCount int) bool {
+	f.keepCells(active, cellCount)
+	for _, cell := range f.cells {
+		addsZone := func(node *draftNode) bool { return countInZone(cell.nodes, node.zone) < f.maxZoneReplicaCount }
+		for cellCount > 1 && f.countUsableNodes(cell) < f.replicationFactor {
+			if !f.takeNode(cell, 0, addsZone) {
+				return false
+			}
+		}
+	}
+	for _, cell := range f.cells {
+		for len(cell.nodes) < f.cellSize && f.takeNode(cell, f.cellSize, func(*draftNode) bool { return true }) {
+		}
+	}
+	for _, node := range f.unassigned.nodes {
+		// Spare nodes gather in one cell, one per zone, because only a node in every zone adds capacity for replicas.
+		cell := slices.MinFunc(f.cells, func(left, right *draftCell) int {
+			return cmp.Or(countInZone(left.nodes, node.zone)-countInZone(right.nodes, node.zone), len(right.nodes)-len(left.nodes))
+		})
+		cell.nodes = append(cell.nodes, node)
+	}
+	return true
+}
+
+// keepCells keeps the cellCount most complete of the existing cells, and adds empty ones if there are fewer.
+func (f *cellFormation) keepCells(active []*draftNode, cellCount int) {
+	f.unassigned = &draftCell{}
+	cellsByID := map[CellID]*draftCell{NoCell: f.unassigned}
+	for _, node := range active {
+		if cellsByID[node.cellID] == nil {
+			cellsByID[node.cellID] = &draftCell{id: node.cellID}
+		}
+		cellsByID[node.cellID].nodes = append(cellsByID[node.cellID].nodes, node)
+	}
+	delete(cellsByID, NoCell)
+	f.cells = slices.SortedFunc(maps.Values(cellsByID), func(left, right *draftCell) int {
+		return cmp.Or(f.countUsableNodes(right)-f.countUsableNodes(left), len(right.nodes)-len(left.nodes), cmp.Compare(left.id, right.id))
+	})
+	for id := NoCell + 1; len(f.cells) < cellCount; id++ {
+		if cellsByID[id] == nil {
+			f.cells = append(f.cells, &draftCell{id: id})
+		}
+	}
+	for _, dissolved := range f.cells[cellCount:] {
+		f.unassigned.nodes = append(f.unassigned.nodes, dissolved.nodes...)
+	}
+	f.cells = f.cells[:cellCount]
+}
+
+func countInZone(nodes []*draftNode, zone string) int {
+	return countMatches(nodes, func(node *draftNode) bool { return node.zone == zone })
+}
+
+// countUsableNodes returns how many replicas of one shard the cell can hold within maxZoneReplicaCount.
+func (f *cellFormation) countUsableNodes(cell *draftCell) (usableCount int) {
+	for index, node := range cell.nodes {
+		if countInZone(cell.nodes[:index], node.zone) < f.maxZoneReplicaCount {
+			usableCount++
+		}
+	}
+	return usableCount
+}
+
+// takeNode adds an eligible node to cell: an unassigned one, or else one that a cell of more than minSourceSize nodes
+// can spare. It reports whether there was one.
+func (f *cellFormation) takeNode(cell *draftCell, minSourceSize int, isEligible func(*draftNode) bool) bool {
+	var best *draftNode
+	var bestSource *draftCell
+	considerNode := func(source *draftCell, node *draftNode) {
+		if isEligible(node) && (best == nil ||
+			cmp.Or(countInZone(cell.nodes, node.zone)-countInZone(cell.nodes, best.zone), node.replicaCount-best.replicaCount) < 0) {
+			best, bestSource = node, source
+		}
+	}
+	for _, node := range f.unassigned.nodes {
+		considerNode(f.unassigned, node)
+	}
+	for _, source := range f.cells {
+		if bestSource == f.unassigned || source == cell || len(source.nodes) <= minSourceSize {
+			continue
+		}
+		hasSpareZone := f.countUsableNodes(source) > f.replicationFactor
+		for _, node := range source.nodes {
+			if hasSpareZone || countInZone(source.nodes, node.zone) > f.maxZoneReplicaCount {
+				considerNode(source, node)
+			}
+		}
+	}
+	if best != nil {
+		bestSource.nodes, cell.nodes = removeValue(bestSource.nodes, best), append(cell.nodes, best)
+	}
+	return best != nil
+}
+
+// assignShardsToCells gives each cell a share of the data shards that is proportional to its nodes. It reassigns
+// the shards that have the fewest replicas to move.
+func (d *draft) assignShardsToCells() {
+	cellsByID := make(map[CellID]*draftCell, len(d.cells))
+	for _, cell := range d.cells {
+		cellsByID[cell.id] = cell
+	}
+	// compareShares compares the shards per node of two cells after the given numbers of shards are added.
+	compareShares := func(left *draftCell, leftAddedCount int, right *draftCell, rightAddedCount int) int {
+		return (len(left.shards)+leftAddedCount)*len(right.nodes) - (len(right.shards)+rightAddedCount)*len(left.nodes)
+	}
+	findEmptiestCell := func() *draftCell {
+		return slices.MinFunc(d.cells, func(left, right *draftCell) int { return compareShares(left, 1, right, 1) })
+	}
+	selectCell := func(shard *draftShard) *draftCell {
+		if cell := cellsByID[shard.cellID]; cell != nil {
+			return cell
+		}
+		best := findEmptiestCell()
+		for _, node := range shard.target {
+			if node.cellID != NoCell && shard.countReplicasIn(node.cellID) > shard.countReplicasIn(best.id) {
+				best = cellsByID[node.cellID]
+			}
+		}
+		return best
+	}
+	for _, shard := range d.shards[1:] {
+		selectCell(shard).addShard(shard)
+	}
+	for {
+		source := slices.MaxFunc(d.cells, func(left, right *draftCell) int { return compareShares(left, 0, right, 0) })
+		destination := findEmptiestCell()
+		if compareShares(source, 0, destination, 1) <= 0 {
+			break
+		}
+		getAffinity := func(shard *draftShard) int {
+			return shard.countReplicasIn(destination.id) - shard.countReplicasIn(source.id)
+		}
+		moved := slices.MaxFunc(source.shards, func(left, right *draftShard) int { return getAffinity(left) - getAffinity(right) })
+		source.shards = removeValue(source.shards, moved)
+		destination.addShard(moved)
+	}
+	system := d.shards[statemachine.SystemShard]
+	selectCell(system).addShard(system)
+}
+
+func (c *draftCell) addShard(shard *draftShard) {
+	c.shards, shard.cellID = append(c.shards, shard), c.id
+}
+
+func (s *draftShard) countReplicasIn(id CellID) int {
+	return countMatches(s.target, func(node *draftNode) bool { return node.cellID == id })
+}

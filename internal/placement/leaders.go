@@ -1,0 +1,302 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+)
+
+// A handover moves a shard's leadership, and with it the shard's views and routes. The successor first becomes the
+// standby, which keeps copies of the busy views, and is preferred as leader only if the reason outlasts warmUpPeriod.
+
+const (
+	// warmUpPeriod exceeds the interval at which an owner tells its standby about each busy view.
+	warmUpPeriod = 3 * time.Second
+	// maxHandoverCount bounds the shards for which one node warms up, and so the rate of its cold loads.
+	maxHandoverCount = 2
+	// minLeadershipPeriod separates two handovers of one shard for balance.
+	minLeadershipPeriod = 30 * time.Second
+	// rateTimeConstant smooths request rates over the bursts of single collections.
+	rateTimeConstant = 3 * time.Second
+	// idleNodeLoad is the load, in requests per second, of a node's even share of idle shards. It balances the counts of
+	// leaders, and so the disk caches, while rates are too low to matter.
+	idleNodeLoad = 1000
+	// A handover for balance must lower the higher of two nodes' loads by a margin: imbalanceTolerance times the cell's
+	// mean request rate per node, and at least minRateMargin if the cell has that many requests per second.
+	imbalanceTolerance = 0.2
+	minRateMargin      = 300
+	loadRoundingError  = 1e-6
+)
+
+// shardHistory is what a Planner remembers of one shard.
+type shardHistory struct {
+	smoothedRate float64
+	// successor is the node that has been warming up since warmUpStartTime, or empty.
+	successor       string
+	warmUpStartTime statemachine.Time
+	// nextHandoverTime is the earliest time of a handover for balance.
+	nextHandoverTime statemachine.Time
+}
+
+func (p *Planner) recordRates(observed *Observation) {
+	newWeight := 1 - math.Exp(-float64(max(0, observed.Time-p.previousTime))/float64(rateTimeConstant))
+	if len(p.shardHistories) != len(observed.Shards) {
+		p.shardHistories, newWeight = make([]shardHistory, len(observed.Shards)), 1
+	}
+	p.previousTime = observed.Time
+	for id, shard := range observed.Shards {
+		if history := &p.shardHistories[id]; shard.RequestRate != nil {
+			history.smoothedRate += newWeight * (*shard.RequestRate - history.smoothedRate)
+		}
+	}
+}
+
+// leaderBalancer chooses the leaders of one cell's shards.
+type leaderBalancer struct {
+	cell   *draftCell
+	now    statemachine.Time
+	margin float64
+	// leaders holds the node that is charged with each shard's load, parallel to cell.shards.
+	leaders []*draftNode
+}
+
+func newLeaderBalancer(cell *draftCell, now statemachine.Time) *leaderBalancer {
+	b := &leaderBalancer{cell: cell, now: now}
+	totalRate, nodeCount := 0.0, float64(max(1, len(cell.nodes)))
+	for _, shard := range cell.shards {
+		weight := float64(shard.getWeight())
+		shard.leaderLoad = weight * (shard.smoothedRate + idleNodeLoad*nodeCount/float64(len(cell.shards)))
+		totalRate += weight * shard.smoothedRate
+		leader := shard.target[0]
+		if index := slices.IndexFunc(shard.target, func(node *draftNode) bool { return node.Name == shard.Leader }); index > 0 && !leader.IsLive {
+			leader = shard.target[index]
+		}
+		leader.leaderLoad += shard.leaderLoad
+		b.leaders = append(b.leaders, leader)
+	}
+	b.margin = max(imbalanceTolerance*totalRate/nodeCount, min(totalRate, minRateMargin)) + loadRoundingError
+	return b
+}
+
+func (d *draft) moveLeaders() {
+	var balancers []*leaderBalancer
+	for _, cell := range d.cells {
+		balancers = append(balancers, newLeaderBalancer(cell, d.now))
+	}
+	for _, b := range balancers {
+		b.continueHandovers()
+		b.startRequiredHandovers()
+		for b.startBalancingHandover() {
+		}
+		for index, shard := range b.cell.shards {
+			b.updateTarget(shard, b.leaders[index])
+		}
+	}
+}
+
+// getUtilization returns the node's load, with addedLoad, relative to its share.
+func (n *draftNode) getUtilization(addedLoad float64) float64 {
+	return (n.leaderLoad + addedLoad) / max(n.backoff.GetLoadShare(), loadRoundingError)
+}
+
+// getLeaderRank is 0 for a node that suits the shard as its leader, and otherwise higher for a worse node.
+func (s *draftShard) getLeaderRank(node *draftNode) int {
+	switch {
+	case !node.IsActive:
+		return 3
+	case node.backoff.Level == maxBackoffLevel:
+		return 2
+	case node.cellID != s.cellID:
+		return 1
+	}
+	return 0
+}
+
+// canHandOver reports whether the shard at index has no handover yet. An active node that is merely down keeps its
+// preference, so that it leads the same shards after a restart, and finds them in its disk cache.
+func (b *leaderBalancer) canHandOver(index int) bool {
+	return b.leaders[index] == b.cell.shards[index].target[0] && b.leaders[index].IsLive
+}
+
+func (s *draftShard) canBeLedBy(node *draftNode) bool { return node.isAvailable() && s.hasVoter(node) }
+
+// isHandoverUrgent reports whether the preferred leader is slow, so that a warm-up would cost more than it saves.
+func (s *draftShard) isHandoverUrgent() bool {
+	return s.target[0].backoff.Level > 0 && !s.target[0].backoff.IsRecovering
+}
+
+func (s *draftShard) canWarmUpOn(node *draftNode) bool {
+	return node.handoverCount < maxHandoverCount || s.isHandoverUrgent()
+}
+
+func (b *leaderBalancer) chargeSuccessor(index int, successor *draftNode) {
+	load := b.cell.shards[index].leaderLoad
+	b.leaders[index].leaderLoad -= load
+	b.leaders[index] = successor
+	successor.leaderLoad += load
+	successor.handoverCount++
+}
+
+// continueHandovers keeps each warm-up that is still useful. Half of the margin suffices for that, so that noise does not restart it.
+func (b *leaderBalancer) continueHandovers() {
+	for hasChanged := true; hasChanged; { // One handover may depend on another that relieves its successor.
+		hasChanged = false
+		for index, shard := range b.cell.shards {
+			if len(shard.target) < 2 || shard.target[1].Name != shard.successor || !b.canHandOver(index) || !shard.canBeLedBy(shard.target[1]) {
+				continue
+			}
+			leader, successor := shard.target[0], shard.target[1]
+			rankGain := shard.getLeaderRank(leader) - shard.getLeaderRank(successor)
+			if rankGain > 0 || (rankGain == 0 && successor.getUtilization(shard.leaderLoad)+b.margin/2 < leader.getUtilization(b.sumIncomingLoad(leader))) {
+				b.chargeSuccessor(index, successor)
+				hasChanged = true
+			}
+		}
+	}
+}
+
+// sumIncomingLoad returns the load of the shards for which node warms up and is not charged yet.
+func (b *leaderBalancer) sumIncomingLoad(node *draftNode) (load float64) {
+	for index, shard := range b.cell.shards {
+		if shard.successor == node.Name && b.leaders[index] != node {
+			load += shard.leaderLoad
+		}
+	}
+	return load
+}
+
+// startRequiredHandovers takes leaderships from nodes that drain, are slow, or belong to another cell.
+func (b *leaderBalancer) startRequiredHandovers() {
+	for index, shard := range b.cell.shards {
+		best := shard.target[0]
+		if !b.canHandOver(index) || shard.getLeaderRank(best) == 0 {
+			continue
+		}
+		for _, node := range shard.target[1:] {
+			order := shard.getLeaderRank(node) - shard.getLeaderRank(best)
+			// The standby comes first, and loses only to a node that has less load also with this shard.
+			isLessLoaded := best != shard.target[0] && node.getUtilization(shard.leaderLoad)+loadRoundingError < best.getUtilization(0)
+			if shard.canBeLedBy(node) && (order < 0 || (order == 0 && isLessLoaded)) {
+				best = node
+			}
+		}
+		// A shard that moves to another cell waits for its followers, so that it has a choice of successors.
+		isAwaitingFollowers := shard.getLeaderRank(shard.target[0]) == 1 && !shard.isConverged()
+		if best != shard.target[0] && shard.canWarmUpOn(best) && !isAwaitingFollowers {
+			b.chargeSuccessor(index, best)
+		}
+	}
+}
+
+// handover is a possible change of leader.
+type handover struct {
+	shardIndex        int
+	load              float64
+	leader, successor *draftNode
+	isToStandby       bool
+}
+
+func (b *leaderBalancer) listBalancingHandovers() (handovers []handover) {
+	for index, shard := range b.cell.shards {
+		if !b.canHandOver(index) || shard.leaderLoad == 0 || shard.getLeaderRank(shard.target[0]) > 0 ||
+			(b.now < shard.nextHandoverTime && !shard.isHandoverUrgent()) {
+			continue
+		}
+		for followerIndex, node := range shard.target[1:] {
+			if shard.canBeLedBy(node) && shard.getLeaderRank(node) == 0 && shard.canWarmUpOn(node) {
+				handovers = append(handovers, handover{index, shard.leaderLoad, shard.target[0], node, followerIndex == 0})
+			}
+		}
+	}
+	return handovers
+}
+
+// startBalancingHandover relieves the busiest node that it can, and reports whether there was one.
+func (b *leaderBalancer) startBalancingHandover() bool {
+	handovers := b.listBalancingHandovers()
+	slices.SortStableFunc(handovers, func(left, right handover) int {
+		return cmp.Or(cmp.Compare(right.leader.getUtilization(0), left.leader.getUtilization(0)), cmp.Compare(left.getCost(b.margin), right.getCost(b.margin)))
+	})
+	// relays holds, by node, the handover that leaves its successor with the least load.
+	relays := map[*draftNode]handover{}
+	for _, h := range handovers {
+		if h.successor.getUtilization(h.load)+b.margin < h.leader.getUtilization(0) {
+			b.chargeSuccessor(h.shardIndex, h.successor)
+			return true
+		}
+		if relay, exists := relays[h.leader]; !exists || h.successor.getUtilization(h.load) < relay.successor.getUtilization(relay.load) {
+			relays[h.leader] = h
+		}
+	}
+	// Two nodes of one zone share no shard, so load passes between them through a third.
+	for _, h := range handovers {
+		relay, exists := relays[h.successor]
+		if exists && max(h.successor.getUtilization(h.load-relay.load), relay.successor.getUtilization(relay.load))+b.margin < h.leader.getUtilization(0) {
+			b.chargeSuccessor(relay.shardIndex, relay.successor)
+			b.chargeSuccessor(h.shardIndex, h.successor)
+			return true
+		}
+	}
+	return false
+}
+
+// getCost returns the higher utilization of both nodes after the handover, plus a penalty if the successor is cold.
+func (h handover) getCost(margin float64) float64 {
+	cost := max(h.leader.getUtilization(-h.load), h.successor.getUtilization(h.load))
+	if !h.isToStandby {
+		cost += margin / 2
+	}
+	return cost
+}
+
+// updateTarget orders the replicas of a shard whose load is charged to leader.
+func (b *leaderBalancer) updateTarget(shard *draftShard, leader *draftNode) {
+	previous := shard.target[0]
+	if leader != previous && previous.IsLive {
+		if shard.successor != leader.Name {
+			shard.successor, shard.warmUpStartTime = leader.Name, b.now
+		}
+		if time.Duration(b.now-shard.warmUpStartTime) < warmUpPeriod && !shard.isHandoverUrgent() {
+			shard.moveToIndex(leader, 1)
+			return
+		}
+		if shard.getLeaderRank(previous) == 0 {
+			shard.nextHandoverTime = b.now + statemachine.Time(minLeadershipPeriod)
+		}
+		shard.moveToIndex(leader, 0)
+	}
+	shard.successor = ""
+}
+
+func (s *draftShard) moveToIndex(node *draftNode, index int) {
+	s.target = slices.Insert(removeValue(s.target, node), index, node)
+}
+
+// placeInitialLeaders evens out the leaders, and then the standbys of each leader's shards.
+func (c *draftCell) placeInitialLeaders() {
+	leaderCounts := map[*draftNode]int{}
+	for _, shard := range c.shards {
+		leader := slices.MinFunc(shard.target, func(left, right *draftNode) int { return leaderCounts[left] - leaderCounts[right] })
+		shard.moveToIndex(leader, 0)
+		leaderCounts[leader] += shard.getWeight()
+	}
+	for b := newLeaderBalancer(c, 0); b.startBalancingHandover(); {
+		for index, shard := range c.shards {
+			shard.moveToIndex(b.leaders[index], 0)
+			b.leaders[index].handoverCount = 0
+		}
+	}
+	pairCounts := map[[2]*draftNode]int{}
+	for _, shard := range c.shards {
+		if leader := shard.target[0]; len(shard.target) > 1 {
+			standby := slices.MinFunc(shard.target[1:], func(left, right *draftNode) int {
+				return pairCounts[[2]*draftNode{leader, left}] - pairCounts[[2]*draftNode{leader, right}]
+			})
+			shard.moveToIndex(standby, 1)
+			pairCounts[[2]*draftNode{leader, standby}] += shard.getWeight()
+		}
+	}
+}

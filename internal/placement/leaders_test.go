@@ -1,0 +1,142 @@
+package placement
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	shardRate    = 550
+	healthyDelay = 4 * time.Millisecond
+	stalledDelay = 30 * time.Millisecond
+)
+
+// newLoadedCell returns one cell whose rates vary by 30% from plan to plan. adjustObservation may override rates and delays.
+func newLoadedCell(t *testing.T, nodeCount int, adjustObservation func(c *modelCluster)) *modelCluster {
+	c, random := newModelCluster(t, nodeCount, 3, 10*nodeCount, 3, nodeCount), rand.New(rand.NewPCG(1, 2))
+	setRates := func() {
+		for id := 1; id < len(c.observed.Shards); id++ {
+			c.observed.Shards[id].RequestRate = new(shardRate * (0.7 + 0.6*random.Float64()))
+		}
+		for index := range c.observed.Nodes {
+			c.observed.Nodes[index].Delay = healthyDelay
+		}
+	}
+	if c.updateObservation = setRates; c.runPlans(5 * time.Minute) {
+		t.Fatal("noise changed the layout")
+	}
+	c.updateObservation = func() {
+		setRates()
+		adjustObservation(c)
+	}
+	return c
+}
+
+func TestStallingNodeShedsItsLoadAndGetsItBack(t *testing.T) {
+	for _, nodeCount := range []int{3, 6} {
+		t.Run(fmt.Sprint("nodes=", nodeCount), func(t *testing.T) {
+			delay := stalledDelay
+			c := newLoadedCell(t, nodeCount, func(c *modelCluster) { c.observed.Nodes[0].Delay = delay })
+			stalled, initialTargets := c.observed.Nodes[0].Name, c.layout.Targets
+			c.runPlans(6 * time.Second)
+			if slices.ContainsFunc(c.layout.Targets, func(target []string) bool { return target[0] == stalled }) {
+				t.Fatalf("the node still leads %d data shards, or the system shard", c.countLeaders(0))
+			}
+			if c.runPlans(30 * time.Minute); c.countLeaders(0) > 0 || c.handoverCount > 10+nodeCount {
+				t.Fatalf("the layout keeps changing while the node stalls: handover_count=%d", c.handoverCount)
+			}
+			delay = healthyDelay
+			c.runPlans(2 * time.Minute)
+			returnedCount := 0
+			for id, target := range c.layout.Targets {
+				if target[0] == stalled && slices.Contains(initialTargets[id][:2], stalled) {
+					returnedCount++
+				}
+			}
+			if returnedCount < 8 {
+				t.Errorf("the node leads %d shards, of which it has cached %d; expected 8 or more", c.countLeaders(0), returnedCount)
+			}
+		})
+	}
+}
+
+func TestBusiestNodeHandsOverOnce(t *testing.T) {
+	var hotShards []int
+	c := newLoadedCell(t, 3, func(c *modelCluster) {
+		for _, id := range hotShards {
+			*c.observed.Shards[id].RequestRate *= 5
+		}
+	})
+	for id, target := range c.layout.Targets {
+		if id > 0 && len(hotShards) < 3 && target[0] == c.observed.Nodes[0].Name {
+			hotShards = append(hotShards, id)
+		}
+	}
+	c.runPlans(9 * time.Second)
+	const meanRate = (30 + 3*4) * shardRate / 3
+	if maxRate := max(c.sumRates(0), c.sumRates(1), c.sumRates(2)); maxRate > 1.3*meanRate {
+		t.Errorf("the busiest node has rate=%.0f, and the mean is %d", maxRate, meanRate)
+	}
+	if c.runPlans(time.Minute); c.runPlans(30 * time.Minute) {
+		t.Errorf("the layout keeps changing: handover_count=%d", c.handoverCount)
+	}
+}
+
+func TestShortStallsMoveNothing(t *testing.T) {
+	c := newLoadedCell(t, 3, func(c *modelCluster) {
+		if time.Duration(c.observed.Time)%(20*time.Second) < 2*time.Second {
+			c.observed.Nodes[0].Delay = time.Second
+		}
+	})
+	if c.runPlans(5 * time.Minute) {
+		t.Error("the layout changed")
+	}
+}
+
+func TestNodeThatIsSlowOnlyUnderLoadBacksOffExponentially(t *testing.T) {
+	slowPlanCount := 0
+	c := newLoadedCell(t, 3, func(c *modelCluster) {
+		if c.countLeaders(0) > 7 {
+			c.observed.Nodes[0].Delay = stalledDelay
+			slowPlanCount++
+		}
+	})
+	c.runPlans(time.Hour)
+	if slowDuration := time.Duration(slowPlanCount) * planInterval; slowDuration > 15*time.Second || c.countLeaders(0) < 5 {
+		t.Errorf("the node was slow for %s and has leader_count=%d", slowDuration, c.countLeaders(0))
+	}
+}
+
+func TestInheritedLoadIsNotPassedOn(t *testing.T) {
+	c := newLoadedCell(t, 3, func(c *modelCluster) {
+		for index, node := range c.observed.Nodes {
+			if node.Name == c.layout.Targets[1][0] {
+				c.observed.Nodes[index].Delay = stalledDelay
+			}
+		}
+	})
+	c.runPlans(10 * time.Second)
+	handoverCount := c.handoverCount
+	if c.runPlans(50 * time.Second); c.handoverCount != handoverCount {
+		t.Errorf("handover_count grew from %d to %d", handoverCount, c.handoverCount)
+	}
+}
+
+func TestRecoveredNodeRelievesANewlySlowOne(t *testing.T) {
+	slowIndex := 0
+	c := newLoadedCell(t, 3, func(c *modelCluster) {
+		if slowIndex >= 0 {
+			c.observed.Nodes[slowIndex].Delay = stalledDelay
+		}
+	})
+	c.runPlans(10 * time.Second)
+	slowIndex = -1
+	c.runPlans(30 * time.Second)
+	slowIndex = 1
+	if c.runPlans(6 * time.Second); c.countLeaders(1) != 0 || c.countLeaders(0) == 0 {
+		t.Errorf("leader counts are %d, %d and %d", c.countLeaders(0), c.countLeaders(1), c.countLeaders(2))
+	}
+}

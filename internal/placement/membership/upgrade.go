@@ -1,0 +1,47 @@
+package membership
+
+import (
+	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// A release without readMap sends node lists in the replies to heartbeats. During a rolling upgrade, either the member
+// or the system shard's leader may run that release.
+
+// nodeLists is part of a heartbeatReply. A log node gets Placement, and any other node QueryNodes.
+type nodeLists struct {
+	Version    uint64
+	Placement  *initialPlacement
+	QueryNodes *queryNodeList
+}
+
+type queryNodeList struct{ Nodes []Node }
+
+// encodeNodeLists returns the reply to the heartbeat of a member that does not read the map, or nil if it is up to date.
+func (s *replicatedState) encodeNodeLists(message *heartbeat) []byte {
+	var lists nodeLists
+	switch isLogNode := message.Node.Role == RoleLog; {
+	case isLogNode && message.Version < s.PlacementVersion:
+		lists.Version, lists.Placement = s.PlacementVersion, &initialPlacement{LogNodes: s.listNodes(RoleLog), Layout: s.Layout}
+	case !isLogNode && message.Version < s.QueryVersion:
+		lists.Version, lists.QueryNodes = s.QueryVersion, &queryNodeList{Nodes: s.listNodes(RoleQuery)}
+	default:
+		return nil
+	}
+	return wire.Marshal(heartbeatReply{nodeLists: lists})
+}
+
+// buildMapState returns the part of the map that the lists contain.
+func (l *nodeLists) buildMapState(shardCount int) placement.State {
+	state := newReplicatedState()
+	if l.Placement != nil {
+		state.setPlacement(l.Placement)
+	}
+	if l.QueryNodes != nil {
+		state.Targets = make([][]string, shardCount+1)
+		for _, node := range l.QueryNodes.Nodes {
+			state.storeNode(node, StateActive)
+		}
+	}
+	return state.buildMapState()
+}

@@ -1,0 +1,96 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// minSpreadRangeCount gives each of 1,000 standalone query nodes eight ranges on average. It is constant, so that the
+	// boundaries stay when nodes are added.
+	minSpreadRangeCount = 8192
+	// maxSpreadOwnerCount is an owner, its standby and one more choice.
+	maxSpreadOwnerCount = 3
+)
+
+// assignRanges gives each shard to the query nodes on the machines of its replicas, and spreads the other shards
+// over the standalone query nodes.
+func (m *Map) assignRanges() {
+	m.Ranges = make([]Range, m.GetShardCount())
+	for index := range m.Ranges {
+		m.Ranges[index].Owners = m.listColocatedOwners(&m.Shards[index+1])
+	}
+	nodes := m.standaloneNodes
+	for _, fallback := range [][]*Member{m.QueryNodes, m.PoolNodes} {
+		if len(nodes) == 0 {
+			nodes = fallback
+		}
+	}
+	if len(nodes) == 0 || !slices.ContainsFunc(m.Ranges, func(colocated Range) bool { return len(colocated.Owners) == 0 }) {
+		return
+	}
+	if m.spreadRanges == nil {
+		m.spreadRanges = spreadOverNodes(m.GetShardCount(), nodes)
+	}
+	ranges := slices.Clone(m.spreadRanges)
+	for index := range ranges {
+		if colocated := m.Ranges[index*len(m.Ranges)/len(ranges)]; len(colocated.Owners) > 0 {
+			ranges[index] = colocated
+		}
+	}
+	m.Ranges = ranges
+}
+
+// listColocatedOwners returns nil if standalone nodes should own the shard, because its leader's machine has no query node.
+func (m *Map) listColocatedOwners(shard *Shard) []*Member {
+	if shard.Leader == nil || (m.queryNodesByMachine[shard.Leader.Machine] == nil && len(m.standaloneNodes) > 0) {
+		return nil
+	}
+	owners := make([]*Member, 0, len(shard.Replicas)+1)
+	addOwner := func(replica *Member) {
+		if owner := m.queryNodesByMachine[replica.Machine]; owner != nil && !slices.Contains(owners, owner) {
+			owners = append(owners, owner)
+		}
+	}
+	addOwner(shard.Leader)
+	for _, replica := range shard.Replicas {
+		addOwner(replica)
+	}
+	return owners
+}
+
+// spreadOverNodes divides the shards into ranges, and orders the nodes of each range by a hash of their names. So a node
+// that restarts gets back the ranges in its disk cache, a node that joins takes only its share, and the ranges of a
+// node that leaves go to their standbys.
+func spreadOverNodes(shardCount int, nodes []*Member) []Range {
+	ranges := make([]Range, (minSpreadRangeCount+shardCount-1)/shardCount*shardCount)
+	seeds := make([]uint64, len(nodes))
+	for index, node := range nodes {
+		seeds[index] = xxhash.Sum64String(node.Name)
+	}
+	ownerCount := min(len(nodes), maxSpreadOwnerCount)
+	allOwners := make([]*Member, len(ranges)*ownerCount)
+	for rangeIndex := range ranges {
+		owners := allOwners[rangeIndex*ownerCount:][:ownerCount:ownerCount]
+		var scores [maxSpreadOwnerCount]uint64
+		for nodeIndex, seed := range seeds {
+			node, score := nodes[nodeIndex], computeScore(seed, rangeIndex)
+			for rank := 0; rank < ownerCount && score >= scores[ownerCount-1]; rank++ {
+				if score >= scores[rank] {
+					owners[rank], scores[rank], node, score = node, score, owners[rank], scores[rank]
+				}
+			}
+		}
+		ranges[rangeIndex].Owners = owners
+	}
+	return ranges
+}
+
+// computeScore is the SplitMix64 output of a node's seed at position index.
+func computeScore(seed uint64, index int) uint64 {
+	score := seed + uint64(index)*0x9e3779b97f4a7c15
+	score = (score ^ score>>30) * 0xbf58476d1ce4e5b9
+	score = (score ^ score>>27) * 0x94d049bb133111eb
+	return score ^ score>>31
+}

@@ -1,0 +1,206 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+)
+
+// Layout holds the planner's decisions. It is stored, and immutable.
+type Layout struct {
+	// Targets holds the desired replicas of each ShardID: the preferred leader, its standby, and the others.
+	Targets [][]string
+	// ShardCells is indexed by ShardID. It and NodeCells are empty in a cluster that predates cells.
+	ShardCells []CellID           `cbor:",omitempty"`
+	NodeCells  map[string]CellID  `cbor:",omitempty"`
+	Backoffs   map[string]Backoff `cbor:",omitempty"`
+}
+
+// IsEqual reports whether both layouts hold the same decisions.
+func (l *Layout) IsEqual(other *Layout) bool {
+	return slices.EqualFunc(l.Targets, other.Targets, slices.Equal) && slices.Equal(l.ShardCells, other.ShardCells) &&
+		maps.Equal(l.NodeCells, other.NodeCells) && maps.Equal(l.Backoffs, other.Backoffs)
+}
+
+// Observation is what the controller knows of the cluster.
+type Observation struct {
+	Time statemachine.Time
+	// CellSize is the least number of nodes in a cell, if the cluster has that many. The replication factor is its minimum.
+	CellSize int
+	// Nodes holds every log node that the Layout names.
+	Nodes []NodeObservation
+	// Shards is indexed by ShardID.
+	Shards []ShardObservation
+}
+
+// NodeObservation describes a log node.
+type NodeObservation struct {
+	Node
+	// IsActive is false for a dead or draining node, and IsLive without a recent heartbeat.
+	IsActive, IsLive bool
+	// Delay is what the node adds to a request as a leader, or 0 if that is unknown.
+	Delay time.Duration
+}
+
+// ShardObservation is the report of a shard's leader. It is zero if no live node leads the shard.
+type ShardObservation struct {
+	Leader           string
+	Voters, Learners []string
+	// RequestRate is the commands and read barriers per second, or nil if that is unknown.
+	RequestRate *float64
+}
+
+// Planner computes each Layout from the previous one. Its results depend only on the sequence of its arguments.
+// The zero value is ready, and replacing a Planner only delays decisions by a few seconds.
+type Planner struct {
+	previousTime statemachine.Time
+	// shardHistories is indexed by ShardID.
+	shardHistories []shardHistory
+	delayHistories map[string]delayHistory
+}
+
+// PlanLayout returns the next layout. In order of priority it keeps replicas on active nodes, in distinct zones,
+// within one cell, and evenly spread; and leaders off slow nodes, and spread by load.
+func (p *Planner) PlanLayout(current *Layout, observed *Observation) Layout {
+	p.recordRates(observed)
+	d := newDraft(current, observed, p.shardHistories)
+	d.formCells(observed.CellSize)
+	d.assignShardsToCells()
+	p.delayHistories = d.updateBackoffs(p.delayHistories)
+	d.moveReplicas()
+	d.moveLeaders()
+	return d.buildLayout()
+}
+
+// ComputeInitialLayout returns the layout of a new cluster. Founding nodes bootstrap their Raft groups from it
+// independently, so the result must be equal on all of them.
+func ComputeInitialLayout(nodes []Node, shardCount, replicationFactor, cellSize int) Layout {
+	observed := &Observation{Shards: make([]ShardObservation, shardCount+1)}
+	for _, node := range nodes {
+		observed.Nodes = append(observed.Nodes, NodeObservation{Node: node, IsActive: true, IsLive: true})
+	}
+	d := newDraft(&Layout{Targets: make([][]string, shardCount+1)}, observed, make([]shardHistory, shardCount+1))
+	d.replicationFactor = replicationFactor
+	d.formCells(cellSize)
+	d.assignShardsToCells()
+	for _, cell := range d.cells {
+		cell.placeInitialReplicas(replicationFactor)
+		cell.placeInitialLeaders()
+	}
+	return d.buildLayout()
+}
+
+// draft is a layout that the steps of one plan edit.
+type draft struct {
+	now               statemachine.Time
+	replicationFactor int
+	// nodes is sorted by name, cells by ID, and shards by ShardID.
+	nodes  []*draftNode
+	cells  []*draftCell
+	shards []*draftShard
+}
+
+type draftNode struct {
+	NodeObservation
+	// zone is the failure domain. A node without a Zone is its own.
+	zone    string
+	seed    uint64
+	cellID  CellID
+	backoff Backoff
+	// replicaCount and leaderLoad omit the system shard, whose load is negligible.
+	replicaCount int
+	leaderLoad   float64
+	// handoverCount is the number of shards for which the node is warming up.
+	handoverCount int
+}
+
+func (n *draftNode) isAvailable() bool { return n.IsActive && n.IsLive }
+
+type draftCell struct {
+	id     CellID
+	nodes  []*draftNode
+	shards []*draftShard
+	// maxZoneReplicaCount is the most replicas of one shard that the cell needs to put in one zone.
+	maxZoneReplicaCount int
+}
+
+type draftShard struct {
+	ShardObservation
+	*shardHistory
+	id     statemachine.ShardID
+	cellID CellID
+	target []*draftNode
+	// leaderLoad is what the shard adds to the leaderLoad of its leader.
+	leaderLoad float64
+}
+
+func newDraft(current *Layout, observed *Observation, histories []shardHistory) *draft {
+	d := &draft{now: observed.Time, replicationFactor: len(current.Targets[statemachine.SystemShard])}
+	nodesByName := make(map[string]*draftNode, len(observed.Nodes))
+	for _, observation := range observed.Nodes {
+		name := observation.Name
+		node := &draftNode{
+			NodeObservation: observation, zone: observation.Zone, seed: xxhash.Sum64String(name),
+			cellID: current.NodeCells[name], backoff: current.Backoffs[name],
+		}
+		if node.zone == "" {
+			node.zone = "\x00" + name
+		}
+		d.nodes, nodesByName[name] = append(d.nodes, node), node
+	}
+	slices.SortFunc(d.nodes, compareDraftNodes)
+	for id, names := range current.Targets {
+		shard := &draftShard{ShardObservation: observed.Shards[id], shardHistory: &histories[id], id: statemachine.ShardID(id)}
+		if id < len(current.ShardCells) {
+			shard.cellID = current.ShardCells[id]
+		}
+		for _, name := range names {
+			shard.appendReplica(nodesByName[name])
+		}
+		d.shards = append(d.shards, shard)
+	}
+	return d
+}
+
+func compareDraftNodes(left, right *draftNode) int { return CompareNames(left.Node, right.Node) }
+
+func (d *draft) buildLayout() Layout {
+	layout := Layout{NodeCells: make(map[string]CellID, len(d.nodes)), Backoffs: map[string]Backoff{}}
+	for _, node := range d.nodes {
+		if node.cellID != NoCell {
+			layout.NodeCells[node.Name] = node.cellID
+		}
+		if node.backoff != (Backoff{}) {
+			layout.Backoffs[node.Name] = node.backoff
+		}
+	}
+	for _, shard := range d.shards {
+		names := make([]string, len(shard.target))
+		for index, node := range shard.target {
+			names[index] = node.Name
+		}
+		layout.Targets, layout.ShardCells = append(layout.Targets, names), append(layout.ShardCells, shard.cellID)
+	}
+	return layout
+}
+
+// getAge returns the time since start.
+func (d *draft) getAge(start statemachine.Time) time.Duration { return time.Duration(d.now - start) }
+
+func countMatches[Value any](values []Value, isMatch func(Value) bool) (matchCount int) {
+	for _, value := range values {
+		if isMatch(value) {
+			matchCount++
+		}
+	}
+	return matchCount
+}
+
+// removeValue removes value from values in place.
+func removeValue[Value comparable](values []Value, value Value) []Value {
+	return slices.DeleteFunc(values, func(other Value) bool { return other == value })
+}

@@ -1,0 +1,165 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+)
+
+// maxMovingShardCount bounds the shards of one cell that are moving when another move starts, because each move
+// transfers a snapshot. Moves off dead and draining nodes are not limited.
+const maxMovingShardCount = 2
+
+// getWeight returns 0 for the system shard, and 1 for a data shard.
+func (s *draftShard) getWeight() int {
+	if s.id == statemachine.SystemShard {
+		return 0
+	}
+	return 1
+}
+
+func (s *draftShard) appendReplica(node *draftNode) {
+	s.target = append(s.target, node)
+	node.replicaCount += s.getWeight()
+}
+
+// replaceReplica puts destination last, so that the standby succeeds a replaced leader.
+func (s *draftShard) replaceReplica(source, destination *draftNode) {
+	s.target = removeValue(s.target, source)
+	source.replicaCount -= s.getWeight()
+	s.appendReplica(destination)
+}
+
+func (s *draftShard) hasVoter(node *draftNode) bool { return slices.Contains(s.Voters, node.Name) }
+
+// isConverged reports whether the shard's Raft configuration equals its target.
+func (s *draftShard) isConverged() bool {
+	return len(s.Learners) == 0 && len(s.Voters) == len(s.target) && countMatches(s.target, s.hasVoter) == len(s.target)
+}
+
+// countZonePeers returns the number of replicas, other than excluded, in the zone of node.
+func (s *draftShard) countZonePeers(node, excluded *draftNode) int {
+	return countMatches(s.target, func(replica *draftNode) bool { return replica != excluded && replica.zone == node.zone })
+}
+
+// selectDestination returns the best of nodes for a replica that replaces source, or nil. source may be nil. Ties are
+// broken by a hash, so that a cell's shards use all of its links.
+func (s *draftShard) selectDestination(nodes []*draftNode, source *draftNode) (best *draftNode) {
+	getRank := func(node *draftNode) int {
+		if node.cellID == s.cellID {
+			return 2 * s.countZonePeers(node, source)
+		}
+		return 2*s.countZonePeers(node, source) + 1
+	}
+	for _, node := range nodes {
+		if !node.isAvailable() || slices.Contains(s.target, node) {
+			continue
+		}
+		if best == nil || cmp.Or(getRank(node)-getRank(best), node.replicaCount-best.replicaCount,
+			cmp.Compare(computeScore(node.seed, int(s.id)), computeScore(best.seed, int(s.id)))) < 0 {
+			best = node
+		}
+	}
+	return best
+}
+
+func (d *draft) moveReplicas() {
+	movingCounts := map[CellID]int{}
+	countMove := func(shard *draftShard) {
+		for _, id := range shard.listCells() {
+			movingCounts[id]++
+		}
+	}
+	for _, shard := range d.shards {
+		if shard.evacuateReplica(d.nodes); !shard.isConverged() {
+			countMove(shard)
+		}
+	}
+	isMovable := func(shard *draftShard) bool {
+		return shard.isConverged() && countMatches(shard.target, (*draftNode).isAvailable) == len(shard.target) &&
+			!slices.ContainsFunc(shard.listCells(), func(id CellID) bool { return movingCounts[id] >= maxMovingShardCount })
+	}
+	for _, cell := range d.cells {
+		for moved := cell.improveReplicas(isMovable); moved != nil; moved = cell.improveReplicas(isMovable) {
+			countMove(moved)
+		}
+	}
+}
+
+// listCells returns the shard's cell, and that of its preferred leader, which sends the snapshots, if it differs.
+func (s *draftShard) listCells() []CellID {
+	return slices.Compact([]CellID{s.cellID, s.target[0].cellID})
+}
+
+// isAwaitingHandover reports whether moveLeaders will take the leadership from node, with a warm-up.
+func (s *draftShard) isAwaitingHandover(node *draftNode) bool {
+	return node == s.target[0] && node.IsLive && len(s.target) > 1 && s.Leader != ""
+}
+
+// evacuateReplica moves one replica off a dead or draining node.
+func (s *draftShard) evacuateReplica(nodes []*draftNode) {
+	for _, source := range s.target {
+		if source.IsActive || s.isAwaitingHandover(source) {
+			continue
+		}
+		if destination := s.selectDestination(nodes, source); destination != nil {
+			s.replaceReplica(source, destination)
+			return
+		}
+	}
+}
+
+// improveReplicas makes the one move that most improves zone diversity, or else brings a shard closest to its cell,
+// or else most improves the balance of replicas. It returns the moved shard, or nil.
+func (c *draftCell) improveReplicas(isMovable func(*draftShard) bool) *draftShard {
+	var best struct {
+		zoneGain, cellGain, loadGain int
+		shard                        *draftShard
+		source, destination          *draftNode
+	}
+	for _, shard := range c.shards {
+		if !isMovable(shard) {
+			continue
+		}
+		// Followers win ties, because a leader's move empties caches.
+		for _, source := range slices.Backward(shard.target) {
+			destination := shard.selectDestination(c.nodes, source)
+			if destination == nil || (source.cellID != c.id && shard.isAwaitingHandover(source)) {
+				continue
+			}
+			zoneGain, cellGain := shard.countZonePeers(source, source)-shard.countZonePeers(destination, source), 0
+			if source.cellID != c.id {
+				cellGain = 1 + shard.countReplicasIn(c.id)
+				if shard.countZonePeers(destination, source) < c.maxZoneReplicaCount {
+					zoneGain = max(0, zoneGain)
+				}
+			}
+			loadGain := (source.replicaCount - destination.replicaCount - 1) * shard.getWeight()
+			order := cmp.Or(zoneGain-best.zoneGain, cellGain-best.cellGain, loadGain-best.loadGain)
+			if order > 0 || (order == 0 && best.shard != nil && best.source == best.shard.target[0]) {
+				best.zoneGain, best.cellGain, best.loadGain = zoneGain, cellGain, loadGain
+				best.shard, best.source, best.destination = shard, source, destination
+			}
+		}
+	}
+	if best.shard != nil {
+		best.shard.replaceReplica(best.source, best.destination)
+	}
+	return best.shard
+}
+
+func (c *draftCell) placeInitialReplicas(replicationFactor int) {
+	for _, shard := range c.shards {
+		for range replicationFactor {
+			shard.appendReplica(shard.selectDestination(c.nodes, nil))
+		}
+	}
+	for c.improveReplicas(func(*draftShard) bool { return true }) != nil {
+	}
+	for _, shard := range c.shards {
+		for _, node := range shard.target {
+			shard.Voters = append(shard.Voters, node.Name)
+		}
+	}
+}
