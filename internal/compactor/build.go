@@ -15,7 +15,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
@@ -166,14 +165,12 @@ func (r *jobRun) groupByCacheOwner(plans []segmentPlan) []segmentPlan {
 // writePack writes all segments into one blob. A task that fails has no output, and does not affect the others.
 func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
 	object := r.getObjectID(0)
-	pack := objectstore.NewBlobWriter(ctx, r.config.Store, object.FormatKey())
+	pack := r.createOutputBlob(ctx, object)
 	for _, plan := range r.groupByCacheOwner(r.planSegments()) {
 		if plan.input.Err != nil || ctx.Err() != nil {
 			continue
 		}
-		position := pack.GetSize()
 		entry, err := r.buildSegment(ctx, &plan, fetcher, segmentCaches{}, pack)
-		entry.Object, entry.Position = object, uint64(position)
 		segments := &r.output.Segments[plan.inputIndex]
 		if *segments = append(*segments, entry); err != nil {
 			*segments, plan.input.Err = nil, err
@@ -212,9 +209,8 @@ func (r *jobRun) writeBlobs(ctx context.Context, fetcher table.Fetcher) error {
 	for sequence, plan := range plans {
 		group.Go(func() error {
 			object := r.getObjectID(sequence)
-			blob := objectstore.NewBlobWriter(ctx, r.config.Store, object.FormatKey())
+			blob := r.createOutputBlob(ctx, object)
 			entry, err := r.buildSegment(ctx, &plan, fetcher, caches, blob)
-			entry.Object, entry.Position = object, 0
 			entries[sequence], r.output.BlobSizes[sequence] = entry, uint64(blob.GetSize())
 			return errors.Join(err, blob.Close())
 		})

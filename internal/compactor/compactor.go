@@ -54,6 +54,9 @@ type Config struct {
 	// GetCacheOwner, if not nil, returns the query node that caches a collection. A pack is ordered by it, so that
 	// each node fetches its share with one GET.
 	GetCacheOwner func(collection.ID) string
+	// ShouldCacheOutput, if not nil, selects the collections whose new segments are also written to Cache, for a query
+	// role that shares it. Neither that role nor a later merge then reads them from the object store.
+	ShouldCacheOutput func(collection.ID) bool
 	// Concurrency is the number of cores to plan for. The default is GOMAXPROCS.
 	Concurrency int
 	// MergeRate, if not 0, runs one pack merge at a time and limits their output to this many bytes per second.

@@ -40,6 +40,9 @@ type jobRun struct {
 	earlierBatches [][]byte
 	// exceedsCache is set for a large merge whose inputs do not fit the disk cache.
 	exceedsCache bool
+
+	cachedMutex    sync.Mutex // guards cachedSegments
+	cachedSegments []collection.Segment
 }
 
 // runJob reports whether the job committed.
@@ -67,6 +70,7 @@ func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
 		if parent.Err() == nil {
 			c.config.Logger.Warn("job failed", "shard", job.Shard, "epoch", job.Epoch, "class", job.Class, "error", err)
 		}
+		c.config.Cache.RemoveSegments(run.cachedSegments)
 		run.abandonJob(parent, errcode.GetCode(err) == errcode.Fenced)
 	} else if job.Class == shard.ClassPackMerge && c.config.MergeRate > 0 {
 		var seconds float64

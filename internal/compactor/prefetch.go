@@ -57,14 +57,14 @@ func (f *jobFetcher) ContainsRange(object collection.ObjectID, position, length 
 	return f.segments[segmentLocation{object, position, length}] != nil || f.CacheFetcher.ContainsRange(object, position, length)
 }
 
-// prefetchSegments reads the inputs that are used whole, with one GET for neighbours in a pack.
+// prefetchSegments reads the uncached inputs that are used whole, with one GET for neighbours in a pack.
 func (r *jobRun) prefetchSegments(ctx context.Context) *jobFetcher {
 	fetcher := &jobFetcher{CacheFetcher: table.CacheFetcher{Cache: r.config.Cache}, segments: map[segmentLocation]*prefetchedSegment{}}
 	var pending []collection.Segment
 	for _, plan := range r.planSegments() {
 		segments, firstReplaced := plan.selectSegments()
 		for _, entry := range segments[firstReplaced:] {
-			if segment.IsSmall(&entry) || plan.input.Kind == shard.TaskCopy {
+			if isSmall := segment.IsSmall(&entry); (isSmall && !r.isCached(entry)) || (!isSmall && plan.input.Kind == shard.TaskCopy) {
 				fetcher.segments[getLocation(&entry)] = &prefetchedSegment{}
 				pending = append(pending, entry)
 			}

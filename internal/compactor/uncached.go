@@ -23,8 +23,8 @@ const (
 	uncachedBlockBytes = 16 << 10
 )
 
-// buildSegment is segmentPlan.writeSegment, without the disk cache if that is too small.
-func (r *jobRun) buildSegment(ctx context.Context, plan *segmentPlan, fetcher table.Fetcher, caches segmentCaches, output *objectstore.BlobWriter) (collection.Segment, error) {
+// writeSegmentWithinCapacity is segmentPlan.writeSegment, without the disk cache if that is too small.
+func (r *jobRun) writeSegmentWithinCapacity(ctx context.Context, plan *segmentPlan, fetcher table.Fetcher, caches segmentCaches, output *outputBlob) (collection.Segment, error) {
 	if !r.exceedsCache {
 		position := output.GetSize()
 		entry, err := plan.writeSegment(ctx, fetcher, caches, output)

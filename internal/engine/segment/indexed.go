@@ -169,12 +169,11 @@ func (s *Indexed) copyVectors(ctx context.Context, rows []uint32, destination []
 
 // Prefetch makes the whole segment present in its Source. Blocks are still verified on first use.
 func (s *Indexed) Prefetch(ctx context.Context) error {
-	// A window at a time leaves fetch capacity for the reads that requests wait for.
-	const windowSize = 32 << 20
-	for position, size := int64(0), int64(s.file.entry.Length); s.file.source != nil && position < size; position += windowSize {
-		if err := s.file.source.FetchRange(ctx, position, min(windowSize, size-position)); err != nil {
-			return err
-		}
+	if downloader, isDownloader := s.file.source.(interface{ FetchAll(context.Context) error }); isDownloader {
+		return downloader.FetchAll(ctx)
+	}
+	if s.file.source != nil {
+		return s.file.source.FetchRange(ctx, 0, int64(s.file.entry.Length))
 	}
 	return nil
 }

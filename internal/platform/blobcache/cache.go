@@ -32,7 +32,7 @@ const (
 )
 
 // ErrFull reports that nothing can be evicted.
-var ErrFull = &errcode.Error{Code: errcode.Overloaded, RetryAfter: time.Second, Message: "disk cache is full of open segments"}
+var ErrFull = &errcode.Error{Code: errcode.Overloaded, RetryAfter: time.Second, Message: "the disk cache is too small for the segments in use; raise --disk-cache-bytes"}
 
 // formatDirectoryName carries the version of the layout. The cache is disposable, so a new version starts empty.
 const formatDirectoryName = "blobs-v2"
@@ -42,6 +42,8 @@ type Config struct {
 	// Directory holds the cache. If it is empty, small ranges are not cached and files are on the heap.
 	Directory     string
 	CapacityBytes int64
+	// OverflowBytes of memory hold the blocks that readers need while open files fill the disk.
+	OverflowBytes int64
 	// FetchConcurrency limits the requests for small ranges, hedges included.
 	FetchConcurrency int
 	Store            objectstore.Store
@@ -66,12 +68,14 @@ type Cache struct {
 	fetcher      *hedgedFetcher
 	// bulkRequests limits the part-sized requests of files, and so their buffers.
 	bulkRequests *semaphore.Weighted
+	scheduler    transferScheduler
+	writebacks   chan writebackRequest
 	reads        *prometheus.CounterVec
 
 	packLocks [packLockCount]sync.Mutex
 
-	mutex     sync.Mutex // guards the fields below, and the accounting fields of sharedFile
-	usedBytes int64
+	mutex                    sync.Mutex // guards the fields below, and the accounting fields of sharedFile
+	usedBytes, overflowBytes int64
 	// packs holds the small ranges of each blob. No inner map is empty.
 	packs         map[collection.ObjectID]map[span]rangeState
 	rangeCount    int
@@ -102,7 +106,8 @@ func Open(config Config) (*Cache, error) {
 	metrics := promauto.With(config.Registerer)
 	cache := &Cache{
 		config: config, fetcher: newHedgedFetcher(config, metrics), bulkRequests: semaphore.NewWeighted(bulkRequestLimit),
-		packs: map[collection.ObjectID]map[span]rangeState{}, erasures: map[collection.ObjectID][]span{},
+		scheduler: transferScheduler{window: semaphore.NewWeighted(backgroundWindowBytes)},
+		packs:     map[collection.ObjectID]map[span]rangeState{}, erasures: map[collection.ObjectID][]span{},
 		deletedObjects: map[collection.ObjectID]struct{}{}, files: map[rangeKey]*sharedFile{},
 		secondaryRanges: map[rangeKey]struct{}{}, secondaryFiles: map[rangeKey]*sharedFile{},
 		reads: metrics.NewCounterVec(prometheus.CounterOpts{
@@ -121,15 +126,18 @@ func Open(config Config) (*Cache, error) {
 		return cache, nil
 	}
 	cache.directory = filepath.Join(config.Directory, formatDirectoryName)
-	if err := errors.Join(cache.removeOtherFormats(), os.MkdirAll(cache.directory, 0o700), cache.loadPacks(), cache.loadSharedFiles()); err != nil {
+	if err := errors.Join(cache.removeUnusableFiles(), os.MkdirAll(cache.directory, 0o700), cache.loadPacks(), cache.loadSharedFiles()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open blob cache directory=%s: %w", config.Directory, err), cache.Close())
 	}
+	cache.writebacks = make(chan writebackRequest, writebackQueueLength)
+	cache.goroutines.Go(cache.runWriteback)
 	return cache, nil
 }
 
-func (c *Cache) removeOtherFormats() error {
+func (c *Cache) removeUnusableFiles() error {
 	paths, err := filepath.Glob(filepath.Join(c.config.Directory, "blobs-v*"))
-	for _, path := range paths {
+	partialPaths, _ := filepath.Glob(filepath.Join(c.directory, partialFilePattern)) // It fails only if the first pattern does.
+	for _, path := range append(paths, partialPaths...) {
 		if path != c.directory {
 			err = errors.Join(err, os.RemoveAll(path))
 		}
@@ -156,9 +164,6 @@ func (c *Cache) GetUsage() (usedBytes, capacityBytes int64) {
 	return c.usedBytes, c.config.CapacityBytes
 }
 
-// GetRunningFetchCount returns the number of small ranges and single blocks that readers are waiting for.
-func (c *Cache) GetRunningFetchCount() int { return int(c.fetcher.runningCount.Load()) }
-
 // ContainsRange reports whether the disk holds the range, from ReadRange, or the file, from OpenFile.
 func (c *Cache) ContainsRange(object collection.ObjectID, position, length int64) bool {
 	c.mutex.Lock()
@@ -166,6 +171,13 @@ func (c *Cache) ContainsRange(object collection.ObjectID, position, length int64
 	key := rangeKey{object, position, length}
 	file := c.files[key]
 	return c.hasRangeLocked(key) || file != nil && file.storedBytes >= length
+}
+
+func (c *Cache) reserveBytes(byteCount int64) error {
+	defer c.eraseRemovedRanges()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.reserveBytesLocked(byteCount)
 }
 
 // reserveBytesLocked accounts for byteCount more bytes, evicting what is needed. It fails if open files fill the cache.

@@ -33,6 +33,9 @@ type sharedFile struct {
 	isObsolete bool
 	// isDeleted is set for an obsolete file whose blob may have left the object store.
 	isDeleted bool
+	// isRetired is set once the file has left Cache.files while it was open.
+	isRetired     bool
+	overflowBytes int64
 }
 
 // File is a reference to a lazily fetched segment. It is safe for concurrent use, except that no call
@@ -138,33 +141,27 @@ func (c *Cache) releaseFile(shared *sharedFile) bool {
 		return false
 	}
 	shared.mapping, shared.closedAt = nil, time.Now()
-	if c.directory == "" {
+	c.releaseOverflowLocked(shared)
+	switch {
+	case c.directory == "":
 		delete(c.files, shared.key)
-	} else if shared.isObsolete || shared.storedBytes == 0 {
+	case shared.isRetired:
+		c.usedBytes -= shared.storedBytes
+	case shared.isObsolete || shared.storedBytes == 0:
 		c.removeSharedFileLocked(shared)
 	}
 	return true
 }
 
-// FetchAll fetches the whole segment in the background, at about 85 MB/s from S3. More connections would take
-// the network from the log reads that queries wait for (journal/bulk-load-latency.md).
-func (f *File) FetchAll(ctx context.Context) error {
-	const windowBytes = 2 * maxRunBlocks * blockBytes
-	for position, length := int64(0), int64(len(f.data)); position < length; position += windowBytes {
-		if err := f.FetchRange(ctx, position, min(windowBytes, length-position)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// FetchFile copies a range to the disk, from which a later OpenFile reads it.
+// FetchFile copies a range to the disk, from which a later OpenFile reads it, at about 110 MB/s from S3. More
+// connections would take the network from the log reads that queries wait for (journal/bulk-load-latency.md).
 func (c *Cache) FetchFile(ctx context.Context, object collection.ObjectID, position, length int64) error {
 	file, err := c.OpenFile(object, position, length)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.FetchAll(ctx), file.Close())
+	const concurrency = 2
+	return errors.Join(file.fetchAll(ctx, concurrency), file.Close())
 }
 
 // GetOpenBytes returns the size that the open files have once they are fetched whole.
@@ -177,6 +174,23 @@ func (c *Cache) GetOpenBytes() (sizeBytes int64) {
 		}
 	}
 	return sizeBytes
+}
+
+// hasBackgroundSpace reports whether an open file may be fetched whole. If not all open files fit, which cannot be
+// evicted, half of the capacity is left for the blocks that readers need.
+func (c *Cache) hasBackgroundSpace(fetched *sharedFile) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	openBytes, storedBytes := int64(0), fetched.key.length-fetched.storedBytes
+	if storedBytes <= 0 {
+		return true
+	}
+	for _, file := range c.files {
+		if file.referenceCount > 0 {
+			openBytes, storedBytes = openBytes+file.key.length, storedBytes+file.storedBytes
+		}
+	}
+	return !fetched.isRetired && (openBytes <= c.config.CapacityBytes || storedBytes <= c.config.CapacityBytes/2)
 }
 
 // findOldestClosedFile needs Cache.mutex.

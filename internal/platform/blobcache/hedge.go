@@ -30,7 +30,6 @@ type hedgedFetcher struct {
 	requests *semaphore.Weighted
 	// medianLatency estimates the time to first byte, in nanoseconds.
 	medianLatency atomic.Int64
-	runningCount  atomic.Int64
 	hedges        prometheus.Counter
 }
 
@@ -49,8 +48,6 @@ type fetchResult struct {
 }
 
 func (f *hedgedFetcher) fetchRange(ctx context.Context, key rangeKey) ([]byte, error) {
-	f.runningCount.Add(1)
-	defer f.runningCount.Add(-1)
 	if f.requests.Acquire(ctx, 1) != nil {
 		return nil, createCanceledError(ctx, key)
 	}

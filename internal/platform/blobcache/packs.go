@@ -218,10 +218,6 @@ func (c *Cache) storeRanges(object collection.ObjectID, spans []span, dataPositi
 	}
 }
 
-// minWritebackBytes is the write size from which writeback starts at once. The kernel otherwise writes five
-// seconds of data in one burst, and the syncs of a log node on the same disk wait behind it.
-const minWritebackBytes = 256 << 10
-
 func (c *Cache) writeSpans(object collection.ObjectID, spans []span, dataPosition int64, data []byte) error {
 	file, err := os.OpenFile(c.formatPackPath(object)+rangeDataSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
@@ -230,9 +226,7 @@ func (c *Cache) writeSpans(object collection.ObjectID, spans []span, dataPositio
 	for index := 0; index < len(spans) && err == nil; index++ {
 		_, err = file.WriteAt(data[spans[index].position-dataPosition:][:spans[index].length], spans[index].position)
 	}
-	if len(data) >= minWritebackBytes {
-		startWriteback(file, dataPosition, int64(len(data)))
-	}
+	c.queueWriteback(file.Name(), span{dataPosition, int64(len(data))})
 	return errors.Join(err, file.Close())
 }
 

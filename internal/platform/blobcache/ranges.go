@@ -4,12 +4,10 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 )
 
 // sharedFetchTimeout bounds a fetch, which outlives a canceled caller because others may have joined it.
@@ -27,6 +25,7 @@ func (c *Cache) ReadRange(ctx context.Context, object collection.ObjectID, posit
 		c.reads.WithLabelValues("object_store").Inc()
 		fetchContext, cancel := context.WithTimeout(c.ctx, sharedFetchTimeout)
 		defer cancel()
+		defer c.scheduler.beginLoad(length)()
 		data, err := c.fetcher.fetchRange(fetchContext, key)
 		if err == nil {
 			err = verify(data)
@@ -74,28 +73,24 @@ func (c *Cache) readCachedRange(key rangeKey, verify func([]byte) error) []byte 
 	return data
 }
 
-// FetchRun reads neighbouring small segments with one GET, and caches those that pass verify. The caller limits its concurrency.
+// FetchRun reads neighbouring small segments with one GET of background priority, and caches those that pass verify.
 func (c *Cache) FetchRun(ctx context.Context, run collection.SegmentRun, verify func(*collection.Segment, []byte) error) error {
+	key := rangeKey{run[0].Object, int64(run[0].Position), int64(run.GetLength())}
+	end, err := c.scheduler.beginBackground(ctx, key.length)
+	if err != nil {
+		return createCanceledError(ctx, key)
+	}
+	defer end()
 	ctx, cancel := context.WithTimeout(ctx, sharedFetchTimeout)
 	defer cancel()
-	var data []byte
-	// Many short runs are in flight at once, and would each hold a whole buffer.
-	if run.GetLength() > maxRunBlocks*blockBytes/4 {
-		buffer, _ := runBufferPool.Get().(*[maxRunBlocks * blockBytes]byte)
-		defer runBufferPool.Put(buffer)
-		data = buffer[:0]
-	}
-	data = slices.Grow(data, int(run.GetLength()))[:run.GetLength()]
-	object, position := run[0].Object, int64(run[0].Position)
-	if err := objectstore.ReadBlobRange(ctx, c.config.Store, object.FormatKey(), position, data); err != nil {
-		return err
-	}
-	spans := make([]span, 0, len(run))
-	for index := range run {
-		if verify(&run[index], run.GetSegmentBytes(data, index)) == nil {
-			spans = append(spans, makeSegmentKey(&run[index]).getSpan())
+	return c.downloadRange(ctx, key, priorityBackground, func(data []byte) error {
+		spans := make([]span, 0, len(run))
+		for index := range run {
+			if verify(&run[index], run.GetSegmentBytes(data, index)) == nil {
+				spans = append(spans, makeSegmentKey(&run[index]).getSpan())
+			}
 		}
-	}
-	c.storeRanges(object, spans, position, data)
-	return nil
+		c.storeRanges(key.object, spans, key.position, data)
+		return nil
+	})
 }

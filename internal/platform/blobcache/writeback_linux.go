@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// startWriteback does not wait for the disk.
-func startWriteback(file *os.File, position, length int64) {
-	_ = unix.SyncFileRange(int(file.Fd()), position, length, unix.SYNC_FILE_RANGE_WRITE) // The kernel writes later instead.
+// writeBackRange waits until the disk has accepted the dirty pages of a range.
+func writeBackRange(file *os.File, position, length int64) {
+	_ = unix.SyncFileRange(int(file.Fd()), position, length, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER) // The kernel writes later instead.
 }

@@ -4,4 +4,4 @@ package blobcache
 
 import "os"
 
-func startWriteback(*os.File, int64, int64) {}
+func writeBackRange(*os.File, int64, int64) {}

@@ -20,8 +20,6 @@ const (
 	// windowBytes bounds the bytes in flight, so that the fill slows down on a congested network instead of queueing
 	// in front of barriers. It sustains about 100 MiB/s with the latency of S3 (journal/cache-fill.md).
 	windowBytes = 2 * collection.MaxRunBytes
-	// The fill pauses while queries have this many GETs in flight: about 250 per second.
-	busyFetchCount = 8
 	// maxGapBytes is read and discarded instead of starting another GET. It is small, because the gaps belong to
 	// other nodes, which read them too.
 	maxGapBytes = 32 << 10
@@ -67,12 +65,10 @@ func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segmen
 		}
 	}
 	var fetches sync.WaitGroup
-	isPaused := false
 	for run := range collection.CoalesceSegments(segments, maxGapBytes) {
-		isPaused = isPaused || f.blobs.GetRunningFetchCount() >= busyFetchCount
 		windowShare := int64(min(max(run.GetLength(), minFetchBytes), collection.MaxRunBytes))
 		switch {
-		case isPaused || time.Now().After(deadline):
+		case time.Now().After(deadline):
 			postponeRun(run, nil)
 		case (len(run) == 1 && f.isCached(run[0])) || (!mayEvict && !f.hasSpace(run.GetLength())):
 		case f.pacer.waitForBytes(ctx, run.GetLength()) && f.window.Acquire(ctx, windowShare) == nil:

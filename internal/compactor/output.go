@@ -1,0 +1,69 @@
+package compactor
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/state/shard"
+)
+
+// outputBlob uploads a blob, and copies the segments that Config.ShouldCacheOutput selects to the disk cache.
+type outputBlob struct {
+	*objectstore.BlobWriter
+	object    collection.ObjectID
+	cacheCopy *blobcache.BlobCopy
+}
+
+func (r *jobRun) createOutputBlob(ctx context.Context, object collection.ObjectID) *outputBlob {
+	return &outputBlob{objectstore.NewBlobWriter(ctx, r.config.Store, object.FormatKey()), object, r.config.Cache.NewBlobCopy(object)}
+}
+
+func (b *outputBlob) Write(data []byte) (int, error) {
+	b.cacheCopy.AppendBytes(data)
+	return b.BlobWriter.Write(data)
+}
+
+func (b *outputBlob) Close() error {
+	b.cacheCopy.Close()
+	return b.BlobWriter.Close()
+}
+
+// shouldCacheSegment excludes the copy of an uncached segment, which would evict data in use for data that is not.
+func (r *jobRun) shouldCacheSegment(plan *segmentPlan) bool {
+	if r.config.ShouldCacheOutput == nil || plan.hashes.Bits > 0 || !r.config.ShouldCacheOutput(plan.input.ID) {
+		return false
+	}
+	if plan.input.Kind != shard.TaskCopy {
+		return true
+	}
+	segments, firstReplaced := plan.selectSegments()
+	return slices.ContainsFunc(segments[firstReplaced:], r.isCached)
+}
+
+func (r *jobRun) isCached(entry collection.Segment) bool {
+	return r.config.Cache.ContainsRange(entry.Object, int64(entry.Position), int64(entry.Length))
+}
+
+// buildSegment appends the segment of plan to output.
+func (r *jobRun) buildSegment(ctx context.Context, plan *segmentPlan, fetcher table.Fetcher, caches segmentCaches, output *outputBlob) (collection.Segment, error) {
+	position, shouldCache := output.GetSize(), r.shouldCacheSegment(plan)
+	if shouldCache {
+		output.cacheCopy.BeginSegment(position)
+	}
+	entry, err := r.writeSegmentWithinCapacity(ctx, plan, fetcher, caches, output)
+	entry.Object, entry.Position = output.object, uint64(position)
+	if err != nil {
+		output.cacheCopy.DiscardSegment()
+	} else if shouldCache {
+		output.cacheCopy.EndSegment(segment.IsSmall(&entry))
+		r.cachedMutex.Lock()
+		r.cachedSegments = append(r.cachedSegments, entry)
+		r.cachedMutex.Unlock()
+	}
+	return entry, err
+}

@@ -1,0 +1,62 @@
+package blobcache
+
+// Blocks of an open file cannot be evicted, because readers use them without a lock. When the disk has no space for
+// a block that a reader needs, the block is mapped from anonymous memory instead. When Config.OverflowBytes is used
+// up too, the incomplete files are retired: their readers get ErrFull and open the segment again, which starts an
+// empty file, and the old one is freed with its last reference.
+
+import (
+	"path/filepath"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// mapAnonymous replaces the pages of a range, which no reader uses, with zeroed memory.
+func (m *mapping) mapAnonymous(position, length int64) error {
+	_, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&m.data[position]), uintptr(length), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_FIXED)
+	return err
+}
+
+// storeInMemory returns diskErr, the reason for the call, if there is no overflow memory either.
+func (m *mapping) storeInMemory(data []byte, position int64, diskErr error) error {
+	if !m.cache.reserveOverflow(m.shared, int64(len(data))) || m.mapAnonymous(position, int64(len(data))) != nil {
+		return diskErr
+	}
+	copy(m.data[position:], data)
+	m.anonymousBlocks.addRange(blockRange{position / blockBytes, countBlocks(position + int64(len(data)))})
+	return nil
+}
+
+func (c *Cache) reserveOverflow(file *sharedFile, byteCount int64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if file.isRetired || c.config.OverflowBytes == 0 {
+		return false
+	}
+	if c.overflowBytes+byteCount <= c.config.OverflowBytes {
+		c.overflowBytes += byteCount
+		file.overflowBytes += byteCount
+		return true
+	}
+	for _, other := range c.files {
+		if other == file || other.overflowBytes > 0 {
+			c.retireFileLocked(other)
+		}
+	}
+	return false
+}
+
+// retireFileLocked takes an open file. Its disk blocks stay charged until it is closed.
+func (c *Cache) retireFileLocked(file *sharedFile) {
+	file.isRetired, file.isObsolete, file.isDeleted = true, true, true
+	c.releaseOverflowLocked(file)
+	delete(c.files, file.key)
+	delete(c.secondaryFiles, file.key)
+	c.removePathsLocked(filepath.Join(c.directory, formatFileName(file.key)))
+}
+
+func (c *Cache) releaseOverflowLocked(file *sharedFile) {
+	c.overflowBytes -= file.overflowBytes
+	file.overflowBytes = 0
+}
