@@ -1,0 +1,290 @@
+package pool
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+const (
+	// A node gets a standby only up to standbyDiskShare of its disk cache, and loses one above maxDiskShare. The
+	// rest is for merges, whose inputs stay until the output is downloaded.
+	standbyDiskShare, maxDiskShare = 0.85, 0.92
+	// A slice moves for balance if it costs less than moveCostShare as much on another node, and its owner uses
+	// at least minBalancedShare of a resource.
+	moveCostShare, minBalancedShare = 0.7, 0.05
+	// sameZonePenalty is the share of its disk by which a node in the owner's zone must be emptier to become the standby.
+	sameZonePenalty = 0.25
+	// maxMoveCount bounds the slices that one node loads for moves at a time.
+	maxMoveCount = 4
+	// A collection halves its slices only if it could grow by joinHeadroom before it doubles them again.
+	joinHeadroom = 1.5
+)
+
+// Node is a live query node.
+type Node struct {
+	Name, Zone string
+	IsPool     bool
+	Report     Report
+}
+
+// plannedNode is a Node with the load of the plan so far.
+type plannedNode struct {
+	*Node
+	// isEligible is set for pool nodes, or for all nodes if there are none.
+	isEligible bool
+	// usage counts only owned slices, so that standbys never cause a move. diskShare counts all copies.
+	usage      usage
+	diskShare  float64
+	moveCount  int
+	warmSlices map[SliceKey]bool
+}
+
+type planner struct {
+	nodes map[string]*plannedNode
+	// eligibleNodes is sorted by name.
+	eligibleNodes   []*plannedNode
+	hasPool         bool
+	restartingNames map[string]bool
+}
+
+// PlanAssignments returns the table that follows current, and whether it differs. restartingNames are the absent
+// nodes that are expected to return with their disks. It is a pure function.
+func PlanAssignments(current Table, nodes []Node, restartingNames map[string]bool) (next Table, isChanged bool) {
+	if len(nodes) == 0 {
+		return current, false
+	}
+	p := newPlanner(nodes, restartingNames)
+	next = slices.Clone(current)
+	for index := range next {
+		next[index].Slices = slices.Clone(next[index].Slices)
+	}
+	for _, node := range slices.SortedFunc(slices.Values(nodes), func(left, right Node) int { return cmp.Compare(left.Name, right.Name) }) {
+		for _, change := range node.Report.Changes {
+			next = p.applyChange(next, p.nodes[node.Name], change)
+		}
+	}
+	for index := range next {
+		p.chargeAssignment(&next[index], 1)
+	}
+	for index := range next {
+		assignment := &next[index]
+		p.resizeAssignment(assignment)
+		for sliceIndex := range assignment.Slices {
+			p.chargeSlice(assignment, sliceIndex, -1)
+			p.repairSlice(assignment, sliceIndex)
+			p.improveSlice(assignment, sliceIndex)
+			p.chargeSlice(assignment, sliceIndex, 1)
+		}
+	}
+	return next, !slices.EqualFunc(current, next, func(left, right Assignment) bool {
+		return left.Collection == right.Collection && left.Demand == right.Demand && slices.Equal(left.Slices, right.Slices)
+	})
+}
+
+func newPlanner(nodes []Node, restartingNames map[string]bool) *planner {
+	p := &planner{
+		nodes: map[string]*plannedNode{}, restartingNames: restartingNames,
+		hasPool: slices.ContainsFunc(nodes, func(node Node) bool { return node.IsPool }),
+	}
+	for index := range nodes {
+		node := &plannedNode{Node: &nodes[index], isEligible: nodes[index].IsPool == p.hasPool, warmSlices: map[SliceKey]bool{}}
+		for _, key := range node.Report.WarmSlices {
+			node.warmSlices[key] = true
+		}
+		if p.nodes[node.Name] = node; node.isEligible {
+			p.eligibleNodes = append(p.eligibleNodes, node)
+		}
+	}
+	slices.SortFunc(p.eligibleNodes, func(left, right *plannedNode) int { return cmp.Compare(left.Name, right.Name) })
+	return p
+}
+
+// applyChange leaves a new collection on its reporter if it is warm there, so that it moves without a cold query.
+func (p *planner) applyChange(table Table, reporter *plannedNode, change Change) Table {
+	index, isAssigned := table.findIndex(change.Collection.ID)
+	isPartitioned := change.Demand.PartitionBits > 0
+	switch {
+	case !isAssigned && !change.IsDeleted && (isPartitioned || (p.hasPool && change.Demand.RowCount >= MinRowCount)):
+		var slice Slice
+		if reporter.warmSlices[SliceKey{ID: change.Collection.ID}] {
+			slice.Owner = reporter.Name
+		}
+		return slices.Insert(table, index, Assignment{Collection: change.Collection, Demand: change.Demand, Slices: []Slice{slice}})
+	case !isAssigned, !change.IsDeleted && change.Demand.PartitionBits < table[index].Demand.PartitionBits:
+	case change.IsDeleted || (!isPartitioned && change.Demand.RowCount < MinRowCount/2):
+		return slices.Delete(table, index, index+1)
+	default:
+		table[index].Demand = change.Demand
+	}
+	return table
+}
+
+func (p *planner) chargeAssignment(assignment *Assignment, sign int) {
+	for index := range assignment.Slices {
+		p.chargeSlice(assignment, index, sign)
+	}
+}
+
+// getFutureOwner returns the owner once a running move has ended.
+func (s Slice) getFutureOwner() string {
+	if s.IsMoving {
+		return s.Standby
+	}
+	return s.Owner
+}
+
+// chargeSlice adds a slice to the load of its nodes, or removes it if sign is -1.
+func (p *planner) chargeSlice(assignment *Assignment, index, sign int) {
+	slice := assignment.Slices[index]
+	for _, name := range [...]string{slice.Owner, slice.Standby} {
+		if node := p.nodes[name]; node != nil {
+			sliceUsage := node.computeSliceUsage(assignment)
+			if node.diskShare += float64(sign) * sliceUsage[diskResource]; name == slice.getFutureOwner() {
+				node.usage = node.usage.addScaled(sliceUsage, float64(sign))
+			}
+			if slice.IsMoving && name == slice.Standby {
+				node.moveCount += sign
+			}
+		}
+	}
+}
+
+func (n *plannedNode) computeSliceUsage(assignment *Assignment) usage {
+	return computeUsage(&assignment.Demand, len(assignment.Slices), n.Report.Capacity)
+}
+
+func (n *plannedNode) hasDiskSpace(assignment *Assignment, share float64) bool {
+	return n.diskShare+n.computeSliceUsage(assignment)[diskResource] <= share
+}
+
+// computeMeanNodeNeed returns how many eligible nodes of average capacity the collection needs.
+func (p *planner) computeMeanNodeNeed(assignment *Assignment) (nodeNeed float64) {
+	for _, node := range p.eligibleNodes {
+		nodeNeed += computeNodeNeed(&assignment.Demand, node.Report.Capacity) / float64(len(p.eligibleNodes))
+	}
+	return nodeNeed
+}
+
+func (p *planner) shouldJoinSlices(assignment *Assignment) bool {
+	if len(assignment.Slices) == 1 {
+		return false
+	}
+	return computeSliceCount(joinHeadroom*p.computeMeanNodeNeed(assignment), len(p.eligibleNodes)) < len(assignment.Slices)
+}
+
+// resizeAssignment divides or joins slices. No row changes its owner: moves precede a join, and follow a division.
+func (p *planner) resizeAssignment(assignment *Assignment) {
+	if slices.ContainsFunc(assignment.Slices, func(slice Slice) bool { return p.restartingNames[slice.Owner] || p.restartingNames[slice.Standby] }) {
+		return
+	}
+	p.chargeAssignment(assignment, -1)
+	defer p.chargeAssignment(assignment, 1)
+	var resized []Slice
+	if count := min(computeSliceCount(p.computeMeanNodeNeed(assignment), len(p.eligibleNodes)), 1<<assignment.Demand.PartitionBits); count > len(assignment.Slices) {
+		for _, slice := range assignment.Slices {
+			slice.IsMoving = false
+			resized = append(resized, slices.Repeat([]Slice{slice}, count/len(assignment.Slices))...)
+		}
+		assignment.Slices = resized
+	} else if p.shouldJoinSlices(assignment) {
+		for pair := range slices.Chunk(assignment.Slices, 2) {
+			if pair[0].Owner != pair[1].Owner {
+				return
+			}
+			resized = append(resized, pair[0])
+		}
+		assignment.Slices = resized
+	}
+}
+
+// repairSlice ends a finished move, and replaces absent nodes.
+func (p *planner) repairSlice(assignment *Assignment, index int) {
+	slice, key := &assignment.Slices[index], assignment.GetSliceKey(index)
+	owner, standby := p.nodes[slice.Owner], p.nodes[slice.Standby]
+	switch {
+	case standby != nil && (owner == nil || (standby.warmSlices[key] && (slice.IsMoving || !owner.warmSlices[key]))):
+		*slice = Slice{Owner: slice.Standby, Standby: slice.Owner}
+	case owner == nil && !p.restartingNames[slice.Owner]:
+		*slice = Slice{Owner: p.selectOwner(assignment, index).Name, Standby: slice.Standby}
+	}
+	switch standby = p.nodes[slice.Standby]; {
+	case standby == nil && p.restartingNames[slice.Standby]:
+		slice.IsMoving = false
+	case standby == nil || !standby.isEligible || (!slice.IsMoving && !standby.hasDiskSpace(assignment, maxDiskShare)):
+		*slice = Slice{Owner: slice.Owner}
+	}
+}
+
+// improveSlice starts a move to a better owner, or adds a missing standby.
+func (p *planner) improveSlice(assignment *Assignment, index int) {
+	slice := &assignment.Slices[index]
+	// While its standby restarts, a move would drop a copy that is about to return.
+	if p.nodes[slice.Owner] == nil || slice.IsMoving || assignment.Demand.IsSplitting || p.restartingNames[slice.Standby] {
+		return
+	}
+	if target := p.selectOwner(assignment, index); target.Name != slice.Owner {
+		if target.moveCount < maxMoveCount {
+			slice.Standby, slice.IsMoving = target.Name, true
+		}
+	} else if slice.Standby == "" {
+		slice.Standby = p.selectStandby(assignment, target)
+	}
+}
+
+// selectOwner returns the best owner of a slice that is not charged to any node. It prefers the nodes that have its data.
+func (p *planner) selectOwner(assignment *Assignment, index int) *plannedNode {
+	slice, isJoining := assignment.Slices[index], p.shouldJoinSlices(assignment)
+	if first := p.nodes[assignment.Slices[index&^1].getFutureOwner()]; isJoining && first != nil && first.isEligible {
+		return first
+	}
+	// A query is as slow as its busiest node, so no node owns more than an even share of a collection.
+	ownedCounts, maxOwnedCount := map[string]int{}, (len(assignment.Slices)+len(p.eligibleNodes)-1)/len(p.eligibleNodes)
+	for otherIndex, other := range assignment.Slices {
+		if otherIndex != index {
+			ownedCounts[other.getFutureOwner()]++
+		}
+	}
+	return p.findCheapestNode(func(node *plannedNode) float64 {
+		cost := node.usage.computeCost(node.computeSliceUsage(assignment))
+		switch {
+		case ownedCounts[node.Name] >= maxOwnedCount:
+			return math.Inf(1)
+		case node.Name == slice.Owner && node.usage.getMaximum() < minBalancedShare:
+			return -1
+		case node.Name == slice.Owner:
+			return cost * moveCostShare
+		case node.Name == slice.Standby:
+			return cost * math.Sqrt(moveCostShare)
+		}
+		return cost
+	})
+}
+
+// selectStandby returns the emptiest other node with room, preferably in another zone, or an empty name.
+func (p *planner) selectStandby(assignment *Assignment, owner *plannedNode) string {
+	standby := p.findCheapestNode(func(node *plannedNode) float64 {
+		switch {
+		case node == owner || !node.hasDiskSpace(assignment, standbyDiskShare):
+			return math.Inf(1)
+		case node.Zone == owner.Zone:
+			return sameZonePenalty + node.diskShare
+		}
+		return node.diskShare
+	})
+	if standby == nil {
+		return ""
+	}
+	return standby.Name
+}
+
+// findCheapestNode returns nil if the cost of every eligible node is infinite.
+func (p *planner) findCheapestNode(computeCost func(*plannedNode) float64) (cheapest *plannedNode) {
+	minCost := math.Inf(1)
+	for _, node := range p.eligibleNodes {
+		if cost := computeCost(node); cost < minCost {
+			cheapest, minCost = node, cost
+		}
+	}
+	return cheapest
+}
