@@ -35,7 +35,7 @@ func StartCompactor(ctx context.Context, config CompactorConfig) (*Node, error) 
 	if err != nil {
 		return node.abortStart(err)
 	}
-	member, hasJoined := node.joinCluster(&config.Config, membership.RoleCompactor, client, nil)
+	member, hasJoined := node.joinCluster(&config.Config, membership.RoleCompactor, client, nil, nil)
 	node.isReady = hasJoined.Load
 	node.addLeave(member, config.Logger)
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/identity"
 	"github.com/nerola/logvec/internal/platform/objectstore"
@@ -165,11 +166,11 @@ func (n *Node) openClients(ctx context.Context, config *Config, diskCacheBytes i
 
 // joinCluster registers the node in the background. The returned flag is set once that has succeeded.
 func (n *Node) joinCluster(
-	config *Config, role membership.Role, client *logclient.Client, getStatistics func() map[string]float64,
+	config *Config, role membership.Role, client *logclient.Client, getStatistics func() map[string]float64, getPoolReport func() *pool.Report,
 ) (*membership.Member, *atomic.Bool) {
 	member := membership.StartMember(membership.MemberConfig{
 		Node:   membership.Node{Name: config.Name, Role: role, Address: config.Address, Zone: config.Zone, Machine: config.Machine, IsPool: config.IsPool},
-		Client: client, GetStatistics: getStatistics, Logger: config.Logger,
+		Client: client, GetStatistics: getStatistics, GetPoolReport: getPoolReport, Logger: config.Logger,
 	})
 	var hasJoined atomic.Bool
 	n.addClose(func() {

@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/gateway"
 	"github.com/nerola/logvec/internal/node/statuspage"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/identity"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -55,6 +56,11 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	var startedGateway atomic.Pointer[gateway.Gateway]
 	member, hasJoined := node.joinCluster(&config.Config, membership.RoleQuery, client, func() map[string]float64 {
 		return collectQueryStatistics(startedService.Load(), startedGateway.Load(), cache)
+	}, func() *pool.Report {
+		if service := startedService.Load(); service != nil {
+			return service.GetPoolReport()
+		}
+		return nil
 	})
 	shards, server, peers := shard.NewClient(client), rpc.NewServer(), rpc.NewClient(config.Network, rpc.ClientOptions{})
 	server.SetIdentity(config.Name, config.Address)

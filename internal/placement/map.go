@@ -104,6 +104,9 @@ func indexMembers(members map[string]Member) memberIndex {
 	return index
 }
 
+// GetMember returns nil for a name that is not registered.
+func (m *Map) GetMember(name string) *Member { return m.membersByName[name] }
+
 // GetShardCount returns the number of data shards.
 func (m *Map) GetShardCount() int { return max(0, len(m.Shards)-1) }
 

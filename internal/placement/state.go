@@ -4,7 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement/pool"
 )
 
 // State is the transmitted form of a Map. It is immutable.
@@ -13,6 +15,8 @@ type State struct {
 	Version     uint64
 	Members     map[string]Member
 	Assignments map[statemachine.ShardID]Assignment
+	// Collections locates the large collections.
+	Collections pool.Table `cbor:",omitempty"`
 }
 
 // Assignment locates a shard, by the names of log nodes.
@@ -33,6 +37,7 @@ type Delta struct {
 	Version     uint64
 	Members     Changes[string, Member]                   `cbor:",omitzero"`
 	Assignments Changes[statemachine.ShardID, Assignment] `cbor:",omitzero"`
+	Collections Changes[collection.ID, *pool.Assignment]  `cbor:",omitzero"`
 }
 
 // ComputeDelta returns the Delta that turns s into next.
@@ -41,6 +46,7 @@ func (s *State) ComputeDelta(next *State) Delta {
 		Version:     next.Version,
 		Members:     computeChanges(s.Members, next.Members, func(left, right Member) bool { return left == right }),
 		Assignments: computeChanges(s.Assignments, next.Assignments, Assignment.isEqual),
+		Collections: computeChanges(s.Collections, next.Collections, (*pool.Assignment).IsEqual),
 	}
 }
 
@@ -50,6 +56,7 @@ func (s *State) ApplyDelta(delta *Delta) State {
 		Version:     delta.Version,
 		Members:     delta.Members.applyTo(s.Members),
 		Assignments: delta.Assignments.applyTo(s.Assignments),
+		Collections: delta.Collections.applyTo(s.Collections),
 	}
 }
 

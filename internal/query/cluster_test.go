@@ -18,6 +18,7 @@ import (
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/placementtest"
 	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -32,6 +33,10 @@ type clusterOptions struct {
 	query     Config
 	// diskCacheBytes is zero for no disk cache.
 	diskCacheBytes int64
+	// firstPoolIndex, if not 0, is the first pool node.
+	firstPoolIndex int
+	// Without reportsCapacity, nodes report so little memory that a partitioned collection spreads over all of them.
+	reportsCapacity bool
 }
 
 // testCluster runs query nodes, the collections service and a compactor on an in-memory network and object store.
@@ -45,6 +50,8 @@ type testCluster struct {
 	network    *rpctest.Network
 	nodes      []*testNode
 	currentMap atomic.Pointer[placement.Map]
+	// runningServices maps an address to its *Service.
+	runningServices sync.Map
 	// These count the requests of the query nodes, without those of the compactor and the test.
 	barrierCount, hintCount, fetchCount atomic.Int64
 	// interceptBarrier runs after the log has answered a query node's read, and interceptFetch before its GET.
@@ -150,7 +157,10 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 	blobs, err := blobcache.Open(blobcache.Config{Store: cluster.store})
 	requireNoError(t, err)
 	running := compactor.Start(compactor.Config{Log: cluster.log, Store: cluster.store, Cache: blobs, Concurrency: 8})
+	var planner sync.WaitGroup
+	planner.Go(func() { clock.RunPeriodically(t.Context(), 250*time.Millisecond, cluster.planAssignments) })
 	t.Cleanup(func() {
+		planner.Wait()
 		for _, node := range cluster.nodes {
 			node.stopNode()
 		}
@@ -170,7 +180,15 @@ func (c *testCluster) publishNodes(nodes []*testNode) {
 	for _, node := range nodes {
 		addresses = append(addresses, node.address)
 	}
-	c.currentMap.Store(placementtest.NewMap(c.log.GetShardCount(), placementtest.DescribeQueryNodes(addresses...)...))
+	described := placementtest.DescribeQueryNodes(addresses...)
+	for index := range described {
+		described[index].IsPool = c.options.firstPoolIndex > 0 && index >= c.options.firstPoolIndex
+	}
+	next := placementtest.NewMap(c.log.GetShardCount(), described...)
+	if previous := c.currentMap.Load(); previous != nil {
+		next.Collections = previous.Collections
+	}
+	c.currentMap.Store(next)
 }
 
 func (c *testCluster) addNode() *testNode {
@@ -196,9 +214,11 @@ func (c *testCluster) startNode(node *testNode) {
 	})
 	requireNoError(c.t, err)
 	node.Service = NewService(config)
+	c.runningServices.Store(node.address, node.Service)
 	config.Server.Serve(listener)
 	node.stopNode = func() {
 		node.stopNode = func() {}
+		c.runningServices.Delete(node.address)
 		config.Server.Close()
 		node.Close()
 		config.Peers.Close()

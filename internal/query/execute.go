@@ -1,18 +1,12 @@
 package query
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query/prefetch"
-	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
 )
 
@@ -64,7 +58,7 @@ func (s *Service) executeOperation(ctx context.Context, op *operation) (answer, 
 func (s *Service) acquireQueriedView(key view.Key, now time.Time) *view.View {
 	cached, isBusy := s.views.AcquireQueriedView(key, now)
 	if isBusy {
-		s.sendHint(s.router.SelectStandby(key.Collection.ID, key.Hashes), prefetch.Hint{Kind: prefetch.HintStandby, Key: key})
+		s.sendHint(s.router.SelectStandby(key.Collection.ID), prefetch.Hint{Kind: prefetch.HintStandby, Key: key})
 	}
 	return cached
 }
@@ -96,68 +90,12 @@ func (s *Service) executeCollection(ctx context.Context, root *view.View, op *op
 	if op.isHedge && hasLargePartitions(&state) {
 		return answer{}, errHedgeRefused
 	}
-	placement := s.selectPlacement(root, &state)
-	if placement != nil && placement.Bits <= op.partitionBits {
-		placement = s.abandonPartitions(root, state.PartitionBits)
-	}
-	if placement == nil {
+	s.poolAgent.ObserveBarrier(root, &state, 1, op.countFullScans())
+	if state.Table != nil {
 		answered, err = s.readTables(ctx, []*view.View{root}, table.Group{state.Table}, op)
 	} else {
-		answered.plan = createPlan(placement, &state)
+		answered, err = s.coordinateOperation(ctx, op, state)
 	}
-	answered.tier = max(loadedTier, state.Tier)
+	answered.tier = max(answered.tier, loadedTier, state.Tier)
 	return answered, err
-}
-
-func createPlan(placement *routing.Placement, state *view.State) *scatterPlan {
-	count := len(placement.Routes)
-	plan := &scatterPlan{snapshot: state.Snapshot, ownerAddresses: make([]string, count), quietOffsets: make([]collection.Offset, count)}
-	for prefix, route := range placement.Routes {
-		plan.ownerAddresses[prefix], plan.quietOffsets[prefix] = route.Owner.Address, state.GetQuietOffset(placement.GetHashes(prefix))
-	}
-	return plan
-}
-
-// executePartitions brings the partitions of op to its snapshot, and reads them as one table.
-func (s *Service) executePartitions(ctx context.Context, op *operation, now time.Time) (answer, error) {
-	count := len(op.partitions)
-	views, tables, tiers := make([]*view.View, count), make(table.Group, count), make([]Tier, count)
-	for index, partition := range op.partitions {
-		views[index] = s.acquireQueriedView(view.Key{
-			Collection: op.key.Collection, Hashes: collection.HashRange{Prefix: partition.prefix, Bits: op.partitionBits},
-		}, now)
-		defer views[index].Release()
-	}
-	var logReads errgroup.Group
-	var localErr error
-	for index, partition := range op.partitions {
-		advance := func() (err error) {
-			tables[index], tiers[index], err = advancePartition(ctx, views[index], op, partition.quietOffset)
-			return err
-		}
-		if count == 1 || views[index].CanAdvanceLocally(&op.snapshot, partition.quietOffset) {
-			localErr = cmp.Or(localErr, advance())
-		} else {
-			logReads.Go(advance)
-		}
-	}
-	if err := cmp.Or(logReads.Wait(), localErr); err != nil {
-		return answer{}, err
-	}
-	answered, err := s.readTables(ctx, views, tables, op)
-	answered.tier = slices.Max(tiers)
-	return answered, err
-}
-
-func advancePartition(ctx context.Context, partition *view.View, op *operation, quietOffset collection.Offset) (*table.Table, Tier, error) {
-	loadedTier, err := loadForHedge(ctx, partition, op)
-	if err != nil {
-		return nil, loadedTier, err
-	}
-	state, err := partition.AdvanceToSnapshot(ctx, &op.snapshot, quietOffset)
-	if err == nil && state.Table == nil {
-		err = errcode.Errorf(errcode.Fenced, "partition %+v of collection %v was split: partition_bits=%d",
-			partition.GetKey().Hashes, op.key.Collection.ID, state.PartitionBits)
-	}
-	return state.Table, max(loadedTier, state.Tier), err
 }

@@ -40,30 +40,8 @@ func releaseBody(body *[]byte) {
 	}
 }
 
-// routeOperation asks the first node of route, and then the partitions if that node answers with a plan. The
-// node that received a request thus coordinates it, which spreads the calls of a busy collection over all nodes.
+// routeOperation runs op on the calling goroutine if this node is the first of route, and otherwise forwards it.
 func (s *Service) routeOperation(ctx context.Context, route routing.Route, op *operation) (answer, error) {
-	slowestTier := TierWarm
-	for attemptCount := 1; ; attemptCount++ {
-		answered, err := s.askOwner(ctx, route, op)
-		plan := answered.plan
-		if err == nil && plan != nil {
-			slowestTier = max(slowestTier, answered.tier)
-			answered, err = s.coordinateOperation(ctx, op, plan)
-		}
-		if plan == nil || !needsNewBarrier(err) || attemptCount == maxResolveCount {
-			answered.tier = max(answered.tier, slowestTier)
-			return answered, err
-		}
-		if errcode.GetCode(err) == errcode.Fenced {
-			op.partitionBits = plan.getPartitionBits()
-		}
-		s.metrics.resolveCount.Inc()
-	}
-}
-
-// askOwner runs op on the calling goroutine if this node is the first of route, and otherwise forwards it.
-func (s *Service) askOwner(ctx context.Context, route routing.Route, op *operation) (answer, error) {
 	node := route.SelectNode()
 	if node.IsLocal {
 		return s.executeOperation(ctx, op)

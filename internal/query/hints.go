@@ -34,15 +34,16 @@ func (s *Service) notifyOwner(hint prefetch.Hint) {
 }
 
 // sendPartitionHints sends a root view's hint to the owner of every partition, with a share of its bytes.
-func (s *Service) sendPartitionHints(hint prefetch.Hint, placement *routing.Placement) {
-	if placement == nil {
+func (s *Service) sendPartitionHints(hint prefetch.Hint, partitionBits uint8) {
+	id := hint.Key.Collection.ID
+	if !s.router.IsAssigned(id) || (hint.Kind == prefetch.HintWrite && !s.poolAgent.IsQueried(id)) {
 		return
 	}
-	for prefix, route := range placement.Routes {
+	for prefix, route := range s.router.RoutePartitions(id, partitionBits) {
 		partitionHint := hint
-		partitionHint.Key.Hashes = placement.GetHashes(prefix)
+		partitionHint.Key.Hashes = collection.HashRange{Prefix: uint32(prefix), Bits: partitionBits}
 		// A partition follows a bulk load as promptly as a whole collection, so that it is never far behind.
-		partitionHint.ByteCount >>= min(placement.Bits, maxHintShareBits)
+		partitionHint.ByteCount >>= min(partitionBits, maxHintShareBits)
 		if s.hints.AdmitHint(&partitionHint) {
 			s.sendHint(route.SelectNode(), partitionHint)
 		}
@@ -70,34 +71,31 @@ func (s *Service) sendHints(address string, message []byte, isUrgent bool) {
 }
 
 func (s *Service) handleHint(hint prefetch.Hint) {
-	if hint.Kind == prefetch.HintRelease {
-		s.views.RemoveView(hint.Key)
-	} else {
-		s.refreshes.AddHint(hint)
+	if hint.Key.Hashes.Bits > 0 {
+		hint.Key = s.views.FindServingKey(hint.Key, 1)
 	}
+	s.refreshes.AddHint(hint)
 }
 
-// refreshView acts on a hint. The root view of a partitioned collection passes it on, except for a standby:
-// each busy partition chooses its own.
+// refreshView acts on a hint. The root view of a partitioned collection passes it on.
 func (s *Service) refreshView(ctx context.Context, hint prefetch.Hint) {
 	ctx, cancel := context.WithTimeout(ctx, statemachine.RequestTimeout)
 	defer cancel()
 	cached := s.views.AcquireView(hint.Key)
 	defer cached.Release()
 	// A barrier here would take records from the next query's snapshot, and make every partition read the log.
-	if placement := cached.GetPlacement(); placement != nil && hint.Kind == prefetch.HintWrite {
+	if last := cached.GetLastState(); last.PartitionBits > 0 && last.Table == nil && hint.Key.Hashes.Bits == 0 && hint.Kind == prefetch.HintWrite {
 		if barrierTime, _ := s.views.GetBarrierTime(hint.Key); time.Since(barrierTime) < recentBarrierAge {
-			s.sendPartitionHints(hint, placement)
+			s.sendPartitionHints(hint, last.PartitionBits)
 			return
 		}
 	}
 	s.metrics.refreshCount.Inc()
 	state, err := cached.Refresh(ctx)
-	switch {
-	case err != nil || hint.Key.Hashes.Bits > 0:
-	case hint.Kind != prefetch.HintStandby:
-		s.sendPartitionHints(hint, s.selectPlacement(cached, &state))
-	case state.PartitionBits > 0 && state.Table != nil:
-		s.views.RemoveView(hint.Key)
+	if err != nil || hint.Key.Hashes.Bits > 0 || hint.Kind == prefetch.HintStandby {
+		return
+	}
+	if s.poolAgent.ObserveBarrier(cached, &state, 0, 0); state.Table == nil {
+		s.sendPartitionHints(hint, state.PartitionBits)
 	}
 }

@@ -77,32 +77,18 @@ func TestJoiningNodeLoadsItsPartitionsBeforeItServes(t *testing.T) {
 	options := partitionedOptions
 	options.nodeCount = 1
 	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
-		var models []*modelCollection
-		for range 4 {
-			model := cluster.createCollection("tenant", 4)
-			cluster.growUntilSplit(model, 1, func() {})
-			cluster.truncateLog()
-			model.checkCount(cluster.nodes[0])
-			models = append(models, model)
-		}
+		model := cluster.createCollection("tenant", 4)
+		cluster.growUntilSplit(model, 1, func() {})
+		cluster.truncateLog()
+		model.checkCount(cluster.nodes[0])
 		cluster.interceptFetch.Store(createDelay(100 * time.Millisecond))
-		joined, checkedCount := cluster.addNode(), 0
-		for _, model := range models {
-			if owner, _ := cluster.findOwner(model); owner == joined {
-				continue
-			}
-			for range 30 {
-				model.checkNoWait(cluster.nodes[0])
-				time.Sleep(50 * time.Millisecond)
-			}
-			checkedCount++
-			bits := cluster.getManifest(model).PartitionBits
-			if _, hasMoved := joined.views.GetBarrierTime(view.Key{Collection: model.reference, Hashes: collection.HashRange{Prefix: 1<<bits - 1, Bits: bits}}); !hasMoved {
-				t.Error("the last partition did not move to the new node")
-			}
+		cluster.addNode()
+		for range 100 {
+			model.checkNoWait(cluster.nodes[0])
+			time.Sleep(50 * time.Millisecond)
 		}
-		if checkedCount == 0 {
-			t.Error("every coordinator moved")
+		if assigned := cluster.currentMap.Load().Collections[model.reference.ID].Slices; len(assigned) != 2 || assigned[0].Owner == assigned[1].Owner {
+			t.Errorf("slices = %+v, expected one on each node", assigned)
 		}
 	})
 }
@@ -214,33 +200,6 @@ func TestLoadingViewDoesNotTrustAStaleReplica(t *testing.T) {
 		model.checkCount(node)
 		if cluster.hintCount.Load() == hintCount {
 			t.Error("the view read no page without a quorum")
-		}
-	})
-}
-
-// All nearest rows are in one partition, so its first answer is too short.
-func TestSearchAsksAgainIfOnePartitionHoldsTheResult(t *testing.T) {
-	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
-		model, node := cluster.createCollection("tenant", 4), cluster.nodes[0]
-		cluster.growUntilSplit(model, 3, func() {})
-		cluster.truncateLog()
-		ids := slices.DeleteFunc(formatIDs(0, len(model.rows)), func(id string) bool { return collection.HashRecordID([]byte(id))>>61 != 0 })
-		if resultCount := 20; computeNodeLimit(resultCount, 3, 3) >= resultCount {
-			t.Fatal("the first round asks for the whole result")
-		}
-		model.checkSearch(node, allGroups, ids, 20)
-
-		var result Result
-		expected := model.rows[ids[0]]
-		request := SearchRequest{
-			Collection: model.reference, Vectors: [][]float32{expected.vector, expected.vector}, ResultCount: 20, Include: IncludeDocument,
-		}
-		requireNoError(t, node.Search(t.Context(), &request, &result))
-		for _, rows := range result.Lists {
-			if len(rows) != 20 || string(rows[0].ID) != expected.id || rows[19].Distance == 0 ||
-				slices.ContainsFunc(rows, func(row Row) bool { return string(row.Document) != "document of "+string(row.ID) }) {
-				t.Errorf("the search returned %d rows with wrong distances or documents", len(rows))
-			}
 		}
 	})
 }

@@ -26,13 +26,7 @@ const (
 	kindSearch operationKind = iota + 1
 	kindGet
 	kindCount
-	_ // The value 4 is retired.
-	// kindLoad brings a view up to date, and downloads its segments.
-	kindLoad
-	// kindFindCandidates is the first round of a search over many nodes. limit is that of the whole search.
-	kindFindCandidates
-	// kindRerank is a search of each vector among its candidateIDs.
-	kindRerank
+	// The values 4 to 7 are retired.
 )
 
 // operation is a read of a collection or of some of its partitions. It has no effect, so it may be repeated on any node.
@@ -42,19 +36,19 @@ type operation struct {
 	key view.Key
 	// partitions is empty for the whole collection. Otherwise they answer together, at snapshot.HeadOffset.
 	partitions []partitionRead
-	// partitionBits is the width of their prefixes. For the whole collection, it is a width that was found to be split.
+	// partitionBits is the width of their prefixes.
 	partitionBits uint8
 	snapshot      view.Snapshot
 	Selector
 	insertionOffsets collection.OffsetRange
 	vectors          [][]float32
-	// candidateIDs is parallel to vectors in kindRerank.
-	candidateIDs [][][]byte
-	include      Include
+	include          Include
 	// limit is the result count of a search, or the limit of a get.
 	skipCount, limit int
 	// isHedge is transmitted as the RPC method.
 	isHedge bool
+	// isLimitShared makes a coordinator ask each node for its share of limit. It is not transmitted.
+	isLimitShared bool
 }
 
 // partitionRead is the part of an operation that concerns one partition.
@@ -69,18 +63,6 @@ type answer struct {
 	tier  Tier
 	count int
 	lists []table.Rows
-	// candidates replaces lists for kindFindCandidates.
-	candidates [][]table.Candidate
-	// plan replaces all results if the collection is partitioned: the caller then asks the partitions.
-	plan *scatterPlan
-}
-
-// scatterPlan is what the owner of a partitioned collection tells the coordinator of a query.
-type scatterPlan struct {
-	snapshot view.Snapshot
-	// ownerAddresses and quietOffsets are indexed by prefix. Their length is a power of two.
-	ownerAddresses []string
-	quietOffsets   []collection.Offset
 }
 
 // appendSnapshot appends: uvarint head offset, manifest version and batch offset; length-prefixed batches.
@@ -140,7 +122,6 @@ func readByteStrings[T ~[]byte](reader *wire.Reader) []T {
 //	length-prefixed filter
 //	bool has IDs, the IDs
 //	uvarint count, length-prefixed float32 vectors
-//	for kindRerank, the candidate IDs of each vector
 //	the lineage of the snapshot
 func appendOperation(destination []byte, op *operation) []byte {
 	destination = view.AppendKey(append(destination, byte(op.kind), byte(op.include)), &op.key)
@@ -159,9 +140,6 @@ func appendOperation(destination []byte, op *operation) []byte {
 	destination = wire.AppendUvarint(destination, uint64(len(op.vectors)))
 	for _, vector := range op.vectors {
 		destination = wire.AppendBytes(destination, wire.CastToBytes(vector))
-	}
-	for _, ids := range op.candidateIDs {
-		destination = appendByteStrings(destination, ids)
 	}
 	return appendLineage(destination, &op.snapshot)
 }
@@ -192,71 +170,25 @@ func decodeOperation(body []byte) (operation, error) {
 	for index := range op.vectors {
 		op.vectors[index] = wire.CastFromBytes[float32](reader.ReadBytes())
 	}
-	if op.kind == kindRerank {
-		for range op.vectors {
-			op.candidateIDs = append(op.candidateIDs, readByteStrings[[]byte](&reader))
-		}
-	}
 	readLineage(&reader, &op.snapshot)
-	if reader.Err() != nil || reader.Len() > 0 || op.kind < kindSearch || op.kind > kindRerank || op.partitionBits > view.MaxHashBits {
+	if reader.Err() != nil || reader.Len() > 0 || op.kind < kindSearch || op.kind > kindCount || op.partitionBits > view.MaxHashBits {
 		return operation{}, errcode.Errorf(errcode.Internal, "malformed query operation: kind=%d, length=%d", op.kind, len(body))
 	}
 	return op, nil
 }
 
-// encodeAnswer returns:
-//
-//	uint8 tier, uvarint count, the lists
-//	uvarint count of candidate lists, each a uvarint count and per candidate its ID, float32 distance and margin
-//	uvarint partition count of the plan, or 0; per partition its owner and uvarint quiet offset; the snapshot and its lineage
+// encodeAnswer returns: uint8 tier, uvarint count, the lists, and two reserved zero bytes.
 func encodeAnswer(answered *answer) []byte {
 	body := make([]byte, 0, answered.getSizeBytes()+8*len(answered.lists)+16)
 	body = appendByteStrings(wire.AppendUvarint(append(body, byte(answered.tier)), uint64(answered.count)), answered.lists)
-	body = wire.AppendUvarint(body, uint64(len(answered.candidates)))
-	for _, candidates := range answered.candidates {
-		body = wire.AppendUvarint(body, uint64(len(candidates)))
-		for _, candidate := range candidates {
-			body = wire.AppendUint32(wire.AppendBytes(body, candidate.ID), math.Float32bits(candidate.Distance))
-			body = wire.AppendUint32(body, math.Float32bits(candidate.Margin))
-		}
-	}
-	plan := answered.plan
-	if plan == nil {
-		return append(body, 0)
-	}
-	body = wire.AppendUvarint(body, uint64(len(plan.ownerAddresses)))
-	for prefix, address := range plan.ownerAddresses {
-		body = wire.AppendUvarint(wire.AppendString(body, address), uint64(plan.quietOffsets[prefix]))
-	}
-	return appendLineage(appendSnapshot(body, &plan.snapshot), &plan.snapshot)
+	return append(body, 0, 0)
 }
 
 // decodeAnswer returns an answer that aliases body.
 func decodeAnswer(body []byte) (answer, error) {
 	reader := wire.NewReader(body)
-	answered := answer{
-		tier: Tier(reader.ReadUint8()), count: int(reader.ReadUvarint()), lists: readByteStrings[table.Rows](&reader),
-		candidates: make([][]table.Candidate, reader.ReadCount()),
-	}
-	for listIndex := range answered.candidates {
-		candidates := make([]table.Candidate, reader.ReadCount())
-		for index := range candidates {
-			candidates[index] = table.Candidate{
-				ID: reader.ReadBytes(), Distance: math.Float32frombits(reader.ReadUint32()), Margin: math.Float32frombits(reader.ReadUint32()),
-			}
-		}
-		answered.candidates[listIndex] = candidates
-	}
-	partitionCount := reader.ReadCount()
-	if partitionCount > 0 {
-		plan := &scatterPlan{ownerAddresses: make([]string, partitionCount), quietOffsets: make([]collection.Offset, partitionCount)}
-		for prefix := range partitionCount {
-			plan.ownerAddresses[prefix], plan.quietOffsets[prefix] = reader.ReadString(), readOffset(&reader)
-		}
-		plan.snapshot, answered.plan = readSnapshot(&reader), plan
-		readLineage(&reader, &plan.snapshot)
-	}
-	if reader.Err() != nil || answered.tier >= view.TierCount || partitionCount&(partitionCount-1) != 0 {
+	answered := answer{tier: Tier(reader.ReadUint8()), count: int(reader.ReadUvarint()), lists: readByteStrings[table.Rows](&reader)}
+	if reserved := reader.ReadUint8() | reader.ReadUint8(); reader.Err() != nil || answered.tier >= view.TierCount || reserved != 0 {
 		return answer{}, errcode.Errorf(errcode.Internal, "malformed query answer: tier=%d, length=%d", uint8(answered.tier), len(body))
 	}
 	return answered, nil
@@ -273,6 +205,14 @@ func (a *answer) getSizeBytes() (sizeBytes int) {
 func (op *operation) getListCount() int {
 	if op.kind == kindGet {
 		return 1
+	}
+	return len(op.vectors)
+}
+
+// countFullScans returns how often the operation scans the codes of all rows.
+func (op *operation) countFullScans() int {
+	if op.IDs != nil || len(op.Filter) > 0 {
+		return 0
 	}
 	return len(op.vectors)
 }

@@ -14,7 +14,7 @@ func FuzzDecodeOperation(f *testing.F) {
 	f.Add(appendOperation(nil, &operation{kind: kindSearch, key: key, snapshot: view.Snapshot{HeadOffset: 7}, vectors: [][]float32{{1, 2}}, limit: 10}))
 	f.Add(appendOperation(nil, &operation{kind: kindGet, Selector: Selector{IDs: [][]byte{{1}}, Filter: createGroupFilter(1)}, limit: NoLimit}))
 	f.Add(appendOperation(nil, &operation{
-		kind: kindRerank, partitionBits: 2, partitions: []partitionRead{{3, 5}}, vectors: [][]float32{{1}}, candidateIDs: [][][]byte{{{1}, {2}}},
+		kind: kindSearch, partitionBits: 2, partitions: []partitionRead{{3, 5}}, vectors: [][]float32{{1}}, snapshot: view.Snapshot{InstanceID: 1},
 	}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		op, err := decodeOperation(body)
@@ -30,8 +30,6 @@ func FuzzDecodeOperation(f *testing.F) {
 
 func FuzzDecodeAnswer(f *testing.F) {
 	f.Add(encodeAnswer(&answer{tier: TierCold, count: 3, lists: []table.Rows{nil, table.AppendRow(nil, &Row{Distance: 1})}}))
-	f.Add(encodeAnswer(&answer{candidates: [][]table.Candidate{{{ID: []byte{1}, Distance: 2, Margin: 1}}}}))
-	f.Add(encodeAnswer(&answer{plan: &scatterPlan{ownerAddresses: []string{"a", "b"}, quietOffsets: []collection.Offset{1, 2}}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		answered, err := decodeAnswer(body)
 		if err != nil {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"runtime"
@@ -50,13 +51,6 @@ func newResultLimiter() *admission.Limiter {
 // estimateScanCost returns the admission cost of op on a table of tableBytes, or 0 if it is cheap.
 func estimateScanCost(op *operation, tableBytes int64) int {
 	scannedBytes, returnedBytes := tableBytes, tableBytes
-	if op.kind == kindRerank {
-		idCount := 0
-		for _, ids := range op.candidateIDs {
-			idCount += len(ids)
-		}
-		return min(unitsPerScan*(2*idCount*rowReadBytes/scanUnitBytes), maxScanCost)
-	}
 	if op.IDs != nil {
 		scannedBytes = min(tableBytes, int64(len(op.IDs))*rowReadBytes)
 		returnedBytes = scannedBytes
@@ -92,10 +86,10 @@ func (s *Service) readTables(ctx context.Context, views []*view.View, tables tab
 		}
 		defer release()
 	}
-	// Partitions may return four times their even share, which bounds the coordinator's memory.
-	maxResultBytes := MaxResultBytes
-	if len(op.partitions) > 0 {
-		maxResultBytes = min(MaxResultBytes, max(MaxResultBytes/8, 4*MaxResultBytes*len(op.partitions)>>op.partitionBits))
+	// Partitions may return four times their even share, which bounds the coordinator's memory. Named rows may all be on one node.
+	maxResultBytes := cmp.Or(s.config.maxNodeResultBytes, MaxResultBytes)
+	if len(op.partitions) > 0 && op.IDs == nil {
+		maxResultBytes = min(maxResultBytes, max(maxResultBytes/8, 4*maxResultBytes*len(op.partitions)>>op.partitionBits))
 	}
 	tenantName, isResultRefused := op.key.Collection.Tenant, false
 	admitResult := func(sizeBytes int) (func(), error) {
@@ -113,11 +107,6 @@ func (s *Service) readTables(ctx context.Context, views []*view.View, tables tab
 	switch op.kind {
 	case kindSearch:
 		answered.lists, err = tables.Search(ctx, &search)
-	case kindFindCandidates:
-		search.ResultCount = computeNodeLimit(op.limit, len(op.partitions), op.partitionBits)
-		answered.candidates, err = tables.FindCandidates(ctx, &search)
-	case kindRerank:
-		answered.lists, err = rerankCandidates(ctx, tables, search, op.candidateIDs)
 	case kindGet:
 		answered.lists = make([]table.Rows, 1)
 		answered.lists[0], err = tables.Get(ctx, &table.GetRequest{
@@ -126,10 +115,6 @@ func (s *Service) readTables(ctx context.Context, views []*view.View, tables tab
 		})
 	case kindCount:
 		answered.count, err = tables.Count(ctx, &selector)
-	case kindLoad:
-		for _, rows := range tables {
-			_ = rows.Prefetch(ctx) // Without the download the view still answers, so a failure is not reported.
-		}
 	}
 	if isResultRefused {
 		return answer{}, err // ConvertTableError would evict a view, which does not help.
@@ -137,7 +122,7 @@ func (s *Service) readTables(ctx context.Context, views []*view.View, tables tab
 	if err != nil {
 		return answer{}, convertTableError(views, err)
 	}
-	if op.kind == kindSearch || op.kind == kindFindCandidates {
+	if op.kind == kindSearch {
 		s.sampleRecall(tables[rand.IntN(len(tables))], &search)
 	}
 	return answered, nil
@@ -151,21 +136,4 @@ func convertTableError(views []*view.View, err error) error {
 		}
 	}
 	return views[0].ConvertTableError(err)
-}
-
-// rerankCandidates runs search for each vector among its IDs.
-func rerankCandidates(ctx context.Context, tables table.Group, search table.SearchRequest, candidateIDs [][][]byte) ([]table.Rows, error) {
-	vectors, lists := search.Vectors, make([]table.Rows, len(candidateIDs))
-	for index, ids := range candidateIDs {
-		if len(ids) == 0 {
-			continue
-		}
-		search.Vectors, search.IDs = vectors[index:index+1], ids
-		results, err := tables.Search(ctx, &search)
-		if err != nil {
-			return nil, err
-		}
-		lists[index], search.MaxResultBytes = results[0], max(1, search.MaxResultBytes-len(results[0]))
-	}
-	return lists, nil
 }

@@ -2,27 +2,30 @@ package query
 
 import (
 	"context"
-	"math/bits"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/admission"
 	"github.com/nerola/logvec/internal/query/routing"
+	"github.com/nerola/logvec/internal/query/view"
 )
 
-// A coordinator has scatterCapacity units for searches, each of which takes one per node, up to maxScatterCost.
-// Partitions then rarely refuse one for a full scan queue, which under overload would discard the work of all other
-// partitions (journal/full-load.md).
 const (
+	// A coordinator runs scatterCapacity searches. Partitions then rarely refuse one for a full scan queue, which
+	// under overload would discard the work of all other partitions (journal/full-load.md).
 	scatterCapacity       = 256
-	maxScatterCost        = 8
 	maxScatterQueueLength = 256
+	// assignmentTimeout covers a measurement, a heartbeat and a plan.
+	assignmentTimeout      = 3 * time.Second
+	assignmentPollInterval = 20 * time.Millisecond
 )
 
 func newScatterLimiter() *admission.Limiter {
@@ -35,7 +38,7 @@ func newScatterLimiter() *admission.Limiter {
 // scatter is one query's connection to all partitions, at one offset.
 type scatter struct {
 	service       *Service
-	plan          *scatterPlan
+	state         view.State
 	routes        []routing.Route
 	partitionBits uint8
 	// tier is the slowest tier of any answer so far.
@@ -48,44 +51,36 @@ type nodeAnswer struct {
 	partitionCount int
 }
 
-func (p *scatterPlan) getPartitionBits() uint8 {
-	return uint8(bits.Len(uint(len(p.ownerAddresses))) - 1)
-}
-
-// coordinateOperation answers op from all partitions of plan.
-func (s *Service) coordinateOperation(ctx context.Context, op *operation, plan *scatterPlan) (answer, error) {
+// coordinateOperation answers op from all partitions, at the barrier of state.
+func (s *Service) coordinateOperation(ctx context.Context, op *operation, state view.State) (answer, error) {
 	s.metrics.scatterCount.Inc()
-	partitions := scatter{service: s, plan: plan, partitionBits: plan.getPartitionBits(), routes: make([]routing.Route, len(plan.ownerAddresses))}
-	for prefix, address := range plan.ownerAddresses {
-		hashes := collection.HashRange{Prefix: uint32(prefix), Bits: partitions.partitionBits}
-		partitions.routes[prefix] = s.router.RoutePartition(op.key.Collection.ID, hashes, address)
+	s.waitForAssignment(ctx, op.key, state.PartitionBits)
+	partitions := scatter{service: s, state: state, partitionBits: state.PartitionBits, routes: s.router.RoutePartitions(op.key.Collection.ID, state.PartitionBits)}
+	if op.kind == kindCount {
+		answers, err := partitions.gatherAnswers(ctx, op)
+		return partitions.createAnswer(nil, sumCounts(answers), err)
 	}
 	if op.kind == kindSearch {
-		nodeCount := len(slices.Compact(slices.Sorted(slices.Values(plan.ownerAddresses))))
-		release, err := s.scatterLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, min(nodeCount, maxScatterCost))
+		release, err := s.scatterLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
 		if err != nil {
 			return answer{}, err
 		}
 		defer release()
-		if nodeCount > 1 && op.limit > maxSingleRoundRowCount/nodeCount {
-			if lists, err := partitions.searchInRounds(ctx, op); lists != nil || err != nil {
-				return partitions.createAnswer(lists, 0, err)
-			}
-		}
 	}
-	partitionOperation, skipCount := *op, op.skipCount
-	if op.kind == kindGet {
-		var err error
-		if partitionOperation.insertionOffsets, skipCount, err = partitions.locatePage(ctx, op); err != nil {
-			return answer{}, err
-		}
-		partitionOperation.skipCount = 0
-		if op.limit != NoLimit {
-			partitionOperation.limit += skipCount
-		}
+	lists, err := partitions.readLists(ctx, op)
+	return partitions.createAnswer(lists, 0, err)
+}
+
+// waitForAssignment keeps the first query of a collection that the placement map lacks from loading all partitions on
+// this node. The query continues without an assignment if the system shard does not provide one.
+func (s *Service) waitForAssignment(ctx context.Context, key view.Key, partitionBits uint8) {
+	if s.config.GetMap == nil || s.router.IsAssigned(key.Collection.ID) || s.views.IsWarm(key, partitionBits) {
+		return
 	}
-	answers, err := partitions.gatherAnswers(ctx, &partitionOperation)
-	return partitions.createAnswer(mergeLists(op, answers, skipCount), sumCounts(answers), err)
+	ctx, cancel := context.WithTimeout(ctx, assignmentTimeout)
+	defer cancel()
+	for !s.router.IsAssigned(key.Collection.ID) && clock.SleepFor(ctx, assignmentPollInterval) {
+	}
 }
 
 func (s *scatter) createAnswer(lists []table.Rows, count int, err error) (answer, error) {
@@ -124,20 +119,14 @@ func sumCounts(answers []nodeAnswer) (count int) {
 
 // gatherAnswers runs op on every partition that can have one of its rows, and fails if any of them fails.
 func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]nodeAnswer, error) {
-	idLists := op.candidateIDs
-	if op.IDs != nil {
-		idLists = [][][]byte{op.IDs}
-	}
 	hasIDs := make([]bool, len(s.routes))
-	for _, ids := range idLists {
-		for _, id := range ids {
-			hasIDs[s.findPrefix(collection.HashRecordID(id))] = true
-		}
+	for _, id := range op.IDs {
+		hasIDs[s.findPrefix(collection.HashRecordID(id))] = true
 	}
 	partitions := make([]partitionRead, 0, len(s.routes))
-	for prefix, quietOffset := range s.plan.quietOffsets {
-		if idLists == nil || hasIDs[prefix] {
-			partitions = append(partitions, partitionRead{uint32(prefix), quietOffset})
+	for prefix := range uint32(len(s.routes)) {
+		if op.IDs == nil || hasIDs[prefix] {
+			partitions = append(partitions, partitionRead{prefix, s.state.GetQuietOffset(collection.HashRange{Prefix: prefix, Bits: s.partitionBits})})
 		}
 	}
 	answers, err := s.askNodes(ctx, op, partitions, methodExecute, nil)
@@ -148,7 +137,7 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]nodeAnswe
 	s.service.metrics.partitionCallCount.Add(float64(len(answers)))
 	for index := range answers {
 		answered := &answers[index]
-		if listCount := len(answered.lists) + len(answered.candidates); listCount != op.getListCount() {
+		if listCount := len(answered.lists); listCount != op.getListCount() {
 			return nil, errcode.Errorf(errcode.Internal, "a node returned %d lists, expected %d", listCount, op.getListCount())
 		}
 		s.tier = max(s.tier, answered.tier)
@@ -226,22 +215,12 @@ func (s *scatter) encodeOperation(op operation, partitions []partitionRead) (bod
 		isIncluded[partition.prefix] = true
 	}
 	containsHash := func(hash uint64) bool { return isIncluded[s.findPrefix(hash)] }
-	selectIDs := func(ids [][]byte) (selected [][]byte) {
-		for _, id := range ids {
-			if containsHash(collection.HashRecordID(id)) {
-				selected = append(selected, id)
-			}
-		}
-		return selected
+	op.partitions, op.partitionBits, op.snapshot = partitions, s.partitionBits, s.state.Snapshot
+	op.IDs = slices.DeleteFunc(slices.Clone(op.IDs), func(id []byte) bool { return !containsHash(collection.HashRecordID(id)) })
+	if op.isLimitShared {
+		op.limit = computeNodeLimit(op.limit, len(partitions), s.partitionBits)
 	}
-	op.partitions, op.partitionBits, op.snapshot = partitions, s.partitionBits, s.plan.snapshot
-	op.IDs, op.candidateIDs = selectIDs(op.IDs), slices.Clone(op.candidateIDs)
-	for index, ids := range op.candidateIDs {
-		op.candidateIDs[index] = selectIDs(ids)
-	}
-	if op.kind == kindRerank {
-		op.snapshot.Batches, op.snapshot.BatchOffset = nil, 0 // The first round has delivered them.
-	} else if op.snapshot.Batches, err = record.SelectRecords(nil, op.snapshot.Batches, containsHash); err != nil {
+	if op.snapshot.Batches, err = record.SelectRecords(nil, op.snapshot.Batches, containsHash); err != nil {
 		return nil, err
 	}
 	return encodePooledOperation(&op), nil

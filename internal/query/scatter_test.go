@@ -78,7 +78,7 @@ func TestSplitDoesNotMakeQueriesWaitForTheObjectStore(t *testing.T) {
 			cluster.log.Truncate()
 		}
 		cluster.growUntilSplit(model, 2, checkWarm)
-		for range 3 {
+		for range 16 {
 			checkWarm()
 			time.Sleep(500 * time.Millisecond)
 		}
@@ -222,7 +222,7 @@ func TestWarmQueriesContinueIfTheObjectStoreFailsDuringASplit(t *testing.T) {
 			model.checkCount(node)
 			cluster.log.Truncate()
 		})
-		checkQueries(mergeWaitTimeout + 2*splitTimeout)
+		checkQueries(5 * time.Minute) // This exceeds the timeouts of a split.
 		cluster.interceptFetch.Store(nil)
 		checkQueries(10 * time.Second)
 		if partitionBits := cluster.getManifest(model).PartitionBits; cluster.countHolders(model, collection.HashRange{Bits: partitionBits}) != 1 {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/table"
 )
 
 // pageSlackRowCount is how many rows outside a page the partitions may send, per end of the page.
@@ -15,10 +16,24 @@ type rankedOffset struct {
 	rank   int
 }
 
+// getPage returns the one list of the get op.
+func (s *scatter) getPage(ctx context.Context, op *operation) ([]table.Rows, error) {
+	offsets, skipCount, err := s.locatePage(ctx, op)
+	if err != nil {
+		return nil, err
+	}
+	located := *op
+	if located.insertionOffsets, located.skipCount = offsets, 0; op.limit != NoLimit {
+		located.limit += skipCount
+	}
+	answers, err := s.gatherAnswers(ctx, &located)
+	return mergeLists(op, answers, skipCount), err
+}
+
 // locatePage returns a range of insertion offsets that holds the page of the get op and few other rows, and
 // the number of rows to skip within it. Only counts cross the network, however deep the page is.
 func (s *scatter) locatePage(ctx context.Context, op *operation) (offsets collection.OffsetRange, skipCount int, err error) {
-	if op.IDs != nil || (op.skipCount <= pageSlackRowCount && op.limit <= pageSlackRowCount) || s.plan.snapshot.HeadOffset == 0 {
+	if op.IDs != nil || (op.skipCount <= pageSlackRowCount && op.limit <= pageSlackRowCount) || s.state.HeadOffset == 0 {
 		return collection.OffsetRange{}, op.skipCount, nil
 	}
 	countRows := func(end collection.Offset) (int, error) {
@@ -27,7 +42,7 @@ func (s *scatter) locatePage(ctx context.Context, op *operation) (offsets collec
 		})
 		return sumCounts(answers), err
 	}
-	end := rankedOffset{offset: s.plan.snapshot.HeadOffset}
+	end := rankedOffset{offset: s.state.HeadOffset}
 	if end.rank, err = countRows(end.offset); err != nil {
 		return offsets, 0, err
 	}

@@ -24,12 +24,14 @@ import (
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/admission"
 	"github.com/nerola/logvec/internal/query/cachesync"
 	"github.com/nerola/logvec/internal/query/deletion"
+	"github.com/nerola/logvec/internal/query/poolagent"
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
@@ -75,6 +77,10 @@ type Config struct {
 	SweepInterval time.Duration
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
+	// minWarmStandbyBytes lets tests lower that of poolagent.Config.
+	minWarmStandbyBytes int64
+	// maxNodeResultBytes, if not 0, lets tests replace MaxResultBytes as the limit on what one node reads.
+	maxNodeResultBytes int
 }
 
 // Service is the query role of one node. It is safe for concurrent use, and retains no request after a method
@@ -84,6 +90,7 @@ type Service struct {
 	config         Config
 	router         *routing.Router
 	views          *view.Cache
+	poolAgent      *poolagent.Agent
 	searcher       *index.Searcher
 	gate           *admission.Gate
 	scanLimiter    *admission.Limiter
@@ -128,6 +135,12 @@ func NewService(config Config) *Service {
 		config.WatchHeap(s.views.FitToHeap)
 	}
 	s.deletions = deletion.NewCoordinator(config.Shards, matchReader{s})
+	_, diskBytes := config.Blobs.GetUsage()
+	s.poolAgent = poolagent.StartAgent(poolagent.Config{
+		GetAssignments: s.router.GetAssignments, Views: s.views, Shards: config.Shards, Blobs: config.Blobs, Logger: config.Logger,
+		Capacity:    pool.Capacity{MemoryBytes: config.MemoryBytes, DiskBytes: diskBytes, CoreCount: runtime.GOMAXPROCS(0)},
+		DisableFill: config.DisableFill, MinWarmStandbyBytes: config.minWarmStandbyBytes,
+	})
 	s.hints = prefetch.NewSender(s.sendHints)
 	s.refreshes = prefetch.NewScheduler(prefetch.SchedulerConfig{
 		RefreshView: s.refreshView, GetBarrierTime: s.views.GetBarrierTime, StartTask: s.views.StartTask,
@@ -156,6 +169,9 @@ func (s *Service) Close() {
 	s.views.Close()
 	s.searcher.Close()
 }
+
+// GetPoolReport returns the node's input to the assignment of large collections.
+func (s *Service) GetPoolReport() *pool.Report { return new(s.poolAgent.GetReport()) }
 
 // Search returns the nearest records of each vector.
 func (s *Service) Search(ctx context.Context, request *SearchRequest, result *Result) error {

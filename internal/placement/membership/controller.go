@@ -109,7 +109,7 @@ func (c *controller) retireNode(ctx context.Context, name string) bool {
 }
 
 func (p *plan) isEmpty() bool {
-	return len(p.ExpiredNames)+len(p.DeadNames)+len(p.RetiredNames)+len(p.Targets)+len(p.Leaders) == 0 && p.MinMapVersion == 0
+	return len(p.ExpiredNames)+len(p.DeadNames)+len(p.RetiredNames)+len(p.Targets)+len(p.Leaders)+len(p.Collections) == 0 && p.MinMapVersion == 0
 }
 
 func (c *controller) createCluster(ctx context.Context) error {
@@ -142,6 +142,7 @@ func (m *machine) encodePlanLocked(now statemachine.Time) []byte {
 	if now >= m.observations.nextLayoutTime {
 		m.observations.nextLayoutTime = now + statemachine.Time(layoutInterval)
 		m.planNodesLocked(&plan, now)
+		plan.Collections = m.planCollectionsLocked(now)
 		if layout := m.observations.planner.PlanLayout(&m.state.Layout, m.buildObservationLocked(reports, now)); !layout.IsEqual(&m.state.Layout) {
 			plan.Layout = layout
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -26,7 +27,8 @@ type replicatedState struct {
 	CellSize          int `cbor:",omitempty"`
 	// Layout is empty until the cluster is created. Each name in its Targets is a log node in Nodes.
 	placement.Layout
-	Leaders map[statemachine.ShardID]leaderRecord `cbor:",omitempty"`
+	Leaders     map[statemachine.ShardID]leaderRecord `cbor:",omitempty"`
+	Collections pool.Table                            `cbor:",omitempty"`
 	// MapVersion is that of the placement map.
 	MapVersion uint64 `cbor:",omitempty"`
 	// PlacementVersion counts changes of log nodes and Layout, and QueryVersion changes of query nodes.
@@ -266,6 +268,9 @@ func (s *replicatedState) applyPlan(plan plan) error {
 		if leader.Term > s.Leaders[shard].Term {
 			s.Leaders[shard] = leader
 		}
+	}
+	if len(plan.Collections) > 0 {
+		s.Collections = s.Collections.ApplyChanges(plan.Collections)
 	}
 	s.MapVersion = max(s.MapVersion, plan.MinMapVersion)
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -30,6 +31,8 @@ type MemberConfig struct {
 	// GetStatistics returns up to 32 values for Status. A larger map is dropped.
 	GetStatistics func() map[string]float64
 	GetLogReport  func() LogReport
+	// GetPoolReport returns nil until a query node can hold large collections.
+	GetPoolReport func() *pool.Report
 	// OnMap receives each new map, in order.
 	OnMap func(*placement.Map)
 	// ReportRequests, if not nil, causes a heartbeat before its interval has passed.
@@ -182,6 +185,9 @@ func (m *Member) exchangeHeartbeat(ctx context.Context) (heartbeatReply, error) 
 	}
 	if m.config.GetLogReport != nil {
 		message.LogReport = m.config.GetLogReport()
+	}
+	if m.config.GetPoolReport != nil {
+		message.Pool = m.config.GetPoolReport()
 	}
 	var reply heartbeatReply
 	body, err := m.config.Client.ReadHint(ctx, getAddress(readHeartbeat), wire.Marshal(&message))

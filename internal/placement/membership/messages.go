@@ -5,6 +5,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -50,6 +51,8 @@ type plan struct {
 	placement.Layout
 	// Leaders holds the shards that have elected a leader.
 	Leaders map[statemachine.ShardID]leaderRecord `cbor:",omitempty"`
+	// Collections holds the changed assignments of large collections, with nil for a removed one.
+	Collections pool.Table `cbor:",omitempty"`
 	// MinMapVersion is set if a member has a higher version than this replica, which was then upgraded after another.
 	MinMapVersion uint64 `cbor:",omitempty"`
 }
@@ -61,6 +64,7 @@ type heartbeat struct {
 	Version    uint64
 	Statistics map[string]float64 `cbor:",omitempty"`
 	LogReport
+	Pool *pool.Report `cbor:",omitempty"`
 }
 
 type heartbeatReply struct {

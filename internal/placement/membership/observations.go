@@ -22,6 +22,8 @@ type observations struct {
 	startTime, lastPlanTime statemachine.Time
 	planner                 placement.Planner
 	nextLayoutTime          statemachine.Time
+	// absenceTimes holds since when each node of a large collection has been absent.
+	absenceTimes map[string]statemachine.Time
 }
 
 type receivedHeartbeat struct {

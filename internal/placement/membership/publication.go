@@ -48,7 +48,7 @@ func (p *publisher) invalidateLocked() {
 func (s *replicatedState) buildMapState() placement.State {
 	state := placement.State{
 		Version: s.MapVersion, Members: make(map[string]placement.Member, len(s.Nodes)),
-		Assignments: make(map[statemachine.ShardID]placement.Assignment, len(s.Targets)),
+		Assignments: make(map[statemachine.ShardID]placement.Assignment, len(s.Targets)), Collections: s.Collections,
 	}
 	isSlowMachine := map[string]bool{}
 	for name, backoff := range s.Backoffs {

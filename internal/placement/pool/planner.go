@@ -2,8 +2,11 @@ package pool
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
+
+	"github.com/nerola/logvec/internal/engine/collection"
 )
 
 const (
@@ -48,38 +51,54 @@ type planner struct {
 	restartingNames map[string]bool
 }
 
-// PlanAssignments returns the table that follows current, and whether it differs. restartingNames are the absent
-// nodes that are expected to return with their disks. It is a pure function.
-func PlanAssignments(current Table, nodes []Node, restartingNames map[string]bool) (next Table, isChanged bool) {
+// PlanAssignments returns the assignments that should change, with nil for a removed one. restartingNames are the
+// absent nodes that are expected to return with their disks. It is a pure function.
+func PlanAssignments(current Table, nodes []Node, restartingNames map[string]bool) (changes Table) {
 	if len(nodes) == 0 {
-		return current, false
+		return nil
 	}
-	p := newPlanner(nodes, restartingNames)
-	next = slices.Clone(current)
-	for index := range next {
-		next[index].Slices = slices.Clone(next[index].Slices)
+	nodes = slices.SortedFunc(slices.Values(nodes), func(left, right Node) int { return cmp.Compare(left.Name, right.Name) })
+	p, next := newPlanner(nodes, restartingNames), make(Table, len(current))
+	for id, assignment := range current {
+		next[id] = &Assignment{Collection: assignment.Collection, Demand: assignment.Demand, Slices: slices.Clone(assignment.Slices)}
 	}
-	for _, node := range slices.SortedFunc(slices.Values(nodes), func(left, right Node) int { return cmp.Compare(left.Name, right.Name) }) {
+	for _, node := range nodes {
 		for _, change := range node.Report.Changes {
-			next = p.applyChange(next, p.nodes[node.Name], change)
+			p.applyChange(next, p.nodes[node.Name], change)
 		}
 	}
-	for index := range next {
-		p.chargeAssignment(&next[index], 1)
-	}
-	for index := range next {
-		assignment := &next[index]
-		p.resizeAssignment(assignment)
-		for sliceIndex := range assignment.Slices {
-			p.chargeSlice(assignment, sliceIndex, -1)
-			p.repairSlice(assignment, sliceIndex)
-			p.improveSlice(assignment, sliceIndex)
-			p.chargeSlice(assignment, sliceIndex, 1)
-		}
-	}
-	return next, !slices.EqualFunc(current, next, func(left, right Assignment) bool {
-		return left.Collection == right.Collection && left.Demand == right.Demand && slices.Equal(left.Slices, right.Slices)
+	assignments := slices.SortedFunc(maps.Values(next), func(left, right *Assignment) int {
+		return slices.Compare(left.Collection.ID[:], right.Collection.ID[:])
 	})
+	for _, assignment := range assignments {
+		p.chargeAssignment(assignment, 1)
+	}
+	for _, assignment := range assignments {
+		p.resizeAssignment(assignment)
+		for index := range assignment.Slices {
+			p.chargeSlice(assignment, index, -1)
+			p.repairSlice(assignment, index)
+			p.improveSlice(assignment, index)
+			p.chargeSlice(assignment, index, 1)
+		}
+	}
+	for id, assignment := range current {
+		if planned := next[id]; assignment.IsEqual(planned) {
+			delete(next, id)
+		} else {
+			next[id] = planned
+		}
+	}
+	return next
+}
+
+// ApplyChanges returns the table after a result of PlanAssignments.
+func (t Table) ApplyChanges(changes Table) Table {
+	next := make(Table, len(t))
+	maps.Copy(next, t)
+	maps.Copy(next, changes)
+	maps.DeleteFunc(next, func(_ collection.ID, assignment *Assignment) bool { return assignment == nil })
+	return next
 }
 
 func newPlanner(nodes []Node, restartingNames map[string]bool) *planner {
@@ -96,13 +115,12 @@ func newPlanner(nodes []Node, restartingNames map[string]bool) *planner {
 			p.eligibleNodes = append(p.eligibleNodes, node)
 		}
 	}
-	slices.SortFunc(p.eligibleNodes, func(left, right *plannedNode) int { return cmp.Compare(left.Name, right.Name) })
 	return p
 }
 
 // applyChange leaves a new collection on its reporter if it is warm there, so that it moves without a cold query.
-func (p *planner) applyChange(table Table, reporter *plannedNode, change Change) Table {
-	index, isAssigned := table.findIndex(change.Collection.ID)
+func (p *planner) applyChange(table Table, reporter *plannedNode, change Change) {
+	assignment, isAssigned := table[change.Collection.ID]
 	isPartitioned := change.Demand.PartitionBits > 0
 	switch {
 	case !isAssigned && !change.IsDeleted && (isPartitioned || (p.hasPool && change.Demand.RowCount >= MinRowCount)):
@@ -110,14 +128,13 @@ func (p *planner) applyChange(table Table, reporter *plannedNode, change Change)
 		if reporter.warmSlices[SliceKey{ID: change.Collection.ID}] {
 			slice.Owner = reporter.Name
 		}
-		return slices.Insert(table, index, Assignment{Collection: change.Collection, Demand: change.Demand, Slices: []Slice{slice}})
-	case !isAssigned, !change.IsDeleted && change.Demand.PartitionBits < table[index].Demand.PartitionBits:
+		table[change.Collection.ID] = &Assignment{Collection: change.Collection, Demand: change.Demand, Slices: []Slice{slice}}
+	case !isAssigned, !change.IsDeleted && change.Demand.PartitionBits < assignment.Demand.PartitionBits:
 	case change.IsDeleted || (!isPartitioned && change.Demand.RowCount < MinRowCount/2):
-		return slices.Delete(table, index, index+1)
+		delete(table, change.Collection.ID)
 	default:
-		table[index].Demand = change.Demand
+		assignment.Demand = change.Demand
 	}
-	return table
 }
 
 func (p *planner) chargeAssignment(assignment *Assignment, sign int) {

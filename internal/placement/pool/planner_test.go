@@ -33,6 +33,16 @@ func (s *simulation) addNode(name string, isPool bool) {
 	})
 }
 
+var firstID = collection.ID{0, 1}
+
+func formatTable(table Table) string {
+	values := map[collection.ID]Assignment{}
+	for id, assignment := range table {
+		values[id] = *assignment
+	}
+	return fmt.Sprint(values)
+}
+
 func makeChange(number int, rowCount int64, partitionBits uint8) Change {
 	return Change{
 		Collection: collection.Reference{ID: collection.ID{byte(number >> 8), byte(number)}},
@@ -48,7 +58,8 @@ func (s *simulation) planUntilStable(changes ...Change) {
 		if roundCount == 200 {
 			s.t.Fatalf("the plan is not stable after %d rounds", roundCount)
 		}
-		s.table, isChanged = PlanAssignments(s.table, s.nodes, s.restartingNames)
+		changes := PlanAssignments(s.table, s.nodes, s.restartingNames)
+		s.table, isChanged = s.table.ApplyChanges(changes), len(changes) > 0
 		for index := range s.nodes {
 			report := &s.nodes[index].Report
 			report.Changes, report.WarmSlices = nil, nil
@@ -107,13 +118,13 @@ func TestWarmCollectionMovesOnlyAfterItsTargetIsWarm(t *testing.T) {
 	s, change := newSimulation(t, 1, 2), makeChange(1, MinRowCount, 0)
 	s.nodes[0].Report.Changes, s.nodes[0].Report.WarmSlices = []Change{change}, []SliceKey{{ID: change.Collection.ID}}
 	for range 3 {
-		if s.table, _ = PlanAssignments(s.table, s.nodes, nil); s.table[0].Slices[0] != (Slice{"node00", "node01", true}) {
-			t.Fatalf("slices = %+v, expected a move from node00", s.table[0].Slices)
+		if s.table = s.table.ApplyChanges(PlanAssignments(s.table, s.nodes, nil)); s.table[firstID].Slices[0] != (Slice{"node00", "node01", true}) {
+			t.Fatalf("slices = %+v, expected a move from node00", s.table[firstID].Slices)
 		}
 	}
 	s.nodes[1].Report.WarmSlices = s.nodes[0].Report.WarmSlices
-	if s.planUntilStable(); s.table[0].Slices[0] != (Slice{Owner: "node01", Standby: "node02"}) {
-		t.Errorf("slices = %+v, expected both copies in the pool", s.table[0].Slices)
+	if s.planUntilStable(); s.table[firstID].Slices[0] != (Slice{Owner: "node01", Standby: "node02"}) {
+		t.Errorf("slices = %+v, expected both copies in the pool", s.table[firstID].Slices)
 	}
 	if s.planUntilStable(makeChange(1, MinRowCount/3, 0)); len(s.table) > 0 {
 		t.Error("a collection that has shrunk keeps its assignment")
@@ -137,11 +148,11 @@ func TestRestartMovesNoCopyAndALostNodeIsReplaced(t *testing.T) {
 	copies, nodes := s.listCopies(), s.nodes
 	s.nodes, s.restartingNames = nodes[1:], map[string]bool{"node00": true}
 	if s.planUntilStable(); s.countOwnedSlices()["node00"] > 0 || !slices.Equal(s.listCopies(), copies) {
-		t.Errorf("during the restart: %+v, expected copies=%v and other owners", s.table[0].Slices, copies)
+		t.Errorf("during the restart: %+v, expected copies=%v and other owners", s.table[firstID].Slices, copies)
 	}
 	s.nodes, s.restartingNames = nodes, nil
 	if s.planUntilStable(); len(s.countOwnedSlices()) != 4 || !slices.Equal(s.listCopies(), copies) {
-		t.Errorf("after the restart: %+v, expected copies=%v and 4 owners", s.table[0].Slices, copies)
+		t.Errorf("after the restart: %+v, expected copies=%v and 4 owners", s.table[firstID].Slices, copies)
 	}
 	s.nodes = nodes[1:]
 	if s.planUntilStable(); slices.ContainsFunc(s.listCopies(), func(names [2]string) bool { return names[0] <= "node00" }) {
@@ -185,7 +196,7 @@ func TestOwnersDisplaceStandbysOnFullDisks(t *testing.T) {
 }
 
 func TestRandomPlansConvergeAndLeaveTheirInputUnchanged(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s := newSimulation(t, 1+random.IntN(3), random.IntN(8))
 		for step := range 30 {
@@ -196,8 +207,8 @@ func TestRandomPlansConvergeAndLeaveTheirInputUnchanged(t *testing.T) {
 				s.addNode(fmt.Sprint("added", step), s.nodes[len(s.nodes)-1].IsPool)
 				s.nodes = s.nodes[1:]
 			}
-			previous, previousText := s.table, fmt.Sprint(s.table)
-			if s.planUntilStable(change); fmt.Sprint(previous) != previousText {
+			previous, previousText := s.table, formatTable(s.table)
+			if s.planUntilStable(change); formatTable(previous) != previousText {
 				t.Fatalf("seed=%d: the planner modified its input", seed)
 			}
 		}

@@ -6,7 +6,6 @@
 package pool
 
 import (
-	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -17,8 +16,8 @@ import (
 // MinRowCount is the size from which an unpartitioned collection moves to the pool nodes. It returns below half of that.
 const MinRowCount = 100_000
 
-// Table is the immutable list of assignments, sorted by collection ID. The field names of its types are stored.
-type Table []Assignment
+// Table holds the assignments. It and they are immutable, and the field names of their types are stored.
+type Table map[collection.ID]*Assignment
 
 // Assignment is the placement of one collection.
 type Assignment struct {
@@ -45,6 +44,8 @@ type Demand struct {
 	PartitionBits        uint8
 	// IsSplitting is set while partitions share segments, all of which a new node would have to download.
 	IsSplitting bool
+	// IsQueried is false for a collection that should leave memory.
+	IsQueried bool
 }
 
 // DiffersFrom reports whether the difference to other justifies a new version of the placement map.
@@ -52,7 +53,7 @@ func (d Demand) DiffersFrom(other Demand) bool {
 	exceedsTolerance := func(left, right, share, floor float64) bool {
 		return math.Abs(left-right) > max(share*max(left, right), floor)
 	}
-	return d.PartitionBits != other.PartitionBits || d.IsSplitting != other.IsSplitting ||
+	return d.PartitionBits != other.PartitionBits || d.IsSplitting != other.IsSplitting || d.IsQueried != other.IsQueried ||
 		exceedsTolerance(float64(d.RowCount), float64(other.RowCount), 0.1, 0) ||
 		exceedsTolerance(float64(d.DiskBytes), float64(other.DiskBytes), 0.1, 0) ||
 		exceedsTolerance(d.CoreCount, other.CoreCount, 0.2, 0.1) || exceedsTolerance(d.WriteRate, other.WriteRate, 0.2, 2<<20)
@@ -86,18 +87,9 @@ type Change struct {
 	IsDeleted  bool
 }
 
-func (t Table) findIndex(id collection.ID) (index int, isFound bool) {
-	return slices.BinarySearchFunc(t, id, func(assignment Assignment, id collection.ID) int {
-		return bytes.Compare(assignment.Collection.ID[:], id[:])
-	})
-}
-
-// FindAssignment returns nil for a collection without one.
-func (t Table) FindAssignment(id collection.ID) *Assignment {
-	if index, isFound := t.findIndex(id); isFound {
-		return &t[index]
-	}
-	return nil
+// IsEqual returns false if other is nil.
+func (a *Assignment) IsEqual(other *Assignment) bool {
+	return other != nil && a.Collection == other.Collection && a.Demand == other.Demand && slices.Equal(a.Slices, other.Slices)
 }
 
 func (a *Assignment) getSliceBits() uint8 { return uint8(bits.Len(uint(len(a.Slices))) - 1) }

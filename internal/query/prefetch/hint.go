@@ -19,8 +19,6 @@ const (
 	HintLookup
 	// HintStandby asks the next owner of a busy view to keep a copy.
 	HintStandby
-	// HintRelease reports that a partition was split or moved, and gets no more queries.
-	HintRelease
 )
 
 // Hint is advice about one view.
@@ -41,7 +39,7 @@ func appendHint(destination []byte, hint *Hint) []byte {
 func DecodeHints(message []byte, handleHint func(Hint)) {
 	for reader := wire.NewReader(message); reader.Len() > 0; {
 		hint := Hint{Kind: HintKind(reader.ReadUint8()), Key: view.ReadKey(&reader), ByteCount: int(uint32(reader.ReadUvarint()))}
-		if reader.Err() == nil {
+		if reader.Err() == nil && hint.Kind <= HintStandby {
 			handleHint(hint)
 		}
 	}

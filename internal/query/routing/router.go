@@ -5,7 +5,6 @@
 package routing
 
 import (
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 const (
@@ -37,7 +37,6 @@ type Node struct {
 	Address string
 	IsLocal bool
 
-	seed          uint64
 	slowCallCount atomic.Int32
 	avoidDeadline atomic.Pointer[time.Time]
 }
@@ -68,25 +67,23 @@ type Router struct {
 // routingTable is a placement map and its query nodes. It is immutable.
 type routingTable struct {
 	*placement.Map
-	nodes *nodeSet
-	// ownershipVersion is a hash of the nodes, and of the ranges that the local node owns.
+	nodes nodeSet
+	// localName is empty if the map lacks this node.
+	localName string
+	// ownershipVersion is a hash of the ranges that the local node owns.
 	ownershipVersion uint64
 }
 
-// nodeSet is immutable.
-type nodeSet struct {
-	// nodes hold large collections. Without a map that is the local node.
-	nodes          []*Node
-	nodesByAddress map[string]*Node
-}
+// nodeSet holds nodes by address. It is immutable.
+type nodeSet map[string]*Node
 
 // NewRouter returns a Router that follows the map of config.
 func NewRouter(config Config) *Router {
 	router := &Router{
 		config:    config,
-		localNode: &Node{Address: config.LocalAddress, IsLocal: true, seed: xxhash.Sum64String(config.LocalAddress)},
+		localNode: &Node{Address: config.LocalAddress, IsLocal: true},
 	}
-	router.table.Store(&routingTable{Map: &placement.Map{}, nodes: &nodeSet{nodes: []*Node{router.localNode}}})
+	router.table.Store(&routingTable{Map: &placement.Map{}})
 	return router
 }
 
@@ -102,41 +99,35 @@ func (r *Router) getTable() *routingTable {
 	return table
 }
 
-func (r *Router) buildTable(latest *placement.Map, previous *nodeSet) *routingTable {
-	nodes := &nodeSet{nodesByAddress: map[string]*Node{}}
-	table := &routingTable{Map: latest, nodes: nodes}
+func (r *Router) buildTable(latest *placement.Map, previous nodeSet) *routingTable {
+	table := &routingTable{Map: latest, nodes: nodeSet{}}
 	for _, member := range slices.Concat(latest.QueryNodes, latest.PoolNodes) {
-		node := r.findNode(previous, member.Address)
-		if nodes.nodesByAddress[member.Address] = node; member.IsPool || len(latest.PoolNodes) == 0 {
-			nodes.nodes = append(nodes.nodes, node)
-			table.ownershipVersion += node.seed
+		if table.nodes[member.Address] = r.findNode(previous, member.Address); member.Address == r.localNode.Address {
+			table.localName = member.Name
 		}
-	}
-	if maps.Equal(nodes.nodesByAddress, previous.nodesByAddress) && slices.Equal(nodes.nodes, previous.nodes) {
-		table.nodes = previous
 	}
 	for index, assigned := range latest.Ranges {
 		if assigned.Owners[0].Address == r.localNode.Address {
-			table.ownershipVersion += r.localNode.computeScore(uint64(index))
+			table.ownershipVersion += xxhash.Sum64(wire.AppendUint32(nil, uint32(index)))
 		}
 	}
 	return table
 }
 
-func (r *Router) getNodeSet() *nodeSet { return r.getTable().nodes }
+func (r *Router) getNodeSet() nodeSet { return r.getTable().nodes }
 
 // GetMap returns the map from which routes are computed.
 func (r *Router) GetMap() *placement.Map { return r.getTable().Map }
 
 // findNode returns a new Node if nodes lacks address.
-func (r *Router) findNode(nodes *nodeSet, address string) *Node {
+func (r *Router) findNode(nodes nodeSet, address string) *Node {
 	if address == r.localNode.Address {
 		return r.localNode
 	}
-	if node := nodes.nodesByAddress[address]; node != nil {
+	if node := nodes[address]; node != nil {
 		return node
 	}
-	return &Node{Address: address, seed: xxhash.Sum64String(address)}
+	return &Node{Address: address}
 }
 
 // GetNodeSetVersion returns a value that changes when the set of nodes or the ranges of this node do.
@@ -147,7 +138,7 @@ func (r *Router) CreateRoute(owners []*placement.Member) Route {
 	return r.createRoute(r.getNodeSet(), owners)
 }
 
-func (r *Router) createRoute(nodes *nodeSet, owners []*placement.Member) Route {
+func (r *Router) createRoute(nodes nodeSet, owners []*placement.Member) Route {
 	route := Route{router: r, nodes: nodes, owners: owners, Owner: r.localNode}
 	if len(owners) > 0 {
 		route.Owner = r.findNode(nodes, owners[0].Address)
@@ -158,6 +149,9 @@ func (r *Router) createRoute(nodes *nodeSet, owners []*placement.Member) Route {
 // RouteCollection returns the route to the node that serves an unpartitioned collection, or coordinates a partitioned one.
 func (r *Router) RouteCollection(id collection.ID) Route {
 	table := r.getTable()
+	if assignment := table.Collections[id]; assignment != nil {
+		return r.routeSlice(table, assignment, 0)
+	}
 	return r.createRoute(table.nodes, table.GetRange(xxhash.Sum64(id[:])).Owners)
 }
 
@@ -168,6 +162,9 @@ func (r *Router) RouteCollection(id collection.ID) Route {
 // other node multiplies its local rate by the node count.
 func (r *Router) RouteRead(id collection.ID, now time.Time) Route {
 	table, hash := r.getTable(), xxhash.Sum64(id[:])
+	if assignment := table.Collections[id]; assignment != nil {
+		return r.routeSlice(table, assignment, 0)
+	}
 	route := r.createRoute(table.nodes, table.GetRange(hash).Owners)
 	localRate, sequence := r.readRates.countEvent(hash, now)
 	if localRate < r.config.HotReadRate {
@@ -202,50 +199,23 @@ func (r *Router) selectReader(table *routingTable, route *Route, hash uint64, se
 	return r.findNode(table.nodes, addresses[sequence%len(addresses)])
 }
 
-// IsOwner reports whether this node owns an unpartitioned collection, or a partition in the balanced placement.
-func (r *Router) IsOwner(id collection.ID, hashes collection.HashRange) bool {
-	if hashes.Bits == 0 {
-		return r.RouteCollection(id).Owner.IsLocal
+// SelectStandby returns the node that takes over a collection without an assignment if this node fails, or nil.
+func (r *Router) SelectStandby(id collection.ID) *Node {
+	if r.IsAssigned(id) {
+		return nil
 	}
-	return r.PlacePartitions(id, hashes.Bits).Routes[hashes.Prefix].Owner.IsLocal
+	return r.RouteCollection(id).SelectNode(r.localNode)
 }
 
-// AppendOwnedSegments appends those segments of a collection whose partition this node owns. Each segment has the
-// hash range of one partition.
-func (r *Router) AppendOwnedSegments(destination []collection.Segment, id collection.ID, partitionBits uint8, segments []collection.Segment) []collection.Segment {
-	if partitionBits == 0 {
-		if r.RouteCollection(id).Owner.IsLocal {
-			destination = append(destination, segments...)
-		}
-		return destination
-	}
-	routes := r.PlacePartitions(id, partitionBits).Routes
-	for _, entry := range segments {
-		if int(entry.Hashes.Prefix) < len(routes) && routes[entry.Hashes.Prefix].Owner.IsLocal {
-			destination = append(destination, entry)
-		}
-	}
-	return destination
-}
-
-// SelectStandby returns the node that takes over the partition if this node fails, or nil.
-func (r *Router) SelectStandby(id collection.ID, hashes collection.HashRange) *Node {
-	if hashes.Bits == 0 {
-		return r.RouteCollection(id).SelectNode(r.localNode)
-	}
-	return r.createHashedRoute(r.getNodeSet(), computeKey(id, hashes)).SelectNode(r.localNode)
-}
-
-// Route is the order in which nodes are asked for one partition: Owner, then owners, or without those all nodes by score.
+// Route is the order in which nodes are asked for one partition: Owner, then owners.
 type Route struct {
 	// Owner is the assigned node, whatever its health.
 	Owner *Node
 	// LocalRate is the collection's reads per second that arrive at this node. RouteRead sets it if one node can serve them.
 	LocalRate int
 	router    *Router
-	nodes     *nodeSet
+	nodes     nodeSet
 	owners    []*placement.Member
-	key       uint64
 }
 
 // PreferLocalNode makes this node the first of the route.
@@ -261,11 +231,6 @@ func (r Route) SelectNode(excluded ...*Node) *Node {
 	for _, owner := range r.owners {
 		if node := r.router.findNode(r.nodes, owner.Address); isEligible(node) {
 			return node
-		}
-	}
-	if r.owners == nil {
-		if index := r.nodes.findBestNode(r.key, func(index int, _ uint64) bool { return isEligible(r.nodes.nodes[index]) }); index >= 0 {
-			return r.nodes.nodes[index]
 		}
 	}
 	if isEligible(r.router.localNode) {

@@ -3,6 +3,7 @@ package routing
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/placementtest"
+	"github.com/nerola/logvec/internal/placement/pool"
 )
 
 type testNodes struct {
@@ -40,24 +42,22 @@ func createID(number int) (id collection.ID) {
 	return id
 }
 
-func TestPartitionsAreBalancedAndFailOverToTheStandby(t *testing.T) {
+func TestPartitionsFollowTheirSlicesAndFailOverToTheStandby(t *testing.T) {
 	router, nodes := createRouter(4, "query0")
-	for number := range 100 {
-		ownedCounts := map[string]int{}
-		for prefix, route := range router.PlacePartitions(createID(number), 4).Routes {
-			if ownedCounts[route.Owner.Address]++; ownedCounts[route.Owner.Address] > 4 {
-				t.Fatalf("collection %d: %s owns more than 4 of 16 partitions", number, route.Owner.Address)
-			}
-			if route.Owner.IsLocal {
-				continue
-			}
-			ownerRouter, _ := createRouter(4, route.Owner.Address)
-			standby := ownerRouter.SelectStandby(createID(number), collection.HashRange{Prefix: uint32(prefix), Bits: 4})
-			nodes.unreachableAddress = route.Owner.Address
-			if selected := route.SelectNode(); selected.Address != standby.Address {
-				t.Fatalf("collection %d, partition %d fails over to %s, but its standby is %s", number, prefix, selected.Address, standby.Address)
-			}
+	id := createID(1)
+	nodes.currentMap.Collections = pool.Table{id: {Slices: []pool.Slice{{Owner: "query1", Standby: "query3"}, {Owner: "unregistered", Standby: "query0"}}}}
+	for unreachableAddress, expectedCoordinator := range map[string]string{"": "query1", "query1": "query3"} {
+		nodes.unreachableAddress = unreachableAddress
+		addresses := []string{router.RouteRead(id, time.Now()).SelectNode().Address}
+		for _, route := range router.RoutePartitions(id, 2) {
+			addresses = append(addresses, route.SelectNode().Address)
 		}
+		if expected := []string{expectedCoordinator, expectedCoordinator, expectedCoordinator, "query0", "query0"}; !slices.Equal(addresses, expected) {
+			t.Errorf("coordinator and partitions = %v, expected %v", addresses, expected)
+		}
+	}
+	if router.IsOwner(id, collection.HashRange{Prefix: 1, Bits: 2}) || !router.IsOwner(id, collection.HashRange{Prefix: 2, Bits: 2}) {
+		t.Error("expected the local node to cache only the second slice")
 	}
 }
 
@@ -116,18 +116,6 @@ func TestHotCollectionSpreadsWithItsRate(t *testing.T) {
 		}
 		if router.RouteRead(createID(1), startTime.Add(time.Minute)).Owner.Address != owners[0].Address {
 			t.Errorf("%+v: an idle collection did not return to its owner", test)
-		}
-	}
-}
-
-func TestSplitMovesNoPartitionOnceNodesHaveEqualShares(t *testing.T) {
-	router, _ := createRouter(4, "query0")
-	for number := range 100 {
-		inPlace := router.PlacePartitions(createID(number), 2).SplitInPlace(createID(number), 5)
-		for prefix, route := range router.PlacePartitions(createID(number), 5).Routes {
-			if expected := inPlace.Routes[prefix]; route.Owner != expected.Owner || route.key != expected.key {
-				t.Fatalf("collection %d, partition %d moved from %s to %s", number, prefix, expected.Owner.Address, route.Owner.Address)
-			}
 		}
 	}
 }

@@ -75,7 +75,7 @@ type Cache struct {
 	mutex                sync.Mutex // guards the fields below and every residency, and orders new goroutines before Close
 	views                map[Key]*View
 	probation, protected viewQueue
-	// mappedViews have open files, which the disk cache cannot evict.
+	// mappedViews are the partitions, and the other views with open files, which the disk cache cannot evict.
 	mappedViews map[*View]struct{}
 	// rootViews holds the root views that have created a table, and so have passed the check of their tenant.
 	rootViews map[collection.ID]*View

@@ -39,6 +39,8 @@ type loadPriority uint8
 
 const (
 	priorityQuery loadPriority = iota
+	// priorityAssigned loads what a split or the placement map requires, before a query needs it.
+	priorityAssigned
 	priorityPrefetch
 	priorityHedge
 )
@@ -97,7 +99,7 @@ func (v *View) admitPrefetch(manifest *collection.Manifest, priority loadPriorit
 }
 
 // loadManifest waits until rows has applied manifest or a later one.
-func (v *View) loadManifest(ctx context.Context, rows *table.Table, manifest *collection.Manifest) (Tier, error) {
+func (v *View) loadManifest(ctx context.Context, rows *table.Table, manifest *collection.Manifest, priority loadPriority) (Tier, error) {
 	for {
 		load, isStarted := v.startLoad(rows, manifest, false)
 		load.skipDownload()

@@ -48,6 +48,19 @@ func (c *Cache) releaseObsoleteSegments() {
 	}
 }
 
+// ReleaseLargeViews removes the unused partitions and views of large segments for which shouldRelease returns true.
+// shouldRelease must not call the Cache.
+func (c *Cache) ReleaseLargeViews(shouldRelease func(key Key, idleDuration time.Duration) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	for view := range c.mappedViews {
+		if view.pinCount == 0 && shouldRelease(view.key, now.Sub(view.lastUseTime)) {
+			c.removeLocked(view)
+		}
+	}
+}
+
 // sweepViews removes the views of deleted collections. A view that was used during the last interval is
 // skipped, because its own barrier detects a deletion. The work is proportional to the cache, not to the cluster.
 func (c *Cache) sweepViews(ctx context.Context) {

@@ -30,8 +30,8 @@ const (
 
 // readLog sends a barrier and folds the log up to its head. previous is the result of the previous barrier.
 func (v *View) readLog(ctx context.Context, previous *State, priority loadPriority) (State, error) {
-	isPrefetch := priority != priorityQuery
-	if v.GetPlacement() != nil && v.table.Load() != nil {
+	isPrefetch := priority > priorityAssigned
+	if v.isRetired.Load() && v.table.Load() != nil {
 		v.closeTable()
 	}
 	isStale := v.isManifestStale.Swap(false)
@@ -69,7 +69,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 			v.table.Store(rows)
 		}
 		if needsSegments {
-			tier, err := v.loadManifest(ctx, rows, tail.Manifest)
+			tier, err := v.loadManifest(ctx, rows, tail.Manifest, priority)
 			if err != nil {
 				return State{}, err
 			}
@@ -185,6 +185,7 @@ func (v *View) createTable(tail *shard.Tail) *table.Table {
 	}
 	if v.key.Hashes.Bits > 0 {
 		config.HistoryDuration = statemachine.RequestTimeout
+		v.cache.markMapped(v)
 	} else {
 		v.cache.addRootView(v)
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/query/routing"
 )
 
 // Tier is the slowest storage tier that an answer had to read.
@@ -75,9 +74,8 @@ type View struct {
 	knownVersion, seenVersion atomic.Uint64
 	// isManifestStale makes the next barrier apply the current manifest before it returns.
 	isManifestStale atomic.Bool
-	// placement is set in the root view of a partitioned collection.
-	placement           atomic.Pointer[routing.Placement]
-	isPlacementChanging atomic.Bool
+	// isSplitting is set once narrower partitions begin to load, and isRetired once they answer instead of the table.
+	isSplitting, isRetired atomic.Bool
 	// requiredOffset is the highest offset at which a coordinator has asked a partition to answer.
 	requiredOffset atomic.Uint64
 	// snapshotRetryTime and lastLargePageTime belong to the goroutine that runs a barrier.
@@ -253,6 +251,8 @@ func (v *View) runBarrierAndUnlock(ctx context.Context, priority loadPriority) (
 	state, err := v.readLog(ctx, &previous, priority)
 	if errcode.GetCode(err) == errcode.NotFound {
 		v.cache.RemoveView(v.key)
+	} else if state.Table != nil && state.PartitionBits > v.key.Hashes.Bits {
+		v.startSplit()
 	}
 
 	v.mutex.Lock()
@@ -284,25 +284,6 @@ func (v *View) ConvertTableError(err error) error {
 		return err
 	}
 	return errcode.Errorf(errcode.Truncated, "read collection %v: %v", v.key.Collection.ID, err)
-}
-
-// GetPlacement returns the partitions to which a root view's queries are scattered, or nil while it has none.
-// They trail the manifest and the node set while new owners load.
-func (v *View) GetPlacement() *routing.Placement { return v.placement.Load() }
-
-// ReplacePlacement fails if the placement is no longer previous. The view's next barrier releases its own table.
-func (v *View) ReplacePlacement(previous, next *routing.Placement) bool {
-	return v.placement.CompareAndSwap(previous, next)
-}
-
-// StartPlacementChange runs change in the background, unless an earlier one is still running.
-func (v *View) StartPlacementChange(change func(ctx context.Context)) {
-	if v.isPlacementChanging.CompareAndSwap(false, true) {
-		v.startPinnedTask(func(ctx context.Context) {
-			defer v.isPlacementChanging.Store(false)
-			change(ctx)
-		})
-	}
 }
 
 func (v *View) startPinnedTask(task func(ctx context.Context)) bool {

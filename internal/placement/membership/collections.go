@@ -1,0 +1,44 @@
+package membership
+
+import (
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement/pool"
+)
+
+// planCollectionsLocked returns the changes to the assignments of large collections.
+func (m *machine) planCollectionsLocked(now statemachine.Time) pool.Table {
+	o := &m.observations
+	if time.Duration(now-o.startTime) < 2*HeartbeatInterval {
+		return nil // A new leader has not heard from every node yet.
+	}
+	var nodes []pool.Node
+	isLive, hasChanges := map[string]bool{}, false
+	for name, received := range o.heartbeats {
+		if o.isLiveLocked(name, now) && received.Pool != nil {
+			nodes = append(nodes, pool.Node{Name: name, Zone: received.Node.Zone, IsPool: received.Node.IsPool, Report: *received.Pool})
+			isLive[name], hasChanges = true, hasChanges || len(received.Pool.Changes) > 0
+		}
+	}
+	if len(m.state.Collections) == 0 && !hasChanges {
+		return nil
+	}
+	absenceTimes, restartingNames := map[string]statemachine.Time{}, map[string]bool{}
+	for _, assignment := range m.state.Collections {
+		for _, slice := range assignment.Slices {
+			for _, name := range [...]string{slice.Owner, slice.Standby} {
+				if name == "" || isLive[name] {
+					continue
+				}
+				absenceTime, wasAbsent := o.absenceTimes[name]
+				if !wasAbsent {
+					absenceTime = now
+				}
+				absenceTimes[name], restartingNames[name] = absenceTime, time.Duration(now-absenceTime) < m.replacementDelay
+			}
+		}
+	}
+	o.absenceTimes = absenceTimes
+	return pool.PlanAssignments(m.state.Collections, nodes, restartingNames)
+}

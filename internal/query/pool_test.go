@@ -1,0 +1,143 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/placement/pool"
+	"github.com/nerola/logvec/internal/query/poolagent"
+	"github.com/nerola/logvec/internal/query/view"
+)
+
+// planAssignments does the work of the system shard for large collections. A stopped node is expected to return.
+func (c *testCluster) planAssignments(context.Context) {
+	current := c.currentMap.Load()
+	var nodes []pool.Node
+	restartingNames := map[string]bool{}
+	for name, member := range current.Members {
+		service, isRunning := c.runningServices.Load(name)
+		if restartingNames[name] = !isRunning; isRunning {
+			report := service.(*Service).GetPoolReport()
+			if !c.options.reportsCapacity {
+				report.Capacity.MemoryBytes = 1
+			}
+			nodes = append(nodes, pool.Node{Name: name, IsPool: member.IsPool, Report: *report})
+		}
+	}
+	if changes := pool.PlanAssignments(current.Collections, nodes, restartingNames); len(changes) > 0 {
+		state := current.State
+		state.Collections = state.Collections.ApplyChanges(changes)
+		c.currentMap.CompareAndSwap(current, placement.NewMap(state, current))
+	}
+}
+
+// waitUntilMoved queries the collection until its slices have reached their owners.
+func (c *testCluster) waitUntilMoved(model *modelCollection) {
+	for range 10 {
+		model.checkCount(c.nodes[0])
+		time.Sleep(time.Second)
+	}
+}
+
+func (c *testCluster) findSliceNodes(model *modelCollection) (owner, standby *testNode) {
+	slice := c.currentMap.Load().Collections[model.reference.ID].Slices[0]
+	findNode := func(name string) *testNode {
+		return c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.address == name })]
+	}
+	return findNode(slice.Owner), findNode(slice.Standby)
+}
+
+var poolOptions = clusterOptions{nodeCount: 4, firstPoolIndex: 1, reportsCapacity: true, diskCacheBytes: 1 << 30, shard: partitionedOptions.shard}
+
+// runPoolTest starts test with a partitioned collection in the pool. Afterwards every GET takes virtual time.
+func runPoolTest(t *testing.T, options clusterOptions, test func(t *testing.T, cluster *testCluster, model *modelCollection)) {
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 4)
+		cluster.growUntilSplit(model, 2, func() {})
+		time.Sleep(time.Minute)
+		cluster.truncateLog()
+		cluster.waitUntilMoved(model)
+		cluster.interceptFetch.Store(createDelay(100 * time.Millisecond))
+		test(t, cluster, model)
+	})
+}
+
+func TestStandbyTakesOverWithoutADownload(t *testing.T) {
+	for expectedTier, minWarmStandbyBytes := range map[Tier]int64{TierWarm: 1, TierDisk: 1 << 30} {
+		t.Run(expectedTier.String(), func(t *testing.T) {
+			options := poolOptions
+			options.query.minWarmStandbyBytes = minWarmStandbyBytes
+			runPoolTest(t, options, func(t *testing.T, cluster *testCluster, model *modelCollection) {
+				model.insertRows(10)
+				cluster.truncateLog()
+				cluster.waitUntilMoved(model)
+				owner, standby := cluster.findSliceNodes(model)
+				owner.stopNode()
+				model.checkTier(cluster.nodes[0], expectedTier)
+				time.Sleep(2 * time.Second)
+				cluster.startNode(owner)
+				for range 20 {
+					model.checkNoWait(cluster.nodes[0])
+					time.Sleep(250 * time.Millisecond)
+				}
+				if first, second := cluster.findSliceNodes(model); first != standby || second != owner {
+					t.Errorf("the slice is on %s and %s, expected %s and %s", first.address, second.address, standby.address, owner.address)
+				}
+			})
+		})
+	}
+}
+
+func TestUnqueriedCollectionLeavesMemoryAndStaysOnDisk(t *testing.T) {
+	runPoolTest(t, poolOptions, func(t *testing.T, cluster *testCluster, model *modelCollection) {
+		hashes := collection.HashRange{Bits: cluster.getManifest(model).PartitionBits}
+		if holderCount := cluster.countHolders(model, hashes); holderCount != 1 {
+			t.Fatalf("holder_count = %d, expected 1", holderCount)
+		}
+		for range poolagent.IdleTimeout/time.Minute + 3 {
+			cluster.nodes[0].NotifyWrite(model.reference, model.insertRows(1))
+			time.Sleep(time.Minute)
+		}
+		if holderCount := cluster.countHolders(model, hashes); holderCount != 0 {
+			t.Errorf("holder_count = %d for a collection that is only written, expected 0", holderCount)
+		}
+		cluster.truncateLog()
+		cluster.restartNodes()
+		model.checkTier(cluster.nodes[0], TierDisk)
+	})
+}
+
+func TestDeletedCollectionLosesItsAssignment(t *testing.T) {
+	runPoolTest(t, poolOptions, func(t *testing.T, cluster *testCluster, model *modelCollection) {
+		requireNoError(t, cluster.shards.DeleteCollection(t.Context(), model.reference.ID))
+		time.Sleep(2 * time.Minute)
+		if assignments := cluster.currentMap.Load().Collections; len(assignments) > 0 {
+			t.Errorf("assignments = %v, expected none", assignments)
+		}
+	})
+}
+
+func TestGrowingCollectionMovesIntoThePoolWithoutAColdQuery(t *testing.T) {
+	options := poolOptions
+	options.shard.PartitionRows, options.shard.MaxBacklogRecords, options.shard.LargeBytes = 0, 0, 0
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		model, cellNode := cluster.createCollection("tenant", 2), cluster.nodes[0]
+		model.checkCount(cellNode)
+		cluster.interceptFetch.Store(createDelay(100 * time.Millisecond))
+		for step := range 60 {
+			if step < 11 {
+				model.insertRows(pool.MinRowCount / 10)
+			}
+			model.checkTier(cellNode, TierWarm)
+			time.Sleep(250 * time.Millisecond)
+		}
+		key := view.Key{Collection: model.reference}
+		if owner, standby := cluster.findSliceNodes(model); standby == cellNode || !owner.views.IsWarm(key, 0) || cellNode.views.IsWarm(key, 0) {
+			t.Errorf("the collection is on %s and %s, expected only pool nodes to hold it", owner.address, standby.address)
+		}
+	})
+}

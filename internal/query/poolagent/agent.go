@@ -1,0 +1,79 @@
+// Package poolagent is a query node's side of the assignments of large collections. It measures the collections that
+// the node coordinates, keeps the node's slices on its disk, loads those that it may have to take over, and releases the others.
+//
+// Nothing here changes an answer: a query loads whatever it lacks.
+package poolagent
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/placement/pool"
+	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/state/shard"
+)
+
+const updateInterval = 500 * time.Millisecond
+
+// Config holds the dependencies of an Agent.
+type Config struct {
+	// GetAssignments returns the current assignments, and this node's name in them.
+	GetAssignments func() (table pool.Table, localName string)
+	Capacity       pool.Capacity
+	Views          *view.Cache
+	Shards         *shard.Client
+	Blobs          *blobcache.Cache
+	// DisableFill leaves the disk cache to queries and moves.
+	DisableFill bool
+	// MinWarmStandbyBytes is the size of a slice's codes from which its standby keeps them in memory. The default is 256 MiB.
+	MinWarmStandbyBytes int64
+	Logger              *slog.Logger
+}
+
+// Agent is safe for concurrent use. Its goroutines end when Config.Views is closed.
+type Agent struct {
+	config     Config
+	changes    atomic.Pointer[[]pool.Change]
+	warmSlices atomic.Pointer[[]pool.SliceKey]
+	// followers belongs to the goroutine of updateViews.
+	followers map[pool.SliceKey]*follower
+
+	mutex      sync.Mutex // guards activities and the observation in each
+	activities map[collection.ID]*activity
+}
+
+// StartAgent starts the background work of a node.
+func StartAgent(config Config) *Agent {
+	config.MinWarmStandbyBytes = cmp.Or(config.MinWarmStandbyBytes, defaultMinWarmStandbyBytes)
+	a := &Agent{config: config, followers: map[pool.SliceKey]*follower{}, activities: map[collection.ID]*activity{}}
+	a.changes.Store(new([]pool.Change))
+	a.warmSlices.Store(new([]pool.SliceKey))
+	tasks := []func(context.Context){a.updateViews, (&meter{Agent: a}).measureCollections}
+	if config.Capacity.DiskBytes > 0 && !config.DisableFill {
+		tasks = append(tasks, (&copier{Agent: a, copies: map[collection.ID]diskCopy{}}).updateCopies)
+	}
+	for _, task := range tasks {
+		config.Views.StartTask(func(ctx context.Context) { clock.RunPeriodically(ctx, updateInterval, task) })
+	}
+	return a
+}
+
+// GetReport returns the node's part of a heartbeat.
+func (a *Agent) GetReport() pool.Report {
+	report := pool.Report{Capacity: a.config.Capacity, Changes: *a.changes.Load()}
+	report.WarmSlices = append(report.WarmSlices, *a.warmSlices.Load()...)
+	table, _ := a.config.GetAssignments()
+	for _, change := range report.Changes {
+		if table[change.Collection.ID] == nil && a.config.Views.IsWarm(view.Key{Collection: change.Collection}, change.Demand.PartitionBits) {
+			report.WarmSlices = append(report.WarmSlices, pool.SliceKey{ID: change.Collection.ID})
+		}
+	}
+	return report
+}

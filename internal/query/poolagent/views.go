@@ -1,0 +1,143 @@
+package poolagent
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerola/logvec/internal/placement/pool"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/query/view"
+)
+
+const (
+	// A standby is kept in memory if its codes would take a second to read from a slow disk, all queried slices of the node fit
+	// in standbyMemoryShare of its budget, and the collection gets no bulk load, whose log reads the standby would double.
+	defaultMinWarmStandbyBytes = 256 << 20
+	standbyMemoryShare         = 0.75
+	maxStandbyWriteRate        = 16 << 20
+
+	// moveRefreshInterval and standbyRefreshInterval are the pauses between the log reads of a follower.
+	moveRefreshInterval, standbyRefreshInterval = 50 * time.Millisecond, time.Second
+	followerRetryDelay                          = time.Second
+	// releaseDelay lets every node learn of a move before the previous owner frees its views.
+	releaseDelay = 3 * time.Second
+	// unqueriedReleaseDelay lets a collection's first query reach the placement map.
+	unqueriedReleaseDelay = 30 * time.Second
+)
+
+// followerPlan describes a slice that this node keeps in memory without owning it.
+type followerPlan struct {
+	key           view.Key
+	partitionBits uint8
+	isMoving      bool
+}
+
+// follower is the goroutine of a followerPlan.
+type follower struct {
+	plan       followerPlan
+	cancel     context.CancelFunc
+	isCaughtUp atomic.Bool
+}
+
+// updateViews starts and stops followers, finds the warm slices, and releases the views that are no longer needed.
+func (a *Agent) updateViews(ctx context.Context) {
+	table, localName := a.config.GetAssignments()
+	plans := a.planFollowers(table, localName)
+	for key, running := range a.followers {
+		if plans[key] != running.plan {
+			running.cancel()
+			delete(a.followers, key)
+		}
+	}
+	var warmSlices []pool.SliceKey
+	for key, plan := range plans {
+		if a.followers[key] == nil {
+			a.followers[key] = a.startFollower(ctx, plan)
+		} else if a.followers[key].isCaughtUp.Load() {
+			warmSlices = append(warmSlices, key)
+		}
+	}
+	for _, assignment := range table {
+		for index, slice := range assignment.Slices {
+			if slice.Owner == localName && a.config.Views.IsWarm(getViewKey(assignment, index), assignment.Demand.PartitionBits) {
+				warmSlices = append(warmSlices, assignment.GetSliceKey(index))
+			}
+		}
+	}
+	if a.warmSlices.Store(&warmSlices); len(table) == 0 {
+		return
+	}
+	a.config.Views.ReleaseLargeViews(func(key view.Key, idleDuration time.Duration) bool {
+		assignment := table[key.Collection.ID]
+		if assignment != nil && assignment.FindSlice(key.Hashes).Owner == localName {
+			return !assignment.Demand.IsQueried && idleDuration >= unqueriedReleaseDelay
+		}
+		return assignment != nil && idleDuration >= releaseDelay
+	})
+}
+
+func getViewKey(assignment *pool.Assignment, index int) view.Key {
+	return view.Key{Collection: assignment.Collection, Hashes: assignment.GetHashes(index)}
+}
+
+// planFollowers returns the slices that move to this node, and the standbys that it keeps in memory.
+func (a *Agent) planFollowers(table pool.Table, localName string) map[pool.SliceKey]followerPlan {
+	type standby struct {
+		plan        followerPlan
+		memoryBytes int64
+	}
+	var standbys []standby
+	plans, freeBytes := map[pool.SliceKey]followerPlan{}, int64(standbyMemoryShare*float64(a.config.Capacity.MemoryBytes))
+	for _, assignment := range table {
+		demand := &assignment.Demand
+		memoryBytes := demand.MemoryBytes / int64(len(assignment.Slices))
+		for index, slice := range assignment.Slices {
+			switch plan := (followerPlan{getViewKey(assignment, index), demand.PartitionBits, slice.IsMoving}); {
+			case slice.Owner == localName && demand.IsQueried:
+				freeBytes -= memoryBytes
+			case slice.Standby != localName || demand.IsSplitting:
+			case slice.IsMoving:
+				plans[assignment.GetSliceKey(index)], freeBytes = plan, freeBytes-memoryBytes
+			case demand.IsQueried && memoryBytes >= a.config.MinWarmStandbyBytes && demand.WriteRate <= maxStandbyWriteRate:
+				standbys = append(standbys, standby{plan, memoryBytes})
+			}
+		}
+	}
+	// The order is stable over calls, so that the same standbys fit.
+	slices.SortStableFunc(standbys, func(left, right standby) int {
+		return cmp.Or(cmp.Compare(right.memoryBytes, left.memoryBytes), slices.Compare(left.plan.key.Collection.ID[:], right.plan.key.Collection.ID[:]))
+	})
+	for _, candidate := range standbys {
+		if key := candidate.plan.key; candidate.memoryBytes <= freeBytes {
+			plans[pool.SliceKey{ID: key.Collection.ID, Hashes: key.Hashes}], freeBytes = candidate.plan, freeBytes-candidate.memoryBytes
+		}
+	}
+	return plans
+}
+
+func (a *Agent) startFollower(ctx context.Context, plan followerPlan) *follower {
+	ctx, cancel := context.WithCancel(ctx)
+	started := &follower{plan: plan, cancel: cancel}
+	a.config.Views.StartTask(func(context.Context) {
+		for delay, isFailing := time.Duration(0), false; clock.SleepFor(ctx, delay); {
+			err := a.config.Views.LoadPartitions(ctx, plan.key, plan.partitionBits)
+			if code := errcode.GetCode(err); err != nil && !isFailing && ctx.Err() == nil && code != errcode.NotFound && code != errcode.Fenced {
+				a.config.Logger.Warn("cannot load an assigned slice; retrying", "collection_id", plan.key.Collection.ID, "error", err)
+			}
+			isFailing = err != nil
+			switch started.isCaughtUp.Store(!isFailing); {
+			case isFailing:
+				delay = followerRetryDelay
+			case plan.isMoving:
+				delay = moveRefreshInterval
+			default:
+				delay = standbyRefreshInterval
+			}
+		}
+	})
+	return started
+}

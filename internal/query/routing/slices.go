@@ -1,0 +1,85 @@
+package routing
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/placement/pool"
+)
+
+// fallbackNodeCount is the number of nodes that follow a slice's owner and standby in its route.
+const fallbackNodeCount = 3
+
+// GetAssignments returns the assignments of large collections, and this node's name in them.
+func (r *Router) GetAssignments() (assignments pool.Table, localName string) {
+	table := r.getTable()
+	if table.localName == "" {
+		return nil, ""
+	}
+	return table.Collections, table.localName
+}
+
+// IsAssigned reports whether the collection has an assignment.
+func (r *Router) IsAssigned(id collection.ID) bool { return r.getTable().Collections[id] != nil }
+
+// routeSlice returns the route to a slice's owner, its standby, and then to nodes on which all routers agree.
+func (r *Router) routeSlice(table *routingTable, assignment *pool.Assignment, index int) Route {
+	slice, candidates := assignment.Slices[index], table.PoolNodes
+	owners := make([]*placement.Member, 0, 2+fallbackNodeCount)
+	for _, name := range [...]string{slice.Owner, slice.Standby} {
+		if member := table.GetMember(name); member != nil {
+			owners = append(owners, member)
+		}
+	}
+	if len(candidates) == 0 {
+		candidates = table.QueryNodes
+	}
+	start := int(xxhash.Sum64(assignment.Collection.ID[:])>>40) + index
+	for count := range min(fallbackNodeCount, len(candidates)) {
+		owners = append(owners, candidates[(start+count)%len(candidates)])
+	}
+	return r.createRoute(table.nodes, owners)
+}
+
+// RoutePartitions returns the route of each of 2^partitionBits partitions. Without an assignment, all lead to this node.
+func (r *Router) RoutePartitions(id collection.ID, partitionBits uint8) []Route {
+	table := r.getTable()
+	assignment := table.Collections[id]
+	if assignment == nil {
+		return slices.Repeat([]Route{r.createRoute(table.nodes, nil)}, 1<<partitionBits)
+	}
+	routes, previousIndex := make([]Route, 1<<partitionBits), -1
+	for prefix := range routes {
+		if index := prefix * len(assignment.Slices) >> partitionBits; index == previousIndex {
+			routes[prefix] = routes[prefix-1]
+		} else {
+			routes[prefix], previousIndex = r.routeSlice(table, assignment, index), index
+		}
+	}
+	return routes
+}
+
+// IsOwner reports whether this node should cache a hash range: as the owner of its collection, or as the owner or standby of its slice.
+func (r *Router) IsOwner(id collection.ID, hashes collection.HashRange) bool {
+	if assignments, localName := r.GetAssignments(); assignments[id] != nil {
+		return assignments[id].FindSlice(hashes).HasCopyOn(localName)
+	}
+	return r.RouteCollection(id).Owner.IsLocal
+}
+
+// AppendOwnedSegments appends those segments of a collection for which IsOwner is true.
+func (r *Router) AppendOwnedSegments(destination []collection.Segment, id collection.ID, partitionBits uint8, segments []collection.Segment) []collection.Segment {
+	if r.IsAssigned(id) {
+		for _, entry := range segments {
+			if r.IsOwner(id, entry.Hashes) {
+				destination = append(destination, entry)
+			}
+		}
+	} else if partitionBits == 0 && r.RouteCollection(id).Owner.IsLocal {
+		destination = append(destination, segments...)
+	}
+	return destination
+}

@@ -1,0 +1,164 @@
+package view
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard"
+)
+
+// A split is local to a node. The parent view keeps answering from the log alone, while the node opens the
+// new partitions from its own disk. No query waits for a download (journal/bulk-load-latency.md).
+
+const (
+	// The parent cannot use new segments, so its mutable rows grow. It is released after splitTimeout, or
+	// after maxSplitRecordCount more records, which take 3.5 GB over all nodes at 384 dimensions.
+	splitTimeout        = 2 * time.Minute
+	maxSplitRecordCount = 1_500_000
+	splitPollInterval   = 250 * time.Millisecond
+	splitRetryDelay     = time.Second
+	// Before that, a root view waits for the split's merges, for at most mergeWaitTimeout and while its table
+	// takes less than Config.MemoryBytes / mergeWaitMemoryDivisor.
+	mergeWaitTimeout       = time.Minute
+	mergeWaitMemoryDivisor = 3
+	// Partitions have caught up when one round of log reads takes less than caughtUpRoundDuration. The limit
+	// grows by that much with each round, for networks that are slower.
+	caughtUpRoundDuration = 25 * time.Millisecond
+	maxPartitionLoadCount = 4
+)
+
+// ListPartitions returns the keys of width partitionBits within k.
+func (k Key) ListPartitions(partitionBits uint8) []Key {
+	shift := partitionBits - min(partitionBits, k.Hashes.Bits)
+	keys := make([]Key, 1<<shift)
+	for index := range keys {
+		keys[index] = Key{k.Collection, collection.HashRange{Prefix: k.Hashes.Prefix<<shift + uint32(index), Bits: k.Hashes.Bits + shift}}
+	}
+	return keys
+}
+
+// FindServingKey returns the key of a loaded parent of at least minBits that still answers for key, or else key.
+func (c *Cache) FindServingKey(key Key, minBits uint8) Key {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for bits := minBits; bits < key.Hashes.Bits; bits++ {
+		parent := Key{key.Collection, collection.HashRange{Prefix: key.Hashes.Prefix >> (key.Hashes.Bits - bits), Bits: bits}}
+		if view := c.views[parent]; view != nil && view.isServing() {
+			return parent
+		}
+	}
+	return key
+}
+
+func (v *View) isServing() bool { return !v.isRetired.Load() && v.GetLastState().Table != nil }
+
+// IsWarm reports whether loaded views cover the partitions of key.
+func (c *Cache) IsWarm(key Key, partitionBits uint8) bool {
+	for _, partition := range key.ListPartitions(partitionBits) {
+		partition = c.FindServingKey(partition, 0)
+		c.mutex.Lock()
+		view := c.views[partition]
+		c.mutex.Unlock()
+		if view == nil || !view.isServing() {
+			return false
+		}
+	}
+	return true
+}
+
+// startSplit replaces the view with its partitions in the background. A copy of another node's view is left to expire.
+func (v *View) startSplit() {
+	if v.isSplitting.Load() || v.isSecondary() || v.isSplitting.Swap(true) {
+		return
+	}
+	v.startPinnedTask(func(ctx context.Context) {
+		if v.key.Hashes.Bits == 0 {
+			v.waitForSplitMerges(ctx)
+		}
+		if err := v.loadSplitPartitions(ctx); err != nil && ctx.Err() == nil {
+			v.cache.config.Logger.Warn("switching to partitions that are not loaded", "collection_id", v.key.Collection.ID, "error", err)
+		}
+		if v.isRetired.Store(true); v.key.Hashes.Bits > 0 {
+			v.cache.discardView(v)
+		}
+	})
+}
+
+// loadSplitPartitions repeats a load that fails before splitTimeout. The parent still answers then, and its partitions could not.
+func (v *View) loadSplitPartitions(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	endOffset := v.GetLastState().HeadOffset + maxSplitRecordCount
+	v.cache.StartTask(func(context.Context) {
+		defer cancel()
+		for v.HasTable() && v.GetLastState().HeadOffset < endOffset && clock.SleepFor(ctx, splitPollInterval) {
+		}
+	})
+	for {
+		loadContext, cancelLoad := context.WithTimeout(ctx, splitTimeout)
+		err := v.cache.LoadPartitions(loadContext, v.key, v.GetLastState().PartitionBits)
+		isFinal := err == nil || loadContext.Err() != nil || errcode.GetCode(err) == errcode.NotFound
+		if cancelLoad(); isFinal || !clock.SleepFor(ctx, splitRetryDelay) {
+			return err
+		}
+	}
+}
+
+// waitForSplitMerges returns once no segment is shared, or the view's table has reached a limit. Until then every
+// partition would search the rows of all the others too.
+func (v *View) waitForSplitMerges(ctx context.Context) {
+	config := &v.cache.config
+	for deadline := time.Now().Add(mergeWaitTimeout); time.Now().Before(deadline); {
+		tail, err := config.Shards.ReadTail(ctx, shard.TailRequest{Reference: v.key.Collection, OmitBatches: true, IsHint: true, IsBulk: true})
+		rows := v.table.Load()
+		if err != nil || len(segment.FindSharedObjects(tail.Manifest.Segments)) == 0 || rows == nil ||
+			rows.GetMemoryBytes() > config.MemoryBytes/mergeWaitMemoryDivisor || !clock.SleepFor(ctx, splitPollInterval) {
+			return
+		}
+	}
+}
+
+// LoadPartitions returns once the partitions of key are in memory, downloaded, and close to the head of the log.
+// During a bulk load, each round folds what was written during the previous one.
+func (c *Cache) LoadPartitions(ctx context.Context, key Key, partitionBits uint8) error {
+	var views []*View
+	for _, partition := range key.ListPartitions(partitionBits) {
+		view := c.AcquireView(partition)
+		defer view.Release()
+		views = append(views, view)
+	}
+	for maxDuration := caughtUpRoundDuration; ; maxDuration += caughtUpRoundDuration {
+		startTime := time.Now()
+		var loads errgroup.Group
+		loads.SetLimit(maxPartitionLoadCount)
+		for _, view := range views {
+			loads.Go(func() error { return view.loadAndDownload(ctx) })
+		}
+		if err := loads.Wait(); err != nil || time.Since(startTime) < maxDuration {
+			return err
+		}
+	}
+}
+
+func (v *View) loadAndDownload(ctx context.Context) error {
+	state, err := v.refreshAtPriority(ctx, priorityAssigned)
+	if err != nil {
+		return err
+	}
+	if state.Table == nil {
+		return v.NewSplitError(&state)
+	}
+	_ = state.Table.Prefetch(ctx) // Without the download the view still answers.
+	return ctx.Err()
+}
+
+// NewSplitError returns the errcode.Fenced for a state of the view that has no table.
+func (v *View) NewSplitError(state *State) error {
+	return errcode.Errorf(errcode.Fenced, "partition %+v of collection %v was split: partition_bits=%d", v.key.Hashes, v.key.Collection.ID, state.PartitionBits)
+}
