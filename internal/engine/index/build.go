@@ -161,6 +161,7 @@ func (b *builder) buildPartitioned(ctx context.Context) ([]byte, error) {
 	x, serialize := b.allocateIndex(len(lists.spreads))
 	copy(x.centroids, lists.centroids)
 	copy(x.spreads, lists.spreads)
+	x.encodeCentroids(x.quantizer)
 	// positions holds each row's list until the row is encoded.
 	if err = b.assignLists(ctx, lists.centroids, x.positions); err != nil {
 		return nil, err
@@ -213,7 +214,8 @@ func (b *builder) trainCentroids(ctx context.Context) (lists *listCentroids, que
 	if err != nil {
 		return nil, nil, err
 	}
-	lists = &listCentroids{centroids, make([]float32, listCount)}
+	lists = &listCentroids{centroids: centroids, spreads: make([]float32, listCount)}
+	lists.encodeCentroids(b.encoder.quantizer)
 	if b.Space == collection.SpaceInnerProduct {
 		computeSpreads(lists, sample, sampleLists)
 	}

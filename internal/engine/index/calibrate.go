@@ -41,8 +41,8 @@ func countPrecedingRows(query *codeQuery, lists *listCentroids, listRowCounts []
 	var queue listQueue
 	queue.rankLists(query, lists)
 	counts, total := make([]int, len(listRowCounts)), 0
-	for queue.Len() > 0 {
-		listIndex, _ := queue.popNearestList()
+	for len(queue.lists) > 0 {
+		listIndex, _ := queue.popNearestList(query, lists)
 		counts[listIndex], total = total, total+listRowCounts[listIndex]
 	}
 	return counts

@@ -17,6 +17,8 @@ const (
 	unitRowCount  = unitTileCount * tileRowCount
 	// gatherCostRatio is the cost of scoring one 4-bit record at a random address, in rows of a 1-bit scan.
 	gatherCostRatio = 40
+	// setupCost is that of transforming a query, and centroidCost that of ranking one list.
+	setupCost, centroidCost = 512, 8
 	// batchRowCount bounds the rows of one gather or fetch.
 	batchRowCount = 256
 )
@@ -34,7 +36,10 @@ type scanScratch struct {
 	// hasImproved is set when a refined row lowers the threshold.
 	hasImproved bool
 	lists       listQueue
-	listTerms   []centroidTerms
+	// query serves the scans that have no own query.
+	query       codeQuery
+	listIndexes [batchRowCount]uint32
+	listScores  [batchRowCount]float32
 }
 
 type scanMethod uint8
@@ -51,13 +56,13 @@ const (
 // codeScan is the work of one search on one part that has 1-bit and 4-bit codes.
 type codeScan struct {
 	scanTarget
-	query codeQuery
+	scanSchedule
+	// ownQuery is the query of a full scan, whose units run on several goroutines.
+	ownQuery codeQuery
 	// terms belong to the only list of an Index.
 	terms centroidTerms
 	// bitmap is the storage for an allowed-row list converted to a bitmap.
 	bitmap []uint64
-	// remainingUnitCount is guarded by the mutex of the Searcher.
-	remainingUnitCount int
 }
 
 // scanTarget holds the fields of a codeScan that reference the caller's memory.
@@ -66,19 +71,21 @@ type scanTarget struct {
 	partIndex int
 	filter    rowFilter
 	method    scanMethod
+	// cost is in rows of a 1-bit scan.
+	cost      int
+	query     *codeQuery
 	quantizer *quantizer
 	// Either index or tiles is set.
 	index *Index
 	tiles []codeTile
 }
 
-// chooseMethod selects the cheapest method, and returns its cost in rows of a 1-bit scan.
-func (c *codeScan) chooseMethod() (cost int) {
-	filter := &c.filter
-	c.method, cost = scanAllTiles, filter.rowCount
-	if c.index != nil && c.index.listCount > 1 {
+// chooseMethod selects the cheapest method, and sets its cost.
+func (c *codeScan) chooseMethod() {
+	filter, cost := &c.filter, c.filter.rowCount
+	if c.method = scanAllTiles; c.index != nil && c.index.HasLists() {
 		probedShare := float64(c.index.getProbeRowCount(c.search.query.Count)) / float64(filter.allowedCount)
-		c.method, cost = scanNearestLists, int(min(probedShare, 1)*float64(filter.rowCount))
+		c.method, cost = scanNearestLists, int(min(probedShare, 1)*float64(filter.rowCount))+centroidCost*c.index.listCount
 	}
 	if gatherCost := gatherCostRatio * filter.allowedCount; gatherCost <= cost {
 		c.method, cost = gatherAllowedRows, gatherCost
@@ -90,7 +97,25 @@ func (c *codeScan) chooseMethod() (cost int) {
 		}
 		filter.bitmap, filter.rows = c.bitmap, nil
 	}
+	c.cost = setupCost + cost
+}
+
+func sumCosts(scans []*codeScan) (cost int) {
+	for _, scan := range scans {
+		cost += scan.cost
+	}
 	return cost
+}
+
+// prepareQuery transforms the query into destination. It returns false if the codes cannot represent it.
+func (c *codeScan) prepareQuery(destination *codeQuery) bool {
+	if c.query = destination; !destination.prepareQuery(c.quantizer, c.search.query.Vector, c.method != gatherAllowedRows) {
+		return false
+	}
+	if c.index != nil && !c.index.HasLists() {
+		c.terms = destination.computeCentroidTerms(c.index.getCentroid(0))
+	}
+	return true
 }
 
 // getUnitCount returns the number of independent work units of the scan.
@@ -101,20 +126,24 @@ func (c *codeScan) getUnitCount() int {
 	return 1
 }
 
-// runUnit runs one work unit for scans, which are one scan or the members of a shared pass. Units may run
-// concurrently and in any order.
-func runUnit(scans []*codeScan, unit int, scratch *scanScratch) {
-	scratch.refinedCounts = resizeSlice(scratch.refinedCounts, len(scans))
-	clear(scratch.refinedCounts)
+// runWholeScan runs all units of the only element of scans.
+func runWholeScan(scans []*codeScan, scratch *scanScratch) {
 	switch c := scans[0]; {
 	case c.method == scanAllTiles:
-		scanTiles(scans, unit*unitTileCount, (unit+1)*unitTileCount, scratch)
+		for unit := range c.getUnitCount() {
+			scanUnit(scans, unit, scratch)
+		}
+	case !c.prepareQuery(&scratch.query):
+		c.search.addUnboundedRows(c.partIndex, &c.filter, scratch)
 	case c.method == scanNearestLists:
+		scratch.refinedCounts = resizeSlice(scratch.refinedCounts, 1)
 		c.scanNearestLists(scratch)
-	case c.index != nil:
-		c.gatherIndexRows(scratch)
-	default:
+	case c.index == nil:
 		c.gatherSetRows(scratch)
+	case c.index.HasLists():
+		c.gatherListRows(scratch)
+	default:
+		c.gatherIndexRows(scratch)
 	}
 }
 
@@ -172,7 +201,7 @@ func (c *codeScan) refinePositions(list *codeList, terms *centroidTerms, firstPo
 	limit := float64(c.query.getScoreLimit(terms, threshold))
 	step, productOffset := c.query.byteStep, terms.nibbleMargin-c.query.nibbleOffset
 	for index, offset := range offsets {
-		factors := (*[recordFactorBytes]byte)(records[(int(offset)+1)*recordSize-recordFactorBytes:])[:]
+		factors := getRecordFactors(records, recordSize, offset)
 		if readFloat(factors[4:])-readFloat(factors)*(step*float64(products[index])+productOffset) <= limit {
 			lower, upper := c.query.boundDistance(terms, factors, products[index])
 			position := firstPosition + int(offset)
@@ -187,46 +216,4 @@ func (c *codeScan) refinePositions(list *codeList, terms *centroidTerms, firstPo
 	}
 	c.search.candidates.addRows(c.partIndex, bounded)
 	scratch.bounded = bounded
-}
-
-func (c *codeScan) gatherSetRows(scratch *scanScratch) {
-	cursor := 0
-	for rows := c.filter.readBatch(&cursor, scratch.rows[:]); len(rows) > 0; rows = c.filter.readBatch(&cursor, scratch.rows[:]) {
-		for len(rows) > 0 {
-			list, positions := c.getTile(int(rows[0])/tileRowCount), scratch.positions[:0]
-			for ; len(rows) > 0 && int(rows[0]) < list.firstRow+tileRowCount; rows = rows[1:] {
-				positions = append(positions, rows[0]%tileRowCount)
-			}
-			terms := c.query.computeCentroidTerms(list.centroid)
-			c.refinePositions(&list, &terms, 0, positions, scratch)
-		}
-	}
-}
-
-// gatherIndexRows gathers across lists, because a selective filter leaves too few rows per list to prefetch.
-func (c *codeScan) gatherIndexRows(scratch *scanScratch) {
-	x, recordSize, cursor := c.index, c.quantizer.getRecordSize(), 0
-	scratch.listTerms = resizeSlice(scratch.listTerms, x.listCount)
-	clear(scratch.listTerms)
-	for rows := c.filter.readBatch(&cursor, scratch.rows[:]); len(rows) > 0; rows = c.filter.readBatch(&cursor, scratch.rows[:]) {
-		positions, products := scratch.positions[:len(rows)], scratch.products[:len(rows)]
-		for index, row := range rows {
-			positions[index] = x.getPosition(row)
-		}
-		vector.ComputeNibbleProducts(products, c.query.bytes, x.records, recordSize, positions)
-		bounded, threshold := scratch.bounded[:0], c.search.candidates.getThreshold()
-		for index, position := range positions {
-			listIndex := x.findList(position)
-			terms := &scratch.listTerms[listIndex]
-			if terms.roundingError == 0 { // positive once computed
-				*terms = c.query.computeCentroidTerms(x.getCentroid(listIndex))
-			}
-			factors := x.records[(int(position)+1)*recordSize-recordFactorBytes:]
-			if lower, upper := c.query.boundDistance(terms, factors, products[index]); lower <= threshold {
-				bounded = append(bounded, boundedRow{lower, upper, rows[index]})
-			}
-		}
-		c.search.candidates.addRows(c.partIndex, bounded)
-		scratch.bounded = bounded
-	}
 }

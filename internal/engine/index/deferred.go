@@ -38,10 +38,10 @@ func (s *search) rerankDeferredRows(ctx context.Context) error {
 				break
 			}
 			if s.candidates.rows = s.candidates.rows[:0]; scanIndex < 0 {
-				s.addUnboundedRows(partIndex, &batch)
+				s.addUnboundedRows(partIndex, &batch, &s.scratch)
 			} else {
 				s.scans[scanIndex].filter, s.scans[scanIndex].method = batch, gatherAllowedRows
-				runUnit(s.scans[scanIndex:scanIndex+1], 0, &s.scratch)
+				runWholeScan(s.scans[scanIndex:scanIndex+1], &s.scratch)
 			}
 			if err := s.rerankCandidates(ctx); err != nil {
 				return err

@@ -77,7 +77,7 @@ func mapIndex(header *indexHeader, data []byte) *Index {
 		quantizer: newQuantizer(collection.Space(header.Space), header.InputScale, header.RowNorm, center),
 		codeArray: codeArray{blocks: getSection(6), records: getSection(7)},
 		rowCount:  int(header.RowCount), listCount: int(header.ListCount), probeRowCounts: header.ProbeRowCounts,
-		listCentroids: listCentroids{wire.CastFromBytes[float32](getSection(1)), wire.CastFromBytes[float32](getSection(2))[:header.ListCount]},
+		listCentroids: listCentroids{centroids: wire.CastFromBytes[float32](getSection(1)), spreads: wire.CastFromBytes[float32](getSection(2))[:header.ListCount]},
 		listEnds:      wire.CastFromBytes[uint32](getSection(3))[:header.ListCount],
 	}
 	if x.listCount > 1 {
@@ -107,6 +107,9 @@ func Open(data []byte) (*Index, error) {
 		x.listCount > 1 && max(slices.Max(x.rows), slices.Max(x.positions)) >= header.RowCount {
 		return nil, errcode.Errorf(errcode.Corruption, "open index: list_count=%d lists do not partition row_count=%d rows", x.listCount, x.rowCount)
 	}
+	if x.HasLists() {
+		x.encodeCentroids(x.quantizer)
+	}
 	return x, nil
 }
 
@@ -120,7 +123,9 @@ func (x *Index) HasLists() bool { return x.listCount > 1 }
 func (x *Index) GetDimension() int { return x.dimension }
 
 // GetMemorySize returns the heap bytes used beside the serialized data.
-func (x *Index) GetMemorySize() int64 { return int64(int(unsafe.Sizeof(*x)) + x.getMemorySize()) }
+func (x *Index) GetMemorySize() int64 {
+	return int64(int(unsafe.Sizeof(*x)) + x.getMemorySize() + len(x.centroidRecords))
+}
 
 func (x *Index) getCentroid(listIndex int) []float32 {
 	return x.centroids[listIndex*x.paddedDimension:][:x.paddedDimension]
@@ -134,15 +139,10 @@ func (x *Index) getList(listIndex int) codeList {
 	return list
 }
 
-func (x *Index) getPosition(row uint32) uint32 {
-	if x.positions == nil {
-		return row
+// findList returns the index of the list that holds position. The search has no branch that depends on position.
+func (x *Index) findList(position uint32) (listIndex int) {
+	for length := x.listCount; length > 1; length -= length / 2 {
+		listIndex += length / 2 &^ int((int64(position)-int64(x.listEnds[listIndex+length/2-1]))>>63)
 	}
-	return x.positions[row]
-}
-
-// findList returns the index of the list that holds position.
-func (x *Index) findList(position uint32) int {
-	listIndex, _ := slices.BinarySearch(x.listEnds, position+1)
 	return listIndex
 }

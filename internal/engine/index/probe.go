@@ -1,7 +1,6 @@
 package index
 
 import (
-	"container/heap"
 	"math"
 
 	"github.com/nerola/logvec/internal/engine/vector"
@@ -20,47 +19,9 @@ const (
 	// assignmentRoundingError bounds the rounding of the build's nearest-centroid search, relative to the
 	// squared norms, so that a row's own list is always probed for its vector.
 	assignmentRoundingError = 1e-5
+	// exclusionSampleCount rows of a probed list estimate the share that Part.IsExcluded leaves.
+	exclusionSampleCount = 4
 )
-
-// listCentroids ranks the IVF lists.
-type listCentroids struct {
-	centroids []float32 // row-major, in the code space
-	// spreads holds, for inner product only, half the mean squared norm of a list's rows less that of its
-	// centroid. Averaging shortens the centroid of a wide list, whose best rows beat those of a narrow one.
-	// Subtracting the spread from the score ranks the lists of unit vectors as l2 does.
-	spreads []float32
-}
-
-// listQueue is a min-heap of IVF lists: distance is the centroid's score, and row the list index.
-type listQueue struct{ lists []scoredRow }
-
-func (q *listQueue) Len() int           { return len(q.lists) }
-func (q *listQueue) Less(i, j int) bool { return q.lists[i].distance < q.lists[j].distance }
-func (q *listQueue) Swap(i, j int)      { q.lists[i], q.lists[j] = q.lists[j], q.lists[i] }
-func (q *listQueue) Push(list any)      { q.lists = append(q.lists, list.(scoredRow)) }
-
-// Pop returns nil to avoid an allocation; popNearestList reads the element first.
-func (q *listQueue) Pop() any {
-	q.lists = q.lists[:len(q.lists)-1]
-	return nil
-}
-
-// rankLists fills the queue with all lists.
-func (q *listQueue) rankLists(query *codeQuery, lists *listCentroids) {
-	dimension := len(query.transformed)
-	q.lists = resizeSlice(q.lists, len(lists.spreads))
-	for listIndex, spread := range lists.spreads {
-		score := query.scoreCentroid(lists.centroids[listIndex*dimension:][:dimension]) - float64(spread)
-		q.lists[listIndex] = scoredRow{distance: score, row: uint32(listIndex)}
-	}
-	heap.Init(q)
-}
-
-func (q *listQueue) popNearestList() (listIndex int, score float64) {
-	nearest := q.lists[0]
-	heap.Pop(q)
-	return int(nearest.row), nearest.distance
-}
 
 // getProbeRowCount returns how many allowed rows a search for count results scans at least. It
 // extrapolates the two calibrated values as a power of count.
@@ -74,13 +35,20 @@ func (x *Index) getProbeRowCount(count int) int {
 // scanNearestLists scans lists by ascending centroid score until three rules are met: the lists held the
 // calibrated number of allowed rows, the result has stopped improving, and the next list is outside the margin.
 // Counting allowed rows makes a filter probe more lists, also when it is correlated with the vectors.
+// The calibrated number is that for twice the rows that the part has contributed to the result: each of many
+// segments holds a small share of it.
 func (c *codeScan) scanNearestLists(scratch *scanScratch) {
-	x, queue := c.index, &scratch.lists
-	queue.rankLists(&c.query, &x.listCentroids)
-	scannedRowCount, requiredRowCount, nearestScore := 0, x.getProbeRowCount(c.search.query.Count), infinity
+	x, queue, resultCount := c.index, &scratch.lists, c.search.query.Count
+	queue.rankLists(c.query, &x.listCentroids)
+	calibratedCount := min(resultCount, calibratedCounts[0])
+	scannedRowCount, requiredRowCount, nearestScore := 0, x.getProbeRowCount(calibratedCount), infinity
 	squaredNorm := float64(vector.ComputeDotProduct(c.query.transformed, c.query.transformed))
-	for queue.Len() > 0 {
-		listIndex, score := queue.popNearestList()
+	for len(queue.lists) > 0 {
+		listIndex, score := queue.popNearestList(c.query, &x.listCentroids)
+		if scannedRowCount >= requiredRowCount && calibratedCount < resultCount {
+			calibratedCount = min(resultCount, 2*c.search.candidates.countBestRows(c.partIndex))
+			requiredRowCount = max(requiredRowCount, x.getProbeRowCount(calibratedCount))
+		}
 		if scannedRowCount >= requiredRowCount {
 			halfSquaredDistance := c.query.convertToScore(c.search.candidates.getThreshold())
 			if c.query.isInnerProduct {
@@ -92,11 +60,26 @@ func (c *codeScan) scanNearestLists(scratch *scanScratch) {
 		}
 		list := x.getList(listIndex)
 		scratch.hasImproved = false
-		if allowedCount := c.scanList(&list, 0, scratch); allowedCount > 0 {
+		if allowedCount := c.estimateRemainingRows(&list, c.scanList(&list, 0, scratch)); allowedCount > 0 || scratch.hasImproved {
 			if scratch.hasImproved {
 				requiredRowCount = max(requiredRowCount, improvementRatio*scannedRowCount)
 			}
 			scannedRowCount, nearestScore = scannedRowCount+allowedCount, min(nearestScore, score)
 		}
 	}
+}
+
+// estimateRemainingRows returns how many of the allowedCount rows of list are not excluded. Deletions can
+// empty the lists of one topic, which must not count as probed.
+func (c *codeScan) estimateRemainingRows(list *codeList, allowedCount int) int {
+	if c.filter.isExcluded == nil || allowedCount == 0 {
+		return allowedCount
+	}
+	remainingCount := 0
+	for sample := range exclusionSampleCount {
+		if !c.filter.isExcluded(list.rows[list.start+(2*sample+1)*(list.end-list.start)/(2*exclusionSampleCount)]) {
+			remainingCount++
+		}
+	}
+	return allowedCount * remainingCount / exclusionSampleCount
 }

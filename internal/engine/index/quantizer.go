@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/vector"
@@ -45,11 +46,22 @@ type quantizer struct {
 	rotation       vector.Rotation
 }
 
+// rotations maps a padded dimension to its vector.Rotation. All parts share it, so that it stays in the CPU cache.
+var rotations sync.Map
+
+func getRotation(paddedDimension int) vector.Rotation {
+	rotation, isFound := rotations.Load(paddedDimension)
+	if !isFound {
+		rotation, _ = rotations.LoadOrStore(paddedDimension, vector.NewRotation(paddedDimension))
+	}
+	return rotation.(vector.Rotation)
+}
+
 func newQuantizer(space collection.Space, inputScale, rowNorm float64, center []float32) *quantizer {
 	paddedDimension := vector.PadDimension(len(center))
 	q := &quantizer{
 		space: space, dimension: len(center), paddedDimension: paddedDimension, inputScale: inputScale, rowNorm: rowNorm,
-		center: center, origin: make([]float32, paddedDimension), rotation: vector.NewRotation(paddedDimension),
+		center: center, origin: make([]float32, paddedDimension), rotation: getRotation(paddedDimension),
 	}
 	padded := make([]float32, paddedDimension)
 	copy(padded, center)
@@ -133,7 +145,7 @@ func (q *quantizer) transformVector(destination, scratch, values []float32, scal
 func (q *quantizer) getBlockSize() int  { return vector.GetSignBlockSize(q.paddedDimension) }
 func (q *quantizer) getRecordSize() int { return q.paddedDimension/2 + recordFactorBytes }
 
-func (q *quantizer) getMemorySize() int { return 4 * (q.dimension + 4*q.paddedDimension) }
+func (q *quantizer) getMemorySize() int { return 4 * (q.dimension + q.paddedDimension) }
 
 // codeArray holds the codes of consecutive positions: sign blocks for the scan, and records of 4-bit
 // codes for refinement.
@@ -183,6 +195,11 @@ func (e *rowEncoder) encodeRow(codes codeArray, position int, row, centroid []fl
 	}
 	vector.SetSignFactors(block, blockRow, signScale, rowTerm+signScale*products.SignCentroid)
 	putFloats(record[e.paddedDimension/2:], nibbleScale, rowTerm+nibbleScale*products.NibbleCentroid)
+}
+
+// getRecordFactors returns the scale and the bias of the record at position.
+func getRecordFactors(records []byte, recordSize int, position uint32) []byte {
+	return (*[recordFactorBytes]byte)(records[(int(position)+1)*recordSize-recordFactorBytes:])[:]
 }
 
 func putFloats(destination []byte, values ...float32) {

@@ -32,9 +32,9 @@ import (
 )
 
 const (
-	// maxInlineCost, in rows of a 1-bit scan, is the most that a search scans on the calling goroutine:
-	// about 0.3 ms.
-	maxInlineCost = 1 << 17
+	// Costs are in rows of a 1-bit scan. The full scans of a search share passes from minSharedCost, about 0.3 ms.
+	// Its other scans run on the calling goroutine up to maxUnsharedCost, and otherwise in work units of that cost.
+	minSharedCost, maxUnsharedCost = 1 << 17, 1 << 19
 	// maxPooledRowCount bounds the candidate buffer that an idle search state retains.
 	maxPooledRowCount = 1 << 16
 	// exactPrefetchRowCount is how many float32 rows ahead the exact scan of a Set prefetches.
@@ -80,7 +80,7 @@ type search struct {
 	scannedRowCount atomic.Int64
 	margin          signMargin
 	scans           []*codeScan
-	schedule
+	searchSchedule
 
 	scratch    scanScratch
 	queryBytes []int8
@@ -190,52 +190,68 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 	s.nearest.reset(query.Count)
 	s.candidates.reset(query.Count, minDistance, exactThreshold)
 	s.scannedRowCount.Store(0)
-	totalCost, totalAllowedCount := 0, 0
+	totalAllowedCount := 0
 	for partIndex := range parts {
 		s.filters = append(s.filters, newRowFilter(&parts[partIndex]))
 		totalAllowedCount += s.filters[partIndex].allowedCount
 	}
 	for partIndex := range parts {
-		cost, err := s.planPart(ctx, partIndex, queryNorm, totalAllowedCount)
-		if err != nil {
+		if err := s.planPart(ctx, partIndex, queryNorm, totalAllowedCount); err != nil {
 			return err
 		}
-		totalCost += cost
 	}
-	allowedCount := 0
-	for _, scan := range s.scans {
+	return s.runScans(ctx, searcher)
+}
+
+// runScans divides the scans between the calling goroutine and the workers of searcher.
+func (s *search) runScans(ctx context.Context, searcher *Searcher) error {
+	fullScanCount, allowedCount := 0, 0
+	for index, scan := range s.scans {
 		if scan.method == scanAllTiles {
-			allowedCount += scan.filter.allowedCount
+			s.scans[index], s.scans[fullScanCount] = s.scans[fullScanCount], scan
+			fullScanCount, allowedCount = fullScanCount+1, allowedCount+scan.filter.allowedCount
 		}
 	}
-	s.margin.reset(&query, allowedCount)
-	if totalCost > maxInlineCost && searcher != nil && searcher.submitScans(s, totalCost) {
+	s.margin.reset(&s.query, allowedCount)
+	shared, unshared := s.scans[:fullScanCount], s.scans[fullScanCount:]
+	if sumCosts(shared) < minSharedCost {
+		shared, unshared = nil, s.scans
+	}
+	if sumCosts(unshared) <= maxUnsharedCost {
+		if err := s.runInlineScans(ctx, unshared); err != nil || len(shared) == 0 {
+			return err
+		}
+		unshared = nil
+	}
+	if searcher.submitScans(s, shared, unshared) {
 		return searcher.waitForScans(ctx, s)
 	}
-	for scanIndex, scan := range s.scans {
-		for unit := range scan.getUnitCount() {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			runUnit(s.scans[scanIndex:scanIndex+1], unit, &s.scratch)
+	return s.runInlineScans(ctx, s.scans[:len(shared)+len(unshared)])
+}
+
+func (s *search) runInlineScans(ctx context.Context, scans []*codeScan) error {
+	for index := range scans {
+		if err := ctx.Err(); err != nil {
+			return err
 		}
+		runWholeScan(scans[index:index+1], &s.scratch)
 	}
 	return nil
 }
 
-// planPart searches a small part at once. For a part with 1-bit codes it adds a scan, and returns its cost.
-func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64, totalAllowedCount int) (cost int, err error) {
+// planPart searches a small part at once. For a part with 1-bit codes it adds a scan.
+func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64, totalAllowedCount int) error {
 	part := &s.parts[partIndex]
 	target := scanTarget{search: s, partIndex: partIndex, filter: s.filters[partIndex], index: part.Index}
 	// A rerank would read most of so few rows anyway. The vectors of an Index may be on a disk, so there the
 	// rows of all parts count, and the rerank reads them together.
 	maxExactCount := 2*s.query.Count + 16
 	if s.query.Exact || target.filter.allowedCount == 0 || part.Index == nil && target.filter.allowedCount <= maxExactCount {
-		return 0, s.scanExactly(ctx, partIndex, &target.filter)
+		return s.scanExactly(ctx, partIndex, &target.filter)
 	}
 	if part.Index != nil && totalAllowedCount <= maxExactCount && !s.allowsEstimates {
-		s.addUnboundedRows(partIndex, &target.filter)
-		return 0, nil
+		s.addUnboundedRows(partIndex, &target.filter, &s.scratch)
+		return nil
 	}
 	if part.Index != nil {
 		target.quantizer = part.Index.quantizer
@@ -243,21 +259,18 @@ func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64,
 		storage := part.Set.storage.Load()
 		if storage.byteRecords != nil && minByteCodedNorm <= queryNorm && queryNorm <= maxByteCodedNorm {
 			s.scanByteRecords(partIndex, &target.filter, storage.byteRecords, queryNorm)
-			return 0, nil
+			return nil
 		}
 		target.quantizer, target.tiles = storage.quantizer, storage.tiles
 	}
 	if target.quantizer != nil {
 		scan := s.addScan(target)
-		if cost = scan.chooseMethod(); scan.query.prepareQuery(scan.quantizer, s.query.Vector, scan.method != gatherAllowedRows) {
-			if scan.method == scanAllTiles && part.Index != nil {
-				scan.terms = scan.query.computeCentroidTerms(part.Index.getCentroid(0))
-			}
-			return cost, nil
+		if scan.chooseMethod(); scan.method != scanAllTiles || scan.prepareQuery(&scan.ownQuery) {
+			return nil
 		}
 		scan.scanTarget, s.scans = scanTarget{}, s.scans[:len(s.scans)-1]
 	}
-	return 0, s.scanExactly(ctx, partIndex, &target.filter)
+	return s.scanExactly(ctx, partIndex, &target.filter)
 }
 
 // addScan appends a scan, reusing the buffers of an earlier search.
@@ -272,9 +285,11 @@ func (s *search) addScan(target scanTarget) *codeScan {
 }
 
 // addUnboundedRows leaves the allowed rows to the rerank.
-func (s *search) addUnboundedRows(partIndex int, filter *rowFilter) {
+func (s *search) addUnboundedRows(partIndex int, filter *rowFilter, scratch *scanScratch) {
+	s.candidates.mutex.Lock()
+	defer s.candidates.mutex.Unlock()
 	cursor := 0
-	for rows := filter.readBatch(&cursor, s.scratch.rows[:]); len(rows) > 0; rows = filter.readBatch(&cursor, s.scratch.rows[:]) {
+	for rows := filter.readBatch(&cursor, scratch.rows[:]); len(rows) > 0; rows = filter.readBatch(&cursor, scratch.rows[:]) {
 		for _, row := range rows {
 			s.candidates.addRowLocked(partIndex, boundedRow{-infinity, infinity, row})
 		}

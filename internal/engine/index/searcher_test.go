@@ -12,7 +12,7 @@ import (
 )
 
 var getLargeSet = sync.OnceValues(func() (*dataset, Part) {
-	data := newDataset("uniform", maxInlineCost+3*unitRowCount/2, 16, 24)
+	data := newDataset("uniform", minSharedCost+3*unitRowCount/2, 16, 24)
 	return data, Part{Set: NewSetFromVectors(collection.SpaceL2, data.dimension, data.vectors), RowCount: data.rowCount}
 })
 
@@ -42,8 +42,8 @@ func TestSharedPassVisitsEveryRowOnce(t *testing.T) {
 		}
 		searcher.mutex.Lock()
 		defer searcher.mutex.Unlock()
-		if len(searcher.passes)+len(searcher.sharedPasses) > 0 {
-			t.Errorf("%d passes remain after all searches returned", len(searcher.passes))
+		if len(searcher.queue.passes)+len(searcher.queue.sharedPasses) > 0 {
+			t.Errorf("%d passes remain after all searches returned", len(searcher.queue.passes))
 		}
 	})
 }
@@ -51,7 +51,7 @@ func TestSharedPassVisitsEveryRowOnce(t *testing.T) {
 func TestConcurrentScansShareUnitsAndCancellationWithdrawsThem(t *testing.T) {
 	data, part := getLargeSet()
 	synctest.Test(t, func(t *testing.T) {
-		searcher := &Searcher{sharedPasses: make(map[*quantizer]*pass)} // no workers: scans stay queued
+		searcher := newSearcherWithoutWorkers()
 		ctx, cancel := context.WithCancel(t.Context())
 		var clients sync.WaitGroup
 		for _, values := range data.queries[:3] {
@@ -67,15 +67,14 @@ func TestConcurrentScansShareUnitsAndCancellationWithdrawsThem(t *testing.T) {
 			t.Errorf("small search: result_count=%d, expected 5", len(results))
 		}
 		searcher.mutex.Lock()
-		_, scans := searcher.takeUnitLocked(nil)
-		for _, scan := range scans {
-			searcher.finishUnitsLocked(scan.search, 1)
-		}
+		var unit workUnit
+		searcher.queue.takeUnit(&unit)
+		searcher.queue.finishUnit(&unit)
 		searcher.mutex.Unlock()
 		cancel()
 		clients.Wait()
-		if len(scans) != 3 || len(searcher.passes) != 0 {
-			t.Errorf("%d scans shared the unit, expected 3; %d passes remain", len(scans), len(searcher.passes))
+		if len(unit.scans) != 3 || len(searcher.queue.passes) != 0 {
+			t.Errorf("%d scans shared the unit, expected 3; %d passes remain", len(unit.scans), len(searcher.queue.passes))
 		}
 	})
 }
@@ -90,28 +89,67 @@ func TestClosedSearcherScansOnTheCallingGoroutine(t *testing.T) {
 	}
 }
 
-func TestSharedPassesTakeOnlyTheWorkersThatTheirScheduleNeeds(t *testing.T) {
+func TestWorkerCountFollowsTheSchedule(t *testing.T) {
 	data, part := getLargeSet()
 	synctest.Test(t, func(t *testing.T) {
-		searcher := &Searcher{sharedPasses: make(map[*quantizer]*pass), runningWorkerCount: 1} // no workers: scans stay queued
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		startSearch := func() {
-			go func() { _, _ = searcher.Search(ctx, Query{Vector: data.queries[0], Count: 1}, []Part{part}, nil) }()
+		searcher := newSearcherWithoutWorkers()
+		defer searcher.Close()
+		var clients sync.WaitGroup
+		startSearch := func(ctx context.Context) {
+			clients.Go(func() { _, _ = searcher.Search(ctx, Query{Vector: data.queries[0], Count: 10}, []Part{part}, nil) })
 			synctest.Wait()
 		}
-		checkNeed := func(state string, expected bool) {
+		checkWorkerCount := func(state string, minCount, maxCount int) {
 			searcher.mutex.Lock()
 			defer searcher.mutex.Unlock()
-			if searcher.needsWorkerLocked(maxLag) != expected {
-				t.Errorf("%s: needs_worker=%t", state, !expected)
+			for searcher.needsWorkerLocked(0) {
+				searcher.runningWorkerCount++
+			}
+			if count := searcher.runningWorkerCount; count < minCount || count > maxCount {
+				t.Errorf("%s: worker_count=%d, expected %d to %d", state, count, minCount, maxCount)
+			}
+			searcher.runningWorkerCount = 0
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		for range minPacedMemberCount {
+			startSearch(ctx)
+		}
+		checkWorkerCount("eager searches on schedule", 1, 1)
+		time.Sleep(5 * workerLag)
+		checkWorkerCount("searches behind schedule", 4, 6)
+		startTime := time.Now()
+		startSearch(t.Context())
+		cancel()
+		synctest.Wait()
+		checkWorkerCount("a paced search on schedule", 0, 0)
+		searcher.workers.Go(searcher.runWorker)
+		if clients.Wait(); time.Since(startTime) == 0 || time.Since(startTime) > minCycle {
+			t.Errorf("the paced search took %v of virtual time, expected more than 0 and at most %v", time.Since(startTime), minCycle)
+		}
+	})
+}
+
+func TestUnsharedScansFormFewUnitsInArrivalOrder(t *testing.T) {
+	const scanCount, scansPerUnit = 256, 64
+	var queue passQueue
+	searches := make([]search, 3)
+	for index := range searches {
+		state := &searches[index]
+		for range scanCount {
+			state.addScan(scanTarget{search: state, method: scanNearestLists, cost: maxUnsharedCost / scansPerUnit})
+		}
+		queue.addSearch(state, nil, state.scans, time.Duration(index))
+	}
+	queue.withdrawSearch(&searches[1])
+	for _, expected := range []*search{&searches[0], &searches[2]} {
+		for remainingCount := scanCount / scansPerUnit; remainingCount > 0; remainingCount-- {
+			var unit workUnit
+			if queue.takeUnit(&unit); len(unit.scans) != scansPerUnit || unit.scans[0].search != expected || queue.finishUnit(&unit) != (remainingCount == 1) {
+				t.Fatalf("with remaining_count=%d, a unit has %d scans, or belongs to another search", remainingCount, len(unit.scans))
 			}
 		}
-		startSearch()
-		checkNeed("one search", true)
-		startSearch()
-		checkNeed("a shared pass on schedule", false)
-		time.Sleep(cycleDuration)
-		checkNeed("a shared pass behind schedule", true)
-	})
+	}
+	if len(queue.passes) > 0 || queue.unsharedPassCount != 0 {
+		t.Errorf("pass_count=%d unshared_pass_count=%d, expected 0", len(queue.passes), queue.unsharedPassCount)
+	}
 }

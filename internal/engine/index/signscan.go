@@ -121,9 +121,12 @@ func (c *codeScan) scanList(list *codeList, scanIndex int, scratch *scanScratch)
 	return allowedCount
 }
 
-// scanTiles scans the tiles [firstTile, endTile) of one part for all scans. Each call of the kernel serves a
+// scanUnit runs one work unit of full scans of one part. Units may run concurrently and in any order. Each call of the kernel serves a
 // group of queries and prefetches its share of the next tile, so that memory is read throughout.
-func scanTiles(scans []*codeScan, firstTile, endTile int, scratch *scanScratch) {
+func scanUnit(scans []*codeScan, unit int, scratch *scanScratch) {
+	firstTile, endTile := unit*unitTileCount, (unit+1)*unitTileCount
+	scratch.refinedCounts = resizeSlice(scratch.refinedCounts, len(scans))
+	clear(scratch.refinedCounts)
 	for tileIndex := firstTile; tileIndex < endTile; tileIndex++ {
 		scanIndexes := scratch.scanIndexes[:0]
 		for scanIndex, c := range scans {

@@ -1,0 +1,234 @@
+package index
+
+import (
+	"container/heap"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// The full scans of a search are due within maxCycle. The cycle halves with their cost below fullCycleCost rows,
+	// down to minCycle, and again for a search that shares no pass.
+	maxCycle, minCycle = 24 * time.Millisecond, 3 * time.Millisecond
+	fullCycleCost      = 3 << 19
+	// A search that finds fewer other searches in its passes is eager: one worker runs until it ends.
+	minPacedMemberCount = 2
+)
+
+// passQueue orders the work units of concurrent searches by due time. Every operation takes logarithmic time per
+// scan that it concerns. Times are measured from an arbitrary origin. It is not safe for concurrent use.
+//
+// All full scans of one part form a shared pass, which visits the part's units cyclically. A scan joins at the
+// current unit and leaves after one cycle, so concurrent queries read the codes from memory once and no query waits
+// for a pass to start. The units of a scan are due at even intervals over the cycle of its search, so that a short
+// part is shared as much as a long one. Other scans form unshared passes of one unit, which are due at once.
+type passQueue struct {
+	passes                              passHeap
+	sharedPasses                        map[*quantizer]*pass
+	unsharedPassCount, eagerSearchCount int
+}
+
+// searchSchedule is the part of a search that belongs to the passQueue.
+type searchSchedule struct {
+	pendingUnitCount int
+	isEager          bool
+	done             chan struct{}
+}
+
+// scanSchedule is the part of a codeScan that belongs to the passQueue.
+type scanSchedule struct {
+	// pass is nil if the scan has no unit left to start.
+	pass                  *pass
+	remainingUnitCount    int
+	dueTime, unitInterval time.Duration
+}
+
+// pass has at least one member.
+type pass struct {
+	// key identifies the part, or is nil if the pass is not shared.
+	key      *quantizer
+	members  []*codeScan
+	nextUnit int
+	// dueTime is the earliest of the members.
+	dueTime   time.Duration
+	heapIndex int
+}
+
+type passHeap []*pass
+
+func (h *passHeap) Len() int           { return len(*h) }
+func (h *passHeap) Less(i, j int) bool { return (*h)[i].dueTime < (*h)[j].dueTime }
+
+func (h *passHeap) Swap(i, j int) {
+	passes := *h
+	passes[i], passes[j] = passes[j], passes[i]
+	passes[i].heapIndex, passes[j].heapIndex = i, j
+}
+
+func (h *passHeap) Push(added any) {
+	added.(*pass).heapIndex = len(*h)
+	*h = append(*h, added.(*pass))
+}
+
+func (h *passHeap) Pop() any {
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return nil
+}
+
+// workUnit is one unit of the members of a shared pass, or all of the members of an unshared one.
+type workUnit struct {
+	scans    []*codeScan
+	index    int
+	isShared bool
+}
+
+func (u *workUnit) runScans(scratch *scanScratch) {
+	if u.isShared {
+		scanUnit(u.scans, u.index, scratch)
+		return
+	}
+	for index := range u.scans {
+		runWholeScan(u.scans[index:index+1], scratch)
+	}
+}
+
+func (q *passQueue) getEarliestPass() *pass {
+	if len(q.passes) == 0 {
+		return nil
+	}
+	return q.passes[0]
+}
+
+// addSearch schedules at least one scan of state. The shared ones are full scans.
+func (q *passQueue) addSearch(state *search, shared, unshared []*codeScan, now time.Duration) {
+	memberCount, cycle := 0, maxCycle
+	for _, scan := range shared {
+		if current := q.sharedPasses[scan.quantizer]; current != nil {
+			memberCount = max(memberCount, len(current.members))
+		}
+	}
+	for cost := sumCosts(shared); cost < fullCycleCost && cycle > minCycle; cost *= 2 {
+		cycle /= 2
+	}
+	if memberCount == 0 {
+		cycle /= 2
+	}
+	state.searchSchedule = searchSchedule{done: make(chan struct{}), isEager: len(shared) > 0 && memberCount < minPacedMemberCount}
+	if state.isEager {
+		q.eagerSearchCount++
+	}
+	for index, scan := range shared {
+		current := q.sharedPasses[scan.quantizer]
+		if current == nil {
+			current = q.addPass(scan.quantizer)
+		}
+		// The due times of a part are the same for every search, and those of different parts interleave evenly.
+		interval := cycle / time.Duration(scan.getUnitCount())
+		phase := time.Duration(float64(index) * math.Phi * float64(interval))
+		q.addMember(scan, scanSchedule{current, scan.getUnitCount(), now + interval - (now+phase)%interval, interval})
+	}
+	var current *pass
+	cost := 0
+	for _, scan := range unshared {
+		if cost += scan.cost; current == nil || cost > maxUnsharedCost {
+			current, cost = q.addPass(nil), scan.cost
+		}
+		q.addMember(scan, scanSchedule{pass: current, remainingUnitCount: 1, dueTime: now})
+	}
+}
+
+func (q *passQueue) addPass(key *quantizer) *pass {
+	added := &pass{key: key, dueTime: math.MaxInt64}
+	if heap.Push(&q.passes, added); key != nil {
+		q.sharedPasses[key] = added
+	} else {
+		q.unsharedPassCount++
+	}
+	return added
+}
+
+func (q *passQueue) addMember(scan *codeScan, schedule scanSchedule) {
+	current := schedule.pass
+	scan.scanSchedule = schedule
+	scan.search.pendingUnitCount += schedule.remainingUnitCount
+	current.members, current.dueTime = append(current.members, scan), min(current.dueTime, schedule.dueTime)
+	heap.Fix(&q.passes, current.heapIndex)
+}
+
+// updatePass removes the members that have no unit left, and the pass if it becomes empty.
+func (q *passQueue) updatePass(current *pass) {
+	current.dueTime = math.MaxInt64
+	for _, scan := range current.members {
+		if scan.remainingUnitCount == 0 {
+			scan.pass = nil
+		} else {
+			current.dueTime = min(current.dueTime, scan.dueTime)
+		}
+	}
+	if current.members = slices.DeleteFunc(current.members, func(scan *codeScan) bool { return scan.pass == nil }); len(current.members) > 0 {
+		heap.Fix(&q.passes, current.heapIndex)
+		return
+	}
+	if heap.Remove(&q.passes, current.heapIndex); current.key != nil {
+		delete(q.sharedPasses, current.key)
+	} else {
+		q.unsharedPassCount--
+	}
+}
+
+// takeUnit sets unit to the one that is due first.
+func (q *passQueue) takeUnit(unit *workUnit) {
+	current := q.passes[0]
+	// Snapshots of a growing Set differ in length. The cycle is as long as the longest member, so each
+	// member sees each of its units once before any repeats.
+	if !slices.ContainsFunc(current.members, func(scan *codeScan) bool { return current.nextUnit < scan.getUnitCount() }) {
+		current.nextUnit = 0
+	}
+	*unit = workUnit{scans: unit.scans[:0], index: current.nextUnit, isShared: current.key != nil}
+	current.nextUnit++
+	for _, scan := range current.members {
+		if unit.index < scan.getUnitCount() {
+			scan.remainingUnitCount--
+			scan.dueTime += scan.unitInterval
+			unit.scans = append(unit.scans, scan)
+		}
+	}
+	q.updatePass(current)
+}
+
+// finishUnit reports whether unit was the last of a search.
+func (q *passQueue) finishUnit(unit *workUnit) (hasFinishedSearch bool) {
+	for _, scan := range unit.scans {
+		hasFinishedSearch = q.reducePendingUnits(scan.search, 1) || hasFinishedSearch
+	}
+	clear(unit.scans)
+	return hasFinishedSearch
+}
+
+// withdrawSearch removes the units of state that have not started.
+func (q *passQueue) withdrawSearch(state *search) {
+	unitCount := 0
+	for _, scan := range state.scans {
+		unitCount, scan.remainingUnitCount = unitCount+scan.remainingUnitCount, 0
+	}
+	for _, scan := range state.scans {
+		if scan.pass != nil {
+			q.updatePass(scan.pass)
+		}
+	}
+	if unitCount > 0 {
+		q.reducePendingUnits(state, unitCount)
+	}
+}
+
+func (q *passQueue) reducePendingUnits(state *search, unitCount int) (isFinished bool) {
+	if state.pendingUnitCount -= unitCount; state.pendingUnitCount > 0 {
+		return false
+	}
+	if state.isEager {
+		q.eagerSearchCount--
+	}
+	close(state.done)
+	return true
+}
