@@ -11,7 +11,7 @@ import (
 // createCollection lets a read-only key use get_or_create on an existing collection, because
 // frameworks call it before every read.
 func (g *Gateway) createCollection(ctx context.Context, e *exchange) error {
-	request, err := e.parser.ParseCreateCollection(e.requestBody)
+	request, err := decodeBody(ctx, g, e, e.parser.ParseCreateCollection)
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func (g *Gateway) listCollections(ctx context.Context, e *exchange) error {
 		return err
 	}
 	e.responseBody = payload.AppendCollections(e.responseBody, e.reference.Tenant, e.reference.Database, entries)
-	return g.memory.reserveBytes(ctx, &e.reservation, e.reference.Tenant, len(e.responseBody))
+	return e.admitted.ReserveMemory(ctx, len(e.responseBody))
 }
 
 func (g *Gateway) countCollections(ctx context.Context, e *exchange) error {
@@ -76,7 +76,7 @@ func (g *Gateway) countCollections(ctx context.Context, e *exchange) error {
 }
 
 func (g *Gateway) updateCollection(ctx context.Context, e *exchange) error {
-	request, err := e.parser.ParseUpdateCollection(e.requestBody)
+	request, err := decodeBody(ctx, g, e, e.parser.ParseUpdateCollection)
 	if err != nil {
 		return err
 	}

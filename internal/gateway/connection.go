@@ -27,6 +27,7 @@ type connection struct {
 	gateway    *Gateway
 	state      atomic.Int32
 	acceptTime time.Time
+	watched    watchedRead
 
 	// Only the serving goroutine uses the remaining fields.
 	exchange       *exchange

@@ -12,6 +12,9 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
+// statusClientClosed is nginx's status for an abandoned request. It keeps those out of the server errors in metrics.
+const statusClientClosed = 499
+
 // statusError is a rejection that only HTTP has a status for.
 type statusError struct {
 	status  int
@@ -50,6 +53,9 @@ var errorNamesByStatus = map[int]string{
 func (e *exchange) classifyError(err error) (int, string) {
 	if rejection, ok := errors.AsType[*statusError](err); ok {
 		return rejection.status, rejection.message
+	}
+	if e.isDisconnected {
+		return statusClientClosed, "the client closed the connection"
 	}
 	if status, ok := statusesByCode[errcode.GetCode(err)]; ok {
 		return status, err.Error()

@@ -17,8 +17,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query"
-	"github.com/nerola/logvec/internal/query/admission"
 	"github.com/nerola/logvec/internal/state/tenant"
 )
 
@@ -45,6 +45,7 @@ type exchange struct {
 	requestBody, responseBody []byte
 	parser                    payload.Parser
 	result                    query.Result
+	meter                     overload.Meter
 }
 
 // request is filled in by the server. Its strings alias the server's buffers, except for path, whose
@@ -74,12 +75,12 @@ type scope struct {
 	// resourceName is the path's collection name or key ID.
 	resourceName string
 	// principal is the zero value for the admin key.
-	principal   tenant.Principal
-	owner       *tenant.Tenant
-	reservation reservation
-	// decodedReservation is part of Gateway.decodedMemory.
-	decodedReservation reservation
-	isBodyRead         bool
+	principal tenant.Principal
+	owner     *tenant.Tenant
+	// admitted is nil for a route without a tenant, and for administration.
+	admitted       *overload.Request
+	isDisconnected bool
+	isBodyRead     bool
 }
 
 func (g *Gateway) acquireExchange(contentLength int) *exchange {
@@ -91,14 +92,14 @@ func (g *Gateway) acquireExchange(contentLength int) *exchange {
 
 // releaseExchange is called after the response was written or abandoned.
 func (g *Gateway) releaseExchange(e *exchange) {
-	g.memory.shrinkReservation(&e.reservation, 0)
-	g.decodedMemory.shrinkReservation(&e.decodedReservation, 0)
-	if cap(e.requestBody) > maxPooledBodyBytes || cap(e.responseBody) > largeBodyBytes || !e.parser.CanPool() {
+	if e.admitted != nil {
+		e.admitted.Close()
+	}
+	if cap(e.requestBody) > maxPooledBodyBytes || cap(e.responseBody) > largeBodyBytes {
 		return
 	}
 	e.request, e.response, e.scope = request{}, response{}, scope{}
 	e.requestBody, e.responseBody = e.requestBody[:0], e.responseBody[:0]
-	e.result.Reset()
 	if cap(e.requestBody) > largeBodyBytes {
 		g.largeExchanges.Put(e)
 	} else {
@@ -120,6 +121,7 @@ func (g *Gateway) handleExchange(e *exchange) {
 	} else if len(e.responseBody) == 0 {
 		e.responseBody = append(e.responseBody, "{}"...)
 	}
+	e.finishProcessing()
 	duration := time.Since(startTime)
 	e.route.metrics.observeResponse(e.status, duration)
 	g.logExchange(e, duration, err)
@@ -144,11 +146,11 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		if e.reference.ID, err = parseCollectionID(collectionID); err != nil {
 			return err
 		}
-		ticket, err := g.gate.AdmitRequest(e.reference.Tenant)
-		if err != nil {
+	}
+	if e.route.hasTenant && e.route.access != accessAdmin {
+		if e.admitted, err = g.scheduler.AdmitRequest(ctx, e.reference.Tenant); err != nil {
 			return err
 		}
-		defer g.finishAdmission(e, ticket, startTime)
 	}
 	if e.route.hasBody {
 		if err := g.readBody(ctx, e); err != nil {
@@ -160,16 +162,15 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		ctx, cancel = context.WithTimeout(context.Background(), g.config.RequestTimeout*time.Duration(1+len(e.requestBody)/bodyBytesPerTimeout))
 		defer cancel()
 	}
-	return g.confirmMissingTenant(ctx, e, e.route.handleRequest(ctx, e))
-}
-
-// finishAdmission reports the duration of a warm read only: a write may also wait for a disk or for compaction.
-func (g *Gateway) finishAdmission(e *exchange, ticket admission.Ticket, startTime time.Time) {
-	now, warmLatency := time.Now(), time.Duration(-1)
-	if e.cacheTier == cacheTierNames[query.TierWarm] {
-		warmLatency = now.Sub(startTime)
+	if e.admitted != nil {
+		// A write is not canceled, because its chunks or its deletion lock would stay until they expire.
+		if e.route.access == accessRead && e.connection != nil {
+			ctx = e.connection.watchDisconnect(ctx)
+			defer func() { e.isDisconnected = e.connection.stopWatching() }()
+		}
+		ctx = e.admitted.AttachTo(ctx)
 	}
-	g.gate.FinishRequest(ticket, now, warmLatency)
+	return g.confirmMissingTenant(ctx, e, e.route.handleRequest(ctx, e))
 }
 
 // readBody reserves memory for the request body and what is decoded from it, and then reads it.
@@ -185,7 +186,7 @@ func (g *Gateway) readBody(ctx context.Context, e *exchange) error {
 		if max(readCount, e.contentLength) > payload.MaxBodyBytes {
 			return errcode.Errorf(errcode.TooLarge, "the request body exceeds the limit of %d bytes", payload.MaxBodyBytes)
 		}
-		if err := g.memory.reserveBytes(ctx, &e.reservation, e.reference.Tenant, requestExpansionFactor*stepBytes); err != nil {
+		if err := e.admitted.ReserveMemory(ctx, requestExpansionFactor*stepBytes); err != nil {
 			return err
 		}
 		e.requestBody = slices.Grow(e.requestBody, stepBytes)

@@ -81,7 +81,7 @@ func startServerOn(t testing.TB, config Config, listener net.Listener, transport
 		config.Tenants.Close()
 		requireNoError(t, blobs.Close())
 		log.Close()
-		if usedBytes := gateway.memory.usedBytes.Load() + gateway.decodedMemory.usedBytes.Load(); usedBytes != 0 {
+		if usedBytes := gateway.scheduler.GetReservedBytes(); usedBytes != 0 {
 			t.Errorf("in_flight_bytes=%d after shutdown, expected 0", usedBytes)
 		}
 	})

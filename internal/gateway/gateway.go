@@ -18,15 +18,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query"
-	"github.com/nerola/logvec/internal/query/admission"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 const (
-	defaultMaxInFlightBytes = 1 << 30
 	// defaultMaxConnections bounds connection buffers at about 640 MiB.
 	defaultMaxConnections = 16_384
 	// maxLogsPerSecond keeps an outage, in which every request fails, from filling the disk.
@@ -51,9 +50,6 @@ type Config struct {
 	IsReady func() bool
 
 	RequestTimeout time.Duration
-	// MaxInFlightBytes bounds the memory of requests in progress. One tenant may use at most half of it.
-	// Requests that decode to more than twice their size share a further quarter of it.
-	MaxInFlightBytes int64
 	// MaxConnections bounds open connections. Further ones evict those without a valid key or above
 	// their tenant's share, or wait in the listener's backlog.
 	MaxConnections int
@@ -69,11 +65,8 @@ type Gateway struct {
 	routes       []route
 	// unknownRoute labels the metrics of requests that match no route.
 	unknownRoute route
-	memory       memoryBudget
-	// decodedMemory counts what decoded requests hold beyond their reservations in memory.
-	decodedMemory memoryBudget
-	// gate refuses reads and writes of records on an overloaded node, before their bodies are parsed.
-	gate       *admission.Gate
+	// scheduler is that of config.Queries.
+	scheduler  *overload.Scheduler
 	metrics    *metrics
 	logLimiter *rate.Limiter
 	deadlines  sharedDeadlines
@@ -92,20 +85,17 @@ func New(config Config) (*Gateway, error) {
 		return nil, errors.New("create gateway: AdminKey is empty and NoAuth is false")
 	}
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, statemachine.RequestTimeout)
-	config.MaxInFlightBytes = cmp.Or(config.MaxInFlightBytes, defaultMaxInFlightBytes)
 	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	g := &Gateway{
 		config:         config,
 		adminKeyHash:   sha256.Sum256([]byte(config.AdminKey)),
-		gate:           admission.NewGate(2 * max(config.MaxConnections, defaultMaxConnections)),
+		scheduler:      config.Queries.GetScheduler(),
 		unknownRoute:   route{name: "unknown"},
 		logLimiter:     rate.NewLimiter(maxLogsPerSecond, maxLogsPerSecond),
 		exchanges:      sync.Pool{New: func() any { return &exchange{} }},
 		largeExchanges: sync.Pool{New: func() any { return &exchange{} }},
 	}
-	g.memory.initialize(config.MaxInFlightBytes)
-	g.decodedMemory.initialize(config.MaxInFlightBytes / 4)
 	g.server.initialize(g)
 	g.metrics = newMetrics(g)
 	g.routes = g.createRoutes()

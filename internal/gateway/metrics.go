@@ -35,9 +35,6 @@ type routeMetrics struct {
 func newMetrics(g *Gateway) *metrics {
 	factory := promauto.With(g.config.Registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "logvec_http_in_flight_bytes", Help: "Memory reserved by HTTP requests in progress.",
-	}, func() float64 { return float64(g.memory.usedBytes.Load() + g.decodedMemory.usedBytes.Load()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "logvec_http_connections", Help: "Open HTTP connections.",
 	}, func() float64 { return float64(len(g.server.connectionSlots)) })
 	return &metrics{
@@ -58,7 +55,7 @@ func newMetrics(g *Gateway) *metrics {
 func (m *metrics) createRouteMetrics(routeName string) routeMetrics {
 	requests := m.requests.MustCurryWith(prometheus.Labels{"route": routeName})
 	// A series that first appears with a failure has no earlier sample, so rate() would miss that failure.
-	for _, status := range slices.AppendSeq([]int{http.StatusInternalServerError}, maps.Values(statusesByCode)) {
+	for _, status := range slices.AppendSeq([]int{statusClientClosed, http.StatusInternalServerError}, maps.Values(statusesByCode)) {
 		requests.WithLabelValues(strconv.Itoa(status))
 	}
 	if status, hasOwnStatus := statusesByRouteName[routeName]; hasOwnStatus {

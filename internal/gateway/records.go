@@ -97,13 +97,10 @@ func (g *Gateway) queryRecords(ctx context.Context, e *exchange) error {
 			ResultCount: selection.Limit, Include: selection.Include.GetStoredColumns(),
 		}, &e.result)
 	}
-	if err == nil {
-		err = g.prepareResultResponse(ctx, e)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		e.responseBody = payload.AppendQueryResponse(e.responseBody, e.result.Lists, selection.Include)
-	}
-	return err
+	return g.renderResult(ctx, e, selection.Include, payload.AppendQueryResponse)
 }
 
 func (g *Gateway) getRecords(ctx context.Context, e *exchange) error {
@@ -114,24 +111,18 @@ func (g *Gateway) getRecords(ctx context.Context, e *exchange) error {
 			Offset: selection.Offset, Limit: selection.Limit, Include: selection.Include.GetStoredColumns(),
 		}, &e.result)
 	}
-	if err == nil {
-		err = g.prepareResultResponse(ctx, e)
-	}
-	if err == nil {
-		e.responseBody = payload.AppendGetResponse(e.responseBody, e.result.Lists, selection.Include)
-	}
-	return err
-}
-
-// prepareResultResponse sets the cache header, and reserves and allocates the body for e.result.
-func (g *Gateway) prepareResultResponse(ctx context.Context, e *exchange) error {
-	e.cacheTier = cacheTierNames[e.result.Tier]
-	sizeBytes := payload.EstimateResponseBytes(e.result.Lists)
-	if err := g.memory.reserveBytes(ctx, &e.reservation, e.reference.Tenant, sizeBytes); err != nil {
+	if err != nil {
 		return err
 	}
-	e.responseBody = slices.Grow(e.responseBody, sizeBytes)
-	return nil
+	return g.renderResult(ctx, e, selection.Include, payload.AppendGetResponse)
+}
+
+// renderResult sets the cache header and the body for e.result.
+func (g *Gateway) renderResult(ctx context.Context, e *exchange, include payload.Include, appendLists func([]byte, [][]query.Row, payload.Include) []byte) error {
+	e.cacheTier = cacheTierNames[e.result.Tier]
+	return g.renderResponse(ctx, e, payload.EstimateResponseBytes(e.result.Lists), func(destination []byte) []byte {
+		return appendLists(destination, e.result.Lists, include)
+	})
 }
 
 func (g *Gateway) countRecords(ctx context.Context, e *exchange) error {

@@ -43,11 +43,12 @@ type server struct {
 	gateway    *Gateway
 	httpServer fasthttp.Server
 	// connectionSlots has one element per open connection.
-	connectionSlots chan struct{}
-	handshakes      *handshakeQueue
-	isDraining      atomic.Bool
-	drainStarted    chan struct{}
-	goroutines      sync.WaitGroup
+	connectionSlots  chan struct{}
+	handshakes       *handshakeQueue
+	isDraining       atomic.Bool
+	isCheckScheduled atomic.Bool
+	drainStarted     chan struct{}
+	goroutines       sync.WaitGroup
 
 	// mutex guards the fields below and the transition of isDraining.
 	mutex       sync.Mutex
@@ -162,20 +163,20 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 		case <-stopped:
 			return nil
 		case <-ticker.C:
-			s.closeConnections((*connection).closeIfIdle)
+			s.visitConnections((*connection).closeIfIdle)
 		case <-ctx.Done():
-			s.closeConnections(func(c *connection) { _ = c.socket.Close() })
+			s.visitConnections(func(c *connection) { _ = c.socket.Close() })
 			<-stopped
 			return ctx.Err()
 		}
 	}
 }
 
-func (s *server) closeConnections(closeConnection func(*connection)) {
+func (s *server) visitConnections(visit func(*connection)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for c := range s.connections {
-		closeConnection(c)
+		visit(c)
 	}
 }
 

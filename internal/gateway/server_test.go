@@ -145,26 +145,6 @@ func (s *testServer) startSlowWrite(owner testTenant, body string, duration time
 	return responses
 }
 
-func TestMemoryBudgetLimitsOneTenant(t *testing.T) {
-	runInVirtualTime(t, Config{MaxInFlightBytes: 8 << 20}, func(t *testing.T, s *testServer) {
-		busy, other := s.createTenant("busy"), s.createTenant("other")
-		for s.gateway.memory.getTenantCounter(busy.name) == s.gateway.memory.getTenantCounter(other.name) {
-			other = s.createTenant(other.name + "x")
-		}
-		largeWrite := formatDocumentWrite(2 << 20)
-		first, second := s.startSlowWrite(busy, largeWrite, 3*time.Second), s.startSlowWrite(busy, largeWrite, 3*time.Second)
-		s.requireResponse(busy.key, "POST", busy.collectionPath+"/upsert", formatDocumentWrite(1), 429, "bytes in flight")
-		s.requireResponse(other.key, "POST", other.collectionPath+"/upsert", formatDocumentWrite(1), 200)
-		startTime := time.Now()
-		s.requireResponse(busy.key, "POST", busy.collectionPath+"/upsert", largeWrite, 200)
-		if duration := time.Since(startTime); duration < 3*time.Second {
-			t.Errorf("the third large write waited %v, expected until the others ended", duration)
-		}
-		(<-first).requireContent(t, "first write", 200)
-		(<-second).requireContent(t, "second write", 200)
-	})
-}
-
 func TestShutdownFinishesRequestsInProgress(t *testing.T) {
 	var isReady atomic.Bool
 	runInVirtualTime(t, Config{IsReady: isReady.Load}, func(t *testing.T, s *testServer) {

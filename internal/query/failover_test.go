@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 func TestFailedOwnerIsReplacedByItsWarmStandby(t *testing.T) {
@@ -72,8 +73,8 @@ func TestHotCollectionSpreadsOverNodes(t *testing.T) {
 	})
 }
 
-func TestRequestsBeyondTheInFlightLimitAreRefusedAtOnce(t *testing.T) {
-	runClusterTest(t, clusterOptions{nodeCount: 2, query: Config{MaxInFlightCount: 20}}, func(t *testing.T, cluster *testCluster) {
+func TestForwardedRequestsBeyondTheInFlightLimitAreRefusedAtOnce(t *testing.T) {
+	runClusterTest(t, clusterOptions{nodeCount: 2, query: Config{Scheduling: overload.Config{MaxRequestCount: 20}}}, func(t *testing.T, cluster *testCluster) {
 		flooding, quiet := cluster.createCollection("flooding", 4), cluster.createCollection("quiet", 4)
 		_, other := cluster.findOwner(flooding)
 		cluster.interceptBarrier.Store(createDelay(10 * time.Millisecond))
@@ -85,7 +86,7 @@ func TestRequestsBeyondTheInFlightLimitAreRefusedAtOnce(t *testing.T) {
 				codes <- errcode.GetCode(err)
 			})
 		}
-		time.Sleep(time.Millisecond)
+		time.Sleep(5 * time.Millisecond) // A busy connection writes once per millisecond.
 		if len(codes) != 90 || <-codes != errcode.Overloaded {
 			t.Errorf("%d requests were refused, expected 90", len(codes)+1)
 		}

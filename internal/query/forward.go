@@ -166,19 +166,3 @@ func (s *Service) handleExecute(ctx context.Context, method rpc.Method, body []b
 	}
 	return encodeAnswer(&answered), nil
 }
-
-// admitAndExecuteOperation does not pass a partition's operation through the gate. Its coordinator's gate has
-// admitted the query, and a refusal here would waste the work of all other partitions.
-func (s *Service) admitAndExecuteOperation(ctx context.Context, op *operation) (answer, error) {
-	if len(op.partitions) > 0 {
-		return s.executeOperation(ctx, op)
-	}
-	ticket, err := s.gate.AdmitRequest(op.key.Collection.Tenant)
-	if err != nil {
-		return answer{}, err
-	}
-	startTime := time.Now()
-	answered, err := s.executeOperation(ctx, op)
-	s.finishRequest(ticket, startTime, answered.tier, err)
-	return answered, err
-}

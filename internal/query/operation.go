@@ -32,6 +32,8 @@ const (
 // operation is a read of a collection or of some of its partitions. It has no effect, so it may be repeated on any node.
 type operation struct {
 	kind operationKind
+	// maxUnreservedBytes is the largest result that another node may send, or 0 once memory is reserved for it.
+	maxUnreservedBytes int
 	// key has the zero Hashes.
 	key view.Key
 	// partitions is empty for the whole collection. Otherwise they answer together, at snapshot.HeadOffset.
@@ -118,7 +120,7 @@ func readByteStrings[T ~[]byte](reader *wire.Reader) []T {
 //
 //	uint8 kind, uint8 include, the view key, the snapshot
 //	uint8 partition bits, uvarint count, and per partition uvarint prefix and quiet offset
-//	uvarints: insertion start and end, a reserved 0, skipCount, limit + 1
+//	uvarints: insertion start and end, maxUnreservedBytes, skipCount, limit + 1
 //	length-prefixed filter
 //	bool has IDs, the IDs
 //	uvarint count, length-prefixed float32 vectors
@@ -130,7 +132,7 @@ func appendOperation(destination []byte, op *operation) []byte {
 		destination = wire.AppendUvarint(wire.AppendUvarint(destination, uint64(partition.prefix)), uint64(partition.quietOffset))
 	}
 	for _, value := range [...]uint64{
-		uint64(op.insertionOffsets.Start), uint64(op.insertionOffsets.End), 0,
+		uint64(op.insertionOffsets.Start), uint64(op.insertionOffsets.End), uint64(op.maxUnreservedBytes),
 		uint64(op.skipCount), uint64(op.limit + 1),
 	} {
 		destination = wire.AppendUvarint(destination, value)
@@ -160,7 +162,8 @@ func decodeOperation(body []byte) (operation, error) {
 			reader.Fail()
 		}
 	}
-	op.insertionOffsets, _ = collection.OffsetRange{Start: readOffset(&reader), End: readOffset(&reader)}, readOffset(&reader)
+	op.insertionOffsets = collection.OffsetRange{Start: readOffset(&reader), End: readOffset(&reader)}
+	op.maxUnreservedBytes = int(min(reader.ReadUvarint(), MaxResultBytes))
 	op.skipCount, op.limit = int(min(reader.ReadUvarint(), maxRowCount)), int(min(reader.ReadUvarint(), maxRowCount+1))-1
 	op.Filter = reader.ReadBytes()
 	if hasIDs, ids := reader.ReadBool(), readByteStrings[[]byte](&reader); hasIDs {

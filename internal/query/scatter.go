@@ -12,8 +12,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rpc"
-	"github.com/nerola/logvec/internal/query/admission"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
 )
@@ -28,8 +28,8 @@ const (
 	assignmentPollInterval = 20 * time.Millisecond
 )
 
-func newScatterLimiter() *admission.Limiter {
-	return admission.NewLimiter(admission.LimiterConfig{
+func newScatterLimiter() *overload.Limiter {
+	return overload.NewLimiter(overload.LimiterConfig{
 		Name: "searches of partitioned collections", Capacity: scatterCapacity,
 		MaxQueueLength: maxScatterQueueLength, QueueTimeout: scanQueueTimeout,
 	})

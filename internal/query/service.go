@@ -27,8 +27,8 @@ import (
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rpc"
-	"github.com/nerola/logvec/internal/query/admission"
 	"github.com/nerola/logvec/internal/query/cachesync"
 	"github.com/nerola/logvec/internal/query/deletion"
 	"github.com/nerola/logvec/internal/query/poolagent"
@@ -54,8 +54,8 @@ type Config struct {
 	// WatchHeap, if not nil, registers a function for the size of the process's heap after each garbage collection.
 	// MemoryBytes is then the budget of that size.
 	WatchHeap func(observe func(heapBytes int64))
-	// MaxInFlightCount bounds the requests in flight. The default, 16,384, is 2 s of log failover at 8,000 per second.
-	MaxInFlightCount int
+	// Scheduling bounds the requests in progress.
+	Scheduling overload.Config
 	// MaxLoadCount bounds the concurrent loads of small collections from the object store, and separately
 	// from the disk cache. The default, 24 per core, sustains about 600 loads per second and core at the latency of
 	// S3, and leaves most of the CPU and the network to warm queries (journal/cold-loads.md).
@@ -92,10 +92,9 @@ type Service struct {
 	views          *view.Cache
 	poolAgent      *poolagent.Agent
 	searcher       *index.Searcher
-	gate           *admission.Gate
-	scanLimiter    *admission.Limiter
-	scatterLimiter *admission.Limiter
-	resultLimiter  *admission.Limiter
+	scheduler      *overload.Scheduler
+	scanLimiter    *overload.Limiter
+	scatterLimiter *overload.Limiter
 	hedgeBudget    *rate.Limiter
 	hints          *prefetch.Sender
 	refreshes      *prefetch.Scheduler
@@ -118,10 +117,9 @@ func NewService(config Config) *Service {
 			HotReadRate: cmp.Or(config.HotReadRate, 2000),
 		}),
 		searcher:       index.NewSearcher(index.SearcherConfig{}),
-		gate:           admission.NewGate(cmp.Or(config.MaxInFlightCount, 16384)),
+		scheduler:      overload.NewScheduler(config.Scheduling, config.Registerer),
 		scanLimiter:    newScanLimiter(),
 		scatterLimiter: newScatterLimiter(),
-		resultLimiter:  newResultLimiter(),
 		hedgeBudget:    rate.NewLimiter(hedgeRate, hedgeBurst),
 		fillPacer:      cachesync.NewPacer(cmp.Or(config.FillRate, int64(runtime.GOMAXPROCS(0))*32<<20)),
 		metrics:        newMetrics(config.Registerer),
@@ -216,31 +214,15 @@ func (s *Service) serveRead(ctx context.Context, op *operation) (answer, error) 
 
 // admitAndRouteOperation runs and measures a client's read.
 func (s *Service) admitAndRouteOperation(ctx context.Context, route routing.Route, op *operation) (answer, error) {
-	ticket, err := s.gate.AdmitRequest(op.key.Collection.Tenant)
-	if err != nil {
-		s.metrics.observeError(err)
-		return answer{}, err
-	}
 	startTime := time.Now()
-	answered, err := s.routeOperation(ctx, route, op)
-	latency := s.finishRequest(ticket, startTime, answered.tier, err)
+	answered, err := readWithReservation(ctx, op, func() (answer, error) { return s.routeOperation(ctx, route, op) })
 	if err != nil {
 		err = convertToClientError(op, err)
 		s.metrics.observeError(err)
 		return answer{}, err
 	}
-	s.metrics.observeAnswer(answered.tier, latency)
+	s.metrics.observeAnswer(answered.tier, time.Since(startTime))
 	return answered, nil
-}
-
-func (s *Service) finishRequest(ticket admission.Ticket, startTime time.Time, tier Tier, err error) (latency time.Duration) {
-	latency = time.Since(startTime)
-	warmLatency := latency
-	if err != nil || tier != TierWarm {
-		warmLatency = -1
-	}
-	s.gate.FinishRequest(ticket, startTime.Add(latency), warmLatency)
-	return latency
 }
 
 // convertToClientError keeps the errors that describe the request. Any other failure of a read, such as a

@@ -188,32 +188,6 @@ func TestWarmViewIsNotServedWithoutTheLog(t *testing.T) {
 	})
 }
 
-func TestLargeScansOfOneTenantDoNotDelaySmallQueries(t *testing.T) {
-	runClusterTest(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
-		model, node := cluster.createCollection("flooding", 64), cluster.nodes[0]
-		model.insertRows(500)
-		release, err := node.scanLimiter.AcquireCapacity(t.Context(), "flooding", math.MaxInt)
-		requireNoError(t, err)
-		defer release()
-		largeSearch := func(model *modelCollection) error {
-			request := &SearchRequest{Collection: model.reference, ResultCount: 10}
-			for range 100 {
-				request.Vectors = append(request.Vectors, model.createVector())
-			}
-			return node.Search(t.Context(), request, &Result{})
-		}
-		startTime := time.Now()
-		model.checkSearch(node, allGroups, nil, 10)
-		otherModel := cluster.createCollection("other", 64)
-		otherModel.insertRows(500)
-		requireNoError(t, largeSearch(otherModel))
-		if elapsed := time.Since(startTime); elapsed > 0 {
-			t.Errorf("a small query and another tenant's scan waited for %v", elapsed)
-		}
-		requireCode(t, largeSearch(model), errcode.Overloaded)
-	})
-}
-
 func TestRecallIsSampled(t *testing.T) {
 	runClusterTest(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 		model, node := cluster.createCollection("tenant", 32), cluster.nodes[0]

@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"math"
 	"math/big"
-	"regexp/syntax"
 	"slices"
 	"strings"
 	"testing"
@@ -213,10 +212,9 @@ func FuzzRegex(f *testing.F) {
 		if err != nil || slices.ContainsFunc([]byte(document), func(value byte) bool { return value > 127 }) {
 			return
 		}
-		parsed, _ := syntax.Parse(regex.compiled.String(), syntax.Perl)
-		program, _ := syntax.Compile(parsed.Simplify())
+		program := regex.program
 		simulation := nfaSimulation{program: program, visitedAt: make([]int, len(program.Inst))}
-		if actual := simulation.matchDocument([]byte(document)); actual != regex.compiled.MatchString(document) {
+		if actual := simulation.matchDocument([]byte(document)); actual != compileReference(t, pattern).MatchString(document) {
 			t.Fatalf("pattern=%q document=%q: simulation match=%t", pattern, document, actual)
 		}
 	})

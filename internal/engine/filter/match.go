@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // numberValueSize is the length of an encoded TypeInt or TypeFloat value.
@@ -16,6 +18,11 @@ const int64Limit = float64(1 << 63)
 
 // MatchRecord reports whether a record matches. A nil document is absent, which differs from empty.
 func (f *Filter) MatchRecord(metadata record.Metadata, document []byte) bool {
+	return f.MatchMetered(nil, metadata, document)
+}
+
+// MatchMetered is MatchRecord that charges its work to meter. The result has no meaning once meter has an error.
+func (f *Filter) MatchMetered(meter *overload.Meter, metadata record.Metadata, document []byte) bool {
 	if f == nil {
 		return true
 	}
@@ -23,18 +30,24 @@ func (f *Filter) MatchRecord(metadata record.Metadata, document []byte) bool {
 	case KindAnd, KindOr:
 		decidingResult := f.Kind == KindOr
 		for _, child := range f.Children {
-			if child.MatchRecord(metadata, document) == decidingResult {
+			if child.MatchMetered(meter, metadata, document) == decidingResult {
 				return decidingResult
 			}
 		}
 		return !decidingResult
 	case KindDocumentContains:
-		return (document != nil && bytes.Contains(document, f.Text)) != f.IsNegated
+		return (document != nil && chargeScan(meter, document) && bytes.Contains(document, f.Text)) != f.IsNegated
 	case KindDocumentRegex:
-		return (document != nil && f.regex.matchDocument(document)) != f.IsNegated
+		return (document != nil && chargeScan(meter, document) && f.regex.matchDocument(meter, document)) != f.IsNegated
 	default:
-		return f.MatchValue(metadata.FindValue(f.Key))
+		return chargeScan(meter, metadata) && f.MatchValue(metadata.FindValue(f.Key))
 	}
+}
+
+// chargeScan reports whether a leaf may read data.
+func chargeScan(meter *overload.Meter, data []byte) bool {
+	const leafCost, byteCost = 20 * time.Nanosecond, time.Nanosecond
+	return meter.Charge(leafCost+time.Duration(len(data))*byteCost) == nil
 }
 
 // MatchValue evaluates a KindEquals, KindRange or KindArrayContains leaf, including IsNegated, on

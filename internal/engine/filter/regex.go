@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"regexp"
 	"regexp/syntax"
 	"slices"
 	"sync"
+	"time"
 	"unicode/utf8"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // Matching takes time proportional to the document length times the instruction count. A logged
@@ -22,15 +23,15 @@ const (
 	maxInstructionCount = 10_000
 )
 
+// RegexCompilationCost estimates the time of NewDocumentRegex for a pattern with Unicode classes or repetitions.
+const RegexCompilationCost = 300 * time.Microsecond
+
 // documentRegex is a compiled pattern with the semantics of Rust's regex crate.
 type documentRegex struct {
-	compiled *regexp.Regexp
-	program  *syntax.Prog
+	program *syntax.Prog
 	// prefix starts every match.
-	prefix []byte
-	// hasWordBoundary is set if the pattern has \b or \B, which regexp defines for ASCII only.
-	hasWordBoundary bool
-	automata        sync.Pool
+	prefix   []byte
+	automata sync.Pool
 }
 
 func compileRegex(pattern string) (*documentRegex, error) {
@@ -67,17 +68,10 @@ func buildRegex(pattern string) (*documentRegex, error) {
 		return nil, fmt.Errorf("compiles to %d instructions, above the limit of %d", len(program.Inst), maxInstructionCount)
 	}
 	prefix, _ := program.Prefix()
-	regex := &documentRegex{program: program, prefix: []byte(prefix), hasWordBoundary: slices.ContainsFunc(program.Inst, isWordBoundaryAssertion)}
-	regex.compiled, err = regexp.Compile(translated)
-	return regex, err
+	return &documentRegex{program: program, prefix: []byte(prefix)}, nil
 }
 
-func isWordBoundaryAssertion(instruction syntax.Inst) bool {
-	return instruction.Op == syntax.InstEmptyWidth &&
-		syntax.EmptyOp(instruction.Arg)&(syntax.EmptyWordBoundary|syntax.EmptyNoWordBoundary) != 0
-}
-
-func (r *documentRegex) matchDocument(document []byte) bool {
+func (r *documentRegex) matchDocument(meter *overload.Meter, document []byte) bool {
 	if !bytes.Contains(document, r.prefix) {
 		return false
 	}
@@ -86,22 +80,17 @@ func (r *documentRegex) matchDocument(document []byte) bool {
 		automaton = newLazyDFA(r.program)
 	}
 	defer r.automata.Put(automaton)
+	automaton.simulation.meter = meter
 	if state := automaton.matchDocument(document); state != stateOverflow {
 		return state == stateMatched
 	}
-	return r.matchWithoutDFA(document, &automaton.simulation)
-}
-
-func (r *documentRegex) matchWithoutDFA(document []byte, simulation *nfaSimulation) bool {
-	if r.hasWordBoundary && slices.ContainsFunc(document, func(value byte) bool { return value >= utf8.RuneSelf }) {
-		return simulation.matchDocument(document)
-	}
-	return r.compiled.Match(document)
+	return automaton.simulation.matchDocument(document)
 }
 
 // nfaSimulation runs a compiled pattern with Unicode word boundaries, in linear time.
 type nfaSimulation struct {
 	program *syntax.Prog
+	meter   *overload.Meter
 	// visitedAt holds the last stepNumber at which each instruction was visited.
 	visitedAt             []int
 	stepNumber            int
@@ -119,7 +108,7 @@ func (s *nfaSimulation) matchDocument(document []byte) bool {
 		if s.advanceStates(syntax.EmptyOpContext(foldWordRune(previous), foldWordRune(current)), current) {
 			return true
 		}
-		if width == 0 {
+		if width == 0 || s.meter.GetError() != nil {
 			return false
 		}
 		previous, document = current, document[width:]
@@ -149,12 +138,18 @@ func (s *nfaSimulation) advanceStates(assertions syntax.EmptyOp, current rune) b
 			if syntax.EmptyOp(instruction.Arg)&^assertions == 0 {
 				s.states = append(s.states, instruction.Out)
 			}
+		case syntax.InstRuneAnyNotNL:
+			if current != '\n' {
+				s.successorList = append(s.successorList, instruction.Out)
+			}
 		default:
 			if instruction.MatchRune(current) {
 				s.successorList = append(s.successorList, instruction.Out)
 			}
 		}
 	}
+	const stateCost = 4 * time.Nanosecond
+	_ = s.meter.Charge(time.Duration(len(s.states)) * stateCost) // A step is always completed, because a lazyDFA caches it.
 	s.states, s.successorList = s.successorList, s.states
 	return false
 }

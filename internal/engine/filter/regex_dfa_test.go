@@ -2,8 +2,10 @@ package filter
 
 import (
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
+	"unicode"
 )
 
 func concatenateRandomly(random *rand.Rand, fragments []string, maxCount int) string {
@@ -12,6 +14,15 @@ func concatenateRandomly(random *rand.Rand, fragments []string, maxCount int) st
 		text.WriteString(fragments[random.IntN(len(fragments))])
 	}
 	return text.String()
+}
+
+// compileReference returns the standard library's matcher, whose word boundaries are right only for ASCII documents.
+func compileReference(t testing.TB, pattern string) *regexp.Regexp {
+	translated, err := translatePattern(pattern)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return regexp.MustCompile(translated)
 }
 
 func TestDFAAgreesWithRegexp(t *testing.T) {
@@ -26,11 +37,16 @@ func TestDFAAgreesWithRegexp(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		automaton := newLazyDFA(regex.program)
+		automaton, reference := newLazyDFA(regex.program), compileReference(t, pattern)
+		hasWordBoundary := strings.Contains(strings.ToLower(pattern), `\b`)
 		for range 50 {
 			document := []byte(concatenateRandomly(random, documentFragments, 8))
-			expected := regex.matchWithoutDFA(document, &automaton.simulation)
-			if state := automaton.matchDocument(document); (state == stateMatched) != expected || regex.matchDocument(document) != expected {
+			expected := automaton.simulation.matchDocument(document)
+			isASCII := !strings.ContainsFunc(string(document), func(value rune) bool { return value > unicode.MaxASCII })
+			if (isASCII || !hasWordBoundary) && reference.Match(document) != expected {
+				t.Fatalf("pattern=%q document=%q: the simulation's match=%t differs from regexp", pattern, document, expected)
+			}
+			if state := automaton.matchDocument(document); (state == stateMatched) != expected || regex.matchDocument(nil, document) != expected {
 				t.Fatalf("pattern=%q document=%q: got state=%d, expected a match: %t", pattern, document, state, expected)
 			}
 		}
@@ -46,7 +62,7 @@ func TestDFAOverflowKeepsTheAnswer(t *testing.T) {
 	for range 500 {
 		document := []byte(concatenateRandomly(random, []string{"a", "b"}, 200) + "c")
 		automaton.matchDocument(document)
-		if expected := len(document) >= 16 && document[len(document)-16] == 'a'; regex.matchDocument(document) != expected {
+		if expected := len(document) >= 16 && document[len(document)-16] == 'a'; regex.matchDocument(nil, document) != expected {
 			t.Fatalf("document=%q: expected a match: %t", document, expected)
 		}
 	}
@@ -66,7 +82,8 @@ func BenchmarkMatchRegex(b *testing.B) {
 		if err != nil {
 			b.Fatal(err)
 		}
-		for name, match := range map[string]func([]byte) bool{"regexp": regex.compiled.Match, "dfa": regex.matchDocument} {
+		matchWithDFA := func(document []byte) bool { return regex.matchDocument(nil, document) }
+		for name, match := range map[string]func([]byte) bool{"regexp": compileReference(b, pattern).Match, "dfa": matchWithDFA} {
 			b.Run(pattern+"/"+name, func(b *testing.B) {
 				for index := 0; b.Loop(); index++ {
 					match(documents[index%len(documents)])

@@ -2,9 +2,11 @@ package table
 
 import (
 	"context"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 const (
@@ -12,10 +14,13 @@ const (
 	maxDirectMatchRowCount = 32
 	// postingsPerRowMatch is the number of postings that cost as much as matching one row's metadata.
 	postingsPerRowMatch = 128
+	// maxPostingsPerRow bounds the postings that a disjunction unites in one step.
+	maxPostingsPerRow = 4
 	// columnFetchRatio is the number of rows per candidate below which a whole column is fetched.
 	columnFetchRatio = 16
-	// cancellationCheckInterval is the number of rows matched between checks of the context.
-	cancellationCheckInterval = 1024
+	// These estimate an indexed leaf: the lookup of each operand, and a pass over the postings or cells of the part.
+	operandCost       = 300 * time.Nanosecond
+	rowsPerNanosecond = 4
 )
 
 // applyFilter removes from selection the rows that do not match node.
@@ -25,6 +30,9 @@ func (p *part) applyFilter(ctx context.Context, s *scratch, selection *rowSet, n
 	}
 	if node.Kind == filter.KindAnd {
 		return p.applyConjunction(ctx, s, selection, node.Children)
+	}
+	if err := overload.GetMeter(ctx).Charge(time.Duration(selection.rowCount / rowsPerNanosecond)); err != nil {
+		return err
 	}
 	if isApplied, err := p.applyIndexedFilter(ctx, s, selection, node); isApplied || err != nil {
 		return err
@@ -39,6 +47,9 @@ func (p *part) applyFilter(ctx context.Context, s *scratch, selection *rowSet, n
 func (p *part) applyIndexedFilter(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) (isApplied bool, err error) {
 	isMetadataLeaf := node.Kind != filter.KindOr && !node.NeedsDocument()
 	if p.memtable != nil {
+		if err := chargeOperands(ctx, node); err != nil {
+			return false, err
+		}
 		return isMetadataLeaf && p.applyKeyColumns(s, &p.memtable.keyColumns, selection, node), nil
 	}
 	s.postings = resetSlice(s.postings)
@@ -47,11 +58,21 @@ func (p *part) applyIndexedFilter(ctx context.Context, s *scratch, selection *ro
 		columns := p.segment.getKeyColumns()
 		return columns != nil && p.applyKeyColumns(s, columns, selection, node), nil
 	}
-	if !isIndexed || (selection.list != nil && len(selection.list)*postingsPerRowMatch < countPostings(s.postings)) {
+	// The postings of overlapping ranges are left to applyDisjunction, which can yield between them.
+	postingCount := countPostings(s.postings)
+	if !isIndexed || (selection.list != nil && len(selection.list)*postingsPerRowMatch < postingCount) ||
+		(node.Kind == filter.KindOr && postingCount > maxPostingsPerRow*selection.rowCount) {
+		return false, err
+	}
+	if err := overload.GetMeter(ctx).Charge(time.Duration(postingCount)); err != nil {
 		return false, err
 	}
 	selection.intersectPostings(s, s.postings, node.IsNegated)
 	return true, nil
+}
+
+func chargeOperands(ctx context.Context, leaf *filter.Filter) error {
+	return overload.GetMeter(ctx).Charge(time.Duration(len(leaf.Values)) * operandCost)
 }
 
 func (p *part) applyKeyColumns(s *scratch, columns *keyColumns, selection *rowSet, leaf *filter.Filter) (isApplied bool) {
@@ -77,10 +98,16 @@ func rankPredicate(node *filter.Filter) int {
 func (p *part) applyConjunction(ctx context.Context, s *scratch, selection *rowSet, children []*filter.Filter) error {
 	for rank := range 3 {
 		for _, child := range children {
-			if rankPredicate(child) == rank {
-				if err := p.applyFilter(ctx, s, selection, child); err != nil {
-					return err
-				}
+			if rankPredicate(child) != rank {
+				continue
+			}
+			previous, usedWordCount := *selection, s.words.usedCount
+			if err := p.applyFilter(ctx, s, selection, child); err != nil {
+				return err
+			}
+			// Only a selection of all rows adopts a term's bitmap. Freeing the others keeps memory independent of the terms.
+			if !previous.isFull() {
+				s.words.usedCount = usedWordCount
 			}
 		}
 	}
@@ -131,6 +158,9 @@ func (p *part) collectPostings(ctx context.Context, s *scratch, node *filter.Fil
 		}
 		return true, nil
 	}
+	if err := chargeOperands(ctx, node); err != nil {
+		return false, err
+	}
 	lists, isIndexed, err := p.segment.AppendPostings(ctx, s.postings, node, s.allowsSuperset && !node.IsNegated)
 	if isIndexed {
 		s.postings = lists
@@ -155,11 +185,10 @@ func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, nod
 	if err := p.fetchSelection(ctx, s, selection, columns); err != nil {
 		return err
 	}
-	var err error
-	matchedCount := 0
+	meter := overload.GetMeter(ctx)
 	selection.removeRows(s, func(row uint32) bool {
-		if matchedCount++; err == nil && matchedCount%cancellationCheckInterval == 0 {
-			err = ctx.Err()
+		if meter.GetError() != nil {
+			return true
 		}
 		var metadata, document []byte
 		if columns.HasColumn(segment.ColumnMetadata) {
@@ -168,9 +197,9 @@ func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, nod
 		if columns.HasColumn(segment.ColumnDocument) {
 			document = p.getValue(row, segment.ColumnDocument)
 		}
-		return err != nil || !node.MatchRecord(metadata, document)
+		return !node.MatchMetered(meter, metadata, document)
 	})
-	return err
+	return meter.GetError()
 }
 
 func (p *part) fetchSelection(ctx context.Context, s *scratch, selection *rowSet, columns segment.Columns) error {

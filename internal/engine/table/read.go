@@ -1,11 +1,14 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // Include is the set of optional fields in a result. IDs, insertion offsets and distances are always returned.
@@ -120,6 +123,14 @@ func (v *version) selectPage(ctx context.Context, s *scratch, request *GetReques
 	limit := request.Limit
 	if limit < 0 {
 		limit = math.MaxInt
+	}
+	// A row's location is stored twice, in slices that grow by appending.
+	const locationBytes, locationCost = 48, 20 * time.Nanosecond
+	if limit > overload.SmallAllocationBytes/locationBytes {
+		meter, rowCount := overload.GetMeter(ctx), min(limit, countSelectedRows(selections))
+		if err := cmp.Or(meter.ReserveMemory(rowCount*locationBytes), meter.Charge(time.Duration(rowCount)*locationCost)); err != nil {
+			return err
+		}
 	}
 	s.locations = appendMergedRows(s.locations, cursors, limit)
 	return nil

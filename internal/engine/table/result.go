@@ -3,18 +3,22 @@ package table
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // resultFetchRowCount is the number of rows fetched at once, and so the most that an oversized result wastes.
 const resultFetchRowCount = 4096
 
-// AdmitResultFunc is called with the size of a result before it is allocated. If it succeeds, release is
-// called once the result is encoded.
-type AdmitResultFunc func(sizeBytes int) (release func(), err error)
+// rowReadCost estimates the time to rank, locate and measure one row of a result.
+const rowReadCost = 500 * time.Nanosecond
+
+// AdmitResultFunc is called with the size of a result before it is allocated.
+type AdmitResultFunc func(sizeBytes int) error
 
 // resultEncoder encodes the result lists of one request. It measures all of them first, so an oversized
 // result allocates nothing, and any other is allocated once.
@@ -30,7 +34,11 @@ func (r *SearchRequest) makeEncoder() resultEncoder {
 
 // addList fetches and measures the rows at s.locations. searchResults is nil, or has the distance of each.
 func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch, searchResults []index.Result) error {
+	meter := overload.GetMeter(ctx)
 	for rowIndex, location := range s.locations {
+		if err := meter.Charge(rowReadCost); err != nil {
+			return err
+		}
 		if v.segmentCount > 0 && rowIndex%resultFetchRowCount == 0 {
 			for _, fetched := range s.locations[rowIndex:min(rowIndex+resultFetchRowCount, len(s.locations))] {
 				s.requests = v.parts[fetched.partIndex].appendRowRequest(s.requests, fetched.row, e.columns)
@@ -56,11 +64,9 @@ func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch, sea
 // encodeLists sets one element of lists for each call of addList.
 func (e *resultEncoder) encodeLists(v *version, s *scratch, lists []Rows) error {
 	if e.admitResult != nil {
-		release, err := e.admitResult(e.sizeBytes)
-		if err != nil {
+		if err := e.admitResult(e.sizeBytes); err != nil {
 			return err
 		}
-		defer release()
 	}
 	output, rowIndex := make(Rows, 0, e.sizeBytes), 0
 	for listIndex, endIndex := range s.resultListEnds {

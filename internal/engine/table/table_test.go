@@ -49,12 +49,12 @@ func TestResultIsMeasuredBeforeItIsAdmitted(t *testing.T) {
 	applyAtEnd(t, target, appendBatch(nil, record.OperationAdd, nil,
 		record.Record{ID: []byte("a"), Vector: []float32{1, 2}, Document: make([]byte, 127), URI: []byte{}},
 		record.Record{ID: []byte("b"), Vector: []float32{2, 1}, Document: make([]byte, 1<<14)}))
-	admittedBytes, releaseCount := 0, 0
+	admittedBytes := 0
 	request := table.SearchRequest{
 		Vectors: [][]float32{{1, 2}, {2, 1}}, ResultCount: 2, Include: table.IncludeVector | table.IncludeDocument | table.IncludeURI,
-		AdmitResult: func(sizeBytes int) (func(), error) {
+		AdmitResult: func(sizeBytes int) error {
 			admittedBytes += sizeBytes
-			return func() { releaseCount++ }, nil
+			return nil
 		},
 	}
 	lists, err := target.Search(ctx, &request)
@@ -65,11 +65,11 @@ func TestResultIsMeasuredBeforeItIsAdmitted(t *testing.T) {
 	request.MaxResultBytes = sizeBytes - 1
 	_, err = target.Search(ctx, &request)
 	requireCode(t, err, errcode.TooLarge, "max_result_bytes")
-	if admittedBytes != sizeBytes || releaseCount != 1 {
-		t.Errorf("admitted_bytes=%d release_count=%d, expected %d and 1", admittedBytes, releaseCount, sizeBytes)
+	if admittedBytes != sizeBytes {
+		t.Errorf("admitted_bytes=%d, expected %d", admittedBytes, sizeBytes)
 	}
-	_, err = target.Get(ctx, &table.GetRequest{Limit: 1, AdmitResult: func(int) (func(), error) {
-		return nil, errcode.Errorf(errcode.Overloaded, "too many large results")
+	_, err = target.Get(ctx, &table.GetRequest{Limit: 1, AdmitResult: func(int) error {
+		return errcode.Errorf(errcode.Overloaded, "too many large results")
 	}})
 	requireCode(t, err, errcode.Overloaded, "large results")
 }

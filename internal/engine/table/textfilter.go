@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // Documents have no index, so a text condition reads every candidate: 0.1 to 0.3 s per million rows. A get or
@@ -50,12 +51,13 @@ func (v *version) matchLocations(ctx context.Context, s *scratch, node *filter.F
 	if err := s.fetchRequests(ctx); err != nil {
 		return err
 	}
+	meter := overload.GetMeter(ctx)
 	for locationIndex, location := range locations {
-		if stored := v.parts[location.partIndex].getRecord(location.row, columns); node.MatchRecord(stored.Metadata, stored.Document) {
+		if stored := v.parts[location.partIndex].getRecord(location.row, columns); node.MatchMetered(meter, stored.Metadata, stored.Document) {
 			onMatch(locationIndex)
 		}
 	}
-	return ctx.Err()
+	return meter.GetError()
 }
 
 // probeEarliestRows sets s.locations to the page of request, or returns false if that needs a full selection.

@@ -6,15 +6,20 @@ package payload
 
 import (
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // Parser decodes request bodies into buffers that it reuses. A result aliases the Parser and the
 // body, and is valid until the next Parse call. The zero value is ready.
 type Parser struct {
+	// Meter is charged for the work of each parse. It may be nil.
+	Meter *overload.Meter
+
 	decoder    jsoncodec.Decoder
 	fieldNames [][]byte
 
@@ -47,6 +52,7 @@ func (p *Parser) parseBody(body []byte, readField func(name []byte) bool) error 
 	p.fieldNames, p.records, p.ids, p.vectors = p.fieldNames[:0], p.records[:0], p.ids[:0], p.vectors[:0]
 	p.values, p.encodedFilter, p.batch, p.filterSize = p.values[:0], p.encodedFilter[:0], p.batch[:0], filterSize{}
 	p.resetArenas()
+	p.chargeWork(time.Duration(len(body)) * textByteCost)
 	for name := range p.decoder.IterateObject() {
 		switch {
 		case slices.ContainsFunc(p.fieldNames, func(earlier []byte) bool { return string(earlier) == string(name) }):
@@ -61,6 +67,19 @@ func (p *Parser) parseBody(body []byte, readField func(name []byte) bool) error 
 	return p.decoder.Finish()
 }
 
+// These estimate the time to decode and encode each element of a request.
+const (
+	stringCost    = 50 * time.Nanosecond
+	textByteCost  = time.Nanosecond
+	arenaByteCost = 2 * time.Nanosecond
+)
+
+func (p *Parser) chargeWork(estimate time.Duration) {
+	if err := p.Meter.Charge(estimate); err != nil {
+		p.decoder.Fail(err)
+	}
+}
+
 func (p *Parser) resetArenas() {
 	p.vectorArena, p.metadataArena, p.arenaBytes = p.vectorArena[:0], p.metadataArena[:0], 0
 }
@@ -68,7 +87,7 @@ func (p *Parser) resetArenas() {
 // readText reads a string of at most maxBytes.
 func (p *Parser) readText(maxBytes int) []byte {
 	text := p.decoder.ReadString()
-	if len(text) > maxBytes {
+	if p.chargeWork(stringCost + time.Duration(len(text))*textByteCost); len(text) > maxBytes {
 		p.decoder.Failf("the length %d of %.40q exceeds the limit of %d bytes", len(text), text, maxBytes)
 	}
 	return text
@@ -95,6 +114,7 @@ func (p *Parser) readVector(dimension *int) []float32 {
 
 // addArenaBytes stops a body whose binary form, which can be five times its text, is too large.
 func (p *Parser) addArenaBytes(sizeBytes int) {
+	p.chargeWork(time.Duration(sizeBytes) * arenaByteCost)
 	if p.arenaBytes += sizeBytes; p.arenaBytes > MaxBatchBytes {
 		p.decoder.Fail(newBatchSizeError())
 	}

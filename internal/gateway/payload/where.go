@@ -122,6 +122,7 @@ func (p *Parser) readDocumentOperand(operator []byte) *filter.Filter {
 				p.filterSize.regexCount, p.filterSize.patternBytes, maxFilterRegexCount, filter.MaxPatternBytes)
 			return nil
 		}
+		p.chargeWork(filter.RegexCompilationCost)
 		leaf, err := filter.NewDocumentRegex(pattern)
 		if err != nil {
 			p.decoder.Fail(err)

@@ -46,6 +46,8 @@ const (
 	CheckRequired
 	// QuotaExceeded is a rejection that lasts until the tenant deletes data or gets a higher quota (422).
 	QuotaExceeded
+	// ReservationRequired means that a read's result was not sent: reserve memory for it, and repeat the read.
+	ReservationRequired
 )
 
 // Error is an error with a Code. Message is safe to show to the client that caused it.

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -76,7 +77,9 @@ func (c *clientConnection) sendCall(ctx context.Context, header frameHeader, par
 	case result := <-results:
 		return result.body, result.err
 	case <-ctx.Done():
-		c.takePending(header.callID)
+		if c.takePending(header.callID) != nil && errors.Is(ctx.Err(), context.Canceled) {
+			_ = c.queue.pushFrame(sendQueued, frameHeader{frameType: frameCancel, callID: header.callID}) // The deadline ends the handler too.
+		}
 		return nil, wrapTransportError(ErrNoReply, c.address, ctx.Err())
 	}
 }

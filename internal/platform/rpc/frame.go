@@ -55,6 +55,8 @@ const (
 	frameTarget
 	// frameAlias answers that the target is not the server's own address.
 	frameAlias
+	// frameCancel says that the caller no longer waits. Its method is 0, so an older server drops it as an unknown message.
+	frameCancel
 )
 
 type frameHeader struct {

@@ -51,6 +51,7 @@ type serverConnection struct {
 	queue *sendQueue
 	// blockingCallCount is the number of running handlers of HandleBlocking.
 	blockingCallCount atomic.Int32
+	cancellations     cancellationTable
 	// ctx is canceled when the connection ends.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -92,17 +93,14 @@ func (s *Server) Handle(method Method, handler func(call *ServerCall)) {
 }
 
 // HandleBlocking registers a handler that runs on its own goroutine. Its context has the caller's
-// deadline, and is canceled when the connection ends. The handler bounds its own concurrency.
+// deadline, and is canceled with the caller's context or when the connection ends. The handler bounds its own concurrency.
 func (s *Server) HandleBlocking(method Method, handler func(ctx context.Context, body []byte) ([]byte, error)) {
 	s.Handle(method, func(call *ServerCall) {
 		call.connection.blockingCallCount.Add(1)
+		ctx, cancel := call.connection.cancellations.startCall(call.connection.ctx, call)
 		s.startTask(func() {
-			ctx := call.connection.ctx
-			if call.Timeout > 0 {
-				var cancel context.CancelFunc
-				ctx, cancel = context.WithTimeout(ctx, call.Timeout)
-				defer cancel()
-			}
+			defer cancel()
+			defer call.connection.cancellations.cancelCall(call.callID)
 			reply, err := handler(ctx, call.Body)
 			call.sendReply(selectSendMode(int(call.connection.blockingCallCount.Add(-1))), err, reply)
 		})
@@ -189,6 +187,10 @@ func (s *Server) serveConnection(socket net.Conn) {
 		header, body, err := reader.readFrame()
 		if err != nil || ctx.Err() != nil {
 			return
+		}
+		if header.frameType == frameCancel {
+			connection.cancellations.cancelCall(header.callID)
+			continue
 		}
 		if header.frameType == framePing {
 			connection.sendFrame(sendQueued, frameHeader{frameType: framePong})

@@ -23,7 +23,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/platform/blobcache"
-	"github.com/nerola/logvec/internal/query/admission"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
@@ -65,7 +65,7 @@ type Config struct {
 // a prefetch, therefore evicts only other views on probation.
 type Cache struct {
 	config        Config
-	loadLimiters  [TierCount]*admission.Limiter
+	loadLimiters  [TierCount]*overload.Limiter
 	downloadSlots chan struct{}
 	evictionCount prometheus.Counter
 	ctx           context.Context
@@ -121,7 +121,6 @@ func NewCache(config Config) *Cache {
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_query_view_budget_bytes", Help: "Memory that the rest of the heap leaves to views."},
 		func() float64 { return float64(cache.getBudgetBytes()) })
 	cache.StartTask(cache.runSweeper)
-	cache.StartTask(cache.loadLimiters[TierCold].RunAdaptation)
 	return cache
 }
 

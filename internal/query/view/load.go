@@ -9,7 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/query/admission"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 const (
@@ -60,9 +60,9 @@ type manifestLoad struct {
 	err  error
 }
 
-func newLoadLimiter(tier Tier, maxLoadCount int) *admission.Limiter {
-	return admission.NewLimiter(admission.LimiterConfig{
-		Name: tier.String() + " loads", Capacity: maxLoadCount,
+func newLoadLimiter(tier Tier, maxLoadCount int) *overload.Limiter {
+	return overload.NewLimiter(overload.LimiterConfig{
+		Name: tier.String() + " loads", Capacity: maxLoadCount, YieldsProcessors: tier == TierCold,
 		MaxQueueLength: loadQueueFactor * maxLoadCount, QueueTimeout: loadQueueTimeout,
 	})
 }

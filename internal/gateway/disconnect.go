@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/rawsocket"
+)
+
+// disconnectCheckInterval is half of the time within which a read stops after its client has closed the connection.
+const disconnectCheckInterval = 100 * time.Millisecond
+
+// watchedRead is a connection's read request in progress. Nothing reads the socket meanwhile, so one timer for the
+// whole server polls the sockets of those that last.
+type watchedRead struct {
+	mutex  sync.Mutex // guards the fields below
+	cancel context.CancelFunc
+	// wasSeen says that the request was already in progress at the previous check.
+	wasSeen        bool
+	isDisconnected bool
+}
+
+// watchDisconnect returns a context that ends if the client disconnects. The caller must call stopWatching.
+func (c *connection) watchDisconnect(ctx context.Context) context.Context {
+	c.watched.mutex.Lock()
+	defer c.watched.mutex.Unlock()
+	ctx, c.watched.cancel = context.WithCancel(ctx)
+	c.gateway.server.scheduleDisconnectCheck()
+	return ctx
+}
+
+func (c *connection) stopWatching() (isDisconnected bool) {
+	c.watched.mutex.Lock()
+	defer c.watched.mutex.Unlock()
+	c.watched.cancel()
+	c.watched.cancel, c.watched.wasSeen = nil, false
+	return c.watched.isDisconnected
+}
+
+func (s *server) scheduleDisconnectCheck() {
+	if !s.isCheckScheduled.Load() && s.isCheckScheduled.CompareAndSwap(false, true) {
+		time.AfterFunc(disconnectCheckInterval, func() {
+			s.isCheckScheduled.Store(false)
+			s.visitConnections((*connection).cancelIfDisconnected)
+		})
+	}
+}
+
+func (c *connection) cancelIfDisconnected() {
+	c.watched.mutex.Lock()
+	defer c.watched.mutex.Unlock()
+	switch {
+	case c.watched.cancel == nil:
+	case c.watched.wasSeen && rawsocket.IsClosedByPeer(c.socket):
+		c.watched.isDisconnected = true
+		c.watched.cancel()
+	default:
+		c.watched.wasSeen = true
+		c.gateway.server.scheduleDisconnectCheck()
+	}
+}

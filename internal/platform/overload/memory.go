@@ -1,0 +1,116 @@
+package overload
+
+import (
+	"context"
+	"errors"
+)
+
+const (
+	// maxReservationDivisor caps what is counted for one request, so that the largest valid request can run on a node
+	// that is half full.
+	maxReservationDivisor = 4
+	// minFreeDivisor is the part of the limit that no overdraft takes.
+	minFreeDivisor = 16
+	// maxUnqueuedBytes is the largest reservation that may pass the waiting ones of its tenant.
+	maxUnqueuedBytes = 256 << 10
+)
+
+// memoryPool counts bytes. A tenant may hold no more than remains free, so one tenant gets half of the limit, two get a
+// third each, and some is always left for the next.
+type memoryPool struct {
+	fairQueue
+	limitBytes int64
+}
+
+// reservation is one request's part of a memoryPool, whose mutex guards it.
+type reservation struct {
+	// owner is nil until the first reservation.
+	owner     *account
+	sizeBytes int64
+}
+
+func (p *memoryPool) initialize(limitBytes int64) {
+	p.limitBytes = limitBytes
+	p.fairQueue.initialize(func(owner *account, next *waiter) decision {
+		if p.tryReserveLocked(next.held, next.amount) {
+			return decisionGrant
+		}
+		// Requests that hold memory and wait for more would block each other, so one of them may exceed the share.
+		isBlockedByWaiters := p.isWithinShareLocked(owner.usage-owner.blockedUsage+next.heldAmount, next.amount)
+		if owner.overdraft == nil && isBlockedByWaiters {
+			if owner.overdraft = next.held; p.tryReserveLocked(next.held, next.amount) {
+				return decisionGrant
+			}
+		}
+		return decisionSkip
+	})
+}
+
+func (p *memoryPool) isWithinShareLocked(heldBytes, addedBytes int64) bool {
+	return heldBytes+addedBytes <= p.limitBytes-p.totalUsage-addedBytes
+}
+
+func (p *memoryPool) tryReserveLocked(held *reservation, addedBytes int64) (isReserved bool) {
+	isReserved = p.isWithinShareLocked(held.owner.usage, addedBytes) ||
+		(held.owner.overdraft == held && p.limitBytes-p.totalUsage-addedBytes >= p.limitBytes/minFreeDivisor)
+	if isReserved {
+		p.addUsageLocked(held.owner, addedBytes)
+	}
+	return isReserved
+}
+
+// growReservation adds sizeBytes to held.
+func (p *memoryPool) growReservation(ctx context.Context, tenant string, held *reservation, sizeBytes int64) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	addedBytes := min(sizeBytes, p.limitBytes/maxReservationDivisor-held.sizeBytes)
+	if addedBytes <= 0 {
+		return nil
+	}
+	if held.owner == nil {
+		held.owner = p.openAccountLocked(tenant)
+	}
+	owner := held.owner
+	mustQueue := len(owner.waiters) > 0 && addedBytes > maxUnqueuedBytes && owner.overdraft != held
+	if mustQueue || !p.tryReserveLocked(held, addedBytes) {
+		request := waiter{held: held, amount: addedBytes, heldAmount: held.sizeBytes, priority: p.takeSequenceLocked()}
+		// Requests that hold much go first, because their end frees it.
+		if owner.overdraft == held {
+			request.priority -= lowPriority
+		} else if held.sizeBytes <= maxUnqueuedBytes {
+			request.priority += lowPriority
+		}
+		if err := p.waitLocked(ctx, owner, request, getWorkDeadline(ctx)); errors.Is(err, errTimeout) {
+			return newOverloadedError("too many bytes in flight: the request needs %d more, tenant %q holds %d, and %d of the node's %d are free",
+				addedBytes, tenant, owner.usage, p.limitBytes-p.totalUsage, p.limitBytes)
+		} else if err != nil {
+			return err
+		}
+	}
+	held.sizeBytes += addedBytes
+	return nil
+}
+
+func (p *memoryPool) getReservedBytes(held *reservation) int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return held.sizeBytes
+}
+
+// shrinkReservation releases the part of held above sizeBytes. No growReservation of held may be in progress.
+func (p *memoryPool) shrinkReservation(held *reservation, sizeBytes int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if held.owner == nil || held.sizeBytes < sizeBytes {
+		return
+	}
+	p.addUsageLocked(held.owner, sizeBytes-held.sizeBytes)
+	if held.sizeBytes = sizeBytes; sizeBytes == 0 {
+		if held.owner.overdraft == held {
+			held.owner.overdraft = nil
+		}
+		p.closeAccountLocked(held.owner)
+		held.owner = nil
+	}
+	p.dispatchLocked()
+}

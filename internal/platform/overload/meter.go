@@ -1,0 +1,175 @@
+package overload
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// SmallAllocationBytes is the largest allocation of a computation that the limit on requests covers.
+	SmallAllocationBytes = 128 << 10
+	// quantum is the estimated work after which a computation needs a slot, and then offers it to others.
+	quantum = 250 * time.Microsecond
+	// A tenant's computations run in the order of their start, so that the first ones meet their deadlines. Those that
+	// have used less than maxShortWork go before all others.
+	maxShortWork = 5 * time.Millisecond
+)
+
+// Meter charges one computation to a tenant. It is the context that it was started with, and can be found in every
+// context derived from it. A nil Meter, that of background work, charges nothing.
+//
+// Only one goroutine may call Charge and Stop. The methods of the context are safe for concurrent use.
+type Meter struct {
+	context.Context
+	pool   *processorPool
+	tenant string
+	// pendingWork is the estimate of the work since the last yield.
+	pendingWork time.Duration
+	err         error
+
+	// hasSlot and the fields below change only under the pool's mutex.
+	hasSlot atomic.Bool
+	// owner is nil until the first yield.
+	owner    *account
+	sequence int64
+	slotTime time.Time
+	usedTime time.Duration
+}
+
+type meterKey struct{}
+
+// Start makes m the Meter of a new computation of tenant. The caller must call Stop, and may then reuse m.
+func (m *Meter) Start(ctx context.Context, scheduler *Scheduler, tenant string) {
+	*m = Meter{Context: ctx, pool: &scheduler.processors, tenant: tenant}
+	if m.pool.hasBacklog(tenant) {
+		m.pendingWork = quantum // Otherwise a burst would fill the run queues with its first quanta.
+	}
+}
+
+// GetMeter returns the Meter that ctx derives from, or nil.
+func GetMeter(ctx context.Context) *Meter {
+	m, _ := ctx.Value(meterKey{}).(*Meter)
+	return m
+}
+
+// Value implements context.Context.
+func (m *Meter) Value(key any) any {
+	if key == (meterKey{}) {
+		return m
+	}
+	return m.Context.Value(key)
+}
+
+// Done implements context.Context. Code calls it before it blocks, so it frees the slot until the next yield: a wait
+// for an object, for memory or for other goroutines is neither charged nor in the way of other computations.
+func (m *Meter) Done() <-chan struct{} {
+	if m.hasSlot.Load() {
+		m.pool.mutex.Lock()
+		m.returnSlotLocked()
+		m.pool.dispatchLocked()
+		m.pool.mutex.Unlock()
+	}
+	return m.Context.Done()
+}
+
+// Charge precedes a step whose CPU time is about estimate. The estimates only decide when to yield; the tenant is
+// charged the measured time. After an error, which every later call repeats, the computation must end.
+func (m *Meter) Charge(estimate time.Duration) error {
+	if m == nil {
+		return nil
+	}
+	if m.pendingWork += estimate; m.pendingWork >= quantum {
+		m.yieldSlot()
+	}
+	return m.err
+}
+
+// ReserveMemory precedes an allocation that lasts until the end of the Request. Its error is like that of Charge.
+func (m *Meter) ReserveMemory(sizeBytes int) error {
+	if m != nil && m.err == nil && sizeBytes > SmallAllocationBytes {
+		m.err = GetRequest(m.Context).ReserveMemory(m, sizeBytes)
+	}
+	return m.GetError()
+}
+
+// GetError returns the error of an earlier Charge or ReserveMemory.
+func (m *Meter) GetError() error {
+	if m == nil {
+		return nil
+	}
+	return m.err
+}
+
+// GetUsedTime returns the CPU time up to the last yield.
+func (m *Meter) GetUsedTime() time.Duration {
+	m.pool.mutex.Lock()
+	defer m.pool.mutex.Unlock()
+	return m.usedTime
+}
+
+// Stop ends the computation.
+func (m *Meter) Stop() {
+	if m.owner == nil {
+		return
+	}
+	m.pool.mutex.Lock()
+	defer m.pool.mutex.Unlock()
+	m.returnSlotLocked()
+	m.pool.closeAccountLocked(m.owner)
+	m.owner = nil
+	m.pool.meterCount.Add(-1)
+	m.pool.dispatchLocked()
+}
+
+func (m *Meter) yieldSlot() {
+	if m.pendingWork = 0; m.err != nil {
+		return
+	}
+	if m.hasSlot.Load() {
+		runtime.Gosched() // Short work needs no slot, and waits in the run queues.
+	}
+	deadline := getWorkDeadline(m.Context)
+	if m.err = m.Err(); !deadline.IsZero() && time.Now().After(deadline) {
+		m.err = errTimeout
+	} else if m.err == nil {
+		m.err = m.renewSlot(deadline)
+	}
+	if errors.Is(m.err, errTimeout) {
+		m.err = newOverloadedError("the request reached its deadline after cpu_time=%v; use a cheaper filter, or send fewer expensive requests of tenant %q at once",
+			m.GetUsedTime().Round(time.Millisecond), m.tenant)
+	}
+}
+
+func (m *Meter) renewSlot(deadline time.Time) error {
+	pool := m.pool
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if m.owner == nil {
+		m.owner, m.sequence = pool.openAccountLocked(m.tenant), pool.takeSequenceLocked()
+		pool.meterCount.Add(1)
+	}
+	m.returnSlotLocked()
+	if pool.waiterCount > 0 || pool.tryTakeSlotLocked(m.owner) != decisionGrant {
+		request := waiter{priority: m.sequence}
+		if m.usedTime >= maxShortWork {
+			request.priority += lowPriority
+		}
+		if err := pool.waitLocked(m.Context, m.owner, request, deadline); err != nil {
+			return err
+		}
+	}
+	m.slotTime = time.Now()
+	m.hasSlot.Store(true)
+	return nil
+}
+
+func (m *Meter) returnSlotLocked() {
+	if m.hasSlot.Swap(false) {
+		usedTime := max(quantum, time.Since(m.slotTime))
+		m.usedTime += usedTime
+		m.pool.returnSlotLocked(m.owner, usedTime)
+	}
+}

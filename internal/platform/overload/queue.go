@@ -1,0 +1,242 @@
+package overload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+const (
+	retryDelay = time.Second
+	// lowPriority, added to a sequence, puts a waiter behind all waiters without it.
+	lowPriority = 1 << 62
+	// deadlineMargin lets a refusal that names its cause reach the client before the caller reports a timeout.
+	deadlineMargin = 100 * time.Millisecond
+)
+
+var errTimeout = errors.New("timeout")
+
+// account is one tenant's part of a fairQueue. It exists while it is referenced.
+type account struct {
+	tenant         string
+	referenceCount int
+	usage          int64
+	// waiters is in descending priority value, so the next one is last.
+	waiters []*waiter
+	// sequence is that of the account's latest waiter. It orders accounts of equal usage.
+	sequence int64
+	// blockedUsage is the part of usage that waiters hold.
+	blockedUsage int64
+	// overdraft is the one reservation of a memoryPool that may exceed the tenant's share, or nil.
+	overdraft *reservation
+	// slotCount belongs to a processorPool.
+	slotCount int
+}
+
+type waiter struct {
+	// amount is requested in addition to heldAmount.
+	amount, heldAmount int64
+	// held belongs to a memoryPool.
+	held *reservation
+	// The waiter of an account with the lowest priority value is served first.
+	priority int64
+	granted  chan struct{}
+}
+
+// decision is a policy's answer for the next waiter of an account.
+type decision uint8
+
+const (
+	// decisionGrant means that the policy has charged the account.
+	decisionGrant decision = iota
+	// decisionSkip lets the following accounts pass.
+	decisionSkip
+	// decisionStop makes the following accounts wait too.
+	decisionStop
+)
+
+// fairQueue holds the usage and the waiters of one resource by tenant. It offers the resource to its policy in
+// ascending order of usage.
+type fairQueue struct {
+	// tryGrantLocked is the policy.
+	tryGrantLocked func(*account, *waiter) decision
+	// isNewestFirst serves the latest waiter among equals instead of the earliest.
+	isNewestFirst bool
+
+	mutex           sync.Mutex // guards the fields below, the accounts, and the state of the policy
+	accounts        map[string]*account
+	freeAccounts    []*account
+	waitingAccounts *btree.BTreeG[*account]
+	totalUsage      int64
+	waiterCount     int
+	lastSequence    int64
+}
+
+func (q *fairQueue) initialize(tryGrantLocked func(*account, *waiter) decision) {
+	q.tryGrantLocked, q.accounts = tryGrantLocked, map[string]*account{}
+	q.waitingAccounts = btree.NewBTreeGOptions(func(left, right *account) bool {
+		return cmp.Or(cmp.Compare(left.usage, right.usage), cmp.Compare(left.sequence, right.sequence)) < 0
+	}, btree.Options{NoLocks: true})
+}
+
+func (q *fairQueue) getTotalUsage() int64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.totalUsage
+}
+
+func (q *fairQueue) getWaiterCount() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.waiterCount
+}
+
+// openAccountLocked returns a reference, which closeAccountLocked ends. It retains tenant.
+func (q *fairQueue) openAccountLocked(tenant string) *account {
+	owner := q.accounts[tenant]
+	if owner == nil {
+		if last := len(q.freeAccounts) - 1; last >= 0 {
+			owner, q.freeAccounts = q.freeAccounts[last], q.freeAccounts[:last]
+		} else {
+			owner = new(account)
+		}
+		owner.tenant, q.accounts[tenant] = tenant, owner
+	}
+	owner.referenceCount++
+	return owner
+}
+
+func (q *fairQueue) closeAccountLocked(owner *account) {
+	if owner.referenceCount--; owner.referenceCount == 0 {
+		delete(q.accounts, owner.tenant)
+		*owner = account{}
+		q.freeAccounts = append(q.freeAccounts, owner)
+	}
+}
+
+// unlinkAccountLocked and linkAccountLocked enclose each change of an account's order or waiters.
+func (q *fairQueue) unlinkAccountLocked(owner *account) {
+	if len(owner.waiters) > 0 {
+		q.waitingAccounts.Delete(owner)
+	}
+}
+
+func (q *fairQueue) linkAccountLocked(owner *account) {
+	if len(owner.waiters) > 0 {
+		q.waitingAccounts.Set(owner)
+	}
+}
+
+func (q *fairQueue) addUsageLocked(owner *account, amount int64) {
+	q.unlinkAccountLocked(owner)
+	owner.usage += amount
+	q.totalUsage += amount
+	q.linkAccountLocked(owner)
+}
+
+// takeSequenceLocked returns the priority value that serves waiters in the queue's order.
+func (q *fairQueue) takeSequenceLocked() int64 {
+	if q.lastSequence++; q.isNewestFirst {
+		return -q.lastSequence
+	}
+	return q.lastSequence
+}
+
+func (q *fairQueue) addWaiterLocked(owner *account, added *waiter) {
+	q.unlinkAccountLocked(owner)
+	index, _ := slices.BinarySearchFunc(owner.waiters, added, compareWaiters)
+	owner.waiters, owner.sequence = slices.Insert(owner.waiters, index, added), q.takeSequenceLocked()
+	owner.blockedUsage += added.heldAmount
+	q.waiterCount++
+	q.linkAccountLocked(owner)
+}
+
+func compareWaiters(left, right *waiter) int { return cmp.Compare(right.priority, left.priority) }
+
+func (q *fairQueue) removeWaiterLocked(owner *account, removed *waiter) (isFound bool) {
+	index, isFound := slices.BinarySearchFunc(owner.waiters, removed, compareWaiters)
+	if isFound {
+		q.unlinkAccountLocked(owner)
+		owner.waiters = slices.Delete(owner.waiters, index, index+1)
+		owner.blockedUsage -= removed.heldAmount
+		q.waiterCount--
+		q.linkAccountLocked(owner)
+	}
+	return isFound
+}
+
+// dispatchLocked grants the resource to as many waiters as the policy accepts.
+func (q *fairQueue) dispatchLocked() {
+	for index := 0; index < q.waitingAccounts.Len(); {
+		owner, _ := q.waitingAccounts.GetAt(index)
+		next := owner.waiters[len(owner.waiters)-1]
+		switch q.tryGrantLocked(owner, next) {
+		case decisionGrant:
+			q.removeWaiterLocked(owner, next)
+			close(next.granted)
+		case decisionSkip:
+			index++
+		case decisionStop:
+			return
+		}
+	}
+}
+
+// waitLocked queues request, whose priority must be unique, and unlocks the mutex until it is granted. It returns
+// errTimeout at deadline, unless that is zero, or the error of ctx.
+func (q *fairQueue) waitLocked(ctx context.Context, owner *account, request waiter, deadline time.Time) (err error) {
+	request.granted = make(chan struct{})
+	q.addWaiterLocked(owner, &request)
+	q.dispatchLocked()
+	select {
+	case <-request.granted:
+		return nil
+	default:
+	}
+	q.mutex.Unlock()
+	err = waitForGrant(ctx, request.granted, deadline)
+	q.mutex.Lock()
+	if err == nil || !q.removeWaiterLocked(owner, &request) {
+		return nil
+	}
+	q.dispatchLocked()
+	return err
+}
+
+func waitForGrant(ctx context.Context, granted <-chan struct{}, deadline time.Time) error {
+	var expired <-chan time.Time
+	if !deadline.IsZero() {
+		timer := time.NewTimer(time.Until(deadline))
+		defer timer.Stop()
+		expired = timer.C
+	}
+	select {
+	case <-granted:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-expired:
+		return errTimeout
+	}
+}
+
+// getWorkDeadline returns the time at which work for ctx is refused, or zero.
+func getWorkDeadline(ctx context.Context) time.Time {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return deadline.Add(-deadlineMargin)
+	}
+	return time.Time{}
+}
+
+func newOverloadedError(format string, arguments ...any) error {
+	err := errcode.Errorf(errcode.Overloaded, format, arguments...)
+	err.RetryAfter = retryDelay
+	return err
+}

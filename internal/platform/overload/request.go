@@ -1,0 +1,88 @@
+package overload
+
+import "context"
+
+// Request is what one request holds on a node. The methods of a nil Request, that of background work, reserve nothing.
+type Request struct {
+	// Context is set by AttachTo.
+	context.Context
+	scheduler   *Scheduler
+	tenant      string
+	isForwarded bool
+	// admitted is nil after FinishProcessing.
+	admitted *account
+	memory   reservation
+}
+
+type requestKey struct{}
+
+// AdmitRequest waits until the node can start a client's request. The caller must call Close.
+func (s *Scheduler) AdmitRequest(ctx context.Context, tenant string) (*Request, error) {
+	return s.admitRequest(ctx, tenant, false)
+}
+
+// AdmitForwardedRequest is AdmitRequest for a part of a request that another node has admitted. It does not wait,
+// because two nodes could then wait for each other, and a refusal would waste the work of the other parts.
+func (s *Scheduler) AdmitForwardedRequest(ctx context.Context, tenant string) (*Request, error) {
+	return s.admitRequest(ctx, tenant, true)
+}
+
+func (s *Scheduler) admitRequest(ctx context.Context, tenant string, isForwarded bool) (*Request, error) {
+	admitted, err := s.gate.admitRequest(ctx, tenant, isForwarded)
+	if err != nil {
+		return nil, err
+	}
+	return &Request{scheduler: s, tenant: tenant, isForwarded: isForwarded, admitted: admitted}, nil
+}
+
+// AttachTo returns ctx with r, for GetRequest. It may be called once.
+func (r *Request) AttachTo(ctx context.Context) context.Context {
+	r.Context = ctx
+	return r
+}
+
+// GetRequest returns the Request that ctx derives from, or nil.
+func GetRequest(ctx context.Context) *Request {
+	request, _ := ctx.Value(requestKey{}).(*Request)
+	return request
+}
+
+// Value implements context.Context.
+func (r *Request) Value(key any) any {
+	if key == (requestKey{}) {
+		return r
+	}
+	return r.Context.Value(key)
+}
+
+// IsForwarded reports whether r comes from AdmitForwardedRequest.
+func (r *Request) IsForwarded() bool { return r != nil && r.isForwarded }
+
+// ReserveMemory waits, within ctx, until the request may allocate sizeBytes more. It is safe for concurrent use.
+func (r *Request) ReserveMemory(ctx context.Context, sizeBytes int) error {
+	if r == nil {
+		return nil
+	}
+	return r.scheduler.memory.growReservation(ctx, r.tenant, &r.memory, int64(sizeBytes))
+}
+
+// ResizeMemory makes the request's reservation sizeBytes. It waits, and can fail, only if that is an increase.
+func (r *Request) ResizeMemory(ctx context.Context, sizeBytes int) error {
+	if addedBytes := sizeBytes - int(r.scheduler.memory.getReservedBytes(&r.memory)); addedBytes > 0 {
+		return r.ReserveMemory(ctx, addedBytes)
+	}
+	r.scheduler.memory.shrinkReservation(&r.memory, int64(sizeBytes))
+	return nil
+}
+
+// FinishProcessing releases everything but retainedBytes of memory, which the response holds until it is sent.
+func (r *Request) FinishProcessing(retainedBytes int) {
+	if r.admitted != nil {
+		r.scheduler.gate.finishRequest(r.admitted)
+		r.admitted = nil
+	}
+	r.scheduler.memory.shrinkReservation(&r.memory, int64(retainedBytes))
+}
+
+// Close releases everything.
+func (r *Request) Close() { r.FinishProcessing(0) }

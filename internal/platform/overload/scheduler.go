@@ -1,0 +1,79 @@
+// Package overload divides the CPU and the memory of a node between tenants.
+//
+// Every resource is a fairQueue: what a tenant uses is charged to it, and what becomes free goes to the waiting
+// tenant that has the least. A Request holds its admission and its memory. A Meter charges the CPU time of
+// one computation. The only signal of overload is the delay of runnable goroutines, so waiting for a disk or a
+// network never causes a refusal. See journal/tenant-scheduling.md.
+//
+// Invariants:
+//  1. Computations longer than one quantum yield after every quantum. One tenant's occupy at most half of the
+//     processors, and those of all tenants one more.
+//  2. Memory is reserved before it is allocated. A tenant holds no more than remains free.
+//  3. Every wait and every metered computation ends before its context does, with errcode.Overloaded.
+package overload
+
+import (
+	"cmp"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	defaultMemoryBytes = 1 << 30
+	// defaultMaxRequestCount is 2 s of log failover at 16,000 requests per second.
+	defaultMaxRequestCount = 32_768
+)
+
+// Config holds the limits of a Scheduler. Zero fields get defaults.
+type Config struct {
+	// MemoryBytes bounds the memory of requests in progress.
+	MemoryBytes int64
+	// MaxRequestCount bounds the requests in progress. One tenant may have half of them.
+	MaxRequestCount int
+	// ProcessorCount defaults to GOMAXPROCS.
+	ProcessorCount int
+	// MeasureRunDelay replaces the measurement of how long a request that arrives now waits for a processor.
+	MeasureRunDelay func() time.Duration
+}
+
+// Scheduler is the accounting of one node. It is safe for concurrent use, and has no goroutine while it is idle.
+type Scheduler struct {
+	monitor    *delayMonitor
+	gate       gate
+	memory     memoryPool
+	processors processorPool
+}
+
+// NewScheduler returns an idle Scheduler.
+func NewScheduler(config Config, registerer prometheus.Registerer) *Scheduler {
+	processorCount := cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0))
+	s := &Scheduler{monitor: newDelayMonitor(config.MeasureRunDelay)}
+	s.gate.initialize(s.monitor, processorCount, cmp.Or(config.MaxRequestCount, defaultMaxRequestCount))
+	s.memory.initialize(cmp.Or(config.MemoryBytes, defaultMemoryBytes))
+	s.processors.initialize(max(1, processorCount/2))
+	s.registerMetrics(promauto.With(registerer))
+	return s
+}
+
+// GetReservedBytes returns the memory that requests in progress hold.
+func (s *Scheduler) GetReservedBytes() int64 { return s.memory.getTotalUsage() }
+
+// GetMeteredTime returns the CPU time that all Meters have charged.
+func (s *Scheduler) GetMeteredTime() time.Duration {
+	return time.Duration(s.processors.meteredTime.Load())
+}
+
+func (s *Scheduler) registerMetrics(factory promauto.Factory) {
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_http_in_flight_bytes", Help: "Memory reserved by requests in progress."},
+		func() float64 { return float64(s.GetReservedBytes()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "logvec_scheduler_long_work_seconds_total", Help: "CPU time of long computations of requests."},
+		func() float64 { return s.GetMeteredTime().Seconds() })
+	for resource, queue := range map[string]*fairQueue{"admission": &s.gate.fairQueue, "memory": &s.memory.fairQueue, "cpu": &s.processors.fairQueue} {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "logvec_scheduler_waiting_requests", Help: "Requests that wait for a resource.", ConstLabels: prometheus.Labels{"resource": resource},
+		}, func() float64 { return float64(queue.getWaiterCount()) })
+	}
+}

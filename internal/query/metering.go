@@ -1,0 +1,112 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
+)
+
+const (
+	// resultCopyCount counts a result, and either its RPC reply and frame or its decoded rows.
+	resultCopyCount = 3
+	// searchRowBytes is the memory of a search for each row that it is to return.
+	searchRowBytes = 64
+	// A read that took maxRepeatedWork sends its result even without a reservation, because a repetition could miss the
+	// deadline. The Meter's slots bound the rate of such reads.
+	maxRepeatedWork = time.Second
+
+	// These estimate the time to decode a filter, to look up an ID and to encode a result.
+	filterByteCost = 20 * time.Nanosecond
+	idLookupCost   = 300 * time.Nanosecond
+	resultByteCost = time.Nanosecond
+
+	reservationMessage = "result_bytes=%d needs a reservation"
+)
+
+// GetScheduler returns the accounting of this node's requests.
+func (s *Service) GetScheduler() *overload.Scheduler { return s.scheduler }
+
+// readWithReservation calls read, which runs op. If another node has a large result, that node only reports its size.
+// read is then called again once the request has reserved the memory.
+func readWithReservation(ctx context.Context, op *operation, read func() (answer, error)) (answer, error) {
+	request := overload.GetRequest(ctx)
+	if request != nil {
+		op.maxUnreservedBytes = overload.SmallAllocationBytes
+	}
+	answered, err := read()
+	if errcode.GetCode(err) != errcode.ReservationRequired {
+		return answered, err
+	}
+	var sizeBytes int
+	coded, _ := errors.AsType[*errcode.Error](err)
+	if _, err := fmt.Sscanf(coded.Message, reservationMessage, &sizeBytes); err != nil {
+		return answer{}, fmt.Errorf("parse reply=%q: %w", coded.Message, err)
+	}
+	if err := request.ReserveMemory(ctx, resultCopyCount*sizeBytes); err != nil {
+		return answer{}, err
+	}
+	op.maxUnreservedBytes = 0
+	return read()
+}
+
+// admitAndExecuteOperation runs another node's operation.
+func (s *Service) admitAndExecuteOperation(ctx context.Context, op *operation) (answer, error) {
+	request, err := s.scheduler.AdmitForwardedRequest(ctx, op.key.Collection.Tenant)
+	if err != nil {
+		return answer{}, err
+	}
+	defer request.Close()
+	return s.executeOperation(request.AttachTo(ctx), op)
+}
+
+// meteredRead charges the CPU time and the memory of one read of tables.
+type meteredRead struct {
+	overload.Meter
+	op *operation
+	// admissionErr is the last error of admitResult.
+	admissionErr error
+}
+
+func (s *Service) startMeteredRead(ctx context.Context, op *operation) *meteredRead {
+	read := &meteredRead{op: op}
+	read.Start(ctx, s.scheduler, op.key.Collection.Tenant)
+	return read
+}
+
+// prepareRead charges what the operation itself determines, and decodes its filter. rowCount is that of the tables.
+func (r *meteredRead) prepareRead(rowCount int) (*filter.Filter, error) {
+	op := r.op
+	if err := r.ReserveMemory(len(op.vectors) * min(op.limit, rowCount) * searchRowBytes); err != nil {
+		return nil, err
+	}
+	if err := r.Charge(time.Duration(len(op.Filter))*filterByteCost + time.Duration(len(op.IDs))*idLookupCost); err != nil {
+		return nil, err
+	}
+	decoded, err := filter.Decode(op.Filter)
+	if err != nil {
+		return nil, errcode.Errorf(errcode.InvalidArgument, "decode filter: %v", err)
+	}
+	return decoded, nil
+}
+
+// admitResult is a table.AdmitResultFunc.
+func (r *meteredRead) admitResult(sizeBytes int) error {
+	op := r.op
+	if op.maxUnreservedBytes > 0 && sizeBytes > op.maxUnreservedBytes && overload.GetRequest(&r.Meter).IsForwarded() && r.GetUsedTime() < maxRepeatedWork {
+		if len(op.partitions) > 0 {
+			sizeBytes = min(MaxResultBytes, sizeBytes<<op.partitionBits/len(op.partitions))
+		}
+		r.admissionErr = errcode.Errorf(errcode.ReservationRequired, reservationMessage, sizeBytes)
+	} else if r.admissionErr = r.ReserveMemory(resultCopyCount * sizeBytes); r.admissionErr == nil {
+		r.admissionErr = r.Charge(time.Duration(sizeBytes) * resultByteCost)
+	}
+	return r.admissionErr
+}
+
+// isRefused reports whether the read ended for a reason other than its tables.
+func (r *meteredRead) isRefused() bool { return r.admissionErr != nil || r.GetError() != nil }
