@@ -1,11 +1,11 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -31,28 +31,36 @@ type stagedOperation struct {
 // are skipped, and a gap is an error. After an error the table is at a batch boundary, and the call can
 // be repeated. batches is not retained.
 func (t *Table) ApplyBatches(ctx context.Context, startOffset collection.Offset, batches []byte) error {
-	if len(batches) == 0 && startOffset <= t.GetOffset() {
-		return nil
-	}
-	locked, err := t.lockWriter(ctx)
-	if err != nil {
-		return err
-	}
-	defer t.unlockWriter(locked)
-	if batches, err = skipAppliedBatches(batches, startOffset, locked.offset); err != nil {
-		return err
-	}
-	for current := locked; len(batches) > 0; {
-		next := current.cloneVersion()
-		if batches, err = next.applyGroup(ctx, &t.config, batches); err != nil {
+	for len(batches) > 0 || startOffset > t.GetOffset() {
+		locked, err := t.lockWriter(ctx)
+		if err != nil {
 			return err
 		}
-		if err := t.publishVersion(current, next); err != nil {
+		if batches, err = skipAppliedBatches(batches, startOffset, locked.offset); err != nil || len(batches) == 0 {
+			t.unlockWriter(locked)
 			return err
 		}
-		current = next
+		startOffset = locked.offset
+		if first, remaining, readErr := record.ReadBatch(batches); readErr == nil && first.HasFilter() {
+			err = t.foldFilterDetached(ctx, locked, batches[:len(batches)-len(remaining)])
+		} else if remaining, err = t.foldGroup(ctx, locked, batches); len(remaining) == 0 {
+			return err
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// foldGroup publishes a non-empty prefix of batches, unlocks the writer, and returns the other batches.
+func (t *Table) foldGroup(ctx context.Context, locked *version, batches []byte) (remaining []byte, err error) {
+	defer t.unlockWriter(locked)
+	next := locked.cloneVersion()
+	if remaining, err = next.applyGroup(ctx, &t.config, batches); err != nil {
+		return nil, err
+	}
+	return remaining, t.publishVersion(locked, next)
 }
 
 // SkipOffsets advances the table to the end of offsets if it is within them. The log must have no operation on
@@ -204,7 +212,15 @@ func getInheritedColumns(operand *record.Record) segment.Columns {
 	return columns
 }
 
-// applyOperation returns the bytes that it copied from a replaced row.
+// getUnchangedColumns returns the columns that a merge of operand leaves as they are.
+func getUnchangedColumns(operand *record.Record) segment.Columns {
+	if operand.Metadata != nil {
+		return getInheritedColumns(operand) &^ segment.ColumnMetadata.GetMask()
+	}
+	return getInheritedColumns(operand)
+}
+
+// applyOperation returns the bytes that it inherited from a replaced row.
 func (v *version) applyOperation(config *Config, s *scratch, operationIndex int) int {
 	staged := &s.operations[operationIndex]
 	location, isPresent := staged.segmentRow, staged.isInSegment
@@ -212,6 +228,7 @@ func (v *version) applyOperation(config *Config, s *scratch, operationIndex int)
 		location, isPresent = v.findLiveRow(staged.hash, staged.operand.ID, v.segmentCount, len(v.parts))
 	}
 	var current record.Record
+	var inherited inheritance
 	insertionOffset := staged.offset
 	switch record.GetEffect(staged.operation, isPresent) {
 	case record.EffectNone:
@@ -226,13 +243,14 @@ func (v *version) applyOperation(config *Config, s *scratch, operationIndex int)
 			return 0
 		}
 		p.removeRow(location.row, staged.offset, config.HistoryDuration > 0)
+		inherited = inheritance{p, location.row, getUnchangedColumns(&staged.operand)}
 	case record.EffectInsert:
 	}
 	merged := record.MergeRecord(&current, &staged.operand, s.metadata)
 	if merged.Metadata != nil {
 		s.metadata = merged.Metadata
 	}
-	v.appendRow(config.Space, &merged, staged.hash, insertionOffset, staged.offset)
+	v.appendRow(config.Space, &merged, inherited, staged.hash, insertionOffset, staged.offset)
 	return getInheritedSize(&current)
 }
 
@@ -240,29 +258,4 @@ func (v *version) deleteRow(config *Config, location rowLocation, offset collect
 	p := &v.parts[location.partIndex]
 	p.removeRow(location.row, offset, config.HistoryDuration > 0)
 	v.logDeletion(offset, p.getValue(location.row, segment.ColumnID))
-}
-
-func (v *version) applyDeleteWhere(ctx context.Context, config *Config, s *scratch, batch *record.Batch) error {
-	var selector Selector
-	var err error
-	if selector.Filter, err = filter.Decode(batch.Filter); err != nil {
-		return err
-	}
-	if batch.RecordCount > 0 {
-		selector.IDs = make([][]byte, 0, batch.RecordCount)
-		for _, candidate := range batch.IterateRecords() {
-			selector.IDs = append(selector.IDs, candidate.ID)
-		}
-	}
-	selections, err := v.selectRows(ctx, s, &selector)
-	if err != nil {
-		return err
-	}
-	for partIndex := range selections {
-		for row := range selections[partIndex].iterateRows() {
-			v.deleteRow(config, rowLocation{uint32(partIndex), row}, v.offset)
-		}
-	}
-	v.offset++
-	return nil
 }

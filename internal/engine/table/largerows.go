@@ -4,10 +4,11 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/segment"
 )
 
-// Each merge copies its row, so a stream of tiny updates of a large row leaves dead copies that no limit on
-// the log counts. These limits apply to one memtable, and rows of up to 2 KiB reach none of them.
+// Each merge copies its row's vector and metadata, so a stream of tiny updates leaves dead copies that no limit on
+// the log counts. These limits apply to one memtable.
 const (
 	// deadByteCheckInterval is the size of the rows that die between two checks.
 	deadByteCheckInterval = 16 << 20
@@ -17,23 +18,44 @@ const (
 	maxHistoryBytes = 128 << 20
 )
 
-func (r *memtableRow) getArenaBytes() int {
-	return int(r.idSize) + int(r.metadataSize) + int(max(r.documentSize, 0)) + int(max(r.uriSize, 0))
+// getCopiedBytes returns the size of a row's values that a rewrite copies.
+func (m *memtable) getCopiedBytes(row uint32) int {
+	if m.vectors == nil {
+		return m.rows[row].getArenaBytes()
+	}
+	return m.rows[row].getArenaBytes() + len(m.getValue(row, segment.ColumnVector))
 }
 
-// measureRows returns the arena bytes of a memtable's live rows, dead rows, and the dead rows in its history.
-func (p *part) measureRows() (liveBytes, deadBytes, historyBytes int) {
-	for row := range uint32(p.rowCount) {
-		if sizeBytes := p.memtable.rows[row].getArenaBytes(); p.dead.containsRow(row) {
-			deadBytes += sizeBytes
-		} else {
-			liveBytes += sizeBytes
+// getRowBytes includes large values, which other rows may share.
+func (m *memtable) getRowBytes(row uint32) int {
+	byteCount := m.getCopiedBytes(row)
+	for _, size := range m.rows[row].valueSizes {
+		if size >= minLargeValueBytes {
+			byteCount += int(size)
 		}
 	}
-	for _, removal := range p.history {
-		historyBytes += p.memtable.rows[removal.row].getArenaBytes()
+	return byteCount
+}
+
+// measureRows returns the memory of the rows for which isIncluded is true, and the part of it that a rewrite copies.
+func (m *memtable) measureRows(isIncluded func(row uint32) bool) (totalBytes, copiedBytes int) {
+	for row := range uint32(len(m.rows)) {
+		if isIncluded(row) {
+			copiedBytes += m.getCopiedBytes(row)
+		}
 	}
-	return liveBytes, deadBytes, historyBytes
+	return copiedBytes + m.sumLargeValueBytes(isIncluded), copiedBytes
+}
+
+func (p *part) isLiveRow(row uint32) bool { return !p.dead.containsRow(row) }
+
+// getReadablePredicate returns a test for the rows that are live or in the part's history.
+func (p *part) getReadablePredicate() func(row uint32) bool {
+	isInHistory := make(map[uint32]bool, len(p.history))
+	for _, removal := range p.history {
+		isInHistory[removal.row] = true
+	}
+	return func(row uint32) bool { return p.isLiveRow(row) || isInHistory[row] }
 }
 
 // reclaimLargeRows rewrites the memtables whose unreadable rows outweigh the others, which copies at most
@@ -45,11 +67,12 @@ func (v *version) reclaimLargeRows(space collection.Space) {
 			continue
 		}
 		p.uncheckedDeadBytes = 0
-		liveBytes, deadBytes, historyBytes := p.measureRows()
-		if historyBytes > maxHistoryBytes {
-			v.historyOffset, p.history, historyBytes = v.offset, nil, 0
+		liveBytes, liveCopiedBytes := p.memtable.measureRows(p.isLiveRow)
+		keptBytes, copiedBytes := p.memtable.measureRows(p.getReadablePredicate())
+		if keptBytes-liveBytes > maxHistoryBytes {
+			v.historyOffset, p.history, keptBytes, copiedBytes = v.offset, nil, liveBytes, liveCopiedBytes
 		}
-		if deadBytes-historyBytes < max(minReclaimedBytes, liveBytes+historyBytes) {
+		if totalBytes, _ := p.memtable.measureRows(func(uint32) bool { return true }); totalBytes-keptBytes < max(minReclaimedBytes, copiedBytes) {
 			continue
 		}
 		if *p = p.rewriteMemtable(v.createVectorSet(space)); p.rowCount == 0 {

@@ -2,15 +2,19 @@ package table_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 const largeRowBytes, largeRowUpdateCount = 4 << 20, 100
@@ -21,7 +25,9 @@ func makeCounterMetadata(value int) record.Metadata {
 
 // makeLargeRowUpdates returns many small rows, so that few rows are dead by count, and then single updates of one large row.
 func makeLargeRowUpdates(separator []byte) (batches []byte, rowCount int) {
-	rows := []record.Record{{ID: []byte("large"), Vector: []float32{1}, Document: make([]byte, largeRowBytes)}}
+	rows := []record.Record{{ID: []byte("large"), Vector: []float32{1}, Metadata: record.AppendMetadata(nil, []record.Field{
+		{Key: []byte("text"), Value: record.AppendStringValue(nil, make([]byte, largeRowBytes))},
+	})}}
 	for index := range 5000 {
 		rows = append(rows, record.Record{ID: makeInt(index), Vector: []float32{2}})
 	}
@@ -97,4 +103,91 @@ func TestCompactionReclaimsDeadCopiesOfALargeRow(t *testing.T) {
 	}
 	stored.commitSegment(entry, output.Bytes(), 0, 0)
 	requireLastUpdate(t, stored.loadTable(t), rowCount)
+}
+
+func makeCounterUpdates(rowCount, counter int) []byte {
+	updates := make([]record.Record, rowCount)
+	for index := range updates {
+		updates[index] = record.Record{ID: makeInt(index), Metadata: makeCounterMetadata(counter)}
+	}
+	return appendBatch(nil, record.OperationUpdate, nil, updates...)
+}
+
+func makeInserts(rowCount int, template record.Record) []byte {
+	rows := slices.Repeat([]record.Record{template}, rowCount)
+	for index := range rows {
+		rows[index].ID = makeInt(index)
+	}
+	return appendBatch(nil, record.OperationAdd, nil, rows...)
+}
+
+func TestDeadCopiesOfVectorsAreReclaimed(t *testing.T) {
+	const rowCount, dimension, roundCount = 1100, 4096, 25
+	stored := newStoredCollection()
+	stored.flushIndexed(t, makeInserts(rowCount, record.Record{Vector: slices.Repeat([]float32{1}, dimension)}))
+	rows := stored.loadTable(t)
+	for round := range roundCount {
+		requireNoError(t, rows.ApplyBatches(t.Context(), rows.GetOffset(), makeCounterUpdates(rowCount, round)))
+		if copyCount := rows.GetMemoryBytes() / (4 * dimension * rowCount); copyCount > 8 {
+			t.Fatalf("round=%d: the table has the size of %d copies of its vectors", round, copyCount)
+		}
+	}
+}
+
+func TestSmallUpdatesShareLargeDocuments(t *testing.T) {
+	const rowCount = 6
+	document := bytes.Repeat([]byte("x"), largeRowBytes)
+	stored := newStoredCollection()
+	stored.config.HistoryDuration = time.Hour
+	stored.flushIndexed(t, makeInserts(rowCount, record.Record{Vector: []float32{1}, Document: document}))
+	rows := stored.loadTable(t)
+	requireNoError(t, rows.ApplyBatches(t.Context(), rows.GetOffset(), makeCounterUpdates(rowCount, 0)))
+	for round := range 3 {
+		// The table stays one batch ahead of a merge that replaces every segment.
+		requireNoError(t, rows.ApplyBatches(t.Context(), rows.GetOffset(), makeCounterUpdates(rowCount, round+1)))
+		stored.compactSegments(t, 0, 1, makeCounterUpdates(rowCount, round))
+		requireNoError(t, rows.ApplyManifest(t.Context(), &stored.manifest))
+		if memoryBytes, fileCount := rows.GetMemoryBytes(), stored.store.OpenFileCount.Load(); memoryBytes > largeRowBytes/4 || fileCount != 1 {
+			t.Fatalf("round=%d: memory_bytes=%d, open_file_count=%d", round, memoryBytes, fileCount)
+		}
+		if count := countRows(t, rows, table.Selector{Filter: filter.NewDocumentContains(document)}); count != rowCount {
+			t.Fatalf("round=%d: %d rows have their document, expected %d", round, count, rowCount)
+		}
+	}
+}
+
+func TestFoldOfALoggedFilterOutlivesItsReader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stored := newStoredCollection()
+		stored.flushIndexed(t, makeInserts(6, record.Record{Vector: []float32{1}, Document: make([]byte, largeRowBytes)}))
+		stored.config.Fetcher = slowFetcher{stored.store}
+		rows := stored.loadTable(t)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		batch := appendBatch(nil, record.OperationDeleteWhere, filter.NewDocumentContains([]byte{0}))
+		if err := rows.ApplyBatches(ctx, rows.GetOffset(), batch); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("err=%v, expected the reader's deadline", err)
+		}
+		clear(batch)
+		if time.Sleep(10 * time.Minute); rows.GetRowCount() != 0 {
+			t.Errorf("row_count=%d, expected the delete to be applied", rows.GetRowCount())
+		}
+	})
+}
+
+// slowFetcher opens files whose fetches take one second, unless their context ends.
+type slowFetcher struct{ table.Fetcher }
+
+type slowFile struct{ table.File }
+
+func (f slowFetcher) OpenFile(object collection.ObjectID, position, length int64) (table.File, error) {
+	file, err := f.Fetcher.OpenFile(object, position, length)
+	return slowFile{file}, err
+}
+
+func (f slowFile) FetchRange(ctx context.Context, position, length int64) error {
+	if !clock.SleepFor(ctx, time.Second) {
+		return ctx.Err()
+	}
+	return f.File.FetchRange(ctx, position, length)
 }

@@ -156,6 +156,9 @@ func (t *Table) installSegments(ctx context.Context, change *manifestChange) err
 	} else {
 		change.catchUp(current)
 		next.replaceSegments(change.parts, indexedOffset)
+		if err := next.rebindLargeValues(ctx); err != nil {
+			return err
+		}
 	}
 	retainSegments(next.getSegmentParts())
 	if err := t.publishVersion(current, next); err != nil {
@@ -198,7 +201,7 @@ func (v *version) copySegmentsToMemtable(space collection.Space, segmentParts []
 		for row := range uint32(p.rowCount) {
 			if !p.dead.containsRow(row) {
 				stored := p.getRecord(row, segment.AllColumns)
-				v.appendRow(space, &stored, collection.HashRecordID(stored.ID), p.getInsertionOffset(row), v.offset-1)
+				v.appendRow(space, &stored, inheritance{}, collection.HashRecordID(stored.ID), p.getInsertionOffset(row), v.offset-1)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"hash/maphash"
+	"slices"
 	"sort"
 	"unsafe"
 
@@ -27,10 +28,13 @@ type memtable struct {
 	vectors         *index.Set
 	borrowedVectors [][]float32
 	rows            []memtableRow
-	// arena holds the ID, metadata, document and URI of each row, contiguously and in that order.
+	// arena holds the ID, metadata, document and URI of each row, contiguously and in that order, except large values.
 	arena                     [][]byte
 	arenaSize, lastBlockBytes int
 	expectedRowCount          int
+	// largeValues is in ascending row order. largeValueBytes is its size on the heap.
+	largeValues     []largeValue
+	largeValueBytes int
 	// rows, ids and keyColumns have the same capacity.
 	ids        idTable
 	keyColumns keyColumns
@@ -39,9 +43,23 @@ type memtable struct {
 type memtableRow struct {
 	insertionOffset, writeOffset collection.Offset
 	block, position              uint32
-	idSize, metadataSize         uint32
-	// documentSize and uriSize are -1 for an absent value.
-	documentSize, uriSize int32
+	idSize                       uint32
+	// valueSizes is parallel to valueColumns, and has -1 for an absent value.
+	valueSizes [len(valueColumns)]int32
+}
+
+var valueColumns = [...]segment.Column{segment.ColumnMetadata, segment.ColumnDocument, segment.ColumnURI}
+
+// getArenaSize returns the bytes that a value of size takes in the arena.
+func getArenaSize(size int32) int {
+	if size < 0 || size >= minLargeValueBytes {
+		return 0
+	}
+	return int(size)
+}
+
+func (r *memtableRow) getArenaBytes() int {
+	return int(r.idSize) + getArenaSize(r.valueSizes[0]) + getArenaSize(r.valueSizes[1]) + getArenaSize(r.valueSizes[2])
 }
 
 // newMemtable returns an empty memtable with room for about expectedRowCount rows.
@@ -69,9 +87,17 @@ func getOptionalSize(value []byte) int32 {
 	return int32(len(value))
 }
 
-// appendRow copies stored, whose ID has the given hash.
-func (m *memtable) appendRow(stored *record.Record, hash uint64, insertionOffset, writeOffset collection.Offset) {
-	size := len(stored.ID) + len(stored.Metadata) + len(stored.Document) + len(stored.URI)
+// appendRow copies stored, whose ID has the given hash, except for the large values that it inherits.
+func (m *memtable) appendRow(stored *record.Record, inherited inheritance, hash uint64, insertionOffset, writeOffset collection.Offset) {
+	values := [...][]byte{stored.Metadata, stored.Document, stored.URI}
+	added := memtableRow{insertionOffset: insertionOffset, writeOffset: writeOffset, idSize: uint32(len(stored.ID))}
+	for index, value := range values {
+		added.valueSizes[index] = getOptionalSize(value)
+	}
+	if len(stored.Metadata) == 0 {
+		added.valueSizes[0] = -1
+	}
+	size := added.getArenaBytes()
 	if len(m.arena) == 0 || m.lastBlockBytes+size > len(m.arena[len(m.arena)-1]) {
 		blockSize := max(size, min(max(minArenaBlockSize, m.arenaSize/4, min(size, minArenaBlockSize)*(m.expectedRowCount-len(m.rows))), maxArenaBlockSize))
 		m.arena = append(m.arena, make([]byte, blockSize))
@@ -81,15 +107,16 @@ func (m *memtable) appendRow(stored *record.Record, hash uint64, insertionOffset
 		m.reserveRows(len(m.rows))
 	}
 	block := m.arena[len(m.arena)-1]
-	m.rows = append(m.rows, memtableRow{
-		insertionOffset: insertionOffset, writeOffset: writeOffset,
-		block: uint32(len(m.arena) - 1), position: uint32(m.lastBlockBytes),
-		idSize: uint32(len(stored.ID)), metadataSize: uint32(len(stored.Metadata)),
-		documentSize: getOptionalSize(stored.Document), uriSize: getOptionalSize(stored.URI),
-	})
-	for _, value := range [...][]byte{stored.ID, stored.Metadata, stored.Document, stored.URI} {
-		m.lastBlockBytes += copy(block[m.lastBlockBytes:], value)
+	added.block, added.position = uint32(len(m.arena)-1), uint32(m.lastBlockBytes)
+	m.lastBlockBytes += copy(block[m.lastBlockBytes:], stored.ID)
+	for index, value := range values {
+		if len(value) >= minLargeValueBytes {
+			m.appendLargeValue(valueColumns[index], value, inherited)
+		} else {
+			m.lastBlockBytes += copy(block[m.lastBlockBytes:], value)
+		}
 	}
+	m.rows = append(m.rows, added)
 	if m.vectors != nil {
 		m.vectors.Append(stored.Vector)
 	} else {
@@ -111,18 +138,15 @@ func (m *memtable) getValue(row uint32, column segment.Column) []byte {
 	stored := &m.rows[row]
 	start, size := int(stored.position), int(stored.idSize)
 	if column != segment.ColumnID {
-		start, size = start+size, int(stored.metadataSize)
-		if column != segment.ColumnMetadata {
-			start, size = start+size, int(stored.documentSize)
-			if column != segment.ColumnDocument {
-				start, size = start+max(size, 0), int(stored.uriSize)
-			}
-		} else if size == 0 {
-			return nil
+		index := 0
+		for start += size; valueColumns[index] != column; index++ {
+			start += getArenaSize(stored.valueSizes[index])
 		}
-	}
-	if size < 0 {
-		return nil
+		if size = int(stored.valueSizes[index]); size < 0 {
+			return nil
+		} else if size >= minLargeValueBytes {
+			return slices.Clip(m.findLargeValue(row, column).data)
+		}
 	}
 	return m.arena[stored.block][start : start+size : start+size]
 }
@@ -144,5 +168,5 @@ func (m *memtable) countRowsBefore(offset collection.Offset) int {
 
 func (m *memtable) getMemoryBytes() int64 {
 	return m.vectors.GetMemorySize() + int64(int(unsafe.Sizeof(*m))+cap(m.rows)*int(unsafe.Sizeof(memtableRow{}))+
-		24*cap(m.arena)+m.arenaSize+m.ids.getMemoryBytes()+m.keyColumns.getMemoryBytes())
+		24*cap(m.arena)+m.arenaSize+cap(m.largeValues)*int(unsafe.Sizeof(largeValue{}))+m.largeValueBytes+m.ids.getMemoryBytes()+m.keyColumns.getMemoryBytes())
 }

@@ -97,7 +97,7 @@ func (p *part) removeRow(row uint32, offset collection.Offset, keepsHistory bool
 		return
 	}
 	if p.memtable != nil {
-		p.uncheckedDeadBytes += p.memtable.rows[row].getArenaBytes()
+		p.uncheckedDeadBytes += p.memtable.getRowBytes(row)
 	}
 	if keepsHistory {
 		p.history = append(p.history, rowRemoval{offset, row})
@@ -140,8 +140,9 @@ func (p *part) rewriteMemtable(vectors *index.Set) part {
 			rewritten.dead.addRow(rewrittenRow)
 		}
 		stored, offsets := p.getRecord(row, segment.AllColumns), &p.memtable.rows[row]
-		rewritten.memtable.appendRow(&stored, collection.HashRecordID(stored.ID), offsets.insertionOffset, offsets.writeOffset)
+		rewritten.memtable.appendRow(&stored, inheritance{p, row, segment.AllColumns}, collection.HashRecordID(stored.ID), offsets.insertionOffset, offsets.writeOffset)
 	}
+	rewritten.memtable.largeValueBytes = rewritten.memtable.sumLargeValueBytes(func(uint32) bool { return true })
 	return rewritten
 }
 
