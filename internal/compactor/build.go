@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,9 @@ import (
 
 // maxSplitConcurrency bounds the partitions that one merge job builds at once, each with about 0.2 GB of memory.
 const maxSplitConcurrency = 4
+
+// packTaskTimeout fails a merge that shares its job. The shard repeats it in ever smaller jobs, and finally alone.
+const packTaskTimeout = 5 * time.Second
 
 // segmentPlan is one output segment of a task.
 type segmentPlan struct {
@@ -170,11 +174,14 @@ func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
 		if plan.input.Err != nil || ctx.Err() != nil {
 			continue
 		}
-		entry, err := r.buildSegment(ctx, &plan, fetcher, segmentCaches{}, pack)
+		entry, err := r.buildPackSegment(ctx, &plan, fetcher, pack)
 		segments := &r.output.Segments[plan.inputIndex]
 		if *segments = append(*segments, entry); err != nil {
 			*segments, plan.input.Err = nil, err
 		}
+	}
+	if r.job.Class == shard.ClassFlush {
+		r.mergePacer.recordFlush(pack.GetSize())
 	}
 	if pack.GetSize() > 0 {
 		r.output.BlobSizes = []uint64{uint64(pack.GetSize())}
@@ -184,6 +191,26 @@ func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
 	}
 	r.logTaskFailures()
 	return nil
+}
+
+// buildPackSegment keeps one collection from delaying the others of its pack.
+func (r *jobRun) buildPackSegment(ctx context.Context, plan *segmentPlan, fetcher table.Fetcher, pack *outputBlob) (collection.Segment, error) {
+	if r.job.Class == shard.ClassFlush {
+		// Only a logged filter makes a first flush cost more than its size.
+		if plan.input.Kind == shard.TaskFlushIndexed && record.ContainsFilter(plan.input.Batches) {
+			plan.input.Kind = shard.TaskFlushDelta
+		}
+		return r.buildSegment(ctx, plan, fetcher, segmentCaches{}, pack)
+	}
+	taskContext := ctx
+	if len(r.job.Inputs) > 1 {
+		var cancel context.CancelFunc
+		taskContext, cancel = context.WithTimeout(ctx, packTaskTimeout)
+		defer cancel()
+	}
+	entry, err := r.buildSegment(taskContext, plan, fetcher, segmentCaches{}, pack)
+	r.mergePacer.waitAfterWrite(ctx, int64(entry.Length))
+	return entry, err
 }
 
 // writeBlobs streams each segment into its own blob. Any failure fails the job, so that the

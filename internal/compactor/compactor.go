@@ -1,5 +1,6 @@
 // Package compactor runs the jobs of the collections service: flushes, merges, pack rewrites and object
-// deletion. It has no state. Any compactor pulls from any shard, and the shard decides what is due.
+// deletion. It has no state. The shard decides what is due, and any compactor can run any job. The placement map decides
+// which shards a compactor asks.
 //
 // Invariants:
 //
@@ -14,7 +15,6 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -45,6 +45,17 @@ const (
 	StepCommitted
 )
 
+// Scopes holds the shards that a compactor asks for jobs. It and its elements are immutable.
+type Scopes map[statemachine.ShardID]*shard.JobScope
+
+func newFullScopes(shardCount int) Scopes {
+	scopes := Scopes{}
+	for index := range shardCount {
+		scopes[statemachine.ShardID(index+1)] = &shard.JobScope{}
+	}
+	return scopes
+}
+
 // Config configures a Compactor. Log, Store and Cache are required.
 type Config struct {
 	Log   statemachine.Client
@@ -57,11 +68,15 @@ type Config struct {
 	// ShouldCacheOutput, if not nil, selects the collections whose new segments are also written to Cache, for a query
 	// role that shares it. Neither that role nor a later merge then reads them from the object store.
 	ShouldCacheOutput func(collection.ID) bool
+	// GetScopes returns the shards to ask, and for which jobs. It is called often and concurrently. The default is all
+	// jobs of all shards.
+	GetScopes func() Scopes
+	// SharesMachine limits the jobs on small collections to what the load needs, because requests use the same cores.
+	SharesMachine bool
 	// Concurrency is the number of cores to plan for. The default is GOMAXPROCS.
 	Concurrency int
-	// MergeRate, if not 0, runs one pack merge at a time and limits their output to this many bytes per second.
-	// Busy collections reach their merges together, which delays the requests of nodes on the same cores. It is
-	// off because a compactor with its own cores should use them; `logvec up` sets it (journal/hot-path.md).
+	// MergeRate, if not 0, limits the output of pack merges to this many bytes per second. It is off because SharesMachine
+	// derives a rate from the load, and a compactor with its own cores should use them (journal/compaction-placement.md).
 	MergeRate int64
 	// PollInterval overrides the poll interval that each shard suggests.
 	PollInterval time.Duration
@@ -80,6 +95,7 @@ const (
 	failureDelay = 500 * time.Millisecond
 	// yieldDelay is two polls of a shard that drains a bulk load, in which another compactor can take the job.
 	yieldDelay             = 50 * time.Millisecond
+	scopeInterval          = 500 * time.Millisecond
 	segmentReleaseInterval = 5 * time.Second
 )
 
@@ -98,6 +114,7 @@ type Compactor struct {
 	// mergeSpace has mergeSpaceBytes units: the part of the disk cache that the inputs of large merges may fill.
 	mergeSpace      *semaphore.Weighted
 	mergeSpaceBytes int64
+	mergePacer      *mergePacer
 	uncachedBuilds  *semaphore.Weighted
 	cancel          context.CancelFunc
 	goroutines      sync.WaitGroup
@@ -105,9 +122,12 @@ type Compactor struct {
 
 // getSlotCount bounds the jobs of a class, and so the memory: a pack job holds up to 64 MiB, and a drain
 // job a fifth of the backlog limit. Pack jobs mostly wait for the network, so they exceed the cores.
-func getSlotCount(class shard.JobClass, concurrency int) int {
-	switch class {
+func getSlotCount(class shard.JobClass, config *Config) int {
+	switch concurrency := config.Concurrency; class {
 	case shard.ClassFlush, shard.ClassPackMerge:
+		if config.SharesMachine || config.MergeRate > 0 && class == shard.ClassPackMerge {
+			return 4
+		}
 		return min(2+2*concurrency, 12)
 	case shard.ClassDrain:
 		return min(3+concurrency/2, 8)
@@ -123,25 +143,24 @@ func Start(config Config) *Compactor {
 	config.Concurrency = cmp.Or(config.Concurrency, runtime.GOMAXPROCS(0))
 	config.SweepInterval = cmp.Or(config.SweepInterval, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.GetScopes == nil {
+		scopes := newFullScopes(config.Log.GetShardCount())
+		config.GetScopes = func() Scopes { return scopes }
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Compactor{config: config, shards: shard.NewClient(config.Log), metrics: newMetrics(config.Registerer), cancel: cancel}
 	for class := range shard.ClassCount {
-		c.slots[class] = make(chan struct{}, getSlotCount(class, config.Concurrency))
+		c.slots[class] = make(chan struct{}, getSlotCount(class, &config))
 	}
 	// The rest of the cache holds the ID sections against which flushes resolve their operations.
 	_, capacityBytes := config.Cache.GetUsage()
 	c.mergeSpaceBytes = capacityBytes / 4 * 3
 	c.mergeSpace, c.uncachedBuilds = semaphore.NewWeighted(c.mergeSpaceBytes), semaphore.NewWeighted(maxUncachedBuildCount)
-	if config.MergeRate > 0 {
-		c.slots[shard.ClassPackMerge] = make(chan struct{}, 1)
-	}
+	c.mergePacer = newMergePacer(&config)
 	for range config.Log.GetShardCount() {
 		c.packReadSlots = append(c.packReadSlots, make(chan struct{}, 1))
 	}
-	for index := range config.Log.GetShardCount() {
-		poller := &shardPoller{Compactor: c, shardID: statemachine.ShardID(index + 1), wakeup: make(chan struct{}, 1)}
-		c.goroutines.Go(func() { poller.pollShard(ctx) })
-	}
+	c.goroutines.Go(func() { c.followScopes(ctx) })
 	c.goroutines.Go(func() { c.sweepOrphans(ctx) })
 	c.goroutines.Go(func() {
 		for clock.SleepFor(ctx, segmentReleaseInterval) {
@@ -157,82 +176,4 @@ func (c *Compactor) Close() {
 	c.cancel()
 	c.goroutines.Wait()
 	c.openSegments.Close()
-}
-
-type shardPoller struct {
-	*Compactor
-	shardID statemachine.ShardID
-	// isAcquiring is set while a goroutine waits for a slot or a job of that class.
-	isAcquiring [shard.ClassCount]atomic.Bool
-	wakeup      chan struct{}
-}
-
-func (p *shardPoller) pollShard(ctx context.Context) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-timer.C:
-		case <-p.wakeup:
-		}
-		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
-		due, err := p.shards.GetDueClasses(pollContext, p.shardID, p.held.listEnds()...)
-		cancel()
-		if err != nil {
-			p.config.Logger.Debug("poll failed", "shard", p.shardID, "error", err)
-			timer.Reset(failureDelay)
-			continue
-		}
-		for _, class := range due.Classes {
-			if class < shard.ClassCount && p.isAcquiring[class].CompareAndSwap(false, true) {
-				p.goroutines.Go(func() { p.acquireAndRun(ctx, class) })
-			}
-		}
-		timer.Reset(cmp.Or(p.config.PollInterval, due.PollDelay))
-	}
-}
-
-func (p *shardPoller) requestPoll() {
-	select {
-	case p.wakeup <- struct{}{}:
-	default:
-	}
-}
-
-// shouldYieldJob keeps the flushes of a bulk load and large merges on different compactors if there are several.
-// A merge moves gigabytes over the network, and a flush that it delays makes the backlog grow.
-func (c *Compactor) shouldYieldJob(class shard.JobClass) bool {
-	if len(c.held.listEnds()) > 0 {
-		return class == shard.ClassLargeMerge
-	}
-	return class == shard.ClassDrain && len(c.slots[shard.ClassLargeMerge]) > 0
-}
-
-func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
-	select {
-	case <-ctx.Done():
-		return
-	case p.slots[class] <- struct{}{}:
-	}
-	defer func() { <-p.slots[class] }()
-	if p.shouldYieldJob(class) {
-		clock.SleepFor(ctx, yieldDelay)
-	}
-	// If the outcome is unknown, the job's lease expires.
-	job, err := p.shards.AcquireJob(ctx, p.shardID, class, p.held.listEnds()...)
-	p.isAcquiring[class].Store(false)
-	if job == nil {
-		if err != nil {
-			p.config.Logger.Debug("acquire failed", "shard", p.shardID, "class", class, "error", err)
-		}
-		return
-	}
-	p.requestPoll()
-	if p.runJob(ctx, job) {
-		p.requestPoll()
-	} else {
-		clock.SleepFor(ctx, failureDelay)
-	}
 }

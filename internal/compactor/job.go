@@ -72,12 +72,6 @@ func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
 		}
 		c.config.Cache.RemoveSegments(run.cachedSegments)
 		run.abandonJob(parent, errcode.GetCode(err) == errcode.Fenced)
-	} else if job.Class == shard.ClassPackMerge && c.config.MergeRate > 0 {
-		var seconds float64
-		for _, size := range run.output.BlobSizes {
-			seconds += float64(size) / float64(c.config.MergeRate)
-		}
-		clock.SleepFor(parent, time.Duration(seconds*float64(time.Second))-time.Since(startTime))
 	}
 	return err == nil
 }

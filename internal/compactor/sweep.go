@@ -3,12 +3,13 @@ package compactor
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
-	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 const (
@@ -20,44 +21,47 @@ const (
 // sweepOrphans finds uploads that arrived after their revoked job's prefix was deleted. It only reports
 // what it lists: the shard decides whether a blob is an orphan.
 func (c *Compactor) sweepOrphans(ctx context.Context) {
-	startAfter := ""
-	for delay := c.config.SweepInterval; clock.SleepFor(ctx, delay); {
-		delay = c.config.SweepInterval
-		nextKey, err := c.sweepPage(ctx, startAfter)
-		if err != nil {
-			// A shard without a leader must not stop the sweep of the others. The next pass repeats the page.
-			c.config.Logger.Debug("sweep failed", "start_after", startAfter, "error", err)
+	for delay := c.config.SweepInterval; clock.SleepFor(ctx, delay); delay = sweepPassIntervals * c.config.SweepInterval {
+		for shardID, scope := range c.config.GetScopes() {
+			if scope.Default == shard.Primary {
+				c.sweepShard(ctx, shardID)
+			}
 		}
-		if startAfter = nextKey; nextKey == "" {
-			delay = time.Duration(sweepPassIntervals) * c.config.SweepInterval
+	}
+}
+
+// sweepShard stops at the first error, so that one shard cannot stop the sweep of the others.
+func (c *Compactor) sweepShard(ctx context.Context, shardID statemachine.ShardID) {
+	for startAfter := ""; ; {
+		nextKey, err := c.sweepPage(ctx, shardID, startAfter)
+		if err != nil {
+			c.config.Logger.Debug("sweep failed", "shard", shardID, "start_after", startAfter, "error", err)
+		}
+		if startAfter = nextKey; err != nil || nextKey == "" || !clock.SleepFor(ctx, c.config.SweepInterval) {
+			return
 		}
 	}
 }
 
 // sweepPage returns the key to continue after, which is empty at the end of the listing.
-func (c *Compactor) sweepPage(ctx context.Context, startAfter string) (nextKey string, err error) {
-	listed, err := c.config.Store.ListObjects(ctx, collection.SegmentKeyPrefix, startAfter, sweepPageLength)
+func (c *Compactor) sweepPage(ctx context.Context, shardID statemachine.ShardID, startAfter string) (nextKey string, err error) {
+	listed, err := c.config.Store.ListObjects(ctx, collection.FormatShardPrefix(uint32(shardID)), startAfter, sweepPageLength)
 	if err != nil {
-		return startAfter, err
+		return "", err
 	}
 	if len(listed) == sweepPageLength {
 		nextKey = listed[len(listed)-1].Key
 	}
-	objectsByShard := make([][]collection.ObjectID, c.shards.GetShardCount()+1)
-	var previous collection.ObjectID
+	var objects []collection.ObjectID
 	for _, object := range listed {
-		if id, isBlob := parseObjectKey(object.Key); isBlob && id != previous && id.Shard > 0 && int(id.Shard) < len(objectsByShard) {
-			objectsByShard[id.Shard], previous = append(objectsByShard[id.Shard], id), id
+		if id, isBlob := parseObjectKey(object.Key); isBlob {
+			objects = append(objects, id)
 		}
 	}
-	for shardID, objects := range objectsByShard {
-		if len(objects) > 0 {
-			orphanCount, queueError := c.shards.QueueOrphans(ctx, statemachine.ShardID(shardID), objects)
-			c.metrics.orphans.Add(float64(orphanCount))
-			if queueError != nil {
-				err = queueError
-			}
-		}
+	if len(objects) > 0 {
+		var orphanCount int
+		orphanCount, err = c.shards.QueueOrphans(ctx, shardID, slices.Compact(objects))
+		c.metrics.orphans.Add(float64(orphanCount))
 	}
 	return nextKey, err
 }

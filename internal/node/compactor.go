@@ -42,6 +42,8 @@ func StartCompactor(ctx context.Context, config CompactorConfig) (*Node, error) 
 	settings := config.Compactor
 	settings.Log, settings.Store, settings.Cache = client, config.Store, cache
 	settings.Logger, settings.Registerer = config.Logger, config.Registerer
+	settings.GetScopes = compactor.FollowMap(config.Name, client.GetShardCount(), member.GetMap)
+	settings.SharesMachine = config.Machine != ""
 	router := routing.NewRouter(routing.Config{GetMap: member.GetMap})
 	settings.GetCacheOwner = func(id collection.ID) string { return router.RouteCollection(id).Owner.Address }
 	node.addClose(compactor.Start(settings).Close)

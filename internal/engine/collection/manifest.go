@@ -22,9 +22,12 @@ type ObjectID struct {
 // SegmentKeyPrefix starts the key of every segment blob.
 const SegmentKeyPrefix = "segments/"
 
+// FormatShardPrefix returns the prefix of the keys of one shard's blobs.
+func FormatShardPrefix(shard uint32) string { return fmt.Sprintf("%s%04x/", SegmentKeyPrefix, shard) }
+
 // FormatJobPrefix returns the prefix of the keys that one job uploads.
 func FormatJobPrefix(shard uint32, epoch FencingEpoch) string {
-	return fmt.Sprintf("%s%04x/%016x/", SegmentKeyPrefix, shard, uint64(epoch))
+	return fmt.Sprintf("%s%016x/", FormatShardPrefix(shard), uint64(epoch))
 }
 
 // FormatKey returns the blob's key in the object store.

@@ -103,6 +103,19 @@ func (b *Batch) GetRecordOffset(startOffset collection.Offset, recordIndex int) 
 // HasFilter reports whether the batch's fold evaluates a filter. Any other batch affects only the IDs that it lists.
 func (b *Batch) HasFilter() bool { return len(b.Filter) > 0 }
 
+// ContainsFilter reports whether any of the concatenated batches has a filter. It is also true for malformed batches,
+// which their fold then reports.
+func ContainsFilter(batches []byte) bool {
+	for len(batches) > 0 {
+		batch, remaining, err := ReadBatch(batches)
+		if err != nil || batch.HasFilter() {
+			return true
+		}
+		batches = remaining
+	}
+	return false
+}
+
 // IterateRecords yields each record with its index in the batch, omitting those that FilterBatches removed.
 func (b *Batch) IterateRecords() iter.Seq2[int, Record] {
 	return func(yield func(int, Record) bool) {

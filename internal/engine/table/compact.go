@@ -114,7 +114,7 @@ func resolveCompaction(ctx context.Context, config *Config, compaction *Compacti
 	}
 	// A lookup by ID stops at the newest segment that names the ID. Only a filter sees the shadowed rows of the others.
 	firstScanned := load.lookupOnlyCount
-	if slices.ContainsFunc(slices.Concat(load.deltaBatches, compaction.EarlierBatches, [][]byte{compaction.Batches}), hasLoggedFilter) {
+	if slices.ContainsFunc(slices.Concat(load.deltaBatches, compaction.EarlierBatches, [][]byte{compaction.Batches}), record.ContainsFilter) {
 		firstScanned = 0
 	}
 	for partIndex := firstScanned; partIndex < len(v.parts); partIndex++ {
@@ -147,18 +147,6 @@ func resolveCompaction(ctx context.Context, config *Config, compaction *Compacti
 		return nil, errcode.Errorf(errcode.Internal, "compact: start_offset=%d is beyond end_offset=%d", compaction.StartOffset, v.offset)
 	}
 	return v, nil
-}
-
-// hasLoggedFilter is also true for malformed batches, which the fold then reports.
-func hasLoggedFilter(batches []byte) bool {
-	for len(batches) > 0 {
-		batch, remaining, err := record.ReadBatch(batches)
-		if err != nil || batch.HasFilter() {
-			return true
-		}
-		batches = remaining
-	}
-	return false
 }
 
 func (v *version) applyAllGroups(ctx context.Context, config *Config, batches []byte) (err error) {

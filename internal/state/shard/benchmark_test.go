@@ -86,7 +86,7 @@ func (d *machineDriver) appendBatch(reference collection.Reference, batch []byte
 
 func (d *machineDriver) acquireJob(class JobClass) *Job {
 	client := NewClient(d)
-	job := requireResult(client.AcquireJob(context.Background(), 1, class))
+	job := requireResult(client.AcquireJob(context.Background(), 1, class, JobScope{}))
 	if job != nil {
 		requireResult(empty{}, client.ReadJob(context.Background(), job))
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -81,6 +82,18 @@ func (c *Config) getDrainSize() logSize {
 		size.records = min(size.records, uint64(max(c.CompactionRate, c.MaxBacklogRecords/64)))
 	}
 	return logSize{max(1, size.records), max(1, size.bytes)}
+}
+
+// flushSlotCount is the number of times per FlushAge at which a shard flushes the tails that cannot wait for the next.
+const flushSlotCount = 4
+
+// getFlushTime returns the last slot that starts the flush of a batch within FlushAge. The slots of different shards
+// are staggered, so that the shards of one machine do not flush together.
+func (c *Config) getFlushTime(shardID statemachine.ShardID, appendTime statemachine.Time) statemachine.Time {
+	interval := max(1, statemachine.Time(c.FlushAge/flushSlotCount))
+	_, phase := math.Modf(float64(shardID) * math.Phi)
+	deadline := appendTime + statemachine.Time(max(0, c.FlushAge-c.getPollDelay()))
+	return max(appendTime, deadline-(deadline+statemachine.Time(phase*float64(interval)))%interval)
 }
 
 // getIndexingTime returns the time that CompactionRate charges for recordCount records.

@@ -81,7 +81,7 @@ func (f *fixture) describeCollection(reference collection.Reference) Description
 // acquireJob returns nil if no job of class is due.
 func (f *fixture) acquireJob(class JobClass) *Job {
 	f.Helper()
-	job, err := f.client.AcquireJob(f.Context(), 1, class, f.held...)
+	job, err := f.client.AcquireJob(f.Context(), 1, class, JobScope{Held: f.held})
 	f.expectCode(err, errcode.OK)
 	if job != nil {
 		f.expectCode(f.client.ReadJob(f.Context(), job), errcode.OK)

@@ -133,17 +133,17 @@ type HeldLog struct {
 
 type planRequest struct {
 	Class JobClass
-	Held  []HeldLog
+	JobScope
 }
 
 // GetDueClasses asks a shard, without a quorum round, for which classes it has work.
-func (c *Client) GetDueClasses(ctx context.Context, shardID statemachine.ShardID, held ...HeldLog) (DueClasses, error) {
-	return callControl[DueClasses](ctx, c.log.ReadHint, shardID, readDueClasses, held)
+func (c *Client) GetDueClasses(ctx context.Context, shardID statemachine.ShardID, scope JobScope) (DueClasses, error) {
+	return callControl[DueClasses](ctx, c.log.ReadHint, shardID, readDueClassesInScope, scope)
 }
 
 // AcquireJob starts a job of class, or returns nil if there is no work or another compactor took it.
-func (c *Client) AcquireJob(ctx context.Context, shardID statemachine.ShardID, class JobClass, held ...HeldLog) (*Job, error) {
-	plan, err := callControl[jobPlan](ctx, c.log.ReadHint, shardID, readPlan, planRequest{class, held})
+func (c *Client) AcquireJob(ctx context.Context, shardID statemachine.ShardID, class JobClass, scope JobScope) (*Job, error) {
+	plan, err := callControl[jobPlan](ctx, c.log.ReadHint, shardID, readPlan, planRequest{class, scope})
 	if err != nil || plan.isEmpty() {
 		return nil, err
 	}

@@ -46,6 +46,8 @@ func (p *jobPlan) isEmpty() bool { return len(p.Tasks) == 0 && p.DeleteBefore ==
 type jobState struct {
 	Plan      jobPlan
 	RenewTime statemachine.Time
+	// startTime is not stored.
+	startTime statemachine.Time
 }
 
 type commitRecord struct {
@@ -97,7 +99,7 @@ func (m *machine) acquireJob(plan jobPlan, now statemachine.Time) (collection.Fe
 	}
 	epoch := m.nextEpoch
 	m.nextEpoch++
-	m.jobs[epoch] = &jobState{Plan: plan, RenewTime: now}
+	m.jobs[epoch] = &jobState{Plan: plan, RenewTime: now, startTime: now}
 	m.markJob(epoch)
 	return epoch, nil
 }

@@ -114,7 +114,7 @@ func TestParallelFlushesCommitInOrder(t *testing.T) {
 			f.appendRecords(reference, 100)
 		}
 		first := f.requireJob(ClassDrain)
-		if job, err := f.client.AcquireJob(f.Context(), 1, ClassDrain); job != nil || err != nil {
+		if job, err := f.client.AcquireJob(f.Context(), 1, ClassDrain, JobScope{}); job != nil || err != nil {
 			f.Fatalf("job=%+v, error=%v for a compactor without the first range, expected neither", job, err)
 		}
 		second, third, fourth := f.requireJob(ClassDrain), f.requireJob(ClassDrain), f.requireJob(ClassDrain)

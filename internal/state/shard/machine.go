@@ -64,6 +64,7 @@ const (
 	readFeed
 	readSegmentPage
 	readHolds
+	readDueClassesInScope
 )
 
 // NewService returns the collections service of one log node.
@@ -202,6 +203,10 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	case readCollectionPage:
 		return readControl(query, m.scanCollections)
 	case readDueClasses:
+		return readControl(query, func(held []HeldLog, query *statemachine.Query) (DueClasses, error) {
+			return m.getDueClasses(JobScope{Held: held}, query)
+		})
+	case readDueClassesInScope:
 		return readControl(query, m.getDueClasses)
 	case readPlan:
 		return readControl(query, m.planJob)

@@ -35,7 +35,7 @@ type maintenanceReply struct {
 func (m *machine) planMaintenance(_ empty, query *statemachine.Query) (maintenanceReply, error) {
 	work := maintenance{FirstIndex: query.Log.FirstIndex}
 	for epoch, job := range m.jobs {
-		if query.Time-job.RenewTime > statemachine.Time(job.Plan.LeaseDuration) {
+		if query.Time-job.RenewTime > statemachine.Time(job.Plan.LeaseDuration) || m.isFlushBlockingLog(job, query) {
 			work.ExpiredJobs = append(work.ExpiredJobs, epoch)
 		}
 	}
@@ -55,6 +55,20 @@ func (m *machine) planMaintenance(_ empty, query *statemachine.Query) (maintenan
 			slices.ContainsFunc(m.uploads, func(u upload) bool { return u.isExpired(query.Time) }),
 		Gauges: m.readGauges(query.Time),
 	}, nil
+}
+
+// isFlushBlockingLog reports whether job is a slow indexed flush that retains a nearly full WAL. Once it is revoked,
+// its collection is flushed as deltas.
+func (m *machine) isFlushBlockingLog(job *jobState, query *statemachine.Query) bool {
+	if job.Plan.Class != ClassDrain || job.Plan.Tasks[0].Kind != TaskFlushIndexed || query.Time-job.startTime < maxIndexingDelay {
+		return false
+	}
+	c := m.findVisible(job.Plan.Tasks[0].ID)
+	if c == nil {
+		return false
+	}
+	tail, _ := c.findBatches(c.compactedOffset)
+	return len(tail) > 0 && retainsFullLog(&tail[0], query.Log)
 }
 
 func (m *machine) applyMaintenance(work maintenance, now statemachine.Time) (empty, error) {

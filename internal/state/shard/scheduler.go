@@ -17,23 +17,28 @@ const (
 	maxPackSegments = 8192
 	// drainGracePeriod is how long an overdue large tail waits for a ClassDrain job before it is flushed as a delta.
 	drainGracePeriod = statemachine.Time(5 * time.Second)
+	// From urgentDiskUsage of the WAL budget, secondary compactors help to free it, and a large tail that retains it gets
+	// maxIndexingDelay to be indexed.
+	urgentDiskUsage  = 0.7
+	maxIndexingDelay = statemachine.Time(10 * time.Second)
 )
 
 // planner builds one jobPlan from the queues. It only reads the machine.
 type planner struct {
 	*machine
-	now          statemachine.Time
-	reclaimIndex statemachine.RaftIndex
-	held         []HeldLog
-	maxTasks     int
+	scope *JobScope
+	log   statemachine.LogStatus
+	// now is the cutoff time of scope.Default. The actual time is queryTime.
+	now, queryTime statemachine.Time
+	maxTasks       int
 
 	tasks        []Task
 	byteCount    uint64
 	segmentCount int
 }
 
-func (m *machine) buildPlan(class JobClass, held []HeldLog, query *statemachine.Query, maxTasks int) jobPlan {
-	p := planner{machine: m, now: query.Time, reclaimIndex: query.Log.ReclaimIndex, held: held, maxTasks: maxTasks}
+func (m *machine) buildPlan(class JobClass, scope *JobScope, query *statemachine.Query, maxTasks int) jobPlan {
+	p := planner{machine: m, scope: scope, log: query.Log, now: scope.Default.getCutoffTime(query.Time), queryTime: query.Time, maxTasks: maxTasks}
 	plan := jobPlan{Class: class, LeaseDuration: m.config.LeaseDuration, PartitionRows: m.config.PartitionRows}
 	switch class {
 	case ClassFlush:
@@ -43,7 +48,7 @@ func (m *machine) buildPlan(class JobClass, held []HeldLog, query *statemachine.
 	case ClassPackMerge:
 		p.planPackMerge()
 	case ClassLargeMerge:
-		p.visitQueue(queueLargeMerge, makeQueueKey(p.now), p.planLargeMerge)
+		p.visitQueue(queueLargeMerge, makeQueueKey(p.queryTime), p.planLargeMerge)
 	case ClassDelete:
 		plan.DeleteBefore = m.planDeletions(p.now)
 	case ClassCount:
@@ -57,7 +62,7 @@ func (m *machine) planJob(request planRequest, query *statemachine.Query) (jobPl
 	if request.Class == ClassDrain {
 		maxTasks = 1 << maxPartitionBits
 	}
-	plan := m.buildPlan(request.Class, request.Held, query, maxTasks)
+	plan := m.buildPlan(request.Class, &request.JobScope, query, maxTasks)
 	for index := range plan.Tasks {
 		c := m.findVisible(plan.Tasks[index].ID)
 		if request.Class == ClassDrain || request.Class == ClassLargeMerge {
@@ -72,32 +77,66 @@ func (m *machine) planJob(request planRequest, query *statemachine.Query) (jobPl
 	return plan, nil
 }
 
-func (m *machine) getDueClasses(held []HeldLog, query *statemachine.Query) (DueClasses, error) {
-	due := DueClasses{PollDelay: m.config.getPollDelay()}
+func (m *machine) getDueClasses(scope JobScope, query *statemachine.Query) (DueClasses, error) {
+	due := DueClasses{PollDelay: m.getPollDelay(&scope)}
 	for class := range ClassCount {
-		if plan := m.buildPlan(class, held, query, 1); !plan.isEmpty() {
+		if plan := m.buildPlan(class, &scope, query, 1); !plan.isEmpty() {
 			due.Classes = append(due.Classes, class)
 		}
 	}
-	isDraining := m.queues[queueLargeTail].Len() > 0
-	for _, job := range m.jobs {
-		isDraining = isDraining || job.Plan.Class == ClassDrain
-	}
-	if isDraining {
-		due.PollDelay = urgentPollDelay
-	} else if len(m.jobs) == 0 && m.queues[queueRetention].Len() == 0 {
-		due.PollDelay = max(due.PollDelay, min(m.config.FlushAge/8, idlePollDelay))
-	}
 	return due, nil
+}
+
+func (m *machine) getPollDelay(scope *JobScope) time.Duration {
+	if !scope.HasPrimary() {
+		return takeoverDelay / 3
+	}
+	isDraining := false
+	m.visitQueue(queueLargeTail, math.MaxUint64, func(c *collectionState) bool {
+		isDraining = scope.getResponsibility(c.id) == Primary
+		return !isDraining
+	})
+	for _, job := range m.jobs {
+		isDraining = isDraining || job.Plan.Class == ClassDrain && scope.getResponsibility(job.Plan.Tasks[0].ID) == Primary
+	}
+	switch {
+	case isDraining:
+		return urgentPollDelay
+	case scope.Default != Primary || len(m.jobs) == 0 && m.queues[queueRetention].Len() == 0:
+		return max(m.config.getPollDelay(), min(m.config.FlushAge/8, idlePollDelay))
+	default:
+		return m.config.getPollDelay()
+	}
+}
+
+// getCutoffTime returns the latest due time of a job that has only collection c.
+func (p *planner) getCutoffTime(c *collectionState) statemachine.Time {
+	return p.scope.getResponsibility(c.id).getCutoffTime(p.queryTime)
+}
+
+// getMergeCutoffTime counts a takeover's delay from the last flush, which may have made a merge due at an earlier time.
+func (p *planner) getMergeCutoffTime(c *collectionState) statemachine.Time {
+	if cutoffTime := p.getCutoffTime(c); c.lastFlushTime <= cutoffTime {
+		return cutoffTime
+	}
+	return -1
 }
 
 func (p *planner) hasRoom() bool {
 	return len(p.tasks) < p.maxTasks && p.byteCount < maxPackBytes && p.segmentCount < maxPackSegments
 }
 
-// isFlushDue leaves one poll interval, so that the flush starts within FlushAge.
-func (p *planner) isFlushDue(oldest *tailBatch) bool {
-	return oldest.location.Index < p.reclaimIndex || p.now-oldest.time >= statemachine.Time(p.config.FlushAge-p.config.getPollDelay())
+func (p *planner) isFlushDue(oldest *tailBatch, cutoffTime statemachine.Time) bool {
+	return p.config.getFlushTime(p.shardID, oldest.time) <= cutoffTime || p.isReclaimDue(oldest, cutoffTime)
+}
+
+func (p *planner) isReclaimDue(oldest *tailBatch, cutoffTime statemachine.Time) bool {
+	return oldest.location.Index < p.log.ReclaimIndex && (cutoffTime == p.queryTime || cutoffTime >= 0 && p.log.DiskUsage >= urgentDiskUsage)
+}
+
+// retainsFullLog reports whether batch keeps a log node from freeing a nearly full WAL.
+func retainsFullLog(batch *tailBatch, log statemachine.LogStatus) bool {
+	return batch.location.Index < log.ReclaimIndex && log.DiskUsage >= urgentDiskUsage
 }
 
 func newFlush(c *collectionState, kind TaskKind, batches []tailBatch, limit logSize) (Task, uint64) {
@@ -116,21 +155,22 @@ func (p *planner) getDeltaLimit() logSize {
 	return limit
 }
 
-// planPackFlush starts when the oldest tail is due, and then also takes the tails of at least half that
-// age. Packs are therefore large, and few.
+// planPackFlush takes the due tails. When the log needs space, it also takes those of at least half of Config.FlushAge,
+// so that packs are large and few.
 func (p *planner) planPackFlush() {
+	isReclaiming := false
 	p.visitQueue(queueFlush, math.MaxUint64, func(c *collectionState) bool {
 		batches, _ := c.findBatches(c.compactedOffset)
 		age := p.now - batches[0].time
-		if !p.isFlushDue(&batches[0]) && (len(p.tasks) == 0 || age < statemachine.Time(p.config.FlushAge/2)) {
+		if !p.isFlushDue(&batches[0], p.now) && (!isReclaiming || age < statemachine.Time(p.config.FlushAge/2)) {
 			return false
 		}
-		if p.now < c.activity.flushRetryTime {
+		awaitsDrain := c.queueKeys[queueLargeTail] != notQueued && age < statemachine.Time(p.config.FlushAge)+drainGracePeriod &&
+			(age < maxIndexingDelay || !retainsFullLog(&batches[0], p.log))
+		if awaitsDrain || p.queryTime < c.activity.flushRetryTime {
 			return true
 		}
-		if c.queueKeys[queueLargeTail] != notQueued && age < statemachine.Time(p.config.FlushAge)+drainGracePeriod {
-			return true
-		}
+		isReclaiming = isReclaiming || p.isReclaimDue(&batches[0], p.now)
 		kind := TaskFlushDelta
 		if c.compactedOffset == 0 && p.canIndex(c) {
 			// With no older segment, indexing reads no object either, and saves a merge.
@@ -155,9 +195,9 @@ func (p *planner) planDrain() {
 		return !isPlanned
 	})
 	// The older work goes first, so that busy tails cannot starve the deltas of another collection.
-	p.visitQueue(queueDrain, min(makeQueueKey(p.now), flushKey), func(c *collectionState) bool {
+	p.visitQueue(queueDrain, min(makeQueueKey(p.queryTime), flushKey), func(c *collectionState) bool {
 		if c.id != flush.ID || flush.Kind != TaskFlushIndexed {
-			p.addDueMerges(c, queueDrain)
+			p.addDueMerges(c, queueDrain, p.getMergeCutoffTime(c))
 		}
 		return len(p.tasks) == 0
 	})
@@ -169,12 +209,15 @@ func (p *planner) planDrain() {
 // planLargeFlush also returns the time of the task's oldest batch.
 func (p *planner) planLargeFlush(c *collectionState) (Task, statemachine.Time, bool) {
 	offset, flushCount, _ := c.getFlushProgress()
-	if flushCount > 0 && !slices.Contains(p.held, HeldLog{c.id, offset}) {
+	if flushCount > 0 && !slices.Contains(p.scope.Held, HeldLog{c.id, offset}) {
 		return Task{}, 0, false
 	}
 	batches, _ := c.findBatches(offset)
-	isOld := flushCount == 0 && p.isFlushDue(&batches[0])
-	if !isOld && !c.getTailSize(offset).reachesLimit(p.config.getDrainSize()) {
+	cutoffTime := p.getCutoffTime(c)
+	full, _ := c.cutBatches(batches, p.config.getDrainSize())
+	isFull := c.getTailSize(offset).reachesLimit(p.config.getDrainSize()) && full[len(full)-1].time <= cutoffTime
+	isOld := flushCount == 0 && p.isFlushDue(&batches[0], cutoffTime)
+	if !isOld && !isFull {
 		return Task{}, 0, false
 	}
 	if p.canIndex(c) {
@@ -192,7 +235,7 @@ func (p *planner) planLargeFlush(c *collectionState) (Task, statemachine.Time, b
 // the inputs after a split are merged in the same job, so that one compactor reads them once.
 func (p *planner) planLargeMerge(c *collectionState) bool {
 	merges := slices.DeleteFunc(p.listMerges(c, c.getEntries()), func(merge plannedMerge) bool {
-		return merge.queue != queueLargeMerge || merge.dueTime > p.now
+		return merge.queue != queueLargeMerge || merge.dueTime > p.getMergeCutoffTime(c)
 	})
 	if len(merges) == 0 {
 		return true
@@ -210,11 +253,11 @@ func (p *planner) planLargeMerge(c *collectionState) bool {
 }
 
 // addDueMerges adds the collection's due merges of one queue, and reports whether the job has room for more.
-func (p *planner) addDueMerges(c *collectionState, queue queueID) bool {
+func (p *planner) addDueMerges(c *collectionState, queue queueID, cutoffTime statemachine.Time) bool {
 	firstIndex := len(p.tasks)
 	for _, merge := range p.listMerges(c, c.getEntries()) {
 		isSamePartition := func(task Task) bool { return task.Hashes == merge.task.Hashes }
-		if merge.queue == queue && merge.dueTime <= p.now && len(p.tasks) < p.maxTasks && !slices.ContainsFunc(p.tasks[firstIndex:], isSamePartition) {
+		if merge.queue == queue && merge.dueTime <= cutoffTime && len(p.tasks) < p.maxTasks && !slices.ContainsFunc(p.tasks[firstIndex:], isSamePartition) {
 			p.addMerge(c, &merge)
 		}
 	}
@@ -239,7 +282,7 @@ func (p *planner) planPackMerge() {
 		p.planRewrites()
 	}
 	if len(p.tasks) == 0 {
-		p.visitQueue(queuePackMerge, makeQueueKey(p.now), func(c *collectionState) bool { return p.addDueMerges(c, queuePackMerge) })
+		p.visitQueue(queuePackMerge, makeQueueKey(p.now), func(c *collectionState) bool { return p.addDueMerges(c, queuePackMerge, p.now) })
 	}
 	if len(p.tasks) == 0 {
 		p.planRewrites()
@@ -256,7 +299,7 @@ func (p *planner) planRewrites() {
 			c := p.collections.getSlot(member)
 			// Polls repeat this scan while the copies run, so it skips busy small collections without decoding them.
 			isBusy := len(c.getTasks()) > 0 && p.isSmall(c)
-			if !c.isVisible() || p.now < c.retryTime || isBusy {
+			if !c.isVisible() || p.queryTime < c.retryTime || isBusy {
 				continue
 			}
 			p.addRewrites(c, pack.id)

@@ -1,0 +1,81 @@
+package compactor
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/placement/placementtest"
+	"github.com/nerola/logvec/internal/state/shard"
+)
+
+const assignedShardCount = 60
+
+// makeMap names each compactor of a cell after its machine.
+func makeMap(machineCount, standaloneCount, poolCount int) *placement.Map {
+	var nodes []placement.Node
+	for index := range machineCount {
+		machine := fmt.Sprint("machine-", index)
+		nodes = append(nodes,
+			placement.Node{Name: machine + "-log", Role: placement.RoleLog, Machine: machine, Zone: fmt.Sprint(index % 3)},
+			placement.Node{Name: machine, Role: placement.RoleCompactor, Machine: machine})
+	}
+	for index := range standaloneCount + poolCount {
+		nodes = append(nodes, placement.Node{Name: fmt.Sprint("compactor-", index), Role: placement.RoleCompactor, IsPool: index < poolCount})
+	}
+	return placementtest.NewMap(assignedShardCount, nodes...)
+}
+
+// listPrimaries returns the compactors that take a shard's due jobs: the ordinary ones, and those of largeCollections.
+func listPrimaries(m *placement.Map, shardID statemachine.ShardID, largeCollections ...collection.ID) (ordinary, large []*placement.Member) {
+	for _, member := range m.Compactors {
+		scope := assignScopes(member.Name, m, largeCollections)[shardID]
+		if scope != nil && scope.Default == shard.Primary {
+			ordinary = append(ordinary, member)
+		}
+		if scope != nil && scope.Large == shard.Primary && len(scope.LargeCollections) > 0 {
+			large = append(large, member)
+		}
+	}
+	return ordinary, large
+}
+
+func TestEveryJobHasACompactorInEveryDeployment(t *testing.T) {
+	largeID := collection.ID{1}
+	for _, counts := range [][3]int{{6, 0, 12}, {6, 0, 0}, {1, 0, 0}, {3, 2, 0}, {0, 1, 0}, {0, 12, 0}, {0, 2, 2}, {0, 0, 2}} {
+		m := makeMap(counts[0], counts[1], counts[2])
+		for shardID := statemachine.ShardID(1); shardID <= assignedShardCount; shardID++ {
+			ordinary, large := listPrimaries(m, shardID, largeID)
+			if len(ordinary) == 0 || counts[0] > 0 && (len(ordinary) > 1 || ordinary[0].Machine != m.Shards[shardID].Leader.Machine) {
+				t.Fatalf("counts=%v shard=%d: compactors=%v, expected the leader's machine if there are cells", counts, shardID, ordinary)
+			}
+			isMisplaced := func(member *placement.Member) bool {
+				return member.IsPool != (counts[2] > 0) || counts[0] > 1 && member == ordinary[0]
+			}
+			if (len(large) > 0) != (shardID == shard.SelectShard(largeID, assignedShardCount)) || slices.ContainsFunc(large, isMisplaced) {
+				t.Fatalf("counts=%v shard=%d: compactors of the large collection=%v", counts, shardID, large)
+			}
+		}
+		for _, member := range m.Compactors {
+			if shardCount := len(assignScopes(member.Name, m, []collection.ID{largeID})); len(m.Compactors) >= 6 && shardCount > assignedShardCount/2 {
+				t.Errorf("counts=%v: compactor=%s asks %d of %d shards", counts, member.Name, shardCount, assignedShardCount)
+			}
+		}
+	}
+}
+
+func TestUnlistedCompactorAsksEveryShardAfterATimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := makeMap(3, 0, 0)
+		getScopes := FollowMap("unlisted", assignedShardCount, func() *placement.Map { return m })
+		earlyCount := len(getScopes())
+		if time.Sleep(unlistedTimeout); earlyCount != 0 || len(getScopes()) != assignedShardCount {
+			t.Errorf("shard_count=%d and then %d, expected 0 and %d", earlyCount, len(getScopes()), assignedShardCount)
+		}
+	})
+}

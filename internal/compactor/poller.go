@@ -1,0 +1,125 @@
+package compactor
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/state/shard"
+)
+
+// followScopes runs one poller for each shard of Config.GetScopes. A job outlives the poller that acquired it.
+func (c *Compactor) followScopes(ctx context.Context) {
+	pollers := map[statemachine.ShardID]*shardPoller{}
+	for isRunning := true; isRunning; isRunning = clock.SleepFor(ctx, scopeInterval) {
+		scopes := c.config.GetScopes()
+		for shardID, poller := range pollers {
+			if _, isAssigned := scopes[shardID]; !isAssigned {
+				close(poller.isStopped)
+				delete(pollers, shardID)
+			}
+		}
+		for shardID, scope := range scopes {
+			poller, exists := pollers[shardID]
+			if !exists {
+				poller = &shardPoller{Compactor: c, shardID: shardID, wakeup: make(chan struct{}, 1), isStopped: make(chan struct{})}
+				pollers[shardID] = poller
+			}
+			if previous := poller.scope.Swap(scope); !exists {
+				c.goroutines.Go(func() { poller.pollShard(ctx) })
+			} else if scope.HasPrimary() && !previous.HasPrimary() {
+				poller.requestPoll()
+			}
+		}
+	}
+}
+
+type shardPoller struct {
+	*Compactor
+	shardID statemachine.ShardID
+	// isAcquiring is set while a goroutine waits for a slot or a job of that class.
+	isAcquiring       [shard.ClassCount]atomic.Bool
+	wakeup, isStopped chan struct{}
+	scope             atomic.Pointer[shard.JobScope]
+}
+
+func (p *shardPoller) getScope() shard.JobScope {
+	scope := *p.scope.Load()
+	scope.Held = p.held.listEnds()
+	return scope
+}
+
+func (p *shardPoller) pollShard(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.isStopped:
+			return
+		case <-timer.C:
+		case <-p.wakeup:
+		}
+		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
+		due, err := p.shards.GetDueClasses(pollContext, p.shardID, p.getScope())
+		cancel()
+		if err != nil {
+			p.config.Logger.Debug("poll failed", "shard", p.shardID, "error", err)
+			timer.Reset(failureDelay)
+			continue
+		}
+		for _, class := range due.Classes {
+			if class < shard.ClassCount && p.isAcquiring[class].CompareAndSwap(false, true) {
+				p.goroutines.Go(func() { p.acquireAndRun(ctx, class) })
+			}
+		}
+		timer.Reset(cmp.Or(p.config.PollInterval, due.PollDelay))
+	}
+}
+
+func (p *shardPoller) requestPoll() {
+	select {
+	case p.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// shouldYieldJob keeps the flushes of a bulk load and large merges on different compactors if there are several.
+// A merge moves gigabytes over the network, and a flush that it delays makes the backlog grow.
+func (c *Compactor) shouldYieldJob(class shard.JobClass) bool {
+	if len(c.held.listEnds()) > 0 {
+		return class == shard.ClassLargeMerge
+	}
+	return class == shard.ClassDrain && len(c.slots[shard.ClassLargeMerge]) > 0
+}
+
+func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
+	select {
+	case <-ctx.Done():
+		return
+	case p.slots[class] <- struct{}{}:
+	}
+	defer func() { <-p.slots[class] }()
+	if p.shouldYieldJob(class) {
+		clock.SleepFor(ctx, yieldDelay)
+	}
+	// If the outcome is unknown, the job's lease expires.
+	job, err := p.shards.AcquireJob(ctx, p.shardID, class, p.getScope())
+	p.isAcquiring[class].Store(false)
+	if job == nil {
+		if err != nil {
+			p.config.Logger.Debug("acquire failed", "shard", p.shardID, "class", class, "error", err)
+		}
+		return
+	}
+	p.requestPoll()
+	if p.runJob(ctx, job) {
+		p.requestPoll()
+	} else {
+		clock.SleepFor(ctx, failureDelay)
+	}
+}

@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+func (f *fixture) expectDueClasses(scope JobScope, expected ...JobClass) {
+	f.Helper()
+	due, err := f.client.GetDueClasses(f.Context(), 1, scope)
+	if err != nil || !slices.Equal(due.Classes, expected) {
+		f.Fatalf("scope=%+v: due_classes=%v, error=%v; expected %v", scope, due.Classes, err, expected)
+	}
+}
+
+func TestScopesDivideJobsAndTakeOverOverdueOnes(t *testing.T) {
+	runWithFixture(t, Config{MaxBacklogRecords: 500}, func(f *fixture) {
+		small, large := f.createCollection(1, "tenant"), f.createCollection(2, "tenant")
+		ids := []collection.ID{large.ID}
+		home := JobScope{Large: Secondary, LargeCollections: ids}
+		pool := JobScope{Default: Excluded, LargeCollections: ids}
+		standby := JobScope{Default: Secondary, Large: Excluded, LargeCollections: ids}
+		f.appendRecords(small, 1)
+		f.appendRecords(large, 100)
+		f.expectDueClasses(pool, ClassDrain)
+		f.expectDueClasses(home)
+		time.Sleep(takeoverDelay)
+		f.expectDueClasses(home, ClassDrain)
+		f.commitJob(f.requireJob(ClassDrain))
+
+		f.cluster.SetDiskPressure(0.5, true)
+		f.expectDueClasses(home, ClassFlush)
+		f.expectDueClasses(standby)
+		f.cluster.SetDiskPressure(urgentDiskUsage, true)
+		f.expectDueClasses(standby, ClassFlush)
+		f.expectDueClasses(pool)
+
+		f.cluster.SetDiskPressure(0, false)
+		time.Sleep(time.Minute)
+		f.expectDueClasses(standby, ClassFlush)
+		f.expectDueClasses(pool)
+	})
+}
+
+func TestShardsFlushWithinFlushAgeAtDifferentTimes(t *testing.T) {
+	config := Config{FlushAge: time.Minute}
+	for appendTime := statemachine.Time(0); appendTime < statemachine.Time(time.Minute); appendTime += statemachine.Time(time.Second) {
+		var ages []time.Duration
+		for shardID := range statemachine.ShardID(10) {
+			ages = append(ages, time.Duration(config.getFlushTime(shardID+1, appendTime)-appendTime).Truncate(500*time.Millisecond))
+		}
+		if slices.Sort(ages); ages[0] < 44*time.Second || ages[9] >= config.FlushAge || len(slices.Compact(ages)) != 10 {
+			t.Fatalf("append_time=%v: flush_ages=%v", time.Duration(appendTime), ages)
+		}
+	}
+}
+
+func TestSlowIndexedFlushDoesNotRetainAFullLog(t *testing.T) {
+	runWithFixture(t, Config{MaxBacklogRecords: 500, LeaseDuration: time.Hour}, func(f *fixture) {
+		f.appendRecords(f.createCollection(1, "tenant"), 100)
+		slow := f.requireJob(ClassDrain)
+		time.Sleep(2 * time.Duration(maxIndexingDelay))
+		f.expectCode(f.client.RenewJob(f.Context(), slow), errcode.OK)
+		f.cluster.SetDiskPressure(urgentDiskUsage, true)
+		time.Sleep(time.Second)
+		f.expectCode(f.client.RenewJob(f.Context(), slow), errcode.Fenced)
+		// No drain slot is needed, because slow jobs may hold all of them.
+		f.commitJob(f.requireJob(ClassFlush))
+		if f.cluster.Truncate(); f.cluster.GetEntryCount() > 0 {
+			f.Errorf("entry_count=%d, expected an empty log", f.cluster.GetEntryCount())
+		}
+	})
+}
