@@ -53,7 +53,7 @@ type testCluster struct {
 	// runningServices maps an address to its *Service.
 	runningServices sync.Map
 	// These count the requests of the query nodes, without those of the compactor and the test.
-	barrierCount, hintCount, fetchCount atomic.Int64
+	barrierCount, hintCount, fetchCount, bulkReadCount atomic.Int64
 	// interceptBarrier runs after the log has answered a query node's read, and interceptFetch before its GET.
 	interceptBarrier, interceptFetch atomic.Pointer[interceptor]
 	repeatsHints                     atomic.Bool
@@ -124,6 +124,11 @@ func (l interceptedLog) ReadHint(ctx context.Context, address statemachine.Addre
 
 func (l interceptedLog) ReadBulkHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
 	return l.ReadHint(ctx, address, body)
+}
+
+func (l interceptedLog) ReadBulk(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	l.cluster.bulkReadCount.Add(1)
+	return l.Client.ReadBulk(ctx, address, body)
 }
 
 type interceptedStore struct {

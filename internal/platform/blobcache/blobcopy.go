@@ -59,8 +59,7 @@ func (b *BlobCopy) AppendBytes(data []byte) {
 		return
 	}
 	if b.file == nil && len(b.buffer)+len(data) > cap(b.buffer) {
-		b.storeSpans()
-		b.buffer, b.bufferPosition = append(b.buffer[:0], b.buffer[b.current.position-b.bufferPosition:]...), b.current.position
+		b.storeEarlierSegments()
 	}
 	if b.current.length += int64(len(data)); len(b.buffer)+len(data) <= cap(b.buffer) {
 		b.buffer = append(b.buffer, data...)
@@ -69,8 +68,17 @@ func (b *BlobCopy) AppendBytes(data []byte) {
 	}
 }
 
+// storeEarlierSegments leaves only the current segment in the buffer.
+func (b *BlobCopy) storeEarlierSegments() {
+	b.storeSpans()
+	if b.current.position > b.bufferPosition {
+		b.buffer, b.bufferPosition = append(b.buffer[:0], b.buffer[b.current.position-b.bufferPosition:]...), b.current.position
+	}
+}
+
 // appendToFile moves the buffer and data to the file of a large segment.
 func (b *BlobCopy) appendToFile(data []byte) (err error) {
+	b.storeEarlierSegments()
 	byteCount := int64(len(b.buffer) + len(data))
 	if err := b.cache.reserveBytes(byteCount); err != nil {
 		return err

@@ -31,6 +31,9 @@ const (
 	DefaultFetchConcurrency = 512
 )
 
+// maxOverflowBytes of memory, and at most the capacity, hold the blocks that readers need while open files fill the disk.
+const maxOverflowBytes = 128 << 20
+
 // ErrFull reports that nothing can be evicted.
 var ErrFull = &errcode.Error{Code: errcode.Overloaded, RetryAfter: time.Second, Message: "the disk cache is too small for the segments in use; raise --disk-cache-bytes"}
 
@@ -42,8 +45,6 @@ type Config struct {
 	// Directory holds the cache. If it is empty, small ranges are not cached and files are on the heap.
 	Directory     string
 	CapacityBytes int64
-	// OverflowBytes of memory hold the blocks that readers need while open files fill the disk.
-	OverflowBytes int64
 	// FetchConcurrency limits the requests for small ranges, hedges included.
 	FetchConcurrency int
 	Store            objectstore.Store

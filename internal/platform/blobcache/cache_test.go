@@ -5,13 +5,17 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/platform/blobcache"
@@ -235,4 +239,82 @@ func TestSecondaryCopiesAreEvictedFirst(t *testing.T) {
 			t.Errorf("occupancy = %+v, expected used_bytes=%d as primary", f.cache.GetOccupancy(), usedBytes)
 		}
 	})
+}
+
+func TestRowCostsOneBlockAndDownloadReadsAcrossIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createFixture(t, 0)
+		file, err := f.cache.OpenFile(object, 0, 8<<20)
+		f.requireSuccess(err)
+		for index := range int64(64) {
+			f.requireSuccess(file.FetchRange(t.Context(), index<<17, 1536))
+		}
+		if usedBytes, _ := f.cache.GetUsage(); usedBytes != 64*16<<10 {
+			t.Fatalf("used_bytes=%d for 64 rows, expected 16 KiB each", usedBytes)
+		}
+		f.requireSuccess(file.FetchAll(t.Context()))
+		if f.requireGetCount(64 + 2); !bytes.Equal(file.GetBytes(), f.blob[:8<<20]) {
+			t.Fatal("mapped bytes differ from the blob")
+		}
+		f.requireSuccess(file.Close())
+	})
+}
+
+func TestDownloadPausesForALoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createFixture(t, 0)
+		f.firstGetDelay = 500 * time.Millisecond
+		file, err := f.cache.OpenFile(object, 0, 8<<20)
+		f.requireSuccess(err)
+		var fetches errgroup.Group
+		fetches.Go(func() error { return file.FetchRange(t.Context(), 0, 4<<20) })
+		synctest.Wait()
+		fetches.Go(func() error { return file.FetchAll(t.Context()) })
+		time.Sleep(f.firstGetDelay)
+		f.requireGetCount(1)
+		f.requireSuccess(errors.Join(fetches.Wait(), file.Close()))
+		f.requireGetCount(2)
+	})
+}
+
+func TestBlobCopyStoresExactlyTheEndedSegments(t *testing.T) {
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			f, random := createFixture(t, 0), mathrand.New(mathrand.NewPCG(seed, 0))
+			blobCopy := f.cache.NewBlobCopy(object)
+			isStored := map[[2]int64]bool{}
+			for position := int64(0); position < int64(len(f.blob)); {
+				length, mode := min(int64(len(f.blob))-position, 1+random.Int64N(1<<(14+random.IntN(10)))), random.IntN(5)
+				if mode > 0 {
+					blobCopy.BeginSegment(position)
+				}
+				for chunk := range slices.Chunk(f.blob[position:][:length], 1+random.IntN(1<<20)) {
+					blobCopy.AppendBytes(chunk)
+				}
+				if mode == 1 {
+					blobCopy.DiscardSegment()
+				}
+				blobCopy.EndSegment(length <= 3<<20)
+				isStored[[2]int64{position, length}] = mode > 1
+				position += length
+			}
+			blobCopy.Close()
+			f.reopenCache()
+			for key, isExpected := range isStored {
+				switch position, length := key[0], key[1]; {
+				case f.cache.ContainsRange(object, position, length) != isExpected:
+					t.Fatalf("seed=%d: presence of range=%v is not %t", seed, key, isExpected)
+				case isExpected && length <= 3<<20:
+					f.readRange(position, length)
+				case isExpected:
+					file, err := f.cache.OpenFile(object, position, length)
+					if f.requireSuccess(err); !bytes.Equal(file.GetBytes(), f.blob[position:][:length]) {
+						t.Fatalf("seed=%d: range=%v differs from the blob", seed, key)
+					}
+					f.requireSuccess(file.Close())
+				}
+			}
+			f.requireGetCount(0)
+		})
+	}
 }

@@ -1,9 +1,9 @@
 package blobcache
 
 // Blocks of an open file cannot be evicted, because readers use them without a lock. When the disk has no space for
-// a block that a reader needs, the block is mapped from anonymous memory instead. When Config.OverflowBytes is used
-// up too, the incomplete files are retired: their readers get ErrFull and open the segment again, which starts an
-// empty file, and the old one is freed with its last reference.
+// a block that a reader needs, the block is mapped from anonymous memory instead. When maxOverflowBytes is used
+// up too, readers get ErrFull. They can then retire the files that overflow and open the segments again, which starts
+// empty files. A retired file is freed with its last reference.
 
 import (
 	"path/filepath"
@@ -31,20 +31,25 @@ func (m *mapping) storeInMemory(data []byte, position int64, diskErr error) erro
 func (c *Cache) reserveOverflow(file *sharedFile, byteCount int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if file.isRetired || c.config.OverflowBytes == 0 {
+	if file.isRetired || c.overflowBytes+byteCount > min(maxOverflowBytes, c.config.CapacityBytes) {
 		return false
 	}
-	if c.overflowBytes+byteCount <= c.config.OverflowBytes {
-		c.overflowBytes += byteCount
-		file.overflowBytes += byteCount
-		return true
-	}
-	for _, other := range c.files {
-		if other == file || other.overflowBytes > 0 {
-			c.retireFileLocked(other)
+	c.overflowBytes += byteCount
+	file.overflowBytes += byteCount
+	return true
+}
+
+// RetireOverflowingFiles reports whether there was one. A retired file counts as deleted.
+func (c *Cache) RetireOverflowingFiles() (hasRetired bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, file := range c.files {
+		if file.overflowBytes > 0 {
+			c.retireFileLocked(file)
+			hasRetired = true
 		}
 	}
-	return false
+	return hasRetired
 }
 
 // retireFileLocked takes an open file. Its disk blocks stay charged until it is closed.

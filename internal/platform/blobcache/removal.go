@@ -59,6 +59,20 @@ func (c *Cache) RemoveObject(object collection.ObjectID) {
 	}
 }
 
+// ListShards returns the shards of which the cache holds a segment.
+func (c *Cache) ListShards() map[uint32]bool {
+	shards := map[uint32]bool{}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for key := range c.files {
+		shards[key.object.Shard] = true
+	}
+	for object := range c.packs {
+		shards[object.Shard] = true
+	}
+	return shards
+}
+
 // Sweep finds the cached segments of one shard that no manifest lists. It is not safe for concurrent use.
 type Sweep struct {
 	cache    *Cache

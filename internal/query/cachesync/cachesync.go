@@ -1,5 +1,5 @@
-// Package cachesync makes a node's disk cache follow the segment feed of every shard. It erases the segments
-// that manifests have dropped, and on a query node it fetches the new segments that the node owns.
+// Package cachesync makes a node's disk cache follow the segment feeds of the shards that it owns or has cached. It
+// erases the segments that manifests have dropped, and on a query node it fetches the new segments that the node owns.
 //
 // Invariants:
 //  1. Nothing here changes an answer: readers fetch what the cache lacks, and verify what it has.
@@ -16,6 +16,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,9 +34,11 @@ import (
 
 const (
 	pollInterval = 2 * time.Second
+	// fetchDuration lets the last fetches of a poll end before the next one is due.
+	fetchDuration = pollInterval * 7 / 8
 	// scanPageRate is 50,000 collections per second, so a node scans 3 million in a minute.
 	scanPageRate = 50
-	// ownershipDelay is how long a new node set must last before a scan, so that a restart causes none.
+	// ownershipDelay is how long a new ownership must last before a scan, so that a restart causes none.
 	ownershipDelay = 10 * time.Second
 	// unknownPosition is after the end of any feed.
 	unknownPosition shard.FeedPosition = math.MaxUint64
@@ -43,8 +46,8 @@ const (
 
 // Ownership tells which segments a node should cache.
 type Ownership interface {
-	// GetNodeSetVersion returns a value that changes when ownership does.
-	GetNodeSetVersion() uint64
+	// GetShardOwnership returns a value that changes with what this node owns of a shard, or 0 if that is nothing.
+	GetShardOwnership(shardID statemachine.ShardID) uint64
 	// AppendOwnedSegments appends those segments of a collection whose partition this node owns.
 	AppendOwnedSegments(destination []collection.Segment, id collection.ID, partitionBits uint8, segments []collection.Segment) []collection.Segment
 }
@@ -94,27 +97,42 @@ func RunSynchronization(ctx context.Context, config Config) {
 	if config.Ownership != nil {
 		s.filler = newFiller(config.Blobs, config.Pacer, metrics)
 	}
-	var followers sync.WaitGroup
-	for index := range config.Shards.GetShardCount() {
-		f := &follower{synchronizer: s, shardID: statemachine.ShardID(index + 1), position: unknownPosition}
-		followers.Go(func() { clock.RunPeriodically(ctx, pollInterval, f.pollShard) })
+	followers := make([]follower, config.Shards.GetShardCount())
+	for index := range followers {
+		followers[index] = follower{synchronizer: s, shardID: statemachine.ShardID(index + 1), position: unknownPosition}
 	}
-	if config.Views != nil {
-		clock.RunPeriodically(ctx, pollInterval, func(context.Context) { config.Views.ReleaseFiles() })
-	}
-	followers.Wait()
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	clock.RunPeriodically(ctx, pollInterval, func(context.Context) {
+		cachedShards := config.Blobs.ListShards()
+		for index := range followers {
+			f := &followers[index]
+			isOwned := config.Ownership != nil && config.Ownership.GetShardOwnership(f.shardID) != 0
+			if (isOwned || cachedShards[uint32(f.shardID)]) && f.isPolling.CompareAndSwap(false, true) {
+				polls.Go(func() {
+					defer f.isPolling.Store(false)
+					f.pollShard(ctx)
+				})
+			}
+		}
+		if config.Views != nil {
+			config.Views.ReleaseFiles()
+		}
+	})
 }
 
 // follower is the state of one shard.
 type follower struct {
 	*synchronizer
-	shardID    statemachine.ShardID
+	shardID statemachine.ShardID
+	// isPolling is set while a goroutine owns the fields below.
+	isPolling  atomic.Bool
 	position   shard.FeedPosition
 	pending    pendingSegments
 	mergeDelay time.Duration
 	// owned is a buffer.
 	owned []collection.Segment
-	// scannedVersion is the node set of the last scan, and seenVersion the one since seenTime.
+	// scannedVersion is the ownership of the last scan, and seenVersion the one since seenTime.
 	scannedVersion, seenVersion uint64
 	seenTime                    time.Time
 }
@@ -129,17 +147,17 @@ func (f *follower) pollShard(ctx context.Context) {
 	}
 }
 
-// updateSeenVersion records the current node set, and when it was first seen.
+// updateSeenVersion records the current ownership, and when it was first seen.
 func (f *follower) updateSeenVersion() {
 	if f.config.Ownership == nil {
 		return
 	}
-	if version := f.config.Ownership.GetNodeSetVersion(); version != f.seenVersion {
+	if version := f.config.Ownership.GetShardOwnership(f.shardID); version != f.seenVersion {
 		f.seenVersion, f.seenTime = version, time.Now()
 	}
 }
 
-// hasOwnershipChanged reports a node set that has differed from that of the last scan for ownershipDelay.
+// hasOwnershipChanged reports an ownership that has differed from that of the last scan for ownershipDelay.
 func (f *follower) hasOwnershipChanged() bool {
 	return f.seenVersion != f.scannedVersion && time.Since(f.seenTime) >= ownershipDelay
 }
@@ -147,8 +165,8 @@ func (f *follower) hasOwnershipChanged() bool {
 func (f *follower) fetchPendingSegments(ctx context.Context) (err error) {
 	now, pending := time.Now(), &f.pending
 	pending.resumeDeferred(f.config.Views.GetResidentOffset, now)
-	if pending.recent, err = f.filler.fetchSegments(ctx, pending.recent, true, now.Add(pollInterval)); len(pending.recent) == 0 {
-		pending.speculative, err = f.filler.fetchSegments(ctx, pending.speculative, false, now.Add(pollInterval))
+	if pending.recent, err = f.filler.fetchSegments(ctx, pending.recent, true, now.Add(fetchDuration)); len(pending.recent) == 0 {
+		pending.speculative, err = f.filler.fetchSegments(ctx, pending.speculative, false, now.Add(fetchDuration))
 	}
 	return err
 }

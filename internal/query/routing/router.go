@@ -12,8 +12,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
-	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 const (
@@ -69,9 +69,8 @@ type routingTable struct {
 	*placement.Map
 	nodes nodeSet
 	// localName is empty if the map lacks this node.
-	localName string
-	// ownershipVersion is a hash of the ranges that the local node owns.
-	ownershipVersion uint64
+	localName      string
+	shardOwnership map[statemachine.ShardID]uint64
 }
 
 // nodeSet holds nodes by address. It is immutable.
@@ -106,11 +105,7 @@ func (r *Router) buildTable(latest *placement.Map, previous nodeSet) *routingTab
 			table.localName = member.Name
 		}
 	}
-	for index, assigned := range latest.Ranges {
-		if assigned.Owners[0].Address == r.localNode.Address {
-			table.ownershipVersion += xxhash.Sum64(wire.AppendUint32(nil, uint32(index)))
-		}
-	}
+	table.shardOwnership = table.computeShardOwnership()
 	return table
 }
 
@@ -129,9 +124,6 @@ func (r *Router) findNode(nodes nodeSet, address string) *Node {
 	}
 	return &Node{Address: address}
 }
-
-// GetNodeSetVersion returns a value that changes when the set of nodes or the ranges of this node do.
-func (r *Router) GetNodeSetVersion() uint64 { return r.getTable().ownershipVersion }
 
 // CreateRoute returns the route that asks owners in order, and then the local node.
 func (r *Router) CreateRoute(owners []*placement.Member) Route {

@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
@@ -271,6 +272,12 @@ func (v *View) runBarrierAndUnlock(ctx context.Context, priority loadPriority) (
 	return state, err
 }
 
+// retireFiles reports whether loading the view again would free the disk cache, which its own segments fill.
+func (v *View) retireFiles() bool {
+	rows := v.table.Load()
+	return v.cache.config.Blobs.RetireOverflowingFiles() || (rows != nil && rows.HasDeletedSegment())
+}
+
 // ConvertTableError returns errcode.Truncated for an error of the view's table that a retry from a new
 // barrier can resolve, and any other error unchanged. After a missing object or a bad checksum, that barrier
 // applies the current manifest. After a full disk cache, another view has released its files.
@@ -279,6 +286,8 @@ func (v *View) ConvertTableError(err error) error {
 	case code == errcode.NotFound || code == errcode.Corruption:
 		v.isManifestStale.Store(true)
 	case code == errcode.Overloaded && v.cache.evictMappedView():
+	case errors.Is(err, blobcache.ErrFull) && v.retireFiles():
+		v.cache.discardView(v)
 	case errors.Is(err, table.ErrClosed) || errors.Is(err, table.ErrOffsetNotRetained):
 	default:
 		return err
