@@ -8,20 +8,26 @@ import (
 	"github.com/nerola/logvec/internal/state/catalog"
 )
 
-// createCollection lets a read-only key use get_or_create on an existing collection, because
+// createCollection lets a caller who may not create use get_or_create on an existing collection, because
 // frameworks call it before every read.
 func (g *Gateway) createCollection(ctx context.Context, e *exchange) error {
 	request, err := decodeBody(ctx, g, e, e.parser.ParseCreateCollection)
 	if err != nil {
 		return err
 	}
+	var refusal error
 	if e.principal.IsReadOnly {
+		refusal = e.newReadOnlyError()
+	} else if len(request.Metadata) > 0 {
+		refusal = g.config.Tenants.AdmitWrite(e.owner)
+	}
+	if refusal != nil {
 		if e.resourceName = request.Name; request.GetOrCreate {
 			if err := g.getCollection(ctx, e); errcode.GetCode(err) != errcode.NotFound {
 				return err
 			}
 		}
-		return e.newReadOnlyError()
+		return refusal
 	}
 	entry, err := g.config.Catalog.CreateCollection(ctx, e.owner, e.reference.Database, request)
 	if err == nil {
@@ -63,8 +69,9 @@ func (g *Gateway) listCollections(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
-	e.responseBody = payload.AppendCollections(e.responseBody, e.reference.Tenant, e.reference.Database, entries)
-	return e.admitted.ReserveMemory(ctx, len(e.responseBody))
+	return g.renderResponse(ctx, e, payload.EstimateCollectionsBytes(e.reference.Tenant, e.reference.Database, entries), func(destination []byte) []byte {
+		return payload.AppendCollections(destination, e.reference.Tenant, e.reference.Database, entries)
+	})
 }
 
 func (g *Gateway) countCollections(ctx context.Context, e *exchange) error {

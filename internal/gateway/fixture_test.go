@@ -61,10 +61,7 @@ func startServerOn(t testing.TB, config Config, listener net.Listener, transport
 	blobs, err := blobcache.Open(blobcache.Config{Store: objectstore.NewMemory()})
 	requireNoError(t, err)
 	config.AdminKey, config.Shards, config.Catalog = testAdminKey, shard.NewClient(log), catalog.NewClient(log)
-	config.Tenants = tenant.NewClient(tenant.Config{Client: log, GetStoredBytes: func(ctx context.Context, name string) (int64, error) {
-		usage, err := config.Shards.GetTenantUsage(ctx, name)
-		return int64(usage.StoredBytes), err
-	}})
+	config.Tenants = tenant.NewClient(tenant.Config{Client: log, GetStoredBytes: config.Catalog.GetStoredBytes})
 	config.Queries = query.NewService(query.Config{Shards: config.Shards, Blobs: blobs})
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)

@@ -117,7 +117,7 @@ func (g *Gateway) setQuota(ctx context.Context, e *exchange) error {
 }
 
 func (g *Gateway) getUsage(ctx context.Context, e *exchange) error {
-	usage, err := g.config.Shards.GetTenantUsage(ctx, e.owner.Name)
+	usage, err := g.config.Catalog.GetTenantUsage(ctx, e.owner)
 	if err != nil {
 		return err
 	}

@@ -74,18 +74,16 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	server.Serve(listener)
 	node.addClose(server.Close)
 
+	collections := catalog.NewClient(client)
 	tenants := tenant.NewClient(tenant.Config{
 		Client: client, KeyCacheTimeout: config.KeyCacheTimeout, Logger: config.Logger,
-		GetStoredBytes: func(ctx context.Context, name string) (int64, error) {
-			usage, err := shards.GetTenantUsage(ctx, name)
-			return int64(usage.StoredBytes), err
-		},
+		GetStoredBytes: collections.GetStoredBytes,
 	})
 	node.addClose(tenants.Close)
 	node.isReady = func() bool { return hasJoined.Load() && tenants.IsFresh() }
 
 	api := config.Gateway
-	api.Tenants, api.Catalog, api.Shards, api.Queries = tenants, catalog.NewClient(client), shards, service
+	api.Tenants, api.Catalog, api.Shards, api.Queries = tenants, collections, shards, service
 	api.IsReady, api.Logger, api.Registerer = node.IsReady, config.Logger, config.Registerer
 	httpServer, err := gateway.New(api)
 	if err != nil {

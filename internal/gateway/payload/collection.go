@@ -150,6 +150,16 @@ func AppendCollections(destination []byte, tenantName, databaseName string, entr
 	return closeArray(destination)
 }
 
+// EstimateCollectionsBytes returns the approximate length that AppendCollections appends.
+func EstimateCollectionsBytes(tenantName, databaseName string, entries []catalog.Collection) (sizeBytes int) {
+	const fixedBytes = 192
+	for index := range entries {
+		entry := &entries[index]
+		sizeBytes += fixedBytes + len(tenantName) + len(databaseName) + len(entry.Name) + len(entry.Metadata) + len(entry.Configuration) + len(schemaTexts[entry.Space])
+	}
+	return sizeBytes
+}
+
 func appendStoredJSON(destination, stored []byte, fallback string) []byte {
 	if len(stored) == 0 {
 		return append(destination, fallback...)

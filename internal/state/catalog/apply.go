@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"bytes"
+
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -16,15 +18,20 @@ const (
 	maxDeletedDatabases = 64
 )
 
-// Admit implements statemachine.Admitter. It stops the writes of a tenant whose deletion may be committed.
+// Admit implements statemachine.Admitter. It stops the writes of a tenant whose deletion may be committed, and
+// those beyond maxTenantAttributeBytes.
 func (m *machine) Admit(command *statemachine.Command, _ statemachine.LogStatus) (statemachine.Admission, error) {
 	switch command.Kind {
 	case commandCreateDatabase, commandDeleteDatabase, commandCreateCollection, commandUpdateCollection, commandDeleteCollection:
 		var arguments request
 		// Apply reports a malformed body.
-		if !m.locks.IsEmpty() && wire.Unmarshal(command.Body, &arguments) == nil {
-			return m.locks.AdmitWrite(command.Time, deletelock.Target{Tenant: arguments.Tenant})
+		if (m.locks.IsEmpty() && len(command.Body) <= freeAttributeBytes) || wire.Unmarshal(command.Body, &arguments) != nil {
+			break
 		}
+		if err := m.checkAttributeLimit(&arguments); err != nil {
+			return statemachine.Admission{}, err
+		}
+		return m.locks.AdmitWrite(command.Time, deletelock.Target{Tenant: arguments.Tenant})
 	}
 	return statemachine.Admission{}, nil
 }
@@ -116,6 +123,7 @@ func (m *machine) deleteDatabase(database *databaseState) {
 	state := m.tenants[database.incarnation]
 	state.databases.Delete(database.Name)
 	state.collectionCount -= int64(database.entries.Len())
+	state.attributeBytes -= database.attributeBytes
 	database.isDeleted = true
 	m.markDirty(keyDatabase, database.ID)
 	m.recordIntent(intentDeleteDatabase, database, nil)
@@ -159,7 +167,7 @@ func (m *machine) createCollection(arguments *request, result *reply) error {
 		return errcode.Errorf(errcode.Overloaded, "catalog has unfinished_intents=%d, which is its limit", m.intents.Len())
 	}
 	inserted := &entry{
-		id: created.ID, name: created.Name, metadata: string(created.Metadata), space: created.Space,
+		id: created.ID, name: created.Name, metadata: created.Metadata, space: created.Space,
 		database: database, configuration: m.internConfiguration(created.Configuration),
 	}
 	m.insertEntry(inserted)
@@ -180,14 +188,17 @@ func (m *machine) updateCollection(arguments *request) error {
 		}
 		updated.name = changes.Name
 	}
-	if len(changes.Metadata) > 0 {
-		updated.metadata = string(changes.Metadata)
+	if updated.metadata = changes.Metadata; len(changes.Metadata) == 0 {
+		updated.metadata = bytes.Clone(current.metadata)
 	}
 	if expected := arguments.ExpectedConfiguration; expected != nil {
 		if *expected != current.configuration.hash {
 			return errcode.Errorf(errcode.Fenced, "configuration of collection [%s] changed concurrently", current.id)
 		}
 		updated.configuration = m.internConfiguration(changes.Configuration)
+	}
+	if updated.name != current.name {
+		current.database.orderVersion++
 	}
 	m.unlinkEntry(current)
 	m.insertEntry(&updated)

@@ -9,25 +9,27 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/tenant"
 )
 
-// Client reads and changes the catalog. Every method is linearizable, and returns errcode.NotFound for
+// Client reads and changes the catalog. Every method but a long listing is linearizable, and returns errcode.NotFound for
 // a missing database.
 type Client struct {
 	log      statemachine.Client
 	data     *shard.Client
 	deferred deferredIntents
-	// dimensions is nil in a client that only executes intents.
+	// These are nil in a client that only executes intents.
 	dimensions *dimensionCache
+	largeReads *overload.Limiter
 }
 
 // NewClient returns a Client. It has no goroutine.
 func NewClient(log statemachine.Client) *Client {
 	client := newIntentClient(log)
-	client.dimensions = &dimensionCache{}
+	client.dimensions, client.largeReads = &dimensionCache{}, newLargeReadLimiter()
 	return client
 }
 
@@ -47,14 +49,6 @@ func (c *Client) CreateDatabase(ctx context.Context, owner *tenant.Tenant, name 
 func (c *Client) GetDatabase(ctx context.Context, owner *tenant.Tenant, name string) (Database, error) {
 	result, err := c.sendRead(ctx, readDatabase, newRequest(owner, name))
 	return Database{ID: result.DatabaseID, Name: name}, err
-}
-
-// ListDatabases returns a page of a tenant's databases in name order. A negative limit means all.
-func (c *Client) ListDatabases(ctx context.Context, owner *tenant.Tenant, offset, limit int) ([]Database, error) {
-	arguments := newRequest(owner, "")
-	arguments.Offset, arguments.Limit = offset, limit
-	result, err := c.sendRead(ctx, readDatabasePage, arguments)
-	return result.Databases, err
 }
 
 // CreateCollection creates an empty collection, within the tenant's collection quota.
@@ -102,7 +96,7 @@ func (c *Client) findCollection(ctx context.Context, owner *tenant.Tenant, datab
 	arguments := newRequest(owner, database)
 	arguments.Collection = selector
 	for {
-		result, err := c.sendRead(ctx, readCollection, arguments)
+		result, err := c.lookUpCollection(ctx, *arguments)
 		if err != nil {
 			return Collection{}, err
 		}
@@ -111,17 +105,6 @@ func (c *Client) findCollection(ctx context.Context, owner *tenant.Tenant, datab
 			return result.Collections[0], err
 		}
 	}
-}
-
-// ListCollections returns a page of a database's collections in name order. A negative limit means all.
-func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, database string, offset, limit int) ([]Collection, error) {
-	arguments := newRequest(owner, database)
-	arguments.Offset, arguments.Limit = offset, limit
-	result, err := c.sendRead(ctx, readCollectionPage, arguments)
-	if err == nil {
-		_, err = c.describeCollections(ctx, arguments, &result)
-	}
-	return result.Collections, err
 }
 
 // CountCollections returns the number of collections in a database.
@@ -142,7 +125,7 @@ func (c *Client) UpdateCollection(ctx context.Context, owner *tenant.Tenant, dat
 		arguments := newRequest(owner, database)
 		arguments.Collection = Collection{ID: id}
 		if update.UpdateConfiguration != nil {
-			result, err := c.sendRead(ctx, readCollection, arguments)
+			result, err := c.lookUpCollection(ctx, *arguments)
 			if err != nil {
 				return err
 			}
@@ -243,9 +226,8 @@ func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arg
 
 // sendRead is a linearizable read that completes the deletions that its answer depends on.
 func (c *Client) sendRead(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
-	const maxSmallPageLimit = 100
 	shardID, send := c.selectShard(arguments.Tenant), c.log.Read
-	if arguments.Limit < 0 || arguments.Limit > maxSmallPageLimit {
+	if arguments.MaxReplyBytes > maxSmallReplyBytes {
 		send = c.log.ReadBulk
 	}
 	result, err := sendRequest(ctx, send, shardID, kind, arguments)

@@ -25,7 +25,7 @@ func (c *Client) DeleteCollection(ctx context.Context, owner *tenant.Tenant, dat
 	return deletelock.RunDeletion(ctx, func(ctx context.Context, lockTimeout time.Duration) error {
 		arguments := newRequest(owner, database)
 		arguments.Collection.Name = name
-		found, err := c.sendRead(ctx, readCollection, arguments)
+		found, err := c.lookUpCollection(ctx, *arguments)
 		if err == nil {
 			id := found.Collections[0].ID
 			arguments.LockedID, arguments.Epoch = id, found.Epoch

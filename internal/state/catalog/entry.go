@@ -9,13 +9,15 @@ import (
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
-// entry is a decoded copy of a collection's record. The machine keeps only records, which have no pointers.
+// entry is a collection's decoded record. The machine keeps only records, which have no pointers.
 type entry struct {
-	id             collection.ID
-	name, metadata string
-	database       *databaseState
-	configuration  *configuration
-	space          collection.Space
+	id   collection.ID
+	name string
+	// metadata aliases the record, and is valid until the machine's records change.
+	metadata      []byte
+	database      *databaseState
+	configuration *configuration
+	space         collection.Space
 }
 
 // A record is the collection ID followed by the value of the entry's checkpoint key.
@@ -23,14 +25,14 @@ const recordNamePosition = 3*identifierLength + 1
 
 func appendRecord(destination []byte, stored *entry) []byte {
 	destination = append(append(append(destination, stored.id[:]...), stored.database.ID[:]...), stored.configuration.hash[:]...)
-	return wire.AppendString(wire.AppendString(append(destination, byte(stored.space)), stored.name), stored.metadata)
+	return wire.AppendBytes(wire.AppendString(append(destination, byte(stored.space)), stored.name), stored.metadata)
 }
 
 // readEntry decodes the part of a record after the ID. An unknown database or configuration is nil.
 func (m *machine) readEntry(id collection.ID, reader *wire.Reader) *entry {
 	return &entry{
 		id: id, database: m.databases[readIdentifier(reader)], configuration: m.configurations[readIdentifier(reader)],
-		space: collection.Space(reader.ReadUint8()), name: reader.ReadString(), metadata: reader.ReadString(),
+		space: collection.Space(reader.ReadUint8()), name: reader.ReadString(), metadata: reader.ReadBytes(),
 	}
 }
 
@@ -56,18 +58,27 @@ func (m *machine) findEntryByID(id collection.ID) *entry {
 	return nil
 }
 
-// findEntryByName returns nil for an unknown name. It searches by offset, because name has no handle to compare.
-func (m *machine) findEntryByName(database *databaseState, name string) *entry {
-	offset := sort.Search(database.entries.Len(), func(offset int) bool {
+// findNameOffset returns the number of entries before name. It searches by offset, because name has no handle to compare.
+func (m *machine) findNameOffset(database *databaseState, name string) int {
+	return sort.Search(database.entries.Len(), func(offset int) bool {
 		handle, _ := database.entries.GetAt(offset)
 		return string(m.getName(handle)) >= name
 	})
-	if handle, exists := database.entries.GetAt(offset); exists && string(m.getName(handle)) == name {
+}
+
+// findEntryByName returns nil for an unknown name.
+func (m *machine) findEntryByName(database *databaseState, name string) *entry {
+	if handle, exists := database.entries.GetAt(m.findNameOffset(database, name)); exists && string(m.getName(handle)) == name {
 		return m.getEntry(handle)
 	}
 	return nil
 }
 
 func (e *entry) toCollection() Collection {
-	return Collection{ID: e.id, Name: e.name, Space: e.space, Metadata: []byte(e.metadata), Configuration: []byte(e.configuration.data)}
+	return Collection{ID: e.id, Name: e.name, Space: e.space, Metadata: bytes.Clone(e.metadata), Configuration: []byte(e.configuration.data)}
+}
+
+// getReplyBytes returns the approximate size of the entry in a reply.
+func (e *entry) getReplyBytes() int {
+	return elementOverheadBytes + len(e.name) + len(e.metadata) + len(e.configuration.data)
 }

@@ -52,6 +52,10 @@ type request struct {
 	// LockedID is the collection or database that a deletion has locked with Epoch, or zero if it found none.
 	LockedID [16]byte         `cbor:"14,keyasint,omitzero"`
 	Epoch    deletelock.Epoch `cbor:"15,keyasint,omitempty"`
+	// MaxReplyBytes, if not 0, bounds a read. A page then ends early, and has at least one element; a lookup returns none.
+	MaxReplyBytes int `cbor:"16,keyasint,omitempty"`
+	// AfterName, if not empty, replaces Offset: the page starts after that name.
+	AfterName string `cbor:"17,keyasint,omitempty"`
 }
 
 // reply holds the results of every command and read. An error is part of it, because an answer such as
@@ -73,6 +77,11 @@ type reply struct {
 	NextIntent intentSequence `cbor:"10,keyasint,omitempty"`
 	// Epoch is the tenant's deletion epoch at a read.
 	Epoch deletelock.Epoch `cbor:"11,keyasint,omitempty"`
+	// IsIncomplete says that MaxReplyBytes has shortened the reply.
+	IsIncomplete bool `cbor:"12,keyasint,omitempty"`
+	// OrderVersion belongs to readCollectionPage, and AttributeBytes to readTenantCollectionCount.
+	OrderVersion   uint64 `cbor:"13,keyasint,omitempty"`
+	AttributeBytes int64  `cbor:"14,keyasint,omitempty"`
 }
 
 func (r *reply) setError(err error) {

@@ -8,9 +8,6 @@ import (
 	"github.com/nerola/logvec/internal/state/deletelock"
 )
 
-// maxPageBytes bounds a listing, which is one reply. A larger one is refused, never truncated.
-const maxPageBytes = 48 << 20
-
 // Read implements statemachine.Machine.
 func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	if query.Kind == deletelock.ReadExpired {
@@ -25,7 +22,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	switch query.Kind {
 	case readCollection:
 		found, err := m.findEntry(&arguments)
-		if result.setError(err); err == nil {
+		result.IsIncomplete = err == nil && arguments.exceedsReplyLimit(found.getReplyBytes())
+		if result.setError(err); err == nil && !result.IsIncomplete {
 			result.DatabaseID, result.Collections = found.database.ID, []Collection{found.toCollection()}
 		}
 	case readDatabase, readCollectionCount, readCollectionPage:
@@ -42,8 +40,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		if result.setError(err); err != nil {
 			break
 		}
-		result.Count = int(state.collectionCount)
-		result.Databases = state.listDatabases(arguments.Offset, arguments.Limit)
+		result.Count, result.AttributeBytes = int(state.collectionCount), state.attributeBytes
+		result.Databases, result.IsIncomplete = state.listDatabases(&arguments)
 	case readIntents:
 		result.HasExpiredResults = m.hasExpiredResults(query.Time)
 		m.intents.Ascend(arguments.StartIntent, func(sequence intentSequence, unfinished *intent) bool {
@@ -59,44 +57,50 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	return statemachine.Reply{Body: wire.Marshal(&result)}, nil
 }
 
+func (r *request) exceedsReplyLimit(sizeBytes int) bool {
+	return r.MaxReplyBytes > 0 && sizeBytes > r.MaxReplyBytes
+}
+
 // readEntryPage only copies the entries under the machine's lock, and encodes the page afterwards.
 func (m *machine) readEntryPage(database *databaseState, arguments *request, result reply) (statemachine.Reply, error) {
-	const entryOverheadBytes = 40
-	var page []*entry
-	pageBytes := 0
-	if first, exists := database.entries.GetAt(arguments.Offset); exists && arguments.Limit != 0 {
+	offset, pageBytes := arguments.Offset, 0
+	if result.OrderVersion = database.orderVersion; arguments.AfterName != "" {
+		offset = m.findNameOffset(database, arguments.AfterName+"\x00")
+	}
+	if first, exists := database.entries.GetAt(offset); exists && arguments.Limit != 0 {
 		database.entries.Ascend(first, func(handle slab.Handle) bool {
+			if result.IsIncomplete = arguments.exceedsReplyLimit(pageBytes); result.IsIncomplete {
+				return false
+			}
 			listed := m.getEntry(handle)
-			page = append(page, listed)
-			pageBytes += entryOverheadBytes + len(listed.name) + len(listed.metadata) + len(listed.configuration.data)
-			return pageBytes <= maxPageBytes && len(page) != arguments.Limit
+			result.Collections, pageBytes = append(result.Collections, listed.toCollection()), pageBytes+listed.getReplyBytes()
+			return pageBytes <= maxListingBytes && len(result.Collections) != arguments.Limit
 		})
 	}
-	if pageBytes > maxPageBytes {
-		return statemachine.Reply{}, errcode.Errorf(errcode.TooLarge,
-			"listing of database [%s] exceeds %d bytes; use offset and a limit below %d", database.Name, maxPageBytes, len(page))
+	if pageBytes > maxListingBytes {
+		return statemachine.Reply{}, newListingTooLargeError(len(result.Collections))
 	}
 	return statemachine.Reply{
 		PayloadBytes: pageBytes,
-		Complete: func([]byte, statemachine.PayloadReader) ([]byte, error) {
-			result.Collections = make([]Collection, len(page))
-			for index, listed := range page {
-				result.Collections[index] = listed.toCollection()
-			}
-			return wire.Marshal(&result), nil
-		},
+		Complete:     func([]byte, statemachine.PayloadReader) ([]byte, error) { return wire.Marshal(&result), nil },
 	}, nil
 }
 
 // listDatabases returns a page in name order. A negative limit means all.
-func (t *tenantState) listDatabases(offset, limit int) (page []Database) {
-	if firstName, _, exists := t.databases.GetAt(offset); exists && limit != 0 {
-		t.databases.Ascend(firstName, func(_ string, database *databaseState) bool {
-			page = append(page, database.Database)
-			return len(page) != limit
+func (t *tenantState) listDatabases(arguments *request) (page []Database, isIncomplete bool) {
+	firstName, _, exists := t.databases.GetAt(arguments.Offset)
+	if arguments.AfterName != "" {
+		firstName, exists = arguments.AfterName+"\x00", true
+	}
+	if pageBytes := 0; exists && arguments.Limit != 0 {
+		t.databases.Ascend(firstName, func(name string, database *databaseState) bool {
+			if isIncomplete = arguments.exceedsReplyLimit(pageBytes); !isIncomplete {
+				page, pageBytes = append(page, database.Database), pageBytes+elementOverheadBytes+len(name)
+			}
+			return !isIncomplete && len(page) != arguments.Limit
 		})
 	}
-	return page
+	return page, isIncomplete
 }
 
 // selectDeletions returns the unfinished deletions that the answer to a request can reveal: those of

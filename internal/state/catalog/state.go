@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"crypto/sha256"
+	"math/rand/v2"
 
 	"github.com/tidwall/btree"
 
@@ -40,6 +41,8 @@ type tenantState struct {
 	// databases holds the live databases by name.
 	databases       btree.Map[string, *databaseState]
 	collectionCount int64
+	// attributeBytes is the sum over the live databases.
+	attributeBytes int64
 	// deletions holds the tenant's unfinished deletion intents.
 	deletions btree.Map[intentSequence, *intent]
 }
@@ -49,6 +52,10 @@ type databaseState struct {
 	tenantName  string
 	incarnation uint64
 	isDeleted   bool
+	// attributeBytes is the sum of getAttributeBytes over entries.
+	attributeBytes int64
+	// orderVersion changes with each rename. It starts at a random value on each replica, and only reads see it.
+	orderVersion uint64
 	// entries is ordered by name, and finds an offset in logarithmic time.
 	entries *btree.BTreeG[slab.Handle]
 }
@@ -110,7 +117,7 @@ func (m *machine) getOrCreateTenant(incarnation uint64) *tenantState {
 
 func (m *machine) insertDatabase(database *databaseState) {
 	database.entries = btree.NewBTreeGOptions(m.isNameBefore, btree.Options{NoLocks: true})
-	m.databases[database.ID] = database
+	m.databases[database.ID], database.orderVersion = database, rand.Uint64()
 	if !database.isDeleted {
 		m.getOrCreateTenant(database.incarnation).databases.Set(database.Name, database)
 	}
@@ -122,8 +129,16 @@ func (m *machine) insertEntry(inserted *entry) {
 	m.entries[inserted.id] = handle
 	inserted.database.entries.Set(handle)
 	inserted.configuration.referenceCount++
-	if !inserted.database.isDeleted {
-		m.tenants[inserted.database.incarnation].collectionCount++
+	m.countEntry(inserted, 1)
+}
+
+// countEntry adds counted to the totals if sign is 1, and subtracts it if sign is -1.
+func (m *machine) countEntry(counted *entry, sign int64) {
+	database := counted.database
+	if database.attributeBytes += sign * counted.getAttributeBytes(); !database.isDeleted {
+		state := m.tenants[database.incarnation]
+		state.collectionCount += sign
+		state.attributeBytes += sign * counted.getAttributeBytes()
 	}
 }
 
@@ -133,9 +148,7 @@ func (m *machine) unlinkEntry(unlinked *entry) {
 	delete(m.entries, unlinked.id)
 	unlinked.database.entries.Delete(handle)
 	m.records.RemoveBytes(handle)
-	if !unlinked.database.isDeleted {
-		m.tenants[unlinked.database.incarnation].collectionCount--
-	}
+	m.countEntry(unlinked, -1)
 	m.markDirty(keyEntry, unlinked.id)
 }
 

@@ -19,7 +19,7 @@ const DefaultKeyCacheTimeout = 5 * time.Minute
 type Config struct {
 	Client statemachine.Client
 	// GetStoredBytes measures a tenant. If it is nil, Quota.MaxStoredBytes is not enforced.
-	GetStoredBytes func(ctx context.Context, tenant string) (int64, error)
+	GetStoredBytes func(ctx context.Context, tenant *Tenant) (int64, error)
 	// KeyCacheTimeout is the time for which keys are accepted without a successful refresh, and so
 	// bounds the use of a revoked key on a node that cannot reach the system shard.
 	KeyCacheTimeout time.Duration

@@ -58,7 +58,7 @@ func (c *Client) runMeasurements(ctx context.Context) {
 			return
 		case tenant := <-c.measurementQueue:
 			// After a failure the previous measurement stays in effect.
-			if storedBytes, err := c.config.GetStoredBytes(ctx, tenant.Name); err == nil {
+			if storedBytes, err := c.config.GetStoredBytes(ctx, tenant); err == nil {
 				tenant.usage.storedBytes.Store(storedBytes)
 			}
 		}

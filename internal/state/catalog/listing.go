@@ -1,0 +1,129 @@
+package catalog
+
+import (
+	"context"
+	"math"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/state/tenant"
+)
+
+// A shard answers all reads on one goroutine, so a large read would delay the barriers of every tenant. A listing is
+// therefore a series of pages, and each node sends only a few large reads at once.
+const (
+	// maxSmallReplyBytes bounds a reply on the connection that barriers use.
+	maxSmallReplyBytes = 16 << 10
+	listingPageBytes   = 256 << 10
+	// maxListingBytes bounds a listing. A larger one is refused, never truncated.
+	maxListingBytes      = 48 << 20
+	elementOverheadBytes = 40
+	maxLargeReadCount    = 8
+	// replyCopyCount counts a reply and its decoded form, which has more bytes per element.
+	replyCopyCount = 3
+)
+
+func newLargeReadLimiter() *overload.Limiter {
+	return overload.NewLimiter(overload.LimiterConfig{
+		// The memory that each waiter has reserved bounds the queue.
+		Name: "large catalog reads", Capacity: maxLargeReadCount, MaxQueueLength: math.MaxInt32, QueueTimeout: statemachine.RequestTimeout / 2,
+	})
+}
+
+func newListingTooLargeError(elementCount int) error {
+	return errcode.Errorf(errcode.TooLarge, "the listing exceeds %d bytes; use offset and a limit below %d", maxListingBytes, elementCount)
+}
+
+// ListDatabases returns a range of a tenant's databases in name order. A negative limit means all.
+func (c *Client) ListDatabases(ctx context.Context, owner *tenant.Tenant, offset, limit int) (databases []Database, _ error) {
+	pages := newListing(newRequest(owner, ""), offset, limit)
+	for {
+		result, err := c.sendLargeRead(ctx, readDatabasePage, &pages.next)
+		if err != nil {
+			return nil, err
+		}
+		for _, listed := range result.Databases {
+			if err := pages.addElement(listed.Name, 0); err != nil {
+				return nil, err
+			}
+		}
+		if databases = append(databases, result.Databases...); !result.IsIncomplete {
+			return databases, nil
+		}
+	}
+}
+
+// ListCollections returns a range of a database's collections in name order. A negative limit means all.
+//
+// Each page is linearizable. A listing of several pages has no collection twice, and lacks none that exists from its
+// start to its end. It may or may not have one that is created or deleted meanwhile.
+func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, database string, offset, limit int) (collections []Collection, _ error) {
+	firstPage := newListing(newRequest(owner, database), offset, limit)
+	for pages, orderVersion := firstPage, uint64(0); ; {
+		result, err := c.sendLargeRead(ctx, readCollectionPage, &pages.next)
+		if err == nil {
+			_, err = c.describeCollections(ctx, &pages.next, &result)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(collections) > 0 && result.OrderVersion != orderVersion {
+			pages, collections = firstPage, nil // A rename may have moved a collection across the cursor.
+			continue
+		}
+		orderVersion = result.OrderVersion
+		for _, listed := range result.Collections {
+			if err := pages.addElement(listed.Name, len(listed.Metadata)+len(listed.Configuration)); err != nil {
+				return nil, err
+			}
+		}
+		if collections = append(collections, result.Collections...); !result.IsIncomplete {
+			return collections, nil
+		}
+	}
+}
+
+// listing is the cursor of a series of pages.
+type listing struct {
+	next                    request
+	elementCount, sizeBytes int
+}
+
+func newListing(arguments *request, offset, limit int) listing {
+	arguments.Offset, arguments.Limit, arguments.MaxReplyBytes = offset, limit, listingPageBytes
+	return listing{next: *arguments}
+}
+
+func (l *listing) addElement(name string, attributeBytes int) error {
+	l.next.AfterName = name
+	l.next.Limit--
+	l.elementCount++
+	if l.sizeBytes += elementOverheadBytes + len(name) + attributeBytes; l.sizeBytes > maxListingBytes {
+		return newListingTooLargeError(l.elementCount)
+	}
+	return nil
+}
+
+// lookUpCollection reads one collection. One with large attributes takes a second, large read.
+func (c *Client) lookUpCollection(ctx context.Context, arguments request) (reply, error) {
+	arguments.MaxReplyBytes = maxSmallReplyBytes
+	result, err := c.sendRead(ctx, readCollection, &arguments)
+	if err == nil && result.IsIncomplete {
+		arguments.MaxReplyBytes = 2*MaxAttributeBytes + maxSmallReplyBytes
+		return c.sendLargeRead(ctx, readCollection, &arguments)
+	}
+	return result, err
+}
+
+func (c *Client) sendLargeRead(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
+	if err := overload.GetRequest(ctx).ReserveMemory(ctx, replyCopyCount*arguments.MaxReplyBytes); err != nil {
+		return reply{}, err
+	}
+	release, err := c.largeReads.AcquireCapacity(ctx, arguments.Tenant, 1+arguments.MaxReplyBytes/MaxAttributeBytes)
+	if err != nil {
+		return reply{}, err
+	}
+	defer release()
+	return c.sendRead(ctx, kind, arguments)
+}

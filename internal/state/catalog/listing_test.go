@@ -1,0 +1,124 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/tenant"
+)
+
+// createWithMetadata stops at the first error. The names ascend.
+func (f *fixture) createWithMetadata(owner *tenant.Tenant, count, metadataBytes int) (created []Collection, _ error) {
+	for index := range count {
+		entry, err := f.CreateCollection(f.t.Context(), owner, DefaultDatabaseName, CreateRequest{Name: fmt.Sprintf("c%04d", index), Metadata: make([]byte, metadataBytes)})
+		if err != nil {
+			return created, err
+		}
+		created = append(created, entry)
+	}
+	return created, nil
+}
+
+// interceptReads calls observeReply after each catalog read of kind.
+func (f *fixture) interceptReads(kind statemachine.Kind, observeReply func(reply []byte)) {
+	f.cluster.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+		reply, err := execute()
+		if !isCommand && address.Service == statemachine.ServiceCatalog && address.Kind == kind {
+			observeReply(reply)
+		}
+		return reply, err
+	})
+}
+
+func (f *fixture) checkListing(offset, limit int, expected []Collection) {
+	listed, err := f.ListCollections(f.t.Context(), defaultTenant, DefaultDatabaseName, offset, limit)
+	if err != nil || !slices.EqualFunc(listed, expected, func(left, right Collection) bool { return left.ID == right.ID }) {
+		f.t.Errorf("offset=%d limit=%d: error = %v, and %d collections that are not the expected %d", offset, limit, err, len(listed), len(expected))
+	}
+}
+
+func TestListingsReachTheShardAsFewSmallReads(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		created, err := f.createWithMetadata(defaultTenant, 400, 4<<10)
+		requireCode(t, err, errcode.OK)
+		var readCount atomic.Int64
+		f.interceptReads(readCollectionPage, func(reply []byte) {
+			defer readCount.Add(-1)
+			if count := readCount.Add(1); count > maxLargeReadCount || len(reply) > listingPageBytes+8<<10 {
+				t.Errorf("concurrent_read_count=%d reply_bytes=%d", count, len(reply))
+			}
+			time.Sleep(time.Millisecond)
+		})
+		var listings sync.WaitGroup
+		for offset := range 16 {
+			listings.Go(func() { f.checkListing(offset, -1, created[offset:]) })
+			listings.Go(func() { f.checkListing(offset, 120+offset, created[offset:120+2*offset]) })
+		}
+		listings.Wait()
+	})
+}
+
+func TestRenameBetweenPagesHidesNoCollection(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		created, err := f.createWithMetadata(defaultTenant, 3, listingPageBytes)
+		requireCode(t, err, errcode.OK)
+		renameLast := sync.OnceFunc(func() {
+			requireCode(t, f.UpdateCollection(t.Context(), defaultTenant, DefaultDatabaseName, created[2].ID, UpdateRequest{Name: "a"}), errcode.OK)
+		})
+		f.interceptReads(readCollectionPage, func([]byte) { renameLast() })
+		f.checkListing(0, -1, []Collection{created[2], created[0], created[1]})
+		if renamed := f.getCollection("a", errcode.OK); len(renamed.Metadata) != listingPageBytes {
+			t.Errorf("metadata_bytes=%d, expected %d", len(renamed.Metadata), listingPageBytes)
+		}
+	})
+}
+
+func TestManyDatabasesAreListedInPages(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var names []string
+		for index := range 1000 {
+			names = append(names, fmt.Sprintf("x%04d%s", index, strings.Repeat("x", 500)))
+			requireCode(t, f.CreateDatabase(t.Context(), defaultTenant, names[index]), errcode.OK)
+		}
+		pageCount := 0
+		f.interceptReads(readDatabasePage, func([]byte) { pageCount++ })
+		listed, err := f.ListDatabases(t.Context(), defaultTenant, 1, -1)
+		if err != nil || pageCount < 2 || !slices.EqualFunc(listed, names, func(database Database, name string) bool { return database.Name == name }) {
+			t.Errorf("error = %v, page_count=%d, database_count=%d", err, pageCount, len(listed))
+		}
+	})
+}
+
+func TestCollectionMetadataIsBoundedAndCounted(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const metadataBytes = 900 << 10
+		ctx, owner := t.Context(), f.createTenant("acme")
+		requireStoredBytes := func(expected int) {
+			t.Helper()
+			if storedBytes, err := f.GetStoredBytes(ctx, owner); err != nil || storedBytes != int64(expected) {
+				t.Fatalf("stored_bytes=%d error = %v, expected %d", storedBytes, err, expected)
+			}
+		}
+		created, err := f.createWithMetadata(owner, 2000, metadataBytes)
+		requireCode(t, err, errcode.QuotaExceeded)
+		requireStoredBytes(maxTenantAttributeBytes / metadataBytes * metadataBytes)
+		_, err = f.createWithMetadata(defaultTenant, 1, metadataBytes)
+		requireCode(t, err, errcode.OK)
+
+		plain := f.createCollection(owner, "plain", errcode.OK)
+		requireCode(t, f.UpdateCollection(ctx, owner, DefaultDatabaseName, plain.ID, UpdateRequest{Metadata: make([]byte, metadataBytes)}), errcode.QuotaExceeded)
+		requireCode(t, f.UpdateCollection(ctx, owner, DefaultDatabaseName, created[0].ID, UpdateRequest{Metadata: make([]byte, 1000)}), errcode.OK)
+		requireCode(t, f.DeleteCollection(ctx, owner, DefaultDatabaseName, created[1].Name), errcode.OK)
+		requireStoredBytes((len(created)-2)*metadataBytes + 1000)
+		requireCode(t, f.DeleteDatabase(ctx, owner, DefaultDatabaseName), errcode.OK)
+		requireStoredBytes(0)
+	})
+}
