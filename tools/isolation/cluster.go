@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/tools/localcluster"
+)
+
+// cluster is a running `logvec up`.
+type cluster struct {
+	localcluster.Description
+	directory  string
+	supervisor *exec.Cmd
+}
+
+func startCluster(ctx context.Context) (*cluster, error) {
+	directory, err := os.MkdirTemp("", "logvec-isolation-")
+	if err != nil {
+		return nil, err
+	}
+	c := &cluster{directory: directory, supervisor: exec.Command("taskset", "-c", *serverCores, *binaryPath, "up", "--port", "0", "--data-dir", directory)}
+	if err := c.supervisor.Start(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for clock.SleepFor(ctx, 100*time.Millisecond) {
+		if c.Description, err = localcluster.ReadDescription(directory); err == nil {
+			return c, nil
+		}
+	}
+	c.stopCluster()
+	return nil, fmt.Errorf("%s up did not become ready: %w", *binaryPath, ctx.Err())
+}
+
+func (c *cluster) stopCluster() {
+	_ = c.supervisor.Process.Signal(syscall.SIGTERM)
+	_ = c.supervisor.Wait()
+	_ = os.RemoveAll(c.directory)
+}
+
+// getPeakBytes returns the highest resident memory that a node of role has had.
+func (c *cluster) getPeakBytes(role string) (peakBytes int) {
+	for _, node := range c.Nodes {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))
+		_, text, _ := strings.Cut(string(status), "VmHWM:")
+		var kibibytes int
+		if _, err := fmt.Sscan(text, &kibibytes); err == nil && string(node.Role) == role {
+			peakBytes = max(peakBytes, kibibytes<<10)
+		}
+	}
+	return peakBytes
+}
