@@ -82,6 +82,17 @@ paths:
       responses:
         "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Identity"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v2/routes:
+    get:
+      operationId: getRouteTable
+      summary: The routing table for load balancers; docs/routing.md has its format
+      x-access: admin
+      parameters:
+        - {name: version, in: query, schema: {type: integer}}
+      responses:
+        "200": {description: Success, content: {text/plain: {schema: {type: string}}}}
+        "204": {description: The table still has that version}
+        default: {$ref: "#/components/responses/Error"}
   /api/v2/reset:
     post:
       operationId: resetCluster

@@ -65,6 +65,8 @@ type response struct {
 	retryAfter time.Duration
 	// cacheTier is the x-logvec-cache header, or empty.
 	cacheTier string
+	// hasRouteTable marks the only response that is not JSON.
+	hasRouteTable bool
 }
 
 // scope is what routing, authorization and admission established.

@@ -2,7 +2,7 @@
 //
 // Invariants: a request is authenticated, authorized for the tenant in its path and charged to the
 // memory budget before its body is read. A write is validated completely before it is appended.
-// Every response has a JSON body. Only server.go knows the HTTP library.
+// Every response but the routing table is JSON. Only server.go knows the HTTP library.
 package gateway
 
 import (
@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/state/catalog"
@@ -48,6 +49,9 @@ type Config struct {
 	TLS *tls.Config
 	// IsReady, if not nil, reports whether the node can serve requests.
 	IsReady func() bool
+	// GetMap, if not nil, is the source of the routing table, and NodeName is this node's name in it.
+	GetMap   func() *placement.Map
+	NodeName string
 
 	RequestTimeout time.Duration
 	// MaxConnections bounds open connections. Further ones evict those without a valid key or above

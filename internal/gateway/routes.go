@@ -13,6 +13,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/placement/routetable"
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
@@ -99,6 +100,7 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("GET", apiPath+"/healthcheck", "readiness", accessPublic, g.checkReadiness)
 	addRoute("GET", "/readyz", "readiness", accessPublic, g.checkReadiness)
 	addRoute("GET", "/healthz", "heartbeat", accessPublic, getHeartbeat)
+	addRoute("GET", routetable.Path, "routes", accessAdmin, g.getRouteTable)
 	addRoute("POST", apiPath+"/reset", "reset", accessAdmin, g.resetCluster)
 
 	for _, operation := range []string{"search", "fork", "fork_count", "conditional", "functions", "attached_functions"} {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/nerola/logvec/internal/placement/routetable"
 	"github.com/nerola/logvec/internal/platform/rawsocket"
 )
 
@@ -197,6 +198,10 @@ func (s *server) handleRequest(ctx *fasthttp.RequestCtx) {
 	ctx.SetStatusCode(e.status)
 	ctx.SetContentType("application/json")
 	ctx.Response.Header.SetCanonical([]byte("Chroma-Trace-Id"), e.requestID[:])
+	if e.hasRouteTable {
+		ctx.SetContentType("text/plain; charset=utf-8")
+		ctx.Response.Header.Set(routetable.NodeHeader, s.gateway.config.NodeName)
+	}
 	if e.cacheTier != "" {
 		ctx.Response.Header.Set("X-Logvec-Cache", e.cacheTier)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/node/statuspage"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/placement/pool"
+	"github.com/nerola/logvec/internal/placement/routetable"
 	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/identity"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -85,6 +86,7 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	api := config.Gateway
 	api.Tenants, api.Catalog, api.Shards, api.Queries = tenants, collections, shards, service
 	api.IsReady, api.Logger, api.Registerer = node.IsReady, config.Logger, config.Registerer
+	api.GetMap, api.NodeName = member.GetMap, routetable.GetNodeName(membership.Node{Name: config.Name, Machine: config.Machine})
 	httpServer, err := gateway.New(api)
 	if err != nil {
 		return node.abortStart(err)

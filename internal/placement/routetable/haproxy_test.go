@@ -1,0 +1,172 @@
+package routetable
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+)
+
+const (
+	testAdminKey    = "admin"
+	collectionsPath = "/api/v2/tenants/acme/databases/memories/collections/"
+)
+
+// mockCluster answers Path with its table, and any other path with the node's name.
+type mockCluster struct {
+	table            atomic.Pointer[Table]
+	names, endpoints []string
+	servers          []*httptest.Server
+}
+
+func startMockCluster(t *testing.T, nodeCount int) *mockCluster {
+	c := &mockCluster{}
+	for index := range nodeCount {
+		name := fmt.Sprint("server-", index)
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set(NodeHeader, name)
+			body := []byte(name)
+			if table := c.table.Load(); request.URL.Path == Path && request.Header.Get("X-Chroma-Token") == testAdminKey {
+				if body, _ = table.AppendText(nil); request.URL.Query().Get("version") == fmt.Sprint(table.Version) {
+					writer.WriteHeader(http.StatusNoContent)
+				}
+			}
+			_, _ = writer.Write(body)
+		}))
+		t.Cleanup(server.Close)
+		c.names, c.endpoints, c.servers = append(c.names, name), append(c.endpoints, server.URL), append(c.servers, server)
+	}
+	return c
+}
+
+// publishTable returns paths of every kind. Each version moves every range.
+func (c *mockCluster) publishTable(version, rangeCount int) (paths []string) {
+	largeID := uuid.New()
+	table := &Table{Version: uint64(version), Collections: map[uuid.UUID][]string{largeID: c.names[1:3]}}
+	for index := range rangeCount {
+		table.Ranges = append(table.Ranges, []string{c.names[(index+version)%len(c.names)], c.names[(index+version+1)%len(c.names)]})
+	}
+	c.table.Store(table)
+	for index := range 200 {
+		paths = append(paths, collectionsPath+uuid.NewString()+"/query", fmt.Sprintf("/api/v2/tenants/tenant-%d/databases/memories/collections", index))
+	}
+	return append(paths, collectionsPath+largeID.String()+"/query", collectionsPath+largeID.String()+"/add", collectionsPath+"by-name")
+}
+
+func (c *mockCluster) startHAProxy(t *testing.T) (url string) {
+	if _, err := exec.LookPath("haproxy"); err != nil {
+		t.Skip("haproxy is not in PATH")
+	}
+	directory := t.TempDir()
+	requireNoError(t, os.CopyFS(directory, os.DirFS("../../../deploy/haproxy")))
+	configuration, err := os.ReadFile(filepath.Join(directory, "haproxy.cfg"))
+	requireNoError(t, err)
+	edited, _, hasServers := strings.Cut(string(configuration), "    server server-a")
+	if !hasServers {
+		t.Fatal("haproxy.cfg does not end with the example's servers")
+	}
+	for index, server := range c.servers {
+		edited += fmt.Sprintln("    server", c.names[index], server.Listener.Addr())
+	}
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "haproxy.cfg"), []byte(edited), 0o600))
+	var listeners [2]net.Listener
+	for index := range listeners {
+		listeners[index], err = net.Listen("tcp", "127.0.0.1:0")
+		requireNoError(t, err)
+	}
+	for _, listener := range listeners {
+		requireNoError(t, listener.Close())
+	}
+	command := exec.CommandContext(t.Context(), "haproxy", "-f", "haproxy.cfg", "-n", "100")
+	command.Dir, command.Stderr = directory, t.Output()
+	command.Env = []string{
+		"LOGVEC_ADMIN_KEY=" + testAdminKey,
+		fmt.Sprint("LOGVEC_PROXY_LISTEN=", listeners[0].Addr()), fmt.Sprint("LOGVEC_PROXY_ROUTES_LISTEN=", listeners[1].Addr()),
+	}
+	requireNoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	return fmt.Sprint("http://", listeners[0].Addr())
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// waitUntilRouted waits until every path goes to its best node other than stoppedNode.
+func (c *mockCluster) waitUntilRouted(t *testing.T, paths []string, stoppedNode string, findNode func(path string) string) {
+	t.Helper()
+	deadline := time.Now().Add(time.Minute)
+	for _, path := range paths {
+		nodes := c.table.Load().FindNodes(path)
+		expected := nodes[slices.IndexFunc(nodes, func(name string) bool { return name != stoppedNode })]
+		// Round robin also reaches the expected node, but not three times in a row.
+		for matchCount := 0; matchCount < 3; {
+			actual := findNode(path)
+			if matchCount++; actual != expected {
+				if time.Now().After(deadline) {
+					t.Fatalf("path=%s went to node=%q, expected %q", path, actual, expected)
+				}
+				matchCount = 0
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+	}
+}
+
+func TestHAProxyFollowsTheTable(t *testing.T) {
+	cluster := startMockCluster(t, 5)
+	paths := cluster.publishTable(1, 1021)
+	url := cluster.startHAProxy(t)
+	findNode := func(path string) string {
+		response, err := http.Post(url+path, "application/json", strings.NewReader("{}"))
+		if err != nil {
+			return err.Error()
+		}
+		defer func() { _ = response.Body.Close() }()
+		name, _ := io.ReadAll(response.Body)
+		return string(name)
+	}
+	cluster.waitUntilRouted(t, paths, "", findNode)
+
+	paths, changeTime := cluster.publishTable(2, 1021), time.Now()
+	cluster.waitUntilRouted(t, paths[:1], "", findNode)
+	t.Logf("HAProxy followed the table after %v", time.Since(changeTime))
+	cluster.waitUntilRouted(t, paths, "", findNode)
+
+	cluster.servers[1].Close()
+	cluster.waitUntilRouted(t, paths, cluster.names[1], findNode)
+}
+
+func TestFollowerFollowsTheTable(t *testing.T) {
+	cluster := startMockCluster(t, 3)
+	cluster.publishTable(1, 7)
+	follower, err := StartFollower(t.Context(), cluster.endpoints, testAdminKey)
+	requireNoError(t, err)
+	cluster.waitUntilRouted(t, cluster.publishTable(2, 7), cluster.names[1], func(path string) string {
+		if index, isFound := follower.SelectEndpoint(path, func(index int) bool { return index != 1 }); isFound {
+			return cluster.names[index]
+		}
+		return ""
+	})
+	if actual, expected := follower.table.Load(), cluster.table.Load(); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("table=%v, expected %v", actual, expected)
+	}
+	if _, err := StartFollower(t.Context(), cluster.endpoints, "wrong"); err == nil {
+		t.Error("a response that is not a table was accepted")
+	}
+}
