@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -26,7 +27,12 @@ func newBenchCommand() *cobra.Command {
 		Short: "Send a workload through the HTTP API and check every answer",
 		Long: "Loads a data set, sends open-loop traffic, measures recall and audits the result. Without --endpoint or\n" +
 			"--cluster-dir it starts a temporary cluster. The exit status is not zero after a wrong answer.",
-		Args: cobra.MaximumNArgs(1),
+		Args: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) > 0 && slices.Contains(bench.Workloads, arguments[0]) {
+				arguments = arguments[1:]
+			}
+			return cobra.NoArgs(command, arguments)
+		},
 	}
 	flags := command.Flags()
 	flags.Float64Var(&options.Scale, "scale", 0.001, "size of the data set; 1 is 3 million collections")
@@ -52,6 +58,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&options.StatePath, "state", "", "file that keeps the expected data between runs, so that later runs skip the load")
 	flags.BoolVar(&options.ResumesLoad, "resume-load", false, "continue the load of a run that ended before its traffic began")
 	flags.StringSliceVar(&options.Endpoints, "endpoint", nil, "URLs of query nodes")
+	flags.BoolVar(&options.IsRouted, "route", false, "follow the routing table, as a load balancer does")
 	flags.StringVar(&options.AdminKey, "admin-key", "", "admin key for --endpoint; prefer LOGVEC_ADMIN_KEY")
 	flags.StringSliceVar(&metricsURLs, "metrics", nil, "ROLE=URL of Prometheus endpoints, to report the servers' CPU and memory")
 	flags.StringVar(&clusterDirectory, "cluster-dir", "", "data directory of a running `logvec up`, instead of --endpoint, --admin-key and --metrics")
@@ -59,6 +66,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringArrayVar(&cluster.LogArguments, "log-flag", []string{"--flush-age=20s", "--deletion-delay=20s"}, "flag for the temporary cluster's log nodes")
 	flags.StringArrayVar(&cluster.QueryArguments, "query-flag", nil, "flag for the temporary cluster's query nodes")
 	flags.IntVar(&cluster.QueryNodeCount, "query-nodes", 2, "query nodes of the temporary cluster")
+	addServerFlags(flags, &cluster)
 	flags.StringVar(&cluster.ObjectLatency, "object-latency", "s3", "latency of the temporary cluster's object store: s3, express or none")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -101,7 +109,9 @@ func newBenchCommand() *cobra.Command {
 func runBenchOnCluster(ctx context.Context, options *bench.Options, description localcluster.Description) (*bench.Report, error) {
 	options.Endpoints, options.AdminKey = description.Endpoints, description.AdminKey
 	for _, node := range description.Nodes {
-		options.MetricsURLs[node.Role] = append(options.MetricsURLs[node.Role], node.MetricsURL)
+		if command := node.Command[1]; !slices.Contains(options.MetricsURLs[command], node.MetricsURL) {
+			options.MetricsURLs[command] = append(options.MetricsURLs[command], node.MetricsURL)
+		}
 	}
 	return bench.Run(ctx, options)
 }

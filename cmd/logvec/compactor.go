@@ -4,7 +4,9 @@ import (
 	"context"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/nerola/logvec/internal/compactor"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/tools/localcluster"
 )
@@ -23,6 +25,11 @@ func newCompactorCommand() *cobra.Command {
 		})
 	member.addFlags(command.Flags(), "")
 	addSizeFlag(command.Flags(), &config.DiskCacheBytes, "disk-cache-bytes", "disk for the inputs of merges (default 16GiB)")
-	addSizeFlag(command.Flags(), &config.Compactor.MergeRate, "merge-rate", "bytes per second written by merges of small collections; set it where nodes share cores (default unlimited)")
+	member.addPoolFlag(command.Flags())
+	addMergeRateFlag(command.Flags(), &config.Compactor)
 	return command
+}
+
+func addMergeRateFlag(flags *pflag.FlagSet, config *compactor.Config) {
+	addSizeFlag(flags, &config.MergeRate, "merge-rate", "bytes per second written by merges of small collections; set it where nodes share cores (default unlimited)")
 }

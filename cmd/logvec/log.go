@@ -20,41 +20,61 @@ import (
 	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
+const defaultLogAddress = "127.0.0.1:7000"
+
 func newLogCommand() *cobra.Command {
 	// About 500 bytes are live per collection, and this keeps the whole heap within 1 KiB per collection.
 	const heapGrowthPercent = 60
 	var member memberFlags
-	var config node.LogConfig
-	var founders []string
-	command := newRoleCommand(localcluster.RoleLog, "Run a log node", heapGrowthPercent, func(ctx context.Context, p *roleProcess) (_ runningRole, err error) {
-		if len(founders) == 0 && len(member.seeds) == 0 {
-			return nil, errors.New("set --initial-cluster on a founding node, or --seeds on a node that joins later")
-		}
-		if config.InitialCluster.LogNodes, err = parseFounders(founders); err != nil {
+	var log logFlags
+	command := newRoleCommand(localcluster.RoleLog, "Run a log node", heapGrowthPercent, func(ctx context.Context, p *roleProcess) (runningRole, error) {
+		config, err := log.createConfig(p, &member)
+		if err != nil {
 			return nil, err
 		}
-		if len(founders) > 0 {
-			index := slices.IndexFunc(config.InitialCluster.LogNodes, func(founder membership.Node) bool { return founder.Name == p.name })
-			if index < 0 {
-				return nil, fmt.Errorf("--initial-cluster does not list --name=%s; a node that joins later sets --seeds instead", p.name)
-			}
-			founder := config.InitialCluster.LogNodes[index]
-			member.advertisedAddress, member.zone = cmp.Or(member.advertisedAddress, founder.Address), cmp.Or(member.zone, founder.Zone)
-		}
-		if config.Config, err = member.createConfig(p); err != nil {
-			return nil, err
-		}
-		config.Policy.DeletionDelay = cmp.Or(config.Policy.DeletionDelay, shard.NoDelay)
-		config.Backup.Interval = cmp.Or(config.Backup.Interval, backup.NoSchedule)
 		return node.StartLog(ctx, config)
 	})
 	flags := command.Flags()
-	member.addFlags(flags, "127.0.0.1:7000")
-	flags.StringSliceVar(&founders, "initial-cluster", nil, "NAME=HOST:PORT[@ZONE] of every founding log node; equal on all of them, at every start")
-	addShardFlags(flags, &config.InitialCluster.ShardCount, &config.InitialCluster.ReplicationFactor)
-	flags.IntVar(&config.InitialCluster.CellSize, "cell-size", 0, "log nodes that share their shards, fixed at creation (default: the replication factor)")
-	flags.AddFlagSet(newLogPolicyFlags(&config))
+	member.addFlags(flags, defaultLogAddress)
+	log.addFlags(flags)
 	return command
+}
+
+// logFlags configures the log role.
+type logFlags struct {
+	config   node.LogConfig
+	founders []string
+}
+
+func (l *logFlags) addFlags(flags *pflag.FlagSet) {
+	flags.StringSliceVar(&l.founders, "initial-cluster", nil, "NAME=HOST:PORT[@ZONE] of every founding log node; equal on all of them, at every start")
+	addShardFlags(flags, &l.config.InitialCluster.ShardCount, &l.config.InitialCluster.ReplicationFactor)
+	flags.IntVar(&l.config.InitialCluster.CellSize, "cell-size", 0, "log nodes that share their shards, fixed at creation (default: the replication factor)")
+	flags.AddFlagSet(newLogPolicyFlags(&l.config))
+}
+
+func (l *logFlags) createConfig(p *roleProcess, member *memberFlags) (config node.LogConfig, err error) {
+	config = l.config
+	if len(l.founders) == 0 && len(member.seeds) == 0 {
+		return config, errors.New("set --initial-cluster on a founding node, or --seeds on a node that joins later")
+	}
+	if config.InitialCluster.LogNodes, err = parseFounders(l.founders); err != nil {
+		return config, err
+	}
+	if len(l.founders) > 0 {
+		index := slices.IndexFunc(config.InitialCluster.LogNodes, func(founder membership.Node) bool { return founder.Name == p.name })
+		if index < 0 {
+			return config, fmt.Errorf("--initial-cluster does not list --name=%s; a node that joins later sets --seeds instead", p.name)
+		}
+		founder := config.InitialCluster.LogNodes[index]
+		member.advertisedAddress, member.zone = cmp.Or(member.advertisedAddress, founder.Address), cmp.Or(member.zone, founder.Zone)
+	}
+	if config.Config, err = member.createConfig(p); err != nil {
+		return config, err
+	}
+	config.Policy.DeletionDelay = cmp.Or(config.Policy.DeletionDelay, shard.NoDelay)
+	config.Backup.Interval = cmp.Or(config.Backup.Interval, backup.NoSchedule)
+	return config, nil
 }
 
 func addShardFlags(flags *pflag.FlagSet, shardCount, replicationFactor *int) {

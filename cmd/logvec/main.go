@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newUpCommand(),
 		newInitCommand(),
+		newServerCommand(),
 		newLogCommand(),
 		newQueryCommand(),
 		newCompactorCommand(),

@@ -21,39 +21,60 @@ import (
 // defaultCachePercent of the memory leaves the rest to the page cache, from which large collections read their vectors.
 const defaultCachePercent = 60
 
+// queryHeapGrowthPercent is high because the heap budget bounds the growth of a large heap.
+const queryHeapGrowthPercent = 100
+
 func newQueryCommand() *cobra.Command {
-	// The heap budget bounds the growth of a large heap.
-	const heapGrowthPercent = 100
 	var member memberFlags
-	var config node.QueryConfig
-	var httpAddress, certificatePath, keyPath string
-	command := newRoleCommand(localcluster.RoleQuery, "Run a query node, which serves the HTTP API", heapGrowthPercent,
+	var query queryFlags
+	command := newRoleCommand(localcluster.RoleQuery, "Run a query node, which serves the HTTP API", queryHeapGrowthPercent,
 		func(ctx context.Context, p *roleProcess) (_ runningRole, err error) {
-			if config.Config, err = member.createClientConfig(p); err != nil {
+			if query.config.Config, err = member.createClientConfig(p); err != nil {
 				return nil, err
 			}
-			if config.Gateway.AdminKey, err = credentials.LoadSecret(p.credentialsDirectory, credentials.AdminKey); err != nil {
+			config, err := query.createConfig(p)
+			if err != nil {
 				return nil, err
 			}
-			if certificatePath != "" || keyPath != "" {
-				if config.Gateway.TLS, err = gateway.LoadTLSConfig(certificatePath, keyPath, config.Logger); err != nil {
-					return nil, fmt.Errorf("--tls-cert=%s --tls-key=%s: %w", certificatePath, keyPath, err)
-				}
-			}
-			if config.HTTPListener, err = listenForClients(httpAddress, config.Gateway.NoAuth || config.Gateway.AllowReset); err != nil {
-				return nil, err
-			}
-			config.Query.MemoryBytes = process.SetHeapBudget(cmp.Or(config.Query.MemoryBytes, process.GetMemoryBytes()/100*defaultCachePercent))
-			config.Query.WatchHeap = process.WatchHeap
 			return node.StartQuery(ctx, config)
 		})
 	flags := command.Flags()
-	flags.StringVar(&httpAddress, "http-listen", "127.0.0.1:8000", "HOST:PORT of the public HTTP API")
-	flags.StringVar(&certificatePath, "tls-cert", "", "PEM certificate chain that makes the public API use HTTPS; a renewed file is loaded without a restart")
-	flags.StringVar(&keyPath, "tls-key", "", "PEM private key of --tls-cert")
 	member.addFlags(flags, "127.0.0.1:7001")
-	flags.AddFlagSet(newQueryPolicyFlags(&config))
+	member.addPoolFlag(flags)
+	query.addFlags(flags)
 	return command
+}
+
+// queryFlags configures the query role.
+type queryFlags struct {
+	config                                node.QueryConfig
+	httpAddress, certificatePath, keyPath string
+}
+
+func (q *queryFlags) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&q.httpAddress, "http-listen", "127.0.0.1:8000", "HOST:PORT of the public HTTP API")
+	flags.StringVar(&q.certificatePath, "tls-cert", "", "PEM certificate chain that makes the public API use HTTPS; a renewed file is loaded without a restart")
+	flags.StringVar(&q.keyPath, "tls-key", "", "PEM private key of --tls-cert")
+	flags.AddFlagSet(newQueryPolicyFlags(&q.config))
+}
+
+// createConfig also opens the public port and sets the process's heap budget.
+func (q *queryFlags) createConfig(p *roleProcess) (config node.QueryConfig, err error) {
+	config = q.config
+	if config.Gateway.AdminKey, err = credentials.LoadSecret(p.credentialsDirectory, credentials.AdminKey); err != nil {
+		return config, err
+	}
+	if q.certificatePath != "" || q.keyPath != "" {
+		if config.Gateway.TLS, err = gateway.LoadTLSConfig(q.certificatePath, q.keyPath, config.Logger); err != nil {
+			return config, fmt.Errorf("--tls-cert=%s --tls-key=%s: %w", q.certificatePath, q.keyPath, err)
+		}
+	}
+	if config.HTTPListener, err = listenForClients(q.httpAddress, config.Gateway.NoAuth || config.Gateway.AllowReset); err != nil {
+		return config, err
+	}
+	config.Query.MemoryBytes = process.SetHeapBudget(cmp.Or(config.Query.MemoryBytes, process.GetMemoryBytes()/100*defaultCachePercent))
+	config.Query.WatchHeap = process.WatchHeap
+	return config, nil
 }
 
 // newQueryPolicyFlags returns the flags of `query` that `up` passes on.

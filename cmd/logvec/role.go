@@ -164,6 +164,8 @@ func (p *roleProcess) loadObjectStoreKeys() (accessKey, secretKey string, err er
 // memberFlags configures a node that is a member of the cluster.
 type memberFlags struct {
 	zone, listenAddress, advertisedAddress string
+	machine                                string
+	isPool                                 bool
 	seeds                                  []string
 	store                                  storeFlags
 }
@@ -175,14 +177,19 @@ func (m *memberFlags) addFlags(flags *pflag.FlagSet, defaultAddress string) {
 		flags.StringVar(&m.advertisedAddress, "advertise", "", "HOST:PORT at which other nodes reach this one (default --listen)")
 	}
 	flags.StringVar(&m.zone, "zone", "", "failure domain of this node")
+	flags.StringVar(&m.machine, "machine", "", "name that the processes of one machine share, so that placement keeps their work together")
 	flags.StringSliceVar(&m.seeds, "seeds", nil, "HOST:PORT of some log nodes")
 	m.store.addFlags(flags, "URLs of the object store (required); keys are striped over several, so the list is fixed")
+}
+
+func (m *memberFlags) addPoolFlag(flags *pflag.FlagSet) {
+	flags.BoolVar(&m.isPool, "pool", false, "join the pool, which serves and compacts only large collections")
 }
 
 func (m *memberFlags) createConfig(p *roleProcess) (config node.Config, err error) {
 	config = node.Config{
 		Name: p.name, Zone: m.zone, Address: cmp.Or(m.advertisedAddress, m.listenAddress), ListenAddress: m.listenAddress,
-		Seeds: m.seeds, Directory: p.dataDirectory, Logger: p.logger, Registerer: p.registry,
+		Machine: m.machine, IsPool: m.isPool, Seeds: m.seeds, Directory: p.dataDirectory, Logger: p.logger, Registerer: p.registry,
 	}
 	if config.Address != "" {
 		host, _, err := net.SplitHostPort(config.Address)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/platform/objectstore/server"
@@ -30,6 +31,7 @@ func newUpCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringVar(&options.DataDirectory, "data-dir", defaultDataDirectory, "directory of all data, logs and credentials")
 	flags.IntVar(&options.Port, "port", 8000, "first of 100 ports; query nodes listen on it and the following ones (0 selects a free range)")
+	addServerFlags(flags, &options)
 	flags.IntVar(&options.LogNodeCount, "log-nodes", 0, "number of log nodes; it can grow later (default 3)")
 	flags.IntVar(&options.QueryNodeCount, "query-nodes", localcluster.DefaultQueryNodeCount, "number of query nodes")
 	flags.IntVar(&options.CompactorCount, "compactors", localcluster.DefaultCompactorCount, "number of compactors")
@@ -42,6 +44,9 @@ func newUpCommand() *cobra.Command {
 	flags.AddFlagSet(queryFlags)
 	flags.AddFlagSet(logFlags)
 
+	for _, name := range []string{"log-nodes", "query-nodes", "compactors"} {
+		command.MarkFlagsMutuallyExclusive("servers", name)
+	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		_, latencyErr := server.ParseLatencyProfile(options.ObjectLatency)
 		if err := errors.Join(latencyErr, rejectNegativeFlags(flags)); err != nil {
@@ -66,6 +71,11 @@ func newUpCommand() *cobra.Command {
 		return cluster.Close()
 	}
 	return command
+}
+
+func addServerFlags(flags *pflag.FlagSet, options *localcluster.Options) {
+	flags.IntVar(&options.ServerCount, "servers", 0, "number of processes that each run all roles, instead of one process per role")
+	flags.IntVar(&options.PoolCount, "pool-servers", 0, "number of further servers for large collections")
 }
 
 // formatGreeting ends with a Python program. It reads the admin key from a file, to keep it out of logs.

@@ -6,6 +6,7 @@ import (
 	"github.com/nerola/logvec/internal/compactor"
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/identity"
 	"github.com/nerola/logvec/internal/query/cachesync"
 	"github.com/nerola/logvec/internal/query/routing"
@@ -18,12 +19,17 @@ type CompactorConfig struct {
 	DiskCacheBytes int64
 	// Compactor holds the optional settings. StartCompactor sets its dependencies.
 	Compactor compactor.Config
+
+	// queryCache and queryAddress are set if a query node runs in this process.
+	queryCache   *blobcache.Cache
+	queryAddress string
 }
 
 // StartCompactor starts pulling jobs. It waits until a seed and the object store answer; ctx bounds only that wait.
 func StartCompactor(ctx context.Context, config CompactorConfig) (*Node, error) {
 	config.applyDefaults()
 	node := newNode()
+	node.cache = config.queryCache
 	err := node.identifyClient(ctx, &config.Config, identity.ReadWrite)
 	if err == nil {
 		err = node.waitUnlessFailed(ctx, node.store.WaitUntilVerified)
@@ -44,14 +50,18 @@ func StartCompactor(ctx context.Context, config CompactorConfig) (*Node, error) 
 	settings.Logger, settings.Registerer = config.Logger, config.Registerer
 	settings.GetScopes = compactor.FollowMap(config.Name, client.GetShardCount(), member.GetMap)
 	settings.SharesMachine = config.Machine != ""
-	router := routing.NewRouter(routing.Config{GetMap: member.GetMap})
+	router := routing.NewRouter(routing.Config{LocalAddress: config.queryAddress, GetMap: member.GetMap})
 	settings.GetCacheOwner = func(id collection.ID) string { return router.RouteCollection(id).Owner.Address }
-	node.addClose(compactor.Start(settings).Close)
-
-	node.startTask(func(ctx context.Context) {
-		cachesync.RunSynchronization(ctx, cachesync.Config{
-			Shards: shard.NewClient(client), Blobs: cache, Logger: config.Logger, Registerer: config.Registerer,
+	if config.queryCache != nil {
+		// The query node keeps the shared cache in step with the shards.
+		settings.ShouldCacheOutput = func(id collection.ID) bool { return router.RouteCollection(id).Owner.IsLocal }
+	} else {
+		node.startTask(func(ctx context.Context) {
+			cachesync.RunSynchronization(ctx, cachesync.Config{
+				Shards: shard.NewClient(client), Blobs: cache, Logger: config.Logger, Registerer: config.Registerer,
+			})
 		})
-	})
+	}
+	node.addClose(compactor.Start(settings).Close)
 	return node, nil
 }

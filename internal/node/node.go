@@ -67,6 +67,8 @@ type Node struct {
 	failure    context.Context
 	setFailure context.CancelCauseFunc
 	store      *identity.GuardedStore
+	// cache is nil on a log node.
+	cache *blobcache.Cache
 	// statusPage is nil except on a query node.
 	statusPage http.Handler
 
@@ -145,23 +147,29 @@ func (n *Node) startTask(task func(context.Context)) {
 // abortStart stops the parts that have started, and returns err.
 func (n *Node) abortStart(err error) (*Node, error) { return nil, errors.Join(err, n.Close()) }
 
-// openClients opens the disk cache and connects to the log. It waits until a seed answers or ctx ends.
+// openClients opens the disk cache, unless the node shares another role's, and connects to the log. It waits until a seed answers or ctx ends.
 func (n *Node) openClients(ctx context.Context, config *Config, diskCacheBytes int64) (*logclient.Client, *blobcache.Cache, error) {
-	cache, err := blobcache.Open(blobcache.Config{
-		Directory: config.Directory, CapacityBytes: diskCacheBytes, Store: config.Store, Logger: config.Logger, Registerer: config.Registerer,
-	})
-	if err != nil {
-		return nil, nil, fmt.Errorf("open the disk cache in directory=%s: %w", config.Directory, err)
+	// The role whose cache is shared has registered the metrics of both clients.
+	var registerer prometheus.Registerer
+	if n.cache == nil {
+		registerer = config.Registerer
+		cache, err := blobcache.Open(blobcache.Config{
+			Directory: config.Directory, CapacityBytes: diskCacheBytes, Store: config.Store, Logger: config.Logger, Registerer: registerer,
+		})
+		if err != nil {
+			return nil, nil, fmt.Errorf("open the disk cache in directory=%s: %w", config.Directory, err)
+		}
+		n.cache = cache
+		n.addStop(func(context.Context) error { return cache.Close() })
 	}
-	n.addStop(func(context.Context) error { return cache.Close() })
 	client, err := logclient.Connect(ctx, logclient.Config{
-		Seeds: config.Seeds, Network: config.Network, Logger: config.Logger, Registerer: config.Registerer,
+		Seeds: config.Seeds, Network: config.Network, Logger: config.Logger, Registerer: registerer,
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("connect to seeds=%v: %w", config.Seeds, err)
 	}
 	n.addClose(client.Close)
-	return client, cache, nil
+	return client, n.cache, nil
 }
 
 // joinCluster registers the node in the background. The returned flag is set once that has succeeded.

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/nerola/logvec/internal/placement/routetable"
 )
 
 const (
@@ -35,7 +37,11 @@ type endpoint struct {
 }
 
 // apiClient spreads requests over the endpoints. Like the official clients, it never repeats a write that was sent.
-type apiClient struct{ endpoints []*endpoint }
+type apiClient struct {
+	endpoints []*endpoint
+	// routes is nil without routing.
+	routes *routetable.Follower
+}
 
 func newAPIClient(baseURLs []string) (*apiClient, error) {
 	client := &apiClient{}
@@ -71,12 +77,18 @@ func (c *apiClient) closeConnections() {
 	}
 }
 
-// selectEndpoint returns a random endpoint, other than avoidedIndex and recently failed ones where possible.
-func (c *apiClient) selectEndpoint(avoidedIndex int) int {
+// selectEndpoint returns the endpoint of path or a random one, other than avoidedIndex and recently failed ones where possible.
+func (c *apiClient) selectEndpoint(path string, avoidedIndex int) int {
 	now := time.Now().UnixNano()
+	isUsable := func(index int) bool { return index != avoidedIndex && c.endpoints[index].downUntil.Load() < now }
+	if c.routes != nil {
+		if index, isFound := c.routes.SelectEndpoint(path, isUsable); isFound {
+			return index
+		}
+	}
 	// The order is random, so that a failed endpoint's share spreads over all others.
 	for _, index := range rand.Perm(len(c.endpoints)) {
-		if index != avoidedIndex && c.endpoints[index].downUntil.Load() < now {
+		if isUsable(index) {
 			return index
 		}
 	}
@@ -129,7 +141,7 @@ func (c *apiClient) sendRequest(call *apiRequest, response *fasthttp.Response) (
 		request.SetBodyRaw(call.body)
 	}
 	for range len(c.endpoints) + 1 {
-		call.endpointIndex = c.selectEndpoint(call.endpointIndex)
+		call.endpointIndex = c.selectEndpoint(call.path, call.endpointIndex)
 		selected := c.endpoints[call.endpointIndex]
 		request.SetRequestURI(selected.baseURL + call.path)
 		if err = selected.client.DoTimeout(request, response, clientTimeout); err == nil {

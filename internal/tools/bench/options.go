@@ -21,6 +21,9 @@ const (
 	WorkloadCatalog = "catalog"
 )
 
+// Workloads lists the workload names.
+var Workloads = []string{WorkloadAgents, WorkloadBulk, WorkloadFleet, WorkloadWake, WorkloadCatalog}
+
 // Sizes and rates of the workloads at scale 1 and rate 1.
 const (
 	tenantCount           = 40_000
@@ -80,7 +83,9 @@ type Options struct {
 	ResumesLoad bool
 
 	Endpoints []string
-	AdminKey  string
+	// IsRouted sends each request to the node that the routing table names.
+	IsRouted bool
+	AdminKey string
 	// MetricsURLs maps a role to its nodes' Prometheus endpoints.
 	MetricsURLs map[string][]string
 	// ClearCaches, if not nil, empties the query nodes' caches.
@@ -90,7 +95,7 @@ type Options struct {
 
 func (o *Options) validateOptions() error {
 	switch {
-	case !slices.Contains([]string{WorkloadAgents, WorkloadBulk, WorkloadFleet, WorkloadWake, WorkloadCatalog}, o.Workload):
+	case !slices.Contains(Workloads, o.Workload):
 		return fmt.Errorf("workload %q is not one of agents, bulk, fleet, wake, catalog", o.Workload)
 	case o.Workload == WorkloadFleet && o.FleetCollectionCount < 1:
 		return fmt.Errorf("fleet-collections=%d must be at least 1", o.FleetCollectionCount)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nerola/logvec/internal/placement/routetable"
 	"github.com/nerola/logvec/internal/platform/clock"
 )
 
@@ -41,6 +42,13 @@ func Run(ctx context.Context, options *Options) (*Report, error) {
 		return nil, err
 	}
 	defer client.closeConnections()
+	if options.IsRouted {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if client.routes, err = routetable.StartFollower(ctx, options.Endpoints, options.AdminKey); err != nil {
+			return nil, err
+		}
+	}
 	r := &runner{options: options, client: client, content: newContentGenerator(options.Seed, options.Distribution), report: &Report{
 		FormatVersion: reportFormatVersion, Workload: options.Workload, Dataset: describeDataset(options), Rate: options.Rate,
 		DurationSeconds: options.Duration.Seconds(), Rates: map[string]float64{}, Recall: map[string]RecallScore{},

@@ -20,6 +20,7 @@ const (
 	// burstRequestGap is the mean time between two requests of one burst.
 	burstRequestGap                    = 100 * time.Millisecond
 	minBurstLength, maxBurstLength     = 10, 100
+	misroutedFollowUpShare             = 0.1
 	lookupShare                        = 0.5
 	insertShare, overwriteShare        = 0.75, 0.15
 	bulkOverwritePeriod, bulkDeleteGap = 10, 5
@@ -149,10 +150,14 @@ func (r *runner) runWrite(model *collectionModel, kind writeKind, recordCount in
 	return len(records)
 }
 
-// runFollowUp queries another endpoint for the vector just written, or just deleted.
+// runFollowUp queries another endpoint for the vector just written, or just deleted. With routing, only
+// misroutedFollowUpShare of these queries avoid the endpoint of the write.
 func (r *runner) runFollowUp(model *collectionModel, kind writeKind, written keyVersion, writeEndpoint int) {
 	key, scheduledTime := model.getKey(written.slotIndex), time.Now()
 	search := &searchRequest{model: model, user: r.sampleUser(rand.Float64(), model.getUser(key)), avoidedEndpoint: writeEndpoint}
+	if r.options.IsRouted && rand.Float64() >= misroutedFollowUpShare {
+		search.avoidedEndpoint = -1
+	}
 	vectorVersion := written.version
 	if kind == writeDelete {
 		vectorVersion--

@@ -33,7 +33,6 @@ const (
 // child runs the successive processes of one node.
 type child struct {
 	cluster *Cluster
-	index   int
 	node    Node
 	logPath string
 	// process is the latest one. It is nil before the first start.
@@ -47,8 +46,8 @@ type child struct {
 	stopped chan struct{}
 }
 
-func newChild(cluster *Cluster, index int, node Node) *child {
-	return &child{cluster: cluster, index: index, node: node, logPath: filepath.Join(cluster.options.DataDirectory, logDirectoryName, node.Name+".log")}
+func newChild(cluster *Cluster, node Node) *child {
+	return &child{cluster: cluster, node: node, logPath: filepath.Join(cluster.options.DataDirectory, logDirectoryName, node.Name+".log")}
 }
 
 // startProcess starts the node, and supervises it until stopProcess.
@@ -95,7 +94,7 @@ func (c *child) spawnProcess(ctx context.Context) (*exec.Cmd, error) {
 		return nil, fmt.Errorf("start node %s: %w", c.node.Name, err)
 	}
 	c.process.Store(command.Process)
-	c.cluster.recordPID(c.index, command.Process.Pid)
+	c.cluster.recordPID(c.node, command.Process.Pid)
 	return command, nil
 }
 

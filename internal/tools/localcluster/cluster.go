@@ -13,6 +13,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,11 @@ type Options struct {
 
 	LogNodeCount, QueryNodeCount, CompactorCount, ObjectStoreCount int
 	ShardCount, ReplicationFactor, ZoneCount                       int
+	// ServerCount above zero runs that many servers, instead of the log nodes, query nodes and compactors. Each server
+	// has the name and the directory of a log node, so a data directory opens either way.
+	ServerCount int
+	// PoolCount is the number of servers for large collections.
+	PoolCount int
 	// NoCompactors starts no compactor, so that the backlog only grows.
 	NoCompactors bool
 	// ObjectLatency is s3, express or none.
@@ -101,6 +107,10 @@ func (o *Options) applyDefaults() (err error) {
 	if o.DataDirectory == "" {
 		return errors.New("--data-dir is empty")
 	}
+	if o.ServerCount > 0 {
+		o.LogNodeCount, o.QueryNodeCount = o.ServerCount, o.ServerCount
+	}
+	o.QueryNodeCount = cmp.Or(o.QueryNodeCount, DefaultQueryNodeCount)
 	if err := validateCounts(o); err != nil {
 		return err
 	}
@@ -125,8 +135,8 @@ func (c *Cluster) startChildren(ctx context.Context) error {
 	if err := c.prepareDirectory(); err != nil {
 		return err
 	}
-	for index, node := range c.description.Nodes {
-		c.children = append(c.children, newChild(c, index, node))
+	for _, node := range slices.CompactFunc(slices.Clone(c.description.Nodes), Node.sharesProcess) {
+		c.children = append(c.children, newChild(c, node))
 	}
 	// Log nodes read the object store when they start, and the other roles wait for a log node.
 	for _, roles := range [][]string{{RoleObjectStore}, {RoleLog, RoleQuery, RoleCompactor}} {
@@ -191,10 +201,14 @@ func (c *Cluster) selectChildren(roles ...string) []*child {
 }
 
 // recordPID publishes the new process of a node.
-func (c *Cluster) recordPID(index, pid int) {
+func (c *Cluster) recordPID(started Node, pid int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.description.Nodes[index].PID = pid
+	for index, node := range c.description.Nodes {
+		if node.sharesProcess(started) {
+			c.description.Nodes[index].PID = pid
+		}
+	}
 	if c.isPublished {
 		if err := writeJSONFile(c.getDescriptionPath(), c.description); err != nil {
 			c.options.Logger.Error("cluster description is out of date", "error", err)

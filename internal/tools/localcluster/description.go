@@ -23,6 +23,9 @@ const (
 	RoleCompactor   = "compactor"
 )
 
+// CommandServer is the subcommand that runs several roles in one process.
+const CommandServer = "server"
+
 // Description is the content of DescriptionFile.
 type Description struct {
 	// Endpoints holds the base URL of each query node.
@@ -35,7 +38,7 @@ type Description struct {
 	ObjectStoreEndpoints []string `json:"object_store_endpoints"`
 }
 
-// Node is one child process.
+// Node is one role. The roles of a server have the same PID, directory, command and metrics.
 type Node struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
@@ -46,6 +49,8 @@ type Node struct {
 	Command    []string `json:"command"`
 	MetricsURL string   `json:"metrics_url"`
 }
+
+func (n Node) sharesProcess(other Node) bool { return n.MetricsURL == other.MetricsURL }
 
 // GetStatusURL returns the status page of the first query node.
 func (d Description) GetStatusURL() string {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/platform/process"
 )
 
@@ -46,16 +47,16 @@ func createPlan(options *Options, resolved layout) *plan {
 	p.addLogNodes(storeArgument)
 	seedsArgument := "--seeds=" + strings.Join(description.Seeds, ",")
 
-	queryNodeCount := cmp.Or(options.QueryNodeCount, DefaultQueryNodeCount)
-	queryArguments := addDefaultArgument(options.QueryArguments, "--query-cache-bytes", process.GetMemoryBytes()/queryMemoryShare/int64(queryNodeCount))
-	for index := range queryNodeCount {
-		address := p.reserveAddress(queryHTTPOffset + index)
-		description.Endpoints = append(description.Endpoints, "http://"+address)
-		p.addNode(RoleQuery, index, queryMetricsOffset, append([]string{
-			"--http-listen=" + address, "--listen=" + p.reserveAddress(queryRPCOffset+index), seedsArgument, storeArgument,
-		}, queryArguments...)...)
+	if options.ServerCount == 0 {
+		for index := range options.QueryNodeCount {
+			p.addNode(RoleQuery, index, queryMetricsOffset, append(p.reserveQueryRole("--listen="), seedsArgument, storeArgument)...)
+		}
 	}
-	if !options.NoCompactors {
+	for index := range options.PoolCount {
+		arguments := append(p.reserveQueryRole("--query-listen="), "--pool", seedsArgument, storeArgument)
+		p.addServerRoles(p.createNode(CommandServer, formatNodeName("pool", index), queryMetricsOffset+options.QueryNodeCount+index, arguments))
+	}
+	if !options.NoCompactors && options.ServerCount == 0 {
 		for index := range cmp.Or(options.CompactorCount, DefaultCompactorCount) {
 			p.addNode(RoleCompactor, index, compactorMetricsOffset, seedsArgument, storeArgument,
 				fmt.Sprint("--merge-rate=", mergeRatePerProcessor*p.computeProcessorCount(RoleCompactor)))
@@ -83,8 +84,34 @@ func (p *plan) addLogNodes(storeArgument string) {
 		if p.layout.LogNodeCount > p.layout.FounderCount {
 			arguments = append(arguments, "--seeds="+strings.Join(p.description.Seeds, ","))
 		}
-		p.addNode(RoleLog, index, logMetricsOffset, append(arguments, addDefaultArgument(p.options.LogArguments, "--wal-bytes", defaultWALBytes)...)...)
+		arguments = append(arguments, addDefaultArgument(p.options.LogArguments, "--wal-bytes", defaultWALBytes)...)
+		if p.options.ServerCount == 0 {
+			p.addNode(RoleLog, index, logMetricsOffset, arguments...)
+			continue
+		}
+		server := p.createNode(CommandServer, formatNodeName(RoleLog, index), logMetricsOffset+index, append(arguments, p.reserveQueryRole("--query-listen=")...))
+		server.Role = RoleLog
+		p.description.Nodes = append(p.description.Nodes, server)
+		p.addServerRoles(server)
 	}
+}
+
+// reserveQueryRole adds the next endpoint, and returns the arguments of its query role.
+func (p *plan) reserveQueryRole(listenFlag string) []string {
+	index := len(p.description.Endpoints)
+	address := p.reserveAddress(queryHTTPOffset + index)
+	p.description.Endpoints = append(p.description.Endpoints, "http://"+address)
+	cacheBytes := process.GetMemoryBytes() / queryMemoryShare / int64(p.options.QueryNodeCount+p.options.PoolCount)
+	return append([]string{"--http-listen=" + address, listenFlag + p.reserveAddress(queryRPCOffset+index)},
+		addDefaultArgument(p.options.QueryArguments, "--query-cache-bytes", cacheBytes)...)
+}
+
+// addServerRoles describes the query node and the compactor of server.
+func (p *plan) addServerRoles(server Node) {
+	query, compactor := server, server
+	query.Name, query.Role = server.Name+node.QuerySuffix, RoleQuery
+	compactor.Name, compactor.Role = server.Name+node.CompactorSuffix, RoleCompactor
+	p.description.Nodes = append(p.description.Nodes, query, compactor)
 }
 
 func (p *plan) reserveAddress(offset int) string {
@@ -94,16 +121,19 @@ func (p *plan) reserveAddress(offset int) string {
 }
 
 func (p *plan) addNode(role string, index, metricsOffset int, arguments ...string) {
-	name, metricsAddress := formatNodeName(role, index), p.reserveAddress(metricsOffset+index)
-	dataDirectory := filepath.Join(p.options.DataDirectory, name)
-	p.description.Nodes = append(p.description.Nodes, Node{
-		Name: name, Role: role, DataDirectory: dataDirectory, MetricsURL: "http://" + metricsAddress + process.MetricsPath,
+	p.description.Nodes = append(p.description.Nodes, p.createNode(role, formatNodeName(role, index), metricsOffset+index, arguments))
+}
+
+func (p *plan) createNode(command, name string, metricsOffset int, arguments []string) Node {
+	metricsAddress, dataDirectory := p.reserveAddress(metricsOffset), filepath.Join(p.options.DataDirectory, name)
+	return Node{
+		Name: name, Role: command, DataDirectory: dataDirectory, MetricsURL: "http://" + metricsAddress + process.MetricsPath,
 		Command: append([]string{
-			p.options.Binary, role, "--name=" + name, "--data-dir=" + dataDirectory,
+			p.options.Binary, command, "--name=" + name, "--data-dir=" + dataDirectory,
 			"--credentials-dir=" + p.description.CredentialsDirectory, "--metrics-listen=" + metricsAddress,
-			fmt.Sprint("--processors=", p.computeProcessorCount(role)),
+			fmt.Sprint("--processors=", p.computeProcessorCount(command)),
 		}, arguments...),
-	})
+	}
 }
 
 // computeProcessorCount divides the cores among the nodes. A node with idle processors wakes a thread
@@ -115,7 +145,9 @@ func (p *plan) computeProcessorCount(role string) int {
 	case RoleLog:
 		share = coreCount / 2 / p.layout.LogNodeCount
 	case RoleQuery:
-		share = coreCount / cmp.Or(p.options.QueryNodeCount, DefaultQueryNodeCount)
+		share = coreCount / p.options.QueryNodeCount
+	case CommandServer:
+		share = (coreCount + p.options.QueryNodeCount - 1) / p.options.QueryNodeCount
 	}
 	// One processor would stop a node during each blocking system call.
 	return max(2, share)

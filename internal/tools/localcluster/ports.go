@@ -66,8 +66,10 @@ func validateCounts(options *Options) error {
 		value, limit int
 	}{
 		{"port", options.Port, math.MaxUint16 - PortCount + 1},
+		{"servers", options.ServerCount, maxQueryNodeCount},
 		{"log-nodes", options.LogNodeCount, maxLogNodeCount},
 		{"query-nodes", options.QueryNodeCount, maxQueryNodeCount},
+		{"pool-servers", options.PoolCount, maxQueryNodeCount - options.QueryNodeCount},
 		{"compactors", options.CompactorCount, maxCompactorCount},
 		{"object-stores", options.ObjectStoreCount, maxObjectStoreCount},
 		{"zones", options.ZoneCount, maxLogNodeCount},
