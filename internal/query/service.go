@@ -107,6 +107,7 @@ type Service struct {
 // NewService starts a Service and registers its methods with config.Server.
 func NewService(config Config) *Service {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 1<<30)
+	config.Blobs.SetPinLimit(config.MemoryBytes)
 	config.MaxLoadCount = cmp.Or(config.MaxLoadCount, 24*max(2, runtime.GOMAXPROCS(0)))
 	config.HedgeDelay = cmp.Or(config.HedgeDelay, 150*time.Millisecond)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))

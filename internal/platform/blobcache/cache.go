@@ -73,6 +73,7 @@ type Cache struct {
 	writebacks   chan writebackRequest
 	reads        *prometheus.CounterVec
 
+	pinBudget pinBudget
 	packLocks [packLockCount]sync.Mutex
 
 	mutex                    sync.Mutex // guards the fields below, and the accounting fields of sharedFile

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -99,14 +98,9 @@ func (f *File) Close() error {
 	return nil
 }
 
-// unmapFile takes about 0.1 s per GiB, so it does not run on the goroutine of the last query. It first drops
-// the pages in steps, because unmapping them at once would block every page fault of the process.
+// unmapFile is slow, so it does not run on the goroutine of the last query.
 func (m *mapping) unmapFile() {
-	const stepBytes = 8 << 20
-	for pages := range slices.Chunk(m.data, stepBytes) {
-		_ = unix.Madvise(pages, unix.MADV_DONTNEED) // Munmap drops what remains.
-	}
-	if err := errors.Join(unix.Munmap(m.data), m.file.Close()); err != nil {
+	if err := errors.Join(m.unpinRanges(), unmapMemory(m.data), m.file.Close()); err != nil {
 		m.cache.config.Logger.Warn("cannot close cache file", "error", err)
 	}
 }

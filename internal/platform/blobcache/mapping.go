@@ -17,6 +17,7 @@ type mapping struct {
 	data []byte
 	// anonymousBlocks are mapped from memory instead of file.
 	presentBlocks, anonymousBlocks blockSet
+	pinned                         pinnedRanges
 
 	mutex sync.Mutex // guards fetches
 	// fetches holds the request of each block that is being fetched.

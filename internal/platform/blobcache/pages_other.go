@@ -4,3 +4,7 @@ package blobcache
 
 // populatePages leaves the mapping of pages to page faults.
 func populatePages([]byte) {}
+
+func adviseHugePages([]byte) {}
+
+func deactivatePages([]byte) {}
