@@ -12,9 +12,6 @@ const (
 	// reached only if that many rows are within the 4-bit error of the last result. Further rows are deferred.
 	maxCandidateCount = 1 << 15
 	minPruneLength    = 1024
-	// FindCandidates reports up to maxEstimateCount rows, plus estimatesPerResult per requested result. Rows
-	// without structure yield about 8 per result.
-	maxEstimateCount, estimatesPerResult = 64, 16
 )
 
 // boundedRow is a row whose distance is in [lower, upper].
@@ -22,14 +19,6 @@ type boundedRow struct {
 	lower, upper float64
 	row          uint32
 }
-
-// candidate is a row whose distance is in [distance, upper].
-type candidate struct {
-	scoredRow
-	upper float64
-}
-
-func compareLowerBounds(a, b candidate) int { return compareDistances(a.scoredRow, b.scoredRow) }
 
 // candidateSet collects the rows that may belong to the result, and maintains the threshold that all
 // parts of a search share. At least min(count, rows added) rows are at or below the threshold.
@@ -44,9 +33,10 @@ type candidateSet struct {
 	hasDuplicates atomic.Bool
 
 	// mutex guards the fields below while workers scan. A search without workers owns them.
-	mutex         sync.Mutex
-	upperBounds   nearestRows
-	rows          []candidate
+	mutex       sync.Mutex
+	upperBounds nearestRows
+	// rows holds lower bounds.
+	rows          []scoredRow
 	pruneLength   int
 	minUpperBound float64
 	// deferred is indexed by part. It is nil until a row is deferred.
@@ -96,7 +86,7 @@ func (c *candidateSet) addRows(partIndex int, rows []boundedRow) {
 }
 
 func (c *candidateSet) addRowLocked(partIndex int, row boundedRow) {
-	c.rows = append(c.rows, candidate{scoredRow{row.lower, int32(partIndex), row.row}, row.upper})
+	c.rows = append(c.rows, scoredRow{row.lower, int32(partIndex), row.row})
 	c.upperBounds.addRow(scoredRow{row.upper, int32(partIndex), row.row})
 	if !c.hasFixedThreshold {
 		c.lowerThresholdLocked(c.upperBounds.limit)
@@ -114,28 +104,12 @@ func (c *candidateSet) addRowLocked(partIndex int, row boundedRow) {
 // pruneRowsLocked removes the rows above the threshold, and defers those beyond the size bound.
 func (c *candidateSet) pruneRowsLocked() {
 	threshold := c.getThreshold()
-	c.rows = slices.DeleteFunc(c.rows, func(row candidate) bool { return row.distance > threshold })
+	c.rows = slices.DeleteFunc(c.rows, func(row scoredRow) bool { return row.distance > threshold })
 	if keptCount := maxCandidateCount + 4*c.upperBounds.capacity; len(c.rows) > keptCount {
-		slices.SortFunc(c.rows, compareLowerBounds)
+		slices.SortFunc(c.rows, compareDistances)
 		for _, row := range c.rows[keptCount:] {
-			c.deferRowLocked(row.scoredRow)
+			c.deferRowLocked(row)
 		}
 		c.rows = c.rows[:keptCount]
 	}
-}
-
-// canReportEstimates reports whether the pruned rows are few, have finite bounds, and differ from the query.
-func (c *candidateSet) canReportEstimates() bool {
-	return c.deferred == nil && len(c.rows) <= maxEstimateCount+estimatesPerResult*c.upperBounds.capacity && !slices.ContainsFunc(c.rows, func(row candidate) bool {
-		return !(c.minDistance < row.distance && row.upper < math.MaxFloat32/2)
-	})
-}
-
-func (c *candidateSet) appendEstimates(destination []Result) []Result {
-	for _, row := range c.rows {
-		distance := (row.distance + row.upper) / 2
-		margin := row.upper - distance + relativeRoundingError*math.Abs(distance)
-		destination = append(destination, Result{int(row.partIndex), row.row, float32(distance), float32(margin)})
-	}
-	return destination
 }

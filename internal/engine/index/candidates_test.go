@@ -2,50 +2,11 @@ package index
 
 import (
 	"context"
-	"math"
 	"slices"
 	"testing"
 
 	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/engine/vector"
 )
-
-func TestFindCandidatesReadsNoVectorUnlessOneMayEqualTheQuery(t *testing.T) {
-	const space, count = collection.SpaceCosine, 10
-	data := newDataset("uniform", 2*MinIndexedRowCount, 64, 20)
-	part, fetchedCount := data.buildIndexPart(t, space), 0
-	part.Fetch = func(ctx context.Context, rows []uint32, destination []float32) error {
-		fetchedCount += len(rows)
-		return data.fetchVectors(ctx, rows, destination)
-	}
-	candidateCount, outsideCount := 0, 0
-	for _, values := range data.queries {
-		query := Query{Space: space, Vector: values, Count: count}
-		results := searchParts(t, nil, query, part)
-		fetchedCount = 0
-		candidates, err := (*Searcher)(nil).FindCandidates(t.Context(), query, []Part{part}, nil)
-		if err != nil || fetchedCount > 0 {
-			t.Fatalf("FindCandidates read %d vectors, error=%v", fetchedCount, err)
-		}
-		for _, result := range results {
-			if !slices.ContainsFunc(candidates, func(candidate Result) bool { return candidate.Row == result.Row }) {
-				t.Errorf("row=%d of the result is not a candidate", result.Row)
-			}
-		}
-		for _, candidate := range candidates {
-			if candidateCount++; math.Abs(float64(candidate.Distance-vector.ComputeDistance(space, values, data.getVector(candidate.Row)))) > float64(candidate.Margin) {
-				outsideCount++
-			}
-		}
-	}
-	if outsideCount > candidateCount/20 {
-		t.Errorf("%d of %d distances are outside their margin", outsideCount, candidateCount)
-	}
-	candidates, err := (*Searcher)(nil).FindCandidates(t.Context(), Query{Space: space, Vector: data.getVector(7), Count: count}, []Part{part}, nil)
-	if err != nil || len(candidates) != count || candidates[0] != (Result{Row: 7}) {
-		t.Errorf("candidates=%+v for a stored vector, error=%v; expected its exact result", candidates, err)
-	}
-}
 
 // A selective filter leaves a few rows in each of many segments.
 func TestFewRowsPerIndexAreNotAllRead(t *testing.T) {

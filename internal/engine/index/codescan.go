@@ -92,9 +92,7 @@ func (c *codeScan) chooseMethod() {
 	} else if filter.rows != nil {
 		c.bitmap = resizeSlice(c.bitmap, (filter.rowCount+63)/64)
 		clear(c.bitmap)
-		for _, row := range filter.rows {
-			c.bitmap[row/64] |= 1 << (row % 64)
-		}
+		vector.SetBits(c.bitmap, filter.rows)
 		filter.bitmap, filter.rows = c.bitmap, nil
 	}
 	c.cost = setupCost + cost

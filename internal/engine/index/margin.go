@@ -8,8 +8,8 @@ import (
 // A row is refined if its 1-bit estimate is within a margin of the threshold, and reranked if its 4-bit estimate
 // is. The margins are counts of standard deviations, and they set recall. See journal/search-cascade.md.
 const (
-	// MarginDeviationCount is the 4-bit margin.
-	MarginDeviationCount = 2.2
+	// nibbleDeviationCount is the 4-bit margin.
+	nibbleDeviationCount = 2.2
 	// The 1-bit margin is at least signDeviationCount, or largeSignDeviationCount in a full scan of at least
 	// largeRowCount allowed rows, where refinement would otherwise cost more than the scan.
 	signDeviationCount, largeSignDeviationCount = 1.7, 1.1
@@ -34,7 +34,7 @@ func getNibbleDeviationCount(dimension int) float64 {
 	if dimension < lowDimension {
 		return lowDimensionDeviationCount
 	}
-	return MarginDeviationCount
+	return nibbleDeviationCount
 }
 
 // getDuplicateSpread returns the share of an error interval within which the count best of distinct rows lie

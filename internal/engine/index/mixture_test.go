@@ -157,3 +157,19 @@ func TestRecallOfMixedMagnitudes(t *testing.T) {
 		})
 	}
 }
+
+// The excluded rows are the fifth that is nearest to the queries, as after the deletion of a topic.
+func TestListsOfExcludedRowsDoNotEndTheProbe(t *testing.T) {
+	const space = collection.SpaceL2
+	data := newDataset("subspace", 4*minPartitionedRowCount, 64, 20)
+	part, recall := data.buildIndexPart(t, space), 0.0
+	for _, values := range data.queries {
+		distances := data.computeAllDistances(space, values)
+		minDistance := slices.Sorted(slices.Values(distances[:1000]))[200]
+		part.IsExcluded = func(row uint32) bool { return distances[row] < minDistance }
+		recall += compareWithExactSearch(t, space, &dataset{dimension: data.dimension, vectors: values}, 10, part) / float64(len(data.queries))
+	}
+	if !part.Index.HasLists() || recall < minRecall {
+		t.Errorf("has_lists=%t recall=%.3f", part.Index.HasLists(), recall)
+	}
+}

@@ -26,15 +26,19 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/vector"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 const (
 	// Costs are in rows of a 1-bit scan. The full scans of a search share passes from minSharedCost, about 0.3 ms.
 	// Its other scans run on the calling goroutine up to maxUnsharedCost, and otherwise in work units of that cost.
 	minSharedCost, maxUnsharedCost = 1 << 17, 1 << 19
+	// These are the costs of one row of int8 codes and of one float32 row, and the speed of a 1-bit scan.
+	byteCostRatio, exactCostRatio, bitsPerNanosecond = 8, 32, 192
 	// maxPooledRowCount bounds the candidate buffer that an idle search state retains.
 	maxPooledRowCount = 1 << 16
 	// exactPrefetchRowCount is how many float32 rows ahead the exact scan of a Set prefetches.
@@ -53,7 +57,7 @@ type Query struct {
 	// Exact computes the float32 distance of every allowed row. It gives recall 1 at 8 or more times the
 	// cost on a large part, so it is meant for measuring recall (journal/search-cascade.md).
 	Exact bool
-	// Prefetch, if not nil, is called with rows of several parts before their FetchFuncs run in turn, so that
+	// Prefetch, if not nil, is called with the rows of a rerank before their FetchFuncs run in turn, so that
 	// it can read them in parallel. Only PartIndex and Row are set.
 	Prefetch func(ctx context.Context, rows []Result) error
 }
@@ -62,20 +66,18 @@ type Query struct {
 type Result struct {
 	PartIndex int
 	Row       uint32
-	// Distance equals vector.ComputeDistance of the query and the row, unless Margin is positive.
+	// Distance equals vector.ComputeDistance of the query and the row.
 	Distance float32
-	// Margin is set by FindCandidates only. It is MarginDeviationCount standard deviations of the error of Distance, or more.
-	Margin float32
 }
 
 // search is the state of one query. It is pooled, so a query on the calling goroutine does not allocate.
 type search struct {
-	query           Query
-	allowsEstimates bool
-	parts           []Part
-	filters         []rowFilter
-	candidates      candidateSet
-	nearest         nearestRows
+	query      Query
+	meter      *overload.Meter
+	parts      []Part
+	filters    []rowFilter
+	candidates candidateSet
+	nearest    nearestRows
 	// scannedRowCount counts the allowed rows of the first 1-bit scans.
 	scannedRowCount atomic.Int64
 	margin          signMargin
@@ -93,17 +95,6 @@ var searchPool = sync.Pool{New: func() any { return new(search) }}
 // Search appends the min(query.Count, allowed rows) nearest rows of parts to destination, by ascending
 // distance. No worker reads the parts after it returns, also on cancellation.
 func (s *Searcher) Search(ctx context.Context, query Query, parts []Part, destination []Result) ([]Result, error) {
-	return s.runSearch(ctx, query, parts, destination, false)
-}
-
-// FindCandidates is Search without the rerank, for a caller that reranks the candidates of several nodes together.
-// It appends, in no order, the rows whose Distance-Margin does not exceed the query.Count-th smallest Distance+Margin.
-// If they are many, or one may equal the query, it returns the result of Search.
-func (s *Searcher) FindCandidates(ctx context.Context, query Query, parts []Part, destination []Result) ([]Result, error) {
-	return s.runSearch(ctx, query, parts, destination, true)
-}
-
-func (s *Searcher) runSearch(ctx context.Context, query Query, parts []Part, destination []Result, allowsEstimates bool) ([]Result, error) {
 	for index := range parts {
 		if err := parts[index].validateQuery(&query); err != nil {
 			return destination, err
@@ -114,13 +105,10 @@ func (s *Searcher) runSearch(ctx context.Context, query Query, parts []Part, des
 	}
 	state := searchPool.Get().(*search)
 	defer state.release()
-	state.allowsEstimates = allowsEstimates
 	if err := state.collectCandidates(ctx, s, query, parts, infinity); err != nil {
 		return destination, err
 	}
-	if allowsEstimates && state.candidates.canReportEstimates() {
-		destination = state.candidates.appendEstimates(destination)
-	} else if err := state.completeResult(ctx, s); err != nil {
+	if err := state.completeResult(ctx, s); err != nil {
 		return destination, err
 	}
 	slices.SortFunc(state.nearest.rows, compareDistances)
@@ -168,7 +156,7 @@ func (s *search) clearPlan() {
 func (s *search) release() {
 	s.clearPlan()
 	clear(s.parts)
-	s.query, s.done, s.candidates.deferred = Query{}, nil, nil
+	s.query, s.meter, s.done, s.candidates.deferred = Query{}, nil, nil, nil
 	if max(cap(s.candidates.rows), cap(s.nearest.rows)) <= maxPooledRowCount {
 		searchPool.Put(s)
 	}
@@ -186,7 +174,7 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 	}
 	// No search has 2^31 rows; the bound keeps arithmetic on the count from overflowing.
 	query.Count = min(query.Count, math.MaxInt32)
-	s.query, s.parts = query, append(s.parts[:0], parts...)
+	s.query, s.meter, s.parts = query, overload.GetMeter(ctx), append(s.parts[:0], parts...)
 	s.nearest.reset(query.Count)
 	s.candidates.reset(query.Count, minDistance, exactThreshold)
 	s.scannedRowCount.Store(0)
@@ -229,9 +217,14 @@ func (s *search) runScans(ctx context.Context, searcher *Searcher) error {
 	return s.runInlineScans(ctx, s.scans[:len(shared)+len(unshared)])
 }
 
+// chargeWork charges cost to the caller's meter, and returns an error if the search must end.
+func (s *search) chargeWork(ctx context.Context, cost int) error {
+	return cmp.Or(s.meter.Charge(time.Duration(cost*vector.PadDimension(len(s.query.Vector))/bitsPerNanosecond)), ctx.Err())
+}
+
 func (s *search) runInlineScans(ctx context.Context, scans []*codeScan) error {
 	for index := range scans {
-		if err := ctx.Err(); err != nil {
+		if err := s.chargeWork(ctx, scans[index].cost); err != nil {
 			return err
 		}
 		runWholeScan(scans[index:index+1], &s.scratch)
@@ -249,7 +242,7 @@ func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64,
 	if s.query.Exact || target.filter.allowedCount == 0 || part.Index == nil && target.filter.allowedCount <= maxExactCount {
 		return s.scanExactly(ctx, partIndex, &target.filter)
 	}
-	if part.Index != nil && totalAllowedCount <= maxExactCount && !s.allowsEstimates {
+	if part.Index != nil && totalAllowedCount <= maxExactCount {
 		s.addUnboundedRows(partIndex, &target.filter, &s.scratch)
 		return nil
 	}
@@ -259,7 +252,7 @@ func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64,
 		storage := part.Set.storage.Load()
 		if storage.byteRecords != nil && minByteCodedNorm <= queryNorm && queryNorm <= maxByteCodedNorm {
 			s.scanByteRecords(partIndex, &target.filter, storage.byteRecords, queryNorm)
-			return nil
+			return s.chargeWork(ctx, byteCostRatio*target.filter.allowedCount)
 		}
 		target.quantizer, target.tiles = storage.quantizer, storage.tiles
 	}
@@ -313,7 +306,7 @@ func (s *search) scanExactly(ctx context.Context, partIndex int, filter *rowFilt
 // rerankCandidates computes exact distances by ascending lower bound, while a candidate can improve the result.
 func (s *search) rerankCandidates(ctx context.Context) error {
 	candidates := s.candidates.rows
-	slices.SortFunc(candidates, compareLowerBounds)
+	slices.SortFunc(candidates, compareDistances)
 	// The first batch holds most of the result, and its last distance excludes most other candidates.
 	maxBatchLength := min(s.query.Count+s.query.Count/4+1, batchRowCount)
 	for s.nearest.limit > s.candidates.minDistance {
@@ -326,10 +319,10 @@ func (s *search) rerankCandidates(ctx context.Context) error {
 		}
 		batch := candidates[:length]
 		candidates, maxBatchLength = candidates[length:], batchRowCount
-		slices.SortFunc(batch, func(a, b candidate) int {
+		slices.SortFunc(batch, func(a, b scoredRow) int {
 			return cmp.Compare(int64(a.partIndex)<<32|int64(a.row), int64(b.partIndex)<<32|int64(b.row))
 		})
-		if s.query.Prefetch != nil && batch[0].partIndex != batch[length-1].partIndex {
+		if s.query.Prefetch != nil {
 			s.prefetched = s.prefetched[:0]
 			for _, row := range batch {
 				s.prefetched = append(s.prefetched, Result{PartIndex: int(row.partIndex), Row: row.row})
@@ -353,7 +346,7 @@ func (s *search) rerankCandidates(ctx context.Context) error {
 
 // computeExactDistances offers the ascending rows of one part to the result.
 func (s *search) computeExactDistances(ctx context.Context, partIndex int, rows []uint32) error {
-	if err := ctx.Err(); err != nil {
+	if err := s.chargeWork(ctx, exactCostRatio*len(rows)); err != nil {
 		return err
 	}
 	part, dimension := &s.parts[partIndex], len(s.query.Vector)

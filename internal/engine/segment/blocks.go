@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +29,8 @@ type PageLoader interface {
 	RequestPages(position, length int64) (isPresent bool)
 	// LoadPages prepares a requested range for reading.
 	LoadPages(position, length int64)
+	// PinRange returns the bytes of a verified range in memory that suits scans, and is valid as long as the Source.
+	PinRange(position, length int64) []byte
 }
 
 const (
@@ -51,6 +54,8 @@ type blockFile struct {
 	// source is nil if the whole body has been verified.
 	source         Source
 	verifiedBlocks []atomic.Uint64
+	// diskReadTime is when a pageReader last found a page outside the page cache, or nil.
+	diskReadTime atomic.Pointer[time.Time]
 }
 
 func (f *blockFile) getBytes(e extent) []byte {
@@ -137,15 +142,18 @@ func fetchShortRanges(ctx context.Context, ranges []blockRange) error {
 // fetchPlan collects the unverified blocks that a read needs, from any number of files.
 type fetchPlan struct{ ranges []blockRange }
 
-func (p *fetchPlan) addExtent(file *blockFile, e extent) {
+// addExtent reports whether e has an unverified block.
+func (p *fetchPlan) addExtent(file *blockFile, e extent) (isAdded bool) {
 	if file.source == nil || e.length == 0 {
-		return
+		return false
 	}
 	for block := e.position / blockSize; block*blockSize < e.position+e.length; block++ {
 		if file.verifiedBlocks[block/64].Load()&(1<<(block%64)) == 0 {
 			p.addRange(blockRange{file, block, block + 1})
+			isAdded = true
 		}
 	}
+	return isAdded
 }
 
 // addRange extends the last range if added begins inside it or at its end.

@@ -138,17 +138,20 @@ type RowRequest struct {
 	Columns Columns
 }
 
-// FetchRows makes the requested values readable, in at most two parallel rounds over all segments.
+// FetchRows makes the requested values readable and resident, in at most two parallel rounds over all segments.
+// ColumnID includes the insertion offset.
 func FetchRows(ctx context.Context, requests []RowRequest) error {
-	var plan fetchPlan
+	var round readRound
 	for column := range columnCount {
 		for _, request := range requests {
 			if s := request.Segment; column != ColumnVector && request.Columns.HasColumn(column) {
-				plan.addExtent(&s.file, s.locateEnds(request.Row, column))
+				if round.addExtent(&s.file, s.locateEnds(request.Row, column)); column == ColumnID {
+					round.addExtent(&s.file, extent{s.directory.insertionOffsets.position + 8*int(request.Row), 8})
+				}
 			}
 		}
 	}
-	if err := plan.runPlan(ctx); err != nil {
+	if err := round.finishRound(ctx); err != nil {
 		return err
 	}
 	for column := range columnCount {
@@ -158,9 +161,26 @@ func FetchRows(ctx context.Context, requests []RowRequest) error {
 				if !isValid {
 					return s.newValueError(request.Row, column)
 				}
-				plan.addExtent(&s.file, location)
+				round.addExtent(&s.file, location)
 			}
 		}
 	}
-	return plan.runPlan(ctx)
+	return round.finishRound(ctx)
+}
+
+// readRound is one round of FetchRows.
+type readRound struct {
+	plan  fetchPlan
+	pages pageReader
+}
+
+func (r *readRound) addExtent(file *blockFile, e extent) {
+	if !r.plan.addExtent(file, e) {
+		r.pages.addExtent(file, e)
+	}
+}
+
+func (r *readRound) finishRound(ctx context.Context) error {
+	defer r.pages.waitForPages()
+	return r.plan.runPlan(ctx)
 }

@@ -18,8 +18,10 @@ type Indexed struct {
 	directory directory
 	// fetchedColumns is the Columns whose values are all verified.
 	fetchedColumns atomic.Uint32
-	// isFieldFetched is parallel to directory.fields.
-	isFieldFetched   []atomic.Bool
+	// fields is parallel to directory.fields. An element is nil until it is fetched.
+	fields           []atomic.Pointer[fieldIndex]
+	fieldMemoryBytes atomic.Int64
+	rankColumnCount  atomic.Int32
 	insertionOffsets []collection.Offset
 	ids              idIndex
 }
@@ -61,7 +63,7 @@ func (s *Indexed) openBody(ctx context.Context, columns Columns) error {
 		return err
 	}
 	d := &s.directory
-	s.isFieldFetched = make([]atomic.Bool, len(d.fields))
+	s.fields = make([]atomic.Pointer[fieldIndex], len(d.fields))
 	if err := s.fetchColumnsAndExtents(ctx, columns, d.insertionOffsets, d.idIndex); err != nil {
 		return err
 	}
@@ -119,7 +121,7 @@ func (s *Indexed) GetMemoryBytes() int64 {
 	if d := &s.directory; s.file.source != nil {
 		size = d.vectorIndex.length + d.idIndex.length + d.insertionOffsets.length + len(s.file.trailer)
 	}
-	return int64(size + 4*len(s.ids.bucketStarts))
+	return int64(size+4*len(s.ids.bucketStarts)) + s.fieldMemoryBytes.Load()
 }
 
 // OpenVectors fetches what a search scans, and returns it as a part that allows every row, with the
@@ -137,10 +139,15 @@ func (s *Indexed) OpenVectors(ctx context.Context) (part index.Part, memoryBytes
 		}
 		return index.Part{Set: set, RowCount: d.rowCount}, memoryBytes, nil
 	}
-	if err := s.file.fetchExtents(ctx, d.vectorIndex); err != nil {
+	// With the positions of the values, a result of a segment that is not on the disk takes one round of fetches.
+	if err := s.file.fetchExtents(ctx, d.vectorIndex, d.columns[ColumnDocument].ends, d.columns[ColumnMetadata].ends); err != nil {
 		return index.Part{}, 0, err
 	}
-	vectorIndex, err := index.Open(s.file.getBytes(d.vectorIndex))
+	codes := s.file.getBytes(d.vectorIndex)
+	if loader, isLoader := s.file.source.(PageLoader); isLoader {
+		codes = loader.PinRange(int64(d.vectorIndex.position), int64(d.vectorIndex.length))
+	}
+	vectorIndex, err := index.Open(codes)
 	if err != nil {
 		return index.Part{}, 0, newCorruptionError(&s.file.entry, "%v", err)
 	}

@@ -3,15 +3,11 @@ package segment
 import (
 	"context"
 	"math"
-	"slices"
-	"sort"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
-	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // A field is the values of one metadata key that have one fieldClass. Its name is the class byte and
@@ -20,7 +16,7 @@ import (
 //	uint64 sort key of each posting
 //	uint32 row of each posting
 //
-// Sort keys are lossy, so a reader confirms a run of equal keys against the metadata column: one row of
+// Sort keys other than those of numbers below 2^53 are lossy, so a reader confirms a run of equal keys against the metadata column: one row of
 // the run, or every row if the writer saw two different values share a key in this field.
 type fieldSection struct {
 	name          string
@@ -63,108 +59,141 @@ func computeSortKey(class fieldClass, value record.Value) uint64 {
 	if class != classNumber {
 		return xxhash.Sum64(value)
 	}
-	number := value.GetFloat()
-	if value.GetType() == record.TypeInt {
-		number = float64(value.GetInt())
-	}
+	number := convertToFloat(value)
 	if number < 0 {
 		return ^math.Float64bits(number)
 	}
 	return math.Float64bits(number) | 1<<63
 }
 
-// fieldPostings is a fetched field. The zero value is a field without postings.
-type fieldPostings struct {
-	sortKeys      []uint64
-	rows          []uint32
-	hasCollisions bool
+func convertToFloat(number record.Value) float64 {
+	if number.GetType() == record.TypeInt {
+		return float64(number.GetInt())
+	}
+	return number.GetFloat()
 }
 
-// findRun returns the bounds of the postings whose sort key is sortKey.
-func (p *fieldPostings) findRun(sortKey uint64) (start, end int) {
-	start, _ = slices.BinarySearch(p.sortKeys, sortKey)
-	// Most runs are short, and doubling their bound stays within the cache lines that were just read.
-	maxLength := 8
-	for start+maxLength < len(p.sortKeys) && p.sortKeys[start+maxLength] == sortKey {
-		maxLength *= 2
+func classifyOperand(leaf *filter.Filter, value record.Value) fieldClass {
+	if leaf.Kind == filter.KindArrayContains {
+		return classElement
 	}
-	return start, start + sort.Search(min(maxLength, len(p.sortKeys)-start), func(index int) bool { return p.sortKeys[start+index] > sortKey })
+	return classifyScalar(value)
 }
 
-func (s *Indexed) fetchField(ctx context.Context, class fieldClass, key []byte) (postings fieldPostings, isIndexed bool, err error) {
-	var nameBuffer [32]byte
-	name := string(append(append(nameBuffer[:0], byte(class)), key...))
-	fields := s.directory.fields
-	fieldIndex, isFound := sort.Find(len(fields), func(index int) int { return strings.Compare(name, fields[index].name) })
-	if !isFound {
-		return fieldPostings{}, s.directory.hasAllFields, nil
+// PostingRange is consecutive postings of one field.
+type PostingRange struct {
+	field      *fieldIndex
+	start, end int
+}
+
+// GetRows returns the rows of the range, in no order. They alias the segment.
+func (r PostingRange) GetRows() []uint32 { return r.field.rows[r.start:r.end] }
+
+// IntersectRange reduces r to the rows that other holds too, or returns false if they do not form a range.
+func (r *PostingRange) IntersectRange(other PostingRange) bool {
+	if r.field != other.field || !r.field.isScalar {
+		return false
 	}
-	field := &fields[fieldIndex]
-	data := s.file.getBytes(field.postings)
-	rowsPosition := len(data) / postingSize * 8
-	postings = fieldPostings{wire.CastFromBytes[uint64](data[:rowsPosition]), wire.CastFromBytes[uint32](data[rowsPosition:]), field.hasCollisions}
-	if !s.isFieldFetched[fieldIndex].Load() {
-		if err := s.file.fetchExtents(ctx, field.postings); err != nil {
-			return fieldPostings{}, false, err
+	r.start = max(r.start, other.start)
+	r.end = max(r.start, min(r.end, other.end))
+	return true
+}
+
+// visitFields calls visit with the field of the first value of each leaf of node, and returns false once visit does.
+func (s *Indexed) visitFields(node *filter.Filter, visit func(fieldNumber int) bool) bool {
+	if len(node.Values) > 0 {
+		fieldNumber, isFound := s.findField(classifyOperand(node, node.Values[0]), node.Key)
+		return !isFound || visit(fieldNumber)
+	}
+	for _, child := range node.Children {
+		if !s.visitFields(child, visit) {
+			return false
 		}
-		if len(data) == 0 || len(data)%postingSize != 0 || int(slices.Max(postings.rows)) >= s.directory.rowCount {
-			return fieldPostings{}, false, newCorruptionError(&s.file.entry, "malformed postings: field=%q size=%d", field.name, len(data))
-		}
-		s.isFieldFetched[fieldIndex].Store(true)
 	}
-	return postings, true, nil
+	return true
 }
 
-// AppendPostings appends lists of rows whose union is exactly the rows that match the metadata leaf,
-// disregarding its IsNegated. The lists alias the segment, are unordered and may overlap. isIndexed is
-// false if the segment has no postings for the leaf's key.
+// HasFetchedPostings reports whether FetchPostings would read nothing from the Source.
+func (s *Indexed) HasFetchedPostings(node *filter.Filter) bool {
+	return s.file.source == nil || s.visitFields(node, func(fieldNumber int) bool { return s.fields[fieldNumber].Load() != nil })
+}
+
+// FetchPostings fetches ahead what AppendPostings needs for the leaves of node.
+func (s *Indexed) FetchPostings(ctx context.Context, node *filter.Filter) (err error) {
+	s.visitFields(node, func(fieldNumber int) bool {
+		_, err = s.fetchField(ctx, fieldNumber)
+		return err == nil
+	})
+	return err
+}
+
+// AppendPostings appends ranges whose union is exactly the rows that match the metadata leaf, disregarding its
+// IsNegated. They may overlap. isIndexed is false if the segment has no postings for the leaf's key.
 //
-// With allowsSuperset, the lists may also hold rows whose value only has the same sort key as a value of the
+// With allowsSuperset, the ranges may also hold rows whose value only has the same sort key as a value of the
 // leaf. That saves a random read of the metadata column.
-func (s *Indexed) AppendPostings(ctx context.Context, destination [][]uint32, leaf *filter.Filter, allowsSuperset bool) (lists [][]uint32, isIndexed bool, err error) {
-	var runBuffer [4][]uint32
+func (s *Indexed) AppendPostings(ctx context.Context, destination []PostingRange, leaf *filter.Filter, allowsSuperset bool) (ranges []PostingRange, isIndexed bool, err error) {
+	var runBuffer [4]PostingRange
 	unconfirmedRuns := runBuffer[:0]
 	for _, value := range leaf.Values {
-		class := classElement
-		if leaf.Kind != filter.KindArrayContains {
-			class = classifyScalar(value)
+		class := classifyOperand(leaf, value)
+		fieldNumber, isFound := s.findField(class, leaf.Key)
+		if !isFound && !s.directory.hasAllFields {
+			return nil, false, nil
+		} else if !isFound {
+			continue
 		}
-		postings, isIndexed, err := s.fetchField(ctx, class, leaf.Key)
-		if !isIndexed {
+		field, err := s.fetchField(ctx, fieldNumber)
+		if err != nil {
 			return nil, false, err
 		}
-		start, end := postings.findRun(computeSortKey(class, value))
-		if postings.hasCollisions {
-			unconfirmedRuns = slices.AppendSeq(unconfirmedRuns, slices.Chunk(postings.rows[start:end], 1))
-		} else if start < end && allowsSuperset && leaf.Kind != filter.KindRange {
-			destination = append(destination, postings.rows[start:end])
-		} else if start < end {
-			unconfirmedRuns = append(unconfirmedRuns, postings.rows[start:end])
-		}
+		start, end := field.findRun(computeSortKey(class, value))
+		run, isExact := PostingRange{field, start, end}, class == classNumber && math.Abs(convertToFloat(value)) < 1<<53
 		if leaf.Kind == filter.KindRange {
-			if leaf.Comparison == filter.Less || leaf.Comparison == filter.LessOrEqual {
-				destination = append(destination, postings.rows[:start])
-			} else {
-				destination = append(destination, postings.rows[end:])
+			destination = append(destination, run.selectSide(leaf.Comparison, isExact))
+		}
+		switch {
+		case start == end || isExact && leaf.Kind == filter.KindRange:
+		case isExact || allowsSuperset && !field.hasCollisions && leaf.Kind != filter.KindRange:
+			destination = append(destination, run)
+		case field.hasCollisions:
+			for position := start; position < end; position++ {
+				unconfirmedRuns = append(unconfirmedRuns, PostingRange{field, position, position + 1})
 			}
+		default:
+			unconfirmedRuns = append(unconfirmedRuns, run)
 		}
 	}
-	lists, err = s.appendConfirmedRuns(ctx, destination, unconfirmedRuns, leaf)
-	return lists, err == nil, err
+	ranges, err = s.appendConfirmedRuns(ctx, destination, unconfirmedRuns, leaf)
+	return ranges, err == nil, err
+}
+
+// selectSide returns the postings that satisfy comparison with the sort key of the run r. They include r only if isExact.
+func (r PostingRange) selectSide(comparison filter.Comparison, isExact bool) PostingRange {
+	if isExact && (comparison == filter.LessOrEqual || comparison == filter.GreaterOrEqual) {
+		r.start, r.end = r.end, r.start
+	}
+	if comparison == filter.Less || comparison == filter.LessOrEqual {
+		return PostingRange{r.field, 0, r.start}
+	}
+	return PostingRange{r.field, r.end, len(r.field.rows)}
 }
 
 // appendConfirmedRuns appends the runs whose first row matches leaf.
-func (s *Indexed) appendConfirmedRuns(ctx context.Context, destination, runs [][]uint32, leaf *filter.Filter) ([][]uint32, error) {
+func (s *Indexed) appendConfirmedRuns(ctx context.Context, destination, runs []PostingRange, leaf *filter.Filter) ([]PostingRange, error) {
+	if len(runs) == 0 {
+		return destination, nil
+	}
 	var requestBuffer [4]RowRequest
 	requests := requestBuffer[:0]
 	for _, run := range runs {
-		requests = append(requests, RowRequest{s, run[0], ColumnMetadata.GetMask()})
+		requests = append(requests, RowRequest{s, run.GetRows()[0], ColumnMetadata.GetMask()})
 	}
 	if err := FetchRows(ctx, requests); err != nil {
 		return nil, err
 	}
-	for _, run := range runs {
-		if leaf.MatchValue(record.Metadata(s.GetValue(run[0], ColumnMetadata)).FindValue(leaf.Key)) != leaf.IsNegated {
+	for index, run := range runs {
+		if leaf.MatchValue(record.Metadata(s.GetValue(requests[index].Row, ColumnMetadata)).FindValue(leaf.Key)) != leaf.IsNegated {
 			destination = append(destination, run)
 		}
 	}

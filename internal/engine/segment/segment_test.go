@@ -129,6 +129,13 @@ func checkContents(t *testing.T, s *Indexed, records recordList) {
 	}
 }
 
+func concatenateRows(ranges []PostingRange) (rows []uint32) {
+	for _, postings := range ranges {
+		rows = append(rows, postings.GetRows()...)
+	}
+	return rows
+}
+
 func checkPostings(t *testing.T, s *Indexed, records recordList, leaf *filter.Filter) (isIndexed bool) {
 	t.Helper()
 	lists, isIndexed, err := s.AppendPostings(t.Context(), nil, leaf, false)
@@ -139,7 +146,7 @@ func checkPostings(t *testing.T, s *Indexed, records recordList, leaf *filter.Fi
 			expected = append(expected, uint32(row))
 		}
 	}
-	if rows := slices.Sorted(slices.Values(slices.Concat(lists...))); isIndexed && !slices.Equal(rows, expected) {
+	if rows := slices.Sorted(slices.Values(concatenateRows(lists))); isIndexed && !slices.Equal(rows, expected) {
 		t.Fatalf("key=%s: postings have %d rows that differ from the expected %d", leaf.Key, len(rows), len(expected))
 	}
 	return isIndexed
@@ -237,7 +244,7 @@ func readEverything(ctx context.Context, s *Indexed) error {
 		if err != nil {
 			return err
 		}
-		for _, row := range slices.Concat(lists...) {
+		for _, row := range concatenateRows(lists) {
 			s.GetInsertionOffset(row)
 		}
 	}

@@ -1,8 +1,10 @@
 package table
 
 import (
+	"slices"
 	"sync"
 
+	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
@@ -23,8 +25,7 @@ func (g Group) acquireVersion(selector *Selector) (*version, error) {
 		v, err := t.acquireVersion()
 		if err == nil {
 			members = append(members, v)
-			union.addParts(t, v.getSegmentParts())
-			union.segmentCount += v.segmentCount
+			union.addSegmentParts(t, v.getSegmentParts())
 			union.offset, union.historyOffset = max(union.offset, v.offset), max(union.historyOffset, v.historyOffset)
 			union.dimension = max(union.dimension, v.dimension)
 			if !selector.HasOffset || selector.AtOffset > v.offset {
@@ -43,6 +44,29 @@ func (g Group) acquireVersion(selector *Selector) (*version, error) {
 	return union, nil
 }
 
+// addSegmentParts adds a segment from before a split only once, however many tables share it.
+func (v *version) addSegmentParts(t *Table, parts []part) {
+	for index := range parts {
+		p, partIndex := &parts[index], -1
+		entry := &p.segment.entry
+		if entry.Hashes != t.config.Hashes || p.segment.isShared {
+			partIndex = slices.IndexFunc(v.parts, func(other part) bool { return other.segment.holdsEntry(entry) })
+		}
+		if partIndex < 0 {
+			v.addParts(t, parts[index:index+1])
+			v.segmentCount++
+			continue
+		}
+		if v.sharers == nil {
+			v.sharers = map[int][]*part{}
+		}
+		if v.sharers[partIndex] == nil {
+			v.sharers[partIndex] = []*part{new(v.parts[partIndex])}
+		}
+		v.sharers[partIndex], v.partHashes[partIndex] = append(v.sharers[partIndex], p), collection.HashRange{}
+	}
+}
+
 func (v *version) addParts(t *Table, parts []part) {
 	v.parts = append(v.parts, parts...)
 	for range parts {
@@ -53,6 +77,11 @@ func (v *version) addParts(t *Table, parts []part) {
 func releaseVersion(v *version) {
 	releaseSegments(v.getSegmentParts())
 	if v.partHashes != nil {
+		for _, sharers := range v.sharers {
+			for _, p := range sharers[1:] {
+				p.segment.releaseReference()
+			}
+		}
 		*v = version{parts: resetSlice(v.parts), partHashes: v.partHashes[:0]}
 		unionPool.Put(v)
 	}

@@ -56,6 +56,46 @@ func TestGroupAnswersLikeOneTable(t *testing.T) {
 	}
 }
 
+func TestGroupReadsASharedSegmentOnce(t *testing.T) {
+	const rowCount = 6000
+	ctx, stored := t.Context(), newStoredCollection()
+	stored.flushIndexed(t, appendWrite(nil, record.OperationAdd, 0, rowCount, 0))
+	stored.config.SetMaxWholeReadBytes(1)
+	var tables table.Group
+	for prefix := range uint32(4) {
+		stored.config.Hashes, stored.config.HistoryDuration = collection.HashRange{Prefix: prefix, Bits: 2}, time.Hour
+		tables = append(tables, stored.loadTable(t))
+		applyAtEnd(t, tables[prefix], appendWrite(nil, record.OperationDelete, 0, 10, 0))
+		// These deletes follow the read offset.
+		applyAtEnd(t, tables[prefix], appendWrite(nil, record.OperationDelete, 10, 20, 0))
+	}
+	for _, group := range []table.Group{tables, tables[1:3]} {
+		for index, selector := range []table.Selector{{}, selectGeneration(0), {IDs: [][]byte{formatID(5), formatID(15), formatID(16), formatID(17), formatID(25)}}} {
+			selector.AtOffset, selector.HasOffset = rowCount+10, true
+			search := table.SearchRequest{Selector: selector, Vectors: [][]float32{{0, 1}}, ResultCount: 30}
+			expectedCount, expectedLists := 0, []table.Rows{}
+			for _, member := range group {
+				lists, err := member.Search(ctx, &search)
+				requireNoError(t, err)
+				expectedCount, expectedLists = expectedCount+countRows(t, member, selector), append(expectedLists, lists[0])
+			}
+			partCount, partErr := group.CountParts(&selector)
+			count, countErr := group.Count(ctx, &selector)
+			lists, err := group.Search(ctx, &search)
+			requireNoError(t, errors.Join(partErr, countErr, err))
+			if isEqual := slices.Equal(lists[0], table.MergeByDistance(expectedLists, search.ResultCount)); partCount != 1 || count != expectedCount || !isEqual {
+				t.Errorf("%d tables, selector %d: part_count=%d count=%d has_nearest_rows=%t, expected 1, %d and true", len(group), index, partCount, count, isEqual, expectedCount)
+			}
+		}
+	}
+	for _, member := range tables {
+		member.Close()
+	}
+	if fileCount := stored.store.OpenFileCount.Load(); fileCount != 0 {
+		t.Errorf("open_file_count=%d after all tables were closed", fileCount)
+	}
+}
+
 // Both generations have the same nearest float64, and so the same sort key, each in its own segment.
 func TestSearchRejectsRowsThatOnlyShareASortKey(t *testing.T) {
 	const rowCount, generation = 5000, 1 << 53
@@ -64,11 +104,6 @@ func TestSearchRejectsRowsThatOnlyShareASortKey(t *testing.T) {
 	stored.flushIndexed(t, appendWrite(nil, record.OperationAdd, rowCount, 2*rowCount, generation+1))
 	loaded := stored.loadTable(t)
 	request := table.SearchRequest{Selector: selectGeneration(generation + 1), Vectors: [][]float32{{7, 1}}, ResultCount: 1}
-	candidates, err := table.Group{loaded}.FindCandidates(t.Context(), &request)
-	requireNoError(t, err)
-	if !slices.ContainsFunc(candidates[0], func(candidate table.Candidate) bool { return slices.Equal(candidate.ID, formatID(7)) }) {
-		t.Fatal("the superset does not contain the nearest row of the other generation")
-	}
 	lists, err := loaded.Search(t.Context(), &request)
 	requireNoError(t, err)
 	if rows := slices.Collect(lists[0].IterateRows()); len(rows) != 1 || !slices.Equal(rows[0].ID, formatID(rowCount)) {

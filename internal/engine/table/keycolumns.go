@@ -3,12 +3,12 @@ package table
 import (
 	"hash/maphash"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/engine/vector"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -20,6 +20,13 @@ const maxKeyColumnCount = 24
 const (
 	minKeyColumnRowCount, maxKeyColumnRowCount = 16, 1024
 	keyColumnFilterCount                       = 3
+)
+
+const (
+	// maxScannedValueCount is the number of operands up to which one scan each is cheaper than one lookup per row.
+	maxScannedValueCount = 16
+	// cellsPerStep is the number of cells whose scan takes stepCost.
+	cellsPerStep = 4
 )
 
 // A cell summarizes one metadata value in 64 bits, so that a filter scans 8 contiguous bytes per row:
@@ -170,81 +177,79 @@ func (k *keyColumns) computeElementBits(element record.Value) uint64 {
 	return cellArray | 1<<(hash>>48%62) | 1<<(hash>>32%62)
 }
 
-// markInterval sets, in the empty bitmap, the bit of each cell in [low, high].
-func markInterval(bitmap, cells []uint64, low, high uint64) {
-	width := high - low + 1
-	// shiftIn compiles to a subtraction and an add with carry.
-	shiftIn := func(word, cell uint64) uint64 {
-		_, isInside := bits.Sub64(cell-low, width, 0)
-		word, _ = bits.Add64(word, word, isInside)
-		return word
+// applyKeyColumn removes from selection the rows that do not match a metadata leaf, or returns false if its key has no column.
+func (p *part) applyKeyColumn(s *scratch, selection *rowSet, leaf *filter.Filter) (isApplied bool) {
+	var k *keyColumns
+	if p.memtable != nil {
+		k = &p.memtable.keyColumns
+	} else if k = p.segment.getKeyColumns(); k == nil {
+		return false
 	}
-	fullWordCount := len(cells) / 64
-	for wordIndex := range fullWordCount {
-		wordCells := (*[64]uint64)(cells[wordIndex*64:])
-		var word uint64
-		for index := 60; index >= 0; index -= 4 {
-			word = shiftIn(shiftIn(shiftIn(shiftIn(word, wordCells[index+3]), wordCells[index+2]), wordCells[index+1]), wordCells[index])
-		}
-		bitmap[wordIndex] = word
+	switch column := k.findColumn(leaf.Key); {
+	case column < 0 && k.hasOverflow:
+		return false
+	case column < 0:
+		selection.intersectBitmap(s, makeBitmap(s, selection.rowCount), leaf.IsNegated)
+	case leaf.Kind == filter.KindArrayContains:
+		cells, elementBits := k.getColumn(column), k.computeElementBits(leaf.Values[0])
+		selection.removeRows(s, func(row uint32) bool {
+			return (cells[row]&(cellText|elementBits) == elementBits && p.matchStoredValue(leaf, row)) == leaf.IsNegated
+		})
+	case selection.list != nil || len(leaf.Values) > maxScannedValueCount:
+		p.probeCells(s, selection, leaf, k.getColumn(column), k.computeOperands(s, leaf))
+	default:
+		selection.intersectBitmap(s, p.scanCells(s, leaf, k.getColumn(column)[:selection.rowCount], k.computeOperands(s, leaf)), leaf.IsNegated)
 	}
-	for row := len(cells) - 1; row >= fullWordCount*64; row-- {
-		bitmap[fullWordCount] = shiftIn(bitmap[fullWordCount], cells[row])
-	}
+	return true
 }
 
-// matchColumn returns a bitmap of the rows below rowCount that match a metadata leaf, disregarding its
-// IsNegated, or nil if the leaf's key has no column.
-func (p *part) matchColumn(s *scratch, k *keyColumns, leaf *filter.Filter, rowCount int) []uint64 {
-	column := k.findColumn(leaf.Key)
-	if column < 0 && k.hasOverflow {
-		return nil
+// matchStoredValue evaluates a metadata leaf on row, disregarding its IsNegated.
+func (p *part) matchStoredValue(leaf *filter.Filter, row uint32) bool {
+	return leaf.MatchValue(record.Metadata(p.getValue(row, segment.ColumnMetadata)).FindValue(leaf.Key)) != leaf.IsNegated
+}
+
+// computeOperands returns the sorted cells of the values of leaf.
+func (k *keyColumns) computeOperands(s *scratch, leaf *filter.Filter) []uint64 {
+	operands := s.words.allocateSlice(len(leaf.Values))
+	for index, value := range leaf.Values {
+		operands[index] = k.computeCell(value)
 	}
-	matches := makeBitmap(s, rowCount)
-	if column < 0 {
-		return matches
-	}
-	cells := k.getColumn(column)[:rowCount]
-	confirmRow := func(row int) {
-		matches[row/64] &^= 1 << (row % 64)
-		if leaf.MatchValue(record.Metadata(p.getValue(uint32(row), segment.ColumnMetadata)).FindValue(leaf.Key)) != leaf.IsNegated {
-			matches[row/64] |= 1 << (row % 64)
-		}
-	}
-	switch {
-	case leaf.Kind == filter.KindArrayContains:
-		elementBits := k.computeElementBits(leaf.Values[0])
-		for row, cell := range cells {
-			if cell&(cellText|elementBits) == elementBits {
-				confirmRow(row)
-			}
-		}
-	case len(leaf.Values) == 1:
-		operand := k.computeCell(leaf.Values[0])
+	slices.Sort(operands)
+	return operands
+}
+
+// scanCells returns a bitmap of the cells that match an equality or range leaf, disregarding its IsNegated.
+func (p *part) scanCells(s *scratch, leaf *filter.Filter, cells, operands []uint64) []uint64 {
+	matches := makeBitmap(s, len(cells))
+	for _, operand := range operands {
 		low, high := getMatchingInterval(leaf, operand)
-		markInterval(matches, cells, low, high)
-		if isInexactCell(operand) {
-			for row, cell := range cells {
-				if cell == operand {
-					confirmRow(row)
-				}
-			}
+		if vector.MarkInterval64(matches, cells, low, high-low+1); !isInexactCell(operand) {
+			continue
 		}
-	default:
-		operands := s.words.allocateSlice(len(leaf.Values))
-		for index, value := range leaf.Values {
-			operands[index] = k.computeCell(value)
-		}
-		slices.Sort(operands)
-		for row, cell := range cells {
-			if _, isFound := slices.BinarySearch(operands, cell); isFound && isInexactCell(cell) {
-				confirmRow(row)
-			} else if isFound {
+		ties := rowSet{rowCount: len(cells), bitmap: makeBitmap(s, len(cells))}
+		vector.MarkInterval64(ties.bitmap, cells, operand, 1)
+		for row := range ties.iterateRows() {
+			if matches[row/64] &^= 1 << (row % 64); p.matchStoredValue(leaf, row) {
 				matches[row/64] |= 1 << (row % 64)
 			}
 		}
 	}
 	return matches
+}
+
+// probeCells removes from selection the rows that do not match an equality or range leaf.
+func (p *part) probeCells(s *scratch, selection *rowSet, leaf *filter.Filter, cells, operands []uint64) {
+	low, high := getMatchingInterval(leaf, operands[0])
+	selection.removeRows(s, func(row uint32) bool {
+		cell := cells[row]
+		_, isMatch := slices.BinarySearch(operands, cell)
+		if isMatch && isInexactCell(cell) {
+			isMatch = p.matchStoredValue(leaf, row)
+		} else if leaf.Kind == filter.KindRange {
+			isMatch = low <= cell && cell <= high
+		}
+		return isMatch == leaf.IsNegated
+	})
 }
 
 // getMatchingInterval returns the cells that match an equality or range leaf whose operand has the given cell.

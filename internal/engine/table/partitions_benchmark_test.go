@@ -109,6 +109,7 @@ func loadPartitions(b *testing.B) (table.Group, *recordingFetcher) {
 	cache, err := blobcache.Open(blobcache.Config{Directory: directory, CapacityBytes: 1 << 40, Store: objects})
 	requireNoError(b, err)
 	b.Cleanup(func() { requireNoError(b, cache.Close()) })
+	cache.SetPinLimit(1 << 40)
 	var manifests [partitionCount]collection.Manifest
 	manifestPath := filepath.Join(directory, "manifests.json")
 	if encoded, err := os.ReadFile(manifestPath); err == nil {

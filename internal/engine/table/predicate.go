@@ -6,166 +6,112 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/segment"
-	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 const (
-	// maxDirectMatchRowCount is the number of candidates up to which postings are not consulted.
+	// maxDirectMatchRowCount is the number of selected IDs up to which postings are not consulted.
 	maxDirectMatchRowCount = 32
-	// postingsPerRowMatch is the number of postings that cost as much as matching one row's metadata.
-	postingsPerRowMatch = 128
-	// maxPostingsPerRow bounds the postings that a disjunction unites in one step.
-	maxPostingsPerRow = 4
+	// These are the numbers of postings that cost as much as probing one row in one range, and as matching its metadata.
+	postingsPerProbe, postingsPerRowMatch = 4, 128
 	// columnFetchRatio is the number of rows per candidate below which a whole column is fetched.
 	columnFetchRatio = 16
-	// These estimate an indexed leaf: the lookup of each operand, and a pass over the postings or cells of the part.
-	operandCost       = 300 * time.Nanosecond
-	rowsPerNanosecond = 4
+	// stepCost estimates the work for one posting, or for one word of a bitmap.
+	stepCost = time.Nanosecond
 )
 
-// applyFilter removes from selection the rows that do not match node.
+// applyFilter removes from selection the rows that do not match node. Its cost follows the most selective term
+// of a conjunction, and its bitmaps follow the depth of node, not the number of terms.
 func (p *part) applyFilter(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) error {
 	if selection.list != nil && len(selection.list) <= maxDirectMatchRowCount {
 		return p.matchRows(ctx, s, selection, node)
 	}
-	if node.Kind == filter.KindAnd {
-		return p.applyConjunction(ctx, s, selection, node.Children)
-	}
-	if err := overload.GetMeter(ctx).Charge(time.Duration(selection.rowCount / rowsPerNanosecond)); err != nil {
+	defer s.releasePlan()
+	term, err := p.planFilter(ctx, s, node)
+	if err != nil {
 		return err
 	}
-	if isApplied, err := p.applyIndexedFilter(ctx, s, selection, node); isApplied || err != nil {
-		return err
-	}
-	if node.Kind == filter.KindOr && selection.list == nil {
-		return p.applyDisjunction(ctx, s, selection, node.Children)
-	}
-	return p.matchRows(ctx, s, selection, node)
+	return p.applyTerm(ctx, s, selection, &term)
 }
 
-// applyIndexedFilter applies node through key columns or postings, if they cover it and are cheaper than matchRows.
-func (p *part) applyIndexedFilter(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) (isApplied bool, err error) {
-	isMetadataLeaf := node.Kind != filter.KindOr && !node.NeedsDocument()
-	if p.memtable != nil {
-		if err := chargeOperands(ctx, node); err != nil {
-			return false, err
-		}
-		return isMetadataLeaf && p.applyKeyColumns(s, &p.memtable.keyColumns, selection, node), nil
-	}
-	s.postings = resetSlice(s.postings)
-	isIndexed, err := p.collectPostings(ctx, s, node)
-	if !isIndexed && err == nil && isMetadataLeaf {
-		columns := p.segment.getKeyColumns()
-		return columns != nil && p.applyKeyColumns(s, columns, selection, node), nil
-	}
-	// The postings of overlapping ranges are left to applyDisjunction, which can yield between them.
-	postingCount := countPostings(s.postings)
-	if !isIndexed || (selection.list != nil && len(selection.list)*postingsPerRowMatch < postingCount) ||
-		(node.Kind == filter.KindOr && postingCount > maxPostingsPerRow*selection.rowCount) {
-		return false, err
-	}
-	if err := overload.GetMeter(ctx).Charge(time.Duration(postingCount)); err != nil {
-		return false, err
-	}
-	selection.intersectPostings(s, s.postings, node.IsNegated)
-	return true, nil
-}
-
-func chargeOperands(ctx context.Context, leaf *filter.Filter) error {
-	return overload.GetMeter(ctx).Charge(time.Duration(len(leaf.Values)) * operandCost)
-}
-
-func (p *part) applyKeyColumns(s *scratch, columns *keyColumns, selection *rowSet, leaf *filter.Filter) (isApplied bool) {
-	matches := p.matchColumn(s, columns, leaf, selection.rowCount)
-	if matches != nil {
-		selection.intersectBitmap(s, matches, leaf.IsNegated)
-	}
-	return matches != nil
-}
-
-// rankPredicate orders the terms of a conjunction: equality is usually selective, and text is expensive.
-func rankPredicate(node *filter.Filter) int {
+func (p *part) applyTerm(ctx context.Context, s *scratch, selection *rowSet, term *filterTerm) error {
 	switch {
-	case node.NeedsDocument():
-		return 2
-	case !node.IsNegated && (node.Kind == filter.KindEquals || node.Kind == filter.KindArrayContains):
-		return 0
+	case term.order == 0:
+		selection.list, selection.bitmap = s.rows.allocateSlice(0), nil
+		return nil
+	case term.hasPostings:
+		return p.applyPostings(ctx, s, selection, term)
+	case term.node.Kind == filter.KindAnd:
+		return p.applyConjunction(ctx, s, selection, term.children)
+	case term.node.Kind == filter.KindOr:
+		return p.applyDisjunction(ctx, s, selection, term.children)
+	case !term.node.NeedsDocument() && p.applyKeyColumn(s, selection, term.node):
+		return s.meter.Charge(time.Duration(selection.rowCount/cellsPerStep) * stepCost)
 	default:
-		return 1
+		return p.matchRows(ctx, s, selection, term.node)
 	}
 }
 
-func (p *part) applyConjunction(ctx context.Context, s *scratch, selection *rowSet, children []*filter.Filter) error {
-	for rank := range 3 {
-		for _, child := range children {
-			if rankPredicate(child) != rank {
-				continue
-			}
-			previous, usedWordCount := *selection, s.words.usedCount
-			if err := p.applyFilter(ctx, s, selection, child); err != nil {
-				return err
-			}
-			// Only a selection of all rows adopts a term's bitmap. Freeing the others keeps memory independent of the terms.
-			if !previous.isFull() {
-				s.words.usedCount = usedWordCount
-			}
+func (p *part) applyPostings(ctx context.Context, s *scratch, selection *rowSet, term *filterTerm) error {
+	postingCount, isNegated := countPostings(term.postings), term.node.IsNegated
+	bitmapSteps := postingCount + selection.rowCount/64
+	if probeSteps := postingsPerProbe * len(selection.list) * len(term.postings); selection.list != nil && probeSteps < bitmapSteps &&
+		selection.probePostings(s, term.postings, isNegated) {
+		return s.meter.Charge(time.Duration(probeSteps) * stepCost)
+	}
+	if selection.list != nil && postingsPerRowMatch*len(selection.list) < bitmapSteps && !term.isMerged {
+		return p.matchRows(ctx, s, selection, term.node)
+	}
+	if selection.list == nil && !isNegated && postingCount*sparseRatio <= selection.rowCount {
+		selection.listPostings(s, term.postings)
+		return s.meter.Charge(time.Duration(postingCount*postingsPerProbe) * stepCost)
+	}
+	matches := makeBitmap(s, selection.rowCount)
+	for _, postings := range term.postings {
+		if err := s.meter.Charge(time.Duration(len(postings.GetRows())) * stepCost); err != nil {
+			return err
+		}
+		postings.MarkRows(matches)
+	}
+	selection.intersectBitmap(s, matches, isNegated)
+	return s.meter.Charge(time.Duration(len(matches)) * stepCost)
+}
+
+func (p *part) applyConjunction(ctx context.Context, s *scratch, selection *rowSet, terms []filterTerm) error {
+	for index := range terms {
+		wasFull, wasList, mark := selection.isFull(), selection.list != nil, s.markAllocations()
+		if err := p.applyTerm(ctx, s, selection, &terms[index]); err != nil || selection.isEmpty() {
+			return err
+		}
+		// A selection that keeps its form is changed in place.
+		if !wasFull && wasList == (selection.list != nil) {
+			s.freeAllocations(mark)
+		}
+		if !terms[index].node.IsNegated && selection.countRows()*sparseRatio <= selection.rowCount {
+			selection.convertToList(s)
 		}
 	}
 	return nil
 }
 
-func (p *part) applyDisjunction(ctx context.Context, s *scratch, selection *rowSet, children []*filter.Filter) error {
-	selection.convertToBitmap(s)
-	unmatched := s.words.allocateSlice(len(selection.bitmap))
-	copy(unmatched, selection.bitmap)
-	// Each child has its own scratch, so that memory does not grow with the number of children.
-	for _, child := range children {
-		childScratch := acquireScratch()
-		matches := rowSet{rowCount: selection.rowCount, bitmap: childScratch.words.allocateSlice(len(unmatched))}
-		copy(matches.bitmap, unmatched)
-		if err := p.applyFilter(ctx, childScratch, &matches, child); err != nil {
+func (p *part) applyDisjunction(ctx context.Context, s *scratch, selection *rowSet, terms []filterTerm) error {
+	matches := makeBitmap(s, selection.rowCount)
+	for index := range terms {
+		term, mark := &terms[index], s.markAllocations()
+		candidates := selection.cloneRows(s)
+		if term.order == documentOrder {
+			candidates.intersectBitmap(s, matches, true)
+		}
+		if err := p.applyTerm(ctx, s, &candidates, term); err != nil {
 			return err
 		}
-		matches.convertToBitmap(childScratch)
-		for wordIndex, word := range matches.bitmap {
-			unmatched[wordIndex] &^= word
-		}
-		childScratch.releaseScratch()
-		if err := ctx.Err(); err != nil {
+		candidates.markRows(s, matches)
+		s.freeAllocations(mark)
+		if err := s.meter.Charge(time.Duration(len(selection.list)+len(selection.bitmap)) * stepCost); err != nil {
 			return err
 		}
 	}
-	for wordIndex, word := range unmatched {
-		selection.bitmap[wordIndex] &^= word
-	}
-	return nil
-}
-
-// collectPostings appends to s.postings the rows of a segment that match node, disregarding its own
-// IsNegated. It reports false if node is not a union of indexed predicates.
-func (p *part) collectPostings(ctx context.Context, s *scratch, node *filter.Filter) (isIndexed bool, err error) {
-	if node.NeedsDocument() || node.Kind == filter.KindAnd {
-		return false, nil
-	}
-	if node.Kind == filter.KindOr {
-		for _, child := range node.Children {
-			if child.IsNegated {
-				return false, nil
-			}
-			if isIndexed, err = p.collectPostings(ctx, s, child); !isIndexed {
-				return false, err
-			}
-		}
-		return true, nil
-	}
-	if err := chargeOperands(ctx, node); err != nil {
-		return false, err
-	}
-	lists, isIndexed, err := p.segment.AppendPostings(ctx, s.postings, node, s.allowsSuperset && !node.IsNegated)
-	if isIndexed {
-		s.postings = lists
-	}
-	return isIndexed, err
+	selection.intersectBitmap(s, matches, false)
+	return ctx.Err()
 }
 
 // getFilterColumns returns the columns that node reads.
@@ -185,7 +131,7 @@ func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, nod
 	if err := p.fetchSelection(ctx, s, selection, columns); err != nil {
 		return err
 	}
-	meter := overload.GetMeter(ctx)
+	meter := s.meter
 	selection.removeRows(s, func(row uint32) bool {
 		if meter.GetError() != nil {
 			return true

@@ -32,6 +32,14 @@ func (r *SearchRequest) makeEncoder() resultEncoder {
 	return resultEncoder{columns: segment.Columns(r.Include), admitResult: r.AdmitResult, maxBytes: r.MaxResultBytes}
 }
 
+// appendResidentRequest is appendRowRequest that also covers fetched columns, which may have left the page cache.
+func (p *part) appendResidentRequest(requests []segment.RowRequest, row uint32, columns segment.Columns) []segment.RowRequest {
+	if p.segment == nil || p.segment.file == nil {
+		return requests
+	}
+	return append(requests, segment.RowRequest{Segment: p.segment.Indexed, Row: row, Columns: columns})
+}
+
 // addList fetches and measures the rows at s.locations. searchResults is nil, or has the distance of each.
 func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch, searchResults []index.Result) error {
 	meter := overload.GetMeter(ctx)
@@ -41,7 +49,7 @@ func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch, sea
 		}
 		if v.segmentCount > 0 && rowIndex%resultFetchRowCount == 0 {
 			for _, fetched := range s.locations[rowIndex:min(rowIndex+resultFetchRowCount, len(s.locations))] {
-				s.requests = v.parts[fetched.partIndex].appendRowRequest(s.requests, fetched.row, e.columns)
+				s.requests = v.parts[fetched.partIndex].appendResidentRequest(s.requests, fetched.row, e.columns|segment.ColumnID.GetMask())
 			}
 			if err := s.fetchRequests(ctx); err != nil {
 				return err

@@ -4,6 +4,9 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/engine/vector"
 )
 
 // sparseRatio is the number of rows per member from which a list is cheaper than a bitmap.
@@ -22,6 +25,9 @@ type rowSet struct {
 }
 
 func (r *rowSet) isFull() bool { return r.list == nil && r.bitmap == nil }
+
+// isEmpty reports whether the set is an empty list.
+func (r *rowSet) isEmpty() bool { return r.list != nil && len(r.list) == 0 }
 
 func (r *rowSet) countRows() int {
 	switch {
@@ -78,21 +84,39 @@ func (r *rowSet) iterateRows() iter.Seq[uint32] {
 	}
 }
 
-// makeBitmap returns a bitmap of the rows in lists.
-func makeBitmap(s *scratch, rowCount int, lists ...[]uint32) []uint64 {
+// makeBitmap returns an empty bitmap.
+func makeBitmap(s *scratch, rowCount int) []uint64 {
 	bitmap := s.words.allocateSlice((rowCount + 63) / 64)
 	clear(bitmap)
-	for _, list := range lists {
-		for _, row := range list {
-			bitmap[row/64] |= 1 << (row % 64)
-		}
-	}
 	return bitmap
+}
+
+func (r *rowSet) cloneRows(s *scratch) rowSet {
+	clone := *r
+	if r.list != nil {
+		clone.list = append(s.rows.allocateSlice(len(r.list))[:0], r.list...)
+	} else if r.bitmap != nil {
+		clone.bitmap = append(s.words.allocateSlice(len(r.bitmap))[:0], r.bitmap...)
+	}
+	return clone
+}
+
+// markRows sets the bit of each row in bitmap.
+func (r *rowSet) markRows(s *scratch, bitmap []uint64) {
+	if r.isFull() {
+		r.convertToBitmap(s)
+	}
+	vector.SetBits(bitmap, r.list)
+	for wordIndex, word := range r.bitmap {
+		bitmap[wordIndex] |= word
+	}
 }
 
 func (r *rowSet) convertToBitmap(s *scratch) {
 	if r.list != nil {
-		r.bitmap, r.list = makeBitmap(s, r.rowCount, r.list), nil
+		r.bitmap = makeBitmap(s, r.rowCount)
+		vector.SetBits(r.bitmap, r.list)
+		r.list = nil
 	} else if r.bitmap == nil {
 		r.bitmap = s.words.allocateSlice((r.rowCount + 63) / 64)
 		for wordIndex := range r.bitmap {
@@ -128,29 +152,36 @@ func (r *rowSet) removeRows(s *scratch, isRemoved func(row uint32) bool) {
 	}
 }
 
-func countPostings(lists [][]uint32) int {
-	postingCount := 0
-	for _, list := range lists {
-		postingCount += len(list)
+// listPostings makes a set that is not a list into a list of its rows in ranges.
+func (r *rowSet) listPostings(s *scratch, ranges []segment.PostingRange) {
+	list := s.rows.allocateSlice(countPostings(ranges))[:0]
+	for _, postings := range ranges {
+		list = append(list, postings.GetRows()...)
 	}
-	return postingCount
+	if r.bitmap != nil {
+		list = slices.DeleteFunc(list, func(row uint32) bool { return !hasBit(r.bitmap, row) })
+	}
+	slices.Sort(list)
+	r.list, r.bitmap = slices.Compact(list), nil
 }
 
-// intersectPostings keeps the rows that are in one of lists or, if isNegated, in none.
-func (r *rowSet) intersectPostings(s *scratch, lists [][]uint32, isNegated bool) {
-	if postingCount := countPostings(lists); r.list == nil && !isNegated && postingCount*sparseRatio <= r.rowCount {
-		list := s.rows.allocateSlice(postingCount)[:0]
-		for _, postings := range lists {
-			list = append(list, postings...)
+// probePostings keeps the rows of a list that are in one of ranges or, if isNegated, in none. It returns false, and
+// changes nothing, if a range cannot be probed.
+func (r *rowSet) probePostings(s *scratch, ranges []segment.PostingRange, isNegated bool) bool {
+	matches := makeBitmap(s, len(r.list))
+	for _, postings := range ranges {
+		if !postings.ProbeRows(matches, r.list) {
+			return false
 		}
-		if r.bitmap != nil {
-			list = slices.DeleteFunc(list, func(row uint32) bool { return !hasBit(r.bitmap, row) })
-		}
-		slices.Sort(list)
-		r.list, r.bitmap = slices.Compact(list), nil
-		return
 	}
-	r.intersectBitmap(s, makeBitmap(s, r.rowCount, lists...), isNegated)
+	kept := r.list[:0]
+	for index, row := range r.list {
+		if hasBit(matches, uint32(index)) != isNegated {
+			kept = append(kept, row)
+		}
+	}
+	r.list = kept
+	return true
 }
 
 // intersectBitmap keeps the rows that are in matches or, if isNegated, that are not. It may retain matches.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // scratch holds the temporary memory of one call. Its slices are empty when it is acquired.
@@ -14,7 +15,8 @@ type scratch struct {
 	rows        bumpAllocator[uint32]
 	selections  []rowSet
 	hashes      []uint64
-	postings    [][]uint32
+	terms       bumpAllocator[filterTerm]
+	postings    []segment.PostingRange
 	requests    []segment.RowRequest
 	operations  []stagedOperation
 	successors  []int
@@ -23,6 +25,8 @@ type scratch struct {
 	locations   []rowLocation
 	searchParts []index.Part
 	results     []index.Result
+	// meter is set by selectRows, and may be nil.
+	meter *overload.Meter
 	// allowsSuperset lets a filter select rows whose value only has the same sort key in a segment's postings.
 	allowsSuperset bool
 	// defersDeadRows lets a selection of all rows of a segment set rowSet.isDead instead of building a bitmap.
@@ -45,7 +49,7 @@ func resetSlice[T any](values []T) []T {
 
 func (s *scratch) releaseScratch() {
 	s.words.usedCount, s.rows.usedCount, s.successors = 0, 0, s.successors[:0]
-	s.selections, s.postings, s.requests = resetSlice(s.selections), resetSlice(s.postings), resetSlice(s.requests)
+	s.selections, s.meter, s.requests = resetSlice(s.selections), nil, resetSlice(s.requests)
 	s.operations, s.cursors, s.searchParts = resetSlice(s.operations), resetSlice(s.cursors), resetSlice(s.searchParts)
 	s.hashes, s.locations, s.results = s.hashes[:0], s.locations[:0], s.results[:0]
 	s.resultLocations, s.resultDistances, s.resultListEnds = s.resultLocations[:0], s.resultDistances[:0], s.resultListEnds[:0]
@@ -54,6 +58,23 @@ func (s *scratch) releaseScratch() {
 	}
 	s.allowsSuperset, s.defersDeadRows = false, false
 	scratchPool.Put(s)
+}
+
+// releasePlan frees all filterTerms.
+func (s *scratch) releasePlan() {
+	clear(s.terms.buffer[:s.terms.usedCount])
+	s.terms.usedCount, s.postings = 0, resetSlice(s.postings)
+}
+
+type allocationMark struct{ wordCount, rowCount int }
+
+func (s *scratch) markAllocations() allocationMark {
+	return allocationMark{s.words.usedCount, s.rows.usedCount}
+}
+
+// freeAllocations frees the words and rows that were allocated after mark.
+func (s *scratch) freeAllocations(mark allocationMark) {
+	s.words.usedCount, s.rows.usedCount = mark.wordCount, mark.rowCount
 }
 
 // fetchRequests runs and empties requests.
@@ -75,7 +96,7 @@ type bumpAllocator[T any] struct {
 // allocateSlice returns a non-nil slice with undefined contents.
 func (a *bumpAllocator[T]) allocateSlice(length int) []T {
 	if a.buffer == nil || a.usedCount+length > len(a.buffer) {
-		a.buffer, a.usedCount = make([]T, max(256, 2*(a.usedCount+length))), 0
+		a.buffer, a.usedCount = make([]T, max(16, 2*(a.usedCount+length))), 0
 	}
 	a.usedCount += length
 	return a.buffer[a.usedCount-length : a.usedCount : a.usedCount]

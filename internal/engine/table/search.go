@@ -8,12 +8,6 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
-// Candidate is a row that may be among the nearest. Its distance is within Margin of Distance, as in index.Result.
-type Candidate struct {
-	ID               []byte
-	Distance, Margin float32
-}
-
 // Search returns, for each vector, the nearest selected rows in ascending exact distance.
 func (t *Table) Search(ctx context.Context, request *SearchRequest) ([]Rows, error) {
 	return Group{t}.Search(ctx, request)
@@ -87,64 +81,14 @@ func (v *version) searchSelection(ctx context.Context, config *Config, request *
 	return results, encoder.encodeLists(v, s, results)
 }
 
-// FindCandidates is index.Searcher.FindCandidates for each vector. It usually reads no vector and no metadata,
-// and may return rows that do not match the filter: the search of their IDs must apply it again.
-func (g Group) FindCandidates(ctx context.Context, request *SearchRequest) ([][]Candidate, error) {
-	lists := make([][]Candidate, len(request.Vectors))
-	if _, hasText := removeTextConditions(request.Selector); hasText {
-		results, err := g.Search(ctx, &SearchRequest{
-			Selector: request.Selector, Vectors: request.Vectors, ResultCount: request.ResultCount, MaxResultBytes: request.MaxResultBytes,
-		})
-		for listIndex, rows := range results {
-			for row := range rows.IterateRows() {
-				lists[listIndex] = append(lists[listIndex], Candidate{ID: row.ID, Distance: row.Distance})
-			}
-		}
-		return lists, err
-	}
-	v, err := g.acquireVersion(&request.Selector)
-	if err != nil {
-		return nil, err
-	}
-	defer releaseVersion(v)
-	if err := v.validateDimensions(request.Vectors); err != nil {
-		return nil, err
-	}
-	s := acquireScratch()
-	defer s.releaseScratch()
-	s.allowsSuperset, s.defersDeadRows = true, true
-	selections, err := v.selectRows(ctx, s, &request.Selector)
-	if err != nil {
-		return nil, err
-	}
-	partIndexes, config, sizeBytes := v.prepareSearchParts(s, selections), &g[0].config, 0
-	for listIndex, vector := range request.Vectors {
-		query := index.Query{Space: config.Space, Vector: vector, Count: request.ResultCount, Prefetch: v.makeVectorPrefetch(s, partIndexes)}
-		if s.results, err = config.Searcher.FindCandidates(ctx, query, s.searchParts, s.results[:0]); err != nil {
-			return nil, err
-		}
-		lists[listIndex] = make([]Candidate, len(s.results))
-		var ids []byte
-		for resultIndex, result := range s.results {
-			startIndex := len(ids)
-			ids = append(ids, v.parts[partIndexes[result.PartIndex]].getValue(result.Row, segment.ColumnID)...)
-			lists[listIndex][resultIndex] = Candidate{ids[startIndex:len(ids):len(ids)], result.Distance, result.Margin}
-		}
-		if sizeBytes += len(ids) + rowHeaderBytes*len(s.results); request.MaxResultBytes > 0 && sizeBytes > request.MaxResultBytes {
-			return nil, errcode.Errorf(errcode.TooLarge, "candidates exceed max_result_bytes=%d: request fewer rows", request.MaxResultBytes)
-		}
-	}
-	return lists, nil
-}
-
 // makeVectorPrefetch returns the index.Query.Prefetch that reads the vectors of all segments in one round.
 func (v *version) makeVectorPrefetch(s *scratch, partIndexes []uint32) func(context.Context, []index.Result) error {
-	if v.segmentCount < 2 {
+	if v.segmentCount == 0 {
 		return nil
 	}
 	return func(ctx context.Context, rows []index.Result) error {
 		for _, row := range rows {
-			s.requests = v.parts[partIndexes[row.PartIndex]].appendRowRequest(s.requests, row.Row, segment.ColumnVector.GetMask())
+			s.requests = v.parts[partIndexes[row.PartIndex]].appendResidentRequest(s.requests, row.Row, segment.ColumnVector.GetMask())
 		}
 		return s.fetchRequests(ctx)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // Selector chooses rows. The zero value selects all current rows.
@@ -35,6 +36,13 @@ func (v *version) selectRows(ctx context.Context, s *scratch, selector *Selector
 			return nil, fmt.Errorf("read_offset=%d, oldest_offset=%d: %w", readOffset, v.historyOffset, ErrOffsetNotRetained)
 		}
 	}
+	if selector.Filter != nil {
+		if s.meter = overload.GetMeter(ctx); selector.IDs == nil {
+			if err := v.fetchPostings(ctx, selector.Filter); err != nil {
+				return nil, err
+			}
+		}
+	}
 	for _, id := range selector.IDs {
 		s.hashes = append(s.hashes, collection.HashRecordID(id))
 	}
@@ -57,7 +65,11 @@ func (v *version) selectRows(ctx context.Context, s *scratch, selector *Selector
 				return nil, err
 			}
 		}
-		p.removeDeadRows(s, selection, readOffset)
+		if sharers := v.sharers[partIndex]; sharers != nil {
+			removeSharedDeadRows(s, selection, sharers, readOffset)
+		} else {
+			p.removeDeadRows(s, selection, readOffset)
+		}
 	}
 	return s.selections, nil
 }
@@ -77,11 +89,42 @@ func (p *part) selectIDs(s *scratch, selection *rowSet, ids [][]byte, hashes col
 	selection.list = slices.Compact(list)
 }
 
-// canDeferDeadRows reports whether a search refines fewer dead rows of the part than a bitmap would cost.
-func (p *part) canDeferDeadRows(laterRemovals []rowRemoval) bool {
-	const maxDeadShare, maxLaterRemovalCount = 0.25, 256
-	return p.segment != nil && p.segment.vectors.Index != nil && !p.segment.vectors.Index.HasLists() &&
-		float64(p.dead.rowCount) <= maxDeadShare*float64(p.rowCount) && len(laterRemovals) <= maxLaterRemovalCount
+// canDeferDeadRows reports whether a search of selection refines fewer dead rows of the part than a bitmap would cost.
+func (p *part) canDeferDeadRows(s *scratch, selection *rowSet, liveCount, laterRemovalCount int) bool {
+	const minLiveShare, maxLaterRemovalCount = 0.75, 256
+	return s.defersDeadRows && selection.isFull() && p.segment != nil && p.segment.vectors.Index != nil &&
+		float64(liveCount) >= minLiveShare*float64(p.rowCount) && laterRemovalCount <= maxLaterRemovalCount
+}
+
+// isDeadAt reports whether row was dead at readOffset.
+func (p *part) isDeadAt(row uint32, readOffset collection.Offset) bool {
+	return p.dead.containsRow(row) && !slices.ContainsFunc(p.getHistoryFrom(readOffset), func(removal rowRemoval) bool { return removal.row == row })
+}
+
+// removeSharedDeadRows removes the rows of one segment that were dead at readOffset in all the tables that share it.
+func removeSharedDeadRows(s *scratch, selection *rowSet, sharers []*part, readOffset collection.Offset) {
+	liveCount, laterRemovalCount := 0, 0
+	for _, p := range sharers {
+		liveCount, laterRemovalCount = liveCount+p.getLiveCount(), laterRemovalCount+len(p.getHistoryFrom(readOffset))
+	}
+	if sharers[0].canDeferDeadRows(s, selection, liveCount, laterRemovalCount) {
+		selection.isDead = func(row uint32) bool {
+			return !slices.ContainsFunc(sharers, func(p *part) bool { return !p.isDeadAt(row, readOffset) })
+		}
+		return
+	}
+	if selection.isFull() {
+		selection.convertToBitmap(s)
+	}
+	liveRows := makeBitmap(s, selection.rowCount)
+	for _, p := range sharers {
+		mark := s.markAllocations()
+		own := selection.cloneRows(s)
+		p.removeDeadRows(s, &own, readOffset)
+		own.markRows(s, liveRows)
+		s.freeAllocations(mark)
+	}
+	selection.intersectBitmap(s, liveRows, false)
 }
 
 // removeDeadRows removes the rows that were dead at readOffset.
@@ -90,10 +133,8 @@ func (p *part) removeDeadRows(s *scratch, selection *rowSet, readOffset collecti
 	if p.dead.rowCount == len(laterRemovals) {
 		return
 	}
-	if s.defersDeadRows && selection.isFull() && p.canDeferDeadRows(laterRemovals) {
-		selection.isDead = func(row uint32) bool {
-			return p.dead.containsRow(row) && !slices.ContainsFunc(laterRemovals, func(removal rowRemoval) bool { return removal.row == row })
-		}
+	if p.canDeferDeadRows(s, selection, p.getLiveCount(), len(laterRemovals)) {
+		selection.isDead = func(row uint32) bool { return p.isDeadAt(row, readOffset) }
 		return
 	}
 	restoredRows := s.rows.allocateSlice(len(laterRemovals))[:0]

@@ -33,6 +33,8 @@ type version struct {
 	deletionLogOffset collection.Offset
 	// partHashes is set in the union of a Group, and holds the hash range of each part's table.
 	partHashes []collection.HashRange
+	// sharers maps the index of a part of such a union to the parts of all tables that have its segment, if there are several.
+	sharers map[int][]*part
 	// borrowsVectors is set in a compaction, whose inputs outlive the version and which never searches.
 	borrowsVectors bool
 	// expectedRowCount sizes a memtable that the current group of operations starts.

@@ -5823,6 +5823,152 @@ row_end:
 	VZEROUPPER
 	RET
 
+// func markInterval16AVX2(bitmap *uint64, values *uint16, wordCount int, offset uint64, limit uint64)
+// Requires: AVX, AVX2
+TEXT ·markInterval16AVX2(SB), NOSPLIT, $0-40
+	MOVQ         bitmap+0(FP), AX
+	MOVQ         values+8(FP), CX
+	VPBROADCASTQ offset+24(FP), Y0
+	VPBROADCASTQ limit+32(FP), Y1
+	MOVQ         wordCount+16(FP), DX
+	CMPQ         DX, $0x00000001
+	JL           word_end
+
+word:
+	MOVQ      (AX), BX
+	VPADDW    (CX), Y0, Y2
+	VPCMPGTW  Y2, Y1, Y2
+	VPADDW    32(CX), Y0, Y3
+	VPCMPGTW  Y3, Y1, Y3
+	VPACKSSWB Y3, Y2, Y2
+	VPERMQ    $0xd8, Y2, Y2
+	VPMOVMSKB Y2, SI
+	SHLQ      $0x00, SI
+	ORQ       SI, BX
+	VPADDW    64(CX), Y0, Y2
+	VPCMPGTW  Y2, Y1, Y2
+	VPADDW    96(CX), Y0, Y3
+	VPCMPGTW  Y3, Y1, Y3
+	VPACKSSWB Y3, Y2, Y2
+	VPERMQ    $0xd8, Y2, Y2
+	VPMOVMSKB Y2, SI
+	SHLQ      $0x20, SI
+	ORQ       SI, BX
+	MOVQ      BX, (AX)
+	ADDQ      $0x00000008, AX
+	ADDQ      $0x00000080, CX
+	SUBQ      $0x00000001, DX
+	CMPQ      DX, $0x00000001
+	JGE       word
+
+word_end:
+	VZEROUPPER
+	RET
+
+// func markInterval64AVX2(bitmap *uint64, values *uint64, wordCount int, offset uint64, limit uint64)
+// Requires: AVX, AVX2
+TEXT ·markInterval64AVX2(SB), NOSPLIT, $0-40
+	MOVQ         bitmap+0(FP), AX
+	MOVQ         values+8(FP), CX
+	VPBROADCASTQ offset+24(FP), Y0
+	VPBROADCASTQ limit+32(FP), Y1
+	MOVQ         wordCount+16(FP), DX
+	CMPQ         DX, $0x00000001
+	JL           word_end
+
+word:
+	MOVQ      (AX), BX
+	VPADDQ    (CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x00, SI
+	ORQ       SI, BX
+	VPADDQ    32(CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x04, SI
+	ORQ       SI, BX
+	VPADDQ    64(CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x08, SI
+	ORQ       SI, BX
+	VPADDQ    96(CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x0c, SI
+	ORQ       SI, BX
+	VPADDQ    128(CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x10, SI
+	ORQ       SI, BX
+	VPADDQ    160(CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x14, SI
+	ORQ       SI, BX
+	VPADDQ    192(CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x18, SI
+	ORQ       SI, BX
+	VPADDQ    224(CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x1c, SI
+	ORQ       SI, BX
+	VPADDQ    256(CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x20, SI
+	ORQ       SI, BX
+	VPADDQ    288(CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x24, SI
+	ORQ       SI, BX
+	VPADDQ    320(CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x28, SI
+	ORQ       SI, BX
+	VPADDQ    352(CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x2c, SI
+	ORQ       SI, BX
+	VPADDQ    384(CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x30, SI
+	ORQ       SI, BX
+	VPADDQ    416(CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x34, SI
+	ORQ       SI, BX
+	VPADDQ    448(CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x38, SI
+	ORQ       SI, BX
+	VPADDQ    480(CX), Y0, Y2
+	VPCMPGTQ  Y2, Y1, Y2
+	VMOVMSKPD Y2, SI
+	SHLQ      $0x3c, SI
+	ORQ       SI, BX
+	MOVQ      BX, (AX)
+	ADDQ      $0x00000008, AX
+	ADDQ      $0x00000200, CX
+	SUBQ      $0x00000001, DX
+	CMPQ      DX, $0x00000001
+	JGE       word
+
+word_end:
+	VZEROUPPER
+	RET
+
 // func prefetchMemory(data *byte, length int)
 // Requires: MMX+
 TEXT ·prefetchMemory(SB), NOSPLIT, $0-16

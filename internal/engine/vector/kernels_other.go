@@ -33,5 +33,7 @@ var (
 	quantizeToBytesAVX2          func(codes *int8, values *float32, count int, inverseStep float32) (squaredError float32)
 	encodeResidualAVX2           func(signs *byte, nibbles *byte, residual *float32, centroid *float32, count int, inverseStep float32) (signResidual float32, signCentroid float32, nibbleResidual float32, nibbleCentroid float32)
 	computeNibbleProductsAVX2    func(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+	markInterval16AVX2           func(bitmap *uint64, values *uint16, wordCount int, offset uint64, limit uint64)
+	markInterval64AVX2           func(bitmap *uint64, values *uint64, wordCount int, offset uint64, limit uint64)
 	prefetchMemory               func(data *byte, length int)
 )

@@ -160,3 +160,32 @@ func BenchmarkKernels(b *testing.B) {
 		measure("assign_1024", len(nearest), func() { matrix.AssignRows(nearest, batch) })
 	})
 }
+
+func TestIntervalMarkersSetOnlyTheBitsInside(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, count := range []int{0, 5, 64, 1000} {
+		narrow, wide := make([]uint16, count), make([]uint64, count)
+		for index := range narrow {
+			narrow[index] = uint16(random.IntN(16)) * 0x1111
+			wide[index] = uint64(narrow[index]) << 48
+		}
+		for _, interval := range [][2]uint16{{0, 0}, {0, 1}, {0x1111, 0x2222}, {0x7777, 0x1112}, {1, 0xffff}} {
+			low, width := interval[0], interval[1]
+			initial := slices.Repeat([]uint64{2}, (count+63)/64)
+			expected := slices.Clone(initial)
+			for index, value := range narrow {
+				if low <= value && int(value) < int(low)+int(width) {
+					SetBits(expected, []uint32{uint32(index)})
+				}
+			}
+			runWithInstructionSets(func(name string) {
+				narrowBitmap, wideBitmap := slices.Clone(initial), slices.Clone(initial)
+				MarkInterval16(narrowBitmap, narrow, low, width)
+				MarkInterval64(wideBitmap, wide, uint64(low)<<48, uint64(width)<<48)
+				if !slices.Equal(narrowBitmap, expected) || !slices.Equal(wideBitmap, expected) {
+					t.Errorf("%s count=%d low=%#x width=%#x: bitmaps %x and %x, expected %x", name, count, low, width, narrowBitmap, wideBitmap, expected)
+				}
+			})
+		}
+	}
+}

@@ -44,6 +44,8 @@ func main() {
 	generateByteQuantizer()
 	generateResidualEncoder()
 	generateNibbleProducts()
+	generateIntervalMarker(16)
+	generateIntervalMarker(64)
 	generatePrefetch()
 	Generate()
 }

@@ -1,0 +1,57 @@
+package segment
+
+import (
+	"runtime"
+	"time"
+)
+
+const (
+	// A memory access that takes minDiskReadTime has read its page from the disk. Timing one costs a twentieth of
+	// asking the kernel.
+	minDiskReadTime = 40 * time.Microsecond
+	// pagedOutDuration is how long the values of a file count as paged out after such an access.
+	pagedOutDuration = time.Second
+)
+
+// pageReader makes values in verified blocks resident. Once one of them turns out to have left the page cache, it
+// requests all others at once, so that they cost one disk latency instead of one page fault each.
+type pageReader struct {
+	// accessTime is zero until the first access has been timed.
+	accessTime time.Time
+	isPagedOut bool
+	requested  []fileExtent
+}
+
+type fileExtent struct {
+	loader PageLoader
+	extent
+}
+
+func (r *pageReader) addExtent(file *blockFile, e extent) {
+	loader, isLoader := file.source.(PageLoader)
+	if !isLoader || e.length == 0 {
+		return
+	}
+	if r.accessTime.IsZero() {
+		r.accessTime = time.Now()
+	}
+	if diskReadTime := file.diskReadTime.Load(); r.isPagedOut || diskReadTime != nil && r.accessTime.Sub(*diskReadTime) < pagedOutDuration {
+		if r.isPagedOut = true; loader.RequestPages(int64(e.position), int64(e.length)) {
+			r.requested = append(r.requested, fileExtent{loader, e})
+		}
+		return
+	}
+	runtime.KeepAlive(file.body[e.position] + file.body[e.position+e.length-1])
+	duration := time.Since(r.accessTime)
+	if r.accessTime, r.isPagedOut = r.accessTime.Add(duration), duration >= minDiskReadTime; r.isPagedOut {
+		file.diskReadTime.Store(new(r.accessTime))
+	}
+}
+
+// waitForPages returns once the requested values are resident.
+func (r *pageReader) waitForPages() {
+	for _, e := range r.requested {
+		e.loader.LoadPages(int64(e.position), int64(e.length))
+	}
+	r.requested, r.accessTime = r.requested[:0], time.Time{}
+}

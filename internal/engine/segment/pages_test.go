@@ -1,0 +1,48 @@
+package segment
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// recordingLoader records the order of its calls.
+type recordingLoader struct {
+	Source
+	PageLoader
+	calls []string
+}
+
+func (l *recordingLoader) RequestPages(int64, int64) bool {
+	l.calls = append(l.calls, "request")
+	return true
+}
+
+func (l *recordingLoader) LoadPages(int64, int64) { l.calls = append(l.calls, "load") }
+
+func TestPagesAreRequestedTogetherOnlyAfterASlowAccess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loader := &recordingLoader{}
+		file := &blockFile{source: loader, body: make([]byte, 4)}
+		checkRound := func(secondAccessTime time.Duration, expectedCount int) {
+			t.Helper()
+			var reader pageReader
+			for position := range file.body {
+				if reader.addExtent(file, extent{position, 1}); position == 0 {
+					time.Sleep(secondAccessTime)
+				}
+			}
+			reader.waitForPages()
+			if expected := append(slices.Repeat([]string{"request"}, expectedCount), slices.Repeat([]string{"load"}, expectedCount)...); !slices.Equal(loader.calls, expected) {
+				t.Errorf("calls=%v, expected %v", loader.calls, expected)
+			}
+			loader.calls = nil
+		}
+		checkRound(0, 0)
+		checkRound(minDiskReadTime, 2)
+		checkRound(0, 4)
+		time.Sleep(pagedOutDuration)
+		checkRound(0, 0)
+	})
+}
