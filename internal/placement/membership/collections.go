@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
@@ -41,4 +42,17 @@ func (m *machine) planCollectionsLocked(now statemachine.Time) pool.Table {
 	}
 	o.absenceTimes = absenceTimes
 	return pool.PlanAssignments(m.state.Collections, nodes, restartingNames)
+}
+
+// logAssignments logs the changes that affect the nodes of a collection.
+func (c *controller) logAssignments(changes pool.Table) {
+	if len(changes) == 0 {
+		return
+	}
+	for id, assignment := range changes {
+		if logged := c.loggedAssignments[id]; assignment != nil && (logged == nil || !slices.Equal(logged.Slices, assignment.Slices)) {
+			c.config.Logger.Info("assigning a large collection", "collection_id", id, "slices", assignment.Slices, "demand", assignment.Demand)
+		}
+	}
+	c.loggedAssignments = c.loggedAssignments.ApplyChanges(changes)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -58,7 +59,8 @@ type controller struct {
 	client statemachine.Client
 	id     uint64
 	// loggedBackoffs is from the last logged layout.
-	loggedBackoffs map[string]placement.Backoff
+	loggedBackoffs    map[string]placement.Backoff
+	loggedAssignments pool.Table
 }
 
 func (c *controller) executePlan(ctx context.Context) error {
@@ -83,6 +85,7 @@ func (c *controller) logPlan(plan *plan) {
 	if len(plan.ExpiredNames)+len(plan.DeadNames) > 0 {
 		c.config.Logger.Info("changing membership", "expired_nodes", plan.ExpiredNames, "dead_log_nodes", plan.DeadNames)
 	}
+	c.logAssignments(plan.Collections)
 	if plan.Targets == nil {
 		return
 	}
