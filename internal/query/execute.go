@@ -14,16 +14,12 @@ const (
 	// maxResolveCount bounds the barriers of one operation. Each retry needs a new compaction, deletion or
 	// split to fail again, unless a segment is permanently unreadable.
 	maxResolveCount = 5
-	// maxHedgedRecordCount is the length of a partition's log above which a hedge neither loads it nor
-	// makes a second plan for its collection. Under overload such hedges would add more work than they remove.
+	// maxHedgedRecordCount is the length of a partition's log above which a hedge does not load it.
+	// Under overload such hedges would add more work than they remove.
 	maxHedgedRecordCount = 1 << 16
 )
 
 var errHedgeRefused = errcode.Errorf(errcode.Overloaded, "the collection is too large for a hedged read")
-
-func hasLargePartitions(state *view.State) bool {
-	return state.PartitionBits > 0 && state.HeadOffset>>state.PartitionBits > maxHedgedRecordCount
-}
 
 // needsNewBarrier reports whether err is errcode.Truncated, or errcode.Fenced from a partition that was split.
 func needsNewBarrier(err error) bool {
@@ -71,7 +67,7 @@ func loadForHedge(ctx context.Context, cached *view.View, op *operation) (Tier, 
 	if !op.isHedge || cached.HasTable() {
 		return TierWarm, nil
 	}
-	if last := cached.GetLastState(); op.snapshot.HeadOffset>>op.partitionBits > maxHedgedRecordCount || hasLargePartitions(&last) {
+	if last := cached.GetLastState(); op.snapshot.HeadOffset>>op.partitionBits > maxHedgedRecordCount || last.PartitionBits > op.partitionBits {
 		return TierWarm, errHedgeRefused
 	}
 	loaded, err := cached.RefreshForHedge(ctx)
@@ -87,7 +83,8 @@ func (s *Service) executeCollection(ctx context.Context, root *view.View, op *op
 	if err != nil {
 		return answer{}, err
 	}
-	if op.isHedge && hasLargePartitions(&state) {
+	if op.isHedge && state.Table == nil {
+		// A second coordinator would ask the same nodes. The first one hedges each of its calls.
 		return answer{}, errHedgeRefused
 	}
 	s.poolAgent.ObserveBarrier(root, &state, 1, op.countFullScans())

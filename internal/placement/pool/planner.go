@@ -75,7 +75,8 @@ func PlanAssignments(current Table, nodes []Node, restartingNames map[string]boo
 	}
 	for _, assignment := range assignments {
 		p.resizeAssignment(assignment)
-		for index := range assignment.Slices {
+		// In this order the first slice, and so the coordinator, is the last to move.
+		for index := range slices.Backward(assignment.Slices) {
 			p.chargeSlice(assignment, index, -1)
 			p.repairSlice(assignment, index)
 			p.improveSlice(assignment, index)
@@ -233,7 +234,7 @@ func (p *planner) repairSlice(assignment *Assignment, index int) {
 	}
 }
 
-// improveSlice starts a move to a better owner, or adds a missing standby.
+// improveSlice starts a move to a better owner, or selects the standby.
 func (p *planner) improveSlice(assignment *Assignment, index int) {
 	slice := &assignment.Slices[index]
 	// While its standby restarts, a move would drop a copy that is about to return.
@@ -244,8 +245,8 @@ func (p *planner) improveSlice(assignment *Assignment, index int) {
 		if target.moveCount < maxMoveCount {
 			slice.Standby, slice.IsMoving = target.Name, true
 		}
-	} else if slice.Standby == "" {
-		slice.Standby = p.selectStandby(assignment, target)
+	} else {
+		slice.Standby = p.selectStandby(assignment, index)
 	}
 }
 
@@ -278,16 +279,28 @@ func (p *planner) selectOwner(assignment *Assignment, index int) *plannedNode {
 	})
 }
 
-// selectStandby returns the emptiest other node with room, preferably in another zone, or an empty name.
-func (p *planner) selectStandby(assignment *Assignment, owner *plannedNode) string {
-	standby := p.findCheapestNode(func(node *plannedNode) float64 {
-		switch {
-		case node == owner || !node.hasDiskSpace(assignment, standbyDiskShare):
-			return math.Inf(1)
-		case node.Zone == owner.Zone:
-			return sameZonePenalty + node.diskShare
+// selectStandby returns a node with room and with the fewest copies of the collection, so that the downloads of a bulk
+// load and the scans after a failure spread. Among those it prefers the present standby, and then another zone and an
+// empty disk. It returns an empty name if no node has room.
+func (p *planner) selectStandby(assignment *Assignment, index int) string {
+	slice, copyCounts := assignment.Slices[index], map[string]float64{}
+	for otherIndex, other := range assignment.Slices {
+		if otherIndex != index {
+			copyCounts[other.Owner]++
+			copyCounts[other.Standby]++
 		}
-		return node.diskShare
+	}
+	standby := p.findCheapestNode(func(node *plannedNode) float64 {
+		cost := 2 * copyCounts[node.Name]
+		switch {
+		case node.Name == slice.Standby:
+			return cost - sameZonePenalty
+		case node.Name == slice.Owner || !node.hasDiskSpace(assignment, standbyDiskShare):
+			return math.Inf(1)
+		case node.Zone == p.nodes[slice.Owner].Zone:
+			cost += sameZonePenalty
+		}
+		return cost + node.diskShare
 	})
 	if standby == nil {
 		return ""

@@ -114,6 +114,19 @@ func TestCollectionUsesAsFewNodesAsItNeeds(t *testing.T) {
 	}
 }
 
+func TestStandbysOfAGrowingCollectionSpreadOverOtherNodes(t *testing.T) {
+	s := newSimulation(t, 0, 8)
+	s.planUntilStable(makeChange(1, 1e6, 5))
+	s.planUntilStable(makeChange(1, 50e6, 5))
+	names := map[string]bool{}
+	for _, copies := range s.listCopies() {
+		names[copies[0]], names[copies[1]] = true, true
+	}
+	if len(names) != 8 {
+		t.Errorf("copies = %v, expected one on each of 8 nodes", s.listCopies())
+	}
+}
+
 func TestWarmCollectionMovesOnlyAfterItsTargetIsWarm(t *testing.T) {
 	s, change := newSimulation(t, 1, 2), makeChange(1, MinRowCount, 0)
 	s.nodes[0].Report.Changes, s.nodes[0].Report.WarmSlices = []Change{change}, []SliceKey{{ID: change.Collection.ID}}

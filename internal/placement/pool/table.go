@@ -42,7 +42,8 @@ type Demand struct {
 	// CoreCount is the estimated CPU use of its queries, and WriteRate the bytes per second of its log.
 	CoreCount, WriteRate float64
 	PartitionBits        uint8
-	// IsSplitting is set while partitions share segments, all of which a new node would have to download.
+	// IsSplitting is set while partitions share segments, all of which a new node would have to download, or
+	// while the coordinator still answers from the unpartitioned view.
 	IsSplitting bool
 	// IsQueried is false for a collection that should leave memory.
 	IsQueried bool

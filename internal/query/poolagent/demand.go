@@ -39,10 +39,11 @@ type activity struct {
 	reference collection.Reference
 	latest    observation
 	// The fields below belong to the meter.
-	measured     observation
-	measureTime  time.Time
-	demand       pool.Demand
-	sizedVersion collection.ManifestVersion
+	measured          observation
+	measureTime       time.Time
+	demand            pool.Demand
+	sizedVersion      collection.ManifestVersion
+	hasSharedSegments bool
 }
 
 // ObserveBarrier records a barrier of a root view, for readCount reads that scan the whole collection scanCount times.
@@ -170,12 +171,14 @@ func (m *meter) updateDemand(ctx context.Context, observed *activity) bool {
 			return false
 		}
 		observed.sizedVersion = min(latest.version, tail.Version)
+		observed.hasSharedSegments = len(segment.FindSharedObjects(tail.Manifest.Segments)) > 0
 		setSizes(&observed.demand, &tail, latest.residentRowCount)
 	}
 	demand, previous, elapsed := &observed.demand, observed.measured, max(now.Sub(observed.measureTime), updateInterval)
 	cpuSeconds := readSeconds*float64(latest.readCount-previous.readCount) + scannedRowSeconds*float64(demand.RowCount)*float64(latest.scanCount-previous.scanCount)
 	writtenBytes := float64(latest.headOffset-previous.headOffset) * float64(demand.DiskBytes) / float64(max(1, demand.RowCount))
 	demand.CoreCount, demand.WriteRate = updateRate(demand.CoreCount, cpuSeconds, elapsed), updateRate(demand.WriteRate, writtenBytes, elapsed)
+	demand.IsSplitting = observed.hasSharedSegments || (demand.PartitionBits > 0 && m.config.Views.IsWarm(view.Key{Collection: observed.reference}, 0))
 	demand.IsQueried = now.Sub(latest.lastReadTime) < IdleTimeout
 	observed.measured, observed.measureTime = latest, now
 	return true
@@ -207,5 +210,5 @@ func setSizes(demand *pool.Demand, tail *shard.Tail, residentRowCount int) {
 	rowMemoryBytes := int64(tail.Dimension*5/8 + 35)
 	demand.RowCount = max(rowCount, int64(residentRowCount))
 	demand.MemoryBytes, demand.DiskBytes = demand.RowCount*rowMemoryBytes, diskBytes+(demand.RowCount-rowCount)*int64(4*tail.Dimension)
-	demand.PartitionBits, demand.IsSplitting = tail.PartitionBits, len(segment.FindSharedObjects(tail.Manifest.Segments)) > 0
+	demand.PartitionBits = tail.PartitionBits
 }

@@ -7,10 +7,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/state/shard"
 )
 
 // A split is local to a node. The parent view keeps answering from the log alone, while the node opens the
@@ -23,10 +21,6 @@ const (
 	maxSplitRecordCount = 1_500_000
 	splitPollInterval   = 250 * time.Millisecond
 	splitRetryDelay     = time.Second
-	// Before that, a root view waits for the split's merges, for at most mergeWaitTimeout and while its table
-	// takes less than Config.MemoryBytes / mergeWaitMemoryDivisor.
-	mergeWaitTimeout       = time.Minute
-	mergeWaitMemoryDivisor = 3
 	// Partitions have caught up when one round of log reads takes less than caughtUpRoundDuration. The limit
 	// grows by that much with each round, for networks that are slower.
 	caughtUpRoundDuration = 25 * time.Millisecond
@@ -78,9 +72,6 @@ func (v *View) startSplit() {
 		return
 	}
 	v.startPinnedTask(func(ctx context.Context) {
-		if v.key.Hashes.Bits == 0 {
-			v.waitForSplitMerges(ctx)
-		}
 		if err := v.loadSplitPartitions(ctx); err != nil && ctx.Err() == nil {
 			v.cache.config.Logger.Warn("switching to partitions that are not loaded", "collection_id", v.key.Collection.ID, "error", err)
 		}
@@ -106,20 +97,6 @@ func (v *View) loadSplitPartitions(ctx context.Context) error {
 		isFinal := err == nil || loadContext.Err() != nil || errcode.GetCode(err) == errcode.NotFound
 		if cancelLoad(); isFinal || !clock.SleepFor(ctx, splitRetryDelay) {
 			return err
-		}
-	}
-}
-
-// waitForSplitMerges returns once no segment is shared, or the view's table has reached a limit. Until then every
-// partition would search the rows of all the others too.
-func (v *View) waitForSplitMerges(ctx context.Context) {
-	config := &v.cache.config
-	for deadline := time.Now().Add(mergeWaitTimeout); time.Now().Before(deadline); {
-		tail, err := config.Shards.ReadTail(ctx, shard.TailRequest{Reference: v.key.Collection, OmitBatches: true, IsHint: true, IsBulk: true})
-		rows := v.table.Load()
-		if err != nil || len(segment.FindSharedObjects(tail.Manifest.Segments)) == 0 || rows == nil ||
-			rows.GetMemoryBytes() > config.MemoryBytes/mergeWaitMemoryDivisor || !clock.SleepFor(ctx, splitPollInterval) {
-			return
 		}
 	}
 }
