@@ -40,6 +40,8 @@ func newObjectStoreCommand() *cobra.Command {
 	flags.StringVar(&address, "listen", "127.0.0.1:9000", "HOST:PORT of the S3 API")
 	flags.StringVar(&config.Bucket, "bucket", defaultBucket, "name of the only bucket")
 	flags.StringVar(&latency, "latency", localcluster.DefaultObjectLatency, "injected latency: s3, express or none")
+	flags.IntVar(&config.RateLimit.GetRate, "get-rate", server.S3GetRate, "GETs per second of one key prefix above which it answers SlowDown; divide it among striped stores; 0 is unlimited")
+	flags.IntVar(&config.RateLimit.PrefixDepth, "prefix-depth", server.ShardPrefixDepth, "path components of that prefix: 2 is one shard, and 0 is all keys, as in a new S3 bucket")
 	return command
 }
 

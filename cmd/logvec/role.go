@@ -206,10 +206,7 @@ func (m *memberFlags) createConfig(p *roleProcess) (config node.Config, err erro
 	}
 	config.Network = rpc.NewTLSNetwork(tlsConfig)
 	config.CreateClusterNetwork = func(id identity.ClusterID) rpc.Network { return identity.NewClusterNetwork(tlsConfig, id) }
-	if m.store.AccessKey, m.store.SecretKey, err = p.loadObjectStoreKeys(); err != nil {
-		return config, err
-	}
-	store, err := objectstore.NewS3(m.store.S3Config)
+	store, err := m.store.connectToS3(p.credentialsDirectory)
 	if err == nil {
 		config.Store = objectstore.WithMetrics(store, p.registry)
 	}

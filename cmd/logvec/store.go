@@ -26,14 +26,20 @@ func (s *storeFlags) addFlags(flags *pflag.FlagSet, endpointsUsage string) {
 	flags.StringSliceVar(&s.Endpoints, s.flagPrefix+"s3-endpoints", nil, endpointsUsage)
 	flags.StringVar(&s.Bucket, s.flagPrefix+"s3-bucket", defaultBucket, "existing bucket")
 	flags.StringVar(&s.Region, s.flagPrefix+"s3-region", objectstore.DefaultRegion, "region of the bucket")
+	flags.BoolVar(&s.UsesAWSCredentials, s.flagPrefix+"s3-aws-credentials", false, "use the AWS SDK's credential chain (IAM role, AWS_* variables, profile) instead of a static key pair")
 	flags.StringVar(&s.Prefix, s.flagPrefix+"s3-prefix", "", "prefix of every key, so that clusters can share a bucket")
 }
 
 // openStore uses the data directory of `logvec up` unless endpoints are set. The caller closes the result.
-func (s *storeFlags) openStore(ctx context.Context, dataDirectory, credentialsDirectory string) (_ *localcluster.Store, err error) {
+func (s *storeFlags) openStore(ctx context.Context, dataDirectory, credentialsDirectory string) (*localcluster.Store, error) {
 	if len(s.Endpoints) == 0 {
 		return localcluster.OpenStore(ctx, dataDirectory)
 	}
+	store, err := s.connectToS3(credentialsDirectory)
+	return &localcluster.Store{Store: store}, err
+}
+
+func (s *storeFlags) connectToS3(credentialsDirectory string) (_ objectstore.Store, err error) {
 	loadSecret := func(secret credentials.Secret) string {
 		value := os.Getenv(credentials.FormatVariableName(s.flagPrefix + string(secret)))
 		if value == "" && err == nil {
@@ -41,9 +47,11 @@ func (s *storeFlags) openStore(ctx context.Context, dataDirectory, credentialsDi
 		}
 		return value
 	}
-	s.AccessKey, s.SecretKey = loadSecret(credentials.S3AccessKey), loadSecret(credentials.S3SecretKey)
+	if !s.UsesAWSCredentials {
+		s.AccessKey, s.SecretKey = loadSecret(credentials.S3AccessKey), loadSecret(credentials.S3SecretKey)
+	}
 	store, openErr := objectstore.NewS3(s.S3Config)
-	return &localcluster.Store{Store: store}, cmp.Or(err, openErr)
+	return store, cmp.Or(err, openErr)
 }
 
 // dataFlags locates a cluster for a command that reads its log and its object store.

@@ -54,12 +54,12 @@ func (f *hedgedFetcher) fetchRange(ctx context.Context, key rangeKey) ([]byte, e
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan fetchResult, 2)
-	sendRequest := func() {
+	sendRequest := func(ctx context.Context) {
 		defer f.requests.Release(1)
 		data := make([]byte, key.length)
 		results <- fetchResult{data, objectstore.ReadBlobRange(ctx, f.store, key.object.FormatKey(), key.position, data)}
 	}
-	go sendRequest()
+	go sendRequest(ctx)
 
 	startTime, median := time.Now(), time.Duration(f.medianLatency.Load())
 	transferTime := time.Duration(key.length) * transferTimePerByte
@@ -71,7 +71,7 @@ func (f *hedgedFetcher) fetchRange(ctx context.Context, key rangeKey) ([]byte, e
 			if f.requests.TryAcquire(1) {
 				pendingCount++
 				f.hedges.Inc()
-				go sendRequest()
+				go sendRequest(objectstore.WithoutRetries(ctx))
 			}
 		case result := <-results:
 			if result.err == nil {

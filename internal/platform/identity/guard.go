@@ -24,7 +24,7 @@ type GuardedStore struct {
 	config *Config
 	id     ClusterID
 	access Access
-	// attempted is closed after the first check, and verified after the successful one.
+	// attempted is closed after the first check, and verified once the prefix has shown id.
 	attempted, verified chan struct{}
 	lastErr             atomic.Pointer[error]
 }
@@ -40,14 +40,20 @@ func NewGuardedStore(config *Config, id ClusterID, access Access) *GuardedStore 
 // after denied access, because an operator can correct that at the object store.
 func (g *GuardedStore) VerifyPrefix(ctx context.Context) error {
 	recordAttempt := sync.OnceFunc(func() { close(g.attempted) })
-	return retryCheck(ctx, g.config.Logger, "waiting for the object store", isRefusal, func() error {
+	var records []prefixRecord
+	return retryCheck(ctx, g.config.Logger, "waiting for the object store", isRefusal, func() (err error) {
 		ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)
 		defer cancel()
 		defer recordAttempt()
-		err := checkPrefix(ctx, g.config.Store, g.id, g.access)
-		if g.lastErr.Store(&err); err == nil {
-			close(g.verified)
+		if !g.IsVerified() {
+			if records, err = checkPrefix(ctx, g.config.Store, g.id); err == nil {
+				close(g.verified)
+			}
 		}
+		if err == nil {
+			err = checkAccess(ctx, g.config.Store, records, g.access)
+		}
+		g.lastErr.Store(new(err))
 		return err
 	})
 }

@@ -124,13 +124,13 @@ func (a *acquisition) resolveClusterID(ctx context.Context) (ClusterID, error) {
 			return "", err
 		}
 	}
-	if err := checkRecords(ctx, a.Store, records, id, ReadWrite); err != nil {
+	if err := compareRecords(records, id); err != nil {
 		return "", err
 	}
 	if a.isUpgrade && !records[0].IsUpgraded {
 		return "", createRefusal("--data-dir=%s has a log without a cluster ID, so it does not belong to cluster_id=%s; correct the flag, or use an empty directory", a.Directory, id)
 	}
-	return id, nil
+	return id, checkWrites(ctx, a.Store, records)
 }
 
 // createRecords gives the prefix this node's candidate, and updates records. No reply has a cluster ID.

@@ -146,7 +146,8 @@ func CheckClusterPrefix(ctx context.Context, network rpc.Network, seeds []string
 	if err != nil {
 		return err
 	}
-	return checkPrefix(ctx, store, id, ReadOnly)
+	_, err = checkPrefix(ctx, store, id)
+	return err
 }
 
 // ReportPeers logs the configured log nodes that do not answer with id, until isReady returns true or ctx ends.

@@ -3,6 +3,7 @@ package identity
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -56,13 +57,19 @@ func visitEndpoints(store objectstore.Store, visit func(index int, endpoint obje
 func readPrefixRecords(ctx context.Context, store objectstore.Store) ([]prefixRecord, error) {
 	records := make([]prefixRecord, len(objectstore.GetStripes(store)))
 	return records, visitEndpoints(store, func(index int, endpoint objectstore.Store) error {
-		// The listing finds the record of another index too. Several endpoints may serve one bucket.
-		objects, err := endpoint.ListObjects(ctx, recordKeyPrefix, "", len(records))
-		if err != nil || len(objects) == 0 {
-			return err
-		}
-		key := objects[max(0, slices.IndexFunc(objects, func(object objectstore.Object) bool { return object.Key == formatRecordKey(index) }))].Key
+		key := formatRecordKey(index)
 		data, err := endpoint.GetObject(ctx, key)
+		// A listing finds the record of another index. Without the permission for it, S3 denies the GET of a missing key too.
+		if isMissing := errcode.GetCode(err) == errcode.NotFound; isMissing || errors.Is(err, objectstore.ErrMisconfigured) {
+			objects, listErr := endpoint.ListObjects(ctx, recordKeyPrefix, "", 1)
+			if listErr != nil || (isMissing && len(objects) == 0) {
+				return listErr
+			}
+			if isMissing {
+				key = objects[0].Key
+				data, err = endpoint.GetObject(ctx, key)
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -144,7 +151,8 @@ func hasKeyWithPrefix(ctx context.Context, store objectstore.Store, prefix strin
 func completeClaim(ctx context.Context, store objectstore.Store, records []prefixRecord) error {
 	first := records[0]
 	return visitEndpoints(store, func(index int, endpoint objectstore.Store) error {
-		if records[index].ClusterID != "" || first.EndpointIndex != 0 || first.EndpointCount != len(records) {
+		// Several endpoints may serve one bucket, and then show the first record.
+		if index == 0 || (records[index].ClusterID != "" && records[index] != first) || first.EndpointIndex != 0 || first.EndpointCount != len(records) {
 			return nil
 		}
 		records[index] = first
@@ -185,26 +193,33 @@ const (
 	ReadWrite Access = true
 )
 
-func checkRecords(ctx context.Context, store objectstore.Store, records []prefixRecord, id ClusterID, access Access) error {
-	if err := compareRecords(records, id); err != nil || access == ReadOnly {
+// checkAccess requires what a node needs beyond reading, on a prefix whose records are verified.
+func checkAccess(ctx context.Context, store objectstore.Store, records []prefixRecord, access Access) error {
+	var checks errgroup.Group
+	checks.Go(func() error {
+		_, err := store.ListObjects(ctx, recordKeyPrefix, "", 1)
 		return err
+	})
+	if access == ReadWrite && records[0].ClusterID != "" {
+		checks.Go(func() error { return checkWrites(ctx, store, records) })
 	}
-	return checkWrites(ctx, store, records)
+	return checks.Wait()
 }
 
-func checkPrefix(ctx context.Context, store objectstore.Store, id ClusterID, access Access) error {
+// checkPrefix returns the records of a prefix that belongs to id, which is empty for a cluster that is not upgraded yet.
+func checkPrefix(ctx context.Context, store objectstore.Store, id ClusterID) ([]prefixRecord, error) {
 	records, err := readPrefixRecords(ctx, store)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if id == "" && records[0].ClusterID == "" {
 		if hasMarkers, err := hasKeyWithPrefix(ctx, store, markerKeyPrefix); hasMarkers || err != nil {
-			return err
+			return records, err
 		}
-		return createRefusal("the bucket prefix has no key below %s, so no cluster uses it; %s", markerKeyPrefix, storeRemedy)
+		return nil, createRefusal("the bucket prefix has no key below %s, so no cluster uses it; %s", markerKeyPrefix, storeRemedy)
 	}
 	if id == "" && records[0].IsUpgraded {
 		id = records[0].ClusterID
 	}
-	return checkRecords(ctx, store, records, id, access)
+	return records, compareRecords(records, id)
 }

@@ -201,7 +201,7 @@ func TestServerFaultsLeaveWholeObjectsThatSurviveReopening(t *testing.T) {
 	store := createStore(t, "secret", startServer(t, dataDirectory))
 	for _, key := range []string{"cut_upload_rate", "error_rate", "lost_reply_rate"} {
 		requireSuccess(t, store.PutObject(t.Context(), server.FaultsKey, fmt.Appendf(nil, `{%q: 1}`, key)))
-		requireCode(t, store.PutObject(t.Context(), key, make([]byte, 1000)), errcode.Unavailable)
+		requireCode(t, store.PutObject(objectstore.WithoutRetries(t.Context()), key, make([]byte, 1000)), errcode.Unavailable)
 	}
 	objects, err := createStore(t, "secret", startServer(t, dataDirectory)).ListObjects(t.Context(), "", "", 10)
 	requireSuccess(t, err)

@@ -12,16 +12,19 @@ import (
 // ErrMisconfigured marks a request that fails until an operator corrects the credentials, the permissions or the bucket.
 var ErrMisconfigured = errors.New("object store is misconfigured")
 
-// action is the IAM action that permits a request.
-type action string
+// action is a kind of request, and the IAM action that permits it.
+type action struct {
+	method     Method
+	permission string
+}
 
-const (
-	actionGet           action = "s3:GetObject"
-	actionPut           action = "s3:PutObject"
-	actionDelete        action = "s3:DeleteObject"
-	actionDeleteVersion action = "s3:DeleteObjectVersion"
-	actionList          action = "s3:ListBucket"
-	actionListVersions  action = "s3:ListBucketVersions"
+var (
+	actionGet           = action{MethodGet, "s3:GetObject"}
+	actionPut           = action{MethodPut, "s3:PutObject"}
+	actionDelete        = action{MethodDelete, "s3:DeleteObject"}
+	actionDeleteVersion = action{MethodDelete, "s3:DeleteObjectVersion"}
+	actionList          = action{MethodList, "s3:ListBucket"}
+	actionListVersions  = action{MethodList, "s3:ListBucketVersions"}
 )
 
 func getAPIErrorCode(err error) string {
@@ -40,7 +43,7 @@ func (s *s3Store) classifyError(requested action, key string, err error) error {
 	case "NoSuchKey":
 		return createNotFoundError(key)
 	case "AccessDenied":
-		remedy = fmt.Sprintf("the credentials need the permission %s on bucket=%s", requested, s.bucket)
+		remedy = fmt.Sprintf("the credentials need the permission %s on bucket=%s", requested.permission, s.bucket)
 	case "InvalidAccessKeyId", "SignatureDoesNotMatch", "InvalidToken", "ExpiredToken":
 		remedy = "the access key, the secret key or the session token is wrong"
 	case "NoSuchBucket":
@@ -53,5 +56,5 @@ func (s *s3Store) classifyError(requested action, key string, err error) error {
 	if remedy != "" {
 		err = fmt.Errorf("%w: %s: %w", ErrMisconfigured, remedy, err)
 	}
-	return fmt.Errorf("%w: %w", errcode.Errorf(errcode.Unavailable, "object store request %s key=%s failed", requested, key), err)
+	return fmt.Errorf("%w: %w", errcode.Errorf(errcode.Unavailable, "object store request %s key=%s failed", requested.method, key), err)
 }

@@ -13,15 +13,16 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
-	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	awsconfig "github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
-// S3Config locates a bucket. Nothing is taken from the environment or from instance metadata.
+// S3Config locates a bucket.
 type S3Config struct {
 	// Endpoints are base URLs, such as https://s3.us-east-1.amazonaws.com. With several, each key is
 	// stored on one of them, so the list and its order must not change while the bucket holds data.
@@ -30,6 +31,9 @@ type S3Config struct {
 	// Region defaults to DefaultRegion.
 	Region               string
 	AccessKey, SecretKey string
+	// UsesAWSCredentials replaces the keys with the AWS SDK's credential chain, which covers IAM roles and session
+	// tokens. Without it nothing is taken from the environment or from instance metadata.
+	UsesAWSCredentials bool
 	// Prefix is prepended to every key, so that clusters can share a bucket.
 	Prefix string
 }
@@ -38,15 +42,9 @@ type S3Config struct {
 const DefaultRegion = "us-east-1"
 
 const (
-	// requestTimeout bounds one attempt, so that a paused server cannot hold a caller without a deadline.
-	requestTimeout       = 30 * time.Second
 	dialTimeout          = 2 * time.Second
-	maxRetryDelay        = 200 * time.Millisecond
 	idleConnectionLimit  = 512
 	idleConnectionExpiry = time.Minute
-	// These exceed the SDK's three attempts, because one failed request discards a job's whole output.
-	// A query waits for its reads, so they get fewer.
-	attemptLimit, putAttemptLimit = 6, 10
 )
 
 type s3Store struct {
@@ -57,14 +55,18 @@ type s3Store struct {
 
 // NewS3 returns a Store over the S3 API. The bucket must exist.
 func NewS3(config S3Config) (Store, error) {
-	if len(config.Endpoints) == 0 || config.Bucket == "" || config.AccessKey == "" || config.SecretKey == "" {
+	if len(config.Endpoints) == 0 || config.Bucket == "" || (!config.UsesAWSCredentials && (config.AccessKey == "" || config.SecretKey == "")) {
 		return nil, fmt.Errorf("object store needs an endpoint, a bucket, an access key and a secret key: endpoints=%v bucket=%q",
 			config.Endpoints, config.Bucket)
 	}
 	if config.Region == "" {
 		config.Region = DefaultRegion
 	}
-	httpClient := &http.Client{Timeout: requestTimeout, Transport: &http.Transport{
+	provider, err := config.createCredentialsProvider()
+	if err != nil {
+		return nil, fmt.Errorf("load the AWS configuration: %w", err)
+	}
+	httpClient := &http.Client{Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		MaxIdleConnsPerHost: idleConnectionLimit,
 		IdleConnTimeout:     idleConnectionExpiry,
@@ -74,12 +76,7 @@ func NewS3(config S3Config) (Store, error) {
 	for _, endpoint := range config.Endpoints {
 		client := s3.New(s3.Options{
 			BaseEndpoint: aws.String(endpoint), Region: config.Region, UsePathStyle: true, HTTPClient: httpClient,
-			Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
-				return aws.Credentials{AccessKeyID: config.AccessKey, SecretAccessKey: config.SecretKey}, nil
-			}),
-			Retryer: retry.NewStandard(func(options *retry.StandardOptions) {
-				options.MaxAttempts, options.MaxBackoff, options.RateLimiter = attemptLimit, maxRetryDelay, ratelimit.None
-			}),
+			Credentials: provider, Retryer: aws.NopRetryer{},
 			RequestChecksumCalculation:   aws.RequestChecksumCalculationWhenRequired,
 			ResponseChecksumValidation:   aws.ResponseChecksumValidationWhenRequired,
 			ContinueHeaderThresholdBytes: -1,
@@ -89,6 +86,14 @@ func NewS3(config S3Config) (Store, error) {
 	return NewStriped(stores...), nil
 }
 
+func (c *S3Config) createCredentialsProvider() (aws.CredentialsProvider, error) {
+	if !c.UsesAWSCredentials {
+		return credentials.NewStaticCredentialsProvider(c.AccessKey, c.SecretKey, ""), nil
+	}
+	loaded, err := awsconfig.LoadDefaultConfig(context.Background(), awsconfig.WithRegion(c.Region))
+	return loaded.Credentials, err
+}
+
 // FormatChecksum returns the value of the x-amz-checksum-crc32c header.
 func FormatChecksum(checksum uint32) string {
 	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, checksum))
@@ -96,12 +101,15 @@ func FormatChecksum(checksum uint32) string {
 
 // sendUpload protects the body with a signed CRC-32C header instead of a SHA-256 of the payload, which
 // would cost more CPU than encoding the segment. input holds the precondition, if any.
-func (s *s3Store) sendUpload(ctx context.Context, key string, data []byte, input *s3.PutObjectInput) (*s3.PutObjectOutput, error) {
-	input.Bucket, input.Key, input.Body = &s.bucket, aws.String(s.prefix+key), bytes.NewReader(data)
+func (s *s3Store) sendUpload(ctx context.Context, key string, data []byte, input *s3.PutObjectInput) (output *s3.PutObjectOutput, err error) {
+	input.Bucket, input.Key = &s.bucket, aws.String(s.prefix+key)
 	input.ChecksumCRC32C = aws.String(FormatChecksum(wire.ComputeChecksum(data)))
-	return s.client.PutObject(ctx, input, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware), func(options *s3.Options) {
-		options.RetryMaxAttempts = putAttemptLimit
+	err = runAttempts(ctx, attemptTimeout+time.Duration(len(data))*uploadTimePerByte, func(current attempt) (err error) {
+		input.Body = bytes.NewReader(data)
+		output, err = s.client.PutObject(current.ctx, input, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+		return err
 	})
+	return output, err
 }
 
 func (s *s3Store) PutObject(ctx context.Context, key string, data []byte) error {
@@ -130,36 +138,52 @@ func (s *s3Store) GetObject(ctx context.Context, key string) ([]byte, error) {
 	return data, err
 }
 
-func (s *s3Store) GetObjectWithETag(ctx context.Context, key string) ([]byte, ETag, error) {
-	output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)})
-	if err != nil {
-		return nil, "", s.classifyError(actionGet, key, err)
-	}
-	defer func() { _ = output.Body.Close() }()
-	data, err := io.ReadAll(output.Body)
-	return data, ETag(aws.ToString(output.ETag)), s.classifyError(actionGet, key, err)
+// sendDownload repeats readBody with each attempt. byteRange is nil for the whole object.
+func (s *s3Store) sendDownload(ctx context.Context, key string, byteRange *string, readBody func(*s3.GetObjectOutput, io.Reader) error) error {
+	return runAttempts(ctx, getStallTimeout, func(current attempt) error {
+		output, err := s.client.GetObject(current.ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key), Range: byteRange})
+		if err != nil {
+			return err
+		}
+		defer func() { _ = output.Body.Close() }()
+		return readBody(output, progressReader{output.Body, current})
+	})
+}
+
+func (s *s3Store) GetObjectWithETag(ctx context.Context, key string) (data []byte, tag ETag, _ error) {
+	err := s.sendDownload(ctx, key, nil, func(output *s3.GetObjectOutput, body io.Reader) (err error) {
+		tag = ETag(aws.ToString(output.ETag))
+		data, err = io.ReadAll(body)
+		return err
+	})
+	return data, tag, s.classifyError(actionGet, key, err)
 }
 
 func (s *s3Store) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
 	if len(destination) == 0 {
 		return nil
 	}
-	output, err := s.client.GetObject(ctx, &s3.GetObjectInput{
-		Bucket: &s.bucket, Key: aws.String(s.prefix + key),
-		Range: aws.String(fmt.Sprintf("bytes=%d-%d", position, position+int64(len(destination))-1)),
+	byteRange := fmt.Sprintf("bytes=%d-%d", position, position+int64(len(destination))-1)
+	err := s.sendDownload(ctx, key, &byteRange, func(output *s3.GetObjectOutput, body io.Reader) error {
+		if aws.ToInt64(output.ContentLength) != int64(len(destination)) {
+			return createShortObjectError(key, position, len(destination))
+		}
+		_, err := io.ReadFull(body, destination)
+		return err
 	})
-	if getAPIErrorCode(err) == "InvalidRange" {
+	if getAPIErrorCode(err) == "InvalidRange" || errcode.GetCode(err) == errcode.Corruption {
 		return createShortObjectError(key, position, len(destination))
 	}
-	if err != nil {
-		return s.classifyError(actionGet, key, err)
-	}
-	defer func() { _ = output.Body.Close() }()
-	if aws.ToInt64(output.ContentLength) != int64(len(destination)) {
-		return createShortObjectError(key, position, len(destination))
-	}
-	_, err = io.ReadFull(output.Body, destination)
 	return s.classifyError(actionGet, key, err)
+}
+
+// sendRequest runs an SDK operation without a streamed body.
+func sendRequest[Output any](ctx context.Context, send func(context.Context, ...func(*s3.Options)) (*Output, error)) (output *Output, err error) {
+	err = runAttempts(ctx, attemptTimeout, func(current attempt) (err error) {
+		output, err = send(current.ctx)
+		return err
+	})
+	return output, err
 }
 
 func (s *s3Store) ListObjects(ctx context.Context, prefix, startAfter string, limit int) ([]Object, error) {
@@ -169,7 +193,7 @@ func (s *s3Store) ListObjects(ctx context.Context, prefix, startAfter string, li
 	}
 	var objects []Object
 	for pages := s3.NewListObjectsV2Paginator(s.client, input); pages.HasMorePages() && len(objects) < limit; {
-		page, err := pages.NextPage(ctx)
+		page, err := sendRequest(ctx, pages.NextPage)
 		if err != nil {
 			return nil, s.classifyError(actionList, prefix, err)
 		}

@@ -12,7 +12,7 @@ import (
 // which is a node's check at its start, shows whether the bucket is versioned.
 func (s *s3Store) DeleteObject(ctx context.Context, key string) error {
 	if !s.isVersioned.Load() {
-		output, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)})
+		output, err := s.sendDeletion(ctx, key, nil)
 		if err != nil || !aws.ToBool(output.DeleteMarker) {
 			return s.classifyError(actionDelete, key, err)
 		}
@@ -24,12 +24,17 @@ func (s *s3Store) DeleteObject(ctx context.Context, key string) error {
 	}
 	// The current version is deleted last, so that a listing still finds the key after an interruption.
 	for _, versionID := range slices.Backward(versionIDs) {
-		input := &s3.DeleteObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key), VersionId: versionID}
-		if _, err := s.client.DeleteObject(ctx, input); err != nil && getAPIErrorCode(err) != "NoSuchVersion" {
+		if _, err := s.sendDeletion(ctx, key, versionID); err != nil && getAPIErrorCode(err) != "NoSuchVersion" {
 			return s.classifyError(actionDeleteVersion, key, err)
 		}
 	}
 	return nil
+}
+
+func (s *s3Store) sendDeletion(ctx context.Context, key string, versionID *string) (*s3.DeleteObjectOutput, error) {
+	return sendRequest(ctx, func(ctx context.Context, _ ...func(*s3.Options)) (*s3.DeleteObjectOutput, error) {
+		return s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key), VersionId: versionID})
+	})
 }
 
 // listVersionIDs returns the versions of key, newest first, and then its delete markers.
@@ -38,7 +43,7 @@ func (s *s3Store) listVersionIDs(ctx context.Context, key string) ([]*string, er
 	fullKey := s.prefix + key
 	pages := s3.NewListObjectVersionsPaginator(s.client, &s3.ListObjectVersionsInput{Bucket: &s.bucket, Prefix: &fullKey})
 	for pages.HasMorePages() {
-		page, err := pages.NextPage(ctx)
+		page, err := sendRequest(ctx, pages.NextPage)
 		if err != nil {
 			return nil, s.classifyError(actionListVersions, key, err)
 		}

@@ -62,6 +62,9 @@ func (w delayedWriter) WriteHeader(status int) {
 	w.ResponseWriter.WriteHeader(status)
 }
 
+// Unwrap is for http.ResponseController.
+func (w delayedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
 // ReadFrom keeps the sendfile path of the wrapped writer.
 func (w delayedWriter) ReadFrom(source io.Reader) (int64, error) {
 	return io.Copy(w.ResponseWriter, source)
@@ -78,4 +81,32 @@ type Faults struct {
 	LostReplyRate float64 `json:"lost_reply_rate"`
 	// CutUploadRate drops the connection in the middle of an upload.
 	CutUploadRate float64 `json:"cut_upload_rate"`
+	// CutDownloadRate drops the connection in the middle of a GET's body.
+	CutDownloadRate float64 `json:"cut_download_rate"`
+	// StalledDownloadRate stops sending in the middle of a GET's body, until the client disconnects.
+	StalledDownloadRate float64 `json:"stalled_download_rate"`
+}
+
+// interruptedWriter sends half of the first write of a body.
+type interruptedWriter struct {
+	http.ResponseWriter
+	// stallEnd is nil if the connection drops at once.
+	stallEnd <-chan struct{}
+}
+
+func (w interruptedWriter) Write(data []byte) (int, error) {
+	if _, err := w.ResponseWriter.Write(data[:len(data)/2]); err == nil && http.NewResponseController(w.ResponseWriter).Flush() == nil && w.stallEnd != nil {
+		<-w.stallEnd
+	}
+	panic(http.ErrAbortHandler)
+}
+
+func (f *Faults) wrapDownload(writer http.ResponseWriter, request *http.Request) http.ResponseWriter {
+	switch {
+	case rand.Float64() < f.CutDownloadRate:
+		return interruptedWriter{writer, nil}
+	case rand.Float64() < f.StalledDownloadRate:
+		return interruptedWriter{writer, request.Context().Done()}
+	}
+	return writer
 }

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/objectstore"
@@ -37,6 +38,7 @@ type Config struct {
 	Bucket               string
 	AccessKey, SecretKey string
 	Latency              LatencyProfile
+	RateLimit            RateLimit
 }
 
 // Server is an http.Handler.
@@ -45,6 +47,7 @@ type Server struct {
 	storage *fileStorage
 	signer  *v4.Signer
 	faults  atomic.Pointer[Faults]
+	limiter prefixLimiter
 }
 
 // Open loads or creates the data directory.
@@ -57,6 +60,7 @@ func Open(config Config) (*Server, error) {
 		return nil, fmt.Errorf("open data_directory=%s: %w", config.DataDirectory, err)
 	}
 	server := &Server{config: config, storage: storage, signer: v4.NewSigner()}
+	server.limiter.RateLimit, server.limiter.limiters = config.RateLimit, map[uint64]*rate.Limiter{}
 	server.faults.Store(&Faults{})
 	return server, nil
 }
@@ -102,6 +106,8 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		return s.setFaults(request)
 	case rand.Float64() < faults.ErrorRate:
 		return &apiError{http.StatusServiceUnavailable, "SlowDown", "injected error"}
+	case request.Method == http.MethodGet && !s.limiter.allowGet(key):
+		return &apiError{http.StatusServiceUnavailable, "SlowDown", fmt.Sprintf("the prefix of key %s exceeds %d GETs per second", key, s.limiter.GetRate)}
 	}
 
 	distribution, startTime, isReplyLost := s.config.Latency.Put, time.Now(), rand.Float64() < faults.LostReplyRate
@@ -119,7 +125,7 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		return s.listObjects(writer, request)
 	case key == "":
 	case request.Method == http.MethodGet || request.Method == http.MethodHead:
-		return s.getObject(writer, request, key)
+		return s.getObject(faults.wrapDownload(writer, request), request, key)
 	case request.Method == http.MethodPut:
 		return s.putObject(writer, request, key, rand.Float64() < faults.CutUploadRate)
 	case request.Method == http.MethodDelete:

@@ -1,0 +1,104 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// The only retry policy for the object store; the SDK's is off. An attempt includes the response body. A request starts
+// attempts until its context ends or its budget is used, with exponential backoff and jitter. An attempt that stalls
+// is repeated with twice the timeout, so that a slow link still completes one.
+const (
+	// retryBudget is the deadline of a client's request.
+	retryBudget = 10 * time.Second
+	// A throttled request sends about 17 attempts in 10 s.
+	initialRetryDelay, maxRetryDelay = 50 * time.Millisecond, time.Second
+	// getStallTimeout without a byte is 13 times S3's p99.
+	getStallTimeout = time.Second
+	// Any other attempt gets attemptTimeout, and uploadTimePerByte, which is 1 MB/s.
+	attemptTimeout    = 3 * time.Second
+	uploadTimePerByte = time.Microsecond
+)
+
+var errStalled = errors.New("the request made no progress")
+
+type singleAttemptKey struct{}
+
+// WithoutRetries returns a context whose requests make one attempt. A hedge uses it, so that it does not double the retries.
+func WithoutRetries(ctx context.Context) context.Context {
+	return context.WithValue(ctx, singleAttemptKey{}, true)
+}
+
+// attempt is one try of a request. Its context ends when it stalls.
+type attempt struct {
+	ctx          context.Context
+	stallTimer   *time.Timer
+	stallTimeout time.Duration
+}
+
+// progressReader restarts the stall timeout with each read.
+type progressReader struct {
+	io.Reader
+	attempt
+}
+
+func (r progressReader) Read(destination []byte) (int, error) {
+	r.stallTimer.Reset(r.stallTimeout)
+	return r.Reader.Read(destination)
+}
+
+// runAttempts returns the error of the last attempt that was not ended by ctx.
+func runAttempts(ctx context.Context, stallTimeout time.Duration, send func(attempt) error) (lastErr error) {
+	deadline := time.Now().Add(retryBudget)
+	if ctx.Value(singleAttemptKey{}) != nil {
+		deadline, stallTimeout = time.Time{}, retryBudget
+	}
+	for backoff := initialRetryDelay; ; backoff = min(2*backoff, maxRetryDelay) {
+		attemptContext, cancel := context.WithCancelCause(ctx)
+		timer := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
+		err := send(attempt{attemptContext, timer, stallTimeout})
+		timer.Stop()
+		cancel(nil)
+		switch {
+		case err == nil || !isRetryable(err):
+			return err
+		case ctx.Err() != nil:
+			return errors.Join(lastErr, err)
+		case errors.Is(context.Cause(attemptContext), errStalled):
+			err = fmt.Errorf("%w for timeout=%s", errStalled, stallTimeout)
+			stallTimeout *= 2
+		}
+		lastErr = err
+		if delay := backoff/2 + rand.N(backoff/2); time.Until(deadline) < delay || !clock.SleepFor(ctx, delay) {
+			return errors.Join(err, ctx.Err())
+		}
+	}
+}
+
+func isRetryable(err error) bool {
+	if errcode.GetCode(err) == errcode.Corruption {
+		return false
+	}
+	switch getAPIErrorCode(err) {
+	case "RequestTimeout", "BadDigest", "IncompleteBody":
+		return true
+	}
+	response, hasResponse := errors.AsType[*awshttp.ResponseError](err)
+	if !hasResponse {
+		return true
+	}
+	// A status below 300 comes with a transport error.
+	status := response.HTTPStatusCode()
+	return status < http.StatusMultipleChoices || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
+		(status >= http.StatusInternalServerError && status != http.StatusNotImplemented)
+}
