@@ -8,11 +8,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
-var mutationsFlag = flag.Bool("mutations", false, "run TestMutationsAreDetected, which builds one binary per mutation")
+var mutationsFlag = flag.Bool("mutations", false, "run the tests that build one binary per mutation")
 
 // mutation removes one safety mechanism from a file below internal. replacements holds pairs of old and new text.
 type mutation struct {
@@ -87,7 +88,7 @@ var (
 
 // TestMutationsMatchTheSource keeps the list current between runs of TestMutationsAreDetected.
 func TestMutationsMatchTheSource(t *testing.T) {
-	for _, m := range mutations {
+	for _, m := range slices.Concat(mutations, restartMutations) {
 		t.Run(m.name, func(t *testing.T) { m.writeOverlay(t) })
 	}
 }

@@ -1,0 +1,67 @@
+package simulation
+
+import (
+	"os/exec"
+	"path"
+	"regexp"
+	"testing"
+)
+
+const raftDirectory = "multiraft/"
+
+// restartMutations each remove one part of the restart rule. A name starts with the part's number in restart.go.
+var restartMutations = []mutation{
+	{"1_confirmation", raftDirectory + "recovery.go", []string{"r.log.getLastIndex()), true", "r.log.getLastIndex()), false"}},
+	{"2_poll_of_learners", raftDirectory + "restart.go", []string{"if !hasAnswered &&", "if !hasAnswered && !m.IsLearner &&"}},
+	{"2_newest_configuration", raftDirectory + "restart.go", []string{"s.learnConfig(r.group, answer.getNewestConfig())", "if !state.isUnconfirmed { s.learnConfig(r.group, answer.getNewestConfig()) }"}},
+	{"2_sender_name", raftDirectory + "poll.go", []string{"p.queuedRounds, p.getTarget()", "p.queuedRounds, p.Address", " || reply.getSenderName() != p.name", ""}},
+	{"3_answer_while_unconfirmed", raftDirectory + "poll.go", []string{"if r == nil {", "if r == nil || r.restart.isUnconfirmed {"}},
+	{"3_no_vote_for_removed_replicas", raftDirectory + "poll.go", []string{"s.learnConfig(group, request.Configs[group])", ""}},
+	{"4_second_round", raftDirectory + "restart.go", []string{"if r.startRound(&result);", "round.previous = &result\nif r.startRound(&result);"}},
+	{"4_complete_rounds", raftDirectory + "restart.go", []string{"if len(silentNodes) > 0 ||", "if len(silentNodes) > len(round.config.Members)/5 ||"}},
+	{"4_answer_with_data", raftDirectory + "restart.go", []string{"|| !hasData {", "|| false && !hasData {"}},
+	{"5_polled_terms", raftDirectory + "restart.go", []string{"max(round.previous.term, result.term, r.term)+1", "r.term+1"}},
+	{"5_term_increment", raftDirectory + "restart.go", []string{"result.term, r.term)+1", "result.term, r.term)"}},
+	{"5_own_vote", raftDirectory + "restart.go", []string{"r.writeVote(term, r.id)", "r.writeVote(term, 0)"}},
+	{"5_immediate_election", raftDirectory + "restart.go", []string{"case isFromLeader && ", "case false && isFromLeader && "}},
+	{"6_vote_floor", raftDirectory + "restart.go", []string{"= false, term, floor", "= false, term, logPosition{}"}},
+	{"6_floor_of_both_rounds", raftDirectory + "restart.go", []string{"selectLaterPosition(round.previous.lastEntry, result.lastEntry)", "result.lastEntry"}},
+	{"6_falling_floor", raftDirectory + "restart.go", []string{"floor.compareTo(state.voteFloor) < 0", "false"}},
+	{"6_floor_of_voters_only", raftDirectory + "restart.go", []string{" && !m.IsLearner && answer.Config.isVoter(m.ReplicaID)", ""}},
+	{"7_creation_by_one_process", raftDirectory + "snapshot_receive.go", []string{"!isExisting && own.BootID != s.bootID", "false"}},
+	{"7_replacement_of_missing_replicas", raftDirectory + "membership.go", []string{" || remote.isMissing", ""}},
+	{"7_replacement_of_restarted_learners", raftDirectory + "membership.go", []string{"(m.IsLearner && hasRestarted)", "(false && hasRestarted)"}},
+	{"8_no_proposal_during_a_change", raftDirectory + "replica_raft.go", []string{"r.isChangingConfig() || ", ""}},
+	{"8_no_promotion_beside_a_predecessor", raftDirectory + "membership.go", []string{" && !r.config.hasPredecessor(m.Name, m.ReplicaID)", ""}},
+	{"8_removal_stored_by_all_voters", raftDirectory + "restart.go", []string{" && round.isStoredByAllVoters()", ""}},
+	{"8_configuration_of_a_removed_replica", raftDirectory + "recovery.go", []string{"maps.Copy(s.learnedConfigs, s.state.LearnedConfigs)", ""}},
+	{"retired_name", raftDirectory + "marker.go", []string{"case stored.IsRetired:", "case false:"}},
+}
+
+var failedTestPattern = regexp.MustCompile(`(?m)^(?:--- FAIL|panic): .{0,100}`)
+
+// TestRestartMutationsAreDetected requires that a test of the mutated package fails. Most parts of the rule matter
+// only in a race that random faults do not reach, so those tests script the messages.
+func TestRestartMutationsAreDetected(t *testing.T) {
+	if !*mutationsFlag {
+		t.Skip("run make test-mutations")
+	}
+	runTests := func(t *testing.T, m mutation) ([]byte, error) {
+		return exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-count=1", "-skip=Random|Fuzz",
+			path.Join("../../internal", raftDirectory)).CombinedOutput()
+	}
+	if output, err := runTests(t, mutation{path: restartMutations[0].path}); err != nil {
+		t.Fatalf("the tests fail without a mutation: %v\n%s", err, output)
+	}
+	for _, m := range restartMutations {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			output, _ := runTests(t, m)
+			failures := failedTestPattern.FindAll(output, -1)
+			if len(failures) == 0 {
+				t.Fatalf("the mutation was not detected:\n%s", output)
+			}
+			t.Logf("failure_count=%d, first: %s", len(failures), failures[:min(3, len(failures))])
+		})
+	}
+}
