@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-const raftDirectory = "multiraft/"
+const raftDirectory = "log/multiraft/"
 
 // restartMutations each remove one part of the restart rule. A name starts with the part's number in restart.go.
 var restartMutations = []mutation{
