@@ -250,3 +250,58 @@ func TestDiskThatWasSupersededIsDiscarded(t *testing.T) {
 		}
 	})
 }
+
+func TestLeaderProposesNothingDuringAConfigurationChange(t *testing.T) {
+	runCluster(t, 4, 3, 1, func(t *testing.T, c *testCluster) {
+		n, leader := c.waitForLeader(0)
+		for _, n := range c.nodes {
+			n.disk.SyncDelay.Store(int64(100 * time.Millisecond))
+		}
+		c.setPlacement(0, c.nodes...)
+		defer c.startWrites(0, 10*time.Millisecond, 64)()
+		sampleCount := 0
+		for range 200 {
+			time.Sleep(10 * time.Millisecond)
+			n.host.session.Load().runLocked(func() {
+				if r := leader.replica; r.isChangingConfig() {
+					if sampleCount++; r.log.getLastIndex() != r.configChangeIndex {
+						t.Errorf("last_index=%d follows the pending change at index=%d", r.log.getLastIndex(), r.configChangeIndex)
+					}
+				}
+			})
+		}
+		if sampleCount == 0 {
+			t.Error("no configuration change was observed")
+		}
+	})
+}
+
+// Every disk is rolled back, which no rule can detect. Then one node gets its later disk again.
+func TestDivergedReplicaNeverReportsThatItHasRecovered(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		images, n := map[*testNode]*waltest.Disk{}, c.nodes[2]
+		for _, n := range c.nodes {
+			images[n] = n.disk.CloneAfterPowerLoss(nil, 0)
+		}
+		c.writeDuring(time.Second)
+		c.stopAllNodes()
+		laterDisk := n.disk
+		for n, image := range images {
+			n.disk = image
+		}
+		clear(c.acknowledgedIDs)
+		c.startNodes(c.nodes...)
+		c.checkConvergence()
+		c.stopNode(n)
+		n.disk = laterDisk
+		c.startNodes(n)
+		c.writeDuring(5 * time.Second)
+		if status := n.host.GetReplicas()[0].GetStatus(); !status.IsRecovering {
+			t.Errorf("status=%+v, expected IsRecovering", status)
+		}
+		c.stopNode(n)
+		n.disk = waltest.NewDisk()
+		c.startNodes(n)
+	})
+}
