@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -28,4 +29,30 @@ func TestQueryNodesRelayAroundALogNode(t *testing.T) {
 		}
 	}
 	clients.finishAndCheck()
+}
+
+// TestReusedAddressFailsNoRequest lets the address of a killed node reach a node of either role. No request is in
+// flight at the kill, so the other nodes still route to that address.
+func TestReusedAddressFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{logNodeCount: 3, compactorCount: 1})
+	paths := c.createProbeCollections()
+	for _, target := range []*node{c.logNodes[1], c.queryNodes[1]} {
+		for _, holder := range []*node{c.queryNodes[2], c.logNodes[2]} {
+			requireNoError(t, new(c.startProbes(paths, nil)()).getError())
+			target.addressHolder.Store(holder)
+			restart := killNodes(target)
+			time.Sleep(pollInterval) // The nodes detect the closed connections.
+			for _, path := range paths {
+				_, writeErr := sendWrite(c.getAPI(c.queryNodes[0]), path, "id", 1)
+				_, queryErr := sendQuery(c.getAPI(c.queryNodes[0]), path)
+				if err := errors.Join(writeErr, queryErr); err != nil {
+					t.Fatalf("while the address of %s reaches %s: %v", target, holder, err)
+				}
+			}
+			target.addressHolder.Store(nil)
+			restart()
+			c.waitUntilHealthy()
+		}
+	}
 }
