@@ -84,6 +84,7 @@ func (c *Config) shareNetwork() {
 			if createNetwork != nil {
 				network = createNetwork(id)
 			}
+			network = rpc.NewProcessNetwork(network)
 		})
 		return network
 	}

@@ -93,7 +93,7 @@ func (l *leadership) submitRead(pending *read, needsBarrier bool) {
 }
 
 func (l *leadership) enqueueRead(pending *read) {
-	if !l.reads.pushRead(pending) {
+	if !pending.call.RunOnCaller(func() { l.executeRead(pending) }) && !l.reads.pushRead(pending) {
 		l.redirectRead(pending)
 	}
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -66,6 +67,9 @@ func (c *Client) Call(ctx context.Context, address string, method Method, parts 
 	header := frameHeader{frameType: frameCall, method: method}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		header.timeout = max(time.Until(deadline), time.Millisecond)
+	}
+	if server, handleCall := c.acquireLocalHandler(address, method); server != nil {
+		return c.callLocalHandler(ctx, server, handleCall, &ServerCall{Body: bytes.Join(parts, nil), Timeout: header.timeout})
 	}
 	connection := c.getConnection(address)
 	if connection == nil {

@@ -212,10 +212,18 @@ func (c *clientConnection) readReplies(socket io.Reader) error {
 			continue
 		}
 		if header.frameType == frameError {
-			errorReader := wire.NewReader(body)
-			results <- callResult{err: errcode.ReadError(&errorReader)}
+			err := decodeError(body)
+			if header.method != 0 { // the address may now reach a node of another role
+				err = wrapTransportError(ErrNotSent, c.address, err)
+			}
+			results <- callResult{err: err}
 		} else {
 			results <- callResult{body: body}
 		}
 	}
+}
+
+func decodeError(body []byte) error {
+	reader := wire.NewReader(body)
+	return errcode.ReadError(&reader)
 }

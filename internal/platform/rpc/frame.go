@@ -48,6 +48,7 @@ const (
 	frameCall frameType = iota + 1
 	frameMessage
 	frameReply
+	// frameError has a method only if the server has no handler for it.
 	frameError
 	framePing
 	framePong

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -24,7 +25,9 @@ type ServerCall struct {
 	// Timeout is the time that remained of the caller's deadline when it sent the call, or zero.
 	Timeout time.Duration
 
+	// connection is nil for a call within the process, which has a caller instead.
 	connection *serverConnection
+	caller     localCaller
 	callID     uint64
 	isOneWay   bool
 }
@@ -39,6 +42,14 @@ func (c *ServerCall) sendReply(mode sendMode, err error, parts ...[]byte) {
 	}
 	if length := sumLengths(parts); err == nil && length > MaxBodyBytes {
 		err = errcode.Errorf(errcode.TooLarge, "reply of %d bytes exceeds the limit of %d", length, MaxBodyBytes)
+	}
+	if c.connection == nil {
+		result := callResult{body: bytes.Join(parts, nil)}
+		if err != nil {
+			result = callResult{err: decodeError(errcode.AppendError(nil, err))}
+		}
+		c.caller.results <- localResult{callResult: result}
+		return
 	}
 	if err != nil {
 		c.connection.sendFrame(mode, frameHeader{frameType: frameError, callID: c.callID}, errcode.AppendError(nil, err))
@@ -64,6 +75,11 @@ func (c *serverConnection) sendFrame(mode sendMode, header frameHeader, parts ..
 	}
 }
 
+type methodHandler struct {
+	handleCall func(*ServerCall)
+	isBlocking bool
+}
+
 // Server dispatches frames to handlers.
 type Server struct {
 	ctx        context.Context
@@ -75,18 +91,22 @@ type Server struct {
 	identity        serverIdentity
 
 	mutex    sync.RWMutex // guards handlers, and orders Serve before Close
-	handlers map[Method]func(*ServerCall)
+	handlers map[Method]methodHandler
 }
 
 // NewServer returns a server without handlers.
 func NewServer() *Server {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Server{ctx: ctx, cancel: cancel, tasks: make(chan func()), handlers: map[Method]func(*ServerCall){}}
+	return &Server{ctx: ctx, cancel: cancel, tasks: make(chan func()), handlers: map[Method]methodHandler{}}
 }
 
 // Handle registers a handler that runs on the connection's read goroutine, in the order of sending. It
 // must not block.
 func (s *Server) Handle(method Method, handler func(call *ServerCall)) {
+	s.setHandler(method, methodHandler{handleCall: handler})
+}
+
+func (s *Server) setHandler(method Method, handler methodHandler) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.handlers[method] = handler
@@ -95,7 +115,7 @@ func (s *Server) Handle(method Method, handler func(call *ServerCall)) {
 // HandleBlocking registers a handler that runs on its own goroutine. Its context has the caller's
 // deadline, and is canceled with the caller's context or when the connection ends. The handler bounds its own concurrency.
 func (s *Server) HandleBlocking(method Method, handler func(ctx context.Context, body []byte) ([]byte, error)) {
-	s.Handle(method, func(call *ServerCall) {
+	s.setHandler(method, methodHandler{isBlocking: true, handleCall: func(call *ServerCall) {
 		call.connection.blockingCallCount.Add(1)
 		ctx, cancel := call.connection.cancellations.startCall(call.connection.ctx, call)
 		s.startTask(func() {
@@ -104,7 +124,7 @@ func (s *Server) HandleBlocking(method Method, handler func(ctx context.Context,
 			reply, err := handler(ctx, call.Body)
 			call.sendReply(selectSendMode(int(call.connection.blockingCallCount.Add(-1))), err, reply)
 		})
-	})
+	}})
 }
 
 // startTask runs task on an idle worker, whose stack has already grown, or else on a new one.
@@ -139,6 +159,9 @@ func (s *Server) Serve(listener net.Listener) {
 	if s.ctx.Err() != nil {
 		_ = listener.Close()
 		return
+	}
+	if shared, isShared := listener.(processListener); isShared {
+		shared.network.servers.Store(s.identity.address, s)
 	}
 	s.goroutines.Go(func() {
 		<-s.ctx.Done()
@@ -209,10 +232,12 @@ func (s *Server) serveConnection(socket net.Conn) {
 		s.mutex.RLock()
 		handler := s.handlers[header.method]
 		s.mutex.RUnlock()
-		if handler == nil {
-			call.Reply(errcode.Errorf(errcode.Unavailable, "no handler for method=%#04x", uint16(header.method)))
-			continue
+		switch {
+		case handler.handleCall != nil:
+			handler.handleCall(call)
+		case !call.isOneWay:
+			err := errcode.Errorf(errcode.Unavailable, "no handler for method=%#04x", uint16(header.method))
+			connection.sendFrame(sendQueued, frameHeader{frameType: frameError, callID: header.callID, method: header.method}, errcode.AppendError(nil, err))
 		}
-		handler(call)
 	}
 }
