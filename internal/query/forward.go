@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -57,14 +58,14 @@ func (s *Service) forwardOperation(ctx context.Context, route routing.Route, nod
 	for {
 		slowNode := node
 		answered, err := callWithHedge(ctx, s, node,
-			func(ctx context.Context) (answer, error) { return s.callNode(ctx, node, methodExecute, *body) },
+			func(ctx context.Context) (answer, error) { return s.callNode(ctx, node, methodExecute, op, *body) },
 			func(ctx context.Context) (answer, error) {
 				next := route.SelectNode(slowNode)
 				if next == nil {
 					return answer{}, errNoOtherNode
 				}
 				s.metrics.hedgeCount.Inc()
-				return s.callNode(ctx, next, methodHedge, *body)
+				return s.callNode(ctx, next, methodHedge, op, *body)
 			})
 		if !isNodeFailure(err) || ctx.Err() != nil {
 			return answered, err
@@ -136,8 +137,8 @@ func (s *Service) waitForHedgeBudget(ctx context.Context) bool {
 	}
 }
 
-// callNode does not use body after it returns.
-func (s *Service) callNode(ctx context.Context, node *routing.Node, method rpc.Method, body []byte) (answer, error) {
+// callNode sends body, which encodes original or a part of it. It does not use body after it returns.
+func (s *Service) callNode(ctx context.Context, node *routing.Node, method rpc.Method, original *operation, body []byte) (answer, error) {
 	if node.IsLocal {
 		op, err := decodeOperation(body)
 		if err != nil {
@@ -146,7 +147,11 @@ func (s *Service) callNode(ctx context.Context, node *routing.Node, method rpc.M
 		op.isHedge = method == methodHedge
 		return s.executeOperation(ctx, &op)
 	}
-	reply, err := s.config.Peers.Call(ctx, node.Address, method, body)
+	peers := s.config.Peers
+	if original.maxUnreservedBytes == 0 || len(body) >= rpc.MinLargeMessageBytes {
+		peers = cmp.Or(s.config.BulkPeers, peers)
+	}
+	reply, err := peers.Call(ctx, node.Address, method, body)
 	if err != nil {
 		return answer{}, err
 	}

@@ -9,9 +9,12 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 const (
+	// samplerTenant is charged for the samples. No client's tenant has this name.
+	samplerTenant = ""
 	// After a sample that took d, the sampler pauses for recallPauseFactor * d, so it uses at most 1% of one core.
 	recallPauseFactor = 100
 	minRecallPause    = 100 * time.Millisecond
@@ -38,13 +41,16 @@ func (s *Service) sampleRecall(rows *table.Table, request *table.SearchRequest) 
 		defer sampler.isBusy.Store(false)
 		sampleContext, cancel := context.WithTimeout(ctx, statemachine.RequestTimeout)
 		defer cancel()
+		var meter overload.Meter
+		meter.Start(sampleContext, s.scheduler, samplerTenant)
 		startTime := time.Now()
-		if foundCount, expectedCount, err := rows.MeasureRecall(sampleContext, node, vector, resultCount); err == nil && expectedCount > 0 {
+		if foundCount, expectedCount, err := rows.MeasureRecall(&meter, node, vector, resultCount); err == nil && expectedCount > 0 {
 			sampler.foundCount.Add(uint64(foundCount))
 			sampler.expectedCount.Add(uint64(expectedCount))
 			sampler.sampleCount.Add(1)
 			s.metrics.recall.Observe(float64(foundCount) / float64(expectedCount))
 		}
+		meter.Stop()
 		clock.SleepFor(ctx, max(minRecallPause, recallPauseFactor*time.Since(startTime)))
 	})
 }

@@ -189,7 +189,7 @@ func (s *scatter) askNode(
 	defer releaseBody(body)
 	service := s.service
 	call := func(ctx context.Context) ([]nodeAnswer, error) {
-		answered, err := service.callNode(ctx, node, method, *body)
+		answered, err := service.callNode(ctx, node, method, op, *body)
 		return []nodeAnswer{{answered, len(partitions)}}, err
 	}
 	if method == methodHedge {

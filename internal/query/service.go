@@ -49,6 +49,8 @@ type Config struct {
 	// Server receives the query methods. Peers calls them on other nodes; close it after the Service.
 	Server *rpc.Server
 	Peers  *rpc.Client
+	// BulkPeers carries large requests and results, so that small ones do not wait behind them. The default is Peers.
+	BulkPeers *rpc.Client
 	// MemoryBytes is the budget of all views. The default is 1 GiB.
 	MemoryBytes int64
 	// WatchHeap, if not nil, registers a function for the size of the process's heap after each garbage collection.
