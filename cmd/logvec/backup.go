@@ -18,7 +18,7 @@ import (
 func newBackupCommand() *cobra.Command {
 	var data dataFlags
 	var retention time.Duration
-	var isJSON bool
+	var isJSON, skipsVerification bool
 	list := &cobra.Command{Use: "list", Short: "List the backups in the object store; the cluster need not run", Args: cobra.NoArgs}
 	list.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	list.RunE = func(command *cobra.Command, _ []string) error {
@@ -30,8 +30,9 @@ func newBackupCommand() *cobra.Command {
 			return errors.Join(err, writeBackupTable(command.OutOrStdout(), manifests...))
 		})
 	}
-	create := &cobra.Command{Use: "create", Short: "Write a backup now", Args: cobra.NoArgs}
+	create := &cobra.Command{Use: "create", Short: "Write a backup now, and verify the segments that it refers to", Args: cobra.NoArgs}
 	create.Flags().DurationVar(&retention, "retention", backup.DefaultRetention, "time for which this backup, and every object that it needs, is kept")
+	create.Flags().BoolVar(&skipsVerification, "no-verify", false, "do not read every segment afterwards")
 	create.RunE = func(command *cobra.Command, _ []string) error {
 		if retention <= 0 {
 			return fmt.Errorf("--retention=%s is not positive", retention)
@@ -41,7 +42,13 @@ func newBackupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return writeBackupTable(command.OutOrStdout(), manifest)
+			if err := writeBackupTable(command.OutOrStdout(), manifest); err != nil || skipsVerification {
+				return err
+			}
+			if err := verifyCluster(command.Context(), cluster, "", command.ErrOrStderr()); err != nil {
+				return fmt.Errorf("backup %d was written, but %w", manifest.ID, err)
+			}
+			return nil
 		})
 	}
 	remove := &cobra.Command{Use: "delete ID", Short: "Delete a backup before it expires, and release its objects", Args: cobra.ExactArgs(1)}

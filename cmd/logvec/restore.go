@@ -22,6 +22,7 @@ func newRestoreCommand() *cobra.Command {
 	}
 	source, destination := storeFlags{flagPrefix: "from-"}, storeFlags{}
 	var sourceDirectory, credentialsDirectory, recoveryPoint string
+	var skipsDamaged bool
 	var local localcluster.Options
 	flags := command.Flags()
 	flags.SortFlags = false
@@ -32,6 +33,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.IntVar(&local.LogNodeCount, "log-nodes", 0, "number of log nodes in --data-dir (default 3)")
 	destination.addFlags(flags, "URLs of the new cluster's object store")
 	flags.StringVar(&credentialsDirectory, "credentials-dir", "", "directory with the object-store keys")
+	flags.BoolVar(&skipsDamaged, "skip-damaged", false, "omit and list the collections that have a damaged segment, instead of failing")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		switch {
 		case recoveryPoint == "":
@@ -63,9 +65,12 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result, err := backup.Restore(ctx, sourceStore, destinationStore, &manifest)
+		result, err := backup.Restore(ctx, sourceStore, destinationStore, &manifest, backup.DamagePolicy(skipsDamaged))
 		if err := errors.Join(err, destinationStore.Close()); err != nil {
 			return fmt.Errorf("restore backup %d: %w", manifest.ID, err)
+		}
+		if err := writeDamages(command.OutOrStdout(), "OMITTED", result.Omitted); err != nil {
+			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored backup %d, recovery point %s: %d tenants, %d collections, %d verified bytes.\n%s\n",
 			manifest.ID, manifest.StartTime.Format(time.RFC3339), result.TenantCount, result.CollectionCount, result.SegmentBytes, nextStep)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -34,44 +35,52 @@ func newVerifyCommand() *cobra.Command {
 					return err
 				}
 				report, err := backup.Verify(ctx, store, &manifest)
-				return writeVerifyReport(output, &report, err, func(collection.Reference) string { return "" })
+				return writeVerifyReport(output, &report, err)
 			})
 		}
-		return data.runWithCluster(ctx, func(cluster backup.Cluster) error {
-			tenants, names := tenant.NewClient(tenant.Config{Client: cluster.Log}), catalog.NewClient(cluster.Log)
-			defer tenants.Close()
-			if tenantName != "" {
-				if _, err := tenants.ReadTenant(ctx, tenantName); err != nil {
-					return err
-				}
-			}
-			report, err := verify.CheckCluster(ctx, shard.NewClient(cluster.Log), cluster.Store,
-				func(reference collection.Reference) bool { return tenantName == "" || reference.Tenant == tenantName })
-			return writeVerifyReport(output, &report, err, func(reference collection.Reference) string {
-				// The ID identifies the collection if its name cannot be read.
-				owner, err := tenants.GetTenant(ctx, reference.Tenant)
-				if err != nil {
-					return ""
-				}
-				found, _ := names.GetCollectionByID(ctx, owner, reference.Database, reference.ID)
-				return found.Name
-			})
-		})
+		return data.runWithCluster(ctx, func(cluster backup.Cluster) error { return verifyCluster(ctx, cluster, tenantName, output) })
 	}
 	return command
 }
 
-// writeVerifyReport returns an error if the check is incomplete or has found damage.
-func writeVerifyReport(output io.Writer, report *verify.Report, err error, findName func(collection.Reference) string) error {
-	for _, damage := range report.Damages {
+// verifyCluster checks every tenant if tenantName is empty.
+func verifyCluster(ctx context.Context, cluster backup.Cluster, tenantName string, output io.Writer) error {
+	tenants, names := tenant.NewClient(tenant.Config{Client: cluster.Log}), catalog.NewClient(cluster.Log)
+	defer tenants.Close()
+	if tenantName != "" {
+		if _, err := tenants.ReadTenant(ctx, tenantName); err != nil {
+			return err
+		}
+	}
+	report, err := verify.CheckCluster(ctx, shard.NewClient(cluster.Log), cluster.Store,
+		func(reference collection.Reference) bool { return tenantName == "" || reference.Tenant == tenantName })
+	for index, damage := range report.Damages {
+		// The ID identifies the collection if its name cannot be read.
+		reference := damage.Collection.Reference
+		if owner, err := tenants.GetTenant(ctx, reference.Tenant); err == nil {
+			found, _ := names.GetCollectionByID(ctx, owner, reference.Database, reference.ID)
+			report.Damages[index].CollectionName = found.Name
+		}
+	}
+	return writeVerifyReport(output, &report, err)
+}
+
+func writeDamages(output io.Writer, outcome string, damages []verify.Damage) (err error) {
+	for _, damage := range damages {
 		reference := damage.Collection.Reference
 		label := reference.ID.String()
-		if name := findName(reference); name != "" {
-			label = name + " (" + label + ")"
+		if damage.CollectionName != "" {
+			label = damage.CollectionName + " (" + label + ")"
 		}
-		_, writeErr := fmt.Fprintf(output, "DAMAGED collection %s in tenant=%s database=%s: %v\n", label, reference.Tenant, reference.Database, damage.Err)
+		_, writeErr := fmt.Fprintf(output, "%s collection %s in tenant=%s database=%s: %v\n", outcome, label, reference.Tenant, reference.Database, damage.Err)
 		err = errors.Join(err, writeErr)
 	}
+	return err
+}
+
+// writeVerifyReport returns an error if the check is incomplete or has found damage.
+func writeVerifyReport(output io.Writer, report *verify.Report, err error) error {
+	err = errors.Join(err, writeDamages(output, "DAMAGED", report.Damages))
 	if err != nil {
 		return fmt.Errorf("the check is incomplete: %w", err)
 	}

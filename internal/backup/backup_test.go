@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -117,7 +118,7 @@ func (c *testCluster) restoreBackup(id backup.ID) *testCluster {
 	manifest, err := backup.ReadManifest(c.t.Context(), c.Store, id)
 	requireNoError(c.t, err)
 	destination := objectstore.NewMemory()
-	_, err = backup.Restore(c.t.Context(), c.Store, destination, &manifest)
+	_, err = backup.Restore(c.t.Context(), c.Store, destination, &manifest, backup.FailOnDamage)
 	requireNoError(c.t, err)
 	return startCluster(c.t, destination, backup.Policy{})
 }
@@ -201,7 +202,7 @@ func TestQueryNodeOfTheSourceRefusesTheRestoredCluster(t *testing.T) {
 		collectionPath := c.api.GetOrCreateCollection(t, "notes")
 		c.api.GetIDs(t, collectionPath)
 		destination := objectstore.NewMemory()
-		_, err := backup.Restore(t.Context(), c.Store, destination, &manifest)
+		_, err := backup.Restore(t.Context(), c.Store, destination, &manifest, backup.FailOnDamage)
 		requireNoError(t, err)
 		c.Store = destination
 		for _, name := range c.Names[:3] {
@@ -272,7 +273,7 @@ func TestRestoreReconcilesCheckpointsOfDifferentTimes(t *testing.T) {
 			mixed.Checkpoints = slices.Clone(late.Checkpoints)
 			mixed.Checkpoints[earlyShard] = early.Checkpoints[earlyShard]
 			destination := objectstore.NewMemory()
-			result, err := backup.Restore(t.Context(), source.Store, destination, &mixed)
+			result, err := backup.Restore(t.Context(), source.Store, destination, &mixed, backup.FailOnDamage)
 			requireNoError(t, err)
 			restored := startCluster(t, destination, backup.Policy{})
 			contents := restored.readDatabase()
@@ -342,7 +343,7 @@ func TestRestoreRefusesDamageAndAnOccupiedDestination(t *testing.T) {
 		source.ShutDownNode("compactor-0")
 		source.writeRecords("notes", 10, 20, "first")
 		manifest := source.createBackup(time.Hour)
-		if _, err := backup.Restore(t.Context(), source.Store, source.Store, &manifest); errcode.GetCode(err) != errcode.AlreadyExists {
+		if _, err := backup.Restore(t.Context(), source.Store, source.Store, &manifest, backup.FailOnDamage); errcode.GetCode(err) != errcode.AlreadyExists {
 			t.Fatalf("a restore into its source returned %v", err)
 		}
 		for _, key := range slices.Concat(source.listKeys("backups/"), source.listKeys(collection.SegmentKeyPrefix)) {
@@ -353,7 +354,7 @@ func TestRestoreRefusesDamageAndAnOccupiedDestination(t *testing.T) {
 			destination := objectstore.NewMemory()
 			stored, err := backup.ReadManifest(t.Context(), source.Store, manifest.ID)
 			if err == nil {
-				_, err = backup.Restore(t.Context(), source.Store, destination, &stored)
+				_, err = backup.Restore(t.Context(), source.Store, destination, &stored, backup.FailOnDamage)
 				loader := backup.InitialLoader{Store: destination, ShardCount: 3}
 				if loadErr := loader.LoadKeys(t.Context(), 1, nil); loadErr == nil || !strings.Contains(loadErr.Error(), "incomplete") {
 					t.Errorf("damaged key=%s: loading the failed restore returned %v", key, loadErr)
@@ -363,6 +364,39 @@ func TestRestoreRefusesDamageAndAnOccupiedDestination(t *testing.T) {
 				t.Errorf("damaged key=%s: error = %v, expected corruption", key, err)
 			}
 			requireNoError(t, source.Store.PutObject(t.Context(), key, original))
+		}
+	})
+}
+
+func TestRestoreOmitsAndNamesOnlyTheDamagedCollection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startCluster(t, nil, backup.Policy{})
+		for index := range 12 {
+			source.writeRecords(fmt.Sprint("notes-", index), 0, 10, "first")
+		}
+		time.Sleep(2 * time.Second)
+		source.ShutDownNode("compactor-0")
+		for index := range 12 {
+			source.writeRecords(fmt.Sprint("notes-", index), 5, 15, "unflushed")
+		}
+		contents, manifest := source.readDatabase(), source.createBackup(time.Hour)
+		key := source.listKeys(collection.SegmentKeyPrefix)[0]
+		original := source.flipByte(key)
+		// The second round has a truncated pack.
+		for range 2 {
+			if _, err := backup.Restore(t.Context(), source.Store, objectstore.NewMemory(), &manifest, backup.FailOnDamage); !errors.Is(err, backup.ErrDamagedSegment) {
+				t.Fatalf("error = %v, expected a damaged segment", err)
+			}
+			destination := objectstore.NewMemory()
+			result, err := backup.Restore(t.Context(), source.Store, destination, &manifest, backup.OmitDamaged)
+			if requireNoError(t, err); len(result.Omitted) != 1 || result.CollectionCount != len(contents)-1 {
+				t.Fatalf("result = %+v, expected one omitted collection", result)
+			}
+			expected, restored := maps.Clone(contents), startCluster(t, destination, backup.Policy{})
+			delete(expected, result.Omitted[0].CollectionName)
+			restored.requireDatabase(expected)
+			restored.writeRecords(result.Omitted[0].CollectionName, 0, 1, "created again")
+			requireNoError(t, source.Store.PutObject(t.Context(), key, original[:len(original)-1]))
 		}
 	})
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nerola/logvec/internal/backup/verify"
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/statemachine"
@@ -95,6 +97,8 @@ type clusterImage struct {
 	// shards is indexed by statemachine.ShardID.
 	shards       []*shardImage
 	incarnations map[uint64]bool
+	// omitted collections count as deleted.
+	omitted map[collection.ID]bool
 }
 
 // loadClusterImage loads a backup, and makes its checkpoints agree although they differ in time. What any
@@ -103,7 +107,7 @@ func loadClusterImage(ctx context.Context, store objectstore.Store, manifest *Ma
 	if manifest.GetShardCount() < 1 {
 		return nil, errcode.Errorf(errcode.Corruption, "backup %d has no data shard", manifest.ID)
 	}
-	image := &clusterImage{shards: make([]*shardImage, len(manifest.Checkpoints)), incarnations: map[uint64]bool{}}
+	image := &clusterImage{shards: make([]*shardImage, len(manifest.Checkpoints)), incarnations: map[uint64]bool{}, omitted: map[collection.ID]bool{}}
 	loads, ctx := errgroup.WithContext(ctx)
 	loads.SetLimit(loadConcurrency)
 	for index, checkpoint := range manifest.Checkpoints {
@@ -118,20 +122,40 @@ func loadClusterImage(ctx context.Context, store objectstore.Store, manifest *Ma
 	for _, owner := range image.shards[statemachine.SystemShard].tenants.ListTenants() {
 		image.incarnations[owner.Incarnation] = true
 	}
-	specs := make([]map[collection.ID]shard.CollectionSpec, len(image.shards))
+	return image, image.applyDeletions()
+}
+
+func (c *clusterImage) applyDeletions() (err error) {
+	specs := make([]map[collection.ID]shard.CollectionSpec, len(c.shards))
 	for index := range specs {
 		specs[index] = map[collection.ID]shard.CollectionSpec{}
 	}
-	for index, dataShard := range image.shards[1:] {
-		for _, spec := range dataShard.catalog.ApplyDeletions(statemachine.ShardID(index+1), image) {
-			specs[shard.SelectShard(spec.Reference.ID, manifest.GetShardCount())][spec.Reference.ID] = spec
+	for index, dataShard := range c.shards[1:] {
+		for _, spec := range dataShard.catalog.ApplyDeletions(statemachine.ShardID(index+1), c) {
+			specs[shard.SelectShard(spec.Reference.ID, len(c.shards)-1)][spec.Reference.ID] = spec
 		}
 	}
-	var err error
-	for index, dataShard := range image.shards[1:] {
+	for index, dataShard := range c.shards[1:] {
 		err = errors.Join(err, dataShard.collections.SetCollections(specs[index+1]))
 	}
-	return image, err
+	return err
+}
+
+// checkSegments reads every segment from store, and names the damaged collections.
+func (c *clusterImage) checkSegments(ctx context.Context, store objectstore.Store) (report verify.Report, _ error) {
+	for _, dataShard := range c.shards[1:] {
+		shardReport, err := verify.CheckCollections(ctx, store, dataShard.collections.ListCollections())
+		if report.AddReport(shardReport); err != nil {
+			return report, err
+		}
+	}
+	for index := range report.Damages {
+		damage := &report.Damages[index]
+		for _, dataShard := range c.shards[1:] {
+			damage.CollectionName = cmp.Or(damage.CollectionName, dataShard.catalog.GetCollectionName(damage.Collection.Reference.ID))
+		}
+	}
+	return report, nil
 }
 
 func (c *clusterImage) IsTenantDeleted(incarnation uint64) bool { return !c.incarnations[incarnation] }
@@ -141,5 +165,5 @@ func (c *clusterImage) IsDatabaseDeleted(id collection.DatabaseID) bool {
 }
 
 func (c *clusterImage) IsCollectionDeleted(spec *shard.CollectionSpec) bool {
-	return c.shards[shard.SelectShard(spec.Reference.ID, len(c.shards)-1)].collections.IsCollectionDeleted(spec)
+	return c.omitted[spec.Reference.ID] || c.shards[shard.SelectShard(spec.Reference.ID, len(c.shards)-1)].collections.IsCollectionDeleted(spec)
 }

@@ -30,11 +30,26 @@ type RestoreResult struct {
 	TenantCount, CollectionCount int
 	// SegmentBytes is the size of the segments that were verified in the destination.
 	SegmentBytes int64
+	// Omitted holds one damage of each collection that the new cluster lacks.
+	Omitted []verify.Damage
 }
+
+// DamagePolicy is what a restore does with a collection that has a damaged segment.
+type DamagePolicy bool
+
+// The damage policies.
+const (
+	FailOnDamage DamagePolicy = false
+	// OmitDamaged omits the whole collection, because its other segments alone could hold deleted records.
+	OmitDamaged DamagePolicy = true
+)
+
+// ErrDamagedSegment is a failure that OmitDamaged avoids.
+var ErrDamagedSegment = errors.New("a segment is damaged; --skip-damaged restores all other collections into an empty destination")
 
 // Restore fills the empty destination with a backup of source. Log nodes that found a cluster on
 // destination start with that state, and refuse to start after a failed Restore.
-func Restore(ctx context.Context, source, destination objectstore.Store, manifest *Manifest) (result RestoreResult, _ error) {
+func Restore(ctx context.Context, source, destination objectstore.Store, manifest *Manifest, policy DamagePolicy) (result RestoreResult, _ error) {
 	existing, err := destination.ListObjects(ctx, "", "", 1)
 	if err != nil {
 		return result, fmt.Errorf("list the destination: %w", err)
@@ -50,6 +65,11 @@ func Restore(ctx context.Context, source, destination objectstore.Store, manifes
 	if err != nil {
 		return result, err
 	}
+	if policy == OmitDamaged {
+		if result.Omitted, err = image.omitDamagedCollections(ctx, source); err != nil {
+			return result, err
+		}
+	}
 	result.TenantCount = len(image.incarnations)
 	// The source issues far fewer than one epoch per microsecond, so no key of it or of another restore is reused.
 	minEpoch := collection.FencingEpoch(time.Now().UnixMicro())
@@ -62,7 +82,7 @@ func Restore(ctx context.Context, source, destination objectstore.Store, manifes
 				return result, fmt.Errorf("copy the records of shard=%d: %w", index, err)
 			}
 			report, err := verify.CheckCollections(ctx, destination, collections.ListCollections())
-			if err = cmp.Or(err, report.GetError()); err != nil {
+			if err = cmp.Or(err, markDamage(report.GetError())); err != nil {
 				return result, err
 			}
 			result.CollectionCount, result.SegmentBytes = result.CollectionCount+report.CollectionCount, result.SegmentBytes+report.SegmentBytes
@@ -76,15 +96,40 @@ func Restore(ctx context.Context, source, destination objectstore.Store, manifes
 	return result, putDocument(ctx, destination, initialStateKey, state)
 }
 
+func markDamage(err error) error {
+	if verify.IsDamage(err) {
+		return fmt.Errorf("%w: %w", ErrDamagedSegment, err)
+	}
+	return err
+}
+
+func (c *clusterImage) omitDamagedCollections(ctx context.Context, source objectstore.Store) (omitted []verify.Damage, _ error) {
+	report, err := c.checkSegments(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	for _, damage := range report.Damages {
+		if id := damage.Collection.Reference.ID; !c.omitted[id] {
+			c.omitted[id], omitted = true, append(omitted, damage)
+		}
+	}
+	return omitted, c.applyDeletions()
+}
+
 // copyRecords copies the blobs of the manifests, and writes the uncompacted records as new blobs.
 func (s *shardImage) copyRecords(ctx context.Context, source, destination objectstore.Store, entries File) error {
 	copies, copyContext := errgroup.WithContext(ctx)
 	copies.SetLimit(copyConcurrency)
+	segmentsByBlob := map[collection.ObjectID][]collection.Segment{}
+	for _, info := range s.collections.ListCollections() {
+		for _, entry := range info.Manifest.Segments {
+			segmentsByBlob[entry.Object] = append(segmentsByBlob[entry.Object], entry)
+		}
+	}
 	for id, size := range s.collections.ListBlobs() {
 		copies.Go(func() error {
 			blob := objectstore.NewBlobWriter(copyContext, destination, id.FormatKey())
-			_, err := copyBlob(copyContext, source, id.FormatKey(), int64(size), blob)
-			return cmp.Or(err, blob.Close())
+			return cmp.Or(copyLiveSegments(copyContext, source, segmentsByBlob[id], size, blob), blob.Close())
 		})
 	}
 	if err := copies.Wait(); err != nil {
@@ -141,14 +186,10 @@ func Verify(ctx context.Context, store objectstore.Store, manifest *Manifest) (r
 	if err != nil {
 		return report, err
 	}
-	for index, dataShard := range image.shards[1:] {
-		if err := manifest.Checkpoints[index+1].Entries.downloadContent(ctx, store, io.Discard); err != nil {
-			return report, err
-		}
-		shardReport, err := verify.CheckCollections(ctx, store, dataShard.collections.ListCollections())
-		if report.AddReport(shardReport); err != nil {
+	for _, checkpoint := range manifest.Checkpoints[1:] {
+		if err := checkpoint.Entries.downloadContent(ctx, store, io.Discard); err != nil {
 			return report, err
 		}
 	}
-	return report, nil
+	return image.checkSegments(ctx, store)
 }

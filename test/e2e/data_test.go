@@ -101,4 +101,10 @@ func TestRestoreAfterLaterMergesAndDeletions(t *testing.T) {
 	}
 	restored.startSupervisor("--compactors=0")
 	requireFailure(t, "DAMAGED collection small", "verify", "--data-dir", restored.dataDirectory)
+	requireFailure(t, "was written, but the object store is damaged", "backup", "create", "--data-dir", restored.dataDirectory)
+	requireFailure(t, "--skip-damaged restores", "restore", "--from-data-dir", restored.dataDirectory, "--backup=latest", "--data-dir", t.TempDir())
+	output := requireCommand(t, "restore", "--from-data-dir", restored.dataDirectory, "--backup=latest", "--data-dir", t.TempDir(), "--skip-damaged")
+	if !strings.Contains(output, "OMITTED collection small") {
+		t.Fatalf("output of the partial restore:\n%s", output)
+	}
 }

@@ -34,8 +34,10 @@ const (
 // Damage is a segment that is missing or fails its checksum.
 type Damage struct {
 	Collection shard.CollectionSpec
-	Segment    collection.Segment
-	Err        error
+	// CollectionName is empty unless the caller of the check sets it.
+	CollectionName string
+	Segment        collection.Segment
+	Err            error
 }
 
 // Report is the result of a check.
@@ -157,7 +159,7 @@ func CheckCollections(ctx context.Context, store objectstore.Store, infos []shar
 			defer mutex.Unlock()
 			for _, checked := range run {
 				report.SegmentBytes += int64(checked.Segment.Length)
-				if isDamage(checked.Err) {
+				if IsDamage(checked.Err) {
 					report.Damages = append(report.Damages, checked)
 				} else {
 					err = cmp.Or(err, checked.Err)
@@ -170,7 +172,8 @@ func CheckCollections(ctx context.Context, store objectstore.Store, infos []shar
 	return report, err
 }
 
-func isDamage(err error) bool {
+// IsDamage reports whether a read found a missing or corrupt object, as opposed to an unavailable store.
+func IsDamage(err error) bool {
 	coded, isCoded := errors.AsType[*errcode.Error](err)
 	return isCoded && (coded.Code == errcode.NotFound || coded.Code == errcode.Corruption)
 }
@@ -187,7 +190,7 @@ func checkRun(ctx context.Context, store objectstore.Store, run []Damage) {
 	}
 	data := make([]byte, last.Position+last.Length-first.Position)
 	err := objectstore.ReadBlobRange(ctx, store, key, int64(first.Position), data)
-	if len(run) > 1 && isDamage(err) {
+	if len(run) > 1 && IsDamage(err) {
 		// The blob may be truncated or lack one part, which leaves some of the segments intact.
 		checkRun(ctx, store, run[:len(run)/2])
 		checkRun(ctx, store, run[len(run)/2:])

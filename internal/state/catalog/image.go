@@ -25,6 +25,14 @@ func NewImage() *Image {
 	return &Image{Machine: m, machine: m}
 }
 
+// GetCollectionName returns an empty name if the catalog lacks id.
+func (i *Image) GetCollectionName(id collection.ID) string {
+	if stored := i.machine.findEntryByID(id); stored != nil {
+		return stored.name
+	}
+	return ""
+}
+
 // Deletions reports what the other checkpoints of a backup have deleted.
 type Deletions interface {
 	IsTenantDeleted(incarnation uint64) bool
