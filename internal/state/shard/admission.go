@@ -56,7 +56,10 @@ type writerState struct {
 	waitingBytes  uint64
 }
 
-type admissionState struct {
+// admitter implements statemachine.Admitter. It only reads the registry, and its own state is not replicated.
+type admitter struct {
+	*registry
+	config  *Config
 	metrics *metrics
 
 	mutex   sync.Mutex // guards the fields below
@@ -75,27 +78,27 @@ type limitUsage struct {
 func (u limitUsage) getShare() float64 { return u.used / u.size }
 
 // findTightestLimit returns the limit of the collection or tenant that is closest to being exceeded.
-func (m *machine) findTightestLimit(c *collectionState, pending logSize, requestBytes uint64, isDelete bool, diskUsage float64) limitUsage {
+func (a *admitter) findTightestLimit(c *collectionState, pending logSize, requestBytes uint64, isDelete bool, diskUsage float64) limitUsage {
 	headroom := 1.0
 	if isDelete {
 		headroom = deleteHeadroom
 	}
 	backlog, tenant := c.getBacklog().addSize(pending), c.getDatabase().tenant
 	tenantBytes := tenant.logBytes + uint64(tenant.inFlightBytes.Load()) + requestBytes
-	tightest := limitUsage{"backlog_records", float64(backlog.records), headroom * float64(m.config.MaxBacklogRecords)}
+	tightest := limitUsage{"backlog_records", float64(backlog.records), headroom * float64(a.config.MaxBacklogRecords)}
 	disk := limitUsage{"wal_usage", diskUsage, maxDiskUsage}
 	switch {
 	case isDelete:
 		disk.size = deleteDiskUsage
-	case 4*tenant.logBytes >= m.logBytes && tenant.logBytes >= uint64(m.config.LargeBytes):
+	case 4*tenant.logBytes >= a.logBytes && tenant.logBytes >= uint64(a.config.LargeBytes):
 		disk.size = offenderDiskUsage
 	}
 	if disk.size != offenderDiskUsage && disk.used <= disk.size {
 		disk.used = 0 // Only the offender is paced.
 	}
 	for _, usage := range [...]limitUsage{
-		{"backlog_bytes", float64(backlog.bytes), headroom * float64(m.config.MaxBacklogBytes)},
-		{"tenant_log_bytes", float64(tenantBytes), headroom * float64(m.config.MaxTenantLogBytes)},
+		{"backlog_bytes", float64(backlog.bytes), headroom * float64(a.config.MaxBacklogBytes)},
+		{"tenant_log_bytes", float64(tenantBytes), headroom * float64(a.config.MaxTenantLogBytes)},
 		disk,
 	} {
 		if usage.getShare() > tightest.getShare() {
@@ -106,37 +109,37 @@ func (m *machine) findTightestLimit(c *collectionState, pending logSize, request
 }
 
 // checkLocks stops a write to a collection whose deletion may be committed. c may be nil.
-func (m *machine) checkLocks(c *collectionState, now statemachine.Time) (statemachine.Admission, error) {
-	if m.locks.IsEmpty() || c == nil {
+func (a *admitter) checkLocks(c *collectionState, now statemachine.Time) (statemachine.Admission, error) {
+	if a.locks.IsEmpty() || c == nil {
 		return statemachine.Admission{}, nil
 	}
 	database := c.getDatabase()
-	return m.locks.AdmitWrite(now, deletelock.Target{ID: c.id}, deletelock.Target{ID: database.id}, deletelock.Target{Tenant: database.tenant.name})
+	return a.locks.AdmitWrite(now, deletelock.Target{ID: c.id}, deletelock.Target{ID: database.id}, deletelock.Target{Tenant: database.tenant.name})
 }
 
 // Admit implements statemachine.Admitter. Only appends are limited.
-func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+func (a *admitter) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
 	switch kind := command.Kind; {
 	case isAppend(kind):
-		return m.admitAppend(command, nil, log)
+		return a.admitAppend(command, nil, log)
 	case kind == commandAppendConditional || kind == commandAppendConditionalChunk:
-		return m.admitConditionalAppend(command, log)
+		return a.admitConditionalAppend(command, log)
 	case kind == commandPrepareAppend:
-		return m.admitPreparation(command)
+		return a.admitPreparation(command)
 	case kind == commandNoOperation && len(command.Body) == len(collection.ID{}):
-		return m.checkLocks(m.findVisible(collection.ID(command.Body)), command.Time)
+		return a.checkLocks(a.findVisible(collection.ID(command.Body)), command.Time)
 	default:
 		return statemachine.Admission{}, nil
 	}
 }
 
 // admitAppend gets a nil condition for an unconditional append.
-func (m *machine) admitAppend(command *statemachine.Command, condition *AppendCondition, log statemachine.LogStatus) (statemachine.Admission, error) {
-	decoded, err := m.decodeAppend(command)
+func (a *admitter) admitAppend(command *statemachine.Command, condition *AppendCondition, log statemachine.LogStatus) (statemachine.Admission, error) {
+	decoded, err := a.decodeAppend(command)
 	if err != nil {
 		return statemachine.Admission{}, err
 	}
-	if admission, err := m.checkLocks(decoded.target, command.Time); admission.Retry || err != nil {
+	if admission, err := a.checkLocks(decoded.target, command.Time); admission.Retry || err != nil {
 		return admission, err
 	}
 	// The first chunk of an upload is checked like the whole batch, so that a refused write uses no log space.
@@ -144,79 +147,79 @@ func (m *machine) admitAppend(command *statemachine.Command, condition *AppendCo
 		return statemachine.Admission{}, nil
 	}
 	size := logSize{uint64(decoded.batch.GetOffsetCount()), uint64(decoded.batchLength)}
-	if maxBytes := min(m.config.MaxBacklogBytes, m.config.MaxTenantLogBytes); size.records > uint64(m.config.MaxBacklogRecords) || size.bytes > uint64(maxBytes) {
+	if maxBytes := min(a.config.MaxBacklogBytes, a.config.MaxTenantLogBytes); size.records > uint64(a.config.MaxBacklogRecords) || size.bytes > uint64(maxBytes) {
 		return statemachine.Admission{}, errcode.Errorf(errcode.TooLarge,
 			"a write of %d records and %d bytes exceeds the backlog limit of %d records and %d bytes",
-			size.records, size.bytes, m.config.MaxBacklogRecords, maxBytes)
+			size.records, size.bytes, a.config.MaxBacklogRecords, maxBytes)
 	}
 	if decoded.target.hasOversizedMetadata && !decoded.isChecked && record.GetEffect(decoded.batch.Operation, true) == record.EffectReplace {
 		return statemachine.Admission{}, errcode.Errorf(errcode.CheckRequired,
 			"collection_id=%s has a record with more than %d bytes of metadata", decoded.target.id, record.MaxMetadataBytes)
 	}
 	isDelete := decoded.batch.Operation == record.OperationDelete || decoded.batch.Operation == record.OperationDeleteWhere
-	id, tenant, state := decoded.target.id, decoded.target.getDatabase().tenant, &m.admission
+	id, tenant := decoded.target.id, decoded.target.getDatabase().tenant
 
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	writer := state.writers[id]
-	if admission, err := state.reservations.checkAppend(decoded.target, &writer, condition, command.Time); admission.Retry || err != nil {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	writer := a.writers[id]
+	if admission, err := a.reservations.checkAppend(decoded.target, &writer, condition, command.Time); admission.Retry || err != nil {
 		return admission, err
 	}
-	limit := m.findTightestLimit(decoded.target, writer.inFlight.addSize(size), size.bytes, isDelete, log.DiskUsage)
+	limit := a.findTightestLimit(decoded.target, writer.inFlight.addSize(size), size.bytes, isDelete, log.DiskUsage)
 	if limit.getShare() > 1 {
-		return state.blockAppendLocked(id, limit, size.bytes, command.Time)
+		return a.blockAppendLocked(id, limit, size.bytes, command.Time)
 	}
 	if writer.isBlocked && !isDelete {
 		writer.isBlocked = false
-		state.blockedCount--
+		a.blockedCount--
 	}
 	writer.inFlight = writer.inFlight.addSize(size)
 	tenant.inFlightBytes.Add(int64(size.bytes))
 	var delay time.Duration
 	if decoded.isFinal() {
-		delay = m.getPacingDelay(writer.inFlight.records, limit.getShare())
+		delay = a.getPacingDelay(writer.inFlight.records, limit.getShare())
 	}
 	if delay > 0 {
-		state.metrics.pacingSeconds.Add(delay.Seconds())
+		a.metrics.pacingSeconds.Add(delay.Seconds())
 		writer.pacingEndTime = max(writer.pacingEndTime, command.Time+statemachine.Time(delay+time.Millisecond))
 	}
 	if writer.hasConditionalAppend = condition != nil; condition != nil {
-		state.reservations.recordAdmission(&decoded, condition, command.Time)
+		a.reservations.recordAdmission(&decoded, condition, command.Time)
 	}
-	state.storeWriterLocked(id, writer)
-	return statemachine.Admission{Delay: delay, Release: func() { state.releaseAppend(id, tenant, size) }}, nil
+	a.storeWriterLocked(id, writer)
+	return statemachine.Admission{Delay: delay, Release: func() { a.releaseAppend(id, tenant, size) }}, nil
 }
 
 // getPacingDelay is a proportional controller: a writer settles at the share where it matches the drain rate.
 // recordCount includes the other appends in flight, so the resulting rate does not depend on the number of writers.
-func (m *machine) getPacingDelay(recordCount uint64, share float64) time.Duration {
+func (a *admitter) getPacingDelay(recordCount uint64, share float64) time.Duration {
 	if share <= pacingThreshold {
 		return 0
 	}
 	pressure := (share - pacingThreshold) / (1 - pacingThreshold)
-	delayAtLimit := max(time.Duration(recordCount)*pacedRecordDelay, 2*time.Duration(m.config.getIndexingTime(recordCount)))
+	delayAtLimit := max(time.Duration(recordCount)*pacedRecordDelay, 2*time.Duration(a.config.getIndexingTime(recordCount)))
 	return min(time.Duration(pressure*pressure*float64(delayAtLimit)), maxPacingDelay)
 }
 
-func (s *admissionState) blockAppendLocked(id collection.ID, limit limitUsage, byteCount uint64, now statemachine.Time) (statemachine.Admission, error) {
-	if s.blockedCount >= maxBlockedWriters {
-		s.forgetBlockedWritersLocked()
+func (a *admitter) blockAppendLocked(id collection.ID, limit limitUsage, byteCount uint64, now statemachine.Time) (statemachine.Admission, error) {
+	if a.blockedCount >= maxBlockedWriters {
+		a.forgetBlockedWritersLocked()
 	}
-	writer := s.writers[id]
+	writer := a.writers[id]
 	if !writer.isBlocked {
 		writer.isBlocked, writer.blockedTime = true, now
-		s.blockedCount++
+		a.blockedCount++
 	}
 	if now-writer.intervalStart >= statemachine.Time(waitPollInterval) {
 		writer.intervalStart, writer.waiterCount, writer.waitingBytes = now, 0, 0
 	}
 	hasRoom := writer.waiterCount < maxWaiters && writer.waitingBytes < maxWaitingBytes
 	writer.waiterCount, writer.waitingBytes = writer.waiterCount+1, writer.waitingBytes+byteCount
-	s.writers[id] = writer
+	a.writers[id] = writer
 	if hasRoom && now-writer.blockedTime < maxWaitTime {
 		return statemachine.Admission{Delay: waitPollInterval, Retry: true}, nil
 	}
-	s.metrics.refusedAppends.WithLabelValues(limit.name).Inc()
+	a.metrics.refusedAppends.WithLabelValues(limit.name).Inc()
 	return statemachine.Admission{}, &errcode.Error{
 		Code: errcode.Overloaded, RetryAfter: refusalRetryAfter,
 		Message: fmt.Sprintf("Collection [%s] is waiting for compaction: this write would bring %s to %.10g, above the limit of %.10g",
@@ -224,28 +227,28 @@ func (s *admissionState) blockAppendLocked(id collection.ID, limit limitUsage, b
 	}
 }
 
-func (s *admissionState) forgetBlockedWritersLocked() {
-	for id, writer := range s.writers {
+func (a *admitter) forgetBlockedWritersLocked() {
+	for id, writer := range a.writers {
 		writer.isBlocked = false
-		s.storeWriterLocked(id, writer)
+		a.storeWriterLocked(id, writer)
 	}
-	s.blockedCount = 0
+	a.blockedCount = 0
 }
 
-func (s *admissionState) storeWriterLocked(id collection.ID, writer writerState) {
+func (a *admitter) storeWriterLocked(id collection.ID, writer writerState) {
 	if writer.isBlocked || writer.inFlight.bytes > 0 {
-		s.writers[id] = writer
+		a.writers[id] = writer
 	} else {
-		delete(s.writers, id)
+		delete(a.writers, id)
 	}
 }
 
-func (s *admissionState) releaseAppend(id collection.ID, tenant *tenantState, size logSize) {
+func (a *admitter) releaseAppend(id collection.ID, tenant *tenantState, size logSize) {
 	tenant.inFlightBytes.Add(-int64(size.bytes))
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	writer := s.writers[id]
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	writer := a.writers[id]
 	writer.inFlight = logSize{writer.inFlight.records - size.records, writer.inFlight.bytes - size.bytes}
 	writer.hasConditionalAppend = false
-	s.storeWriterLocked(id, writer)
+	a.storeWriterLocked(id, writer)
 }

@@ -70,17 +70,17 @@ type changeSet struct {
 	deletions          []uint64
 }
 
-func (m *machine) markCollection(c *collectionState) {
+func (r *registry) markCollection(c *collectionState) {
 	if !c.isDirty {
 		c.isDirty = true
-		m.changes.collections = append(m.changes.collections, c.slot)
+		r.changes.collections = append(r.changes.collections, c.slot)
 	}
 }
 
-func (m *machine) markTenant(tenant *tenantState) {
+func (r *registry) markTenant(tenant *tenantState) {
 	if !tenant.isDirty {
 		tenant.isDirty = true
-		m.changes.tenants = append(m.changes.tenants, tenant)
+		r.changes.tenants = append(r.changes.tenants, tenant)
 	}
 }
 
@@ -101,8 +101,8 @@ func encodeRecord(stored any) []byte {
 
 // WriteChanges implements statemachine.Machine.
 func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
-	changes := m.changes
-	m.changes = changeSet{}
+	changes := *m.changes
+	*m.changes = changeSet{}
 	if changes.isHeaderDirty {
 		writer.SetKey([]byte{keyHeader}, encodeRecord(headerRecord{m.nextEpoch, m.deletions.firstSequence, m.recentCommits, m.feed.endPosition}))
 	}
@@ -135,21 +135,21 @@ func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
 	m.writeJobsAndObjects(writer, &changes)
 }
 
-func (m *machine) writeCollections(writer statemachine.ChangeWriter, changes *changeSet) {
+func (r *registry) writeCollections(writer statemachine.ChangeWriter, changes *changeSet) {
 	for _, id := range changes.removedCollections {
 		writer.DeleteKey(makeKey(keyCollection, id[:]))
-		if position, hasTombstone := m.tombstones.positions[id]; hasTombstone {
+		if position, hasTombstone := r.tombstones.positions[id]; hasTombstone {
 			writer.SetKey(makeKey(keyCollectionTombstone, id[:]), encodeRecord(position))
 		} else {
 			writer.DeleteKey(makeKey(keyCollectionTombstone, id[:]))
 		}
 	}
 	for _, catalog := range changes.catalogs {
-		writer.SetKey(makeNumberKey(keyCatalog, uint64(catalog)), encodeRecord(m.tombstones.finishedBefore[catalog]))
+		writer.SetKey(makeNumberKey(keyCatalog, uint64(catalog)), encodeRecord(r.tombstones.finishedBefore[catalog]))
 	}
 	var key, value []byte
 	for _, index := range changes.collections {
-		if c := m.collections.getSlot(index); c.isDirty {
+		if c := r.collections.getSlot(index); c.isDirty {
 			c.isDirty = false
 			key, value = append(append(key[:0], keyCollection), c.id[:]...), c.appendStored(value[:0])
 			writer.SetKey(key, value)
@@ -157,12 +157,12 @@ func (m *machine) writeCollections(writer statemachine.ChangeWriter, changes *ch
 	}
 }
 
-func (m *machine) writeJobsAndObjects(writer statemachine.ChangeWriter, changes *changeSet) {
+func (t *objectTable) writeJobsAndObjects(writer statemachine.ChangeWriter, changes *changeSet) {
 	for _, id := range changes.objects {
 		key := binary.BigEndian.AppendUint32(makeNumberKey(keyObject, uint64(id.Epoch)), id.Sequence)
-		if object := m.objects[id]; object != nil {
+		if object := t.objects[id]; object != nil {
 			stored := objectRecord{Size: object.size, CreateTime: object.createTime, DeadRowTime: object.deadRowTime, HasDeadBytes: object.hasDeadBytes}
-			if m.heldObjects[id] != nil {
+			if t.heldObjects[id] != nil {
 				stored.UnreferencedTime = &object.unreferencedTime
 			}
 			writer.SetKey(key, encodeRecord(stored))
@@ -171,15 +171,15 @@ func (m *machine) writeJobsAndObjects(writer statemachine.ChangeWriter, changes 
 		}
 	}
 	for _, epoch := range changes.jobs {
-		if job := m.jobs[epoch]; job != nil {
+		if job := t.jobs[epoch]; job != nil {
 			writer.SetKey(makeNumberKey(keyJob, uint64(epoch)), encodeRecord(job))
 		} else {
 			writer.DeleteKey(makeNumberKey(keyJob, uint64(epoch)))
 		}
 	}
 	for _, sequence := range changes.deletions {
-		if sequence >= m.deletions.firstSequence {
-			writer.SetKey(makeNumberKey(keyDeletion, sequence), encodeRecord(m.deletions.entries[sequence-m.deletions.firstSequence]))
+		if sequence >= t.deletions.firstSequence {
+			writer.SetKey(makeNumberKey(keyDeletion, sequence), encodeRecord(t.deletions.entries[sequence-t.deletions.firstSequence]))
 		} else {
 			writer.DeleteKey(makeNumberKey(keyDeletion, sequence))
 		}
@@ -280,15 +280,15 @@ func (m *machine) loadValue(keyType byte, identifier, value []byte) error {
 	}
 }
 
-func (m *machine) loadDatabase(id collection.DatabaseID, value []byte) error {
+func (r *registry) loadDatabase(id collection.DatabaseID, value []byte) error {
 	var stored databaseRecord
 	if err := wire.Unmarshal(value, &stored); err != nil {
 		return err
 	}
-	database := &databaseState{id: id, name: stored.Name, tenant: m.ensureTenant(stored.Tenant)}
-	m.insertDatabase(database)
-	if _, database.isDeleted = m.deletedDatabases[id]; database.isDeleted {
-		m.collections.drainingDatabases[id] = database
+	database := &databaseState{id: id, name: stored.Name, tenant: r.ensureTenant(stored.Tenant)}
+	r.insertDatabase(database)
+	if _, database.isDeleted = r.deletedDatabases[id]; database.isDeleted {
+		r.collections.drainingDatabases[id] = database
 	}
 	return nil
 }
@@ -348,15 +348,15 @@ func (m *machine) loadJob(epoch collection.FencingEpoch, value []byte) error {
 	return nil
 }
 
-func (m *machine) loadDeletion(value []byte) error {
+func (t *objectTable) loadDeletion(value []byte) error {
 	var entry deletionEntry
 	if err := wire.Unmarshal(value, &entry); err != nil {
 		return err
 	}
-	if object := m.objects[entry.Object]; entry.Scope == scopeBlob && (object == nil || object.referenceCount > 0) {
+	if object := t.objects[entry.Object]; entry.Scope == scopeBlob && (object == nil || object.referenceCount > 0) {
 		return errInconsistentKey
 	}
-	m.deletions.entries = append(m.deletions.entries, entry)
+	t.deletions.entries = append(t.deletions.entries, entry)
 	return nil
 }
 

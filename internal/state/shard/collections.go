@@ -8,9 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
-	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/slab"
-	"github.com/nerola/logvec/internal/state/deletelock"
 )
 
 const btreeDegree = 32
@@ -111,22 +109,6 @@ type collectionTable struct {
 	drainingDatabases map[collection.DatabaseID]*databaseState
 }
 
-func (m *machine) insertDatabase(database *databaseState) {
-	t := &m.collections
-	if last := len(t.freeDatabaseIndexes) - 1; last >= 0 {
-		database.index, t.freeDatabaseIndexes = t.freeDatabaseIndexes[last], t.freeDatabaseIndexes[:last]
-	} else {
-		database.index, t.databases = uint32(len(t.databases)), append(t.databases, nil)
-	}
-	t.databases[database.index], m.databases[database.id] = database, database
-}
-
-func (m *machine) removeDatabase(database *databaseState) {
-	t := &m.collections
-	t.databases[database.index], t.freeDatabaseIndexes = nil, append(t.freeDatabaseIndexes, database.index)
-	delete(m.databases, database.id)
-}
-
 func (t *collectionTable) initialize() {
 	t.slotCount = 1
 	t.drainingDatabases = map[collection.DatabaseID]*databaseState{}
@@ -182,156 +164,4 @@ func (t *collectionTable) removeCollection(c *collectionState) {
 	t.ordered.Delete(c.id)
 	t.freeSlots = append(t.freeSlots, c.slot)
 	*c = collectionState{}
-}
-
-func (m *machine) findVisible(id collection.ID) *collectionState {
-	if c := m.collections.findCollection(id); c != nil && c.isVisible() {
-		return c
-	}
-	return nil
-}
-
-// encodedReference is a collection.Reference that aliases a message.
-type encodedReference struct {
-	id               collection.ID
-	tenant, database []byte
-}
-
-func (m *machine) resolveReference(reference *encodedReference) (*collectionState, error) {
-	c := m.findVisible(reference.id)
-	if c == nil || c.getDatabase().name != string(reference.database) || c.getDatabase().tenant.name != string(reference.tenant) {
-		return nil, NewNotFoundError(reference.id)
-	}
-	return c, nil
-}
-
-// NewNotFoundError returns Chroma's error for a missing collection.
-func NewNotFoundError(id collection.ID) error {
-	return errcode.Errorf(errcode.NotFound, "Collection [%s] does not exist", id)
-}
-
-func (m *machine) ensureTenant(name string) *tenantState {
-	tenant := m.tenants[name]
-	if tenant == nil {
-		tenant = &tenantState{name: name}
-		m.tenants[name] = tenant
-	}
-	return tenant
-}
-
-func (m *machine) createCollection(spec CollectionSpec, _ statemachine.Time) (empty, error) {
-	reference := spec.Reference
-	if m.collections.findCollection(reference.ID) == nil && m.tombstones.isDeleted(&spec) {
-		return empty{}, NewNotFoundError(reference.ID)
-	}
-	if _, isDeleted := m.deletedDatabases[spec.DatabaseID]; isDeleted {
-		return empty{}, errcode.Errorf(errcode.NotFound, "Database [%s] does not exist", reference.Database)
-	}
-	database := m.databases[spec.DatabaseID]
-	if database != nil && (database.name != reference.Database || database.tenant.name != reference.Tenant) {
-		return empty{}, errcode.Errorf(errcode.InvalidArgument,
-			"create collection: database_id=%s is not database=%q of tenant=%q", spec.DatabaseID, reference.Database, reference.Tenant)
-	}
-	if c := m.collections.findCollection(reference.ID); c != nil {
-		if c.getDatabase() != database {
-			return empty{}, errcode.Errorf(errcode.AlreadyExists, "Collection [%s] already exists", reference.ID)
-		}
-		return empty{}, nil
-	}
-	if database == nil {
-		database = &databaseState{id: spec.DatabaseID, name: reference.Database, tenant: m.ensureTenant(reference.Tenant)}
-		m.insertDatabase(database)
-		m.changes.databases = append(m.changes.databases, database.id)
-	}
-	c := m.collections.insertCollection(reference.ID, database)
-	c.space = spec.Space
-	m.markCollection(c)
-	return empty{}, nil
-}
-
-// removeCollection releases the tail and the segments. Running jobs find the collection missing when they commit.
-func (m *machine) removeCollection(c *collectionState, now statemachine.Time) {
-	database := c.getDatabase()
-	m.addLogBytes(c, -int64(c.getTailSize(c.compactedOffset).bytes))
-	m.removeUploads(func(u upload) bool { return u.Collection == c.id })
-	m.replaceEntries(c, c.getEntries(), nil, now)
-	for queue := range queueCount {
-		m.setQueueKey(c, queue, notQueued)
-	}
-	m.collections.removeCollection(c)
-	m.releaseDatabase(database)
-}
-
-// deleteDatabase hides the collections of a database in constant time. Maintenance removes them.
-func (m *machine) deleteDatabase(id collection.DatabaseID, _ statemachine.Time) (empty, error) {
-	m.deletedDatabases[id] = struct{}{}
-	m.locks.RemoveLock(deletelock.Target{ID: id})
-	m.changes.databases = append(m.changes.databases, id)
-	if database := m.databases[id]; database != nil {
-		database.isDeleted = true
-		m.collections.drainingDatabases[id] = database
-		m.releaseDatabase(database)
-	}
-	return empty{}, nil
-}
-
-func (m *machine) releaseDatabase(database *databaseState) {
-	if database.isDeleted && database.firstSlot == 0 {
-		m.removeDatabase(database)
-		delete(m.collections.drainingDatabases, database.id)
-		m.changes.databases = append(m.changes.databases, database.id)
-	}
-}
-
-func (m *machine) describeCollections(references []collection.Reference, _ *statemachine.Query) ([]Description, error) {
-	descriptions := make([]Description, len(references))
-	for index, reference := range references {
-		c, err := m.resolveReference(&encodedReference{reference.ID, []byte(reference.Tenant), []byte(reference.Database)})
-		if err == nil {
-			descriptions[index] = Description{
-				Exists: true, Space: c.space, Dimension: int(c.dimension), Version: c.version,
-				HeadOffset: c.headOffset, CompactedOffset: c.compactedOffset, BacklogRecords: c.getBacklog().records,
-				StoredBytes:        c.segmentBytes + c.getTailSize(c.compactedOffset).bytes,
-				CanRequestIndexing: c.deltaSize.records > 0 && !c.isIndexingRequested,
-			}
-		}
-	}
-	return descriptions, nil
-}
-
-func (m *machine) getUsage(tenantName string, _ *statemachine.Query) (Usage, error) {
-	if tenant := m.tenants[tenantName]; tenant != nil {
-		return tenant.usage, nil
-	}
-	return Usage{}, nil
-}
-
-// maxPageLength bounds the time for which a scan holds the machine's lock.
-const maxPageLength = 1024
-
-type pageRequest struct {
-	After collection.ID
-	Limit int
-}
-
-type pageEntry struct {
-	Spec       CollectionSpec
-	Dimension  int
-	HeadOffset collection.Offset
-	Manifest   []byte
-}
-
-func (m *machine) scanCollections(request pageRequest, _ *statemachine.Query) ([]pageEntry, error) {
-	var page []pageEntry
-	m.collections.ordered.AscendGreaterOrEqual(request.After, func(id collection.ID) bool {
-		if c := m.findVisible(id); c != nil && id != request.After {
-			reference := collection.Reference{Tenant: c.getDatabase().tenant.name, Database: c.getDatabase().name, ID: id}
-			page = append(page, pageEntry{
-				Spec:      CollectionSpec{Reference: reference, DatabaseID: c.getDatabase().id, Space: c.space},
-				Dimension: int(c.dimension), HeadOffset: c.headOffset, Manifest: c.appendManifest(nil),
-			})
-		}
-		return len(page) < min(request.Limit, maxPageLength)
-	})
-	return page, nil
 }

@@ -61,49 +61,48 @@ func (c *Client) AppendIfUnchanged(ctx context.Context, reference collection.Ref
 	return err
 }
 
-func (m *machine) admitConditionalAppend(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+func (a *admitter) admitConditionalAppend(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
 	const conditionBytes = 16
 	reader := wire.NewReader(command.Body)
 	ordinary := statemachine.Command{Kind: commandAppend, Body: reader.ReadFixed(max(0, len(command.Body)-conditionBytes)), Time: command.Time}
 	if command.Kind == commandAppendConditionalChunk {
 		ordinary.Kind = commandAppendChunk
 	}
-	admission, err := m.admitAppend(&ordinary, &AppendCondition{reader.ReadUint64(), collection.Offset(reader.ReadUint64())}, log)
+	admission, err := a.admitAppend(&ordinary, &AppendCondition{reader.ReadUint64(), collection.Offset(reader.ReadUint64())}, log)
 	if err == nil && !admission.Retry {
 		*command = ordinary
 	}
 	return admission, err
 }
 
-func (m *machine) resolvePrepareRequest(request *prepareRequest) (*collectionState, error) {
+func (r *registry) resolvePrepareRequest(request *prepareRequest) (*collectionState, error) {
 	reference := &request.Reference
-	return m.resolveReference(&encodedReference{id: reference.ID, tenant: []byte(reference.Tenant), database: []byte(reference.Database)})
+	return r.resolveReference(&encodedReference{id: reference.ID, tenant: []byte(reference.Tenant), database: []byte(reference.Database)})
 }
 
-func (m *machine) prepareAppend(request prepareRequest, _ statemachine.Time) (collection.Offset, error) {
-	c, err := m.resolvePrepareRequest(&request)
+func (r *registry) prepareAppend(request prepareRequest, _ statemachine.Time) (collection.Offset, error) {
+	c, err := r.resolvePrepareRequest(&request)
 	if err != nil {
 		return 0, err
 	}
 	return c.headOffset, nil
 }
 
-func (m *machine) admitPreparation(command *statemachine.Command) (statemachine.Admission, error) {
+func (a *admitter) admitPreparation(command *statemachine.Command) (statemachine.Admission, error) {
 	var request prepareRequest
 	if err := decodeRequest(command.Body, &request); err != nil {
 		return statemachine.Admission{}, err
 	}
-	c, err := m.resolvePrepareRequest(&request)
+	c, err := a.resolvePrepareRequest(&request)
 	if err != nil {
 		return statemachine.Admission{}, err
 	}
-	if admission, err := m.checkLocks(c, command.Time); admission.Retry || err != nil || request.Reservation <= 0 {
+	if admission, err := a.checkLocks(c, command.Time); admission.Retry || err != nil || request.Reservation <= 0 {
 		return admission, err
 	}
-	state := &m.admission
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	return state.reservations.reserveCollection(&request, state.writers[c.id].pacingEndTime, command.Time), nil
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.reservations.reserveCollection(&request, a.writers[c.id].pacingEndTime, command.Time), nil
 }
 
 type reservation struct {

@@ -32,13 +32,14 @@ type FeedPosition uint64
 type segmentFeed struct {
 	records     []byte
 	endPosition FeedPosition
+	changes     *changeSet
 }
 
 // extendFeed installs records, which is feed.records plus one record.
-func (m *machine) extendFeed(records []byte) {
-	m.feed.endPosition += FeedPosition(len(records) - len(m.feed.records))
-	m.feed.records = records[max(0, len(records)-maxFeedBytes):]
-	m.changes.isHeaderDirty = true
+func (f *segmentFeed) extendFeed(records []byte) {
+	f.endPosition += FeedPosition(len(records) - len(f.records))
+	f.records = records[max(0, len(records)-maxFeedBytes):]
+	f.changes.isHeaderDirty = true
 }
 
 func appendSegmentRecord(destination []byte, c *collectionState, added, removed []byte) []byte {
@@ -47,7 +48,7 @@ func appendSegmentRecord(destination []byte, c *collectionState, added, removed 
 }
 
 // publishChange reports an entry as removed only once no partition refers to its bytes.
-func (m *machine) publishChange(c *collectionState, oldEntries, entries []manifestEntry) {
+func (f *segmentFeed) publishChange(c *collectionState, oldEntries, entries []manifestEntry) {
 	var addedBuffer, removedBuffer [256]byte
 	added, removed := addedBuffer[:0], removedBuffer[:0]
 	for index := range entries {
@@ -63,12 +64,12 @@ func (m *machine) publishChange(c *collectionState, oldEntries, entries []manife
 		}
 	}
 	if len(added)+len(removed) > 0 {
-		m.extendFeed(appendSegmentRecord(m.feed.records, c, added, removed))
+		f.extendFeed(appendSegmentRecord(f.records, c, added, removed))
 	}
 }
 
-func (m *machine) publishDeletedBlob(id collection.ObjectID) {
-	m.extendFeed(wire.AppendUvarint(wire.AppendUvarint(append(m.feed.records, feedDeletedBlob), uint64(id.Epoch)), uint64(id.Sequence)))
+func (f *segmentFeed) publishDeletedBlob(id collection.ObjectID) {
+	f.extendFeed(wire.AppendUvarint(wire.AppendUvarint(append(f.records, feedDeletedBlob), uint64(id.Epoch)), uint64(id.Sequence)))
 }
 
 type feedReply struct {
@@ -93,10 +94,10 @@ type segmentPage struct {
 	IsLast  bool
 }
 
-func (m *machine) readSegmentPage(after collection.ID, _ *statemachine.Query) (segmentPage, error) {
+func (r *registry) readSegmentPage(after collection.ID, _ *statemachine.Query) (segmentPage, error) {
 	page, visitedCount := segmentPage{IsLast: true}, 0
-	m.collections.ordered.AscendGreaterOrEqual(after, func(id collection.ID) bool {
-		if c := m.findVisible(id); c != nil && id != after && c.compactedOffset > 0 {
+	r.collections.ordered.AscendGreaterOrEqual(after, func(id collection.ID) bool {
+		if c := r.findVisible(id); c != nil && id != after && c.compactedOffset > 0 {
 			page.Records = appendSegmentRecord(page.Records, c, c.getEncodedEntries(), nil)
 		}
 		visitedCount++

@@ -13,7 +13,7 @@ import (
 
 // A hold is a reference (I6) to every blob that a manifest referred to at any time between OpenHold and
 // SealHold. A backup or an export reads the shard's state between the two. A held blob stays in
-// machine.objects, so the orphan sweep ignores it, and enters the deletion queue with its last hold's release.
+// objectTable.objects, so the orphan sweep ignores it, and enters the deletion queue with its last hold's release.
 
 // HoldID identifies a hold. The caller never reuses one.
 type HoldID uint64
@@ -28,55 +28,55 @@ type holdRecord struct {
 func IsHoldKey(key []byte) bool { return bytes.Equal(key, []byte{keyHolds}) }
 
 // isHeld applies to a blob that lost its last manifest reference at object.unreferencedTime.
-func (m *machine) isHeld(object *objectState) bool {
-	return slices.ContainsFunc(m.holds, func(hold holdRecord) bool {
+func (t *objectTable) isHeld(object *objectState) bool {
+	return slices.ContainsFunc(t.holds, func(hold holdRecord) bool {
 		return hold.OpenTime <= object.unreferencedTime && (!hold.IsSealed || object.createTime <= hold.SealTime)
 	})
 }
 
 // retireObject moves a blob that no manifest refers to into the held set or into the deletion queue.
-func (m *machine) retireObject(object *objectState, now statemachine.Time) {
-	if object.unreferencedTime = now; m.isHeld(object) {
-		m.heldObjects[object.id] = object
-		m.changes.objects = append(m.changes.objects, object.id)
+func (t *objectTable) retireObject(object *objectState, now statemachine.Time) {
+	if object.unreferencedTime = now; t.isHeld(object) {
+		t.heldObjects[object.id] = object
+		t.changes.objects = append(t.changes.objects, object.id)
 	} else {
-		m.queueDeletion(deletionEntry{Scope: scopeBlob, Object: object.id}, now)
+		t.queueDeletion(deletionEntry{Scope: scopeBlob, Object: object.id}, now)
 	}
 }
 
-func (m *machine) findHold(id HoldID) int {
-	return slices.IndexFunc(m.holds, func(hold holdRecord) bool { return hold.ID == id })
+func (t *objectTable) findHold(id HoldID) int {
+	return slices.IndexFunc(t.holds, func(hold holdRecord) bool { return hold.ID == id })
 }
 
-func (m *machine) openHold(id HoldID, command *statemachine.Command) statemachine.RaftIndex {
-	if m.findHold(id) < 0 {
-		m.holds, m.changes.areHoldsDirty = append(m.holds, holdRecord{ID: id, OpenTime: command.Time}), true
+func (t *objectTable) openHold(id HoldID, command *statemachine.Command) statemachine.RaftIndex {
+	if t.findHold(id) < 0 {
+		t.holds, t.changes.areHoldsDirty = append(t.holds, holdRecord{ID: id, OpenTime: command.Time}), true
 	}
 	return command.Location.Index
 }
 
-func (m *machine) sealHold(id HoldID, now statemachine.Time) (empty, error) {
-	index := m.findHold(id)
+func (t *objectTable) sealHold(id HoldID, now statemachine.Time) (empty, error) {
+	index := t.findHold(id)
 	if index < 0 {
-		return empty{}, errcode.Errorf(errcode.Fenced, "hold_id=%d of shard=%d was released", id, m.shardID)
+		return empty{}, errcode.Errorf(errcode.Fenced, "hold_id=%d of shard=%d was released", id, t.shardID)
 	}
-	if hold := &m.holds[index]; !hold.IsSealed {
-		hold.SealTime, hold.IsSealed, m.changes.areHoldsDirty = now, true, true
+	if hold := &t.holds[index]; !hold.IsSealed {
+		hold.SealTime, hold.IsSealed, t.changes.areHoldsDirty = now, true, true
 	}
 	return empty{}, nil
 }
 
-func (m *machine) releaseHolds(ids []HoldID, now statemachine.Time) (empty, error) {
-	m.holds = slices.DeleteFunc(m.holds, func(hold holdRecord) bool { return slices.Contains(ids, hold.ID) })
-	m.changes.areHoldsDirty = true
-	released := slices.DeleteFunc(slices.Collect(maps.Values(m.heldObjects)), m.isHeld)
+func (t *objectTable) releaseHolds(ids []HoldID, now statemachine.Time) (empty, error) {
+	t.holds = slices.DeleteFunc(t.holds, func(hold holdRecord) bool { return slices.Contains(ids, hold.ID) })
+	t.changes.areHoldsDirty = true
+	released := slices.DeleteFunc(slices.Collect(maps.Values(t.heldObjects)), t.isHeld)
 	slices.SortFunc(released, func(left, right *objectState) int {
 		return cmp.Or(cmp.Compare(left.id.Epoch, right.id.Epoch), cmp.Compare(left.id.Sequence, right.id.Sequence))
 	})
 	for _, object := range released {
-		delete(m.heldObjects, object.id)
-		m.changes.objects = append(m.changes.objects, object.id)
-		m.queueDeletion(deletionEntry{Scope: scopeBlob, Object: object.id}, now)
+		delete(t.heldObjects, object.id)
+		t.changes.objects = append(t.changes.objects, object.id)
+		t.queueDeletion(deletionEntry{Scope: scopeBlob, Object: object.id}, now)
 	}
 	return empty{}, nil
 }
@@ -88,11 +88,11 @@ type Holds struct {
 	HeldBytes uint64
 }
 
-func (m *machine) listHolds(empty, *statemachine.Query) (holds Holds, _ error) {
-	for _, hold := range m.holds {
+func (t *objectTable) listHolds(empty, *statemachine.Query) (holds Holds, _ error) {
+	for _, hold := range t.holds {
 		holds.IDs = append(holds.IDs, hold.ID)
 	}
-	for _, object := range m.heldObjects {
+	for _, object := range t.heldObjects {
 		holds.HeldBytes += object.size
 	}
 	return holds, nil

@@ -50,6 +50,13 @@ type jobState struct {
 	startTime statemachine.Time
 }
 
+// jobTable holds the running jobs, and the results of the latest ones.
+type jobTable struct {
+	nextEpoch     collection.FencingEpoch
+	jobs          map[collection.FencingEpoch]*jobState
+	recentCommits []commitRecord
+}
+
 type commitRecord struct {
 	_                            struct{} `cbor:",toarray"`
 	Epoch                        collection.FencingEpoch
@@ -272,7 +279,7 @@ func (m *machine) installOutput(task *Task, outputs []collection.Segment, partit
 	if task.IsFlush() {
 		m.advanceCompactedOffset(c, compactedOffset, now)
 	} else if c.deltaSize.records < oldBacklog {
-		m.chargeIndexing(c, oldBacklog-c.deltaSize.records, now)
+		m.policy.chargeIndexing(c, oldBacklog-c.deltaSize.records, now)
 	}
 	c.isIndexingRequested = c.isIndexingRequested && c.deltaSize.records >= max(1, oldBacklog)
 	c.version++

@@ -49,7 +49,7 @@ func (c *collectionState) isLoading(entries []manifestEntry) bool {
 
 // getRowLimit returns Config.PartitionRows, or fewer if that many rows of mean size exceed Config.PartitionBytes.
 // The mean includes the backlog, because the rows that a job adds count against the limit too.
-func (m *machine) getRowLimit(entries []manifestEntry, backlog logSize) int {
+func (p mergePolicy) getRowLimit(entries []manifestEntry, backlog logSize) int {
 	rowCount, byteCount := backlog.records, backlog.bytes
 	for index := range entries {
 		if entry := &entries[index]; entry.Kind == collection.SegmentIndexed {
@@ -57,14 +57,14 @@ func (m *machine) getRowLimit(entries []manifestEntry, backlog logSize) int {
 		}
 	}
 	meanRowBytes := max(1, byteCount/max(1, rowCount))
-	return min(m.config.PartitionRows, int(max(1, uint64(m.config.PartitionBytes)/meanRowBytes)))
+	return min(p.config.PartitionRows, int(max(1, uint64(p.config.PartitionBytes)/meanRowBytes)))
 }
 
 // getPartitionRows returns the jobPlan.PartitionRows of a job on one large collection. A split rewrites every row,
 // so a loading collection splits early, and into enough partitions for 25 times its size.
-func (m *machine) getPartitionRows(c *collectionState) int {
+func (p mergePolicy) getPartitionRows(c *collectionState) int {
 	entries := c.getEntries()
-	rowCount, partitionRows := int(estimateRowCount(entries)), m.getRowLimit(entries, c.getBacklog())
+	rowCount, partitionRows := int(estimateRowCount(entries)), p.getRowLimit(entries, c.getBacklog())
 	switch meanRowCount := rowCount >> c.partitionBits; {
 	case c.partitionBits >= loadPartitionBits && meanRowCount <= 2*partitionRows:
 		return 4 * partitionRows // This job's own rows cause no split. The next job does.
@@ -75,26 +75,26 @@ func (m *machine) getPartitionRows(c *collectionState) int {
 	return partitionRows
 }
 
-func (m *machine) isFinal(entry *manifestEntry) bool {
-	isLarge := int(entry.RowCount) >= m.config.PartitionRows/finalDivisor || entry.Length >= uint64(m.config.PartitionBytes/finalDivisor)
-	return entry.sharedBits == 0 && isLarge && entry.Length >= finalBytesFactor*uint64(m.config.LargeBytes)
+func (p mergePolicy) isFinal(entry *manifestEntry) bool {
+	isLarge := int(entry.RowCount) >= p.config.PartitionRows/finalDivisor || entry.Length >= uint64(p.config.PartitionBytes/finalDivisor)
+	return entry.sharedBits == 0 && isLarge && entry.Length >= finalBytesFactor*uint64(p.config.LargeBytes)
 }
 
 // appendIndexedMerges plans a merge of the whole partition, and one merge in each run between final or claimed segments.
-func (m *machine) appendIndexedMerges(merges []plannedMerge, c *collectionState, indexed []manifestEntry, isLoading bool) []plannedMerge {
+func (p mergePolicy) appendIndexedMerges(merges []plannedMerge, c *collectionState, indexed []manifestEntry, isLoading bool) []plannedMerge {
 	if !c.hasClaimedEntry(indexed) && len(indexed) > 1 {
-		merges = append(merges, newMerge(c, TaskMerge, indexed, queueLargeMerge, m.getFullMergeTime(c, indexed, isLoading)))
+		merges = append(merges, newMerge(c, TaskMerge, indexed, queueLargeMerge, p.getFullMergeTime(c, indexed, isLoading)))
 	}
 	for end := len(indexed); end > 0; {
 		start := end
-		for start > 0 && !c.isClaimed(&indexed[start-1]) && !m.isFinal(&indexed[start-1]) {
+		for start > 0 && !c.isClaimed(&indexed[start-1]) && !p.isFinal(&indexed[start-1]) {
 			start--
 		}
-		if run := m.selectSharedRun(indexed[start:end]); len(run) > 0 {
+		if run := p.selectSharedRun(indexed[start:end]); len(run) > 0 {
 			merges = append(merges, newMerge(c, TaskMerge, run, queueLargeMerge, run[len(run)-1].writeTime))
-		} else if run := m.selectTier(indexed[start:end]); len(run) > 0 {
+		} else if run := p.selectTier(indexed[start:end]); len(run) > 0 {
 			dueTime := run[len(run)-1].writeTime
-			if isLoading && !m.isLoadMergeDue(run) {
+			if isLoading && !p.isLoadMergeDue(run) {
 				dueTime = c.lastFlushTime + statemachine.Time(loadWindowSeconds*time.Second)
 			}
 			merges = append(merges, newMerge(c, TaskMerge, run, queueLargeMerge, dueTime))
@@ -106,25 +106,25 @@ func (m *machine) appendIndexedMerges(merges []plannedMerge, c *collectionState,
 
 // isLoadMergeDue reports whether run crosses the end of one of its partition's merge intervals. The intervals of the
 // partitions are staggered, so that merges and the downloads of their outputs follow the load at an even rate.
-func (m *machine) isLoadMergeDue(run []manifestEntry) bool {
+func (p mergePolicy) isLoadMergeDue(run []manifestEntry) bool {
 	hashes := run[0].Hashes
 	if len(run) >= 2*loadMergeFlushCount || hashes.Bits == 0 {
 		// Before that many flushes, a growing collection splits, which would rewrite the merge's output.
 		return len(run) >= 2*loadMergeFlushCount
 	}
-	interval := collection.Offset(loadMergeFlushCount * m.config.getDrainSize().records)
+	interval := collection.Offset(loadMergeFlushCount * p.config.getDrainSize().records)
 	phase := interval * collection.Offset(hashes.Prefix) >> hashes.Bits
 	return (run[0].Offsets.Start+phase)/interval != (run[len(run)-1].Offsets.End+phase)/interval
 }
 
 // selectSharedRun returns the oldest entries that a split has left shared with other partitions. The run ends
 // once its segments reach a partition's limit, which bounds the disk space that its merge needs.
-func (m *machine) selectSharedRun(entries []manifestEntry) []manifestEntry {
+func (p mergePolicy) selectSharedRun(entries []manifestEntry) []manifestEntry {
 	start := slices.IndexFunc(entries, func(entry manifestEntry) bool { return entry.sharedBits > 0 })
 	if start < 0 {
 		return nil
 	}
-	end, total, limit := start, logSize{}, logSize{uint64(m.config.PartitionRows), uint64(m.config.PartitionBytes)}
+	end, total, limit := start, logSize{}, logSize{uint64(p.config.PartitionRows), uint64(p.config.PartitionBytes)}
 	for index := start; index < len(entries) && !total.reachesLimit(limit); index++ {
 		if total = total.addSize(logSize{uint64(entries[index].RowCount), entries[index].Length}); entries[index].sharedBits > 0 {
 			end = index + 1
@@ -134,18 +134,18 @@ func (m *machine) selectSharedRun(entries []manifestEntry) []manifestEntry {
 }
 
 // getFullMergeTime bounds the space amplification to about two, the segment count, and the time for which dead rows remain.
-func (m *machine) getFullMergeTime(c *collectionState, indexed []manifestEntry, isLoading bool) statemachine.Time {
+func (p mergePolicy) getFullMergeTime(c *collectionState, indexed []manifestEntry, isLoading bool) statemachine.Time {
 	var newerRows, deadRows uint64
 	finalCount := 0
 	for _, entry := range indexed[1:] {
 		newerRows += entry.getShare(uint64(entry.RowCount) + 2*uint64(entry.TombstoneCount))
 		deadRows += entry.getShare(uint64(entry.OverwriteCount) + 2*uint64(entry.TombstoneCount))
-		if m.isFinal(&entry) {
+		if p.isFinal(&entry) {
 			finalCount++
 		}
 	}
 	oldestRows, changeTime := indexed[0].getShare(uint64(indexed[0].RowCount)), indexed[1].writeTime
-	purgeTime := m.getPurgeTime(changeTime)
+	purgeTime := p.getPurgeTime(changeTime)
 	switch {
 	case finalCount >= maxFinalSegments:
 		return changeTime
@@ -154,17 +154,17 @@ func (m *machine) getFullMergeTime(c *collectionState, indexed []manifestEntry, 
 	case 2*deadRows >= oldestRows+newerRows:
 	case c.partitionBits > 0 && finalCount > 0:
 		// The partition has grown, unless IDs were deleted and inserted again, which the counts do not show.
-		return changeTime + statemachine.Time(m.config.PurgeAge/8)
+		return changeTime + statemachine.Time(p.config.PurgeAge/8)
 	case isLoading:
 		changeTime = c.lastFlushTime
 	}
-	return min(purgeTime, changeTime+m.config.getIdleDelay())
+	return min(purgeTime, changeTime+p.config.getIdleDelay())
 }
 
 // selectTier returns the longest run of entries whose total size is tierRatio times its largest member.
 // Segments below a floor count as that floor, so that they cannot form tiers of their own.
-func (m *machine) selectTier(entries []manifestEntry) []manifestEntry {
-	floorBytes := max(1, uint64(m.config.LargeBytes)/4)
+func (p mergePolicy) selectTier(entries []manifestEntry) []manifestEntry {
+	floorBytes := max(1, uint64(p.config.LargeBytes)/4)
 	var selected []manifestEntry
 	for start := 0; len(entries)-start > len(selected); start++ {
 		var totalBytes, largestBytes uint64

@@ -80,62 +80,39 @@ func NewService(config Config) statemachine.Service {
 	}
 }
 
-// machine implements statemachine.Machine, Retainer and Admitter.
+// machine implements statemachine.Machine, Retainer and Admitter. Its own methods are the commands and reads that
+// span several of its parts: appends, jobs, maintenance and checkpoints.
 type machine struct {
-	shardID statemachine.ShardID
-	config  *Config
+	*registry
+	*jobTable
+	*objectTable
+	*uploadTable
+	*workQueues
+	*admitter
+
+	shardID      statemachine.ShardID
+	config       *Config
+	changes      *changeSet
+	history      compactedHistory
+	splitBatches splitCache
 	// instanceID is Tail.InstanceID.
 	instanceID uint32
-
-	collections collectionTable
-	tenants     map[string]*tenantState
-	databases   map[collection.DatabaseID]*databaseState
-	tombstones  tombstoneTable
-	// The tombstones of databases never expire, because a create may be delayed for any time.
-	deletedDatabases map[collection.DatabaseID]struct{}
-	// locks holds the collections, databases and tenants whose deletion may be committed.
-	locks deletelock.Table
-
-	nextEpoch     collection.FencingEpoch
-	jobs          map[collection.FencingEpoch]*jobState
-	recentCommits []commitRecord
-	objects       map[collection.ObjectID]*objectState
-	deletions     deletionQueue
-	feed          segmentFeed
-	holds         []holdRecord
-	uploads       []upload
-	// heldObjects are the blobs that only holds refer to.
-	heldObjects map[collection.ObjectID]*objectState
-
-	queues       [queueCount]*btree.BTreeG[queueEntry]
-	rewriteQueue *btree.BTreeG[*objectState]
-	history      compactedHistory
-	logBytes     uint64
-
-	changes      changeSet
-	admission    admissionState
-	splitBatches splitCache
 }
 
 func newMachine(shardID statemachine.ShardID, config *Config, metrics *metrics) *machine {
+	changes := &changeSet{}
 	m := &machine{
-		shardID:          shardID,
-		config:           config,
-		instanceID:       rand.Uint32() | 1,
-		tenants:          map[string]*tenantState{},
-		databases:        map[collection.DatabaseID]*databaseState{},
-		tombstones:       newTombstoneTable(),
-		deletedDatabases: map[collection.DatabaseID]struct{}{},
-		nextEpoch:        1,
-		jobs:             map[collection.FencingEpoch]*jobState{},
-		objects:          map[collection.ObjectID]*objectState{},
-		heldObjects:      map[collection.ObjectID]*objectState{},
-		rewriteQueue:     btree.NewG(btreeDegree, isRewrittenBefore),
-		admission:        admissionState{metrics: metrics, writers: map[collection.ID]writerState{}, reservations: reservationTable{}},
+		registry: newRegistry(changes), jobTable: &jobTable{nextEpoch: 1, jobs: map[collection.FencingEpoch]*jobState{}},
+		uploadTable: &uploadTable{changes: changes}, shardID: shardID, config: config, changes: changes, instanceID: rand.Uint32() | 1,
 	}
-	m.collections.initialize()
-	for queue := range m.queues {
-		m.queues[queue] = btree.NewG(btreeDegree, isQueuedBefore)
+	m.objectTable = &objectTable{
+		jobTable: m.jobTable, shardID: shardID, config: config, feed: &segmentFeed{changes: changes}, changes: changes,
+		objects: map[collection.ObjectID]*objectState{}, heldObjects: map[collection.ObjectID]*objectState{},
+		rewriteQueue: btree.NewG(btreeDegree, isRewrittenBefore),
+	}
+	m.workQueues = newWorkQueues(config, &m.collections)
+	m.admitter = &admitter{
+		registry: m.registry, config: config, metrics: metrics, writers: map[collection.ID]writerState{}, reservations: reservationTable{},
 	}
 	return m
 }

@@ -247,7 +247,7 @@ func (m *machine) replaceEntries(c *collectionState, oldEntries, entries []manif
 			}
 		}
 	}
-	m.publishChange(c, oldEntries, entries)
+	m.feed.publishChange(c, oldEntries, entries)
 	c.setEntries(entries)
 	c.updateSizes(entries)
 }

@@ -11,6 +11,9 @@ import (
 // a merge is due at once. A cold load is one round of about that many GETs (journal/merge-policy.md).
 const maxSmallSegments = 8
 
+// mergePolicy decides from one collection's state which merges it needs, and when it splits.
+type mergePolicy struct{ config *Config }
+
 // plannedMerge is a task on existing segments, and the time from which it is worth its cost.
 type plannedMerge struct {
 	task    Task
@@ -37,25 +40,25 @@ func newMerge(c *collectionState, kind TaskKind, run []manifestEntry, queue queu
 }
 
 // isSmall reports whether all of the collection's segments fit a share of a pack.
-func (m *machine) isSmall(c *collectionState) bool {
-	return c.partitionBits == 0 && c.segmentBytes < uint64(m.config.LargeBytes)
+func (p mergePolicy) isSmall(c *collectionState) bool {
+	return c.partitionBits == 0 && c.segmentBytes < uint64(p.config.LargeBytes)
 }
 
 // listMerges returns the merges that a collection will need if it does not change, on unclaimed segments,
 // in order of preference. They may overlap.
-func (m *machine) listMerges(c *collectionState, entries []manifestEntry) []plannedMerge {
+func (p mergePolicy) listMerges(c *collectionState, entries []manifestEntry) []plannedMerge {
 	if len(entries) == 0 {
 		return nil
 	}
-	if m.isSmall(c) && !c.deltaSize.reachesLimit(m.config.getDrainSize()) {
-		return m.listSmallMerges(c, entries)
+	if p.isSmall(c) && !c.deltaSize.reachesLimit(p.config.getDrainSize()) {
+		return p.listSmallMerges(c, entries)
 	}
 	var merges []plannedMerge
 	isLoading := c.isLoading(entries)
 	for partition := range iteratePartitions(entries) {
 		indexed, deltas := splitByKind(partition)
-		merges = m.appendDeltaMerges(merges, c, deltas)
-		merges = m.appendIndexedMerges(merges, c, indexed, isLoading)
+		merges = p.appendDeltaMerges(merges, c, deltas)
+		merges = p.appendIndexedMerges(merges, c, indexed, isLoading)
 	}
 	return merges
 }
@@ -86,28 +89,28 @@ func (m *machine) requestIndexing(id collection.ID, _ statemachine.Time) (empty,
 }
 
 // getPurgeTime returns when to rewrite segments in which a row may have been deleted or overwritten at deadRowTime.
-func (m *machine) getPurgeTime(deadRowTime statemachine.Time) statemachine.Time {
-	return deadRowTime + statemachine.Time(m.config.PurgeAge/4*3)
+func (p mergePolicy) getPurgeTime(deadRowTime statemachine.Time) statemachine.Time {
+	return deadRowTime + statemachine.Time(p.config.PurgeAge/4*3)
 }
 
 // getThrottleTime returns when Config.CompactionRate allows deltas to be indexed.
-func (m *machine) getThrottleTime(c *collectionState, deltas []manifestEntry) statemachine.Time {
-	if len(deltas) == 0 || m.config.CompactionRate <= 0 {
+func (p mergePolicy) getThrottleTime(c *collectionState, deltas []manifestEntry) statemachine.Time {
+	if len(deltas) == 0 || p.config.CompactionRate <= 0 {
 		return 0
 	}
 	recordCount := uint64(deltas[len(deltas)-1].Offsets.End - deltas[0].Offsets.Start)
-	return max(c.indexedUntil, deltas[0].writeTime) + m.config.getIndexingTime(recordCount)
+	return max(c.indexedUntil, deltas[0].writeTime) + p.config.getIndexingTime(recordCount)
 }
 
 // chargeIndexing spends Config.CompactionRate. The time that a job itself took is credited up to one second.
-func (m *machine) chargeIndexing(c *collectionState, recordCount uint64, now statemachine.Time) {
-	c.indexedUntil = max(c.indexedUntil+m.config.getIndexingTime(recordCount), now-statemachine.Time(time.Second))
+func (p mergePolicy) chargeIndexing(c *collectionState, recordCount uint64, now statemachine.Time) {
+	c.indexedUntil = max(c.indexedUntil+p.config.getIndexingTime(recordCount), now-statemachine.Time(time.Second))
 }
 
 // listSmallMerges rewrites a small collection as one indexed segment when it has become idle. The
 // collections last flushed in one pack become due together, so their merge reads that pack sequentially.
 // While a collection stays busy it is rewritten only once its changes are half of its size.
-func (m *machine) listSmallMerges(c *collectionState, entries []manifestEntry) []plannedMerge {
+func (p mergePolicy) listSmallMerges(c *collectionState, entries []manifestEntry) []plannedMerge {
 	deadRowTime, hasDeadRows := findDeadRowTime(entries)
 	if !hasDeadRows || c.hasClaimedEntry(entries) {
 		return nil
@@ -115,23 +118,23 @@ func (m *machine) listSmallMerges(c *collectionState, entries []manifestEntry) [
 	indexed, deltas := splitByKind(entries)
 	baseBytes := sumByteShares(indexed[:min(1, len(indexed))])
 	changedBytes := max(1, c.segmentBytes-baseBytes)
-	idleMultiple := statemachine.Time(min(1+baseBytes/changedBytes, m.config.getMaxIdleMultiple()))
-	dueTime := min(c.getIdleTime(idleMultiple*m.config.getIdleDelay()), m.getPurgeTime(deadRowTime))
+	idleMultiple := statemachine.Time(min(1+baseBytes/changedBytes, p.config.getMaxIdleMultiple()))
+	dueTime := min(c.getIdleTime(idleMultiple*p.config.getIdleDelay()), p.getPurgeTime(deadRowTime))
 	hasManySegments := len(entries) > maxSmallSegments
 	if hasManySegments && (2*changedBytes >= baseBytes || len(indexed) > 1) {
 		dueTime = c.lastFlushTime
 	}
-	merges := []plannedMerge{newMerge(c, TaskMerge, entries, queuePackMerge, max(dueTime, m.getThrottleTime(c, deltas)))}
+	merges := []plannedMerge{newMerge(c, TaskMerge, entries, queuePackMerge, max(dueTime, p.getThrottleTime(c, deltas)))}
 	if hasManySegments {
-		merges = m.appendConcatenation(merges, c, deltas)
+		merges = p.appendConcatenation(merges, c, deltas)
 	}
 	return merges
 }
 
 // appendConcatenation joins the newest deltas. Unlike indexing, that reads no older segment.
-func (m *machine) appendConcatenation(merges []plannedMerge, c *collectionState, deltas []manifestEntry) []plannedMerge {
-	limit := m.config.getDrainSize()
-	limit.bytes = min(limit.bytes, uint64(m.config.LargeBytes))
+func (p mergePolicy) appendConcatenation(merges []plannedMerge, c *collectionState, deltas []manifestEntry) []plannedMerge {
+	limit := p.config.getDrainSize()
+	limit.bytes = min(limit.bytes, uint64(p.config.LargeBytes))
 	var total logSize
 	start := len(deltas)
 	for ; start > 0; start-- {
@@ -149,26 +152,26 @@ func (m *machine) appendConcatenation(merges []plannedMerge, c *collectionState,
 }
 
 // appendDeltaMerges indexes the oldest deltas of a partition.
-func (m *machine) appendDeltaMerges(merges []plannedMerge, c *collectionState, deltas []manifestEntry) []plannedMerge {
+func (p mergePolicy) appendDeltaMerges(merges []plannedMerge, c *collectionState, deltas []manifestEntry) []plannedMerge {
 	if len(deltas) == 0 {
 		return merges
 	}
-	limit := m.config.getDrainSize()
+	limit := p.config.getDrainSize()
 	var total logSize
 	count := 0
 	for ; count < len(deltas) && !total.reachesLimit(limit); count++ {
 		total = total.addSize(deltas[count].getLogSize())
 	}
 	if run := deltas[:count]; !c.hasClaimedEntry(run) {
-		dueTime := min(c.getIdleTime(m.config.getIdleDelay()), m.getPurgeTime(run[0].writeTime))
+		dueTime := min(c.getIdleTime(p.config.getIdleDelay()), p.getPurgeTime(run[0].writeTime))
 		if len(deltas) >= maxSmallSegments || total.reachesLimit(limit) {
 			dueTime = run[0].writeTime
 		}
-		merges = append(merges, newMerge(c, TaskMerge, run, queueDrain, max(dueTime, m.getThrottleTime(c, run))))
+		merges = append(merges, newMerge(c, TaskMerge, run, queueDrain, max(dueTime, p.getThrottleTime(c, run))))
 	}
 	// Deltas accumulate beyond one run only while indexing is throttled or failing.
 	if len(deltas)-count > maxSmallSegments {
-		merges = m.appendConcatenation(merges, c, deltas[count:])
+		merges = p.appendConcatenation(merges, c, deltas[count:])
 	}
 	return merges
 }

@@ -3,9 +3,28 @@ package shard
 import (
 	"cmp"
 
+	"github.com/google/btree"
+
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
 )
+
+// objectTable follows each blob from its commit to its deletion: its references, holds, rewrite and deletion queue.
+type objectTable struct {
+	// The running jobs may upload or read a blob. The table only reads them.
+	*jobTable
+	shardID statemachine.ShardID
+	config  *Config
+	feed    *segmentFeed
+	changes *changeSet
+
+	objects map[collection.ObjectID]*objectState
+	// heldObjects are the blobs that only holds refer to.
+	heldObjects  map[collection.ObjectID]*objectState
+	holds        []holdRecord
+	rewriteQueue *btree.BTreeG[*objectState]
+	deletions    deletionQueue
+}
 
 // objectState is a committed blob. It exists until the blob has been deleted.
 type objectState struct {
@@ -32,15 +51,15 @@ func isRewrittenBefore(left, right *objectState) bool {
 	) < 0
 }
 
-func (m *machine) addObject(id collection.ObjectID, size uint64, now statemachine.Time) *objectState {
+func (t *objectTable) addObject(id collection.ObjectID, size uint64, now statemachine.Time) *objectState {
 	object := &objectState{id: id, size: size, createTime: now}
-	m.objects[id] = object
-	m.changes.objects = append(m.changes.objects, id)
+	t.objects[id] = object
+	t.changes.objects = append(t.changes.objects, id)
 	return object
 }
 
-func (m *machine) addReference(c *collectionState, entry *manifestEntry) {
-	object := m.objects[entry.Object]
+func (t *objectTable) addReference(c *collectionState, entry *manifestEntry) {
+	object := t.objects[entry.Object]
 	object.referenceCount++
 	object.liveBytes += entry.getByteShare()
 	if count := len(object.members); count == 0 || object.members[count-1] != c.slot {
@@ -48,32 +67,32 @@ func (m *machine) addReference(c *collectionState, entry *manifestEntry) {
 	}
 }
 
-func (m *machine) removeReference(entry *manifestEntry, deadRowTime, now statemachine.Time) {
-	object := m.objects[entry.Object]
+func (t *objectTable) removeReference(entry *manifestEntry, deadRowTime, now statemachine.Time) {
+	object := t.objects[entry.Object]
 	object.referenceCount--
 	object.liveBytes -= entry.getByteShare()
-	m.reviewObject(object, deadRowTime, now)
+	t.reviewObject(object, deadRowTime, now)
 }
 
 // reviewObject queues a blob for deletion or for a rewrite after it has lost live bytes.
-func (m *machine) reviewObject(object *objectState, deadRowTime, now statemachine.Time) {
+func (t *objectTable) reviewObject(object *objectState, deadRowTime, now statemachine.Time) {
 	if object.referenceCount == 0 {
 		object.members = nil
-		m.retireObject(object, now)
+		t.retireObject(object, now)
 	} else if object.liveBytes < object.size && (!object.hasDeadBytes || deadRowTime < object.deadRowTime) {
 		object.hasDeadBytes, object.deadRowTime = true, deadRowTime
-		m.changes.objects = append(m.changes.objects, object.id)
+		t.changes.objects = append(t.changes.objects, object.id)
 	}
-	m.updateRewriteQueue(object)
+	t.updateRewriteQueue(object)
 }
 
-func (m *machine) updateRewriteQueue(object *objectState) {
+func (t *objectTable) updateRewriteQueue(object *objectState) {
 	key := notQueued
 	if object.referenceCount > 0 && object.hasDeadBytes {
-		dueTime := object.deadRowTime + statemachine.Time(m.config.PurgeAge/5*4)
+		dueTime := object.deadRowTime + statemachine.Time(t.config.PurgeAge/5*4)
 		if object.liveBytes*2 < object.size {
 			// Most segments of a young pack are about to be merged, and copying them first would be wasted.
-			dueTime = min(dueTime, object.createTime+4*m.config.getIdleDelay())
+			dueTime = min(dueTime, object.createTime+4*t.config.getIdleDelay())
 		}
 		key = makeQueueKey(dueTime)
 	}
@@ -81,10 +100,10 @@ func (m *machine) updateRewriteQueue(object *objectState) {
 		return
 	}
 	if object.rewriteKey != notQueued {
-		m.rewriteQueue.Delete(object)
+		t.rewriteQueue.Delete(object)
 	}
 	if object.rewriteKey = key; key != notQueued {
-		m.rewriteQueue.ReplaceOrInsert(object)
+		t.rewriteQueue.ReplaceOrInsert(object)
 	}
 }
 
@@ -116,55 +135,55 @@ type deletionQueue struct {
 
 func (q *deletionQueue) getEndSequence() uint64 { return q.firstSequence + uint64(len(q.entries)) }
 
-func (m *machine) queueDeletion(entry deletionEntry, now statemachine.Time) {
-	entry.Time, entry.NextEpoch = now, m.nextEpoch
-	m.changes.deletions = append(m.changes.deletions, m.deletions.getEndSequence())
-	m.changes.isHeaderDirty = true
-	m.deletions.entries = append(m.deletions.entries, entry)
+func (t *objectTable) queueDeletion(entry deletionEntry, now statemachine.Time) {
+	entry.Time, entry.NextEpoch = now, t.nextEpoch
+	t.changes.deletions = append(t.changes.deletions, t.deletions.getEndSequence())
+	t.changes.isHeaderDirty = true
+	t.deletions.entries = append(t.deletions.entries, entry)
 }
 
 // canDeleteBefore is the only gate between the queue and the object store. One job deletes at a time.
-func (m *machine) canDeleteBefore(sequence uint64) bool {
-	for _, job := range m.jobs {
+func (t *objectTable) canDeleteBefore(sequence uint64) bool {
+	for _, job := range t.jobs {
 		if job.Plan.Class == ClassDelete {
 			return false
 		}
 	}
-	return m.deletions.firstSequence < sequence && sequence <= m.deletions.getEndSequence()
+	return t.deletions.firstSequence < sequence && sequence <= t.deletions.getEndSequence()
 }
 
 // maxJobDeletions bounds the work that a failed deletion job repeats.
 const maxJobDeletions = 512
 
 // planDeletions returns the sequence number after the due entries, or 0 if there are none.
-func (m *machine) planDeletions(now statemachine.Time) uint64 {
-	oldestReader := m.nextEpoch
-	for epoch, job := range m.jobs {
+func (t *objectTable) planDeletions(now statemachine.Time) uint64 {
+	oldestReader := t.nextEpoch
+	for epoch, job := range t.jobs {
 		if job.Plan.Class != ClassFlush {
 			oldestReader = min(oldestReader, epoch)
 		}
 	}
-	sequence := m.deletions.firstSequence
-	for _, entry := range m.deletions.entries[:min(len(m.deletions.entries), maxJobDeletions)] {
-		if now-entry.Time < statemachine.Time(m.config.DeletionDelay) || entry.NextEpoch > oldestReader {
+	sequence := t.deletions.firstSequence
+	for _, entry := range t.deletions.entries[:min(len(t.deletions.entries), maxJobDeletions)] {
+		if now-entry.Time < statemachine.Time(t.config.DeletionDelay) || entry.NextEpoch > oldestReader {
 			break
 		}
 		sequence++
 	}
-	if !m.canDeleteBefore(sequence) {
+	if !t.canDeleteBefore(sequence) {
 		return 0
 	}
 	return sequence
 }
 
-func (m *machine) listDeletions(deleteBefore uint64) []Deletion {
+func (t *objectTable) listDeletions(deleteBefore uint64) []Deletion {
 	var deletions []Deletion
-	for sequence := m.deletions.firstSequence; sequence < deleteBefore; sequence++ {
-		entry := m.deletions.entries[sequence-m.deletions.firstSequence]
+	for sequence := t.deletions.firstSequence; sequence < deleteBefore; sequence++ {
+		entry := t.deletions.entries[sequence-t.deletions.firstSequence]
 		deletion := Deletion{Key: entry.Object.FormatKey(), IsPrefix: entry.Scope != scopeBlob}
 		switch entry.Scope {
 		case scopeBlob:
-			deletion.Size = int64(m.objects[entry.Object].size)
+			deletion.Size = int64(t.objects[entry.Object].size)
 		case scopeJob:
 			deletion.Key = collection.FormatJobPrefix(entry.Object.Shard, entry.Object.Epoch)
 		case scopeOrphan:
@@ -174,31 +193,31 @@ func (m *machine) listDeletions(deleteBefore uint64) []Deletion {
 	return deletions
 }
 
-func (m *machine) finishDeletions(deleteBefore uint64) {
-	for queue := &m.deletions; queue.firstSequence < deleteBefore; queue.firstSequence++ {
+func (t *objectTable) finishDeletions(deleteBefore uint64) {
+	for queue := &t.deletions; queue.firstSequence < deleteBefore; queue.firstSequence++ {
 		if entry := queue.entries[0]; entry.Scope == scopeBlob {
-			delete(m.objects, entry.Object)
-			m.publishDeletedBlob(entry.Object)
-			m.changes.objects = append(m.changes.objects, entry.Object)
+			delete(t.objects, entry.Object)
+			t.feed.publishDeletedBlob(entry.Object)
+			t.changes.objects = append(t.changes.objects, entry.Object)
 		}
-		m.changes.deletions = append(m.changes.deletions, queue.firstSequence)
+		t.changes.deletions = append(t.changes.deletions, queue.firstSequence)
 		queue.entries = queue.entries[1:]
 	}
 }
 
 // queueOrphans accepts only blobs that no commit can ever publish. An epoch that this shard has not issued
 // is not an orphan: missing state must not cause a deletion.
-func (m *machine) queueOrphans(objects []collection.ObjectID, now statemachine.Time) (int, error) {
+func (t *objectTable) queueOrphans(objects []collection.ObjectID, now statemachine.Time) (int, error) {
 	queued := map[collection.ObjectID]bool{}
-	for _, entry := range m.deletions.entries {
+	for _, entry := range t.deletions.entries {
 		if entry.Scope == scopeOrphan {
 			queued[entry.Object] = true
 		}
 	}
 	orphanCount := 0
 	for _, id := range objects {
-		if id.Shard == uint32(m.shardID) && id.Epoch < m.nextEpoch && m.jobs[id.Epoch] == nil && m.objects[id] == nil && !queued[id] {
-			m.queueDeletion(deletionEntry{Scope: scopeOrphan, Object: id}, now)
+		if id.Shard == uint32(t.shardID) && id.Epoch < t.nextEpoch && t.jobs[id.Epoch] == nil && t.objects[id] == nil && !queued[id] {
+			t.queueDeletion(deletionEntry{Scope: scopeOrphan, Object: id}, now)
 			queued[id] = true
 			orphanCount++
 		}

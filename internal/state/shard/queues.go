@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"github.com/google/btree"
+
 	"github.com/nerola/logvec/internal/log/statemachine"
 )
 
@@ -37,30 +39,45 @@ func isQueuedBefore(left, right queueEntry) bool {
 	return left.key < right.key || (left.key == right.key && left.slot < right.slot)
 }
 
-func (m *machine) setQueueKey(c *collectionState, queue queueID, key uint64) {
+// workQueues orders the collections by the time at which they need a job. It is derived, and not stored.
+type workQueues struct {
+	policy mergePolicy
+	table  *collectionTable
+	queues [queueCount]*btree.BTreeG[queueEntry]
+}
+
+func newWorkQueues(config *Config, table *collectionTable) *workQueues {
+	q := &workQueues{policy: mergePolicy{config}, table: table}
+	for queue := range q.queues {
+		q.queues[queue] = btree.NewG(btreeDegree, isQueuedBefore)
+	}
+	return q
+}
+
+func (q *workQueues) setQueueKey(c *collectionState, queue queueID, key uint64) {
 	oldKey := c.queueKeys[queue]
 	if key == oldKey {
 		return
 	}
 	if oldKey != notQueued {
-		m.queues[queue].Delete(queueEntry{oldKey, c.slot})
+		q.queues[queue].Delete(queueEntry{oldKey, c.slot})
 	}
 	if key != notQueued {
-		m.queues[queue].ReplaceOrInsert(queueEntry{key, c.slot})
+		q.queues[queue].ReplaceOrInsert(queueEntry{key, c.slot})
 	}
 	c.queueKeys[queue] = key
 }
 
 // visitQueue calls visit for the visible collections with keys up to maxKey, in order, until it returns false.
-func (m *machine) visitQueue(queue queueID, maxKey uint64, visit func(*collectionState) bool) {
-	m.queues[queue].Ascend(func(entry queueEntry) bool {
-		c := m.collections.getSlot(entry.slot)
+func (q *workQueues) visitQueue(queue queueID, maxKey uint64, visit func(*collectionState) bool) {
+	q.queues[queue].Ascend(func(entry queueEntry) bool {
+		c := q.table.getSlot(entry.slot)
 		return entry.key <= maxKey && (!c.isVisible() || visit(c))
 	})
 }
 
 // updateTailQueues runs on every append. It touches a tree only if a key changes.
-func (m *machine) updateTailQueues(c *collectionState) {
+func (q *workQueues) updateTailQueues(c *collectionState) {
 	retentionKey, flushKey, largeTailKey := notQueued, notQueued, notQueued
 	if tail, _ := c.findBatches(c.compactedOffset); len(tail) > 0 {
 		retentionKey = makeQueueKey(tail[0].location.Index)
@@ -69,30 +86,30 @@ func (m *machine) updateTailQueues(c *collectionState) {
 			flushKey = retentionKey
 		}
 		size := c.getTailSize(offset)
-		if isExtensible && (size.bytes >= uint64(m.config.LargeBytes) || size.reachesLimit(m.config.getDrainSize())) {
+		if isExtensible && (size.bytes >= uint64(q.policy.config.LargeBytes) || size.reachesLimit(q.policy.config.getDrainSize())) {
 			unclaimed, _ := c.findBatches(offset)
 			largeTailKey = makeQueueKey(unclaimed[0].location.Index)
 		}
 	}
-	m.setQueueKey(c, queueRetention, retentionKey)
-	m.setQueueKey(c, queueFlush, flushKey)
-	m.setQueueKey(c, queueLargeTail, largeTailKey)
+	q.setQueueKey(c, queueRetention, retentionKey)
+	q.setQueueKey(c, queueFlush, flushKey)
+	q.setQueueKey(c, queueLargeTail, largeTailKey)
 }
 
 // updateQueues runs when a collection's entries or claims have changed.
-func (m *machine) updateQueues(c *collectionState, entries []manifestEntry) {
-	m.updateTailQueues(c)
-	m.updateMergeQueues(c, entries)
+func (q *workQueues) updateQueues(c *collectionState, entries []manifestEntry) {
+	q.updateTailQueues(c)
+	q.updateMergeQueues(c, entries)
 }
 
-func (m *machine) updateMergeQueues(c *collectionState, entries []manifestEntry) {
+func (q *workQueues) updateMergeQueues(c *collectionState, entries []manifestEntry) {
 	var keys [queueCount]uint64
-	for _, merge := range m.listMerges(c, entries) {
+	for _, merge := range q.policy.listMerges(c, entries) {
 		if key := makeQueueKey(merge.dueTime); keys[merge.queue] == notQueued || key < keys[merge.queue] {
 			keys[merge.queue] = key
 		}
 	}
 	for queue := queueDrain; queue < queueCount; queue++ {
-		m.setQueueKey(c, queue, keys[queue])
+		q.setQueueKey(c, queue, keys[queue])
 	}
 }

@@ -66,12 +66,12 @@ func (m *machine) planJob(request planRequest, query *statemachine.Query) (jobPl
 	for index := range plan.Tasks {
 		c := m.findVisible(plan.Tasks[index].ID)
 		if request.Class == ClassDrain || request.Class == ClassLargeMerge {
-			plan.PartitionRows = m.getPartitionRows(c)
+			plan.PartitionRows = m.policy.getPartitionRows(c)
 			break
 		}
 		// The collections of a pack share one limit. The highest only postpones a split.
 		if c.partitionBits >= loadPartitionBits {
-			plan.PartitionRows = max(plan.PartitionRows, m.getPartitionRows(c))
+			plan.PartitionRows = max(plan.PartitionRows, m.policy.getPartitionRows(c))
 		}
 	}
 	return plan, nil
@@ -234,7 +234,7 @@ func (p *planner) planLargeFlush(c *collectionState) (Task, statemachine.Time, b
 // planLargeMerge adds the collection's most overdue merge, and returns true if it has none. The partitions that share
 // the inputs after a split are merged in the same job, so that one compactor reads them once.
 func (p *planner) planLargeMerge(c *collectionState) bool {
-	merges := slices.DeleteFunc(p.listMerges(c, c.getEntries()), func(merge plannedMerge) bool {
+	merges := slices.DeleteFunc(p.policy.listMerges(c, c.getEntries()), func(merge plannedMerge) bool {
 		return merge.queue != queueLargeMerge || merge.dueTime > p.getMergeCutoffTime(c)
 	})
 	if len(merges) == 0 {
@@ -255,7 +255,7 @@ func (p *planner) planLargeMerge(c *collectionState) bool {
 // addDueMerges adds the collection's due merges of one queue, and reports whether the job has room for more.
 func (p *planner) addDueMerges(c *collectionState, queue queueID, cutoffTime statemachine.Time) bool {
 	firstIndex := len(p.tasks)
-	for _, merge := range p.listMerges(c, c.getEntries()) {
+	for _, merge := range p.policy.listMerges(c, c.getEntries()) {
 		isSamePartition := func(task Task) bool { return task.Hashes == merge.task.Hashes }
 		if merge.queue == queue && merge.dueTime <= cutoffTime && len(p.tasks) < p.maxTasks && !slices.ContainsFunc(p.tasks[firstIndex:], isSamePartition) {
 			p.addMerge(c, &merge)
@@ -298,7 +298,7 @@ func (p *planner) planRewrites() {
 		for _, member := range pack.members {
 			c := p.collections.getSlot(member)
 			// Polls repeat this scan while the copies run, so it skips busy small collections without decoding them.
-			isBusy := len(c.getTasks()) > 0 && p.isSmall(c)
+			isBusy := len(c.getTasks()) > 0 && p.policy.isSmall(c)
 			if !c.isVisible() || p.queryTime < c.retryTime || isBusy {
 				continue
 			}
@@ -321,7 +321,7 @@ func (p *planner) addRewrites(c *collectionState, pack collection.ObjectID) {
 		if entry.Object != pack || entry.sharedBits > 0 || c.isClaimed(entry) {
 			continue
 		}
-		if len(entries) > 1 && 2*entry.Length >= c.segmentBytes && p.isSmall(c) && p.canIndex(c) {
+		if len(entries) > 1 && 2*entry.Length >= c.segmentBytes && p.policy.isSmall(c) && p.canIndex(c) {
 			p.addMerge(c, new(newMerge(c, TaskMerge, entries, queuePackMerge, 0)))
 			return
 		}

@@ -88,7 +88,7 @@ func (c *collectionState) cutBatches(batches []tailBatch, limit logSize) ([]tail
 	return batches[:count], batches[count].startOffset
 }
 
-func (m *machine) addBatch(c *collectionState, location statemachine.PayloadLocation, offsetCount collection.Offset, now statemachine.Time) {
+func (r *registry) addBatch(c *collectionState, location statemachine.PayloadLocation, offsetCount collection.Offset, now statemachine.Time) {
 	activity := c.ensureActivity()
 	batch := tailBatch{location: location, startOffset: c.headOffset, time: now}
 	if count := len(activity.batches); count > 0 {
@@ -96,12 +96,12 @@ func (m *machine) addBatch(c *collectionState, location statemachine.PayloadLoca
 	}
 	activity.batches = append(activity.batches, batch)
 	c.headOffset += offsetCount
-	m.addLogBytes(c, int64(location.Length))
+	r.addLogBytes(c, int64(location.Length))
 }
 
-func (m *machine) addLogBytes(c *collectionState, byteCount int64) {
+func (r *registry) addLogBytes(c *collectionState, byteCount int64) {
 	tenant := c.getDatabase().tenant
-	m.logBytes += uint64(byteCount)
+	r.logBytes += uint64(byteCount)
 	tenant.logBytes += uint64(byteCount)
 	tenant.usage.StoredBytes += uint64(byteCount)
 }
@@ -135,7 +135,7 @@ func decodeWholeBatch(command *statemachine.Command) (appendCommand, encodedRefe
 	return appendCommand{batch: batch, batchLength: len(command.Body) - len(trailer), isChecked: command.Kind == commandAppendChecked}, reference, nil
 }
 
-func (m *machine) decodeAppend(command *statemachine.Command) (decoded appendCommand, err error) {
+func (r *registry) decodeAppend(command *statemachine.Command) (decoded appendCommand, err error) {
 	var reference encodedReference
 	if command.Kind == commandAppendChunk {
 		decoded, reference, err = decodeChunk(command.Body)
@@ -146,7 +146,7 @@ func (m *machine) decodeAppend(command *statemachine.Command) (decoded appendCom
 		return appendCommand{}, err
 	}
 	batch := &decoded.batch
-	c, err := m.resolveReference(&reference)
+	c, err := r.resolveReference(&reference)
 	if err != nil {
 		return appendCommand{}, err
 	}

@@ -10,30 +10,30 @@ const deletedTenantName = ""
 
 // applyUnlock executes deletelock.CommandUnlock. Only the command that removes the lock of a finished deletion
 // removes the tenant, so a delayed duplicate cannot affect a later tenant of the same name.
-func (m *machine) applyUnlock(command *statemachine.Command) error {
+func (r *registry) applyUnlock(command *statemachine.Command) error {
 	var lock deletelock.Lock
 	if err := decodeRequest(command.Body, &lock); err != nil {
 		return err
 	}
-	if m.locks.ReleaseLock(lock) && lock.IsFinished {
-		m.removeTenant(lock.Target.Tenant)
+	if r.locks.ReleaseLock(lock) && lock.IsFinished {
+		r.removeTenant(lock.Target.Tenant)
 	}
 	return nil
 }
 
 // removeTenant frees the name of a tenant whose databases are all deleted. Their remaining collections no longer
 // count for that name.
-func (m *machine) removeTenant(name string) {
-	removed := m.tenants[name]
+func (r *registry) removeTenant(name string) {
+	removed := r.tenants[name]
 	if removed == nil {
 		return
 	}
-	delete(m.tenants, name)
+	delete(r.tenants, name)
 	removed.name, removed.usage.RecordsWritten = deletedTenantName, 0
-	m.markTenant(&tenantState{name: name})
-	for id, database := range m.collections.drainingDatabases {
+	r.markTenant(&tenantState{name: name})
+	for id, database := range r.collections.drainingDatabases {
 		if database.tenant == removed {
-			m.changes.databases = append(m.changes.databases, id)
+			r.changes.databases = append(r.changes.databases, id)
 		}
 	}
 }

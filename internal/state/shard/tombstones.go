@@ -87,10 +87,10 @@ func (m *machine) executeDeleteIntent(intent DeleteIntent, now statemachine.Time
 	return empty{}, nil
 }
 
-func (m *machine) expireTombstones(catalog statemachine.ShardID, finishedBefore uint64) {
-	t := &m.tombstones
+func (r *registry) expireTombstones(catalog statemachine.ShardID, finishedBefore uint64) {
+	t := &r.tombstones
 	t.finishedBefore[catalog] = max(t.finishedBefore[catalog], finishedBefore)
-	m.changes.catalogs = append(m.changes.catalogs, catalog)
+	r.changes.catalogs = append(r.changes.catalogs, catalog)
 	var expired []tombstone
 	first, end := IntentPosition{Catalog: catalog}, IntentPosition{catalog, t.finishedBefore[catalog]}
 	t.ordered.AscendRange(tombstone{IntentPosition: first}, tombstone{IntentPosition: end}, func(oldest tombstone) bool {
@@ -100,6 +100,6 @@ func (m *machine) expireTombstones(catalog statemachine.ShardID, finishedBefore 
 	for _, removed := range expired {
 		t.ordered.Delete(removed)
 		delete(t.positions, removed.id)
-		m.changes.removedCollections = append(m.changes.removedCollections, removed.id)
+		r.changes.removedCollections = append(r.changes.removedCollections, removed.id)
 	}
 }

@@ -25,7 +25,13 @@ const (
 	uploadPositionFlag = 1 << 31
 )
 
-// upload is stored. Readers alias machine.uploads, so it is copied on every change.
+// uploadTable holds the uploads in the order of their first chunks. Readers alias uploads, so it is copied on every change.
+type uploadTable struct {
+	uploads []upload
+	changes *changeSet
+}
+
+// upload is stored.
 type upload struct {
 	ID         uint64
 	Collection collection.ID
@@ -99,12 +105,12 @@ func (a *appendCommand) isFinal() bool {
 }
 
 // addChunk records the chunk of command. For the last one, it returns the location of the batch.
-func (m *machine) addChunk(command *statemachine.Command, decoded *appendCommand) (statemachine.PayloadLocation, error) {
+func (t *uploadTable) addChunk(command *statemachine.Command, decoded *appendCommand) (statemachine.PayloadLocation, error) {
 	chunk, c := decoded.chunk, decoded.target
-	index := slices.IndexFunc(m.uploads, func(u upload) bool { return u.ID == chunk.uploadID && u.Collection == c.id && !u.isFinished() })
+	index := slices.IndexFunc(t.uploads, func(u upload) bool { return u.ID == chunk.uploadID && u.Collection == c.id && !u.isFinished() })
 	changed, receivedBytes := upload{ID: chunk.uploadID, Collection: c.id}, 0
 	if index >= 0 {
-		changed = m.uploads[index]
+		changed = t.uploads[index]
 	}
 	for _, earlier := range changed.Chunks {
 		receivedBytes += int(earlier.Length)
@@ -120,23 +126,23 @@ func (m *machine) addChunk(command *statemachine.Command, decoded *appendCommand
 		changed.Location = statemachine.PayloadLocation{Index: location.Index, Position: location.Position | uploadPositionFlag, Length: uint32(decoded.batchLength)}
 		changed.EndOffset = c.headOffset + decoded.batch.GetOffsetCount()
 	}
-	if m.uploads, m.changes.areUploadsDirty = slices.Clone(m.uploads), true; index >= 0 {
-		m.uploads[index] = changed
+	if t.uploads, t.changes.areUploadsDirty = slices.Clone(t.uploads), true; index >= 0 {
+		t.uploads[index] = changed
 	} else {
-		m.uploads = append(m.uploads, changed)
+		t.uploads = append(t.uploads, changed)
 	}
 	return changed.Location, nil
 }
 
-func (m *machine) removeUploads(shouldRemove func(upload) bool) {
-	if slices.ContainsFunc(m.uploads, shouldRemove) {
-		m.uploads, m.changes.areUploadsDirty = slices.DeleteFunc(slices.Clone(m.uploads), shouldRemove), true
+func (t *uploadTable) removeUploads(shouldRemove func(upload) bool) {
+	if slices.ContainsFunc(t.uploads, shouldRemove) {
+		t.uploads, t.changes.areUploadsDirty = slices.DeleteFunc(slices.Clone(t.uploads), shouldRemove), true
 	}
 }
 
 // removeFlushedUploads releases the chunks below the compacted offset. Readers then use the manifest.
-func (m *machine) removeFlushedUploads(c *collectionState) {
-	m.removeUploads(func(u upload) bool {
+func (t *uploadTable) removeFlushedUploads(c *collectionState) {
+	t.removeUploads(func(u upload) bool {
 		isFlushed := u.Collection == c.id && u.isFinished() && u.EndOffset <= c.compactedOffset
 		if isFlushed {
 			c.activity.firstReadableOffset = max(c.activity.firstReadableOffset, u.EndOffset)
