@@ -84,11 +84,9 @@ const (
 	replyHasFingerprint
 )
 
-// ReadTail is the linearizable read barrier. The manifest and the batches of a reply never leave a gap.
-func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error) {
+func encodeTailRequest(request *TailRequest) []byte {
 	body := appendReference(make([]byte, 0, GetAppendOverhead(request.Reference)+48), request.Reference)
 	body = wire.AppendBool(wire.AppendBool(wire.AppendBool(body, request.StartAtManifest), request.OmitManifest), request.OmitBatches)
-	isBulkIndex := len(body)
 	body = append(wire.AppendBool(body, request.IsBulk), request.Hashes.Bits)
 	for _, value := range [...]uint64{
 		uint64(request.Hashes.Prefix), uint64(request.Cursor), uint64(request.KnownVersion),
@@ -97,6 +95,17 @@ func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error
 	} {
 		body = wire.AppendUvarint(body, value)
 	}
+	return body
+}
+
+// ReadTail is the linearizable read barrier. The manifest and the batches of a reply never leave a gap.
+func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error) {
+	if request.IsHint && request.PrefersFollower && request.Hashes.Bits == 0 && request.EndOffset == 0 && request.MinHeadOffset > request.Cursor {
+		if tail, isRead := c.readStripedTail(ctx, request); isRead {
+			return tail, nil
+		}
+	}
+	body := encodeTailRequest(&request)
 	address := getAddress(c.SelectShard(request.Reference.ID), readTail)
 	if request.IsHint && request.PrefersFollower {
 		if reply, isRead := c.readFollower(ctx, address, body, int(request.Hashes.Prefix)); isRead {
@@ -118,7 +127,8 @@ func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error
 			reply, err = c.log.Read(ctx, address, body)
 		}
 		if code := errcode.GetCode(err); code == errcode.TooLarge && !request.IsBulk {
-			request.IsBulk, body[isBulkIndex] = true, 1
+			request.IsBulk = true
+			body = encodeTailRequest(&request)
 		} else if code != errcode.Truncated {
 			break
 		}

@@ -65,6 +65,7 @@ const (
 	readSegmentPage
 	readHolds
 	readDueClassesInScope
+	readTailStripe
 )
 
 // NewService returns the collections service of one log node.
@@ -171,6 +172,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	switch query.Kind {
 	case readTail:
 		return m.readTail(query)
+	case readTailStripe:
+		return m.readTailStripe(query)
 	case readLogRanges:
 		return m.readLogRanges(query)
 	case readDescriptions:
