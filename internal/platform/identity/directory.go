@@ -2,10 +2,12 @@ package identity
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/nerola/logvec/internal/platform/atomicfile"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -57,6 +59,12 @@ func (c *Config) writeDirectoryRecord(fileName string, record directoryRecord) e
 	return nil
 }
 
+// writeLogRecord waits while the disk is full, as the log's other writes do.
+func (c *Config) writeLogRecord(ctx context.Context, record directoryRecord) error {
+	isFinal := func(err error) bool { return !errors.Is(err, syscall.ENOSPC) }
+	return retryCheck(ctx, c.Logger, "waiting for disk space", isFinal, func() error { return c.writeDirectoryRecord(logFileName, record) })
+}
+
 // BindCacheDirectory records id in the directory of a disk cache, unless that belongs to another cluster.
 func BindCacheDirectory(config *Config, id ClusterID) error {
 	if config.Directory == "" || id == "" {
@@ -70,5 +78,9 @@ func BindCacheDirectory(config *Config, id ClusterID) error {
 		return createRefusal("--data-dir=%s has the disk cache of cluster_id=%s, but --seeds=%v belong to cluster_id=%s; correct the flag or empty the directory",
 			config.Directory, record.ClusterID, config.Seeds, id)
 	}
-	return config.writeDirectoryRecord(cacheFileName, directoryRecord{ClusterID: id})
+	// A cache works on a full disk, and a later start writes the file.
+	if err := config.writeDirectoryRecord(cacheFileName, directoryRecord{ClusterID: id}); !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return nil
 }

@@ -47,7 +47,7 @@ func IdentifyLogNode(ctx context.Context, config *Config) (ClusterID, error) {
 	if err != nil {
 		return "", err
 	}
-	return id, config.writeDirectoryRecord(logFileName, directoryRecord{ClusterID: id, NodeName: config.NodeName})
+	return id, config.writeLogRecord(ctx, directoryRecord{ClusterID: id, NodeName: config.NodeName})
 }
 
 // acquisition is a log node whose directory has no ID.
@@ -69,7 +69,7 @@ func acquireClusterID(ctx context.Context, config *Config, record directoryRecor
 	a := &acquisition{Config: config, candidateID: record.CandidateID, isUpgrade: err == nil && !isDamaged}
 	if a.candidateID == "" && !isDamaged {
 		a.candidateID = ClusterID(rand.Text())
-		if err := config.writeDirectoryRecord(logFileName, directoryRecord{CandidateID: a.candidateID}); err != nil {
+		if err := config.writeLogRecord(ctx, directoryRecord{CandidateID: a.candidateID}); err != nil {
 			return "", err
 		}
 	}
