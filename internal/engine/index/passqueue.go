@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 const (
@@ -31,6 +33,8 @@ type passQueue struct {
 
 // searchSchedule is the part of a search that belongs to the passQueue.
 type searchSchedule struct {
+	// scanErr is set if a unit was interrupted.
+	scanErr          error
 	pendingUnitCount int
 	isEager          bool
 	done             chan struct{}
@@ -83,14 +87,16 @@ type workUnit struct {
 	isShared bool
 }
 
-func (u *workUnit) runScans(scratch *scanScratch) {
+func (u *workUnit) runScans(scratch *scanScratch) (err error) {
+	defer pagefault.Recover(pagefault.Enable(), &err)
 	if u.isShared {
 		scanUnit(u.scans, u.index, scratch)
-		return
+		return nil
 	}
 	for index := range u.scans {
 		runWholeScan(u.scans[index:index+1], scratch)
 	}
+	return nil
 }
 
 func (q *passQueue) getEarliestPass() *pass {

@@ -104,11 +104,13 @@ func (s *Searcher) Search(ctx context.Context, query Query, parts []Part, destin
 		return destination, nil
 	}
 	state := searchPool.Get().(*search)
-	defer state.release()
-	if err := state.collectCandidates(ctx, s, query, parts, infinity); err != nil {
-		return destination, err
+	err := state.collectCandidates(ctx, s, query, parts, infinity)
+	if err == nil {
+		err = state.completeResult(ctx, s)
 	}
-	if err := state.completeResult(ctx, s); err != nil {
+	// A state whose scan has panicked is not reused.
+	defer state.release()
+	if err != nil {
 		return destination, err
 	}
 	slices.SortFunc(state.nearest.rows, compareDistances)

@@ -97,7 +97,7 @@ func (s *Searcher) submitScans(state *search, shared, unshared []*codeScan) bool
 func (s *Searcher) waitForScans(ctx context.Context, state *search) error {
 	select {
 	case <-state.done:
-		return nil
+		return state.scanErr
 	case <-ctx.Done():
 	}
 	s.mutex.Lock()
@@ -148,8 +148,14 @@ func (s *Searcher) runWorker() {
 		s.runningWorkerCount++
 		s.wakeWorkerLocked()
 		s.mutex.Unlock()
-		unit.runScans(scratch)
+		err := unit.runScans(scratch)
 		s.mutex.Lock()
+		if err != nil {
+			scratch = new(scanScratch)
+			for _, scan := range unit.scans {
+				scan.search.scanErr = err
+			}
+		}
 		// Let runnable goroutines, such as small queries and the callers just woken, use this core.
 		if hasFinishedSearch := s.queue.finishUnit(&unit); hasFinishedSearch || time.Since(yieldTime) >= yieldInterval {
 			s.mutex.Unlock()

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 // Source is a lazily fetched segment.
@@ -213,7 +214,8 @@ func visitRanges(ctx context.Context, ranges []blockRange, concurrency int, visi
 	group, groupContext := errgroup.WithContext(ctx)
 	var nextIndex atomic.Int64
 	for range min(len(ranges), concurrency) {
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer pagefault.Recover(pagefault.Enable(), &err)
 			for index := nextIndex.Add(1) - 1; index < int64(len(ranges)); index = nextIndex.Add(1) - 1 {
 				if err := cmp.Or(groupContext.Err(), visit(ranges[index], groupContext)); err != nil {
 					return err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/platform/pagefault"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -40,7 +41,8 @@ func OpenBytes(entry *collection.Segment, data []byte) (*Indexed, error) {
 }
 
 // OpenSource opens an indexed segment that is fetched on demand. source must outlive the result.
-func OpenSource(ctx context.Context, entry *collection.Segment, source Source) (*Indexed, error) {
+func OpenSource(ctx context.Context, entry *collection.Segment, source Source) (_ *Indexed, err error) {
+	defer pagefault.Recover(pagefault.Enable(), &err)
 	body, trailer, err := splitEnvelope(entry, source.GetBytes())
 	if err != nil {
 		return nil, err

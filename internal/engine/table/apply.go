@@ -3,12 +3,14 @@ package table
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 // maxGroupOperationCount ends a group of batches. A group shares one round of fetches and one publication.
@@ -56,11 +58,20 @@ func (t *Table) ApplyBatches(ctx context.Context, startOffset collection.Offset,
 // foldGroup publishes a non-empty prefix of batches, unlocks the writer, and returns the other batches.
 func (t *Table) foldGroup(ctx context.Context, locked *version, batches []byte) (remaining []byte, err error) {
 	defer t.unlockWriter(locked)
+	defer t.closeAfterPageFault(&err)
+	defer pagefault.Recover(pagefault.Enable(), &err)
 	next := locked.cloneVersion()
 	if remaining, err = next.applyGroup(ctx, &t.config, batches); err != nil {
 		return nil, err
 	}
 	return remaining, t.publishVersion(locked, next)
+}
+
+// closeAfterPageFault keeps other writers from a table whose change was interrupted at an arbitrary point.
+func (t *Table) closeAfterPageFault(err *error) {
+	if errors.Is(*err, pagefault.ErrUnreadable) {
+		t.Close()
+	}
 }
 
 // SkipOffsets advances the table to the end of offsets if it is within them. The log must have no operation on

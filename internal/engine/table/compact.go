@@ -12,6 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 // Compaction describes one indexed segment to write: an indexing flush, a merge, or one half of a split.
@@ -38,7 +39,8 @@ type Compaction struct {
 
 // Compact streams an indexed segment to output. The caller sets Object and Position of the returned
 // entry. A result without rows is still a segment, which keeps the offset range covered.
-func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (collection.Segment, error) {
+func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (_ collection.Segment, err error) {
+	defer pagefault.Recover(pagefault.Enable(), &err)
 	config, startOffset := compaction.Config, compaction.StartOffset
 	config.HistoryDuration = 0
 	chain, err := selectChain(compaction.Segments, &config)

@@ -12,6 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 // Fetcher reads segment bytes. It is called from several goroutines.
@@ -254,6 +255,7 @@ func (l *segmentLoad) loadSegments(ctx context.Context, config *Config, prepare 
 }
 
 func (l *segmentLoad) loadEntry(ctx context.Context, config *Config, entryIndex int, prepare func(context.Context, *openSegment) error) (err error) {
+	defer pagefault.Recover(pagefault.Enable(), &err)
 	entry := l.getEntry(entryIndex)
 	if entry.Kind == collection.SegmentDelta {
 		l.deltaBatches[entryIndex-len(l.indexed)], err = readDelta(ctx, config.Fetcher, entry)

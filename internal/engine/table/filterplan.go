@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 const (
@@ -154,7 +155,10 @@ func (v *version) fetchPostings(ctx context.Context, node *filter.Filter) error 
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLoads)
 	for _, p := range lacking {
-		group.Go(func() error { return p.segment.FetchPostings(groupContext, node) })
+		group.Go(func() (err error) {
+			defer pagefault.Recover(pagefault.Enable(), &err)
+			return p.segment.FetchPostings(groupContext, node)
+		})
 	}
 	return group.Wait()
 }

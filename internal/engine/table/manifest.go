@@ -7,6 +7,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 // segmentChain is the segments of one hash range, which cover [0, endOffset) in order.
@@ -79,7 +80,9 @@ func (t *Table) PrefetchAndApplyManifest(ctx context.Context, manifest *collecti
 	return t.applyManifest(ctx, manifest, true)
 }
 
-func (t *Table) applyManifest(ctx context.Context, manifest *collection.Manifest, shouldPrefetch bool) error {
+func (t *Table) applyManifest(ctx context.Context, manifest *collection.Manifest, shouldPrefetch bool) (err error) {
+	defer t.closeAfterPageFault(&err)
+	defer pagefault.Recover(pagefault.Enable(), &err)
 	chain, err := selectChain(manifest.Segments, &t.config)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 // Include is the set of optional fields in a result. IDs, insertion offsets and distances are always returned.
@@ -57,7 +58,8 @@ func (t *Table) Count(ctx context.Context, selector *Selector) (int, error) {
 }
 
 // Count is Table.Count over all tables.
-func (g Group) Count(ctx context.Context, selector *Selector) (int, error) {
+func (g Group) Count(ctx context.Context, selector *Selector) (_ int, err error) {
+	defer pagefault.Recover(pagefault.Enable(), &err)
 	v, err := g.acquireVersion(selector)
 	if err != nil {
 		return 0, err
@@ -88,7 +90,8 @@ func (t *Table) Get(ctx context.Context, request *GetRequest) (Rows, error) {
 }
 
 // Get is Table.Get over all tables.
-func (g Group) Get(ctx context.Context, request *GetRequest) (Rows, error) {
+func (g Group) Get(ctx context.Context, request *GetRequest) (_ Rows, err error) {
+	defer pagefault.Recover(pagefault.Enable(), &err)
 	v, err := g.acquireVersion(&request.Selector)
 	if err != nil {
 		return nil, err

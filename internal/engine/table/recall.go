@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 // maxRecallRowCount bounds the float32 vectors that one measurement reads: 400 MB at 384 dimensions. A search
@@ -15,6 +16,7 @@ const maxRecallRowCount = 1 << 18
 // MeasureRecall searches the rows that match node approximately and exactly, and compares distances, so that
 // ties count as found. Of more than maxRecallRowCount rows it takes consecutive ones from a random position.
 func (t *Table) MeasureRecall(ctx context.Context, node *filter.Filter, vector []float32, resultCount int) (foundCount, expectedCount int, err error) {
+	defer pagefault.Recover(pagefault.Enable(), &err)
 	v, err := t.acquireVersion()
 	if err != nil {
 		return 0, 0, err

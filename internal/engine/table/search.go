@@ -6,6 +6,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 // Search returns, for each vector, the nearest selected rows in ascending exact distance.
@@ -14,7 +15,8 @@ func (t *Table) Search(ctx context.Context, request *SearchRequest) ([]Rows, err
 }
 
 // Search is Table.Search over all tables, with one threshold and one rerank.
-func (g Group) Search(ctx context.Context, request *SearchRequest) ([]Rows, error) {
+func (g Group) Search(ctx context.Context, request *SearchRequest) (_ []Rows, err error) {
+	defer pagefault.Recover(pagefault.Enable(), &err)
 	v, err := g.acquireVersion(&request.Selector)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 const (
@@ -82,7 +83,8 @@ func (c *SegmentCache) PreloadSegments(ctx context.Context, fetcher Fetcher, ent
 			s.releaseReference()
 			continue
 		}
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer pagefault.Recover(pagefault.Enable(), &err)
 			s, err := openIndexed(ctx, &Config{Fetcher: fetcher}, entry, true)
 			if err != nil {
 				return err

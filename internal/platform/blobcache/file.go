@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 const fileNameFormat = "%x-%x-%x-%x-%x.segment"
@@ -80,6 +81,7 @@ func (c *Cache) createMappingLocked(shared *sharedFile) (*mapping, error) {
 	if err != nil {
 		return nil, errors.Join(err, opened.file.Close())
 	}
+	opened.unregister = pagefault.RegisterRegion(opened.data, func() { c.retireUnreadableFile(shared) })
 	// Without this advice, the page fault for one vector reads its neighbours too.
 	_ = unix.Madvise(opened.data, unix.MADV_RANDOM)
 	storedBytes := opened.findStoredBlocks()
@@ -100,6 +102,7 @@ func (f *File) Close() error {
 
 // unmapFile is slow, so it does not run on the goroutine of the last query.
 func (m *mapping) unmapFile() {
+	m.unregister()
 	if err := errors.Join(m.unpinRanges(), unmapMemory(m.data), m.file.Close()); err != nil {
 		m.cache.config.Logger.Warn("cannot close cache file", "error", err)
 	}

@@ -18,6 +18,7 @@ type mapping struct {
 	// anonymousBlocks are mapped from memory instead of file.
 	presentBlocks, anonymousBlocks blockSet
 	pinned                         pinnedRanges
+	unregister                     func()
 
 	mutex sync.Mutex // guards fetches
 	// fetches holds the request of each block that is being fetched.

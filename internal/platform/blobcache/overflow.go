@@ -52,6 +52,21 @@ func (c *Cache) RetireOverflowingFiles() (hasRetired bool) {
 	return hasRetired
 }
 
+func (c *Cache) retireUnreadableFile(file *sharedFile) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.files[file.key] != file {
+		return
+	}
+	c.config.Logger.Error("a page of a cache file is unreadable; the segment is fetched again", "file", formatFileName(file.key))
+	// The panic may have closed the last reference.
+	if file.referenceCount == 0 {
+		c.removeSharedFileLocked(file)
+	} else {
+		c.retireFileLocked(file)
+	}
+}
+
 // retireFileLocked takes an open file. Its disk blocks stay charged until it is closed.
 func (c *Cache) retireFileLocked(file *sharedFile) {
 	file.isRetired, file.isObsolete, file.isDeleted = true, true, true

@@ -13,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 // Tier is the slowest storage tier that an answer had to read.
@@ -286,7 +287,7 @@ func (v *View) ConvertTableError(err error) error {
 	case code == errcode.NotFound || code == errcode.Corruption:
 		v.isManifestStale.Store(true)
 	case code == errcode.Overloaded && v.cache.evictMappedView():
-	case errors.Is(err, blobcache.ErrFull) && v.retireFiles():
+	case errors.Is(err, pagefault.ErrUnreadable), errors.Is(err, blobcache.ErrFull) && v.retireFiles():
 		v.cache.discardView(v)
 	case errors.Is(err, table.ErrClosed) || errors.Is(err, table.ErrOffsetNotRetained):
 	default:
