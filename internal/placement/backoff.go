@@ -8,15 +8,20 @@ import (
 )
 
 const (
-	// A node is slow while its delay exceeds slowFactor times the median of the others in its cell, plus slowMargin.
+	// A node is slow while its delay exceeds slowFactor times the median of its cell's fully loaded nodes, plus SlowMargin.
 	slowFactor = 2
-	slowMargin = 10 * time.Millisecond
-	// slowConfirmationPeriod is three heartbeats, so that one stall does not move any load.
-	slowConfirmationPeriod = 2500 * time.Millisecond
+	// SlowMargin is the highest delay at which no node is slow.
+	SlowMargin = 20 * time.Millisecond
+	// A node whose delay exceeds that limit severeFactor times loses all of its load at once.
+	severeFactor = 3
+	// slowConfirmationPeriod keeps a single stall from moving any load.
+	slowConfirmationPeriod = 2 * time.Second
 	// sheddingPeriod lets the delay show the effect of halving a node's load, before the node loses the rest.
 	sheddingPeriod = 3 * time.Second
 	// recoveryPeriod is how long a node must not have been slow before it gets load back.
 	recoveryPeriod = 10 * time.Second
+	// halfLoadPeriod is how long a recovering node has half of its share.
+	halfLoadPeriod = 30 * time.Second
 	// A narrow link or disk looks healthy without load, so load returns only after a hold-down period. That period
 	// grows each time that the node is slow again.
 	minHoldDown    = time.Minute
@@ -45,6 +50,8 @@ func (b Backoff) GetLoadShare() float64 { return 1 - float64(b.Level)/maxBackoff
 type delayHistory struct {
 	isSlow    bool
 	startTime statemachine.Time
+	// episodeStartTime is when the node last became slow after it had not been for recoveryPeriod.
+	episodeStartTime statemachine.Time
 }
 
 // updateBackoffs returns the histories that succeed previous.
@@ -53,8 +60,11 @@ func (d *draft) updateBackoffs(previous map[string]delayHistory) map[string]dela
 	for _, cell := range d.cells {
 		for _, node := range cell.nodes {
 			history, exists := previous[node.Name]
-			if isSlow := cell.isSlowNode(node); !exists || isSlow != history.isSlow {
-				history = delayHistory{isSlow: isSlow, startTime: d.now}
+			if isSlow := cell.exceedsDelayLimit(node, 1); !exists || isSlow != history.isSlow {
+				if !history.isSlow && d.getAge(history.startTime) >= recoveryPeriod {
+					history.episodeStartTime = d.now
+				}
+				history.isSlow, history.startTime = isSlow, d.now
 			}
 			histories[node.Name] = history
 		}
@@ -65,18 +75,18 @@ func (d *draft) updateBackoffs(previous map[string]delayHistory) map[string]dela
 	return histories
 }
 
-func (c *draftCell) isSlowNode(node *draftNode) bool {
-	if !node.IsLive || node.Delay <= slowMargin {
+func (c *draftCell) exceedsDelayLimit(node *draftNode, factor time.Duration) bool {
+	if !node.IsLive || node.Delay <= SlowMargin {
 		return false
 	}
 	var delays []time.Duration
 	for _, other := range c.nodes {
-		if other != node && other.IsLive {
+		if other != node && other.IsLive && other.backoff.Level == 0 {
 			delays = append(delays, other.Delay)
 		}
 	}
 	slices.Sort(delays)
-	return len(delays) > 0 && node.Delay > slowFactor*delays[(len(delays)-1)/2]+slowMargin
+	return len(delays) > 0 && node.Delay > factor*(slowFactor*delays[(len(delays)-1)/2]+SlowMargin)
 }
 
 func (d *draft) updateBackoff(cell *draftCell, node *draftNode, histories map[string]delayHistory) {
@@ -85,13 +95,16 @@ func (d *draft) updateBackoff(cell *draftCell, node *draftNode, histories map[st
 	switch {
 	case history.isSlow:
 		isDue := duration >= slowConfirmationPeriod && backoff.Level < maxBackoffLevel && (backoff.Level == 0 || backoffAge >= sheddingPeriod)
-		if isDue && (backoff.Level > 0 || d.reserveSpareCapacity(cell, history.startTime, histories)) {
+		if isDue && (backoff.Level > 0 || d.reserveSpareCapacity(cell, history.episodeStartTime, histories)) {
 			if backoff.IsRecovering {
 				backoff.HoldDown *= holdDownFactor
 			}
 			*backoff = Backoff{Level: backoff.Level + 1, ChangeTime: d.now, HoldDown: min(max(backoff.HoldDown, minHoldDown), maxHoldDown)}
+			if cell.exceedsDelayLimit(node, severeFactor) {
+				backoff.Level = maxBackoffLevel
+			}
 		}
-	case backoff.Level > 0 && duration >= recoveryPeriod && backoffAge >= backoff.HoldDown:
+	case backoff.Level > 0 && duration >= recoveryPeriod && (backoffAge >= backoff.HoldDown || backoff.IsRecovering && backoffAge >= halfLoadPeriod):
 		backoff.Level, backoff.ChangeTime, backoff.IsRecovering = backoff.Level-1, d.now, true
 	case backoff.Level == 0 && backoffAge >= maxHoldDown:
 		*backoff = Backoff{}

@@ -37,6 +37,8 @@ type shardHistory struct {
 	// successor is the node that has been warming up since warmUpStartTime, or empty.
 	successor       string
 	warmUpStartTime statemachine.Time
+	// previousLeader still has most of the shard in its disk cache.
+	previousLeader string
 	// nextHandoverTime is the earliest time of a handover for balance.
 	nextHandoverTime statemachine.Time
 }
@@ -196,7 +198,8 @@ type handover struct {
 	shardIndex        int
 	load              float64
 	leader, successor *draftNode
-	isToStandby       bool
+	// coldTierCount is the number of the successor's caches, of memory and disk, that lack the shard.
+	coldTierCount int
 }
 
 func (b *leaderBalancer) listBalancingHandovers() (handovers []handover) {
@@ -207,7 +210,11 @@ func (b *leaderBalancer) listBalancingHandovers() (handovers []handover) {
 		}
 		for followerIndex, node := range shard.target[1:] {
 			if shard.canBeLedBy(node) && shard.getLeaderRank(node) == 0 && shard.canWarmUpOn(node) {
-				handovers = append(handovers, handover{index, shard.leaderLoad, shard.target[0], node, followerIndex == 0})
+				coldTierCount := min(followerIndex, 1)
+				if node.Name != shard.previousLeader {
+					coldTierCount++
+				}
+				handovers = append(handovers, handover{index, shard.leaderLoad, shard.target[0], node, coldTierCount})
 			}
 		}
 	}
@@ -245,11 +252,7 @@ func (b *leaderBalancer) startBalancingHandover() bool {
 
 // getCost returns the higher utilization of both nodes after the handover, plus a penalty if the successor is cold.
 func (h handover) getCost(margin float64) float64 {
-	cost := max(h.leader.getUtilization(-h.load), h.successor.getUtilization(h.load))
-	if !h.isToStandby {
-		cost += margin / 2
-	}
-	return cost
+	return max(h.leader.getUtilization(-h.load), h.successor.getUtilization(h.load)) + float64(h.coldTierCount)*margin/2
 }
 
 // updateTarget orders the replicas of a shard whose load is charged to leader.
@@ -267,6 +270,7 @@ func (b *leaderBalancer) updateTarget(shard *draftShard, leader *draftNode) {
 			shard.nextHandoverTime = b.now + statemachine.Time(minLeadershipPeriod)
 		}
 		shard.moveToIndex(leader, 0)
+		shard.previousLeader = previous.Name
 	}
 	shard.successor = ""
 }

@@ -11,7 +11,7 @@ import (
 const (
 	shardRate    = 550
 	healthyDelay = 4 * time.Millisecond
-	stalledDelay = 30 * time.Millisecond
+	stalledDelay = 50 * time.Millisecond
 )
 
 // newLoadedCell returns one cell whose rates vary by 30% from plan to plan. adjustObservation may override rates and delays.
@@ -87,7 +87,7 @@ func TestBusiestNodeHandsOverOnce(t *testing.T) {
 
 func TestShortStallsMoveNothing(t *testing.T) {
 	c := newLoadedCell(t, 3, func(c *modelCluster) {
-		if time.Duration(c.observed.Time)%(20*time.Second) < 2*time.Second {
+		if time.Duration(c.observed.Time)%(20*time.Second) < 1500*time.Millisecond {
 			c.observed.Nodes[0].Delay = time.Second
 		}
 	})

@@ -89,6 +89,7 @@ type Node struct {
 	currentMap atomic.Pointer[placement.Map]
 	// initialMap gives routing hints until currentMap is known. It is empty unless this is a founding node.
 	initialMap     *placement.Map
+	hasHighDelay   atomic.Bool
 	reportRequests chan struct{}
 	// shardCount is zero until known.
 	shardCount                          atomic.Int64
@@ -134,7 +135,7 @@ func Start(config Config) (*Node, error) {
 		WALBytes:       config.WALBytes, CacheBytes: config.CacheBytes,
 		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,
 		BatchInterval: cmp.Or(config.BatchInterval, DefaultBatchInterval),
-		OnFatal:       node.setFailure, Logger: config.Logger, Registerer: config.Registerer,
+		OnFatal:       node.setFailure, OnDelay: node.reportHighDelay, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if err != nil {
 		node.cancel()

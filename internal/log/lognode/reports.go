@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
 )
 
@@ -35,8 +36,15 @@ func (n *Node) requestReport() {
 	}
 }
 
+// reportHighDelay lets the planner see when a high delay starts and ends, more exactly than heartbeats would.
+func (n *Node) reportHighDelay(delay time.Duration) {
+	if wasHigh := n.hasHighDelay.Swap(delay > placement.SlowMargin); wasHigh || delay > placement.SlowMargin {
+		n.requestReport()
+	}
+}
+
 func (n *Node) collectLogReport() membership.LogReport {
-	return membership.LogReport{Shards: n.collectShardReports()}
+	return membership.LogReport{Shards: n.collectShardReports(), Delay: n.host.GetDelay()}
 }
 
 func (n *Node) collectShardReports() []membership.ShardReport {

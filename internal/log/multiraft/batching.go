@@ -122,7 +122,7 @@ func (r *Replica) getHedgeTime() time.Time {
 		return time.Time{}
 	}
 	timeout := batchTimeout
-	if roundTrip := r.latency.quorumRoundTrip; roundTrip != unknownLatency {
+	if roundTrip := r.quorumRoundTrip; roundTrip != unknownLatency {
 		timeout += 2 * roundTrip
 	}
 	return q.issued[q.confirmedCount].issueTime.Add(timeout)

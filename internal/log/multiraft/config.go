@@ -62,6 +62,8 @@ type Config struct {
 	// BatchInterval is the longest time by which a busy node spaces its batches of proposals and read rounds.
 	// It counts the calls of Replica.RecordArrival, and never delays a lone request. Zero disables it.
 	BatchInterval time.Duration
+	// OnDelay, if not nil, receives each new value of Host.GetDelay. It must not block.
+	OnDelay func(time.Duration)
 	// OnFatal reports that the host has stopped, for example after a failed fsync, and that the process
 	// should exit. The default panics.
 	OnFatal    func(error)

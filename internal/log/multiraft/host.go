@@ -60,6 +60,8 @@ var errHostClosed = errcode.Errorf(errcode.Unavailable, "Raft host is closed")
 
 // Host runs the replicas of one node.
 type Host struct {
+	delay                               atomic.Int64 // a time.Duration
+	isSlow                              atomic.Bool
 	config                              Config
 	metrics                             *metrics
 	directoryLock                       io.Closer
@@ -216,6 +218,12 @@ func (h *Host) getDesiredNodes(group statemachine.ShardID) []Node {
 	defer h.desiredMutex.Unlock()
 	return h.desiredNodes[group]
 }
+
+// GetDelay returns what this node adds to a request as a leader. It is measured also while the node leads no group.
+func (h *Host) GetDelay() time.Duration { return time.Duration(h.delay.Load()) }
+
+// SetSlow makes the node hand its groups to their preferred leaders also if its links keep those behind.
+func (h *Host) SetSlow(isSlow bool) { h.isSlow.Store(isSlow) }
 
 // GetReplicas returns the started replicas, ordered by group.
 func (h *Host) GetReplicas() []*Replica { return slices.Clone(*h.replicas.Load()) }

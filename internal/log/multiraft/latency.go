@@ -19,6 +19,10 @@ const (
 	minLatencySampleCount = 3
 	maxLatencyAge         = 3 * time.Second
 	unknownLatency        = time.Duration(math.MaxInt64)
+	// A request passes the leader's loop when it arrives and when a follower has answered.
+	loopPassCount = 2
+	// syncDivisor discounts the leader's syncs, because an entry commits without them until the WAL's queue is full.
+	syncDivisor = 4
 )
 
 // latencyWindow holds the latest samples of one latency.
@@ -51,13 +55,6 @@ func (w *latencyWindow) getMedian(now time.Time) time.Duration {
 	return sorted[(len(sorted)-1)/2]
 }
 
-// leaderLatency estimates what a replica would add to each request as the leader.
-type leaderLatency struct {
-	// quorumRoundTrip is the round trip to the farthest member of its nearest quorum.
-	quorumRoundTrip time.Duration
-	syncDuration    time.Duration
-}
-
 // peerLatency is the round trip to one peer.
 type peerLatency struct {
 	roundTrips latencyWindow
@@ -76,9 +73,13 @@ func (l *peerLatency) getRoundTrip(now time.Time) time.Duration {
 type latencyState struct {
 	// longestSync is the longest WAL sync that ended since lastProbeTime. The WAL's writer raises it.
 	longestSync atomic.Int64
+	// tickDueTime belongs to the goroutine of runLoop.
+	tickDueTime time.Time
 	// The loopLock guards the rest.
 	probeEpoch, lastProbeTime time.Time
-	syncDurations             latencyWindow
+	// A sample is the maximum of one probeInterval, so that the median shows a node that stalls only part of the time.
+	syncDurations, tickLatenesses latencyWindow
+	longestTickLateness           time.Duration
 }
 
 func (s *session) recordSyncSeconds(seconds float64) {
@@ -88,32 +89,61 @@ func (s *session) recordSyncSeconds(seconds float64) {
 	}
 }
 
-// measureLatencies runs at each tick. Once per probeInterval it probes the peers, and each replica reports
-// its leaderLatency to its leader or compares it with those of its followers.
+// measureLatencies runs at each tick. Once per probeInterval it probes the peers, and publishes the node's delay.
 func (s *session) measureLatencies() {
 	now := time.Now()
+	if !s.tickDueTime.IsZero() {
+		s.longestTickLateness = max(s.longestTickLateness, now.Sub(s.tickDueTime))
+	}
 	if now.Sub(s.lastProbeTime) < probeInterval-tickInterval/2 {
 		return
 	}
 	s.lastProbeTime = now
 	runningSync := time.Duration(s.tickCount-s.lastWALProgress) * tickInterval
 	s.syncDurations.addSample(max(time.Duration(s.longestSync.Swap(0)), runningSync), now)
+	s.tickLatenesses.addSample(s.longestTickLateness, now)
+	s.longestTickLateness = 0
+	roundTrip, usesLargeFrame := unknownLatency, s.areMostAppendsLarge()
 	for _, r := range s.replicas {
 		for _, remote := range r.remotes {
-			s.sendProbe(remote.peer, now)
+			s.sendProbe(remote.peer, now, usesLargeFrame)
 		}
-		r.latency = leaderLatency{quorumRoundTrip: r.computeQuorumRoundTrip(now), syncDuration: s.syncDurations.getMedian(now)}
-		if leader := r.remotes[r.leaderID]; leader != nil {
-			r.queueToRemote(leader, &raftpb.Message{
-				Type: messageLatencyReport.Enum(), From: &r.id, To: &r.leaderID,
-				Index: new(uint64(r.latency.quorumRoundTrip)), Commit: new(uint64(r.latency.syncDuration)),
-			})
-		}
-		r.detectSlowLeader(now)
+		// A node with a slow link is far from the quorum of every group.
+		r.quorumRoundTrip = r.computeQuorumRoundTrip(now)
+		roundTrip = min(roundTrip, r.quorumRoundTrip)
+	}
+	delay := getKnownLatency(roundTrip) + loopPassCount*getKnownLatency(s.tickLatenesses.getMedian(now)) +
+		getKnownLatency(s.syncDurations.getMedian(now))/syncDivisor
+	s.host.delay.Store(int64(delay))
+	s.host.metrics.delaySeconds.Set(delay.Seconds())
+	if s.config.OnDelay != nil {
+		s.config.OnDelay(delay)
 	}
 }
 
-func (s *session) sendProbe(p *peer, now time.Time) {
+// getKnownLatency returns 0 for unknownLatency.
+func getKnownLatency(latency time.Duration) time.Duration {
+	if latency == unknownLatency {
+		return 0
+	}
+	return latency
+}
+
+// areMostAppendsLarge reports whether half of the groups that this node leads send large entries, as they do behind a
+// saturated link. Probes must then wait in that connection's queue. One bulk load among many groups does not count.
+func (s *session) areMostAppendsLarge() bool {
+	leaderCount, largeCount := 0, 0
+	for _, r := range s.replicas {
+		if r.leadership.IsLeader {
+			if leaderCount++; s.isRecent(r.lastLargeAppendTick) {
+				largeCount++
+			}
+		}
+	}
+	return largeCount > 0 && 2*largeCount >= leaderCount
+}
+
+func (s *session) sendProbe(p *peer, now time.Time, usesLargeFrame bool) {
 	if p.latency.lastProbeTime.Equal(now) {
 		return
 	}
@@ -122,7 +152,12 @@ func (s *session) sendProbe(p *peer, now time.Time) {
 	if median := p.latency.roundTrips.getMedian(now); median != unknownLatency {
 		probe.Commit = new(uint64(median))
 	}
-	s.queueMessage(p, 0, probe, replicaReport{})
+	frame := &p.frame
+	if usesLargeFrame {
+		frame = &p.largeFrame
+	}
+	frame.appendMessage(0, probe, replicaReport{})
+	s.queuePeer(p, 0)
 }
 
 func (s *session) answerProbe(p *peer, m *receivedMessage) {

@@ -81,7 +81,6 @@ type loopState struct {
 
 	lastSyncedSequence wal.Sequence
 	lastWALProgress    int64 // a tick
-	holdDown           holdDown
 
 	inputFrames   [][]byte
 	inputReplicas []*Replica
@@ -96,7 +95,7 @@ func (s *session) runLoop() {
 	for s.runLocked(tick); ; s.runLocked(iterate) {
 		select {
 		case <-s.loopSignal:
-		case <-ticker.C:
+		case s.tickDueTime = <-ticker.C:
 			s.runLocked(tick)
 		case <-s.batchTimer.C:
 			s.runLocked(s.handleBatchTimer)
@@ -173,7 +172,6 @@ func (s *session) runTick() {
 	if sequence := s.wal.GetSyncedSequence(); sequence != s.lastSyncedSequence || s.wal.GetPendingBytes() == 0 {
 		s.lastSyncedSequence, s.lastWALProgress = sequence, s.tickCount
 	}
-	s.holdDown.isActive = time.Now().Before(s.holdDown.endTime)
 	s.measureLatencies()
 	var cacheBytes int64
 	leaderCount := 0

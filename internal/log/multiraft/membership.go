@@ -18,7 +18,8 @@ const (
 	transferBackoffTicks = 3 * electionTicks
 	// maxSuccessorLagTicks bounds the age of the entries that a successor lacks, and so the pause of proposals.
 	// A count of entries does not, because an entry may have megabytes.
-	maxSuccessorLagTicks = electionTicks / 3
+	maxSuccessorLagTicks                      = electionTicks / 3
+	maxHandoverPauseTicks, handoverRetryTicks = 8 * electionTicks, 50 * electionTicks
 	// Admission control refuses the writes of a leader whose WAL budget is nearly used. From handoverDiskUsage it
 	// therefore yields to a follower at successorDiskUsage or less, and gets leadership back at returnDiskUsage.
 	handoverDiskUsage, returnDiskUsage, successorDiskUsage = 0.8, 0.7, 0.6
@@ -182,7 +183,16 @@ func (r *Replica) acceptsLeadership(m member) bool {
 	return r.session.isRecent(remote.lastHeardTick) && r.session.tickCount-remote.peer.lastRefusalTick > 2*heartbeatTicks
 }
 
-// transferLeadership leaves a node that should not lead or is slow, or returns to the preferred one.
+// pauseForHandover lets a slow node send its uncommitted entries to the preferred leader, which would otherwise never catch up.
+func (r *Replica) pauseForHandover(preferredID uint64) {
+	s := r.session
+	isDue := r.handoverPauseEndTick == 0 || s.tickCount >= r.handoverPauseEndTick+handoverRetryTicks
+	if isDue && s.host.isSlow.Load() && r.getProgress(preferredID).Match >= r.commitIndex {
+		r.handoverPauseEndTick = s.tickCount + maxHandoverPauseTicks
+	}
+}
+
+// transferLeadership leaves a node that should not lead, or moves to the preferred one.
 func (r *Replica) transferLeadership(desired []Node) {
 	s := r.session
 	if s.tickCount < r.nextTransferTick {
@@ -200,10 +210,15 @@ func (r *Replica) transferLeadership(desired []Node) {
 		}
 		p := r.remotes[m.ReplicaID].peer
 		healthyTicks := s.tickCount - p.lastRefusalTick
-		isFast := !r.isSlowFollower(m) && r.hasRecentEntries(m.ReplicaID)
-		isPreferred := len(desired) > 0 && desired[0].Name == m.Name && isFast && p.diskUsage <= max(returnDiskUsage, s.retention.diskUsage)
+		isFast := r.hasRecentEntries(m.ReplicaID)
+		isPreferred := len(desired) > 0 && desired[0].Name == m.Name && p.diskUsage <= max(returnDiskUsage, s.retention.diskUsage)
+		if isPreferred && !isFast {
+			if isPreferred = false; healthyTicks >= preferenceDelayTicks {
+				r.pauseForHandover(m.ReplicaID)
+			}
+		}
 		// A stalled leader yields only to a follower that is ahead of it, because they may share the cause.
-		isUseful := mustTransfer || (isPreferred && healthyTicks >= preferenceDelayTicks) || (r.isYielding && r.isFasterFollower(m)) ||
+		isUseful := mustTransfer || (isPreferred && healthyTicks >= preferenceDelayTicks) ||
 			(isFast && s.retention.diskUsage >= handoverDiskUsage && p.diskUsage <= successorDiskUsage) ||
 			(s.isWALStalled() && r.getProgress(m.ReplicaID).Match > r.getProgress(r.id).Match)
 		if !isUseful || !r.isCaughtUp(m.ReplicaID) {

@@ -21,8 +21,7 @@ const (
 	flagReplyRequested = 1 << 0
 	// flagRefusesLeadership marks a node that is shutting down, or whose disk is full or stalled.
 	flagRefusesLeadership = 1 << 1
-	// flagHeldDown marks a node that was a slow leader lately.
-	flagHeldDown = 1 << 2
+	// Bit 2 is reserved: release 49a45f1 sets it.
 
 	diskUsageScale = 255
 
@@ -33,7 +32,7 @@ const (
 	messageProbe raftpb.MessageType = 102
 	// messageProbeReply returns the term and index of a probe.
 	messageProbeReply raftpb.MessageType = 103
-	// messageLatencyReport carries a follower's leaderLatency in index and commitIndex.
+	// messageLatencyReport is sent by release 49a45f1, and ignored.
 	messageLatencyReport raftpb.MessageType = 104
 
 	// minReferencedBytes is the entry size from which a frame references data instead of copying it.

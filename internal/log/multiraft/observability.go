@@ -11,10 +11,10 @@ import (
 
 type metrics struct {
 	syncSeconds, checkpointSeconds                          prometheus.Histogram
-	replicas, leaders, walBytes, diskUsage                  prometheus.Gauge
+	replicas, leaders, walBytes, diskUsage, delaySeconds    prometheus.Gauge
 	appliedEntries, readRounds, electionsWon, droppedFrames prometheus.Counter
 	unconfirmedReplicas                                     *prometheus.GaugeVec
-	sentFrames, slowLeaderships                             prometheus.Counter
+	sentFrames                                              prometheus.Counter
 	snapshotsSent, snapshotsInstalled, stateDiscards        prometheus.Counter
 }
 
@@ -34,16 +34,17 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}, []string{"reason", "awaited_nodes"})
 	unconfirmedReplicas.WithLabelValues("", "") // exports the metric while nothing waits
 	return &metrics{
-		syncSeconds:         newHistogram("logvec_wal_sync_seconds", "Duration of writing and syncing one WAL batch."),
-		checkpointSeconds:   newHistogram("logvec_raft_checkpoint_seconds", "Duration of a checkpoint of all groups."),
-		replicas:            newGauge("logvec_raft_replicas", "Replicas that run on this node."),
-		leaders:             newGauge("logvec_raft_leaders", "Groups that this node leads."),
-		walBytes:            newGauge("logvec_wal_bytes", "Size of the WAL files."),
-		diskUsage:           newGauge("logvec_wal_needed_ratio", "Share of the WAL budget that cannot be deleted yet; 1 on a full disk."),
-		appliedEntries:      newCounter("logvec_raft_applied_entries_total", "Entries applied by this node."),
-		readRounds:          newCounter("logvec_raft_read_rounds_total", "ReadIndex rounds started by this node."),
-		electionsWon:        newCounter("logvec_raft_elections_won_total", "Times that this node became the leader of a group."),
-		slowLeaderships:     newCounter("logvec_raft_slow_leaderships_total", "Times that this node yielded a group to a much faster replica."),
+		syncSeconds:       newHistogram("logvec_wal_sync_seconds", "Duration of writing and syncing one WAL batch."),
+		checkpointSeconds: newHistogram("logvec_raft_checkpoint_seconds", "Duration of a checkpoint of all groups."),
+		replicas:          newGauge("logvec_raft_replicas", "Replicas that run on this node."),
+		leaders:           newGauge("logvec_raft_leaders", "Groups that this node leads."),
+		walBytes:          newGauge("logvec_wal_bytes", "Size of the WAL files."),
+		delaySeconds:      newGauge("logvec_raft_delay_seconds", "What this node adds to a request as a leader: round trip, stalls and syncs."),
+		diskUsage:         newGauge("logvec_wal_needed_ratio", "Share of the WAL budget that cannot be deleted yet; 1 on a full disk."),
+		appliedEntries:    newCounter("logvec_raft_applied_entries_total", "Entries applied by this node."),
+		readRounds:        newCounter("logvec_raft_read_rounds_total", "ReadIndex rounds started by this node."),
+		electionsWon:      newCounter("logvec_raft_elections_won_total", "Times that this node became the leader of a group."),
+
 		sentFrames:          newCounter("logvec_raft_sent_frames_total", "Frames sent to peers."),
 		droppedFrames:       newCounter("logvec_raft_dropped_frames_total", "Frames dropped at a full queue or an unreachable peer."),
 		snapshotsSent:       newCounter("logvec_raft_snapshots_sent_total", "Snapshots sent completely."),

@@ -54,12 +54,14 @@ type Replica struct {
 	// configChangeIndex is the index of the last configuration change that was proposed or applied.
 	configChangeIndex                 uint64
 	nextTransferTick, lastPreVoteTick int64
-	latency                           leaderLatency // as of the last probes
+	quorumRoundTrip                   time.Duration // as of the last probes
 	// recentLastIndexes is a ring of the log's last index at each of the last ticks.
 	recentLastIndexes [maxSuccessorLagTicks]uint64
-	// slowStartTime is when a follower became much faster than this leader, or zero.
-	slowStartTime time.Time
-	isYielding    bool // to a faster follower
+	// recentCommittedBytes is a ring of what left uncommittedBytes in each of those ticks.
+	recentCommittedBytes [maxSuccessorLagTicks]int
+	// handoverPauseEndTick ends the pause of proposals in which a slow leader lets its successor catch up.
+	handoverPauseEndTick int64
+	lastLargeAppendTick  int64
 }
 
 func (s *session) newReplica(group statemachine.ShardID, state replicaState) *Replica {

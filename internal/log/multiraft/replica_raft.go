@@ -20,7 +20,8 @@ const (
 	// maxReadyCount per iteration lets a single voter propose, commit and apply without yielding.
 	maxReadyCount = 3
 	// maxUncommittedBytes postpones proposals, so that commands wait where they can still be rejected.
-	maxUncommittedBytes = 16 << 20
+	maxUncommittedBytes  = 16 << 20
+	minCommitWindowBytes = 1 << 20
 	// uncommittedOverheadBytes is charged per uncommitted entry, which also bounds their number.
 	uncommittedOverheadBytes = maxUncommittedBytes / maxInflightMessages
 )
@@ -77,6 +78,7 @@ func (r *Replica) stepMessage(m *raftpb.Message) {
 
 func (r *Replica) tickRaft() {
 	r.recentLastIndexes[r.session.tickCount%maxSuccessorLagTicks] = r.log.getLastIndex()
+	r.recentCommittedBytes[r.session.tickCount%maxSuccessorLagTicks] = 0
 	r.isSilenced = r.leaderID == r.id && !r.hasHeardQuorum()
 	r.tickRestart()
 	if r.leaderID == r.id || r.canCampaign() {
@@ -110,13 +112,22 @@ func (r *Replica) advanceRaft() {
 	r.isDirty = false
 }
 
+// getCommitWindowBytes limits uncommittedBytes to what has committed within maxSuccessorLagTicks. Behind a saturated
+// link, commands then wait where the next leader can take them over, and not for seconds in the send queues.
+func (r *Replica) getCommitWindowBytes() int {
+	committedBytes := 0
+	for _, byteCount := range r.recentCommittedBytes {
+		committedBytes += byteCount
+	}
+	return min(max(committedBytes, minCommitWindowBytes), maxUncommittedBytes)
+}
+
 func (r *Replica) buildProposal() {
-	// A yielding leader keeps one entry in flight, so that its successor can catch up within the transfer's timeout.
-	if r.isYielding && r.uncommittedBytes > 0 {
+	if r.session.tickCount < r.handoverPauseEndTick {
 		return
 	}
 	// A postponed proposal is tried again at the next message or tick.
-	if !r.leadership.IsLeader || !r.hasProposal.Load() || r.uncommittedBytes >= maxUncommittedBytes ||
+	if !r.leadership.IsLeader || !r.hasProposal.Load() || r.uncommittedBytes >= r.getCommitWindowBytes() ||
 		r.isChangingConfig() || r.session.isWALBlocked() || !r.session.tryEnterGate(&r.session.proposalGate) {
 		return
 	}
@@ -203,6 +214,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 		}
 		if len(data) > 0 && r.leadership.IsLeader {
 			r.uncommittedBytes -= len(data) + uncommittedOverheadBytes
+			r.recentCommittedBytes[r.session.tickCount%maxSuccessorLagTicks] += len(data) + uncommittedOverheadBytes
 		}
 		r.application.Apply(Entry{Index: statemachine.RaftIndex(r.appliedIndex), Term: r.appliedTerm, Data: data})
 	}
@@ -225,7 +237,7 @@ func (r *Replica) setLeadership(leadership Leadership) {
 		r.session.host.metrics.electionsWon.Inc()
 		r.configChangeIndex = r.appliedIndex
 	}
-	r.leadership, r.uncommittedBytes = leadership, 0
+	r.leadership, r.uncommittedBytes, r.handoverPauseEndTick = leadership, 0, 0
 	r.publishStatus()
 	failedReads := r.reads.reset(leadership.IsLeader)
 	r.application.SetLeadership(leadership)

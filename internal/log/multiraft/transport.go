@@ -22,8 +22,6 @@ type peer struct {
 	lastRefusalTick       int64  // when it last refused leadership, or returned from silence
 	lastLateReadTime      time.Time
 	latency               peerLatency
-	holdDownStartTime     time.Time // of its current or last period
-	lastHeldDownTick      int64
 	diskUsage             float64
 	// largeFrame has its own connection, so that heartbeats and other groups do not wait behind megabytes of entries.
 	frame, largeFrame frameBuilder
@@ -86,9 +84,6 @@ func (s *session) sendFrames() {
 	if s.host.isDraining.Load() || s.wal.IsFull() || s.isWALStalled() {
 		flags = flagRefusesLeadership
 	}
-	if s.holdDown.isActive {
-		flags |= flagHeldDown
-	}
 	for _, p := range s.outputPeers {
 		s.headerBuffer = appendFrameHeader(s.headerBuffer[:0], flags|p.flags,
 			uint8(s.retention.diskUsage*diskUsageScale), s.config.Node, s.getIdentity())
@@ -139,13 +134,6 @@ func (s *session) processFrame(frame []byte) {
 		p.lastRefusalTick = s.tickCount
 	}
 	p.lastHeardTick, p.diskUsage = s.tickCount, float64(header.diskUsage)/diskUsageScale
-	// A frame without the flag clears nothing, because it may come late from a congested earlier connection.
-	if header.flags&flagHeldDown != 0 {
-		if !s.isRecent(p.lastHeldDownTick) {
-			p.holdDownStartTime = time.Now()
-		}
-		p.lastHeldDownTick = s.tickCount
-	}
 	if header.flags&flagReplyRequested != 0 {
 		s.queuePeer(p, 0)
 	}
@@ -212,9 +200,6 @@ type remoteReplica struct {
 	lastQueuedAppend    queuedAppend
 	// heldHeartbeat belongs to the latest read round, and is sent only if that is late.
 	heldHeartbeat *raftpb.Message
-	// latency is the follower's latest messageLatencyReport.
-	latency           leaderLatency
-	latencyReportTime time.Time
 }
 
 // getRemote returns the route to a replica, which a lagging configuration may not have yet.
@@ -236,7 +221,6 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 	remote := r.getRemote(m.from, p)
 	if m.messageType == messageLatencyReport {
 		// It answers nothing, so it does not show that the follower hears this leader.
-		remote.latency, remote.latencyReportTime = leaderLatency{time.Duration(m.index), time.Duration(m.commitIndex)}, time.Now()
 		return
 	}
 	// Only requestSnapshot sends a report without an applied index.
@@ -288,8 +272,8 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 		r.startSnapshotSend(m.GetTo(), remote)
 		return
 	case raftpb.MsgApp:
-		if isLargeAppend(m) {
-			remote.lastLargeAppendTick = s.tickCount
+		if !r.selectConnection(remote, m) {
+			return
 		}
 		if s.isRecent(remote.lastLargeAppendTick) {
 			r.queueToLargeFrame(remote, m)
@@ -313,6 +297,21 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 	r.queueToRemote(remote, m)
 }
 
+// selectConnection updates remote.lastLargeAppendTick, and reports whether to send the append m. An append must not
+// overtake those that are queued on the other connection: it would be rejected, and each rejection resends all of them.
+func (r *Replica) selectConnection(remote *remoteReplica, m *raftpb.Message) bool {
+	wasLarge, isLarge := r.session.isRecent(remote.lastLargeAppendTick), isLargeAppend(m)
+	hasQueue := wasLarge != isLarge && !r.hasRecentEntries(m.GetTo())
+	if isLarge || hasQueue {
+		remote.lastLargeAppendTick = r.session.tickCount
+	}
+	if isLarge && hasQueue && r.getProgress(m.GetTo()).Match < m.GetIndex() {
+		r.node.ReportUnreachable(m.GetTo()) // The next append starts at the follower's last answer.
+		return false
+	}
+	return true
+}
+
 func (r *Replica) queueToRemote(remote *remoteReplica, m *raftpb.Message) {
 	r.session.queueMessage(remote.peer, r.group, m, r.getReport())
 }
@@ -329,7 +328,7 @@ func (r *Replica) queueToLargeFrame(remote *remoteReplica, m *raftpb.Message) {
 		}
 		*last = queuedAppend{m.GetTerm(), m.GetIndex(), s.tickCount}
 	}
-	remote.lastAppendTick = s.tickCount
+	remote.lastAppendTick, r.lastLargeAppendTick = s.tickCount, s.tickCount
 	remote.peer.largeFrame.appendMessage(r.group, m, r.getReport())
 	s.queuePeer(remote.peer, 0)
 }

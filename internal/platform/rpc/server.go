@@ -205,7 +205,7 @@ func (s *Server) serveConnection(socket net.Conn) {
 		defer cancel()
 		_ = connection.queue.runWriter(socket, func() {}, func() {})
 	})
-	reader := frameReader{source: socket}
+	reader := frameReader{source: &acknowledgingReader{source: socket, connection: connection, lastPongTime: time.Now()}}
 	for {
 		header, body, err := reader.readFrame()
 		if err != nil || ctx.Err() != nil {

@@ -55,13 +55,19 @@ func (c *testCluster) waitUntilLeaderIs(isExpected bool, n *testNode, timeout ti
 	c.t.Logf("leadership moved after %s", time.Since(startTime))
 }
 
-func (c *testCluster) delayLinks(n *testNode, delay time.Duration) {
-	c.network.SetDelay(func(from, to string) time.Duration {
-		if from == n.Name || to == n.Name {
-			return delay
-		}
-		return 250 * time.Microsecond
-	})
+// A starved node's own probes find its peers fast, because it sends them only while it runs.
+func TestOnlyTheStarvedNodeHasADelay(t *testing.T) {
+	for _, cycle := range []struct{ running, stopped, minDelay time.Duration }{{15, 285, 200}, {30, 30, 30}} {
+		runBalancedCluster(t, 3, func(t *testing.T, c *testCluster) {
+			for endTime := time.Now().Add(2 * time.Second); time.Now().Before(endTime); time.Sleep(cycle.running * time.Millisecond) {
+				c.nodes[0].host.session.Load().runLocked(func() { time.Sleep(cycle.stopped * time.Millisecond) })
+			}
+			delay, peerDelay := c.nodes[0].host.GetDelay(), max(c.nodes[1].host.GetDelay(), c.nodes[2].host.GetDelay())
+			if delay < cycle.minDelay*time.Millisecond || peerDelay > 2*time.Millisecond {
+				t.Errorf("stopped for %d of %d ms: delay=%s and peer_delay=%s", cycle.stopped, cycle.stopped+cycle.running, delay, peerDelay)
+			}
+		})
+	}
 }
 
 // startWrites starts a write to group at each interval, without waiting for earlier ones. The returned
@@ -90,52 +96,6 @@ func (c *testCluster) startWrites(group statemachine.ShardID, interval time.Dura
 	}
 }
 
-func TestSlowLeaderYieldsUntilItRecovers(t *testing.T) {
-	faults := map[string]func(c *testCluster, isSlow bool){
-		"delayed links": func(c *testCluster, isSlow bool) {
-			c.delayLinks(c.nodes[0], map[bool]time.Duration{true: 40 * time.Millisecond}[isSlow])
-		},
-		"slow disk": func(c *testCluster, isSlow bool) {
-			c.nodes[0].disk.SyncDelay.Store(map[bool]int64{true: int64(400 * time.Millisecond)}[isSlow])
-		},
-	}
-	for name, setFault := range faults {
-		for nodeCount, suffix := range map[int]string{3: ", 3 replicas", 5: ", 5 replicas"} {
-			t.Run(name+suffix, func(t *testing.T) {
-				t.Parallel()
-				runBalancedCluster(t, nodeCount, func(t *testing.T, c *testCluster) {
-					stopWrites := c.startWrites(0, 250*time.Millisecond, 64)
-					defer stopWrites()
-					setFault(c, true)
-					c.requireElectionCount(1, func() {
-						c.waitUntilLeaderIs(false, c.nodes[0], slowLeaderTimeout)
-						time.Sleep(minHoldDown + 10*time.Second)
-					})
-					setFault(c, false)
-					c.waitUntilLeaderIs(true, c.nodes[0], slowLeaderTimeout)
-				})
-			})
-		}
-	}
-}
-
-// A starved node's own probes find its peers fast, because it sends them only while it runs.
-func TestStarvedLeaderYields(t *testing.T) {
-	runBalancedCluster(t, 3, func(t *testing.T, c *testCluster) {
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		go func() {
-			for clock.SleepFor(ctx, 15*time.Millisecond) {
-				c.nodes[0].host.session.Load().runLocked(func() { clock.SleepFor(ctx, 285*time.Millisecond) })
-			}
-		}()
-		c.requireElectionCount(1, func() {
-			c.waitUntilLeaderIs(false, c.nodes[0], slowLeaderTimeout)
-			time.Sleep(minHoldDown + 10*time.Second)
-		})
-	})
-}
-
 // The load needs 400 kB/s from the leader. Without it, a narrow link has a short round trip.
 func TestLeaderBehindANarrowLinkYields(t *testing.T) {
 	runBalancedCluster(t, 3, func(t *testing.T, c *testCluster) {
@@ -144,99 +104,21 @@ func TestLeaderBehindANarrowLinkYields(t *testing.T) {
 		}
 		stopWrites := c.startWrites(0, 50*time.Millisecond, 10_000)
 		c.requireElectionCount(1, func() {
-			c.waitUntilLeaderIs(false, c.nodes[0], slowLeaderTimeout)
+			// The test acts as the planner, which confirms a high delay for up to 2.5 s.
+			startTime := time.Now()
+			c.waitUntil("the delay is high", slowLeaderTimeout, func() bool { return c.nodes[0].host.GetDelay() > 20*time.Millisecond })
+			time.Sleep(2500 * time.Millisecond)
+			c.nodes[0].host.SetSlow(true)
+			for _, n := range c.nodes {
+				n.host.SetDesiredReplicas(0, c.groups[1])
+			}
+			c.waitUntilLeaderIs(false, c.nodes[0], slowLeaderTimeout-time.Since(startTime))
 			time.Sleep(30 * time.Second)
 		})
 		if latency := stopWrites(); latency > 50*time.Millisecond {
 			t.Errorf("median latency=%s after the transfer, expected at most 50ms", latency)
 		}
 	})
-}
-
-// The first transfer cannot be avoided, because a saturated link looks like a narrow one.
-func TestGroupThatSaturatesAnyLeaderMovesOnce(t *testing.T) {
-	runBalancedCluster(t, 3, func(_ *testing.T, c *testCluster) {
-		for _, n := range c.nodes {
-			c.network.SetBandwidth(n.Address, 1_000_000)
-		}
-		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-		defer cancel()
-		c.requireElectionCount(1, func() {
-			var writers sync.WaitGroup
-			for range 8 {
-				writers.Go(func() {
-					for ctx.Err() == nil {
-						if c.tryWrite(0, 10_000) != nil {
-							time.Sleep(tickInterval)
-						}
-					}
-				})
-			}
-			writers.Wait()
-		})
-	})
-}
-
-func TestLeadersStayWithoutAMuchFasterFollower(t *testing.T) {
-	for name, injectFault := range map[string]func(c *testCluster){
-		"distant nodes": func(c *testCluster) {
-			c.network.SetDelay(func(from, to string) time.Duration {
-				return time.Duration(15*(from[3]-'0'+to[3]-'0')) * time.Millisecond
-			})
-		},
-		"slow disks": func(c *testCluster) {
-			for i, n := range c.nodes {
-				n.disk.SyncDelay.Store(int64(time.Duration(200+100*i) * time.Millisecond))
-			}
-		},
-		"slightly delayed node": func(c *testCluster) { c.delayLinks(c.nodes[0], 8*time.Millisecond) },
-		"one delayed link": func(c *testCluster) {
-			c.network.SetDelay(func(from, to string) time.Duration {
-				return map[bool]time.Duration{true: 100 * time.Millisecond}[from == "log0" && to == "log1"]
-			})
-		},
-		"hot group": func(c *testCluster) {
-			for _, n := range c.nodes {
-				c.network.SetBandwidth(n.Address, 1_000_000)
-			}
-			defer c.startWrites(0, 10*time.Millisecond, 4000)()
-			time.Sleep(10 * time.Second)
-		},
-		"brief stalls": func(c *testCluster) {
-			for range 5 {
-				c.nodes[0].host.session.Load().runLocked(func() { time.Sleep(400 * time.Millisecond) })
-				time.Sleep(2 * time.Second)
-				c.delayLinks(c.nodes[0], 100*time.Millisecond)
-				time.Sleep(1500 * time.Millisecond)
-				c.network.SetDelay(nil)
-				time.Sleep(2 * time.Second)
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			runBalancedCluster(t, 3, func(_ *testing.T, c *testCluster) {
-				defer c.startWrites(1, 100*time.Millisecond, 64)()
-				c.requireElectionCount(0, func() {
-					injectFault(c)
-					time.Sleep(15 * time.Second)
-				})
-			})
-		})
-	}
-}
-
-func TestHoldDownGrowsWithEachRelapse(t *testing.T) {
-	var h holdDown
-	now := time.Now()
-	for _, step := range []struct{ elapsed, expected time.Duration }{
-		{0, 2}, {1, 2}, {3, 8}, {9, 32}, {33, 128}, {129, 128}, {257, 2},
-	} {
-		now = now.Add(step.elapsed * time.Minute)
-		if h.startPeriod(now); h.duration != step.expected*time.Minute {
-			t.Fatalf("duration=%s after elapsed=%d minutes, expected %d minutes", h.duration, step.elapsed, step.expected)
-		}
-	}
 }
 
 // A transfer pauses proposals until the successor has every entry, or until it times out.
