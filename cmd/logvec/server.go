@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +35,7 @@ func newServerCommand() *cobra.Command {
 			if config.Query, err = query.createConfig(p); err != nil {
 				return nil, err
 			}
-			config.CacheDirectory = p.dataDirectory
+			config.CacheDirectory = filepath.Join(p.dataDirectory, node.CacheDirectoryName)
 			return node.StartServer(ctx, config)
 		})
 	flags := command.Flags()

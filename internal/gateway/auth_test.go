@@ -82,7 +82,7 @@ func TestReadOnlyKeyChangesNothing(t *testing.T) {
 	forEachRequest(s, owner, owner, func(r *route, method, path, body string) {
 		switch {
 		case r.method == anyMethod:
-		case r.name == "query" || r.name == "get" || (method == "GET" && r.name != "list_tenants" && r.name != "list_keys"):
+		case r.name == "query" || r.name == "get" || (method == "GET" && r.name != "list_tenants" && r.name != "list_keys" && r.name != "routes"):
 			s.requireResponse(owner.readOnlyKey, method, path, body, 200)
 		default:
 			s.requireResponse(owner.readOnlyKey, method, path, body, 403)

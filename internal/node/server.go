@@ -15,6 +15,9 @@ const (
 	CompactorSuffix = "-compactor"
 )
 
+// CacheDirectoryName is the part of a server's data directory that can be emptied without affecting its log.
+const CacheDirectoryName = "cache"
+
 // ServerConfig configures one process with all roles of a machine.
 type ServerConfig struct {
 	// Log.Config applies to every role. The log node has the server's name and directory, so a log node can become a server.

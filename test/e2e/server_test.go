@@ -22,7 +22,7 @@ func TestSeparateRolesBecomeServersInPlace(t *testing.T) {
 
 	c.startSupervisor(append(frequentCompaction, "--servers=3", "--pool-servers=1")...)
 	log, query := c.getNode("log-1"), c.getNode("log-1-query")
-	if len(c.Endpoints) != 4 || log.PID != query.PID || !slices.Equal(log.Command, query.Command) {
+	if len(c.Endpoints) != 4 || log.PID != query.PID || log.DataDirectory == query.DataDirectory || !slices.Equal(log.Command, query.Command) {
 		t.Fatalf("description = %+v", c.Description)
 	}
 	load.auditRecords(c.getAPI(3))

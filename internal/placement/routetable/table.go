@@ -27,6 +27,8 @@ const (
 	Path = "/api/v2/routes"
 	// NodeHeader is the response header of Path that has the table's name for the answering node.
 	NodeHeader = "X-Logvec-Node"
+	// MaxRoutedBodyBytes is the body size above which a request goes to any node: the JSON of a bulk load exceeds one link.
+	MaxRoutedBodyBytes = 2 << 20
 )
 
 // Table is immutable.

@@ -77,12 +77,13 @@ func (c *apiClient) closeConnections() {
 	}
 }
 
-// selectEndpoint returns the endpoint of path or a random one, other than avoidedIndex and recently failed ones where possible.
-func (c *apiClient) selectEndpoint(path string, avoidedIndex int) int {
+// selectEndpoint returns the endpoint of call.path or a random one, other than call.endpointIndex and recently failed ones where possible.
+func (c *apiClient) selectEndpoint(call *apiRequest) int {
+	avoidedIndex := call.endpointIndex
 	now := time.Now().UnixNano()
 	isUsable := func(index int) bool { return index != avoidedIndex && c.endpoints[index].downUntil.Load() < now }
-	if c.routes != nil {
-		if index, isFound := c.routes.SelectEndpoint(path, isUsable); isFound {
+	if c.routes != nil && len(call.body) <= routetable.MaxRoutedBodyBytes {
+		if index, isFound := c.routes.SelectEndpoint(call.path, isUsable); isFound {
 			return index
 		}
 	}
@@ -141,7 +142,7 @@ func (c *apiClient) sendRequest(call *apiRequest, response *fasthttp.Response) (
 		request.SetBodyRaw(call.body)
 	}
 	for range len(c.endpoints) + 1 {
-		call.endpointIndex = c.selectEndpoint(call.path, call.endpointIndex)
+		call.endpointIndex = c.selectEndpoint(call)
 		selected := c.endpoints[call.endpointIndex]
 		request.SetRequestURI(selected.baseURL + call.path)
 		if err = selected.client.DoTimeout(request, response, clientTimeout); err == nil {

@@ -38,7 +38,7 @@ type Description struct {
 	ObjectStoreEndpoints []string `json:"object_store_endpoints"`
 }
 
-// Node is one role. The roles of a server have the same PID, directory, command and metrics.
+// Node is one role. The roles of a server have the same PID, command and metrics.
 type Node struct {
 	Name string `json:"name"`
 	Role string `json:"role"`

@@ -108,6 +108,7 @@ func (p *plan) reserveQueryRole(listenFlag string) []string {
 
 // addServerRoles describes the query node and the compactor of server.
 func (p *plan) addServerRoles(server Node) {
+	server.DataDirectory = filepath.Join(server.DataDirectory, node.CacheDirectoryName)
 	query, compactor := server, server
 	query.Name, query.Role = server.Name+node.QuerySuffix, RoleQuery
 	compactor.Name, compactor.Role = server.Name+node.CompactorSuffix, RoleCompactor
