@@ -41,6 +41,8 @@ var churnFlags = []string{
 	"--job-lease=1s", "--max-backlog-records=20000", "--purge-age=30s",
 }
 
+var cacheFlags = []string{"--query-cache-bytes=256MiB", "--disk-cache-bytes=128MiB"}
+
 type clusterOptions struct {
 	logNodeCount, replicationFactor, compactorCount int
 	logFlags                                        []string
@@ -48,6 +50,9 @@ type clusterOptions struct {
 	hasSmallDisks bool
 	// hasSmallCache makes one query node evict and reload its views all the time.
 	hasSmallCache bool
+	// hasServers makes each log node a server of a cell, and each query node a server of the pool. -chaos.servers sets it
+	// unless needsSeparateRoles is set.
+	hasServers, needsSeparateRoles bool
 	// binaryPath defaults to logvecPath.
 	binaryPath string
 }
@@ -76,6 +81,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	}
 	t.Cleanup(c.stopCluster)
 	c.binaryPath = cmp.Or(c.binaryPath, logvecPath)
+	c.hasServers = c.hasServers || *serversFlag && !c.needsSeparateRoles
 	c.runCommand("init")
 	var err error
 	c.adminKey, err = credentials.LoadSecret(c.getCredentialsPath(), credentials.AdminKey)
@@ -91,7 +97,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		founder.arguments = append(founder.arguments, "--initial-cluster="+strings.Join(founders, ","))
 	}
 	for index := range 3 {
-		added := c.addNode(localcluster.RoleQuery, c.formatSeedsFlag(), "--query-cache-bytes=256MiB", "--disk-cache-bytes=128MiB")
+		added := c.addNode(localcluster.RoleQuery, append([]string{c.formatSeedsFlag()}, cacheFlags...)...)
 		if index == 0 && options.hasSmallCache {
 			added.arguments = append(added.arguments, "--query-cache-bytes=2MiB", "--disk-cache-bytes=32MiB")
 		}
@@ -168,16 +174,33 @@ func (c *cluster) addNode(role string, flags ...string) *node {
 	}, flags...)
 	if role != localcluster.RoleCompactor {
 		added.arguments = append(added.arguments, "--listen="+added.formatAddress(servicePort))
-		requireNoError(c.t, c.network.startProxy(added))
+		added.listenAddresses = map[int]string{proxyPort: added.formatAddress(servicePort)}
 	}
 	if role == localcluster.RoleLog || role == localcluster.RoleQuery {
 		added.arguments = append(added.arguments, "--advertise="+added.formatAddress(proxyPort))
+		if c.hasServers {
+			c.convertToServer(added, len(c.nodes))
+		}
+	}
+	for port := range added.listenAddresses {
+		requireNoError(c.t, c.network.startProxy(added, port))
 	}
 	if role != localcluster.RoleObjectStore {
 		added.arguments = append(added.arguments, "--s3-endpoints="+c.getStoreEndpoint())
 	}
 	c.nodes = append(c.nodes, added)
 	return added
+}
+
+// convertToServer gives the query role a second host to listen on, because a server advertises that role's own port.
+func (c *cluster) convertToServer(target *node, nodeIndex int) {
+	queryAddress := fmt.Sprint(c.hostPrefix, 128+nodeIndex, ":", serverQueryPort)
+	target.arguments[1], target.listenAddresses[serverQueryPort] = localcluster.CommandServer, queryAddress
+	if target.arguments = append(target.arguments, "--query-listen="+queryAddress); target.role == localcluster.RoleQuery {
+		target.arguments, target.listenAddresses[proxyPort] = append(target.arguments, "--pool"), queryAddress
+	} else {
+		target.arguments = slices.Concat(target.arguments, cacheFlags, []string{"--http-listen=" + target.formatAddress(httpPort)})
+	}
 }
 
 func (c *cluster) addLogNode(flags ...string) *node {
@@ -282,8 +305,16 @@ func (c *cluster) getAPI(queryNode *node) nodetest.API {
 	return nodetest.API{HTTPClient: c.httpClient, Endpoint: "http://" + queryNode.formatAddress(httpPort), Key: c.adminKey}
 }
 
+// listGateways returns the nodes that serve the HTTP API.
+func (c *cluster) listGateways() []*node {
+	if c.hasServers {
+		return slices.Concat(c.queryNodes, c.logNodes)
+	}
+	return c.queryNodes
+}
+
 func (c *cluster) listEndpoints() (endpoints []string) {
-	for _, queryNode := range c.queryNodes {
+	for _, queryNode := range c.listGateways() {
 		endpoints = append(endpoints, c.getAPI(queryNode).Endpoint)
 	}
 	return endpoints

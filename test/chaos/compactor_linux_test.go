@@ -140,7 +140,7 @@ func (c *cluster) waitForOutput(target *node, pattern string) (matches []string)
 // their log was truncated and their inputs were deleted. Meanwhile some uploads fail or are cut short.
 func TestStaleCompactors(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, clusterOptions{logNodeCount: 3, logFlags: slices.Concat(churnFlags, []string{"--wal-bytes=4MiB"})})
+	c := startCluster(t, clusterOptions{logNodeCount: 3, needsSeparateRoles: true, logFlags: slices.Concat(churnFlags, []string{"--wal-bytes=4MiB"})})
 	clients := c.startLoad()
 	points := listPausePoints()
 	staleNodes, jobLabels := make([]*node, len(points)), make([]string, len(points))

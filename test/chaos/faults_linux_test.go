@@ -161,7 +161,10 @@ func (i *injection) blockRandomLinks() func() {
 }
 
 func (i *injection) injectStoreErrors() func() {
-	i.setStoreFaults(server.Faults{ErrorRate: i.random.Float64() * 0.7, LostReplyRate: i.random.Float64() * 0.7, CutUploadRate: i.random.Float64()})
+	i.setStoreFaults(server.Faults{
+		ErrorRate: i.random.Float64() * 0.7, LostReplyRate: i.random.Float64() * 0.7, CutUploadRate: i.random.Float64(),
+		CutDownloadRate: 0.2, StalledDownloadRate: 0.1,
+	})
 	return func() { i.setStoreFaults(server.Faults{}) }
 }
 

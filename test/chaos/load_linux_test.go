@@ -77,10 +77,16 @@ func (l *load) finishAndCheck() {
 	}
 }
 
+// emptyQueryCaches keeps only the log node's files of a server.
 func (c *cluster) emptyQueryCaches() {
-	for _, queryNode := range c.queryNodes {
+	for _, queryNode := range c.listGateways() {
 		queryNode.stopProcess(syscall.SIGKILL)
-		requireNoError(c.t, os.RemoveAll(queryNode.getDataPath()))
+		entries, _ := os.ReadDir(queryNode.getDataPath()) // A node that has just started may have no directory.
+		for _, entry := range entries {
+			if !slices.Contains([]string{"state", "quarantine", "log-identity.json"}, entry.Name()) {
+				requireNoError(c.t, os.RemoveAll(filepath.Join(queryNode.getDataPath(), entry.Name())))
+			}
+		}
 		queryNode.startProcess()
 	}
 }

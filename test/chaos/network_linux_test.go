@@ -76,8 +76,8 @@ func (n *network) waitUntilOpen(f flow) {
 }
 
 // startProxy forwards the node's advertised address to its listening address.
-func (n *network) startProxy(target *node) error {
-	listener, err := net.Listen("tcp", target.formatAddress(proxyPort))
+func (n *network) startProxy(target *node, port int) error {
+	listener, err := net.Listen("tcp", target.formatAddress(port))
 	if err != nil {
 		return err
 	}
@@ -88,17 +88,17 @@ func (n *network) startProxy(target *node) error {
 			if err != nil {
 				return
 			}
-			n.goroutines.Go(func() { n.forwardConnection(connection, target) })
+			n.goroutines.Go(func() { n.forwardConnection(connection, target, port) })
 		}
 	})
 	return nil
 }
 
-func (n *network) forwardConnection(inbound net.Conn, target *node) {
+func (n *network) forwardConnection(inbound net.Conn, target *node, port int) {
 	defer func() { _ = inbound.Close() }()
 	dialer := n.findDialer(inbound)
 	n.waitUntilOpen(flow{dialer, dialer, target})
-	outbound, err := net.Dial("tcp", cmp.Or(target.addressHolder.Load(), target).formatAddress(servicePort))
+	outbound, err := net.Dial("tcp", cmp.Or(target.addressHolder.Load(), target).listenAddresses[port])
 	if err != nil {
 		n.waitUntilOpen(flow{dialer, target, dialer})
 		return

@@ -22,12 +22,16 @@ const (
 	proxyPort
 	metricsPort
 	httpPort
+	// serverQueryPort is for the query role of a server.
+	serverQueryPort
 )
 
 // node is a role's identity and disk, and its current process. Only the test's goroutine changes it.
 type node struct {
 	cluster          *cluster
 	name, role, host string
+	// listenAddresses maps each port of the node's proxies to the address at which its process listens.
+	listenAddresses map[int]string
 	// diskPath contains the data directory. For a log node it may be a mount point.
 	diskPath               string
 	arguments, environment []string

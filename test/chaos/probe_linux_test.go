@@ -89,7 +89,12 @@ func (c *cluster) startProbes(paths []string, excluded *node) (stop func() probe
 			isDone = isLast && (err == nil || time.Since(successTime) > hangTimeout) || c.t.Context().Err() != nil
 		}
 	}
-	for _, queryNode := range slices.DeleteFunc(slices.Clone(c.queryNodes), func(candidate *node) bool { return candidate == excluded }) {
+	// Without an excluded node, any server of a cell may be the target of a fault.
+	gateways := c.queryNodes
+	if excluded != nil {
+		gateways = c.listGateways()
+	}
+	for _, queryNode := range slices.DeleteFunc(slices.Clone(gateways), func(candidate *node) bool { return candidate == excluded }) {
 		api := c.getAPI(queryNode)
 		for _, path := range paths {
 			clients.Go(func() {

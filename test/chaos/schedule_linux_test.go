@@ -15,12 +15,17 @@ import (
 )
 
 // TestFaultSchedule runs rounds of one or two overlapping faults. Every kind leads one round before any leads a second.
-func TestFaultSchedule(t *testing.T) {
+func TestFaultSchedule(t *testing.T) { runFaultSchedule(t, false) }
+
+func TestFaultScheduleOnServers(t *testing.T) { runFaultSchedule(t, true) }
+
+func runFaultSchedule(t *testing.T, hasServers bool) {
 	t.Parallel()
 	faults := selectFaults(t)
 	c := startCluster(t, clusterOptions{
-		logNodeCount: *replicasFlag + 1, replicationFactor: *replicasFlag, compactorCount: 2, hasSmallDisks: canMount(), hasSmallCache: true,
-		logFlags: slices.Concat(churnFlags, []string{"--replacement-delay=6s", fmt.Sprint("--partition-rows=", *partitionRowsFlag)}),
+		logNodeCount: *cellsFlag**replicasFlag + 1, replicationFactor: *replicasFlag, compactorCount: 2, hasSmallDisks: canMount(), hasSmallCache: true,
+		hasServers: hasServers,
+		logFlags:   slices.Concat(churnFlags, []string{"--replacement-delay=6s", fmt.Sprint("--partition-rows=", *partitionRowsFlag)}),
 	})
 	finishBench := func() {}
 	if *benchFlag {
@@ -38,7 +43,7 @@ func TestFaultSchedule(t *testing.T) {
 // startCheckers runs clients for the promises that the history does not cover.
 func (c *cluster) startCheckers() (stop func()) {
 	var apis []nodetest.API
-	for _, queryNode := range c.queryNodes {
+	for _, queryNode := range c.listGateways() {
 		apis = append(apis, c.getAPI(queryNode))
 	}
 	owner, other, path := c.createIsolatedTenant("owner"), c.createIsolatedTenant("other"), apis[0].GetOrCreateCollection(c.t, "limited-deletes")

@@ -12,7 +12,7 @@ func startPreviousRelease(t *testing.T) (clients *load, probePaths []string) {
 		t.Skip("set -chaos.previous-binary")
 	}
 	t.Parallel()
-	c := startCluster(t, clusterOptions{logNodeCount: 3, replicationFactor: 3, compactorCount: 2, logFlags: churnFlags, binaryPath: *previousFlag})
+	c := startCluster(t, clusterOptions{logNodeCount: 3, compactorCount: 2, logFlags: churnFlags, binaryPath: *previousFlag, needsSeparateRoles: true})
 	probePaths = c.createProbeCollections()[:8]
 	c.splitCollection(probePaths[0])
 	clients = c.startLoad()

@@ -24,13 +24,16 @@ import (
 )
 
 const (
-	rpcPort, httpPort = ":7000", ":80"
+	rpcPort, serverQueryPort, httpPort = ":7000", ":7001", ":80"
 	// clientHost is where clients and checks run. No fault affects its links.
 	clientHost = "client"
 	// convergenceTimeout exceeds the longest backoff of a failing job.
 	convergenceTimeout = 2 * time.Minute
 	pollInterval       = 250 * time.Millisecond
 )
+
+// countedMessages are the texts whose occurrences in the nodes' logs are added to the run's counters.
+var countedMessages = []string{"assigning a large collection", "IsMoving:true", "changing configuration", "transferring leadership", "replica waits for other nodes"}
 
 // cluster is the simulated deployment.
 type cluster struct {
@@ -47,7 +50,6 @@ type cluster struct {
 	// cacheDirectory holds the disk caches.
 	cacheDirectory string
 
-	endpoints []string
 	transport *http.Transport
 	// deletionSignal, if not nil, is closed when the history clients send their next deletion.
 	deletionSignal atomic.Pointer[chan struct{}]
@@ -86,6 +88,9 @@ func runCluster(t *testing.T, random *rand.Rand, totals *counters, run func(*clu
 			c.removeHosts(c.listHosts(""))
 			c.supervisors.Wait()
 			c.store.lateRequests.Wait()
+			for _, message := range countedMessages {
+				totals.addCount(message, bytes.Count(logs.Bytes(), []byte(message)))
+			}
 			totals.addCount("virtual_seconds", int(time.Since(startTime).Seconds()))
 		}()
 		c.startHosts()
@@ -145,8 +150,8 @@ func (c *cluster) startHosts() {
 	for range c.LogNodeCount {
 		c.addHost(membership.RoleLog)
 	}
-	for range c.QueryNodeCount {
-		c.endpoints = append(c.endpoints, "http://"+c.addHost(membership.RoleQuery).name)
+	for range c.QueryNodeCount + c.PoolCount {
+		c.addHost(membership.RoleQuery)
 	}
 	for range c.CompactorCount {
 		c.addHost(membership.RoleCompactor)
@@ -168,11 +173,11 @@ func (c *cluster) addHost(role membership.Role) *host {
 	return added
 }
 
-// listHosts returns the hosts of role, or of every role if it is empty, that have not been removed.
+// listHosts returns the hosts that run role, or of every role if it is empty, that have not been removed.
 func (c *cluster) listHosts(role membership.Role) []*host {
 	c.hostMutex.Lock()
 	defer c.hostMutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool { return h.lifetime.Err() != nil || role != "" && h.role != role })
+	return slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool { return h.lifetime.Err() != nil || role != "" && !h.runsRole(role) })
 }
 
 // removeHosts stops hosts permanently, and waits until their nodes have closed.
@@ -194,8 +199,15 @@ func (c *cluster) restartHosts(hosts []*host) {
 	c.waitUntil(c.checkReadiness)
 }
 
+func (c *cluster) listEndpoints() (endpoints []string) {
+	for _, h := range c.listHosts(membership.RoleQuery) {
+		endpoints = append(endpoints, "http://"+h.name)
+	}
+	return endpoints
+}
+
 func (c *cluster) getAPI(random *rand.Rand) nodetest.API {
-	return nodetest.API{HTTPClient: &http.Client{Transport: c.transport}, Endpoint: pickValue(random, c.endpoints...), Key: nodetest.AdminKey}
+	return nodetest.API{HTTPClient: &http.Client{Transport: c.transport}, Endpoint: pickValue(random, c.listEndpoints()...), Key: nodetest.AdminKey}
 }
 
 // recordEvent counts an event, and logs it among the nodes' messages.

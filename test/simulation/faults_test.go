@@ -301,9 +301,16 @@ func (f *fault) misdirectConnections() {
 
 // redirectAddress sends new connections for owner to holder. They stay open after restore, as they do when a name is resolved anew.
 func (c *cluster) redirectAddress(owner, holder *host) (restore func()) {
-	c.redirections.Store(owner.name+rpcPort, holder.name+rpcPort)
+	ports := []string{rpcPort, serverQueryPort}
+	for _, port := range ports {
+		c.redirections.Store(owner.name+port, holder.name+port)
+	}
 	c.network.ResetConnections(owner.name)
-	return func() { c.redirections.Delete(owner.name + rpcPort) }
+	return func() {
+		for _, port := range ports {
+			c.redirections.Delete(owner.name + port)
+		}
+	}
 }
 
 func (f *fault) failStoreRequests() {

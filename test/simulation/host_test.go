@@ -97,6 +97,10 @@ func newHost(c *cluster, role membership.Role, index int) *host {
 
 func (h *host) String() string { return h.name }
 
+func (h *host) runsRole(role membership.Role) bool {
+	return role == h.role || h.cluster.HasServers && role != membership.RoleLog
+}
+
 func (h *host) createProcess(disk *waltest.Disk) {
 	disk.SyncDelay.Store(int64(drawDuration(h.cluster.noise, h.cluster.SyncLatency)))
 	p := &process{host: h, disk: disk, nextDisk: disk, registry: prometheus.NewRegistry()}
@@ -208,33 +212,46 @@ func (p *process) startNode() (*node.Node, error) {
 	if c.DiskCacheBytes > 0 {
 		common.Directory = filepath.Join(c.cacheDirectory, fmt.Sprint(h.name, "-", h.cacheGeneration.Load()))
 	}
-	switch h.role {
-	case membership.RoleLog:
-		common.Directory, common.Registerer = dataDirectory, p.registry
-		config := node.LogConfig{
-			Config: common, FS: newProcessFS(p), WALBytes: c.WALBytes, CacheBytes: c.EntryCacheBytes, CheckpointInterval: c.CheckpointInterval,
-			RetentionPeriod: c.RetentionPeriod, ReplacementDelay: c.ReplacementDelay, BatchInterval: c.BatchInterval, Policy: c.Policy,
-		}
-		if h.isFounder {
-			config.InitialCluster = c.initial
-		}
-		return node.StartLog(p.ctx, config)
-	case membership.RoleQuery:
-		listener, err := common.Network.Listen(h.name + httpPort)
-		if err != nil {
-			return nil, err
-		}
-		return node.StartQuery(p.ctx, node.QueryConfig{
-			Config: common, HTTPListener: listener, DiskCacheBytes: c.DiskCacheBytes,
-			Query: query.Config{MemoryBytes: c.QueryMemoryBytes}, Gateway: gateway.Config{AdminKey: nodetest.AdminKey},
-		})
-	default:
-		common.Address = ""
-		return node.StartCompactor(p.ctx, node.CompactorConfig{
-			Config: common, DiskCacheBytes: c.DiskCacheBytes,
-			Compactor: compactor.Config{Concurrency: 2, SweepInterval: 100 * time.Millisecond, OnStep: p.reachJobStep},
-		})
+	logConfig := node.LogConfig{Config: common}
+	if h.role == membership.RoleLog {
+		logConfig = p.createLogConfig(common)
 	}
+	compactorConfig := compactor.Config{Concurrency: 2, SweepInterval: 100 * time.Millisecond, OnStep: p.reachJobStep}
+	if h.role == membership.RoleCompactor {
+		common.Address = ""
+		return node.StartCompactor(p.ctx, node.CompactorConfig{Config: common, DiskCacheBytes: c.DiskCacheBytes, Compactor: compactorConfig})
+	}
+	if !h.runsRole(membership.RoleQuery) {
+		return node.StartLog(p.ctx, logConfig)
+	}
+	listener, err := common.Network.Listen(h.name + httpPort)
+	if err != nil {
+		return nil, err
+	}
+	queryConfig := node.QueryConfig{
+		Config: common, HTTPListener: listener, DiskCacheBytes: c.DiskCacheBytes,
+		Query: query.Config{MemoryBytes: c.QueryMemoryBytes}, Gateway: gateway.Config{AdminKey: nodetest.AdminKey},
+	}
+	if !c.HasServers {
+		return node.StartQuery(p.ctx, queryConfig)
+	}
+	queryConfig.Config, logConfig.IsPool = node.Config{Address: h.name + serverQueryPort}, h.role == membership.RoleQuery
+	return node.StartServer(p.ctx, node.ServerConfig{
+		Log: logConfig, OmitsLog: logConfig.IsPool, Query: queryConfig, Compactor: compactorConfig, CacheDirectory: common.Directory,
+	})
+}
+
+func (p *process) createLogConfig(common node.Config) node.LogConfig {
+	c := p.host.cluster
+	common.Directory, common.Registerer = dataDirectory, p.registry
+	config := node.LogConfig{
+		Config: common, FS: newProcessFS(p), WALBytes: c.WALBytes, CacheBytes: c.EntryCacheBytes, CheckpointInterval: c.CheckpointInterval,
+		RetentionPeriod: c.RetentionPeriod, ReplacementDelay: c.ReplacementDelay, BatchInterval: c.BatchInterval, Policy: c.Policy,
+	}
+	if p.host.isFounder {
+		config.InitialCluster = c.initial
+	}
+	return config
 }
 
 // reachStep is called between any two durable steps of the process.

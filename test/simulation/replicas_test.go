@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,7 +37,7 @@ type replicaKeys map[string]string
 
 // compareReplicas stops the cluster, and requires equal checkpoints of replicas with the same applied index.
 func (c *cluster) compareReplicas() {
-	c.removeHosts(append(c.listHosts(membership.RoleQuery), c.listHosts(membership.RoleCompactor)...))
+	c.removeHosts(slices.DeleteFunc(c.listHosts(""), func(h *host) bool { return h.role == membership.RoleLog }))
 	clock.SleepFor(c.t.Context(), pollInterval)
 	hosts := c.listHosts(membership.RoleLog)
 	c.removeHosts(hosts)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"os/exec"
 	"path"
 	"regexp"
@@ -47,7 +48,7 @@ func TestRestartMutationsAreDetected(t *testing.T) {
 		t.Skip("run make test-mutations")
 	}
 	runTests := func(t *testing.T, m mutation) ([]byte, error) {
-		return exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-count=1", "-skip=Random|Fuzz",
+		return exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-count=1", "-timeout=2m", "-skip=Random|Fuzz",
 			path.Join("../../internal", raftDirectory)).CombinedOutput()
 	}
 	if output, err := runTests(t, mutation{path: restartMutations[0].path}); err != nil {
@@ -58,7 +59,7 @@ func TestRestartMutationsAreDetected(t *testing.T) {
 			t.Parallel()
 			output, _ := runTests(t, m)
 			failures := failedTestPattern.FindAll(output, -1)
-			if len(failures) == 0 {
+			if len(failures) == 0 || bytes.Contains(failures[0], []byte("test timed out")) {
 				t.Fatalf("the mutation was not detected:\n%s", output)
 			}
 			t.Logf("failure_count=%d, first: %s", len(failures), failures[:min(3, len(failures))])

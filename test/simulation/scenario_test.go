@@ -12,6 +12,9 @@ import (
 // traffic cause flushes, merges, splits, truncation, snapshots, eviction and backpressure.
 type scenario struct {
 	LogNodeCount, ReplicationFactor, ShardCount, QueryNodeCount, CompactorCount int
+	// With HasServers, each log node is a server with all roles, and PoolCount servers replace the query nodes and compactors.
+	HasServers bool
+	PoolCount  int
 
 	WALBytes, EntryCacheBytes                                            int64
 	CheckpointInterval, RetentionPeriod, ReplacementDelay, BatchInterval time.Duration
@@ -80,6 +83,13 @@ func generateScenario(random *rand.Rand) scenario {
 		selected.DocumentBytes, selected.WALBytes, selected.Policy.PartitionRows = 160<<10, 64<<20, 100_000
 	case draw < 5:
 		selected.DocumentBytes, selected.WALBytes = 16<<10, 8<<20
+	}
+	if selected.HasServers = random.IntN(2) == 0; selected.HasServers {
+		selected.QueryNodeCount, selected.CompactorCount, selected.PoolCount = 0, 0, pickValue(random, 0, 2, 2, 3)
+		// Two cells.
+		if replicationFactor == 3 && random.IntN(4) == 0 {
+			selected.LogNodeCount, selected.ShardCount = 6, pickValue(random, 2, 4)
+		}
 	}
 	return selected
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -30,7 +31,7 @@ func TestSimulation(t *testing.T) {
 	requiredCounters := append(listCompactionCounters(), "lost store reply", "late store request", "fatal error", "checked operations")
 	requiredCounters = append(requiredCounters, "crash during creation", "outcome 503", "outcome 504")
 	requiredCounters = append(requiredCounters, "deletion of collection success", "deletion of database success", "deletion of tenant success")
-	requiredCounters = append(requiredCounters, countedMetrics...)
+	requiredCounters = slices.Concat(requiredCounters, countedMetrics, countedMessages)
 	for _, kind := range faultKinds {
 		requiredCounters = append(requiredCounters, kind.name)
 	}
@@ -42,7 +43,7 @@ func TestSimulation(t *testing.T) {
 		var recorder *history.Recorder
 		runCluster(t, random, totals, func(c *cluster) {
 			config := history.Config{
-				Endpoints: c.endpoints, Key: nodetest.AdminKey, Transport: deletionTransport{c}, Seed: seed, Dimension: 2,
+				Endpoints: c.listEndpoints(), Key: nodetest.AdminKey, Transport: deletionTransport{c}, Seed: seed, Dimension: 2,
 				ClientCount: 6, CollectionCount: pickValue(random, 1, 3), ThinkTime: c.ThinkTime,
 				RecreateInterval: pickValue(random, c.FaultPeriod/2, time.Minute),
 			}
