@@ -110,9 +110,9 @@ func (q *listQueue) rankLists(query *codeQuery, lists *listCentroids) {
 func (q *listQueue) siftDown(index int, list rankedList) {
 	lists := q.lists
 	for child := 2*index + 1; child < len(lists); child = 2*index + 1 {
-		if child+1 < len(lists) && lists[child+1].score < lists[child].score {
-			child++
-		}
+		// The sign of the difference selects the smaller child without a branch.
+		child += int(math.Float64bits(lists[min(child+1, len(lists)-1)].score-lists[child].score) >> 63)
+		child = min(child, len(lists)-1)
 		if lists[child].score >= list.score {
 			break
 		}
@@ -121,19 +121,19 @@ func (q *listQueue) siftDown(index int, list rankedList) {
 	lists[index] = list
 }
 
-// findNearestList returns the next list of a non-empty queue. The arguments are those of rankLists.
-func (q *listQueue) findNearestList(query *codeQuery, lists *listCentroids) (listIndex int, score float64) {
-	for dimension := len(query.transformed); !q.lists[0].isExact; {
-		nearest := q.lists[0].listIndex
-		q.siftDown(0, rankedList{query.scoreCentroid(lists.centroids[int(nearest)*dimension:][:dimension]) - float64(lists.spreads[nearest]), nearest, true})
-	}
-	return int(q.lists[0].listIndex), q.lists[0].score
+// scoreFirstList replaces the smallest bound with the score of its list. The arguments are those of rankLists.
+func (q *listQueue) scoreFirstList(query *codeQuery, lists *listCentroids) {
+	dimension, listIndex := len(query.transformed), q.lists[0].listIndex
+	q.siftDown(0, rankedList{query.scoreCentroid(lists.centroids[int(listIndex)*dimension:][:dimension]) - float64(lists.spreads[listIndex]), listIndex, true})
 }
 
-// popNearestList removes the result of findNearestList.
+// popNearestList removes the next list of a non-empty queue.
 func (q *listQueue) popNearestList(query *codeQuery, lists *listCentroids) (listIndex int, score float64) {
-	listIndex, score = q.findNearestList(query, lists)
+	for !q.lists[0].isExact {
+		q.scoreFirstList(query, lists)
+	}
+	nearest := q.lists[0]
 	q.siftDown(0, q.lists[len(q.lists)-1])
 	q.lists = q.lists[:len(q.lists)-1]
-	return listIndex, score
+	return int(nearest.listIndex), nearest.score
 }

@@ -77,6 +77,10 @@ func (b *signBatch) refineRows(scratch *scanScratch) {
 	b.list, b.members, b.offsets = codeList{}, nil, b.offsets[:0]
 }
 
+func (l *codeList) getEndBlock() int {
+	return (l.end + vector.BlockRowCount - 1) / vector.BlockRowCount
+}
+
 // getBlocks returns up to blockCount sign blocks from firstBlock on.
 func (l *codeList) getBlocks(firstBlock, blockCount, blockSize int) []byte {
 	return l.blocks[firstBlock*blockSize : min((firstBlock+blockCount)*blockSize, len(l.blocks))]
@@ -102,16 +106,21 @@ func (p *scanPipeline) refinePendingBatch(scratch *scanScratch) {
 }
 
 // scanList scans list for one query, refines the rows that pass, and returns the number of allowed rows.
-func (c *codeScan) scanList(list *codeList, scanIndex int, scratch *scanScratch) (allowedCount int) {
+// It prefetches nextBlocks.
+func (c *codeScan) scanList(list *codeList, scanIndex int, nextBlocks []byte, scratch *scanScratch) (allowedCount int) {
 	pipeline, terms := &scratch.pipeline, c.query.computeCentroidTerms(list.centroid)
-	endBlock := (list.end + vector.BlockRowCount - 1) / vector.BlockRowCount
+	endBlock := list.getEndBlock()
 	for blockIndex := list.start / vector.BlockRowCount; blockIndex < endBlock; {
 		scannedCount := int(c.search.scannedRowCount.Load())
 		blockCount := min(endBlock-blockIndex, 1+scannedCount/(2*vector.BlockRowCount), tileBlockCount)
 		batch := pipeline.getNextBatch()
 		batch.list = *list
 		batch.addMember(batchMember{scan: c, terms: terms, scanIndex: scanIndex})
-		pipeline.runNextBatch(blockIndex, blockCount, nil, scratch)
+		var prefetched []byte
+		if blockIndex+blockCount == endBlock {
+			prefetched = nextBlocks[:min(len(nextBlocks), blockCount*c.quantizer.getBlockSize())]
+		}
+		pipeline.runNextBatch(blockIndex, blockCount, prefetched, scratch)
 		pipeline.refinePendingBatch(scratch)
 		if scannedCount < warmUpRowCount {
 			c.search.scannedRowCount.Add(int64(batch.allowedCount))
@@ -136,7 +145,7 @@ func scanUnit(scans []*codeScan, unit int, scratch *scanScratch) {
 				scanIndexes = append(scanIndexes, scanIndex)
 			case remainingRowCount > 0:
 				list := c.getTile(tileIndex)
-				c.scanList(&list, scanIndex, scratch)
+				c.scanList(&list, scanIndex, nil, scratch)
 			}
 		}
 		if scratch.scanIndexes = scanIndexes; len(scanIndexes) == 0 {

@@ -9,8 +9,8 @@ const (
 	// A memory access that takes minDiskReadTime has read its page from the disk. Timing one costs a twentieth of
 	// asking the kernel.
 	minDiskReadTime = 40 * time.Microsecond
-	// pagedOutDuration is how long the values of a file count as paged out after such an access.
-	pagedOutDuration = time.Second
+	// pagedOutDuration is how long the values of a file count as paged out after such an access: about one query.
+	pagedOutDuration = 5 * time.Millisecond
 )
 
 // pageReader makes values in verified blocks resident. Once one of them turns out to have left the page cache, it

@@ -17,10 +17,14 @@ type deadSet struct {
 // markShared makes the next change copy what it modifies.
 func (d *deadSet) markShared() { d.sharedPages = d.pages }
 
-func (d *deadSet) containsRow(row uint32) bool {
-	pageIndex, wordIndex := int(row/64/deadPageWordCount), int(row/64%deadPageWordCount)
-	return pageIndex < len(d.pages) && wordIndex < len(d.pages[pageIndex]) && d.pages[pageIndex][wordIndex]&(1<<(row%64)) != 0
+func (d *deadSet) getWord(row uint32) uint64 {
+	if pageIndex, wordIndex := int(row/64/deadPageWordCount), int(row/64%deadPageWordCount); pageIndex < len(d.pages) && wordIndex < len(d.pages[pageIndex]) {
+		return d.pages[pageIndex][wordIndex]
+	}
+	return 0
 }
+
+func (d *deadSet) containsRow(row uint32) bool { return d.getWord(row)&(1<<(row%64)) != 0 }
 
 func hasSameArray[T any](left, right []T) bool {
 	return len(left) > 0 && len(right) > 0 && &left[0] == &right[0]
@@ -61,4 +65,14 @@ func (d *deadSet) clearRows(bitmap []uint64) {
 			words[wordIndex] &^= word
 		}
 	}
+}
+
+// removeFromList removes the dead rows in place. No branch depends on a word of the set, so their cache misses overlap.
+func (d *deadSet) removeFromList(rows []uint32) []uint32 {
+	keptCount := 0
+	for _, row := range rows {
+		rows[keptCount] = row
+		keptCount += int(^d.getWord(row) >> (row % 64) & 1)
+	}
+	return rows[:keptCount]
 }

@@ -242,11 +242,17 @@ func BenchmarkPartitions(b *testing.B) {
 			}
 		}
 	}
-	// This search verifies every vector and document, as a long-running node has.
+	// These reads verify every block, as a long-running node has.
 	adviseValues(unix.MADV_WILLNEED)
 	warmUp := makeRequests(1, func() *filter.Filter { return filter.NewDocumentContains([]byte("m")) })[0]
 	warmUp.IsExact = true
 	_, err := group.Search(b.Context(), &warmUp)
+	requireNoError(b, err)
+	page := table.GetRequest{Selector: makeRequests(1, makeNoFilter)[0].Selector, Limit: table.NoLimit, Include: resultInclude}
+	for number := 0; number < *rowCountFlag; number += 31 {
+		page.IDs = append(page.IDs, formatID(number))
+	}
+	_, err = group.Get(b.Context(), &page)
 	requireNoError(b, err)
 	debug.FreeOSMemory()
 	b.Run("recall", func(b *testing.B) { reportRecall(b, group, makeRequests(100, makeNoFilter)) })

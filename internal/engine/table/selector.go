@@ -144,7 +144,7 @@ func (p *part) removeDeadRows(s *scratch, selection *rowSet, readOffset collecti
 				restoredRows = append(restoredRows, removal.row)
 			}
 		}
-		selection.removeRows(s, p.dead.containsRow)
+		selection.list = p.dead.removeFromList(selection.list)
 		if len(restoredRows) > 0 {
 			selection.list = append(selection.list, restoredRows...)
 			slices.Sort(selection.list)

@@ -18,7 +18,12 @@ const (
 )
 
 // pinBudget bounds the memory of all pinned ranges.
-type pinBudget struct{ usedBytes, limitBytes atomic.Int64 }
+type pinBudget struct {
+	usedBytes  atomic.Int64
+	limitBytes int64
+	// copySlots keeps a load of many segments from taking every core.
+	copySlots chan struct{}
+}
 
 // pinnedRanges holds the copies that the references to one file share.
 type pinnedRanges struct {
@@ -27,8 +32,10 @@ type pinnedRanges struct {
 	copies map[[2]int64][]byte
 }
 
-// SetPinLimit sets the memory that PinRange may use. It is 0 at first.
-func (c *Cache) SetPinLimit(limitBytes int64) { c.pinBudget.limitBytes.Store(limitBytes) }
+// SetPinLimit sets the memory that PinRange may use, which is 0 otherwise. It must precede any call of PinRange.
+func (c *Cache) SetPinLimit(limitBytes int64) {
+	c.pinBudget.limitBytes, c.pinBudget.copySlots = limitBytes, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+}
 
 // PinRange returns a copy of a fetched range in anonymous memory, which has huge pages on every file system and
 // does not compete with other reads for the page cache. Beyond the limit it returns the range of GetBytes.
@@ -44,8 +51,10 @@ func (m *mapping) PinRange(position, length int64) []byte {
 		return copied[:length]
 	}
 	var copied []byte
-	if budget.usedBytes.Add(length) <= budget.limitBytes.Load() {
+	if budget.usedBytes.Add(length) <= budget.limitBytes {
+		budget.copySlots <- struct{}{}
 		copied = copyToHugePages(source)
+		<-budget.copySlots
 	}
 	if copied == nil {
 		budget.usedBytes.Add(-length)
