@@ -29,21 +29,26 @@ type balancedCluster struct {
 	*testCluster
 	shard statemachine.ShardID
 	disks []*waltest.Disk
-	// electionCount covers the data shards.
-	electionCount atomic.Int64
+	// electionCount covers the data shards, and shardElectionCount only shard.
+	electionCount, shardElectionCount atomic.Int64
 }
 
 func runBalancedCluster(t *testing.T, nodeCount int, maxElectionCount int64, test func(c *balancedCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := &balancedCluster{shard: 1}
+		var observedShard atomic.Uint32
 		c.testCluster = startCluster(t, lognodetest.Options{
 			NodeCount: nodeCount, ShardCount: nodeCount, ReplicationFactor: nodeCount,
 			Configure: func(config *lognode.Config) {
 				c.disks = append(c.disks, waltest.NewDisk())
 				config.FS = c.disks[len(c.disks)-1]
 				config.CheckpointInterval, config.RetentionPeriod, config.WALBytes = 0, 0, 64<<20
-				config.Services[0].RunLeader = func(context.Context, statemachine.ShardID, statemachine.Client) { c.electionCount.Add(1) }
+				config.Services[0].RunLeader = func(_ context.Context, shard statemachine.ShardID, _ statemachine.Client) {
+					if c.electionCount.Add(1); uint32(shard) == observedShard.Load() {
+						c.shardElectionCount.Add(1)
+					}
+				}
 			},
 		})
 		time.Sleep(5 * time.Second)
@@ -51,6 +56,7 @@ func runBalancedCluster(t *testing.T, nodeCount int, maxElectionCount int64, tes
 			c.shard++
 		}
 		c.electionCount.Store(0)
+		observedShard.Store(uint32(c.shard))
 		if test(c); c.electionCount.Load() > maxElectionCount {
 			t.Errorf("election_count=%d, expected at most %d", c.electionCount.Load(), maxElectionCount)
 		}
@@ -158,9 +164,9 @@ func TestLeaderBehindANarrowLinkYields(t *testing.T) {
 	})
 }
 
-// The first transfer cannot be avoided, because a saturated link looks like a narrow one.
+// The first transfer cannot be avoided, because a saturated link looks like a narrow one. The successor may then pass on its idle shard.
 func TestShardThatSaturatesAnyLeaderMovesOnce(t *testing.T) {
-	runBalancedCluster(t, 3, 1, func(c *balancedCluster) {
+	runBalancedCluster(t, 3, 2, func(c *balancedCluster) {
 		c.setBandwidths(1_000_000, 1_000_000, 1_000_000)
 		var writers sync.WaitGroup
 		for range 8 {
@@ -170,7 +176,9 @@ func TestShardThatSaturatesAnyLeaderMovesOnce(t *testing.T) {
 				}
 			})
 		}
-		writers.Wait()
+		if writers.Wait(); c.shardElectionCount.Load() > 1 {
+			c.t.Errorf("the shard had election_count=%d, expected at most 1", c.shardElectionCount.Load())
+		}
 	})
 }
 
