@@ -6,7 +6,12 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/query/cachesync"
+	"github.com/nerola/logvec/internal/query/poolagent"
 	"github.com/nerola/logvec/internal/query/prefetch"
+	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
 )
 
@@ -21,6 +26,21 @@ const (
 
 var errHedgeRefused = errcode.Errorf(errcode.Overloaded, "the collection is too large for a hedged read")
 
+// executor answers operations from this node's views, and coordinates those of partitioned collections.
+type executor struct {
+	config                      *Config
+	router                      *routing.Router
+	views                       *view.Cache
+	poolAgent                   *poolagent.Agent
+	forwarder                   *forwarder
+	prefetcher                  *prefetcher
+	scheduler                   *overload.Scheduler
+	scanLimiter, scatterLimiter *overload.Limiter
+	fillPacer                   *cachesync.Pacer
+	recall                      recallSampler
+	metrics                     *metrics
+}
+
 // needsNewBarrier reports whether err is errcode.Truncated, or errcode.Fenced from a partition that was split.
 func needsNewBarrier(err error) bool {
 	code := errcode.GetCode(err)
@@ -29,17 +49,17 @@ func needsNewBarrier(err error) bool {
 
 // executeOperation answers op from this node's views. Partitions return the errors that need a new barrier
 // to the coordinator.
-func (s *Service) executeOperation(ctx context.Context, op *operation) (answer, error) {
+func (e *executor) executeOperation(ctx context.Context, op *operation) (answer, error) {
 	now := time.Now()
 	if len(op.partitions) > 0 {
-		return s.executePartitions(ctx, op, now)
+		return e.executePartitions(ctx, op, now)
 	}
 	slowestTier := TierWarm
 	for attemptCount := 1; ; attemptCount++ {
-		root := s.acquireQueriedView(op.key, now)
-		answered, err := s.executeCollection(ctx, root, op)
+		root := e.acquireQueriedView(op.key, now)
+		answered, err := e.executeCollection(ctx, root, op)
 		if err == nil && answered.tier == TierWarm && root.IsSmall() {
-			s.fillPacer.ObserveQuery(time.Since(now))
+			e.fillPacer.ObserveQuery(time.Since(now))
 		}
 		root.Release()
 		slowestTier = max(slowestTier, answered.tier)
@@ -47,14 +67,14 @@ func (s *Service) executeOperation(ctx context.Context, op *operation) (answer, 
 			answered.tier = slowestTier
 			return answered, err
 		}
-		s.metrics.resolveCount.Inc()
+		e.metrics.resolveCount.Inc()
 	}
 }
 
-func (s *Service) acquireQueriedView(key view.Key, now time.Time) *view.View {
-	cached, isBusy := s.views.AcquireQueriedView(key, now)
+func (e *executor) acquireQueriedView(key view.Key, now time.Time) *view.View {
+	cached, isBusy := e.views.AcquireQueriedView(key, now)
 	if isBusy {
-		s.sendHint(s.router.SelectStandby(key.Collection.ID), prefetch.Hint{Kind: prefetch.HintStandby, Key: key})
+		e.prefetcher.sendHint(e.router.SelectStandby(key.Collection.ID), prefetch.Hint{Kind: prefetch.HintStandby, Key: key})
 	}
 	return cached
 }
@@ -74,7 +94,7 @@ func loadForHedge(ctx context.Context, cached *view.View, op *operation) (Tier, 
 	return loaded.Tier, err
 }
 
-func (s *Service) executeCollection(ctx context.Context, root *view.View, op *operation) (answered answer, err error) {
+func (e *executor) executeCollection(ctx context.Context, root *view.View, op *operation) (answered answer, err error) {
 	loadedTier, err := loadForHedge(ctx, root, op)
 	if err != nil {
 		return answer{}, err
@@ -87,12 +107,26 @@ func (s *Service) executeCollection(ctx context.Context, root *view.View, op *op
 		// A second coordinator would ask the same nodes. The first one hedges each of its calls.
 		return answer{}, errHedgeRefused
 	}
-	s.poolAgent.ObserveBarrier(root, &state, 1, op.countFullScans())
+	e.poolAgent.ObserveBarrier(root, &state, 1, op.countFullScans())
 	if state.Table != nil {
-		answered, err = s.readTables(ctx, []*view.View{root}, table.Group{state.Table}, op)
+		answered, err = e.readTables(ctx, []*view.View{root}, table.Group{state.Table}, op)
 	} else {
-		answered, err = s.coordinateOperation(ctx, op, state)
+		answered, err = e.coordinateOperation(ctx, op, state)
 	}
 	answered.tier = max(answered.tier, loadedTier, state.Tier)
 	return answered, err
+}
+
+// handleExecute runs another node's operation here, whether or not this node is its owner.
+func (e *executor) handleExecute(ctx context.Context, method rpc.Method, body []byte) ([]byte, error) {
+	op, err := decodeOperation(body)
+	if err != nil {
+		return nil, err
+	}
+	op.isHedge = method == methodHedge
+	answered, err := e.admitAndExecuteOperation(ctx, &op)
+	if err != nil {
+		return nil, err
+	}
+	return encodeAnswer(&answered), nil
 }

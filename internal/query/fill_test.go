@@ -133,7 +133,7 @@ func TestLargeStandbyNeedsDiskSpaceBesideOwnedSegments(t *testing.T) {
 		cluster.truncateLog()
 		_, standby := cluster.findOwner(model)
 		hasStandby := func() bool {
-			standby.handleHint(prefetch.Hint{Kind: prefetch.HintStandby, Key: view.Key{Collection: model.reference}})
+			standby.prefetcher.handleHint(prefetch.Hint{Kind: prefetch.HintStandby, Key: view.Key{Collection: model.reference}})
 			time.Sleep(time.Minute)
 			return standby.config.Blobs.GetOpenBytes() > 0
 		}

@@ -1,10 +1,11 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -27,6 +28,15 @@ const (
 
 var errNoOtherNode = errcode.Errorf(errcode.Unavailable, "no other query node is reachable")
 
+// forwarder runs operations on the nodes of a route, with hedges and failover.
+type forwarder struct {
+	peers, bulkPeers *rpc.Client
+	executeLocally   func(context.Context, *operation) (answer, error)
+	hedgeDelay       time.Duration
+	hedgeBudget      *rate.Limiter
+	metrics          *metrics
+}
+
 var bodyPool = sync.Pool{New: func() any { return new([]byte) }}
 
 func encodePooledOperation(op *operation) *[]byte {
@@ -42,30 +52,30 @@ func releaseBody(body *[]byte) {
 }
 
 // routeOperation runs op on the calling goroutine if this node is the first of route, and otherwise forwards it.
-func (s *Service) routeOperation(ctx context.Context, route routing.Route, op *operation) (answer, error) {
+func (f *forwarder) routeOperation(ctx context.Context, route routing.Route, op *operation) (answer, error) {
 	node := route.SelectNode()
 	if node.IsLocal {
-		return s.executeOperation(ctx, op)
+		return f.executeLocally(ctx, op)
 	}
-	return s.forwardOperation(ctx, route, node, op)
+	return f.forwardOperation(ctx, route, node, op)
 }
 
 // forwardOperation asks node, and the following nodes of route if it fails.
-func (s *Service) forwardOperation(ctx context.Context, route routing.Route, node *routing.Node, op *operation) (answer, error) {
+func (f *forwarder) forwardOperation(ctx context.Context, route routing.Route, node *routing.Node, op *operation) (answer, error) {
 	body := encodePooledOperation(op)
 	defer releaseBody(body)
 	var failedNodes []*routing.Node
 	for {
 		slowNode := node
-		answered, err := callWithHedge(ctx, s, node,
-			func(ctx context.Context) (answer, error) { return s.callNode(ctx, node, methodExecute, op, *body) },
+		answered, err := callWithHedge(ctx, f, node,
+			func(ctx context.Context) (answer, error) { return f.callNode(ctx, node, methodExecute, op, *body) },
 			func(ctx context.Context) (answer, error) {
 				next := route.SelectNode(slowNode)
 				if next == nil {
 					return answer{}, errNoOtherNode
 				}
-				s.metrics.hedgeCount.Inc()
-				return s.callNode(ctx, next, methodHedge, op, *body)
+				f.metrics.hedgeCount.Inc()
+				return f.callNode(ctx, next, methodHedge, op, *body)
 			})
 		if !isNodeFailure(err) || ctx.Err() != nil {
 			return answered, err
@@ -74,7 +84,7 @@ func (s *Service) forwardOperation(ctx context.Context, route routing.Route, nod
 		if node = route.SelectNode(failedNodes...); node == nil || len(failedNodes) == maxNodeAttemptCount {
 			return answer{}, err
 		}
-		s.metrics.failoverCount.Inc()
+		f.metrics.failoverCount.Inc()
 	}
 }
 
@@ -87,7 +97,7 @@ func isNodeFailure(err error) bool {
 
 // callWithHedge runs call, which asks node, on the calling goroutine. If that is slow, a timer also runs
 // callOther, and cancels the first call if it gets an answer.
-func callWithHedge[T any](ctx context.Context, s *Service, node *routing.Node, call, callOther func(context.Context) (T, error)) (T, error) {
+func callWithHedge[T any](ctx context.Context, f *forwarder, node *routing.Node, call, callOther func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var hedge struct {
@@ -97,17 +107,17 @@ func callWithHedge[T any](ctx context.Context, s *Service, node *routing.Node, c
 		isAnswered bool
 	}
 	hedge.running.Add(1)
-	timer := time.AfterFunc(s.config.HedgeDelay, func() {
+	timer := time.AfterFunc(f.hedgeDelay, func() {
 		defer hedge.running.Done()
-		if !s.waitForHedgeBudget(ctx) {
+		if !f.waitForHedgeBudget(ctx) {
 			return
 		}
 		hedge.answered, hedge.err = callOther(ctx)
 		code := errcode.GetCode(hedge.err)
 		if hedge.isAnswered = code == errcode.OK || code == errcode.NotFound || code == errcode.InvalidArgument; hedge.isAnswered {
 			cancel()
-		} else if s.hedgeBudget.Tokens() > -hedgeBurst {
-			s.hedgeBudget.ReserveN(time.Now(), lostHedgePenalty)
+		} else if f.hedgeBudget.Tokens() > -hedgeBurst {
+			f.hedgeBudget.ReserveN(time.Now(), lostHedgePenalty)
 		}
 	})
 	answered, err := call(ctx)
@@ -125,49 +135,35 @@ func callWithHedge[T any](ctx context.Context, s *Service, node *routing.Node, c
 	return answered, err
 }
 
-func (s *Service) waitForHedgeBudget(ctx context.Context) bool {
-	if s.hedgeBudget.Allow() {
+func (f *forwarder) waitForHedgeBudget(ctx context.Context) bool {
+	if f.hedgeBudget.Allow() {
 		return true
 	}
 	select {
 	case <-ctx.Done():
 		return false
-	case <-time.After(lateHedgeDelay - s.config.HedgeDelay):
+	case <-time.After(lateHedgeDelay - f.hedgeDelay):
 		return true
 	}
 }
 
 // callNode sends body, which encodes original or a part of it. It does not use body after it returns.
-func (s *Service) callNode(ctx context.Context, node *routing.Node, method rpc.Method, original *operation, body []byte) (answer, error) {
+func (f *forwarder) callNode(ctx context.Context, node *routing.Node, method rpc.Method, original *operation, body []byte) (answer, error) {
 	if node.IsLocal {
 		op, err := decodeOperation(body)
 		if err != nil {
 			return answer{}, err
 		}
 		op.isHedge = method == methodHedge
-		return s.executeOperation(ctx, &op)
+		return f.executeLocally(ctx, &op)
 	}
-	peers := s.config.Peers
+	peers := f.peers
 	if original.maxUnreservedBytes == 0 || len(body) >= rpc.MinLargeMessageBytes {
-		peers = cmp.Or(s.config.BulkPeers, peers)
+		peers = f.bulkPeers
 	}
 	reply, err := peers.Call(ctx, node.Address, method, body)
 	if err != nil {
 		return answer{}, err
 	}
 	return decodeAnswer(reply)
-}
-
-// handleExecute runs another node's operation here, whether or not this node is its owner.
-func (s *Service) handleExecute(ctx context.Context, method rpc.Method, body []byte) ([]byte, error) {
-	op, err := decodeOperation(body)
-	if err != nil {
-		return nil, err
-	}
-	op.isHedge = method == methodHedge
-	answered, err := s.admitAndExecuteOperation(ctx, &op)
-	if err != nil {
-		return nil, err
-	}
-	return encodeAnswer(&answered), nil
 }

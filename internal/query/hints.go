@@ -6,6 +6,8 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/query/poolagent"
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
@@ -17,85 +19,96 @@ const maxHintShareBits = 2
 // recentBarrierAge is the age up to which the last barrier of a partitioned collection serves a write hint.
 const recentBarrierAge = 50 * time.Millisecond
 
-// NotifyWrite tells the collection's owner about an acknowledged append of byteCount bytes. It never blocks.
-func (s *Service) NotifyWrite(reference collection.Reference, byteCount int) {
-	s.notifyOwner(prefetch.Hint{Kind: prefetch.HintWrite, Key: view.Key{Collection: reference}, ByteCount: byteCount})
+// prefetcher sends hints to the nodes that should hold a view, and refreshes the views that hints name.
+type prefetcher struct {
+	router    *routing.Router
+	views     *view.Cache
+	poolAgent *poolagent.Agent
+	peers     *rpc.Client
+	metrics   *metrics
+	hints     *prefetch.Sender
+	refreshes *prefetch.Scheduler
 }
 
-// NotifyLookup tells the collection's owner about a lookup by name. It never blocks.
-func (s *Service) NotifyLookup(reference collection.Reference) {
-	s.notifyOwner(prefetch.Hint{Kind: prefetch.HintLookup, Key: view.Key{Collection: reference}})
+// startTasks runs until p.views is closed. The limits are those of prefetch.SchedulerConfig.
+func (p *prefetcher) startTasks(loadRate, maxLoadCount int) {
+	p.hints = prefetch.NewSender(p.sendHints)
+	p.refreshes = prefetch.NewScheduler(prefetch.SchedulerConfig{
+		RefreshView: p.refreshView, GetBarrierTime: p.views.GetBarrierTime, StartTask: p.views.StartTask, LoadRate: loadRate, MaxLoadCount: maxLoadCount,
+	})
+	p.views.StartTask(p.hints.RunSender)
+	p.views.StartTask(p.refreshes.RunScheduler)
 }
 
-func (s *Service) notifyOwner(hint prefetch.Hint) {
-	if s.hints.AdmitHint(&hint) {
-		s.sendHint(s.router.RouteCollection(hint.Key.Collection.ID).SelectNode(), hint)
+func (p *prefetcher) notifyOwner(hint prefetch.Hint) {
+	if p.hints.AdmitHint(&hint) {
+		p.sendHint(p.router.RouteCollection(hint.Key.Collection.ID).SelectNode(), hint)
 	}
 }
 
 // sendPartitionHints sends a root view's hint to the owner of every partition, with a share of its bytes.
-func (s *Service) sendPartitionHints(hint prefetch.Hint, partitionBits uint8) {
+func (p *prefetcher) sendPartitionHints(hint prefetch.Hint, partitionBits uint8) {
 	id := hint.Key.Collection.ID
-	if !s.router.IsAssigned(id) || (hint.Kind == prefetch.HintWrite && !s.poolAgent.IsQueried(id)) {
+	if !p.router.IsAssigned(id) || (hint.Kind == prefetch.HintWrite && !p.poolAgent.IsQueried(id)) {
 		return
 	}
-	for prefix, route := range s.router.RoutePartitions(id, partitionBits) {
+	for prefix, route := range p.router.RoutePartitions(id, partitionBits) {
 		partitionHint := hint
 		partitionHint.Key.Hashes = collection.HashRange{Prefix: uint32(prefix), Bits: partitionBits}
 		// A partition follows a bulk load as promptly as a whole collection, so that it is never far behind.
 		partitionHint.ByteCount >>= min(partitionBits, maxHintShareBits)
-		if s.hints.AdmitHint(&partitionHint) {
-			s.sendHint(route.SelectNode(), partitionHint)
+		if p.hints.AdmitHint(&partitionHint) {
+			p.sendHint(route.SelectNode(), partitionHint)
 		}
 	}
 }
 
 // sendHint does nothing if node is nil.
-func (s *Service) sendHint(node *routing.Node, hint prefetch.Hint) {
+func (p *prefetcher) sendHint(node *routing.Node, hint prefetch.Hint) {
 	switch {
 	case node == nil:
 	case node.IsLocal:
-		s.handleHint(hint)
+		p.handleHint(hint)
 	default:
-		s.hints.EnqueueHint(node.Address, &hint)
+		p.hints.EnqueueHint(node.Address, &hint)
 	}
 }
 
 // sendHints ignores a failure, because a lost hint only makes a later query slower.
-func (s *Service) sendHints(address string, message []byte, isUrgent bool) {
+func (p *prefetcher) sendHints(address string, message []byte, isUrgent bool) {
 	if isUrgent {
-		_ = s.config.Peers.Send(address, methodHints, message)
+		_ = p.peers.Send(address, methodHints, message)
 	} else {
-		_ = s.config.Peers.SendDeferred(address, methodHints, message)
+		_ = p.peers.SendDeferred(address, methodHints, message)
 	}
 }
 
-func (s *Service) handleHint(hint prefetch.Hint) {
+func (p *prefetcher) handleHint(hint prefetch.Hint) {
 	if hint.Key.Hashes.Bits > 0 {
-		hint.Key = s.views.FindServingKey(hint.Key, 1)
+		hint.Key = p.views.FindServingKey(hint.Key, 1)
 	}
-	s.refreshes.AddHint(hint)
+	p.refreshes.AddHint(hint)
 }
 
 // refreshView acts on a hint. The root view of a partitioned collection passes it on.
-func (s *Service) refreshView(ctx context.Context, hint prefetch.Hint) {
+func (p *prefetcher) refreshView(ctx context.Context, hint prefetch.Hint) {
 	ctx, cancel := context.WithTimeout(ctx, statemachine.RequestTimeout)
 	defer cancel()
-	cached := s.views.AcquireView(hint.Key)
+	cached := p.views.AcquireView(hint.Key)
 	defer cached.Release()
 	// A barrier here would take records from the next query's snapshot, and make every partition read the log.
 	if last := cached.GetLastState(); last.PartitionBits > 0 && last.Table == nil && hint.Key.Hashes.Bits == 0 && hint.Kind == prefetch.HintWrite {
-		if barrierTime, _ := s.views.GetBarrierTime(hint.Key); time.Since(barrierTime) < recentBarrierAge {
-			s.sendPartitionHints(hint, last.PartitionBits)
+		if barrierTime, _ := p.views.GetBarrierTime(hint.Key); time.Since(barrierTime) < recentBarrierAge {
+			p.sendPartitionHints(hint, last.PartitionBits)
 			return
 		}
 	}
-	s.metrics.refreshCount.Inc()
+	p.metrics.refreshCount.Inc()
 	state, err := cached.Refresh(ctx)
 	if err != nil || hint.Key.Hashes.Bits > 0 || hint.Kind == prefetch.HintStandby {
 		return
 	}
-	if s.poolAgent.ObserveBarrier(cached, &state, 0, 0); state.Table == nil {
-		s.sendPartitionHints(hint, state.PartitionBits)
+	if p.poolAgent.ObserveBarrier(cached, &state, 0, 0); state.Table == nil {
+		p.sendPartitionHints(hint, state.PartitionBits)
 	}
 }

@@ -101,12 +101,12 @@ func TestHedgeDoesNotMakeACopyFollowABulkLoad(t *testing.T) {
 		hedge := operation{kind: kindCount, key: view.Key{Collection: model.reference}, isHedge: true}
 		for range 2 {
 			model.insertRows(1000)
-			if answered, err := other.executeOperation(t.Context(), &hedge); err != nil || answered.count != len(model.rows) {
+			if answered, err := other.executor.executeOperation(t.Context(), &hedge); err != nil || answered.count != len(model.rows) {
 				t.Fatalf("count=%d, error=%v, expected count=%d", answered.count, err, len(model.rows))
 			}
 		}
 		model.insertRows(9000)
-		if _, err := other.executeOperation(t.Context(), &hedge); !errors.Is(err, errHedgeRefused) {
+		if _, err := other.executor.executeOperation(t.Context(), &hedge); !errors.Is(err, errHedgeRefused) {
 			t.Fatalf("error=%v, expected %v", err, errHedgeRefused)
 		}
 	})

@@ -55,13 +55,13 @@ func readWithReservation(ctx context.Context, op *operation, read func() (answer
 }
 
 // admitAndExecuteOperation runs another node's operation.
-func (s *Service) admitAndExecuteOperation(ctx context.Context, op *operation) (answer, error) {
-	request, err := s.scheduler.AdmitForwardedRequest(ctx, op.key.Collection.Tenant)
+func (e *executor) admitAndExecuteOperation(ctx context.Context, op *operation) (answer, error) {
+	request, err := e.scheduler.AdmitForwardedRequest(ctx, op.key.Collection.Tenant)
 	if err != nil {
 		return answer{}, err
 	}
 	defer request.Close()
-	return s.executeOperation(request.AttachTo(ctx), op)
+	return e.executeOperation(request.AttachTo(ctx), op)
 }
 
 // meteredRead charges the CPU time and the memory of one read of tables.
@@ -72,9 +72,9 @@ type meteredRead struct {
 	admissionErr error
 }
 
-func (s *Service) startMeteredRead(ctx context.Context, op *operation) *meteredRead {
+func (e *executor) startMeteredRead(ctx context.Context, op *operation) *meteredRead {
 	read := &meteredRead{op: op}
-	read.Start(ctx, s.scheduler, op.key.Collection.Tenant)
+	read.Start(ctx, e.scheduler, op.key.Collection.Tenant)
 	return read
 }
 

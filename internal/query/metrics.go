@@ -81,7 +81,7 @@ func (s *Service) GetStatus() Status {
 	return Status{
 		ViewCount: usage.ViewCount, MemoryBytes: usage.MemoryBytes, MemoryBudgetBytes: s.config.MemoryBytes,
 		WarmCount: counts[TierWarm].Load(), DiskCount: counts[TierDisk].Load(), ColdCount: counts[TierCold].Load(),
-		RecallSampleCount: s.recall.sampleCount.Load(),
-		Recall:            min(1, float64(s.recall.foundCount.Load())/float64(max(1, s.recall.expectedCount.Load()))),
+		RecallSampleCount: s.executor.recall.sampleCount.Load(),
+		Recall:            min(1, float64(s.executor.recall.foundCount.Load())/float64(max(1, s.executor.recall.expectedCount.Load()))),
 	}
 }

@@ -21,11 +21,11 @@ type viewRead struct {
 
 // selectViews returns the views for the partitions of op. During a split, a parent stands for its partitions, unless
 // that would add rows that op does not ask this node for.
-func (s *Service) selectViews(op *operation) (reads []viewRead) {
+func (e *executor) selectViews(op *operation) (reads []viewRead) {
 	for remaining := op.partitions; len(remaining) > 0; {
 		first := remaining[0].prefix
 		read, count := viewRead{key: view.Key{Collection: op.key.Collection, Hashes: collection.HashRange{Prefix: first, Bits: op.partitionBits}}}, 1
-		if parent := s.views.FindServingKey(read.key, 1); parent != read.key {
+		if parent := e.views.FindServingKey(read.key, 1); parent != read.key {
 			shift, siblingCount := op.partitionBits-parent.Hashes.Bits, 1
 			for siblingCount < len(remaining) && remaining[siblingCount].prefix>>shift == first>>shift {
 				siblingCount++
@@ -43,12 +43,12 @@ func (s *Service) selectViews(op *operation) (reads []viewRead) {
 }
 
 // executePartitions brings the partitions of op to its snapshot, and reads them as one table.
-func (s *Service) executePartitions(ctx context.Context, op *operation, now time.Time) (answer, error) {
-	reads := s.selectViews(op)
+func (e *executor) executePartitions(ctx context.Context, op *operation, now time.Time) (answer, error) {
+	reads := e.selectViews(op)
 	count := len(reads)
 	views, tables, tiers := make([]*view.View, count), make(table.Group, count), make([]Tier, count)
 	for index, read := range reads {
-		views[index], _ = s.views.AcquireQueriedView(read.key, now)
+		views[index], _ = e.views.AcquireQueriedView(read.key, now)
 		defer views[index].Release()
 	}
 	var logReads errgroup.Group
@@ -67,7 +67,7 @@ func (s *Service) executePartitions(ctx context.Context, op *operation, now time
 	if err := cmp.Or(logReads.Wait(), localErr); err != nil {
 		return answer{}, err
 	}
-	answered, err := s.readTables(ctx, views, tables, op)
+	answered, err := e.readTables(ctx, views, tables, op)
 	answered.tier = slices.Max(tiers)
 	return answered, err
 }

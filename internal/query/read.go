@@ -30,7 +30,7 @@ func newScanLimiter() *overload.Limiter {
 }
 
 // readTables answers op from tables, which belong to views.
-func (s *Service) readTables(ctx context.Context, views []*view.View, tables table.Group, op *operation) (answered answer, err error) {
+func (e *executor) readTables(ctx context.Context, views []*view.View, tables table.Group, op *operation) (answered answer, err error) {
 	selector := table.Selector{
 		IDs: op.IDs, InsertionOffsets: op.insertionOffsets, AtOffset: op.snapshot.HeadOffset, HasOffset: len(op.partitions) > 0,
 	}
@@ -39,20 +39,20 @@ func (s *Service) readTables(ctx context.Context, views []*view.View, tables tab
 		tableBytes, rowCount = tableBytes+rows.GetMemoryBytes(), rowCount+rows.GetRowCount()
 	}
 	if len(op.vectors) > 0 && op.IDs == nil && tableBytes >= minSharedScanBytes {
-		release, err := s.scanLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
+		release, err := e.scanLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
 		if err != nil {
 			return answer{}, err
 		}
 		defer release()
 	}
-	metered := s.startMeteredRead(ctx, op)
+	metered := e.startMeteredRead(ctx, op)
 	defer metered.Stop()
 	ctx = &metered.Meter
 	if selector.Filter, err = metered.prepareRead(rowCount); err != nil {
 		return answer{}, err
 	}
 	// Partitions may return four times their even share, which bounds the coordinator's memory. Named rows may all be on one node.
-	maxResultBytes := cmp.Or(s.config.maxNodeResultBytes, MaxResultBytes)
+	maxResultBytes := cmp.Or(e.config.maxNodeResultBytes, MaxResultBytes)
 	if len(op.partitions) > 0 && op.IDs == nil {
 		maxResultBytes = min(maxResultBytes, max(maxResultBytes/8, 4*maxResultBytes*len(op.partitions)>>op.partitionBits))
 	}
@@ -79,7 +79,7 @@ func (s *Service) readTables(ctx context.Context, views []*view.View, tables tab
 		return answer{}, convertTableError(views, err)
 	}
 	if op.kind == kindSearch {
-		s.sampleRecall(tables[rand.IntN(len(tables))], &search)
+		e.sampleRecall(tables[rand.IntN(len(tables))], &search)
 	}
 	return answered, nil
 }

@@ -30,25 +30,25 @@ type recallSampler struct {
 }
 
 // sampleRecall repeats request in the background if the sampler is idle.
-func (s *Service) sampleRecall(rows *table.Table, request *table.SearchRequest) {
-	sampler := &s.recall
+func (e *executor) sampleRecall(rows *table.Table, request *table.SearchRequest) {
+	sampler := &e.recall
 	if sampler.isBusy.Load() || len(request.Vectors) == 0 || request.IDs != nil || rows.GetRowCount() < minRecallRowCount ||
 		!sampler.isBusy.CompareAndSwap(false, true) {
 		return
 	}
 	node, vector, resultCount := request.Filter, slices.Clone(request.Vectors[0]), request.ResultCount
-	s.views.StartTask(func(ctx context.Context) {
+	e.views.StartTask(func(ctx context.Context) {
 		defer sampler.isBusy.Store(false)
 		sampleContext, cancel := context.WithTimeout(ctx, statemachine.RequestTimeout)
 		defer cancel()
 		var meter overload.Meter
-		meter.Start(sampleContext, s.scheduler, samplerTenant)
+		meter.Start(sampleContext, e.scheduler, samplerTenant)
 		startTime := time.Now()
 		if foundCount, expectedCount, err := rows.MeasureRecall(&meter, node, vector, resultCount); err == nil && expectedCount > 0 {
 			sampler.foundCount.Add(uint64(foundCount))
 			sampler.expectedCount.Add(uint64(expectedCount))
 			sampler.sampleCount.Add(1)
-			s.metrics.recall.Observe(float64(foundCount) / float64(expectedCount))
+			e.metrics.recall.Observe(float64(foundCount) / float64(expectedCount))
 		}
 		meter.Stop()
 		clock.SleepFor(ctx, max(minRecallPause, recallPauseFactor*time.Since(startTime)))

@@ -37,7 +37,7 @@ func newScatterLimiter() *overload.Limiter {
 
 // scatter is one query's connection to all partitions, at one offset.
 type scatter struct {
-	service       *Service
+	forwarder     *forwarder
 	state         view.State
 	routes        []routing.Route
 	partitionBits uint8
@@ -52,16 +52,16 @@ type nodeAnswer struct {
 }
 
 // coordinateOperation answers op from all partitions, at the barrier of state.
-func (s *Service) coordinateOperation(ctx context.Context, op *operation, state view.State) (answer, error) {
-	s.metrics.scatterCount.Inc()
-	s.waitForAssignment(ctx, op.key, state.PartitionBits)
-	partitions := scatter{service: s, state: state, partitionBits: state.PartitionBits, routes: s.router.RoutePartitions(op.key.Collection.ID, state.PartitionBits)}
+func (e *executor) coordinateOperation(ctx context.Context, op *operation, state view.State) (answer, error) {
+	e.metrics.scatterCount.Inc()
+	e.waitForAssignment(ctx, op.key, state.PartitionBits)
+	partitions := scatter{forwarder: e.forwarder, state: state, partitionBits: state.PartitionBits, routes: e.router.RoutePartitions(op.key.Collection.ID, state.PartitionBits)}
 	if op.kind == kindCount {
 		answers, err := partitions.gatherAnswers(ctx, op)
 		return partitions.createAnswer(nil, sumCounts(answers), err)
 	}
 	if op.kind == kindSearch {
-		release, err := s.scatterLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
+		release, err := e.scatterLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
 		if err != nil {
 			return answer{}, err
 		}
@@ -73,13 +73,13 @@ func (s *Service) coordinateOperation(ctx context.Context, op *operation, state 
 
 // waitForAssignment keeps the first query of a collection that the placement map lacks from loading all partitions on
 // this node. The query continues without an assignment if the system shard does not provide one.
-func (s *Service) waitForAssignment(ctx context.Context, key view.Key, partitionBits uint8) {
-	if s.config.GetMap == nil || s.router.IsAssigned(key.Collection.ID) || s.views.IsWarm(key, partitionBits) {
+func (e *executor) waitForAssignment(ctx context.Context, key view.Key, partitionBits uint8) {
+	if e.config.GetMap == nil || e.router.IsAssigned(key.Collection.ID) || e.views.IsWarm(key, partitionBits) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, assignmentTimeout)
 	defer cancel()
-	for !s.router.IsAssigned(key.Collection.ID) && clock.SleepFor(ctx, assignmentPollInterval) {
+	for !e.router.IsAssigned(key.Collection.ID) && clock.SleepFor(ctx, assignmentPollInterval) {
 	}
 }
 
@@ -133,8 +133,8 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]nodeAnswe
 	if err != nil {
 		return nil, err
 	}
-	s.service.metrics.roundCount.Inc()
-	s.service.metrics.partitionCallCount.Add(float64(len(answers)))
+	s.forwarder.metrics.roundCount.Inc()
+	s.forwarder.metrics.partitionCallCount.Add(float64(len(answers)))
 	for index := range answers {
 		answered := &answers[index]
 		if listCount := len(answered.lists); listCount != op.getListCount() {
@@ -187,24 +187,23 @@ func (s *scatter) askNode(
 		return nil, err
 	}
 	defer releaseBody(body)
-	service := s.service
 	call := func(ctx context.Context) ([]nodeAnswer, error) {
-		answered, err := service.callNode(ctx, node, method, op, *body)
+		answered, err := s.forwarder.callNode(ctx, node, method, op, *body)
 		return []nodeAnswer{{answered, len(partitions)}}, err
 	}
 	if method == methodHedge {
-		service.metrics.hedgeCount.Inc()
+		s.forwarder.metrics.hedgeCount.Inc()
 		return call(ctx)
 	}
 	excludedNodes = append(slices.Clip(excludedNodes), node)
-	answers, err := callWithHedge(ctx, service, node, call, func(ctx context.Context) ([]nodeAnswer, error) {
+	answers, err := callWithHedge(ctx, s.forwarder, node, call, func(ctx context.Context) ([]nodeAnswer, error) {
 		return s.askNodes(ctx, op, partitions, methodHedge, excludedNodes)
 	})
 	if !isNodeFailure(err) || ctx.Err() != nil || len(excludedNodes) == maxNodeAttemptCount ||
 		s.routes[partitions[0].prefix].SelectNode(excludedNodes...) == nil {
 		return answers, err
 	}
-	service.metrics.failoverCount.Inc()
+	s.forwarder.metrics.failoverCount.Inc()
 	return s.askNodes(ctx, op, partitions, method, excludedNodes)
 }
 

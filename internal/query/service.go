@@ -1,8 +1,7 @@
 // Package query answers searches, gets and counts on any query node.
 //
-// A request goes to the owner of its collection, which takes a read barrier and reads its view. For a
-// partitioned collection the owner returns a plan instead. The node that received the request is then the
-// coordinator: it asks the nodes of all partitions at the barrier's offset, and merges the answers.
+// A request goes to the owner of its collection, which takes a read barrier and reads its view. The owner of
+// a partitioned collection is its coordinator: it asks the nodes of all partitions at the barrier's offset, and merges the answers.
 //
 // Invariants:
 //  1. An answer reflects one log prefix, which contains every write acknowledged before the request arrived.
@@ -89,21 +88,17 @@ type Config struct {
 // returns. Every method ends within statemachine.RequestTimeout, and returns errcode.NotFound for a collection
 // of another tenant or database.
 type Service struct {
-	config         Config
-	router         *routing.Router
-	views          *view.Cache
-	poolAgent      *poolagent.Agent
-	searcher       *index.Searcher
-	scheduler      *overload.Scheduler
-	scanLimiter    *overload.Limiter
-	scatterLimiter *overload.Limiter
-	hedgeBudget    *rate.Limiter
-	hints          *prefetch.Sender
-	refreshes      *prefetch.Scheduler
-	fillPacer      *cachesync.Pacer
-	deletions      *deletion.Coordinator
-	recall         recallSampler
-	metrics        *metrics
+	config     Config
+	router     *routing.Router
+	views      *view.Cache
+	poolAgent  *poolagent.Agent
+	searcher   *index.Searcher
+	scheduler  *overload.Scheduler
+	executor   *executor
+	forwarder  *forwarder
+	prefetcher *prefetcher
+	deletions  *deletion.Coordinator
+	metrics    *metrics
 }
 
 // NewService starts a Service and registers its methods with config.Server.
@@ -119,13 +114,9 @@ func NewService(config Config) *Service {
 			LocalAddress: config.Address, GetMap: config.GetMap, IsReachable: config.Peers.IsReachable,
 			HotReadRate: cmp.Or(config.HotReadRate, 2000),
 		}),
-		searcher:       index.NewSearcher(index.SearcherConfig{}),
-		scheduler:      overload.NewScheduler(config.Scheduling, config.Registerer),
-		scanLimiter:    newScanLimiter(),
-		scatterLimiter: newScatterLimiter(),
-		hedgeBudget:    rate.NewLimiter(hedgeRate, hedgeBurst),
-		fillPacer:      cachesync.NewPacer(cmp.Or(config.FillRate, int64(runtime.GOMAXPROCS(0))*32<<20)),
-		metrics:        newMetrics(config.Registerer),
+		searcher:  index.NewSearcher(index.SearcherConfig{}),
+		scheduler: overload.NewScheduler(config.Scheduling, config.Registerer),
+		metrics:   newMetrics(config.Registerer),
 	}
 	s.views = view.NewCache(view.Config{
 		Shards: config.Shards, Blobs: config.Blobs, Searcher: s.searcher, IsOwner: s.router.IsOwner, MemoryBytes: config.MemoryBytes,
@@ -142,15 +133,20 @@ func NewService(config Config) *Service {
 		Capacity:    pool.Capacity{MemoryBytes: config.MemoryBytes, DiskBytes: diskBytes, CoreCount: runtime.GOMAXPROCS(0)},
 		DisableFill: config.DisableFill, MinWarmStandbyBytes: config.minWarmStandbyBytes,
 	})
-	s.hints = prefetch.NewSender(s.sendHints)
-	s.refreshes = prefetch.NewScheduler(prefetch.SchedulerConfig{
-		RefreshView: s.refreshView, GetBarrierTime: s.views.GetBarrierTime, StartTask: s.views.StartTask,
-		LoadRate: cmp.Or(config.PrefetchRate, 2000), MaxLoadCount: max(1, config.MaxLoadCount/2),
-	})
-	s.views.StartTask(s.hints.RunSender)
-	s.views.StartTask(s.refreshes.RunScheduler)
+	s.prefetcher = &prefetcher{router: s.router, views: s.views, poolAgent: s.poolAgent, peers: config.Peers, metrics: s.metrics}
+	s.forwarder = &forwarder{
+		peers: config.Peers, bulkPeers: cmp.Or(config.BulkPeers, config.Peers), metrics: s.metrics,
+		hedgeDelay: config.HedgeDelay, hedgeBudget: rate.NewLimiter(hedgeRate, hedgeBurst),
+	}
+	s.executor = &executor{
+		config: &s.config, router: s.router, views: s.views, poolAgent: s.poolAgent, forwarder: s.forwarder, prefetcher: s.prefetcher,
+		scheduler: s.scheduler, scanLimiter: newScanLimiter(), scatterLimiter: newScatterLimiter(), metrics: s.metrics,
+		fillPacer: cachesync.NewPacer(cmp.Or(config.FillRate, int64(runtime.GOMAXPROCS(0))*32<<20)),
+	}
+	s.forwarder.executeLocally = s.executor.executeOperation
+	s.prefetcher.startTasks(cmp.Or(config.PrefetchRate, 2000), max(1, config.MaxLoadCount/2))
 	synchronization := cachesync.Config{
-		Shards: config.Shards, Blobs: config.Blobs, Views: s.views, Pacer: s.fillPacer, Logger: config.Logger, Registerer: config.Registerer,
+		Shards: config.Shards, Blobs: config.Blobs, Views: s.views, Pacer: s.executor.fillPacer, Logger: config.Logger, Registerer: config.Registerer,
 	}
 	if !config.DisableFill {
 		synchronization.Ownership = s.router
@@ -158,9 +154,11 @@ func NewService(config Config) *Service {
 	s.views.StartTask(func(ctx context.Context) { cachesync.RunSynchronization(ctx, synchronization) })
 	if config.Server != nil {
 		for _, method := range []rpc.Method{methodExecute, methodHedge} {
-			config.Server.HandleBlocking(method, func(ctx context.Context, body []byte) ([]byte, error) { return s.handleExecute(ctx, method, body) })
+			config.Server.HandleBlocking(method, func(ctx context.Context, body []byte) ([]byte, error) {
+				return s.executor.handleExecute(ctx, method, body)
+			})
 		}
-		config.Server.Handle(methodHints, func(call *rpc.ServerCall) { prefetch.DecodeHints(call.Body, s.handleHint) })
+		config.Server.Handle(methodHints, func(call *rpc.ServerCall) { prefetch.DecodeHints(call.Body, s.prefetcher.handleHint) })
 	}
 	return s
 }
@@ -173,6 +171,16 @@ func (s *Service) Close() {
 
 // GetPoolReport returns the node's input to the assignment of large collections.
 func (s *Service) GetPoolReport() *pool.Report { return new(s.poolAgent.GetReport()) }
+
+// NotifyWrite tells the collection's owner about an acknowledged append of byteCount bytes. It never blocks.
+func (s *Service) NotifyWrite(reference collection.Reference, byteCount int) {
+	s.prefetcher.notifyOwner(prefetch.Hint{Kind: prefetch.HintWrite, Key: view.Key{Collection: reference}, ByteCount: byteCount})
+}
+
+// NotifyLookup tells the collection's owner about a lookup by name. It never blocks.
+func (s *Service) NotifyLookup(reference collection.Reference) {
+	s.prefetcher.notifyOwner(prefetch.Hint{Kind: prefetch.HintLookup, Key: view.Key{Collection: reference}})
+}
 
 // Search returns the nearest records of each vector.
 func (s *Service) Search(ctx context.Context, request *SearchRequest, result *Result) error {
@@ -218,7 +226,7 @@ func (s *Service) serveRead(ctx context.Context, op *operation) (answer, error) 
 // admitAndRouteOperation runs and measures a client's read.
 func (s *Service) admitAndRouteOperation(ctx context.Context, route routing.Route, op *operation) (answer, error) {
 	startTime := time.Now()
-	answered, err := readWithReservation(ctx, op, func() (answer, error) { return s.routeOperation(ctx, route, op) })
+	answered, err := readWithReservation(ctx, op, func() (answer, error) { return s.forwarder.routeOperation(ctx, route, op) })
 	if err != nil {
 		err = convertToClientError(op, err)
 		s.metrics.observeError(err)
