@@ -95,15 +95,16 @@ func formatShard(shard statemachine.ShardID) string {
 
 func writeStatusTables(output io.Writer, status *membership.Status) error {
 	var rows strings.Builder
-	rows.WriteString("NODE\tROLE\tADDRESS\tZONE\tSTATE\tLIVE\tREPLICAS\tLEADERS\n")
+	rows.WriteString("NODE\tROLE\tADDRESS\tZONE\tSTATE\tLIVE\tREPLICAS\tLEADERS\tCELL\tDELAY\tSLOW\n")
 	for _, node := range status.Nodes {
-		fmt.Fprintf(&rows, "%s\t%s\t%s\t%s\t%s\t%t\t%d\t%d\n",
-			node.Name, node.Role, node.Address, node.Zone, node.State, node.IsLive, node.ReplicaCount, node.LeaderCount)
+		fmt.Fprintf(&rows, "%s\t%s\t%s\t%s\t%s\t%t\t%d\t%d\t%d\t%s\t%t\n",
+			node.Name, node.Role, node.Address, node.Zone, node.State, node.IsLive, node.ReplicaCount, node.LeaderCount,
+			node.Cell, node.Delay.Round(time.Millisecond), node.IsSlow)
 	}
-	rows.WriteString("\nSHARD\tLEADER\tVOTERS\tLEARNERS\tTARGET\n")
+	rows.WriteString("\nSHARD\tLEADER\tVOTERS\tLEARNERS\tTARGET\tCELL\n")
 	for _, shard := range status.Shards {
-		fmt.Fprintf(&rows, "%s\t%s\t%s\t%s\t%s\n",
-			formatShard(shard.Shard), shard.Leader, strings.Join(shard.Replicas, ","), strings.Join(shard.Learners, ","), strings.Join(shard.Target, ","))
+		fmt.Fprintf(&rows, "%s\t%s\t%s\t%s\t%s\t%d\n",
+			formatShard(shard.Shard), shard.Leader, strings.Join(shard.Replicas, ","), strings.Join(shard.Learners, ","), strings.Join(shard.Target, ","), shard.Cell)
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	_, err := io.WriteString(table, rows.String())

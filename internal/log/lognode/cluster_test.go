@@ -138,3 +138,23 @@ func TestRestartWithAnotherShardCountIsFatal(t *testing.T) {
 		checkCode(t, cluster.GetNode(0).Err(), errcode.InvalidArgument)
 	})
 }
+
+func TestExistingClusterIgnoresTheDefaultShardCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shardCount := 3
+		cluster := startCluster(t, lognodetest.Options{Configure: func(config *lognode.Config) { config.InitialCluster.ShardCount = shardCount }})
+		cluster.appendValue("first")
+		for index := range 3 {
+			cluster.CrashNode(index)
+		}
+		shardCount = 0
+		cluster.EraseDisk(0)
+		for index := range 3 {
+			cluster.StartNode(index)
+		}
+		cluster.WaitUntilReady()
+		if cluster.checkValues("first"); cluster.NewClient("late").GetShardCount() != 3 {
+			t.Error("the shard count changed")
+		}
+	})
+}

@@ -30,16 +30,20 @@ const (
 	// AdminKey is the admin key of every test cluster.
 	AdminKey = "test-admin-key"
 
-	rpcPort, httpPort = ":7000", ":80"
-	walBytes          = 16 << 20
-	waitTimeout       = time.Minute
-	pollInterval      = 10 * time.Millisecond
+	roleServer membership.Role = "server"
+
+	rpcPort, queryPort, httpPort = ":7000", ":7001", ":80"
+	walBytes                     = 16 << 20
+	waitTimeout                  = time.Minute
+	pollInterval                 = 10 * time.Millisecond
 )
 
 // Options configures a Cluster.
 type Options struct {
 	// The defaults are 3 log nodes, 2 query nodes, 1 compactor and 2 data shards.
 	LogNodeCount, QueryNodeCount, CompactorCount, ShardCount int
+	// ServerCount, if not 0, replaces those nodes with servers in three zones. They are named server-0 and so on.
+	ServerCount int
 	// Each Configure function that is not nil edits a node's configuration before every start.
 	ConfigureLog       func(*node.LogConfig)
 	ConfigureQuery     func(*node.QueryConfig)
@@ -70,6 +74,7 @@ type Cluster struct {
 // host is a machine, which outlives the nodes that run on it.
 type host struct {
 	role    membership.Role
+	zone    string
 	running atomic.Pointer[node.Node]
 	disk    *vfs.MemFS
 	store   *objectstoretest.RevocableStore
@@ -95,14 +100,22 @@ func New(t testing.TB, options Options) *Cluster {
 		},
 	}}
 	c.initial.ShardCount = cmp.Or(options.ShardCount, 2)
-	for index := range cmp.Or(options.LogNodeCount, 3) {
+	if options.ServerCount == 0 {
+		options.LogNodeCount, options.QueryNodeCount = cmp.Or(options.LogNodeCount, 3), cmp.Or(options.QueryNodeCount, 2)
+		options.CompactorCount = cmp.Or(options.CompactorCount, 1)
+	}
+	for range options.ServerCount {
+		name := c.AddServer()
+		c.initial.LogNodes = append(c.initial.LogNodes, membership.Node{Name: name, Address: name + rpcPort, Zone: c.hosts[name].zone})
+	}
+	for index := range options.LogNodeCount {
 		name := c.addHost(membership.RoleLog, index)
 		c.initial.LogNodes = append(c.initial.LogNodes, membership.Node{Name: name, Address: name + rpcPort, Zone: name})
 	}
-	for index := range cmp.Or(options.QueryNodeCount, 2) {
+	for index := range options.QueryNodeCount {
 		c.Endpoints = append(c.Endpoints, "http://"+c.addHost(membership.RoleQuery, index))
 	}
-	for index := range cmp.Or(options.CompactorCount, 1) {
+	for index := range options.CompactorCount {
 		c.addHost(membership.RoleCompactor, index)
 	}
 	t.Cleanup(func() {
@@ -118,7 +131,15 @@ func New(t testing.TB, options Options) *Cluster {
 
 func (c *Cluster) addHost(role membership.Role, index int) string {
 	name := fmt.Sprintf("%s-%d", role, index)
-	c.Names, c.hosts[name] = append(c.Names, name), &host{role: role, disk: vfs.NewCrashableMem()}
+	c.Names, c.hosts[name] = append(c.Names, name), &host{role: role, zone: name, disk: vfs.NewCrashableMem()}
+	return name
+}
+
+// AddServer returns the name of a new server, which has never started.
+func (c *Cluster) AddServer() string {
+	index := len(c.Endpoints)
+	name := c.addHost(roleServer, index)
+	c.hosts[name].zone, c.Endpoints = fmt.Sprint("zone-", index%3), append(c.Endpoints, "http://"+name)
 	return name
 }
 
@@ -163,7 +184,7 @@ func (c *Cluster) startHost(name string) error {
 	machine := c.hosts[name]
 	machine.store = &objectstoretest.RevocableStore{Store: c.Store}
 	started, err := c.startRole(machine, node.Config{
-		Name: name, Zone: name, Address: name + rpcPort, Seeds: c.GetSeeds(),
+		Name: name, Zone: machine.zone, Address: name + rpcPort, Seeds: c.GetSeeds(),
 		Network: c.Network.GetHost(name), Store: machine.store, Logger: c.options.Logger.With("node", name),
 	})
 	if err != nil {
@@ -178,19 +199,31 @@ func (c *Cluster) startRole(machine *host, common node.Config) (*node.Node, erro
 	defer cancel()
 	switch machine.role {
 	case membership.RoleLog:
-		common.Directory = "data"
-		return node.StartLog(ctx, applyEdit(node.LogConfig{Config: common, FS: machine.disk, InitialCluster: c.initial, WALBytes: walBytes}, c.options.ConfigureLog))
-	case membership.RoleQuery:
+		return node.StartLog(ctx, c.createLogConfig(machine, common))
+	case membership.RoleQuery, roleServer:
 		listener, err := common.Network.Listen(common.Name + httpPort)
 		if err != nil {
 			return nil, err
 		}
 		config := node.QueryConfig{Config: common, HTTPListener: listener, Gateway: gateway.Config{AdminKey: AdminKey}}
-		return node.StartQuery(ctx, applyEdit(config, c.options.ConfigureQuery))
+		if config = applyEdit(config, c.options.ConfigureQuery); machine.role == membership.RoleQuery {
+			return node.StartQuery(ctx, config)
+		}
+		config.Address = common.Name + queryPort
+		return node.StartServer(ctx, node.ServerConfig{Log: c.createLogConfig(machine, common), Query: config})
 	default:
 		common.Address = ""
 		return node.StartCompactor(ctx, applyEdit(node.CompactorConfig{Config: common}, c.options.ConfigureCompactor))
 	}
+}
+
+func (c *Cluster) createLogConfig(machine *host, common node.Config) node.LogConfig {
+	common.Directory = "data"
+	config := node.LogConfig{Config: common, FS: machine.disk, WALBytes: walBytes}
+	if slices.Contains(common.Seeds, common.Address) {
+		config.InitialCluster = c.initial
+	}
+	return applyEdit(config, c.options.ConfigureLog)
 }
 
 func applyEdit[Config any](config Config, edit func(*Config)) Config {

@@ -1,0 +1,95 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+func TestEveryMemberLearnsOfAnElectionPromptlyFromADelta(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memberCount = 50
+		cluster := startService(t)
+		var members []*Member
+		for index := range memberCount {
+			members = append(members, joinMember(t, cluster, fmt.Sprint("compactor-", index), RoleCompactor))
+		}
+		time.Sleep(HeartbeatInterval)
+		var replyBytes atomic.Int64
+		cluster.SetInterceptor(func(_ context.Context, _ statemachine.Address, _ bool, execute func() ([]byte, error)) ([]byte, error) {
+			reply, err := execute()
+			replyBytes.Add(int64(len(reply)))
+			return reply, err
+		})
+		time.Sleep(watchTimeout + time.Second)
+		// The second report is that of a deposed leader.
+		elected := members[0].GetMap().Shards[1].Replicas[2]
+		for index, reporter := range []Node{elected.Node, members[0].GetMap().Shards[1].Leader.Node} {
+			defer StartMember(MemberConfig{Node: reporter, Client: cluster, GetLogReport: func() LogReport {
+				return LogReport{Shards: []ShardReport{{Shard: 1, Term: uint64(9 - index)}}}
+			}}).Close()
+			time.Sleep(2 * planInterval)
+			for _, member := range members {
+				if leader := member.GetMap().Shards[1].Leader; leader.Name != elected.Name {
+					t.Fatalf("leader=%s, expected %s", leader.Name, elected.Name)
+				}
+			}
+		}
+		if bytesPerMember := replyBytes.Load() / memberCount; bytesPerMember > 500 {
+			t.Errorf("each member received %d bytes, expected at most 500", bytesPerMember)
+		}
+	})
+}
+
+// earlierLeader behaves like a system shard's leader of the release without a map.
+type earlierLeader struct {
+	statemachine.Client
+	isUpgraded atomic.Bool
+}
+
+func (l *earlierLeader) ReadHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	var message heartbeat
+	switch {
+	case l.isUpgraded.Load():
+	case address.Kind == readMap:
+		return nil, errcode.Errorf(errcode.InvalidArgument, "unknown membership read kind=%d", address.Kind)
+	case wire.Unmarshal(body, &message) == nil:
+		message.MapVersion = nil
+		body = wire.Marshal(&message)
+	}
+	return l.Client.ReadHint(ctx, address, body)
+}
+
+func TestMemberUsesNodeListsUntilTheLeaderIsUpgraded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := &earlierLeader{Client: startService(t)}
+		queryNode, logNode := joinMember(t, leader, "query-a", RoleQuery), joinMember(t, leader, "log-00", RoleLog)
+		if owners, replicas := queryNode.GetMap().GetRange(0).Owners, logNode.GetMap().Shards[2].Replicas; len(owners) != 1 || len(replicas) != 3 {
+			t.Fatalf("owners=%v, replicas=%v", owners, replicas)
+		}
+		leader.isUpgraded.Store(true)
+		if time.Sleep(2 * HeartbeatInterval); len(queryNode.GetMap().LogNodes) != 3 {
+			t.Errorf("members=%v, expected the log nodes too", queryNode.GetMap().Members)
+		}
+	})
+}
+
+func TestMapVersionOvertakesThatOfAnyMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startService(t)
+		member := joinMember(t, cluster, "query-a", RoleQuery)
+		if _, err := cluster.ReadHint(t.Context(), getAddress(readHeartbeat), wire.Marshal(heartbeat{Node: createLogNodes(3, 3)[0], MapVersion: new(uint64(1000))})); err != nil {
+			t.Fatal(err)
+		}
+		if time.Sleep(HeartbeatInterval); member.GetMap().Version <= 1000 {
+			t.Errorf("version=%d, expected more than 1000", member.GetMap().Version)
+		}
+	})
+}
