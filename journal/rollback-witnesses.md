@@ -1,5 +1,7 @@
 # Rollbacks during an object-store outage
 
+The witnesses were replaced by [a poll at every restart](restart-rule.md). This entry records why they were built, and how.
+
 ## Problem
 
 A restart trusted the marker alone, and the marker lags for the whole of an outage. A and B acknowledge writes while C is absent.
