@@ -2,9 +2,11 @@ package simulation
 
 import (
 	"bytes"
+	"os"
 	"os/exec"
 	"path"
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -41,14 +43,27 @@ var restartMutations = []mutation{
 
 var failedTestPattern = regexp.MustCompile(`(?m)^(?:--- FAIL|panic): .{0,100}`)
 
+// listRestartTests omits the package's other tests, so that a failure of one of them does not count as a detection.
+func listRestartTests(t *testing.T) (names []string) {
+	for _, subject := range []string{"restart", "poll", "learner", "membership", "marker"} {
+		source, err := os.ReadFile(path.Join("../../internal", raftDirectory, subject+"_test.go"))
+		requireNoError(t, err)
+		for _, match := range regexp.MustCompile(`(?m)^func (Test\w+)`).FindAllSubmatch(source, -1) {
+			names = append(names, string(match[1]))
+		}
+	}
+	return names
+}
+
 // TestRestartMutationsAreDetected requires that a test of the mutated package fails. Most parts of the rule matter
 // only in a race that random faults do not reach, so those tests script the messages.
 func TestRestartMutationsAreDetected(t *testing.T) {
 	if !*mutationsFlag {
 		t.Skip("run make test-mutations")
 	}
+	pattern := "^(" + strings.Join(listRestartTests(t), "|") + ")$"
 	runTests := func(t *testing.T, m mutation) ([]byte, error) {
-		return exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-count=1", "-timeout=2m", "-skip=Random|Fuzz",
+		return exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-count=1", "-timeout=2m", "-run="+pattern,
 			path.Join("../../internal", raftDirectory)).CombinedOutput()
 	}
 	if output, err := runTests(t, mutation{path: restartMutations[0].path}); err != nil {
