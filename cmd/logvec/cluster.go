@@ -103,10 +103,7 @@ func addLogNode(ctx context.Context, log *logclient.Client, name string, output 
 		return err
 	}
 	return waitForNode(ctx, client, name, output, "in service", func(node membership.NodeStatus, status *membership.Status) bool {
-		isMoving := func(shard membership.ShardStatus) bool {
-			return !slices.Equal(slices.Sorted(slices.Values(shard.Replicas)), slices.Sorted(slices.Values(shard.Target)))
-		}
-		return node.State == membership.StateActive && node.ReplicaCount > 0 && !slices.ContainsFunc(status.Shards, isMoving)
+		return node.State == membership.StateActive && node.ReplicaCount > 0 && !status.HasPendingMoves()
 	})
 }
 

@@ -73,8 +73,11 @@ func (f *cellFormation) groupNodes(active []*draftNode, cellCount int) bool {
 	}
 	for _, node := range f.unassigned.nodes {
 		// Spare nodes gather in one cell, one per zone, because only a node in every zone adds capacity for replicas.
+		// A cell that is about to lose a node comes first.
+		isReplaceable := func(other *draftNode) bool { return !other.IsLive && other.Zone == node.Zone }
 		cell := slices.MinFunc(f.cells, func(left, right *draftCell) int {
-			return cmp.Or(countInZone(left.nodes, node.zone)-countInZone(right.nodes, node.zone), len(right.nodes)-len(left.nodes))
+			return cmp.Or(countInZone(left.nodes, node.zone)-countInZone(right.nodes, node.zone),
+				countMatches(right.nodes, isReplaceable)-countMatches(left.nodes, isReplaceable), len(right.nodes)-len(left.nodes))
 		})
 		cell.nodes = append(cell.nodes, node)
 	}
@@ -162,8 +165,14 @@ func (d *draft) assignShardsToCells() {
 	compareShares := func(left *draftCell, leftAddedCount int, right *draftCell, rightAddedCount int) int {
 		return (len(left.shards)+leftAddedCount)*len(right.nodes) - (len(right.shards)+rightAddedCount)*len(left.nodes)
 	}
+	receivers := slices.DeleteFunc(slices.Clone(d.cells), func(cell *draftCell) bool {
+		return countMatches(cell.nodes, (*draftNode).isAvailable) < len(cell.nodes)
+	})
+	if len(receivers) == 0 {
+		receivers = d.cells
+	}
 	findEmptiestCell := func() *draftCell {
-		return slices.MinFunc(d.cells, func(left, right *draftCell) int { return compareShares(left, 1, right, 1) })
+		return slices.MinFunc(receivers, func(left, right *draftCell) int { return compareShares(left, 1, right, 1) })
 	}
 	selectCell := func(shard *draftShard) *draftCell {
 		if cell := cellsByID[shard.cellID]; cell != nil {

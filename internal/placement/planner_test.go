@@ -69,14 +69,29 @@ func TestClusterGrowsTenfold(t *testing.T) {
 }
 
 func TestReplacementInheritsOnlyTheDeadNodesReplicas(t *testing.T) {
-	c := newModelCluster(t, 999, 3, 999, 3, 0)
-	c.observed.Nodes[300].IsActive, c.observed.Nodes[300].IsLive = false, false
-	c.addNodes(1)
-	c.runPlans(2 * warmUpPeriod)
+	for nodeCount, shardCount := range map[int]int{18: 180, 999: 999} {
+		c := newModelCluster(t, nodeCount, 3, shardCount, 3, 0)
+		c.observed.Nodes[9].IsLive = false
+		c.addNodes(1)
+		c.runPlans(2 * warmUpPeriod)
+		c.observed.Nodes[9].IsActive = false
+		c.runUntilStable()
+		c.checkReplicas(1)
+		c.checkLeaderSpread(0)
+		if expectedCount := 3 * shardCount / nodeCount; c.replicaMoveCount != expectedCount {
+			t.Errorf("replica_move_count=%d, expected %d", c.replicaMoveCount, expectedCount)
+		}
+	}
+}
+
+func TestCellThatLosesANodeMergesWithFewMoves(t *testing.T) {
+	c := newModelCluster(t, 18, 3, 180, 3, 0)
+	c.observed.Nodes[4].IsActive, c.observed.Nodes[4].IsLive = false, false
+	c.runUntilStable()
 	c.checkReplicas(1)
-	c.checkLeaderSpread(0)
-	if c.replicaMoveCount != 3 {
-		t.Errorf("replica_move_count=%d, expected 3", c.replicaMoveCount)
+	c.checkLeaderSpread(1)
+	if c.replicaMoveCount > 2*30 {
+		t.Errorf("replica_move_count=%d, expected at most twice the 30 replicas of the node", c.replicaMoveCount)
 	}
 }
 

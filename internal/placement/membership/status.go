@@ -84,3 +84,15 @@ func (s *Status) mayUseNode(name string) bool {
 		return shard.Leader == "" || slices.Contains(slices.Concat(shard.Target, shard.Replicas, shard.Learners), name)
 	})
 }
+
+// HasPendingMoves reports whether a shard's replicas differ from its target, or have yet to move into its cell.
+func (s *Status) HasPendingMoves() bool {
+	cells := map[string]placement.CellID{}
+	for _, node := range s.Nodes {
+		cells[node.Name] = node.Cell
+	}
+	return slices.ContainsFunc(s.Shards, func(shard ShardStatus) bool {
+		return len(shard.Replicas) != len(shard.Target) ||
+			slices.ContainsFunc(shard.Target, func(name string) bool { return cells[name] != shard.Cell || !slices.Contains(shard.Replicas, name) })
+	})
+}
