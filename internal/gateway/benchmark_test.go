@@ -18,7 +18,7 @@ import (
 
 // serveWithStandardLibrary is the net/http alternative to server.go. journal/http-and-json.md compares them.
 func (g *Gateway) serveWithStandardLibrary(writer http.ResponseWriter, incoming *http.Request) {
-	e := g.acquireExchange(0)
+	e := g.acquireExchange()
 	defer g.releaseExchange(e)
 	e.request = request{
 		method: incoming.Method, path: incoming.URL.EscapedPath(), rawQuery: incoming.URL.RawQuery,

@@ -22,12 +22,8 @@ import (
 	"github.com/nerola/logvec/internal/state/tenant"
 )
 
-// largeBodyBytes separates bulk transfers from ordinary requests. A larger request has its own pool of buffers,
-// and its upload time does not count against the request timeout. The buffer of a larger response is not pooled.
+// largeBodyBytes is the size above which a request's upload time does not count against the request timeout.
 const largeBodyBytes = 1 << 20
-
-// maxPooledBodyBytes holds a batch of 3,000 records at 384 dimensions.
-const maxPooledBodyBytes = 8 << 20
 
 // bodyBytesPerTimeout is the body size for which a request gets one more request timeout, to log its chunks.
 const bodyBytesPerTimeout = 64 << 20
@@ -42,10 +38,10 @@ type exchange struct {
 	scope
 
 	// These buffers survive in the pool.
-	requestBody, responseBody []byte
-	parser                    payload.Parser
-	result                    query.Result
-	meter                     overload.Meter
+	requestBuffers
+	responseBody []byte
+	result       query.Result
+	meter        overload.Meter
 }
 
 // request is filled in by the server. Its strings alias the server's buffers, except for path, whose
@@ -80,33 +76,9 @@ type scope struct {
 	principal tenant.Principal
 	owner     *tenant.Tenant
 	// admitted is nil for a route without a tenant, and for administration.
-	admitted       *overload.Request
-	isDisconnected bool
-	isBodyRead     bool
-}
-
-func (g *Gateway) acquireExchange(contentLength int) *exchange {
-	if contentLength > largeBodyBytes {
-		return g.largeExchanges.Get().(*exchange)
-	}
-	return g.exchanges.Get().(*exchange)
-}
-
-// releaseExchange is called after the response was written or abandoned.
-func (g *Gateway) releaseExchange(e *exchange) {
-	if e.admitted != nil {
-		e.admitted.Close()
-	}
-	if cap(e.requestBody) > maxPooledBodyBytes || cap(e.responseBody) > largeBodyBytes {
-		return
-	}
-	e.request, e.response, e.scope = request{}, response{}, scope{}
-	e.requestBody, e.responseBody = e.requestBody[:0], e.responseBody[:0]
-	if cap(e.requestBody) > largeBodyBytes {
-		g.largeExchanges.Put(e)
-	} else {
-		g.exchanges.Put(e)
-	}
+	admitted                  *overload.Request
+	isDisconnected            bool
+	isBodyStarted, isBodyRead bool
 }
 
 // handleExchange fills in the response of e.
@@ -123,7 +95,7 @@ func (g *Gateway) handleExchange(e *exchange) {
 	} else if len(e.responseBody) == 0 {
 		e.responseBody = append(e.responseBody, "{}"...)
 	}
-	e.finishProcessing()
+	g.finishProcessing(e)
 	duration := time.Since(startTime)
 	e.route.metrics.observeResponse(e.status, duration)
 	g.logExchange(e, duration, err)
@@ -190,6 +162,10 @@ func (g *Gateway) readBody(ctx context.Context, e *exchange) error {
 		}
 		if err := e.admitted.ReserveMemory(ctx, requestExpansionFactor*stepBytes); err != nil {
 			return err
+		}
+		if readCount == 0 {
+			e.isBodyStarted = true
+			g.buffers.lendRequestBuffers(e, stepBytes)
 		}
 		e.requestBody = slices.Grow(e.requestBody, stepBytes)
 		count, err := io.ReadFull(e.bodyReader, e.requestBody[readCount:readCount+stepBytes])

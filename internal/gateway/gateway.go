@@ -11,7 +11,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -74,10 +73,8 @@ type Gateway struct {
 	metrics    *metrics
 	logLimiter *rate.Limiter
 	deadlines  sharedDeadlines
-	exchanges  sync.Pool
-	// largeExchanges holds those with a request body above largeBodyBytes.
-	largeExchanges sync.Pool
-	server         server
+	buffers    bufferPools
+	server     server
 }
 
 // New returns a Gateway that is ready for Serve.
@@ -92,13 +89,11 @@ func New(config Config) (*Gateway, error) {
 	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	g := &Gateway{
-		config:         config,
-		adminKeyHash:   sha256.Sum256([]byte(config.AdminKey)),
-		scheduler:      config.Queries.GetScheduler(),
-		unknownRoute:   route{name: "unknown"},
-		logLimiter:     rate.NewLimiter(maxLogsPerSecond, maxLogsPerSecond),
-		exchanges:      sync.Pool{New: func() any { return &exchange{} }},
-		largeExchanges: sync.Pool{New: func() any { return &exchange{} }},
+		config:       config,
+		adminKeyHash: sha256.Sum256([]byte(config.AdminKey)),
+		scheduler:    config.Queries.GetScheduler(),
+		unknownRoute: route{name: "unknown"},
+		logLimiter:   rate.NewLimiter(maxLogsPerSecond, maxLogsPerSecond),
 	}
 	g.server.initialize(g)
 	g.metrics = newMetrics(g)

@@ -46,17 +46,7 @@ func (g *Gateway) renderResponse(ctx context.Context, e *exchange, estimatedByte
 	if err := e.meter.Charge(time.Duration(estimatedBytes) * responseByteCost); err != nil {
 		return err
 	}
+	g.buffers.lendResponseBuffer(e, estimatedBytes)
 	e.responseBody = appendBody(slices.Grow(e.responseBody, estimatedBytes))
 	return nil
-}
-
-// finishProcessing frees all but the response, which a slow client can hold for transferTimeout.
-func (e *exchange) finishProcessing() {
-	if e.admitted == nil {
-		return
-	}
-	if e.result.Reset(); cap(e.requestBody) > maxPooledBodyBytes || !e.parser.CanPool() {
-		e.requestBody, e.parser = nil, payload.Parser{}
-	}
-	e.admitted.FinishProcessing(len(e.responseBody))
 }

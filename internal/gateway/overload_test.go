@@ -77,3 +77,13 @@ func TestDecodedIDsAreReservedBeforeTheyAreParsed(t *testing.T) {
 		s.requireResponse(other.key, "POST", other.collectionPath+"/get", body, 200)
 	})
 }
+
+func TestPooledExchangeKeepsNoLargeBuffer(t *testing.T) {
+	g := &Gateway{}
+	e := g.acquireExchange()
+	e.requestBody, e.responseBody = make([]byte, 900<<10), make([]byte, 900<<10)
+	g.finishProcessing(e)
+	if g.releaseExchange(e); cap(e.requestBody)+cap(e.responseBody) > maxOwnedBytes {
+		t.Errorf("request_capacity=%d response_capacity=%d, which the next request would hold while it waits", cap(e.requestBody), cap(e.responseBody))
+	}
+}

@@ -183,7 +183,7 @@ func (s *server) visitConnections(visit func(*connection)) {
 
 func (s *server) handleRequest(ctx *fasthttp.RequestCtx) {
 	c, header := ctx.Conn().(*connection), &ctx.Request.Header
-	e := s.gateway.acquireExchange(header.ContentLength())
+	e := s.gateway.acquireExchange()
 	c.exchange = e
 	e.request = request{
 		method: aliasString(header.Method()), path: string(ctx.URI().PathOriginal()), rawQuery: aliasString(ctx.URI().QueryString()),
@@ -226,7 +226,7 @@ func normalizeExpectation(header *fasthttp.RequestHeader) fasthttp.RequestConfig
 }
 
 func discardBody(e *exchange) bool {
-	if e.contentLength == unknownContentLength || e.contentLength > largeBodyBytes || len(e.requestBody) > 0 {
+	if e.contentLength == unknownContentLength || e.contentLength > largeBodyBytes || e.isBodyStarted {
 		return false
 	}
 	_, err := io.CopyN(io.Discard, e.bodyReader, int64(e.contentLength))

@@ -52,7 +52,7 @@ func (c *cluster) getPeakBytes(role string) (peakBytes int) {
 		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))
 		_, text, _ := strings.Cut(string(status), "VmHWM:")
 		var kibibytes int
-		if _, err := fmt.Sscan(text, &kibibytes); err == nil && string(node.Role) == role {
+		if _, err := fmt.Sscan(text, &kibibytes); err == nil && node.Role == role {
 			peakBytes = max(peakBytes, kibibytes<<10)
 		}
 	}

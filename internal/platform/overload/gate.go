@@ -79,7 +79,7 @@ func (g *gate) admitRequest(ctx context.Context, tenant string, isForwarded bool
 	}
 	err := errTimeout
 	if !isForwarded {
-		if err = g.waitLocked(ctx, owner, waiter{priority: g.takeSequenceLocked()}, time.Now().Add(admissionTimeout)); err == nil {
+		if err = g.waitLocked(ctx, owner, waiter{priority: g.takeSequenceLocked()}, getQueueDeadline(ctx, admissionTimeout)); err == nil {
 			return owner, nil
 		}
 	}

@@ -76,9 +76,9 @@ func (l *Limiter) waitLocked(ctx context.Context, owner *account, amount int64) 
 		return newOverloadedError("too many %s: tenant %q found queue_length=%d, limit=%d, half of it per tenant",
 			config.Name, owner.tenant, q.waiterCount, config.MaxQueueLength)
 	}
-	err := q.waitLocked(ctx, owner, waiter{amount: amount, priority: q.takeSequenceLocked()}, time.Now().Add(config.QueueTimeout))
+	err := q.waitLocked(ctx, owner, waiter{amount: amount, priority: q.takeSequenceLocked()}, getQueueDeadline(ctx, config.QueueTimeout))
 	if errors.Is(err, errTimeout) {
-		return newOverloadedError("too many %s: tenant %q waited for %v", config.Name, owner.tenant, config.QueueTimeout)
+		return newOverloadedError("too many %s: tenant %q waited until its deadline or for %v", config.Name, owner.tenant, config.QueueTimeout)
 	}
 	return err
 }

@@ -235,6 +235,15 @@ func getWorkDeadline(ctx context.Context) time.Time {
 	return time.Time{}
 }
 
+// getQueueDeadline returns the earlier of the work deadline and the end of timeout.
+func getQueueDeadline(ctx context.Context, timeout time.Duration) time.Time {
+	deadline := time.Now().Add(timeout)
+	if workDeadline := getWorkDeadline(ctx); !workDeadline.IsZero() && workDeadline.Before(deadline) {
+		return workDeadline
+	}
+	return deadline
+}
+
 func newOverloadedError(format string, arguments ...any) error {
 	err := errcode.Errorf(errcode.Overloaded, format, arguments...)
 	err.RetryAfter = retryDelay
