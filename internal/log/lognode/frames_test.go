@@ -15,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/log/wal/waltest"
 )
 
 func sumCounter(t *testing.T, registries []*prometheus.Registry, name string) (sum float64) {
@@ -25,17 +26,18 @@ func sumCounter(t *testing.T, registries []*prometheus.Registry, name string) (s
 		}
 		for _, family := range families {
 			if family.GetName() == name {
-				sum += family.GetMetric()[0].GetCounter().GetValue()
+				sum += family.GetMetric()[0].GetCounter().GetValue() + float64(family.GetMetric()[0].GetHistogram().GetSampleCount())
 			}
 		}
 	}
 	return sum
 }
 
-// Each node has the load of the full workload on 24 nodes: two shards with 1,000 writes and 1,000 reads per
-// second each, from clients that have too little traffic to batch. Run with -v for the figures.
+// A cell has its share of the full workload on 18 nodes, from clients that have too little traffic to batch.
+// Run with -v for the figures.
 func TestRaftFramesPerStepOnASlowNetwork(t *testing.T) {
-	const nodeCount, shardCount, clientCount, stepRate, stepCount = 6, 12, 32, 12_000, 4000
+	const nodeCount, shardCount, clientCount, stepRate, stepCount = 3, 30, 32, 8400, 4000
+	const syncDuration = time.Millisecond
 	for _, roundTrip := range []time.Duration{2 * time.Millisecond, 5 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			var registries []*prometheus.Registry
@@ -46,6 +48,9 @@ func TestRaftFramesPerStepOnASlowNetwork(t *testing.T) {
 				}},
 				Configure: func(config *lognode.Config) {
 					registries = append(registries, prometheus.NewRegistry())
+					disk := waltest.NewDisk()
+					disk.SyncDelay.Store(int64(syncDuration))
+					config.FS = disk
 					config.Registerer = registries[len(registries)-1]
 				},
 			})
@@ -62,6 +67,7 @@ func TestRaftFramesPerStepOnASlowNetwork(t *testing.T) {
 			time.Sleep(3 * time.Second) // The nodes measure the round trip.
 
 			initialFrameCount := sumCounter(t, registries, "logvec_raft_sent_frames_total")
+			initialSyncCount := sumCounter(t, registries, "logvec_wal_sync_seconds")
 			writeLatencies, readLatencies := make([]time.Duration, stepCount), make([]time.Duration, stepCount)
 			random := rand.New(rand.NewPCG(1, 1))
 			var requests sync.WaitGroup
@@ -82,13 +88,14 @@ func TestRaftFramesPerStepOnASlowNetwork(t *testing.T) {
 			}
 			requests.Wait()
 			framesPerStep := (sumCounter(t, registries, "logvec_raft_sent_frames_total") - initialFrameCount) / stepCount
+			syncsPerStep := (sumCounter(t, registries, "logvec_wal_sync_seconds") - initialSyncCount) / stepCount
 			slices.Sort(writeLatencies)
 			slices.Sort(readLatencies)
 			writeP99, readP99 := writeLatencies[stepCount*99/100], readLatencies[stepCount*99/100]
-			t.Logf("round_trip=%v frames_per_step=%.2f write=%v/%v read=%v/%v", roundTrip, framesPerStep,
+			t.Logf("round_trip=%v frames_per_step=%.2f syncs_per_step=%.2f write=%v/%v read=%v/%v", roundTrip, framesPerStep, syncsPerStep,
 				writeLatencies[stepCount/2], writeP99, readLatencies[stepCount/2], readP99)
-			if limit := 2*roundTrip + lognode.DefaultBatchInterval + 2*time.Millisecond; framesPerStep > 1 || max(writeP99, readP99) > limit {
-				t.Errorf("expected at most 1 frame per step, and a p99 of at most %v", limit)
+			if limit := 2*roundTrip + lognode.DefaultBatchInterval + 2*time.Millisecond; framesPerStep > 0.4 || max(writeP99, readP99) > limit {
+				t.Errorf("expected at most 0.4 frames per step, and a p99 of at most %v", limit)
 			}
 		})
 	}

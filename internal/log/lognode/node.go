@@ -38,8 +38,8 @@ import (
 // handoverTimeout bounds the transfer of leaderships in Shutdown.
 const handoverTimeout = 3 * time.Second
 
-// DefaultBatchInterval spends a tenth of the 50 ms latency target on fewer frames and syncs (journal/raft-batching.md).
-const DefaultBatchInterval = 4 * time.Millisecond
+// DefaultBatchInterval spends at most a sixth of the 50 ms latency target on fewer frames and syncs (journal/raft-batching.md).
+const DefaultBatchInterval = 8 * time.Millisecond
 
 // Config configures a Node. Name, Address, Directory, Network, ObjectStore and either InitialCluster or Seeds are required.
 type Config struct {
@@ -99,6 +99,8 @@ type Node struct {
 	background                          backgroundPacer
 	relayBytes                          byteBudget
 	relayTransport                      *rpc.Client
+	// entryBuffer holds the entry that the Raft loop builds.
+	entryBuffer []byte
 	// connected is closed when client is set.
 	connected chan struct{}
 	client    *logclient.Client
@@ -182,6 +184,7 @@ func newNode(config Config) *Node {
 		largeReadSlots: make(chan struct{}, largeReadConcurrency), connected: make(chan struct{}),
 		replyBuffers: sync.Pool{New: func() any { return new([]byte) }}, background: backgroundPacer{windowStartTime: time.Now()},
 	}
+	node.entryBuffer = make([]byte, 0, targetEntryBytes)
 	node.commandBytes.limit, node.pacedBytes.limit, node.readBytes.limit = maxCommandBytes, maxPacedBytes, maxReadBytes
 	node.relayBytes.limit, node.relayTransport = maxRelayBytes, rpc.NewClient(config.Network, rpc.ClientOptions{})
 	node.ctx, node.cancel = context.WithCancel(context.Background())

@@ -181,7 +181,6 @@ func (l *leadership) enqueueProposalLocked(pending *proposal) {
 	pending.enqueueTime = l.getTime()
 	l.queue = append(l.queue, pending)
 	l.queuedBytes += len(pending.command.Body)
-	l.replica.handle.RecordArrival()
 	l.requestEntryLocked()
 	if l.expiryTimer == nil {
 		l.expiryTimer = time.AfterFunc(queueExpiryInterval, l.expireQueue)
@@ -240,7 +239,8 @@ func (l *leadership) buildEntry() []byte {
 		}
 		commandCount, entryBytes = commandCount+1, entryBytes+commandBytes
 	}
-	entry := appendShardHeader(make([]byte, 0, entryBytes), shardHeader{time: now, shardCount: int(l.replica.node.shardCount.Load())})
+	node := l.replica.node
+	entry := appendShardHeader(slices.Grow(node.entryBuffer, entryBytes), shardHeader{time: now, shardCount: int(node.shardCount.Load())})
 	for _, pending := range l.queue[:commandCount] {
 		pending.isAppended = true
 		l.queuedBytes -= len(pending.command.Body)

@@ -78,7 +78,6 @@ func (l *leadership) submitRead(pending *read, needsBarrier bool) {
 	}
 	l.countRequest(0)
 	pending.arrivalTime, pending.hasBarrier = l.getTime(), true
-	l.replica.handle.RecordArrival()
 	// Reads share a round only if it starts after their arrival (I9).
 	l.replica.handle.ReadIndex(func(err error) {
 		switch {

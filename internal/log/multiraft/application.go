@@ -63,7 +63,7 @@ type Application interface {
 	Start()
 	// Apply executes the next committed entry.
 	Apply(entry Entry)
-	// BuildProposal returns one entry with the queued commands, or nil. The host owns the result. It is
+	// BuildProposal returns one entry with the queued commands, or nil. The host copies the result. It is
 	// called on a leader after NotifyProposal, at most once per loop iteration, and is postponed during a
 	// leadership transfer, on a full disk, and while too many bytes are uncommitted. A non-empty result is
 	// appended at (term, index). It has committed when Apply delivers that index with that term, and never

@@ -132,7 +132,6 @@ func (a *testApplication) startCommand(id uint64, length int, done func(error)) 
 		done(ErrNotLeader)
 	default:
 		a.queue, a.waiters[id] = append(a.queue, command), done
-		a.replica.RecordArrival()
 		a.replica.NotifyProposal()
 	}
 }
@@ -153,7 +152,6 @@ func (a *testApplication) getCommands() (all, retained []appliedCommand) {
 // readCommands is a linearizable getCommands.
 func (a *testApplication) readCommands() (commands []appliedCommand, err error) {
 	result := make(chan error, 1)
-	a.replica.RecordArrival()
 	a.replica.ReadIndex(func(err error) {
 		commands, _ = a.getCommands()
 		result <- err

@@ -1,172 +1,100 @@
 package multiraft
 
 import (
+	"slices"
+	"sync/atomic"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A frame or an fsync costs far more CPU than the entries in it (journal/raft-batching.md). So a node has
-// one batch of proposals and one batch of read rounds in flight, across all groups, and the next batch
-// takes whatever queued meanwhile. A request on an idle node never waits.
+// A frame or a sync costs far more CPU than the entries in it (journal/raft-batching.md). So a node has one batch in
+// flight, with the proposals and read rounds of all its groups, and the next batch takes whatever queued meanwhile. A
+// request on an idle node never waits, and batches grow with the latency of the network, the disks and the scheduler.
 
-// batchTimeout bounds what a slow group or follower adds to the latency of other requests.
-const batchTimeout = 2 * time.Millisecond
+const (
+	// A batch with minBusyRequestCount reads and entries lasts at least busyRoundTripCount round trips. Packets are
+	// expensive where round trips are long, and on a single machine these grow only when its cores are busy.
+	minBusyRequestCount, busyRoundTripCount = 4, 4
+	// bulkEntryBytes is the entry size from which copying costs more than frames and syncs. A group with such entries
+	// proposes outside the batches, so that neither limits the other.
+	bulkEntryBytes = 512 << 10
+)
 
-// batchGate admits the requests of one loop iteration, and then closes until one of them completes.
-type batchGate struct {
-	closeTime time.Time // zero while open
-	isUsed    bool      // in the current iteration
-	isBlocked bool      // a request waits for the gate
+// batcher decides when a batch starts. It affects only latency.
+type batcher struct {
+	// maxDuration also ends a batch that a slow group keeps from completing.
+	maxDuration time.Duration
+	// isInFlight promises a loop iteration at the end of the batch, so a new request need not wake the loop.
+	isInFlight atomic.Bool
+	timer      *time.Timer
+
+	// The loopLock guards the rest.
+	roundTrip   time.Duration // to the nearest quorum
+	replicas    []*Replica    // with incomplete requests
+	startTime   time.Time
+	minDuration time.Duration
 }
 
-func (s *session) tryEnterGate(g *batchGate) bool {
-	isOpen := g.closeTime.IsZero() && !s.pacer.isHolding.Load()
-	g.isUsed, g.isBlocked = g.isUsed || isOpen, g.isBlocked || !isOpen
-	return isOpen
+func (b *batcher) startBatch(requestCount int) {
+	if b.removeIdleReplicas(); len(b.replicas) == 0 {
+		return
+	}
+	b.startTime, b.minDuration = time.Now(), 0
+	if requestCount >= minBusyRequestCount {
+		b.minDuration = min(busyRoundTripCount*b.roundTrip, b.maxDuration)
+	}
+	b.isInFlight.Store(true)
+	b.timer.Reset(b.maxDuration)
 }
 
-// open follows the first completion of a batch, so that a group without a quorum does not delay the others.
-func (g *batchGate) open() { g.closeTime, g.isUsed = time.Time{}, false }
-
-// releaseBlocked reports whether requests that were blocked may now enter.
-func (g *batchGate) releaseBlocked(isHolding bool) (isReleased bool) {
-	isReleased = g.isBlocked && g.closeTime.IsZero() && !isHolding
-	g.isBlocked = g.isBlocked && !isReleased
-	return isReleased
+func (b *batcher) removeIdleReplicas() {
+	b.replicas = slices.DeleteFunc(b.replicas, func(r *Replica) bool {
+		return len(r.reads.issued) == 0 && (r.uncommittedBytes == 0 || r.isBulkLoading)
+	})
 }
 
-// releaseBlockedReplicas makes the replicas dirty that wait for an open gate. It precedes closeUsedGates,
-// so that they join the batch of the replicas that arrived after them.
-func (s *session) releaseBlockedReplicas() (isAnyReleased bool) {
-	isHolding := s.pacer.isHolding.Load()
-	areReadsReleased, areProposalsReleased := s.readGate.releaseBlocked(isHolding), s.proposalGate.releaseBlocked(isHolding)
-	if !areReadsReleased && !areProposalsReleased {
+// tryEndBatch reports whether the next batch may start. It starts early to share a sync that is due anyway, which
+// also aligns the batches of the nodes that follow each other.
+func (b *batcher) tryEndBatch(isSyncDue bool) bool {
+	if !b.isInFlight.Load() {
+		return true
+	}
+	wasComplete, age := len(b.replicas) == 0, time.Since(b.startTime)
+	b.removeIdleReplicas()
+	switch {
+	case age >= b.maxDuration:
+	case len(b.replicas) > 0:
+		return false
+	case age < b.minDuration/2 || age < b.minDuration && !isSyncDue:
+		if !wasComplete {
+			b.timer.Reset(b.minDuration - age)
+		}
 		return false
 	}
+	b.replicas = slices.Delete(b.replicas, 0, len(b.replicas))
+	b.timer.Stop()
+	b.isInFlight.Store(false)
+	return true
+}
+
+// startRequests starts the waiting proposals and read rounds, unless a batch is in flight. A proposal that Raft cannot
+// take yet is tried again in each later iteration.
+func (s *session) startRequests() {
+	isBatchDue, requestCount := s.batcher.tryEndBatch(s.hasAppendedRecords), 0
 	for _, r := range *s.host.replicas.Load() {
-		if (areReadsReleased && r.reads.hasWaiting.Load()) || (areProposalsReleased && r.hasProposal.Load()) {
+		previousCount := requestCount
+		if isBatchDue {
+			requestCount += r.issueReads()
+		}
+		if (isBatchDue || r.isBulkLoading) && r.buildProposal() {
+			requestCount++
+		}
+		if requestCount > previousCount {
 			r.markDirty()
+			s.batcher.replicas = append(s.batcher.replicas, r)
 		}
 	}
-	return true
-}
-
-// closeUsedGates ends the batch of an iteration.
-func (s *session) closeUsedGates(now time.Time) {
-	if s.readGate.isUsed || s.proposalGate.isUsed {
-		s.pacer.recordBatch(now)
-	}
-	for _, gate := range [...]*batchGate{&s.readGate, &s.proposalGate} {
-		if gate.isUsed {
-			gate.closeTime, gate.isUsed = now, false
-		}
-	}
-}
-
-// scheduleBatchTimer ends an iteration. A holding node wakes only once per batch, and checks its timeouts then.
-func (s *session) scheduleBatchTimer(now time.Time) {
-	wakeTime := s.hedgeTime
-	for _, gate := range [...]*batchGate{&s.readGate, &s.proposalGate} {
-		if gate.isBlocked {
-			wakeTime = getEarlierTime(wakeTime, gate.closeTime.Add(batchTimeout))
-		}
-	}
-	isHolding := s.pacer.isHolding.Load()
-	if isHolding {
-		wakeTime = s.pacer.holdEndTime
-	} else {
-		// A timer that fires earlier is left alone, because moving it would wake another thread per request.
-		wakeTime = getEarlierTime(wakeTime, s.batchTimerTime)
-	}
-	if !wakeTime.Equal(s.batchTimerTime) {
-		s.batchTimerTime = wakeTime
-		s.batchTimer.Reset(wakeTime.Sub(now))
-	}
-}
-
-// getEarlierTime treats the zero time as never.
-func getEarlierTime(first, second time.Time) time.Time {
-	if first.IsZero() || !second.IsZero() && second.Before(first) {
-		return second
-	}
-	return first
-}
-
-// handleBatchTimer ends the pacer's hold, opens the gates whose batch is late, and hedges late read rounds.
-func (s *session) handleBatchTimer() {
-	now := time.Now()
-	s.batchTimerTime, s.hedgeTime = time.Time{}, time.Time{}
-	if !now.Before(s.pacer.holdEndTime) {
-		s.pacer.isHolding.Store(false)
-		s.hasAppendedRecords = s.hasAppendedRecords || s.hasLeaderRecords
-	}
-	for _, gate := range [...]*batchGate{&s.readGate, &s.proposalGate} {
-		if now.Sub(gate.closeTime) >= batchTimeout {
-			gate.open()
-		}
-	}
-	for _, r := range *s.host.replicas.Load() {
-		if hedgeTime := r.getHedgeTime(); now.Before(hedgeTime) {
-			s.hedgeTime = getEarlierTime(s.hedgeTime, hedgeTime)
-		} else if !hedgeTime.IsZero() {
-			r.sendHeldHeartbeats(now)
-		}
-	}
-}
-
-// getHedgeTime returns when the oldest unconfirmed read round is late, or zero if no heartbeat is held for it.
-func (r *Replica) getHedgeTime() time.Time {
-	q := &r.reads
-	if !r.hasHeldHeartbeats || q.confirmedCount == len(q.issued) {
-		return time.Time{}
-	}
-	timeout := batchTimeout
-	if roundTrip := r.quorumRoundTrip; roundTrip != unknownLatency {
-		timeout += 2 * roundTrip
-	}
-	return q.issued[q.confirmedCount].issueTime.Add(timeout)
-}
-
-// holdReadHeartbeat keeps m back if a quorum of other voters has answered late less recently than its
-// receiver. Which replicas are asked affects only latency: the library still counts a quorum of answers.
-func (r *Replica) holdReadHeartbeat(m *raftpb.Message, receiver *remoteReplica) bool {
-	voterCount, preferredCount, isVoter := 0, 0, false
-	for _, other := range r.config.Members {
-		if other.IsLearner {
-			continue
-		}
-		voterCount++
-		if other.ReplicaID == m.GetTo() {
-			isVoter = true
-		} else if other.ReplicaID != r.id && r.remotes[other.ReplicaID].peer.isPreferredForReads(receiver.peer) {
-			preferredCount++
-		}
-	}
-	if isVoter && preferredCount < voterCount/2 {
-		return false
-	}
-	receiver.heldHeartbeat, r.hasHeldHeartbeats = m, true
-	r.session.hedgeTime = getEarlierTime(r.session.hedgeTime, r.getHedgeTime())
-	return true
-}
-
-// isPreferredForReads orders peers equally for all groups, so that their rounds share frames.
-func (p *peer) isPreferredForReads(other *peer) bool {
-	if order := p.lastLateReadTime.Compare(other.lastLateReadTime); order != 0 {
-		return order < 0
-	}
-	return p.name < other.name
-}
-
-func (r *Replica) sendHeldHeartbeats(now time.Time) {
-	r.hasHeldHeartbeats = false
-	for _, remote := range r.remotes {
-		if remote.heldHeartbeat != nil {
-			r.queueToRemote(remote, remote.heldHeartbeat)
-			remote.heldHeartbeat = nil
-		} else if remote.isHeartbeatUnanswered {
-			remote.peer.lastLateReadTime = now
-		}
+	s.advanceReplicas()
+	if isBatchDue {
+		s.batcher.startBatch(requestCount)
 	}
 }

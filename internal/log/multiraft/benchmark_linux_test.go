@@ -124,7 +124,6 @@ func BenchmarkAt10000PerSecond(b *testing.B) {
 				}
 				if mode.hasReads {
 					replica := leaders[rand.IntN(len(leaders))].replica
-					replica.RecordArrival()
 					replica.ReadIndex(done)
 				}
 			})

@@ -141,7 +141,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		n.isPoweredOff.Store(false)
 		config := Config{
 			Node: n.Node, Directory: "/data", FS: vfs.FS(n.disk), Network: c.network.GetHost(n.Address), Server: n.server,
-			Store: nodeStore{c.store, c, n}, InitialGroups: maps.Clone(c.groups), WALBytes: 2 << 20, CacheBytes: 64 << 10,
+			Store: nodeStore{c.store, c, n}, InitialGroups: maps.Clone(c.groups), WALBytes: 2 << 20, CacheBytes: 64 << 10, BatchInterval: testBatchInterval,
 			Registerer: n.registry, OnFatal: func(err error) { n.fatalErrors <- err },
 			NewApplication: func(r *Replica) Application {
 				return &testApplication{replica: r, onStart: func(a *testApplication) { n.applications.Store(r.GetGroup(), a) }}

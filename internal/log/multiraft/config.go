@@ -59,8 +59,7 @@ type Config struct {
 	RetentionPeriod time.Duration
 	// PurgeInterval is the time within which deleted values leave the checkpoint store. The default is 6 hours.
 	PurgeInterval time.Duration
-	// BatchInterval is the longest time by which a busy node spaces its batches of proposals and read rounds.
-	// It counts the calls of Replica.RecordArrival, and never delays a lone request. Zero disables it.
+	// BatchInterval is the longest time that proposals and reads wait for the next batch of this node.
 	BatchInterval time.Duration
 	// OnDelay, if not nil, receives each new value of Host.GetDelay. It must not block.
 	OnDelay func(time.Duration)

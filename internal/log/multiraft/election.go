@@ -28,11 +28,16 @@ func (r *Replica) hasLiveLeader() bool {
 // hasHeardQuorum reports whether a majority of the voters has answered within the election timeout. The
 // library's own check takes up to two timeouts, during which the leader's messages would delay the election.
 func (r *Replica) hasHeardQuorum() bool {
+	return r.hasQuorum(func(remote *remoteReplica) bool { return r.session.isRecent(remote.lastHeardTick) })
+}
+
+// hasQuorum reports whether this replica and those that satisfy isCounted are a majority of the voters.
+func (r *Replica) hasQuorum(isCounted func(*remoteReplica) bool) bool {
 	margin := 0
 	for _, m := range r.config.Members {
 		switch remote := r.remotes[m.ReplicaID]; {
 		case m.IsLearner:
-		case m.ReplicaID == r.id || remote != nil && r.session.isRecent(remote.lastHeardTick):
+		case m.ReplicaID == r.id || remote != nil && isCounted(remote):
 			margin++
 		default:
 			margin--

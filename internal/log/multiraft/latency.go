@@ -109,9 +109,9 @@ func (s *session) measureLatencies() {
 			s.sendProbe(remote.peer, now, usesLargeFrame)
 		}
 		// A node with a slow link is far from the quorum of every group.
-		r.quorumRoundTrip = r.computeQuorumRoundTrip(now)
-		roundTrip = min(roundTrip, r.quorumRoundTrip)
+		roundTrip = min(roundTrip, r.computeQuorumRoundTrip(now))
 	}
+	s.batcher.roundTrip = getKnownLatency(roundTrip)
 	delay := getKnownLatency(roundTrip) + loopPassCount*getKnownLatency(s.tickLatenesses.getMedian(now)) +
 		getKnownLatency(s.syncDurations.getMedian(now))/syncDivisor
 	s.host.delay.Store(int64(delay))

@@ -20,12 +20,11 @@ const (
 	walStallTicks = 20
 )
 
-// inbox collects the loop's input from other goroutines.
+// inbox holds the received frames that wait for the loop.
 type inbox struct {
 	mutex      sync.Mutex
 	frames     [][]byte
 	frameBytes int
-	replicas   []*Replica // with a proposal or reads
 }
 
 func (i *inbox) addFrame(frame []byte) bool {
@@ -38,20 +37,13 @@ func (i *inbox) addFrame(frame []byte) bool {
 	return true
 }
 
-func (i *inbox) addReplica(r *Replica) {
+// takeFrames returns the frames, and reuses buffer for the next ones.
+func (i *inbox) takeFrames(buffer [][]byte) (frames [][]byte) {
+	clear(buffer)
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.replicas = append(i.replicas, r)
-}
-
-// swapContents takes the contents, and reuses the given slices.
-func (i *inbox) swapContents(frames [][]byte, replicas []*Replica) ([][]byte, []*Replica) {
-	clear(frames)
-	clear(replicas)
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	frames, replicas, i.frames, i.replicas, i.frameBytes = i.frames, i.replicas, frames[:0], replicas[:0], 0
-	return frames, replicas
+	frames, i.frames, i.frameBytes = i.frames, buffer[:0], 0
+	return frames
 }
 
 // deferredMessage may be sent once the WAL has synced sequence.
@@ -64,27 +56,19 @@ type deferredMessage struct {
 // loopState is the part of a session that only the Raft loop uses.
 type loopState struct {
 	tickCount int64
-	hasTicked bool // since the last iteration
 	// dirtyReplicas may have work for the current iteration.
 	dirtyReplicas, spareReplicas []*Replica
 	outputPeers                  []*peer
 	deferredMessages             []deferredMessage
-	// hasAppendedRecords asks for a sync. hasLeaderRecords marks entries that the followers can commit
-	// without one: while the pacer holds, they wait for the sync of another group's entry.
-	hasAppendedRecords, hasLeaderRecords bool
-
-	proposalGate, readGate batchGate
-	pacer                  batchPacer
-	batchTimer             *time.Timer
-	// batchTimerTime is when batchTimer fires, and hedgeTime when a read round may be late. Zero means never.
-	batchTimerTime, hedgeTime time.Time
+	// hasAppendedRecords asks for a sync.
+	hasAppendedRecords bool
+	batcher            batcher
 
 	lastSyncedSequence wal.Sequence
 	lastWALProgress    int64 // a tick
 
-	inputFrames   [][]byte
-	inputReplicas []*Replica
-	headerBuffer  []byte
+	inputFrames  [][]byte
+	headerBuffer []byte
 }
 
 func (s *session) runLoop() {
@@ -97,8 +81,7 @@ func (s *session) runLoop() {
 		case <-s.loopSignal:
 		case s.tickDueTime = <-ticker.C:
 			s.runLocked(tick)
-		case <-s.batchTimer.C:
-			s.runLocked(s.handleBatchTimer)
+		case <-s.batcher.timer.C:
 		case <-s.ctx.Done():
 			return
 		}
@@ -120,31 +103,20 @@ func (s *session) runIteration() {
 	if !s.isRunning.Load() || s.ctx.Err() != nil {
 		return
 	}
-	s.inputFrames, s.inputReplicas = s.inbox.swapContents(s.inputFrames, s.inputReplicas)
+	s.inputFrames = s.inbox.takeFrames(s.inputFrames)
 	for _, frame := range s.inputFrames {
 		s.processFrame(frame)
 	}
 	if s.ctx.Err() != nil {
 		return
 	}
-	for _, r := range s.inputReplicas {
-		r.isInInbox.Store(false)
-		r.markDirty()
-	}
 	s.sendDeferredMessages()
 
 	s.advanceReplicas()
-	if s.releaseBlockedReplicas() {
-		s.advanceReplicas()
-	}
-	now := time.Now()
-	s.closeUsedGates(now)
-	s.releaseBlockedReplicas() // for the next iteration, if the second pass opened a gate
-	s.scheduleBatchTimer(now)
-	s.hasTicked = false
+	s.startRequests()
 
-	if s.hasAppendedRecords || s.hasLeaderRecords && !s.pacer.isHolding.Load() {
-		s.hasAppendedRecords, s.hasLeaderRecords = false, false
+	if s.hasAppendedRecords {
+		s.hasAppendedRecords = false
 		s.wal.Flush()
 	}
 	s.sendFrames()
@@ -168,7 +140,6 @@ func (s *session) runTick() {
 		return
 	}
 	s.tickCount++
-	s.hasTicked = true
 	if sequence := s.wal.GetSyncedSequence(); sequence != s.lastSyncedSequence || s.wal.GetPendingBytes() == 0 {
 		s.lastSyncedSequence, s.lastWALProgress = sequence, s.tickCount
 	}

@@ -66,6 +66,7 @@ func TestRetiredNameCannotStartWithAnEmptyDisk(t *testing.T) {
 		n.disk = waltest.NewDisk()
 		for range 2 {
 			c.startNodes(n)
+			c.waitUntil("the node fails", time.Second, func() bool { return len(n.fatalErrors) > 0 })
 			if err := <-n.fatalErrors; errcode.GetCode(err) != errcode.Fenced {
 				t.Errorf("fatal error=%v, expected errcode.Fenced", err)
 			}

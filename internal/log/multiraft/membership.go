@@ -42,7 +42,6 @@ func (r *Replica) applyConfigChange(entry *raftpb.Entry) {
 	r.updateMembers()
 	r.node.ApplyConfChange(change)
 	r.session.checkpointSignal.send() // a removed replica waits until every voter has stored its removal
-	r.notifyLoop()                    // for the proposals that the change has postponed
 }
 
 // isChangingConfig reports whether this leader has proposed a configuration change that it has not applied.

@@ -5,20 +5,21 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
+// A read round is a heartbeat whose context is the round's number, which a follower of the same term returns. This is
+// Raft's ReadIndex, but outside the library, where each round would cost a Ready on every replica.
+
 // maxPendingReadCount bounds the reads of one group, which accumulate while its quorum is silent.
 const maxPendingReadCount = 1 << 16
 
-// issuedRead belongs to a ReadIndex round. index is 0 until a quorum has confirmed the round.
+// issuedRead waits until a quorum has answered round, and index is applied.
 type issuedRead struct {
 	round, index uint64
-	issueTime    time.Time
 	done         func(error)
 }
 
@@ -32,9 +33,9 @@ type readQueue struct {
 	pendingCount int           // waiting and issued
 
 	// The loopLock guards the rest.
-	round          uint64
-	issued         []issuedRead
-	confirmedCount int // the leading reads of issued that have an index
+	round        uint64
+	issued       []issuedRead
+	lastSendTick int64
 }
 
 // ReadIndex calls done exactly once. It passes nil after a quorum has confirmed leadership in a round that
@@ -72,49 +73,84 @@ func (q *readQueue) reset(isOpen bool) []func(error) {
 	for _, read := range q.issued {
 		callbacks = append(callbacks, read.done)
 	}
-	q.isOpen, q.waiting, q.pendingCount, q.issued, q.confirmedCount = isOpen, nil, 0, nil, 0
+	q.isOpen, q.waiting, q.pendingCount, q.issued = isOpen, nil, 0, nil
 	return callbacks
 }
 
-// issueReads starts one round for all waiting reads.
-func (r *Replica) issueReads() {
+// issueReads starts one round for all waiting reads, and returns their number.
+func (r *Replica) issueReads() int {
 	q := &r.reads
-	if !q.hasWaiting.Load() || !r.session.tryEnterGate(&r.session.readGate) {
-		return
+	if !q.hasWaiting.Load() {
+		return 0
 	}
-	issueTime := time.Now()
 	q.mutex.Lock()
 	q.hasWaiting.Store(false)
 	readCount := len(q.waiting)
 	for _, done := range q.waiting {
-		q.issued = append(q.issued, issuedRead{round: q.round + 1, issueTime: issueTime, done: done})
+		q.issued = append(q.issued, issuedRead{round: q.round + 1, index: r.commitIndex, done: done})
 	}
-	clear(q.waiting)
-	q.waiting = q.waiting[:0]
+	q.waiting = slices.Delete(q.waiting, 0, readCount)
 	q.mutex.Unlock()
 	if readCount > 0 {
 		q.round++
-		r.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, q.round))
+		r.sendReadRound()
 		r.session.host.metrics.readRounds.Inc()
+	}
+	return readCount
+}
+
+// sendReadRound asks every voter, so that a slow one delays nothing.
+func (r *Replica) sendReadRound() {
+	r.reads.lastSendTick = r.session.tickCount
+	var context [8]byte
+	binary.LittleEndian.PutUint64(context[:], r.reads.round)
+	for i := range r.config.Members {
+		if m := &r.config.Members[i]; !m.IsLearner && m.ReplicaID != r.id && !r.isSilenced {
+			r.queueToRemote(r.remotes[m.ReplicaID], &raftpb.Message{
+				Type: raftpb.MsgHeartbeat.Enum(), From: &r.id, To: &m.ReplicaID, Term: &r.term, Context: context[:],
+			})
+		}
 	}
 }
 
-// completeReads records the confirmed rounds, and completes the reads whose index is applied.
-func (r *Replica) completeReads(states []raft.ReadState) {
-	q := &r.reads
-	for _, state := range states {
-		r.session.readGate.open()
-		round := binary.LittleEndian.Uint64(state.RequestCtx)
-		for ; q.confirmedCount < len(q.issued) && q.issued[q.confirmedCount].round <= round; q.confirmedCount++ {
-			q.issued[q.confirmedCount].index = state.Index
-		}
+// repeatLostReadRound runs at each tick.
+func (r *Replica) repeatLostReadRound() {
+	if len(r.reads.issued) > 0 && r.session.tickCount-r.reads.lastSendTick >= heartbeatTicks {
+		r.sendReadRound()
 	}
-	completedCount := 0
-	for ; completedCount < q.confirmedCount && q.issued[completedCount].index <= r.appliedIndex; completedCount++ {
-		q.issued[completedCount].done(nil)
+}
+
+// handleReadMessage reports whether m is a read round of the replica's term, or an answer to one. The library handles
+// those of other terms. A later term that it holds before the next Ready has not left this node yet.
+func (r *Replica) handleReadMessage(remote *remoteReplica, m *receivedMessage) bool {
+	switch context := m.message.Context; {
+	case len(context) != 8 || m.term != r.term:
+		return false
+	case m.messageType == raftpb.MsgHeartbeat && m.commitIndex == 0:
+		r.queueToRemote(remote, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &r.id, To: &m.from, Term: &r.term, Context: context})
+	case m.messageType == raftpb.MsgHeartbeatResp:
+		remote.answeredRound = max(remote.answeredRound, binary.LittleEndian.Uint64(context))
+		r.completeReads()
+	default:
+		return false
+	}
+	return true
+}
+
+// completeReads completes the reads whose round is confirmed and whose index is applied.
+func (r *Replica) completeReads() {
+	q := &r.reads
+	completedCount, confirmedRound := 0, uint64(0)
+	for _, read := range q.issued {
+		hasAnswered := func(remote *remoteReplica) bool { return remote.answeredRound >= read.round }
+		if read.index > r.appliedIndex || read.round > confirmedRound && !r.hasQuorum(hasAnswered) {
+			break
+		}
+		read.done(nil)
+		completedCount, confirmedRound = completedCount+1, read.round
 	}
 	if completedCount > 0 {
-		q.issued, q.confirmedCount = slices.Delete(q.issued, 0, completedCount), q.confirmedCount-completedCount
+		q.issued = slices.Delete(q.issued, 0, completedCount)
 		q.mutex.Lock()
 		q.pendingCount -= completedCount
 		q.mutex.Unlock()

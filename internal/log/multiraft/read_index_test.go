@@ -6,10 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"go.etcd.io/raft/v3"
-
-	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 func TestIsolatedLeaderFailsReadsAndLosesItsUncommittedEntries(t *testing.T) {
@@ -62,26 +58,6 @@ func TestReadsShareOnlyARoundThatWasNotIssued(t *testing.T) {
 	})
 }
 
-func TestSilentFollowerDelaysOnlyOneReadBriefly(t *testing.T) {
-	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
-		node, leader := c.waitForLeader(0)
-		for _, follower := range c.getOtherNodes(node) {
-			c.network.Isolate(follower.Address)
-			start := time.Now()
-			for range 100 {
-				if err := c.checkRead(leader); err != nil {
-					t.Fatal(err)
-				}
-			}
-			if duration := time.Since(start); duration > 2*batchTimeout {
-				t.Errorf("silent follower=%s: reads took %v", follower.Name, duration)
-			}
-			c.network.Heal()
-			time.Sleep(time.Second + tickInterval/3)
-		}
-	})
-}
-
 func TestGroupWithoutAQuorumDelaysOtherGroupsBriefly(t *testing.T) {
 	runCluster(t, 3, 3, 2, func(t *testing.T, c *testCluster) {
 		c.setPlacement(1, c.nodes[0])
@@ -92,7 +68,7 @@ func TestGroupWithoutAQuorumDelaysOtherGroupsBriefly(t *testing.T) {
 		stuck.replica.ReadIndex(func(error) {})
 		synctest.Wait()
 		start := time.Now()
-		if err := errors.Join(c.tryWrite(1, 64), c.checkRead(healthy)); err != nil || time.Since(start) > 2*batchTimeout {
+		if err := errors.Join(c.tryWrite(1, 64), c.checkRead(healthy)); err != nil || time.Since(start) > testBatchInterval {
 			t.Errorf("error=%v after %v", err, time.Since(start))
 		}
 		c.network.Heal()
@@ -101,14 +77,14 @@ func TestGroupWithoutAQuorumDelaysOtherGroupsBriefly(t *testing.T) {
 
 func TestConfirmedReadWaitsForItsIndexToBeApplied(t *testing.T) {
 	completedCount := 0
-	r := &Replica{session: &session{}, appliedIndex: 4}
-	r.reads.issued = []issuedRead{{round: 1, done: func(error) { completedCount++ }}}
-	r.completeReads([]raft.ReadState{{Index: 5, RequestCtx: wire.AppendUint64(nil, 1)}})
+	r := &Replica{appliedIndex: 4, config: groupConfig{Members: []member{{}}}}
+	r.reads.issued = []issuedRead{{round: 1, index: 5, done: func(error) { completedCount++ }}}
+	r.completeReads()
 	if completedCount != 0 {
 		t.Fatal("the read completed at applied_index=4, before index=5")
 	}
 	r.appliedIndex = 5
-	if r.completeReads(nil); completedCount != 1 {
+	if r.completeReads(); completedCount != 1 {
 		t.Fatalf("completed_count=%d, expected 1", completedCount)
 	}
 }
@@ -144,4 +120,13 @@ func TestConfirmationFromBeforeAPauseDoesNotConfirmALaterRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLostReadRoundIsRepeated(t *testing.T) {
+	runDelayedCluster(t, 10*time.Millisecond, func(t *testing.T, c *testCluster, node *testNode, leader *testApplication) {
+		time.AfterFunc(time.Millisecond, func() { c.network.ResetConnections(node.Address) })
+		if err := c.checkRead(leader); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -3,7 +3,6 @@ package multiraft
 import (
 	"math"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -26,7 +25,7 @@ type Replica struct {
 	log         entryLog
 	reads       readQueue
 
-	isInInbox, hasProposal atomic.Bool
+	hasProposal atomic.Bool
 	// hasSuccessor is set on a leader while another voter accepts leadership.
 	hasSuccessor atomic.Bool
 	status       atomic.Pointer[Status]
@@ -37,7 +36,7 @@ type Replica struct {
 	node                         *raft.RawNode
 	restart                      restartState
 	isActive, isDirty, isRemoved bool
-	hasHeldHeartbeats            bool
+	isBulkLoading                bool   // its last proposal had bulkEntryBytes
 	isSilenced                   bool   // a leader without hasHeardQuorum at the last tick
 	term, vote, commitIndex      uint64 // as of the last Ready
 	appliedIndex, appliedTerm    uint64
@@ -54,7 +53,6 @@ type Replica struct {
 	// configChangeIndex is the index of the last configuration change that was proposed or applied.
 	configChangeIndex                 uint64
 	nextTransferTick, lastPreVoteTick int64
-	quorumRoundTrip                   time.Duration // as of the last probes
 	// recentLastIndexes is a ring of the log's last index at each of the last ticks.
 	recentLastIndexes [maxSuccessorLagTicks]uint64
 	// recentCommittedBytes is a ring of what left uncommittedBytes in each of those ticks.
@@ -85,11 +83,8 @@ func (r *Replica) NotifyProposal() {
 }
 
 func (r *Replica) notifyLoop() {
-	if !r.isInInbox.Swap(true) {
-		r.session.inbox.addReplica(r)
-		if !r.session.pacer.isHolding.Load() {
-			r.session.loopSignal.send()
-		}
+	if !r.session.batcher.isInFlight.Load() {
+		r.session.loopSignal.send()
 	}
 }
 

@@ -34,8 +34,7 @@ func (r *Replica) createRawNode() {
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyBytes,
 		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
 		CheckQuorum: true, PreVote: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
-		ReadOnlyOption: raft.ReadOnlySafe,
-		Logger:         libraryLogger{r.session.logger.With("group", r.group)},
+		Logger: libraryLogger{r.session.logger.With("group", r.group)},
 	})
 	if err != nil {
 		panic(fmt.Sprintf("start group=%d: %v", r.group, err))
@@ -81,6 +80,7 @@ func (r *Replica) tickRaft() {
 	r.recentCommittedBytes[r.session.tickCount%maxSuccessorLagTicks] = 0
 	r.isSilenced = r.leaderID == r.id && !r.hasHeardQuorum()
 	r.tickRestart()
+	r.repeatLostReadRound()
 	if r.leaderID == r.id || r.canCampaign() {
 		r.node.Tick()
 		r.campaignEarly()
@@ -98,8 +98,7 @@ func (r *Replica) tickRaft() {
 // advanceRaft runs one loop iteration for the replica.
 func (r *Replica) advanceRaft() {
 	if r.isActive {
-		r.issueReads()
-		r.buildProposal()
+		r.completeReads() // of an only voter
 		for i := 0; i < maxReadyCount && r.node.HasReady(); i++ {
 			r.processReady()
 			if i == maxReadyCount-1 {
@@ -122,23 +121,19 @@ func (r *Replica) getCommitWindowBytes() int {
 	return min(max(committedBytes, minCommitWindowBytes), maxUncommittedBytes)
 }
 
-func (r *Replica) buildProposal() {
-	if r.session.tickCount < r.handoverPauseEndTick {
-		return
-	}
-	// A postponed proposal is tried again at the next message or tick.
+func (r *Replica) buildProposal() (isProposed bool) {
 	if !r.leadership.IsLeader || !r.hasProposal.Load() || r.uncommittedBytes >= r.getCommitWindowBytes() ||
-		r.isChangingConfig() || r.session.isWALBlocked() || !r.session.tryEnterGate(&r.session.proposalGate) {
-		return
+		r.session.tickCount < r.handoverPauseEndTick || r.isChangingConfig() || r.session.isWALBlocked() {
+		return false
 	}
 	// A message of this iteration may have deposed the leader.
 	if status := r.node.BasicStatus(); status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None {
-		return
+		return false
 	}
 	r.hasProposal.Store(false)
 	data := r.application.BuildProposal(r.term, statemachine.RaftIndex(r.log.getLastIndex()+1))
 	if len(data) == 0 {
-		return
+		return false
 	}
 	if len(data) > MaxEntryBytes {
 		panic(fmt.Sprintf("propose in group=%d: length=%d exceeds MaxEntryBytes=%d", r.group, len(data), MaxEntryBytes))
@@ -147,9 +142,11 @@ func (r *Replica) buildProposal() {
 		panic(fmt.Sprintf("propose in group=%d as its leader: %v", r.group, err))
 	}
 	r.uncommittedBytes += len(data) + uncommittedOverheadBytes
-	if len(data) >= unpacedEntryBytes {
-		r.session.pacer.hasLargeEntry = true
+	r.isBulkLoading = len(data) >= bulkEntryBytes
+	if r.isBulkLoading {
+		r.session.loopSignal.send() // for its next entry
 	}
+	return true
 }
 
 func (r *Replica) processReady() {
@@ -183,7 +180,7 @@ func (r *Replica) processReady() {
 			r.sendMessage(m)
 		}
 	}
-	r.completeReads(ready.ReadStates)
+	r.completeReads()
 }
 
 func (r *Replica) appendRecords(ready *raft.Ready) {
@@ -196,11 +193,7 @@ func (r *Replica) appendRecords(ready *raft.Ready) {
 	}
 	for _, entry := range ready.Entries {
 		r.log.appendEntry(entry, r.writeEntry(entry))
-		if r.leadership.IsLeader && r.leaderID == r.id && len(r.remotes) > 1 {
-			s.hasLeaderRecords = true
-		} else {
-			s.hasAppendedRecords = true
-		}
+		s.hasAppendedRecords = true
 	}
 }
 
@@ -217,9 +210,6 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 			r.recentCommittedBytes[r.session.tickCount%maxSuccessorLagTicks] += len(data) + uncommittedOverheadBytes
 		}
 		r.application.Apply(Entry{Index: statemachine.RaftIndex(r.appliedIndex), Term: r.appliedTerm, Data: data})
-	}
-	if r.leadership.IsLeader {
-		r.session.proposalGate.open()
 	}
 	r.session.host.metrics.appliedEntries.Add(float64(len(entries)))
 }

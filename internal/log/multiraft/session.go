@@ -89,7 +89,6 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 		snapshotSendSlots: make(semaphore, maxSnapshotSendCount),
 		lostIncarnation:   lostIncarnation, bootID: generateRandomID(),
 		storageLock: make(semaphore, 1), loopLock: make(semaphore, 1),
-		loopState:         loopState{batchTimer: time.NewTimer(batchTimeout)},
 		latencyState:      latencyState{probeEpoch: time.Now()},
 		replicas:          map[statemachine.ShardID]*Replica{},
 		peers:             map[string]*peer{},
@@ -99,7 +98,7 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 		stagedSnapshots:   map[instanceID]*stagedSnapshot{},
 		retention:         retentionState{pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}},
 	}
-	s.pacer.maxInterval, s.pacer.epoch = h.config.BatchInterval, time.Now()
+	s.batcher.maxDuration, s.batcher.timer = h.config.BatchInterval, time.NewTimer(0)
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	return s
 }

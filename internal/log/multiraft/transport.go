@@ -1,8 +1,6 @@
 package multiraft
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
@@ -20,7 +18,6 @@ type peer struct {
 	bootID                uint64 // in its latest frame
 	lastHeardTick         int64  // 0 if not in this session
 	lastRefusalTick       int64  // when it last refused leadership, or returned from silence
-	lastLateReadTime      time.Time
 	latency               peerLatency
 	diskUsage             float64
 	// largeFrame has its own connection, so that heartbeats and other groups do not wait behind megabytes of entries.
@@ -189,17 +186,17 @@ type queuedAppend struct {
 
 // remoteReplica is another replica of a group. It is guarded by the loopLock.
 type remoteReplica struct {
-	peer                                       *peer
-	report                                     replicaReport
-	lastHeardTick, lastAppendTick              int64
-	isReceivingSnapshot, isHeartbeatUnanswered bool
+	peer                          *peer
+	report                        replicaReport
+	lastHeardTick, lastAppendTick int64
+	isReceivingSnapshot           bool
 	// isMissing is set if the node lacks the replica, and may not create it.
 	isMissing bool
 	// While lastLargeAppendTick is recent, all appends use peer.largeFrame, which keeps them in order.
 	lastLargeAppendTick int64
 	lastQueuedAppend    queuedAppend
-	// heldHeartbeat belongs to the latest read round, and is sent only if that is late.
-	heldHeartbeat *raftpb.Message
+	// answeredRound is the latest read round that it has answered.
+	answeredRound uint64
 }
 
 // getRemote returns the route to a replica, which a lagging configuration may not have yet.
@@ -228,7 +225,7 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		return
 	}
 	remote.report, remote.lastHeardTick = m.report, s.tickCount
-	if !r.admitMessage(m) {
+	if !r.admitMessage(m) || r.handleReadMessage(remote, m) {
 		return
 	}
 	switch m.messageType {
@@ -246,9 +243,7 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		if r.contestPreVote(m) {
 			return
 		}
-	case raftpb.MsgHeartbeatResp:
-		remote.isHeartbeatUnanswered = false
-	case raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
+	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
 	default:
 		return
 	}
@@ -286,12 +281,6 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 			return
 		}
 		remote.lastAppendTick = s.tickCount
-	case raftpb.MsgHeartbeat:
-		// Periodic heartbeats carry the context of pending reads too, and go to everyone.
-		if len(m.Context) > 0 && !s.hasTicked && r.holdReadHeartbeat(m, remote) {
-			return
-		}
-		remote.heldHeartbeat, remote.isHeartbeatUnanswered = nil, true
 	default:
 	}
 	r.queueToRemote(remote, m)

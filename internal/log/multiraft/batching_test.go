@@ -1,0 +1,93 @@
+package multiraft
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+)
+
+const testBatchInterval = 4 * time.Millisecond
+
+// runDelayedCluster runs test on the leader of one group of three replicas, whose messages and syncs take delay each.
+func runDelayedCluster(t *testing.T, delay time.Duration, test func(t *testing.T, c *testCluster, node *testNode, leader *testApplication)) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.network.SetDelay(func(_, _ string) time.Duration { return delay })
+		for _, n := range c.nodes {
+			n.disk.SyncDelay.Store(int64(delay))
+		}
+		time.Sleep(time.Second)
+		node, leader := c.waitForLeader(0)
+		test(t, c, node, leader)
+	})
+}
+
+// runOpenLoopSteps starts stepCount writes and as many reads, 10,000 of each per second, and returns the longest latency.
+func runOpenLoopSteps(t *testing.T, c *testCluster, leader *testApplication, stepCount int) time.Duration {
+	var requests sync.WaitGroup
+	var mutex sync.Mutex
+	var maxLatency time.Duration
+	for range stepCount {
+		for _, request := range []func() error{
+			func() error { return <-leader.submitCommand(c.lastCommandID.Add(1), 64) },
+			func() error { _, err := leader.readCommands(); return err },
+		} {
+			requests.Go(func() {
+				startTime := time.Now()
+				if err := request(); err != nil {
+					t.Error(err)
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				maxLatency = max(maxLatency, time.Since(startTime))
+			})
+		}
+		time.Sleep(100 * time.Microsecond)
+	}
+	requests.Wait()
+	return maxLatency
+}
+
+func TestBusyLeaderSendsOneFramePerFollowerAndInterval(t *testing.T) {
+	const delay, stepCount, batchCount = time.Millisecond, 2000, 50
+	runDelayedCluster(t, delay, func(t *testing.T, c *testCluster, node *testNode, leader *testApplication) {
+		initialFrameCount := node.getCounter("logvec_raft_sent_frames_total")
+		if latency := runOpenLoopSteps(t, c, leader, stepCount); latency > testBatchInterval+3*delay {
+			t.Errorf("max_latency=%v, expected one interval and one commit", latency)
+		}
+		// The margin covers heartbeats and probes.
+		if count := node.getCounter("logvec_raft_sent_frames_total") - initialFrameCount; count > 2*batchCount+30 {
+			t.Errorf("frame_count=%v in %d batches", count, batchCount)
+		}
+	})
+}
+
+func TestSlowFollowerDelaysNoRequest(t *testing.T) {
+	const delay = time.Millisecond
+	runDelayedCluster(t, delay, func(t *testing.T, c *testCluster, node *testNode, leader *testApplication) {
+		for _, follower := range c.getOtherNodes(node) {
+			c.network.SetDelay(func(from, _ string) time.Duration {
+				return map[bool]time.Duration{true: 30 * delay, false: delay}[from == follower.Name]
+			})
+			time.Sleep(time.Second)
+			if latency := runOpenLoopSteps(t, c, leader, 500); latency > testBatchInterval+3*delay {
+				t.Errorf("max_latency=%v with slow follower=%s, expected one interval and one commit", latency, follower.Name)
+			}
+		}
+	})
+}
+
+func TestSequentialRequestsAreNotDelayed(t *testing.T) {
+	const delay, stepCount = time.Millisecond, 50
+	runDelayedCluster(t, delay, func(t *testing.T, c *testCluster, _ *testNode, leader *testApplication) {
+		startTime := time.Now()
+		for range stepCount {
+			if err := errors.Join(c.tryWrite(0, 64), c.checkRead(leader)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if duration := time.Since(startTime); duration > stepCount*5*delay {
+			t.Errorf("step_count=%d took %v, expected two round trips and one sync each", stepCount, duration)
+		}
+	})
+}
