@@ -26,7 +26,7 @@ var restartMutations = []mutation{
 	{"5_polled_terms", raftDirectory + "restart.go", []string{"max(round.previous.term, result.term, r.term)+1", "r.term+1"}},
 	{"5_term_increment", raftDirectory + "restart.go", []string{"result.term, r.term)+1", "result.term, r.term)"}},
 	{"5_own_vote", raftDirectory + "restart.go", []string{"r.writeVote(term, r.id)", "r.writeVote(term, 0)"}},
-	{"5_immediate_election", raftDirectory + "restart.go", []string{"case isFromLeader && ", "case false && isFromLeader && "}},
+	{"5_immediate_election", raftDirectory + "restart.go", []string{"case isFromLeader(m.messageType) && ", "case false && isFromLeader(m.messageType) && "}},
 	{"6_vote_floor", raftDirectory + "restart.go", []string{"= false, term, floor", "= false, term, logPosition{}"}},
 	{"6_floor_of_both_rounds", raftDirectory + "restart.go", []string{"selectLaterPosition(round.previous.lastEntry, result.lastEntry)", "result.lastEntry"}},
 	{"6_falling_floor", raftDirectory + "restart.go", []string{"floor.compareTo(state.voteFloor) < 0", "false"}},

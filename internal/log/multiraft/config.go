@@ -18,7 +18,7 @@ import (
 const (
 	tickInterval   = 50 * time.Millisecond
 	heartbeatTicks = 2
-	// electionTicks makes a follower campaign 0.6 to 1.15 s after its last message from the leader.
+	// electionTicks is the silence after which a follower forgets its leader.
 	electionTicks = 12
 )
 

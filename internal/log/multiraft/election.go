@@ -1,11 +1,16 @@
 package multiraft
 
 import (
+	"math/rand/v2"
+
 	"go.etcd.io/raft/v3"
 )
 
 // The rules in this file only drop messages or start pre-votes, so they cannot violate Raft's safety.
 // They make an election succeed in its first round (journal/raft-failover.md).
+
+// preVoteRetryTicks is short, because a pre-vote changes no state and waits for no sync.
+const preVoteRetryTicks = 2 * heartbeatTicks
 
 // canVoteFor is false while the replica cannot store a vote or takes no part in Raft, and for a candidate whose
 // last entry is below the vote floor.
@@ -21,8 +26,7 @@ func (r *Replica) getLastEntry() logPosition {
 }
 
 func (r *Replica) hasLiveLeader() bool {
-	leader := r.remotes[r.leaderID]
-	return r.leaderID == r.id || (leader != nil && r.session.isRecent(leader.lastHeardTick))
+	return r.leaderID == r.id || (r.leaderID != raft.None && r.session.isRecent(r.lastLeaderTick))
 }
 
 // hasHeardQuorum reports whether a majority of the voters has answered within the election timeout. The
@@ -46,12 +50,42 @@ func (r *Replica) hasQuorum(isCounted func(*remoteReplica) bool) bool {
 	return margin > 0
 }
 
-// campaignEarly skips the election timeout in a new group, and for an only replica.
-func (r *Replica) campaignEarly() {
-	isFounder := r.term == 1 && r.id == r.config.Members[0].ReplicaID
-	if r.leaderID == raft.None && r.deferredCount == 0 && (isFounder || len(r.config.Members) == 1) {
-		_ = r.node.Campaign() // a replica that cannot campaign ignores it
+// tickElection replaces the library's random timeout. The groups of a failed node then get their next desired node as
+// the leader, and all at the shortest timeout.
+func (r *Replica) tickElection() {
+	s := r.session
+	if r.hasLiveLeader() {
+		return
 	}
+	if r.leaderID != raft.None {
+		// The other followers forget the leader within one tick, and refuse pre-votes until then.
+		r.nextCampaignTick = s.tickCount + 1 + r.getSuccessionRank()*heartbeatTicks
+		_ = r.node.ForgetLeader() // never fails
+	}
+	// A new group and an only replica need no timeout.
+	isFirst := r.deferredCount == 0 && (len(r.config.Members) == 1 || r.term == 1 && r.id == r.config.Members[0].ReplicaID)
+	if r.canCampaign() && (isFirst || s.tickCount >= r.nextCampaignTick) {
+		r.postponeCampaign(preVoteRetryTicks)
+		_ = r.node.Campaign() // a learner ignores it
+	}
+}
+
+// postponeCampaign waits for minTicks to twice that, so that two candidates do not collide again.
+func (r *Replica) postponeCampaign(minTicks int64) {
+	r.nextCampaignTick = r.session.tickCount + minTicks + rand.Int64N(minTicks)
+}
+
+// getSuccessionRank returns how many desired nodes other than the leader precede this one.
+func (r *Replica) getSuccessionRank() (rank int64) {
+	for _, node := range r.session.host.getDesiredNodes(r.group) {
+		if node.Name == r.session.config.Node.Name {
+			break
+		}
+		if node.Name != r.getNode(r.leaderID).Name {
+			rank++
+		}
+	}
+	return rank
 }
 
 // contestPreVote campaigns if this replica has a longer log than the requester, which it would refuse

@@ -51,8 +51,10 @@ type Replica struct {
 	uncommittedBytes             int          // proposed in this term
 	reclaimIndex                 uint64       // for the local disk only
 	// configChangeIndex is the index of the last configuration change that was proposed or applied.
-	configChangeIndex                 uint64
-	nextTransferTick, lastPreVoteTick int64
+	configChangeIndex uint64
+	// lastLeaderTick is when the last append or heartbeat of a current leader arrived.
+	lastLeaderTick                                      int64
+	nextTransferTick, nextCampaignTick, lastPreVoteTick int64
 	// recentLastIndexes is a ring of the log's last index at each of the last ticks.
 	recentLastIndexes [maxSuccessorLagTicks]uint64
 	// recentCommittedBytes is a ring of what left uncommittedBytes in each of those ticks.

@@ -29,7 +29,7 @@ const (
 // createRawNode makes the replica a follower with its current term, vote and log.
 func (r *Replica) createRawNode() {
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: r.id, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
+		ID: r.id, ElectionTick: electionTicks / heartbeatTicks, HeartbeatTick: 1,
 		Storage: raftStorage{r}, Applied: r.appliedIndex, AsyncStorageWrites: true,
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyBytes,
 		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
@@ -40,6 +40,7 @@ func (r *Replica) createRawNode() {
 		panic(fmt.Sprintf("start group=%d: %v", r.group, err))
 	}
 	r.node = node
+	r.postponeCampaign(electionTicks)
 }
 
 func (r *Replica) start() {
@@ -70,7 +71,14 @@ func (r *Replica) markDirty() {
 	}
 }
 
+func isFromLeader(messageType raftpb.MessageType) bool {
+	return messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat
+}
+
 func (r *Replica) stepMessage(m *raftpb.Message) {
+	if isFromLeader(m.GetType()) && m.GetTerm() >= r.term {
+		r.lastLeaderTick = r.session.tickCount
+	}
 	_ = r.node.Step(m) // fails only for a response from a replica that was removed
 	r.markDirty()
 }
@@ -81,11 +89,10 @@ func (r *Replica) tickRaft() {
 	r.isSilenced = r.leaderID == r.id && !r.hasHeardQuorum()
 	r.tickRestart()
 	r.repeatLostReadRound()
-	if r.leaderID == r.id || r.canCampaign() {
-		r.node.Tick()
-		r.campaignEarly()
-	} else if !r.hasLiveLeader() {
-		_ = r.node.ForgetLeader() // without ticks the library would ignore every vote request; it never fails
+	if r.leaderID != r.id {
+		r.tickElection()
+	} else if r.session.tickCount%heartbeatTicks == 0 {
+		r.node.Tick() // The heartbeats of all groups share frames.
 	}
 	r.markDirty()
 	if r.leadership.IsLeader {
@@ -189,6 +196,7 @@ func (r *Replica) appendRecords(ready *raft.Ready) {
 		r.commitIndex = state.GetCommit()
 		if state.GetTerm() != r.term || state.GetVote() != r.vote {
 			r.writeVote(state.GetTerm(), state.GetVote())
+			r.postponeCampaign(electionTicks)
 		}
 	}
 	for _, entry := range ready.Entries {

@@ -245,8 +245,8 @@ func TestFailoverTakesOneElectionTimeout(t *testing.T) {
 				})
 			}
 			t.Logf("failover took %v", time.Since(start))
-			if time.Since(start) > 2*electionTicks*tickInterval+tickInterval {
-				t.Error("failover took more than the longest election timeout")
+			if time.Since(start) > (electionTicks+2*heartbeatTicks)*tickInterval {
+				t.Error("failover took more than the election timeout")
 			}
 			c.network.Heal()
 			time.Sleep(time.Second)
@@ -267,5 +267,16 @@ func TestSnapshotDoesNotReplaceALogThatCoversIt(t *testing.T) {
 		if follower.getApplication(0) != before {
 			t.Error("the snapshot replaced the replica")
 		}
+	})
+}
+
+func TestNextDesiredNodeSucceedsAFailedLeader(t *testing.T) {
+	runBalancedCluster(t, 5, func(t *testing.T, c *testCluster) {
+		c.setPlacement(0, c.nodes[0], c.nodes[3], c.nodes[1], c.nodes[2], c.nodes[4])
+		c.cutPowerOfNodes(c.nodes[0])
+		if leader, _ := c.waitForLeader(0); leader != c.nodes[3] {
+			t.Errorf("node=%s leads, expected %s", leader.Name, c.nodes[3].Name)
+		}
+		c.endFaults()
 	})
 }

@@ -172,7 +172,6 @@ func (r *Replica) confirmRestart(term uint64, floor logPosition) {
 
 // admitMessage reports whether the replica may step m.
 func (r *Replica) admitMessage(m *receivedMessage) bool {
-	isFromLeader := m.messageType == raftpb.MsgApp || m.messageType == raftpb.MsgHeartbeat
 	switch {
 	case r.restart.isExcludedFromRaft():
 		return false
@@ -180,7 +179,7 @@ func (r *Replica) admitMessage(m *receivedMessage) bool {
 		return r.canVoteFor(logPosition{m.logTerm, m.index}) && !r.getNewestConfig().isRemoved(m.from)
 	case m.messageType == raftpb.MsgTimeoutNow:
 		return r.canCampaign()
-	case isFromLeader && m.term < r.term && r.term == r.restart.confirmationTerm && r.leaderID == raft.None:
+	case isFromLeader(m.messageType) && m.term < r.term && r.term == r.restart.confirmationTerm && r.leaderID == raft.None:
 		// Any response would depose this leader. This one also makes it campaign without an election timeout.
 		r.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &r.id, To: &m.from, Term: &r.term})
 		return false

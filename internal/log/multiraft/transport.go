@@ -257,7 +257,7 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 		return
 	}
 	remote := r.remotes[m.GetTo()]
-	if remote == nil || r.isSilenced && (m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgApp) {
+	if remote == nil || r.isSilenced && isFromLeader(m.GetType()) {
 		return
 	}
 	switch m.GetType() {
