@@ -1,8 +1,11 @@
+//go:build linux
+
 package index
 
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -13,6 +16,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 )
@@ -127,6 +132,16 @@ func measureSearch(b *testing.B, data *dataset, part Part, clientCount int) {
 	b.ReportMetric(float64(fetchedRowCount.Load())/float64(b.N), "fetched/query")
 }
 
+// mapHugePages returns memory like that of a query node's codes.
+func mapHugePages(b *testing.B, sizeBytes int) []byte {
+	data, err := unix.Mmap(-1, 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err = errors.Join(err, unix.Madvise(data, unix.MADV_HUGEPAGE)); err != nil {
+		b.Error(err)
+	}
+	b.Cleanup(func() { _ = unix.Munmap(data) })
+	return data
+}
+
 // buildReflectedPart indexes the dataset with a fixed random half of its components negated, which
 // yields new uniform rows without storing them.
 func (d *dataset) buildReflectedPart(b *testing.B, seed uint64) Part {
@@ -142,8 +157,8 @@ func (d *dataset) buildReflectedPart(b *testing.B, seed uint64) Part {
 		}
 		return nil
 	}
-	var output bytes.Buffer
-	_, buildError := Build(b.Context(), BuildInput{collection.SpaceCosine, d.dimension, d.rowCount, fetch}, &output)
+	output := bytes.NewBuffer(mapHugePages(b, d.rowCount*(d.dimension+64))[:0])
+	_, buildError := Build(b.Context(), BuildInput{collection.SpaceCosine, d.dimension, d.rowCount, fetch}, output)
 	x, err := Open(output.Bytes())
 	if err != nil {
 		b.Error(buildError, err)

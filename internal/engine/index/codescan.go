@@ -33,9 +33,9 @@ type scanScratch struct {
 	positions     [tileRowCount]uint32
 	products      [tileRowCount]float32
 	bounded       []boundedRow
-	// hasImproved is set when a refined row lowers the threshold.
-	hasImproved bool
-	lists       listQueue
+	// hasImproved is set when a refined row lowers the threshold, and hasExcluded when one reaches it but is excluded.
+	hasImproved, hasExcluded bool
+	lists                    listQueue
 	// query serves the scans that have no own query.
 	query       codeQuery
 	listIndexes [batchRowCount]uint32
@@ -209,6 +209,8 @@ func (c *codeScan) refinePositions(list *codeList, terms *centroidTerms, firstPo
 			}
 			if c.filter.isExcluded == nil || !c.filter.isExcluded(row) {
 				bounded, scratch.hasImproved = append(bounded, boundedRow{lower, upper, row}), scratch.hasImproved || upper < threshold
+			} else {
+				scratch.hasExcluded = true
 			}
 		}
 	}

@@ -161,7 +161,7 @@ func TestRecallOfMixedMagnitudes(t *testing.T) {
 // The excluded rows are the fifth that is nearest to the queries, as after the deletion of a topic.
 func TestListsOfExcludedRowsDoNotEndTheProbe(t *testing.T) {
 	const space = collection.SpaceL2
-	data := newDataset("subspace", 4*minPartitionedRowCount, 64, 20)
+	data := newDataset("drifting", 4*minPartitionedRowCount, 128, 20)
 	part, recall := data.buildIndexPart(t, space), 0.0
 	for _, values := range data.queries {
 		distances := data.computeAllDistances(space, values)
@@ -169,7 +169,7 @@ func TestListsOfExcludedRowsDoNotEndTheProbe(t *testing.T) {
 		part.IsExcluded = func(row uint32) bool { return distances[row] < minDistance }
 		recall += compareWithExactSearch(t, space, &dataset{dimension: data.dimension, vectors: values}, 10, part) / float64(len(data.queries))
 	}
-	if !part.Index.HasLists() || recall < minRecall {
+	if !part.Index.HasLists() || recall < promisedRecall {
 		t.Errorf("has_lists=%t recall=%.3f", part.Index.HasLists(), recall)
 	}
 }

@@ -106,8 +106,11 @@ func (c *codeScan) scanNearestLists(scratch *scanScratch) {
 		if next, isNeeded := predicted.findNextList(queue); isNeeded {
 			nextBlocks = next.getBlocks(next.start/vector.BlockRowCount, next.getEndBlock()-next.start/vector.BlockRowCount, x.getBlockSize())
 		}
-		scratch.hasImproved = false
-		allowedCount := c.estimateRemainingRows(&list, c.scanList(&list, 0, nextBlocks, scratch))
+		scratch.hasImproved, scratch.hasExcluded = false, false
+		allowedCount := c.scanList(&list, 0, nextBlocks, scratch)
+		if scratch.hasExcluded {
+			allowedCount = c.estimateRemainingRows(&list, allowedCount)
+		}
 		probe.recordList(score, allowedCount, scratch.hasImproved)
 	}
 }
@@ -115,9 +118,6 @@ func (c *codeScan) scanNearestLists(scratch *scanScratch) {
 // estimateRemainingRows returns how many of the allowedCount rows of list are not excluded. Deletions can
 // empty the lists of one topic, which must not count as probed.
 func (c *codeScan) estimateRemainingRows(list *codeList, allowedCount int) int {
-	if c.filter.isExcluded == nil || allowedCount == 0 {
-		return allowedCount
-	}
 	remainingCount := 0
 	for sample := range exclusionSampleCount {
 		if !c.filter.isExcluded(list.rows[list.start+(2*sample+1)*(list.end-list.start)/(2*exclusionSampleCount)]) {
