@@ -41,12 +41,14 @@ type clusterOptions struct {
 
 // testCluster runs query nodes, the collections service and a compactor on an in-memory network and object store.
 type testCluster struct {
-	t          testing.TB
-	options    clusterOptions
-	directory  string
-	log        *statemachinetest.Cluster
-	shards     *shard.Client
-	store      *objectstore.Memory
+	t         testing.TB
+	options   clusterOptions
+	directory string
+	log       *statemachinetest.Cluster
+	shards    *shard.Client
+	store     *objectstore.Memory
+	// queryStore, unless nil, replaces store for the query nodes.
+	queryStore objectstore.Store
 	network    *rpctest.Network
 	nodes      []*testNode
 	currentMap atomic.Pointer[placement.Map]
@@ -215,7 +217,7 @@ func (c *testCluster) startNode(node *testNode) {
 	config.Address, config.GetMap, config.Shards = node.address, c.currentMap.Load, shard.NewClient(interceptedLog{c.log, c})
 	config.Server, config.Peers = rpc.NewServer(), rpc.NewClient(host, rpc.ClientOptions{})
 	config.Blobs, err = blobcache.Open(blobcache.Config{
-		Store: interceptedStore{c.store, c}, Directory: node.cacheDirectory, CapacityBytes: c.options.diskCacheBytes,
+		Store: interceptedStore{cmp.Or[objectstore.Store](c.queryStore, c.store), c}, Directory: node.cacheDirectory, CapacityBytes: c.options.diskCacheBytes,
 	})
 	requireNoError(c.t, err)
 	node.Service = NewService(config)
