@@ -78,7 +78,7 @@ def s3_url(tmp_path):
     reason="weed is not in PATH; `make test-s3` installs SeaweedFS if micromamba is",
 )
 def test_contract(s3_url):
-    arguments = ["-count=1", "-v", "-run=^TestContract$/external"]
+    arguments = ["-count=1", "-v", "-run=^Test(Contract|External.*)$/external"]
     result = subprocess.run(
         ["go", "test", "./internal/platform/objectstore", *arguments],
         cwd=REPOSITORY,
@@ -89,3 +89,4 @@ def test_contract(s3_url):
     )
     assert result.returncode == 0, result.stdout + result.stderr
     assert "--- PASS: TestContract/external/blobs" in result.stdout
+    assert "--- PASS: TestExternalVersionedBucket" in result.stdout

@@ -5,10 +5,15 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/nerola/logvec/internal/platform/objectstore"
 )
@@ -79,4 +84,36 @@ func TestDeletionRemovesEveryVersion(t *testing.T) {
 func TestDeniedListingNamesThePermission(t *testing.T) {
 	_, err := createStore(t, "secret", startMock(t, http.HandlerFunc(writeAccessDenied))).ListObjects(t.Context(), "", "", 1)
 	requireMisconfiguration(t, err, "need the permission s3:ListBucket on bucket=logvec")
+}
+
+// It enables versioning on the bucket of TestContract, and so runs after it.
+func TestExternalVersionedBucketKeepsNoVersion(t *testing.T) {
+	endpoint := os.Getenv("LOGVEC_TEST_S3_ENDPOINT")
+	if endpoint == "" {
+		t.Skip("LOGVEC_TEST_S3_ENDPOINT is not set")
+	}
+	client := s3.New(s3.Options{
+		BaseEndpoint: &endpoint, Region: objectstore.DefaultRegion, UsePathStyle: true, Credentials: credentials.NewStaticCredentialsProvider("access", "secret", ""),
+	})
+	store, keys := createStore(t, "secret", endpoint), []string{"versioned/a", "versioned/b"}
+	requireSuccess(t, store.PutObject(t.Context(), keys[0], []byte("unversioned")))
+	_, err := client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: new("logvec"), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	requireSuccess(t, err)
+	requireVersionCount := func(expected int) {
+		t.Helper()
+		listing, err := client.ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{Bucket: new("logvec"), Prefix: new("versioned/")})
+		if requireSuccess(t, err); len(listing.Versions) != expected || len(listing.DeleteMarkers) > 0 {
+			t.Fatalf("version_count=%d marker_count=%d, expected %d and 0", len(listing.Versions), len(listing.DeleteMarkers), expected)
+		}
+	}
+	for _, key := range keys {
+		requireSuccess(t, store.PutObject(t.Context(), key, []byte("versioned")))
+	}
+	requireVersionCount(3)
+	for _, key := range keys {
+		requireSuccess(t, store.DeleteObject(t.Context(), key))
+	}
+	requireVersionCount(0)
 }
