@@ -70,3 +70,20 @@ The volume has a floor: a burst on a collection that is not in memory rewrites i
   lower load limit of [cold-loads.md](cold-loads.md). The default rate now follows the cores.
 - Every write made its owner load the collection, so an initial load was read back from the log whole. A write now costs
   one prefetch per 8 KiB, which caps that at 16 MiB/s per node. The gain was not timed alone.
+
+## A server caches its own uploads
+
+A server's compactor builds the segments that its query role then fetched, and that its next merge fetched again. It now
+writes them to the shared cache during the upload. `up --servers 3 --flush-age 3s` ran `bench --route --scale 0.001 --large-scale 0 --rate 0.02`
+for 50 s, three times with each binary, on a busy machine. The counts include the initial load; 950 to 954 MB were uploaded.
+
+| | Downloaded, MB | Of that, the fill | GETs |
+|---|---|---|---|
+| Without | 702, 753, 700 | 425 to 426 | 3,202 to 3,405 |
+| With | 41, 34, 105 | 4 to 56 | 449 to 737 |
+
+The copy took 3.7% of a server's CPU in one profile; the fill that it replaces wrote to the cache too. The segments are stored before
+the commit, so the feed's later removal cannot overtake them, and a failed job erases its own.
+
+A standby fills nothing for small collections. That would download about what the fill did here, 45% of the uploaded bytes, and
+double the disk. Busy collections are warm on the standby anyway, so it reads a shard's feed only while it has segments of it.

@@ -43,4 +43,4 @@ require that some cluster's markers are in their prefix.
 Refusing them would have been simpler, but S3 replication needs versioning, and the manual recommends replication. The
 reply to a DELETE says whether it created a delete marker, so an unversioned bucket pays nothing and needs no further
 permission. Each node deletes a probe key at its start, which also checks the two extra permissions. This ran against a
-mock of the documented API, not against Amazon S3.
+mock and against SeaweedFS 4.18, not against Amazon S3.

@@ -35,3 +35,21 @@ on a slow network. The limiter instead sleeps for 10 ms while loads run, and tak
 - On separate 3-core machines with round trips of 3 ms, before the limit adapted, a burst of 5% of the full size had a cold p99 of 203 ms and no refusal, and three times that
   burst saturated them. Warm queries had a p99 of 58 to 93 ms there without any burst, so the remaining runs used one machine.
 - A fifth of a loading node's profile is `memmove` into new memory, and an eighth is writing the disk cache.
+
+## Cold large collections
+
+After its codes were loaded, a query fetched 256 KiB for each row, on a link that the background download filled.
+`go test ./internal/query -run ModelledLink -cold-rows 500000 -v` runs a node in virtual time behind a modelled link of 250 MB/s with
+25 ms to the first byte, so it has no CPU time and no latency spread. One run each, at 50 queries/s after the first answer.
+
+| Block | Download | First answer, ms | p50; p99, ms |
+|---|---|---|---|
+| 256 KiB | Unrestricted | 800 | 619; 1,784 |
+| 256 KiB | Yields | 788 | 670; 2,050 |
+| 16 KiB | Unrestricted | 736 | 131; 315 |
+| **16 KiB** | **Yields** | 732 | **79; 196** |
+
+Yielding alone gains nothing, because the queries' own bytes fill the link. It has two parts. The download's window is halved
+while rows are fetched, which is the gain here. It also pauses during loads, which one partition cannot show; a prototype with eight
+partitions gave its first answer after 4.2 s instead of 6.1. It does not pause for single rows, because it is what ends the need for them.
+It reads across the blocks that queries have fetched, and so stays at one GET per 4 MiB.
