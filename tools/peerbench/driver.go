@@ -39,6 +39,7 @@ type driver interface {
 type driverOptions struct {
 	name, endpoints, grpcEndpoint, token, tenant, database, indexType, prefix string
 	collectionConfig                                                          string
+	isRouted                                                                  bool
 	connectionCount, shardKeyCount                                            int
 	serverPIDs                                                                pidList
 }
@@ -53,6 +54,7 @@ func (options *driverOptions) registerFlags(flags *flag.FlagSet) {
 	flags.StringVar(&options.indexType, "index", "flat", "postgres, qdrant and weaviate: flat (exact scan) or hnsw (default parameters)")
 	flags.StringVar(&options.prefix, "prefix", fmt.Sprintf("bench%d", time.Now().Unix()), "lowercase alphanumeric prefix of collection, table and class names")
 	flags.IntVar(&options.connectionCount, "connections", 64, "maximum HTTP or PostgreSQL connections per endpoint")
+	flags.BoolVar(&options.isRouted, "route", false, "chroma: follow logvec's routing table, as a load balancer does; -token must be the admin key")
 	flags.IntVar(&options.shardKeyCount, "shard-keys", 0, "qdrant: number of custom shard keys (requires cluster mode); 0 shards by point id")
 	flags.StringVar(&options.collectionConfig, "collection-config", "{}", "qdrant: CreateCollection fields to override, as protobuf JSON")
 	flags.Var(&options.serverPIDs, "pids", "comma-separated server process ids; descendants are included")
