@@ -28,10 +28,11 @@ type batcher struct {
 	timer      *time.Timer
 
 	// The loopLock guards the rest.
-	roundTrip   time.Duration // to the nearest quorum
-	replicas    []*Replica    // with incomplete requests
-	startTime   time.Time
-	minDuration time.Duration
+	roundTrip    time.Duration // to the nearest quorum
+	replicas     []*Replica    // with incomplete requests
+	startTime    time.Time
+	lastBusyTime time.Time
+	minDuration  time.Duration
 }
 
 func (b *batcher) startBatch(requestCount int) {
@@ -40,11 +41,14 @@ func (b *batcher) startBatch(requestCount int) {
 	}
 	b.startTime, b.minDuration = time.Now(), 0
 	if requestCount >= minBusyRequestCount {
-		b.minDuration = min(busyRoundTripCount*b.roundTrip, b.maxDuration)
+		b.minDuration, b.lastBusyTime = min(busyRoundTripCount*b.roundTrip, b.maxDuration), b.startTime
 	}
 	b.isInFlight.Store(true)
 	b.timer.Reset(b.maxDuration)
 }
+
+// isBusy reports whether a batch of the last second had minBusyRequestCount.
+func (b *batcher) isBusy() bool { return time.Since(b.lastBusyTime) < time.Second }
 
 func (b *batcher) removeIdleReplicas() {
 	b.replicas = slices.DeleteFunc(b.replicas, func(r *Replica) bool {

@@ -63,6 +63,7 @@ type loopState struct {
 	// hasAppendedRecords asks for a sync.
 	hasAppendedRecords bool
 	batcher            batcher
+	catchUp            catchUpPacer
 
 	lastSyncedSequence wal.Sequence
 	lastWALProgress    int64 // a tick
@@ -114,6 +115,7 @@ func (s *session) runIteration() {
 
 	s.advanceReplicas()
 	s.startRequests()
+	s.catchUp.sendAppends()
 
 	if s.hasAppendedRecords {
 		s.hasAppendedRecords = false

@@ -99,6 +99,7 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 		retention:         retentionState{pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}},
 	}
 	s.batcher.maxDuration, s.batcher.timer = h.config.BatchInterval, time.NewTimer(0)
+	s.catchUp.session = s
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	return s
 }

@@ -21,7 +21,7 @@ const (
 	itemKey = iota + 1
 	itemEntry
 
-	snapshotChunkBytes = 1 << 20
+	snapshotChunkBytes = maxCatchUpBurstBytes
 	// maxSnapshotSendCount bounds the snapshots that a node sends at once.
 	maxSnapshotSendCount = 4
 	snapshotChunkTimeout = 30 * time.Second
@@ -139,6 +139,7 @@ func (w *snapshotSender) sendChunk() error {
 		return err
 	}
 	s := w.replica.session
+	s.catchUp.waitForBytes(w.replica, len(w.items))
 	ctx, cancel := context.WithTimeout(s.ctx, snapshotChunkTimeout)
 	defer cancel()
 	_, err := s.host.snapshotClient.Call(ctx, w.target, methodSnapshot, wire.AppendBytes(nil, wire.Marshal(&w.header)), w.items)

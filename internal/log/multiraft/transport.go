@@ -195,6 +195,8 @@ type remoteReplica struct {
 	// While lastLargeAppendTick is recent, all appends use peer.largeFrame, which keeps them in order.
 	lastLargeAppendTick int64
 	lastQueuedAppend    queuedAppend
+	// pacedAppends wait for the catchUpPacer.
+	pacedAppends []*raftpb.Message
 	// answeredRound is the latest read round that it has answered.
 	answeredRound uint64
 }
@@ -267,29 +269,38 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 		r.startSnapshotSend(m.GetTo(), remote)
 		return
 	case raftpb.MsgApp:
-		if !r.selectConnection(remote, m) {
-			return
+		if !s.catchUp.holdAppend(r, remote, m) {
+			r.sendAppend(remote, m)
 		}
-		if s.isRecent(remote.lastLargeAppendTick) {
-			r.queueToLargeFrame(remote, m)
-			return
-		}
-		// The library follows each commit with an empty append, which would double the frames per entry.
-		// The next append or heartbeat carries the commit index instead. An empty append still passes once
-		// per heartbeat interval, because it detects that the last append was lost.
-		if len(m.Entries) == 0 && remote.lastAppendTick != 0 && s.tickCount-remote.lastAppendTick < heartbeatTicks {
-			return
-		}
-		remote.lastAppendTick = s.tickCount
+		return
 	default:
 	}
+	r.queueToRemote(remote, m)
+}
+
+func (r *Replica) sendAppend(remote *remoteReplica, m *raftpb.Message) {
+	s := r.session
+	if !r.selectConnection(remote, m) {
+		return
+	}
+	if s.isRecent(remote.lastLargeAppendTick) {
+		r.queueToLargeFrame(remote, m)
+		return
+	}
+	// The library follows each commit with an empty append, which would double the frames per entry.
+	// The next append or heartbeat carries the commit index instead. An empty append still passes once
+	// per heartbeat interval, because it detects that the last append was lost.
+	if len(m.Entries) == 0 && remote.lastAppendTick != 0 && s.tickCount-remote.lastAppendTick < heartbeatTicks {
+		return
+	}
+	remote.lastAppendTick = s.tickCount
 	r.queueToRemote(remote, m)
 }
 
 // selectConnection updates remote.lastLargeAppendTick, and reports whether to send the append m. An append must not
 // overtake those that are queued on the other connection: it would be rejected, and each rejection resends all of them.
 func (r *Replica) selectConnection(remote *remoteReplica, m *raftpb.Message) bool {
-	wasLarge, isLarge := r.session.isRecent(remote.lastLargeAppendTick), isLargeAppend(m)
+	wasLarge, isLarge := r.session.isRecent(remote.lastLargeAppendTick), sumEntryBytes(m) >= rpc.MinLargeMessageBytes
 	hasQueue := wasLarge != isLarge && !r.hasRecentEntries(m.GetTo())
 	if isLarge || hasQueue {
 		remote.lastLargeAppendTick = r.session.tickCount
@@ -326,11 +337,10 @@ func (r *Replica) getReport() replicaReport {
 	return replicaReport{reclaimIndex: r.reclaimIndex, appliedIndex: r.appliedIndex}
 }
 
-// isLargeAppend reports whether the entries of m belong in peer.largeFrame.
-func isLargeAppend(m *raftpb.Message) bool {
+func sumEntryBytes(m *raftpb.Message) int {
 	byteCount := 0
 	for _, entry := range m.Entries {
 		byteCount += len(entry.Data)
 	}
-	return byteCount >= rpc.MinLargeMessageBytes
+	return byteCount
 }

@@ -1,0 +1,111 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nerola/logvec/internal/platform/clock"
+)
+
+// No request waits for a snapshot, or for an append of committed entries. At the speed of the link they would fill its
+// queue for seconds, so a busy node paces them (journal/transport.md).
+
+const (
+	// They get minCatchUpRate bytes per second plus catchUpShare of what the node proposes. A lagging follower also gets
+	// its own group's rate, so that it always gains on the leader.
+	minCatchUpRate = 8 << 20
+	catchUpShare   = 0.5
+	// maxCatchUpBurstBytes takes 5 ms at 50 MB/s.
+	maxCatchUpBurstBytes = 256 << 10
+	catchUpPollInterval  = 5 * time.Millisecond
+)
+
+// catchUpPacer is a token bucket for all groups. It is guarded by the loopLock.
+type catchUpPacer struct {
+	session *session
+	// availableBytes is negative after a message that exceeded it.
+	availableBytes float64
+	refillTime     time.Time
+	// followers have pacedAppends, and take turns.
+	followers []laggingFollower
+}
+
+type laggingFollower struct {
+	leader *Replica
+	remote *remoteReplica
+}
+
+func (p *catchUpPacer) recordProposal(r *Replica, byteCount int) {
+	p.availableBytes += catchUpShare * float64(byteCount)
+	for _, follower := range p.followers {
+		if follower.leader == r {
+			p.availableBytes += float64(byteCount)
+		}
+	}
+}
+
+// tryReserveBytes reports whether r may send byteCount now. A group whose commits are late needs the follower, and does not wait.
+func (p *catchUpPacer) tryReserveBytes(r *Replica, byteCount int) bool {
+	if !p.session.batcher.isBusy() || !r.leadership.IsLeader || r.commitIndex < slices.Min(r.recentLastIndexes[:]) {
+		return true
+	}
+	now := time.Now()
+	p.availableBytes, p.refillTime = min(p.availableBytes+minCatchUpRate*now.Sub(p.refillTime).Seconds(), maxCatchUpBurstBytes), now
+	if p.availableBytes < 0 {
+		return false
+	}
+	p.availableBytes -= float64(byteCount)
+	return true
+}
+
+// waitForBytes is tryReserveBytes for a goroutine without the loopLock. It also returns when the session ends.
+func (p *catchUpPacer) waitForBytes(r *Replica, byteCount int) {
+	for isReserved := false; ; {
+		p.session.runLocked(func() { isReserved = p.tryReserveBytes(r, byteCount) })
+		if isReserved || !clock.SleepFor(p.session.ctx, catchUpPollInterval) {
+			return
+		}
+	}
+}
+
+// holdAppend reports whether it has taken m, because m has only committed entries or must follow such an append.
+// The library's limit on the bytes in flight bounds the held ones.
+func (p *catchUpPacer) holdAppend(r *Replica, remote *remoteReplica, m *raftpb.Message) bool {
+	held := remote.pacedAppends
+	switch {
+	case len(m.Entries) == 0:
+		return len(held) > 0
+	case len(held) == 0 && getLastAppendedIndex(m) > r.commitIndex:
+		return false
+	case len(held) == 0:
+		p.followers = append(p.followers, laggingFollower{r, remote})
+	case m.GetIndex() != getLastAppendedIndex(held[len(held)-1]):
+		held = nil // The library has started again from another index.
+	}
+	remote.pacedAppends = append(held, m)
+	return true
+}
+
+func getLastAppendedIndex(m *raftpb.Message) uint64 { return m.GetIndex() + uint64(len(m.Entries)) }
+
+// sendAppends runs in each iteration.
+func (p *catchUpPacer) sendAppends() {
+	for index := 0; index < len(p.followers); {
+		follower := p.followers[index]
+		r, remote := follower.leader, follower.remote
+		m, isLeading := remote.pacedAppends[0], r.isActive && r.leaderID == r.id
+		if isLeading && !p.tryReserveBytes(r, sumEntryBytes(m)) {
+			index++
+			continue
+		}
+		if isLeading {
+			r.sendAppend(remote, m)
+		}
+		p.followers = slices.Delete(p.followers, index, index+1)
+		if remote.pacedAppends = slices.Delete(remote.pacedAppends, 0, 1); len(remote.pacedAppends) > 0 {
+			p.followers = append(p.followers, follower)
+		}
+	}
+}

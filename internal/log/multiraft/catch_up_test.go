@@ -1,0 +1,70 @@
+package multiraft
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/wal/waltest"
+	"github.com/nerola/logvec/internal/platform/clock"
+)
+
+// startReads keeps the leader's node busy until the returned function is called.
+func startReads(leader *testApplication) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for clock.SleepFor(ctx, 5*time.Millisecond) {
+			leader.replica.session.runLocked(func() {
+				for range minBusyRequestCount {
+					leader.replica.ReadIndex(func(error) {})
+				}
+			})
+		}
+	})
+	return func() {
+		cancel()
+		reader.Wait()
+	}
+}
+
+func TestCatchUpIsPacedOnlyWhileRequestsDoNotNeedIt(t *testing.T) {
+	const missedBytes, pacedDuration = 2 * minCatchUpRate, 2 * time.Second
+	for name, test := range map[string]struct{ isIdle, needsSnapshot, isNeededForQuorum, isPaced bool }{
+		"appends":       {isPaced: true},
+		"snapshot":      {needsSnapshot: true, isPaced: true},
+		"idle leader":   {isIdle: true},
+		"only follower": {isNeededForQuorum: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 3, 3, 1)
+			c.adjustConfig = func(config *Config) { config.WALBytes = 4 * missedBytes }
+			c.startNodes(c.nodes...)
+			c.checkConvergence()
+			_, leader := c.waitForLeader(0)
+			lagging := c.nodes[2]
+			c.stopNode(lagging)
+			c.writeToAllGroups(64, missedBytes/64)
+			if test.needsSnapshot {
+				lagging.disk = waltest.NewDisk()
+			}
+			if !test.isIdle {
+				defer startReads(leader)()
+			}
+			time.Sleep(time.Second)
+			startTime := time.Now()
+			c.startNodes(lagging)
+			if test.isNeededForQuorum {
+				time.Sleep(300 * time.Millisecond)
+				c.stopNode(c.nodes[1])
+				c.writeToAllGroups(1, 64)
+			}
+			c.waitUntilRecovered(lagging)
+			if duration := time.Since(startTime); (duration > pacedDuration*3/4) != test.isPaced || duration > 2*pacedDuration {
+				t.Errorf("%s: catching up took %v of virtual time, expected is_paced=%t", name, duration, test.isPaced)
+			}
+		})
+	}
+}
