@@ -56,8 +56,11 @@ func (c *Client) GetTenantUsage(ctx context.Context, owner *tenant.Tenant) (shar
 	return usage, err
 }
 
-// GetStoredBytes is the measurement of tenant.Config.
+// GetStoredBytes is the measurement of tenant.Config. At the quota it also asks the shards to free deleted rows.
 func (c *Client) GetStoredBytes(ctx context.Context, owner *tenant.Tenant) (int64, error) {
 	usage, err := c.GetTenantUsage(ctx, owner)
+	if maxBytes := owner.Quota.MaxStoredBytes; err == nil && maxBytes > 0 && int64(usage.StoredBytes) >= maxBytes {
+		_ = c.data.RequestPurge(ctx, owner.Name) // The next measurement repeats it.
+	}
 	return int64(usage.StoredBytes), err
 }

@@ -62,11 +62,11 @@ type collectionState struct {
 	slot, previousSlot, nextSlot slot
 	databaseIndex, dimension     uint32
 	// trimmedFingerprint is that of the batch before the known ones. It is not stored, and 0 after a load.
-	trimmedFingerprint           uint32
-	space                        collection.Space
-	partitionBits                uint8
-	failureCount                 uint8
-	isDirty, isIndexingRequested bool
+	trimmedFingerprint                             uint32
+	space                                          collection.Space
+	partitionBits                                  uint8
+	failureCount                                   uint8
+	isDirty, isIndexingRequested, isPurgeRequested bool
 	// hasOversizedMetadata is derived from entries.
 	hasOversizedMetadata bool
 }

@@ -278,6 +278,7 @@ func (m *machine) installOutput(task *Task, outputs []collection.Segment, partit
 	m.replaceEntries(c, oldEntries, entries, now)
 	if task.IsFlush() {
 		m.advanceCompactedOffset(c, compactedOffset, now)
+		c.isPurgeRequested = false
 	} else if c.deltaSize.records < oldBacklog {
 		m.policy.chargeIndexing(c, oldBacklog-c.deltaSize.records, now)
 	}

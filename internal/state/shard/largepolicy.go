@@ -20,6 +20,11 @@ const (
 	// maxFinalSegments exceeds what the live rows of a full partition need, so only dead rows reach it.
 	maxFinalSegments = 48
 
+	// After Client.RequestPurge, a partition is merged at once if 1/requestedPurgeDivisor of it is dead by count. Otherwise
+	// it waits requestedPurgeIdleMultiple idle delays, an hour by default, so that single deletes cannot cause constant rewrites.
+	requestedPurgeDivisor      = 20
+	requestedPurgeIdleMultiple = 12
+
 	// A collection is loading while it gets loadRecordRate records or loadByteRate bytes per second, measured
 	// over as many as it gets in loadWindowSeconds at that rate.
 	loadRecordRate    = 5000
@@ -146,8 +151,11 @@ func (p mergePolicy) getFullMergeTime(c *collectionState, indexed []manifestEntr
 	}
 	oldestRows, changeTime := indexed[0].getShare(uint64(indexed[0].RowCount)), indexed[1].writeTime
 	purgeTime := p.getPurgeTime(changeTime)
+	if c.isPurgeRequested {
+		purgeTime = min(purgeTime, changeTime+requestedPurgeIdleMultiple*p.config.getIdleDelay())
+	}
 	switch {
-	case finalCount >= maxFinalSegments:
+	case finalCount >= maxFinalSegments, c.isPurgeRequested && requestedPurgeDivisor*deadRows >= oldestRows+newerRows:
 		return changeTime
 	case newerRows < oldestRows:
 		return purgeTime

@@ -49,6 +49,7 @@ const (
 	// Admit turns these two into commandAppend and commandAppendChunk, so they are never logged.
 	commandAppendConditional
 	commandAppendConditionalChunk
+	commandRequestPurge
 )
 
 const (
@@ -66,6 +67,7 @@ const (
 	readHolds
 	readDueClassesInScope
 	readTailStripe
+	readPurgeCandidates
 )
 
 // NewService returns the collections service of one log node.
@@ -134,6 +136,8 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 		return applyControl(command, m.prepareAppend)
 	case commandRequestIndexing:
 		return applyControl(command, m.requestIndexing)
+	case commandRequestPurge:
+		return applyControl(command, m.requestPurge)
 	case commandDeleteDatabase:
 		return applyControl(command, m.deleteDatabase)
 	case commandAcquireJob:
@@ -178,6 +182,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		return m.readLogRanges(query)
 	case readDescriptions:
 		return readControl(query, m.describeCollections)
+	case readPurgeCandidates:
+		return readControl(query, m.listPurgeCandidates)
 	case readUsage:
 		return readControl(query, m.getUsage)
 	case readCollectionPage:

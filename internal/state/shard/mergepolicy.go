@@ -74,7 +74,7 @@ func (c *collectionState) hasClaimedEntry(entries []manifestEntry) bool {
 
 // getIdleTime returns when to index deltas that wait for the end of a burst.
 func (c *collectionState) getIdleTime(delay statemachine.Time) statemachine.Time {
-	if c.isIndexingRequested {
+	if c.isIndexingRequested || c.isPurgeRequested {
 		return c.lastFlushTime
 	}
 	return c.lastFlushTime + delay

@@ -13,6 +13,9 @@ const (
 	// Each measurement is one read per data shard.
 	measurementInterval    = 2 * time.Second
 	measurementConcurrency = 4
+	// A tenant at its quota is also measured every repeatInterval, until repeatPeriod after its last write.
+	repeatInterval = 30 * time.Second
+	repeatPeriod   = 2 * time.Hour
 	// maxQueuedMeasurements bounds the queue. When it is full, a later write requests the measurement again.
 	maxQueuedMeasurements = 4096
 )
@@ -27,6 +30,7 @@ type usage struct {
 	isActive            atomic.Bool
 	storedBytes         atomic.Int64
 	nextMeasurementTime atomic.Int64
+	isRepeatScheduled   atomic.Bool
 }
 
 // AdmitWrite checks the storage quota of a tenant that this Client returned, against the latest
@@ -39,10 +43,7 @@ func (c *Client) AdmitWrite(tenant *Tenant) error {
 	now := int64(time.Since(tenant.usage.creationTime))
 	if due := tenant.usage.nextMeasurementTime.Load(); now >= due &&
 		tenant.usage.nextMeasurementTime.CompareAndSwap(due, now+int64(measurementInterval)) {
-		select {
-		case c.measurementQueue <- tenant:
-		default:
-		}
+		c.queueMeasurement(tenant)
 	}
 	if storedBytes := tenant.usage.storedBytes.Load(); storedBytes >= maxStoredBytes {
 		return errcode.Errorf(errcode.QuotaExceeded,
@@ -61,6 +62,26 @@ func (c *Client) runMeasurements(ctx context.Context) {
 			if storedBytes, err := c.config.GetStoredBytes(ctx, tenant); err == nil {
 				tenant.usage.storedBytes.Store(storedBytes)
 			}
+			c.repeatMeasurementAtQuota(tenant)
 		}
+	}
+}
+
+func (c *Client) queueMeasurement(tenant *Tenant) {
+	select {
+	case c.measurementQueue <- tenant:
+	default:
+	}
+}
+
+// repeatMeasurementAtQuota lets a tenant that deletes and then waits succeed with its next write.
+func (c *Client) repeatMeasurementAtQuota(tenant *Tenant) {
+	u := tenant.usage
+	idleTime := time.Since(u.creationTime) - time.Duration(u.nextMeasurementTime.Load())
+	if u.storedBytes.Load() >= tenant.Quota.MaxStoredBytes && idleTime < repeatPeriod && u.isRepeatScheduled.CompareAndSwap(false, true) {
+		time.AfterFunc(repeatInterval, func() {
+			u.isRepeatScheduled.Store(false)
+			c.queueMeasurement(tenant)
+		})
 	}
 }
