@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
@@ -36,8 +37,25 @@ type segmentPlan struct {
 	indexedBatches []record.IndexedBatch
 }
 
-// segmentCaches are the caches of a table.Compaction. Either may be nil.
-type segmentCaches struct{ lookups, inputs *table.SegmentCache }
+// segmentCaches are the caches of a table.Compaction. Each may be nil.
+type segmentCaches struct {
+	lookups, inputs *table.SegmentCache
+	trials          *index.TrialHistory
+}
+
+// getTrialHistory starts over when it has maxTrialHistories collections.
+func (c *Compactor) getTrialHistory(id collection.ID) *index.TrialHistory {
+	const maxTrialHistories = 4096
+	c.trialMutex.Lock()
+	defer c.trialMutex.Unlock()
+	if c.trials == nil || len(c.trials) == maxTrialHistories {
+		c.trials = map[collection.ID]*index.TrialHistory{}
+	}
+	if c.trials[id] == nil {
+		c.trials[id] = &index.TrialHistory{}
+	}
+	return c.trials[id]
+}
 
 // planSegments returns one segment per partition of each task that can run. A task has several partitions
 // if it is an indexed flush, or if the collection split after it was planned.
@@ -109,7 +127,7 @@ func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, c
 		entry, err = table.Compact(ctx, &table.Compaction{
 			Config:   table.Config{Space: input.Space, Dimension: input.Dimension, Hashes: p.hashes, Fetcher: fetcher},
 			Segments: segments, EarlierBatches: p.earlierBatches, Batches: input.Batches, IndexedBatches: p.indexedBatches,
-			BatchOffset: input.Manifest.CompactedOffset, StartOffset: startOffset, Cache: caches.lookups, InputCache: caches.inputs,
+			BatchOffset: input.Manifest.CompactedOffset, StartOffset: startOffset, Cache: caches.lookups, InputCache: caches.inputs, Trials: caches.trials,
 		}, output)
 	case shard.TaskConcatenate:
 		entry, err = concatenateDeltas(ctx, fetcher, replaced, p.hashes, output)
@@ -222,7 +240,7 @@ func (r *jobRun) writeBlobs(ctx context.Context, fetcher table.Fetcher) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// A segment also waits for its upload, so twice the cores keeps them busy.
 	group.SetLimit(2 * r.config.Concurrency)
-	caches := segmentCaches{lookups: &r.openSegments}
+	caches := segmentCaches{lookups: &r.openSegments, trials: r.getTrialHistory(r.job.Inputs[0].ID)}
 	if r.job.Class == shard.ClassLargeMerge && len(plans) > 1 && !r.exceedsCache {
 		// After a split the partitions share their inputs, which are fetched and verified once.
 		caches.inputs = new(table.SegmentCache)

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/blobcache"
@@ -118,6 +119,9 @@ type Compactor struct {
 	uncachedBuilds  *semaphore.Weighted
 	cancel          context.CancelFunc
 	goroutines      sync.WaitGroup
+
+	trialMutex sync.Mutex // guards trials
+	trials     map[collection.ID]*index.TrialHistory
 }
 
 // getSlotCount bounds the jobs of a class, and so the memory: a pack job holds up to 64 MiB, and a drain

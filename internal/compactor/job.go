@@ -34,6 +34,7 @@ type jobRun struct {
 	*Compactor
 	job      *shard.Job
 	output   shard.JobOutput
+	stepTime time.Time
 	isPaused atomic.Bool
 	// ownRange and earlierBatches are set for a large indexed flush.
 	ownRange       *heldRange
@@ -54,7 +55,7 @@ func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
 	ctx, cancel := context.WithTimeout(parent, timeout)
 	defer cancel()
 	ctx, abort := context.WithCancelCause(ctx)
-	run := &jobRun{Compactor: c, job: job}
+	run := &jobRun{Compactor: c, job: job, stepTime: startTime}
 	var renewal sync.WaitGroup
 	renewal.Go(func() { run.renewLease(ctx, abort) })
 	result, err := run.executeSteps(ctx)
@@ -77,6 +78,8 @@ func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
 }
 
 func (r *jobRun) reachStep(step Step) {
+	r.metrics.recordStep(r.job.Class, step, time.Since(r.stepTime))
+	r.stepTime = time.Now()
 	if r.config.OnStep != nil {
 		r.isPaused.Store(true)
 		r.config.OnStep(step, r.job)

@@ -11,10 +11,10 @@ import (
 )
 
 type metrics struct {
-	jobs, tasks, writtenBytes *prometheus.CounterVec
-	jobSeconds                *prometheus.HistogramVec
-	logReadBytes, orphans     prometheus.Counter
-	uncachedBuilds            prometheus.Counter
+	jobs, tasks, writtenBytes, phaseSeconds *prometheus.CounterVec
+	jobSeconds                              *prometheus.HistogramVec
+	logReadBytes, orphans                   prometheus.Counter
+	uncachedBuilds                          prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -29,6 +29,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		writtenBytes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "logvec_compactor_written_bytes_total", Help: "Bytes of committed blobs, by class.",
 		}, []string{"class"}),
+		phaseSeconds: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "logvec_compactor_phase_seconds_total", Help: "Time that jobs spent, by class and phase: read, build or commit. A build includes its upload.",
+		}, []string{"class", "phase"}),
 		jobSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "logvec_compactor_job_seconds", Help: "Duration of committed jobs, by class.", Buckets: prometheus.ExponentialBuckets(0.025, 2, 14),
 		}, []string{"class"}),
@@ -76,4 +79,11 @@ func (m *metrics) recordJob(job *shard.Job, output *shard.JobOutput, result shar
 	for index := range job.Inputs {
 		m.logReadBytes.Add(float64(len(job.Inputs[index].Batches)))
 	}
+}
+
+// phaseNames is indexed by the Step that ends a phase.
+var phaseNames = [...]string{StepAcquired: "read", StepRead: "read", StepUploaded: "build", StepBeforeCommit: "commit", StepCommitted: "commit"}
+
+func (m *metrics) recordStep(class shard.JobClass, step Step, duration time.Duration) {
+	m.phaseSeconds.WithLabelValues(class.String(), phaseNames[step]).Add(duration.Seconds())
 }

@@ -42,6 +42,10 @@ list_nodes | while read -r _ _ url; do fetch_url "$url"; done | awk '
     printf "\nmeans: "
     print_mean("WAL sync", "logvec_wal_sync_seconds")
     print_mean("drain", "logvec_compactor_job_seconds", "{class=\"drain\"}")
+    drain_count = value["logvec_compactor_job_seconds_count{class=\"drain\"}"]
+    for (i = 1; i <= split("read build commit", phases) && drain_count; i++) {
+      printf "%s %.0f ms; ", phases[i], 1000 * value["logvec_compactor_phase_seconds_total{class=\"drain\",phase=\"" phases[i] "\"}"] / drain_count
+    }
     print_mean("large merge", "logvec_compactor_job_seconds", "{class=\"large_merge\"}")
     flushed = value["logvec_compactor_written_bytes_total{class=\"drain\"}"]
     merged = value["logvec_compactor_written_bytes_total{class=\"large_merge\"}"]

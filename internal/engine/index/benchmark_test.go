@@ -158,7 +158,7 @@ func (d *dataset) buildReflectedPart(b *testing.B, seed uint64) Part {
 		return nil
 	}
 	output := bytes.NewBuffer(mapHugePages(b, d.rowCount*(d.dimension+64))[:0])
-	_, buildError := Build(b.Context(), BuildInput{collection.SpaceCosine, d.dimension, d.rowCount, fetch}, output)
+	_, buildError := Build(b.Context(), BuildInput{Space: collection.SpaceCosine, Dimension: d.dimension, RowCount: d.rowCount, Fetch: fetch}, output)
 	x, err := Open(output.Bytes())
 	if err != nil {
 		b.Error(buildError, err)

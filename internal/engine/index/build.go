@@ -42,6 +42,8 @@ type BuildInput struct {
 	// Fetch is called for two random samples, and then for all rows in ascending order: once for an
 	// index with one list, usually twice otherwise.
 	Fetch FetchFunc
+	// Trials may be nil.
+	Trials *TrialHistory
 }
 
 // builder holds the state of one Build.
@@ -151,7 +153,7 @@ func (b *builder) buildUnpartitioned(ctx context.Context) ([]byte, error) {
 
 // buildPartitioned returns an index with IVF lists, or nil if lists would not prune.
 func (b *builder) buildPartitioned(ctx context.Context) ([]byte, error) {
-	if b.RowCount < minPartitionedRowCount {
+	if b.RowCount < minPartitionedRowCount || b.Trials.shouldSkipTrial(b.RowCount) {
 		return nil, nil
 	}
 	lists, queries, err := b.trainCentroids(ctx)
@@ -219,7 +221,8 @@ func (b *builder) trainCentroids(ctx context.Context) (lists *listCentroids, que
 	if b.Space == collection.SpaceInnerProduct {
 		computeSpreads(lists, sample, sampleLists)
 	}
-	if estimateProbedShare(b.encoder.quantizer, lists, sample, sampleLists, queries) > maxSampleProbedShare {
+	probedShare := estimateProbedShare(b.encoder.quantizer, lists, sample, sampleLists, queries)
+	if b.Trials.recordTrial(b.RowCount, probedShare); probedShare > maxSampleProbedShare {
 		return nil, nil, nil
 	}
 	return lists, queries, nil

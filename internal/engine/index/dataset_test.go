@@ -175,7 +175,7 @@ func (d *dataset) fetchVectors(_ context.Context, rows []uint32, destination []f
 func (d *dataset) serializeIndex(t testing.TB, space collection.Space) []byte {
 	t.Helper()
 	var output bytes.Buffer
-	sizeBytes, err := Build(t.Context(), BuildInput{space, d.dimension, d.rowCount, d.fetchVectors}, &output)
+	sizeBytes, err := Build(t.Context(), BuildInput{Space: space, Dimension: d.dimension, RowCount: d.rowCount, Fetch: d.fetchVectors}, &output)
 	if err != nil || sizeBytes != int64(output.Len()) {
 		t.Fatalf("Build: size_bytes=%d written=%d error=%v", sizeBytes, output.Len(), err)
 	}

@@ -32,6 +32,8 @@ type Contents struct {
 	Tombstones [][]byte
 	// IsPartition is set for the rows of a partitioned collection.
 	IsPartition bool
+	// Trials may be nil.
+	Trials *index.TrialHistory
 }
 
 type indexedWriter struct {
@@ -143,7 +145,7 @@ func (w *indexedWriter) writeVectorIndex(ctx context.Context) error {
 	w.output.alignBody(maxSectionPadBytes)
 	position, reader := w.output.bodySize, w.contents.Rows
 	_, err := index.Build(ctx, index.BuildInput{
-		Space: w.directory.space, Dimension: w.directory.dimension, RowCount: w.directory.rowCount,
+		Space: w.directory.space, Dimension: w.directory.dimension, RowCount: w.directory.rowCount, Trials: w.contents.Trials,
 		Fetch: func(_ context.Context, rows []uint32, destination []float32) error {
 			output := wire.CastToBytes(destination)
 			for _, row := range rows {

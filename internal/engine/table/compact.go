@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -35,6 +36,8 @@ type Compaction struct {
 	// Cache holds the segments that only resolve operations. InputCache holds inputs that were preloaded with all
 	// columns, for the partitions that share them after a split. Either may be nil.
 	Cache, InputCache *SegmentCache
+	// Trials is the collection's history of index builds, or nil.
+	Trials *index.TrialHistory
 }
 
 // Compact streams an indexed segment to output. The caller sets Object and Position of the returned
@@ -94,9 +97,9 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (_ c
 	}
 	entry, err := segment.WriteIndexed(ctx, output, &segment.Contents{
 		Space: config.Space, Dimension: v.dimension, Offsets: collection.OffsetRange{Start: startOffset, End: v.offset},
-		IsPartition: config.Hashes.Bits > 0,
-		Rows:        rows,
-		Tombstones:  v.collectTombstones(firstInput, startOffset, config.Hashes),
+		IsPartition: config.Hashes.Bits > 0, Trials: compaction.Trials,
+		Rows:       rows,
+		Tombstones: v.collectTombstones(firstInput, startOffset, config.Hashes),
 	})
 	err = cmp.Or(context.Cause(ctx), err)
 	for _, input := range load.parts[firstInput:] {
