@@ -132,7 +132,7 @@ func Start(config Config) (*Node, error) {
 	node.host, err = multiraft.Open(multiraft.Config{
 		Node:      multiraft.Node{Name: config.Name, Address: config.Address},
 		Directory: config.Directory, FS: config.FS, Network: config.Network, Server: node.server, Store: config.ObjectStore,
-		InitialGroups: listDesiredNodes(node.initialMap), LoadInitialKeys: node.loadInitialKeys,
+		InitialGroups: listDesiredNodes(node.initialMap), LoadInitialKeys: node.loadInitialKeys, ListRelays: node.listReplicationRelays,
 		NewApplication: func(handle *multiraft.Replica) multiraft.Application { return newReplica(node, handle) },
 		WALBytes:       config.WALBytes, CacheBytes: config.CacheBytes,
 		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,

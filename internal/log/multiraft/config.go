@@ -48,6 +48,8 @@ type Config struct {
 	// for every received snapshot, while the group's previous Application still runs. The result may be
 	// discarded without Start or Stop.
 	NewApplication func(replica *Replica) Application
+	// ListRelays is multipath.Config.ListRelays for large appends. The default lists none.
+	ListRelays func(target string) []string
 	// WALBytes is the disk budget of the WAL. The default is 2 GiB.
 	WALBytes int64
 	// CacheBytes bounds the recent entries kept in memory. The default is 128 MiB.
@@ -85,6 +87,9 @@ func (c *Config) applyDefaults() error {
 	c.RetentionPeriod = cmp.Or(c.RetentionPeriod, DefaultRetentionPeriod)
 	c.PurgeInterval = cmp.Or(c.PurgeInterval, 6*time.Hour)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.ListRelays == nil {
+		c.ListRelays = func(string) []string { return nil }
+	}
 	if c.OnFatal == nil {
 		c.OnFatal = func(err error) { panic(err) }
 	}

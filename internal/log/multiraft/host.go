@@ -30,6 +30,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/multipath"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -66,10 +67,12 @@ type Host struct {
 	metrics                             *metrics
 	directoryLock                       io.Closer
 	client, largeClient, snapshotClient *rpc.Client
-	session                             atomic.Pointer[session]
-	replicas                            atomic.Pointer[[]*Replica] // the started ones, ordered by group
-	waitingReplicas                     atomic.Pointer[[]WaitingReplica]
-	isDraining                          atomic.Bool
+	// largeFrames sends through largeClient.
+	largeFrames     *multipath.Endpoint
+	session         atomic.Pointer[session]
+	replicas        atomic.Pointer[[]*Replica] // the started ones, ordered by group
+	waitingReplicas atomic.Pointer[[]WaitingReplica]
+	isDraining      atomic.Bool
 
 	closeOnce       sync.Once
 	closing, closed chan struct{}
@@ -100,6 +103,10 @@ func Open(config Config) (*Host, error) {
 		closing:        make(chan struct{}), closed: make(chan struct{}),
 		desiredNodes: map[statemachine.ShardID][]Node{},
 	}
+	h.largeFrames = multipath.NewEndpoint(multipath.Config{
+		Client: h.largeClient, Server: config.Server, Method: methodFrame, ListRelays: config.ListRelays,
+		Deliver: func(frame []byte) { h.session.Load().queueFrame(frame) }, CountRelayed: h.metrics.relayedBytes.Add,
+	})
 	h.replicas.Store(new([]*Replica))
 	h.waitingReplicas.Store(new([]WaitingReplica))
 	s, err := openSession(h, 0)
@@ -198,6 +205,7 @@ func (h *Host) Close() error {
 
 func (h *Host) releaseResources() error {
 	h.client.Close()
+	h.largeFrames.Close()
 	h.largeClient.Close()
 	h.snapshotClient.Close()
 	return h.directoryLock.Close()

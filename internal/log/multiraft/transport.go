@@ -88,7 +88,7 @@ func (s *session) sendFrames() {
 		if !hasOnlyLargeFrame && s.host.client.Send(p.getTarget(), methodFrame, p.frame.finishFrame(s.headerBuffer)...) != nil {
 			s.host.metrics.droppedFrames.Inc() // Raft repeats what matters
 		}
-		if !p.largeFrame.isEmpty() && s.host.largeClient.Send(p.getTarget(), methodFrame, p.largeFrame.finishFrame(s.headerBuffer)...) != nil {
+		if !p.largeFrame.isEmpty() && s.host.largeFrames.Send(p.getTarget(), p.largeFrame.finishFrame(s.headerBuffer)...) != nil {
 			s.host.metrics.droppedFrames.Inc()
 		}
 		p.frame.reset()
@@ -107,6 +107,14 @@ func (s *session) receiveFrame(frame []byte) {
 		s.host.metrics.droppedFrames.Inc()
 	}
 	s.runIterationOrSignal()
+}
+
+// queueFrame is receiveFrame that leaves the iteration to the loop's goroutine.
+func (s *session) queueFrame(frame []byte) {
+	if !s.isRunning.Load() || !s.inbox.addFrame(frame) {
+		s.host.metrics.droppedFrames.Inc()
+	}
+	s.loopSignal.send()
 }
 
 func (s *session) processFrame(frame []byte) {

@@ -2,6 +2,7 @@
 package rpctest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -24,6 +25,8 @@ type Network struct {
 	getDelay     func(from, to string) time.Duration
 	// bandwidths holds the bytes per second that each limited host sends, shared equally by its busy streams.
 	bandwidths map[string]int
+	// linkBandwidth is the same for what any other host sends to one host, or 0.
+	linkBandwidth int
 }
 
 type link struct{ from, to string }
@@ -123,15 +126,22 @@ func (n *Network) SetBandwidth(address string, bytesPerSecond int) {
 	n.changeFaults(func() { n.bandwidths[parseHost(address)] = bytesPerSecond })
 }
 
+// SetLinkBandwidth limits each direction between two hosts, unless SetBandwidth limits the sender. Zero removes the limit.
+func (n *Network) SetLinkBandwidth(bytesPerSecond int) {
+	n.changeFaults(func() { n.linkBandwidth = bytesPerSecond })
+}
+
 // reserveBandwidthLocked returns the time at which length more bytes of sending have left its host.
 func (n *Network) reserveBandwidthLocked(sending *stream, length int) time.Time {
-	now, bandwidth := time.Now(), n.bandwidths[sending.link.from]
+	now, hostBandwidth := time.Now(), n.bandwidths[sending.link.from]
+	bandwidth := cmp.Or(hostBandwidth, n.linkBandwidth)
 	if bandwidth == 0 {
 		return now
 	}
 	busyCount := 1
 	for other := range n.streams {
-		if other != sending && other.link.from == sending.link.from && other.idleTime.After(now) {
+		isCompeting := other.link.from == sending.link.from && (hostBandwidth > 0 || other.link.to == sending.link.to)
+		if other != sending && isCompeting && other.idleTime.After(now) {
 			busyCount++
 		}
 	}
