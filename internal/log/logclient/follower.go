@@ -75,9 +75,10 @@ func (c *Client) invalidateSilentLeader(shard statemachine.ShardID, failed *lead
 	c.invalidateLeader(shard, failed)
 }
 
-// selectFollower returns "" if leader is nil, or if every follower is avoided.
+// selectFollower prefers a replica in this process, which needs no link. It returns "" if that replica is the leader, if
+// leader is nil, or if every follower is avoided.
 func (c *Client) selectFollower(routing *shardRouting, leader *leaderRoute, selector int) string {
-	if leader == nil {
+	if leader == nil || c.transport.IsLocal(leader.address) {
 		return ""
 	}
 	now := time.Now()
@@ -89,6 +90,9 @@ func (c *Client) selectFollower(routing *shardRouting, leader *leaderRoute, sele
 	})
 	if len(followers) == 0 {
 		return ""
+	}
+	if index := slices.IndexFunc(followers, c.transport.IsLocal); index >= 0 {
+		return followers[index]
 	}
 	return followers[selector%len(followers)]
 }

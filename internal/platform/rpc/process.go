@@ -43,18 +43,24 @@ type localResult struct {
 	task func()
 }
 
+// IsLocal reports whether address is that of a server in this process.
+func (c *Client) IsLocal(address string) bool { return c.findLocalServer(address) != nil }
+
+func (c *Client) findLocalServer(address string) (server *Server) {
+	if network, isShared := c.network.(*processNetwork); isShared {
+		registered, _ := network.servers.Load(address)
+		server, _ = registered.(*Server)
+	}
+	return server
+}
+
 // acquireLocalHandler returns nil unless a server of this process handles method at address. That server's Close waits
 // for the following callLocalHandler.
 func (c *Client) acquireLocalHandler(address string, method Method) (*Server, func(*ServerCall)) {
-	network, isShared := c.network.(*processNetwork)
-	if !isShared {
+	server := c.findLocalServer(address)
+	if server == nil {
 		return nil, nil
 	}
-	registered, isLocal := network.servers.Load(address)
-	if !isLocal {
-		return nil, nil
-	}
-	server := registered.(*Server)
 	server.mutex.RLock()
 	defer server.mutex.RUnlock()
 	handler := server.handlers[method]

@@ -1,0 +1,38 @@
+package lognode_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/logclient"
+	"github.com/nerola/logvec/internal/log/lognode"
+	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/rpc"
+)
+
+func TestFollowerReadBesideAReplicaUsesNoLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var networks []rpc.Network
+		cluster := startCluster(t, lognodetest.Options{Configure: func(config *lognode.Config) {
+			config.Network = rpc.NewProcessNetwork(config.Network)
+			networks = append(networks, config.Network)
+		}})
+		cluster.Network.SetDelay(func(string, string) time.Duration { return time.Millisecond })
+		for index, network := range networks {
+			client, err := logclient.Connect(t.Context(), logclient.Config{Seeds: cluster.GetSeeds(), Network: network})
+			checkCode(t, err, errcode.OK)
+			t.Cleanup(client.Close)
+			_, err = proposeValue(client, "value")
+			checkCode(t, err, errcode.OK)
+			startTime, isLeader := time.Now(), index == cluster.FindLeader(dataShard)
+			for selector := range 2 {
+				_, err := client.ReadFollower(t.Context(), getAddress(dataShard, kindList), nil, selector)
+				if (err != nil) != isLeader || time.Since(startTime) > 0 {
+					t.Fatalf("node=%d is_leader=%t: error=%v after %v", index, isLeader, err, time.Since(startTime))
+				}
+			}
+		}
+	})
+}
