@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
 )
@@ -30,14 +31,19 @@ func (c *cluster) startInterference() {
 
 func (c *cluster) saturateDisk() error {
 	const writeBytes, fileBytes = 8 << 20, 256 << 20
+	// All replicas share the disk, so a stall of that length delays every write.
+	const reportedSyncDuration = 500 * time.Millisecond
 	file, err := os.CreateTemp(c.directory, "busy")
 	if err != nil {
 		return err
 	}
 	data, writtenBytes := make([]byte, writeBytes), int64(0)
 	for ; err == nil && c.t.Context().Err() == nil; writtenBytes += writeBytes {
+		startTime := time.Now()
 		_, err = file.WriteAt(data, writtenBytes%fileBytes)
-		err = errors.Join(err, file.Sync())
+		if err = errors.Join(err, file.Sync()); time.Since(startTime) > reportedSyncDuration {
+			c.logEvent("busy disk: a sync took %s", time.Since(startTime))
+		}
 	}
 	c.logEvent("busy disk: synced_bytes=%d", writtenBytes)
 	return errors.Join(err, file.Close())

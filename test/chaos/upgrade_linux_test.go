@@ -34,19 +34,29 @@ func (l *load) finishUpgrade() {
 	l.finishAndCheck()
 }
 
-// TestRollingUpgradeFailsNoRequest follows the procedure in docs/operations.md.
+// upgradeNode restarts target with the binary under test, and requires that no request to another query node fails.
+func (l *load) upgradeNode(target *node, probePaths []string) {
+	stopProbes := l.startProbes(probePaths, target)
+	target.stopProcess(syscall.SIGTERM)
+	target.arguments[0] = logvecPath
+	target.startProcess()
+	l.waitUntil(target.name+" is ready", target.checkReadiness)
+	l.waitForSuccesses(2000)
+	result := stopProbes()
+	l.logEvent("upgrade of %s: successes=%d longest_gap=%s", target, result.successCount, result.longestGap)
+	requireNoError(l.t, result.getError())
+}
+
+// TestRollingUpgradeFailsNoRequest follows docs/upgrade.md.
 func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	clients, paths := startPreviousRelease(t)
 	for _, target := range slices.Concat(clients.logNodes, clients.queryNodes, clients.compactors) {
-		stopProbes := clients.startProbes(paths, target)
-		target.stopProcess(syscall.SIGTERM)
-		target.arguments[0] = logvecPath
-		target.startProcess()
-		clients.waitUntil(target.name+" is ready", target.checkReadiness)
-		clients.waitForSuccesses(2000)
-		result := stopProbes()
-		clients.logEvent("upgrade of %s: successes=%d longest_gap=%s", target, result.successCount, result.longestGap)
-		requireNoError(t, result.getError())
+		clients.upgradeNode(target, paths)
+	}
+	for _, target := range clients.logNodes {
+		clients.convertToServer(target, slices.Index(clients.nodes, target))
+		requireNoError(t, clients.network.startProxy(target, serverQueryPort))
+		clients.upgradeNode(target, paths)
 	}
 	clients.finishUpgrade()
 }
