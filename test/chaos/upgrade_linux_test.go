@@ -45,6 +45,9 @@ func (l *load) upgradeNode(target *node, probePaths []string) {
 	result := stopProbes()
 	l.logEvent("upgrade of %s: successes=%d longest_gap=%s", target, result.successCount, result.longestGap)
 	requireNoError(l.t, result.getError())
+	if outcomes, _ := l.recorder.TakeProgress(); outcomes["429"] > 0 {
+		l.t.Fatalf("outcomes=%v, expected no refusal at a backlog limit", outcomes)
+	}
 }
 
 // TestRollingUpgradeFailsNoRequest follows docs/upgrade.md.
