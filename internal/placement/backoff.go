@@ -8,34 +8,37 @@ import (
 )
 
 const (
-	// A node is slow while its delay exceeds slowFactor times the median of its cell's fully loaded nodes, plus SlowMargin.
-	slowFactor = 2
-	// SlowMargin is the highest delay at which no node is slow.
+	// SlowMargin is the highest delay at which nothing is slow. A node is slow while its delay exceeds slowFactor times the
+	// median of its cell's fully loaded nodes, plus this margin. A cell is compared with the other cells in the same way.
 	SlowMargin = 20 * time.Millisecond
+	slowFactor = 2
 	// A node whose delay exceeds that limit severeFactor times loses all of its load at once.
 	severeFactor = 3
 	// slowConfirmationPeriod keeps a single stall from moving any load.
 	slowConfirmationPeriod = 2 * time.Second
-	// sheddingPeriod lets the delay show the effect of halving a node's load, before the node loses the rest.
+	// sheddingPeriod lets the delay show the effect of lowering a node's load, before the node loses more.
 	sheddingPeriod = 3 * time.Second
-	// recoveryPeriod is how long a node must not have been slow before it gets load back.
+	// The periods of a cell are longer, because its nodes first try to relieve each other, and its shards take time to move.
+	cellConfirmationPeriod = 10 * time.Second
+	cellSheddingPeriod     = 45 * time.Second
+	// recoveryPeriod is how long a node or cell must not have been slow before each step by which it gets load back.
 	recoveryPeriod = 10 * time.Second
-	// halfLoadPeriod is how long a recovering node has half of its share.
-	halfLoadPeriod = 30 * time.Second
 	// A narrow link or disk looks healthy without load, so load returns only after a hold-down period. That period
-	// grows each time that the node is slow again.
-	minHoldDown    = time.Minute
-	maxHoldDown    = 64 * time.Minute
-	holdDownFactor = 4
+	// grows with each relapse.
+	minHoldDown     = time.Minute
+	minCellHoldDown = 16 * time.Minute
+	maxHoldDown     = 64 * time.Minute
+	holdDownFactor  = 4
 	// A node that becomes slow within inheritedLoadPeriod after another one shed load has inherited the cause.
 	inheritedLoadPeriod = 30 * time.Second
 
-	maxBackoffLevel = 2
+	maxBackoffLevel     = 4
+	maxCellBackoffLevel = 2
 )
 
-// Backoff is the stored record of a log node that is or was slow.
+// Backoff is the stored record of a log node or a cell that is or was slow.
 type Backoff struct {
-	// Level is 0 for a full share of its cell's load, 1 for half of that, and 2 for none.
+	// Level is the number of quarters of its load that it has given up.
 	Level      int
 	ChangeTime statemachine.Time
 	HoldDown   time.Duration
@@ -43,37 +46,61 @@ type Backoff struct {
 	IsRecovering bool
 }
 
-// GetLoadShare returns the node's share of leader load, relative to that of a healthy node.
+// GetLoadShare returns the share of load, relative to that of a healthy node or cell.
 func (b Backoff) GetLoadShare() float64 { return 1 - float64(b.Level)/maxBackoffLevel }
 
-// delayHistory says since when a node has been slow, or not slow.
+func (b Backoff) getAge(now statemachine.Time) time.Duration {
+	return time.Duration(now - b.ChangeTime)
+}
+
+// isOnTrial reports whether load has returned so recently that a relapse would be due to that.
+func (b Backoff) isOnTrial(now statemachine.Time) bool {
+	return b.IsRecovering && b.getAge(now) < minHoldDown
+}
+
+func (b Backoff) raiseLevel(stepCount int, now statemachine.Time) Backoff {
+	if b.IsRecovering {
+		b.HoldDown *= holdDownFactor
+	}
+	return Backoff{Level: min(b.Level+stepCount, maxBackoffLevel), ChangeTime: now, HoldDown: min(max(b.HoldDown, minHoldDown), maxHoldDown)}
+}
+
+// advanceRecovery returns the successor of b for a node or cell that has not been slow for healthyDuration.
+func (b Backoff) advanceRecovery(healthyDuration time.Duration, now statemachine.Time) Backoff {
+	switch age := b.getAge(now); {
+	case b.Level > 0 && healthyDuration >= recoveryPeriod && (age >= b.HoldDown || b.IsRecovering && age >= recoveryPeriod):
+		b.Level, b.ChangeTime, b.IsRecovering = b.Level-1, now, true
+	case b.Level == 0 && age >= maxHoldDown:
+		return Backoff{}
+	}
+	return b
+}
+
+// delayHistory says since when a node or cell has been slow, or not slow.
 type delayHistory struct {
-	isSlow    bool
-	startTime statemachine.Time
-	// episodeStartTime is when the node last became slow after it had not been for recoveryPeriod.
+	isKnown, isSlow bool
+	startTime       statemachine.Time
+	// episodeStartTime is when it last became slow after it had not been for recoveryPeriod.
 	episodeStartTime statemachine.Time
 }
 
-// updateBackoffs returns the histories that succeed previous.
-func (d *draft) updateBackoffs(previous map[string]delayHistory) map[string]delayHistory {
-	histories := make(map[string]delayHistory, len(d.nodes))
-	for _, cell := range d.cells {
-		for _, node := range cell.nodes {
-			history, exists := previous[node.Name]
-			if isSlow := cell.exceedsDelayLimit(node, 1); !exists || isSlow != history.isSlow {
-				if !history.isSlow && d.getAge(history.startTime) >= recoveryPeriod {
-					history.episodeStartTime = d.now
-				}
-				history.isSlow, history.startTime = isSlow, d.now
-			}
-			histories[node.Name] = history
+func (h delayHistory) addObservation(isSlow bool, now statemachine.Time) delayHistory {
+	if !h.isKnown || isSlow != h.isSlow {
+		if !h.isSlow && time.Duration(now-h.startTime) >= recoveryPeriod {
+			h.episodeStartTime = now
 		}
-		for _, node := range cell.nodes {
-			d.updateBackoff(cell, node, histories)
-		}
+		h.isKnown, h.isSlow, h.startTime = true, isSlow, now
 	}
-	return histories
+	return h
 }
+
+// computeDelayLimit returns the delay above which a node or cell is slower than others. It sorts delays, which must not be empty.
+func computeDelayLimit(delays []time.Duration) time.Duration {
+	slices.Sort(delays)
+	return slowFactor*delays[(len(delays)-1)/2] + SlowMargin
+}
+
+func (n *draftNode) isFullyLoaded() bool { return n.IsLive && n.backoff.Level == 0 }
 
 func (c *draftCell) exceedsDelayLimit(node *draftNode, factor time.Duration) bool {
 	if !node.IsLive || node.Delay <= SlowMargin {
@@ -81,50 +108,87 @@ func (c *draftCell) exceedsDelayLimit(node *draftNode, factor time.Duration) boo
 	}
 	var delays []time.Duration
 	for _, other := range c.nodes {
-		if other != node && other.IsLive && other.backoff.Level == 0 {
+		if other != node && other.isFullyLoaded() {
 			delays = append(delays, other.Delay)
 		}
 	}
-	slices.Sort(delays)
-	return len(delays) > 0 && node.Delay > factor*(slowFactor*delays[(len(delays)-1)/2]+SlowMargin)
+	return len(delays) > 0 && node.Delay > factor*computeDelayLimit(delays)
 }
 
-func (d *draft) updateBackoff(cell *draftCell, node *draftNode, histories map[string]delayHistory) {
-	history, backoff := histories[node.Name], &node.backoff
-	duration, backoffAge := d.getAge(history.startTime), d.getAge(backoff.ChangeTime)
-	switch {
-	case history.isSlow:
-		isDue := duration >= slowConfirmationPeriod && backoff.Level < maxBackoffLevel && (backoff.Level == 0 || backoffAge >= sheddingPeriod)
-		if isDue && (backoff.Level > 0 || d.reserveSpareCapacity(cell, history.episodeStartTime, histories)) {
-			if backoff.IsRecovering {
-				backoff.HoldDown *= holdDownFactor
-			}
-			*backoff = Backoff{Level: backoff.Level + 1, ChangeTime: d.now, HoldDown: min(max(backoff.HoldDown, minHoldDown), maxHoldDown)}
-			if cell.exceedsDelayLimit(node, severeFactor) {
-				backoff.Level = maxBackoffLevel
-			}
+// getDelay returns the highest delay of the nodes that still have load.
+func (c *draftCell) getDelay() (delay time.Duration) {
+	for _, node := range c.nodes {
+		if node.IsLive && node.backoff.Level < maxBackoffLevel {
+			delay = max(delay, node.Delay)
 		}
-	case backoff.Level > 0 && duration >= recoveryPeriod && (backoffAge >= backoff.HoldDown || backoff.IsRecovering && backoffAge >= halfLoadPeriod):
-		backoff.Level, backoff.ChangeTime, backoff.IsRecovering = backoff.Level-1, d.now, true
-	case backoff.Level == 0 && backoffAge >= maxHoldDown:
-		*backoff = Backoff{}
+	}
+	return delay
+}
+
+func (d *draft) updateBackoffs() {
+	var cellDelays []time.Duration
+	for _, cell := range d.cells {
+		for _, node := range cell.nodes {
+			d.next.nodeDelays[node.Name] = d.previous.nodeDelays[node.Name].addObservation(cell.exceedsDelayLimit(node, 1), d.now)
+		}
+		for _, node := range cell.nodes {
+			d.updateNodeBackoff(cell, node)
+		}
+		cellDelays = append(cellDelays, cell.getDelay())
+	}
+	limit := computeDelayLimit(cellDelays)
+	for _, cell := range d.cells {
+		cell.isSlow = cell.getDelay() > limit
+		d.updateCellBackoff(cell)
+	}
+}
+
+func (d *draft) updateNodeBackoff(cell *draftCell, node *draftNode) {
+	history, backoff := d.next.nodeDelays[node.Name], node.backoff
+	switch duration := d.getAge(history.startTime); {
+	case !history.isSlow:
+		node.backoff = backoff.advanceRecovery(duration, d.now)
+	case duration < slowConfirmationPeriod || backoff.Level == maxBackoffLevel:
+	case backoff.Level > 0 && backoff.getAge(d.now) < sheddingPeriod:
+	case backoff.Level == 0 && !d.reserveSpareCapacity(cell, history.episodeStartTime):
+	case backoff.isOnTrial(d.now):
+		node.backoff = backoff.raiseLevel(1, d.now)
+	case cell.exceedsDelayLimit(node, severeFactor):
+		node.backoff = backoff.raiseLevel(maxBackoffLevel, d.now)
+	default:
+		node.backoff = backoff.raiseLevel(2-backoff.Level%2, d.now) // to half of its load, or to none
 	}
 }
 
 // reserveSpareCapacity reports whether a node that has been slow since slowStartTime may shed load. A majority of the
 // cell keeps its full share, if necessary by ending the hold-down of a node that has recovered.
-func (d *draft) reserveSpareCapacity(cell *draftCell, slowStartTime statemachine.Time, histories map[string]delayHistory) bool {
-	healthyCount := countMatches(cell.nodes, func(node *draftNode) bool { return node.IsLive && node.backoff.Level == 0 })
-	if 2*(healthyCount-1) > len(cell.nodes) {
+func (d *draft) reserveSpareCapacity(cell *draftCell, slowStartTime statemachine.Time) bool {
+	if 2*(countMatches(cell.nodes, (*draftNode).isFullyLoaded)-1) > len(cell.nodes) {
 		return true
 	}
 	for _, node := range cell.nodes {
-		history, backoff := histories[node.Name], &node.backoff
+		history, backoff := d.next.nodeDelays[node.Name], &node.backoff
 		if node.IsLive && backoff.Level > 0 && !history.isSlow && d.getAge(history.startTime) >= recoveryPeriod &&
-			time.Duration(slowStartTime-backoff.ChangeTime) >= inheritedLoadPeriod {
+			backoff.getAge(slowStartTime) >= inheritedLoadPeriod {
 			backoff.Level, backoff.ChangeTime, backoff.IsRecovering = 0, d.now, true
 			return true
 		}
 	}
 	return false
+}
+
+// updateCellBackoff lowers the capacity of a cell whose nodes cannot relieve each other. Half of the cells keep theirs.
+func (d *draft) updateCellBackoff(cell *draftCell) {
+	history := d.previous.cellDelays[cell.id].addObservation(cell.isSlow, d.now)
+	d.next.cellDelays[cell.id] = history
+	isReduced := func(other *draftCell) bool { return other == cell || other.backoff.Level > 0 }
+	switch duration := d.getAge(history.startTime); {
+	case !history.isSlow:
+		cell.backoff = cell.backoff.advanceRecovery(duration, d.now)
+	case duration < cellConfirmationPeriod || cell.backoff.Level == maxCellBackoffLevel:
+	case cell.backoff.Level > 0 && cell.backoff.getAge(d.now) < cellSheddingPeriod:
+	case 2*countMatches(d.cells, isReduced) <= len(d.cells):
+		cell.backoff = cell.backoff.raiseLevel(1, d.now)
+		cell.backoff.HoldDown = max(cell.backoff.HoldDown, minCellHoldDown)
+	}
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-
-	"github.com/nerola/logvec/internal/log/statemachine"
 )
 
 // cellFormation groups the active nodes into cells. It changes the cell of as few nodes as it can, because such a
@@ -44,15 +42,23 @@ func (d *draft) formCells(cellSize int) {
 		cellCount--
 	}
 	for _, node := range d.nodes {
-		node.cellID = NoCell
+		if !node.IsActive {
+			d.setCell(node, NoCell)
+		}
 	}
 	d.cells = slices.SortedFunc(slices.Values(f.cells), func(left, right *draftCell) int { return cmp.Compare(left.id, right.id) })
 	for _, cell := range d.cells {
 		cell.maxZoneReplicaCount = f.maxZoneReplicaCount
 		slices.SortFunc(cell.nodes, compareDraftNodes)
 		for _, node := range cell.nodes {
-			node.cellID = cell.id
+			d.setCell(node, cell.id)
 		}
+	}
+}
+
+func (d *draft) setCell(node *draftNode, id CellID) {
+	if node.cellID != id {
+		node.cellID, d.followsLoad = id, false
 	}
 }
 
@@ -152,64 +158,4 @@ func (f *cellFormation) takeNode(cell *draftCell, minSourceSize int, isEligible 
 		bestSource.nodes, cell.nodes = removeValue(bestSource.nodes, best), append(cell.nodes, best)
 	}
 	return best != nil
-}
-
-// assignShardsToCells gives each cell a share of the data shards that is proportional to its nodes. It reassigns
-// the shards that have the fewest replicas to move.
-func (d *draft) assignShardsToCells() {
-	cellsByID := make(map[CellID]*draftCell, len(d.cells))
-	for _, cell := range d.cells {
-		cellsByID[cell.id] = cell
-	}
-	// compareShares compares the shards per node of two cells after the given numbers of shards are added.
-	compareShares := func(left *draftCell, leftAddedCount int, right *draftCell, rightAddedCount int) int {
-		return (len(left.shards)+leftAddedCount)*len(right.nodes) - (len(right.shards)+rightAddedCount)*len(left.nodes)
-	}
-	receivers := slices.DeleteFunc(slices.Clone(d.cells), func(cell *draftCell) bool {
-		return countMatches(cell.nodes, (*draftNode).isAvailable) < len(cell.nodes)
-	})
-	if len(receivers) == 0 {
-		receivers = d.cells
-	}
-	findEmptiestCell := func() *draftCell {
-		return slices.MinFunc(receivers, func(left, right *draftCell) int { return compareShares(left, 1, right, 1) })
-	}
-	selectCell := func(shard *draftShard) *draftCell {
-		if cell := cellsByID[shard.cellID]; cell != nil {
-			return cell
-		}
-		best := findEmptiestCell()
-		for _, node := range shard.target {
-			if node.cellID != NoCell && shard.countReplicasIn(node.cellID) > shard.countReplicasIn(best.id) {
-				best = cellsByID[node.cellID]
-			}
-		}
-		return best
-	}
-	for _, shard := range d.shards[1:] {
-		selectCell(shard).addShard(shard)
-	}
-	for {
-		source := slices.MaxFunc(d.cells, func(left, right *draftCell) int { return compareShares(left, 0, right, 0) })
-		destination := findEmptiestCell()
-		if compareShares(source, 0, destination, 1) <= 0 {
-			break
-		}
-		getAffinity := func(shard *draftShard) int {
-			return shard.countReplicasIn(destination.id) - shard.countReplicasIn(source.id)
-		}
-		moved := slices.MaxFunc(source.shards, func(left, right *draftShard) int { return getAffinity(left) - getAffinity(right) })
-		source.shards = removeValue(source.shards, moved)
-		destination.addShard(moved)
-	}
-	system := d.shards[statemachine.SystemShard]
-	selectCell(system).addShard(system)
-}
-
-func (c *draftCell) addShard(shard *draftShard) {
-	c.shards, shard.cellID = append(c.shards, shard), c.id
-}
-
-func (s *draftShard) countReplicasIn(id CellID) int {
-	return countMatches(s.target, func(node *draftNode) bool { return node.cellID == id })
 }

@@ -185,9 +185,7 @@ func (b *leaderBalancer) startRequiredHandovers() {
 				best = node
 			}
 		}
-		// A shard that moves to another cell waits for its followers, so that it has a choice of successors.
-		isAwaitingFollowers := shard.getLeaderRank(shard.target[0]) == 1 && !shard.isConverged()
-		if best != shard.target[0] && shard.canWarmUpOn(best) && !isAwaitingFollowers {
+		if best != shard.target[0] && shard.canWarmUpOn(best) {
 			b.chargeSuccessor(index, best)
 		}
 	}
@@ -203,9 +201,10 @@ type handover struct {
 }
 
 func (b *leaderBalancer) listBalancingHandovers() (handovers []handover) {
+	hasRestartingNode := slices.ContainsFunc(b.cell.nodes, (*draftNode).isRestarting)
 	for index, shard := range b.cell.shards {
 		if !b.canHandOver(index) || shard.leaderLoad == 0 || shard.getLeaderRank(shard.target[0]) > 0 ||
-			(b.now < shard.nextHandoverTime && !shard.isHandoverUrgent()) {
+			((b.now < shard.nextHandoverTime || hasRestartingNode) && !shard.isHandoverUrgent()) {
 			continue
 		}
 		for followerIndex, node := range shard.target[1:] {
@@ -252,7 +251,7 @@ func (b *leaderBalancer) startBalancingHandover() bool {
 
 // getCost returns the higher utilization of both nodes after the handover, plus a penalty if the successor is cold.
 func (h handover) getCost(margin float64) float64 {
-	return max(h.leader.getUtilization(-h.load), h.successor.getUtilization(h.load)) + float64(h.coldTierCount)*margin/2
+	return max(h.leader.getUtilization(-h.load), h.successor.getUtilization(h.load)) + float64(h.coldTierCount)*max(margin/2, h.load/4)
 }
 
 // updateTarget orders the replicas of a shard whose load is charged to leader.

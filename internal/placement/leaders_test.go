@@ -16,7 +16,12 @@ const (
 
 // newLoadedCell returns one cell whose rates vary by 30% from plan to plan. adjustObservation may override rates and delays.
 func newLoadedCell(t *testing.T, nodeCount int, adjustObservation func(c *modelCluster)) *modelCluster {
-	c, random := newModelCluster(t, nodeCount, 3, 10*nodeCount, 3, nodeCount), rand.New(rand.NewPCG(1, 2))
+	return newLoadedCluster(t, nodeCount, nodeCount, adjustObservation)
+}
+
+func newLoadedCluster(t *testing.T, nodeCount, cellSize int, adjustObservation func(c *modelCluster)) *modelCluster {
+	t.Parallel()
+	c, random := newModelCluster(t, nodeCount, 3, 10*nodeCount, 3, cellSize), rand.New(rand.NewPCG(1, 2))
 	setRates := func() {
 		for id := 1; id < len(c.observed.Shards); id++ {
 			c.observed.Shards[id].RequestRate = new(shardRate * (0.7 + 0.6*random.Float64()))
@@ -56,8 +61,8 @@ func TestStallingNodeShedsItsLoadAndGetsItBack(t *testing.T) {
 					returnedCount++
 				}
 			}
-			if returnedCount < 8 {
-				t.Errorf("the node leads %d shards, of which it has cached %d; expected 8 or more", c.countLeaders(0), returnedCount)
+			if c.countLeaders(0) < 8 || returnedCount < 7 {
+				t.Errorf("the node leads %d shards, of which it has cached %d; expected at least 8 and 7", c.countLeaders(0), returnedCount)
 			}
 		})
 	}
@@ -105,7 +110,7 @@ func TestNodeThatIsSlowOnlyUnderLoadBacksOffExponentially(t *testing.T) {
 		}
 	})
 	c.runPlans(time.Hour)
-	if slowDuration := time.Duration(slowPlanCount) * planInterval; slowDuration > 15*time.Second || c.countLeaders(0) < 5 {
+	if slowDuration := time.Duration(slowPlanCount) * planInterval; slowDuration > 20*time.Second || c.countLeaders(0) < 5 {
 		t.Errorf("the node was slow for %s and has leader_count=%d", slowDuration, c.countLeaders(0))
 	}
 }

@@ -46,8 +46,15 @@ func (c *modelCluster) addNodes(nodeCount int) (nodes []Node) {
 // runPlans returns whether the layout changed.
 func (c *modelCluster) runPlans(duration time.Duration) (hasChanged bool) {
 	for range duration / planInterval {
+		isDown := map[string]bool{}
+		for _, node := range c.observed.Nodes {
+			isDown[node.Name] = !node.IsLive
+		}
 		for id, target := range c.layout.Targets {
 			c.observed.Shards[id].Leader, c.observed.Shards[id].Voters = target[0], target
+			if isDown[target[0]] && len(target) > 1 {
+				c.observed.Shards[id].Leader = target[1]
+			}
 		}
 		if c.observed.Time += statemachine.Time(planInterval); c.updateObservation != nil {
 			c.updateObservation()
@@ -87,8 +94,8 @@ func (c *modelCluster) countLeaders(nodeIndex int) int {
 }
 
 func (c *modelCluster) sumRates(nodeIndex int) (rate float64) {
-	for id, target := range c.layout.Targets {
-		if target[0] == c.observed.Nodes[nodeIndex].Name {
+	for id, shard := range c.observed.Shards {
+		if shard.Leader == c.observed.Nodes[nodeIndex].Name {
 			rate += c.planner.shardHistories[id].smoothedRate
 		}
 	}

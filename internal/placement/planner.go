@@ -15,15 +15,19 @@ type Layout struct {
 	// Targets holds the desired replicas of each ShardID: the preferred leader, its standby, and the others.
 	Targets [][]string
 	// ShardCells is indexed by ShardID. It and NodeCells are empty in a cluster that predates cells.
-	ShardCells []CellID           `cbor:",omitempty"`
-	NodeCells  map[string]CellID  `cbor:",omitempty"`
-	Backoffs   map[string]Backoff `cbor:",omitempty"`
+	ShardCells   []CellID           `cbor:",omitempty"`
+	NodeCells    map[string]CellID  `cbor:",omitempty"`
+	Backoffs     map[string]Backoff `cbor:",omitempty"`
+	CellBackoffs map[CellID]Backoff `cbor:",omitempty"`
+	// FollowsLoad is set from the first shard that changes its cell because of request rates, until a node changes its cell.
+	FollowsLoad bool `cbor:",omitempty"`
 }
 
 // IsEqual reports whether both layouts hold the same decisions.
 func (l *Layout) IsEqual(other *Layout) bool {
 	return slices.EqualFunc(l.Targets, other.Targets, slices.Equal) && slices.Equal(l.ShardCells, other.ShardCells) &&
-		maps.Equal(l.NodeCells, other.NodeCells) && maps.Equal(l.Backoffs, other.Backoffs)
+		maps.Equal(l.NodeCells, other.NodeCells) && maps.Equal(l.Backoffs, other.Backoffs) &&
+		maps.Equal(l.CellBackoffs, other.CellBackoffs) && l.FollowsLoad == other.FollowsLoad
 }
 
 // Observation is what the controller knows of the cluster.
@@ -42,6 +46,8 @@ type NodeObservation struct {
 	Node
 	// IsActive is false for a dead or draining node, and IsLive without a recent heartbeat.
 	IsActive, IsLive bool
+	// Silence is the time since the last heartbeat.
+	Silence time.Duration
 	// Delay is what the node adds to a request as a leader, or 0 if that is unknown.
 	Delay time.Duration
 }
@@ -60,7 +66,14 @@ type Planner struct {
 	previousTime statemachine.Time
 	// shardHistories is indexed by ShardID.
 	shardHistories []shardHistory
-	delayHistories map[string]delayHistory
+	histories      histories
+}
+
+// histories holds for how long nodes and cells have been in their conditions.
+type histories struct {
+	nodeDelays          map[string]delayHistory
+	cellDelays          map[CellID]delayHistory
+	imbalanceStartTimes map[CellID]statemachine.Time
 }
 
 // PlanLayout returns the next layout. In order of priority it keeps replicas on active nodes, in distinct zones,
@@ -68,9 +81,13 @@ type Planner struct {
 func (p *Planner) PlanLayout(current *Layout, observed *Observation) Layout {
 	p.recordRates(observed)
 	d := newDraft(current, observed, p.shardHistories)
+	d.previous, p.histories = p.histories, d.next
 	d.formCells(observed.CellSize)
+	for _, cell := range d.cells {
+		cell.backoff = current.CellBackoffs[cell.id]
+	}
+	d.updateBackoffs()
 	d.assignShardsToCells()
-	p.delayHistories = d.updateBackoffs(p.delayHistories)
 	d.moveReplicas()
 	d.moveLeaders()
 	return d.buildLayout()
@@ -98,6 +115,8 @@ func ComputeInitialLayout(nodes []Node, shardCount, replicationFactor, cellSize 
 type draft struct {
 	now               statemachine.Time
 	replicationFactor int
+	followsLoad       bool
+	previous, next    histories
 	// nodes is sorted by name, cells by ID, and shards by ShardID.
 	nodes  []*draftNode
 	cells  []*draftCell
@@ -111,9 +130,9 @@ type draftNode struct {
 	seed    uint64
 	cellID  CellID
 	backoff Backoff
-	// replicaCount and leaderLoad omit the system shard, whose load is negligible.
-	replicaCount int
-	leaderLoad   float64
+	// replicaCount, leaderCount and leaderLoad omit the system shard, whose load is negligible.
+	replicaCount, leaderCount int
+	leaderLoad                float64
 	// handoverCount is the number of shards for which the node is warming up.
 	handoverCount int
 }
@@ -126,6 +145,10 @@ type draftCell struct {
 	shards []*draftShard
 	// maxZoneReplicaCount is the most replicas of one shard that the cell needs to put in one zone.
 	maxZoneReplicaCount int
+	backoff             Backoff
+	isSlow              bool
+	// capacity is the number of fully loaded nodes that the cell is worth.
+	capacity, requestRate float64
 }
 
 type draftShard struct {
@@ -138,8 +161,10 @@ type draftShard struct {
 	leaderLoad float64
 }
 
-func newDraft(current *Layout, observed *Observation, histories []shardHistory) *draft {
+func newDraft(current *Layout, observed *Observation, shardHistories []shardHistory) *draft {
 	d := &draft{now: observed.Time, replicationFactor: len(current.Targets[statemachine.SystemShard])}
+	d.followsLoad = current.FollowsLoad
+	d.next = histories{make(map[string]delayHistory, len(observed.Nodes)), map[CellID]delayHistory{}, map[CellID]statemachine.Time{}}
 	nodesByName := make(map[string]*draftNode, len(observed.Nodes))
 	for _, observation := range observed.Nodes {
 		name := observation.Name
@@ -154,7 +179,7 @@ func newDraft(current *Layout, observed *Observation, histories []shardHistory) 
 	}
 	slices.SortFunc(d.nodes, compareDraftNodes)
 	for id, names := range current.Targets {
-		shard := &draftShard{ShardObservation: observed.Shards[id], shardHistory: &histories[id], id: statemachine.ShardID(id)}
+		shard := &draftShard{ShardObservation: observed.Shards[id], shardHistory: &shardHistories[id], id: statemachine.ShardID(id)}
 		if id < len(current.ShardCells) {
 			shard.cellID = current.ShardCells[id]
 		}
@@ -169,7 +194,13 @@ func newDraft(current *Layout, observed *Observation, histories []shardHistory) 
 func compareDraftNodes(left, right *draftNode) int { return CompareNames(left.Node, right.Node) }
 
 func (d *draft) buildLayout() Layout {
-	layout := Layout{NodeCells: make(map[string]CellID, len(d.nodes)), Backoffs: map[string]Backoff{}}
+	layout := Layout{NodeCells: make(map[string]CellID, len(d.nodes)), Backoffs: map[string]Backoff{},
+		CellBackoffs: map[CellID]Backoff{}, FollowsLoad: d.followsLoad}
+	for _, cell := range d.cells {
+		if cell.backoff != (Backoff{}) {
+			layout.CellBackoffs[cell.id] = cell.backoff
+		}
+	}
 	for _, node := range d.nodes {
 		if node.cellID != NoCell {
 			layout.NodeCells[node.Name] = node.cellID

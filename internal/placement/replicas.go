@@ -75,10 +75,12 @@ func (d *draft) moveReplicas() {
 		if shard.evacuateReplica(d.nodes); !shard.isConverged() {
 			countMove(shard)
 		}
+		if leader := shard.findLeaderInCell(); leader != nil {
+			leader.leaderCount += shard.getWeight()
+		}
 	}
 	isMovable := func(shard *draftShard) bool {
-		return shard.isConverged() && countMatches(shard.target, (*draftNode).isAvailable) == len(shard.target) &&
-			!slices.ContainsFunc(shard.listCells(), func(id CellID) bool { return movingCounts[id] >= maxMovingShardCount })
+		return shard.isConverged() && !slices.ContainsFunc(shard.listCells(), func(id CellID) bool { return movingCounts[id] >= maxMovingShardCount })
 	}
 	for _, cell := range d.cells {
 		for moved := cell.improveReplicas(isMovable); moved != nil; moved = cell.improveReplicas(isMovable) {
@@ -95,6 +97,25 @@ func (s *draftShard) listCells() []CellID {
 // isAwaitingHandover reports whether moveLeaders will take the leadership from node, with a warm-up.
 func (s *draftShard) isAwaitingHandover(node *draftNode) bool {
 	return node == s.target[0] && node.IsLive && len(s.target) > 1 && s.Leader != ""
+}
+
+// findLeaderInCell returns the first replica that suits the shard as its leader, or nil.
+func (s *draftShard) findLeaderInCell() *draftNode {
+	if index := slices.IndexFunc(s.target, func(node *draftNode) bool { return s.getLeaderRank(node) == 0 }); index >= 0 {
+		return s.target[index]
+	}
+	return nil
+}
+
+// canMoveReplica reports whether the replica on source may move now. While a node is unavailable only its own replica may, if that
+// has to leave its cell anyway. A shard that changes its cell moves one follower and then its leadership, so that the new cell
+// sends the other snapshots.
+func (s *draftShard) canMoveReplica(source *draftNode) bool {
+	leader := s.target[0]
+	if unavailableCount := len(s.target) - countMatches(s.target, (*draftNode).isAvailable); unavailableCount > 0 {
+		return unavailableCount == 1 && !source.IsLive && source.cellID != s.cellID
+	}
+	return leader.cellID == s.cellID || !s.isAwaitingHandover(leader) || (source != leader && s.findLeaderInCell() == nil)
 }
 
 // evacuateReplica moves one replica off a dead or draining node.
@@ -125,7 +146,7 @@ func (c *draftCell) improveReplicas(isMovable func(*draftShard) bool) *draftShar
 		// Followers win ties, because a leader's move empties caches.
 		for _, source := range slices.Backward(shard.target) {
 			destination := shard.selectDestination(c.nodes, source)
-			if destination == nil || (source.cellID != c.id && shard.isAwaitingHandover(source)) {
+			if destination == nil || !shard.canMoveReplica(source) {
 				continue
 			}
 			zoneGain, cellGain := shard.countZonePeers(source, source)-shard.countZonePeers(destination, source), 0
@@ -136,6 +157,9 @@ func (c *draftCell) improveReplicas(isMovable func(*draftShard) bool) *draftShar
 				}
 			}
 			loadGain := (source.replicaCount - destination.replicaCount - 1) * shard.getWeight()
+			if cellGain > 0 && shard.findLeaderInCell() == nil { // destination becomes the leader.
+				loadGain = -(destination.leaderCount + 1) << destination.backoff.Level
+			}
 			order := cmp.Or(zoneGain-best.zoneGain, cellGain-best.cellGain, loadGain-best.loadGain)
 			if order > 0 || (order == 0 && best.shard != nil && best.source == best.shard.target[0]) {
 				best.zoneGain, best.cellGain, best.loadGain = zoneGain, cellGain, loadGain
@@ -144,6 +168,9 @@ func (c *draftCell) improveReplicas(isMovable func(*draftShard) bool) *draftShar
 		}
 	}
 	if best.shard != nil {
+		if best.shard.findLeaderInCell() == nil {
+			best.destination.leaderCount++
+		}
 		best.shard.replaceReplica(best.source, best.destination)
 	}
 	return best.shard

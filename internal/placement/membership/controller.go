@@ -55,11 +55,10 @@ func NewService(config ServiceConfig) statemachine.Service {
 }
 
 type controller struct {
-	config ServiceConfig
-	client statemachine.Client
-	id     uint64
-	// loggedBackoffs is from the last logged layout.
-	loggedBackoffs    map[string]placement.Backoff
+	config            ServiceConfig
+	client            statemachine.Client
+	id                uint64
+	loggedLayout      placement.Layout
 	loggedAssignments pool.Table
 }
 
@@ -90,11 +89,21 @@ func (c *controller) logPlan(plan *plan) {
 		return
 	}
 	for name, backoff := range plan.Backoffs {
-		if backoff.Level != c.loggedBackoffs[name].Level {
-			c.config.Logger.Warn("setting the load share of a slow node", "node", name, "load_share", backoff.GetLoadShare(), "hold_down", backoff.HoldDown)
+		if backoff.Level != c.loggedLayout.Backoffs[name].Level {
+			c.config.Logger.Warn("setting the load share of a slow node", "slow_node", name, "load_share", backoff.GetLoadShare(), "hold_down", backoff.HoldDown)
 		}
 	}
-	c.loggedBackoffs = plan.Backoffs
+	for cell, backoff := range plan.CellBackoffs {
+		if backoff.Level != c.loggedLayout.CellBackoffs[cell].Level {
+			c.config.Logger.Warn("setting the load share of a slow cell", "cell", cell, "load_share", backoff.GetLoadShare(), "hold_down", backoff.HoldDown)
+		}
+	}
+	for shard, previousCell := range c.loggedLayout.ShardCells {
+		if cell := plan.ShardCells[shard]; cell != previousCell {
+			c.config.Logger.Info("moving a shard to another cell", "shard", shard, "previous_cell", previousCell, "cell", cell)
+		}
+	}
+	c.loggedLayout = plan.Layout
 }
 
 // retireNode reports whether ServiceConfig.RetireNode succeeded. The next plan repeats a failed call.
@@ -183,7 +192,7 @@ func (m *machine) buildObservationLocked(reports []leaderReport, now statemachin
 		if registered.Node.Role == RoleLog {
 			observed.Nodes = append(observed.Nodes, placement.NodeObservation{
 				Node: registered.Node, IsActive: registered.State == StateActive, IsLive: m.observations.isLiveLocked(name, now),
-				Delay: m.observations.heartbeats[name].Delay,
+				Silence: m.observations.getSilenceLocked(registered, now), Delay: m.observations.heartbeats[name].Delay,
 			})
 		}
 	}

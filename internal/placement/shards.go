@@ -1,0 +1,157 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+)
+
+// A shard that changes its cell costs a snapshot per replica and a cold disk cache, so it does so only for a lasting imbalance.
+
+const (
+	// Shards leave a cell whose utilization has exceeded that of another by cellImbalanceTolerance for cellImbalancePeriod,
+	// until the difference is a quarter of that.
+	cellImbalanceTolerance = 0.2
+	cellImbalancePeriod    = 8 * time.Second
+	// minBusyUtilization is the requests per second and node below which no imbalance matters.
+	minBusyUtilization = 1500
+	// restartPeriod is how long a silent node still counts as capacity, unless its cell is congested.
+	restartPeriod = time.Minute
+)
+
+// assignShardsToCells gives every shard a cell. After a change of the cells, each gets a number of shards that is proportional to
+// its nodes. Request rates then correct that.
+func (d *draft) assignShardsToCells() {
+	cellsByID := make(map[CellID]*draftCell, len(d.cells))
+	for _, cell := range d.cells {
+		cellsByID[cell.id] = cell
+	}
+	receivers := slices.DeleteFunc(slices.Clone(d.cells), func(cell *draftCell) bool {
+		return countMatches(cell.nodes, (*draftNode).isAvailable) < len(cell.nodes)
+	})
+	selectCell := func(shard *draftShard) *draftCell {
+		if cell := cellsByID[shard.cellID]; cell != nil {
+			return cell
+		}
+		best := findEmptiestCell(d.cells)
+		for _, node := range shard.target {
+			if node.cellID != NoCell && shard.countReplicasIn(node.cellID) > shard.countReplicasIn(best.id) {
+				best = cellsByID[node.cellID]
+			}
+		}
+		return best
+	}
+	for _, shard := range d.shards[1:] {
+		selectCell(shard).addShard(shard)
+	}
+	for !d.followsLoad && len(receivers) > 0 && d.balanceShardCounts(findEmptiestCell(receivers)) {
+	}
+	d.balanceCellLoads(receivers)
+	system := d.shards[statemachine.SystemShard]
+	selectCell(system).addShard(system)
+}
+
+// compareShardCounts compares the shards per node of two cells after the given numbers of shards are added.
+func compareShardCounts(left *draftCell, leftAddedCount int, right *draftCell, rightAddedCount int) int {
+	return (len(left.shards)+leftAddedCount)*len(right.nodes) - (len(right.shards)+rightAddedCount)*len(left.nodes)
+}
+
+func findEmptiestCell(cells []*draftCell) *draftCell {
+	return slices.MinFunc(cells, func(left, right *draftCell) int { return compareShardCounts(left, 1, right, 1) })
+}
+
+// balanceShardCounts reassigns the shard of the fullest cell that has the fewest replicas to move, and reports whether it did.
+func (d *draft) balanceShardCounts(destination *draftCell) bool {
+	source := slices.MaxFunc(d.cells, func(left, right *draftCell) int { return compareShardCounts(left, 0, right, 0) })
+	if compareShardCounts(source, 0, destination, 1) <= 0 {
+		return false
+	}
+	getAffinity := func(shard *draftShard) int {
+		return shard.countReplicasIn(destination.id) - shard.countReplicasIn(source.id)
+	}
+	source.passShard(slices.MaxFunc(source.shards, func(left, right *draftShard) int { return getAffinity(left) - getAffinity(right) }), destination)
+	return true
+}
+
+// getUtilization returns the cell's requests per second, with addedRate, for each node that carries a full load.
+func (c *draftCell) getUtilization(addedRate float64) float64 {
+	return (c.requestRate + addedRate) / c.capacity
+}
+
+func (n *draftNode) isRestarting() bool { return !n.IsLive && n.Silence < restartPeriod }
+
+func (d *draft) computeCapacity(cell *draftCell) (capacity float64) {
+	isCongested := cell.getDelay() > SlowMargin
+	for _, node := range cell.nodes {
+		if node.IsLive || (node.isRestarting() && !isCongested) {
+			capacity += node.backoff.GetLoadShare()
+		}
+	}
+	return max(1, capacity) * cell.backoff.GetLoadShare()
+}
+
+func (d *draft) balanceCellLoads(receivers []*draftCell) {
+	for _, cell := range d.cells {
+		cell.capacity = d.computeCapacity(cell)
+	}
+	receivers = slices.DeleteFunc(receivers, func(cell *draftCell) bool {
+		return cell.isSlow || slices.ContainsFunc(cell.nodes, func(node *draftNode) bool { return node.backoff.isOnTrial(d.now) })
+	})
+	if len(receivers) == 0 {
+		return
+	}
+	findIdlestCell := func() *draftCell {
+		return slices.MinFunc(receivers, func(left, right *draftCell) int { return cmp.Compare(left.getUtilization(0), right.getUtilization(0)) })
+	}
+	limit := max(minBusyUtilization, (1+cellImbalanceTolerance)*findIdlestCell().getUtilization(0))
+	for _, source := range d.cells {
+		if source.getUtilization(0) <= limit {
+			continue
+		}
+		startTime, wasImbalanced := d.previous.imbalanceStartTimes[source.id]
+		if !wasImbalanced {
+			startTime = d.now
+		}
+		if d.getAge(startTime) < cellImbalancePeriod {
+			d.next.imbalanceStartTimes[source.id] = startTime
+			continue
+		}
+		for source.shedShard(findIdlestCell()) {
+			d.followsLoad = true
+		}
+	}
+}
+
+// shedShard reassigns the shard that most lowers the higher utilization of both cells, and reports whether there was one.
+func (c *draftCell) shedShard(destination *draftCell) bool {
+	var best *draftShard
+	bestUtilization := c.getUtilization(0)
+	for _, shard := range c.shards {
+		utilization := max(c.getUtilization(-shard.smoothedRate), (1+cellImbalanceTolerance/4)*destination.getUtilization(shard.smoothedRate))
+		// A nearly idle shard is not worth its move.
+		if utilization < bestUtilization && 4*shard.smoothedRate*float64(len(c.shards)) > c.requestRate {
+			best, bestUtilization = shard, utilization
+		}
+	}
+	if best != nil {
+		c.passShard(best, destination)
+	}
+	return best != nil
+}
+
+func (c *draftCell) addShard(shard *draftShard) {
+	c.shards, shard.cellID = append(c.shards, shard), c.id
+	c.requestRate += shard.smoothedRate
+}
+
+func (c *draftCell) passShard(shard *draftShard, destination *draftCell) {
+	c.shards = removeValue(c.shards, shard)
+	c.requestRate -= shard.smoothedRate
+	destination.addShard(shard)
+}
+
+func (s *draftShard) countReplicasIn(id CellID) int {
+	return countMatches(s.target, func(node *draftNode) bool { return node.cellID == id })
+}

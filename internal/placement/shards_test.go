@@ -1,0 +1,81 @@
+package placement
+
+import (
+	"testing"
+	"time"
+)
+
+// checkRebalancing requires that no node has more than maxRate after timeout, and that no replica moves after another minute.
+func (c *modelCluster) checkRebalancing(timeout time.Duration, maxRate float64) {
+	c.Helper()
+	c.runPlans(timeout)
+	for index := range c.observed.Nodes {
+		if rate := c.sumRates(index); rate > maxRate {
+			c.Errorf("node=%d has rate=%.0f, expected at most %.0f", index, rate, maxRate)
+		}
+	}
+	c.runPlans(time.Minute)
+	moveCount := c.replicaMoveCount
+	if c.runPlans(10 * time.Minute); c.replicaMoveCount > moveCount {
+		c.Errorf("replica_move_count grew from %d to %d", moveCount, c.replicaMoveCount)
+	}
+	c.Logf("replica_move_count=%d, handover_count=%d", c.replicaMoveCount, c.handoverCount)
+	c.checkReplicas(1)
+}
+
+func TestBusiestCellPassesOnShardsAndKeepsThatWhenIdle(t *testing.T) {
+	var initialCells []CellID
+	isIdle := false
+	c := newLoadedCluster(t, 6, 3, func(c *modelCluster) {
+		for id := 1; id < len(initialCells); id++ {
+			if isIdle {
+				*c.observed.Shards[id].RequestRate = 0
+			} else if initialCells[id] == 1 {
+				*c.observed.Shards[id].RequestRate *= 2
+			}
+		}
+	})
+	initialCells = c.layout.ShardCells
+	c.checkRebalancing(30*time.Second, 1.2*15*shardRate)
+	moveCount := c.replicaMoveCount
+	isIdle = true
+	if c.runPlans(time.Minute); c.replicaMoveCount > moveCount {
+		t.Error("replicas moved when the traffic ended")
+	}
+}
+
+func TestCellThatLosesANodesCapacityPassesOnShards(t *testing.T) {
+	for name, injectFault := range map[string]func(c *modelCluster){
+		"stalled": func(c *modelCluster) { c.observed.Nodes[0].Delay = stalledDelay },
+		"down":    func(c *modelCluster) { c.observed.Nodes[0].IsLive, c.observed.Nodes[0].Silence = false, restartPeriod },
+	} {
+		t.Run(name, func(t *testing.T) {
+			newLoadedCluster(t, 12, 3, injectFault).checkRebalancing(40*time.Second, 1.25*120/11*shardRate)
+		})
+	}
+}
+
+func TestRestartUnderLoadMovesNoReplica(t *testing.T) {
+	c := newLoadedCluster(t, 6, 3, func(c *modelCluster) {
+		c.observed.Nodes[0].IsLive = false
+		c.observed.Nodes[0].Silence += planInterval
+	})
+	if c.runPlans(restartPeriod); c.replicaMoveCount > 0 {
+		t.Errorf("replica_move_count=%d, expected 0", c.replicaMoveCount)
+	}
+}
+
+func TestCellOfWeakNodesPassesOnShards(t *testing.T) {
+	const maxCellRate = 27 * shardRate
+	sumCellRates := func(c *modelCluster) float64 { return c.sumRates(0) + c.sumRates(1) + c.sumRates(2) }
+	c := newLoadedCluster(t, 12, 3, func(c *modelCluster) {
+		for index := range 3 {
+			if sumCellRates(c) > maxCellRate {
+				c.observed.Nodes[index].Delay = stalledDelay
+			}
+		}
+	})
+	if c.checkRebalancing(40*time.Second, 13*shardRate); sumCellRates(c) > maxCellRate {
+		t.Errorf("the cell has rate=%.0f, expected at most %d", sumCellRates(c), maxCellRate)
+	}
+}
