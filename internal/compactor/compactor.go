@@ -102,11 +102,12 @@ const (
 
 // Compactor pulls and runs jobs until it is closed.
 type Compactor struct {
-	config       Config
-	shards       *shard.Client
-	metrics      *metrics
-	held         heldRanges
-	openSegments table.SegmentCache
+	config        Config
+	shards        *shard.Client
+	metrics       *metrics
+	held          heldRanges
+	transferPacer objectstore.Pacer
+	openSegments  table.SegmentCache
 	// slots holds one semaphore per class, so that a long merge never delays a flush. Waiting shards are served in order.
 	slots [shard.ClassCount]chan struct{}
 	// packReadSlots has one semaphore per shard. A busy log node paces reads, and jobs that shared its rate

@@ -19,8 +19,17 @@ type outputBlob struct {
 	cacheCopy *blobcache.BlobCopy
 }
 
+// withPacer exempts the flush of a bulk load, because its writer is waiting for it.
+func (r *jobRun) withPacer(ctx context.Context) context.Context {
+	const minBulkRecordCount = 10_000
+	if !r.config.SharesMachine || (r.job.Class == shard.ClassDrain && r.job.Inputs[0].Offsets.End-r.job.Inputs[0].Offsets.Start >= minBulkRecordCount) {
+		return ctx
+	}
+	return objectstore.WithPacer(ctx, &r.transferPacer)
+}
+
 func (r *jobRun) createOutputBlob(ctx context.Context, object collection.ObjectID) *outputBlob {
-	return &outputBlob{objectstore.NewBlobWriter(ctx, r.config.Store, object.FormatKey()), object, r.config.Cache.NewBlobCopy(object)}
+	return &outputBlob{objectstore.NewBlobWriter(r.withPacer(ctx), r.config.Store, object.FormatKey()), object, r.config.Cache.NewBlobCopy(object)}
 }
 
 func (b *outputBlob) Write(data []byte) (int, error) {

@@ -150,9 +150,9 @@ func checkListing(t *testing.T, store objectstore.Store) {
 }
 
 func checkBlobs(t *testing.T, store objectstore.Store) {
-	data := make([]byte, 2*objectstore.PartBytes+100)
+	data, pacedContext := make([]byte, 2*objectstore.PartBytes+100), objectstore.WithPacer(t.Context(), new(objectstore.Pacer))
 	_, _ = rand.Read(data)
-	writer := objectstore.NewBlobWriter(t.Context(), store, "blobs/a")
+	writer := objectstore.NewBlobWriter(pacedContext, store, "blobs/a")
 	for chunk := range slices.Chunk(data, 3_000_001) {
 		_, err := writer.Write(chunk)
 		requireSuccess(t, err)
@@ -160,7 +160,7 @@ func checkBlobs(t *testing.T, store objectstore.Store) {
 	requireSuccess(t, writer.Close())
 	const position = objectstore.PartBytes - 10
 	read := make([]byte, len(data)-position)
-	requireSuccess(t, objectstore.ReadBlobRange(t.Context(), store, "blobs/a", position, read))
+	requireSuccess(t, objectstore.ReadBlobRange(pacedContext, store, "blobs/a", position, read))
 	if !bytes.Equal(read, data[position:]) {
 		t.Fatal("range across three parts differs from the written bytes")
 	}

@@ -25,7 +25,7 @@ const (
 	initialRetryDelay, maxRetryDelay = 50 * time.Millisecond, time.Second
 	// getStallTimeout without a byte is 13 times S3's p99.
 	getStallTimeout = time.Second
-	// Any other attempt gets attemptTimeout, and uploadTimePerByte, which is 1 MB/s.
+	// Any other attempt gets attemptTimeout. An upload also gets 1 s per MB, for the bytes that socket buffers hold.
 	attemptTimeout    = 3 * time.Second
 	uploadTimePerByte = time.Microsecond
 )
@@ -46,15 +46,33 @@ type attempt struct {
 	stallTimeout time.Duration
 }
 
-// progressReader restarts the stall timeout with each read.
-type progressReader struct {
-	io.Reader
+// bodyReader paces a body, and restarts the stall timeout with each read.
+type bodyReader struct {
 	attempt
+	source io.Reader
+	pacer  *Pacer
+	// unreservedBytes of the body have not waited for pacer, and reservedBytes have, but are not read yet.
+	unreservedBytes, reservedBytes int
 }
 
-func (r progressReader) Read(destination []byte) (int, error) {
+func (a attempt) wrapBody(source io.Reader, length int) *bodyReader {
+	return &bodyReader{attempt: a, source: source, pacer: getPacer(a.ctx), unreservedBytes: length}
+}
+
+func (r *bodyReader) Read(destination []byte) (int, error) {
+	if r.pacer != nil && r.reservedBytes == 0 && r.unreservedBytes > 0 {
+		r.reservedBytes = min(r.unreservedBytes, pacingStepBytes)
+		r.unreservedBytes -= r.reservedBytes
+		r.stallTimer.Stop()
+		r.pacer.waitForBytes(r.ctx, r.reservedBytes)
+	}
+	if r.reservedBytes > 0 {
+		destination = destination[:min(len(destination), r.reservedBytes)]
+	}
 	r.stallTimer.Reset(r.stallTimeout)
-	return r.Reader.Read(destination)
+	length, err := r.source.Read(destination)
+	r.reservedBytes = max(0, r.reservedBytes-length)
+	return length, err
 }
 
 // runAttempts returns the error of the last attempt that was not ended by ctx.

@@ -48,9 +48,10 @@ const (
 )
 
 type s3Store struct {
-	client         *s3.Client
-	bucket, prefix string
-	isVersioned    atomic.Bool
+	client          *s3.Client
+	pacedHTTPClient *http.Client
+	bucket, prefix  string
+	isVersioned     atomic.Bool
 }
 
 // NewS3 returns a Store over the S3 API. The bucket must exist.
@@ -66,12 +67,7 @@ func NewS3(config S3Config) (Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the AWS configuration: %w", err)
 	}
-	httpClient := &http.Client{Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		MaxIdleConnsPerHost: idleConnectionLimit,
-		IdleConnTimeout:     idleConnectionExpiry,
-		DisableCompression:  true,
-	}}
+	httpClient, pacedHTTPClient := newHTTPClient(0), newHTTPClient(pacedReceiveBufferBytes)
 	var stores []Store
 	for _, endpoint := range config.Endpoints {
 		client := s3.New(s3.Options{
@@ -81,9 +77,25 @@ func NewS3(config S3Config) (Store, error) {
 			ResponseChecksumValidation:   aws.ResponseChecksumValidationWhenRequired,
 			ContinueHeaderThresholdBytes: -1,
 		})
-		stores = append(stores, &s3Store{client: client, bucket: config.Bucket, prefix: config.Prefix})
+		stores = append(stores, &s3Store{client: client, pacedHTTPClient: pacedHTTPClient, bucket: config.Bucket, prefix: config.Prefix})
 	}
 	return NewStriped(stores...), nil
+}
+
+// newHTTPClient leaves the receive buffer to the kernel if receiveBufferBytes is 0.
+func newHTTPClient(receiveBufferBytes int) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+			if socket, isTCP := connection.(*net.TCPConn); isTCP && receiveBufferBytes > 0 {
+				_ = socket.SetReadBuffer(receiveBufferBytes) // A larger buffer only allows longer bursts.
+			}
+			return connection, err
+		},
+		MaxIdleConnsPerHost: idleConnectionLimit,
+		IdleConnTimeout:     idleConnectionExpiry,
+		DisableCompression:  true,
+	}}
 }
 
 func (c *S3Config) createCredentialsProvider() (aws.CredentialsProvider, error) {
@@ -103,9 +115,10 @@ func FormatChecksum(checksum uint32) string {
 // would cost more CPU than encoding the segment. input holds the precondition, if any.
 func (s *s3Store) sendUpload(ctx context.Context, key string, data []byte, input *s3.PutObjectInput) (output *s3.PutObjectOutput, err error) {
 	input.Bucket, input.Key = &s.bucket, aws.String(s.prefix+key)
+	input.ContentLength = new(int64(len(data)))
 	input.ChecksumCRC32C = aws.String(FormatChecksum(wire.ComputeChecksum(data)))
 	err = runAttempts(ctx, attemptTimeout+time.Duration(len(data))*uploadTimePerByte, func(current attempt) (err error) {
-		input.Body = bytes.NewReader(data)
+		input.Body = current.wrapBody(bytes.NewReader(data), len(data))
 		output, err = s.client.PutObject(current.ctx, input, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 		return err
 	})
@@ -140,13 +153,17 @@ func (s *s3Store) GetObject(ctx context.Context, key string) ([]byte, error) {
 
 // sendDownload repeats readBody with each attempt. byteRange is nil for the whole object.
 func (s *s3Store) sendDownload(ctx context.Context, key string, byteRange *string, readBody func(*s3.GetObjectOutput, io.Reader) error) error {
+	var options []func(*s3.Options)
+	if getPacer(ctx) != nil {
+		options = append(options, func(options *s3.Options) { options.HTTPClient = s.pacedHTTPClient })
+	}
 	return runAttempts(ctx, getStallTimeout, func(current attempt) error {
-		output, err := s.client.GetObject(current.ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key), Range: byteRange})
+		output, err := s.client.GetObject(current.ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key), Range: byteRange}, options...)
 		if err != nil {
 			return err
 		}
 		defer func() { _ = output.Body.Close() }()
-		return readBody(output, progressReader{output.Body, current})
+		return readBody(output, current.wrapBody(output.Body, int(aws.ToInt64(output.ContentLength))))
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
 )
 
 const (
@@ -29,8 +30,10 @@ const (
 
 // filler fetches segments within limits that all shards share.
 type filler struct {
-	blobs                    *blobcache.Cache
-	pacer                    *Pacer
+	blobs *blobcache.Cache
+	pacer *Pacer
+	// transferPacer excludes large segments, because a query may wait for their blocks.
+	transferPacer            objectstore.Pacer
 	window                   *semaphore.Weighted
 	fetchCount, fetchedBytes prometheus.Counter
 }
@@ -96,7 +99,7 @@ func (f *filler) fetchRun(ctx context.Context, run collection.SegmentRun) error 
 		}
 		var err error
 		if smallCount > 0 {
-			err = f.blobs.FetchRun(ctx, run[:smallCount], segment.Verify)
+			err = f.blobs.FetchRun(objectstore.WithPacer(ctx, &f.transferPacer), run[:smallCount], segment.Verify)
 		} else {
 			err = f.blobs.FetchFile(ctx, run[0].Object, int64(run[0].Position), int64(run[0].Length))
 		}

@@ -1,0 +1,20 @@
+# Pacing background transfers
+
+## Problem
+
+On six separate machines at 16,500 steps per second, the query p99 was 840 ms with idle cores. Each machine's link queued from 40 to
+80 MB/s on. A pack left as up to eight PUTs of 8 MiB at the link's full rate, in front of Raft frames and replies. Limiting
+whole requests, as the fill and the merges did, leaves each of them a burst.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A fixed rate | Not built. It is too low for a load phase, or too high for the steady state |
+| `SO_MAX_PACING_RATE` | Not built. It limits one socket, and a node has many |
+| Queued bytes divided by a target delay | Not built. A pack of 64 MiB would start at the link's rate |
+| **1.5 times the mean of the last 30 s, in steps of 64 KiB** | Built. It starts at 16 MiB/s, and doubles every 4 s once it has been busy for 8 s |
+
+The pacer delays the reads of an HTTP body. That slows a GET only once the socket buffer is full, so paced GETs have their own
+connections with a receive buffer of 128 KiB. The flushes of a bulk load and the downloads of large segments are not
+paced, because a writer or a query may be waiting for them.
