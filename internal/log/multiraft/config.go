@@ -56,7 +56,7 @@ type Config struct {
 	CacheBytes int64
 	// CheckpointInterval defaults to 5 s. Checkpoints come sooner as the WAL budget fills.
 	CheckpointInterval time.Duration
-	// RetentionPeriod is how long entries that no replica needs stay readable, budget permitting. They are
+	// RetentionPeriod is how long entries that no replica needs stay readable, unless they are many. They are
 	// deleted within 1.5 times this period. The default is 5 minutes.
 	RetentionPeriod time.Duration
 	// PurgeInterval is the time within which deleted values leave the checkpoint store. The default is 6 hours.

@@ -18,6 +18,10 @@ const (
 	checkpointShare = 1.0 / 16
 	// pressureCheckpointInterval is how often checkpoints look for released entries above reclaimShare.
 	pressureCheckpointInterval = 500 * time.Millisecond
+	// Files that are not needed may fill releasedShare of the needed bytes, or minReleasedBytes. A follower
+	// that lacks more is served as fast by a snapshot. And until files are recycled, each new one must be zeroed first.
+	releasedShare    = 0.5
+	minReleasedBytes = 512 << 20
 )
 
 // filePin keeps the WAL files from file on, for a snapshot in transit.
@@ -97,6 +101,9 @@ func (s *session) releaseFiles(files []wal.FileInfo) wal.FileNumber {
 	s.host.metrics.walBytes.Set(float64(totalBytes))
 	// Spares and the writes until the next call count toward the budget.
 	excessBytes := totalBytes + (wal.MaxSpareCount+2)*s.config.getWALFileBytes() - s.config.WALBytes
+	neededBytes := sumFileBytes(files, neededFile)
+	maxReleasedBytes := max(int64(releasedShare*float64(neededBytes)), minReleasedBytes)
+	excessBytes = max(excessBytes, totalBytes-neededBytes-maxReleasedBytes)
 	limit := files[0].Number
 	for i, file := range files[:len(files)-1] {
 		if file.Number >= neededFile {
