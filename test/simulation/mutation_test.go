@@ -42,7 +42,7 @@ var mutations = []mutation{
 
 	{"sync_before_acknowledgment", "log/multiraft/replica_raft.go", []string{"r.sendAfterSync(response)", "if response.GetTo() == r.id { r.sendAfterSync(response) } else { r.sendMessage(response) }"}},
 	{"sync_before_checkpoint", "log/multiraft/checkpoint.go", []string{
-		"replaySequence\n\t\tif s.state.SyncedSequence, err = s.wal.Sync(s.ctx); err != nil {", "replaySequence\nif false {",
+		"replaySequence\n\t\tif c.state.SyncedSequence, err = s.wal.Sync(s.ctx); err != nil {", "replaySequence\nif false {",
 	}},
 	{"directory_sync", "log/wal/file.go", []string{"return f, l.directory.Sync()", "return f, nil"}},
 	{"sync_during_recovery", "log/wal/recovery.go", []string{"if err := handle.SyncData(); err != nil {", "if err := error(nil); err != nil {"}},

@@ -16,10 +16,10 @@ const raftDirectory = "log/multiraft/"
 var restartMutations = []mutation{
 	{"1_confirmation", raftDirectory + "recovery.go", []string{"r.log.getLastIndex()), true", "r.log.getLastIndex()), false"}},
 	{"2_poll_of_learners", raftDirectory + "restart.go", []string{"if !hasAnswered &&", "if !hasAnswered && !m.IsLearner &&"}},
-	{"2_newest_configuration", raftDirectory + "restart.go", []string{"s.learnConfig(r.group, answer.getNewestConfig())", "if !state.isUnconfirmed { s.learnConfig(r.group, answer.getNewestConfig()) }"}},
+	{"2_newest_configuration", raftDirectory + "restart.go", []string{"s.poller.learnConfig(r.group, answer.getNewestConfig())", "if !state.isUnconfirmed { s.poller.learnConfig(r.group, answer.getNewestConfig()) }"}},
 	{"2_sender_name", raftDirectory + "poll.go", []string{"p.queuedRounds, p.getTarget()", "p.queuedRounds, p.Address", " || reply.getSenderName() != p.name", ""}},
 	{"3_answer_while_unconfirmed", raftDirectory + "poll.go", []string{"if r == nil {", "if r == nil || r.restart.isUnconfirmed {"}},
-	{"3_no_vote_for_removed_replicas", raftDirectory + "poll.go", []string{"s.learnConfig(group, request.Configs[group])", ""}},
+	{"3_no_vote_for_removed_replicas", raftDirectory + "poll.go", []string{"poller.learnConfig(group, request.Configs[group])", ""}},
 	{"4_second_round", raftDirectory + "restart.go", []string{"if r.startRound(&result);", "round.previous = &result\nif r.startRound(&result);"}},
 	{"4_complete_rounds", raftDirectory + "restart.go", []string{"if len(silentNodes) > 0 ||", "if len(silentNodes) > len(round.config.Members)/5 ||"}},
 	{"4_answer_with_data", raftDirectory + "restart.go", []string{"|| !hasData {", "|| false && !hasData {"}},
@@ -37,7 +37,7 @@ var restartMutations = []mutation{
 	{"8_no_proposal_during_a_change", raftDirectory + "replica_raft.go", []string{"r.isChangingConfig() || ", ""}},
 	{"8_no_promotion_beside_a_predecessor", raftDirectory + "membership.go", []string{" && !r.config.hasPredecessor(m.Name, m.ReplicaID)", ""}},
 	{"8_removal_stored_by_all_voters", raftDirectory + "restart.go", []string{" && round.isStoredByAllVoters()", ""}},
-	{"8_configuration_of_a_removed_replica", raftDirectory + "recovery.go", []string{"maps.Copy(s.learnedConfigs, s.state.LearnedConfigs)", ""}},
+	{"8_configuration_of_a_removed_replica", raftDirectory + "recovery.go", []string{"maps.Copy(s.poller.learnedConfigs, s.checkpointer.state.LearnedConfigs)", ""}},
 	{"retired_name", raftDirectory + "marker.go", []string{"case stored.IsRetired:", "case false:"}},
 }
 

@@ -8,24 +8,35 @@ import (
 	"github.com/nerola/logvec/internal/log/statemachine"
 )
 
-// runCheckpoints checkpoints periodically and on checkpointSignal, and destroys removed replicas.
-func (s *session) runCheckpoints() error {
-	ticker := time.NewTicker(s.config.CheckpointInterval)
+// checkpointer changes the stored checkpoint.
+type checkpointer struct {
+	session    *session
+	wakeSignal signal
+	// obsoleteInstances is guarded by the loopLock. The next checkpoint deletes their keys.
+	obsoleteInstances []instanceID
+
+	storageLock semaphore // serializes changes of the stored checkpoint
+	state       nodeState // what is stored
+}
+
+// runCheckpoints checkpoints periodically and on wakeSignal, and destroys removed replicas.
+func (c *checkpointer) runCheckpoints() error {
+	ticker := time.NewTicker(c.session.config.CheckpointInterval)
 	defer ticker.Stop()
 	for {
-		s.storageLock.acquire()
-		err := s.destroyRemovedReplicas()
+		c.storageLock.acquire()
+		err := c.destroyRemovedReplicas()
 		if err == nil {
-			err = s.writeCheckpoint()
+			err = c.writeCheckpoint()
 		}
-		s.storageLock.release()
+		c.storageLock.release()
 		if err != nil {
 			return err
 		}
 		select {
 		case <-ticker.C:
-		case <-s.checkpointSignal:
-		case <-s.ctx.Done():
+		case <-c.wakeSignal:
+		case <-c.session.ctx.Done():
 			return nil
 		}
 	}
@@ -35,7 +46,8 @@ func (s *session) runCheckpoints() error {
 // session, because the Applications have already handed over their changes.
 //
 // A crash before the commit leaves the previous checkpoint, whose WAL files are released only after it.
-func (s *session) writeCheckpoint() (err error) {
+func (c *checkpointer) writeCheckpoint() (err error) {
+	s := c.session
 	defer func() {
 		if err != nil {
 			s.fail(err)
@@ -45,7 +57,7 @@ func (s *session) writeCheckpoint() (err error) {
 	// Every record that the capture below does not cover comes after this point of the WAL.
 	replayFile := s.wal.GetSyncedFile()
 	replaySequence := s.wal.GetSyncedSequence()
-	isChanged := replaySequence != s.state.ReplaySequence
+	isChanged := replaySequence != c.state.ReplaySequence
 
 	batch := s.store.newBatch()
 	replicas := *s.host.replicas.Load()
@@ -53,26 +65,26 @@ func (s *session) writeCheckpoint() (err error) {
 		// The loop runs between groups, so it waits for one group's changes at a time.
 		s.runLocked(func() {
 			isChanged = isChanged || r.appliedIndex != r.checkpoint.AppliedIndex
-			s.state.Replicas[r.group] = r.captureState(batch)
+			c.state.Replicas[r.group] = r.captureState(batch)
 		})
 	}
 	s.runLocked(func() {
 		peers := map[string]peerRecord{}
-		for name, p := range s.peers {
+		for name, p := range s.transport.peers {
 			peers[name] = p.peerRecord
 		}
-		isChanged = isChanged || len(s.obsoleteInstances) > 0 || !maps.Equal(peers, s.state.Peers)
-		for _, instance := range s.obsoleteInstances {
+		isChanged = isChanged || len(c.obsoleteInstances) > 0 || !maps.Equal(peers, c.state.Peers)
+		for _, instance := range c.obsoleteInstances {
 			batch.deleteInstance(instance)
 		}
-		s.state.Peers, s.obsoleteInstances = peers, nil
+		c.state.Peers, c.obsoleteInstances = peers, nil
 	})
 	if isChanged {
-		s.state.ReplaySequence = replaySequence
-		if s.state.SyncedSequence, err = s.wal.Sync(s.ctx); err != nil {
+		c.state.ReplaySequence = replaySequence
+		if c.state.SyncedSequence, err = s.wal.Sync(s.ctx); err != nil {
 			return err
 		}
-		if err := s.store.commitBatch(batch, &s.state); err != nil {
+		if err := s.store.commitBatch(batch, &c.state); err != nil {
 			return err
 		}
 		s.host.metrics.checkpointSeconds.Observe(time.Since(start).Seconds())
@@ -80,7 +92,7 @@ func (s *session) writeCheckpoint() (err error) {
 	s.runLocked(func() {
 		for _, r := range replicas {
 			if isChanged {
-				r.checkpoint = s.state.Replicas[r.group]
+				r.checkpoint = c.state.Replicas[r.group]
 			}
 		}
 		s.retention.replayFile = replayFile
@@ -106,20 +118,21 @@ func (r *Replica) captureState(batch *checkpointBatch) replicaState {
 	return state
 }
 
-func (s *session) destroyRemovedReplicas() error {
+func (c *checkpointer) destroyRemovedReplicas() error {
+	s := c.session
 	for _, r := range *s.host.replicas.Load() {
 		isRemoved := false
 		s.runLocked(func() {
 			if isRemoved = r.isRemoved; isRemoved {
 				s.destroyedReplicas[r.group] = r.id
-				s.learnConfig(r.group, r.getCommittedConfig())
-				s.state.DestroyedReplicas, s.state.LearnedConfigs = maps.Clone(s.destroyedReplicas), maps.Clone(s.learnedConfigs)
-				s.beginReplacement(r.group)
+				s.poller.learnConfig(r.group, r.getCommittedConfig())
+				c.state.DestroyedReplicas, c.state.LearnedConfigs = maps.Clone(s.destroyedReplicas), maps.Clone(s.poller.learnedConfigs)
+				c.beginReplacement(r.group)
 			}
 		})
 		if isRemoved {
 			s.logger.Info("destroying removed replica", "group", r.group, "replica_id", r.id)
-			if err := s.commitReplacement(r.group, nil); err != nil {
+			if err := c.commitReplacement(r.group, nil); err != nil {
 				return err
 			}
 		}
@@ -129,7 +142,8 @@ func (s *session) destroyRemovedReplicas() error {
 
 // beginReplacement stops the group's replica, if any. The caller holds both locks, and keeps the
 // storageLock until commitReplacement returns. No WAL file is deleted in between.
-func (s *session) beginReplacement(group statemachine.ShardID) {
+func (c *checkpointer) beginReplacement(group statemachine.ShardID) {
+	s := c.session
 	s.replacedReplicas[group] = s.replicas[group]
 	if previous := s.replicas[group]; previous != nil {
 		delete(s.replicas, group)
@@ -139,28 +153,29 @@ func (s *session) beginReplacement(group statemachine.ShardID) {
 }
 
 // commitReplacement atomically replaces the group's stored replica with next, or with nothing, and starts next.
-func (s *session) commitReplacement(group statemachine.ShardID, next *Replica) (err error) {
+func (c *checkpointer) commitReplacement(group statemachine.ShardID, next *Replica) (err error) {
+	s := c.session
 	defer func() {
 		if err != nil {
 			s.fail(err)
 		}
 	}()
 	batch := s.store.newBatch()
-	if previous, ok := s.state.Replicas[group]; ok {
+	if previous, ok := c.state.Replicas[group]; ok {
 		batch.deleteInstance(previous.Instance)
 	}
-	delete(s.state.Replicas, group)
+	delete(c.state.Replicas, group)
 	if next != nil {
-		s.state.Replicas[group] = next.checkpoint
+		c.state.Replicas[group] = next.checkpoint
 	}
-	s.state.Generation++
-	if s.state.SyncedSequence, err = s.wal.Sync(s.ctx); err != nil {
+	c.state.Generation++
+	if c.state.SyncedSequence, err = s.wal.Sync(s.ctx); err != nil {
 		return err
 	}
-	if err := s.store.commitBatch(batch, &s.state); err != nil {
+	if err := s.store.commitBatch(batch, &c.state); err != nil {
 		return err
 	}
-	record := walRecord{kind: recordGeneration, generation: s.state.Generation}
+	record := walRecord{kind: recordGeneration, generation: c.state.Generation}
 	s.wal.Append(record.appendPrefix(nil), nil)
 	if _, err := s.wal.Sync(s.ctx); err != nil {
 		return err

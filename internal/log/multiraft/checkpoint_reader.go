@@ -38,10 +38,10 @@ func (r *Replica) ReadCheckpoint(ctx context.Context, minIndex statemachine.Raft
 	}
 	reader := &CheckpointReader{replica: r}
 	defer reader.ReleaseEntries()
-	s.storageLock.acquire()
+	s.checkpointer.storageLock.acquire()
 	var err error
 	reader.state, reader.keys, reader.pin, err = r.openCheckpoint()
-	s.storageLock.release()
+	s.checkpointer.storageLock.release()
 	if err != nil {
 		return err
 	}
@@ -53,13 +53,13 @@ func (r *Replica) ReadCheckpoint(ctx context.Context, minIndex statemachine.Raft
 // the pin, also after an error.
 func (r *Replica) openCheckpoint() (state replicaState, keys keyIterator, pin *filePin, err error) {
 	s := r.session
-	if err := s.writeCheckpoint(); err != nil {
+	if err := s.checkpointer.writeCheckpoint(); err != nil {
 		return state, keys, nil, err
 	}
 	s.runLocked(func() {
 		if r.isActive {
 			state = r.checkpoint
-			pin = s.pinFiles(r.log.getOldestFile(state.RetainedIndex, s.wal.GetSyncedFile()))
+			pin = s.retention.pinFiles(r.log.getOldestFile(state.RetainedIndex, s.wal.GetSyncedFile()))
 		}
 	})
 	if pin == nil {

@@ -105,7 +105,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.largeFrames = multipath.NewEndpoint(multipath.Config{
 		Client: h.largeClient, Server: config.Server, Method: methodFrame, ListRelays: config.ListRelays,
-		Deliver: func(frame []byte) { h.session.Load().queueFrame(frame) }, CountRelayed: h.metrics.relayedBytes.Add,
+		Deliver: func(frame []byte) { h.session.Load().transport.queueFrame(frame) }, CountRelayed: h.metrics.relayedBytes.Add,
 	})
 	h.replicas.Store(new([]*Replica))
 	h.waitingReplicas.Store(new([]WaitingReplica))
@@ -118,11 +118,11 @@ func Open(config Config) (*Host, error) {
 	}
 	h.session.Store(s)
 	config.Server.SetIdentity(config.Node.Name, config.Node.Address)
-	config.Server.Handle(methodFrame, func(call *rpc.ServerCall) { h.session.Load().receiveFrame(call.Body) })
+	config.Server.Handle(methodFrame, func(call *rpc.ServerCall) { h.session.Load().transport.receiveFrame(call.Body) })
 	config.Server.Handle(methodReject, func(call *rpc.ServerCall) { h.session.Load().handleRejection(call.Body) })
-	h.handleInSession(methodPoll, (*session).handlePoll)
+	h.handleInSession(methodPoll, func(s *session, body []byte) ([]byte, error) { return s.poller.handlePoll(body) })
 	h.handleInSession(methodWaiting, (*session).handleWaitingRequest)
-	h.handleInSession(methodSnapshot, (*session).handleSnapshotChunk)
+	h.handleInSession(methodSnapshot, func(s *session, body []byte) ([]byte, error) { return s.snapshots.handleSnapshotChunk(body) })
 	go h.superviseSessions(s)
 	return h, nil
 }

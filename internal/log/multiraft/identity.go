@@ -61,9 +61,9 @@ type rejection struct {
 	Seen   peerRecord
 }
 
-func (s *session) sendRejection(address string, p *peer, bootID uint64) {
-	body := wire.Marshal(rejection{Sender: s.config.Node.Name, BootID: bootID, Seen: p.peerRecord})
-	_ = s.host.client.Send(rpc.FormatTarget(p.name, address), methodReject, body) // repeated for each frame
+func (t *transport) sendRejection(address string, p *peer, bootID uint64) {
+	body := wire.Marshal(rejection{Sender: t.session.config.Node.Name, BootID: bootID, Seen: p.peerRecord})
+	_ = t.session.host.client.Send(rpc.FormatTarget(p.name, address), methodReject, body) // repeated for each frame
 }
 
 func (s *session) handleRejection(body []byte) {
@@ -75,21 +75,21 @@ func (s *session) handleRejection(body []byte) {
 }
 
 // establishIdentity returns once this disk has an incarnation with a marker. Only the first start of a disk needs
-// the object store. It runs before any other user of s.state.
+// the object store. It runs before any other user of s.checkpointer.state.
 func (s *session) establishIdentity() error {
-	if s.state.IsPublished {
+	if s.checkpointer.state.IsPublished {
 		return nil
 	}
-	if s.state.Incarnation == 0 {
+	if s.checkpointer.state.Incarnation == 0 {
 		if err := s.createIncarnation(); err != nil {
 			return err
 		}
 	}
-	if err := s.publishMarker(s.state.Incarnation); err != nil {
+	if err := s.publishMarker(s.checkpointer.state.Incarnation); err != nil {
 		return err
 	}
-	s.state.IsPublished = true
-	return s.store.commitBatch(s.store.newBatch(), &s.state)
+	s.checkpointer.state.IsPublished = true
+	return s.store.commitBatch(s.store.newBatch(), &s.checkpointer.state)
 }
 
 // createIncarnation decides whether an empty disk belongs to a new node or replaces a lost one.
@@ -99,16 +99,16 @@ func (s *session) createIncarnation() error {
 		return err
 	}
 	if previous := max(stored.Incarnation, s.lostIncarnation); previous != 0 {
-		s.state.Incarnation = previous.generateSuccessor()
-		s.logger.Warn("the disk of this node was lost; replicas rejoin as learners", "incarnation", s.state.Incarnation>>32)
+		s.checkpointer.state.Incarnation = previous.generateSuccessor()
+		s.logger.Warn("the disk of this node was lost; replicas rejoin as learners", "incarnation", s.checkpointer.state.Incarnation>>32)
 	} else {
-		s.state.Incarnation = initialIncarnation
+		s.checkpointer.state.Incarnation = initialIncarnation
 		replicas, err := s.createInitialReplicas()
 		if err != nil {
 			return err
 		}
 		s.runLocked(func() { maps.Copy(s.replicas, replicas) })
 	}
-	s.runLocked(func() { s.incarnation = s.state.Incarnation })
-	return s.store.commitBatch(s.store.newBatch(), &s.state)
+	s.runLocked(func() { s.incarnation = s.checkpointer.state.Incarnation })
+	return s.store.commitBatch(s.store.newBatch(), &s.checkpointer.state)
 }

@@ -69,8 +69,9 @@ func (l *peerLatency) getRoundTrip(now time.Time) time.Duration {
 	return max(l.roundTrips.getMedian(now), l.remoteRoundTrip)
 }
 
-// latencyState is the part of a session that measures latencies.
-type latencyState struct {
+// latencyMonitor measures what this node adds to a request.
+type latencyMonitor struct {
+	session *session
 	// longestSync is the longest WAL sync that ended since lastProbeTime. The WAL's writer raises it.
 	longestSync atomic.Int64
 	// tickDueTime belongs to the goroutine of runLoop.
@@ -82,38 +83,39 @@ type latencyState struct {
 	longestTickLateness           time.Duration
 }
 
-func (s *session) recordSyncSeconds(seconds float64) {
-	s.host.metrics.syncSeconds.Observe(seconds)
-	if duration := int64(seconds * float64(time.Second)); duration > s.longestSync.Load() {
-		s.longestSync.Store(duration)
+func (l *latencyMonitor) recordSyncSeconds(seconds float64) {
+	l.session.host.metrics.syncSeconds.Observe(seconds)
+	if duration := int64(seconds * float64(time.Second)); duration > l.longestSync.Load() {
+		l.longestSync.Store(duration)
 	}
 }
 
 // measureLatencies runs at each tick. Once per probeInterval it probes the peers, and publishes the node's delay.
-func (s *session) measureLatencies() {
+func (l *latencyMonitor) measureLatencies() {
+	s := l.session
 	now := time.Now()
-	if !s.tickDueTime.IsZero() {
-		s.longestTickLateness = max(s.longestTickLateness, now.Sub(s.tickDueTime))
+	if !l.tickDueTime.IsZero() {
+		l.longestTickLateness = max(l.longestTickLateness, now.Sub(l.tickDueTime))
 	}
-	if now.Sub(s.lastProbeTime) < probeInterval-tickInterval/2 {
+	if now.Sub(l.lastProbeTime) < probeInterval-tickInterval/2 {
 		return
 	}
-	s.lastProbeTime = now
+	l.lastProbeTime = now
 	runningSync := time.Duration(s.tickCount-s.lastWALProgress) * tickInterval
-	s.syncDurations.addSample(max(time.Duration(s.longestSync.Swap(0)), runningSync), now)
-	s.tickLatenesses.addSample(s.longestTickLateness, now)
-	s.longestTickLateness = 0
-	roundTrip, usesLargeFrame := unknownLatency, s.areMostAppendsLarge()
+	l.syncDurations.addSample(max(time.Duration(l.longestSync.Swap(0)), runningSync), now)
+	l.tickLatenesses.addSample(l.longestTickLateness, now)
+	l.longestTickLateness = 0
+	roundTrip, usesLargeFrame := unknownLatency, l.areMostAppendsLarge()
 	for _, r := range s.replicas {
 		for _, remote := range r.remotes {
-			s.sendProbe(remote.peer, now, usesLargeFrame)
+			l.sendProbe(remote.peer, now, usesLargeFrame)
 		}
 		// A node with a slow link is far from the quorum of every group.
 		roundTrip = min(roundTrip, r.computeQuorumRoundTrip(now))
 	}
 	s.batcher.roundTrip = getKnownLatency(roundTrip)
-	delay := getKnownLatency(roundTrip) + loopPassCount*getKnownLatency(s.tickLatenesses.getMedian(now)) +
-		getKnownLatency(s.syncDurations.getMedian(now))/syncDivisor
+	delay := getKnownLatency(roundTrip) + loopPassCount*getKnownLatency(l.tickLatenesses.getMedian(now)) +
+		getKnownLatency(l.syncDurations.getMedian(now))/syncDivisor
 	s.host.delay.Store(int64(delay))
 	s.host.metrics.delaySeconds.Set(delay.Seconds())
 	if s.config.OnDelay != nil {
@@ -131,11 +133,11 @@ func getKnownLatency(latency time.Duration) time.Duration {
 
 // areMostAppendsLarge reports whether half of the groups that this node leads send large entries, as they do behind a
 // saturated link. Probes must then wait in that connection's queue. One bulk load among many groups does not count.
-func (s *session) areMostAppendsLarge() bool {
+func (l *latencyMonitor) areMostAppendsLarge() bool {
 	leaderCount, largeCount := 0, 0
-	for _, r := range s.replicas {
+	for _, r := range l.session.replicas {
 		if r.leadership.IsLeader {
-			if leaderCount++; s.isRecent(r.lastLargeAppendTick) {
+			if leaderCount++; l.session.isRecent(r.lastLargeAppendTick) {
 				largeCount++
 			}
 		}
@@ -143,12 +145,12 @@ func (s *session) areMostAppendsLarge() bool {
 	return largeCount > 0 && 2*largeCount >= leaderCount
 }
 
-func (s *session) sendProbe(p *peer, now time.Time, usesLargeFrame bool) {
+func (l *latencyMonitor) sendProbe(p *peer, now time.Time, usesLargeFrame bool) {
 	if p.latency.lastProbeTime.Equal(now) {
 		return
 	}
 	p.latency.lastProbeTime = now
-	probe := &raftpb.Message{Type: messageProbe.Enum(), Term: &s.bootID, Index: new(uint64(now.Sub(s.probeEpoch)))}
+	probe := &raftpb.Message{Type: messageProbe.Enum(), Term: &l.session.bootID, Index: new(uint64(now.Sub(l.probeEpoch)))}
 	if median := p.latency.roundTrips.getMedian(now); median != unknownLatency {
 		probe.Commit = new(uint64(median))
 	}
@@ -157,17 +159,17 @@ func (s *session) sendProbe(p *peer, now time.Time, usesLargeFrame bool) {
 		frame = &p.largeFrame
 	}
 	frame.appendMessage(0, probe, replicaReport{})
-	s.queuePeer(p, 0)
+	l.session.transport.queuePeer(p, 0)
 }
 
-func (s *session) answerProbe(p *peer, m *receivedMessage) {
+func (l *latencyMonitor) answerProbe(p *peer, m *receivedMessage) {
 	p.latency.remoteRoundTrip = time.Duration(m.commitIndex)
-	s.queueMessage(p, 0, &raftpb.Message{Type: messageProbeReply.Enum(), Term: &m.term, Index: &m.index}, replicaReport{})
+	l.session.transport.queueMessage(p, 0, &raftpb.Message{Type: messageProbeReply.Enum(), Term: &m.term, Index: &m.index}, replicaReport{})
 }
 
-func (s *session) recordProbeReply(p *peer, m *receivedMessage) {
-	if now := time.Now(); m.term == s.bootID {
-		p.latency.roundTrips.addSample(now.Sub(s.probeEpoch)-time.Duration(m.index), now)
+func (l *latencyMonitor) recordProbeReply(p *peer, m *receivedMessage) {
+	if now := time.Now(); m.term == l.session.bootID {
+		p.latency.roundTrips.addSample(now.Sub(l.probeEpoch)-time.Duration(m.index), now)
 	}
 }
 

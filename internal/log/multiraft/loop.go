@@ -58,7 +58,6 @@ type loopState struct {
 	tickCount int64
 	// dirtyReplicas may have work for the current iteration.
 	dirtyReplicas, spareReplicas []*Replica
-	outputPeers                  []*peer
 	deferredMessages             []deferredMessage
 	// hasAppendedRecords asks for a sync.
 	hasAppendedRecords bool
@@ -68,8 +67,7 @@ type loopState struct {
 	lastSyncedSequence wal.Sequence
 	lastWALProgress    int64 // a tick
 
-	inputFrames  [][]byte
-	headerBuffer []byte
+	inputFrames [][]byte
 }
 
 func (s *session) runLoop() {
@@ -80,7 +78,7 @@ func (s *session) runLoop() {
 	for s.runLocked(tick); ; s.runLocked(iterate) {
 		select {
 		case <-s.loopSignal:
-		case s.tickDueTime = <-ticker.C:
+		case s.latency.tickDueTime = <-ticker.C:
 			s.runLocked(tick)
 		case <-s.batcher.timer.C:
 		case <-s.ctx.Done():
@@ -104,9 +102,9 @@ func (s *session) runIteration() {
 	if !s.isRunning.Load() || s.ctx.Err() != nil {
 		return
 	}
-	s.inputFrames = s.inbox.takeFrames(s.inputFrames)
+	s.inputFrames = s.transport.inbox.takeFrames(s.inputFrames)
 	for _, frame := range s.inputFrames {
-		s.processFrame(frame)
+		s.transport.processFrame(frame)
 	}
 	if s.ctx.Err() != nil {
 		return
@@ -121,7 +119,7 @@ func (s *session) runIteration() {
 		s.hasAppendedRecords = false
 		s.wal.Flush()
 	}
-	s.sendFrames()
+	s.transport.sendFrames()
 	if len(s.dirtyReplicas) > 0 {
 		s.loopSignal.send()
 	}
@@ -145,7 +143,7 @@ func (s *session) runTick() {
 	if sequence := s.wal.GetSyncedSequence(); sequence != s.lastSyncedSequence || s.wal.GetPendingBytes() == 0 {
 		s.lastSyncedSequence, s.lastWALProgress = sequence, s.tickCount
 	}
-	s.measureLatencies()
+	s.latency.measureLatencies()
 	var cacheBytes int64
 	leaderCount := 0
 	for _, r := range s.replicas {
@@ -155,8 +153,8 @@ func (s *session) runTick() {
 			leaderCount++
 		}
 	}
-	s.sendPolls()
-	s.reportWaitingReplicas()
+	s.poller.sendPolls()
+	s.poller.reportWaitingReplicas()
 	if cacheBytes > s.config.CacheBytes {
 		keptShare := float64(s.config.CacheBytes) / float64(cacheBytes)
 		for _, r := range s.replicas {

@@ -41,7 +41,7 @@ func (r *Replica) applyConfigChange(entry *raftpb.Entry) {
 	r.config, r.configChangeIndex = config, entry.GetIndex()
 	r.updateMembers()
 	r.node.ApplyConfChange(change)
-	r.session.checkpointSignal.send() // a removed replica waits until every voter has stored its removal
+	r.session.checkpointer.wakeSignal.send() // a removed replica waits until every voter has stored its removal
 }
 
 // isChangingConfig reports whether this leader has proposed a configuration change that it has not applied.
@@ -93,9 +93,9 @@ func (r *Replica) addMissingReplica(desired []Node) bool {
 		if node.Name == s.config.Node.Name || r.findIntactMember(node.Name) != nil {
 			return false
 		}
-		p := s.getPeer(node)
+		p := s.transport.getPeer(node)
 		if !s.isRecent(p.lastHeardTick) {
-			s.queuePeer(p, flagReplyRequested) // the reply has its incarnation
+			s.transport.queuePeer(p, flagReplyRequested) // the reply has its incarnation
 			return false
 		}
 		r.proposeConfigChange(raftpb.ConfChangeAddLearnerNode, r.config.NextReplicaID,
@@ -105,7 +105,7 @@ func (r *Replica) addMissingReplica(desired []Node) bool {
 	if len(desired) == 0 {
 		return slices.ContainsFunc(r.members, func(m Member) bool { return addLearner(m.Node) })
 	}
-	s.updateSilentAddresses(desired)
+	s.transport.updateSilentAddresses(desired)
 	return slices.ContainsFunc(desired, addLearner)
 }
 

@@ -52,18 +52,26 @@ func (reply *pollReply) getSenderName() string {
 	return reply.Name
 }
 
+// poller sends and answers polls. It is guarded by the loopLock.
+type poller struct {
+	session *session
+	// learnedConfigs holds the newest committed configurations that polls have brought, also of destroyed replicas.
+	learnedConfigs map[statemachine.ShardID]groupConfig
+}
+
 // learnConfig records a committed configuration of a group of which this node has a replica.
-func (s *session) learnConfig(group statemachine.ShardID, config groupConfig) {
-	s.learnedConfigs[group] = selectNewerConfig(s.learnedConfigs[group], config)
+func (poller *poller) learnConfig(group statemachine.ShardID, config groupConfig) {
+	poller.learnedConfigs[group] = selectNewerConfig(poller.learnedConfigs[group], config)
 }
 
 func (r *Replica) getNewestConfig() groupConfig {
-	return selectNewerConfig(r.getCommittedConfig(), r.session.learnedConfigs[r.group])
+	return selectNewerConfig(r.getCommittedConfig(), r.session.poller.learnedConfigs[r.group])
 }
 
 // handlePoll also answers for unconfirmed replicas and from an empty disk, so that a whole cluster can restart.
 // A disk without a marker does not answer, because its node's name may be retired.
-func (s *session) handlePoll(body []byte) ([]byte, error) {
+func (poller *poller) handlePoll(body []byte) ([]byte, error) {
+	s := poller.session
 	if !s.isRunning.Load() {
 		return nil, errHostClosed
 	}
@@ -73,7 +81,7 @@ func (s *session) handlePoll(body []byte) ([]byte, error) {
 	}
 	reply := pollReply{Name: s.config.Node.Name, IsAccepted: true, Replicas: map[statemachine.ShardID]replicaSummary{}}
 	s.runLocked(func() {
-		for group, config := range s.learnedConfigs {
+		for group, config := range poller.learnedConfigs {
 			reply.Replicas[group] = replicaSummary{NewestConfig: config}
 		}
 		// A replica that a snapshot is replacing still answers for what it has acknowledged.
@@ -82,10 +90,10 @@ func (s *session) handlePoll(body []byte) ([]byte, error) {
 				if r == nil {
 					continue
 				}
-				s.learnConfig(group, request.Configs[group])
+				poller.learnConfig(group, request.Configs[group])
 				reply.Replicas[group] = replicaSummary{
 					ReplicaID: r.id, Term: r.term, LastEntry: r.getLastEntry(), Config: r.getCommittedConfig(),
-					NewestConfig: s.learnedConfigs[group], StoredConfigVersion: r.checkpoint.Config.getVersion(),
+					NewestConfig: poller.learnedConfigs[group], StoredConfigVersion: r.checkpoint.Config.getVersion(),
 				}
 			}
 		}
@@ -94,8 +102,8 @@ func (s *session) handlePoll(body []byte) ([]byte, error) {
 }
 
 // queuePoll adds the current round of r to the next request to p.
-func (s *session) queuePoll(p *peer, r *Replica) {
-	if p.name == s.config.Node.Name {
+func (poller *poller) queuePoll(p *peer, r *Replica) {
+	if p.name == poller.session.config.Node.Name {
 		return
 	}
 	if p.queuedRounds == nil {
@@ -105,15 +113,16 @@ func (s *session) queuePoll(p *peer, r *Replica) {
 }
 
 // sendPolls starts a call to each peer that has queued rounds and no call in flight.
-func (s *session) sendPolls() {
-	for _, p := range s.peers {
+func (poller *poller) sendPolls() {
+	s := poller.session
+	for _, p := range s.transport.peers {
 		if p.queuedRounds == nil || p.isPollInFlight {
 			continue
 		}
 		rounds, target := p.queuedRounds, p.getTarget()
 		p.queuedRounds, p.isPollInFlight = nil, true
 		s.startTask(func() error {
-			reply, err := s.fetchAnswers(target, rounds)
+			reply, err := poller.fetchAnswers(target, rounds)
 			s.runLocked(func() {
 				p.isPollInFlight = false
 				if err != nil || reply.getSenderName() != p.name {
@@ -124,7 +133,7 @@ func (s *session) sendPolls() {
 						r.recordAnswer(p.name, reply.Replicas[group])
 					}
 				}
-				s.sendPolls()
+				poller.sendPolls()
 				s.runIteration()
 			})
 			return nil
@@ -132,14 +141,14 @@ func (s *session) sendPolls() {
 	}
 }
 
-func (s *session) fetchAnswers(target string, rounds map[statemachine.ShardID]*pollRound) (reply pollReply, err error) {
+func (poller *poller) fetchAnswers(target string, rounds map[statemachine.ShardID]*pollRound) (reply pollReply, err error) {
 	request := pollRequest{Configs: map[statemachine.ShardID]groupConfig{}}
 	for group, round := range rounds {
 		request.Configs[group] = round.config
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+	ctx, cancel := context.WithTimeout(poller.session.ctx, pollTimeout)
 	defer cancel()
-	body, err := s.host.client.Call(ctx, target, methodPoll, wire.Marshal(request))
+	body, err := poller.session.host.client.Call(ctx, target, methodPoll, wire.Marshal(request))
 	if err == nil {
 		err = wire.Unmarshal(body, &reply)
 	}

@@ -110,7 +110,7 @@ func (g *scriptedGroup) checkVote(isExpected bool, nodeIndex int, term uint64, l
 		Type: raftpb.MsgVote.Enum(), From: new(uint64(nodeIndex + 1)), To: new(uint64(1)), Term: &term, LogTerm: &lastEntry.Term, Index: &lastEntry.Index,
 	}, replicaReport{appliedIndex: 1})
 	header := appendFrameHeader(nil, 0, 0, g.nodes[nodeIndex].Node, nodeIdentity{Incarnation: initialIncarnation})
-	g.nodes[0].host.session.Load().receiveFrame(slices.Concat(frame.finishFrame(header)...))
+	g.nodes[0].host.session.Load().transport.receiveFrame(slices.Concat(frame.finishFrame(header)...))
 	time.Sleep(tickInterval)
 	isGranted := slices.ContainsFunc(g.takeMessages(), func(m *receivedMessage) bool { return m.messageType == raftpb.MsgVoteResp && !m.isRejected })
 	if isGranted != isExpected {
@@ -128,7 +128,7 @@ func (g *scriptedGroup) takeMessages() (messages []*receivedMessage) {
 // pollReplica returns the answer of node 0 to a poll of config.
 func (g *scriptedGroup) pollReplica(config groupConfig) replicaSummary {
 	g.t.Helper()
-	reply, err := g.nodes[0].host.session.Load().fetchAnswers(g.nodes[0].Address, map[statemachine.ShardID]*pollRound{0: {config: config}})
+	reply, err := g.nodes[0].host.session.Load().poller.fetchAnswers(g.nodes[0].Address, map[statemachine.ShardID]*pollRound{0: {config: config}})
 	if err != nil {
 		g.t.Fatal(err)
 	}

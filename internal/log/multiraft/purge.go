@@ -11,7 +11,8 @@ const maxFirstPurgeDelay = 10 * time.Minute
 
 // runPurges compacts the whole checkpoint store if it has changed, because Pebble keeps a deleted or
 // overwritten value until a compaction happens to reach it.
-func (s *session) runPurges() error {
+func (c *checkpointer) runPurges() error {
+	s := c.session
 	s.store.hasChanged.Store(true)
 	for delay := min(s.config.PurgeInterval, maxFirstPurgeDelay); clock.SleepFor(s.ctx, delay); delay = s.config.PurgeInterval {
 		if !s.store.hasChanged.Swap(false) {

@@ -62,15 +62,15 @@ func (s *session) recoverState() (err error) {
 	if err = s.store.verifyTables(checkpointPath); err != nil {
 		return err
 	}
-	if s.state, err = s.store.loadNodeState(); err != nil {
+	if s.checkpointer.state, err = s.store.loadNodeState(); err != nil {
 		return err
 	}
-	s.incarnation = s.state.Incarnation
-	maps.Copy(s.destroyedReplicas, s.state.DestroyedReplicas)
-	for name, record := range s.state.Peers {
-		s.peers[name] = &peer{name: name, peerRecord: record}
+	s.incarnation = s.checkpointer.state.Incarnation
+	maps.Copy(s.destroyedReplicas, s.checkpointer.state.DestroyedReplicas)
+	for name, record := range s.checkpointer.state.Peers {
+		s.transport.peers[name] = &peer{name: name, peerRecord: record}
 	}
-	maps.Copy(s.learnedConfigs, s.state.LearnedConfigs)
+	maps.Copy(s.poller.learnedConfigs, s.checkpointer.state.LearnedConfigs)
 	for _, name := range []string{"witness", "unchecked-start"} { // files of release 49a45f1
 		if err := s.config.FS.RemoveAll(s.host.getPath(stateDirectoryName, name)); err != nil {
 			return err
@@ -80,12 +80,12 @@ func (s *session) recoverState() (err error) {
 	for _, nodes := range s.config.InitialGroups {
 		for _, node := range nodes {
 			if node.Name != s.config.Node.Name {
-				s.getPeer(node).Address = node.Address
+				s.transport.getPeer(node).Address = node.Address
 			}
 		}
 	}
 	instances := map[instanceID]*Replica{}
-	for group, state := range s.state.Replicas {
+	for group, state := range s.checkpointer.state.Replicas {
 		s.replicas[group] = s.newReplica(group, state)
 		instances[state.Instance] = s.replicas[group]
 	}
@@ -111,15 +111,15 @@ func (s *session) recoverState() (err error) {
 func (s *session) recoverWAL(path string, instances map[instanceID]*Replica) (err error) {
 	s.wal, err = wal.Open(wal.Config{
 		FS: s.config.FS, Directory: path, FileBytes: int(s.config.getWALFileBytes()),
-		OnSync: s.runIterationOrSignal, OnFailure: s.fail, SyncSeconds: prometheus.ObserverFunc(s.recordSyncSeconds),
+		OnSync: s.runIterationOrSignal, OnFailure: s.fail, SyncSeconds: prometheus.ObserverFunc(s.latency.recordSyncSeconds),
 	}, func(location wal.Location, prefix []byte) error {
 		record, err := decodeWALRecord(prefix)
 		if err != nil {
 			return err
 		}
-		if record.kind == recordGeneration && record.generation > s.state.Generation {
+		if record.kind == recordGeneration && record.generation > s.checkpointer.state.Generation {
 			return errcode.Errorf(errcode.Corruption, "checkpoint has generation=%d, but the WAL has recorded generation=%d",
-				s.state.Generation, record.generation)
+				s.checkpointer.state.Generation, record.generation)
 		}
 		if r := instances[record.instance]; r != nil && record.kind != recordGeneration {
 			return r.recoverRecord(&record, location)
@@ -130,11 +130,11 @@ func (s *session) recoverWAL(path string, instances map[instanceID]*Replica) (er
 		return err
 	}
 	firstSequence, lastSequence := s.wal.GetFirstSequence(), s.wal.GetSyncedSequence()
-	if lastSequence < s.state.SyncedSequence || firstSequence > s.state.ReplaySequence+1 {
+	if lastSequence < s.checkpointer.state.SyncedSequence || firstSequence > s.checkpointer.state.ReplaySequence+1 {
 		return errcode.Errorf(errcode.Corruption, "WAL has sequences %d to %d, but the checkpoint needs %d to %d",
-			firstSequence, lastSequence, s.state.ReplaySequence+1, s.state.SyncedSequence)
+			firstSequence, lastSequence, s.checkpointer.state.ReplaySequence+1, s.checkpointer.state.SyncedSequence)
 	}
-	if s.state.Incarnation == 0 && lastSequence > 0 {
+	if s.checkpointer.state.Incarnation == 0 && lastSequence > 0 {
 		return errcode.Errorf(errcode.Corruption, "WAL has sequence=%d, but there is no checkpoint", lastSequence)
 	}
 	return nil
@@ -189,7 +189,7 @@ func (s *session) createInitialReplicas() (map[statemachine.ShardID]*Replica, er
 		if err := cmp.Or(r.loadApplication(), r.log.finishRecovery(&state)); err != nil {
 			return nil, err
 		}
-		replicas[group], s.state.Replicas[group] = r, state
+		replicas[group], s.checkpointer.state.Replicas[group] = r, state
 	}
 	return replicas, nil
 }

@@ -157,7 +157,7 @@ func (r *Replica) updateMembers() {
 	r.members = make([]Member, len(r.config.Members))
 	for i, m := range r.config.Members {
 		if m.ReplicaID != r.id {
-			p := r.session.getPeer(m.Node)
+			p := r.session.transport.getPeer(m.Node)
 			p.Incarnation = max(p.Incarnation, m.Incarnation)
 			r.getRemote(m.ReplicaID, p).peer = p
 		}

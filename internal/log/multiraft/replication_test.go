@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -278,5 +280,28 @@ func TestNextDesiredNodeSucceedsAFailedLeader(t *testing.T) {
 			t.Errorf("node=%s leads, expected %s", leader.Name, c.nodes[3].Name)
 		}
 		c.endFaults()
+	})
+}
+
+func TestWALRecyclesFilesLongBeforeItsBudget(t *testing.T) {
+	const fileCount = 100
+	var files []wal.FileInfo
+	for number := range wal.FileNumber(fileCount) {
+		files = append(files, wal.FileInfo{Number: number, SizeBytes: 64 << 20})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1, 0)
+		c.adjustConfig = func(config *Config) { config.WALBytes = 64 << 30 }
+		c.startNodes(c.nodes...)
+		s := c.nodes[0].host.session.Load()
+		for neededCount, expectedCount := range map[wal.FileNumber]wal.FileNumber{4: 12, 40: 60} {
+			retention := newSession(s.host, 0).retention
+			retention.session, retention.replayFile = s, fileCount-neededCount
+			s.runLocked(func() {
+				if keptCount := fileCount - retention.releaseFiles(files); keptCount != expectedCount {
+					t.Errorf("needed_count=%d has kept_count=%d, expected %d", neededCount, keptCount, expectedCount)
+				}
+			})
+		}
 	})
 }

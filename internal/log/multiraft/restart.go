@@ -92,15 +92,15 @@ func (r *Replica) startRound(previous *roundResult) {
 // newer configuration, because the members of an old one may be gone.
 func (r *Replica) queuePolls() {
 	s, desired := r.session, r.session.host.getDesiredNodes(r.group)
-	s.updateSilentAddresses(desired)
+	s.transport.updateSilentAddresses(desired)
 	for _, node := range desired {
-		s.queuePoll(s.getPeer(node), r)
+		s.poller.queuePoll(s.transport.getPeer(node), r)
 	}
 	for _, m := range r.restart.round.config.Members {
-		s.queuePoll(s.getPeer(m.Node), r)
+		s.poller.queuePoll(s.transport.getPeer(m.Node), r)
 	}
 	for _, remote := range r.remotes {
-		s.queuePoll(remote.peer, r)
+		s.poller.queuePoll(remote.peer, r)
 	}
 }
 
@@ -108,7 +108,7 @@ func (r *Replica) queuePolls() {
 func (r *Replica) recordAnswer(name string, answer replicaSummary) {
 	s, state, round := r.session, &r.restart, r.restart.round
 	round.answers[name] = answer
-	s.learnConfig(r.group, answer.getNewestConfig())
+	s.poller.learnConfig(r.group, answer.getNewestConfig())
 	if r.getNewestConfig().getVersion() > round.config.getVersion() {
 		r.startRound(nil)
 		r.queuePolls()
@@ -116,7 +116,7 @@ func (r *Replica) recordAnswer(name string, answer replicaSummary) {
 	}
 	if round.config.isRemoved(r.id) && round.isStoredByAllVoters() {
 		r.isRemoved = true
-		s.checkpointSignal.send()
+		s.checkpointer.wakeSignal.send()
 	}
 	if !state.needsRounds() {
 		return
@@ -151,7 +151,7 @@ func (r *Replica) evaluateRound() (result roundResult, silentNodes []Node, hasDa
 	for _, m := range round.config.Members {
 		answer, hasAnswered := round.answers[m.Name]
 		if !hasAnswered && m.Name != s.config.Node.Name && !containsNode(silentNodes, m.Name) {
-			silentNodes = append(silentNodes, s.getPeer(m.Node).getNode())
+			silentNodes = append(silentNodes, s.transport.getPeer(m.Node).getNode())
 		}
 		hasData = hasData || answer.getNewestConfig().getVersion() > 0
 		result.term = max(result.term, answer.Term)

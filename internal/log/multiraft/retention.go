@@ -27,8 +27,9 @@ const (
 // filePin keeps the WAL files from file on, for a snapshot in transit.
 type filePin struct{ file wal.FileNumber }
 
-// retentionState is guarded by the loopLock.
-type retentionState struct {
+// walRetention deletes WAL files and reports disk pressure. It is guarded by the loopLock.
+type walRetention struct {
+	session *session
 	// replayFile is the oldest file with records that the stored checkpoint may not cover.
 	replayFile wal.FileNumber
 	pins       map[*filePin]struct{}
@@ -39,14 +40,15 @@ type retentionState struct {
 	lastPressureCheckpoint time.Time
 }
 
-func (s *session) pinFiles(file wal.FileNumber) *filePin {
+func (w *walRetention) pinFiles(file wal.FileNumber) *filePin {
 	pin := &filePin{file}
-	s.retention.pins[pin] = struct{}{}
+	w.pins[pin] = struct{}{}
 	return pin
 }
 
 // runRetention deletes WAL files. It is separate from runCheckpoints, which waits for it on a full disk.
-func (s *session) runRetention() error {
+func (w *walRetention) runRetention() error {
+	s := w.session
 	for clock.SleepFor(s.ctx, retentionInterval) {
 		files := s.wal.GetFiles()
 		if len(files) == 0 {
@@ -59,9 +61,9 @@ func (s *session) runRetention() error {
 		}
 		var limit wal.FileNumber
 		s.runLocked(func() {
-			s.expireStagedSnapshots()
+			s.snapshots.expireStagedSnapshots()
 			if len(s.replacedReplicas) == 0 {
-				limit = s.releaseFiles(files)
+				limit = w.releaseFiles(files)
 			}
 		})
 		if err := s.wal.DeleteFilesBefore(limit); err != nil {
@@ -81,21 +83,21 @@ func sumFileBytes(files []wal.FileInfo, first wal.FileNumber) (size int64) {
 }
 
 // releaseFiles removes the deletable files from the replicas' logs, and returns the first file to keep.
-func (s *session) releaseFiles(files []wal.FileInfo) wal.FileNumber {
-	state := &s.retention
-	neededFile := state.replayFile
+func (w *walRetention) releaseFiles(files []wal.FileInfo) wal.FileNumber {
+	s := w.session
+	neededFile := w.replayFile
 	for _, r := range s.replicas {
 		neededFile = r.log.getOldestFile(r.checkpoint.RetainedIndex, neededFile)
 	}
-	for pin := range state.pins {
+	for pin := range w.pins {
 		neededFile = min(neededFile, pin.file)
 	}
-	if isWALFull := s.wal.IsFull(); isWALFull != state.isWALFull {
-		state.isWALFull = isWALFull
+	if isWALFull := s.wal.IsFull(); isWALFull != w.isWALFull {
+		w.isWALFull = isWALFull
 		s.logger.Warn("disk space for the WAL changed", "is_full", isWALFull)
 	}
-	isFull := s.store.fs.hasBeenFull.Swap(false) || state.isWALFull
-	s.updatePressure(files, neededFile, isFull)
+	isFull := s.store.fs.hasBeenFull.Swap(false) || w.isWALFull
+	w.updatePressure(files, neededFile, isFull)
 
 	totalBytes := sumFileBytes(files, 0)
 	s.host.metrics.walBytes.Set(float64(totalBytes))
@@ -109,11 +111,11 @@ func (s *session) releaseFiles(files []wal.FileInfo) wal.FileNumber {
 		if file.Number >= neededFile {
 			break
 		}
-		if _, ok := state.releaseTimes[file.Number]; !ok {
-			state.releaseTimes[file.Number] = time.Now()
+		if _, ok := w.releaseTimes[file.Number]; !ok {
+			w.releaseTimes[file.Number] = time.Now()
 		}
-		if limit == file.Number && (isFull || excessBytes > 0 || time.Since(state.releaseTimes[file.Number]) >= s.config.RetentionPeriod) {
-			delete(state.releaseTimes, file.Number)
+		if limit == file.Number && (isFull || excessBytes > 0 || time.Since(w.releaseTimes[file.Number]) >= s.config.RetentionPeriod) {
+			delete(w.releaseTimes, file.Number)
 			limit, excessBytes = min(files[i+1].Number, neededFile), excessBytes-file.SizeBytes
 		}
 	}
@@ -126,14 +128,15 @@ func (s *session) releaseFiles(files []wal.FileInfo) wal.FileNumber {
 	return limit
 }
 
-func (s *session) updatePressure(files []wal.FileInfo, neededFile wal.FileNumber, isFull bool) {
-	state, budget := &s.retention, float64(s.config.WALBytes)
-	state.diskUsage = min(1, float64(sumFileBytes(files, neededFile))/budget)
+func (w *walRetention) updatePressure(files []wal.FileInfo, neededFile wal.FileNumber, isFull bool) {
+	s := w.session
+	budget := float64(s.config.WALBytes)
+	w.diskUsage = min(1, float64(sumFileBytes(files, neededFile))/budget)
 	keptBytes := int64(budget * reclaimShare)
 	if isFull {
-		state.diskUsage, keptBytes = 1, 0
+		w.diskUsage, keptBytes = 1, 0
 	}
-	s.host.metrics.diskUsage.Set(state.diskUsage)
+	s.host.metrics.diskUsage.Set(w.diskUsage)
 
 	var reclaimFile wal.FileNumber
 	for i := len(files) - 1; i > 0 && reclaimFile == 0 && files[i].Number > neededFile; i-- {
@@ -147,10 +150,10 @@ func (s *session) updatePressure(files []wal.FileInfo, neededFile wal.FileNumber
 			r.reclaimIndex = r.log.findFirstIndexFrom(reclaimFile)
 		}
 	}
-	hasLongReplay := float64(sumFileBytes(files, state.replayFile+1)) > budget*checkpointShare
-	if hasLongReplay || (reclaimFile != 0 && time.Since(state.lastPressureCheckpoint) >= pressureCheckpointInterval) {
-		state.lastPressureCheckpoint = time.Now()
-		s.checkpointSignal.send()
+	hasLongReplay := float64(sumFileBytes(files, w.replayFile+1)) > budget*checkpointShare
+	if hasLongReplay || (reclaimFile != 0 && time.Since(w.lastPressureCheckpoint) >= pressureCheckpointInterval) {
+		w.lastPressureCheckpoint = time.Now()
+		s.checkpointer.wakeSignal.send()
 	}
 }
 

@@ -54,50 +54,45 @@ type session struct {
 	taskMutex sync.Mutex // orders addTask with the end of ctx
 	tasks     sync.WaitGroup
 
-	loopSignal, checkpointSignal signal
-	snapshotSendSlots            semaphore
+	loopSignal        signal
+	snapshotSendSlots semaphore
 	// lostIncarnation is the highest incarnation of this node that a previous session found to be lost.
 	lostIncarnation incarnation
 	// bootID distinguishes this session from all others of the node.
 	bootID    uint64
 	isRunning atomic.Bool // from establishIdentity until the shutdown
-	inbox     inbox
-	latencyState
 
-	storageLock semaphore // serializes changes of the stored checkpoint
-	state       nodeState // what is stored
+	transport    transport
+	latency      latencyMonitor
+	poller       poller
+	checkpointer checkpointer
+	snapshots    snapshotReceiver
+	retention    walRetention
 
 	loopLock semaphore // guards the fields below, and the Raft state of every Replica
 	loopState
 	incarnation       incarnation // 0 until the node has one
 	replicas          map[statemachine.ShardID]*Replica
-	peers             map[string]*peer
 	destroyedReplicas map[statemachine.ShardID]uint64 // the highest replica ID that this node has destroyed
-	// learnedConfigs holds the newest committed configurations that polls have brought, also of destroyed replicas.
-	learnedConfigs map[statemachine.ShardID]groupConfig
 	// replacedReplicas has the group whose stored replica is being swapped or destroyed, with its stopped Replica or nil.
-	replacedReplicas  map[statemachine.ShardID]*Replica
-	stagedSnapshots   map[instanceID]*stagedSnapshot
-	obsoleteInstances []instanceID // whose keys the next checkpoint deletes
-	retention         retentionState
+	replacedReplicas map[statemachine.ShardID]*Replica
 }
 
 func newSession(h *Host, lostIncarnation incarnation) *session {
 	s := &session{
 		host: h, config: &h.config, logger: h.config.Logger,
-		loopSignal: make(signal, 1), checkpointSignal: make(signal, 1),
-		snapshotSendSlots: make(semaphore, maxSnapshotSendCount),
-		lostIncarnation:   lostIncarnation, bootID: generateRandomID(),
-		storageLock: make(semaphore, 1), loopLock: make(semaphore, 1),
-		latencyState:      latencyState{probeEpoch: time.Now()},
+		loopSignal: make(signal, 1), loopLock: make(semaphore, 1), snapshotSendSlots: make(semaphore, maxSnapshotSendCount),
+		lostIncarnation: lostIncarnation, bootID: generateRandomID(),
 		replicas:          map[statemachine.ShardID]*Replica{},
-		peers:             map[string]*peer{},
 		destroyedReplicas: map[statemachine.ShardID]uint64{},
-		learnedConfigs:    map[statemachine.ShardID]groupConfig{},
 		replacedReplicas:  map[statemachine.ShardID]*Replica{},
-		stagedSnapshots:   map[instanceID]*stagedSnapshot{},
-		retention:         retentionState{pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}},
 	}
+	s.transport = transport{session: s, peers: map[string]*peer{}}
+	s.latency = latencyMonitor{session: s, probeEpoch: time.Now()}
+	s.poller = poller{session: s, learnedConfigs: map[statemachine.ShardID]groupConfig{}}
+	s.checkpointer = checkpointer{session: s, wakeSignal: make(signal, 1), storageLock: make(semaphore, 1)}
+	s.snapshots = snapshotReceiver{session: s, stagedSnapshots: map[instanceID]*stagedSnapshot{}}
+	s.retention = walRetention{session: s, pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}}
 	s.batcher.maxDuration, s.batcher.timer = h.config.BatchInterval, time.NewTimer(0)
 	s.catchUp.session = s
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
@@ -169,9 +164,9 @@ func (s *session) run() error {
 		s.publishReplicas()
 		s.isRunning.Store(true)
 	})
-	s.startTask(s.runCheckpoints)
-	s.startTask(s.runRetention)
-	s.startTask(s.runPurges)
+	s.startTask(s.checkpointer.runCheckpoints)
+	s.startTask(s.retention.runRetention)
+	s.startTask(s.checkpointer.runPurges)
 	s.runLoop()
 	return nil
 }
@@ -188,11 +183,11 @@ func (s *session) publishReplicas() {
 func (s *session) shutDown() {
 	if s.isRunning.Swap(false) {
 		timer := time.AfterFunc(finalCheckpointTimeout, func() { s.fail(errHostClosed) })
-		s.storageLock.acquire()
-		if err := s.writeCheckpoint(); err != nil {
+		s.checkpointer.storageLock.acquire()
+		if err := s.checkpointer.writeCheckpoint(); err != nil {
 			s.logger.Warn("final checkpoint failed", "error", err)
 		}
-		s.storageLock.release()
+		s.checkpointer.storageLock.release()
 		timer.Stop()
 	}
 	s.close()

@@ -53,7 +53,7 @@ func receiveSnapshot(t *testing.T, input snapshotInput) (err error) {
 		c.startNodes(receiver)
 		c.writeToAllGroups(1, 64)
 		s := receiver.host.session.Load()
-		_, _ = s.handleSnapshotChunk(input.firstItems) // as a whole body, for the header's decoder
+		_, _ = s.snapshots.handleSnapshotChunk(input.firstItems) // as a whole body, for the header's decoder
 
 		header := snapshotHeader{Sender: sender, Identity: s.getIdentity(), Group: snapshotTestGroup, LeaderID: input.leaderID, State: replicaState{
 			Instance: instanceID(generateRandomID()), ReplicaID: input.replicaID, Term: input.term,
@@ -65,11 +65,11 @@ func receiveSnapshot(t *testing.T, input snapshotInput) (err error) {
 		}}
 		for number, items := range [][]byte{input.firstItems, input.lastItems} {
 			header.ChunkNumber, header.IsLast = number, number == 1
-			_, err = s.handleSnapshotChunk(append(wire.AppendBytes(nil, wire.Marshal(&header)), items...))
+			_, err = s.snapshots.handleSnapshotChunk(append(wire.AppendBytes(nil, wire.Marshal(&header)), items...))
 		}
 		// A repeated first chunk must not discard the installed replica's data.
 		if header.ChunkNumber, header.IsLast = 0, false; err == nil {
-			if _, err := s.handleSnapshotChunk(wire.AppendBytes(nil, wire.Marshal(&header))); err == nil {
+			if _, err := s.snapshots.handleSnapshotChunk(wire.AppendBytes(nil, wire.Marshal(&header))); err == nil {
 				t.Error("an installed snapshot was staged again")
 			}
 		}

@@ -27,7 +27,14 @@ type stagedSnapshot struct {
 	idleSince time.Time
 }
 
-func (s *session) handleSnapshotChunk(body []byte) ([]byte, error) {
+// snapshotReceiver builds replicas from snapshots.
+type snapshotReceiver struct {
+	session         *session
+	stagedSnapshots map[instanceID]*stagedSnapshot // guarded by the loopLock
+}
+
+func (receiver *snapshotReceiver) handleSnapshotChunk(body []byte) ([]byte, error) {
+	s := receiver.session
 	reader := wire.NewReader(body)
 	var header snapshotHeader
 	if err := wire.Unmarshal(reader.ReadBytes(), &header); err != nil {
@@ -38,28 +45,28 @@ func (s *session) handleSnapshotChunk(body []byte) ([]byte, error) {
 	}
 	var staged *stagedSnapshot
 	var err error = errHostClosed
-	s.runLocked(func() { staged, err = s.claimSnapshot(&header) })
+	s.runLocked(func() { staged, err = receiver.claimSnapshot(&header) })
 	if err != nil {
 		return nil, err
 	}
 	r := staged.replica
 	if header.ChunkNumber == 0 {
 		// A leader has the data, so discarded state is no longer the last copy, and its space is needed.
-		s.storageLock.acquire()
+		s.checkpointer.storageLock.acquire()
 		err = s.config.FS.RemoveAll(s.host.getPath(quarantineDirectoryName))
-		s.storageLock.release()
+		s.checkpointer.storageLock.release()
 		r.application = s.config.NewApplication(r)
 	}
 	if err == nil {
-		err = s.stageItems(r, &reader)
+		err = receiver.stageItems(r, &reader)
 	}
 	if err == nil && header.IsLast {
-		err = s.installSnapshot(r, &header)
+		err = receiver.installSnapshot(r, &header)
 	}
 	s.runLocked(func() {
 		staged.nextChunkNumber, staged.idleSince = header.ChunkNumber+1, time.Now()
 		if err != nil || header.IsLast {
-			s.releaseSnapshot(staged)
+			receiver.releaseSnapshot(staged)
 		}
 	})
 	if err != nil {
@@ -88,7 +95,8 @@ func (h *snapshotHeader) validateState() error {
 }
 
 // checkSnapshot returns an error if this node must not accept the snapshot.
-func (s *session) checkSnapshot(header *snapshotHeader) error {
+func (receiver *snapshotReceiver) checkSnapshot(header *snapshotHeader) error {
+	s := receiver.session
 	state, current := &header.State, s.replicas[header.Group]
 	own := state.Config.findMember(state.ReplicaID)
 	isExisting := current != nil && current.id == state.ReplicaID
@@ -110,7 +118,7 @@ func (s *session) checkSnapshot(header *snapshotHeader) error {
 		reason = "the replica is unconfirmed or diverged"
 	case current != nil && current.instance == state.Instance:
 		reason = "the snapshot is already installed"
-	case !s.getPeer(header.Sender).acceptIdentity(header.Identity):
+	case !s.transport.getPeer(header.Sender).acceptIdentity(header.Identity):
 		reason = "the sender's disk is superseded"
 	default:
 		return nil
@@ -119,22 +127,23 @@ func (s *session) checkSnapshot(header *snapshotHeader) error {
 		header.Group, state.ReplicaID, state.Term, reason)
 }
 
-func (s *session) claimSnapshot(header *snapshotHeader) (*stagedSnapshot, error) {
-	if err := s.checkSnapshot(header); err != nil {
+func (receiver *snapshotReceiver) claimSnapshot(header *snapshotHeader) (*stagedSnapshot, error) {
+	s := receiver.session
+	if err := receiver.checkSnapshot(header); err != nil {
 		return nil, err
 	}
-	staged := s.stagedSnapshots[header.State.Instance]
+	staged := receiver.stagedSnapshots[header.State.Instance]
 	if staged == nil && header.ChunkNumber == 0 {
-		for _, other := range s.stagedSnapshots {
+		for _, other := range receiver.stagedSnapshots {
 			if other.replica.group == header.Group && !other.idleSince.IsZero() {
-				s.releaseSnapshot(other)
+				receiver.releaseSnapshot(other)
 			}
 		}
-		if len(s.stagedSnapshots) >= maxStagedSnapshotCount {
-			return nil, errcode.Errorf(errcode.Overloaded, "refused snapshot: staged_count=%d has reached the limit", len(s.stagedSnapshots))
+		if len(receiver.stagedSnapshots) >= maxStagedSnapshotCount {
+			return nil, errcode.Errorf(errcode.Overloaded, "refused snapshot: staged_count=%d has reached the limit", len(receiver.stagedSnapshots))
 		}
-		staged = &stagedSnapshot{replica: s.newReplica(header.Group, header.State), pin: s.pinFiles(s.wal.GetSyncedFile())}
-		s.stagedSnapshots[header.State.Instance] = staged
+		staged = &stagedSnapshot{replica: s.newReplica(header.Group, header.State), pin: s.retention.pinFiles(s.wal.GetSyncedFile())}
+		receiver.stagedSnapshots[header.State.Instance] = staged
 		return staged, nil
 	}
 	if staged == nil || staged.idleSince.IsZero() || staged.nextChunkNumber != header.ChunkNumber ||
@@ -145,24 +154,26 @@ func (s *session) claimSnapshot(header *snapshotHeader) (*stagedSnapshot, error)
 	return staged, nil
 }
 
-func (s *session) releaseSnapshot(staged *stagedSnapshot) {
+func (receiver *snapshotReceiver) releaseSnapshot(staged *stagedSnapshot) {
+	s := receiver.session
 	r := staged.replica
-	delete(s.stagedSnapshots, r.instance)
+	delete(receiver.stagedSnapshots, r.instance)
 	delete(s.retention.pins, staged.pin)
 	if r.node == nil { // never installed
-		s.obsoleteInstances = append(s.obsoleteInstances, r.instance)
+		s.checkpointer.obsoleteInstances = append(s.checkpointer.obsoleteInstances, r.instance)
 	}
 }
 
-func (s *session) expireStagedSnapshots() {
-	for _, staged := range s.stagedSnapshots {
+func (receiver *snapshotReceiver) expireStagedSnapshots() {
+	for _, staged := range receiver.stagedSnapshots {
 		if !staged.idleSince.IsZero() && time.Since(staged.idleSince) > snapshotChunkTimeout {
-			s.releaseSnapshot(staged)
+			receiver.releaseSnapshot(staged)
 		}
 	}
 }
 
-func (s *session) stageItems(r *Replica, reader *wire.Reader) error {
+func (receiver *snapshotReceiver) stageItems(r *Replica, reader *wire.Reader) error {
+	s := receiver.session
 	batch := s.store.newBatch()
 	batch.selectInstance(r.instance)
 	for reader.Len() > 0 {
@@ -206,18 +217,19 @@ func (r *Replica) stageEntry(entry *raftpb.Entry) error {
 }
 
 // installSnapshot makes next the group's replica, durably, and then acknowledges its index to the leader.
-func (s *session) installSnapshot(next *Replica, header *snapshotHeader) error {
+func (receiver *snapshotReceiver) installSnapshot(next *Replica, header *snapshotHeader) error {
+	s := receiver.session
 	state := &next.checkpoint
 	if err := cmp.Or(next.application.FinishLoad(), next.log.finishRecovery(state)); err != nil {
 		return err
 	}
-	s.storageLock.acquire()
-	defer s.storageLock.release()
+	s.checkpointer.storageLock.acquire()
+	defer s.checkpointer.storageLock.release()
 	var err error = errHostClosed
 	isNeeded := true
 	s.runLocked(func() {
 		s.runIteration() // brings the term, the vote and the log of the current replica up to date
-		if err = s.checkSnapshot(header); err != nil {
+		if err = receiver.checkSnapshot(header); err != nil {
 			return
 		}
 		if current := s.replicas[header.Group]; current != nil && current.id == next.id {
@@ -229,14 +241,14 @@ func (s *session) installSnapshot(next *Replica, header *snapshotHeader) error {
 			}
 		}
 		if isNeeded {
-			s.beginReplacement(header.Group)
+			s.checkpointer.beginReplacement(header.Group)
 		}
 	})
 	if err = cmp.Or(err, context.Cause(s.ctx)); err != nil {
 		return err
 	}
 	if isNeeded {
-		if err := s.commitReplacement(header.Group, next); err != nil {
+		if err := s.checkpointer.commitReplacement(header.Group, next); err != nil {
 			return err
 		}
 		s.host.metrics.snapshotsInstalled.Inc()
@@ -245,7 +257,7 @@ func (s *session) installSnapshot(next *Replica, header *snapshotHeader) error {
 	s.runLocked(func() {
 		// The response to this empty append is the acknowledgement.
 		r, sent := s.replicas[header.Group], &header.State
-		r.getRemote(header.LeaderID, s.getPeer(header.Sender))
+		r.getRemote(header.LeaderID, s.transport.getPeer(header.Sender))
 		r.stepMessage(&raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), From: &header.LeaderID, To: &sent.ReplicaID, Term: &sent.Term,
 			Index: &sent.AppliedIndex, LogTerm: &sent.AppliedTerm, Commit: &sent.AppliedIndex,

@@ -118,8 +118,8 @@ func (w *snapshotSender) checkLeadership(term uint64) error {
 // openCheckpoint stores a checkpoint, so that its configuration has the receiver, and keeps it readable.
 func (w *snapshotSender) openCheckpoint(term uint64) (keys keyIterator, pin *filePin, err error) {
 	r, s := w.replica, w.replica.session
-	s.storageLock.acquire()
-	defer s.storageLock.release()
+	s.checkpointer.storageLock.acquire()
+	defer s.checkpointer.storageLock.release()
 	if err := w.checkLeadership(term); err != nil {
 		return keys, nil, err
 	}

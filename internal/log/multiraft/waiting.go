@@ -64,7 +64,8 @@ func (w WaitingReplica) FormatRemedy() string {
 }
 
 // listWaitingReplicas includes the confirmed replicas whose vote floor may be the reason that they have no leader.
-func (s *session) listWaitingReplicas() (replicas []WaitingReplica) {
+func (poller *poller) listWaitingReplicas() (replicas []WaitingReplica) {
+	s := poller.session
 	for _, r := range s.replicas {
 		if round := r.restart.round; round == nil || s.tickCount-round.startTick < waitReportTicks || !r.restart.needsRounds() || r.hasLiveLeader() {
 			continue
@@ -75,7 +76,7 @@ func (s *session) listWaitingReplicas() (replicas []WaitingReplica) {
 			waiting.Reason = WaitForData
 			for _, m := range r.restart.round.config.Members {
 				if m.Name != waiting.Node && !containsNode(waiting.AwaitedNodes, m.Name) {
-					waiting.AwaitedNodes = append(waiting.AwaitedNodes, s.getPeer(m.Node).getNode())
+					waiting.AwaitedNodes = append(waiting.AwaitedNodes, s.transport.getPeer(m.Node).getNode())
 				}
 			}
 		}
@@ -85,8 +86,9 @@ func (s *session) listWaitingReplicas() (replicas []WaitingReplica) {
 }
 
 // reportWaitingReplicas publishes the waiting replicas to the log, the metrics and FetchWaitingReplicas.
-func (s *session) reportWaitingReplicas() {
-	h, replicas := s.host, s.listWaitingReplicas()
+func (poller *poller) reportWaitingReplicas() {
+	s := poller.session
+	h, replicas := s.host, poller.listWaitingReplicas()
 	if s.tickCount%waitWarningTicks == 0 || len(*h.waitingReplicas.Load()) == 0 {
 		for _, w := range replicas {
 			s.logger.Warn("replica waits for other nodes to confirm its restart",

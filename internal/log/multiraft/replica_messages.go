@@ -1,0 +1,178 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/rpc"
+)
+
+// repeatedAppendTicks is the least interval between two copies of an append in peer.largeFrame.
+const repeatedAppendTicks = 3 * heartbeatTicks
+
+// queuedAppend is the term of an append, the index that precedes its entries, and when it was queued.
+type queuedAppend struct {
+	term, index uint64
+	tick        int64
+}
+
+// remoteReplica is another replica of a group. It is guarded by the loopLock.
+type remoteReplica struct {
+	peer                          *peer
+	report                        replicaReport
+	lastHeardTick, lastAppendTick int64
+	isReceivingSnapshot           bool
+	// isMissing is set if the node lacks the replica, and may not create it.
+	isMissing bool
+	// While lastLargeAppendTick is recent, all appends use peer.largeFrame, which keeps them in order.
+	lastLargeAppendTick int64
+	lastQueuedAppend    queuedAppend
+	// pacedAppends wait for the catchUpPacer.
+	pacedAppends []*raftpb.Message
+	// answeredRound is the latest read round that it has answered.
+	answeredRound uint64
+}
+
+// getRemote returns the route to a replica, which a lagging configuration may not have yet.
+func (r *Replica) getRemote(id uint64, p *peer) *remoteReplica {
+	remote := r.remotes[id]
+	if remote == nil {
+		remote = &remoteReplica{peer: p}
+		r.remotes[id] = remote
+	}
+	return remote
+}
+
+func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
+	s := r.session
+	sender := r.config.findMember(m.from)
+	if sender != nil && (sender.Name != p.name || sender.Incarnation != p.Incarnation) {
+		return
+	}
+	remote := r.getRemote(m.from, p)
+	if m.messageType == messageLatencyReport {
+		// It answers nothing, so it does not show that the follower hears this leader.
+		return
+	}
+	// Only requestSnapshot sends a report without an applied index.
+	if remote.isMissing = m.report.appliedIndex == 0 && sender != nil && sender.BootID != p.bootID; remote.isMissing {
+		return
+	}
+	remote.report, remote.lastHeardTick = m.report, s.tickCount
+	if !r.admitMessage(m) || r.handleReadMessage(remote, m) {
+		return
+	}
+	switch m.messageType {
+	case raftpb.MsgHeartbeat:
+		if m.term >= r.term && m.commitIndex > r.log.getLastIndex() {
+			s.fail(errcode.Errorf(errcode.Corruption, "group=%d has last_index=%d, but has acknowledged index=%d to node=%s",
+				r.group, r.log.getLastIndex(), m.commitIndex, p.name))
+			return
+		}
+	case raftpb.MsgApp:
+		if s.isWALBlocked() {
+			return
+		}
+	case raftpb.MsgPreVote:
+		if r.contestPreVote(m) {
+			return
+		}
+	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
+	default:
+		return
+	}
+	r.stepMessage(&m.message)
+}
+
+func (r *Replica) sendMessage(m *raftpb.Message) {
+	s := r.session
+	if m.GetTo() == r.id {
+		r.stepMessage(m)
+		return
+	}
+	remote := r.remotes[m.GetTo()]
+	if remote == nil || r.isSilenced && isFromLeader(m.GetType()) {
+		return
+	}
+	switch m.GetType() {
+	case raftpb.MsgPreVote:
+		r.lastPreVoteTick = s.tickCount
+	case raftpb.MsgSnap:
+		r.startSnapshotSend(m.GetTo(), remote)
+		return
+	case raftpb.MsgApp:
+		if !s.catchUp.holdAppend(r, remote, m) {
+			r.sendAppend(remote, m)
+		}
+		return
+	default:
+	}
+	r.queueToRemote(remote, m)
+}
+
+func (r *Replica) sendAppend(remote *remoteReplica, m *raftpb.Message) {
+	s := r.session
+	if !r.selectConnection(remote, m) {
+		return
+	}
+	if s.isRecent(remote.lastLargeAppendTick) {
+		r.queueToLargeFrame(remote, m)
+		return
+	}
+	// The library follows each commit with an empty append, which would double the frames per entry.
+	// The next append or heartbeat carries the commit index instead. An empty append still passes once
+	// per heartbeat interval, because it detects that the last append was lost.
+	if len(m.Entries) == 0 && remote.lastAppendTick != 0 && s.tickCount-remote.lastAppendTick < heartbeatTicks {
+		return
+	}
+	remote.lastAppendTick = s.tickCount
+	r.queueToRemote(remote, m)
+}
+
+// selectConnection updates remote.lastLargeAppendTick, and reports whether to send the append m. An append must not
+// overtake those that are queued on the other connection: it would be rejected, and each rejection resends all of them.
+func (r *Replica) selectConnection(remote *remoteReplica, m *raftpb.Message) bool {
+	wasLarge, isLarge := r.session.isRecent(remote.lastLargeAppendTick), sumEntryBytes(m) >= rpc.MinLargeMessageBytes
+	hasQueue := wasLarge != isLarge && !r.hasRecentEntries(m.GetTo())
+	if isLarge || hasQueue {
+		remote.lastLargeAppendTick = r.session.tickCount
+	}
+	if isLarge && hasQueue && r.getProgress(m.GetTo()).Match < m.GetIndex() {
+		r.node.ReportUnreachable(m.GetTo()) // The next append starts at the follower's last answer.
+		return false
+	}
+	return true
+}
+
+func (r *Replica) queueToRemote(remote *remoteReplica, m *raftpb.Message) {
+	r.session.transport.queueMessage(remote.peer, r.group, m, r.getReport())
+}
+
+// queueToLargeFrame passes every empty append: during a bulk load, readers need the follower's commit index to be current.
+func (r *Replica) queueToLargeFrame(remote *remoteReplica, m *raftpb.Message) {
+	s := r.session
+	if len(m.Entries) > 0 {
+		// The library repeats a probe after each heartbeat response, and heartbeats overtake it. With frequent
+		// barriers, the copies would fill the connection faster than it drains.
+		last := &remote.lastQueuedAppend
+		if last.term == m.GetTerm() && last.index == m.GetIndex() && s.tickCount-last.tick < repeatedAppendTicks {
+			return
+		}
+		*last = queuedAppend{m.GetTerm(), m.GetIndex(), s.tickCount}
+	}
+	remote.lastAppendTick, r.lastLargeAppendTick = s.tickCount, s.tickCount
+	remote.peer.largeFrame.appendMessage(r.group, m, r.getReport())
+	s.transport.queuePeer(remote.peer, 0)
+}
+
+func (r *Replica) getReport() replicaReport {
+	return replicaReport{reclaimIndex: r.reclaimIndex, appliedIndex: r.appliedIndex}
+}
+
+func sumEntryBytes(m *raftpb.Message) int {
+	byteCount := 0
+	for _, entry := range m.Entries {
+		byteCount += len(entry.Data)
+	}
+	return byteCount
+}
