@@ -38,7 +38,7 @@ type planner struct {
 }
 
 func (m *machine) buildPlan(class JobClass, scope *JobScope, query *statemachine.Query, maxTasks int) jobPlan {
-	p := planner{machine: m, scope: scope, log: query.Log, now: scope.Default.getCutoffTime(query.Time), queryTime: query.Time, maxTasks: maxTasks}
+	p := planner{machine: m, scope: scope, log: query.Log, now: scope.Default.getCutoffTime(m.config, query.Time), queryTime: query.Time, maxTasks: maxTasks}
 	plan := jobPlan{Class: class, LeaseDuration: m.config.LeaseDuration, PartitionRows: m.config.PartitionRows}
 	switch class {
 	case ClassFlush:
@@ -89,7 +89,7 @@ func (m *machine) getDueClasses(scope JobScope, query *statemachine.Query) (DueC
 
 func (m *machine) getPollDelay(scope *JobScope) time.Duration {
 	if !scope.HasPrimary() {
-		return takeoverDelay / 3
+		return m.config.getTakeoverDelay() / 2
 	}
 	isDraining := false
 	m.visitQueue(queueLargeTail, math.MaxUint64, func(c *collectionState) bool {
@@ -111,7 +111,7 @@ func (m *machine) getPollDelay(scope *JobScope) time.Duration {
 
 // getCutoffTime returns the latest due time of a job that has only collection c.
 func (p *planner) getCutoffTime(c *collectionState) statemachine.Time {
-	return p.scope.getResponsibility(c.id).getCutoffTime(p.queryTime)
+	return p.scope.getResponsibility(c.id).getCutoffTime(p.config, p.queryTime)
 }
 
 // getMergeCutoffTime counts a takeover's delay from the last flush, which may have made a merge due at an earlier time.

@@ -14,13 +14,14 @@ type Responsibility uint8
 const (
 	// Primary takes a job when it is due.
 	Primary Responsibility = iota
-	// Secondary takes a job that no primary has taken within takeoverDelay.
+	// Secondary takes a job that no primary has taken within Config.getTakeoverDelay.
 	Secondary
 	// Excluded never takes it.
 	Excluded
 )
 
-const takeoverDelay = 15 * time.Second
+// getTakeoverDelay exceeds the wait for a slot on a busy primary.
+func (c *Config) getTakeoverDelay() time.Duration { return 2 * c.LeaseDuration }
 
 // JobScope is the part of a shard's work that one compactor asks for. The zero value is all of it. Scopes only decide
 // where jobs run: they may overlap, and change at any time.
@@ -46,12 +47,12 @@ func (s *JobScope) getResponsibility(id collection.ID) Responsibility {
 }
 
 // getCutoffTime returns the latest due time of a job that is taken at now, which is negative if none is.
-func (r Responsibility) getCutoffTime(now statemachine.Time) statemachine.Time {
+func (r Responsibility) getCutoffTime(config *Config, now statemachine.Time) statemachine.Time {
 	switch r {
 	case Primary:
 		return now
 	case Secondary:
-		return max(-1, now-statemachine.Time(takeoverDelay))
+		return max(-1, now-statemachine.Time(config.getTakeoverDelay()))
 	default:
 		return -1
 	}

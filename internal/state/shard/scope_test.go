@@ -29,7 +29,7 @@ func TestScopesDivideJobsAndTakeOverOverdueOnes(t *testing.T) {
 		f.appendRecords(large, 100)
 		f.expectDueClasses(pool, ClassDrain)
 		f.expectDueClasses(home)
-		time.Sleep(takeoverDelay)
+		time.Sleep(10 * time.Second)
 		f.expectDueClasses(home, ClassDrain)
 		f.commitJob(f.requireJob(ClassDrain))
 
