@@ -2,15 +2,17 @@
 //
 // A bulk load replicates 60 MB/s to each follower, on links that also carry every request of their cell. Above
 // minStripedRate, messages are cut into stripes. While the direct link falls behind, most stripes travel through other
-// nodes. See journal/bulk-load-links.md.
+// nodes, which also copy a stripe to the other targets that need the same bytes. See journal/bulk-load-links.md.
 //
 // Invariant: the messages to one target arrive whole, in order and at most once. Any of them may be lost.
 package multipath
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"time"
+	"weak"
 
 	"golang.org/x/sync/semaphore"
 
@@ -20,7 +22,8 @@ import (
 )
 
 // The body of methodStripe is uint64 stream ID, the uvarints sequence number and count of acknowledged stripes, a boolean
-// that ends a message, and the data. That of methodRelay is a length-prefixed target, and then the same.
+// that ends a message, and the data. That of methodRelay is a uvarint count, that many length-prefixed targets and
+// headers, and the data. Its reply is a boolean per target.
 const (
 	methodStripe rpc.Method = 0x0700 + iota
 	methodRelay
@@ -52,8 +55,9 @@ type Endpoint struct {
 	relaySlots *semaphore.Weighted
 	receiver   receiver
 
-	mutex   sync.Mutex // guards senders and their fields
-	senders map[string]*sender
+	mutex         sync.Mutex // guards the fields below, and those of each sender
+	senders       map[string]*sender
+	lastLargePart weak.Pointer[[]byte]
 }
 
 // NewEndpoint registers its methods with config.Server.
@@ -88,16 +92,44 @@ func (e *Endpoint) Close() {
 	e.goroutines.Wait()
 }
 
+// copyLargePartLocked returns the same copy for consecutive equal parts, which identifies the stripes that targets share.
+func (e *Endpoint) copyLargePartLocked(part []byte) []byte {
+	if last := e.lastLargePart.Value(); last != nil && bytes.Equal(*last, part) {
+		return *last
+	}
+	copied := new(bytes.Clone(part))
+	e.lastLargePart = weak.Make(copied)
+	return *copied
+}
+
 func (e *Endpoint) relayStripe(ctx context.Context, body []byte) ([]byte, error) {
 	reader := wire.NewReader(body)
-	target := reader.ReadString()
+	targets := make([]struct {
+		address string
+		header  []byte
+	}, reader.ReadCount())
+	for index := range targets {
+		targets[index].address, targets[index].header = reader.ReadString(), reader.ReadBytes()
+	}
 	if reader.Err() != nil {
 		return nil, errcode.Errorf(errcode.InvalidArgument, "relay: malformed request of %d bytes", len(body))
 	}
-	if !e.relaySlots.TryAcquire(1) {
+	if !e.relaySlots.TryAcquire(int64(len(targets))) {
 		return nil, errcode.Errorf(errcode.Overloaded, "relay: %d stripes are in flight", maxRelayedCount)
 	}
-	defer e.relaySlots.Release(1)
-	e.config.CountRelayed(float64(reader.Len()))
-	return e.config.Client.Call(ctx, target, methodStripe, reader.PeekRemaining())
+	defer e.relaySlots.Release(int64(len(targets)))
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+	defer cancel()
+	data, results := reader.PeekRemaining(), make([]byte, len(targets))
+	var calls sync.WaitGroup
+	for index, target := range targets {
+		calls.Go(func() {
+			if _, err := e.config.Client.Call(ctx, target.address, methodStripe, target.header, data); err == nil {
+				results[index] = 1
+			}
+		})
+	}
+	calls.Wait()
+	e.config.CountRelayed(float64(len(data)))
+	return results, nil
 }

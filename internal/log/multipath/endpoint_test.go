@@ -49,16 +49,16 @@ func (f *fixture) checkMessage(message []byte) {
 	f.lastNumber, f.receivedCount = number, f.receivedCount+1
 }
 
-func (f *fixture) startEndpoint(address string) (*Endpoint, func()) {
+func (f *fixture) startEndpoint(address string, deliver func([]byte)) (*Endpoint, func()) {
 	host, server := f.network.GetHost(address), rpc.NewServer()
 	listener, err := host.Listen(address)
 	if err != nil {
 		f.Fatal(err)
 	}
 	client := rpc.NewClient(host, rpc.ClientOptions{})
-	server.Handle(methodMessage, func(call *rpc.ServerCall) { f.checkMessage(call.Body) })
+	server.Handle(methodMessage, func(call *rpc.ServerCall) { deliver(call.Body) })
 	endpoint := NewEndpoint(Config{
-		Client: client, Server: server, Method: methodMessage, Deliver: f.checkMessage,
+		Client: client, Server: server, Method: methodMessage, Deliver: deliver,
 		ListRelays: func(string) []string { return relayAddresses }, CountRelayed: func(byteCount float64) { f.relayedBytes.Add(int64(byteCount)) },
 	})
 	server.Serve(listener)
@@ -77,10 +77,10 @@ func runWithFixture(t *testing.T, linkBytesPerSecond int, test func(f *fixture))
 		f.network.SetDelay(func(string, string) time.Duration { return 500 * time.Microsecond })
 		f.network.SetLinkBandwidth(linkBytesPerSecond)
 		for _, address := range relayAddresses {
-			f.startEndpoint(address)
+			f.startEndpoint(address, nil)
 		}
-		f.source, _ = f.startEndpoint("source:1")
-		_, f.stopTarget = f.startEndpoint("target:1")
+		f.source, _ = f.startEndpoint("source:1", nil)
+		_, f.stopTarget = f.startEndpoint("target:1", f.checkMessage)
 		test(f)
 	})
 }
@@ -128,9 +128,30 @@ func TestDeliveryResumesAfterTheTargetRestarts(t *testing.T) {
 	runWithFixture(t, 100e6, func(f *fixture) {
 		f.sendForOneSecond()
 		f.stopTarget()
-		f.startEndpoint("target:1")
+		f.startEndpoint("target:1", f.checkMessage)
 		if missingCount := f.sendForOneSecond(); missingCount > 10 {
 			f.Errorf("missing_count=%d of 60", missingCount)
+		}
+	})
+}
+
+func TestRelaysCopyAStripeToBothTargets(t *testing.T) {
+	const messageCount = 30
+	runWithFixture(t, 50e6, func(f *fixture) {
+		var receivedBytes atomic.Int64
+		for _, address := range []string{"first:1", "second:1"} {
+			f.startEndpoint(address, func(message []byte) { receivedBytes.Add(int64(len(message))) })
+		}
+		for number := range uint32(messageCount) {
+			for _, address := range []string{"first:1", "second:1"} {
+				_ = f.source.Send(address, []byte(address[:1]), makeMessage(2*number)) // A loss shows in receivedBytes.
+			}
+			time.Sleep(messageInterval)
+		}
+		time.Sleep(messageInterval)
+		const totalBytes = messageCount * (1 + messageBytes)
+		if relayedBytes := f.relayedBytes.Load(); receivedBytes.Load() != 2*totalBytes || relayedBytes == 0 || relayedBytes > totalBytes {
+			f.Errorf("received_bytes=%d, relayed_bytes=%d for total_bytes=%d per target", receivedBytes.Load(), relayedBytes, totalBytes)
 		}
 	})
 }

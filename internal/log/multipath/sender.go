@@ -1,7 +1,6 @@
 package multipath
 
 import (
-	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -26,10 +25,13 @@ const (
 	// Relays carry each byte twice, so they are used only for relayPeriod after a stripe has waited congestionDelay.
 	congestionDelay = 15 * time.Millisecond
 	relayPeriod     = 10 * time.Second
+	// sharingDelay lets the same large part be queued for the other targets before a relay gets it.
+	sharingDelay = time.Millisecond
 	// After a timeout or an error, a relay is avoided for failureDelay. After one of the direct link, striping is.
-	relayTimeout  = 150 * time.Millisecond
-	directTimeout = time.Second
-	failureDelay  = 5 * time.Second
+	relayTimeout   = 2 * forwardTimeout
+	forwardTimeout = 125 * time.Millisecond
+	directTimeout  = time.Second
+	failureDelay   = 5 * time.Second
 )
 
 type stripe struct {
@@ -61,8 +63,9 @@ type sender struct {
 	target string
 	// stream is nil while messages are not striped.
 	stream *sentStream
-	direct path
-	relays []*path
+	// shared stands for the relay calls of other targets.
+	direct, shared path
+	relays         []*path
 
 	windowStartTime, stripingEndTime, relayingEndTime time.Time
 	windowBytes                                       int
@@ -81,15 +84,36 @@ func (s *sender) sendLocked(parts [][]byte, now time.Time) error {
 	if s.stream.queuedBytes >= maxQueuedBytes {
 		return rpc.ErrNotSent
 	}
-	message := bytes.Join(parts, nil)
-	s.stream.queuedBytes += len(message)
-	for isLast := false; !isLast; {
-		length := min(len(message), stripeBytes)
-		isLast = length == len(message)
-		s.stream.stripes, message = append(s.stream.stripes, &stripe{data: message[:length], endsMessage: isLast, queueTime: now}), message[length:]
+	if hasLargePart := s.queueMessageLocked(parts, now); hasLargePart && now.Before(s.relayingEndTime) {
+		time.AfterFunc(sharingDelay, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.dispatchStripesLocked(time.Now())
+		})
+	} else {
+		s.dispatchStripesLocked(now)
 	}
-	s.dispatchStripesLocked(now)
 	return nil
+}
+
+// queueMessageLocked gives each part of at least stripeBytes its own stripes.
+func (s *sender) queueMessageLocked(parts [][]byte, now time.Time) (hasLargePart bool) {
+	var pieces [][]byte
+	var joined []byte
+	for _, part := range parts {
+		if len(part) < stripeBytes {
+			joined = append(joined, part...)
+			continue
+		}
+		pieces = slices.AppendSeq(slices.AppendSeq(pieces, slices.Chunk(joined, stripeBytes)), slices.Chunk(s.copyLargePartLocked(part), stripeBytes))
+		joined, hasLargePart = nil, true
+	}
+	pieces = slices.AppendSeq(pieces, slices.Chunk(joined, stripeBytes))
+	for index, data := range pieces {
+		s.stream.stripes = append(s.stream.stripes, &stripe{data: data, endsMessage: index == len(pieces)-1, queueTime: now})
+		s.stream.queuedBytes += len(data)
+	}
+	return hasLargePart
 }
 
 func (s *sender) measureRateLocked(parts [][]byte, now time.Time) {
@@ -125,18 +149,47 @@ func (s *sender) dispatchStripesLocked(now time.Time) {
 			s.relayingEndTime = now.Add(relayPeriod)
 		}
 		// The first stripe follows the earlier messages on their connection, and all others are delivered after it.
-		sequence := stream.acknowledgedCount + uint64(index)
-		selected := s.selectPathLocked(sequence > 0 && now.Before(s.relayingEndTime), now)
+		selected := s.selectPathLocked(stream.acknowledgedCount+uint64(index) > 0 && now.Before(s.relayingEndTime), now)
 		if selected == nil {
 			return
 		}
-		header := wire.AppendUvarint(wire.AppendUvarint(wire.AppendUint64(nil, stream.id), sequence), stream.acknowledgedCount)
-		queued.isSent = true
-		selected.inFlightCount++
-		s.goroutines.Go(func() {
-			s.finishStripe(stream, queued, selected, s.callPath(selected.relay, wire.AppendBool(header, queued.endsMessage), queued.data))
-		})
+		transfers := []transfer{s.startTransferLocked(index, selected)}
+		if selected.relay != "" {
+			transfers = s.appendSharedTransfersLocked(transfers, now)
+		}
+		s.goroutines.Go(func() { s.finishTransfers(transfers, s.callPath(selected.relay, transfers)) })
 	}
+}
+
+// transfer is one attempt to deliver a stripe.
+type transfer struct {
+	sender *sender
+	stream *sentStream
+	stripe *stripe
+	path   *path
+	header []byte
+}
+
+func (s *sender) startTransferLocked(index int, used *path) transfer {
+	stream, sent := s.stream, s.stream.stripes[index]
+	sent.isSent = true
+	used.inFlightCount++
+	header := wire.AppendUvarint(wire.AppendUint64(nil, stream.id), stream.acknowledgedCount+uint64(index))
+	return transfer{s, stream, sent, used, wire.AppendBool(wire.AppendUvarint(header, stream.acknowledgedCount), sent.endsMessage)}
+}
+
+// appendSharedTransfersLocked adds the other targets that wait for the data of transfers[0].
+func (s *sender) appendSharedTransfersLocked(transfers []transfer, now time.Time) []transfer {
+	hasSameData := func(queued *stripe) bool { return !queued.isSent && &queued.data[0] == &transfers[0].stripe.data[0] }
+	for _, other := range s.senders {
+		if other == s || other.stream == nil || other.stream.acknowledgedCount == 0 || now.Before(other.shared.retryTime) {
+			continue
+		}
+		if index := slices.IndexFunc(other.stream.stripes, hasSameData); index >= 0 {
+			transfers = append(transfers, other.startTransferLocked(index, &other.shared))
+		}
+	}
+	return transfers
 }
 
 // selectPathLocked returns the path with the fewest stripes in flight, or nil if none has room.
@@ -152,33 +205,43 @@ func (s *sender) selectPathLocked(canRelay bool, now time.Time) (selected *path)
 	return selected
 }
 
-func (s *sender) callPath(relay string, header, data []byte) error {
-	target, method, timeout := s.target, methodStripe, directTimeout
+// callPath returns a boolean per transfer, or nothing if all have failed.
+func (s *sender) callPath(relay string, transfers []transfer) (results []byte) {
+	target, method, timeout, header := s.target, methodStripe, directTimeout, transfers[0].header
 	if relay != "" {
-		target, method, timeout, header = relay, methodRelay, relayTimeout, append(wire.AppendString(nil, s.target), header...)
+		target, method, timeout, header = relay, methodRelay, relayTimeout, wire.AppendUvarint(nil, uint64(len(transfers)))
+		for _, sent := range transfers {
+			header = wire.AppendBytes(wire.AppendString(header, sent.sender.target), sent.header)
+		}
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
-	_, err := s.config.Client.Call(ctx, target, method, header, data)
-	return err
+	results, err := s.config.Client.Call(ctx, target, method, header, transfers[0].stripe.data)
+	if relay == "" {
+		return wire.AppendBool(nil, err == nil)
+	}
+	return results
 }
 
-func (s *sender) finishStripe(stream *sentStream, sent *stripe, used *path, err error) {
+func (e *Endpoint) finishTransfers(transfers []transfer, results []byte) {
 	now := time.Now()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	used.inFlightCount--
-	if sent.isAcknowledged = err == nil; err != nil {
-		sent.isSent, used.retryTime = false, now.Add(failureDelay)
-		if used == &s.direct && s.stream == stream {
-			s.stream = nil
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for index, sent := range transfers {
+		s, stream := sent.sender, sent.stream
+		sent.path.inFlightCount--
+		if sent.stripe.isAcknowledged = index < len(results) && results[index] == 1; !sent.stripe.isAcknowledged {
+			sent.stripe.isSent, sent.path.retryTime = false, now.Add(failureDelay)
+			if sent.path == &s.direct && s.stream == stream {
+				s.stream = nil
+			}
 		}
+		for len(stream.stripes) > 0 && stream.stripes[0].isAcknowledged {
+			stream.queuedBytes -= len(stream.stripes[0].data)
+			stream.stripes[0] = nil
+			stream.stripes = stream.stripes[1:]
+			stream.acknowledgedCount++
+		}
+		s.dispatchStripesLocked(now)
 	}
-	for len(stream.stripes) > 0 && stream.stripes[0].isAcknowledged {
-		stream.queuedBytes -= len(stream.stripes[0].data)
-		stream.stripes[0] = nil
-		stream.stripes = stream.stripes[1:]
-		stream.acknowledgedCount++
-	}
-	s.dispatchStripesLocked(now)
 }
