@@ -77,3 +77,20 @@ The final series, old and new alternately on the quiet machine (AVX2). The new v
 On the disk the median rose by 30%, but the ranges overlap, and two of the new runs had refusals while the disk was slow; the old runs had none. A run of 3 million rows
 has a write amplification of 1.8 in both versions, so it does not show the merge policy's gain. The compactor's profile is now flat: uploads 9%, writing merge inputs to its cache 8%,
 the k-means trial that uniform vectors always fail 7%, postings 7%, encoding 6%, checksums 5%, zeroing the log buffer 4%.
+
+## The k-means trial
+
+On the quiet machine the trial was 18 to 21% of the compactors' CPU in the first 30 s of a load of uniform vectors, and it always fails for them. The first idea was to
+give up after one of its six iterations. The estimated share of probed rows does not allow that (50,000 rows, one run each):
+
+| Vectors | After 1 iteration | After 6 |
+|---|---|---|
+| Uniform | 0.79 | 0.81 |
+| 100 clusters, noise 3 times their spread | 0.74 | 0.45 |
+| 1,000 clusters, noise equal to their spread | 0.58 | 0.09 |
+
+So a compactor remembers the outcome per collection instead. After two results above 0.7 it runs one trial in 16, and any for a segment of more than twice the size.
+If the vectors then become clustered, up to 15 segments are scanned whole until their next merge.
+
+`BenchmarkBulkLoad` with 800,000 records, writers and log included, alternated on a shared machine: 9.3, 10.3 and 9.6 s of user CPU before (e1b1729), and
+8.1, 8.4 and 8.2 s after (61f7008).

@@ -1,6 +1,6 @@
 # Filter semantics
 
-A delete by filter is stored in the log, and every query node and compactor evaluates it again. A filter that
+The filter of a very large delete is stored in the log ([delete-by-filter.md](delete-by-filter.md)), and every fold evaluates it again. A filter that
 matches differently from Chroma deletes the wrong records, and one that fails to decode blocks its collection.
 
 **Numbers.** Converting an int64 to float64 makes neighbouring nanosecond timestamps equal, and truncating a float

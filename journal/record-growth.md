@@ -53,5 +53,19 @@ Memtables are now also rewritten when unreadable rows are half of their bytes an
 partition gives up its history above 128 MiB, which makes a concurrent read retry. With 300 separate updates of an 8 MiB
 document, a query node peaked at 401 MiB instead of 2,534 MiB (one run each).
 
-Still open: each such update takes the time of one row copy. And an update of many distinct large rows brings all of them
-into memory until the next flush, although the backlog counts only the update's own bytes.
+Those limits at first counted only documents and metadata. Repeated updates of 1,100 rows with wide vectors then left a dead copy of every vector per
+round, without bound. They now count vectors too.
+
+## Updates of many large rows
+
+An update of many distinct large rows copied all of them, although the backlog counts only the update's own bytes. A value of 4 KiB or more now lies outside
+the arena, and a row that inherits it refers to the earlier row's copy, or to the segment. Copying such values when their segment is replaced would have been
+simpler, but a steady stream of updates would then end with every document on the heap again. They are looked up in the new segment instead.
+
+| Six metadata updates of 40 documents of 15 MiB (one run each, shared machine) | Anonymous memory of the owner | Size of the view | `count` after an update |
+|---|---|---|---|
+| 49a45f1 | 1,954 MiB | 675 MiB | 0.33 to 1.04 s |
+| Shared values | 518 MiB, with the buffers of the load | 135 MiB | 0.01 to 0.49 s |
+
+Still open: an update copies the row's vector, and one that changes metadata rewrites all of the row's metadata. Updating many rows with megabytes of
+metadata each brings that into memory until the next flush.

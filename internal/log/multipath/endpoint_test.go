@@ -94,6 +94,10 @@ func (f *fixture) sendForOneSecond() (missingCount uint32) {
 		}
 		time.Sleep(messageInterval)
 	}
+	return f.countMissingMessages()
+}
+
+func (f *fixture) countMissingMessages() uint32 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.sentCount - f.receivedCount
@@ -117,8 +121,8 @@ func TestFailedRelayLosesNoMessage(t *testing.T) {
 		f.network.Block(relayAddresses[0], "target:1")
 		f.network.RefuseConnections(relayAddresses[1])
 		f.sendForOneSecond()
-		f.network.Heal()
-		if missingCount := f.sendForOneSecond(); missingCount > 0 {
+		time.Sleep(time.Second)
+		if missingCount := f.countMissingMessages(); missingCount > 0 {
 			f.Errorf("missing_count=%d", missingCount)
 		}
 	})
