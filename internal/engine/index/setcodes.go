@@ -47,7 +47,7 @@ func (s *Set) encodeByteRecords(startRow, endRow int) {
 	}
 	if len(records) < endRow*recordSize {
 		rowCount := max(endRow, s.expectedRowCount)
-		records = make([]byte, min(rowCount+rowCount/2, MinIndexedRowCount)*recordSize)
+		records = make([]byte, min(rowCount+rowCount/4, MinIndexedRowCount)*recordSize)
 		copy(records, storage.byteRecords)
 	}
 	for row := startRow; row < endRow; row++ {

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sort"
+	"time"
 	"unsafe"
 
 	"github.com/nerola/logvec/internal/engine/collection"
@@ -32,6 +33,7 @@ type memtable struct {
 	arena                     [][]byte
 	arenaSize, lastBlockBytes int
 	expectedRowCount          int
+	creationTime              time.Time
 	// largeValues is in ascending row order. largeValueBytes is its size on the heap.
 	largeValues     []largeValue
 	largeValueBytes int
@@ -64,7 +66,7 @@ func (r *memtableRow) getArenaBytes() int {
 
 // newMemtable returns an empty memtable with room for about expectedRowCount rows.
 func newMemtable(vectors *index.Set, expectedRowCount int) *memtable {
-	m := &memtable{vectors: vectors, keyColumns: keyColumns{seed: maphash.MakeSeed()}}
+	m := &memtable{vectors: vectors, creationTime: time.Now(), keyColumns: keyColumns{seed: maphash.MakeSeed()}}
 	m.reserveRows(expectedRowCount)
 	if m.expectedRowCount = expectedRowCount; vectors != nil {
 		vectors.ExpectRows(expectedRowCount)

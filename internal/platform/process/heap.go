@@ -11,6 +11,10 @@ const (
 	// minHeapGrowthBytes is the least allocation between two collections. With Go's default, a node with
 	// a small heap collects after every few MiB. See journal/runtime-settings.md.
 	minHeapGrowthBytes = 256 << 20
+	// A collection's cost follows the part of the heap that has pointers. A heap of mostly vectors therefore grows only
+	// by growthPerPointerByte times that part, and at least by minGrowthPercent (journal/query-memory.md).
+	growthPerPointerByte = 8
+	minGrowthPercent     = 10
 	// runtimeMinHeapBytes is the heap size from which the runtime derives its smallest goal.
 	runtimeMinHeapBytes = 4 << 20
 	// retainedPercent of a heap budget is for what survives a collection. The rest is the garbage between two.
@@ -46,13 +50,13 @@ type collectorPolicy struct {
 
 // adjustCollector sets the next heap goal, and runs again after the next collection.
 func adjustCollector(policy collectorPolicy) {
-	scannedBytes, retainedBytes := measureHeap()
+	scannedBytes, pointerBytes, retainedBytes := measureHeap()
 	limitBytes := policy.maxMemoryBytes
 	if budgetBytes := heapBudgetBytes.Load(); budgetBytes > 0 {
 		limitBytes = min(limitBytes, computeMemoryLimit(budgetBytes, retainedBytes))
 	}
 	if policy.growthPercent > 0 {
-		debug.SetGCPercent(computeGCPercent(scannedBytes, policy.growthPercent))
+		debug.SetGCPercent(computeGCPercent(scannedBytes, pointerBytes, policy.growthPercent))
 	}
 	if policy.maxMemoryBytes > 0 {
 		debug.SetMemoryLimit(limitBytes)
@@ -64,9 +68,9 @@ func adjustCollector(policy collectorPolicy) {
 	}
 }
 
-// measureHeap returns the size from which the runtime derives its heap goal, and the memory that the last
-// collection could not free.
-func measureHeap() (scannedBytes uint64, retainedBytes int64) {
+// measureHeap returns the size from which the runtime derives its heap goal, the part of it that has pointers, and the
+// memory that the last collection could not free.
+func measureHeap() (scannedBytes, pointerBytes uint64, retainedBytes int64) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
@@ -76,11 +80,15 @@ func measureHeap() (scannedBytes uint64, retainedBytes int64) {
 	for _, sample := range samples[3:] {
 		overheadBytes -= sample.Value.Uint64()
 	}
-	return liveBytes + samples[1].Value.Uint64(), int64(liveBytes + overheadBytes)
+	scannable := []metrics.Sample{{Name: "/gc/scan/total:bytes"}}
+	metrics.Read(scannable)
+	return liveBytes + samples[1].Value.Uint64(), scannable[0].Value.Uint64(), int64(liveBytes + overheadBytes)
 }
 
-func computeGCPercent(liveBytes uint64, growthPercent int) int {
-	return max(growthPercent, int(100*minHeapGrowthBytes/max(liveBytes, runtimeMinHeapBytes)))
+func computeGCPercent(liveBytes, pointerBytes uint64, maxGrowthPercent int) int {
+	liveBytes = max(liveBytes, runtimeMinHeapBytes)
+	growthPercent := min(maxGrowthPercent, max(minGrowthPercent, int(100*growthPerPointerByte*pointerBytes/liveBytes)))
+	return max(growthPercent, int(100*minHeapGrowthBytes/liveBytes))
 }
 
 func computeMemoryLimit(budgetBytes, retainedBytes int64) int64 {

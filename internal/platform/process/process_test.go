@@ -36,7 +36,7 @@ func TestDiagnosticsAuthorization(t *testing.T) {
 
 func TestComputeGCPercent(t *testing.T) {
 	for liveBytes, expected := range map[uint64]int{0: 6400, 64 << 20: 400, 8 << 30: 50} {
-		if percent := computeGCPercent(liveBytes, 50); percent != expected {
+		if percent := computeGCPercent(liveBytes, liveBytes, 50); percent != expected {
 			t.Errorf("computeGCPercent(%d, 50) = %d, expected %d", liveBytes, percent, expected)
 		}
 	}
@@ -47,6 +47,14 @@ func TestComputeMemoryLimit(t *testing.T) {
 	for retainedBytes, expected := range map[int64]int64{10 << 20: budgetBytes, 90 << 20: 138 << 20, 1000 << 20: 1200 << 20} {
 		if limitBytes := computeMemoryLimit(budgetBytes, retainedBytes); limitBytes != expected {
 			t.Errorf("computeMemoryLimit(%d, %d) = %d, expected %d", budgetBytes, retainedBytes, limitBytes, expected)
+		}
+	}
+}
+
+func TestHeapWithFewPointersGrowsLess(t *testing.T) {
+	for pointerBytes, expected := range map[uint64]int{1 << 20: minGrowthPercent, 256 << 20: 25, 4 << 30: 100} {
+		if percent := computeGCPercent(8<<30, pointerBytes, 100); percent != expected {
+			t.Errorf("pointer_bytes=%d: percent=%d, expected %d", pointerBytes, percent, expected)
 		}
 	}
 }
