@@ -8,7 +8,10 @@ import (
 
 const (
 	// minLimitPerProcessor keeps enough requests in progress to use every processor while others wait for the log.
-	minLimitPerProcessor = 96
+	minLimitPerProcessor = 192
+	// maxRunDelay is the run delay from which the processors count as saturated. A request waits for one about four
+	// times, so its latency is then near the target of 50 ms.
+	maxRunDelay = 10 * time.Millisecond
 	// The limit changes once per adjustmentInterval. It falls only if every sample of the interval was saturated, so a
 	// pause or a garbage collection does not lower it.
 	adjustmentInterval  = 100 * time.Millisecond
@@ -109,14 +112,14 @@ func (g *gate) adjustLimitLocked() {
 	if sample == g.lastSample {
 		return
 	}
-	if g.lastSample = sample; !sample.isSaturated {
+	if g.lastSample = sample; sample.runDelay < maxRunDelay {
 		g.saturatedCount = 0
 	} else if g.saturatedCount++; g.saturatedCount == 1 {
 		g.saturationTime = sample.endTime
 	}
 	switch {
 	case sample.endTime.Sub(g.adjustmentTime) < adjustmentInterval:
-	case !sample.isSaturated:
+	case sample.runDelay < maxRunDelay:
 		g.limit, g.adjustmentTime = min(g.maxCount, g.limit+g.limit/4), sample.endTime
 		g.dispatchLocked()
 	case g.saturatedCount >= minSaturatedSamples && sample.endTime.Sub(g.saturationTime) >= adjustmentInterval:

@@ -7,8 +7,12 @@ import (
 	"time"
 )
 
-// minCapacityDivisor keeps a share of a yielding Limiter's capacity on a node that is busy with other work.
-const minCapacityDivisor = 12
+const (
+	// yieldRunDelay is the run delay from which a yielding Limiter shrinks, well before requests are limited.
+	yieldRunDelay = 3 * time.Millisecond
+	// minCapacityDivisor keeps a share of its capacity on a node that is busy with other work.
+	minCapacityDivisor = 12
+)
 
 // LimiterConfig sets the bounds of a Limiter.
 type LimiterConfig struct {
@@ -20,7 +24,7 @@ type LimiterConfig struct {
 	MaxQueueLength int
 	// QueueTimeout is the longest that a request waits.
 	QueueTimeout time.Duration
-	// YieldsProcessors lowers the capacity while the processors are saturated.
+	// YieldsProcessors lowers the capacity while goroutines wait for a processor.
 	YieldsProcessors bool
 }
 
@@ -107,7 +111,7 @@ func (l *Limiter) adjustCapacityLocked() {
 		return
 	}
 	if sample := l.monitor.getSample(); sample != l.lastSample {
-		if l.lastSample = sample; sample.isSaturated {
+		if l.lastSample = sample; sample.runDelay >= yieldRunDelay {
 			l.capacity = max(minCapacity, l.capacity*7/8)
 		} else {
 			l.capacity = min(maxCapacity, l.capacity+1)

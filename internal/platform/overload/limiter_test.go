@@ -90,7 +90,7 @@ func TestYieldingLimiterShrinksWhileProcessorsAreSaturated(t *testing.T) {
 		for _, phase := range []struct {
 			runDelay     time.Duration
 			expectedCost int64
-		}{{maxRunDelay, 2}, {0, 10}} {
+		}{{yieldRunDelay, 2}, {0, 10}} {
 			runDelay.Store(int64(phase.runDelay))
 			time.Sleep(time.Second)
 			synctest.Wait()

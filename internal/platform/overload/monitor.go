@@ -6,12 +6,8 @@ import (
 	"time"
 )
 
-const (
-	// sampleInterval is the least time between two measurements of the run delay.
-	sampleInterval = 10 * time.Millisecond
-	// maxRunDelay is the run delay from which the processors count as saturated.
-	maxRunDelay = 3 * time.Millisecond
-)
+// sampleInterval is the least time between two measurements of the run delay.
+const sampleInterval = 10 * time.Millisecond
 
 // delayMonitor measures the run delay: how long a request that arrives now waits for a processor. It measures only
 // while its result is asked for.
@@ -22,8 +18,8 @@ type delayMonitor struct {
 }
 
 type delaySample struct {
-	endTime     time.Time
-	isSaturated bool
+	endTime  time.Time
+	runDelay time.Duration
 }
 
 func newDelayMonitor(measureDelay func() time.Duration) *delayMonitor {
@@ -40,8 +36,8 @@ func (m *delayMonitor) getSample() *delaySample {
 	sample := m.latest.Load()
 	if time.Since(sample.endTime) >= sampleInterval && m.isMeasuring.CompareAndSwap(false, true) {
 		go func() {
-			isSaturated := m.measureDelay() >= maxRunDelay
-			m.latest.Store(&delaySample{endTime: time.Now(), isSaturated: isSaturated})
+			runDelay := m.measureDelay()
+			m.latest.Store(&delaySample{endTime: time.Now(), runDelay: runDelay})
 			m.isMeasuring.Store(false)
 		}()
 	}
