@@ -16,7 +16,7 @@ import (
 func TestBulkLoadExceedsTheBandwidthOfOneLink(t *testing.T) {
 	const batchCount, batchInterval, linkBytesPerSecond = 60, time.Second / 30, 50e6
 	synctest.Test(t, func(t *testing.T) {
-		cluster := startCluster(t, lognodetest.Options{NodeCount: 9, ShardCount: 18, Configure: func(config *lognode.Config) { config.WALBytes = 1 << 30 }})
+		cluster := startCluster(t, lognodetest.Options{NodeCount: 9, ShardCount: 18, Configure: func(config *lognode.Config) { config.WALBytes = 96 << 20 }})
 		cluster.Network.SetDelay(func(string, string) time.Duration { return 1500 * time.Microsecond })
 		cluster.Network.SetLinkBandwidth(linkBytesPerSecond)
 		neighborShard := dataShard + 1
