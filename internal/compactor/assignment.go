@@ -1,7 +1,8 @@
 package compactor
 
 import (
-	"maps"
+	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -33,7 +34,7 @@ func FollowMap(name string, shardCount int, getMap func() *placement.Map) func()
 		mutex.Lock()
 		defer mutex.Unlock()
 		if current := getMap(); current != lastMap {
-			lastMap, scopes = current, assignScopes(name, current, slices.Collect(maps.Keys(current.Collections)))
+			lastMap, scopes = current, assignScopes(name, current)
 		}
 		if scopes != nil {
 			listedTime = time.Now()
@@ -48,9 +49,9 @@ func FollowMap(name string, shardCount int, getMap func() *placement.Map) func()
 //
 //   - The compactor on a shard's leading machine runs its jobs, and the one on the next replica's machine takes overdue ones.
 //     Without either, a few compactors share the shard.
-//   - A few pool compactors drain and merge the shard's largeCollections. Without a pool, compactors that run alone beside
+//   - A few pool compactors drain and merge the shard's large collections. Without a pool, compactors that run alone beside
 //     cells do, or else those on its followers' machines, because the leader's links carry the replication.
-func assignScopes(name string, m *placement.Map, largeCollections []collection.ID) Scopes {
+func assignScopes(name string, m *placement.Map) Scopes {
 	var general, standalone, pool []string
 	namesByMachine := map[string]string{}
 	for _, member := range m.Compactors {
@@ -71,21 +72,23 @@ func assignScopes(name string, m *placement.Map, largeCollections []collection.I
 		pool = standalone
 	}
 	largeByShard := map[statemachine.ShardID][]collection.ID{}
-	for _, id := range largeCollections {
+	for id := range m.Collections {
 		shardID := shard.SelectShard(id, m.GetShardCount())
 		largeByShard[shardID] = append(largeByShard[shardID], id)
 	}
 	scopes := Scopes{}
 	for index := range m.GetShardCount() {
 		shardID := statemachine.ShardID(index + 1)
-		owners := workers{primary: selectShare(general, index, m.GetShardCount())}
-		large := owners
+		var owners, large workers
 		if local := listLocalCompactors(&m.Shards[shardID], namesByMachine); len(local) > 0 {
 			owners = workers{local[:1], local[1:min(2, len(local))]}
 			large = workers{local[min(1, len(local)-1):], local[:1]}
+		} else {
+			owners.primary = selectShare(general, index, m.GetShardCount(), nil)
+			large = owners
 		}
-		if len(pool) > 0 {
-			large = workers{selectShare(pool, index, m.GetShardCount()), owners.primary}
+		if len(pool) > 0 && len(largeByShard[shardID]) > 0 {
+			large = workers{selectShare(pool, index, m.GetShardCount(), estimateSliceTraffic(m, pool, largeByShard[shardID])), owners.primary}
 		}
 		scope := &shard.JobScope{Default: owners.getResponsibility(name), Large: large.getResponsibility(name), LargeCollections: largeByShard[shardID]}
 		if scope.Default != shard.Excluded || scope.HasPrimary() {
@@ -122,11 +125,35 @@ func listLocalCompactors(located *placement.Shard, namesByMachine map[string]str
 	return names
 }
 
-// selectShare returns consecutive names for the shard at shardIndex, so that all names get equally many shards.
-func selectShare(names []string, shardIndex, shardCount int) (selected []string) {
-	count := min(len(names), max(minSharingCount, (len(names)+shardCount-1)/shardCount))
-	for position := range count {
-		selected = append(selected, names[(shardIndex*count+position)%len(names)])
+// estimateSliceTraffic returns, per compactor, the bytes per second that its machine receives as a query node of collections.
+func estimateSliceTraffic(m *placement.Map, compactors []string, collections []collection.ID) map[string]float64 {
+	// An owner receives the log, the flushes and the merges, and a standby at most the last two.
+	const ownerCopyCount, standbyCopyCount, minWriteRate = 3, 2, 1 << 20
+	ratesByMachine, rates := map[string]float64{}, map[string]float64{}
+	for _, id := range collections {
+		assignment := m.Collections[id]
+		sliceRate := max(assignment.Demand.WriteRate, minWriteRate) / float64(len(assignment.Slices))
+		for _, slice := range assignment.Slices {
+			ratesByMachine[m.Members[slice.Owner].Machine] += ownerCopyCount * math.Ceil(sliceRate)
+			ratesByMachine[m.Members[slice.Standby].Machine] += standbyCopyCount * math.Ceil(sliceRate)
+		}
 	}
-	return selected
+	delete(ratesByMachine, "")
+	for _, name := range compactors {
+		rates[name] = ratesByMachine[m.Members[name].Machine]
+	}
+	return rates
+}
+
+// selectShare returns the names with the least traffic, and at least two. Among equal ones it takes consecutive names for
+// the shard at shardIndex, so that all get equally many shards.
+func selectShare(names []string, shardIndex, shardCount int, traffic map[string]float64) []string {
+	count := min(len(names), max(minSharingCount, (len(names)+shardCount-1)/shardCount))
+	start := shardIndex * count % len(names)
+	ranked := slices.Concat(names[start:], names[:start])
+	slices.SortStableFunc(ranked, func(left, right string) int { return cmp.Compare(traffic[left], traffic[right]) })
+	for count > 2 && traffic[ranked[count-1]] > traffic[ranked[0]] {
+		count--
+	}
+	return ranked[:count]
 }

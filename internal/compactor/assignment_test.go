@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/placementtest"
+	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
@@ -31,10 +32,10 @@ func makeMap(machineCount, standaloneCount, poolCount int) *placement.Map {
 	return placementtest.NewMap(assignedShardCount, nodes...)
 }
 
-// listPrimaries returns the compactors that take a shard's due jobs: the ordinary ones, and those of largeCollections.
-func listPrimaries(m *placement.Map, shardID statemachine.ShardID, largeCollections ...collection.ID) (ordinary, large []*placement.Member) {
+// listPrimaries returns the compactors that take a shard's due jobs: the ordinary ones, and those of large collections.
+func listPrimaries(m *placement.Map, shardID statemachine.ShardID) (ordinary, large []*placement.Member) {
 	for _, member := range m.Compactors {
-		scope := assignScopes(member.Name, m, largeCollections)[shardID]
+		scope := assignScopes(member.Name, m)[shardID]
 		if scope != nil && scope.Default == shard.Primary {
 			ordinary = append(ordinary, member)
 		}
@@ -49,8 +50,9 @@ func TestEveryJobHasACompactorInEveryDeployment(t *testing.T) {
 	largeID := collection.ID{1}
 	for _, counts := range [][3]int{{6, 0, 12}, {6, 0, 0}, {1, 0, 0}, {3, 2, 0}, {0, 1, 0}, {0, 12, 0}, {0, 2, 2}, {0, 0, 2}} {
 		m := makeMap(counts[0], counts[1], counts[2])
+		m.Collections = pool.Table{largeID: {Slices: []pool.Slice{{}}}}
 		for shardID := statemachine.ShardID(1); shardID <= assignedShardCount; shardID++ {
-			ordinary, large := listPrimaries(m, shardID, largeID)
+			ordinary, large := listPrimaries(m, shardID)
 			if len(ordinary) == 0 || counts[0] > 0 && (len(ordinary) > 1 || ordinary[0].Machine != m.Shards[shardID].Leader.Machine) {
 				t.Fatalf("counts=%v shard=%d: compactors=%v, expected the leader's machine if there are cells", counts, shardID, ordinary)
 			}
@@ -62,9 +64,29 @@ func TestEveryJobHasACompactorInEveryDeployment(t *testing.T) {
 			}
 		}
 		for _, member := range m.Compactors {
-			if shardCount := len(assignScopes(member.Name, m, []collection.ID{largeID})); len(m.Compactors) >= 6 && shardCount > assignedShardCount/2 {
+			if shardCount := len(assignScopes(member.Name, m)); len(m.Compactors) >= 6 && shardCount > assignedShardCount/2 {
 				t.Errorf("counts=%v: compactor=%s asks %d of %d shards", counts, member.Name, shardCount, assignedShardCount)
 			}
+		}
+	}
+}
+
+func TestLargeJobsAvoidTheMachinesThatServeTheCollection(t *testing.T) {
+	var nodes []placement.Node
+	for _, machine := range []string{"a", "b", "c", "d", "e"} {
+		nodes = append(nodes,
+			placement.Node{Name: machine + "-query", Role: placement.RoleQuery, Machine: machine, IsPool: true},
+			placement.Node{Name: machine, Role: placement.RoleCompactor, Machine: machine, IsPool: true})
+	}
+	m, id := placementtest.NewMap(assignedShardCount, nodes...), collection.ID{1}
+	for expected, assigned := range map[string][]pool.Slice{
+		"ace": {{Owner: "b-query", Standby: "d-query"}},
+		"de":  {{Owner: "a-query", Standby: "d-query"}, {Owner: "b-query"}, {Owner: "c-query"}, {Owner: "c-query"}},
+	} {
+		m.Collections = pool.Table{id: {Slices: assigned}}
+		_, large := listPrimaries(m, shard.SelectShard(id, assignedShardCount))
+		if !slices.EqualFunc(large, []byte(expected), func(member *placement.Member, name byte) bool { return member.Name == string(name) }) {
+			t.Errorf("slices=%v: compactors=%v, expected %s", assigned, large, expected)
 		}
 	}
 }
