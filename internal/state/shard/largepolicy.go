@@ -66,14 +66,15 @@ func (p mergePolicy) getRowLimit(entries []manifestEntry, backlog logSize) int {
 }
 
 // getPartitionRows returns the jobPlan.PartitionRows of a job on one large collection. A split rewrites every row,
-// so a loading collection splits early, and into enough partitions for 25 times its size.
+// and one query node gets the whole log until then. So a loading collection splits early, and into enough partitions
+// for 100 times its size (journal/large-collection-pool.md).
 func (p mergePolicy) getPartitionRows(c *collectionState) int {
 	entries := c.getEntries()
 	rowCount, partitionRows := int(estimateRowCount(entries)), p.getRowLimit(entries, c.getBacklog())
 	switch meanRowCount := rowCount >> c.partitionBits; {
 	case c.partitionBits >= loadPartitionBits && meanRowCount <= 2*partitionRows:
 		return 4 * partitionRows // This job's own rows cause no split. The next job does.
-	case c.partitionBits < loadPartitionBits && 8*meanRowCount > 5*partitionRows && c.isLoading(entries):
+	case c.partitionBits < loadPartitionBits && 8*meanRowCount > partitionRows && c.isLoading(entries):
 		// Up to twice rowCount, this gives exactly loadPartitionBits.
 		return max(1, min(partitionRows, rowCount>>(loadPartitionBits-1)-1))
 	}

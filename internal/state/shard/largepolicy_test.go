@@ -41,7 +41,8 @@ func TestBulkLoadKeepsSegmentsAndRewritesBounded(t *testing.T) {
 		partitionBits                            uint8
 		maxWriteAmplification                    float64
 	}{
-		{rowCount: 1_000_000, rowsPerSecond: 30_000, partitionBits: 0, maxSegmentCount: 20, maxWriteAmplification: 1},
+		{rowCount: 200_000, rowsPerSecond: 30_000, partitionBits: 0, maxSegmentCount: 4, maxWriteAmplification: 1},
+		{rowCount: 1_000_000, rowsPerSecond: 30_000, partitionBits: 3, maxSegmentCount: 20, maxWriteAmplification: 2},
 		{rowCount: 3_000_000, rowsPerSecond: 2_000, partitionBits: 1, maxSegmentCount: 15, maxWriteAmplification: 4},
 		{rowCount: 20_000_000, rowsPerSecond: 30_000, partitionBits: 3, maxSegmentCount: 32, maxWriteAmplification: 2},
 		{rowCount: 50_000_000, rowsPerSecond: 30_000, partitionBits: 5, maxSegmentCount: 44, maxWriteAmplification: 3},
@@ -80,6 +81,7 @@ func TestMergesOfALoadAreStaggered(t *testing.T) {
 
 func TestMergesThatALoadPostponedFollowItsEnd(t *testing.T) {
 	s := newLoadSimulation()
+	s.config.PartitionRows = 10_000_000 // The load ends before its split.
 	s.loadRows(1_000_000, 30_000)
 	if s.runDueJobs(time.Minute); s.getSegmentsPerPartition() != 1 {
 		t.Errorf("segment_count=%d one minute after the load, expected 1", s.getSegmentsPerPartition())
@@ -87,7 +89,7 @@ func TestMergesThatALoadPostponedFollowItsEnd(t *testing.T) {
 }
 
 func TestLoadOfOverwritesNeitherSplitsNorAccumulatesSegments(t *testing.T) {
-	const liveRowCount = 1_000_000
+	const liveRowCount = 250_000
 	s := newLoadSimulation()
 	s.loadRows(liveRowCount, 100_000)
 	s.editOutput = func(_ *Job, output *JobOutput) {
