@@ -87,7 +87,7 @@ func loadForHedge(ctx context.Context, cached *view.View, op *operation) (Tier, 
 	if !op.isHedge || cached.HasTable() {
 		return TierWarm, nil
 	}
-	if last := cached.GetLastState(); op.snapshot.HeadOffset>>op.partitionBits > maxHedgedRecordCount || last.PartitionBits > op.partitionBits {
+	if op.snapshot.HeadOffset>>op.partitionBits > maxHedgedRecordCount {
 		return TierWarm, errHedgeRefused
 	}
 	loaded, err := cached.RefreshForHedge(ctx)
@@ -102,10 +102,6 @@ func (e *executor) executeCollection(ctx context.Context, root *view.View, op *o
 	state, err := root.Synchronize(ctx)
 	if err != nil {
 		return answer{}, err
-	}
-	if op.isHedge && state.Table == nil {
-		// A second coordinator would ask the same nodes. The first one hedges each of its calls.
-		return answer{}, errHedgeRefused
 	}
 	e.poolAgent.ObserveBarrier(root, &state, 1, op.countFullScans())
 	if state.Table != nil {

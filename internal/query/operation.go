@@ -191,7 +191,7 @@ func encodeAnswer(answered *answer) []byte {
 func decodeAnswer(body []byte) (answer, error) {
 	reader := wire.NewReader(body)
 	answered := answer{tier: Tier(reader.ReadUint8()), count: int(reader.ReadUvarint()), lists: readByteStrings[table.Rows](&reader)}
-	if reserved := reader.ReadUint8() | reader.ReadUint8(); reader.Err() != nil || answered.tier >= view.TierCount || reserved != 0 {
+	if reserved := string(reader.ReadFixed(2)); reader.Err() != nil || answered.tier >= view.TierCount || reserved != "\x00\x00" {
 		return answer{}, errcode.Errorf(errcode.Internal, "malformed query answer: tier=%d, length=%d", uint8(answered.tier), len(body))
 	}
 	return answered, nil

@@ -67,36 +67,41 @@ func runPoolTest(t *testing.T, options clusterOptions, test func(t *testing.T, c
 }
 
 func TestStandbyTakesOverWithoutADownload(t *testing.T) {
-	for expectedTier, minWarmStandbyBytes := range map[Tier]int64{TierWarm: 1, TierDisk: 1 << 30} {
-		t.Run(expectedTier.String(), func(t *testing.T) {
-			options := poolOptions
-			options.query.minWarmStandbyBytes = minWarmStandbyBytes
-			runPoolTest(t, options, func(t *testing.T, cluster *testCluster, model *modelCollection) {
-				model.insertRows(10)
-				cluster.truncateLog()
-				cluster.waitUntilMoved(model)
-				owner, standby := cluster.findSliceNodes(model)
-				owner.stopNode()
-				model.checkTier(cluster.nodes[0], expectedTier)
-				time.Sleep(2 * time.Second)
-				cluster.startNode(owner)
-				for range 20 {
-					model.checkNoWait(cluster.nodes[0])
-					time.Sleep(250 * time.Millisecond)
-				}
-				if first, second := cluster.findSliceNodes(model); first != standby || second != owner {
-					t.Errorf("the slice is on %s and %s, expected %s and %s", first.address, second.address, standby.address, owner.address)
-				}
-			})
-		})
-	}
+	runPoolTest(t, poolOptions, func(t *testing.T, cluster *testCluster, model *modelCollection) {
+		model.insertRows(10)
+		cluster.truncateLog()
+		cluster.waitUntilMoved(model)
+		owner, standby := cluster.findSliceNodes(model)
+		owner.stopNode()
+		model.checkTier(cluster.nodes[0], TierWarm)
+		time.Sleep(2 * time.Second)
+		cluster.startNode(owner)
+		for range 20 {
+			model.checkNoWait(cluster.nodes[0])
+			time.Sleep(250 * time.Millisecond)
+		}
+		if first, second := cluster.findSliceNodes(model); first != standby || second != owner {
+			t.Errorf("the slice is on %s and %s, expected %s and %s", first.address, second.address, standby.address, owner.address)
+		}
+	})
+}
+
+func TestStandbyCoordinatesIfTheOwnerCannotReachTheLog(t *testing.T) {
+	runPoolTest(t, poolOptions, func(t *testing.T, cluster *testCluster, model *modelCollection) {
+		cluster.interceptBarrier.Store(new(interceptor(func(ctx context.Context) error {
+			cluster.interceptBarrier.Store(nil)
+			<-ctx.Done()
+			return ctx.Err()
+		})))
+		model.checkTier(cluster.nodes[0], TierWarm)
+	})
 }
 
 func TestUnqueriedCollectionLeavesMemoryAndStaysOnDisk(t *testing.T) {
 	runPoolTest(t, poolOptions, func(t *testing.T, cluster *testCluster, model *modelCollection) {
 		hashes := collection.HashRange{Bits: cluster.getManifest(model).PartitionBits}
-		if holderCount := cluster.countHolders(model, hashes); holderCount != 1 {
-			t.Fatalf("holder_count = %d, expected 1", holderCount)
+		if holderCount := cluster.countHolders(model, hashes); holderCount != 2 {
+			t.Fatalf("holder_count = %d, expected 2", holderCount)
 		}
 		for range poolagent.IdleTimeout/time.Minute + 3 {
 			cluster.nodes[0].NotifyWrite(model.reference, model.insertRows(1))
@@ -106,7 +111,8 @@ func TestUnqueriedCollectionLeavesMemoryAndStaysOnDisk(t *testing.T) {
 			t.Errorf("holder_count = %d for a collection that is only written, expected 0", holderCount)
 		}
 		cluster.truncateLog()
-		cluster.restartNodes()
+		owner, _ := cluster.findSliceNodes(model)
+		owner.stopNode()
 		model.checkTier(cluster.nodes[0], TierDisk)
 	})
 }

@@ -83,7 +83,7 @@ func TestSplitDoesNotMakeQueriesWaitForTheObjectStore(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 		}
 		partitionBits := cluster.getManifest(model).PartitionBits
-		if cluster.countHolders(model, collection.HashRange{Bits: partitionBits}) != 1 || cluster.countHolders(model, collection.HashRange{Bits: partitionBits - 1}) != 0 {
+		if cluster.countHolders(model, collection.HashRange{Bits: partitionBits}) != 2 || cluster.countHolders(model, collection.HashRange{Bits: partitionBits - 1}) != 0 {
 			t.Errorf("the nodes did not replace their views with partitions of %d bits", partitionBits)
 		}
 	})
@@ -225,8 +225,8 @@ func TestWarmQueriesContinueIfTheObjectStoreFailsDuringASplit(t *testing.T) {
 		checkQueries(5 * time.Minute) // This exceeds the timeouts of a split.
 		cluster.interceptFetch.Store(nil)
 		checkQueries(10 * time.Second)
-		if partitionBits := cluster.getManifest(model).PartitionBits; cluster.countHolders(model, collection.HashRange{Bits: partitionBits}) != 1 {
-			t.Errorf("no node holds a partition of %d bits after the outage", partitionBits)
+		if partitionBits := cluster.getManifest(model).PartitionBits; cluster.countHolders(model, collection.HashRange{Bits: partitionBits}) != 2 {
+			t.Errorf("the owner or the standby lacks a partition of %d bits after the outage", partitionBits)
 		}
 	})
 }

@@ -78,8 +78,6 @@ type Config struct {
 	SweepInterval time.Duration
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
-	// minWarmStandbyBytes lets tests lower that of poolagent.Config.
-	minWarmStandbyBytes int64
 	// maxNodeResultBytes, if not 0, lets tests replace MaxResultBytes as the limit on what one node reads.
 	maxNodeResultBytes int
 }
@@ -131,7 +129,7 @@ func NewService(config Config) *Service {
 	s.poolAgent = poolagent.StartAgent(poolagent.Config{
 		GetAssignments: s.router.GetAssignments, Views: s.views, Shards: config.Shards, Blobs: config.Blobs, Logger: config.Logger,
 		Capacity:    pool.Capacity{MemoryBytes: config.MemoryBytes, DiskBytes: diskBytes, CoreCount: runtime.GOMAXPROCS(0)},
-		DisableFill: config.DisableFill, MinWarmStandbyBytes: config.minWarmStandbyBytes,
+		DisableFill: config.DisableFill,
 	})
 	s.prefetcher = &prefetcher{router: s.router, views: s.views, poolAgent: s.poolAgent, peers: config.Peers, metrics: s.metrics}
 	s.forwarder = &forwarder{

@@ -5,7 +5,6 @@
 package poolagent
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -32,9 +31,7 @@ type Config struct {
 	Blobs          *blobcache.Cache
 	// DisableFill leaves the disk cache to queries and moves.
 	DisableFill bool
-	// MinWarmStandbyBytes is the size of a slice's codes from which its standby keeps them in memory. The default is 256 MiB.
-	MinWarmStandbyBytes int64
-	Logger              *slog.Logger
+	Logger      *slog.Logger
 }
 
 // Agent is safe for concurrent use. Its goroutines end when Config.Views is closed.
@@ -51,7 +48,6 @@ type Agent struct {
 
 // StartAgent starts the background work of a node.
 func StartAgent(config Config) *Agent {
-	config.MinWarmStandbyBytes = cmp.Or(config.MinWarmStandbyBytes, defaultMinWarmStandbyBytes)
 	a := &Agent{config: config, followers: map[pool.SliceKey]*follower{}, activities: map[collection.ID]*activity{}}
 	a.changes.Store(new([]pool.Change))
 	a.warmSlices.Store(new([]pool.SliceKey))

@@ -14,16 +14,15 @@ import (
 )
 
 const (
-	// A standby is kept in memory if its codes would take a second to read from a slow disk, all queried slices of the node fit
-	// in standbyMemoryShare of its budget, and the collection gets no bulk load, whose log reads the standby would double.
-	defaultMinWarmStandbyBytes = 256 << 20
-	standbyMemoryShare         = 0.75
-	maxStandbyWriteRate        = 16 << 20
+	// A standby of a queried collection is kept in memory if it and the node's other queried slices fit in standbyMemoryShare
+	// of the budget, and the collection gets no bulk load, whose log reads the standby would double.
+	standbyMemoryShare  = 0.75
+	maxStandbyWriteRate = 16 << 20
 
 	// moveRefreshInterval and standbyRefreshInterval are the pauses between the log reads of a follower.
-	moveRefreshInterval, standbyRefreshInterval = 50 * time.Millisecond, time.Second
+	moveRefreshInterval, standbyRefreshInterval = 50 * time.Millisecond, 2 * time.Second
 	followerRetryDelay                          = time.Second
-	// releaseDelay lets every node learn of a move before the previous owner frees its views.
+	// releaseDelay lets every node learn of a move before the previous owner frees its views. It exceeds standbyRefreshInterval.
 	releaseDelay = 3 * time.Second
 	// unqueriedReleaseDelay lets a collection's first query reach the placement map.
 	unqueriedReleaseDelay = 30 * time.Second
@@ -102,7 +101,7 @@ func (a *Agent) planFollowers(table pool.Table, localName string) map[pool.Slice
 			case slice.Standby != localName || demand.IsSplitting:
 			case slice.IsMoving:
 				plans[assignment.GetSliceKey(index)], freeBytes = plan, freeBytes-memoryBytes
-			case demand.IsQueried && memoryBytes >= a.config.MinWarmStandbyBytes && demand.WriteRate <= maxStandbyWriteRate:
+			case demand.IsQueried && demand.WriteRate <= maxStandbyWriteRate:
 				standbys = append(standbys, standby{plan, memoryBytes})
 			}
 		}
