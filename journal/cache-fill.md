@@ -87,3 +87,14 @@ the commit, so the feed's later removal cannot overtake them, and a failed job e
 
 A standby fills nothing for small collections. That would download about what the fill did here, 45% of the uploaded bytes, and
 double the disk. Busy collections are warm on the standby anyway, so it reads a shard's feed only while it has segments of it.
+
+## Writeback beside the log
+
+On a server the cache shares its disk with the log. It used to start the writeback of each write at once, so a pack queued whole
+in front of the log's syncs. It now waits 10 s, and writes 512 KiB at a time. `BenchmarkLogSyncBesideCopies`, three alternating runs on
+a disk that other work was using too, so the gain is within the noise:
+
+| Writeback | Sync p99, ms | p99.9, ms |
+|---|---|---|
+| At once | 7.3, 9.8, 8.1 | 12.9, 19.8, 18.8 |
+| In steps | 7.1, 8.7, 6.9 | 10.8, 17.4, 11.3 |

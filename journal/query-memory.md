@@ -38,3 +38,16 @@ collections: at 256 MiB a node had 134 MiB of views, and collected 384 times in 
 
 Preparing huge pages allocated half of the memory as one slice. The runtime zeroes all of an allocation if any of its pages was used before, which touched 16 GiB
 in a benchmark process. It now allocates 64 MiB at a time.
+
+## Below the budget
+
+`peerbench mixed` took three times the memory of PostgreSQL. A row of 2,192 bytes with its codes took 3,007 in a view, and the heap doubled
+between collections.
+
+| Change | Result |
+|---|---|
+| Byte codes grow by a quarter, not a half | 3,007 to 2,957 bytes per live row (`TestSlowlyChangingTablesHaveLittleOverhead`) |
+| A memtable older than 20 s is rewritten when an eighth of its size is dead, not a half | 2,957 to 2,595. Growing collections never reached the old threshold |
+| The same threshold for every memtable | Not built: the hottest collections would copy four times as much, and hold few of the rows |
+| The heap grows by eight times its bytes with pointers, from 10% to 100% | Vectors cost a collection almost nothing, so they no longer earn headroom |
+| Rerank flushed rows from the disk cache, and drop their float32 vectors | Not built. It would save 60% of a view, but by estimate costs a tenth of a step's CPU in reads, and small views would have to follow every merge |
