@@ -32,10 +32,15 @@ var (
 	}
 	manyVectors = object{"query_embeddings": generateList(4096, func(int) any { return generateVector() }), "n_results": 200, "include": []string{}}
 	smallUpdate = object{
-		"ids": generateList(25, func(index int) any { return fmt.Sprint(index) }), "metadatas": generateList(25, func(index int) any { return object{"k": index} }),
+		"ids": generateList(25, formatID), "metadatas": generateList(25, func(index int) any { return object{"k": index} }),
+	}
+	manyRegexes  = object{"where_document": object{"$or": generateList(16, func(index int) any { return object{"$regex": fmt.Sprintf(`(?i)\pL{%d}x`, 300+index)} })}}
+	distinctKeys = object{
+		"ids": generateList(20_000, formatID), "embeddings": generateList(20_000, func(int) any { return generateVector() }),
+		"metadatas": generateList(20_000, func(index int) any { return object{fmt.Sprint("a", index): 1, fmt.Sprint("b", index): "x"} }),
 	}
 	largeWrite = object{
-		"ids": generateList(100_000, func(index int) any { return fmt.Sprint(index) }), "embeddings": generateList(100_000, func(int) any { return generateVector() }),
+		"ids": generateList(100_000, formatID), "embeddings": generateList(100_000, func(int) any { return generateVector() }),
 	}
 )
 
@@ -52,7 +57,19 @@ var loads = []load{
 	{name: "updates", clientCount: 1, prepareRequest: prepareRecords(25, 15<<20, "update", smallUpdate)},
 	{name: "vectors", clientCount: 32, prepareRequest: prepareRecords(4000, 0, "query", manyVectors)},
 	{name: "writes", clientCount: 32, prepareRequest: prepareRecords(1, 0, "upsert", largeWrite)},
+	{name: "deletes", clientCount: 32, prepareRequest: prepareRecords(900, 4<<10, "delete", slowRegex)},
+	{name: "offset", clientCount: 32, prepareRequest: prepareRecords(1_000_000, 0, "get", object{"offset": 999_000, "limit": 10})},
+	{name: "ids", clientCount: 32, prepareRequest: prepareRecords(1_000_000, 0, "get", object{"ids": generateList(100_000, formatID)})},
+	{name: "results", clientCount: 32, prepareRequest: prepareRecords(1_000_000, 0, "query", object{"query_embeddings": []any{generateVector()}, "n_results": 100_000})},
+	{name: "regex-compilation", clientCount: 32, prepareRequest: prepareRecords(1, 10, "get", manyRegexes)},
+	{name: "metadata-keys", clientCount: 8, prepareRequest: prepareRecords(1, 0, "upsert", distinctKeys)},
+	{name: "small-writes", clientCount: 4000, prepareRequest: prepareRecords(1, 0, "upsert", object{"ids": []string{"0"}, "embeddings": []any{generateVector()}})},
+	{name: "lookups", clientCount: 4000, prepareRequest: func(_ context.Context, sender *tenant) request {
+		return newPost(sender.CollectionsPath, object{"name": "repeated", "get_or_create": true})
+	}},
 }
+
+func formatID(index int) any { return fmt.Sprint(index) }
 
 func generateList(length int, generateElement func(index int) any) []any {
 	list := make([]any, length)

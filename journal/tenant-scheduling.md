@@ -1,0 +1,83 @@
+# Charging work to the tenant that causes it
+
+## Problem
+
+One tenant's valid requests could take a node. Five mechanisms each saw a part of the load:
+
+| Mechanism | What it missed |
+|---|---|
+| A gate in the gateway, and another in the query service | Both took a latency above 25 ms for a busy CPU, so a slow network caused refusals on half-idle nodes. At their limit they refused every tenant |
+| A scan limiter | It guessed a cost from the size of the table. A regular expression on 900 documents had the cost 0, and takes seconds |
+| A result limiter, and two memory budgets in the gateway | A result was built first and refused afterwards. Tenants shared 4,096 hashed counters |
+| A timer probe for cold loads | It was a third definition of a busy CPU |
+| None for the catalog | A listing of 48 MiB was copied on the goroutine that answers a shard's barriers |
+
+Package `overload` replaces them with one fair queue, used for admission, CPU, memory and plain semaphores, and one signal.
+
+## CPU
+
+| Option | Verdict |
+|---|---|
+| Better estimates at admission | Not built. A pattern's cost depends on the documents, from 1 ns to several µs per byte |
+| A slot for every request | Not built. It adds a hand-off to each query of the main job |
+| **Estimates decide when to yield; measured time is charged** | Chosen. Work below 250 µs takes no lock. A wrong estimate changes the length of a turn, not a tenant's share |
+
+- Go polls the network promptly only while a processor is idle, so one tenant's long work gets half of the processors.
+- One more slot is kept for other tenants, because some steps cannot yield, such as sorting an `$in` of 100,000 values.
+- Serving a tenant's least advanced request first would make 32 equal requests all miss their deadline. They run in order of arrival after their first 5 ms.
+- A computation that waits for an object must not hold a slot. Every such wait calls the context's `Done`, so that frees it.
+- The first version raised each tenant's virtual time to that of the last grant. With two slots, the tenant with the shortest steps got 870 ms
+  where 1,000 were fair. A tenant may now be 10 ms behind.
+- The standard library's regular expressions cannot be interrupted. The fallback after a DFA overflow is now the NFA simulation that builds the DFA.
+
+## Memory
+
+A request grows its reservation in steps: body, decoded form, result, response. Requests that hold some and wait for more can block each
+other. The first rule left waiting requests out of the tenant's share. With listings, which grow page by page, that would have let one tenant
+take the whole budget. Now exactly one request per tenant may exceed the share.
+
+A forwarded read does not know its size. The owner sends a result above 128 KiB only on a second call, after the first has reported the size
+and the caller has reserved it. That repeats the search, so a read that took over 1 s is sent at once.
+
+A burst of 4,000 gets of 0.9 MB still took a node to 6.6 GiB with reservations below 0.5 GiB: each waiting request held a pooled buffer of an
+earlier response. Large buffers are now lent after the reservation, and the peak was 0.7 GiB (one run each, on different machines).
+
+## The signal of overload
+
+A saturated Go process keeps its backlog in the kernel's list of ready sockets, where neither the run queue's length nor a timer sees it. The
+probe therefore makes a pipe readable, and times the network poller. It runs only while many requests are in progress.
+
+The first threshold was 3 ms, with a floor of 96 requests per processor. On 4 cores at 5,000 steps/s, just below capacity, query p99 was 1,130
+and 1,360 ms, against 82 and 266 ms with the old gate. The threshold is now 10 ms, and the floor 192.
+
+The disk cache's fill still follows the latency of warm queries. It refuses nothing, and it should yield to a busy link as well as to a busy CPU.
+
+## Waiting instead of refusing
+
+A refusal costs a quarter of a served request, so immediate refusals leave at most 67% at twice the capacity. A request now waits up to 2 s,
+which also absorbs bursts for clients that never retry. `tools/overload/measure.sh`, 4 cores, a new cluster and 30 s per rate, alternately:
+
+| Version | Peak requests/s | At 26,000 offered | Share of the peak | Median of answered queries, ms |
+|---|---|---|---|---|
+| Refuse at once (`49a45f1`) | 5,851; 11,814; 14,577 | 3,308; 10,247; 14,577 | 57%; 87%; 100% | 230; 129; 209 |
+| Wait (`f39b91b`) | 8,160; 11,446; 12,943 | 7,687; 11,012; 12,943 | 94%; 96%; 100% | 1,147; 971; 1,065 |
+
+The host was contended in the first round, and the two commits differ in more than this. The cost is latency under a lasting overload: waiting
+requests occupy a client's connection pool, and its other requests queue there.
+
+## The catalog
+
+Listings are read in pages of 256 KiB. A listing of several pages is no longer one snapshot. Starting again after every change would never end
+while a tenant creates collections, so it starts again only after a rename, the one change that can hide or repeat a collection.
+
+Collection metadata could stay in the checkpoint store and be read on demand. A state machine has no read access to that store, so this was not
+built. A tenant is limited to 128 MiB instead, which holds 30,000 collections with 4 KB each. The leader checks this at admission: a check in
+`Apply` would make replicas of two releases diverge.
+
+## The gateway's own cost
+
+In `BenchmarkRequest` a small query takes 55 µs with both ends of its socket: 7 µs to parse, 5 µs to render, and about 3 µs for routing,
+authentication and accounting. It runs on its connection's goroutine from the first byte to the last. The two copies of its body were left alone.
+
+`get_or_create` is one read of the tenant's catalog, which a [routed](../docs/routing.md) request finds on its own machine. It reads the data shard
+only if the node has not cached the collection's dimension. That cache grew from 131,072 to 1,048,576 slots, so that it outlasts the pause between bursts.
