@@ -22,4 +22,4 @@ lower bounds, filled the limit of 32,768 candidates, and displaced every row of 
 - **Rounding.** 4 of 1,000 random mixtures of parts had recall 0.25 to 0.8: their cosine distances differed by less than the float32 rounding of
   the exact distance, which the bounds did not include. They do now.
 - **The rounds over several nodes** reranked at most 2.5 candidates per result, by lower bound, and left out up to 15% of the expected
-  result. They now choose by each candidate's probability of being nearer, without a count limit, and leave out at most 3%.
+  result. They first chose by each candidate's probability of being nearer instead. They are now gone: every node returns exact distances in one round.

@@ -48,7 +48,22 @@ the probe to three times the rows scanned before the last improvement.
   the median norm was in most results, and its list was always probed. Its centroid was far from every query, so its 1-bit error
   was large and the same for all queries, calibration queries included. Such data now gets one list, with recall@10 of 0.995 at 1 million rows.
 
+## Many segments
+
+3 million clustered rows in 24 segments cost 3.1 to 3.4 ms per query, five times the rate of one large segment. They now cost 1.2 to 1.4 ms on
+the quiet machine of [scan-scheduler.md](scan-scheduler.md), which is 0.4 per million rows against a goal of 0.2. On its busy machine, in order, not alternated:
+
+| Change | CPU ms, 2.4 million rows |
+|---|---|
+| None | 3.7 |
+| 4-bit codes of the centroids bound their scores, and only the nearest are read; dead rows are tested after refinement | 2.3 to 2.6 |
+| A list prefetches the next; a probe ends at a gap in the centroids' distances (with a fix to the page requests, and a warmer benchmark) | 1.7 to 1.9 |
+
+- Deferring dead rows without more let deleted lists count as probed: recall was 0.45 when the fifth of the rows nearest to the query was dead.
+  Sampling four rows of a list in which a dead row was met gives 0.96.
+- A segment probes for twice the results that it has contributed, not for all. On these rows the calibration is 3% for a top 10 and 23% for a top 100.
+- What remains is the scan of the query's own topic, about 2.5% of the rows at memory speed, and ranking 7,600 lists. Fewer, larger segments would reduce the second.
+
 ## Not done
 
-Centroids are ranked in float32, which reads 1.5 MB per query at 1,024 lists. A filtered probe tests each row's bit through the
-position map: 5% allowed costs 1.1 ms against 0.2 ms unfiltered.
+A filtered probe tests each row's bit through the position map: 5% allowed costs 1.1 ms against 0.2 ms unfiltered.
