@@ -25,7 +25,7 @@ func TestLargeWritesUnderFaults(t *testing.T) {
 	faults := slices.DeleteFunc(selectFaults(t), func(candidate fault) bool {
 		return slices.Contains([]string{"full-disk", "full-caches", "full-majority"}, candidate.name)
 	})
-	c := startCluster(t, clusterOptions{logNodeCount: *replicasFlag, replicationFactor: *replicasFlag, compactorCount: 2, logFlags: largeWriteFlags})
+	c := startCluster(t, clusterOptions{logNodeCount: *cellsFlag * *replicasFlag, replicationFactor: *replicasFlag, compactorCount: 2, logFlags: largeWriteFlags})
 	// Without a spare node, every fault of a log node affects the written shard.
 	faults = slices.DeleteFunc(faults, func(candidate fault) bool { return candidate.name == "drain-log" })
 	clients, random := c.startSnapshotLoad(), rand.New(rand.NewPCG(*seedFlag, 0))

@@ -21,7 +21,7 @@ var (
 	roundCountFlag    = flag.Int("chaos.rounds", 0, "rounds of faults (default: one per kind of fault)")
 	faultNamesFlag    = flag.String("chaos.faults", "", "comma-separated kinds of faults to draw from (default: all)")
 	replicasFlag      = flag.Int("chaos.replicas", 3, "replication factor: 3 or 5")
-	cellsFlag         = flag.Int("chaos.cells", 1, "cells of the fault schedule, which also has one spare log node")
+	cellsFlag         = flag.Int("chaos.cells", 1, "cells of the tests with random faults")
 	serversFlag       = flag.Bool("chaos.servers", false, "run each log node as a server of a cell, and each query node as a server of the pool")
 	holdFlag          = flag.Duration("chaos.hold", 1500*time.Millisecond, "mean duration of a fault")
 	thinkTimeFlag     = flag.Duration("chaos.think-time", 20*time.Millisecond, "mean pause of a history client between requests")
