@@ -13,10 +13,10 @@ import (
 func (c *cluster) startInterference() {
 	var tasks sync.WaitGroup
 	c.t.Cleanup(tasks.Wait)
-	if *busyDiskFlag {
+	if *busyDiskFlag > 0 {
 		tasks.Go(func() {
-			if err := c.saturateDisk(); err != nil {
-				c.t.Errorf("saturate the disk: %v", err)
+			if err := c.keepDiskBusy(); err != nil {
+				c.t.Errorf("write beside the nodes: %v", err)
 			}
 		})
 	}
@@ -29,7 +29,7 @@ func (c *cluster) startInterference() {
 	})
 }
 
-func (c *cluster) saturateDisk() error {
+func (c *cluster) keepDiskBusy() error {
 	const writeBytes, fileBytes = 8 << 20, 256 << 20
 	// All replicas share the disk, so a stall of that length delays every write.
 	const reportedSyncDuration = 500 * time.Millisecond
@@ -44,6 +44,7 @@ func (c *cluster) saturateDisk() error {
 		if err = errors.Join(err, file.Sync()); time.Since(startTime) > reportedSyncDuration {
 			c.logEvent("busy disk: a sync took %s", time.Since(startTime))
 		}
+		time.Sleep(writeBytes*time.Second/time.Duration(*busyDiskFlag<<20) - time.Since(startTime))
 	}
 	c.logEvent("busy disk: synced_bytes=%d", writtenBytes)
 	return errors.Join(err, file.Close())

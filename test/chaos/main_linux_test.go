@@ -35,7 +35,7 @@ var (
 	raceFlag          = flag.Bool("chaos.race", false, "build logvec with the race detector")
 	binaryFlag        = flag.String("chaos.binary", "", "path of the logvec binary under test (default: a build of this source)")
 	previousFlag      = flag.String("chaos.previous-binary", "", "path of an earlier release's logvec, from which the upgrade tests start")
-	busyDiskFlag      = flag.Bool("chaos.busy-disk", false, "keep writing and syncing a large file on the nodes' disk")
+	busyDiskFlag      = flag.Int("chaos.busy-disk", 0, "MiB per second to write and sync on the nodes' disk")
 	storeStallFlag    = flag.Duration("chaos.store-stall", 0, "hold the object store's traffic for this long, during half of the time")
 	artifactsFlag     = flag.String("chaos.artifacts", "", "directory that keeps the nodes' output after a failure")
 )
