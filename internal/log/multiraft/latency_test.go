@@ -73,8 +73,9 @@ func TestOnlyTheStarvedNodeHasADelay(t *testing.T) {
 // startWrites starts a write to group at each interval, without waiting for earlier ones. The returned
 // function stops that, and returns the median latency of the last second's writes.
 func (c *testCluster) startWrites(group statemachine.ShardID, interval time.Duration, length int) (stop func() time.Duration) {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(c.t.Context())
 	var writes sync.WaitGroup
+	c.t.Cleanup(writes.Wait)
 	var latencies []*time.Duration
 	writes.Go(func() {
 		for clock.SleepFor(ctx, interval) {

@@ -186,7 +186,7 @@ func (r *Replica) acceptsLeadership(m member) bool {
 func (r *Replica) pauseForHandover(preferredID uint64) {
 	s := r.session
 	isDue := r.handoverPauseEndTick == 0 || s.tickCount >= r.handoverPauseEndTick+handoverRetryTicks
-	if isDue && s.host.isSlow.Load() && r.getProgress(preferredID).Match >= r.commitIndex {
+	if isDue && s.host.isSlow.Load() && r.isCaughtUp(preferredID) {
 		r.handoverPauseEndTick = s.tickCount + maxHandoverPauseTicks
 	}
 }

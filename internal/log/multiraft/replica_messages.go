@@ -2,13 +2,17 @@ package multiraft
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 )
 
-// repeatedAppendTicks is the least interval between two copies of an append in peer.largeFrame.
-const repeatedAppendTicks = 3 * heartbeatTicks
+// repeatedAppendTicks is the least interval between two copies of an append in peer.largeFrame. It doubles twice.
+const repeatedAppendTicks = electionTicks
+
+// staleRejectionTicks bounds the wait for a third copy of an append, if the second is lost too and no other follows it.
+const staleRejectionTicks = 2 * electionTicks
 
 // queuedAppend is the term of an append, the index that precedes its entries, and when it was queued.
 type queuedAppend struct {
@@ -27,6 +31,9 @@ type remoteReplica struct {
 	// While lastLargeAppendTick is recent, all appends use peer.largeFrame, which keeps them in order.
 	lastLargeAppendTick int64
 	lastQueuedAppend    queuedAppend
+	repeatCount         int // of lastQueuedAppend
+	// resentAppend follows the last entry that was in flight when a rejection made the leader send them again.
+	resentAppend queuedAppend
 	// pacedAppends wait for the catchUpPacer.
 	pacedAppends []*raftpb.Message
 	// answeredRound is the latest read round that it has answered.
@@ -77,11 +84,29 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		if r.contestPreVote(m) {
 			return
 		}
-	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
+	case raftpb.MsgAppResp:
+		if m.message.GetReject() && r.isStaleRejection(remote, m) {
+			return
+		}
+	case raftpb.MsgHeartbeatResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
 	default:
 		return
 	}
 	r.stepMessage(&m.message)
+}
+
+// isStaleRejection reports whether m rejects an append that was already sent again. One gap makes a follower reject every
+// append in flight, and the library would repeat all of them for each rejection that arrives after it has resumed.
+func (r *Replica) isStaleRejection(remote *remoteReplica, m *receivedMessage) bool {
+	progress, resent := r.getProgress(m.from), &remote.resentAppend
+	if !r.leadership.IsLeader || m.term != r.term || progress.State != tracker.StateReplicate {
+		return false
+	}
+	if resent.term == m.term && m.index <= resent.index && r.session.tickCount-resent.tick < staleRejectionTicks {
+		return true
+	}
+	*resent = queuedAppend{m.term, progress.Next - 1, r.session.tickCount}
+	return false
 }
 
 func (r *Replica) sendMessage(m *raftpb.Message) {
@@ -133,7 +158,7 @@ func (r *Replica) sendAppend(remote *remoteReplica, m *raftpb.Message) {
 // overtake those that are queued on the other connection: it would be rejected, and each rejection resends all of them.
 func (r *Replica) selectConnection(remote *remoteReplica, m *raftpb.Message) bool {
 	wasLarge, isLarge := r.session.isRecent(remote.lastLargeAppendTick), sumEntryBytes(m) >= rpc.MinLargeMessageBytes
-	hasQueue := wasLarge != isLarge && !r.hasRecentEntries(m.GetTo())
+	hasQueue := wasLarge != isLarge && (!r.hasRecentEntries(m.GetTo()) || isLarge && r.uncommittedBytes-sumEntryBytes(m) >= rpc.MinLargeMessageBytes/2)
 	if isLarge || hasQueue {
 		remote.lastLargeAppendTick = r.session.tickCount
 	}
@@ -155,8 +180,13 @@ func (r *Replica) queueToLargeFrame(remote *remoteReplica, m *raftpb.Message) {
 		// The library repeats a probe after each heartbeat response, and heartbeats overtake it. With frequent
 		// barriers, the copies would fill the connection faster than it drains.
 		last := &remote.lastQueuedAppend
-		if last.term == m.GetTerm() && last.index == m.GetIndex() && s.tickCount-last.tick < repeatedAppendTicks {
+		switch {
+		case last.term != m.GetTerm() || last.index != m.GetIndex() || r.getProgress(m.GetTo()).State == tracker.StateReplicate:
+			remote.repeatCount = 0
+		case s.tickCount-last.tick < repeatedAppendTicks<<min(remote.repeatCount, 2):
 			return
+		default:
+			remote.repeatCount++
 		}
 		*last = queuedAppend{m.GetTerm(), m.GetIndex(), s.tickCount}
 	}
