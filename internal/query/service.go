@@ -106,19 +106,20 @@ func NewService(config Config) *Service {
 	config.MaxLoadCount = cmp.Or(config.MaxLoadCount, 24*max(2, runtime.GOMAXPROCS(0)))
 	config.HedgeDelay = cmp.Or(config.HedgeDelay, 150*time.Millisecond)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	scheduler := overload.NewScheduler(config.Scheduling, config.Registerer)
 	s := &Service{
 		config: config,
 		router: routing.NewRouter(routing.Config{
 			LocalAddress: config.Address, GetMap: config.GetMap, IsReachable: config.Peers.IsReachable,
-			HotReadRate: cmp.Or(config.HotReadRate, 2000),
+			HotReadRate: cmp.Or(config.HotReadRate, 2000), IsSaturated: scheduler.IsSaturated,
 		}),
 		searcher:  index.NewSearcher(index.SearcherConfig{}),
-		scheduler: overload.NewScheduler(config.Scheduling, config.Registerer),
+		scheduler: scheduler,
 		metrics:   newMetrics(config.Registerer),
 	}
 	s.views = view.NewCache(view.Config{
 		Shards: config.Shards, Blobs: config.Blobs, Searcher: s.searcher, IsOwner: s.router.IsOwner, MemoryBytes: config.MemoryBytes,
-		MaxLoadCount: config.MaxLoadCount, SweepInterval: cmp.Or(config.SweepInterval, 5*time.Minute),
+		HasLocalFollower: s.router.HasLocalFollower, MaxLoadCount: config.MaxLoadCount, SweepInterval: cmp.Or(config.SweepInterval, 5*time.Minute),
 		Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if config.WatchHeap != nil {

@@ -66,6 +66,13 @@ func (s *Scheduler) GetMeteredTime() time.Duration {
 	return time.Duration(s.processors.meteredTime.Load())
 }
 
+// IsSaturated reports whether saturated processors limit the requests in progress.
+func (s *Scheduler) IsSaturated() bool {
+	s.gate.mutex.Lock()
+	defer s.gate.mutex.Unlock()
+	return s.gate.limit < s.gate.maxCount
+}
+
 func (s *Scheduler) registerMetrics(factory promauto.Factory) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_http_in_flight_bytes", Help: "Memory reserved by requests in progress."},
 		func() float64 { return float64(s.GetReservedBytes()) })

@@ -20,6 +20,8 @@ const (
 	// A node is avoided for avoidDuration after slowCallThreshold consecutive calls that another node answered first.
 	slowCallThreshold = 8
 	avoidDuration     = 2 * time.Second
+	// spreadDuration is how long a node passes on the reads of hot collections after it was last saturated.
+	spreadDuration = time.Minute
 )
 
 // Config holds the dependencies of a Router.
@@ -30,6 +32,8 @@ type Config struct {
 	IsReachable func(address string) bool
 	// HotReadRate is the cluster-wide reads per second of one collection that each node serves.
 	HotReadRate int
+	// IsSaturated reports whether this node lacks CPU. Only RouteRead needs it.
+	IsSaturated func() bool
 }
 
 // Node is a query node and this node's record of its health.
@@ -62,6 +66,8 @@ type Router struct {
 	localNode *Node
 	table     atomic.Pointer[routingTable]
 	readRates rateSketch
+	// spreadEndTime is in Unix seconds.
+	spreadEndTime atomic.Int64
 }
 
 // routingTable is a placement map and its query nodes. It is immutable.
@@ -170,10 +176,20 @@ func (r *Router) RouteRead(id collection.ID, now time.Time) Route {
 		route.PreferLocalNode()
 	}
 	if route.Owner.IsLocal {
-		rate = localRate
+		if rate = localRate; rate < r.config.HotReadRate || !r.wasSaturated(now) {
+			return route
+		}
 	}
 	route.Owner = r.selectReader(table, &route, hash, sequence, 1+rate/r.config.HotReadRate)
 	return route
+}
+
+// wasSaturated reports whether forwarding a read is useful. It saves this node's CPU, but doubles the bytes on its link.
+func (r *Router) wasSaturated(now time.Time) bool {
+	if r.config.IsSaturated() {
+		r.spreadEndTime.Store(now.Add(spreadDuration).Unix())
+	}
+	return now.Unix() < r.spreadEndTime.Load()
 }
 
 // selectReader returns the node for read number sequence, among up to readerCount nodes that are not slow: the first of
@@ -189,6 +205,17 @@ func (r *Router) selectReader(table *routingTable, route *Route, hash uint64, se
 		}
 	}
 	return r.findNode(table.nodes, addresses[sequence%len(addresses)])
+}
+
+// HasLocalFollower reports whether this node's machine has a replica of the collection's shard that does not lead it.
+func (r *Router) HasLocalFollower(id collection.ID) bool {
+	table := r.getTable()
+	machine := table.Members[table.localName].Machine
+	if machine == "" {
+		return false
+	}
+	shard := &table.Shards[statemachine.SelectShard(xxhash.Sum64(id[:]), table.GetShardCount())]
+	return shard.HasReplicaOn(machine) && shard.Leader.Machine != machine
 }
 
 // SelectStandby returns the node that takes over a collection without an assignment if this node fails, or nil.

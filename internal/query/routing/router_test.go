@@ -17,6 +17,7 @@ import (
 type testNodes struct {
 	currentMap         *placement.Map
 	unreachableAddress string
+	isSaturated        bool
 }
 
 func (n *testNodes) setNodeCount(nodeCount int) {
@@ -31,7 +32,7 @@ func createRouter(nodeCount int, localAddress string) (*Router, *testNodes) {
 	nodes := &testNodes{}
 	nodes.setNodeCount(nodeCount)
 	return NewRouter(Config{
-		LocalAddress: localAddress, HotReadRate: 1000,
+		LocalAddress: localAddress, HotReadRate: 1000, IsSaturated: func() bool { return nodes.isSaturated },
 		GetMap:      func() *placement.Map { return nodes.currentMap },
 		IsReachable: func(address string) bool { return address != nodes.unreachableAddress },
 	}), nodes
@@ -98,12 +99,14 @@ func TestHotCollectionSpreadsWithItsRate(t *testing.T) {
 	for _, test := range []struct {
 		localAddress                 string
 		localRate, expectedNodeCount int
+		isSaturated                  bool
 	}{
-		{"unlisted", 50, 1}, {"unlisted", 250, 3}, {"unlisted", 5000, 10},
+		{"unlisted", 50, 1, false}, {"unlisted", 250, 3, false}, {"unlisted", 5000, 10, false},
 		// A routing load balancer sends every read to the owner, or to the standby.
-		{owners[0].Address, 900, 1}, {owners[1].Address, 900, 1}, {owners[0].Address, 4500, 5},
+		{owners[0].Address, 900, 1, true}, {owners[1].Address, 900, 1, true}, {owners[0].Address, 4500, 5, true}, {owners[0].Address, 4500, 1, false},
 	} {
-		router, _ := createRouter(10, test.localAddress)
+		router, nodes := createRouter(10, test.localAddress)
+		nodes.isSaturated = test.isSaturated
 		startTime, readers := time.Unix(1000, 0), map[*Node]bool{}
 		for index := range 3 * test.localRate {
 			route := router.RouteRead(createID(1), startTime.Add(time.Duration(index)*time.Second/time.Duration(test.localRate)))

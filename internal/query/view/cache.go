@@ -49,6 +49,8 @@ type Config struct {
 	Shards   *shard.Client
 	Blobs    *blobcache.Cache
 	Searcher *index.Searcher
+	// HasLocalFollower, if not nil, reports whether this machine has a replica of a collection's shard that does not lead it.
+	HasLocalFollower func(collection.ID) bool
 	// IsOwner reports whether this node is the first choice for a collection or a partition.
 	IsOwner     func(collection.ID, collection.HashRange) bool
 	MemoryBytes int64

@@ -45,7 +45,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 	} else if previous.PartitionBits > v.key.Hashes.Bits {
 		return v.readSnapshot(ctx, previous, isPrefetch)
 	}
-	tail, err := v.readFirstPage(ctx, request, isStale)
+	tail, err := v.readFirstPage(ctx, request, isStale, priority)
 	if err != nil {
 		return State{}, err
 	}
@@ -104,11 +104,14 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 
 // readFirstPage is the barrier of a root view. A partition answers at the offset of its coordinator's barrier,
 // and needs none of its own.
-func (v *View) readFirstPage(ctx context.Context, request shard.TailRequest, isStale bool) (tail shard.Tail, err error) {
+func (v *View) readFirstPage(ctx context.Context, request shard.TailRequest, isStale bool, priority loadPriority) (tail shard.Tail, err error) {
 	isLoading := time.Since(v.lastLargePageTime) < largePageTimeout
-	request.IsBulk, request.PrefersFollower = isLoading, isLoading
+	// No query waits for a standby's refresh, so it can wait until its own machine's replica has applied the records.
+	hasLocalFollower := v.cache.config.HasLocalFollower
+	isLocal := priority == priorityPrefetch && hasLocalFollower != nil && hasLocalFollower(v.key.Collection.ID)
+	request.IsBulk, request.PrefersFollower = isLoading, isLoading || isLocal
 	switch {
-	case request.Cursor == 0 || isStale || (v.key.Hashes.Bits == 0 && !isLoading) || v.getLineage().needsQuorumRead:
+	case request.Cursor == 0 || isStale || (v.key.Hashes.Bits == 0 && !request.PrefersFollower) || v.getLineage().needsQuorumRead:
 		tail, err = v.readTail(ctx, request)
 	case v.key.Hashes.Bits > 0:
 		tail, err = v.readCommittedPage(ctx, collection.Offset(v.requiredOffset.Load()), request.KnownVersion, request)
