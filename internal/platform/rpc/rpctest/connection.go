@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -84,22 +85,27 @@ func (c *connection) waitForChangeLocked(wakeTime time.Time) {
 	c.inbound.changed.Wait()
 }
 
+// maxChunkBytes makes a long write arrive gradually on a limited link, as TCP segments do.
+const maxChunkBytes = 64 << 10
+
 func (c *connection) Write(data []byte) (int, error) {
-	written := chunk{data: bytes.Clone(data)}
+	data = bytes.Clone(data)
 	c.network.mutex.Lock()
 	defer c.network.mutex.Unlock()
 	stream := c.outbound
 	if stream.isWriterClosed {
 		return 0, net.ErrClosed
 	}
-	written.arrivalTime = c.network.reserveBandwidthLocked(stream, len(data))
+	var delay time.Duration
 	if c.network.getDelay != nil {
-		written.arrivalTime = written.arrivalTime.Add(c.network.getDelay(stream.link.from, stream.link.to))
+		delay = c.network.getDelay(stream.link.from, stream.link.to)
 	}
-	if !stream.isDiscarded && len(data) > 0 {
-		stream.chunks = append(stream.chunks, written)
-		stream.changed.Broadcast()
+	for part := range slices.Chunk(data, maxChunkBytes) {
+		if sentTime := c.network.reserveBandwidthLocked(stream, len(part)); !stream.isDiscarded {
+			stream.chunks = append(stream.chunks, chunk{data: part, arrivalTime: sentTime.Add(delay)})
+		}
 	}
+	stream.changed.Broadcast()
 	return len(data), nil
 }
 
