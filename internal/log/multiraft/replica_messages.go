@@ -162,11 +162,15 @@ func (r *Replica) selectConnection(remote *remoteReplica, m *raftpb.Message) boo
 	if isLarge || hasQueue {
 		remote.lastLargeAppendTick = r.session.tickCount
 	}
-	if isLarge && hasQueue && r.getProgress(m.GetTo()).Match < m.GetIndex() {
+	if !isLarge {
+		return true
+	}
+	progress := r.getProgress(m.GetTo())
+	if hasQueue && progress.State == tracker.StateReplicate && progress.Match < m.GetIndex() {
 		r.node.ReportUnreachable(m.GetTo()) // The next append starts at the follower's last answer.
 		return false
 	}
-	return true
+	return m.GetIndex() < progress.Next // The library may have built m before it started again.
 }
 
 func (r *Replica) queueToRemote(remote *remoteReplica, m *raftpb.Message) {
