@@ -14,6 +14,12 @@ const (
 	slowFactor = 2
 	// A node whose delay exceeds that limit severeFactor times loses all of its load at once.
 	severeFactor = 3
+	// The delay is a median, and misses a node that stalls now and then. So a node is also slow if its share of late barriers,
+	// averaged over lateShareTimeConstant, exceeds slowFactor times the lowest in its cell, plus lateShareMargin. A single stall
+	// adds at most maxLateShare to the average while it lasts.
+	lateShareTimeConstant = 20 * time.Second
+	lateShareMargin       = 0.04
+	maxLateShare          = 0.25
 	// slowConfirmationPeriod keeps a single stall from moving any load.
 	slowConfirmationPeriod = 2 * time.Second
 	// sheddingPeriod lets the delay show the effect of lowering a node's load, before the node loses more.
@@ -82,6 +88,8 @@ type delayHistory struct {
 	startTime       statemachine.Time
 	// episodeStartTime is when it last became slow after it had not been for recoveryPeriod.
 	episodeStartTime statemachine.Time
+	// smoothedLateShare starts again when a node has shed load.
+	smoothedLateShare float64
 }
 
 func (h delayHistory) addObservation(isSlow bool, now statemachine.Time) delayHistory {
@@ -115,6 +123,19 @@ func (c *draftCell) exceedsDelayLimit(node *draftNode, factor time.Duration) boo
 	return len(delays) > 0 && node.Delay > factor*computeDelayLimit(delays)
 }
 
+func (c *draftCell) isOftenLate(node *draftNode) bool {
+	return slices.ContainsFunc(c.nodes, func(other *draftNode) bool {
+		return other.isFullyLoaded() && node.smoothedLateShare > slowFactor*other.smoothedLateShare+lateShareMargin
+	})
+}
+
+// isCongested reports whether requests are slow on a node that has its full load.
+func (c *draftCell) isCongested() bool {
+	return slices.ContainsFunc(c.nodes, func(node *draftNode) bool {
+		return node.isFullyLoaded() && (node.Delay > SlowMargin || node.smoothedLateShare > lateShareMargin)
+	})
+}
+
 // getDelay returns the highest delay of the nodes that still have load.
 func (c *draftCell) getDelay() (delay time.Duration) {
 	for _, node := range c.nodes {
@@ -125,21 +146,33 @@ func (c *draftCell) getDelay() (delay time.Duration) {
 	return delay
 }
 
-func (d *draft) updateBackoffs() {
+func (d *draft) updateBackoffs(elapsed time.Duration) {
+	newWeight := float64(min(elapsed, time.Second)) / float64(lateShareTimeConstant)
 	var cellDelays []time.Duration
 	for _, cell := range d.cells {
 		for _, node := range cell.nodes {
-			d.next.nodeDelays[node.Name] = d.previous.nodeDelays[node.Name].addObservation(cell.exceedsDelayLimit(node, 1), d.now)
+			if node.IsLive {
+				previousShare := d.previous.nodeDelays[node.Name].smoothedLateShare
+				node.smoothedLateShare = previousShare + newWeight*(min(node.LateShare, maxLateShare)-previousShare)
+			}
 		}
 		for _, node := range cell.nodes {
-			d.updateNodeBackoff(cell, node)
+			d.next.nodeDelays[node.Name] = d.previous.nodeDelays[node.Name].addObservation(cell.exceedsDelayLimit(node, 1) || cell.isOftenLate(node), d.now)
+		}
+		for _, node := range cell.nodes {
+			history, previousLevel := d.next.nodeDelays[node.Name], node.backoff.Level
+			if d.updateNodeBackoff(cell, node); node.backoff.Level <= previousLevel {
+				history.smoothedLateShare = node.smoothedLateShare
+			} else {
+				history.smoothedLateShare = 0
+			}
+			d.next.nodeDelays[node.Name] = history
 		}
 		cellDelays = append(cellDelays, cell.getDelay())
 	}
 	limit := computeDelayLimit(cellDelays)
 	for _, cell := range d.cells {
-		cell.isSlow = cell.getDelay() > limit
-		d.updateCellBackoff(cell)
+		d.updateCellBackoff(cell, cell.getDelay() > limit)
 	}
 }
 
@@ -178,8 +211,8 @@ func (d *draft) reserveSpareCapacity(cell *draftCell, slowStartTime statemachine
 }
 
 // updateCellBackoff lowers the capacity of a cell whose nodes cannot relieve each other. Half of the cells keep theirs.
-func (d *draft) updateCellBackoff(cell *draftCell) {
-	history := d.previous.cellDelays[cell.id].addObservation(cell.isSlow, d.now)
+func (d *draft) updateCellBackoff(cell *draftCell, isSlow bool) {
+	history := d.previous.cellDelays[cell.id].addObservation(isSlow, d.now)
 	d.next.cellDelays[cell.id] = history
 	isReduced := func(other *draftCell) bool { return other == cell || other.backoff.Level > 0 }
 	switch duration := d.getAge(history.startTime); {

@@ -39,8 +39,8 @@ type shardHistory struct {
 	warmUpStartTime statemachine.Time
 	// previousLeader still has most of the shard in its disk cache.
 	previousLeader string
-	// nextHandoverTime is the earliest time of a handover for balance.
-	nextHandoverTime statemachine.Time
+	// nextHandoverTime is the earliest time of a handover for balance, and nextMoveTime that of a move to another cell.
+	nextHandoverTime, nextMoveTime statemachine.Time
 }
 
 func (p *Planner) recordRates(observed *Observation) {

@@ -27,7 +27,7 @@ func newLoadedCluster(t *testing.T, nodeCount, cellSize int, adjustObservation f
 			c.observed.Shards[id].RequestRate = new(shardRate * (0.7 + 0.6*random.Float64()))
 		}
 		for index := range c.observed.Nodes {
-			c.observed.Nodes[index].Delay = healthyDelay
+			c.observed.Nodes[index].Delay, c.observed.Nodes[index].LateShare = healthyDelay, 0.005
 		}
 	}
 	if c.updateObservation = setRates; c.runPlans(5 * time.Minute) {
@@ -90,10 +90,17 @@ func TestBusiestNodeHandsOverOnce(t *testing.T) {
 	}
 }
 
+func TestNodeThatIsOftenLateShedsItsLoad(t *testing.T) {
+	c := newLoadedCell(t, 3, func(c *modelCluster) { c.observed.Nodes[0].LateShare = 0.12 })
+	if c.runPlans(30 * time.Second); c.countLeaders(0) > 0 {
+		t.Errorf("leader_count=%d, expected 0", c.countLeaders(0))
+	}
+}
+
 func TestShortStallsMoveNothing(t *testing.T) {
 	c := newLoadedCell(t, 3, func(c *modelCluster) {
 		if time.Duration(c.observed.Time)%(20*time.Second) < 1500*time.Millisecond {
-			c.observed.Nodes[0].Delay = time.Second
+			c.observed.Nodes[0].Delay, c.observed.Nodes[0].LateShare = time.Second, 1
 		}
 	})
 	if c.runPlans(5 * time.Minute) {

@@ -50,6 +50,8 @@ type NodeObservation struct {
 	Silence time.Duration
 	// Delay is what the node adds to a request as a leader, or 0 if that is unknown.
 	Delay time.Duration
+	// LateShare is the share of the node's recent read barriers that were late.
+	LateShare float64
 }
 
 // ShardObservation is the report of a shard's leader. It is zero if no live node leads the shard.
@@ -79,6 +81,7 @@ type histories struct {
 // PlanLayout returns the next layout. In order of priority it keeps replicas on active nodes, in distinct zones,
 // within one cell, and evenly spread; and leaders off slow nodes, and spread by load.
 func (p *Planner) PlanLayout(current *Layout, observed *Observation) Layout {
+	elapsed := time.Duration(observed.Time - p.previousTime)
 	p.recordRates(observed)
 	d := newDraft(current, observed, p.shardHistories)
 	d.previous, p.histories = p.histories, d.next
@@ -86,7 +89,7 @@ func (p *Planner) PlanLayout(current *Layout, observed *Observation) Layout {
 	for _, cell := range d.cells {
 		cell.backoff = current.CellBackoffs[cell.id]
 	}
-	d.updateBackoffs()
+	d.updateBackoffs(elapsed)
 	d.assignShardsToCells()
 	d.moveReplicas()
 	d.moveLeaders()
@@ -133,6 +136,7 @@ type draftNode struct {
 	// replicaCount, leaderCount and leaderLoad omit the system shard, whose load is negligible.
 	replicaCount, leaderCount int
 	leaderLoad                float64
+	smoothedLateShare         float64
 	// handoverCount is the number of shards for which the node is warming up.
 	handoverCount int
 }
@@ -146,7 +150,6 @@ type draftCell struct {
 	// maxZoneReplicaCount is the most replicas of one shard that the cell needs to put in one zone.
 	maxZoneReplicaCount int
 	backoff             Backoff
-	isSlow              bool
 	// capacity is the number of fully loaded nodes that the cell is worth.
 	capacity, requestRate float64
 }

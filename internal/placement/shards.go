@@ -11,10 +11,16 @@ import (
 // A shard that changes its cell costs a snapshot per replica and a cold disk cache, so it does so only for a lasting imbalance.
 
 const (
-	// Shards leave a cell whose utilization has exceeded that of another by cellImbalanceTolerance for cellImbalancePeriod,
-	// until the difference is a quarter of that.
-	cellImbalanceTolerance = 0.2
-	cellImbalancePeriod    = 8 * time.Second
+	// A shard leaves a congested cell whose utilization has exceeded that of another by congestedTolerance for congestedPeriod.
+	congestedTolerance = 0.15
+	congestedPeriod    = 8 * time.Second
+	// Any other cell needs a larger imbalance, for longer than a node's first hold-down and recovery.
+	healthyTolerance = 0.6
+	healthyPeriod    = 3 * time.Minute
+	// maxTransitCount bounds the shards that are on their way into one cell, and those on their way out of it.
+	maxTransitCount = 2
+	// minResidencePeriod separates two moves of one shard because of load.
+	minResidencePeriod = 30 * time.Minute
 	// minBusyUtilization is the requests per second and node below which no imbalance matters.
 	minBusyUtilization = 1500
 	// restartPeriod is how long a silent node still counts as capacity, unless its cell is congested.
@@ -83,7 +89,7 @@ func (c *draftCell) getUtilization(addedRate float64) float64 {
 func (n *draftNode) isRestarting() bool { return !n.IsLive && n.Silence < restartPeriod }
 
 func (d *draft) computeCapacity(cell *draftCell) (capacity float64) {
-	isCongested := cell.getDelay() > SlowMargin
+	isCongested := cell.isCongested()
 	for _, node := range cell.nodes {
 		if node.IsLive || (node.isRestarting() && !isCongested) {
 			capacity += node.backoff.GetLoadShare()
@@ -97,48 +103,52 @@ func (d *draft) balanceCellLoads(receivers []*draftCell) {
 		cell.capacity = d.computeCapacity(cell)
 	}
 	receivers = slices.DeleteFunc(receivers, func(cell *draftCell) bool {
-		return cell.isSlow || slices.ContainsFunc(cell.nodes, func(node *draftNode) bool { return node.backoff.isOnTrial(d.now) })
+		return cell.isCongested() || slices.ContainsFunc(cell.nodes, func(node *draftNode) bool { return node.backoff.isOnTrial(d.now) })
 	})
 	if len(receivers) == 0 {
 		return
 	}
-	findIdlestCell := func() *draftCell {
-		return slices.MinFunc(receivers, func(left, right *draftCell) int { return cmp.Compare(left.getUtilization(0), right.getUtilization(0)) })
-	}
-	limit := max(minBusyUtilization, (1+cellImbalanceTolerance)*findIdlestCell().getUtilization(0))
+	slices.SortStableFunc(receivers, func(left, right *draftCell) int { return cmp.Compare(left.getUtilization(0), right.getUtilization(0)) })
+	minUtilization := receivers[0].getUtilization(0)
 	for _, source := range d.cells {
-		if source.getUtilization(0) <= limit {
+		tolerance, period := healthyTolerance, healthyPeriod
+		if source.isCongested() {
+			tolerance, period = congestedTolerance, congestedPeriod
+		}
+		if source.getUtilization(0) <= max(minBusyUtilization, (1+tolerance)*minUtilization) {
 			continue
 		}
-		startTime, wasImbalanced := d.previous.imbalanceStartTimes[source.id]
-		if !wasImbalanced {
-			startTime = d.now
-		}
-		if d.getAge(startTime) < cellImbalancePeriod {
-			d.next.imbalanceStartTimes[source.id] = startTime
-			continue
-		}
-		for source.shedShard(findIdlestCell()) {
-			d.followsLoad = true
+		startTime := cmp.Or(d.previous.imbalanceStartTimes[source.id], d.now)
+		if d.next.imbalanceStartTimes[source.id] = startTime; d.getAge(startTime) >= period {
+			d.shedShard(source, receivers, tolerance)
 		}
 	}
 }
 
-// shedShard reassigns the shard that most lowers the higher utilization of both cells, and reports whether there was one.
-func (c *draftCell) shedShard(destination *draftCell) bool {
+// shedShard reassigns one shard of source to the first of receivers that can take it. It chooses the shard that most lowers
+// the higher utilization of both cells.
+func (d *draft) shedShard(source *draftCell, receivers []*draftCell, tolerance float64) {
+	isLeaving := func(shard *draftShard) bool { return shard.cellID != source.id && shard.target[0].cellID == source.id }
+	isArriving := func(shard *draftShard) bool { return shard.countReplicasIn(shard.cellID) < len(shard.target) }
+	index := slices.IndexFunc(receivers, func(cell *draftCell) bool {
+		return (1+tolerance)*cell.getUtilization(0) < source.getUtilization(0) && countMatches(cell.shards, isArriving) < maxTransitCount
+	})
+	if index < 0 || countMatches(d.shards, isLeaving) >= maxTransitCount {
+		return
+	}
 	var best *draftShard
-	bestUtilization := c.getUtilization(0)
-	for _, shard := range c.shards {
-		utilization := max(c.getUtilization(-shard.smoothedRate), (1+cellImbalanceTolerance/4)*destination.getUtilization(shard.smoothedRate))
+	destination, bestUtilization := receivers[index], source.getUtilization(0)
+	for _, shard := range source.shards {
+		utilization := max(source.getUtilization(-shard.smoothedRate), (1+congestedTolerance/2)*destination.getUtilization(shard.smoothedRate))
 		// A nearly idle shard is not worth its move.
-		if utilization < bestUtilization && 4*shard.smoothedRate*float64(len(c.shards)) > c.requestRate {
+		if utilization < bestUtilization && 4*shard.smoothedRate*float64(len(source.shards)) > source.requestRate && d.now >= shard.nextMoveTime {
 			best, bestUtilization = shard, utilization
 		}
 	}
 	if best != nil {
-		c.passShard(best, destination)
+		source.passShard(best, destination)
+		best.nextMoveTime, d.followsLoad = d.now+statemachine.Time(minResidencePeriod), true
 	}
-	return best != nil
 }
 
 func (c *draftCell) addShard(shard *draftShard) {

@@ -5,22 +5,36 @@ import (
 	"time"
 )
 
-// checkRebalancing requires that no node has more than maxRate after timeout, and that no replica moves after another minute.
+// checkRebalancing requires that no node has more than maxRate after timeout, and that no shard moves twice.
 func (c *modelCluster) checkRebalancing(timeout time.Duration, maxRate float64) {
 	c.Helper()
+	initialCells := c.layout.ShardCells
 	c.runPlans(timeout)
 	for index := range c.observed.Nodes {
 		if rate := c.sumRates(index); rate > maxRate {
 			c.Errorf("node=%d has rate=%.0f, expected at most %.0f", index, rate, maxRate)
 		}
 	}
-	c.runPlans(time.Minute)
-	moveCount := c.replicaMoveCount
-	if c.runPlans(10 * time.Minute); c.replicaMoveCount > moveCount {
-		c.Errorf("replica_move_count grew from %d to %d", moveCount, c.replicaMoveCount)
+	c.runPlans(10 * time.Minute)
+	expectedMoveCount := 0
+	for id, cell := range initialCells {
+		if c.layout.ShardCells[id] != cell {
+			expectedMoveCount += 3
+		}
 	}
-	c.Logf("replica_move_count=%d, handover_count=%d", c.replicaMoveCount, c.handoverCount)
+	if c.replicaMoveCount != expectedMoveCount {
+		c.Errorf("replica_move_count=%d, expected %d", c.replicaMoveCount, expectedMoveCount)
+	}
 	c.checkReplicas(1)
+}
+
+// congestNodes gives a high delay to the nodes that have more than maxRate.
+func (c *modelCluster) congestNodes(maxRate float64) {
+	for index := range c.observed.Nodes {
+		if c.sumRates(index) > maxRate {
+			c.observed.Nodes[index].Delay = SlowMargin + time.Millisecond
+		}
+	}
 }
 
 func TestBusiestCellPassesOnShardsAndKeepsThatWhenIdle(t *testing.T) {
@@ -34,6 +48,7 @@ func TestBusiestCellPassesOnShardsAndKeepsThatWhenIdle(t *testing.T) {
 				*c.observed.Shards[id].RequestRate *= 2
 			}
 		}
+		c.congestNodes(17 * shardRate)
 	})
 	initialCells = c.layout.ShardCells
 	c.checkRebalancing(30*time.Second, 1.2*15*shardRate)
@@ -50,8 +65,18 @@ func TestCellThatLosesANodesCapacityPassesOnShards(t *testing.T) {
 		"down":    func(c *modelCluster) { c.observed.Nodes[0].IsLive, c.observed.Nodes[0].Silence = false, restartPeriod },
 	} {
 		t.Run(name, func(t *testing.T) {
-			newLoadedCluster(t, 12, 3, injectFault).checkRebalancing(40*time.Second, 1.25*120/11*shardRate)
+			newLoadedCluster(t, 12, 3, func(c *modelCluster) {
+				injectFault(c)
+				c.congestNodes(13 * shardRate)
+			}).checkRebalancing(40*time.Second, 13.5*shardRate)
 		})
+	}
+}
+
+func TestCellThatCopesKeepsItsShards(t *testing.T) {
+	c := newLoadedCluster(t, 6, 3, func(c *modelCluster) { c.observed.Nodes[0].Delay = stalledDelay })
+	if c.runPlans(10 * time.Minute); c.replicaMoveCount > 0 {
+		t.Errorf("replica_move_count=%d, expected 0", c.replicaMoveCount)
 	}
 }
 

@@ -89,6 +89,7 @@ type Node struct {
 	currentMap atomic.Pointer[placement.Map]
 	// initialMap gives routing hints until currentMap is known. It is empty unless this is a founding node.
 	initialMap     *placement.Map
+	barriers       barrierMeter
 	hasHighDelay   atomic.Bool
 	reportRequests chan struct{}
 	// shardCount is zero until known.

@@ -122,7 +122,7 @@ func (l *leadership) executeRead(ready *read) {
 	reply, err := replica.machines[ready.service].Read(&ready.query)
 	replica.stateMutex.RUnlock()
 	if ready.hasBarrier {
-		node.metrics.barrierSeconds.Observe(time.Duration(ready.query.Time - ready.arrivalTime).Seconds())
+		node.recordBarrier(time.Duration(ready.query.Time - ready.arrivalTime))
 	}
 	switch {
 	case err == nil && reply.Await != nil:

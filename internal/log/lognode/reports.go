@@ -28,6 +28,39 @@ func (m *requestMeter) measureRate(age time.Duration) *float64 {
 	return m.rate
 }
 
+const (
+	// lateBarrierDuration leaves a query little of its 50 ms.
+	lateBarrierDuration = 32 * time.Millisecond
+	// minBarrierCount in one window makes their late share meaningful.
+	minBarrierCount = 50
+)
+
+// barrierMeter measures the share of a node's read barriers that are late.
+type barrierMeter struct {
+	count, lateCount atomic.Int64
+	// The heartbeat goroutine owns the rest.
+	windowStartTime time.Time
+	lateShare       float64
+}
+
+func (n *Node) recordBarrier(duration time.Duration) {
+	n.metrics.barrierSeconds.Observe(duration.Seconds())
+	if n.barriers.count.Add(1); duration > lateBarrierDuration {
+		n.barriers.lateCount.Add(1)
+	}
+}
+
+// measureLateShare returns the share in the last complete window, or 0 if that had few barriers.
+func (m *barrierMeter) measureLateShare() float64 {
+	if time.Since(m.windowStartTime) >= minRateWindow {
+		m.windowStartTime, m.lateShare = time.Now(), 0
+		if count, lateCount := m.count.Swap(0), m.lateCount.Swap(0); count >= minBarrierCount {
+			m.lateShare = float64(lateCount) / float64(count)
+		}
+	}
+	return m.lateShare
+}
+
 // requestReport sends the next heartbeat at once, so that views and routes follow a new leader.
 func (n *Node) requestReport() {
 	select {
@@ -44,7 +77,7 @@ func (n *Node) reportHighDelay(delay time.Duration) {
 }
 
 func (n *Node) collectLogReport() membership.LogReport {
-	return membership.LogReport{Shards: n.collectShardReports(), Delay: n.host.GetDelay()}
+	return membership.LogReport{Shards: n.collectShardReports(), Delay: n.host.GetDelay(), LateShare: n.barriers.measureLateShare()}
 }
 
 func (n *Node) collectShardReports() []membership.ShardReport {

@@ -29,6 +29,8 @@ type balancedCluster struct {
 	*testCluster
 	shard statemachine.ShardID
 	disks []*waltest.Disk
+	// isOverloaded lets writes time out.
+	isOverloaded bool
 	// electionCount covers the data shards, and shardElectionCount only shard.
 	electionCount, shardElectionCount atomic.Int64
 }
@@ -92,7 +94,7 @@ func (c *balancedCluster) setBandwidths(bandwidths ...int) {
 }
 
 func (c *balancedCluster) sendWrite(length int) {
-	if _, err := c.Client.Propose(c.t.Context(), getAddress(c.shard, kindClear), make([]byte, length)); err != nil && !c.t.Failed() {
+	if _, err := c.Client.Propose(c.t.Context(), getAddress(c.shard, kindClear), make([]byte, length)); err != nil && !c.t.Failed() && !c.isOverloaded {
 		c.t.Errorf("write: %v", err)
 	}
 }
@@ -154,6 +156,7 @@ func TestSlowLeaderYieldsUntilItRecovers(t *testing.T) {
 // The load needs 4 MB/s from the leader, and its backlog is sent as large entries. Without it, a narrow link has a short round trip.
 func TestLeaderBehindANarrowLinkYields(t *testing.T) {
 	runBalancedCluster(t, 3, 1, func(c *balancedCluster) {
+		c.isOverloaded = true
 		c.setBandwidths(3_000_000, 9_000_000, 9_000_000)
 		stopWrites := c.startWrites(10*time.Millisecond, 20_000)
 		c.waitUntilFirstNodeLeads(false, 10*time.Second)

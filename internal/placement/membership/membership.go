@@ -80,6 +80,7 @@ type ShardReport struct {
 type LogReport struct {
 	// Shards holds the shards that the node leads.
 	Shards []ShardReport `cbor:",omitempty"`
-	// Delay is placement.NodeObservation.Delay.
-	Delay time.Duration `cbor:",omitempty"`
+	// Delay and LateShare are those of placement.NodeObservation.
+	Delay     time.Duration `cbor:",omitempty"`
+	LateShare float64       `cbor:",omitempty"`
 }
