@@ -241,6 +241,10 @@ func (p *planner) improveSlice(assignment *Assignment, index int) {
 	if p.nodes[slice.Owner] == nil || slice.IsMoving || assignment.Demand.IsSplitting || p.restartingNames[slice.Standby] {
 		return
 	}
+	// A new owner would have to catch up with a bulk load over one link. The split follows within seconds.
+	if assignment.Demand.PartitionBits == 0 && assignment.Demand.WriteRate > maxSliceShare*maxWriteRate {
+		return
+	}
 	if target := p.selectOwner(assignment, index); target.Name != slice.Owner {
 		if target.moveCount < maxMoveCount {
 			slice.Standby, slice.IsMoving = target.Name, true

@@ -144,6 +144,22 @@ func TestWarmCollectionMovesOnlyAfterItsTargetIsWarm(t *testing.T) {
 	}
 }
 
+func TestBulkLoadMovesOnlyAfterItsSplit(t *testing.T) {
+	s := newSimulation(t, 1, 8)
+	for _, step := range []struct {
+		partitionBits          uint8
+		isSplitting            bool
+		expectedCellSliceCount int
+	}{{0, false, 1}, {3, true, 4}, {3, false, 0}} {
+		change := makeChange(1, 2*MinRowCount, step.partitionBits)
+		change.Demand.WriteRate, change.Demand.IsSplitting = 70e6, step.isSplitting
+		s.nodes[0].Report.WarmSlices = []SliceKey{{ID: firstID}}
+		if s.planUntilStable(change); s.countOwnedSlices()["node00"] != step.expectedCellSliceCount {
+			t.Errorf("%+v: slices = %+v", step, s.table[firstID].Slices)
+		}
+	}
+}
+
 func TestClusterWithoutAPoolAssignsOnlyPartitionedCollections(t *testing.T) {
 	s, partitioned := newSimulation(t, 3, 0), makeChange(2, 60e6, 5)
 	s.planUntilStable(makeChange(1, 1e6, 0), partitioned)

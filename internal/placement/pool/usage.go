@@ -7,7 +7,7 @@ import (
 
 const (
 	// maxWriteRate is the log that a node can follow. Flushes and merges triple those bytes on its link.
-	maxWriteRate = 40 << 20
+	maxWriteRate = 48 << 20
 	// maxRowsPerCore lets a node scan its share of one query in under 3 ms.
 	maxRowsPerCore = 1_600_000
 	// maxSliceShare is how much of any resource of a node one slice may need. A node then has room for a

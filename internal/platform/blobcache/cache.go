@@ -70,6 +70,7 @@ type Cache struct {
 	// bulkRequests limits the part-sized requests of files, and so their buffers.
 	bulkRequests *semaphore.Weighted
 	scheduler    transferScheduler
+	pacer        objectstore.Pacer
 	writebacks   chan writebackRequest
 	reads        *prometheus.CounterVec
 
@@ -154,6 +155,11 @@ func (c *Cache) Close() error {
 	c.mutex.Unlock()
 	c.goroutines.Wait()
 	return nil
+}
+
+// WithPacing returns a context for downloads that no request waits for. Together they are spread evenly over time.
+func (c *Cache) WithPacing(ctx context.Context) context.Context {
+	return objectstore.WithPacer(ctx, &c.pacer)
 }
 
 // GetUsage returns the bytes on disk and their limit, which is zero without a directory.

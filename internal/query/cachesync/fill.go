@@ -14,7 +14,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 )
 
 const (
@@ -33,7 +32,6 @@ type filler struct {
 	blobs *blobcache.Cache
 	pacer *Pacer
 	// transferPacer excludes large segments, because a query may wait for their blocks.
-	transferPacer            objectstore.Pacer
 	window                   *semaphore.Weighted
 	fetchCount, fetchedBytes prometheus.Counter
 }
@@ -90,6 +88,7 @@ func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segmen
 
 // fetchRun stores each segment in the form in which a table reads it.
 func (f *filler) fetchRun(ctx context.Context, run collection.SegmentRun) error {
+	ctx = f.blobs.WithPacing(ctx)
 	f.fetchCount.Inc()
 	f.fetchedBytes.Add(float64(run.GetLength()))
 	for len(run) > 0 {
@@ -99,7 +98,7 @@ func (f *filler) fetchRun(ctx context.Context, run collection.SegmentRun) error 
 		}
 		var err error
 		if smallCount > 0 {
-			err = f.blobs.FetchRun(objectstore.WithPacer(ctx, &f.transferPacer), run[:smallCount], segment.Verify)
+			err = f.blobs.FetchRun(ctx, run[:smallCount], segment.Verify)
 		} else {
 			err = f.blobs.FetchFile(ctx, run[0].Object, int64(run[0].Position), int64(run[0].Length))
 		}

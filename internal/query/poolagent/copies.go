@@ -71,6 +71,7 @@ func (c *copier) copySegments(ctx context.Context, expected diskCopy) error {
 			missing = append(missing, entry)
 		}
 	}
+	ctx = blobs.WithPacing(ctx)
 	for _, entry := range missing {
 		if occupancy := blobs.GetOccupancy(); occupancy.PrimaryBytes+int64(entry.Length) > occupancy.CapacityBytes {
 			return blobcache.ErrFull

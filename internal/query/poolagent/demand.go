@@ -3,6 +3,7 @@ package poolagent
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 	// IdleTimeout is the time after its last query at which a collection leaves memory.
 	IdleTimeout = 15 * time.Minute
 	// Rates follow an increase within riseDuration, and a decrease within decayDuration, so that a pause moves no data.
-	riseDuration, decayDuration = 2 * time.Second, time.Minute
+	riseDuration, decayDuration = 3 * time.Second, time.Minute
 	// These estimate the CPU time of a read, and of each row that it scans (docs/large-collections.md).
 	readSeconds, scannedRowSeconds = 1e-3, 1.2e-9
 	existenceCheckInterval         = time.Minute
@@ -39,11 +40,12 @@ type activity struct {
 	reference collection.Reference
 	latest    observation
 	// The fields below belong to the meter.
-	measured          observation
-	measureTime       time.Time
-	demand            pool.Demand
-	sizedVersion      collection.ManifestVersion
-	hasSharedSegments bool
+	measured                           observation
+	measureTime                        time.Time
+	demand                             pool.Demand
+	sizedVersion                       collection.ManifestVersion
+	hasSharedSegments                  bool
+	averageCoreCount, averageWriteRate float64
 }
 
 // ObserveBarrier records a barrier of a root view, for readCount reads that scan the whole collection scanCount times.
@@ -163,6 +165,9 @@ func (m *meter) updateDemand(ctx context.Context, observed *activity) bool {
 	m.mutex.Lock()
 	latest, now := observed.latest, time.Now()
 	m.mutex.Unlock()
+	if observed.measured.time.IsZero() && latest.residentRowCount > 0 && now.Sub(observed.measureTime) < updateInterval {
+		return false // The first rate needs a whole interval. Without resident rows, a query may be waiting for the assignment.
+	}
 	if latest.version != observed.sizedVersion {
 		ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
 		defer cancel()
@@ -177,20 +182,21 @@ func (m *meter) updateDemand(ctx context.Context, observed *activity) bool {
 	demand, previous, elapsed := &observed.demand, observed.measured, max(now.Sub(observed.measureTime), updateInterval)
 	cpuSeconds := readSeconds*float64(latest.readCount-previous.readCount) + scannedRowSeconds*float64(demand.RowCount)*float64(latest.scanCount-previous.scanCount)
 	writtenBytes := float64(latest.headOffset-previous.headOffset) * float64(demand.DiskBytes) / float64(max(1, demand.RowCount))
-	demand.CoreCount, demand.WriteRate = updateRate(demand.CoreCount, cpuSeconds, elapsed), updateRate(demand.WriteRate, writtenBytes, elapsed)
+	if previous.time.IsZero() {
+		observed.averageWriteRate = writtenBytes / elapsed.Seconds() // The first report must show a bulk load.
+	}
+	demand.CoreCount = updateRate(&observed.averageCoreCount, demand.CoreCount, cpuSeconds, elapsed)
+	demand.WriteRate = updateRate(&observed.averageWriteRate, demand.WriteRate, writtenBytes, elapsed)
 	demand.IsSplitting = observed.hasSharedSegments || (demand.PartitionBits > 0 && m.config.Views.IsWarm(view.Key{Collection: observed.reference}, 0))
 	demand.IsQueried = now.Sub(latest.lastReadTime) < IdleTimeout
 	observed.measured, observed.measureTime = latest, now
 	return true
 }
 
-// updateRate returns the moving average that follows rate, after amount was used in elapsed.
-func updateRate(rate, amount float64, elapsed time.Duration) float64 {
-	sample, duration := amount/elapsed.Seconds(), decayDuration
-	if sample > 1.25*rate {
-		duration = riseDuration
-	}
-	return rate + (sample-rate)*min(1, elapsed.Seconds()/duration.Seconds())
+// updateRate updates the moving average of a rate after amount was used in elapsed. It returns the decaying peak that follows peak.
+func updateRate(average *float64, peak, amount float64, elapsed time.Duration) float64 {
+	*average += (amount/elapsed.Seconds() - *average) * min(1, elapsed.Seconds()/riseDuration.Seconds())
+	return max(*average, peak*math.Exp(-elapsed.Seconds()/decayDuration.Seconds()))
 }
 
 // setSizes derives the sizes of demand from a manifest. They include dead rows, which take the same space.

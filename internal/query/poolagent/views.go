@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -19,8 +20,9 @@ const (
 	standbyMemoryShare  = 0.75
 	maxStandbyWriteRate = 16 << 20
 
-	// moveRefreshInterval and standbyRefreshInterval are the pauses between the log reads of a follower.
+	// moveRefreshInterval and standbyRefreshInterval are the shortest and the longest pause between the log reads of a follower.
 	moveRefreshInterval, standbyRefreshInterval = 50 * time.Millisecond, 2 * time.Second
+	maxStandbyLagRecords                        = 256
 	followerRetryDelay                          = time.Second
 	// releaseDelay lets every node learn of a move before the previous owner frees its views. It exceeds standbyRefreshInterval.
 	releaseDelay = 3 * time.Second
@@ -122,8 +124,11 @@ func (a *Agent) startFollower(ctx context.Context, plan followerPlan) *follower 
 	ctx, cancel := context.WithCancel(ctx)
 	started := &follower{plan: plan, cancel: cancel}
 	a.config.Views.StartTask(func(context.Context) {
+		var headOffset collection.Offset
 		for delay, isFailing := time.Duration(0), false; clock.SleepFor(ctx, delay); {
-			err := a.config.Views.LoadPartitions(ctx, plan.key, plan.partitionBits)
+			previousOffset := headOffset
+			var err error
+			headOffset, err = a.config.Views.LoadPartitions(ctx, plan.key, plan.partitionBits)
 			if code := errcode.GetCode(err); err != nil && !isFailing && ctx.Err() == nil && code != errcode.NotFound && code != errcode.Fenced {
 				a.config.Logger.Warn("cannot load an assigned slice; retrying", "collection_id", plan.key.Collection.ID, "error", err)
 			}
@@ -134,7 +139,9 @@ func (a *Agent) startFollower(ctx context.Context, plan followerPlan) *follower 
 			case plan.isMoving:
 				delay = moveRefreshInterval
 			default:
-				delay = standbyRefreshInterval
+				// The pause follows the write rate, so that a failover finds about maxStandbyLagRecords unread.
+				delay = max(delay, moveRefreshInterval) * maxStandbyLagRecords / time.Duration(max(1, headOffset-min(headOffset, previousOffset)))
+				delay = min(max(delay, moveRefreshInterval), standbyRefreshInterval)
 			}
 		}
 	})

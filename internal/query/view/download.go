@@ -134,7 +134,7 @@ func (v *View) runDownloadStep(ctx context.Context, state *download) bool {
 	}
 	if index >= 0 {
 		entry := postponed[index]
-		fetchErr := v.cache.config.Blobs.FetchFile(ctx, entry.Object, int64(entry.Position), int64(entry.Length))
+		fetchErr := v.cache.config.Blobs.FetchFile(v.cache.config.Blobs.WithPacing(ctx), entry.Object, int64(entry.Position), int64(entry.Length))
 		v.mutex.Lock()
 		if errcode.GetCode(fetchErr) == errcode.NotFound {
 			// A later merge has replaced it.

@@ -30,8 +30,10 @@ const (
 	prefetchRetryDelay = 10 * time.Second
 	updateRetryDelay   = time.Second
 	// maxSwapDelay is how long a view downloads flushed segments before it swaps to them. Until then its queries
-	// read no object, but its mutable rows grow: by 150,000 rows at 30,000 records per second.
-	maxSwapDelay = 5 * time.Second
+	// read no object, but its mutable rows grow: by 240,000 rows at 30,000 records per second. The download is paced
+	// for pacedDownloadDuration, because a burst would queue in front of the log reads that queries wait for.
+	maxSwapDelay          = 8 * time.Second
+	pacedDownloadDuration = 3 * time.Second
 )
 
 // loadPriority is the reason for a barrier. It limits what the barrier may load.
@@ -147,7 +149,7 @@ func (v *View) startLoad(rows *table.Table, manifest *collection.Manifest, isBac
 		}
 		if !isBackground {
 			tier, err = v.applyNow(loadContext, rows, manifest)
-		} else if rows.PrefetchAndApplyManifest(downloadContext, applied) != nil {
+		} else if v.downloadAndApply(downloadContext, rows, applied) != nil {
 			// The table swaps without the whole download, and queries fetch the blocks that they lack.
 			err = v.ConvertTableError(rows.ApplyManifest(loadContext, applied))
 		}
@@ -160,6 +162,16 @@ func (v *View) startLoad(rows *table.Table, manifest *collection.Manifest, isBac
 		v.finishLoad(load, 0, errcode.Errorf(errcode.Unavailable, "query node is shutting down"))
 	}
 	return load, true
+}
+
+// downloadAndApply applies manifest once its new segments are on the disk.
+func (v *View) downloadAndApply(ctx context.Context, rows *table.Table, manifest *collection.Manifest) error {
+	pacedContext, cancel := context.WithTimeout(v.cache.config.Blobs.WithPacing(ctx), pacedDownloadDuration)
+	defer cancel()
+	if err := rows.PrefetchAndApplyManifest(pacedContext, manifest); err == nil || pacedContext.Err() == nil || ctx.Err() != nil {
+		return err
+	}
+	return rows.PrefetchAndApplyManifest(ctx, manifest)
 }
 
 func (v *View) finishLoad(load *manifestLoad, tier Tier, err error) {

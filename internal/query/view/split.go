@@ -93,7 +93,7 @@ func (v *View) loadSplitPartitions(ctx context.Context) error {
 	})
 	for {
 		loadContext, cancelLoad := context.WithTimeout(ctx, splitTimeout)
-		err := v.cache.LoadPartitions(loadContext, v.key, v.GetLastState().PartitionBits)
+		_, err := v.cache.LoadPartitions(loadContext, v.key, v.GetLastState().PartitionBits)
 		isFinal := err == nil || loadContext.Err() != nil || errcode.GetCode(err) == errcode.NotFound
 		if cancelLoad(); isFinal || !clock.SleepFor(ctx, splitRetryDelay) {
 			return err
@@ -102,8 +102,8 @@ func (v *View) loadSplitPartitions(ctx context.Context) error {
 }
 
 // LoadPartitions returns once the partitions of key are in memory, downloaded, and close to the head of the log.
-// During a bulk load, each round folds what was written during the previous one.
-func (c *Cache) LoadPartitions(ctx context.Context, key Key, partitionBits uint8) error {
+// During a bulk load, each round folds what was written during the previous one. It returns the head offset.
+func (c *Cache) LoadPartitions(ctx context.Context, key Key, partitionBits uint8) (collection.Offset, error) {
 	var views []*View
 	for _, partition := range key.ListPartitions(partitionBits) {
 		view := c.AcquireView(partition)
@@ -118,7 +118,7 @@ func (c *Cache) LoadPartitions(ctx context.Context, key Key, partitionBits uint8
 			loads.Go(func() error { return view.loadAndDownload(ctx) })
 		}
 		if err := loads.Wait(); err != nil || time.Since(startTime) < maxDuration {
-			return err
+			return views[0].GetLastState().HeadOffset, err
 		}
 	}
 }

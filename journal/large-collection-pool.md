@@ -1,0 +1,49 @@
+# Assigning large collections to a pool
+
+## Problem
+
+Partitions were spread over all query nodes by rendezvous hash, and the placement in use lived in the owner's view. At the full load a query on a
+large collection called 32 nodes in two rounds, and those queries took 45 cores. A prototype on 3.2 million rows and the same five cores showed why:
+a query cost 16.6 to 17.5 ms of CPU on eight nodes, 10.9 on two and 7.4 to 7.7 on one, because small shares defeat shared passes.
+A restart of the owner lost the placement, and a lost node's partitions came from the object store: 6 s to the first answer, and 96 of 400 queries failed.
+
+## Design
+
+| Question | Chosen | Alternatives, rejected by reasoning |
+|---|---|---|
+| Unit of assignment | 2^k slices of the hash space. A split of partitions changes no assignment, and 50 million rows take four entries | One entry per partition makes every split a change of the map |
+| Second copy and moves | One standby per slice. A move makes the target the standby, and exchanges the roles once it is warm | A third node per slice keeps two copies during a move, and needs a third state in every rule |
+| Coordinator | The first slice's owner. A collection on one node takes one call from the receiving node | [The receiving node](query-partitions.md#who-coordinates) was needed at 41 calls per query. At four it only loads the cell machines |
+| Splits | Local: a node answers from the parent view until its partitions are open | The owner used to drive them, with load calls, release hints and a retry protocol |
+| Rounds | One, with a binomial limit per node | Estimates and a second round saved reads at 16 nodes. They were never used up to four nodes, for a top 10 |
+| Rates | Stored in the map, and reported only after a change of 20% | As soft state they drop to zero with each failover, which would join slices |
+
+Balance first counted the standbys' disk space. Random plans then never converged, because a move leaves a copy behind and so frees nothing.
+Only owned slices count now, and each move lowers a sum of squares.
+
+## The first split
+
+Quiet 32-vCPU AMD EPYC VM, 3 servers and 4 pool servers, 1.2 million rows at 30,000/s with 100 queries/s. `--partition-rows 1200000` scales the later split into the run. Alternated:
+
+```sh
+LOAD_SECONDS=41 KILL_SECONDS=10 KILL_DELAY=1 UP_FLAGS="--servers 3 --pool-servers 4 --partition-rows 1200000" \
+  tools/large/failover.sh ./logvec bulk --scale 0.002 --rate 0.1 --large-scale 0 --bulk-records 1200000 --warmup 0s
+```
+
+| A loading collection splits at | Its query p99, ms | Worst 5 s, ms | Others' write p99, ms | Peak memory of a pool node, GiB |
+|---|---|---|---|---|
+| 5/8 of `--partition-rows` (commit e8f7351) | 1,761; 83; 54 | 2,081; 149; 73 | 178; 162; 104 | 4.7; 4.7; 5.0 |
+| **1/8** | 42; 35; 24 | 128; 67; 47 | 40; 50; 49 | 2.6; 2.3; 2.5 |
+
+The first run lost much of its CPU to the hypervisor. The price: a backfill of 250,000 to 1.25 million rows now leaves 8 partitions instead of one.
+
+## What failed
+
+- **Moving a bulk load before its split.** On separate machines (6 servers, 8 pool servers) the target had to follow 57 MB/s of log and download 66 MB/s over one link. It
+  caught up after 41 s, and the collection's p99 was then 0.9 to 2.2 s. Such a collection now stays with its shard's leader, which reads the log locally, until it has split.
+- **An average that rose faster than it fell** reported 77 to 100 MB/s for about 66, so the load took all eight pool nodes. It is now the decaying peak of a symmetric average.
+- **Unpaced downloads.** In that run p99 stayed at 200 to 550 ms after the split. The guess is that flushed segments, fetched at the link's rate, queued in front of log reads. They are now paced.
+- **Moves during the first split.** The new coordinator asked the old owner for partitions that it had not loaded. Moves now wait for the local split.
+- **The old owner as every slice's standby** downloaded the whole load. Standbys now spread.
+- **Refusing the hedge of a coordinator**, because a second one asks the same nodes. A coordinator that answered pings but could not reach the log then blocked its collection for the whole fault (`TestFailoverTime`).
+- **Small standbys on disk only.** They lacked the newest segments while the object store stalled. Every queried standby now follows the log if memory allows.
