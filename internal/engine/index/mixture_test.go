@@ -173,3 +173,32 @@ func TestListsOfExcludedRowsDoNotEndTheProbe(t *testing.T) {
 		t.Errorf("has_lists=%t recall=%.3f", part.Index.HasLists(), recall)
 	}
 }
+
+// Each segment probes only for its share of the result.
+func TestRecallOfManyResultsFromSeveralSegmentsWithLists(t *testing.T) {
+	const space, partCount, dimension = collection.SpaceL2, 4, 64
+	data, parts := newDataset("subspace", partCount*minPartitionedRowCount, dimension, 10), []Part{}
+	for vectors := range slices.Chunk(data.vectors, minPartitionedRowCount*dimension) {
+		parts = append(parts, (&dataset{dimension: dimension, rowCount: minPartitionedRowCount, vectors: vectors}).buildIndexPart(t, space))
+	}
+	for _, count := range []int{50, 2000} {
+		recall := compareWithExactSearch(t, space, &dataset{dimension: dimension, vectors: slices.Concat(data.queries...)}, count, parts...)
+		if !parts[0].Index.HasLists() || recall < minRecall {
+			t.Errorf("count=%d: has_lists=%t recall=%.3f", count, parts[0].Index.HasLists(), recall)
+		}
+	}
+}
+
+// The queries are far from a tight cluster, whose rows then have nearly one distance but differing errors.
+func TestFailedUpperBoundsDoNotHideAnotherPart(t *testing.T) {
+	const space = collection.SpaceL2
+	random, root := rand.New(rand.NewPCG(1, 1)), gaussianCluster{make([]float32, 64), 1}
+	first, second := root.drawSubcluster(random, 0.01), root.drawSubcluster(random, 0.01)
+	parts := []Part{
+		generateMixture(random, 8000, first, second).buildIndexPart(t, space),
+		generateMixture(random, 5000, first).buildIndexPart(t, space), generateMixture(random, 5000, second).buildIndexPart(t, space),
+	}
+	if recall := compareWithExactSearch(t, space, generateMixture(random, 200, root), 10, parts...); recall < 0.98 {
+		t.Errorf("recall=%.3f", recall)
+	}
+}
