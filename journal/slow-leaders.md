@@ -5,6 +5,8 @@ one that clients cannot reach. All figures with real processes are from 16 cores
 
 ## A slow leader
 
+The planner has since taken over these decisions, with other signals and periods ([cells.md](cells.md)).
+
 In a cluster of 24 log nodes, one leader had a link three times narrower than the others. Its shards' writes waited for
 seconds while its followers were nearly idle, and killing it repaired the cluster.
 

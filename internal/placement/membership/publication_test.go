@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -92,4 +93,49 @@ func TestMapVersionOvertakesThatOfAnyMember(t *testing.T) {
 			t.Errorf("version=%d, expected more than 1000", member.GetMap().Version)
 		}
 	})
+}
+
+// BenchmarkSystemLeader reports the membership service's CPU time for one second of a cluster of servers in which one shard
+// elects a leader.
+func BenchmarkSystemLeader(b *testing.B) {
+	for _, serverCount := range []int{18, 1000} {
+		b.Run(fmt.Sprint("servers=", serverCount), func(b *testing.B) {
+			initial, err := InitialCluster{LogNodes: createLogNodes(serverCount, 3)}.ApplyDefaults()
+			if err != nil {
+				b.Fatal(err)
+			}
+			m, reports := newMachine(time.Hour), map[string][]ShardReport{}
+			m.state.setPlacement(initial.computePlacement())
+			for shard, target := range m.state.Targets {
+				reports[target[0]] = append(reports[target[0]], ShardReport{Shard: statemachine.ShardID(shard), Term: 1, Voters: target, RequestRate: new(500.0)})
+			}
+			var queries []statemachine.Query
+			for _, logNode := range initial.LogNodes {
+				for _, node := range []Node{logNode, {Name: logNode.Name + "-query", Role: RoleQuery}, {Name: logNode.Name + "-compactor", Role: RoleCompactor}} {
+					node.Machine = logNode.Name
+					m.state.storeNode(node, StateActive)
+					message := heartbeat{Node: node, MapVersion: new(uint64), LogReport: LogReport{Shards: reports[node.Name]}}
+					queries = append(queries, statemachine.Query{Kind: readHeartbeat, Body: wire.Marshal(&message)})
+				}
+			}
+			queries = append(queries, slices.Repeat([]statemachine.Query{{Kind: readPlan, Body: wire.Marshal(1)}}, int(time.Second/planInterval))...)
+			var now statemachine.Time
+			for b.Loop() {
+				for _, query := range queries {
+					if query.Time = now; query.Kind == readPlan {
+						now += statemachine.Time(planInterval)
+					}
+					if _, err := m.Read(&query); err != nil {
+						b.Fatal(err)
+					}
+				}
+				request := mapRequest{Checksum: m.publishLocked().checksum}
+				m.state.MapVersion++
+				m.publisher.invalidateLocked()
+				for range len(m.state.Nodes) {
+					m.waitForUpdate(b.Context(), request)
+				}
+			}
+		})
+	}
 }
