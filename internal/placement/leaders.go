@@ -24,6 +24,8 @@ const (
 	// idleNodeLoad is the load, in requests per second, of a node's even share of idle shards. It balances the counts of
 	// leaders, and so the disk caches, while rates are too low to matter.
 	idleNodeLoad = 1000
+	// replicaCostShare is the load of replicating a request, relative to what leading adds. It is estimated from their bytes.
+	replicaCostShare = 0.25
 	// A handover for balance must lower the higher of two nodes' loads by a margin: imbalanceTolerance times the cell's
 	// mean request rate per node, and at least minRateMargin if the cell has that many requests per second.
 	imbalanceTolerance = 0.2
@@ -79,8 +81,24 @@ func newLeaderBalancer(cell *draftCell, now statemachine.Time) *leaderBalancer {
 		leader.leaderLoad += shard.leaderLoad
 		b.leaders = append(b.leaders, leader)
 	}
+	cell.chargeExcessReplicas()
 	b.margin = max(imbalanceTolerance*totalRate/nodeCount, min(totalRate, minRateMargin)) + loadRoundingError
 	return b
+}
+
+// chargeExcessReplicas makes a node lead less if it replicates more than others, as the only node of a zone does.
+func (c *draftCell) chargeExcessReplicas() {
+	rates := make([]float64, len(c.nodes))
+	for _, shard := range c.shards {
+		for index, node := range c.nodes {
+			if slices.Contains(shard.target, node) {
+				rates[index] += float64(shard.getWeight()) * shard.smoothedRate
+			}
+		}
+	}
+	for index, node := range c.nodes {
+		node.leaderLoad += replicaCostShare * (rates[index] - slices.Min(rates))
+	}
 }
 
 func (d *draft) moveLeaders() {

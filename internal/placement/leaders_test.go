@@ -97,6 +97,13 @@ func TestNodeThatIsOftenLateShedsItsLoad(t *testing.T) {
 	}
 }
 
+func TestOnlyNodeOfAZoneLeadsLess(t *testing.T) {
+	c := newLoadedCell(t, 6, func(c *modelCluster) { c.observed.Nodes[3].IsActive, c.observed.Nodes[3].IsLive = false, false })
+	if c.runPlans(time.Minute); c.countLeaders(0) > 9 {
+		t.Errorf("the node with all 60 replicas leads %d shards, and the mean is 12", c.countLeaders(0))
+	}
+}
+
 func TestShortStallsMoveNothing(t *testing.T) {
 	c := newLoadedCell(t, 3, func(c *modelCluster) {
 		if time.Duration(c.observed.Time)%(20*time.Second) < 1500*time.Millisecond {

@@ -187,7 +187,7 @@ func (m *machine) planNodesLocked(plan *plan, now statemachine.Time) {
 }
 
 func (m *machine) buildObservationLocked(reports []leaderReport, now statemachine.Time) *placement.Observation {
-	observed := &placement.Observation{Time: now, CellSize: m.state.CellSize}
+	observed := &placement.Observation{Time: now, CellSize: m.getCellSizeLocked()}
 	for name, registered := range m.state.Nodes {
 		if registered.Node.Role == RoleLog {
 			observed.Nodes = append(observed.Nodes, placement.NodeObservation{

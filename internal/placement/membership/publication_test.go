@@ -82,6 +82,24 @@ func TestMemberUsesNodeListsUntilTheLeaderIsUpgraded(t *testing.T) {
 	})
 }
 
+func TestCellsFormOnlyAfterTheLastLogNodeIsUpgraded(t *testing.T) {
+	nodes, m := createLogNodes(6, 3), newMachine(time.Hour)
+	initial := InitialCluster{LogNodes: nodes, ShardCount: 6, ReplicationFactor: 3, CellSize: 6}.computePlacement()
+	initial.NodeCells, initial.ShardCells = nil, nil
+	m.state.setPlacement(initial)
+	for index, node := range nodes {
+		now := statemachine.Time(time.Duration(index) * layoutInterval)
+		m.recordHeartbeatLocked(heartbeat{Node: node, MapVersion: new(uint64)}, now)
+		var planned plan
+		if err := wire.Unmarshal(m.encodePlanLocked(now), &planned); err != nil {
+			t.Fatal(err)
+		}
+		if hasTwoCells := slices.Max(planned.ShardCells) > 1; hasTwoCells != (index == len(nodes)-1) {
+			t.Errorf("shard_cells=%v with %d upgraded nodes", planned.ShardCells, index+1)
+		}
+	}
+}
+
 func TestMapVersionOvertakesThatOfAnyMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startService(t)

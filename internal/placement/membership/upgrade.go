@@ -1,6 +1,9 @@
 package membership
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -44,4 +47,17 @@ func (l *nodeLists) buildMapState(shardCount int) placement.State {
 		}
 	}
 	return state.buildMapState()
+}
+
+// getCellSizeLocked keeps a cluster in one cell until all its log nodes are known to read the map, so that no replica moves
+// during a rolling upgrade.
+func (m *machine) getCellSizeLocked() int {
+	if cells := slices.Collect(maps.Values(m.state.NodeCells)); len(cells) == 0 || slices.Min(cells) == slices.Max(cells) {
+		for name, registered := range m.state.Nodes {
+			if registered.Node.Role == RoleLog && registered.State == StateActive && m.observations.heartbeats[name].MapVersion == nil {
+				return len(m.state.Nodes)
+			}
+		}
+	}
+	return m.state.CellSize
 }
