@@ -46,9 +46,10 @@ func (p *catchUpPacer) recordProposal(r *Replica, byteCount int) {
 	}
 }
 
-// tryReserveBytes reports whether r may send byteCount now. A group whose commits are late needs the follower, and does not wait.
+// tryReserveBytes reports whether r may send byteCount now. A group whose commits are late or paused needs the follower, and does not wait.
 func (p *catchUpPacer) tryReserveBytes(r *Replica, byteCount int) bool {
-	if !p.session.batcher.isBusy() || !r.leadership.IsLeader || r.commitIndex < slices.Min(r.recentLastIndexes[:]) {
+	if !p.session.batcher.isBusy() || !r.leadership.IsLeader || r.commitIndex < slices.Min(r.recentLastIndexes[:]) ||
+		p.session.tickCount < r.handoverPauseEndTick {
 		return true
 	}
 	now := time.Now()

@@ -182,18 +182,21 @@ func (r *Replica) acceptsLeadership(m member) bool {
 	return r.session.isRecent(remote.lastHeardTick) && r.session.tickCount-remote.peer.lastRefusalTick > 2*heartbeatTicks
 }
 
-// pauseForHandover lets a slow node send its uncommitted entries to the preferred leader, which would otherwise never catch up.
+// pauseForHandover lets a slow node send its queued entries to the preferred leader, which would otherwise never catch up.
 func (r *Replica) pauseForHandover(preferredID uint64) {
 	s := r.session
 	isDue := r.handoverPauseEndTick == 0 || s.tickCount >= r.handoverPauseEndTick+handoverRetryTicks
 	if isDue && s.host.isSlow.Load() && r.isCaughtUp(preferredID) {
-		r.handoverPauseEndTick = s.tickCount + maxHandoverPauseTicks
+		r.handoverPauseEndTick, r.handoverID = s.tickCount+maxHandoverPauseTicks, preferredID
 	}
 }
 
 // transferLeadership leaves a node that should not lead, or moves to the preferred one.
 func (r *Replica) transferLeadership(desired []Node) {
 	s := r.session
+	if successor := r.config.findMember(r.handoverID); successor == nil || !r.acceptsLeadership(*successor) {
+		r.handoverPauseEndTick = min(r.handoverPauseEndTick, s.tickCount)
+	}
 	if s.tickCount < r.nextTransferTick {
 		return
 	}
@@ -234,6 +237,10 @@ func (r *Replica) transferLeadership(desired []Node) {
 	}
 	if targetID != raft.None {
 		r.nextTransferTick = s.tickCount + transferBackoffTicks
+		// The library ends a transfer after electionTicks. A slow node then keeps the pause, and tries again at once.
+		if r.pauseForHandover(targetID); s.tickCount < r.handoverPauseEndTick {
+			r.nextTransferTick = s.tickCount + electionTicks
+		}
 		s.logger.Info("transferring leadership", "group", r.group, "successor", r.getNode(targetID).Name)
 		r.node.TransferLeader(targetID)
 	}

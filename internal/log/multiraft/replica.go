@@ -59,8 +59,9 @@ type Replica struct {
 	recentLastIndexes [maxSuccessorLagTicks]uint64
 	// recentCommittedBytes is a ring of what left uncommittedBytes in each of those ticks.
 	recentCommittedBytes [maxSuccessorLagTicks]int
-	// handoverPauseEndTick ends the pause of proposals in which a slow leader lets its successor catch up.
+	// handoverPauseEndTick ends the pause of proposals in which a slow leader lets replica handoverID catch up.
 	handoverPauseEndTick int64
+	handoverID           uint64
 	lastLargeAppendTick  int64
 }
 
