@@ -294,7 +294,7 @@ func TestWALRecyclesFilesLongBeforeItsBudget(t *testing.T) {
 		c.adjustConfig = func(config *Config) { config.WALBytes = 64 << 30 }
 		c.startNodes(c.nodes...)
 		s := c.nodes[0].host.session.Load()
-		for neededCount, expectedCount := range map[wal.FileNumber]wal.FileNumber{4: 12, 40: 60} {
+		for neededCount, expectedCount := range map[wal.FileNumber]wal.FileNumber{4: fileCount - 1, 60: fileCount - 1, 70: fileCount} {
 			retention := newSession(s.host, 0).retention
 			retention.session, retention.replayFile = s, fileCount-neededCount
 			s.runLocked(func() {

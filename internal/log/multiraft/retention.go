@@ -105,7 +105,10 @@ func (w *walRetention) releaseFiles(files []wal.FileInfo) wal.FileNumber {
 	excessBytes := totalBytes + (wal.MaxSpareCount+2)*s.config.getWALFileBytes() - s.config.WALBytes
 	neededBytes := sumFileBytes(files, neededFile)
 	maxReleasedBytes := max(int64(releasedShare*float64(neededBytes)), minReleasedBytes)
-	excessBytes = max(excessBytes, totalBytes-neededBytes-maxReleasedBytes)
+	// A checkpoint releases several files at once. Deleting more than can become spares would need zeroed ones later.
+	if totalBytes-neededBytes > maxReleasedBytes && s.wal.GetSpareCount() < wal.MaxSpareCount {
+		excessBytes = max(excessBytes, files[0].SizeBytes)
+	}
 	limit := files[0].Number
 	for i, file := range files[:len(files)-1] {
 		if file.Number >= neededFile {

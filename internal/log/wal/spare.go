@@ -13,6 +13,13 @@ import (
 // and once more as the active file.
 const spareLifetime = time.Minute
 
+// GetSpareCount returns the number of files that wait for reuse.
+func (l *Log) GetSpareCount() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.spares)
+}
+
 func (l *Log) addSpare(spare *file) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
