@@ -78,6 +78,50 @@ A commit has no message of its own, and a read round asks one follower, in the f
 The six that remain are the design's. Several barriers in flight per view would save a busy collection half a barrier of latency, and were not built: each would carry the same
 records again, and a second barrier without records helps only when no write commits between the two.
 
+## One batch in flight
+
+The pacer chose its interval from the arrival rate alone, which was wrong in both directions. On one machine with idle cores it
+added 2 to 3 ms to requests whose commit takes about 1 ms, and halved the rate of closed loops. On separate machines, where packets are
+expensive, a node at 2,300 steps/s still sent 1,450 frames and made 520 syncs per second. It was also five mechanisms: two gates,
+the pacer, the deferred leader sync and the read hedge. The deferred sync made a commit wait for the slower follower.
+
+Now the next batch starts when the previous one is complete, and a busy batch lasts at least four measured round trips, up to 8 ms
+(`2d95f84`). It starts early if another node's entries need a sync anyway. Read rounds bypass the library, and ask every voter.
+
+`-run RaftFrames`, now with one cell: 3 nodes, 30 shards, 8,400 steps/s, 2 ms round trips, 1 ms syncs, virtual time.
+
+| | Frames per step | Syncs per step | Write p50, p99 ms | Read p50, p99 ms |
+|---|---|---|---|---|
+| Pacer, 4 ms | 0.47 | 0.27 | 7.3, 9.7 | 6.0, 8.0 |
+| One batch in flight, 8 ms | 0.29 | 0.12 | 9.1, 13.0 | 8.0, 11.9 |
+
+Most of that is the longer interval. Completion alone, without the four round trips, sent 1.51 frames per step in the earlier form of this test, against the pacer's 0.69.
+
+`logvec bench --scale 0.002 --mean-size 10 --small-only --duration 9s`, with each cluster and its generator on 12 cores, alternating, all runs in order.
+**The host was contended in five of the six runs**: the virtual CPUs waited 137, 209 and 78 s in the pacer's, and 256, 325 and 1 s in the others.
+So the figures show what the new rule does on an idle machine (its third run), but they establish no ratio.
+
+| Load | Version | Query p50 ms | Server cores | Frames/s | Collections created/s |
+|---|---|---|---|---|---|
+| 3 servers, 2,500 steps/s | Pacer | 6.1, 5.8, 2.5 | 3.40, 2.79, 2.86 | 4,752, 5,178, 7,854 | 3,606, 2,721, 3,071 |
+| | One batch | 2.5, 9.1, 1.8 | 2.66, 2.51, 2.76 | 8,292, 2,318, 10,957 | 6,295, 3,170, 7,957 |
+| 3 servers, 8,000 steps/s | Pacer | 5.1, 7.8, 5.1 | 4.55, 4.65, 4.02 | 4,724, 3,956, 4,742 | 4,914, 3,476, 5,160 |
+| | One batch | 12.3, 10.7, 3.9 | 4.24, 4.45, 3.99 | 2,522, 2,681, 6,370 | 2,886, 3,106, 7,599 |
+| Separate roles, 8,000 steps/s | Pacer | 819, 17.2, 7.8 | 6.46, 5.22, 5.43 | 2,416, 3,713, 4,515 | 2,783, 2,227, 2,610 |
+| | One batch | 7.8, 17.2, 5.6 | 5.40, 5.21, 5.33 | 4,462, 2,478, 5,980 | 5,132, 2,719, 5,638 |
+
+The costs, from three alternating runs of `BenchmarkAt10000PerSecond` on a shared machine: on loopback a write and a read take 236, 197 and 196 µs
+instead of the pacer's 181, 166 and 164, because batches are shorter. Reads alone take 203, 143 and 166 µs instead of 156, 127 and 130 without the pacer,
+because both followers answer. Their allocations fell from 43 to 14.
+
+Three further changes were not kept:
+
+| Change | Result |
+|---|---|
+| The Raft loop writes frames itself, without waking the connection's goroutine | 4.80, 4.27 and 4.39 cores, against 4.24, 4.45 and 3.99 |
+| No 1 ms wait between the writes of a busy RPC connection, with separate roles | 5.58, 5.16 and 5.57 cores, against 5.40, 5.21 and 5.33 |
+| Pooled request buffers for calls within a process | Not built. That copy is 1.1% of a server's profile, and a handler that kept the buffer would log wrong bytes |
+
 ## What remains
 
 In E's profile: WAL write and sync 16%, scheduler 15%, sending 14%, receiving 12%, the Raft library about 10%, Pebble 3%.

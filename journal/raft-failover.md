@@ -31,3 +31,10 @@ Both rules only drop or start pre-votes, which change no state.
 Heartbeats never wait for the WAL, so a 2 s sync on all nodes causes no election (`TestBriefStallsCauseNoElection`).
 Vote requests do wait for it, although the library allows otherwise: a candidate that wins on two other votes and loses
 its own term in a crash could win the same term again, with a different log.
+
+## A fixed order instead of a random timeout
+
+With ten shards per node, a failure still took nearly the longest timeout, and either follower could win, although only one of them has the shard's views warm.
+Followers now campaign in the order of the placement, 100 ms apart. The timeout is random only after an election has failed.
+The same test, 30 failures each: 0.94 to 1.16 s before, and 0.59 to 0.66 s now. The silence that causes an election is still 0.6 s, but a stall
+of 0.7 s now always causes one.

@@ -27,3 +27,19 @@ The two figures are not a like-for-like comparison: the gRPC figure is the serve
   full 512 KiB chunks count.
 - Frames queue while a connection is being made. If the handshake fails, none of them left the process, which is what
   makes a refused connection a definite rejection.
+
+## Background transfers
+
+A follower that returned got up to 6 MiB per group at once, and snapshots ran at the speed of the link. On the test machines, a node's p99 exceeds
+50 ms from 40 to 80 MB/s sent, which its ordinary traffic nearly reaches.
+
+The first guess was that smaller socket buffers on the bulk connections would keep the link's queue short. Mean time of a 32 KiB call beside 6 MiB in flight
+on another connection, through `tc qdisc add dev lo root tbf rate 400mbit burst 64k latency 200ms`, three runs each on a shared machine:
+
+| Socket buffers | BBR, ms | Reno, ms |
+|---|---|---|
+| Automatic | 6.5, 6.5, 6.7 | 13.6, 14.2, 11.9 |
+| 128 KiB | 6.0, 5.7, 7.1 | 7.8, 8.0, 8.1 |
+
+BBR already keeps the queue short, and a small buffer would limit distant peers, so this was dropped. Instead a busy node limits the rate (`catch_up.go`).
+In virtual time, 16 MiB then take over 1.5 s, and less when the node is idle or the follower is needed. The effect on latency was not measured on separate machines.

@@ -14,6 +14,10 @@ Only written blocks avoid the file system's journal. Zeroing every file would do
 recycles deleted files and zeroes one only when none is ready. Recycling has two costs. Old batches look valid, so every
 checksum is salted per file and offset. And deleted data lingers, so spares expire and unused tails are zeroed.
 
+Files were first recycled only at the budget, or after five minutes. With a budget of several GiB, profiles of servers on virtual machines then showed 7 to 16% of the CPU
+in zeroing, probably because each page of the page cache was touched for the first time. Files are now reused once the unneeded ones exceed half of the needed ones.
+The next run still showed 6%: a checkpoint releases several files at once, and all but two were deleted. They are now released one at a time, as spares are used.
+
 ## Torn write or corruption
 
 Testing for a zero sector, as etcd does, fails on recycled files. Here a batch is written only after its predecessor is

@@ -25,7 +25,7 @@ const (
 )
 
 // startLoopbackCluster runs three nodes in this process, over TLS and on the disk of the temporary directory.
-func startLoopbackCluster(b *testing.B, groupCount int, isPaced bool) (*testCluster, []*testApplication) {
+func startLoopbackCluster(b *testing.B, groupCount int) (*testCluster, []*testApplication) {
 	network := rpc.NewTLSNetwork(createTLSConfig(b))
 	c := newCluster(b, 3, 3, groupCount)
 	for _, n := range c.nodes {
@@ -42,9 +42,6 @@ func startLoopbackCluster(b *testing.B, groupCount int, isPaced bool) (*testClus
 	c.adjustConfig = func(config *Config) {
 		config.FS, config.Directory, config.Network = vfs.Default, b.TempDir(), network
 		config.WALBytes, config.CacheBytes = 512<<20, 0
-		if isPaced {
-			config.BatchInterval = testBatchInterval
-		}
 	}
 	c.startNodes(c.nodes...)
 	b.Cleanup(c.stopAllNodes) // before the directories are removed
@@ -107,11 +104,11 @@ func runOpenLoop(b *testing.B, startOperation func(index int, done func(error)))
 
 func BenchmarkAt10000PerSecond(b *testing.B) {
 	for _, mode := range []struct {
-		name                         string
-		hasWrites, hasReads, isPaced bool
-	}{{"proposal", true, false, false}, {"read", false, true, false}, {"both", true, true, false}, {"paced", true, true, true}} {
+		name                string
+		hasWrites, hasReads bool
+	}{{"proposal", true, false}, {"read", false, true}, {"both", true, true}} {
 		b.Run(mode.name, func(b *testing.B) {
-			c, leaders := startLoopbackCluster(b, 16, mode.isPaced)
+			c, leaders := startLoopbackCluster(b, 16)
 			runOpenLoop(b, func(index int, done func(error)) {
 				if index%5000 == 0 {
 					for _, leader := range leaders {
@@ -140,7 +137,7 @@ func BenchmarkAt10000PerSecond(b *testing.B) {
 
 // BenchmarkIdleNode reports the CPU use of one node with 64 idle groups.
 func BenchmarkIdleNode(b *testing.B) {
-	c, _ := startLoopbackCluster(b, 64, false)
+	c, _ := startLoopbackCluster(b, 64)
 	start, startCPUTime := time.Now(), getCPUTime(syscall.RUSAGE_SELF)
 	for b.Loop() {
 		time.Sleep(time.Second)

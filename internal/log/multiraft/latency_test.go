@@ -149,7 +149,9 @@ func TestLeadershipDoesNotMoveToALaggingFollower(t *testing.T) {
 				t.Fatalf("write: error=%v latency=%s, expected success within 300ms of virtual time", err, time.Since(startTime))
 			}
 		}
+		// The bytes that are already queued keep their delivery times.
 		c.network.SetBandwidth(leader.Address, 0)
+		c.waitUntil("the follower has caught up", time.Minute, func() bool { return !preferred.getApplication(0).replica.GetStatus().IsRecovering })
 		c.waitUntilLeaderIs(true, preferred, slowLeaderTimeout)
 	})
 }
