@@ -50,4 +50,5 @@ between collections.
 | A memtable older than 20 s is rewritten when an eighth of its size is dead, not a half | 2,957 to 2,595. Growing collections never reached the old threshold |
 | The same threshold for every memtable | Not built: the hottest collections would copy four times as much, and hold few of the rows |
 | The heap grows by eight times its bytes with pointers, from 10% to 100% | Vectors cost a collection almost nothing, so they no longer earn headroom |
+| The same with twenty times | Chosen. With eight, 24 servers under `agents` grew by 12% to 15%, collected 0.7 times per second, and spent 6% to 15% of their CPU on it |
 | Rerank flushed rows from the disk cache, and drop their float32 vectors | Not built. It would save 60% of a view, but by estimate costs a tenth of a step's CPU in reads, and small views would have to follow every merge |

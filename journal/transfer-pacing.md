@@ -16,5 +16,12 @@ whole requests, as the fill and the merges did, leaves each of them a burst.
 | **1.5 times the mean of the last 30 s, in steps of 64 KiB** | Built. It starts at 16 MiB/s, and doubles every 4 s once it has been busy for 8 s |
 
 The pacer delays the reads of an HTTP body. That slows a GET only once the socket buffer is full, so paced GETs have their own
-connections with a receive buffer of 128 KiB. The flushes of a bulk load and the downloads of large segments are not
-paced, because a writer or a query may be waiting for them.
+connections with a receive buffer of 128 KiB. The flushes of a bulk load are not
+paced, because a writer is waiting for them.
+
+## Readers must not wait for paced requests
+
+The downloads of large segments are paced too. A query that needed a block of a request in flight then waited for that request, which by
+arithmetic took half a second, in each of a load's rounds. After a failover on separate machines, cold queries had a p99 of 1.1 s. A reader now
+takes such a block over and fetches it itself. The same run showed the fill at its lowest rate of 32 MiB/s, which is too much beside a failover,
+so its speculative part now falls to 9 MiB/s.

@@ -68,11 +68,12 @@ type Cache struct {
 	rangeFetches singleflight.Group
 	fetcher      *hedgedFetcher
 	// bulkRequests limits the part-sized requests of files, and so their buffers.
-	bulkRequests *semaphore.Weighted
-	scheduler    transferScheduler
-	pacer        objectstore.Pacer
-	writebacks   chan writebackRequest
-	reads        *prometheus.CounterVec
+	bulkRequests   *semaphore.Weighted
+	deferredStores *semaphore.Weighted
+	scheduler      transferScheduler
+	pacer          objectstore.Pacer
+	writebacks     chan writebackRequest
+	reads          *prometheus.CounterVec
 
 	pinBudget pinBudget
 	packLocks [packLockCount]sync.Mutex
@@ -109,8 +110,8 @@ func Open(config Config) (*Cache, error) {
 	metrics := promauto.With(config.Registerer)
 	cache := &Cache{
 		config: config, fetcher: newHedgedFetcher(config, metrics), bulkRequests: semaphore.NewWeighted(bulkRequestLimit),
-		scheduler: transferScheduler{window: semaphore.NewWeighted(backgroundWindowBytes)},
-		packs:     map[collection.ObjectID]map[span]rangeState{}, erasures: map[collection.ObjectID][]span{},
+		scheduler: transferScheduler{window: semaphore.NewWeighted(backgroundWindowBytes)}, deferredStores: semaphore.NewWeighted(maxDeferredStoreBytes),
+		packs: map[collection.ObjectID]map[span]rangeState{}, erasures: map[collection.ObjectID][]span{},
 		deletedObjects: map[collection.ObjectID]struct{}{}, files: map[rangeKey]*sharedFile{},
 		secondaryRanges: map[rangeKey]struct{}{}, secondaryFiles: map[rangeKey]*sharedFile{},
 		reads: metrics.NewCounterVec(prometheus.CounterOpts{

@@ -318,3 +318,25 @@ func TestBlobCopyStoresExactlyTheEndedSegments(t *testing.T) {
 		})
 	}
 }
+
+func TestReaderDoesNotWaitForADownloadOfItsBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const length = 4 << 20
+		f := createFixture(t, 0)
+		f.firstGetDelay = 5 * time.Second
+		file, err := f.cache.OpenFile(object, 0, length)
+		f.requireSuccess(err)
+		var download errgroup.Group
+		download.Go(func() error { return file.FetchAll(t.Context()) })
+		synctest.Wait()
+		f.requireSuccess(file.FetchRange(t.Context(), 1<<20, 100))
+		if f.getCount.Load() != 2 {
+			t.Errorf("get_count=%d, expected the reader's own GET", f.getCount.Load())
+		}
+		f.requireSuccess(download.Wait())
+		if usedBytes, _ := f.cache.GetUsage(); usedBytes != length || !bytes.Equal(file.GetBytes(), f.blob[:length]) {
+			t.Errorf("used_bytes=%d, expected %d and the blob's bytes", usedBytes, length)
+		}
+		f.requireSuccess(file.Close())
+	})
+}

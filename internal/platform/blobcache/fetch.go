@@ -36,6 +36,9 @@ func releaseRunBuffer(buffer []byte) { runBufferPool.Put((*[maxRunBytes]byte)(bu
 // blockRun is the missing blocks that one request fetches.
 type blockRun struct {
 	ranges []blockRange
+	// isPreemptible is set while a background request is in flight. It may be paced, so a reader takes over the
+	// blocks that it needs instead of waiting. mapping.mutex guards it.
+	isPreemptible bool
 	// done is closed when the request ends.
 	done chan struct{}
 }
@@ -107,7 +110,7 @@ func (m *mapping) fetchAll(ctx context.Context, concurrency int) error {
 
 // fetchBlocks fetches the missing blocks that no other caller is fetching, and waits for the others' requests.
 func (m *mapping) fetchBlocks(ctx context.Context, blocks blockRange, priority priority) error {
-	ownRuns, otherRuns := m.claimBlocks(blocks)
+	ownRuns, otherRuns := m.claimBlocks(blocks, priority)
 	var requests errgroup.Group
 	for _, run := range ownRuns {
 		requests.Go(func() error { return m.fetchRun(ctx, run, priority) })
@@ -125,15 +128,15 @@ func (m *mapping) fetchBlocks(ctx context.Context, blocks blockRange, priority p
 	return nil
 }
 
-func (m *mapping) claimBlocks(blocks blockRange) (ownRuns, otherRuns []*blockRun) {
+func (m *mapping) claimBlocks(blocks blockRange, priority priority) (ownRuns, otherRuns []*blockRun) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for block := blocks.first; block < blocks.end; block++ {
-		if run := m.fetches[block]; run != nil {
+		if run := m.fetches[block]; run != nil && (!run.isPreemptible || priority == priorityBackground) {
 			otherRuns = append(otherRuns, run)
 		} else if !m.presentBlocks.hasBlock(block) {
 			if len(ownRuns) == 0 || !ownRuns[len(ownRuns)-1].addBlock(block) {
-				ownRuns = append(ownRuns, &blockRun{ranges: []blockRange{{block, block + 1}}, done: make(chan struct{})})
+				ownRuns = append(ownRuns, &blockRun{ranges: []blockRange{{block, block + 1}}, isPreemptible: priority == priorityBackground, done: make(chan struct{})})
 			}
 			m.fetches[block] = ownRuns[len(ownRuns)-1]
 		}
@@ -141,12 +144,31 @@ func (m *mapping) claimBlocks(blocks blockRange) (ownRuns, otherRuns []*blockRun
 	return ownRuns, otherRuns
 }
 
+// endPreemption returns the blocks that no reader has taken over from run.
+func (m *mapping) endPreemption(run *blockRun) (kept []blockRange) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	run.isPreemptible = false
+	for bounds := run.getBounds(); bounds.first < bounds.end; bounds.first++ {
+		switch block := bounds.first; {
+		case m.fetches[block] != run:
+		case len(kept) > 0 && kept[len(kept)-1].end == block:
+			kept[len(kept)-1].end++
+		default:
+			kept = append(kept, blockRange{block, block + 1})
+		}
+	}
+	return kept
+}
+
 func (m *mapping) releaseBlocks(run *blockRun) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, blocks := range run.ranges {
 		for block := blocks.first; block < blocks.end; block++ {
-			delete(m.fetches, block)
+			if m.fetches[block] == run {
+				delete(m.fetches, block)
+			}
 		}
 	}
 	close(run.done)
@@ -156,7 +178,7 @@ func (m *mapping) fetchRun(ctx context.Context, run *blockRun, priority priority
 	defer m.releaseBlocks(run)
 	key, bounds := m.shared.key, m.getSpan(run.getBounds())
 	return m.cache.downloadRange(ctx, rangeKey{key.object, key.position + bounds.position, bounds.length}, priority, func(data []byte) error {
-		for _, blocks := range run.ranges {
+		for _, blocks := range m.endPreemption(run) {
 			stored := m.getSpan(blocks)
 			blockData := data[stored.position-bounds.position:][:stored.length]
 			err := m.storeRange(blockData, stored.position)

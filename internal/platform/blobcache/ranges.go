@@ -13,6 +13,9 @@ import (
 // sharedFetchTimeout bounds a fetch, which outlives a canceled caller because others may have joined it.
 const sharedFetchTimeout = 30 * time.Second
 
+// maxDeferredStoreBytes of fetched ranges may wait for the disk. Further ones are not cached.
+const maxDeferredStoreBytes = 64 << 20
+
 // ReadRange returns a range that passed verify, from the disk or else the object store. Concurrent callers
 // share one fetch and its result, which must not be modified.
 func (c *Cache) ReadRange(ctx context.Context, object collection.ObjectID, position, length int64, verify func([]byte) error) ([]byte, error) {
@@ -31,7 +34,7 @@ func (c *Cache) ReadRange(ctx context.Context, object collection.ObjectID, posit
 			err = verify(data)
 		}
 		if err == nil {
-			c.storeRanges(object, []span{key.getSpan()}, position, data)
+			c.storeFetchedRange(key, data)
 		}
 		return data, err
 	})
@@ -44,6 +47,24 @@ func (c *Cache) ReadRange(ctx context.Context, object collection.ObjectID, posit
 		return data, nil
 	case <-ctx.Done():
 		return nil, createCanceledError(ctx, key)
+	}
+}
+
+// storeFetchedRange does not make a reader wait for another write to the same pack, such as one of the fill.
+func (c *Cache) storeFetchedRange(key rangeKey, data []byte) {
+	store := func() { c.storeRanges(key.object, []span{key.getSpan()}, key.position, data) }
+	if packLock := c.getPackLock(key.object); packLock.TryLock() {
+		packLock.Unlock()
+		store()
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() == nil && c.deferredStores.TryAcquire(key.length) {
+		c.goroutines.Go(func() {
+			defer c.deferredStores.Release(key.length)
+			store()
+		})
 	}
 }
 

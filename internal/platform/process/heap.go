@@ -13,7 +13,7 @@ const (
 	minHeapGrowthBytes = 256 << 20
 	// A collection's cost follows the part of the heap that has pointers. A heap of mostly vectors therefore grows only
 	// by growthPerPointerByte times that part, and at least by minGrowthPercent (journal/query-memory.md).
-	growthPerPointerByte = 8
+	growthPerPointerByte = 20
 	minGrowthPercent     = 10
 	// runtimeMinHeapBytes is the heap size from which the runtime derives its smallest goal.
 	runtimeMinHeapBytes = 4 << 20

@@ -52,7 +52,7 @@ func TestComputeMemoryLimit(t *testing.T) {
 }
 
 func TestHeapWithFewPointersGrowsLess(t *testing.T) {
-	for pointerBytes, expected := range map[uint64]int{1 << 20: minGrowthPercent, 256 << 20: 25, 4 << 30: 100} {
+	for pointerBytes, expected := range map[uint64]int{1 << 20: minGrowthPercent, 256 << 20: 62, 4 << 30: 100} {
 		if percent := computeGCPercent(8<<30, pointerBytes, 100); percent != expected {
 			t.Errorf("pointer_bytes=%d: percent=%d, expected %d", pointerBytes, percent, expected)
 		}

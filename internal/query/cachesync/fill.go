@@ -29,9 +29,8 @@ const (
 
 // filler fetches segments within limits that all shards share.
 type filler struct {
-	blobs *blobcache.Cache
-	pacer *Pacer
-	// transferPacer excludes large segments, because a query may wait for their blocks.
+	blobs                    *blobcache.Cache
+	pacer                    *Pacer
 	window                   *semaphore.Weighted
 	fetchCount, fetchedBytes prometheus.Counter
 }
@@ -72,7 +71,7 @@ func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segmen
 		case time.Now().After(deadline):
 			postponeRun(run, nil)
 		case (len(run) == 1 && f.isCached(run[0])) || (!mayEvict && !f.hasSpace(run.GetLength())):
-		case f.pacer.waitForBytes(ctx, run.GetLength()) && f.window.Acquire(ctx, windowShare) == nil:
+		case f.pacer.waitForBytes(ctx, f.pacer.computeCharge(run.GetLength(), !mayEvict)) && f.window.Acquire(ctx, windowShare) == nil:
 			fetches.Go(func() {
 				defer f.window.Release(windowShare)
 				err := f.fetchRun(ctx, run)

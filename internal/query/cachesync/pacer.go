@@ -64,6 +64,15 @@ func (p *Pacer) adjustRate() {
 	}
 }
 
+// computeCharge weights a speculative fetch up to four times as the rate falls. After a failover those are whole shards,
+// on a node that has just gained half as much load again.
+func (p *Pacer) computeCharge(byteCount uint64, isSpeculative bool) uint64 {
+	if !isSpeculative {
+		return byteCount
+	}
+	return uint64(float64(byteCount) * (4 - 3*p.getRate()/float64(p.maxRate)))
+}
+
 // waitForBytes returns false if ctx ended first.
 func (p *Pacer) waitForBytes(ctx context.Context, byteCount uint64) bool {
 	for remainingBytes := int(max(byteCount, minFetchBytes)); remainingBytes > 0; remainingBytes -= collection.MaxRunBytes {
