@@ -44,7 +44,9 @@ That was still a median over time. On 24 separate machines at the full rate, fou
 against 0.1 to 1.4% on the others, while their delays at the end of the run were 7 to 11 ms. The share of late read barriers is therefore a second signal. It cannot
 replace the first, because it needs 10 s or more, and a node without load has none.
 
-Load first returned in two halves, and the second half saturated a weak machine again. It now returns in quarters.
+Load first returned in two halves, and the second half saturated a weak machine again. It now returns in quarters. Even those returns, and
+handovers between nodes that all answered promptly, showed in the p99. A busy cell that copes now keeps a node relieved for 16 minutes, and
+balances healthy nodes only for four times the imbalance.
 
 ## Moving shards between cells
 
@@ -52,7 +54,8 @@ Load first returned in two halves, and the second half saturated a weak machine 
 |---|---|
 | None | Six machines. One cell had 55% of the requests and lost a slow node's share. Its other two nodes saturated, and p99 was 840 ms |
 | Even out any imbalance of 20% that lasts 8 s, all at once | 24 machines. Three hold-downs from the loading phase started ten moves. Five went to one cell, which passed three shards on a minute later. Snapshots took 7 to 25 s each, and one generator's p99 per 5 s was 49 to 150 ms in the first minute, and 44 to 65 ms afterwards |
-| Only from a congested cell, or for 60% over 3 minutes; two at a time | Kept |
+| Only from a congested cell, or for 60% over 3 minutes; two at a time | 24 machines at two thirds of the rate. 33 s after a machine was killed, two snapshots saturated its cell's only link: p99 356 ms, and refused writes |
+| Only after 45 s of saturation; one at a time from a cell that lacks a node | Kept |
 
 The wrong guess was that even load is worth a move. A move costs three snapshots and a cold disk cache, and gains nothing while the busier cell copes.
 

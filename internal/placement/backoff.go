@@ -35,6 +35,10 @@ const (
 	minCellHoldDown = 16 * time.Minute
 	maxHoldDown     = 64 * time.Minute
 	holdDownFactor  = 4
+	// Returning load costs cold loads, and may make the node slow again. So the hold-down is copingHoldDownFactor times longer while
+	// the cell has minBusyCellRate requests per second and is not saturated.
+	copingHoldDownFactor = 16
+	minBusyCellRate      = 300
 	// A node that becomes slow within inheritedLoadPeriod after another one shed load has inherited the cause.
 	inheritedLoadPeriod = 30 * time.Second
 
@@ -129,10 +133,19 @@ func (c *draftCell) isOftenLate(node *draftNode) bool {
 	})
 }
 
-// isCongested reports whether requests are slow on a node that has its full load.
+func (n *draftNode) isCongested() bool {
+	return n.Delay > SlowMargin || n.smoothedLateShare > lateShareMargin
+}
+
+// isCongested reports whether some requests are slow on a node that has its full load.
 func (c *draftCell) isCongested() bool {
+	return slices.ContainsFunc(c.nodes, func(node *draftNode) bool { return node.isFullyLoaded() && node.isCongested() })
+}
+
+// isSaturated reports whether many are.
+func (c *draftCell) isSaturated() bool {
 	return slices.ContainsFunc(c.nodes, func(node *draftNode) bool {
-		return node.isFullyLoaded() && (node.Delay > SlowMargin || node.smoothedLateShare > lateShareMargin)
+		return node.isFullyLoaded() && (node.Delay > SlowMargin || node.smoothedLateShare > maxLateShare/2)
 	})
 }
 
@@ -148,6 +161,10 @@ func (c *draftCell) getDelay() (delay time.Duration) {
 
 func (d *draft) updateBackoffs(elapsed time.Duration) {
 	newWeight := float64(min(elapsed, time.Second)) / float64(lateShareTimeConstant)
+	cellRates := map[CellID]float64{}
+	for _, shard := range d.shards[1:] {
+		cellRates[shard.cellID] += shard.smoothedRate
+	}
 	var cellDelays []time.Duration
 	for _, cell := range d.cells {
 		for _, node := range cell.nodes {
@@ -161,7 +178,7 @@ func (d *draft) updateBackoffs(elapsed time.Duration) {
 		}
 		for _, node := range cell.nodes {
 			history, previousLevel := d.next.nodeDelays[node.Name], node.backoff.Level
-			if d.updateNodeBackoff(cell, node); node.backoff.Level <= previousLevel {
+			if d.updateNodeBackoff(cell, node, cellRates[cell.id] >= minBusyCellRate && !cell.isSaturated()); node.backoff.Level <= previousLevel {
 				history.smoothedLateShare = node.smoothedLateShare
 			} else {
 				history.smoothedLateShare = 0
@@ -176,9 +193,10 @@ func (d *draft) updateBackoffs(elapsed time.Duration) {
 	}
 }
 
-func (d *draft) updateNodeBackoff(cell *draftCell, node *draftNode) {
+func (d *draft) updateNodeBackoff(cell *draftCell, node *draftNode, isCoping bool) {
 	history, backoff := d.next.nodeDelays[node.Name], node.backoff
 	switch duration := d.getAge(history.startTime); {
+	case !history.isSlow && isCoping && !backoff.IsRecovering && backoff.getAge(d.now) < min(copingHoldDownFactor*backoff.HoldDown, maxHoldDown):
 	case !history.isSlow:
 		node.backoff = backoff.advanceRecovery(duration, d.now)
 	case duration < slowConfirmationPeriod || backoff.Level == maxBackoffLevel:

@@ -30,7 +30,9 @@ const (
 	// mean request rate per node, and at least minRateMargin if the cell has that many requests per second.
 	imbalanceTolerance = 0.2
 	minRateMargin      = 300
-	loadRoundingError  = 1e-6
+	// uncongestedMarginFactor widens that margin for a leader whose requests are fast, because a handover causes cold loads.
+	uncongestedMarginFactor = 4
+	loadRoundingError       = 1e-6
 )
 
 // shardHistory is what a Planner remembers of one shard.
@@ -247,7 +249,7 @@ func (b *leaderBalancer) startBalancingHandover() bool {
 	// relays holds, by node, the handover that leaves its successor with the least load.
 	relays := map[*draftNode]handover{}
 	for _, h := range handovers {
-		if h.successor.getUtilization(h.load)+b.margin < h.leader.getUtilization(0) {
+		if h.successor.getUtilization(h.load)+b.getMargin(h.leader) < h.leader.getUtilization(0) {
 			b.chargeSuccessor(h.shardIndex, h.successor)
 			return true
 		}
@@ -258,13 +260,21 @@ func (b *leaderBalancer) startBalancingHandover() bool {
 	// Two nodes of one zone share no shard, so load passes between them through a third.
 	for _, h := range handovers {
 		relay, exists := relays[h.successor]
-		if exists && max(h.successor.getUtilization(h.load-relay.load), relay.successor.getUtilization(relay.load))+b.margin < h.leader.getUtilization(0) {
+		if exists && max(h.successor.getUtilization(h.load-relay.load), relay.successor.getUtilization(relay.load))+b.getMargin(h.leader) < h.leader.getUtilization(0) {
 			b.chargeSuccessor(relay.shardIndex, relay.successor)
 			b.chargeSuccessor(h.shardIndex, h.successor)
 			return true
 		}
 	}
 	return false
+}
+
+func (b *leaderBalancer) getMargin(leader *draftNode) float64 {
+	isChangingShare := func(node *draftNode) bool { return node.backoff.isOnTrial(b.now) }
+	if leader.isCongested() || leader.backoff.Level > 0 || slices.ContainsFunc(b.cell.nodes, isChangingShare) {
+		return b.margin
+	}
+	return uncongestedMarginFactor * b.margin
 }
 
 // getCost returns the higher utilization of both nodes after the handover, plus a penalty if the successor is cold.

@@ -74,6 +74,7 @@ func TestBusiestNodeHandsOverOnce(t *testing.T) {
 		for _, id := range hotShards {
 			*c.observed.Shards[id].RequestRate *= 5
 		}
+		c.congestNodes(16 * shardRate)
 	})
 	for id, target := range c.layout.Targets {
 		if id > 0 && len(hotShards) < 3 && target[0] == c.observed.Nodes[0].Name {
@@ -85,8 +86,8 @@ func TestBusiestNodeHandsOverOnce(t *testing.T) {
 	if maxRate := max(c.sumRates(0), c.sumRates(1), c.sumRates(2)); maxRate > 1.3*meanRate {
 		t.Errorf("the busiest node has rate=%.0f, and the mean is %d", maxRate, meanRate)
 	}
-	if c.runPlans(time.Minute); c.runPlans(30 * time.Minute) {
-		t.Errorf("the layout keeps changing: handover_count=%d", c.handoverCount)
+	if c.runPlans(30 * time.Minute); c.handoverCount > 6 {
+		t.Errorf("handover_count=%d, expected at most 6", c.handoverCount)
 	}
 }
 
@@ -98,9 +99,25 @@ func TestNodeThatIsOftenLateShedsItsLoad(t *testing.T) {
 }
 
 func TestOnlyNodeOfAZoneLeadsLess(t *testing.T) {
-	c := newLoadedCell(t, 6, func(c *modelCluster) { c.observed.Nodes[3].IsActive, c.observed.Nodes[3].IsLive = false, false })
+	c := newLoadedCell(t, 6, func(c *modelCluster) {
+		c.observed.Nodes[3].IsActive, c.observed.Nodes[3].IsLive = false, false
+		c.observed.Nodes[0].Delay = SlowMargin + time.Millisecond
+	})
 	if c.runPlans(time.Minute); c.countLeaders(0) > 9 {
 		t.Errorf("the node with all 60 replicas leads %d shards, and the mean is 12", c.countLeaders(0))
+	}
+}
+
+func TestRelievedNodeStaysRelievedWhileItsCellCopes(t *testing.T) {
+	delay := stalledDelay
+	c := newLoadedCell(t, 3, func(c *modelCluster) { c.observed.Nodes[0].Delay = delay })
+	c.runPlans(10 * time.Second)
+	delay = healthyDelay
+	if c.runPlans(15 * time.Minute) {
+		t.Error("the layout changed")
+	}
+	if c.runPlans(2 * time.Minute); c.countLeaders(0) < 8 {
+		t.Errorf("leader_count=%d after the hold-down, expected 8 or more", c.countLeaders(0))
 	}
 }
 

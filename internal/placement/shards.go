@@ -8,22 +8,20 @@ import (
 	"github.com/nerola/logvec/internal/log/statemachine"
 )
 
-// A shard that changes its cell costs a snapshot per replica and a cold disk cache, so it does so only for a lasting imbalance.
+// A shard that changes its cell costs a snapshot per replica and a cold disk cache, so it does so only to end a lasting saturation.
 
 const (
-	// A shard leaves a congested cell whose utilization has exceeded that of another by congestedTolerance for congestedPeriod.
-	congestedTolerance = 0.15
-	congestedPeriod    = 8 * time.Second
-	// Any other cell needs a larger imbalance, for longer than a node's first hold-down and recovery.
-	healthyTolerance = 0.6
-	healthyPeriod    = 3 * time.Minute
+	// A shard leaves a cell that has been saturated, with a utilization above that of another by cellImbalanceTolerance, for
+	// saturationPeriod. That outlasts the cold loads after a failover.
+	cellImbalanceTolerance = 0.15
+	saturationPeriod       = 45 * time.Second
 	// maxTransitCount bounds the shards that are on their way into one cell, and those on their way out of it.
 	maxTransitCount = 2
 	// minResidencePeriod separates two moves of one shard because of load.
 	minResidencePeriod = 30 * time.Minute
 	// minBusyUtilization is the requests per second and node below which no imbalance matters.
 	minBusyUtilization = 1500
-	// restartPeriod is how long a silent node still counts as capacity, unless its cell is congested.
+	// restartPeriod is how long a silent node still counts as capacity, unless its cell is saturated.
 	restartPeriod = time.Minute
 )
 
@@ -89,9 +87,9 @@ func (c *draftCell) getUtilization(addedRate float64) float64 {
 func (n *draftNode) isRestarting() bool { return !n.IsLive && n.Silence < restartPeriod }
 
 func (d *draft) computeCapacity(cell *draftCell) (capacity float64) {
-	isCongested := cell.isCongested()
+	isSaturated := cell.isSaturated()
 	for _, node := range cell.nodes {
-		if node.IsLive || (node.isRestarting() && !isCongested) {
+		if node.IsLive || (node.isRestarting() && !isSaturated) {
 			capacity += node.backoff.GetLoadShare()
 		}
 	}
@@ -111,35 +109,32 @@ func (d *draft) balanceCellLoads(receivers []*draftCell) {
 	slices.SortStableFunc(receivers, func(left, right *draftCell) int { return cmp.Compare(left.getUtilization(0), right.getUtilization(0)) })
 	minUtilization := receivers[0].getUtilization(0)
 	for _, source := range d.cells {
-		tolerance, period := healthyTolerance, healthyPeriod
-		if source.isCongested() {
-			tolerance, period = congestedTolerance, congestedPeriod
-		}
-		if source.getUtilization(0) <= max(minBusyUtilization, (1+tolerance)*minUtilization) {
+		if !source.isSaturated() || source.getUtilization(0) <= max(minBusyUtilization, (1+cellImbalanceTolerance)*minUtilization) {
 			continue
 		}
 		startTime := cmp.Or(d.previous.imbalanceStartTimes[source.id], d.now)
-		if d.next.imbalanceStartTimes[source.id] = startTime; d.getAge(startTime) >= period {
-			d.shedShard(source, receivers, tolerance)
+		if d.next.imbalanceStartTimes[source.id] = startTime; d.getAge(startTime) >= saturationPeriod {
+			d.shedShard(source, receivers)
 		}
 	}
 }
 
 // shedShard reassigns one shard of source to the first of receivers that can take it. It chooses the shard that most lowers
 // the higher utilization of both cells.
-func (d *draft) shedShard(source *draftCell, receivers []*draftCell, tolerance float64) {
+func (d *draft) shedShard(source *draftCell, receivers []*draftCell) {
 	isLeaving := func(shard *draftShard) bool { return shard.cellID != source.id && shard.target[0].cellID == source.id }
 	isArriving := func(shard *draftShard) bool { return shard.countReplicasIn(shard.cellID) < len(shard.target) }
 	index := slices.IndexFunc(receivers, func(cell *draftCell) bool {
-		return (1+tolerance)*cell.getUtilization(0) < source.getUtilization(0) && countMatches(cell.shards, isArriving) < maxTransitCount
+		return (1+cellImbalanceTolerance)*cell.getUtilization(0) < source.getUtilization(0) && countMatches(cell.shards, isArriving) < maxTransitCount
 	})
-	if index < 0 || countMatches(d.shards, isLeaving) >= maxTransitCount {
+	// A cell that lacks a node sends snapshots over the links that every commit needs.
+	if index < 0 || countMatches(d.shards, isLeaving)+min(1, len(source.nodes)-countMatches(source.nodes, (*draftNode).isAvailable)) >= maxTransitCount {
 		return
 	}
 	var best *draftShard
 	destination, bestUtilization := receivers[index], source.getUtilization(0)
 	for _, shard := range source.shards {
-		utilization := max(source.getUtilization(-shard.smoothedRate), (1+congestedTolerance/2)*destination.getUtilization(shard.smoothedRate))
+		utilization := max(source.getUtilization(-shard.smoothedRate), (1+cellImbalanceTolerance/2)*destination.getUtilization(shard.smoothedRate))
 		// A nearly idle shard is not worth its move.
 		if utilization < bestUtilization && 4*shard.smoothedRate*float64(len(source.shards)) > source.requestRate && d.now >= shard.nextMoveTime {
 			best, bestUtilization = shard, utilization

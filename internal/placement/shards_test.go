@@ -51,7 +51,7 @@ func TestBusiestCellPassesOnShardsAndKeepsThatWhenIdle(t *testing.T) {
 		c.congestNodes(17 * shardRate)
 	})
 	initialCells = c.layout.ShardCells
-	c.checkRebalancing(30*time.Second, 1.2*15*shardRate)
+	c.checkRebalancing(90*time.Second, 1.2*15*shardRate)
 	moveCount := c.replicaMoveCount
 	isIdle = true
 	if c.runPlans(time.Minute); c.replicaMoveCount > moveCount {
@@ -68,7 +68,7 @@ func TestCellThatLosesANodesCapacityPassesOnShards(t *testing.T) {
 			newLoadedCluster(t, 12, 3, func(c *modelCluster) {
 				injectFault(c)
 				c.congestNodes(13 * shardRate)
-			}).checkRebalancing(40*time.Second, 13.5*shardRate)
+			}).checkRebalancing(90*time.Second, 13.5*shardRate)
 		})
 	}
 }
@@ -100,7 +100,7 @@ func TestCellOfWeakNodesPassesOnShards(t *testing.T) {
 			}
 		}
 	})
-	if c.checkRebalancing(40*time.Second, 13*shardRate); sumCellRates(c) > maxCellRate {
+	if c.checkRebalancing(90*time.Second, 13*shardRate); sumCellRates(c) > maxCellRate {
 		t.Errorf("the cell has rate=%.0f, expected at most %d", sumCellRates(c), maxCellRate)
 	}
 }

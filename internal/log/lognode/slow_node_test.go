@@ -160,7 +160,7 @@ func TestLeaderBehindANarrowLinkYields(t *testing.T) {
 		c.setBandwidths(3_000_000, 9_000_000, 9_000_000)
 		stopWrites := c.startWrites(10*time.Millisecond, 20_000)
 		c.waitUntilFirstNodeLeads(false, 10*time.Second)
-		time.Sleep(30 * time.Second)
+		time.Sleep(20 * time.Second)
 		if latency := stopWrites(); latency > 50*time.Millisecond {
 			c.t.Errorf("median latency=%s after the transfer, expected at most 50ms", latency)
 		}
