@@ -123,7 +123,7 @@ func NewService(config Config) *Service {
 		Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if config.WatchHeap != nil {
-		config.WatchHeap(s.views.FitToHeap)
+		config.WatchHeap(func(heapBytes int64) { s.views.FitToHeap(heapBytes + config.Blobs.GetPinnedBytes()) })
 	}
 	s.deletions = deletion.NewCoordinator(config.Shards, matchReader{s})
 	_, diskBytes := config.Blobs.GetUsage()

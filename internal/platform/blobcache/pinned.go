@@ -37,6 +37,9 @@ func (c *Cache) SetPinLimit(limitBytes int64) {
 	c.pinBudget.limitBytes, c.pinBudget.copySlots = limitBytes, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 }
 
+// GetPinnedBytes returns the memory of all pinned ranges, which is outside the Go heap.
+func (c *Cache) GetPinnedBytes() int64 { return c.pinBudget.usedBytes.Load() }
+
 // PinRange returns a copy of a fetched range in anonymous memory, which has huge pages on every file system and
 // does not compete with other reads for the page cache. Beyond the limit it returns the range of GetBytes.
 // The result is read-only, and valid as long as that of GetBytes.

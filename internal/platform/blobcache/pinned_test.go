@@ -44,7 +44,9 @@ func TestPinnedRangesAreSharedBoundedAndFreed(t *testing.T) {
 				t.Error("the copy differs from the object")
 			}
 			_ = second.Close()
-			synctest.Wait()
+			if synctest.Wait(); cache.GetPinnedBytes() != 0 {
+				t.Errorf("pinned_bytes=%d after the file was closed", cache.GetPinnedBytes())
+			}
 		}
 	})
 }
