@@ -110,3 +110,16 @@ func discardResponse(b *testing.B, reader *bufio.Reader) {
 	}
 	_, _ = reader.Discard(contentLength)
 }
+
+func BenchmarkGetEmbeddings(b *testing.B) {
+	s := startServer(b, Config{})
+	path := s.createCollection(defaultDatabasePath)
+	loadBody, _ := createAgentBodies(10_000)
+	s.requireResponse(testAdminKey, "POST", path+"/add", string(loadBody), 201)
+	socket, _ := s.dialServer()
+	reader := bufio.NewReaderSize(socket, 1<<20)
+	for b.Loop() {
+		requireNoError(b, s.createRequest(testAdminKey, "POST", path+"/get", strings.NewReader(`{"include":["embeddings"]}`)).Write(socket))
+		discardResponse(b, reader)
+	}
+}

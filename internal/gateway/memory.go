@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
-	"time"
 
 	"github.com/nerola/logvec/internal/gateway/payload"
 )
@@ -13,8 +11,6 @@ const (
 	requestExpansionFactor = 3
 	// A body up to maxUnqueuedBodyBytes is decoded at once: that takes microseconds, so few overlap.
 	maxUnqueuedBodyBytes = 16 << 10
-	// responseByteCost estimates the time to render a response.
-	responseByteCost = 2 * time.Nanosecond
 )
 
 // decodeBody calls parse, which uses e.parser, as a metered computation. A body of short IDs decodes to 60 times its
@@ -34,19 +30,4 @@ func decodeBody[T any](ctx context.Context, g *Gateway, e *exchange, parse func(
 		return decoded, err
 	}
 	return decoded, e.admitted.ResizeMemory(&e.meter, max(requestExpansionFactor*bodyBytes, bodyBytes+e.parser.GetDecodedBytes()))
-}
-
-// renderResponse reserves estimatedBytes, and then calls appendBody as a metered computation.
-func (g *Gateway) renderResponse(ctx context.Context, e *exchange, estimatedBytes int, appendBody func(destination []byte) []byte) error {
-	if err := e.admitted.ReserveMemory(ctx, estimatedBytes); err != nil {
-		return err
-	}
-	e.meter.Start(ctx, g.scheduler, e.reference.Tenant)
-	defer e.meter.Stop()
-	if err := e.meter.Charge(time.Duration(estimatedBytes) * responseByteCost); err != nil {
-		return err
-	}
-	g.buffers.lendResponseBuffer(e, estimatedBytes)
-	e.responseBody = appendBody(slices.Grow(e.responseBody, estimatedBytes))
-	return nil
 }

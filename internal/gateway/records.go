@@ -7,7 +7,6 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
-	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/state/shard"
@@ -100,7 +99,7 @@ func (g *Gateway) queryRecords(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return g.renderResult(ctx, e, selection.Include, payload.AppendQueryResponse)
+	return g.renderResult(ctx, e, selection.Include, true)
 }
 
 func (g *Gateway) getRecords(ctx context.Context, e *exchange) error {
@@ -114,15 +113,7 @@ func (g *Gateway) getRecords(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return g.renderResult(ctx, e, selection.Include, payload.AppendGetResponse)
-}
-
-// renderResult sets the cache header and the body for e.result.
-func (g *Gateway) renderResult(ctx context.Context, e *exchange, include payload.Include, appendLists func([]byte, [][]query.Row, payload.Include) []byte) error {
-	e.cacheTier = cacheTierNames[e.result.Tier]
-	return g.renderResponse(ctx, e, payload.EstimateResponseBytes(e.result.Lists), func(destination []byte) []byte {
-		return appendLists(destination, e.result.Lists, include)
-	})
+	return g.renderResult(ctx, e, selection.Include, false)
 }
 
 func (g *Gateway) countRecords(ctx context.Context, e *exchange) error {

@@ -11,17 +11,17 @@ import (
 const columnIDsOnly Include = 0
 
 // AppendGetResponse appends the response to a get. lists has exactly one element.
-func AppendGetResponse(destination []byte, lists [][]query.Row, include Include) []byte {
-	return appendResult(destination, lists, include, false)
+func AppendGetResponse(destination []byte, lists [][]query.Row, include Include, runParts PartRunner) []byte {
+	return appendResult(destination, lists, include, false, runParts)
 }
 
 // AppendQueryResponse appends the response to a query, whose columns have one list per query vector.
-func AppendQueryResponse(destination []byte, lists [][]query.Row, include Include) []byte {
-	return appendResult(destination, lists, include, true)
+func AppendQueryResponse(destination []byte, lists [][]query.Row, include Include, runParts PartRunner) []byte {
+	return appendResult(destination, lists, include, true, runParts)
 }
 
-func appendResult(destination []byte, lists [][]query.Row, include Include, isQuery bool) []byte {
-	destination = appendColumn(append(destination, `{"ids":`...), lists, columnIDsOnly, isQuery)
+func appendResult(destination []byte, lists [][]query.Row, include Include, isQuery bool, runParts PartRunner) []byte {
+	destination = appendColumn(append(destination, `{"ids":`...), lists, columnIDsOnly, isQuery, runParts)
 	for bit, name := range includeNames {
 		column := Include(1 << bit)
 		if column == includeDistances && !isQuery {
@@ -31,7 +31,7 @@ func appendResult(destination []byte, lists [][]query.Row, include Include, isQu
 		if include&column == 0 {
 			destination = append(destination, "null"...)
 		} else {
-			destination = appendColumn(destination, lists, column, isQuery)
+			destination = appendColumn(destination, lists, column, isQuery, runParts)
 		}
 	}
 	destination = append(destination, `,"include":[`...)
@@ -43,23 +43,31 @@ func appendResult(destination []byte, lists [][]query.Row, include Include, isQu
 	return append(closeArray(destination), '}')
 }
 
-func appendColumn(destination []byte, lists [][]query.Row, column Include, isQuery bool) []byte {
+func appendColumn(destination []byte, lists [][]query.Row, column Include, isQuery bool, runParts PartRunner) []byte {
 	if !isQuery {
-		return appendCells(destination, lists[0], column)
+		return appendCells(destination, lists[0], column, runParts)
 	}
 	destination = append(destination, '[')
 	for _, rows := range lists {
-		destination = append(appendCells(destination, rows, column), ',')
+		destination = append(appendCells(destination, rows, column, runParts), ',')
 	}
 	return closeArray(destination)
 }
 
-func appendCells(destination []byte, rows []query.Row, column Include) []byte {
+func appendCells(destination []byte, rows []query.Row, column Include, runParts PartRunner) []byte {
 	destination = append(destination, '[')
+	if column == includeEmbeddings && runParts != nil && len(rows) > 0 && len(rows)*len(rows[0].Vector) >= 2*floatsPerPart {
+		return closeArray(appendEmbeddingsInParts(destination, rows, runParts))
+	}
+	return closeArray(appendElements(destination, rows, column))
+}
+
+// appendElements appends the cell of each row and a comma.
+func appendElements(destination []byte, rows []query.Row, column Include) []byte {
 	for index := range rows {
 		destination = append(appendCell(destination, &rows[index], column), ',')
 	}
-	return closeArray(destination)
+	return destination
 }
 
 func appendCell(destination []byte, row *query.Row, column Include) []byte {
@@ -104,7 +112,7 @@ func closeArray(destination []byte) []byte {
 
 // EstimateResponseBytes returns the approximate length of the response for lists.
 func EstimateResponseBytes(lists [][]query.Row) int {
-	const bytesPerFloat, bytesPerRow = 14, 48
+	const bytesPerRow = 48
 	sizeBytes := 0
 	for _, rows := range lists {
 		for index := range rows {
