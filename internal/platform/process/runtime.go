@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// heapSampleBytes is the allocation per sample of the heap profile. The default of 512 KiB took 0.9% of a server's CPU.
+	heapSampleBytes = 8 << 20
 	// memoryLimitPercent of the available memory is the soft limit of the Go heap.
 	memoryLimitPercent = 85
 	// maxHugePageBytes bounds the heap that uses huge pages, because preparing it costs 1 MiB of memory per GiB.
@@ -19,6 +21,7 @@ const (
 // GOMEMLIMIT each override their part. A processorCount above 0 is the default of GOMAXPROCS.
 func ConfigureRuntime(growthPercent, processorCount int) {
 	setProcessTimerSlack()
+	runtime.MemProfileRate = heapSampleBytes
 	adviseHugePages(min(GetMemoryBytes()/2, maxHugePageBytes))
 	if os.Getenv("GOMAXPROCS") == "" && processorCount > 0 {
 		runtime.GOMAXPROCS(processorCount)
