@@ -22,10 +22,18 @@ type outputBlob struct {
 // withPacer exempts the flush of a bulk load, because its writer is waiting for it.
 func (r *jobRun) withPacer(ctx context.Context) context.Context {
 	const minBulkRecordCount = 10_000
-	if !r.config.SharesMachine || (r.job.Class == shard.ClassDrain && r.job.Inputs[0].Offsets.End-r.job.Inputs[0].Offsets.Start >= minBulkRecordCount) {
+	if !r.config.SharesMachine || r.isFirstSplit() || (r.job.Class == shard.ClassDrain && r.job.Inputs[0].Offsets.End-r.job.Inputs[0].Offsets.Start >= minBulkRecordCount) {
 		return ctx
 	}
 	return objectstore.WithPacer(ctx, &r.transferPacer)
+}
+
+// isFirstSplit reports whether the job rewrites the unpartitioned segments of a young collection. Its partitions cannot
+// spread over the query nodes until then.
+func (r *jobRun) isFirstSplit() bool {
+	const maxRecordCount = 1_000_000
+	inputs := r.job.Inputs
+	return r.job.Class == shard.ClassLargeMerge && inputs[0].Offsets.End <= maxRecordCount && len(segment.FindSharedObjects(inputs[0].Manifest.Segments)) > 0
 }
 
 func (r *jobRun) createOutputBlob(ctx context.Context, object collection.ObjectID) *outputBlob {

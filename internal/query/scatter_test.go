@@ -124,9 +124,14 @@ func TestOneMissingPartitionFailsTheQuery(t *testing.T) {
 		model := cluster.createCollection("tenant", 4)
 		cluster.growUntilSplit(model, 2, func() {})
 		cluster.truncateLog()
-		model.checkCount(cluster.nodes[0])
-		owner, other := cluster.findOwner(model)
-		other.stopNode()
+		cluster.waitUntilMoved(model)
+		// The coordinator holds two thirds of the partitions, as their owner or standby.
+		owner, _ := cluster.findOwner(model)
+		for _, node := range cluster.nodes {
+			if node != owner {
+				node.stopNode()
+			}
+		}
 		cluster.interceptFetch.Store(new(interceptor(func(context.Context) error { return errcode.Errorf(errcode.Unavailable, "injected failure") })))
 		_, _, err := owner.Count(t.Context(), model.reference)
 		requireCode(t, err, errcode.Unavailable)

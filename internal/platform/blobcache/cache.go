@@ -110,8 +110,9 @@ func Open(config Config) (*Cache, error) {
 	metrics := promauto.With(config.Registerer)
 	cache := &Cache{
 		config: config, fetcher: newHedgedFetcher(config, metrics), bulkRequests: semaphore.NewWeighted(bulkRequestLimit),
-		scheduler: transferScheduler{window: semaphore.NewWeighted(backgroundWindowBytes)}, deferredStores: semaphore.NewWeighted(maxDeferredStoreBytes),
-		packs: map[collection.ObjectID]map[span]rangeState{}, erasures: map[collection.ObjectID][]span{},
+		scheduler:      transferScheduler{window: semaphore.NewWeighted(backgroundWindowBytes), pacedWindow: semaphore.NewWeighted(backgroundWindowBytes)},
+		deferredStores: semaphore.NewWeighted(maxDeferredStoreBytes),
+		packs:          map[collection.ObjectID]map[span]rangeState{}, erasures: map[collection.ObjectID][]span{},
 		deletedObjects: map[collection.ObjectID]struct{}{}, files: map[rangeKey]*sharedFile{},
 		secondaryRanges: map[rangeKey]struct{}{}, secondaryFiles: map[rangeKey]*sharedFile{},
 		reads: metrics.NewCounterVec(prometheus.CounterOpts{

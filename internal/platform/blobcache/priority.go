@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/objectstore"
 )
 
 // priority says whether a reader waits for a fetch.
@@ -34,8 +35,9 @@ const (
 
 // transferScheduler makes background fetches yield the link to readers (journal/cold-loads.md).
 type transferScheduler struct {
-	window    *semaphore.Weighted
-	loadBytes atomic.Int64
+	// Paced requests have their own window, which they hold for much longer.
+	window, pacedWindow *semaphore.Weighted
+	loadBytes           atomic.Int64
 	// rowFetchCount counts the requests for single rows. A download does not pause for those, because it ends the need for them.
 	rowFetchCount atomic.Int64
 	// lastBusyTime is in Unix nanoseconds.
@@ -63,10 +65,14 @@ func (s *transferScheduler) beginBackground(ctx context.Context, byteCount int64
 	if s.loadBytes.Load() > 0 || s.rowFetchCount.Load() > 0 {
 		weight *= 2
 	}
-	if err := s.window.Acquire(ctx, weight); err != nil {
+	window := s.window
+	if objectstore.IsPaced(ctx) {
+		window = s.pacedWindow
+	}
+	if err := window.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
 	for deadline := time.Now().Add(maxYieldDelay); s.isBusy() && time.Now().Before(deadline) && clock.SleepFor(ctx, loadGap/2); {
 	}
-	return func() { s.window.Release(weight) }, nil
+	return func() { window.Release(weight) }, nil
 }

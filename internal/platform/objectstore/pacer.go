@@ -43,6 +43,9 @@ func WithPacer(ctx context.Context, pacer *Pacer) context.Context {
 	return context.WithValue(ctx, pacerKey{}, pacer)
 }
 
+// IsPaced reports whether ctx has a pacer.
+func IsPaced(ctx context.Context) bool { return getPacer(ctx) != nil }
+
 func getPacer(ctx context.Context) *Pacer {
 	pacer, _ := ctx.Value(pacerKey{}).(*Pacer)
 	return pacer

@@ -149,7 +149,7 @@ func (v *View) startLoad(rows *table.Table, manifest *collection.Manifest, isBac
 		}
 		if !isBackground {
 			tier, err = v.applyNow(loadContext, rows, manifest)
-		} else if v.downloadAndApply(downloadContext, rows, applied) != nil {
+		} else if v.downloadAndApply(downloadContext, rows, manifest, applied) != nil {
 			// The table swaps without the whole download, and queries fetch the blocks that they lack.
 			err = v.ConvertTableError(rows.ApplyManifest(loadContext, applied))
 		}
@@ -164,14 +164,18 @@ func (v *View) startLoad(rows *table.Table, manifest *collection.Manifest, isBac
 	return load, true
 }
 
-// downloadAndApply applies manifest once its new segments are on the disk.
-func (v *View) downloadAndApply(ctx context.Context, rows *table.Table, manifest *collection.Manifest) error {
+// downloadAndApply applies applied, an equivalent of manifest, once its new segments are on the disk.
+func (v *View) downloadAndApply(ctx context.Context, rows *table.Table, manifest, applied *collection.Manifest) error {
+	// Until its first split has ended, one node gets the whole of a bulk load, for a shorter time than the pacer needs to adapt.
+	if manifest.PartitionBits == 0 || len(segment.FindSharedObjects(manifest.Segments)) > 0 {
+		return rows.PrefetchAndApplyManifest(ctx, applied)
+	}
 	pacedContext, cancel := context.WithTimeout(v.cache.config.Blobs.WithPacing(ctx), pacedDownloadDuration)
 	defer cancel()
-	if err := rows.PrefetchAndApplyManifest(pacedContext, manifest); err == nil || pacedContext.Err() == nil || ctx.Err() != nil {
+	if err := rows.PrefetchAndApplyManifest(pacedContext, applied); err == nil || pacedContext.Err() == nil || ctx.Err() != nil {
 		return err
 	}
-	return rows.PrefetchAndApplyManifest(ctx, manifest)
+	return rows.PrefetchAndApplyManifest(ctx, applied)
 }
 
 func (v *View) finishLoad(load *manifestLoad, tier Tier, err error) {

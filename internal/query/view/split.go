@@ -24,7 +24,7 @@ const (
 	// Partitions have caught up when one round of log reads takes less than caughtUpRoundDuration. The limit
 	// grows by that much with each round, for networks that are slower.
 	caughtUpRoundDuration = 25 * time.Millisecond
-	maxPartitionLoadCount = 4
+	maxPartitionLoadCount = 8
 )
 
 // ListPartitions returns the keys of width partitionBits within k.
@@ -107,7 +107,7 @@ func (c *Cache) LoadPartitions(ctx context.Context, key Key, partitionBits uint8
 	var views []*View
 	for _, partition := range key.ListPartitions(partitionBits) {
 		view := c.AcquireView(partition)
-		defer view.Release()
+		defer view.releaseUsed()
 		views = append(views, view)
 	}
 	for maxDuration := caughtUpRoundDuration; ; maxDuration += caughtUpRoundDuration {
@@ -121,6 +121,14 @@ func (c *Cache) LoadPartitions(ctx context.Context, key Key, partitionBits uint8
 			return views[0].GetLastState().HeadOffset, err
 		}
 	}
+}
+
+// releaseUsed is Release after a long use, from whose end the view is idle.
+func (v *View) releaseUsed() {
+	v.cache.mutex.Lock()
+	v.lastUseTime = time.Now()
+	v.cache.mutex.Unlock()
+	v.Release()
 }
 
 func (v *View) loadAndDownload(ctx context.Context) error {
