@@ -100,7 +100,7 @@ func encodeTailRequest(request *TailRequest) []byte {
 
 // ReadTail is the linearizable read barrier. The manifest and the batches of a reply never leave a gap.
 func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error) {
-	if request.IsHint && request.PrefersFollower && request.Hashes.Bits == 0 && request.EndOffset == 0 && request.MinHeadOffset > request.Cursor {
+	if request.isStriped() {
 		if tail, isRead := c.readStripedTail(ctx, request); isRead {
 			return tail, nil
 		}

@@ -14,6 +14,11 @@ import (
 // receives a whole bulk load, which is more than one link carries (journal/bulk-load-links.md).
 const tailStripeCount = 2
 
+// isStriped selects the pages of a bulk load into an unpartitioned view.
+func (r *TailRequest) isStriped() bool {
+	return r.IsBulk && r.IsHint && r.PrefersFollower && r.Hashes.Bits == 0 && r.EndOffset == 0 && r.MinHeadOffset > r.Cursor
+}
+
 // readStripedTail reports false if the caller must read the whole reply from one replica.
 func (c *Client) readStripedTail(ctx context.Context, request TailRequest) (Tail, bool) {
 	// The followers may have different heads.
@@ -50,15 +55,30 @@ func (m *machine) readTailStripe(query *statemachine.Query) (statemachine.Reply,
 	index, whole := int(query.Body[0]), *query
 	whole.Body = query.Body[1:]
 	reply, err := m.readTail(&whole)
-	if complete := reply.Complete; complete != nil {
+	if complete, totalBytes := reply.Complete, reply.PayloadBytes; complete != nil {
 		reply.Complete = func(header []byte, payloads statemachine.PayloadReader) ([]byte, error) {
-			body, err := complete(header, payloads)
-			if err != nil {
-				return nil, err
-			}
-			batches := body[len(header):]
-			return append(body[:len(header)], batches[index*len(batches)/tailStripeCount:(index+1)*len(batches)/tailStripeCount]...), nil
+			return complete(header, &stripeReader{payloads, index * totalBytes / tailStripeCount, (index + 1) * totalBytes / tailStripeCount})
 		}
 	}
 	return reply, err
+}
+
+// stripeReader reads only the bytes [start, end) of consecutive payloads. Both are relative to the next payload.
+type stripeReader struct {
+	payloads   statemachine.PayloadReader
+	start, end int
+}
+
+// AppendPayload implements statemachine.PayloadReader.
+func (r *stripeReader) AppendPayload(destination []byte, location statemachine.PayloadLocation) ([]byte, error) {
+	length := int(location.Length)
+	start, end := max(r.start, 0), min(r.end, length)
+	if r.start, r.end = r.start-length, r.end-length; start >= end {
+		return destination, nil
+	}
+	extended, err := r.payloads.AppendPayload(destination, location)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Delete(extended[:len(destination)+end], len(destination), len(destination)+start), nil
 }

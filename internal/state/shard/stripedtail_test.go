@@ -28,7 +28,9 @@ func (l *followerLog) ReadFollower(ctx context.Context, address statemachine.Add
 func TestFollowersEachSendHalfOfAnUnpartitionedTail(t *testing.T) {
 	runWithFixture(t, Config{}, func(f *fixture) {
 		reference := f.createCollection(1, "tenant")
-		request := TailRequest{Reference: reference, IsHint: true, PrefersFollower: true, MinHeadOffset: f.appendRecords(reference, 1001).End}
+		f.appendRecords(reference, 300)
+		f.appendRecords(reference, 900)
+		request := TailRequest{Reference: reference, IsBulk: true, IsHint: true, PrefersFollower: true, MinHeadOffset: f.appendRecords(reference, 1001).End}
 		expected := f.readTail(TailRequest{Reference: reference})
 		for _, log := range []*followerLog{{Client: f.cluster}, {Client: f.cluster, isSecondFailing: true}} {
 			tail, err := NewClient(log).ReadTail(f.Context(), request)
