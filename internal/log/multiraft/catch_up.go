@@ -46,10 +46,20 @@ func (p *catchUpPacer) recordProposal(r *Replica, byteCount int) {
 	}
 }
 
-// tryReserveBytes reports whether r may send byteCount now. A group whose commits are late or paused needs the follower, and does not wait.
-func (p *catchUpPacer) tryReserveBytes(r *Replica, byteCount int) bool {
-	if !p.session.batcher.isBusy() || !r.leadership.IsLeader || r.commitIndex < slices.Min(r.recentLastIndexes[:]) ||
-		p.session.tickCount < r.handoverPauseEndTick {
+// areRequestsWaitingFor reports whether remote is the successor in a handover, or a voter without which the group has no
+// quorum. Late commits alone do not show that: on a saturated link, unpaced transfers would make them later still.
+func (r *Replica) areRequestsWaitingFor(remote *remoteReplica) bool {
+	isVoter := slices.ContainsFunc(r.config.Members, func(m member) bool { return !m.IsLearner && r.remotes[m.ReplicaID] == remote })
+	isCurrent := func(other *remoteReplica) bool {
+		return r.session.isRecent(other.lastHeardTick) && r.session.tickCount-other.peer.lastRefusalTick > heartbeatTicks &&
+			len(other.pacedAppends) == 0 && !other.isReceivingSnapshot
+	}
+	return isVoter && !r.hasQuorum(isCurrent) || r.session.tickCount < r.handoverPauseEndTick && r.remotes[r.handoverID] == remote
+}
+
+// tryReserveBytes reports whether r may send byteCount to remote now.
+func (p *catchUpPacer) tryReserveBytes(r *Replica, remote *remoteReplica, byteCount int) bool {
+	if !p.session.batcher.isBusy() || r.areRequestsWaitingFor(remote) {
 		return true
 	}
 	now := time.Now()
@@ -62,9 +72,9 @@ func (p *catchUpPacer) tryReserveBytes(r *Replica, byteCount int) bool {
 }
 
 // waitForBytes is tryReserveBytes for a goroutine without the loopLock. It also returns when the session ends.
-func (p *catchUpPacer) waitForBytes(r *Replica, byteCount int) {
+func (p *catchUpPacer) waitForBytes(r *Replica, remote *remoteReplica, byteCount int) {
 	for isReserved := false; ; {
-		p.session.runLocked(func() { isReserved = p.tryReserveBytes(r, byteCount) })
+		p.session.runLocked(func() { isReserved = p.tryReserveBytes(r, remote, byteCount) })
 		if isReserved || !clock.SleepFor(p.session.ctx, catchUpPollInterval) {
 			return
 		}
@@ -97,7 +107,7 @@ func (p *catchUpPacer) sendAppends() {
 		follower := p.followers[index]
 		r, remote := follower.leader, follower.remote
 		m, isLeading := remote.pacedAppends[0], r.isActive && r.leaderID == r.id
-		if isLeading && !p.tryReserveBytes(r, sumEntryBytes(m)) {
+		if isLeading && !p.tryReserveBytes(r, remote, sumEntryBytes(m)) {
 			index++
 			continue
 		}

@@ -32,9 +32,10 @@ func startReads(leader *testApplication) (stop func()) {
 
 func TestCatchUpIsPacedOnlyWhileRequestsDoNotNeedIt(t *testing.T) {
 	const missedBytes, pacedDuration = 2 * minCatchUpRate, 2 * time.Second
-	for name, test := range map[string]struct{ isIdle, needsSnapshot, isNeededForQuorum, isPaced bool }{
+	for name, test := range map[string]struct{ isIdle, needsSnapshot, isNeededForQuorum, hasLateCommits, isPaced bool }{
 		"appends":       {isPaced: true},
 		"snapshot":      {needsSnapshot: true, isPaced: true},
+		"late commits":  {needsSnapshot: true, hasLateCommits: true, isPaced: true},
 		"idle leader":   {isIdle: true},
 		"only follower": {isNeededForQuorum: true},
 	} {
@@ -60,6 +61,11 @@ func TestCatchUpIsPacedOnlyWhileRequestsDoNotNeedIt(t *testing.T) {
 				time.Sleep(300 * time.Millisecond)
 				c.stopNode(c.nodes[1])
 				c.writeToAllGroups(1, 64)
+			}
+			if test.hasLateCommits {
+				time.Sleep(300 * time.Millisecond)
+				c.nodes[1].disk.SyncDelay.Store(int64(900 * time.Millisecond))
+				leader.submitCommand(c.lastCommandID.Add(1), 64)
 			}
 			c.waitUntilRecovered(lagging)
 			if duration := time.Since(startTime); (duration > pacedDuration*3/4) != test.isPaced || duration > 2*pacedDuration {

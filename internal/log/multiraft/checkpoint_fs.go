@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerola/logvec/internal/log/wal"
+	"github.com/nerola/logvec/internal/platform/atomicfile"
 )
 
 const pebbleMarkerPrefix = "marker."
@@ -42,14 +43,14 @@ func (c *checkpointFS) Create(name string, category vfs.DiskWriteCategory) (vfs.
 	if !strings.HasPrefix(c.PathBase(name), pebbleMarkerPrefix) {
 		return c.createFile(name, category)
 	}
-	if err := syncDirectory(c.FS, c.PathDir(name)); err != nil {
+	if err := atomicfile.SyncDirectory(c.FS, c.PathDir(name)); err != nil {
 		return nil, err
 	}
 	file, err := c.createFile(name, category)
 	if err != nil {
 		return nil, err
 	}
-	if err := syncDirectory(c.FS, c.PathDir(name)); err != nil {
+	if err := atomicfile.SyncDirectory(c.FS, c.PathDir(name)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/nerola/logvec/internal/platform/atomicfile"
 )
 
 // Every start replaces Pebble's manifest. A power loss may keep any subset of the unsynced directory entries.
@@ -28,7 +30,7 @@ func TestCheckpointSurvivesPowerLossAtEveryStepOfARestart(t *testing.T) {
 		}
 	}
 	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
-	if err := createDirectory(disk, path); err != nil {
+	if err := atomicfile.CreateDirectory(disk, path); err != nil {
 		t.Fatal(err)
 	}
 	commitGeneration(disk, 1)

@@ -32,6 +32,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/multipath"
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/atomicfile"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -88,7 +89,7 @@ func Open(config Config) (*Host, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
-	if err := createDirectory(config.FS, config.Directory); err != nil {
+	if err := atomicfile.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, err
 	}
 	directoryLock, err := config.FS.Lock(config.FS.PathJoin(config.Directory, "LOCK"))

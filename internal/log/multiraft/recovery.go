@@ -6,39 +6,14 @@ import (
 	"maps"
 	"runtime"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/log/wal"
+	"github.com/nerola/logvec/internal/platform/atomicfile"
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
-
-// createDirectory creates path and its parents durably.
-func createDirectory(fs vfs.FS, path string) error {
-	parentPath := fs.PathDir(path)
-	if _, err := fs.Stat(parentPath); err != nil && parentPath != path {
-		if err := createDirectory(fs, parentPath); err != nil {
-			return err
-		}
-	}
-	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return fmt.Errorf("create directory=%q: %w", path, err)
-	}
-	return syncDirectory(fs, parentPath)
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err == nil {
-		err = cmp.Or(directory.Sync(), directory.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("sync directory=%q: %w", path, err)
-	}
-	return nil
-}
 
 // openSession loads the checkpoint and the WAL. It returns errcode.Corruption if they are damaged or do
 // not belong together.
@@ -53,7 +28,7 @@ func openSession(h *Host, lostIncarnation incarnation) (*session, error) {
 
 func (s *session) recoverState() (err error) {
 	checkpointPath, walPath := s.host.getPath(stateDirectoryName, "checkpoint"), s.host.getPath(stateDirectoryName, "wal")
-	if err := cmp.Or(createDirectory(s.config.FS, checkpointPath), createDirectory(s.config.FS, walPath)); err != nil {
+	if err := cmp.Or(atomicfile.CreateDirectory(s.config.FS, checkpointPath), atomicfile.CreateDirectory(s.config.FS, walPath)); err != nil {
 		return err
 	}
 	if s.store, err = openCheckpointStore(s.ctx, s.config.FS, checkpointPath, s.logger, s.fail); err != nil {

@@ -43,6 +43,7 @@ type snapshotHeader struct {
 // snapshotSender streams one snapshot.
 type snapshotSender struct {
 	replica *Replica
+	remote  *remoteReplica
 	target  string
 	header  snapshotHeader
 	items   []byte
@@ -54,7 +55,7 @@ func (r *Replica) startSnapshotSend(id uint64, remote *remoteReplica) {
 	}
 	remote.isReceivingSnapshot = true
 	s := r.session
-	sender := &snapshotSender{replica: r, target: remote.peer.getTarget(), header: snapshotHeader{
+	sender := &snapshotSender{replica: r, remote: remote, target: remote.peer.getTarget(), header: snapshotHeader{
 		Sender: s.config.Node, Identity: s.getIdentity(), Group: r.group, LeaderID: r.id,
 	}}
 	term := r.term
@@ -139,7 +140,7 @@ func (w *snapshotSender) sendChunk() error {
 		return err
 	}
 	s := w.replica.session
-	s.catchUp.waitForBytes(w.replica, len(w.items))
+	s.catchUp.waitForBytes(w.replica, w.remote, len(w.items))
 	ctx, cancel := context.WithTimeout(s.ctx, snapshotChunkTimeout)
 	defer cancel()
 	_, err := s.host.snapshotClient.Call(ctx, w.target, methodSnapshot, wire.AppendBytes(nil, wire.Marshal(&w.header)), w.items)
