@@ -8,7 +8,7 @@
 |---|---|---|
 | Leader to each follower | 57 | Striped over the direct link and six relays |
 | Followers to the draining compactor | 29 | The same; none on a follower's machine |
-| Follower to the view of an unpartitioned collection | 57 | 29: each follower sends half of each reply. None beside a replica |
+| Follower to the view of an unpartitioned collection | 57 | The same; none beside a replica |
 | Gateways to the leader | 57 divided by the gateways in use | The same |
 
 ## Options for replication
@@ -32,3 +32,12 @@ The figures are from the last of its two seconds. **They model the links only: n
 
 A relayed byte crosses two links, which a cloud may charge twice, so relays are used only after a stripe has waited 15 ms for the direct link. On links of 1 GB/s
 nothing is relayed. A cluster of one cell has no relays.
+
+On separate machines, with two cells beside other traffic, the leader's machine sent 109 MB/s in all, a follower's received 82, and two of the three relays
+forwarded 19 and 23 MB/s. No batch failed. That was one run, with no comparison without relays.
+
+## Striped reads: removed
+
+Commits b4b6134 and 25590a8 had each follower send half of every page to an unpartitioned view. It showed no gain: on servers that view is beside a replica until
+the collection splits. On one machine it added a copy, and a wait for the slower follower, to the path that limits an unthrottled load
+([bulk-flushes.md](bulk-flushes.md)).

@@ -100,11 +100,6 @@ func encodeTailRequest(request *TailRequest) []byte {
 
 // ReadTail is the linearizable read barrier. The manifest and the batches of a reply never leave a gap.
 func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error) {
-	if request.isStriped() {
-		if tail, isRead := c.readStripedTail(ctx, request); isRead {
-			return tail, nil
-		}
-	}
 	body := encodeTailRequest(&request)
 	address := getAddress(c.SelectShard(request.Reference.ID), readTail)
 	if request.IsHint && request.PrefersFollower {

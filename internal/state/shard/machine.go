@@ -66,7 +66,6 @@ const (
 	readSegmentPage
 	readHolds
 	readDueClassesInScope
-	readTailStripe
 	readPurgeCandidates
 )
 
@@ -176,8 +175,6 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	switch query.Kind {
 	case readTail:
 		return m.readTail(query)
-	case readTailStripe:
-		return m.readTailStripe(query)
 	case readLogRanges:
 		return m.readLogRanges(query)
 	case readDescriptions:
