@@ -43,3 +43,6 @@ on another connection, through `tc qdisc add dev lo root tbf rate 400mbit burst 
 
 BBR already keeps the queue short, and a small buffer would limit distant peers, so this was dropped. Instead a busy node limits the rate (`catch_up.go`).
 In virtual time, 16 MiB then take over 1.5 s, and less when the node is idle or the follower is needed. The effect on latency was not measured on separate machines.
+
+The first version lifted the limit whenever a group's commits were late. On separate machines a shard then stalled for 1.7 s while its node sent snapshots, probably
+because a briefly saturated link lifted the limit. It is now lifted only for a voter that the quorum needs, and for the successor in a handover.

@@ -64,9 +64,9 @@ func (r *Replica) tickElection() {
 	}
 	// A new group and an only replica need no timeout.
 	isFirst := r.deferredCount == 0 && (len(r.config.Members) == 1 || r.term == 1 && r.id == r.config.Members[0].ReplicaID)
-	if r.canCampaign() && (isFirst || s.tickCount >= r.nextCampaignTick) {
+	if r.config.isVoter(r.id) && r.canCampaign() && (isFirst || s.tickCount >= r.nextCampaignTick) {
 		r.postponeCampaign(preVoteRetryTicks)
-		_ = r.node.Campaign() // a learner ignores it
+		_ = r.node.Campaign() // never fails
 	}
 }
 
