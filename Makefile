@@ -50,7 +50,7 @@ test-simulation:
 	go test -count=1 -timeout 0 ./test/simulation -run '^TestSimulation$$' -seed-count $(SEED_COUNT)
 
 test-mutations:
-	go test -count=1 -timeout 0 -v ./test/simulation -run '^TestMutationsAreDetected$$' -mutations
+	go test -count=1 -timeout 0 -v ./test/simulation -run 'MutationsAreDetected$$' -mutations
 
 test-clients: build $(PYTHON_READY)
 	$(PYTEST) test/conformance test/backpressure
