@@ -31,6 +31,14 @@ Figures are CPU ms per query of `BenchmarkPartitions`. "Quiet" is an idle 32-vCP
 | Busy, 400/s, AVX2 forced; two alternating rounds of three | 7.0 to 7.7 | 5.4 to 5.8 |
 | Busy, 400/s, AVX-512; one run each | 5.6 | 4.7 |
 | Quiet, values paged out, 300/s | 11.9 to 13.1 (p99 142 to 1,904 ms) | 6.6 to 7.4 (p99 33 to 36 ms) |
+| Quiet, 400/s again on another VM, as the only case of each run | 6.9 to 7.3 | 5.4 to 6.5 |
+| Quiet, `BenchmarkOpenLoop`: 20 million rows, 400/s, 12 workers, overloaded in both | 34.7 to 39.8 | 32.4 to 41.6 |
+
+The two quiet comparisons at 400/s disagree, and the cause was not found, so no gain is claimed at that rate.
+
+The clustered bulk load was run once more, on 5 cores of a quiet VM with the pool's changes too. The stall is gone: failures count as 10 s, and the
+collection's p99 stayed below 1 s in every 5 s. It was 170 to 760 ms from 40 s on, far above 50 ms. A time limit ended the run
+during its audit, before it printed the number of failures and the recall.
 
 ## Why 1.2 ms per million rows is missed at 3 million
 
@@ -40,3 +48,4 @@ is 0.43 ns per row for ten queries per pass. Without the kernel's prefetch of 4-
 
 Not built: a bit-sliced scan. By operation count it brings the scan to that memory floor but refines 1.5 to 2.5 times as many rows, which
 cancels most of the gain at 3 million rows, and leaves about 30% at 10 million per node. It needs a second layout for unequal norms.
+It is the next thing to try for AVX2, where the kernel is two thirds of the time.
