@@ -182,3 +182,21 @@ func TestViewsYieldMemoryToTheRestOfTheHeap(t *testing.T) {
 		}
 	})
 }
+
+func TestStandbyForwardsWhileItsCopyIsLoading(t *testing.T) {
+	runClusterTest(t, clusterOptions{nodeCount: 2}, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createColdCollections("tenant", 1, 5)[0]
+		owner, standby := cluster.findOwner(model)
+		model.checkTier(owner, TierCold)
+		cluster.interceptFetch.Store(createDelay(3 * time.Second))
+		standby.prefetcher.handleHint(prefetch.Hint{Kind: prefetch.HintStandby, Key: view.Key{Collection: model.reference}})
+		time.Sleep(100 * time.Millisecond)
+		startTime := time.Now()
+		for range 20 {
+			model.checkTier(standby, TierWarm)
+		}
+		if elapsed := time.Since(startTime); elapsed > time.Second {
+			t.Errorf("the queries took %s of virtual time, so they waited for the object store", elapsed)
+		}
+	})
+}

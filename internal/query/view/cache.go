@@ -335,6 +335,10 @@ func (c *Cache) IsStandbyFor(key Key, queryRate int) bool {
 	if queryRate < busyQueryRate {
 		return false
 	}
+	// A view without a recent barrier is still loading, or may have to load again.
+	if barrierTime, _ := c.GetBarrierTime(key); time.Since(barrierTime) > 2*busyWindow {
+		return false
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	view := c.views[key]
