@@ -94,3 +94,19 @@ If the vectors then become clustered, up to 15 segments are scanned whole until 
 
 `BenchmarkBulkLoad` with 800,000 records, writers and log included, alternated on a shared machine: 9.3, 10.3 and 9.6 s of user CPU before (e1b1729), and
 8.1, 8.4 and 8.2 s after (61f7008).
+
+## After the move to cells: still below 130,000
+
+`tools/bulk/measure.sh ./logvec --bulk-records 5000000 --bulk-rate 0 --bulk-query-rate 20 --duration 18s --warmup 1s --rate 0.001 --scale 0.0001`, alternated on the quiet machine.
+
+| Version | Data on | Thousand records/s | Thousand per compactor core | Mean flush, s | Median query, ms | Write amplification |
+|---|---|---|---|---|---|---|
+| 49a45f1 | The disk | 93; 123; 120 | 45; 44; 43 | 0.96 to 1.34 | 156 to 260 | 1.0 to 1.2 |
+| b9abd75 | The disk | 103; 101; 107 | 39; 39; 43 | 0.70 to 0.72 | 348 to 356 | 1.7 to 1.8 |
+| 49a45f1 | tmpfs | 123; 132; 134 | 32; 39; 39 | 0.84 to 0.95 | 221 to 254 | 1.2 to 1.8 |
+| b9abd75 | tmpfs | 110; 111; 111 | 41; 41; 40 | 0.68 to 0.71 | 350 to 373 | 1.7 to 1.8 |
+
+Flushes became faster, and a compactor's peak memory fell from about 4 GiB to 1.2, but **the rate fell**. The wrong guess was that flushes set it. The 16 writers wait for three
+queries per ten requests, which allows 16 / (0.024 + 0.3 × 0.35) = 124 requests per second, as measured. So the limit is how fast the collection's view follows the log.
+Why its queries became slower was not found. b9abd75 striped that view's reads, which fcecf44 removed; the rate was not measured again. A write amplification near 1
+means that the split's merge had not finished, so those runs did less work per record.
