@@ -13,6 +13,7 @@ func TestOnlyTheProcessThatALearnerNamesCreatesItsReplica(t *testing.T) {
 		var config groupConfig
 		leader.replica.session.runLocked(func() { header.Identity, config = leader.replica.session.getIdentity(), leader.replica.config })
 		s := c.nodes[3].host.session.Load()
+		c.waitUntil("the spare node runs", time.Second, s.isRunning.Load)
 		s.runLocked(func() {
 			for _, bootID := range []uint64{s.bootID, s.bootID + 1} {
 				learner := member{Node: c.nodes[3].Node, Incarnation: s.incarnation, BootID: bootID, IsLearner: true}
