@@ -40,16 +40,17 @@ func (g *Gateway) appendBatch(ctx context.Context, reference collection.Referenc
 		_, err := g.describeCollection(ctx, reference)
 		return err
 	}
-	_, err := g.config.Shards.Append(ctx, reference, batch)
+	write := g.config.Queries.BeginWrite(reference, batch)
+	offsets, err := g.config.Shards.Append(ctx, reference, batch)
 	if errcode.GetCode(err) == errcode.CheckRequired {
 		if err = g.checkMergedSizes(ctx, reference, batch); err == nil {
-			_, err = g.config.Shards.AppendChecked(ctx, reference, batch)
+			offsets, err = g.config.Shards.AppendChecked(ctx, reference, batch)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	g.config.Queries.NotifyWrite(reference, len(batch))
+	g.config.Queries.FinishWrite(write, offsets)
 	return nil
 }
 

@@ -37,6 +37,8 @@ type clusterOptions struct {
 	firstPoolIndex int
 	// Without reportsCapacity, nodes report so little memory that a partitioned collection spreads over all of them.
 	reportsCapacity bool
+	// reportedWriteRate replaces the measured rate of every large collection.
+	reportedWriteRate float64
 }
 
 // testCluster runs query nodes, the collections service and a compactor on an in-memory network and object store.
@@ -61,6 +63,7 @@ type testCluster struct {
 	repeatsHints                     atomic.Bool
 	hintReplies                      sync.Map
 	staleHintCount                   atomic.Int64
+	logReplyBytes                    atomic.Int64
 	collectionCount                  int
 }
 
@@ -98,6 +101,7 @@ type interceptedLog struct {
 func (l interceptedLog) Read(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
 	l.cluster.barrierCount.Add(1)
 	reply, err := l.Client.Read(ctx, address, body)
+	l.cluster.logReplyBytes.Add(int64(len(reply)))
 	if interceptorErr := runInterceptor(ctx, &l.cluster.interceptBarrier); interceptorErr != nil {
 		return nil, interceptorErr
 	}
@@ -108,6 +112,7 @@ func (l interceptedLog) Read(ctx context.Context, address statemachine.Address, 
 func (l interceptedLog) ReadHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
 	l.cluster.hintCount.Add(1)
 	reply, err := l.Client.ReadHint(ctx, address, body)
+	l.cluster.logReplyBytes.Add(int64(len(reply)))
 	if err == nil && l.cluster.repeatsHints.Load() {
 		// The request's last three uvarints, MinHeadOffset and Mark, are not part of the key.
 		keyLength := len(body)

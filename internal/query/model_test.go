@@ -37,6 +37,8 @@ type modelCollection struct {
 	random       *rand.Rand
 	rows         map[string]modelRow
 	nextSequence int
+	// gateway, if not nil, is told of each write.
+	gateway *testNode
 }
 
 func (c *testCluster) createCollection(tenant string, dimension int) *modelCollection {
@@ -99,8 +101,14 @@ func (m *modelCollection) writeRows(operation record.Operation, ids []string) in
 		}
 	}
 	batch := builder.FinishBatch()
-	_, err := m.shards.Append(context.Background(), m.reference, batch)
-	requireNoError(m.t, err)
+	var write PendingWrite
+	if m.gateway != nil {
+		write = m.gateway.BeginWrite(m.reference, batch)
+	}
+	offsets, err := m.shards.Append(context.Background(), m.reference, batch)
+	if requireNoError(m.t, err); m.gateway != nil {
+		m.gateway.FinishWrite(write, offsets)
+	}
 	return len(batch)
 }
 

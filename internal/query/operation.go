@@ -17,6 +17,7 @@ const (
 	methodHints   rpc.Method = 0x0402
 	// methodHedge is methodExecute for an operation that another node is also running.
 	methodHedge rpc.Method = 0x0403
+	methodPush  rpc.Method = 0x0404
 )
 
 // operationKind values are transmitted.

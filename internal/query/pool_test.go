@@ -25,6 +25,10 @@ func (c *testCluster) planAssignments(context.Context) {
 			if !c.options.reportsCapacity {
 				report.Capacity.MemoryBytes = 1
 			}
+			report.Changes = slices.Clone(report.Changes)
+			for index := range report.Changes {
+				report.Changes[index].Demand.WriteRate = c.options.reportedWriteRate
+			}
 			nodes = append(nodes, pool.Node{Name: name, IsPool: member.IsPool, Report: *report})
 		}
 	}

@@ -157,6 +157,7 @@ func NewService(config Config) *Service {
 				return s.executor.handleExecute(ctx, method, body)
 			})
 		}
+		config.Server.Handle(methodPush, s.handlePush)
 		config.Server.Handle(methodHints, func(call *rpc.ServerCall) { prefetch.DecodeHints(call.Body, s.prefetcher.handleHint) })
 	}
 	return s

@@ -144,8 +144,8 @@ func (p *planner) chargeAssignment(assignment *Assignment, sign int) {
 	}
 }
 
-// getFutureOwner returns the owner once a running move has ended.
-func (s Slice) getFutureOwner() string {
+// GetFutureOwner returns the owner once a running move has ended.
+func (s Slice) GetFutureOwner() string {
 	if s.IsMoving {
 		return s.Standby
 	}
@@ -158,7 +158,7 @@ func (p *planner) chargeSlice(assignment *Assignment, index, sign int) {
 	for _, name := range [...]string{slice.Owner, slice.Standby} {
 		if node := p.nodes[name]; node != nil {
 			sliceUsage := node.computeSliceUsage(assignment)
-			if node.diskShare += float64(sign) * sliceUsage[diskResource]; name == slice.getFutureOwner() {
+			if node.diskShare += float64(sign) * sliceUsage[diskResource]; name == slice.GetFutureOwner() {
 				node.usage = node.usage.addScaled(sliceUsage, float64(sign))
 			}
 			if slice.IsMoving && name == slice.Standby {
@@ -242,7 +242,7 @@ func (p *planner) improveSlice(assignment *Assignment, index int) {
 		return
 	}
 	// A new owner would have to catch up with a bulk load over one link. The split follows within seconds.
-	if assignment.Demand.PartitionBits == 0 && assignment.Demand.WriteRate > maxSliceShare*maxWriteRate {
+	if assignment.Demand.PartitionBits == 0 && assignment.Demand.IsLoading() {
 		return
 	}
 	if target := p.selectOwner(assignment, index); target.Name != slice.Owner {
@@ -257,14 +257,14 @@ func (p *planner) improveSlice(assignment *Assignment, index int) {
 // selectOwner returns the best owner of a slice that is not charged to any node. It prefers the nodes that have its data.
 func (p *planner) selectOwner(assignment *Assignment, index int) *plannedNode {
 	slice, isJoining := assignment.Slices[index], p.shouldJoinSlices(assignment)
-	if first := p.nodes[assignment.Slices[index&^1].getFutureOwner()]; isJoining && first != nil && first.isEligible {
+	if first := p.nodes[assignment.Slices[index&^1].GetFutureOwner()]; isJoining && first != nil && first.isEligible {
 		return first
 	}
 	// A query is as slow as its busiest node, so no node owns more than an even share of a collection.
 	ownedCounts, maxOwnedCount := map[string]int{}, (len(assignment.Slices)+len(p.eligibleNodes)-1)/len(p.eligibleNodes)
 	for otherIndex, other := range assignment.Slices {
 		if otherIndex != index {
-			ownedCounts[other.getFutureOwner()]++
+			ownedCounts[other.GetFutureOwner()]++
 		}
 	}
 	return p.findCheapestNode(func(node *plannedNode) float64 {

@@ -67,7 +67,7 @@ func (s *simulation) planUntilStable(changes ...Change) {
 				for sliceIndex, slice := range assignment.Slices {
 					if slice.Owner == "" || slice.Owner == slice.Standby {
 						s.t.Fatalf("invalid slice %+v", slice)
-					} else if slice.getFutureOwner() == s.nodes[index].Name {
+					} else if slice.GetFutureOwner() == s.nodes[index].Name {
 						report.WarmSlices = append(report.WarmSlices, assignment.GetSliceKey(sliceIndex))
 					}
 				}

@@ -49,6 +49,9 @@ type Demand struct {
 	IsQueried bool
 }
 
+// IsLoading reports whether the collection gets a bulk load, or has just had one.
+func (d Demand) IsLoading() bool { return d.WriteRate > 16<<20 }
+
 // DiffersFrom reports whether the difference to other justifies a new version of the placement map.
 func (d Demand) DiffersFrom(other Demand) bool {
 	exceedsTolerance := func(left, right, share, floor float64) bool {

@@ -17,8 +17,7 @@ import (
 const (
 	// A standby of a queried collection is kept in memory if it and the node's other queried slices fit in standbyMemoryShare
 	// of the budget, and the collection gets no bulk load, whose log reads the standby would double.
-	standbyMemoryShare  = 0.75
-	maxStandbyWriteRate = 16 << 20
+	standbyMemoryShare = 0.75
 
 	// moveRefreshInterval and standbyRefreshInterval are the shortest and the longest pause between the log reads of a follower.
 	moveRefreshInterval, standbyRefreshInterval = 50 * time.Millisecond, 2 * time.Second
@@ -103,7 +102,7 @@ func (a *Agent) planFollowers(table pool.Table, localName string) map[pool.Slice
 			case slice.Standby != localName || demand.IsSplitting:
 			case slice.IsMoving:
 				plans[assignment.GetSliceKey(index)], freeBytes = plan, freeBytes-memoryBytes
-			case demand.IsQueried && demand.WriteRate <= maxStandbyWriteRate:
+			case demand.IsQueried && !demand.IsLoading():
 				standbys = append(standbys, standby{plan, memoryBytes})
 			}
 		}

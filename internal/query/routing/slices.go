@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/pool"
 )
@@ -60,6 +61,30 @@ func (r *Router) RoutePartitions(id collection.ID, partitionBits uint8) []Route 
 		}
 	}
 	return routes
+}
+
+// Receiver is a node that follows a bulk load into one slice.
+type Receiver struct {
+	Node   *Node
+	Hashes collection.HashRange
+}
+
+// ListReceivers returns the owners and move targets of a queried collection under a bulk load, except those with a replica of its log.
+func (r *Router) ListReceivers(id collection.ID) (receivers []Receiver) {
+	table := r.getTable()
+	assignment := table.Collections[id]
+	if assignment == nil || !assignment.Demand.IsLoading() || !assignment.Demand.IsQueried || assignment.Demand.PartitionBits == 0 {
+		return nil
+	}
+	shard := &table.Shards[statemachine.SelectShard(xxhash.Sum64(id[:]), table.GetShardCount())]
+	for index, slice := range assignment.Slices {
+		for _, name := range slices.Compact([]string{slice.Owner, slice.GetFutureOwner()}) {
+			if member := table.GetMember(name); member != nil && !shard.HasReplicaOn(member.Machine) {
+				receivers = append(receivers, Receiver{r.findNode(table.nodes, member.Address), assignment.GetHashes(index)})
+			}
+		}
+	}
+	return receivers
 }
 
 // IsOwner reports whether this node should cache a hash range: as the owner of its collection, or as the owner or standby of its slice.

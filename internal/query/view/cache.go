@@ -24,6 +24,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/query/push"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
@@ -69,6 +70,7 @@ type Cache struct {
 	config        Config
 	loadLimiters  [TierCount]*overload.Limiter
 	downloadSlots chan struct{}
+	pushed        push.Buffer
 	evictionCount prometheus.Counter
 	ctx           context.Context
 	cancel        context.CancelFunc

@@ -30,7 +30,7 @@ func (v *View) readSnapshot(ctx context.Context, previous *State, isPrefetch boo
 	now := time.Now()
 	tail, err := v.readTail(ctx, shard.TailRequest{
 		Reference: v.key.Collection, Cursor: previous.HeadOffset, MaxBytes: maxSnapshotBytes, OmitManifest: true,
-		OmitBatches: isPrefetch || v.key.Hashes.Bits > 0 || now.Before(v.snapshotRetryTime),
+		OmitBatches: isPrefetch || v.key.Hashes.Bits > 0 || now.Before(v.snapshotRetryTime) || v.receivesBatches(),
 	})
 	if err != nil {
 		return State{}, err

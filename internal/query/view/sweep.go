@@ -19,7 +19,10 @@ const (
 )
 
 func (c *Cache) runSweeper(ctx context.Context) {
-	clock.RunPeriodically(ctx, c.config.SweepInterval, c.sweepViews)
+	clock.RunPeriodically(ctx, c.config.SweepInterval, func(ctx context.Context) {
+		c.pushed.RemoveExpired()
+		c.sweepViews(ctx)
+	})
 }
 
 // ReleaseFiles closes the files that the disk cache should erase or evict. Call it periodically.

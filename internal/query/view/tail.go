@@ -105,7 +105,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 // readFirstPage is the barrier of a root view. A partition answers at the offset of its coordinator's barrier,
 // and needs none of its own.
 func (v *View) readFirstPage(ctx context.Context, request shard.TailRequest, isStale bool, priority loadPriority) (tail shard.Tail, err error) {
-	isLoading := time.Since(v.lastLargePageTime) < largePageTimeout
+	isLoading := time.Since(v.lastLargePageTime) < largePageTimeout || v.receivesBatches()
 	// No query waits for a standby's refresh, so it can wait until its own machine's replica has applied the records.
 	hasLocalFollower := v.cache.config.HasLocalFollower
 	isLocal := priority == priorityPrefetch && hasLocalFollower != nil && hasLocalFollower(v.key.Collection.ID)
@@ -113,6 +113,8 @@ func (v *View) readFirstPage(ctx context.Context, request shard.TailRequest, isS
 	switch {
 	case request.Cursor == 0 || isStale || (v.key.Hashes.Bits == 0 && !request.PrefersFollower) || v.getLineage().needsQuorumRead:
 		tail, err = v.readTail(ctx, request)
+	case v.key.Hashes.Bits > 0 && priority != priorityQuery && v.receivesBatches():
+		tail, err = v.readPushedPage(ctx, v.table.Load(), request)
 	case v.key.Hashes.Bits > 0:
 		tail, err = v.readCommittedPage(ctx, collection.Offset(v.requiredOffset.Load()), request.KnownVersion, request)
 	default:

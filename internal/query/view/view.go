@@ -45,9 +45,6 @@ type State struct {
 	quietOffsets, nextQuietOffsets []collection.Offset
 }
 
-// LatestOffset as Snapshot.HeadOffset asks a partition to catch up with the log.
-const LatestOffset collection.Offset = math.MaxUint64
-
 // Snapshot is what the barrier of a collection's owner tells the partitions.
 type Snapshot struct {
 	HeadOffset collection.Offset
@@ -106,7 +103,7 @@ func (v *View) GetKey() Key { return v.key }
 // Synchronize returns a state of a root view that reflects every write acknowledged before the call. It returns
 // errcode.NotFound only if the collection does not exist under the key's tenant and database.
 func (v *View) Synchronize(ctx context.Context) (State, error) {
-	return v.synchronizeUntil(ctx, LatestOffset)
+	return v.synchronizeUntil(ctx, math.MaxUint64)
 }
 
 // synchronizeUntil is Synchronize, but also accepts an earlier barrier that reached sufficientOffset.
@@ -183,14 +180,14 @@ func (v *View) refreshAtPriority(ctx context.Context, priority loadPriority) (St
 // barrier for the same tenant and database. Logged records are immutable, so the caller waits for a barrier
 // of this view only if it lacks records. quietOffset comes from State.GetQuietOffset.
 func (v *View) AdvanceToSnapshot(ctx context.Context, snapshot *Snapshot, quietOffset collection.Offset) (State, error) {
-	for required := v.requiredOffset.Load(); required < uint64(snapshot.HeadOffset) && snapshot.HeadOffset != LatestOffset; required = v.requiredOffset.Load() {
+	for required := v.requiredOffset.Load(); required < uint64(snapshot.HeadOffset); required = v.requiredOffset.Load() {
 		v.requiredOffset.CompareAndSwap(required, uint64(snapshot.HeadOffset))
 	}
 	rows := v.table.Load()
 	if rows == nil || v.isManifestStale.Load() || !v.matchLineage(snapshot) {
 		return v.Synchronize(ctx)
 	}
-	if rows.GetOffset() >= quietOffset && snapshot.HeadOffset != LatestOffset {
+	if rows.GetOffset() >= quietOffset {
 		v.extendLineage(snapshot)
 	}
 	if err := rows.SkipOffsets(ctx, collection.OffsetRange{Start: quietOffset, End: snapshot.BatchOffset}); err != nil {
@@ -200,6 +197,10 @@ func (v *View) AdvanceToSnapshot(ctx context.Context, snapshot *Snapshot, quietO
 		if err := rows.ApplyBatches(ctx, snapshot.BatchOffset, snapshot.Batches); err != nil {
 			return State{}, v.ConvertTableError(err)
 		}
+	}
+	if rows.GetOffset() < snapshot.HeadOffset && v.receivesBatches() {
+		v.extendLineage(snapshot)
+		v.applyPushedBatches(ctx, rows, snapshot.HeadOffset)
 	}
 	if rows.GetOffset() < snapshot.HeadOffset {
 		return v.synchronizeUntil(ctx, snapshot.HeadOffset)
@@ -213,7 +214,7 @@ func (v *View) AdvanceToSnapshot(ctx context.Context, snapshot *Snapshot, quietO
 // CanAdvanceLocally reports whether AdvanceToSnapshot will probably return without reading the log.
 func (v *View) CanAdvanceLocally(snapshot *Snapshot, quietOffset collection.Offset) bool {
 	rows := v.table.Load()
-	return rows != nil && !v.isManifestStale.Load() && snapshot.HeadOffset != LatestOffset && rows.GetOffset() >= quietOffset &&
+	return rows != nil && !v.isManifestStale.Load() && rows.GetOffset() >= quietOffset &&
 		v.matchLineage(snapshot)
 }
 
