@@ -103,6 +103,9 @@ func (e *executor) executeCollection(ctx context.Context, root *view.View, op *o
 	if err != nil {
 		return answer{}, err
 	}
+	if op.isHedge && state.Table == nil && e.router.IsEnteringPool(op.key.Collection.ID) {
+		return answer{}, errHedgeRefused // The owner would have to load the partitions.
+	}
 	e.poolAgent.ObserveBarrier(root, &state, 1, op.countFullScans())
 	if state.Table != nil {
 		answered, err = e.readTables(ctx, []*view.View{root}, table.Group{state.Table}, op)

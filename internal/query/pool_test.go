@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/query/poolagent"
 	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/state/shard"
 )
 
 // planAssignments does the work of the system shard for large collections. A stopped node is expected to return.
@@ -148,6 +149,36 @@ func TestGrowingCollectionMovesIntoThePoolWithoutAColdQuery(t *testing.T) {
 		key := view.Key{Collection: model.reference}
 		if owner, standby := cluster.findSliceNodes(model); standby == cellNode || !owner.views.IsWarm(key, 0) || cellNode.views.IsWarm(key, 0) {
 			t.Errorf("the collection is on %s and %s, expected only pool nodes to hold it", owner.address, standby.address)
+		}
+	})
+}
+
+func TestBulkLoadEntersThePoolWithoutADownloadOnItsFirstOwner(t *testing.T) {
+	options := poolOptions
+	options.reportedWriteRate, options.shard = 40<<20, shard.Config{PartitionRows: 3 * pool.MinRowCount / 2, DeletionDelay: time.Minute}
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		model, cellNode := cluster.createCollection("tenant", 2), cluster.nodes[0]
+		loadRows := func(stepCount, stepRowCount int) {
+			for range stepCount {
+				model.insertRows(stepRowCount)
+				model.checkTier(cellNode, TierWarm)
+				time.Sleep(250 * time.Millisecond)
+			}
+		}
+		model.checkCount(cellNode)
+		loadRows(11, pool.MinRowCount/10)
+		loadRows(12, 1)
+		assignedOffset := collection.Offset(len(model.rows))
+		loadRows(5, pool.MinRowCount/10)
+		loadRows(40, 1)
+		manifest := cluster.getManifest(model)
+		if owner, _ := cluster.findSliceNodes(model); owner == cellNode || manifest.PartitionBits == 0 {
+			t.Fatalf("owner=%s, partition_bits=%d: expected a split and a move", owner.address, manifest.PartitionBits)
+		}
+		for _, entry := range manifest.Segments {
+			if entry.Offsets.End > assignedOffset && cellNode.config.Blobs.ContainsRange(entry.Object, int64(entry.Position), int64(entry.Length)) {
+				t.Errorf("the first owner downloaded the segment of offsets=%v", entry.Offsets)
+			}
 		}
 	})
 }

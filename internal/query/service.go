@@ -118,7 +118,8 @@ func NewService(config Config) *Service {
 		metrics:   newMetrics(config.Registerer),
 	}
 	s.views = view.NewCache(view.Config{
-		Shards: config.Shards, Blobs: config.Blobs, Searcher: s.searcher, IsOwner: s.router.IsOwner, MemoryBytes: config.MemoryBytes,
+		Shards: config.Shards, Blobs: config.Blobs, Searcher: s.searcher, IsOwner: s.router.IsOwner, IsLeaving: s.router.IsEnteringPool,
+		MemoryBytes:      config.MemoryBytes,
 		HasLocalFollower: s.router.HasLocalFollower, MaxLoadCount: config.MaxLoadCount, SweepInterval: cmp.Or(config.SweepInterval, 5*time.Minute),
 		Logger: config.Logger, Registerer: config.Registerer,
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/nerola/logvec/internal/engine/collection"
@@ -178,8 +179,11 @@ func (n *plannedNode) hasDiskSpace(assignment *Assignment, share float64) bool {
 
 // computeMeanNodeNeed returns how many eligible nodes of average capacity the collection needs.
 func (p *planner) computeMeanNodeNeed(assignment *Assignment) (nodeNeed float64) {
+	// A bulk load leaves half of a large pool to its standbys and its compactors, which need as much bandwidth as its owners.
+	demand, maxLoadingCount := assignment.Demand, max(4, 1<<bits.Len(uint(len(p.eligibleNodes)))/4)
+	demand.WriteRate = min(demand.WriteRate, (float64(maxLoadingCount)-0.5)*maxSliceShare*maxWriteRate)
 	for _, node := range p.eligibleNodes {
-		nodeNeed += computeNodeNeed(&assignment.Demand, node.Report.Capacity) / float64(len(p.eligibleNodes))
+		nodeNeed += computeNodeNeed(&demand, node.Report.Capacity) / float64(len(p.eligibleNodes))
 	}
 	return nodeNeed
 }
@@ -220,8 +224,9 @@ func (p *planner) resizeAssignment(assignment *Assignment) {
 func (p *planner) repairSlice(assignment *Assignment, index int) {
 	slice, key := &assignment.Slices[index], assignment.GetSliceKey(index)
 	owner, standby := p.nodes[slice.Owner], p.nodes[slice.Standby]
+	canFinishMove := slice.IsMoving && owner != nil && (owner.isEligible || p.isWarmAfterMoves(assignment))
 	switch {
-	case standby != nil && (owner == nil || (standby.warmSlices[key] && (slice.IsMoving || !owner.warmSlices[key]))):
+	case standby != nil && (owner == nil || (standby.warmSlices[key] && (canFinishMove || !owner.warmSlices[key]))):
 		*slice = Slice{Owner: slice.Standby, Standby: slice.Owner}
 	case owner == nil && !p.restartingNames[slice.Owner]:
 		*slice = Slice{Owner: p.selectOwner(assignment, index).Name, Standby: slice.Standby}
@@ -232,6 +237,17 @@ func (p *planner) repairSlice(assignment *Assignment, index int) {
 	case standby == nil || !standby.isEligible || (!slice.IsMoving && !standby.hasDiskSpace(assignment, maxDiskShare)):
 		*slice = Slice{Owner: slice.Owner}
 	}
+}
+
+// isWarmAfterMoves reports whether every moving slice is warm on its target. A collection enters the pool in one step,
+// because its previous owner may have no partitions in memory, only the unpartitioned view.
+func (p *planner) isWarmAfterMoves(assignment *Assignment) bool {
+	for index, slice := range assignment.Slices {
+		if node := p.nodes[slice.GetFutureOwner()]; slice.IsMoving && node != nil && !node.warmSlices[assignment.GetSliceKey(index)] {
+			return false
+		}
+	}
+	return true
 }
 
 // improveSlice starts a move to a better owner, or selects the standby.

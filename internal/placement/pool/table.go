@@ -43,7 +43,7 @@ type Demand struct {
 	CoreCount, WriteRate float64
 	PartitionBits        uint8
 	// IsSplitting is set while partitions share segments, all of which a new node would have to download, or
-	// while the coordinator still answers from the unpartitioned view.
+	// while the coordinator replaces its unpartitioned view.
 	IsSplitting bool
 	// IsQueried is false for a collection that should leave memory.
 	IsQueried bool

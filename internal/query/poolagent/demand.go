@@ -187,7 +187,7 @@ func (m *meter) updateDemand(ctx context.Context, observed *activity) bool {
 	}
 	demand.CoreCount = updateRate(&observed.averageCoreCount, demand.CoreCount, cpuSeconds, elapsed)
 	demand.WriteRate = updateRate(&observed.averageWriteRate, demand.WriteRate, writtenBytes, elapsed)
-	demand.IsSplitting = observed.hasSharedSegments || (demand.PartitionBits > 0 && m.config.Views.IsWarm(view.Key{Collection: observed.reference}, 0))
+	demand.IsSplitting = observed.hasSharedSegments || m.config.Views.IsSplitting(observed.reference.ID)
 	demand.IsQueried = now.Sub(latest.lastReadTime) < IdleTimeout
 	observed.measured, observed.measureTime = latest, now
 	return true

@@ -87,6 +87,18 @@ func (r *Router) ListReceivers(id collection.ID) (receivers []Receiver) {
 	return receivers
 }
 
+// IsEnteringPool reports whether a bulk load is about to move a collection to the pool. Its owner then answers from the
+// log alone, because the downloads of segments would double the load on its link.
+func (r *Router) IsEnteringPool(id collection.ID) bool {
+	table := r.getTable()
+	assignment := table.Collections[id]
+	if assignment == nil || !assignment.Demand.IsLoading() || len(table.PoolNodes) == 0 {
+		return false
+	}
+	owner := table.GetMember(assignment.Slices[0].Owner)
+	return owner != nil && !owner.IsPool
+}
+
 // IsOwner reports whether this node should cache a hash range: as the owner of its collection, or as the owner or standby of its slice.
 func (r *Router) IsOwner(id collection.ID, hashes collection.HashRange) bool {
 	if assignments, localName := r.GetAssignments(); assignments[id] != nil {
@@ -99,7 +111,7 @@ func (r *Router) IsOwner(id collection.ID, hashes collection.HashRange) bool {
 func (r *Router) AppendOwnedSegments(destination []collection.Segment, id collection.ID, partitionBits uint8, segments []collection.Segment) []collection.Segment {
 	if r.IsAssigned(id) {
 		for _, entry := range segments {
-			if r.IsOwner(id, entry.Hashes) {
+			if r.IsOwner(id, entry.Hashes) && !r.IsEnteringPool(id) {
 				destination = append(destination, entry)
 			}
 		}

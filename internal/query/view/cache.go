@@ -53,7 +53,9 @@ type Config struct {
 	// HasLocalFollower, if not nil, reports whether this machine has a replica of a collection's shard that does not lead it.
 	HasLocalFollower func(collection.ID) bool
 	// IsOwner reports whether this node is the first choice for a collection or a partition.
-	IsOwner     func(collection.ID, collection.HashRange) bool
+	IsOwner func(collection.ID, collection.HashRange) bool
+	// IsLeaving, if not nil, reports whether a collection will soon move to other nodes, so that its segments are not worth a download.
+	IsLeaving   func(collection.ID) bool
 	MemoryBytes int64
 	// MaxLoadCount bounds the concurrent loads of small collections from each tier.
 	MaxLoadCount int

@@ -24,6 +24,8 @@ const (
 	// Partitions have caught up when one round of log reads takes less than caughtUpRoundDuration. The limit
 	// grows by that much with each round, for networks that are slower.
 	caughtUpRoundDuration = 25 * time.Millisecond
+	// A collection that is leaving may fill Config.MemoryBytes / leavingMemoryDivisor with mutable rows.
+	leavingMemoryDivisor  = 2
 	maxPartitionLoadCount = 8
 )
 
@@ -66,9 +68,24 @@ func (c *Cache) IsWarm(key Key, partitionBits uint8) bool {
 	return true
 }
 
+// skipsSegments reports whether a root view keeps new rows in memory until its collection has moved.
+func (v *View) skipsSegments() bool {
+	config, rows := &v.cache.config, v.table.Load()
+	return v.key.Hashes.Bits == 0 && config.IsLeaving != nil && config.IsLeaving(v.key.Collection.ID) &&
+		rows != nil && rows.GetMemoryBytes() < config.MemoryBytes/leavingMemoryDivisor
+}
+
+// IsSplitting reports whether the root view of a collection is opening its partitions.
+func (c *Cache) IsSplitting(id collection.ID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	view := c.rootViews[id]
+	return view != nil && view.isSplitting.Load() && !view.isRetired.Load()
+}
+
 // startSplit replaces the view with its partitions in the background. A copy of another node's view is left to expire.
 func (v *View) startSplit() {
-	if v.isSplitting.Load() || v.isSecondary() || v.isSplitting.Swap(true) {
+	if v.isSplitting.Load() || v.isSecondary() || v.skipsSegments() || v.isSplitting.Swap(true) {
 		return
 	}
 	v.startPinnedTask(func(ctx context.Context) {
