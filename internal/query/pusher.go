@@ -28,7 +28,7 @@ type PendingWrite struct {
 func (s *Service) BeginWrite(reference collection.Reference, batch []byte) PendingWrite {
 	write := PendingWrite{reference: reference, byteCount: len(batch)}
 	if len(batch) <= maxPushedBatchBytes {
-		write.token, write.receivers = rand.Uint64(), s.router.ListReceivers(reference.ID)
+		write.token, write.receivers = rand.Uint64(), s.router.ListReceivers(reference)
 	}
 	for _, receiver := range write.receivers {
 		if selected, err := record.FilterBatches(make([]byte, 0, len(batch)*9/8>>receiver.Hashes.Bits), batch, receiver.Hashes); err == nil {

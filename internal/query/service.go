@@ -129,7 +129,8 @@ func NewService(config Config) *Service {
 	s.deletions = deletion.NewCoordinator(config.Shards, matchReader{s})
 	_, diskBytes := config.Blobs.GetUsage()
 	s.poolAgent = poolagent.StartAgent(poolagent.Config{
-		GetAssignments: s.router.GetAssignments, Views: s.views, Shards: config.Shards, Blobs: config.Blobs, Logger: config.Logger,
+		GetAssignments: s.router.GetAssignments, IsEnteringPool: s.router.IsEnteringPool,
+		Views: s.views, Shards: config.Shards, Blobs: config.Blobs, Logger: config.Logger,
 		Capacity:    pool.Capacity{MemoryBytes: config.MemoryBytes, DiskBytes: diskBytes, CoreCount: runtime.GOMAXPROCS(0)},
 		DisableFill: config.DisableFill,
 	})

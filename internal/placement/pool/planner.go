@@ -253,12 +253,15 @@ func (p *planner) isWarmAfterMoves(assignment *Assignment) bool {
 // improveSlice starts a move to a better owner, or selects the standby.
 func (p *planner) improveSlice(assignment *Assignment, index int) {
 	slice := &assignment.Slices[index]
-	// While its standby restarts, a move would drop a copy that is about to return.
-	if p.nodes[slice.Owner] == nil || slice.IsMoving || assignment.Demand.IsSplitting || p.restartingNames[slice.Standby] {
+	// A new owner would have to catch up with a bulk load over one link. The split follows within seconds.
+	if owner := p.nodes[slice.Owner]; owner != nil && assignment.Demand.PartitionBits == 0 && assignment.Demand.IsLoading() {
+		if slice.IsMoving = false; !owner.isEligible {
+			slice.Standby = ""
+		}
 		return
 	}
-	// A new owner would have to catch up with a bulk load over one link. The split follows within seconds.
-	if assignment.Demand.PartitionBits == 0 && assignment.Demand.IsLoading() {
+	// While its standby restarts, a move would drop a copy that is about to return.
+	if p.nodes[slice.Owner] == nil || slice.IsMoving || assignment.Demand.IsSplitting || p.restartingNames[slice.Standby] {
 		return
 	}
 	if target := p.selectOwner(assignment, index); target.Name != slice.Owner {

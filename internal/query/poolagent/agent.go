@@ -25,6 +25,8 @@ const updateInterval = 500 * time.Millisecond
 type Config struct {
 	// GetAssignments returns the current assignments, and this node's name in them.
 	GetAssignments func() (table pool.Table, localName string)
+	// IsEnteringPool reports whether a collection's present nodes should download nothing.
+	IsEnteringPool func(collection.ID) bool
 	Capacity       pool.Capacity
 	Views          *view.Cache
 	Shards         *shard.Client

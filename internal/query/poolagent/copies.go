@@ -37,7 +37,7 @@ func (c *copier) updateCopies(ctx context.Context) {
 		// A download takes long, so each collection uses the newest assignment.
 		newest, _ := c.config.GetAssignments()
 		assignment := newest[id]
-		if assignment == nil || assignment.Demand.IsSplitting {
+		if assignment == nil || assignment.Demand.IsSplitting || c.config.IsEnteringPool(id) {
 			continue
 		}
 		expected := diskCopy{reference: assignment.Collection}

@@ -70,10 +70,11 @@ type Receiver struct {
 }
 
 // ListReceivers returns the owners and move targets of a queried collection under a bulk load, except those with a replica of its log.
-func (r *Router) ListReceivers(id collection.ID) (receivers []Receiver) {
-	table := r.getTable()
+func (r *Router) ListReceivers(reference collection.Reference) (receivers []Receiver) {
+	table, id := r.getTable(), reference.ID
 	assignment := table.Collections[id]
-	if assignment == nil || !assignment.Demand.IsLoading() || !assignment.Demand.IsQueried || assignment.Demand.PartitionBits == 0 {
+	if assignment == nil || assignment.Collection != reference ||
+		!assignment.Demand.IsLoading() || !assignment.Demand.IsQueried || assignment.Demand.PartitionBits == 0 {
 		return nil
 	}
 	shard := &table.Shards[statemachine.SelectShard(xxhash.Sum64(id[:]), table.GetShardCount())]

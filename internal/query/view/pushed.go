@@ -36,7 +36,7 @@ func (v *View) applyPushedBatches(ctx context.Context, rows *table.Table, headOf
 func (v *View) readPushedPage(ctx context.Context, rows *table.Table, request shard.TailRequest) (shard.Tail, error) {
 	head := request
 	head.OmitBatches, head.IsBulk, head.PrefersFollower = true, false, false
-	tail, err := v.readCommittedPage(ctx, request.Cursor, request.KnownVersion, head)
+	tail, err := v.readCommittedPage(ctx, max(request.Cursor, collection.Offset(v.requiredOffset.Load())), request.KnownVersion, head)
 	if err != nil || v.applyPushedBatches(ctx, rows, tail.HeadOffset) {
 		tail.Offsets = collection.OffsetRange{Start: tail.HeadOffset, End: tail.HeadOffset}
 		return tail, err
