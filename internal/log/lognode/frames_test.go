@@ -33,31 +33,52 @@ func sumCounter(t *testing.T, registries []*prometheus.Registry, name string) (s
 	return sum
 }
 
-// A cell has its share of the full workload on 18 nodes, from clients that have too little traffic to batch.
+// frameScenario has the load of the full workload, from clients that have too little traffic to batch.
+type frameScenario struct {
+	nodeCount, shardCount, stepRate int
+	// batchInterval is 0 for the default.
+	batchInterval, syncDuration time.Duration
+	maxFramesPerStep            float64
+	// maxAddedLatency is the limit of the p99 beyond two round trips. It does not follow lognode.DefaultBatchInterval.
+	maxAddedLatency time.Duration
+}
+
 // Run with -v for the figures.
 func TestRaftFramesPerStepOnASlowNetwork(t *testing.T) {
-	const nodeCount, shardCount, clientCount, stepRate, stepCount = 3, 30, 32, 8400, 4000
-	const syncDuration = time.Millisecond
+	for name, scenario := range map[string]frameScenario{
+		"one cell of 18 nodes": {
+			nodeCount: 3, shardCount: 30, stepRate: 8400, syncDuration: time.Millisecond, maxFramesPerStep: 0.4, maxAddedLatency: 10 * time.Millisecond,
+		},
+		"six of 24 nodes": {
+			nodeCount: 6, shardCount: 12, stepRate: 12_000, batchInterval: 4 * time.Millisecond, maxFramesPerStep: 1, maxAddedLatency: 6 * time.Millisecond,
+		},
+	} {
+		t.Run(name, scenario.checkFramesAndLatency)
+	}
+}
+
+func (s frameScenario) checkFramesAndLatency(t *testing.T) {
+	const clientCount, stepCount = 32, 4000
 	for _, roundTrip := range []time.Duration{2 * time.Millisecond, 5 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			var registries []*prometheus.Registry
 			cluster := lognodetest.Start(t, lognodetest.Options{
-				NodeCount: nodeCount, ShardCount: shardCount,
+				NodeCount: s.nodeCount, ShardCount: s.shardCount,
 				Services: []statemachine.Service{{
 					ID: statemachine.ServiceCollections, NewMachine: func(statemachine.ShardID) statemachine.Machine { return emptyMachine{} },
 				}},
 				Configure: func(config *lognode.Config) {
 					registries = append(registries, prometheus.NewRegistry())
 					disk := waltest.NewDisk()
-					disk.SyncDelay.Store(int64(syncDuration))
-					config.FS = disk
+					disk.SyncDelay.Store(int64(s.syncDuration))
+					config.FS, config.BatchInterval = disk, s.batchInterval
 					config.Registerer = registries[len(registries)-1]
 				},
 			})
 			var clients []*logclient.Client
 			for index := range clientCount {
 				clients = append(clients, cluster.NewClient(fmt.Sprint("client-", index)))
-				for shard := range statemachine.ShardID(shardCount) {
+				for shard := range statemachine.ShardID(s.shardCount) {
 					if _, err := clients[index].Read(t.Context(), getAddress(shard+1, 0), nil); err != nil {
 						t.Fatal(err)
 					}
@@ -72,7 +93,7 @@ func TestRaftFramesPerStepOnASlowNetwork(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 1))
 			var requests sync.WaitGroup
 			for index := range 2 * stepCount {
-				client, address := clients[random.IntN(clientCount)], getAddress(statemachine.ShardID(1+random.IntN(shardCount)), 0)
+				client, address := clients[random.IntN(clientCount)], getAddress(statemachine.ShardID(1+random.IntN(s.shardCount)), 0)
 				send, latency := client.Read, &readLatencies[index/2]
 				if index%2 == 0 {
 					send, latency = client.Propose, &writeLatencies[index/2]
@@ -84,7 +105,7 @@ func TestRaftFramesPerStepOnASlowNetwork(t *testing.T) {
 					}
 					*latency = time.Since(startTime)
 				})
-				time.Sleep(time.Duration(random.ExpFloat64() * float64(time.Second) / (2 * stepRate)))
+				time.Sleep(time.Duration(random.ExpFloat64() * float64(time.Second) / float64(2*s.stepRate)))
 			}
 			requests.Wait()
 			framesPerStep := (sumCounter(t, registries, "logvec_raft_sent_frames_total") - initialFrameCount) / stepCount
@@ -94,8 +115,8 @@ func TestRaftFramesPerStepOnASlowNetwork(t *testing.T) {
 			writeP99, readP99 := writeLatencies[stepCount*99/100], readLatencies[stepCount*99/100]
 			t.Logf("round_trip=%v frames_per_step=%.2f syncs_per_step=%.2f write=%v/%v read=%v/%v", roundTrip, framesPerStep, syncsPerStep,
 				writeLatencies[stepCount/2], writeP99, readLatencies[stepCount/2], readP99)
-			if limit := 2*roundTrip + lognode.DefaultBatchInterval + 2*time.Millisecond; framesPerStep > 0.4 || max(writeP99, readP99) > limit {
-				t.Errorf("expected at most 0.4 frames per step, and a p99 of at most %v", limit)
+			if limit := 2*roundTrip + s.maxAddedLatency; framesPerStep > s.maxFramesPerStep || max(writeP99, readP99) > limit {
+				t.Errorf("expected at most %v frames per step, and a p99 of at most %v", s.maxFramesPerStep, limit)
 			}
 		})
 	}

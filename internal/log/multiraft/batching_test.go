@@ -91,3 +91,43 @@ func TestSequentialRequestsAreNotDelayed(t *testing.T) {
 		}
 	})
 }
+
+func TestSequentialReadTakesOneRoundTripAndOneFramePerFollower(t *testing.T) {
+	const delay, readCount = 3 * time.Millisecond, 50
+	runDelayedCluster(t, delay, func(t *testing.T, c *testCluster, node *testNode, leader *testApplication) {
+		initialFrameCount := node.getCounter("logvec_raft_sent_frames_total")
+		if duration := runSequentialReads(t, c, leader, readCount); duration > readCount*2*delay {
+			t.Errorf("read_count=%d took %v, expected one round trip each", readCount, duration)
+		}
+		// The margin covers heartbeats and probes.
+		if count := node.getCounter("logvec_raft_sent_frames_total") - initialFrameCount; count > 2*readCount+readCount/2 {
+			t.Errorf("frame_count=%v for read_count=%d, expected one per read and follower", count, readCount)
+		}
+	})
+}
+
+func runSequentialReads(t *testing.T, c *testCluster, leader *testApplication, readCount int) time.Duration {
+	startTime := time.Now()
+	for range readCount {
+		if err := c.checkRead(leader); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return time.Since(startTime)
+}
+
+func TestIsolatedFollowerDelaysNoRequest(t *testing.T) {
+	runDelayedCluster(t, 0, func(t *testing.T, c *testCluster, node *testNode, leader *testApplication) {
+		for _, follower := range c.getOtherNodes(node) {
+			c.network.Isolate(follower.Address)
+			if duration := runSequentialReads(t, c, leader, 100); duration > testBatchInterval {
+				t.Errorf("sequential reads took %v with isolated follower=%s, expected at most one interval", duration, follower.Name)
+			}
+			if latency := runOpenLoopSteps(t, c, leader, 1000); latency > 2*testBatchInterval {
+				t.Errorf("max_latency=%v with isolated follower=%s, expected at most two intervals", latency, follower.Name)
+			}
+			c.network.Heal()
+			time.Sleep(time.Second + tickInterval/3)
+		}
+	})
+}

@@ -149,9 +149,33 @@ func TestLeadershipDoesNotMoveToALaggingFollower(t *testing.T) {
 				t.Fatalf("write: error=%v latency=%s, expected success within 300ms of virtual time", err, time.Since(startTime))
 			}
 		}
-		// The bytes that are already queued keep their delivery times.
 		c.network.SetBandwidth(leader.Address, 0)
-		c.waitUntil("the follower has caught up", time.Minute, func() bool { return !preferred.getApplication(0).replica.GetStatus().IsRecovering })
+		c.waitUntilLeaderIs(true, preferred, slowLeaderTimeout)
+	})
+}
+
+// This follower answers and has a full pipeline of appends, unlike one that waits for a probe or a snapshot.
+func TestLeadershipDoesNotMoveToAFollowerThatReceivesEntriesLate(t *testing.T) {
+	runBalancedCluster(t, 3, func(t *testing.T, c *testCluster) {
+		preferred := c.nodes[1]
+		c.network.SetDelay(func(_, to string) time.Duration {
+			if to == preferred.Name {
+				return 2 * maxSuccessorLagTicks * tickInterval
+			}
+			return 0
+		})
+		stopWrites := c.startWrites(0, 20*time.Millisecond, 64)
+		time.Sleep(time.Second)
+		c.requireElectionCount(0, func() {
+			for _, n := range c.nodes {
+				n.host.SetDesiredReplicas(0, c.groups[1])
+			}
+			time.Sleep(10 * time.Second)
+		})
+		if latency := stopWrites(); latency > testBatchInterval {
+			t.Errorf("median latency=%s, expected no pause for a transfer", latency)
+		}
+		c.network.SetDelay(nil)
 		c.waitUntilLeaderIs(true, preferred, slowLeaderTimeout)
 	})
 }

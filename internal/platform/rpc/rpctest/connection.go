@@ -13,6 +13,8 @@ import (
 type chunk struct {
 	data        []byte
 	arrivalTime time.Time
+	// delay is the part of the time until arrivalTime that no bandwidth limit causes.
+	delay time.Duration
 }
 
 // stream is one direction of a connection. Writes never block.
@@ -30,6 +32,17 @@ func (n *Network) createStreamLocked(link link) *stream {
 	created := &stream{link: link, changed: sync.NewCond(&n.mutex)}
 	n.streams[created] = struct{}{}
 	return created
+}
+
+// sendQueuedChunksLocked makes the chunks that wait for bandwidth leave their host now.
+func (s *stream) sendQueuedChunksLocked() {
+	s.idleTime = time.Now()
+	for index := range s.chunks {
+		queued := &s.chunks[index]
+		if arrivalTime := s.idleTime.Add(queued.delay); arrivalTime.Before(queued.arrivalTime) {
+			queued.arrivalTime = arrivalTime
+		}
+	}
 }
 
 func (n *Network) discardStreamLocked(stream *stream) {
@@ -102,7 +115,7 @@ func (c *connection) Write(data []byte) (int, error) {
 	}
 	for part := range slices.Chunk(data, maxChunkBytes) {
 		if sentTime := c.network.reserveBandwidthLocked(stream, len(part)); !stream.isDiscarded {
-			stream.chunks = append(stream.chunks, chunk{data: part, arrivalTime: sentTime.Add(delay)})
+			stream.chunks = append(stream.chunks, chunk{data: part, arrivalTime: sentTime.Add(delay), delay: delay})
 		}
 	}
 	stream.changed.Broadcast()

@@ -121,9 +121,17 @@ func (n *Network) SetDelay(getDelay func(from, to string) time.Duration) {
 	n.changeFaults(func() { n.getDelay = getDelay })
 }
 
-// SetBandwidth limits what the host of address sends. Zero removes the limit.
+// SetBandwidth limits what the host of address sends. Zero removes the limit, also from the bytes that are queued.
 func (n *Network) SetBandwidth(address string, bytesPerSecond int) {
-	n.changeFaults(func() { n.bandwidths[parseHost(address)] = bytesPerSecond })
+	host := parseHost(address)
+	n.changeFaults(func() {
+		for stream := range n.streams {
+			if stream.link.from == host && bytesPerSecond == 0 && n.linkBandwidth == 0 {
+				stream.sendQueuedChunksLocked()
+			}
+		}
+		n.bandwidths[host] = bytesPerSecond
+	})
 }
 
 // SetLinkBandwidth limits each direction between two hosts, unless SetBandwidth limits the sender. Zero removes the limit.
