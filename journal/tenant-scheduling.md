@@ -70,8 +70,9 @@ requests occupy a client's connection pool, and its other requests queue there.
 Listings are read in pages of 256 KiB. A listing of several pages is no longer one snapshot. Starting again after every change would never end
 while a tenant creates collections, so it starts again only after a rename, the one change that can hide or repeat a collection.
 
-Collection metadata could stay in the checkpoint store and be read on demand. A state machine has no read access to that store, so this was not
-built. A tenant is limited to 128 MiB instead, which holds 30,000 collections with 4 KB each. The leader checks this at admission: a check in
+Large collection metadata could move from the heap to a file. That would not bound memory: a checkpoint and a received snapshot are each one
+batch in memory, so 1.8 GB of metadata would return with every move of its shard. It was not built.
+A tenant is limited to 128 MiB instead, which holds 30,000 collections with 4 KB each. The leader checks this at admission: a check in
 `Apply` would make replicas of two releases diverge.
 
 ## The gateway's own cost
