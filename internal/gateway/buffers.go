@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"sync"
 
 	"github.com/nerola/logvec/internal/gateway/payload"
@@ -66,7 +67,11 @@ func (g *Gateway) finishProcessing(e *exchange) {
 		e.requestBuffers = requestBuffers{}
 	}
 	if e.result.Reset(); e.admitted != nil {
-		e.admitted.FinishProcessing(len(e.responseBody))
+		retainedBytes := len(e.responseBody)
+		if e.bodyStream != nil {
+			retainedBytes = math.MaxInt
+		}
+		e.admitted.FinishProcessing(retainedBytes)
 	}
 }
 
@@ -77,6 +82,9 @@ func (g *Gateway) releaseExchange(e *exchange) {
 			g.buffers.responses.Put(new(e.responseBody[:0]))
 		}
 		e.responseBody = nil
+	}
+	if e.bodyStream != nil {
+		_ = e.bodyStream.Close()
 	}
 	if e.admitted != nil {
 		e.admitted.Close()

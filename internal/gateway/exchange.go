@@ -61,6 +61,8 @@ type response struct {
 	retryAfter time.Duration
 	// cacheTier is the x-logvec-cache header, or empty.
 	cacheTier string
+	// bodyStream, if not nil, replaces responseBody.
+	bodyStream io.ReadCloser
 	// hasRouteTable marks the only response that is not JSON.
 	hasRouteTable bool
 }

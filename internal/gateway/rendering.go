@@ -3,7 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"slices"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +11,7 @@ import (
 
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/query"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	responseByteCost = 2 * time.Nanosecond
 	// maxRendererCount bounds the goroutines of one response. They run only within their tenant's share of the CPU.
 	maxRendererCount = 4
+	// A response above maxBufferedBytes is rendered while it is sent. Its text can be six times its reserved rows.
+	maxBufferedBytes = 64 << 20
 )
 
 // renderResponse reserves estimatedBytes, and then calls appendBody as a metered computation.
@@ -31,25 +34,71 @@ func (g *Gateway) renderResponse(ctx context.Context, e *exchange, estimatedByte
 		return err
 	}
 	g.buffers.lendResponseBuffer(e, estimatedBytes)
-	e.responseBody = appendBody(slices.Grow(e.responseBody, estimatedBytes))
+	if cap(e.responseBody) < estimatedBytes {
+		e.responseBody = make([]byte, 0, estimatedBytes+estimatedBytes/8) // Unlike slices.Grow, this can be preempted.
+	}
+	e.responseBody = appendBody(e.responseBody)
 	return nil
 }
 
 // renderResult sets the cache header and the body for e.result.
 func (g *Gateway) renderResult(ctx context.Context, e *exchange, include payload.Include, isQuery bool) error {
 	e.cacheTier = cacheTierNames[e.result.Tier]
+	sizeBytes, err := g.estimateResultBytes(ctx, e)
+	if err != nil {
+		return err
+	}
+	if sizeBytes > maxBufferedBytes {
+		e.bodyStream, e.result = g.streamResult(e.reference.Tenant, e.result.Lists, include, isQuery), query.Result{}
+		return nil
+	}
 	var partErr error
 	runParts := func(partCount int, renderPart func(index int)) {
 		e.meter.Stop() // The renderers need its slot.
 		partErr = cmp.Or(partErr, g.renderParts(ctx, e.reference.Tenant, partCount, renderPart), e.meter.Charge(payload.PartCost))
 	}
-	err := g.renderResponse(ctx, e, payload.EstimateResponseBytes(e.result.Lists), func(destination []byte) []byte {
-		if isQuery {
-			return payload.AppendQueryResponse(destination, e.result.Lists, include, runParts)
-		}
-		return payload.AppendGetResponse(destination, e.result.Lists, include, runParts)
+	err = g.renderResponse(ctx, e, sizeBytes, func(destination []byte) []byte {
+		return appendResult(destination, e.result.Lists, include, isQuery, payload.RenderOptions{RunParts: runParts})
 	})
 	return cmp.Or(err, partErr)
+}
+
+func appendResult(destination []byte, lists [][]query.Row, include payload.Include, isQuery bool, options payload.RenderOptions) []byte {
+	if isQuery {
+		return payload.AppendQueryResponse(destination, lists, include, options)
+	}
+	return payload.AppendGetResponse(destination, lists, include, options)
+}
+
+// estimateResultBytes counts escapes only where they can matter.
+func (g *Gateway) estimateResultBytes(ctx context.Context, e *exchange) (int, error) {
+	sizeBytes := payload.EstimateResponseBytes(e.result.Lists)
+	if sizeBytes <= overload.SmallAllocationBytes || sizeBytes > maxBufferedBytes {
+		return sizeBytes, nil
+	}
+	e.meter.Start(ctx, g.scheduler, e.reference.Tenant)
+	defer e.meter.Stop()
+	if err := e.meter.Charge(time.Duration(sizeBytes)); err != nil {
+		return 0, err
+	}
+	return sizeBytes + payload.EstimateEscapeBytes(e.result.Lists), nil
+}
+
+// streamResult renders lists on a new goroutine, which ends when the returned body is read completely or closed.
+func (g *Gateway) streamResult(tenantName string, lists [][]query.Row, include payload.Include, isQuery bool) io.ReadCloser {
+	body, output := io.Pipe()
+	g.server.goroutines.Go(func() {
+		var meter overload.Meter
+		meter.Start(context.Background(), g.scheduler, tenantName)
+		defer meter.Stop()
+		stream := payload.Stream{WriteText: func(text []byte) error {
+			meter.Stop()
+			_, err := output.Write(text)
+			return cmp.Or(err, meter.Charge(time.Duration(len(text))*responseByteCost))
+		}}
+		_ = output.CloseWithError(stream.WriteText(appendResult(nil, lists, include, isQuery, payload.RenderOptions{Stream: &stream})))
+	})
+	return body
 }
 
 func (g *Gateway) renderParts(ctx context.Context, tenantName string, partCount int, renderPart func(index int)) error {

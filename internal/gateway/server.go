@@ -208,7 +208,11 @@ func (s *server) handleRequest(ctx *fasthttp.RequestCtx) {
 	if e.retryAfter > 0 {
 		ctx.Response.Header.Set("Retry-After", strconv.Itoa(int(e.retryAfter/time.Second)))
 	}
-	ctx.Response.SetBodyRaw(e.responseBody)
+	if e.bodyStream != nil {
+		ctx.Response.SetBodyStream(e.bodyStream, unknownContentLength)
+	} else {
+		ctx.Response.SetBodyRaw(e.responseBody)
+	}
 	// The next request starts after this body, so a refused body is either discarded or ends the connection.
 	c.hasUnreadInput = !e.isBodyRead && e.contentLength != 0 && !discardBody(e)
 	if c.hasUnreadInput || s.isDraining.Load() {

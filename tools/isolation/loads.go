@@ -64,6 +64,11 @@ var loads = []load{
 	{name: "regex-compilation", clientCount: 32, prepareRequest: prepareRecords(1, 10, "get", manyRegexes)},
 	{name: "metadata-keys", clientCount: 8, prepareRequest: prepareRecords(1, 0, "upsert", distinctKeys)},
 	{name: "small-writes", clientCount: 4000, prepareRequest: prepareRecords(1, 0, "upsert", object{"ids": []string{"0"}, "embeddings": []any{generateVector()}})},
+	{name: "escapes", clientCount: 2, prepareRequest: func(ctx context.Context, sender *tenant) request {
+		write := object{"ids": []string{"0"}, "embeddings": []any{generateVector()}, "documents": []string{strings.Repeat("\x01", 60_000)}}
+		sender.postSetup(ctx, sender.CollectionPath+"/upsert", write, &object{})
+		return newPost(sender.CollectionPath+"/query", object{"query_embeddings": manyVectors["query_embeddings"]})
+	}},
 	{name: "lookups", clientCount: 4000, prepareRequest: func(_ context.Context, sender *tenant) request {
 		return newPost(sender.CollectionsPath, object{"name": "repeated", "get_or_create": true})
 	}},

@@ -132,3 +132,11 @@ func AppendString(destination, text []byte) []byte {
 		text = text[length+1:]
 	}
 }
+
+// CountEscapeBytes returns an upper bound of the bytes that AppendString adds between its quotes.
+func CountEscapeBytes(text []byte) (byteCount int) {
+	for length := findSpecialByte(text); length < len(text); length = findSpecialByte(text) {
+		text, byteCount = text[length+1:], byteCount+len(`u0000`)
+	}
+	return byteCount
+}

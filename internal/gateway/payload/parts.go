@@ -29,7 +29,7 @@ func appendEmbeddingsInParts(destination []byte, rows []query.Row, runParts Part
 	spare, partBytes, texts := destination[len(destination):], len(partRows[0])*rowBytes, make([][]byte, len(partRows))
 	runParts(len(texts), func(index int) {
 		start := index * partBytes
-		texts[index] = appendElements(spare[start:start:start+len(partRows[index])*rowBytes], partRows[index], includeEmbeddings)
+		texts[index] = appendElements(spare[start:start:start+len(partRows[index])*rowBytes], partRows[index], includeEmbeddings, nil)
 	})
 	if slices.ContainsFunc(texts, func(text []byte) bool { return len(text) > partBytes }) {
 		return append(destination, bytes.Join(texts, nil)...) // Moving a longer part would overwrite the next one.

@@ -18,15 +18,15 @@ func TestPartsGiveTheSameResponse(t *testing.T) {
 			}
 		}
 		lists, totalPartCount := [][]query.Row{rows, nil, rows[:3], rows[1:]}, 0
-		actual := AppendQueryResponse(nil, lists, includeEmbeddings, func(partCount int, renderPart func(int)) {
+		actual := AppendQueryResponse(nil, lists, includeEmbeddings, RenderOptions{RunParts: func(partCount int, renderPart func(int)) {
 			var parts sync.WaitGroup
 			for index := range partCount {
 				parts.Go(func() { renderPart(index) })
 			}
 			parts.Wait()
 			totalPartCount += partCount
-		})
-		if !bytes.Equal(actual, AppendQueryResponse(nil, lists, includeEmbeddings, nil)) || totalPartCount < 4 {
+		}})
+		if !bytes.Equal(actual, AppendQueryResponse(nil, lists, includeEmbeddings, RenderOptions{})) || totalPartCount < 4 {
 			t.Errorf("scale=%v: the response of %d parts differs", scale, totalPartCount)
 		}
 	}

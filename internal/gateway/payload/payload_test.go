@@ -191,7 +191,7 @@ func TestWriteRoundTripsWithoutAllocating(t *testing.T) {
 	const include = includeEmbeddings | includeDocuments | includeMetadatas
 	const expected = `{"ids":["a","\u0000"],"embeddings":[[1.0],[-0.0]],"documents":[null,""],"uris":null,"metadatas":[{"b":[true,false],` +
 		`"big":9.223372036854776e+18,"d":"é\"","f":1.0,"max":9223372036854775807,"z":[2.0,0.5]},null],"include":["embeddings","documents","metadatas"]}`
-	response := AppendGetResponse(nil, lists, include, nil)
+	response := AppendGetResponse(nil, lists, include, RenderOptions{})
 	if string(response) != expected {
 		t.Errorf("response=%s, expected %s", response, expected)
 	}
@@ -199,7 +199,7 @@ func TestWriteRoundTripsWithoutAllocating(t *testing.T) {
 	body = []byte(strings.Replace(sampleWrite, "9223372036854775808", "1", 1))
 	if count := testing.AllocsPerRun(10, func() {
 		_, _ = parser.ParseWrite(body, record.OperationAdd, 1000)
-		AppendGetResponse(response[:0], lists, include, nil)
+		AppendGetResponse(response[:0], lists, include, RenderOptions{})
 	}); count > 0 {
 		t.Errorf("allocation_count=%v, expected 0", count)
 	}
@@ -307,7 +307,7 @@ func FuzzParser(f *testing.F) {
 			}
 		}
 		if batch, _ := parser.ParseWrite([]byte(body), record.OperationUpdate, 0); batch != nil {
-			requireJSON(AppendQueryResponse(nil, [][]query.Row{decodeRows(t, batch), nil}, 1<<len(includeNames)-1, nil))
+			requireJSON(AppendQueryResponse(nil, [][]query.Row{decodeRows(t, batch), nil}, 1<<len(includeNames)-1, RenderOptions{}))
 		}
 		if selection, err := parser.ParseDelete([]byte(body)); err == nil {
 			if _, err := filter.Decode(selection.Filter); err != nil {

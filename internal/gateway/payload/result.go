@@ -10,18 +10,41 @@ import (
 // columnIDsOnly selects the ids column in appendCell, which every response has.
 const columnIDsOnly Include = 0
 
+// RenderOptions selects how a large response is rendered. At most one field is set.
+type RenderOptions struct {
+	RunParts PartRunner
+	Stream   *Stream
+}
+
+// Stream takes the text of a response while it is rendered, so that only its end is returned.
+type Stream struct {
+	WriteText func(text []byte) error
+	// Err is the first error of WriteText, which ends the rendering.
+	Err error
+}
+
+// flushText keeps the last byte, which closeArray may remove.
+func (s *Stream) flushText(text []byte) []byte {
+	const minFlushBytes = 256 << 10
+	if len(text) < minFlushBytes || s.Err != nil {
+		return text
+	}
+	s.Err = s.WriteText(text[:len(text)-1])
+	return append(text[:0], text[len(text)-1])
+}
+
 // AppendGetResponse appends the response to a get. lists has exactly one element.
-func AppendGetResponse(destination []byte, lists [][]query.Row, include Include, runParts PartRunner) []byte {
-	return appendResult(destination, lists, include, false, runParts)
+func AppendGetResponse(destination []byte, lists [][]query.Row, include Include, options RenderOptions) []byte {
+	return appendResult(destination, lists, include, false, options)
 }
 
 // AppendQueryResponse appends the response to a query, whose columns have one list per query vector.
-func AppendQueryResponse(destination []byte, lists [][]query.Row, include Include, runParts PartRunner) []byte {
-	return appendResult(destination, lists, include, true, runParts)
+func AppendQueryResponse(destination []byte, lists [][]query.Row, include Include, options RenderOptions) []byte {
+	return appendResult(destination, lists, include, true, options)
 }
 
-func appendResult(destination []byte, lists [][]query.Row, include Include, isQuery bool, runParts PartRunner) []byte {
-	destination = appendColumn(append(destination, `{"ids":`...), lists, columnIDsOnly, isQuery, runParts)
+func appendResult(destination []byte, lists [][]query.Row, include Include, isQuery bool, options RenderOptions) []byte {
+	destination = appendColumn(append(destination, `{"ids":`...), lists, columnIDsOnly, isQuery, options)
 	for bit, name := range includeNames {
 		column := Include(1 << bit)
 		if column == includeDistances && !isQuery {
@@ -31,7 +54,7 @@ func appendResult(destination []byte, lists [][]query.Row, include Include, isQu
 		if include&column == 0 {
 			destination = append(destination, "null"...)
 		} else {
-			destination = appendColumn(destination, lists, column, isQuery, runParts)
+			destination = appendColumn(destination, lists, column, isQuery, options)
 		}
 	}
 	destination = append(destination, `,"include":[`...)
@@ -43,28 +66,33 @@ func appendResult(destination []byte, lists [][]query.Row, include Include, isQu
 	return append(closeArray(destination), '}')
 }
 
-func appendColumn(destination []byte, lists [][]query.Row, column Include, isQuery bool, runParts PartRunner) []byte {
+func appendColumn(destination []byte, lists [][]query.Row, column Include, isQuery bool, options RenderOptions) []byte {
 	if !isQuery {
-		return appendCells(destination, lists[0], column, runParts)
+		return appendCells(destination, lists[0], column, options)
 	}
 	destination = append(destination, '[')
 	for _, rows := range lists {
-		destination = append(appendCells(destination, rows, column, runParts), ',')
+		destination = append(appendCells(destination, rows, column, options), ',')
 	}
 	return closeArray(destination)
 }
 
-func appendCells(destination []byte, rows []query.Row, column Include, runParts PartRunner) []byte {
+func appendCells(destination []byte, rows []query.Row, column Include, options RenderOptions) []byte {
 	destination = append(destination, '[')
-	if column == includeEmbeddings && runParts != nil && len(rows) > 0 && len(rows)*len(rows[0].Vector) >= 2*floatsPerPart {
-		return closeArray(appendEmbeddingsInParts(destination, rows, runParts))
+	if column == includeEmbeddings && options.RunParts != nil && len(rows) > 0 && len(rows)*len(rows[0].Vector) >= 2*floatsPerPart {
+		return closeArray(appendEmbeddingsInParts(destination, rows, options.RunParts))
 	}
-	return closeArray(appendElements(destination, rows, column))
+	return closeArray(appendElements(destination, rows, column, options.Stream))
 }
 
 // appendElements appends the cell of each row and a comma.
-func appendElements(destination []byte, rows []query.Row, column Include) []byte {
+func appendElements(destination []byte, rows []query.Row, column Include, stream *Stream) []byte {
 	for index := range rows {
+		if stream != nil {
+			if destination = stream.flushText(destination); stream.Err != nil {
+				break
+			}
+		}
 		destination = append(appendCell(destination, &rows[index], column), ',')
 	}
 	return destination
@@ -110,7 +138,7 @@ func closeArray(destination []byte) []byte {
 	return append(destination, ']')
 }
 
-// EstimateResponseBytes returns the approximate length of the response for lists.
+// EstimateResponseBytes returns the approximate length of the response for lists, without escapes.
 func EstimateResponseBytes(lists [][]query.Row) int {
 	const bytesPerRow = 48
 	sizeBytes := 0
@@ -118,6 +146,18 @@ func EstimateResponseBytes(lists [][]query.Row) int {
 		for index := range rows {
 			row := &rows[index]
 			sizeBytes += bytesPerRow + len(row.ID) + bytesPerFloat*len(row.Vector) + len(row.Document) + len(row.URI) + 2*len(row.Metadata)
+		}
+	}
+	return sizeBytes
+}
+
+// EstimateEscapeBytes returns an upper bound of what JSON escapes add to the response for lists. It reads all their text.
+func EstimateEscapeBytes(lists [][]query.Row) (sizeBytes int) {
+	for _, rows := range lists {
+		for index := range rows {
+			for _, text := range [...][]byte{rows[index].ID, rows[index].Document, rows[index].URI, rows[index].Metadata} {
+				sizeBytes += jsoncodec.CountEscapeBytes(text)
+			}
 		}
 	}
 	return sizeBytes
