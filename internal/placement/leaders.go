@@ -223,7 +223,7 @@ type handover struct {
 func (b *leaderBalancer) listBalancingHandovers() (handovers []handover) {
 	hasRestartingNode := slices.ContainsFunc(b.cell.nodes, (*draftNode).isRestarting)
 	for index, shard := range b.cell.shards {
-		if !b.canHandOver(index) || shard.leaderLoad == 0 || shard.getLeaderRank(shard.target[0]) > 0 ||
+		if !b.canHandOver(index) || shard.leaderLoad == 0 || shard.HasBulkLoad || shard.getLeaderRank(shard.target[0]) > 0 ||
 			((b.now < shard.nextHandoverTime || hasRestartingNode) && !shard.isHandoverUrgent()) {
 			continue
 		}

@@ -176,3 +176,20 @@ func TestRecoveredNodeRelievesANewlySlowOne(t *testing.T) {
 		t.Errorf("leader counts are %d, %d and %d", c.countLeaders(0), c.countLeaders(1), c.countLeaders(2))
 	}
 }
+
+func TestBusyNodeKeepsItsShardsWithABulkLoad(t *testing.T) {
+	var loadedShards []int
+	c := newLoadedCell(t, 3, func(c *modelCluster) {
+		for _, id := range loadedShards {
+			c.observed.Shards[id].HasBulkLoad, c.observed.Shards[id].RequestRate = true, new(5.0*shardRate)
+		}
+	})
+	for id, target := range c.layout.Targets {
+		if id > 0 && target[0] == c.observed.Nodes[0].Name {
+			loadedShards = append(loadedShards, id)
+		}
+	}
+	if c.runPlans(time.Minute); c.countLeaders(0) != len(loadedShards) {
+		t.Errorf("the node leads %d shards, expected %d", c.countLeaders(0), len(loadedShards))
+	}
+}

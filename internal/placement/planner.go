@@ -60,6 +60,8 @@ type ShardObservation struct {
 	Voters, Learners []string
 	// RequestRate is the commands and read barriers per second, or nil if that is unknown.
 	RequestRate *float64
+	// HasBulkLoad keeps the shard with a busy leader, which hands over its other shards instead. The load would saturate a successor too.
+	HasBulkLoad bool
 }
 
 // Planner computes each Layout from the previous one. Its results depend only on the sequence of its arguments.

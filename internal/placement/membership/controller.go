@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/pool"
@@ -201,6 +203,11 @@ func (m *machine) buildObservationLocked(reports []leaderReport, now statemachin
 		observed.Shards = append(observed.Shards, placement.ShardObservation{
 			Leader: report.leader, Voters: report.Voters, Learners: report.Learners, RequestRate: report.RequestRate,
 		})
+	}
+	for id, assignment := range m.state.Collections {
+		if assignment.Demand.IsLoading() {
+			observed.Shards[statemachine.SelectShard(xxhash.Sum64(id[:]), len(reports)-1)].HasBulkLoad = true
+		}
 	}
 	return observed
 }
