@@ -15,7 +15,7 @@ import (
 )
 
 func TestMisconfiguredProcessesStateTheReason(t *testing.T) {
-	c, sparePort := startCluster(t, "--object-stores=2", "--query-nodes=1", "--compactors=1", "--wal-bytes=32MiB"), findFreePorts(t)
+	c, sparePort := startCluster(t, "--shards=3", "--object-stores=2", "--query-nodes=1", "--compactors=1", "--wal-bytes=32MiB"), findFreePorts(t)
 	otherCredentials := filepath.Join(t.TempDir(), "credentials")
 	requireCommand(t, "init", "--credentials-dir", otherCredentials)
 	t.Setenv("LOGVEC_CREDENTIALS_DIR", c.CredentialsDirectory)

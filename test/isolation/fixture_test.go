@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,6 +24,8 @@ const (
 	reservedMetric = "logvec_http_in_flight_bytes"
 )
 
+var queryNodeNames = []string{"query-0", "query-1"}
+
 type object = nodetest.Object
 
 // fixture has two query nodes, so one of them forwards each collection's reads to the other.
@@ -32,6 +35,8 @@ type fixture struct {
 	registries []*prometheus.Registry
 	// path is the sender's collection, and neighborPath another tenant's.
 	path, neighborPath string
+	// requestTimeout is 0 for the default.
+	requestTimeout time.Duration
 	// stallsLargeWrites stands for the full buffer of a socket, which the in-memory network lacks.
 	stallsLargeWrites atomic.Bool
 }
@@ -58,15 +63,15 @@ func (s stallingSocket) Write(data []byte) (int, error) {
 	return s.Conn.Write(data)
 }
 
-// startFixture uses the default request timeout if requestTimeout is 0.
-func startFixture(t *testing.T, requestTimeout time.Duration) *fixture {
-	f := &fixture{t: t, registries: []*prometheus.Registry{prometheus.NewRegistry(), prometheus.NewRegistry()}}
+func startFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, registries: make([]*prometheus.Registry, len(queryNodeNames))}
 	f.Cluster = nodetest.Start(t, nodetest.Options{
 		ConfigureLog: func(config *node.LogConfig) { config.WALBytes = 256 << 20 },
 		ConfigureQuery: func(config *node.QueryConfig) {
-			config.Registerer = f.registries[map[string]int{"query-0": 0, "query-1": 1}[config.Name]]
+			registry := prometheus.NewRegistry()
+			config.Registerer, f.registries[slices.Index(queryNodeNames, config.Name)] = registry, registry
 			config.HTTPListener = stallingListener{config.HTTPListener, f}
-			config.Query.Scheduling, config.Gateway.RequestTimeout = overload.Config{MemoryBytes: memoryBytes, ProcessorCount: 2}, requestTimeout
+			config.Query.Scheduling, config.Gateway.RequestTimeout = overload.Config{MemoryBytes: memoryBytes, ProcessorCount: 2}, f.requestTimeout
 		},
 	})
 	api := f.GetAPI(0)
@@ -76,6 +81,22 @@ func startFixture(t *testing.T, requestTimeout time.Duration) *fixture {
 	api.RequireSuccess(t, http.MethodPost, "/tenants/neighbor/databases/main/collections", object{"name": "notes"}, &created)
 	f.path, f.neighborPath = api.GetOrCreateCollection(t, "expensive"), "/tenants/neighbor/databases/main/collections/"+created.ID
 	return f
+}
+
+// setRequestTimeout restarts the query nodes, and waits until they have loaded the sender's collection.
+func (f *fixture) setRequestTimeout(requestTimeout time.Duration) {
+	f.requestTimeout = requestTimeout
+	for _, name := range queryNodeNames {
+		f.ShutDownNode(name)
+	}
+	f.StartNodes(queryNodeNames...)
+	f.WaitUntilReady()
+	for index := range f.Endpoints {
+		nodetest.WaitUntil(f.t, "the collection is loaded", func() bool {
+			_, err := f.GetAPI(index).SendRequest(f.t.Context(), http.MethodGet, f.path+"/count", nil, nil)
+			return err == nil
+		})
+	}
 }
 
 func (f *fixture) addRecords(recordCount int, document string) {

@@ -15,7 +15,7 @@ import (
 func TestConjunctionMemoryDoesNotGrowWithItsTerms(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rowCount, termCount = 50_000, 4000
-		f := startFixture(t, 0)
+		f := startFixture(t)
 		f.addRecords(rowCount, "")
 		terms := make([]object, termCount)
 		for index := range terms {
@@ -35,7 +35,7 @@ func TestConjunctionMemoryDoesNotGrowWithItsTerms(t *testing.T) {
 func TestResultsOfSlowReadersAreNotBuiltBeyondTheBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readerCount, resultBytes = 300, 8 << 20
-		f := startFixture(t, 0)
+		f := startFixture(t)
 		f.addRecords(8, strings.Repeat("x", resultBytes/8))
 		f.stallsLargeWrites.Store(true)
 		allocatedBytes := measureAllocatedBytes(func() {
@@ -61,7 +61,7 @@ func TestResultsOfSlowReadersAreNotBuiltBeyondTheBudget(t *testing.T) {
 
 func TestBurstOfLargeGetsWaitsForMemoryAndRefusesNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, 0)
+		f := startFixture(t)
 		f.addRecords(1, strings.Repeat("x", 900<<10))
 		var requests sync.WaitGroup
 		defer requests.Wait()

@@ -13,7 +13,7 @@ import (
 
 func TestOnlyLongWorkWaitsForItsTenantsTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, 0)
+		f := startFixture(t)
 		if f.requireNeighborIsServed(); f.sumMetric(workMetric) != 0 {
 			t.Errorf("small requests have %s=%v, expected 0", workMetric, f.sumMetric(workMetric))
 		}
@@ -41,8 +41,9 @@ func TestOnlyLongWorkWaitsForItsTenantsTurn(t *testing.T) {
 
 // One document alone takes this pattern far longer than the request timeout.
 func TestRegexStopsAtTheDeadlineWithAClearRefusal(t *testing.T) {
-	f := startFixture(t, 4*time.Second)
+	f := startFixture(t)
 	f.addRecords(1, strings.Repeat("e", 4<<20))
+	f.setRequestTimeout(4 * time.Second)
 	var requests sync.WaitGroup
 	for index := range 32 {
 		requests.Go(func() {
