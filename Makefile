@@ -17,8 +17,14 @@ OUTPUT_SYNC := $(if $(filter output-sync,$(.FEATURES)),--output-sync=target)
 RACE ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 # Go 1.26's race detector crashes when two threads fire timers of one synctest bubble (journal/simulation.md).
 RACE_TOOLCHAIN ?= go1.27.3
-# The longest stages come first.
-STAGES := test-go lint-go test-simulation test-clients test-examples test-s3 lint-python
+# The real-time stages have wall-clock timeouts, so they run after the stages that saturate every core. In each
+# list, the longest stages come first.
+CPU_BOUND_STAGES := test-go lint-go test-simulation lint-python
+REAL_TIME_STAGES := test-real-time test-clients test-examples test-s3
+STAGES := $(CPU_BOUND_STAGES) $(REAL_TIME_STAGES)
+STAGE_FLAGS := --no-print-directory --jobs=$(JOBS) $(if $(filter-out 1,$(JOBS)),$(OUTPUT_SYNC))
+REAL_TIME_PACKAGES := test/chaos test/e2e test/isolation
+GO_TEST := $(if $(RACE),GOTOOLCHAIN=$(RACE_TOOLCHAIN)) go test $(RACE) -timeout 60m
 
 .PHONY: build test lint test-mutations fuzz $(STAGES)
 
@@ -27,7 +33,7 @@ build:
 
 test:
 	@echo "Running $(STAGES), $(JOBS) at a time."
-	@$(MAKE) --no-print-directory --jobs=$(JOBS) $(if $(filter-out 1,$(JOBS)),$(OUTPUT_SYNC)) $(STAGES)
+	@$(MAKE) $(STAGE_FLAGS) $(CPU_BOUND_STAGES); status=$$?; $(MAKE) $(STAGE_FLAGS) $(REAL_TIME_STAGES) && exit $$status
 
 lint: lint-go lint-python
 
@@ -42,7 +48,10 @@ lint-python: $(PYTHON_READY)
 test-go:
 	$(if $(RACE),,@echo "The race detector is off: it needs a C compiler.")
 	$(if $(shell command -v chromium),,@echo "The browser test of the status page is skipped: chromium is not in PATH.")
-	$(if $(RACE),GOTOOLCHAIN=$(RACE_TOOLCHAIN)) go test $(RACE) -timeout 60m ./...
+	$(GO_TEST) $(filter-out $(addprefix %/,$(REAL_TIME_PACKAGES)),$(shell go list -e ./...))
+
+test-real-time:
+	$(GO_TEST) $(addprefix ./,$(REAL_TIME_PACKAGES))
 
 # The race detector makes a seed about eight times slower, so test-go runs only a few.
 SEED_COUNT ?= 400
