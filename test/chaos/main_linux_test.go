@@ -45,11 +45,15 @@ const (
 	namespaceVariable = "CHAOS_HAS_MOUNT_NAMESPACE"
 	// clockVariable names a file that holds a node's wall-clock offset, as little-endian int32 seconds.
 	clockVariable = "CHAOS_CLOCK_FILE"
+	// coresPerCluster bounds the parallel tests. Each has about ten processes, whose traffic this one forwards.
+	coresPerCluster = 4
 )
 
 var logvecPath string
 
 func TestMain(m *testing.M) {
+	// This is a default, which -parallel overrides.
+	_ = flag.Set("test.parallel", fmt.Sprint(max(2, runtime.GOMAXPROCS(0)/coresPerCluster))) // Any integer is valid.
 	flag.Parse()
 	var err error
 	if encoded := os.Getenv(compactorVariable); encoded != "" {

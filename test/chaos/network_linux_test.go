@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -23,14 +24,15 @@ type network struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	scanMutex        sync.Mutex // guards descriptorOwners
-	descriptorOwners map[string]*node
+	scanMutex sync.Mutex // allows one descriptorScan at a time
 
 	mutex sync.Mutex // guards the fields below
 	rules map[*func(flow) bool]struct{}
 	// ruleRemoved is closed and replaced when a rule ends.
 	ruleRemoved chan struct{}
 	nodesByPID  map[int]*node
+	// pendingScan has not started, so it will find every socket that is open now.
+	pendingScan *descriptorScan
 }
 
 func newNetwork() *network {
@@ -131,36 +133,60 @@ func (n *network) setProcess(pid int, owner *node) {
 // findDialer returns the node whose process holds the other end of connection, or nil. The source address
 // cannot tell, because the kernel chooses 127.0.0.1 for every process.
 func (n *network) findDialer(connection net.Conn) *node {
-	// One scan serves all connections that queued meanwhile. With a scan each, a busy machine makes the
-	// nodes time out and redial faster than the scans finish.
-	n.scanMutex.Lock()
-	defer n.scanMutex.Unlock()
 	inode, err := findSocketInode(connection.RemoteAddr().(*net.TCPAddr), connection.LocalAddr().(*net.TCPAddr))
 	if err != nil || inode == 0 {
 		return nil // The dialer has closed its socket.
 	}
-	link := fmt.Sprintf("socket:[%d]", inode)
-	if n.descriptorOwners[link] == nil {
-		n.descriptorOwners = n.scanDescriptors()
+	// All connections that arrive during a scan share the next one. With a queue of connections, a busy machine
+	// makes the nodes time out and redial faster than the queue drains.
+	n.mutex.Lock()
+	if n.pendingScan == nil {
+		n.pendingScan = &descriptorScan{finished: make(chan struct{})}
+		n.goroutines.Go(n.runPendingScan)
 	}
-	return n.descriptorOwners[link]
+	scan := n.pendingScan
+	n.mutex.Unlock()
+	<-scan.finished
+	if owner, isFound := scan.owners.Load(fmt.Sprintf("socket:[%d]", inode)); isFound {
+		return owner.(*node)
+	}
+	return nil
 }
 
-// scanDescriptors maps the link target of every open descriptor of the nodes to its node.
-func (n *network) scanDescriptors() map[string]*node {
+type descriptorScan struct {
+	// owners maps the link target of every open socket of the nodes to its *node.
+	owners   sync.Map
+	finished chan struct{}
+}
+
+func (n *network) runPendingScan() {
+	n.scanMutex.Lock()
+	defer n.scanMutex.Unlock()
 	n.mutex.Lock()
-	nodesByPID := maps.Clone(n.nodesByPID)
+	scan, nodesByPID := n.pendingScan, maps.Clone(n.nodesByPID)
+	n.pendingScan = nil
 	n.mutex.Unlock()
-	owners := map[string]*node{}
+	var readers sync.WaitGroup
 	for pid, owner := range nodesByPID {
-		directory := fmt.Sprintf("/proc/%d/fd/", pid)
-		descriptors, _ := os.ReadDir(directory)
-		for _, descriptor := range descriptors {
-			link, _ := os.Readlink(directory + descriptor.Name())
-			owners[link] = owner
+		readers.Go(func() { scan.addSockets(pid, owner) })
+	}
+	readers.Wait()
+	close(scan.finished)
+}
+
+func (s *descriptorScan) addSockets(pid int, owner *node) {
+	directory, err := os.Open(fmt.Sprintf("/proc/%d/fd", pid))
+	if err != nil {
+		return // The process has exited.
+	}
+	defer func() { _ = directory.Close() }()
+	names, _ := directory.Readdirnames(0)
+	descriptor, link := int(directory.Fd()), make([]byte, 32)
+	for _, name := range names {
+		if length, err := unix.Readlinkat(descriptor, name, link); err == nil && bytes.HasPrefix(link[:length], []byte("socket:")) {
+			s.owners.Store(string(link[:length]), owner)
 		}
 	}
-	return owners
 }
 
 // findSocketInode looks up one IPv4 TCP socket; see sock_diag(7).
