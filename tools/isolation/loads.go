@@ -69,6 +69,11 @@ var loads = []load{
 		sender.postSetup(ctx, sender.CollectionPath+"/upsert", write, &object{})
 		return newPost(sender.CollectionPath+"/query", object{"query_embeddings": manyVectors["query_embeddings"]})
 	}},
+	{name: "metadata-updates", clientCount: 64, prepareRequest: func(_ context.Context, sender *tenant) request {
+		update := newPost(sender.CollectionPath, object{"new_metadata": object{"text": strings.Repeat("x", 900<<10)}})
+		update.method = http.MethodPut
+		return update
+	}},
 	{name: "lookups", clientCount: 4000, prepareRequest: func(_ context.Context, sender *tenant) request {
 		return newPost(sender.CollectionsPath, object{"name": "repeated", "get_or_create": true})
 	}},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/filter"
@@ -58,6 +59,11 @@ func (v *version) selectRows(ctx context.Context, s *scratch, selector *Selector
 			if v.partHashes != nil {
 				hashes = v.partHashes[partIndex]
 			}
+			// Each part tests every ID's hash, and looks up those of its range.
+			const idCost = 20 * time.Nanosecond
+			if err := overload.GetMeter(ctx).Charge(time.Duration(len(selector.IDs)) * idCost); err != nil {
+				return nil, err
+			}
 			p.selectIDs(s, selection, selector.IDs, hashes)
 		}
 		if selector.Filter != nil {
@@ -85,6 +91,8 @@ func (p *part) selectIDs(s *scratch, selection *rowSet, ids [][]byte, hashes col
 			list = append(list, row)
 		}
 	}
+	s.rows.usedCount -= len(ids) - len(list) // Otherwise memory grows with the IDs times the parts.
+	list = slices.Clip(list)
 	slices.Sort(list)
 	selection.list = slices.Compact(list)
 }

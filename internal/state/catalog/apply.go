@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -10,6 +11,10 @@ import (
 )
 
 const (
+	// Above maxLargeCommandDiskUsage, commands with large attributes wait for a checkpoint, so that they cannot take the
+	// WAL budget from other tenants' writes.
+	maxLargeCommandDiskUsage = 0.75
+	largeCommandRetryDelay   = 250 * time.Millisecond
 	// maxUnfinishedIntents rejects creations while a data shard is unavailable for long. It is ten
 	// seconds of creations at the design rate of the whole cluster.
 	maxUnfinishedIntents = 200_000
@@ -20,7 +25,7 @@ const (
 
 // Admit implements statemachine.Admitter. It stops the writes of a tenant whose deletion may be committed, and
 // those beyond maxTenantAttributeBytes.
-func (m *machine) Admit(command *statemachine.Command, _ statemachine.LogStatus) (statemachine.Admission, error) {
+func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
 	switch command.Kind {
 	case commandCreateDatabase, commandDeleteDatabase, commandCreateCollection, commandUpdateCollection, commandDeleteCollection:
 		var arguments request
@@ -30,6 +35,9 @@ func (m *machine) Admit(command *statemachine.Command, _ statemachine.LogStatus)
 		}
 		if err := m.checkAttributeLimit(&arguments); err != nil {
 			return statemachine.Admission{}, err
+		}
+		if len(command.Body) > maxSmallMessageBytes && log.DiskUsage > maxLargeCommandDiskUsage {
+			return statemachine.Admission{Retry: true, Delay: largeCommandRetryDelay}, nil
 		}
 		return m.locks.AdmitWrite(command.Time, deletelock.Target{Tenant: arguments.Tenant})
 	}

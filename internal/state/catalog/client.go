@@ -22,14 +22,14 @@ type Client struct {
 	data     *shard.Client
 	deferred deferredIntents
 	// These are nil in a client that only executes intents.
-	dimensions *dimensionCache
-	largeReads *overload.Limiter
+	dimensions    *dimensionCache
+	largeRequests *overload.Limiter
 }
 
 // NewClient returns a Client. It has no goroutine.
 func NewClient(log statemachine.Client) *Client {
 	client := newIntentClient(log)
-	client.dimensions, client.largeReads = &dimensionCache{}, newLargeReadLimiter()
+	client.dimensions, client.largeRequests = &dimensionCache{}, newLargeRequestLimiter()
 	return client
 }
 
@@ -212,6 +212,14 @@ func (c *Client) selectShard(tenantName string) statemachine.ShardID {
 
 // proposeCommand applies a command, and completes the deletions that its answer depends on.
 func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
+	if len(arguments.Collection.Metadata)+len(arguments.Collection.Configuration) > maxSmallMessageBytes {
+		// A command costs far more than a read, so a tenant sends one at a time.
+		release, err := c.largeRequests.AcquireCapacity(ctx, arguments.Tenant, maxLargeReadCount/2)
+		if err != nil {
+			return reply{}, err
+		}
+		defer release()
+	}
 	shardID := c.selectShard(arguments.Tenant)
 	arguments.FinishedIntents = c.deferred.takeSequences(shardID)
 	result, err := sendRequest(ctx, c.log.Propose, shardID, kind, arguments)
@@ -227,7 +235,7 @@ func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arg
 // sendRead is a linearizable read that completes the deletions that its answer depends on.
 func (c *Client) sendRead(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
 	shardID, send := c.selectShard(arguments.Tenant), c.log.Read
-	if arguments.MaxReplyBytes > maxSmallReplyBytes {
+	if arguments.MaxReplyBytes > maxSmallMessageBytes {
 		send = c.log.ReadBulk
 	}
 	result, err := sendRequest(ctx, send, shardID, kind, arguments)

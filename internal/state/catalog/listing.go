@@ -13,9 +13,9 @@ import (
 // A shard answers all reads on one goroutine, so a large read would delay the barriers of every tenant. A listing is
 // therefore a series of pages, and each node sends only a few large reads at once.
 const (
-	// maxSmallReplyBytes bounds a reply on the connection that barriers use.
-	maxSmallReplyBytes = 16 << 10
-	listingPageBytes   = 256 << 10
+	// maxSmallMessageBytes bounds a command or a reply on the connection that barriers use.
+	maxSmallMessageBytes = 16 << 10
+	listingPageBytes     = 256 << 10
 	// maxListingBytes bounds a listing. A larger one is refused, never truncated.
 	maxListingBytes      = 48 << 20
 	elementOverheadBytes = 40
@@ -24,10 +24,10 @@ const (
 	replyCopyCount = 3
 )
 
-func newLargeReadLimiter() *overload.Limiter {
+func newLargeRequestLimiter() *overload.Limiter {
 	return overload.NewLimiter(overload.LimiterConfig{
 		// The memory that each waiter has reserved bounds the queue.
-		Name: "large catalog reads", Capacity: maxLargeReadCount, MaxQueueLength: math.MaxInt32, QueueTimeout: statemachine.RequestTimeout / 2,
+		Name: "large catalog requests", Capacity: maxLargeReadCount, MaxQueueLength: math.MaxInt32, QueueTimeout: statemachine.RequestTimeout / 2,
 	})
 }
 
@@ -107,10 +107,10 @@ func (l *listing) addElement(name string, attributeBytes int) error {
 
 // lookUpCollection reads one collection. One with large attributes takes a second, large read.
 func (c *Client) lookUpCollection(ctx context.Context, arguments request) (reply, error) {
-	arguments.MaxReplyBytes = maxSmallReplyBytes
+	arguments.MaxReplyBytes = maxSmallMessageBytes
 	result, err := c.sendRead(ctx, readCollection, &arguments)
 	if err == nil && result.IsIncomplete {
-		arguments.MaxReplyBytes = 2*MaxAttributeBytes + maxSmallReplyBytes
+		arguments.MaxReplyBytes = 2*MaxAttributeBytes + maxSmallMessageBytes
 		return c.sendLargeRead(ctx, readCollection, &arguments)
 	}
 	return result, err
@@ -120,7 +120,7 @@ func (c *Client) sendLargeRead(ctx context.Context, kind statemachine.Kind, argu
 	if err := overload.GetRequest(ctx).ReserveMemory(ctx, replyCopyCount*arguments.MaxReplyBytes); err != nil {
 		return reply{}, err
 	}
-	release, err := c.largeReads.AcquireCapacity(ctx, arguments.Tenant, 1+arguments.MaxReplyBytes/MaxAttributeBytes)
+	release, err := c.largeRequests.AcquireCapacity(ctx, arguments.Tenant, 1+arguments.MaxReplyBytes/MaxAttributeBytes)
 	if err != nil {
 		return reply{}, err
 	}

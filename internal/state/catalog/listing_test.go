@@ -12,6 +12,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/tenant"
 )
 
@@ -121,4 +122,13 @@ func TestCollectionMetadataIsBoundedAndCounted(t *testing.T) {
 		requireCode(t, f.DeleteDatabase(ctx, owner, DefaultDatabaseName), errcode.OK)
 		requireStoredBytes(0)
 	})
+}
+
+func TestLargeCommandsWaitWhileTheWALIsNearlyFull(t *testing.T) {
+	for metadataBytes, expectsRetry := range map[int]bool{1000: false, 900 << 10: true} {
+		command := statemachine.Command{Kind: commandUpdateCollection, Body: wire.Marshal(&request{Collection: Collection{Metadata: make([]byte, metadataBytes)}})}
+		if admission, err := newMachine().Admit(&command, statemachine.LogStatus{DiskUsage: 0.8}); err != nil || admission.Retry != expectsRetry {
+			t.Errorf("metadata_bytes=%d: admission=%+v error = %v", metadataBytes, admission, err)
+		}
+	}
 }
