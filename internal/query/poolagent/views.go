@@ -51,12 +51,16 @@ func (a *Agent) updateViews(ctx context.Context) {
 		if plans[key] != running.plan {
 			running.cancel()
 			delete(a.followers, key)
+			// A warm standby stays warm when a move begins. A report without it would make the planner undo that move.
+			if plan, isPlanned := plans[key]; isPlanned && plan.partitionBits == running.plan.partitionBits {
+				a.followers[key] = a.startFollower(ctx, plan, running.isCaughtUp.Load())
+			}
 		}
 	}
 	var warmSlices []pool.SliceKey
 	for key, plan := range plans {
 		if a.followers[key] == nil {
-			a.followers[key] = a.startFollower(ctx, plan)
+			a.followers[key] = a.startFollower(ctx, plan, false)
 		} else if a.followers[key].isCaughtUp.Load() {
 			warmSlices = append(warmSlices, key)
 		}
@@ -119,9 +123,10 @@ func (a *Agent) planFollowers(table pool.Table, localName string) map[pool.Slice
 	return plans
 }
 
-func (a *Agent) startFollower(ctx context.Context, plan followerPlan) *follower {
+func (a *Agent) startFollower(ctx context.Context, plan followerPlan, isCaughtUp bool) *follower {
 	ctx, cancel := context.WithCancel(ctx)
 	started := &follower{plan: plan, cancel: cancel}
+	started.isCaughtUp.Store(isCaughtUp)
 	a.config.Views.StartTask(func(context.Context) {
 		var headOffset collection.Offset
 		for delay, isFailing := time.Duration(0), false; clock.SleepFor(ctx, delay); {
