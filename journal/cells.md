@@ -38,7 +38,8 @@ of three waiting requests. Its CPU time, without sockets, on a busy machine (thr
 
 The earlier signal was a median of single probes ([slow-leaders.md](slow-leaders.md)). A node that is stopped for 30 ms of every 60 delays
 only half of them. A sample is now the largest lateness of the Raft loop's timer in 250 ms. With real processes such a node reported 68 ms,
-and its peers 7 ms.
+and its peers 7 ms. With one of three log nodes stopped like that, separate roles, and 1,000 writes per second on an overloaded machine, write p99
+from 10 s after the fault was 40.2, 39.9 and 38.9 ms at `49a45f1`, and 17.5, 20.9 and 12.9 ms in alternate runs afterwards. Those runs include all other changes since.
 
 That was still a median over time. On 24 separate machines at the full rate, four nodes answered 3.8 to 12% of their queries after 50 ms,
 against 0.1 to 1.4% on the others, while their delays at the end of the run were 7 to 11 ms. The share of late read barriers is therefore a second signal. It cannot
@@ -62,6 +63,16 @@ The wrong guess was that even load is worth a move. A move costs three snapshots
 With six servers on one machine, 60 shards, 1,000 queries and 1,000 writes per second, and directories in memory, draining a cell took 27 s and
 adding it again 50 s, without a failed request. Two runs on a disk that other processes shared had 55 and 6 writes refused with 429. In the
 second, a probe outside the cluster saw syncs of up to 1.5 s at the same times.
+
+## Other findings
+
+- Ten shards per node instead of one cost no measurable CPU. Three servers at 2,000 queries and writes per second took 1.45 to 1.68 cores with
+  3 shards, and 1.50 to 1.57 with 30, in three alternate runs of 15 s on a busy machine. The runs ended before the first flush.
+- A standby answered queries as soon as its copy had begun to load. After a query node's failure beside a stalling object store, the new
+  standbys made queries wait 2.0 to 3.1 s in 9 of 9 runs. Keeping standbys for longer, the first guess, changed nothing. Forwarding until the copy has
+  passed a barrier gave 0.17 to 0.40 s in three runs.
+- A forwarded call still waits up to 1 ms for others on a connection with eight calls in flight. A comparison without that timer was
+  inconclusive, because the machine was overloaded.
 
 ## A saturated link
 
