@@ -19,10 +19,11 @@ type outputBlob struct {
 	cacheCopy *blobcache.BlobCopy
 }
 
-// withPacer exempts the flush of a bulk load, because its writer is waiting for it.
+// withPacer exempts an urgent flush and that of a bulk load, because writers are waiting for them.
 func (r *jobRun) withPacer(ctx context.Context) context.Context {
 	const minBulkRecordCount = 10_000
-	if !r.config.SharesMachine || r.isFirstSplit() || (r.job.Class == shard.ClassDrain && r.job.Inputs[0].Offsets.End-r.job.Inputs[0].Offsets.Start >= minBulkRecordCount) {
+	if !r.config.SharesMachine || r.job.IsUrgent || r.isFirstSplit() ||
+		(r.job.Class == shard.ClassDrain && r.job.Inputs[0].Offsets.End-r.job.Inputs[0].Offsets.Start >= minBulkRecordCount) {
 		return ctx
 	}
 	return objectstore.WithPacer(ctx, &r.transferPacer)

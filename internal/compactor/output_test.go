@@ -75,3 +75,22 @@ func TestRevokedJobLeavesNothingInTheCache(t *testing.T) {
 		}
 	})
 }
+
+func TestFlushIsPacedUnlessTheLogNeedsSpace(t *testing.T) {
+	for _, shouldReclaim := range []bool{false, true} {
+		runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
+			reference := f.createCollection(0)
+			f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 10, "document"))
+			f.cluster.SetDiskPressure(0.55, shouldReclaim)
+			time.Sleep(2 * time.Second)
+			ctx := f.Context()
+			job, err := f.client.AcquireJob(ctx, f.client.SelectShard(reference.ID), shard.ClassFlush, shard.JobScope{Default: shard.Primary})
+			f.expectSuccess(err)
+			f.expectSuccess(f.client.ReadJob(ctx, job))
+			run := jobRun{Compactor: &Compactor{config: Config{SharesMachine: true}}, job: job}
+			if isPaced := run.withPacer(ctx) != ctx; isPaced == shouldReclaim {
+				f.Errorf("is_paced=%t with should_reclaim=%t", isPaced, shouldReclaim)
+			}
+		})
+	}
+}

@@ -114,6 +114,8 @@ type Job struct {
 	// Inputs and Deletions are set by ReadJob.
 	Inputs    []Input
 	Deletions []Deletion
+	// IsUrgent is set by ReadJob for a flush while the log is short of WAL space.
+	IsUrgent  bool
 	logRanges logRangeList
 }
 
@@ -161,6 +163,7 @@ func (c *Client) ReadJob(ctx context.Context, job *Job) error {
 		return err
 	}
 	job.Inputs, job.Deletions, job.logRanges = make([]Input, len(reply.Tasks)), reply.Deletions, reply.LogRanges
+	job.IsUrgent = reply.IsUrgent
 	reader := wire.NewReader(reply.Collections)
 	for index, task := range reply.Tasks {
 		if reader.ReadBool() {

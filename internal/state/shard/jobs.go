@@ -294,9 +294,10 @@ type jobReply struct {
 	Collections []byte
 	LogRanges   logRangeList
 	Deletions   []Deletion
+	IsUrgent    bool `cbor:",omitempty"`
 }
 
-func (m *machine) getJob(epoch collection.FencingEpoch, _ *statemachine.Query) (jobReply, error) {
+func (m *machine) getJob(epoch collection.FencingEpoch, query *statemachine.Query) (jobReply, error) {
 	job, err := m.findJob(epoch)
 	if err != nil {
 		return jobReply{}, err
@@ -315,6 +316,7 @@ func (m *machine) getJob(epoch collection.FencingEpoch, _ *statemachine.Query) (
 		reply.Collections = described.appendManifest(wire.AppendUvarint(append(reply.Collections, byte(c.space)), uint64(c.dimension)))
 		if task.IsFlush() {
 			reply.LogRanges = c.appendLogRanges(reply.LogRanges, index, task.Offsets)
+			reply.IsUrgent = query.Log.ReclaimIndex > 0
 		}
 	}
 	return reply, nil
