@@ -37,12 +37,35 @@ LOAD_SECONDS=41 KILL_SECONDS=10 KILL_DELAY=1 UP_FLAGS="--servers 3 --pool-server
 
 The first run lost much of its CPU to the hypervisor. The price: a backfill of 250,000 to 1.25 million rows now leaves 8 partitions instead of one.
 
+## A bulk load on separate machines
+
+6 servers and 8 pool servers of 6 cores, whose links delay requests from 40 to 80 MB/s. 30,000 records/s and 100 queries/s, beside 5,000 queries/s of other tenants. One run of 75 to 120 s per row, as
+one of four generators saw it. The first two used other VMs, other commits landed in between, and the last four logged each log read, so **no row is a controlled comparison.**
+
+| Version | In the pool after | Query p50; p99, ms | p99 per 5 s in the pool, ms | Records/s |
+|---|---|---|---|---|
+| Move first, split at 1.25 million rows | 104 s | 74; 1,778 | 204 to 214 | 30,000 |
+| Split early and on the leader; all transfers paced | 99 s | 429s | 330 to 811 | |
+| The first split is not paced (9ebfcac) | 31 s | 168; 725 | 279 to 746 | 29,900 |
+| Gateways push batches to the owners | 42 s | 69; 2,621, and 11 refusals, over all generators | 80 to 440, with further moves | 26,800 |
+| One step into the pool; at most half of the pool | 45 s | 59; 848 | 76 to 754 | 26,400 |
+| A move is canceled when the load is detected | 52 s | 54; 1,466 | 85 to 266 | 29,750 |
+
+- **Log reads were the steady cost, not scans or downloads.** In the third run a scan took 4 ms at the median, the barrier 15 ms, and a partition's log read about 30 to 45 ms with a p90 of 76 to 130. A query
+  waits for the running read and then for its own. The busiest replica sent 126 MB/s.
+- **With pushed batches, partitions almost never waited:** 8 reads of queries exceeded 40 ms in the last run, against 1,643 in the third. What remains is the barrier, with a p99 of 75 to 130 ms.
+- **The time before the move is not solved.** The last three runs were slower to split, because flushes took 4 to 6 s instead of 3. They ran on other machines, and the cause was not found.
+- In the last run the planner relieved the leader of the loaded shard. The collection's owner was then a lagging follower, and read pages from the new leader in 0.3 to 0.7 s. Such a shard now stays. That change was not measured.
+
+Not built: partitioning a collection from its first flush. It would remove the wait for the split, but leave 8 partitions after every backfill of 50,000 rows.
+
 ## What failed
 
 - **Moving a bulk load before its split.** On separate machines (6 servers, 8 pool servers) the target had to follow 57 MB/s of log and download 66 MB/s over one link. It
   caught up after 41 s, and the collection's p99 was then 0.9 to 2.2 s. Such a collection now stays with its shard's leader, which reads the log locally, until it has split.
 - **An average that rose faster than it fell** reported 77 to 100 MB/s for about 66, so the load took all eight pool nodes. It is now the decaying peak of a symmetric average.
-- **Unpaced downloads.** In that run p99 stayed at 200 to 550 ms after the split. The guess is that flushed segments, fetched at the link's rate, queued in front of log reads. They are now paced.
+- **Unpaced downloads.** In that run p99 stayed at 200 to 550 ms after the split. The guess was that flushed segments, fetched at the link's rate, queued in front of log reads.
+  Pacing them showed no gain by itself, and pacing the split's merges and downloads stretched it to 58 s. Only steady downloads are paced now.
 - **Moves during the first split.** The new coordinator asked the old owner for partitions that it had not loaded. Moves now wait for the local split.
 - **The old owner as every slice's standby** downloaded the whole load. Standbys now spread.
 - **Refusing the hedge of a coordinator**, because a second one asks the same nodes. A coordinator that answered pings but could not reach the log then blocked its collection for the whole fault (`TestFailoverTime`).

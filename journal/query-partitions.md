@@ -1,5 +1,7 @@
 # Partitioned queries and bulk loads
 
+[The pool](large-collection-pool.md) has since replaced the coordinator, the second round and the owners that this page describes.
+
 ## Who reads the log
 
 In the first version the coordinator's barrier returned only the head, and each partition that was behind sent its own. On a
