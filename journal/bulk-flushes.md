@@ -105,8 +105,10 @@ If the vectors then become clustered, up to 15 segments are scanned whole until 
 | b9abd75 | The disk | 103; 101; 107 | 39; 39; 43 | 0.70 to 0.72 | 348 to 356 | 1.7 to 1.8 |
 | 49a45f1 | tmpfs | 123; 132; 134 | 32; 39; 39 | 0.84 to 0.95 | 221 to 254 | 1.2 to 1.8 |
 | b9abd75 | tmpfs | 110; 111; 111 | 41; 41; 40 | 0.68 to 0.71 | 350 to 373 | 1.7 to 1.8 |
+| 49a45f1, second series | The disk | 100; 120; 130 | 44; 43; 42 | 0.89 to 1.14 | 148 to 223 | 1.0 to 1.9 |
+| 86a640f, second series | The disk | 104; 111; 111 | 38; 42; 43 | 0.72 to 0.76 | 248 to 305 | 1.7 |
 
 Flushes became faster, and a compactor's peak memory fell from about 4 GiB to 1.2, but **the rate fell**. The wrong guess was that flushes set it. The 16 writers wait for three
 queries per ten requests, which allows 16 / (0.024 + 0.3 × 0.35) = 124 requests per second, as measured. So the limit is how fast the collection's view follows the log.
-Why its queries became slower was not found. b9abd75 striped that view's reads, which fcecf44 removed; the rate was not measured again. A write amplification near 1
+b9abd75 striped that view's reads. 86a640f does not, among other changes, and the rest of its queries' slowdown was not found. A write amplification near 1
 means that the split's merge had not finished, so those runs did less work per record.
