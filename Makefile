@@ -47,10 +47,10 @@ lint-python: $(PYTHON_READY)
 
 test-go:
 	$(if $(RACE),,@echo "The race detector is off: it needs a C compiler.")
-	$(if $(shell command -v chromium),,@echo "The browser test of the status page is skipped: chromium is not in PATH.")
 	$(GO_TEST) $(filter-out $(addprefix %/,$(REAL_TIME_PACKAGES)),$(shell go list -e ./...))
 
 test-real-time:
+	$(if $(shell command -v chromium),,@echo "The browser test of the status page is skipped: chromium is not in PATH.")
 	$(GO_TEST) $(addprefix ./,$(REAL_TIME_PACKAGES))
 
 # The race detector makes a seed about eight times slower, so test-go runs only a few.
