@@ -19,6 +19,10 @@ The pacer delays the reads of an HTTP body. That slows a GET only once the socke
 connections with a receive buffer of 128 KiB. The flushes of a bulk load are not
 paced, because a writer is waiting for them.
 
+Flushes are not paced either while the log asks for WAL space, because a fast load of small collections filled the WAL before the
+rate had doubled. With `up --servers 3 --wal-bytes 512MiB` on four cores of a busy machine, peerbench loaded 3,000 collections in
+17.6, 19.6 and 18.0 s with pacing, and in 8.0, 14.0 and 12.5 s without (alternating runs).
+
 ## Readers must not wait for paced requests
 
 The downloads of large segments are paced too. A query that needed a block of a request in flight then waited for that request, which by

@@ -20,6 +20,10 @@ const (
 	silentFollowerDelay = 10 * time.Second
 	// laggingFollowerDelay is how long a follower is avoided after it has answered with an error.
 	laggingFollowerDelay = 250 * time.Millisecond
+	// A follower is avoided for slowFollowerDelay after an answer that took more than slowAnswerDuration plus its
+	// transfer at 50 MB/s, because one query can need eight reads in sequence.
+	slowAnswerDuration, transferTimePerByte = 200 * time.Millisecond, 20 * time.Nanosecond
+	slowFollowerDelay                       = 3 * time.Second
 )
 
 var _ statemachine.FollowerReader = (*Client)(nil)
@@ -38,7 +42,11 @@ func (c *Client) ReadFollower(ctx context.Context, address statemachine.Address,
 	callContext, cancel := context.WithTimeout(ctx, followerTimeout)
 	defer cancel()
 	transport := c.followerTransports[selector%followerConnectionCount]
+	startTime := time.Now()
 	reply, err := transport.Call(callContext, follower, logproto.MethodReadFollower, logproto.AppendRequestHeader(nil, address), body)
+	if time.Since(startTime) > slowAnswerDuration+time.Duration(len(reply))*transferTimePerByte {
+		c.avoidFollower(routing, follower, slowFollowerDelay)
+	}
 	reader := wire.NewReader(reply)
 	if header := logproto.ReadReplyHeader(&reader); err == nil && (reader.Err() != nil || header.Stamp.RestoreID != leader.stamp.RestoreID) {
 		err = errcode.Errorf(errcode.Unavailable, "address=%s is not a replica of this cluster's shard=%d", follower, address.Shard)

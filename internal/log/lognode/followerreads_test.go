@@ -42,6 +42,36 @@ func TestFollowerReadAvoidsASilentFollowerAndNeverUsesTheLeader(t *testing.T) {
 	})
 }
 
+// One query can need eight follower reads in sequence.
+func TestFollowerReadAvoidsASlowFollower(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 300 * time.Millisecond
+		cluster := startCluster(t, lognodetest.Options{})
+		client := cluster.NewClient("reader")
+		_, err := proposeValue(client, "first")
+		checkCode(t, err, errcode.OK)
+		time.Sleep(500 * time.Millisecond)
+		slowAddress := cluster.GetAddress((cluster.FindLeader(dataShard) + 1) % 3)
+		cluster.Network.SetDelay(func(from, to string) time.Duration {
+			if strings.HasPrefix(slowAddress, from) && to == "reader" {
+				return delay
+			}
+			return 0
+		})
+		slowCount := 0
+		for index := range 16 {
+			startTime := time.Now()
+			_, err := client.ReadFollower(t.Context(), getAddress(dataShard, kindList), nil, index%2)
+			if checkCode(t, err, errcode.OK); time.Since(startTime) >= delay {
+				slowCount++
+			}
+		}
+		if slowCount != 1 {
+			t.Fatalf("slow_count=%d, expected 1", slowCount)
+		}
+	})
+}
+
 // A query waits for the election, and must not then wait for the former leader as a follower.
 func TestFollowerReadAvoidsASilentFormerLeader(t *testing.T) {
 	for name, sendRequest := range map[string]func(*testCluster){
