@@ -17,6 +17,8 @@ import (
 type viewRead struct {
 	key         view.Key
 	quietOffset collection.Offset
+	// isPartial is set if the operation omits some partitions of key, and so its snapshot omits their records.
+	isPartial bool
 }
 
 // selectViews returns the views for the partitions of op. During a split, a parent stands for its partitions, unless
@@ -31,7 +33,7 @@ func (e *executor) selectViews(op *operation) (reads []viewRead) {
 				siblingCount++
 			}
 			if op.IDs != nil || siblingCount == 1<<shift {
-				read.key, count = parent, siblingCount
+				read.key, read.isPartial, count = parent, siblingCount < 1<<shift, siblingCount
 			}
 		}
 		for _, partition := range remaining[:count] {
@@ -54,11 +56,17 @@ func (e *executor) executePartitions(ctx context.Context, op *operation, now tim
 	var logReads errgroup.Group
 	var localErr error
 	for index, partition := range reads {
+		snapshot := &op.snapshot
+		if partition.isPartial {
+			// The view reads the log instead.
+			snapshot = new(op.snapshot)
+			snapshot.Batches, snapshot.BatchOffset, partition.quietOffset = nil, snapshot.HeadOffset, snapshot.HeadOffset
+		}
 		advance := func() (err error) {
-			tables[index], tiers[index], err = advancePartition(ctx, views[index], op, partition.quietOffset)
+			tables[index], tiers[index], err = advancePartition(ctx, views[index], op, snapshot, partition.quietOffset)
 			return err
 		}
-		if count == 1 || views[index].CanAdvanceLocally(&op.snapshot, partition.quietOffset) {
+		if count == 1 || views[index].CanAdvanceLocally(snapshot, partition.quietOffset) {
 			localErr = cmp.Or(localErr, advance())
 		} else {
 			logReads.Go(advance)
@@ -72,12 +80,12 @@ func (e *executor) executePartitions(ctx context.Context, op *operation, now tim
 	return answered, err
 }
 
-func advancePartition(ctx context.Context, partition *view.View, op *operation, quietOffset collection.Offset) (*table.Table, Tier, error) {
+func advancePartition(ctx context.Context, partition *view.View, op *operation, snapshot *view.Snapshot, quietOffset collection.Offset) (*table.Table, Tier, error) {
 	loadedTier, err := loadForHedge(ctx, partition, op)
 	if err != nil {
 		return nil, loadedTier, err
 	}
-	state, err := partition.AdvanceToSnapshot(ctx, &op.snapshot, quietOffset)
+	state, err := partition.AdvanceToSnapshot(ctx, snapshot, quietOffset)
 	if err == nil && state.Table == nil {
 		err = partition.NewSplitError(&state)
 	}
