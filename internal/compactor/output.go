@@ -21,7 +21,8 @@ type outputBlob struct {
 
 // withPacer exempts an urgent flush and that of a bulk load, because writers are waiting for them.
 func (r *jobRun) withPacer(ctx context.Context) context.Context {
-	const minBulkRecordCount = 10_000
+	// A limited compaction rate makes the jobs of a bulk load as small as 3,906 records.
+	const minBulkRecordCount = 3500
 	if !r.config.SharesMachine || r.job.IsUrgent || r.isFirstSplit() ||
 		(r.job.Class == shard.ClassDrain && r.job.Inputs[0].Offsets.End-r.job.Inputs[0].Offsets.Start >= minBulkRecordCount) {
 		return ctx
