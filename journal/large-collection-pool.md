@@ -37,6 +37,8 @@ LOAD_SECONDS=41 KILL_SECONDS=10 KILL_DELAY=1 UP_FLAGS="--servers 3 --pool-server
 
 The first run lost much of its CPU to the hypervisor. The price: a backfill of 250,000 to 1.25 million rows now leaves 8 partitions instead of one.
 
+Each run then killed a pool node whose standby was only on disk. No query failed. With the early split, p99 was 408 to 430 ms in those 5 s and 11 ms in the next.
+
 ## A bulk load on separate machines
 
 6 servers and 8 pool servers of 6 cores, whose links delay requests from 40 to 80 MB/s. 30,000 records/s and 100 queries/s, beside 5,000 queries/s of other tenants. One run of 75 to 120 s per row, as
@@ -66,6 +68,7 @@ Not built: partitioning a collection from its first flush. It would remove the w
 - **An average that rose faster than it fell** reported 77 to 100 MB/s for about 66, so the load took all eight pool nodes. It is now the decaying peak of a symmetric average.
 - **Unpaced downloads.** In that run p99 stayed at 200 to 550 ms after the split. The guess was that flushed segments, fetched at the link's rate, queued in front of log reads.
   Pacing them showed no gain by itself, and pacing the split's merges and downloads stretched it to 58 s. Only steady downloads are paced now.
+- **Pacing the flushes of a throttled load.** With `--compaction-rate 5000` they were too small for the exemption of bulk loads: about 3,500 records/s and 4 refused batches in 90 s, against 5,000 and none without pacing (one run each, busy machine).
 - **Moves during the first split.** The new coordinator asked the old owner for partitions that it had not loaded. Moves now wait for the local split.
 - **The old owner as every slice's standby** downloaded the whole load. Standbys now spread.
 - **Refusing the hedge of a coordinator**, because a second one asks the same nodes. A coordinator that answered pings but could not reach the log then blocked its collection for the whole fault (`TestFailoverTime`).

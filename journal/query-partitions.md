@@ -43,7 +43,7 @@ Three costs of a filtered query were proportional to the number of segments:
 - Each segment read one row's metadata, to confirm that its postings were not those of another value with the same hash. A search now confirms its results instead.
 - The rerank read one segment after another. It now requests all blocks together.
 
-These landed together, so none has a gain of its own on record. [Figures](../docs/large-collections.md#queries).
+These landed together, so none has a gain of its own on record. [Figures](large-collection-baseline.md#queries).
 
 ## Owners
 
