@@ -27,11 +27,17 @@ func NewTable(placementMap *placement.Map) *Table {
 	return table
 }
 
-func listNodeNames(members []*placement.Member) (names []string) {
-	for _, member := range members {
-		if member != nil {
+// listNodeNames keeps the owner first, and lists slow nodes last. A node that has shed its load is still its shards' standby.
+func listNodeNames(members []*placement.Member) []string {
+	var names, slowNames []string
+	for index, member := range members {
+		switch {
+		case member == nil:
+		case member.IsSlow && index > 0:
+			slowNames = append(slowNames, GetNodeName(member.Node))
+		default:
 			names = append(names, GetNodeName(member.Node))
 		}
 	}
-	return names
+	return append(names, slowNames...)
 }
