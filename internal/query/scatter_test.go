@@ -235,3 +235,29 @@ func TestWarmQueriesContinueIfTheObjectStoreFailsDuringASplit(t *testing.T) {
 		}
 	})
 }
+
+// The object store is down, so the parents of a split keep answering. The snapshot of a get by ID has only the records of
+// that ID's partition, and a parent that folded it would lose those of its other partitions.
+func TestGetByIDDuringASplitDoesNotMakeAParentSkipRecords(t *testing.T) {
+	options := partitionedOptions
+	options.nodeCount = 1
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		model, node := cluster.createCollection("tenant", 4), cluster.nodes[0]
+		cluster.growUntilSplit(model, 1, func() {})
+		cluster.waitUntilMoved(model)
+		parentBits := cluster.getManifest(model).PartitionBits
+		cluster.interceptFetch.Store(new(interceptor(func(context.Context) error { return errcode.Errorf(errcode.Unavailable, "injected failure") })))
+		cluster.growUntilSplit(model, parentBits+1, func() {
+			model.checkCount(node)
+			cluster.log.Truncate()
+		})
+		for range 20 {
+			model.writeRows(record.OperationUpdate, model.sampleIDs(8, len(model.rows)))
+			model.checkGet(node, allGroups, model.sampleIDs(1, len(model.rows)), 0, NoLimit)
+			model.checkGet(node, allGroups, nil, 0, NoLimit)
+		}
+		if cluster.countHolders(model, collection.HashRange{Bits: parentBits}) != 1 {
+			t.Error("no parent was answering")
+		}
+	})
+}
