@@ -57,6 +57,7 @@ test-real-time:
 SEED_COUNT ?= 400
 test-simulation:
 	go test -count=1 -timeout 0 ./test/simulation -run '^TestSimulation$$' -seed-count $(SEED_COUNT)
+	go test -count=1 -timeout 0 ./test/simulation -run '^TestReadsDuringSplitsMatchModel$$' -seed-count 32
 
 test-mutations:
 	go test -count=1 -timeout 0 -v ./test/simulation -run 'MutationsAreDetected$$' -mutations

@@ -31,10 +31,15 @@ type load struct {
 func (c *cluster) startLoad() *load { return c.startLoadWithTenants(2) }
 
 func (c *cluster) startLoadWithTenants(tenantCount int) *load {
-	recorder := history.NewRecorder(history.Config{
-		Endpoints: c.listEndpoints(), Key: c.adminKey, Seed: *seedFlag, Dimension: *dimensionFlag, ThinkTime: *thinkTimeFlag,
-		FillerCount: *fillerFlag, RecreateInterval: 10 * time.Second, TenantCount: tenantCount,
+	return c.startRecorder(history.Config{
+		Seed: *seedFlag, ThinkTime: *thinkTimeFlag, FillerCount: *fillerFlag, RecreateInterval: 10 * time.Second, TenantCount: tenantCount,
 	})
+}
+
+// startRecorder sets the endpoints, the key and the dimension of config.
+func (c *cluster) startRecorder(config history.Config) *load {
+	config.Endpoints, config.Key, config.Dimension = c.listEndpoints(), c.adminKey, *dimensionFlag
+	recorder := history.NewRecorder(config)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var clients sync.WaitGroup
 	clients.Go(func() { recorder.Run(ctx) })
@@ -64,6 +69,10 @@ func (l *load) finishAndCheck() {
 	l.stopClients()
 	l.requireExactBucket()
 	l.emptyQueryCaches()
+	l.checkHistory()
+}
+
+func (l *load) checkHistory() {
 	ctx, cancel := context.WithTimeout(l.t.Context(), hangTimeout)
 	defer cancel()
 	if err := l.recorder.Audit(ctx); err != nil {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
@@ -84,6 +85,16 @@ func (c *cluster) scanCollections() ([]shard.CollectionInfo, error) {
 		}
 	}
 	return infos, nil
+}
+
+func (c *cluster) startManifestMonitor() (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var monitor sync.WaitGroup
+	monitor.Go(func() { c.monitorManifests(ctx) })
+	return func() {
+		cancel()
+		monitor.Wait()
+	}
 }
 
 // monitorManifests checks, until ctx ends, that offsets, versions and partition counts only grow.

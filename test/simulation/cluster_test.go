@@ -73,8 +73,11 @@ type cluster struct {
 }
 
 // runCluster calls run in a bubble, with a cluster whose nodes are ready. A failure prints the nodes' logs.
-func runCluster(t *testing.T, random *rand.Rand, totals *counters, run func(*cluster)) {
+func runCluster(t *testing.T, random *rand.Rand, totals *counters, run func(*cluster), adjustments ...func(*scenario)) {
 	c := &cluster{scenario: generateScenario(random), counters: totals, noise: deriveRandom(random), cacheDirectory: t.TempDir()}
+	for _, adjust := range adjustments {
+		adjust(&c.scenario)
+	}
 	var logs bytes.Buffer
 	t.Cleanup(func() {
 		if t.Failed() {

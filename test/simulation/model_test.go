@@ -204,6 +204,16 @@ func (m *modelClient) comparePage() error {
 	return err
 }
 
+// compareOneRow reaches only the partition of its ID.
+func (m *modelClient) compareOneRow() error {
+	id := fmt.Sprint("id-", m.random.IntN(m.idCount))
+	rows, err := m.getRows(jsonObject{"ids": []string{id}})
+	if err == nil {
+		m.requireRows("get by ID", rows, slices.DeleteFunc(slices.Clone(m.rows), func(row modelRow) bool { return row.id != id }))
+	}
+	return err
+}
+
 func (m *modelClient) compareCount() error {
 	var count int
 	err := m.sendRequest(http.MethodGet, "count", nil, &count)
@@ -241,7 +251,7 @@ func (m *modelClient) sendRandomRequest() error {
 	if m.random.IntN(2) == 0 {
 		return m.writeRandomBatch()
 	}
-	return pickValue(m.random, m.compareAllRows, m.comparePage, m.compareCount, m.compareSearch)()
+	return pickValue(m.random, m.compareAllRows, m.compareOneRow, m.comparePage, m.compareCount, m.compareSearch)()
 }
 
 // compareEveryRead compares each kind of read with the model.
@@ -249,5 +259,5 @@ func (m *modelClient) compareEveryRead() error {
 	if err := m.compareAllRows(); err != nil {
 		return err
 	}
-	return errors.Join(m.comparePage(), m.compareCount(), m.compareSearch())
+	return errors.Join(m.compareOneRow(), m.comparePage(), m.compareCount(), m.compareSearch())
 }

@@ -117,11 +117,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 	runSeeds(t, 4, listCompactionCounters(), func(t *testing.T, seed uint64, totals *counters) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		runCluster(t, random, totals, func(c *cluster) {
-			ctx, cancel := context.WithCancel(c.t.Context())
-			var monitor sync.WaitGroup
-			monitor.Go(func() { c.monitorManifests(ctx) })
-			defer monitor.Wait()
-			defer cancel()
+			defer c.startManifestMonitor()()
 			c.runRandomOperations(random)
 		})
 	})
