@@ -212,14 +212,16 @@ func (d *draft) updateNodeBackoff(cell *draftCell, node *draftNode, isCoping boo
 }
 
 // reserveSpareCapacity reports whether a node that has been slow since slowStartTime may shed load. A majority of the
-// cell keeps its full share, if necessary by ending the hold-down of a node that has recovered.
+// cell keeps its full share, if necessary by ending the hold-down of a node that has recovered. A node that has relapsed
+// is known to look healthy only without load, and keeps its hold-down.
 func (d *draft) reserveSpareCapacity(cell *draftCell, slowStartTime statemachine.Time) bool {
 	if 2*(countMatches(cell.nodes, (*draftNode).isFullyLoaded)-1) > len(cell.nodes) {
 		return true
 	}
 	for _, node := range cell.nodes {
 		history, backoff := d.next.nodeDelays[node.Name], &node.backoff
-		if node.IsLive && backoff.Level > 0 && !history.isSlow && d.getAge(history.startTime) >= recoveryPeriod &&
+		hasRelapsed := backoff.HoldDown > minHoldDown && backoff.getAge(d.now) < backoff.HoldDown
+		if node.IsLive && backoff.Level > 0 && !hasRelapsed && !history.isSlow && d.getAge(history.startTime) >= recoveryPeriod &&
 			backoff.getAge(slowStartTime) >= inheritedLoadPeriod {
 			backoff.Level, backoff.ChangeTime, backoff.IsRecovering = 0, d.now, true
 			return true

@@ -177,6 +177,23 @@ func TestRecoveredNodeRelievesANewlySlowOne(t *testing.T) {
 	}
 }
 
+func TestNodeThatHasRelapsedRelievesNoOther(t *testing.T) {
+	isSecondSlow := false
+	c := newLoadedCell(t, 3, func(c *modelCluster) {
+		if c.countLeaders(0) > 0 {
+			c.observed.Nodes[0].Delay = stalledDelay
+		}
+		if isSecondSlow {
+			c.observed.Nodes[1].Delay = stalledDelay
+		}
+	})
+	c.runPlans(18 * time.Minute)
+	isSecondSlow = true
+	if c.runPlans(10 * time.Second); c.countLeaders(0) != 0 {
+		t.Errorf("leader_count=%d after a relapse, expected 0", c.countLeaders(0))
+	}
+}
+
 func TestBusyNodeKeepsItsShardsWithABulkLoad(t *testing.T) {
 	var loadedShards []int
 	c := newLoadedCell(t, 3, func(c *modelCluster) {
