@@ -23,9 +23,10 @@ import pytest
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[1] / "bin" / "logvec"
 FLAG_SETS = {"default": [], "flush-age-50ms": ["--flush-age", "50ms"]}
-# `logvec up` uses this many consecutive ports. The range is below the ephemeral ports.
+# `logvec up` uses this many consecutive ports.
 PORT_COUNT = 100
-BASE_PORTS = range(20000, 32000, PORT_COUNT)
+# Below the ephemeral ports, and below those of the Go tests, which run at the same time.
+BASE_PORTS = range(10000, 18000, PORT_COUNT)
 START_TIMEOUT_SECONDS = 120
 STOP_TIMEOUT_SECONDS = 60
 IS_EXTERNAL_SERVER = bool(os.environ.get("LOGVEC_URL"))
