@@ -138,6 +138,15 @@ func (c *Cluster) startChildren(ctx context.Context) error {
 	for _, node := range slices.CompactFunc(slices.Clone(c.description.Nodes), Node.sharesProcess) {
 		c.children = append(c.children, newChild(c, node))
 	}
+	// The Go runtime can miss a goroutine that enters a blocking system call, here the wait for a child, while it
+	// stops the world. It looks again at the next timer, or after a minute if there is none (journal/test-stages.md).
+	timerContext, stopTimer := context.WithCancel(ctx)
+	defer stopTimer()
+	go func() {
+		for timerContext.Err() == nil {
+			clock.SleepFor(timerContext, readinessPollInterval)
+		}
+	}()
 	// Log nodes read the object store when they start, and the other roles wait for a log node.
 	for _, roles := range [][]string{{RoleObjectStore}, {RoleLog, RoleQuery, RoleCompactor}} {
 		started := c.selectChildren(roles...)
