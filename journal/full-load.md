@@ -46,7 +46,7 @@ The servers' own CPU time was not the limit: 64 cores for 96% of the offered loa
 ## The second run
 
 Before it, partitions got [one call per node and a faster scan](query-partitions.md), a load [two writes per row](bulk-flushes.md), and the heap a [budget](query-memory.md).
-The [figures](../docs/performance.md#full-load) are from `d5b6c7c` with the query nodes of `30844af`, and those with faults from `1472285`.
+The [figures](separate-machines-baseline.md#full-load) are from `d5b6c7c` with the query nodes of `30844af`, and those with faults from `1472285`.
 
 **The floor.** A rehearsal with 3 log and 6 query nodes, at the per-node rate of the full load, had a query p50 of 21 ms and a p99 of 59 to 73. A bare TCP round trip took 3 ms at the median
 and 10 to 14 at p99, and a query needs almost four. So about two thirds of the median is the network, and p99 50 ms needs idle nodes on these machines.

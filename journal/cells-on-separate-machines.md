@@ -1,0 +1,60 @@
+# Cells on separate machines
+
+## Problem
+
+`49a45f1` answered the full rate with a p99 of 1.8 s and 54 KB per step ([figures](separate-machines-baseline.md)). [Cells](cells.md) and [routing](routing.md) remove two of four
+round trips. This entry has the runs that tested them. All are `agents` without the large collections, and each is a single run on virtual machines that lose 0 to 55% of their time to the
+hypervisor. Several changes landed between runs, so no row is one change's own gain.
+
+## Runs in order
+
+| Run | Servers; steps/s | What was new | Query p50; p99 ms | KB per step | Cores | Finding |
+|---|---|---|---|---|---|---|
+| 1 | 6; 16,500 | Servers, routing, cached uploads | 23; 840 | 30.6 | 13.4 | One machine's links carried 53 MB/s in all. It shed its load, and its two neighbors saturated their link |
+| 2 | 6; 12,400 | One cell of six | 14; 108 | 33.7 | 13.6 | Flushes left in bursts of 8 MiB, and standbys read the log over links |
+| 3 | 6; 12,400 | CUBIC instead of BBR, 4 processors | 20; 264 | 33.5 | 12.8 | Inconclusive: two machines lost 20% of their time. Neither setting was kept |
+| 4 | 24; 49,600 | Paced uploads, batches by round trip, moves between cells | 18; 73 | 31.2 | 48 | Ten shards moved at once. After that, 5 s intervals had 44 to 65 ms |
+| 5 | The same cluster | | 19; 87 | 26.5 | 48 | 18 more moves. The hottest shard stalled for 1.7 s while its leader sent snapshots |
+| 6 | 24; 49,600 | Cells of six, 4 processors, a tighter heap | 18; 240 | 31.5 | 47 | Half of the memory, but garbage collection took 9% of the CPU |
+| 7 | 24; 33,200 | A kill, and a stall in another cell | 14; 77 | 30.4 | | Calm intervals had 35 ms. The planner moved shards out of the degraded cell, over its only link |
+| 8 | 36; 49,600 | Moves only after 45 s of saturation | 14; 66 | 25.1 | 47 | Ten minutes. See below |
+
+From run 4 on, most spikes coincided with something that the planner did. Every revision made it do less.
+
+Run 8 showed two more faults:
+
+- A machine that lost 45% of its time had shed its load and failed a trial. When a second machine of its cell became mildly slow, the planner gave the first its whole load back,
+  cold. One generator's p99 was 150 to 900 ms for 70 s. A node that has relapsed now keeps its hold-down.
+- A node that sheds its shards becomes their standby, so the routing table named it second. The generator's deliberately misrouted queries went there: about 300 per second to four such nodes,
+  which is 0.6% of all queries. The table now lists slow nodes last. A real load balancer uses the second node only while the first is down, so this helps the benchmark more than it helps users.
+
+[Performance](../docs/performance.md#separate-machines) has run 8 and the runs after those two fixes.
+
+## Alternatives on six machines
+
+6 cores each, 8,300 steps/s, 45 to 50 s on a fresh cluster, in this order, at `53ac311`. The second to fourth runs were consecutive and all bad, and a repeat of the second was good,
+so the hosts were probably disturbed then. Trust the bytes, packets and cores, not those three tails.
+
+| Layout | Query p50; p99 ms | Failed requests | KB per step | Packets per step | Cores |
+|---|---|---|---|---|---|
+| **Cells of three, one process, routed** | 12; 34 | 0 | 27.3 | 4.1 | 8.3 |
+| Without routing | 24; 586 | 1,614 | 39.6 | 7.5 | 10.4 |
+| `49a45f1`, three processes per machine | 33; 963 | 6,042 | 56.8 | 9.9 | 11.0 |
+| Two processes per machine, routed | 26; 377 | 0 | 34.4 | 4.4 | 10.3 |
+| One cell of six, routed | 15; 45 | 0 | 28.3 | 4.6 | 9.1 |
+| Without routing, again | 15; 41 | 0 | 38.9 | 7.5 | 9.5 |
+
+In an earlier pair that the driver cut short, one generator's 5 s intervals had a p99 of 34 to 45 ms without routing, and 65 to 230 ms on `49a45f1`.
+
+Cells of three stay the default, because they batch more. Their weakness showed in run 8: a cell of three can relieve only one slow machine.
+Reads at any replica were not built.
+
+## Wrong guesses
+
+- That 18 to 24 machines would do. A machine's tunnel is one thread, and its latency rises from 40 to 80 MB/s in all, whatever the number of peers. So the limit is bytes per machine, and larger cells do not raise it.
+- That fewer processors would save scheduler time. Run 6 used as many cores as run 4.
+
+## CPU
+
+The runs fit 0.4 cores per server plus 0.65 to 0.8 ms per step. The profile is flat: system calls 18 to 26%, the scheduler 5 to 12%, `memmove` 5 to 8%, search 7%, folding 6%, JSON 3%.
+The same step costs less on loopback. No single item can close the gap to 0.4 ms.
