@@ -190,10 +190,19 @@ above, which ran at a quieter time. A refusal costs about a quarter of a served 
 5,000 requests/s had no failure, at a p99 of 150 ms. A log node stayed under 650 MiB. A query node grew to 6.2 GiB with the inserted
 data, within its budget of 16 GiB.
 
-On the quiet machine the cluster keeps [66%](../docs/performance.md#overload). A refusal takes about 50 µs there, nearly all in the socket calls and the HTTP parser, and a served request 200 µs.
+On the quiet machine the cluster kept 66% before requests could [wait](tenant-scheduling.md#waiting-instead-of-refusing). A refusal takes about 50 µs there, nearly all in the socket calls and the HTTP parser, and a served request 200 µs.
 At twice the capacity, x + (2 - x) / 4 = 1 leaves x = 0.67 whatever the admission rule; 80% needs a refusal of 33 µs. Delaying refusals would slow clients that wait for a connection, but those are not quick refusals.
 The limit's floor is now 192 per processor instead of 768, and it falls from a minimum latency of 25 ms instead of 50. On the shared machine the second change moved the median of answered queries from 124 and 181 ms to 68 and 84,
 and did not raise throughput. The cores stay saturated, so a refusal still waits about 70 ms for one.
 
 With one tenant offered 10,000 requests/s against a quota of 1,000 (8 cores), the other tenants' query p99 was 14, 9 and 9 ms, against
 6, 7 and 10 ms without it.
+
+## Cells on one machine
+
+With `--servers 3` and routing, a profile at 3,000 steps/s on a busy machine is flat: system calls 19%, copies 8% with no caller above 1.2%,
+allocation 8%, the search 9% and the fold 8%. Sampling the heap profile every 8 MiB instead of 512 KiB removes most of another 0.9%.
+
+Trials of 9 s on a new machine were a bad guide to the rate: 13,000 and 9,192 steps/s failed, so the three alternating confirmations ran at
+7,100, on 4 of 8 cores. On a machine whose memory had been touched once, 13,500 passed for 120 s. The cause of the difference was not isolated.
+At 15,000 with a WAL of 2 GiB, latency rose after 82 s while the servers used 6.2 cores on average. That limit was not found.

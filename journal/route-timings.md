@@ -62,3 +62,9 @@ A rare text still reads every document. A trigram index would change the segment
 A refused `$in` list still built its hash set, and a pooled parser kept 12 MB of records after a body below 1 MiB.
 Both are fixed, and the record array now doubles. The budget still counts three times the body, which is too little for
 many short IDs. Reserving the worst case for every body would admit about a third as many ordinary bulk writes; that was not tried.
+
+## Embeddings in parallel parts
+
+A get of 10,000 embeddings was the worst case against Chroma, at 0.5 to 1.7 times its speed. Formatting takes 20 ns per number, and was already three
+times as fast as `strconv`. The column is now rendered in parts of 65,536 numbers on up to four goroutines, within the tenant's share of the CPU.
+`BenchmarkGetEmbeddings`, alternately on 8 processors of a busy machine: 171, 185 and 192 ms before; 123, 104 and 136 ms after.

@@ -75,6 +75,15 @@ batch in memory, so 1.8 GB of metadata would return with every move of its shard
 A tenant is limited to 128 MiB instead, which holds 30,000 collections with 4 KB each. The leader checks this at admission: a check in
 `Apply` would make replicas of two releases diverge.
 
+## What two reviews found
+
+| Load | Effect | Change |
+|---|---|---|
+| 32 gets of 100,000 IDs | Another tenant's p99 was 181 ms, and the node took 2.6 GiB. Each part tested every ID, and kept a list for all of them | A charge per part; the unused list is freed. Not timed again |
+| 4,096 query vectors that each return 60,000 control characters | 245 MB of rows became 1.5 GB of JSON in one step: p99 3 to 6 s, 2.2 to 2.7 GiB | Responses above 64 MiB are streamed: 68 ms and 1.2 GiB, in one run with separate roles. All on a busy machine |
+| 64 clients that replace 1 MB of collection metadata | The WAL filled, and another tenant got 429 | One such command per tenant and node at a time, and none above 75% of the WAL. Not timed again |
+| One upsert of 50,000 arrays of 200 integers | 1.4 GiB for a body of 80 MB | None |
+
 ## The gateway's own cost
 
 In `BenchmarkRequest` a small query takes 55 µs with both ends of its socket: 7 µs to parse, 5 µs to render, and about 3 µs for routing,
