@@ -12,6 +12,7 @@ import (
 	"context"
 	"sync"
 	"time"
+	"unsafe"
 	"weak"
 
 	"golang.org/x/sync/semaphore"
@@ -55,9 +56,11 @@ type Endpoint struct {
 	relaySlots *semaphore.Weighted
 	receiver   receiver
 
-	mutex         sync.Mutex // guards the fields below, and those of each sender
-	senders       map[string]*sender
-	lastLargePart weak.Pointer[[]byte]
+	mutex   sync.Mutex // guards the fields below, and those of each sender
+	senders map[string]*sender
+	// lastLargePart points to the data, which stays reachable while a stripe of it is queued.
+	lastLargePart       weak.Pointer[byte]
+	lastLargePartLength int
 }
 
 // NewEndpoint registers its methods with config.Server.
@@ -94,12 +97,14 @@ func (e *Endpoint) Close() {
 
 // copyLargePartLocked returns the same copy for consecutive equal parts, which identifies the stripes that targets share.
 func (e *Endpoint) copyLargePartLocked(part []byte) []byte {
-	if last := e.lastLargePart.Value(); last != nil && bytes.Equal(*last, part) {
-		return *last
+	if last := e.lastLargePart.Value(); last != nil {
+		if copied := unsafe.Slice(last, e.lastLargePartLength); bytes.Equal(copied, part) {
+			return copied
+		}
 	}
-	copied := new(bytes.Clone(part))
-	e.lastLargePart = weak.Make(copied)
-	return *copied
+	copied := bytes.Clone(part)
+	e.lastLargePart, e.lastLargePartLength = weak.Make(&copied[0]), len(copied)
+	return copied
 }
 
 func (e *Endpoint) relayStripe(ctx context.Context, body []byte) ([]byte, error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -158,4 +159,13 @@ func TestRelaysCopyAStripeToBothTargets(t *testing.T) {
 			f.Errorf("received_bytes=%d, relayed_bytes=%d for total_bytes=%d per target", receivedBytes.Load(), relayedBytes, totalBytes)
 		}
 	})
+}
+
+func TestLargePartIsSharedAcrossAGarbageCollection(t *testing.T) {
+	var endpoint Endpoint
+	first := endpoint.copyLargePartLocked(makeMessage(0))
+	runtime.GC()
+	if second := endpoint.copyLargePartLocked(makeMessage(0)); &second[0] != &first[0] {
+		t.Error("an equal part was copied again while its first copy was in use")
+	}
 }
