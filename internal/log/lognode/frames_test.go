@@ -36,9 +36,8 @@ func sumCounter(t *testing.T, registries []*prometheus.Registry, name string) (s
 // frameScenario has the load of the full workload, from clients that have too little traffic to batch.
 type frameScenario struct {
 	nodeCount, shardCount, stepRate int
-	// batchInterval is 0 for the default.
-	batchInterval, syncDuration time.Duration
-	maxFramesPerStep            float64
+	batchInterval, syncDuration     time.Duration
+	maxFramesPerStep                float64
 	// maxAddedLatency is the limit of the p99 beyond two round trips. It does not follow lognode.DefaultBatchInterval.
 	maxAddedLatency time.Duration
 }
@@ -47,7 +46,8 @@ type frameScenario struct {
 func TestRaftFramesPerStepOnASlowNetwork(t *testing.T) {
 	for name, scenario := range map[string]frameScenario{
 		"one cell of 18 nodes": {
-			nodeCount: 3, shardCount: 30, stepRate: 8400, syncDuration: time.Millisecond, maxFramesPerStep: 0.4, maxAddedLatency: 10 * time.Millisecond,
+			nodeCount: 3, shardCount: 30, stepRate: 8400, batchInterval: 8 * time.Millisecond,
+			syncDuration: time.Millisecond, maxFramesPerStep: 0.4, maxAddedLatency: 10 * time.Millisecond,
 		},
 		"six of 24 nodes": {
 			nodeCount: 6, shardCount: 12, stepRate: 12_000, batchInterval: 4 * time.Millisecond, maxFramesPerStep: 1, maxAddedLatency: 6 * time.Millisecond,

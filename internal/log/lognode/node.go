@@ -38,8 +38,9 @@ import (
 // handoverTimeout bounds the transfer of leaderships in Shutdown.
 const handoverTimeout = 3 * time.Second
 
-// DefaultBatchInterval spends at most a sixth of the 50 ms latency target on fewer frames and syncs (journal/raft-batching.md).
-const DefaultBatchInterval = 8 * time.Millisecond
+// DefaultBatchInterval trades latency for fewer frames and syncs. Twice as much saved a tenth of the CPU at the full rate, and added
+// 4 ms to the median (journal/cells-on-separate-machines.md).
+const DefaultBatchInterval = 4 * time.Millisecond
 
 // Config configures a Node. Name, Address, Directory, Network, ObjectStore and either InitialCluster or Seeds are required.
 type Config struct {
