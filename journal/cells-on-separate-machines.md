@@ -28,7 +28,8 @@ Run 8 showed two more faults:
 - A node that sheds its shards becomes their standby, so the routing table named it second. The generator's deliberately misrouted queries went there: about 300 per second to four such nodes,
   which is 0.6% of all queries. The table now lists slow nodes last. A real load balancer uses the second node only while the first is down, so this helps the benchmark more than it helps users.
 
-[Performance](../docs/performance.md#separate-machines) has run 8 and the runs after those two fixes.
+Run 9 had those two fixes, and a batch interval of 4 ms instead of 8. Its p50 was 10 ms and its p99 35, on 52 cores ([figures](../docs/performance.md#separate-machines)). The hosts were also calmer:
+run 8's last 90 s had about 35 ms too. So the three changes' shares are unknown, except that the interval probably accounts for the median and the five cores. The default is 4 ms again.
 
 ## Alternatives on six machines
 

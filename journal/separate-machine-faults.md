@@ -25,3 +25,18 @@ ended with an audit, and the last two read from emptied query caches.
   retry. A later leader's permanent rejection is now final. Within one term the answer stayed 504 until the leader [remembered its rejections](deduplication.md#decisions).
 - **Overwrites split partitions without bound** ([full-load.md](full-load.md#wrong-guesses)).
 - Two long outages were the driver's: it took a dead process for a live one, and it started a node before the old one had released its port.
+
+## Cells, the pool and the new restart rule
+
+Seven cell servers, two pool servers and one store, with `--flush-age 3s --deletion-delay 0s --wal-bytes 256MiB --partition-rows 5000`, under
+`logvec check --clients 64 --collections 18 --filler-records 30000`.
+
+| Commit | Operations | Faults | Result |
+|---|---|---|---|
+| `51a44e4` | 1.18 million | About 48 | **Three groups were not linearizable**, all before the first fault |
+| `e09c236` | 0.54 million in four short runs | None; each run's collections split | No violation |
+| `e09c236` | 3.72 million in three runs | 125: power loss of one or all servers, pauses, partitions of up to 13 s, a paused store, 15 emptied disks and 17 rollbacks | No violation |
+
+The violations were stale reads during a split. A get by ID names only the partitions of its IDs, and carries only their new records. The parent view, which answers until its
+partitions have loaded, folded those records and advanced its offset, so it missed the others'. The fault came with the pool (`7f77828`), and was never released. Neither 10,000 simulation
+seeds nor the local fault tests had found it. `TestReadsDuringSplitsMatchModel` now does, in a quarter of its seeds. No machine was destroyed in these runs.
