@@ -81,6 +81,7 @@ load average of 40 to 230. The tests' limits, timing and load never changed.
 | `b9abd75` | 200 MiB/s | 9 | 4: queries, 2.05 to 3.46 s |
 | `e9b6171` | 200 MiB/s | 16 | 2: queries, 2.04 and 2.49 s |
 | `4103359` | 200 MiB/s | 18, with all 10 of `TestFailoverTime` | 2, during large writes: writes, 2.02 and 2.48 s |
+| `7319dbd`, during large writes only | 200 MiB/s | 5 | |
 
 The unlimited writer stalled the machine's other work, so it got a rate. That made the later runs easier. All replicas share the disk
 here, so one of its stalls is a fault of a majority; the 2 s were not shown to hold under it.
@@ -103,6 +104,10 @@ here, so one of its stalls is a fault of a majority; the 2 s were not shown to h
 | `TestFaultScheduleOnServers` in a build that always pushes batches | `3a994de` | 39 | 57,042 |
 | `TestFaultScheduleOnServers`, two cells, clients without pauses, partitions of 400 rows | `3a994de` | 67 | 62,418 |
 | `TestFailoverTime`, ten runs | `4103359` | 140 | 958,222 |
+| `TestSimulation`, seeds 400,000 to 401,499 | `7319dbd` | 13,270 | 546,578 |
+| All of `test/chaos` but the failover tests, with `logvec bench` and the upgrade tests | `7319dbd` | 112 random ones | 314,375 |
+| `TestSimulation`, seeds 500,000 to 500,199 | `945a858` | 1,741 | 72,531 |
 
 Those 10,000 seeds had 4,565 splits, 40,961 configuration changes and 844 plans with a moving slice. **The rule's cost is visible:** of the 531 seeds that
 destroyed a log node, 234 restarted another before its replacement, and needed the operator to start an empty node.
+The fault driver drew that pair of faults only with seed 71, and hung. It now takes the same step, and only for a node that is reported as awaited.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -275,6 +276,9 @@ func (i *injection) corruptDisk(target *node, flipCount int) func() {
 
 func (i *injection) waitUntilReplicasMoved(target *node, expected membership.NodeState) {
 	i.waitUntil(fmt.Sprintf("%s is %s and has no replicas", target, expected), func() error {
+		if expected == membership.StateDead {
+			i.endWaitsFor(target)
+		}
 		status, err := i.membership.GetStatus(i.t.Context())
 		if err != nil {
 			return err
@@ -284,6 +288,19 @@ func (i *injection) waitUntilReplicasMoved(target *node, expected membership.Nod
 		}
 		return nil
 	})
+}
+
+// endWaitsFor is the operator's step for a log node that has restarted while destroyed was still a member. Only if that
+// node reports that it awaits destroyed does an empty node run under that name, until the waiting node is ready.
+func (c *cluster) endWaitsFor(destroyed *node) {
+	for _, member := range c.logNodes {
+		if metrics, _ := member.fetchDiagnostics("/metrics"); strings.Contains(metrics, fmt.Sprintf("awaited_nodes=%q", destroyed.name)) {
+			c.logEvent("%s waits for %s, which starts with an empty disk", member, destroyed)
+			destroyed.startProcess()
+			c.waitUntil(member.name+" is ready", member.checkReadiness)
+			killNodes(destroyed)
+		}
+	}
 }
 
 func (i *injection) drainNode() func() {
