@@ -51,7 +51,7 @@ func needsNewBarrier(err error) bool {
 // to the coordinator.
 func (e *executor) executeOperation(ctx context.Context, op *operation) (answer, error) {
 	now := time.Now()
-	if len(op.partitions) > 0 {
+	if len(op.snapshot.Partitions) > 0 {
 		return e.executePartitions(ctx, op, now)
 	}
 	slowestTier := TierWarm
@@ -87,7 +87,7 @@ func loadForHedge(ctx context.Context, cached *view.View, op *operation) (Tier, 
 	if !op.isHedge || cached.HasTable() {
 		return TierWarm, nil
 	}
-	if op.snapshot.HeadOffset>>op.partitionBits > maxHedgedRecordCount {
+	if op.snapshot.HeadOffset>>op.snapshot.PartitionBits > maxHedgedRecordCount {
 		return TierWarm, errHedgeRefused
 	}
 	loaded, err := cached.RefreshForHedge(ctx)

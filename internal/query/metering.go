@@ -98,8 +98,8 @@ func (r *meteredRead) prepareRead(rowCount int) (*filter.Filter, error) {
 func (r *meteredRead) admitResult(sizeBytes int) error {
 	op := r.op
 	if op.maxUnreservedBytes > 0 && sizeBytes > op.maxUnreservedBytes && overload.GetRequest(&r.Meter).IsForwarded() && r.GetUsedTime() < maxRepeatedWork {
-		if len(op.partitions) > 0 {
-			sizeBytes = min(MaxResultBytes, sizeBytes<<op.partitionBits/len(op.partitions))
+		if len(op.snapshot.Partitions) > 0 {
+			sizeBytes = min(MaxResultBytes, sizeBytes<<op.snapshot.PartitionBits/len(op.snapshot.Partitions))
 		}
 		r.admissionErr = errcode.Errorf(errcode.ReservationRequired, reservationMessage, sizeBytes)
 	} else if r.admissionErr = r.ReserveMemory(resultCopyCount * sizeBytes); r.admissionErr == nil {

@@ -37,11 +37,8 @@ type operation struct {
 	maxUnreservedBytes int
 	// key has the zero Hashes.
 	key view.Key
-	// partitions is empty for the whole collection. Otherwise they answer together, at snapshot.HeadOffset.
-	partitions []partitionRead
-	// partitionBits is the width of their prefixes.
-	partitionBits uint8
-	snapshot      view.Snapshot
+	// snapshot has no partitions for the whole collection. Otherwise they answer together, at its HeadOffset.
+	snapshot view.PartialSnapshot
 	Selector
 	insertionOffsets collection.OffsetRange
 	vectors          [][]float32
@@ -54,13 +51,6 @@ type operation struct {
 	isLimitShared bool
 }
 
-// partitionRead is the part of an operation that concerns one partition.
-type partitionRead struct {
-	prefix uint32
-	// quietOffset comes from view.State.GetQuietOffset.
-	quietOffset collection.Offset
-}
-
 // answer is the result of an operation.
 type answer struct {
 	tier  Tier
@@ -68,22 +58,37 @@ type answer struct {
 	lists []table.Rows
 }
 
-// appendSnapshot appends: uvarint head offset, manifest version and batch offset; length-prefixed batches.
-func appendSnapshot(destination []byte, snapshot *view.Snapshot) []byte {
+// appendSnapshot appends: uvarint head offset, manifest version and batch offset; length-prefixed batches; uint8 partition
+// bits, uvarint count, and per partition uvarint prefix and quiet offset.
+func appendSnapshot(destination []byte, snapshot *view.PartialSnapshot) []byte {
 	for _, value := range [...]uint64{uint64(snapshot.HeadOffset), uint64(snapshot.Version), uint64(snapshot.BatchOffset)} {
 		destination = wire.AppendUvarint(destination, value)
 	}
-	return wire.AppendBytes(destination, snapshot.Batches)
+	destination = append(wire.AppendBytes(destination, snapshot.Batches), snapshot.PartitionBits)
+	destination = wire.AppendUvarint(destination, uint64(len(snapshot.Partitions)))
+	for _, partition := range snapshot.Partitions {
+		destination = wire.AppendUvarint(wire.AppendUvarint(destination, uint64(partition.Prefix)), uint64(partition.QuietOffset))
+	}
+	return destination
 }
 
 func readOffset(reader *wire.Reader) collection.Offset {
 	return collection.Offset(reader.ReadUvarint())
 }
 
-func readSnapshot(reader *wire.Reader) view.Snapshot {
-	return view.Snapshot{
+func readSnapshot(reader *wire.Reader) (snapshot view.PartialSnapshot) {
+	snapshot.Snapshot = view.Snapshot{
 		HeadOffset: readOffset(reader), Version: collection.ManifestVersion(reader.ReadUvarint()), BatchOffset: readOffset(reader), Batches: reader.ReadBytes(),
 	}
+	snapshot.PartitionBits, snapshot.Partitions = reader.ReadUint8(), make([]view.SnapshotPartition, reader.ReadCount())
+	for index := range snapshot.Partitions {
+		prefix := reader.ReadUvarint()
+		if prefix>>snapshot.PartitionBits != 0 || (index > 0 && prefix <= uint64(snapshot.Partitions[index-1].Prefix)) {
+			reader.Fail()
+		}
+		snapshot.Partitions[index] = view.SnapshotPartition{Prefix: uint32(prefix), QuietOffset: readOffset(reader)}
+	}
+	return snapshot
 }
 
 // appendLineage appends uint32 head fingerprint and instance ID, or nothing if the log did not report them. It ends a message.
@@ -120,7 +125,6 @@ func readByteStrings[T ~[]byte](reader *wire.Reader) []T {
 // appendOperation appends:
 //
 //	uint8 kind, uint8 include, the view key, the snapshot
-//	uint8 partition bits, uvarint count, and per partition uvarint prefix and quiet offset
 //	uvarints: insertion start and end, maxUnreservedBytes, skipCount, limit + 1
 //	length-prefixed filter
 //	bool has IDs, the IDs
@@ -128,10 +132,7 @@ func readByteStrings[T ~[]byte](reader *wire.Reader) []T {
 //	the lineage of the snapshot
 func appendOperation(destination []byte, op *operation) []byte {
 	destination = view.AppendKey(append(destination, byte(op.kind), byte(op.include)), &op.key)
-	destination = wire.AppendUvarint(append(appendSnapshot(destination, &op.snapshot), op.partitionBits), uint64(len(op.partitions)))
-	for _, partition := range op.partitions {
-		destination = wire.AppendUvarint(wire.AppendUvarint(destination, uint64(partition.prefix)), uint64(partition.quietOffset))
-	}
+	destination = appendSnapshot(destination, &op.snapshot)
 	for _, value := range [...]uint64{
 		uint64(op.insertionOffsets.Start), uint64(op.insertionOffsets.End), uint64(op.maxUnreservedBytes),
 		uint64(op.skipCount), uint64(op.limit + 1),
@@ -144,7 +145,7 @@ func appendOperation(destination []byte, op *operation) []byte {
 	for _, vector := range op.vectors {
 		destination = wire.AppendBytes(destination, wire.CastToBytes(vector))
 	}
-	return appendLineage(destination, &op.snapshot)
+	return appendLineage(destination, &op.snapshot.Snapshot)
 }
 
 // maxRowCount caps skip counts and limits, so that their sum cannot overflow. No collection is that large.
@@ -155,13 +156,7 @@ func decodeOperation(body []byte) (operation, error) {
 	reader := wire.NewReader(body)
 	op := operation{
 		kind: operationKind(reader.ReadUint8()), include: Include(reader.ReadUint8()), key: view.ReadKey(&reader),
-		snapshot: readSnapshot(&reader), partitionBits: reader.ReadUint8(), partitions: make([]partitionRead, reader.ReadCount()),
-	}
-	for index := range op.partitions {
-		prefix := reader.ReadUvarint()
-		if op.partitions[index] = (partitionRead{uint32(prefix), readOffset(&reader)}); prefix>>op.partitionBits != 0 {
-			reader.Fail()
-		}
+		snapshot: readSnapshot(&reader),
 	}
 	op.insertionOffsets = collection.OffsetRange{Start: readOffset(&reader), End: readOffset(&reader)}
 	op.maxUnreservedBytes = int(min(reader.ReadUvarint(), MaxResultBytes))
@@ -174,8 +169,8 @@ func decodeOperation(body []byte) (operation, error) {
 	for index := range op.vectors {
 		op.vectors[index] = wire.CastFromBytes[float32](reader.ReadBytes())
 	}
-	readLineage(&reader, &op.snapshot)
-	if reader.Err() != nil || reader.Len() > 0 || op.kind < kindSearch || op.kind > kindCount || op.partitionBits > view.MaxHashBits {
+	readLineage(&reader, &op.snapshot.Snapshot)
+	if reader.Err() != nil || reader.Len() > 0 || op.kind < kindSearch || op.kind > kindCount || op.snapshot.PartitionBits > view.MaxHashBits {
 		return operation{}, errcode.Errorf(errcode.Internal, "malformed query operation: kind=%d, length=%d", op.kind, len(body))
 	}
 	return op, nil

@@ -11,10 +11,11 @@ import (
 
 func FuzzDecodeOperation(f *testing.F) {
 	key := view.Key{Collection: collection.Reference{Tenant: "tenant", Database: "database"}}
-	f.Add(appendOperation(nil, &operation{kind: kindSearch, key: key, snapshot: view.Snapshot{HeadOffset: 7}, vectors: [][]float32{{1, 2}}, limit: 10}))
+	f.Add(appendOperation(nil, &operation{kind: kindSearch, key: key, snapshot: view.PartialSnapshot{Snapshot: view.Snapshot{HeadOffset: 7}}, vectors: [][]float32{{1, 2}}, limit: 10}))
 	f.Add(appendOperation(nil, &operation{kind: kindGet, Selector: Selector{IDs: [][]byte{{1}}, Filter: createGroupFilter(1)}, limit: NoLimit}))
 	f.Add(appendOperation(nil, &operation{
-		kind: kindSearch, partitionBits: 2, partitions: []partitionRead{{3, 5}}, vectors: [][]float32{{1}}, snapshot: view.Snapshot{InstanceID: 1},
+		kind: kindSearch, vectors: [][]float32{{1}},
+		snapshot: view.PartialSnapshot{Snapshot: view.Snapshot{InstanceID: 1}, PartitionBits: 2, Partitions: []view.SnapshotPartition{{Prefix: 3, QuietOffset: 5}}},
 	}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		op, err := decodeOperation(body)

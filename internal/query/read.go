@@ -32,7 +32,7 @@ func newScanLimiter() *overload.Limiter {
 // readTables answers op from tables, which belong to views.
 func (e *executor) readTables(ctx context.Context, views []*view.View, tables table.Group, op *operation) (answered answer, err error) {
 	selector := table.Selector{
-		IDs: op.IDs, InsertionOffsets: op.insertionOffsets, AtOffset: op.snapshot.HeadOffset, HasOffset: len(op.partitions) > 0,
+		IDs: op.IDs, InsertionOffsets: op.insertionOffsets, AtOffset: op.snapshot.HeadOffset, HasOffset: len(op.snapshot.Partitions) > 0,
 	}
 	tableBytes, rowCount := int64(0), 0
 	for _, rows := range tables {
@@ -53,8 +53,8 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 	}
 	// Partitions may return four times their even share, which bounds the coordinator's memory. Named rows may all be on one node.
 	maxResultBytes := cmp.Or(e.config.maxNodeResultBytes, MaxResultBytes)
-	if len(op.partitions) > 0 && op.IDs == nil {
-		maxResultBytes = min(maxResultBytes, max(maxResultBytes/8, 4*maxResultBytes*len(op.partitions)>>op.partitionBits))
+	if len(op.snapshot.Partitions) > 0 && op.IDs == nil {
+		maxResultBytes = min(maxResultBytes, max(maxResultBytes/8, 4*maxResultBytes*len(op.snapshot.Partitions)>>op.snapshot.PartitionBits))
 	}
 	search := table.SearchRequest{
 		Selector: selector, Vectors: op.vectors, ResultCount: op.limit, Include: op.include,

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -123,13 +122,13 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]nodeAnswe
 	for _, id := range op.IDs {
 		hasIDs[s.findPrefix(collection.HashRecordID(id))] = true
 	}
-	partitions := make([]partitionRead, 0, len(s.routes))
+	prefixes := make([]uint32, 0, len(s.routes))
 	for prefix := range uint32(len(s.routes)) {
 		if op.IDs == nil || hasIDs[prefix] {
-			partitions = append(partitions, partitionRead{prefix, s.state.GetQuietOffset(collection.HashRange{Prefix: prefix, Bits: s.partitionBits})})
+			prefixes = append(prefixes, prefix)
 		}
 	}
-	answers, err := s.askNodes(ctx, op, partitions, methodExecute, nil)
+	answers, err := s.askNodes(ctx, op, prefixes, methodExecute, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -147,19 +146,19 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]nodeAnswe
 
 // askNodes makes one call to each node that is the first of a partition's route, disregarding excludedNodes.
 func (s *scatter) askNodes(
-	ctx context.Context, op *operation, partitions []partitionRead, method rpc.Method, excludedNodes []*routing.Node,
+	ctx context.Context, op *operation, prefixes []uint32, method rpc.Method, excludedNodes []*routing.Node,
 ) ([]nodeAnswer, error) {
 	var nodes []*routing.Node
-	var groups [][]partitionRead
-	for _, partition := range partitions {
-		node := s.routes[partition.prefix].SelectNode(excludedNodes...)
+	var groups [][]uint32
+	for _, prefix := range prefixes {
+		node := s.routes[prefix].SelectNode(excludedNodes...)
 		if node == nil {
 			return nil, errNoOtherNode
 		}
 		if index := slices.Index(nodes, node); index >= 0 {
-			groups[index] = append(groups[index], partition)
+			groups[index] = append(groups[index], prefix)
 		} else {
-			nodes, groups = append(nodes, node), append(groups, []partitionRead{partition})
+			nodes, groups = append(nodes, node), append(groups, []uint32{prefix})
 		}
 	}
 	if len(nodes) == 1 {
@@ -180,16 +179,16 @@ func (s *scatter) askNodes(
 // askNode asks node for partitions, and the following nodes of their routes if it is slow or fails. This node is
 // hedged like the others, because a partition may be cold here and warm on its previous owner.
 func (s *scatter) askNode(
-	ctx context.Context, op *operation, node *routing.Node, partitions []partitionRead, method rpc.Method, excludedNodes []*routing.Node,
+	ctx context.Context, op *operation, node *routing.Node, prefixes []uint32, method rpc.Method, excludedNodes []*routing.Node,
 ) ([]nodeAnswer, error) {
-	body, err := s.encodeOperation(*op, partitions)
+	body, err := s.encodeOperation(*op, prefixes)
 	if err != nil {
 		return nil, err
 	}
 	defer releaseBody(body)
 	call := func(ctx context.Context) ([]nodeAnswer, error) {
 		answered, err := s.forwarder.callNode(ctx, node, method, op, *body)
-		return []nodeAnswer{{answered, len(partitions)}}, err
+		return []nodeAnswer{{answered, len(prefixes)}}, err
 	}
 	if method == methodHedge {
 		s.forwarder.metrics.hedgeCount.Inc()
@@ -197,29 +196,26 @@ func (s *scatter) askNode(
 	}
 	excludedNodes = append(slices.Clip(excludedNodes), node)
 	answers, err := callWithHedge(ctx, s.forwarder, node, call, func(ctx context.Context) ([]nodeAnswer, error) {
-		return s.askNodes(ctx, op, partitions, methodHedge, excludedNodes)
+		return s.askNodes(ctx, op, prefixes, methodHedge, excludedNodes)
 	})
 	if !isNodeFailure(err) || ctx.Err() != nil || len(excludedNodes) == maxNodeAttemptCount ||
-		s.routes[partitions[0].prefix].SelectNode(excludedNodes...) == nil {
+		s.routes[prefixes[0]].SelectNode(excludedNodes...) == nil {
 		return answers, err
 	}
 	s.forwarder.metrics.failoverCount.Inc()
-	return s.askNodes(ctx, op, partitions, method, excludedNodes)
+	return s.askNodes(ctx, op, prefixes, method, excludedNodes)
 }
 
 // encodeOperation returns op with the IDs and the new records of partitions only.
-func (s *scatter) encodeOperation(op operation, partitions []partitionRead) (body *[]byte, err error) {
-	isIncluded := make([]bool, len(s.routes))
-	for _, partition := range partitions {
-		isIncluded[partition.prefix] = true
-	}
-	containsHash := func(hash uint64) bool { return isIncluded[s.findPrefix(hash)] }
-	op.partitions, op.partitionBits, op.snapshot = partitions, s.partitionBits, s.state.Snapshot
-	op.IDs = slices.DeleteFunc(slices.Clone(op.IDs), func(id []byte) bool { return !containsHash(collection.HashRecordID(id)) })
+func (s *scatter) encodeOperation(op operation, prefixes []uint32) (body *[]byte, err error) {
+	op.IDs = slices.DeleteFunc(slices.Clone(op.IDs), func(id []byte) bool {
+		_, isIncluded := slices.BinarySearch(prefixes, uint32(s.findPrefix(collection.HashRecordID(id))))
+		return !isIncluded
+	})
 	if op.isLimitShared {
-		op.limit = computeNodeLimit(op.limit, len(partitions), s.partitionBits)
+		op.limit = computeNodeLimit(op.limit, len(prefixes), s.partitionBits)
 	}
-	if op.snapshot.Batches, err = record.SelectRecords(nil, op.snapshot.Batches, containsHash); err != nil {
+	if op.snapshot, err = s.state.SelectPartitions(prefixes); err != nil {
 		return nil, err
 	}
 	return encodePooledOperation(&op), nil

@@ -173,7 +173,7 @@ func (f *fixture) advanceHalves() (tables table.Group) {
 	root := f.synchronizeRoot()
 	for prefix := range uint32(2) {
 		tables = append(tables, f.retryTruncated(collection.HashRange{Bits: 1, Prefix: prefix}, func(view *View) (State, error) {
-			return view.AdvanceToSnapshot(f.t.Context(), &root.Snapshot, root.HeadOffset)
+			return view.AdvanceToSnapshot(f.t.Context(), &PartialSnapshot{Snapshot: root.Snapshot})
 		}).Table)
 	}
 	return tables

@@ -70,13 +70,3 @@ func (s *State) computeNextQuietOffsets() error {
 	s.nextQuietOffsets = next
 	return nil
 }
-
-// GetQuietOffset returns an offset from which the log has no operation on hashes up to s.BatchOffset. Snapshots reach
-// a partition through many nodes and in any order, and this lets it miss those that hold none of its records.
-func (s *State) GetQuietOffset(hashes collection.HashRange) collection.Offset {
-	if s.quietOffsets == nil || hashes.Bits > s.PartitionBits {
-		return s.BatchOffset
-	}
-	shift := s.PartitionBits - hashes.Bits
-	return slices.Max(s.quietOffsets[hashes.Prefix<<shift:][:1<<shift])
-}

@@ -176,10 +176,11 @@ func (v *View) refreshAtPriority(ctx context.Context, priority loadPriority) (St
 	return v.runBarrierAndUnlock(ctx, priority)
 }
 
-// AdvanceToSnapshot returns a state that holds at least [0, snapshot.HeadOffset). snapshot must come from a
+// AdvanceToSnapshot returns a state that holds at least [0, partial.HeadOffset). partial must come from a
 // barrier for the same tenant and database. Logged records are immutable, so the caller waits for a barrier
-// of this view only if it lacks records. quietOffset comes from State.GetQuietOffset.
-func (v *View) AdvanceToSnapshot(ctx context.Context, snapshot *Snapshot, quietOffset collection.Offset) (State, error) {
+// of this view only if it lacks records.
+func (v *View) AdvanceToSnapshot(ctx context.Context, partial *PartialSnapshot) (State, error) {
+	snapshot := &partial.Snapshot
 	for required := v.requiredOffset.Load(); required < uint64(snapshot.HeadOffset); required = v.requiredOffset.Load() {
 		v.requiredOffset.CompareAndSwap(required, uint64(snapshot.HeadOffset))
 	}
@@ -187,14 +188,15 @@ func (v *View) AdvanceToSnapshot(ctx context.Context, snapshot *Snapshot, quietO
 	if rows == nil || v.isManifestStale.Load() || !v.matchLineage(snapshot) {
 		return v.Synchronize(ctx)
 	}
-	if rows.GetOffset() >= quietOffset {
+	quietOffsets, batches := partial.selectRecords(v.key.Hashes)
+	if rows.GetOffset() >= quietOffsets.Start {
 		v.extendLineage(snapshot)
 	}
-	if err := rows.SkipOffsets(ctx, collection.OffsetRange{Start: quietOffset, End: snapshot.BatchOffset}); err != nil {
+	if err := rows.SkipOffsets(ctx, quietOffsets); err != nil {
 		return State{}, v.ConvertTableError(err)
 	}
-	if len(snapshot.Batches) > 0 && rows.GetOffset() >= snapshot.BatchOffset {
-		if err := rows.ApplyBatches(ctx, snapshot.BatchOffset, snapshot.Batches); err != nil {
+	if len(batches) > 0 && rows.GetOffset() >= quietOffsets.End {
+		if err := rows.ApplyBatches(ctx, quietOffsets.End, batches); err != nil {
 			return State{}, v.ConvertTableError(err)
 		}
 	}
@@ -212,10 +214,10 @@ func (v *View) AdvanceToSnapshot(ctx context.Context, snapshot *Snapshot, quietO
 }
 
 // CanAdvanceLocally reports whether AdvanceToSnapshot will probably return without reading the log.
-func (v *View) CanAdvanceLocally(snapshot *Snapshot, quietOffset collection.Offset) bool {
+func (v *View) CanAdvanceLocally(partial *PartialSnapshot) bool {
+	quietOffsets, _ := partial.selectRecords(v.key.Hashes)
 	rows := v.table.Load()
-	return rows != nil && !v.isManifestStale.Load() && rows.GetOffset() >= quietOffset &&
-		v.matchLineage(snapshot)
+	return rows != nil && !v.isManifestStale.Load() && rows.GetOffset() >= quietOffsets.Start && v.matchLineage(&partial.Snapshot)
 }
 
 // startRefresh fetches the manifest in the background, unless a barrier or a load is running.

@@ -1,0 +1,54 @@
+package view
+
+import (
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+)
+
+// PartialSnapshot is a Snapshot whose Batches hold only the records of Partitions. It says nothing about the records of
+// other hash ranges, so a view that Partitions do not cover takes only the head from it.
+type PartialSnapshot struct {
+	Snapshot
+	// PartitionBits is the width of the prefixes.
+	PartitionBits uint8
+	// Partitions is in strictly ascending order of prefix.
+	Partitions []SnapshotPartition
+}
+
+// SnapshotPartition is one hash range of a PartialSnapshot.
+type SnapshotPartition struct {
+	Prefix uint32
+	// The log has no operation on the partition from QuietOffset to BatchOffset. Snapshots reach a partition through many
+	// nodes and in any order, and this lets it miss those that hold none of its records.
+	QuietOffset collection.Offset
+}
+
+// SelectPartitions returns the snapshot of s for the partitions with the ascending prefixes.
+func (s *State) SelectPartitions(prefixes []uint32) (selected PartialSnapshot, err error) {
+	selected = PartialSnapshot{Snapshot: s.Snapshot, PartitionBits: s.PartitionBits, Partitions: make([]SnapshotPartition, len(prefixes))}
+	isSelected := make([]bool, 1<<s.PartitionBits)
+	for index, prefix := range prefixes {
+		isSelected[prefix], selected.Partitions[index] = true, SnapshotPartition{prefix, s.BatchOffset}
+		if s.quietOffsets != nil {
+			selected.Partitions[index].QuietOffset = s.quietOffsets[prefix]
+		}
+	}
+	selected.Batches, err = record.SelectRecords(nil, s.Batches, func(hash uint64) bool { return isSelected[hash>>(64-s.PartitionBits)] })
+	return selected, err
+}
+
+// selectRecords returns what s says about the log of hashes: it has no operation in quietOffsets, and batches follow
+// up to s.HeadOffset. Both are empty if s does not cover hashes.
+func (s *PartialSnapshot) selectRecords(hashes collection.HashRange) (quietOffsets collection.OffsetRange, batches []byte) {
+	missingCount := 1 << (s.PartitionBits - min(s.PartitionBits, hashes.Bits))
+	for _, partition := range s.Partitions {
+		if hashes.OverlapsRange(collection.HashRange{Prefix: partition.Prefix, Bits: s.PartitionBits}) {
+			missingCount, quietOffsets.Start = missingCount-1, max(quietOffsets.Start, partition.QuietOffset)
+		}
+	}
+	if missingCount != 0 {
+		return collection.OffsetRange{Start: s.HeadOffset, End: s.HeadOffset}, nil
+	}
+	quietOffsets.End = s.BatchOffset
+	return quietOffsets, s.Batches
+}
