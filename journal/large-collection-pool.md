@@ -74,4 +74,4 @@ Not built: partitioning a collection from its first flush. It would remove the w
 - **Refusing the hedge of a coordinator**, because a second one asks the same nodes. A coordinator that answered pings but could not reach the log then blocked its collection for the whole fault (`TestFailoverTime`).
 - **Small standbys on disk only.** They lacked the newest segments while the object store stalled. Every queried standby now follows the log if memory allows.
 - **A parent view folded a snapshot that held only some of its partitions,** as that of a get by ID does. It skipped the others' records, and returned stale rows until the split ended. The history
-  check on separate machines found it. Such a parent now reads the log (`TestGetByIDDuringASplitDoesNotMakeAParentSkipRecords`).
+  check on separate machines found it. A snapshot now names its hash ranges, and a view that they do not cover reads the log (`TestGetByIDDuringASplitDoesNotMakeAParentSkipRecords`).

@@ -19,6 +19,15 @@ A partition that gets a snapshot from another instance makes one quorum read.
 
 A view whose batch has left the log's history cannot be confirmed. Discarding each such view reloaded segments after every truncation, so it is discarded only if the instance has changed too.
 
-## Limit
+## Compacted batches
 
-The fingerprint of a fully compacted collection is not stored. A view passes wrongly if the log is rolled back, grows to exactly the same offset, is flushed and is restarted again, all without a barrier of that view.
+At first the fingerprint of the last compacted batch was not stored, and an unknown one matches every view. After a rollback, a growth to the same offset, a flush and
+a restart, a view returned the lost records (the case "equal length, restarted").
+
+| Option | Result |
+|---|---|
+| Discard a view that a new instance cannot confirm | Every leader change after a restart reloads a large collection that is no longer written |
+| A new checkpoint version | A 49a45f1 replica refuses the snapshot of an upgraded leader |
+| **Store it in the upper half of the dimension's uvarint** | Chosen. 49a45f1 reads 32 bits of it. It costs 8 bytes of disk per collection, and no memory |
+
+A collection has no stored fingerprint until its first flush after an upgrade or a restore. If all log disks are returned to a state before the upgrade, the query nodes must restart too.

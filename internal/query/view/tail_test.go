@@ -13,6 +13,7 @@ func TestViewThatIsNotAPrefixOfTheLogIsDiscarded(t *testing.T) {
 		batches      [][]string
 		idleDuration time.Duration
 		isBulkLoad   bool
+		isRestarted  bool
 	}{
 		"shorter log":                  {batches: [][]string{{"a"}}},
 		"shorter log in a bulk load":   {batches: [][]string{{"a"}}, isBulkLoad: true},
@@ -21,6 +22,7 @@ func TestViewThatIsNotAPrefixOfTheLogIsDiscarded(t *testing.T) {
 		"cursor inside a batch":        {batches: [][]string{{"a", "b", "c"}}},
 		"equal length, history pruned": {batches: [][]string{{"a", "b"}}, idleDuration: 3 * time.Second},
 		"longer log, history pruned":   {batches: [][]string{{"a", "b"}, {"c"}}, idleDuration: 3 * time.Second},
+		"equal length, restarted":      {batches: [][]string{{"a", "b"}}, idleDuration: 3 * time.Second, isRestarted: true},
 		"longer log, merged":           {batches: [][]string{{"a", "b"}, {"c"}}, idleDuration: 10 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -34,6 +36,9 @@ func TestViewThatIsNotAPrefixOfTheLogIsDiscarded(t *testing.T) {
 				time.Sleep(test.idleDuration)
 				f.log.Load().Truncate()
 				time.Sleep(test.idleDuration)
+				if test.isRestarted {
+					f.log.Load().Restart()
+				}
 				if test.isBulkLoad {
 					f.cache.views[Key{Collection: f.reference}].lastLargePageTime = time.Now()
 				}

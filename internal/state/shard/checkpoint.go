@@ -16,7 +16,8 @@ import (
 //
 //	16 bytes  database ID
 //	uint8     space, partition bits
-//	uvarint   dimension, manifest version, compacted offset, time of the last flush
+//	uvarint   dimension, with the fingerprint of the last compacted batch in the upper 32 bits, which 49a45f1 ignores
+//	uvarint   manifest version, compacted offset, time of the last flush
 //	bytes     manifest entries, length-prefixed
 //	          per batch of the tail, as uvarints: Raft index and time (each minus that of the previous
 //	          batch), position, length, offset count
@@ -189,12 +190,13 @@ func (t *objectTable) writeJobsAndObjects(writer statemachine.ChangeWriter, chan
 func (c *collectionState) appendStored(destination []byte) []byte {
 	destination = append(append(destination, checkpointFormatVersion), c.getDatabase().id[:]...)
 	destination = append(destination, byte(c.space), c.partitionBits)
-	for _, value := range [...]uint64{uint64(c.dimension), uint64(c.version), uint64(c.compactedOffset), uint64(c.lastFlushTime)} {
+	batches, _ := c.findBatches(c.compactedOffset)
+	fingerprint := uint64(c.getFingerprint(len(batches)))
+	for _, value := range [...]uint64{fingerprint<<32 | uint64(c.dimension), uint64(c.version), uint64(c.compactedOffset), uint64(c.lastFlushTime)} {
 		destination = wire.AppendUvarint(destination, value)
 	}
 	destination = wire.AppendBytes(destination, c.getEncodedEntries())
 	var previous tailBatch
-	batches, _ := c.findBatches(c.compactedOffset)
 	for index, batch := range batches {
 		endOffset := c.headOffset
 		if index+1 < len(batches) {
@@ -300,7 +302,9 @@ func (m *machine) loadCollection(id collection.ID, value []byte) error {
 		return errInconsistentKey
 	}
 	c := m.collections.insertCollection(id, database)
-	c.space, c.partitionBits, c.dimension = collection.Space(reader.ReadUint8()), reader.ReadUint8(), uint32(reader.ReadUvarint())
+	c.space, c.partitionBits = collection.Space(reader.ReadUint8()), reader.ReadUint8()
+	dimensionAndFingerprint := reader.ReadUvarint()
+	c.dimension, c.trimmedFingerprint = uint32(dimensionAndFingerprint), uint32(dimensionAndFingerprint>>32)
 	c.version, c.compactedOffset = collection.ManifestVersion(reader.ReadUvarint()), collection.Offset(reader.ReadUvarint())
 	c.lastFlushTime, c.headOffset = statemachine.Time(reader.ReadUvarint()), c.compactedOffset
 	c.setEncodedEntries(reader.ReadBytes())

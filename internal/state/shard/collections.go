@@ -61,7 +61,7 @@ type collectionState struct {
 
 	slot, previousSlot, nextSlot slot
 	databaseIndex, dimension     uint32
-	// trimmedFingerprint is that of the batch before the known ones. It is not stored, and 0 after a load.
+	// trimmedFingerprint is that of the batch before the known ones, or 0 if a restore or 49a45f1 compacted it.
 	trimmedFingerprint                             uint32
 	space                                          collection.Space
 	partitionBits                                  uint8
