@@ -36,8 +36,8 @@ type Set struct {
 	encoder *rowEncoder
 	// expectedRowCount is used by Append only.
 	expectedRowCount int
-	// chunkCount is the number of allocated chunks.
-	chunkCount atomic.Int32
+	// chunkCount is the number of chunks. aliasCount of them come from AppendAlias.
+	chunkCount, aliasCount atomic.Int32
 }
 
 // setStorage holds the arrays of a Set. The slice headers are immutable once published; Append writes
@@ -91,19 +91,29 @@ func (s *Set) ExpectRows(rowCount int) { s.expectedRowCount = rowCount }
 func (s *Set) allocateChunks(startIndex int) {
 	expectedChunkCount := (s.expectedRowCount - int(s.aliasedRowCount) + 1<<s.chunkShift - 1) >> s.chunkShift
 	count := min(max(1, startIndex/allocationDivisor, expectedChunkCount-startIndex), maxAllocationChunkCount)
-	storage, endIndex, chunkLength := s.storage.Load(), startIndex+count, s.dimension<<s.chunkShift
-	if endIndex > len(storage.chunks) {
-		grown := *storage
-		grown.chunks = make([]*float32, max(4, 2*startIndex, endIndex))
-		copy(grown.chunks, storage.chunks)
-		storage = &grown
-		s.storage.Store(storage)
+	if s.aliasCount.Load() > 0 {
+		count = 1 // The next rows may be aliases too.
 	}
+	endIndex, chunkLength := startIndex+count, s.dimension<<s.chunkShift
+	storage := s.reserveChunks(endIndex)
 	values := make([]float32, count*chunkLength)
 	for index := range count {
 		storage.chunks[startIndex+index] = unsafe.SliceData(values[index*chunkLength:])
 	}
 	s.chunkCount.Store(int32(endIndex))
+}
+
+// reserveChunks returns the storage, with room for chunkCount chunks.
+func (s *Set) reserveChunks(chunkCount int) *setStorage {
+	storage := s.storage.Load()
+	if chunkCount > len(storage.chunks) {
+		grown := *storage
+		grown.chunks = make([]*float32, max(4, 2*int(s.chunkCount.Load()), chunkCount))
+		copy(grown.chunks, storage.chunks)
+		storage = &grown
+		s.storage.Store(storage)
+	}
+	return storage
 }
 
 // GetVector returns the vector of row, bit for bit. The result is read-only and stays valid.
@@ -123,7 +133,7 @@ func (s *Set) GetRowCount() int { return int(s.rowCount.Load()) }
 
 // GetMemorySize returns the heap bytes that the Set references, aliased vectors included.
 func (s *Set) GetMemorySize() int64 {
-	chunkCount := int(s.chunkCount.Load())
+	chunkCount := int(s.chunkCount.Load() - s.aliasCount.Load())
 	storage := s.storage.Load()
 	size := int(unsafe.Sizeof(*s)+unsafe.Sizeof(*storage)) + 8*len(storage.chunks)
 	size += 4 * (len(s.aliasedVectors) + chunkCount*s.dimension<<s.chunkShift)

@@ -223,14 +223,6 @@ func getInheritedColumns(operand *record.Record) segment.Columns {
 	return columns
 }
 
-// getUnchangedColumns returns the columns that a merge of operand leaves as they are.
-func getUnchangedColumns(operand *record.Record) segment.Columns {
-	if operand.Metadata != nil {
-		return getInheritedColumns(operand) &^ segment.ColumnMetadata.GetMask()
-	}
-	return getInheritedColumns(operand)
-}
-
 // applyOperation returns the bytes that it inherited from a replaced row.
 func (v *version) applyOperation(config *Config, s *scratch, operationIndex int) int {
 	staged := &s.operations[operationIndex]
@@ -239,7 +231,6 @@ func (v *version) applyOperation(config *Config, s *scratch, operationIndex int)
 		location, isPresent = v.findLiveRow(staged.hash, staged.operand.ID, v.segmentCount, len(v.parts))
 	}
 	var current record.Record
-	var inherited inheritance
 	insertionOffset := staged.offset
 	switch record.GetEffect(staged.operation, isPresent) {
 	case record.EffectNone:
@@ -254,12 +245,15 @@ func (v *version) applyOperation(config *Config, s *scratch, operationIndex int)
 			return 0
 		}
 		p.removeRow(location.row, staged.offset, config.HistoryDuration > 0)
-		inherited = inheritance{p, location.row, getUnchangedColumns(&staged.operand)}
 	case record.EffectInsert:
 	}
 	merged := record.MergeRecord(&current, &staged.operand, s.metadata)
 	if merged.Metadata != nil {
 		s.metadata = merged.Metadata
+	}
+	var inherited inheritance
+	if isPresent {
+		inherited = v.parts[location.partIndex].inheritValues(location.row, &staged.operand, &merged)
 	}
 	v.appendRow(config.Space, &merged, inherited, staged.hash, insertionOffset, staged.offset)
 	return getInheritedSize(&current)

@@ -193,7 +193,7 @@ func (p *part) applyKeyColumn(s *scratch, selection *rowSet, leaf *filter.Filter
 	case leaf.Kind == filter.KindArrayContains:
 		cells, elementBits := k.getColumn(column), k.computeElementBits(leaf.Values[0])
 		selection.removeRows(s, func(row uint32) bool {
-			return (cells[row]&(cellText|elementBits) == elementBits && p.matchStoredValue(leaf, row)) == leaf.IsNegated
+			return (cells[row]&(cellText|elementBits) == elementBits && p.matchStoredValue(s, leaf, row)) == leaf.IsNegated
 		})
 	case selection.list != nil || len(leaf.Values) > maxScannedValueCount:
 		p.probeCells(s, selection, leaf, k.getColumn(column), k.computeOperands(s, leaf))
@@ -204,8 +204,8 @@ func (p *part) applyKeyColumn(s *scratch, selection *rowSet, leaf *filter.Filter
 }
 
 // matchStoredValue evaluates a metadata leaf on row, disregarding its IsNegated.
-func (p *part) matchStoredValue(leaf *filter.Filter, row uint32) bool {
-	return leaf.MatchValue(record.Metadata(p.getValue(row, segment.ColumnMetadata)).FindValue(leaf.Key)) != leaf.IsNegated
+func (p *part) matchStoredValue(s *scratch, leaf *filter.Filter, row uint32) bool {
+	return s.meter.GetError() == nil && leaf.MatchMetered(s.meter, p.getValue(row, segment.ColumnMetadata), nil) != leaf.IsNegated
 }
 
 // computeOperands returns the sorted cells of the values of leaf.
@@ -229,7 +229,7 @@ func (p *part) scanCells(s *scratch, leaf *filter.Filter, cells, operands []uint
 		ties := rowSet{rowCount: len(cells), bitmap: makeBitmap(s, len(cells))}
 		vector.MarkInterval64(ties.bitmap, cells, operand, 1)
 		for row := range ties.iterateRows() {
-			if matches[row/64] &^= 1 << (row % 64); p.matchStoredValue(leaf, row) {
+			if matches[row/64] &^= 1 << (row % 64); p.matchStoredValue(s, leaf, row) {
 				matches[row/64] |= 1 << (row % 64)
 			}
 		}
@@ -244,7 +244,7 @@ func (p *part) probeCells(s *scratch, selection *rowSet, leaf *filter.Filter, ce
 		cell := cells[row]
 		_, isMatch := slices.BinarySearch(operands, cell)
 		if isMatch && isInexactCell(cell) {
-			isMatch = p.matchStoredValue(leaf, row)
+			isMatch = p.matchStoredValue(s, leaf, row)
 		} else if leaf.Kind == filter.KindRange {
 			isMatch = low <= cell && cell <= high
 		}

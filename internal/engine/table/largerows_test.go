@@ -26,12 +26,16 @@ func makeCounterMetadata(value int) record.Metadata {
 // makeLargeRowUpdates returns many small rows, so that few rows are dead by count, and then single updates of one large row.
 func makeLargeRowUpdates(separator []byte) (batches []byte, rowCount int) {
 	rows := []record.Record{{ID: []byte("large"), Vector: []float32{1}, Metadata: record.AppendMetadata(nil, []record.Field{
-		{Key: []byte("text"), Value: record.AppendStringValue(nil, make([]byte, largeRowBytes))},
+		{Key: []byte("shared"), Value: record.AppendStringValue(nil, make([]byte, 4<<10))},
 	})}}
 	for index := range 5000 {
 		rows = append(rows, record.Record{ID: makeInt(index), Vector: []float32{2}})
 	}
 	batches = appendBatch(nil, record.OperationAdd, nil, rows...)
+	// Every later update copies this patch.
+	batches = appendBatch(batches, record.OperationUpdate, nil, record.Record{ID: rows[0].ID, Metadata: record.AppendMetadata(nil, []record.Field{
+		{Key: []byte("text"), Value: record.AppendStringValue(nil, make([]byte, largeRowBytes))},
+	})})
 	for index := range largeRowUpdateCount {
 		update := record.Record{ID: rows[0].ID, Metadata: makeCounterMetadata(index)}
 		batches = append(appendBatch(batches, record.OperationUpdate, nil, update), separator...)
@@ -134,24 +138,37 @@ func TestDeadCopiesOfVectorsAreReclaimed(t *testing.T) {
 	}
 }
 
-func TestSmallUpdatesShareLargeDocuments(t *testing.T) {
-	const rowCount = 6
-	document := bytes.Repeat([]byte("x"), largeRowBytes)
+func TestSmallUpdatesShareLargeValues(t *testing.T) {
+	const rowCount, dimension = 48, 16_384
+	text := record.Field{Key: []byte("text"), Value: record.AppendStringValue(nil, make([]byte, 256<<10))}
+	original := record.Record{
+		Vector: slices.Repeat([]float32{1}, dimension), Document: bytes.Repeat([]byte("x"), 256<<10), Metadata: record.AppendMetadata(nil, []record.Field{text}),
+	}
 	stored := newStoredCollection()
 	stored.config.HistoryDuration = time.Hour
-	stored.flushIndexed(t, makeInserts(rowCount, record.Record{Vector: []float32{1}, Document: document}))
+	stored.flushIndexed(t, makeInserts(rowCount, original))
 	rows := stored.loadTable(t)
+	maxMemoryBytes := rows.GetMemoryBytes() + 8<<10*rowCount
 	requireNoError(t, rows.ApplyBatches(t.Context(), rows.GetOffset(), makeCounterUpdates(rowCount, 0)))
 	for round := range 3 {
 		// The table stays one batch ahead of a merge that replaces every segment.
 		requireNoError(t, rows.ApplyBatches(t.Context(), rows.GetOffset(), makeCounterUpdates(rowCount, round+1)))
 		stored.compactSegments(t, 0, 1, makeCounterUpdates(rowCount, round))
 		requireNoError(t, rows.ApplyManifest(t.Context(), &stored.manifest))
-		if memoryBytes, fileCount := rows.GetMemoryBytes(), stored.store.OpenFileCount.Load(); memoryBytes > largeRowBytes/4 || fileCount != 1 {
-			t.Fatalf("round=%d: memory_bytes=%d, open_file_count=%d", round, memoryBytes, fileCount)
+		if memoryBytes, fileCount := rows.GetMemoryBytes(), stored.store.OpenFileCount.Load(); memoryBytes > maxMemoryBytes || fileCount != 1 {
+			t.Fatalf("round=%d: memory_bytes=%d, expected at most %d; open_file_count=%d", round, memoryBytes, maxMemoryBytes, fileCount)
 		}
-		if count := countRows(t, rows, table.Selector{Filter: filter.NewDocumentContains(document)}); count != rowCount {
-			t.Fatalf("round=%d: %d rows have their document, expected %d", round, count, rowCount)
+		results, err := rows.Search(t.Context(), &table.SearchRequest{
+			Vectors: [][]float32{original.Vector}, ResultCount: rowCount, Include: table.IncludeVector | table.IncludeDocument | table.IncludeMetadata,
+		})
+		if err != nil || results[0].CountRows() != rowCount {
+			t.Fatalf("round=%d: error = %v, expected %d results", round, err, rowCount)
+		}
+		expectedMetadata := record.AppendMetadata(nil, []record.Field{text, {Key: []byte("counter"), Value: makeInt(round + 1)}})
+		for row := range results[0].IterateRows() {
+			if row.Distance != 0 || !slices.Equal(row.Vector, original.Vector) || !bytes.Equal(row.Document, original.Document) || !bytes.Equal(row.Metadata, expectedMetadata) {
+				t.Fatalf("round=%d: id=%q has distance=%v, or has lost a value", round, row.ID, row.Distance)
+			}
 		}
 	}
 }

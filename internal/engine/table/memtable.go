@@ -3,7 +3,6 @@ package table
 import (
 	"bytes"
 	"hash/maphash"
-	"slices"
 	"sort"
 	"time"
 	"unsafe"
@@ -118,12 +117,8 @@ func (m *memtable) appendRow(stored *record.Record, inherited inheritance, hash 
 			m.lastBlockBytes += copy(block[m.lastBlockBytes:], value)
 		}
 	}
+	m.appendVector(stored.Vector, inherited)
 	m.rows = append(m.rows, added)
-	if m.vectors != nil {
-		m.vectors.Append(stored.Vector)
-	} else {
-		m.borrowedVectors = append(m.borrowedVectors, stored.Vector)
-	}
 	row := uint32(len(m.rows) - 1)
 	m.ids.insertRow(hash, row)
 	m.keyColumns.setRow(row, stored.Metadata)
@@ -147,7 +142,7 @@ func (m *memtable) getValue(row uint32, column segment.Column) []byte {
 		if size = int(stored.valueSizes[index]); size < 0 {
 			return nil
 		} else if size >= minLargeValueBytes {
-			return slices.Clip(m.findLargeValue(row, column).data)
+			return m.findLargeValue(row, column).getBytes()
 		}
 	}
 	return m.arena[stored.block][start : start+size : start+size]

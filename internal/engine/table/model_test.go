@@ -124,6 +124,9 @@ func (g *generator) generateRecord(operation record.Operation) record.Record {
 		generated.URI = []byte("s3://bucket")[:g.IntN(8)]
 	}
 	var fields []record.Field
+	if g.documentSize > 0 && g.IntN(3) == 0 {
+		fields = append(fields, record.Field{Key: []byte("padding"), Value: record.AppendStringValue(nil, make([]byte, g.IntN(g.documentSize)))})
+	}
 	for _, key := range metadataKeys {
 		switch choice := g.IntN(10); {
 		case choice == 0 && operation != record.OperationAdd:

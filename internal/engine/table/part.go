@@ -140,7 +140,7 @@ func (p *part) rewriteMemtable(vectors *index.Set) part {
 			rewritten.dead.addRow(rewrittenRow)
 		}
 		stored, offsets := p.getRecord(row, segment.AllColumns), &p.memtable.rows[row]
-		rewritten.memtable.appendRow(&stored, inheritance{p, row, segment.AllColumns}, collection.HashRecordID(stored.ID), offsets.insertionOffset, offsets.writeOffset)
+		rewritten.memtable.appendRow(&stored, inheritance{part: p, row: row, columns: segment.AllColumns}, collection.HashRecordID(stored.ID), offsets.insertionOffset, offsets.writeOffset)
 	}
 	rewritten.memtable.largeValueBytes = rewritten.memtable.sumLargeValueBytes(func(uint32) bool { return true })
 	return rewritten

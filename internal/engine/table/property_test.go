@@ -61,7 +61,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 				t.Parallel()
 				synctest.Test(t, func(t *testing.T) {
 					s := &scenario{
-						generator:        generator{rand.New(rand.NewPCG(uint64(seed), 1)), size.idCount, 3 + seed%14, size.documentSize},
+						generator:        generator{rand.New(rand.NewPCG(uint64(seed), 1)), size.idCount, 3 + seed%14 + seed%2*size.documentSize/4, size.documentSize},
 						storedCollection: newStoredCollection(), t: t, maxBatchSize: size.batchSize, log: []loggedBatch{{state: model{}}},
 					}
 					s.config.Space, s.config.HistoryDuration = collection.Space(seed%3), time.Duration(1-seed%2)*10*time.Second
