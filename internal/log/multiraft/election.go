@@ -12,6 +12,9 @@ import (
 // preVoteRetryTicks is short, because a pre-vote changes no state and waits for no sync.
 const preVoteRetryTicks = 2 * heartbeatTicks
 
+// disconnectedElectionTicks replaces electionTicks while the connection to the leader is closed or refused, as after its exit.
+const disconnectedElectionTicks = heartbeatTicks + 1
+
 // canVoteFor is false while the replica cannot store a vote or takes no part in Raft, and for a candidate whose
 // last entry is below the vote floor.
 func (r *Replica) canVoteFor(lastEntry logPosition) bool {
@@ -26,7 +29,11 @@ func (r *Replica) getLastEntry() logPosition {
 }
 
 func (r *Replica) hasLiveLeader() bool {
-	return r.leaderID == r.id || (r.leaderID != raft.None && r.session.isRecent(r.lastLeaderTick))
+	s, leader := r.session, r.remotes[r.leaderID]
+	if leader != nil && s.tickCount-r.lastLeaderTick >= disconnectedElectionTicks && !s.host.client.IsReachable(leader.peer.getTarget()) {
+		return false
+	}
+	return r.leaderID == r.id || (r.leaderID != raft.None && s.isRecent(r.lastLeaderTick))
 }
 
 // hasHeardQuorum reports whether a majority of the voters has answered within the election timeout. The

@@ -81,6 +81,7 @@ type latencyMonitor struct {
 	// A sample is the maximum of one probeInterval, so that the median shows a node that stalls only part of the time.
 	syncDurations, tickLatenesses latencyWindow
 	longestTickLateness           time.Duration
+	starvationDetector
 }
 
 func (l *latencyMonitor) recordSyncSeconds(seconds float64) {
@@ -94,6 +95,7 @@ func (l *latencyMonitor) recordSyncSeconds(seconds float64) {
 func (l *latencyMonitor) measureLatencies() {
 	s := l.session
 	now := time.Now()
+	l.recordTick(now)
 	if !l.tickDueTime.IsZero() {
 		l.longestTickLateness = max(l.longestTickLateness, now.Sub(l.tickDueTime))
 	}

@@ -201,7 +201,7 @@ func (r *Replica) transferLeadership(desired []Node) {
 		return
 	}
 	isLeaving := !isDesired(desired, s.config.Node.Name) && r.hasAllVoters(desired)
-	mustTransfer := isLeaving || s.host.isDraining.Load() || s.wal.IsFull() || r.config.hasSuccessor(s.config.Node.Name, r.id)
+	mustTransfer := isLeaving || s.host.isDraining.Load() || s.wal.IsFull() || s.latency.isStarved || r.config.hasSuccessor(s.config.Node.Name, r.id)
 	var targetID, targetMatch uint64
 	var isTargetFast bool
 	for i := range r.config.Members {
@@ -226,7 +226,8 @@ func (r *Replica) transferLeadership(desired []Node) {
 		if !isUseful || !r.isCaughtUp(m.ReplicaID) {
 			continue
 		}
-		if isPreferred {
+		// The standby has the busy views of the group.
+		if isPreferred || (isFast && len(desired) > 1 && desired[0].Name == s.config.Node.Name && desired[1].Name == m.Name) {
 			targetID = m.ReplicaID
 			break
 		}

@@ -88,7 +88,7 @@ func (t *transport) queueMessage(p *peer, group statemachine.ShardID, m *raftpb.
 func (t *transport) sendFrames() {
 	s := t.session
 	var flags uint8
-	if s.host.isDraining.Load() || s.wal.IsFull() || s.isWALStalled() {
+	if s.host.isDraining.Load() || s.wal.IsFull() || s.isWALStalled() || s.latency.isStarved {
 		flags = flagRefusesLeadership
 	}
 	for _, p := range t.outputPeers {

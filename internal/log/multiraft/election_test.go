@@ -1,0 +1,52 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+)
+
+func TestExitOfTheLeaderNeedsNoElectionTimeout(t *testing.T) {
+	for _, nodeCount := range []int{3, 5} {
+		runBalancedCluster(t, nodeCount, func(_ *testing.T, c *testCluster) {
+			c.cutPowerOfNodes(c.nodes[0])
+			c.waitUntilLeaderIs(true, c.nodes[1], electionTicks/2*tickInterval)
+			c.endFaults()
+		})
+	}
+}
+
+func TestResetConnectionsCauseNoElection(t *testing.T) {
+	runBalancedCluster(t, 3, func(_ *testing.T, c *testCluster) {
+		c.requireElectionCount(0, func() {
+			for range 50 {
+				c.network.ResetConnections(c.nodes[0].Address)
+				time.Sleep(time.Second + 7*time.Millisecond)
+			}
+		})
+	})
+}
+
+// stallLoop stops the Raft loop of n for stoppedDuration in each of cycleCount cycles.
+func stallLoop(n *testNode, cycleCount int, stoppedDuration, runningDuration time.Duration) {
+	for range cycleCount {
+		n.host.session.Load().runLocked(func() { time.Sleep(stoppedDuration) })
+		time.Sleep(runningDuration)
+	}
+}
+
+func TestStarvedLeaderYieldsWithoutThePlanner(t *testing.T) {
+	runBalancedCluster(t, 3, func(_ *testing.T, c *testCluster) {
+		starved := c.nodes[0]
+		c.requireElectionCount(0, func() {
+			stallLoop(starved, 5, 450*time.Millisecond, time.Second)
+			stallLoop(starved, 100, 30*time.Millisecond, 30*time.Millisecond)
+		})
+		c.requireElectionCount(2, func() {
+			for _, cycleCount := range []int{3, 30} {
+				stallLoop(starved, cycleCount, 285*time.Millisecond, 15*time.Millisecond)
+				c.waitUntilLeaderIs(true, c.nodes[1], 0)
+			}
+			c.waitUntilLeaderIs(true, starved, slowLeaderTimeout)
+		})
+	})
+}
