@@ -8,11 +8,25 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 )
 
+// A node returns its mean share of a result, plus limitDeviationCount standard deviations, plus limitOffset rows.
+const limitDeviationCount, limitOffset = 3.5, 1.5
+
 // computeNodeLimit returns a row count that partitionCount partitions rarely contribute to a result of limit rows.
 // Hashing spreads the rows binomially: for 10 rows and 1 of 16 partitions it is 5, which 0.3% of the results reach.
 func computeNodeLimit(limit, partitionCount int, partitionBits uint8) int {
 	mean := float64(limit) * float64(partitionCount) / float64(int(1)<<partitionBits)
-	return min(limit, max(index.SmallResultCount, int(math.Ceil(mean+3.5*math.Sqrt(mean)+1.5))))
+	return min(limit, max(index.SmallResultCount, int(math.Ceil(mean+limitDeviationCount*math.Sqrt(mean)+limitOffset))))
+}
+
+// estimateKeptShare returns the share of a node's nodeLimit rows that the coordinator keeps on average, or slightly more. It
+// inverts computeNodeLimit. Without partitions it returns 1.
+func estimateKeptShare(nodeLimit, partitionCount int, partitionBits uint8) float64 {
+	if partitionCount == 0 {
+		return 1
+	}
+	limit := float64(max(nodeLimit, index.SmallResultCount))
+	deviation := (math.Sqrt(limitDeviationCount*limitDeviationCount+4*(limit-limitOffset)) - limitDeviationCount) / 2
+	return max(deviation*deviation/limit, float64(partitionCount)/float64(int(1)<<partitionBits))
 }
 
 // getLastDistance returns the distance of row limit, or +Inf if rows is shorter.

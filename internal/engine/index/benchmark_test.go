@@ -27,6 +27,9 @@ var (
 	queryRateFlag = flag.Int("index.rate", 400, "queries per second in BenchmarkOpenLoop")
 )
 
+// The kernel aligns a mapping whose size is a multiple of hugePageBytes.
+const hugePageBytes = 2 << 20
+
 var benchmarkDistributionNames = []string{"uniform", "clustered", "weakly_clustered", "file"}
 
 func getProcessCPUTime(b *testing.B) time.Duration {
@@ -58,7 +61,7 @@ func BenchmarkColdSets(b *testing.B) {
 				for b.Loop() {
 					part := [1]Part{parts[random.IntN(len(parts))]}
 					part[0].AllowedBitmap = bitmap
-					query := Query{collection.SpaceCosine, data.queries[random.IntN(len(data.queries))], 10, variant == "exact", nil}
+					query := Query{Space: collection.SpaceCosine, Vector: data.queries[random.IntN(len(data.queries))], Count: 10, Exact: variant == "exact"}
 					results, _ = (*Searcher)(nil).Search(context.Background(), query, part[:], results[:0])
 				}
 			})
@@ -157,7 +160,7 @@ func (d *dataset) buildReflectedPart(b *testing.B, seed uint64) Part {
 		}
 		return nil
 	}
-	output := bytes.NewBuffer(mapHugePages(b, d.rowCount*(d.dimension+64))[:0])
+	output := bytes.NewBuffer(mapHugePages(b, (d.rowCount*(d.dimension+64)/hugePageBytes+1)*hugePageBytes)[:0])
 	_, buildError := Build(b.Context(), BuildInput{Space: collection.SpaceCosine, Dimension: d.dimension, RowCount: d.rowCount, Fetch: fetch}, output)
 	x, err := Open(output.Bytes())
 	if err != nil {
@@ -169,7 +172,8 @@ func (d *dataset) buildReflectedPart(b *testing.B, seed uint64) Part {
 // BenchmarkOpenLoop sends top-10 queries over many uniform indexes to 12 workers at a fixed rate for
 // 5 seconds. Latency runs from the scheduled time. Run it with -benchtime 1x.
 func BenchmarkOpenLoop(b *testing.B) {
-	const recallQueryCount = 24
+	// The first 10 of referenceCount results stand for an exact search, which takes 1,000 times as long.
+	const recallQueryCount, referenceCount = 200, 2000
 	data, parts := newDataset("uniform", *rowCountFlag, *dimensionFlag, 5**queryRateFlag), make([]Part, *partCountFlag)
 	runInParallel(len(parts), func(index int) { parts[index] = data.buildReflectedPart(b, uint64(index)) })
 	searcher := NewSearcher(SearcherConfig{WorkerCount: 12})
@@ -192,7 +196,7 @@ func BenchmarkOpenLoop(b *testing.B) {
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
 	var foundCount atomic.Int64
 	runInParallel(recallQueryCount, func(index int) {
-		for _, expected := range searchParts(b, nil, Query{collection.SpaceCosine, data.queries[index], 10, true, nil}, parts...) {
+		for _, expected := range searchParts(b, nil, Query{Space: collection.SpaceCosine, Vector: data.queries[index], Count: referenceCount}, parts...)[:10] {
 			if slices.Contains(results[index], expected) {
 				foundCount.Add(1)
 			}

@@ -55,7 +55,7 @@ type builder struct {
 }
 
 // Build writes a serialized index to output and returns its size. It runs on the calling goroutine, and
-// its output depends only on the input and the CPU's instruction set. Its memory is the size of the
+// its output depends only on the input and the CPU's instruction set. Its memory is 1.2 times the
 // output plus about 50 MiB; it never holds all float32 vectors.
 func Build(ctx context.Context, input BuildInput, output io.Writer) (sizeBytes int64, err error) {
 	if input.Dimension < 1 || input.Dimension > maxDimension || input.RowCount < 1 || input.RowCount > math.MaxInt32 {
@@ -77,8 +77,13 @@ func Build(ctx context.Context, input BuildInput, output io.Writer) (sizeBytes i
 	if err != nil {
 		return 0, err
 	}
-	writtenBytes, err := output.Write(data)
-	return int64(writtenBytes), err
+	parts, err := b.convertToPlanes(data)
+	for index := 0; index < len(parts) && err == nil; index++ {
+		var writtenBytes int
+		writtenBytes, err = output.Write(parts[index])
+		sizeBytes += int64(writtenBytes)
+	}
+	return sizeBytes, err
 }
 
 // chooseSampleRows returns one random row from each of min(count, RowCount) equal ranges.
@@ -127,7 +132,7 @@ func (b *builder) visitAllRows(ctx context.Context, visit func(row int, values [
 // allocateIndex returns a zeroed index, and a function that completes and returns its serialized bytes.
 func (b *builder) allocateIndex(listCount int) (*Index, func() ([]byte, error)) {
 	header := indexHeader{
-		Magic: formatMagic, Version: formatVersion, Space: uint32(b.Space), Dimension: uint32(b.Dimension),
+		Magic: formatMagic, Version: blockFormatVersion, Space: uint32(b.Space), Dimension: uint32(b.Dimension),
 		RowCount: uint32(b.RowCount), ListCount: uint32(listCount), InputScale: b.encoder.inputScale, RowNorm: b.encoder.rowNorm,
 		ProbeRowCounts: [...]uint32{uint32(b.RowCount), uint32(b.RowCount)},
 	}
@@ -144,6 +149,7 @@ func (b *builder) allocateIndex(listCount int) (*Index, func() ([]byte, error)) 
 
 func (b *builder) buildUnpartitioned(ctx context.Context) ([]byte, error) {
 	x, serialize := b.allocateIndex(1)
+	b.encoder = newRowEncoder(x.quantizer) // This discards the ranges of an attempt with lists.
 	x.listEnds[0] = uint32(b.RowCount)
 	if err := b.visitAllRows(ctx, func(row int, values []float32) { b.encoder.encodeRow(x.codeArray, row, values, x.centroids) }); err != nil {
 		return nil, err

@@ -40,6 +40,10 @@ type scanScratch struct {
 	query       codeQuery
 	listIndexes [batchRowCount]uint32
 	listScores  [batchRowCount]float32
+
+	planeScanner vector.PlaneScanner
+	planeMasks   []uint64
+	planeOffsets []uint32
 }
 
 type scanMethod uint8
@@ -61,6 +65,9 @@ type codeScan struct {
 	ownQuery codeQuery
 	// terms belong to the only list of an Index.
 	terms centroidTerms
+	// planeQuery and queryNorm are set if the scan reads sign planes.
+	planeQuery vector.PlaneQuery
+	queryNorm  float64
 	// bitmap is the storage for an allowed-row list converted to a bitmap.
 	bitmap []uint64
 }
@@ -107,17 +114,23 @@ func sumCosts(scans []*codeScan) (cost int) {
 
 // prepareQuery transforms the query into destination. It returns false if the codes cannot represent it.
 func (c *codeScan) prepareQuery(destination *codeQuery) bool {
-	if c.query = destination; !destination.prepareQuery(c.quantizer, c.search.query.Vector, c.method != gatherAllowedRows) {
+	if c.query = destination; !destination.prepareQuery(c.quantizer, c.search.query.Vector, c.method != gatherAllowedRows && !c.scansPlanes()) {
 		return false
 	}
 	if c.index != nil && !c.index.HasLists() {
 		c.terms = destination.computeCentroidTerms(c.index.getCentroid(0))
+	}
+	if c.scansPlanes() {
+		c.preparePlaneQuery()
 	}
 	return true
 }
 
 // getUnitCount returns the number of independent work units of the scan.
 func (c *codeScan) getUnitCount() int {
+	if c.scansPlanes() {
+		return (c.filter.rowCount + planeUnitRowCount - 1) / planeUnitRowCount
+	}
 	if c.method == scanAllTiles {
 		return (c.filter.rowCount + unitRowCount - 1) / unitRowCount
 	}

@@ -40,8 +40,9 @@ func (s *search) rerankDeferredRows(ctx context.Context) error {
 			if s.candidates.rows = s.candidates.rows[:0]; scanIndex < 0 {
 				s.addUnboundedRows(partIndex, &batch, &s.scratch)
 			} else {
-				s.scans[scanIndex].filter, s.scans[scanIndex].method = batch, gatherAllowedRows
-				runWholeScan(s.scans[scanIndex:scanIndex+1], &s.scratch)
+				gather := &codeScan{scanTarget: s.scans[scanIndex].scanTarget}
+				gather.filter, gather.method = batch, gatherAllowedRows
+				runWholeScan([]*codeScan{gather}, &s.scratch)
 			}
 			if err := s.rerankCandidates(ctx); err != nil {
 				return err

@@ -22,13 +22,16 @@ import (
 //	listEnds   listCount uint32: the end position of each list, ascending; the last is rowCount
 //	rows       rowCount uint32: the row at each position    (absent with one list, where
 //	positions  rowCount uint32: the position of each row     position and row are equal)
-//	blocks     ceil(rowCount/64) sign blocks (see vector.BlockRowCount): P/8 + 4 bytes per position
+//	signs      version 1: ceil(rowCount/64) sign blocks (see vector.BlockRowCount): P/8 + 4 bytes per position
+//	           version 2, which has one list: P sign planes (see vector.GetPlaneSize)
 //	records    per position: P/2 bytes of 4-bit codes, float32 scale, float32 bias
 const (
-	formatMagic      = 0x5849564c // "LVIX"
-	formatVersion    = 1
-	sectionAlignment = 64
-	sectionCount     = 8
+	formatMagic        = 0x5849564c // "LVIX"
+	blockFormatVersion = 1
+	planeFormatVersion = 2
+	sectionAlignment   = 64
+	sectionCount       = 8
+	signSection        = 6
 	// maxDimension keeps a dot product of int8 codes within 32 bits.
 	maxDimension = 1 << 17
 )
@@ -37,6 +40,8 @@ type indexHeader struct {
 	Magic, Version, Space, Dimension, RowCount, ListCount uint32
 	ProbeRowCounts                                        [len(calibratedCounts)]uint32
 	InputScale, RowNorm                                   float64
+	// PlaneBounds is zero in version 1.
+	PlaneBounds planeBounds
 }
 
 // getSectionOffsets returns the start of each section after the header, and then the total size.
@@ -46,11 +51,14 @@ func (h *indexHeader) getSectionOffsets() (offsets [sectionCount + 1]int) {
 	if listCount > 1 {
 		mapSize = 4 * rowCount
 	}
+	signSize := (rowCount + vector.BlockRowCount - 1) / vector.BlockRowCount * vector.GetSignBlockSize(paddedDimension)
+	if h.Version == planeFormatVersion {
+		signSize = paddedDimension * vector.GetPlaneSize(rowCount)
+	}
 	offsets[0] = sectionAlignment
 	for index, size := range [...]int{
 		4 * int(h.Dimension), 4 * listCount * paddedDimension, 4 * listCount, 4 * listCount, mapSize, mapSize,
-		(rowCount + vector.BlockRowCount - 1) / vector.BlockRowCount * vector.GetSignBlockSize(paddedDimension),
-		rowCount * (paddedDimension/2 + recordFactorBytes),
+		signSize, rowCount * (paddedDimension/2 + recordFactorBytes),
 	} {
 		offsets[index+1] = offsets[index] + (size+sectionAlignment-1)&^(sectionAlignment-1)
 	}
@@ -62,6 +70,9 @@ type Index struct {
 	*quantizer
 	codeArray
 	listCentroids
+	// planes is nil unless it replaces the sign blocks.
+	planes              []byte
+	planeBounds         planeBounds
 	rowCount, listCount int
 	// probeRowCounts holds, for each of calibratedCounts, the rows to scan for the calibrated recall.
 	probeRowCounts            [len(calibratedCounts)]uint32
@@ -75,10 +86,13 @@ func mapIndex(header *indexHeader, data []byte) *Index {
 	center := wire.CastFromBytes[float32](getSection(0))[:header.Dimension]
 	x := &Index{
 		quantizer: newQuantizer(collection.Space(header.Space), header.InputScale, header.RowNorm, center),
-		codeArray: codeArray{blocks: getSection(6), records: getSection(7)},
+		codeArray: codeArray{blocks: getSection(signSection), records: getSection(7)},
 		rowCount:  int(header.RowCount), listCount: int(header.ListCount), probeRowCounts: header.ProbeRowCounts,
 		listCentroids: listCentroids{centroids: wire.CastFromBytes[float32](getSection(1)), spreads: wire.CastFromBytes[float32](getSection(2))[:header.ListCount]},
 		listEnds:      wire.CastFromBytes[uint32](getSection(3))[:header.ListCount],
+	}
+	if header.Version == planeFormatVersion {
+		x.planes, x.blocks, x.planeBounds = x.blocks, nil, header.PlaneBounds
 	}
 	if x.listCount > 1 {
 		x.rows = wire.CastFromBytes[uint32](getSection(4))[:x.rowCount]
@@ -94,10 +108,11 @@ func Open(data []byte) (*Index, error) {
 	if _, err := binary.Decode(data, binary.LittleEndian, &header); err != nil || header.Magic != formatMagic {
 		return nil, errcode.Errorf(errcode.Corruption, "open index: no header in size_bytes=%d", len(data))
 	}
-	if header.Version != formatVersion {
-		return nil, errcode.Errorf(errcode.Corruption, "open index: version=%d is not the supported version=%d", header.Version, formatVersion)
+	if header.Version != blockFormatVersion && header.Version != planeFormatVersion {
+		return nil, errcode.Errorf(errcode.Corruption, "open index: version=%d is not one of the supported versions %d and %d", header.Version, blockFormatVersion, planeFormatVersion)
 	}
 	if header.Space > uint32(collection.SpaceInnerProduct) || header.Dimension == 0 || header.Dimension > maxDimension ||
+		header.Version == planeFormatVersion && (header.ListCount > 1 || !(header.PlaneBounds.MaxResidualNorm > 0)) ||
 		header.ListCount == 0 || header.ListCount > header.RowCount || slices.Contains(header.ProbeRowCounts[:], 0) ||
 		!(header.InputScale > 0 && header.InputScale <= math.MaxFloat64) || header.getSectionOffsets()[sectionCount] != len(data) {
 		return nil, errcode.Errorf(errcode.Corruption, "open index: header=%+v is invalid for size_bytes=%d", header, len(data))

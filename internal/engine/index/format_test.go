@@ -21,7 +21,7 @@ func TestBuildIsDeterministicAndOpenChecksTheSize(t *testing.T) {
 		t.Errorf("Open at an odd address: error=%v", err)
 	}
 	futureVersion := bytes.Clone(serialized)
-	futureVersion[4]++
+	futureVersion[4] = planeFormatVersion + 1
 	for _, invalid := range [][]byte{nil, serialized[:64], serialized[:len(serialized)-1], futureVersion} {
 		if _, err := Open(invalid); errcode.GetCode(err) != errcode.Corruption {
 			t.Errorf("Open of %d bytes: error=%v, expected Corruption", len(invalid), err)
@@ -32,13 +32,20 @@ func TestBuildIsDeterministicAndOpenChecksTheSize(t *testing.T) {
 // FuzzOpen checks that a search of any index that opens stays within bounds.
 func FuzzOpen(f *testing.F) {
 	f.Add(newDataset("uniform", 70, 3, 0).serializeIndex(f, collection.SpaceInnerProduct))
-	header := indexHeader{formatMagic, formatVersion, 0, 3, 70, 2, [...]uint32{1, 2}, 1, 1}
+	header := indexHeader{formatMagic, blockFormatVersion, 0, 3, 70, 2, [...]uint32{1, 2}, 1, 1, planeBounds{}}
 	partitioned := make([]byte, header.getSectionOffsets()[sectionCount])
 	copy(mapIndex(&header, partitioned).listEnds, []uint32{30, 70})
 	if _, err := binary.Encode(partitioned, binary.LittleEndian, &header); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(partitioned)
+	header.Version, header.ListCount, header.PlaneBounds = planeFormatVersion, 1, planeBounds{0.5, 1}
+	withPlanes := make([]byte, header.getSectionOffsets()[sectionCount])
+	mapIndex(&header, withPlanes).listEnds[0] = header.RowCount
+	if _, err := binary.Encode(withPlanes, binary.LittleEndian, &header); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(withPlanes)
 	f.Fuzz(func(t *testing.T, serialized []byte) {
 		x, err := Open(serialized)
 		if err != nil {

@@ -14,6 +14,8 @@ const (
 	// largeRowCount allowed rows, where refinement would otherwise cost more than the scan.
 	signDeviationCount, largeSignDeviationCount = 1.7, 1.1
 	largeRowCount                               = 1 << 18
+	// These are the two margins of a plane scan. They are wider, because its predicted threshold has no 4-bit margin.
+	planeDeviationCount, largePlaneDeviationCount = 2.3, 1.7
 	// SmallResultCount: a search for fewer rows has a tight threshold, so a wide margin refines few rows.
 	SmallResultCount      = 5
 	maxSignDeviationCount = 2.3
@@ -44,9 +46,9 @@ func getDuplicateSpread(count int) float64 { return float64(min(count-4, 8)) / 3
 // signMargin is the 1-bit margin of one search. Clusters make the threshold tight, which loses
 // more results at a given margin but refines fewer rows, so the search spends the difference on a wider one.
 type signMargin struct {
-	// listDeviationCount applies to IVF lists, and minDeviationCount to full scans.
-	listDeviationCount, minDeviationCount float64
-	resultCount                           int
+	// listDeviationCount applies to IVF lists, planeDeviationCount to sign planes, and minDeviationCount to other full scans.
+	listDeviationCount, planeDeviationCount, minDeviationCount float64
+	resultCount                                                int
 	// deviationCount holds the bits of the present margin of full scans.
 	deviationCount                   atomic.Uint64
 	scannedRowCount, refinedRowCount atomic.Int64
@@ -55,13 +57,14 @@ type signMargin struct {
 // reset prepares a search whose full scans have allowedCount rows.
 func (m *signMargin) reset(query *Query, allowedCount int) {
 	m.resultCount, m.listDeviationCount, m.minDeviationCount = query.Count, signDeviationCount, signDeviationCount
+	m.planeDeviationCount = planeDeviationCount
 	switch {
 	case len(query.Vector) < lowDimension:
 		m.listDeviationCount, m.minDeviationCount = lowDimensionDeviationCount, lowDimensionDeviationCount
 	case query.Count < SmallResultCount:
 		m.listDeviationCount, m.minDeviationCount = maxSignDeviationCount, maxSignDeviationCount
 	case allowedCount >= largeRowCount:
-		m.minDeviationCount = largeSignDeviationCount
+		m.minDeviationCount, m.planeDeviationCount = largeSignDeviationCount, largePlaneDeviationCount
 	}
 	m.deviationCount.Store(math.Float64bits(m.minDeviationCount))
 	m.scannedRowCount.Store(0)
@@ -77,6 +80,11 @@ func (m *signMargin) recordUnit(scannedRowCount, refinedRowCount int) {
 }
 
 func (c *codeScan) getSignDeviationCount() float64 {
+	if c.scansPlanes() && c.search.candidates.hasDuplicates.Load() {
+		return planeDeviationCount
+	} else if c.scansPlanes() {
+		return c.search.margin.planeDeviationCount
+	}
 	deviationCount := math.Float64frombits(c.search.margin.deviationCount.Load())
 	if c.method == scanNearestLists {
 		deviationCount = c.search.margin.listDeviationCount

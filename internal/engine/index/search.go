@@ -60,6 +60,9 @@ type Query struct {
 	// Prefetch, if not nil, is called with the rows of a rerank before their FetchFuncs run in turn, so that
 	// it can read them in parallel. Only PartIndex and Row are set.
 	Prefetch func(ctx context.Context, rows []Result) error
+	// KeptShare, if positive, is the mean share of the results that remain after the caller has merged them with those of
+	// similar parts elsewhere. The recall of the other results may be lower.
+	KeptShare float64
 }
 
 // Result is one row of a search result.
@@ -72,12 +75,16 @@ type Result struct {
 
 // search is the state of one query. It is pooled, so a query on the calling goroutine does not allocate.
 type search struct {
-	query      Query
-	meter      *overload.Meter
-	parts      []Part
-	filters    []rowFilter
-	candidates candidateSet
-	nearest    nearestRows
+	query        Query
+	meter        *overload.Meter
+	parts        []Part
+	filters      []rowFilter
+	candidates   candidateSet
+	nearest      nearestRows
+	allowedCount int
+	// resultShare comes from predictResultShare. It is 1 in a repeated scan, which predicts nothing.
+	resultShare float64
+	isRepeated  bool
 	// scannedRowCount counts the allowed rows of the first 1-bit scans.
 	scannedRowCount atomic.Int64
 	margin          signMargin
@@ -122,13 +129,14 @@ func (s *Searcher) Search(ctx context.Context, query Query, parts []Part, destin
 
 // completeResult reranks the candidates, and verifies the threshold. Upper bounds are statistical, and the
 // smallest of very many can all be too low. The scan has then rejected rows that are nearer than the last
-// result, so it is repeated with that exact distance as its threshold.
+// result, so it is repeated with that exact distance as its threshold. The same holds for a predicted threshold.
 func (s *search) completeResult(ctx context.Context, searcher *Searcher) error {
 	threshold := s.candidates.getThreshold()
-	if err := s.rerankAllRows(ctx); err != nil || s.nearest.limit <= threshold+relativeRoundingError*math.Abs(threshold) {
+	if err := s.rerankAllRows(ctx); err != nil || s.nearest.limit <= threshold+relativeRoundingError*math.Abs(threshold) && s.matchesPrediction() {
 		return err
 	}
 	firstRows := slices.Clone(s.nearest.rows)
+	s.isRepeated = true
 	if err := s.collectCandidates(ctx, searcher, s.query, s.parts, s.nearest.limit); err != nil {
 		return err
 	}
@@ -158,7 +166,7 @@ func (s *search) clearPlan() {
 func (s *search) release() {
 	s.clearPlan()
 	clear(s.parts)
-	s.query, s.meter, s.done, s.candidates.deferred = Query{}, nil, nil, nil
+	s.query, s.meter, s.done, s.candidates.deferred, s.isRepeated = Query{}, nil, nil, nil, false
 	if max(cap(s.candidates.rows), cap(s.nearest.rows)) <= maxPooledRowCount {
 		searchPool.Put(s)
 	}
@@ -180,13 +188,16 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 	s.nearest.reset(query.Count)
 	s.candidates.reset(query.Count, minDistance, exactThreshold)
 	s.scannedRowCount.Store(0)
-	totalAllowedCount := 0
+	s.allowedCount, s.resultShare = 0, 1
 	for partIndex := range parts {
 		s.filters = append(s.filters, newRowFilter(&parts[partIndex]))
-		totalAllowedCount += s.filters[partIndex].allowedCount
+		s.allowedCount += s.filters[partIndex].allowedCount
+	}
+	if !s.isRepeated {
+		s.resultShare = predictResultShare(&query, s.allowedCount)
 	}
 	for partIndex := range parts {
-		if err := s.planPart(ctx, partIndex, queryNorm, totalAllowedCount); err != nil {
+		if err := s.planPart(ctx, partIndex, queryNorm); err != nil {
 			return err
 		}
 	}
@@ -235,7 +246,7 @@ func (s *search) runInlineScans(ctx context.Context, scans []*codeScan) error {
 }
 
 // planPart searches a small part at once. For a part with 1-bit codes it adds a scan.
-func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64, totalAllowedCount int) error {
+func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64) error {
 	part := &s.parts[partIndex]
 	target := scanTarget{search: s, partIndex: partIndex, filter: s.filters[partIndex], index: part.Index}
 	// A rerank would read most of so few rows anyway. The vectors of an Index may be on a disk, so there the
@@ -244,7 +255,7 @@ func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64,
 	if s.query.Exact || target.filter.allowedCount == 0 || part.Index == nil && target.filter.allowedCount <= maxExactCount {
 		return s.scanExactly(ctx, partIndex, &target.filter)
 	}
-	if part.Index != nil && totalAllowedCount <= maxExactCount {
+	if part.Index != nil && s.allowedCount <= maxExactCount {
 		s.addUnboundedRows(partIndex, &target.filter, &s.scratch)
 		return nil
 	}

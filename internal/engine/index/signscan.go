@@ -133,6 +133,12 @@ func (c *codeScan) scanList(list *codeList, scanIndex int, nextBlocks []byte, sc
 // scanUnit runs one work unit of full scans of one part. Units may run concurrently and in any order. Each call of the kernel serves a
 // group of queries and prefetches its share of the next tile, so that memory is read throughout.
 func scanUnit(scans []*codeScan, unit int, scratch *scanScratch) {
+	if scans[0].scansPlanes() {
+		for _, c := range scans {
+			c.scanPlaneUnit(unit, scratch)
+		}
+		return
+	}
 	firstTile, endTile := unit*unitTileCount, (unit+1)*unitTileCount
 	scratch.refinedCounts = resizeSlice(scratch.refinedCounts, len(scans))
 	clear(scratch.refinedCounts)

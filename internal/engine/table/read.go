@@ -31,6 +31,8 @@ type SearchRequest struct {
 	Selector
 	Vectors     [][]float32
 	ResultCount int
+	// KeptShare is as in index.Query.
+	KeptShare float64
 	// IsExact compares every selected float32 vector, to measure recall.
 	IsExact bool
 	Include Include

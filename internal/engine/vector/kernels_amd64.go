@@ -18,6 +18,9 @@ func computeByteProductsAVX2(products *float32, query *int8, dimension int, reco
 func searchPanelAVX2(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
 
 //go:noescape
+func addPlaneGroupAVX2(masks *uint64, counters *uint64, source *uint64, counterStride int, sourceStride int, levelCount int, lineCount int, planes *byte, terms *byte, prefetched uintptr, prefetchedTerms *byte)
+
+//go:noescape
 func computeDotProductAVX512(a *float32, b *float32, count int) (product float32)
 
 //go:noescape
@@ -31,6 +34,9 @@ func computeByteProductsAVX512(products *float32, query *int8, dimension int, re
 
 //go:noescape
 func searchPanelAVX512(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
+
+//go:noescape
+func addPlaneGroupAVX512(masks *uint64, counters *uint64, source *uint64, counterStride int, sourceStride int, levelCount int, lineCount int, planes *byte, terms *byte, prefetched uintptr, prefetchedTerms *byte)
 
 //go:noescape
 func fillSignTablesAVX2(tables *byte, terms *float32, tableCount int, inverseStep float32)

@@ -287,7 +287,7 @@ TEXT ·computeByteProductsAVX2(SB), NOSPLIT, $0-56
 	MOVQ rowCount+48(FP), R8
 	MOVQ DI, R9
 	LEAQ (DI)(R8*4), R10
-	MOVQ $0x0000000c, R11
+	MOVQ $0x00000020, R11
 	CMPQ R11, $0x00000001
 	JL   first_rows_end
 
@@ -630,6 +630,354 @@ component64_end:
 	VZEROUPPER
 	RET
 
+// func addPlaneGroupAVX2(masks *uint64, counters *uint64, source *uint64, counterStride int, sourceStride int, levelCount int, lineCount int, planes *byte, terms *byte, prefetched uintptr, prefetchedTerms *byte)
+// Requires: AVX, AVX2, MMX+
+TEXT ·addPlaneGroupAVX2(SB), NOSPLIT, $0-88
+	MOVQ masks+0(FP), AX
+	MOVQ counters+8(FP), CX
+	MOVQ source+16(FP), DX
+	MOVQ planes+56(FP), BX
+	MOVQ terms+64(FP), SI
+	MOVQ prefetched+72(FP), DI
+	MOVQ prefetchedTerms+80(FP), R8
+	MOVQ levelCount+40(FP), R9
+	SHLQ $0x06, R9
+	MOVQ lineCount+48(FP), R10
+	CMPQ R10, $0x00000001
+	JL   line_end
+
+line:
+	VMOVUPS      (DX), Y0
+	VMOVUPS      64(DX), Y1
+	VMOVUPS      128(DX), Y2
+	VMOVUPS      192(DX), Y3
+	MOVQ         (R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 8(SI), Y4
+	MOVQ         (SI), R11
+	VXORPS       (BX)(R11*1), Y4, Y4
+	VBROADCASTSS 24(SI), Y5
+	MOVQ         16(SI), R11
+	VXORPS       (BX)(R11*1), Y5, Y5
+	VPXOR        Y4, Y5, Y6
+	VPAND        Y5, Y4, Y4
+	VPAND        Y6, Y0, Y5
+	VPXOR        Y6, Y0, Y0
+	VPOR         Y5, Y4, Y4
+	MOVQ         32(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 40(SI), Y5
+	MOVQ         32(SI), R11
+	VXORPS       (BX)(R11*1), Y5, Y5
+	VBROADCASTSS 56(SI), Y6
+	MOVQ         48(SI), R11
+	VXORPS       (BX)(R11*1), Y6, Y6
+	VPXOR        Y5, Y6, Y7
+	VPAND        Y6, Y5, Y5
+	VPAND        Y7, Y0, Y6
+	VPXOR        Y7, Y0, Y0
+	VPOR         Y6, Y5, Y5
+	VPXOR        Y4, Y5, Y6
+	VPAND        Y5, Y4, Y4
+	VPAND        Y6, Y1, Y5
+	VPXOR        Y6, Y1, Y1
+	VPOR         Y5, Y4, Y4
+	MOVQ         64(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 72(SI), Y5
+	MOVQ         64(SI), R11
+	VXORPS       (BX)(R11*1), Y5, Y5
+	VBROADCASTSS 88(SI), Y6
+	MOVQ         80(SI), R11
+	VXORPS       (BX)(R11*1), Y6, Y6
+	VPXOR        Y5, Y6, Y7
+	VPAND        Y6, Y5, Y5
+	VPAND        Y7, Y0, Y6
+	VPXOR        Y7, Y0, Y0
+	VPOR         Y6, Y5, Y5
+	MOVQ         96(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 104(SI), Y6
+	MOVQ         96(SI), R11
+	VXORPS       (BX)(R11*1), Y6, Y6
+	VBROADCASTSS 120(SI), Y7
+	MOVQ         112(SI), R11
+	VXORPS       (BX)(R11*1), Y7, Y7
+	VPXOR        Y6, Y7, Y8
+	VPAND        Y7, Y6, Y6
+	VPAND        Y8, Y0, Y7
+	VPXOR        Y8, Y0, Y0
+	VPOR         Y7, Y6, Y6
+	VPXOR        Y5, Y6, Y7
+	VPAND        Y6, Y5, Y5
+	VPAND        Y7, Y1, Y6
+	VPXOR        Y7, Y1, Y1
+	VPOR         Y6, Y5, Y5
+	VPXOR        Y4, Y5, Y6
+	VPAND        Y5, Y4, Y4
+	VPAND        Y6, Y2, Y5
+	VPXOR        Y6, Y2, Y2
+	VPOR         Y5, Y4, Y4
+	MOVQ         128(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 136(SI), Y5
+	MOVQ         128(SI), R11
+	VXORPS       (BX)(R11*1), Y5, Y5
+	VBROADCASTSS 152(SI), Y6
+	MOVQ         144(SI), R11
+	VXORPS       (BX)(R11*1), Y6, Y6
+	VPXOR        Y5, Y6, Y7
+	VPAND        Y6, Y5, Y5
+	VPAND        Y7, Y0, Y6
+	VPXOR        Y7, Y0, Y0
+	VPOR         Y6, Y5, Y5
+	MOVQ         160(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 168(SI), Y6
+	MOVQ         160(SI), R11
+	VXORPS       (BX)(R11*1), Y6, Y6
+	VBROADCASTSS 184(SI), Y7
+	MOVQ         176(SI), R11
+	VXORPS       (BX)(R11*1), Y7, Y7
+	VPXOR        Y6, Y7, Y8
+	VPAND        Y7, Y6, Y6
+	VPAND        Y8, Y0, Y7
+	VPXOR        Y8, Y0, Y0
+	VPOR         Y7, Y6, Y6
+	VPXOR        Y5, Y6, Y7
+	VPAND        Y6, Y5, Y5
+	VPAND        Y7, Y1, Y6
+	VPXOR        Y7, Y1, Y1
+	VPOR         Y6, Y5, Y5
+	MOVQ         192(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 200(SI), Y6
+	MOVQ         192(SI), R11
+	VXORPS       (BX)(R11*1), Y6, Y6
+	VBROADCASTSS 216(SI), Y7
+	MOVQ         208(SI), R11
+	VXORPS       (BX)(R11*1), Y7, Y7
+	VPXOR        Y6, Y7, Y8
+	VPAND        Y7, Y6, Y6
+	VPAND        Y8, Y0, Y7
+	VPXOR        Y8, Y0, Y0
+	VPOR         Y7, Y6, Y6
+	MOVQ         224(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 232(SI), Y7
+	MOVQ         224(SI), R11
+	VXORPS       (BX)(R11*1), Y7, Y7
+	VBROADCASTSS 248(SI), Y8
+	MOVQ         240(SI), R11
+	VXORPS       (BX)(R11*1), Y8, Y8
+	VPXOR        Y7, Y8, Y9
+	VPAND        Y8, Y7, Y7
+	VPAND        Y9, Y0, Y8
+	VPXOR        Y9, Y0, Y0
+	VPOR         Y8, Y7, Y7
+	VPXOR        Y6, Y7, Y8
+	VPAND        Y7, Y6, Y6
+	VPAND        Y8, Y1, Y7
+	VPXOR        Y8, Y1, Y1
+	VPOR         Y7, Y6, Y6
+	VPXOR        Y5, Y6, Y7
+	VPAND        Y6, Y5, Y5
+	VPAND        Y7, Y2, Y6
+	VPXOR        Y7, Y2, Y2
+	VPOR         Y6, Y5, Y5
+	VPXOR        Y4, Y5, Y6
+	VPAND        Y5, Y4, Y4
+	VPAND        Y6, Y3, Y5
+	VPXOR        Y6, Y3, Y3
+	VPOR         Y5, Y4, Y4
+	VMOVUPS      Y0, (CX)
+	VMOVUPS      Y1, 64(CX)
+	VMOVUPS      Y2, 128(CX)
+	VMOVUPS      Y3, 192(CX)
+	MOVQ         $0x00000100, R11
+
+level_0:
+	VMOVUPS      (DX)(R11*1), Y0
+	VXORPS       Y0, Y4, Y1
+	VANDPS       Y0, Y4, Y4
+	VMOVUPS      Y1, (CX)(R11*1)
+	ADDQ         $0x00000040, R11
+	CMPQ         R11, R9
+	JB           level_0
+	VANDNPS      (AX), Y4, Y4
+	VMOVUPS      Y4, (AX)
+	VMOVUPS      32(DX), Y0
+	VMOVUPS      96(DX), Y1
+	VMOVUPS      160(DX), Y2
+	VMOVUPS      224(DX), Y3
+	VBROADCASTSS 8(SI), Y4
+	MOVQ         (SI), R11
+	VXORPS       32(BX)(R11*1), Y4, Y4
+	MOVQ         16(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 24(SI), Y5
+	MOVQ         16(SI), R11
+	VXORPS       32(BX)(R11*1), Y5, Y5
+	VPXOR        Y4, Y5, Y6
+	VPAND        Y5, Y4, Y4
+	VPAND        Y6, Y0, Y5
+	VPXOR        Y6, Y0, Y0
+	VPOR         Y5, Y4, Y4
+	VBROADCASTSS 40(SI), Y5
+	MOVQ         32(SI), R11
+	VXORPS       32(BX)(R11*1), Y5, Y5
+	MOVQ         48(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 56(SI), Y6
+	MOVQ         48(SI), R11
+	VXORPS       32(BX)(R11*1), Y6, Y6
+	VPXOR        Y5, Y6, Y7
+	VPAND        Y6, Y5, Y5
+	VPAND        Y7, Y0, Y6
+	VPXOR        Y7, Y0, Y0
+	VPOR         Y6, Y5, Y5
+	VPXOR        Y4, Y5, Y6
+	VPAND        Y5, Y4, Y4
+	VPAND        Y6, Y1, Y5
+	VPXOR        Y6, Y1, Y1
+	VPOR         Y5, Y4, Y4
+	VBROADCASTSS 72(SI), Y5
+	MOVQ         64(SI), R11
+	VXORPS       32(BX)(R11*1), Y5, Y5
+	MOVQ         80(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 88(SI), Y6
+	MOVQ         80(SI), R11
+	VXORPS       32(BX)(R11*1), Y6, Y6
+	VPXOR        Y5, Y6, Y7
+	VPAND        Y6, Y5, Y5
+	VPAND        Y7, Y0, Y6
+	VPXOR        Y7, Y0, Y0
+	VPOR         Y6, Y5, Y5
+	VBROADCASTSS 104(SI), Y6
+	MOVQ         96(SI), R11
+	VXORPS       32(BX)(R11*1), Y6, Y6
+	MOVQ         112(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 120(SI), Y7
+	MOVQ         112(SI), R11
+	VXORPS       32(BX)(R11*1), Y7, Y7
+	VPXOR        Y6, Y7, Y8
+	VPAND        Y7, Y6, Y6
+	VPAND        Y8, Y0, Y7
+	VPXOR        Y8, Y0, Y0
+	VPOR         Y7, Y6, Y6
+	VPXOR        Y5, Y6, Y7
+	VPAND        Y6, Y5, Y5
+	VPAND        Y7, Y1, Y6
+	VPXOR        Y7, Y1, Y1
+	VPOR         Y6, Y5, Y5
+	VPXOR        Y4, Y5, Y6
+	VPAND        Y5, Y4, Y4
+	VPAND        Y6, Y2, Y5
+	VPXOR        Y6, Y2, Y2
+	VPOR         Y5, Y4, Y4
+	VBROADCASTSS 136(SI), Y5
+	MOVQ         128(SI), R11
+	VXORPS       32(BX)(R11*1), Y5, Y5
+	MOVQ         144(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 152(SI), Y6
+	MOVQ         144(SI), R11
+	VXORPS       32(BX)(R11*1), Y6, Y6
+	VPXOR        Y5, Y6, Y7
+	VPAND        Y6, Y5, Y5
+	VPAND        Y7, Y0, Y6
+	VPXOR        Y7, Y0, Y0
+	VPOR         Y6, Y5, Y5
+	VBROADCASTSS 168(SI), Y6
+	MOVQ         160(SI), R11
+	VXORPS       32(BX)(R11*1), Y6, Y6
+	MOVQ         176(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 184(SI), Y7
+	MOVQ         176(SI), R11
+	VXORPS       32(BX)(R11*1), Y7, Y7
+	VPXOR        Y6, Y7, Y8
+	VPAND        Y7, Y6, Y6
+	VPAND        Y8, Y0, Y7
+	VPXOR        Y8, Y0, Y0
+	VPOR         Y7, Y6, Y6
+	VPXOR        Y5, Y6, Y7
+	VPAND        Y6, Y5, Y5
+	VPAND        Y7, Y1, Y6
+	VPXOR        Y7, Y1, Y1
+	VPOR         Y6, Y5, Y5
+	VBROADCASTSS 200(SI), Y6
+	MOVQ         192(SI), R11
+	VXORPS       32(BX)(R11*1), Y6, Y6
+	MOVQ         208(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 216(SI), Y7
+	MOVQ         208(SI), R11
+	VXORPS       32(BX)(R11*1), Y7, Y7
+	VPXOR        Y6, Y7, Y8
+	VPAND        Y7, Y6, Y6
+	VPAND        Y8, Y0, Y7
+	VPXOR        Y8, Y0, Y0
+	VPOR         Y7, Y6, Y6
+	VBROADCASTSS 232(SI), Y7
+	MOVQ         224(SI), R11
+	VXORPS       32(BX)(R11*1), Y7, Y7
+	MOVQ         240(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 248(SI), Y8
+	MOVQ         240(SI), R11
+	VXORPS       32(BX)(R11*1), Y8, Y8
+	VPXOR        Y7, Y8, Y9
+	VPAND        Y8, Y7, Y7
+	VPAND        Y9, Y0, Y8
+	VPXOR        Y9, Y0, Y0
+	VPOR         Y8, Y7, Y7
+	VPXOR        Y6, Y7, Y8
+	VPAND        Y7, Y6, Y6
+	VPAND        Y8, Y1, Y7
+	VPXOR        Y8, Y1, Y1
+	VPOR         Y7, Y6, Y6
+	VPXOR        Y5, Y6, Y7
+	VPAND        Y6, Y5, Y5
+	VPAND        Y7, Y2, Y6
+	VPXOR        Y7, Y2, Y2
+	VPOR         Y6, Y5, Y5
+	VPXOR        Y4, Y5, Y6
+	VPAND        Y5, Y4, Y4
+	VPAND        Y6, Y3, Y5
+	VPXOR        Y6, Y3, Y3
+	VPOR         Y5, Y4, Y4
+	VMOVUPS      Y0, 32(CX)
+	VMOVUPS      Y1, 96(CX)
+	VMOVUPS      Y2, 160(CX)
+	VMOVUPS      Y3, 224(CX)
+	MOVQ         $0x00000100, R11
+
+level_32:
+	VMOVUPS 32(DX)(R11*1), Y0
+	VXORPS  Y0, Y4, Y1
+	VANDPS  Y0, Y4, Y4
+	VMOVUPS Y1, 32(CX)(R11*1)
+	ADDQ    $0x00000040, R11
+	CMPQ    R11, R9
+	JB      level_32
+	VANDNPS 32(AX), Y4, Y4
+	VMOVUPS Y4, 32(AX)
+	ADDQ    $0x00000040, AX
+	ADDQ    $0x00000040, BX
+	ADDQ    $0x00000040, DI
+	ADDQ    counterStride+24(FP), CX
+	ADDQ    sourceStride+32(FP), DX
+	SUBQ    $0x00000001, R10
+	CMPQ    R10, $0x00000001
+	JGE     line
+
+line_end:
+	VZEROUPPER
+	RET
+
 // func computeDotProductAVX512(a *float32, b *float32, count int) (product float32)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512VL
 TEXT ·computeDotProductAVX512(SB), NOSPLIT, $0-28
@@ -875,7 +1223,7 @@ TEXT ·computeByteProductsAVX512(SB), NOSPLIT, $0-56
 	MOVQ rowCount+48(FP), R8
 	MOVQ DI, R9
 	LEAQ (DI)(R8*4), R10
-	MOVQ $0x0000000c, R11
+	MOVQ $0x00000020, R11
 	CMPQ R11, $0x00000001
 	JL   first_rows_end
 
@@ -1069,6 +1417,166 @@ component0_end:
 	VMOVUPS      Z12, K1, 704(CX)
 	VMINPS       704(AX), Z11, Z11
 	VMOVUPS      Z11, 704(AX)
+	VZEROUPPER
+	RET
+
+// func addPlaneGroupAVX512(masks *uint64, counters *uint64, source *uint64, counterStride int, sourceStride int, levelCount int, lineCount int, planes *byte, terms *byte, prefetched uintptr, prefetchedTerms *byte)
+// Requires: AVX, AVX512DQ, AVX512F, MMX+
+TEXT ·addPlaneGroupAVX512(SB), NOSPLIT, $0-88
+	MOVQ masks+0(FP), AX
+	MOVQ counters+8(FP), CX
+	MOVQ source+16(FP), DX
+	MOVQ planes+56(FP), BX
+	MOVQ terms+64(FP), SI
+	MOVQ prefetched+72(FP), DI
+	MOVQ prefetchedTerms+80(FP), R8
+	MOVQ levelCount+40(FP), R9
+	SHLQ $0x06, R9
+	MOVQ lineCount+48(FP), R10
+	CMPQ R10, $0x00000001
+	JL   line_end
+
+line:
+	VMOVUPS      (DX), Z0
+	VMOVUPS      64(DX), Z1
+	VMOVUPS      128(DX), Z2
+	VMOVUPS      192(DX), Z3
+	MOVQ         (R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 8(SI), Z4
+	MOVQ         (SI), R11
+	VXORPS       (BX)(R11*1), Z4, Z4
+	MOVQ         16(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 24(SI), Z5
+	MOVQ         16(SI), R11
+	VXORPS       (BX)(R11*1), Z5, Z5
+	VPTERNLOGD   $0x96, Z5, Z4, Z0
+	VPTERNLOGD   $0xb2, Z5, Z0, Z4
+	MOVQ         32(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 40(SI), Z5
+	MOVQ         32(SI), R11
+	VXORPS       (BX)(R11*1), Z5, Z5
+	MOVQ         48(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 56(SI), Z6
+	MOVQ         48(SI), R11
+	VXORPS       (BX)(R11*1), Z6, Z6
+	VPTERNLOGD   $0x96, Z6, Z5, Z0
+	VPTERNLOGD   $0xb2, Z6, Z0, Z5
+	VPTERNLOGD   $0x96, Z5, Z4, Z1
+	VPTERNLOGD   $0xb2, Z5, Z1, Z4
+	MOVQ         64(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 72(SI), Z5
+	MOVQ         64(SI), R11
+	VXORPS       (BX)(R11*1), Z5, Z5
+	MOVQ         80(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 88(SI), Z6
+	MOVQ         80(SI), R11
+	VXORPS       (BX)(R11*1), Z6, Z6
+	VPTERNLOGD   $0x96, Z6, Z5, Z0
+	VPTERNLOGD   $0xb2, Z6, Z0, Z5
+	MOVQ         96(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 104(SI), Z6
+	MOVQ         96(SI), R11
+	VXORPS       (BX)(R11*1), Z6, Z6
+	MOVQ         112(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 120(SI), Z7
+	MOVQ         112(SI), R11
+	VXORPS       (BX)(R11*1), Z7, Z7
+	VPTERNLOGD   $0x96, Z7, Z6, Z0
+	VPTERNLOGD   $0xb2, Z7, Z0, Z6
+	VPTERNLOGD   $0x96, Z6, Z5, Z1
+	VPTERNLOGD   $0xb2, Z6, Z1, Z5
+	VPTERNLOGD   $0x96, Z5, Z4, Z2
+	VPTERNLOGD   $0xb2, Z5, Z2, Z4
+	MOVQ         128(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 136(SI), Z5
+	MOVQ         128(SI), R11
+	VXORPS       (BX)(R11*1), Z5, Z5
+	MOVQ         144(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 152(SI), Z6
+	MOVQ         144(SI), R11
+	VXORPS       (BX)(R11*1), Z6, Z6
+	VPTERNLOGD   $0x96, Z6, Z5, Z0
+	VPTERNLOGD   $0xb2, Z6, Z0, Z5
+	MOVQ         160(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 168(SI), Z6
+	MOVQ         160(SI), R11
+	VXORPS       (BX)(R11*1), Z6, Z6
+	MOVQ         176(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 184(SI), Z7
+	MOVQ         176(SI), R11
+	VXORPS       (BX)(R11*1), Z7, Z7
+	VPTERNLOGD   $0x96, Z7, Z6, Z0
+	VPTERNLOGD   $0xb2, Z7, Z0, Z6
+	VPTERNLOGD   $0x96, Z6, Z5, Z1
+	VPTERNLOGD   $0xb2, Z6, Z1, Z5
+	MOVQ         192(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 200(SI), Z6
+	MOVQ         192(SI), R11
+	VXORPS       (BX)(R11*1), Z6, Z6
+	MOVQ         208(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 216(SI), Z7
+	MOVQ         208(SI), R11
+	VXORPS       (BX)(R11*1), Z7, Z7
+	VPTERNLOGD   $0x96, Z7, Z6, Z0
+	VPTERNLOGD   $0xb2, Z7, Z0, Z6
+	MOVQ         224(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 232(SI), Z7
+	MOVQ         224(SI), R11
+	VXORPS       (BX)(R11*1), Z7, Z7
+	MOVQ         240(R8), R11
+	PREFETCHT0   (DI)(R11*1)
+	VBROADCASTSS 248(SI), Z8
+	MOVQ         240(SI), R11
+	VXORPS       (BX)(R11*1), Z8, Z8
+	VPTERNLOGD   $0x96, Z8, Z7, Z0
+	VPTERNLOGD   $0xb2, Z8, Z0, Z7
+	VPTERNLOGD   $0x96, Z7, Z6, Z1
+	VPTERNLOGD   $0xb2, Z7, Z1, Z6
+	VPTERNLOGD   $0x96, Z6, Z5, Z2
+	VPTERNLOGD   $0xb2, Z6, Z2, Z5
+	VPTERNLOGD   $0x96, Z5, Z4, Z3
+	VPTERNLOGD   $0xb2, Z5, Z3, Z4
+	VMOVUPS      Z0, (CX)
+	VMOVUPS      Z1, 64(CX)
+	VMOVUPS      Z2, 128(CX)
+	VMOVUPS      Z3, 192(CX)
+	MOVQ         $0x00000100, R11
+
+level_0:
+	VMOVUPS (DX)(R11*1), Z0
+	VXORPS  Z0, Z4, Z1
+	VANDPS  Z0, Z4, Z4
+	VMOVUPS Z1, (CX)(R11*1)
+	ADDQ    $0x00000040, R11
+	CMPQ    R11, R9
+	JB      level_0
+	VANDNPS (AX), Z4, Z4
+	VMOVUPS Z4, (AX)
+	ADDQ    $0x00000040, AX
+	ADDQ    $0x00000040, BX
+	ADDQ    $0x00000040, DI
+	ADDQ    counterStride+24(FP), CX
+	ADDQ    sourceStride+32(FP), DX
+	SUBQ    $0x00000001, R10
+	CMPQ    R10, $0x00000001
+	JGE     line
+
+line_end:
 	VZEROUPPER
 	RET
 
@@ -5731,7 +6239,7 @@ TEXT ·computeNibbleProductsAVX2(SB), NOSPLIT, $0-56
 	MOVQ rowCount+48(FP), R8
 	MOVQ DI, R9
 	LEAQ (DI)(R8*4), R10
-	MOVQ $0x0000000c, R11
+	MOVQ $0x00000020, R11
 	CMPQ R11, $0x00000001
 	JL   first_rows_end
 

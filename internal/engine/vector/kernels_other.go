@@ -16,6 +16,8 @@ var (
 	computeCosineTermsAVX512     func(a *float32, b *float32, count int) (ab float32, aa float32, bb float32)
 	computeByteProductsAVX512    func(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
 	searchPanelAVX512            func(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
+	addPlaneGroupAVX2            func(masks *uint64, counters *uint64, source *uint64, counterStride int, sourceStride int, levelCount int, lineCount int, planes *byte, terms *byte, prefetched uintptr, prefetchedTerms *byte)
+	addPlaneGroupAVX512          func(masks *uint64, counters *uint64, source *uint64, counterStride int, sourceStride int, levelCount int, lineCount int, planes *byte, terms *byte, prefetched uintptr, prefetchedTerms *byte)
 	fillSignTablesAVX2           func(tables *byte, terms *float32, tableCount int, inverseStep float32)
 	scanSignBlocksAVX2x1         func(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
 	scanSignBlocksAVX512x1       func(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)

@@ -7,7 +7,7 @@ import (
 )
 
 // gatherPrefetchRowCount is how many records ahead a gather kernel prefetches.
-const gatherPrefetchRowCount = 12
+const gatherPrefetchRowCount = 32
 
 // generateGather generates a kernel that stores computeProduct of the query and the record of each
 // listed row, prefetching the records of later rows.

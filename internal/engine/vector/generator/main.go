@@ -28,6 +28,7 @@ func main() {
 		generateDistanceKernels(set)
 		generateByteProducts(set)
 		generatePanelSearch(set)
+		generatePlaneAdder(set)
 	}
 	generateNarrowTables()
 	for scanCount := 1; scanCount <= maxScanCount; scanCount++ {

@@ -1,0 +1,108 @@
+package index
+
+import (
+	"math"
+	"slices"
+
+	"github.com/nerola/logvec/internal/engine/vector"
+)
+
+// The rows of an index with sign planes have nearly equal norms and biases, so a threshold on the distance is one on the
+// cosine of the query and the residual. See journal/sign-planes.md.
+const (
+	// planeUnitRowCount rows form a work unit of about 60 us, which reads 8 KiB of each plane.
+	planeUnitRowCount = 1 << 16
+	// A row is refined if its mismatch count is this many deviations below that of unrelated rows, however high the
+	// threshold is. That admits 3 in 100,000 rows, and always the query's own row.
+	unrelatedDeviationCount = 4
+	maxThresholdCosine      = 0.99
+	// A scan for sparseResultShare of the rows reads minPlaneShare of the planes. More results mean more refined rows, which
+	// more planes exclude, so the share grows by planeShareGain times the logarithm of their ratio.
+	sparseResultShare, planeShareGain = 3e-7, 0.04
+	minPlaneShare, maxPlaneShare      = 1.0 / 3, 0.6
+)
+
+// planeBounds holds for all rows of an index with sign planes. The score of a row is base + bias - query.residual.
+type planeBounds struct{ MinBias, MaxResidualNorm float32 }
+
+// computeTailCosine returns the cosine with a query that the given share of uniformly distributed vectors exceeds, or 0
+// for a share of at least one half.
+func computeTailCosine(share float64, dimension int) float64 {
+	quantile := math.Sqrt2 * math.Erfcinv(min(2*share, 1))
+	return math.Sqrt(-math.Expm1(-quantile * quantile / float64(dimension)))
+}
+
+// predictResultShare returns the share of allowedCount rows that the caller of query keeps. A plane scan starts with the threshold
+// that this share implies for uniformly distributed rows, the hardest case. That refines a third as many rows as a threshold that
+// starts at infinity, and matchesPrediction verifies it.
+func predictResultShare(query *Query, allowedCount int) float64 {
+	resultCount := float64(max(query.Count, SmallResultCount))
+	if query.KeptShare > 0 {
+		resultCount *= query.KeptShare
+	}
+	return resultCount / float64(max(allowedCount, 1))
+}
+
+// matchesPrediction reports whether the last result is about as near as it would be among uniformly distributed rows, or nearer.
+func (s *search) matchesPrediction() bool {
+	// Of uniformly distributed rows, fewer than count are within this rank's expected cosine with a probability of about 1e-4.
+	count := float64(s.query.Count)
+	share := (count + 4*math.Sqrt(count) + 4) / float64(max(s.allowedCount, 1))
+	minCosine := infinity
+	for _, c := range s.scans {
+		if c.scansPlanes() {
+			minCosine = min(minCosine, c.convertToCosine(s.nearest.limit))
+		}
+	}
+	dimension := len(s.query.Vector)
+	return minCosine == infinity || s.resultShare >= 0.5 || minCosine >= computeTailCosine(share, dimension)-maxPlaneSpread/2/math.Sqrt(float64(dimension))
+}
+
+func (c *codeScan) scansPlanes() bool {
+	return c.method == scanAllTiles && c.index != nil && c.index.planes != nil
+}
+
+// convertToCosine returns the least cosine of the query and the residual of a row that is within distance, if that is positive.
+func (c *codeScan) convertToCosine(distance float64) float64 {
+	bounds := &c.index.planeBounds
+	product := float64(bounds.MinBias) - float64(c.query.getScoreLimit(&c.terms, distance))
+	return product / (max(c.queryNorm, minResidualNorm) * float64(bounds.MaxResidualNorm))
+}
+
+func (c *codeScan) preparePlaneQuery() {
+	share := min(minPlaneShare+planeShareGain*math.Log(max(c.search.resultShare/sparseResultShare, 1)), maxPlaneShare)
+	groupCount := int(math.Round(share * float64(c.quantizer.paddedDimension) / vector.PlaneGroupSize))
+	c.planeQuery.Build(c.query.bytes, groupCount, vector.GetPlaneSize(c.index.rowCount))
+	c.queryNorm = vector.ComputeNorm(c.query.transformed)
+}
+
+// getMismatchLimit returns the mismatch count up to which rows are refined, or false if all are.
+func (c *codeScan) getMismatchLimit() (limit int, isLimited bool) {
+	cosine := max(c.convertToCosine(c.search.candidates.getThreshold()), computeTailCosine(c.search.resultShare, c.quantizer.dimension))
+	if !(cosine > 0) {
+		return 0, false
+	}
+	mean, deviation := c.planeQuery.PredictMismatches(min(cosine, maxThresholdCosine))
+	unrelatedMean, unrelatedDeviation := c.planeQuery.PredictUnrelatedMismatches()
+	return int(max(mean+c.getSignDeviationCount()*deviation, unrelatedMean-unrelatedDeviationCount*unrelatedDeviation)), true
+}
+
+// scanPlaneUnit runs one work unit of a plane scan.
+func (c *codeScan) scanPlaneUnit(unit int, scratch *scanScratch) {
+	lineCount, unitCount := (c.filter.rowCount+vector.PlaneLineRowCount-1)/vector.PlaneLineRowCount, c.getUnitCount()
+	firstRow, endRow := unit*lineCount/unitCount*vector.PlaneLineRowCount, (unit+1)*lineCount/unitCount*vector.PlaneLineRowCount
+	scratch.planeMasks = resizeSlice(scratch.planeMasks, planeUnitRowCount/64)
+	masks := scratch.planeMasks[:(endRow-firstRow)/64]
+	c.filter.copyWords(masks, firstRow/64)
+	if !slices.ContainsFunc(masks, func(mask uint64) bool { return mask != 0 }) {
+		return
+	}
+	if limit, isLimited := c.getMismatchLimit(); isLimited {
+		scratch.planeScanner.ScanPlanes(masks, &c.planeQuery, c.index.planes, firstRow, limit)
+	}
+	scratch.planeOffsets = resizeSlice(scratch.planeOffsets, planeUnitRowCount)
+	list := c.index.getList(0)
+	for offsets := range slices.Chunk(vector.ListPositions(scratch.planeOffsets, masks), len(scratch.products)) {
+		c.refinePositions(&list, &c.terms, firstRow, offsets, scratch)
+	}
+}

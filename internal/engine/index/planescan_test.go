@@ -1,0 +1,104 @@
+package index
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+)
+
+var getPlaneDataset = sync.OnceValue(func() *dataset { return newDataset("uniform", minPlaneRowCount+77, minPlaneDimension, 20) })
+
+func (d *dataset) buildPlanePart(t *testing.T, space collection.Space) Part {
+	t.Helper()
+	part := d.buildIndexPart(t, space)
+	if part.Index.planes == nil {
+		t.Fatalf("%s: the index has no sign planes", spaceNames[space])
+	}
+	return part
+}
+
+func TestPlaneScanRecall(t *testing.T) {
+	for _, space := range allSpaces {
+		t.Run(spaceNames[space], func(t *testing.T) {
+			t.Parallel()
+			data := *getPlaneDataset()
+			part, scenarios := data.buildPlanePart(t, space), data.getRecallScenarios(space)
+			for _, queryNorm := range []float64{1, 0.02, 50} {
+				data.queries = slices.Collect(slices.Chunk(slices.Concat(data.queries...), data.dimension))
+				for _, values := range data.queries {
+					scaleToNorm(values, queryNorm)
+				}
+				if recalls := data.measureRecall(t, space, scenarios, part)[0]; slices.Min(recalls) < minRecall {
+					t.Errorf("query_norm=%g: recall by scenario %.3f, expected at least %.2f", queryNorm, recalls, minRecall)
+				}
+				scenarios = scenarios[:1]
+			}
+			for row := uint32(data.rowCount - 1); row > 1000; row -= 1000 {
+				if results := searchParts(t, nil, Query{Space: space, Vector: data.getVector(row), Count: 1}, part); results[0].Row != row {
+					t.Errorf("a query for row=%d returned %v", row, results)
+				}
+			}
+		})
+	}
+}
+
+// The rows vary little along these queries, so no row reaches the threshold that the search predicts.
+func TestPlaneScanRepeatsAfterAWrongPrediction(t *testing.T) {
+	const narrowComponentCount = 4
+	data := newDataset("uniform", minPlaneRowCount, minPlaneDimension, 20)
+	for values := range slices.Chunk(data.vectors, data.dimension) {
+		addScaled(values, values[:narrowComponentCount], -0.7)
+		scaleToNorm(values, 1)
+	}
+	for _, values := range data.queries {
+		clear(values[narrowComponentCount:])
+	}
+	scenarios := []recallScenario{{"k10", 10, data.chooseRows(1)}}
+	if recall := data.measureRecall(t, collection.SpaceCosine, scenarios, data.buildPlanePart(t, collection.SpaceCosine))[0][0]; recall < minRecall {
+		t.Errorf("recall=%.3f, expected at least %.2f", recall, minRecall)
+	}
+}
+
+func TestPlaneUnitsCoverEveryRowOnce(t *testing.T) {
+	data := getPlaneDataset()
+	fetch := func(_ context.Context, rows []uint32, destination []float32) error {
+		for index, row := range rows {
+			copy(destination[index*data.dimension:], data.getVector(row%uint32(data.rowCount)))
+		}
+		return nil
+	}
+	const rowCount = planeUnitRowCount + 1001
+	var output bytes.Buffer
+	_, buildError := Build(t.Context(), BuildInput{Dimension: data.dimension, RowCount: rowCount, Fetch: fetch}, &output)
+	x, err := Open(output.Bytes())
+	if err != nil || x.planes == nil {
+		t.Fatalf("no index with sign planes: build_error=%v open_error=%v", buildError, err)
+	}
+	searcher := NewSearcher(SearcherConfig{WorkerCount: 2})
+	defer searcher.Close()
+	part, isReturned := Part{Index: x, Fetch: fetch}, map[Result]bool{}
+	for _, result := range searchParts(t, searcher, Query{Vector: data.queries[0], Count: 2*rowCount + 1}, part, part) {
+		if isReturned[result] {
+			t.Fatalf("%+v is returned twice", result)
+		}
+		isReturned[result] = true
+	}
+	if len(isReturned) != 2*rowCount {
+		t.Errorf("result_count=%d, expected %d", len(isReturned), 2*rowCount)
+	}
+}
+
+func TestOneRowWithAnotherNormPreventsPlanes(t *testing.T) {
+	for _, norm := range []float64{0, 1.2, 1e20} {
+		data := *getPlaneDataset()
+		data.vectors = slices.Clone(data.vectors)
+		scaleToNorm(data.getVector(5000), norm)
+		if data.buildIndexPart(t, collection.SpaceL2).Index.planes != nil {
+			t.Errorf("norm=%g: the index has sign planes", norm)
+		}
+	}
+}
