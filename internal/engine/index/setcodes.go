@@ -25,33 +25,23 @@ type codeTile struct {
 	centroid []float32
 }
 
-// encodeRows brings the codes up to date after the vectors of rows [startRow, endRow) were stored.
-func (s *Set) encodeRows(startRow, endRow int) {
-	switch {
-	case endRow >= MinIndexedRowCount:
-		s.encodeTiles(startRow, endRow)
-	case endRow >= minByteCodedRowCount && s.dimension >= minByteCodedDimension:
-		s.encodeByteRecords(startRow, endRow)
-	}
-}
-
 func getByteRecordSize(dimension int) int {
 	return vector.PadDimension(dimension) + byteFactorBytes
 }
 
-func (s *Set) encodeByteRecords(startRow, endRow int) {
+func (s *Set) encodeByteRecords(startRow, endRow uint32) {
 	storage, recordSize := s.storage.Load(), getByteRecordSize(s.dimension)
 	records := storage.byteRecords
 	if records == nil {
 		startRow = 0
 	}
-	if len(records) < endRow*recordSize {
-		rowCount := max(endRow, s.expectedRowCount)
-		records = make([]byte, min(rowCount+rowCount/4, MinIndexedRowCount)*recordSize)
+	if slotCount := int(s.slotCount); len(records) < slotCount*recordSize {
+		expectedCount := max(slotCount, s.expectedRowCount)
+		records = make([]byte, max(slotCount, min(expectedCount+expectedCount/4, MinIndexedRowCount))*recordSize)
 		copy(records, storage.byteRecords)
 	}
 	for row := startRow; row < endRow; row++ {
-		values, record := s.GetVector(uint32(row)), records[row*recordSize:][:recordSize]
+		values, record := s.GetVector(row), records[int(storage.getSlot(row))*recordSize:][:recordSize]
 		step, errorNorm := vector.QuantizeToBytes(wire.CastFromBytes[int8](record[:s.dimension]), values)
 		norm := vector.ComputeNorm(values)
 		switch {
@@ -65,7 +55,7 @@ func (s *Set) encodeByteRecords(startRow, endRow int) {
 		putFloats(record[recordSize-byteFactorBytes:], step, errorNorm, float32(norm))
 	}
 	if len(records) != len(storage.byteRecords) {
-		s.storage.Store(&setStorage{chunks: storage.chunks, byteRecords: records})
+		s.storage.Store(&setStorage{chunks: storage.chunks, slots: storage.slots, byteRecords: records})
 	}
 }
 
@@ -91,7 +81,7 @@ func (s *Set) encodeTiles(startRow, endRow int) {
 		s.encoder.encodeRow(tile.codeArray, row%tileRowCount, s.GetVector(uint32(row)), tile.centroid)
 	}
 	if len(tiles) != len(storage.tiles) {
-		s.storage.Store(&setStorage{chunks: storage.chunks, quantizer: q, tiles: tiles})
+		s.storage.Store(&setStorage{chunks: storage.chunks, slots: storage.slots, quantizer: q, tiles: tiles})
 	}
 }
 
@@ -125,13 +115,14 @@ func (s *search) scanByteRecords(partIndex int, filter *rowFilter, records []byt
 	errorNormWeight := productWeight * (queryNorm + float64(queryErrorNorm))
 	normWeight := productWeight * (float64(queryErrorNorm) + relativeRoundingError*queryNorm)
 	productWeight *= float64(queryStep)
-	recordSize, cursor, scratch := getByteRecordSize(dimension), 0, &s.scratch
+	storage, recordSize, cursor, scratch := s.parts[partIndex].Set.storage.Load(), getByteRecordSize(dimension), 0, &s.scratch
+	var slotBuffer [len(scratch.rows)]uint32
 	for rows := filter.readBatch(&cursor, scratch.rows[:]); len(rows) > 0; rows = filter.readBatch(&cursor, scratch.rows[:]) {
-		products := scratch.products[:len(rows)]
-		vector.ComputeByteProducts(products, s.queryBytes, records, recordSize, rows)
+		products, slots := scratch.products[:len(rows)], storage.getSlots(rows, slotBuffer[:])
+		vector.ComputeByteProducts(products, s.queryBytes, records, recordSize, slots)
 		threshold := s.candidates.getThreshold()
 		for index, row := range rows {
-			factors := (*[byteFactorBytes]byte)(records[(int(row)+1)*recordSize-byteFactorBytes:])[:]
+			factors := (*[byteFactorBytes]byte)(records[(int(slots[index])+1)*recordSize-byteFactorBytes:])[:]
 			step, errorNorm, norm := readFloat(factors), readFloat(factors[4:]), readFloat(factors[8:])
 			constant := offset + squareWeight*norm*norm
 			distance := constant - productWeight*step*float64(products[index])

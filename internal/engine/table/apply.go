@@ -60,6 +60,7 @@ func (t *Table) foldGroup(ctx context.Context, locked *version, batches []byte) 
 	defer t.unlockWriter(locked)
 	defer t.closeAfterPageFault(&err)
 	defer pagefault.Recover(pagefault.Enable(), &err)
+	t.releaseDeadVectors(locked)
 	next := locked.cloneVersion()
 	if remaining, err = next.applyGroup(ctx, &t.config, batches); err != nil {
 		return nil, err

@@ -9,6 +9,6 @@ func (g Group) CountParts(selector *Selector) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	defer releaseVersion(v)
+	defer g.releaseVersion(v)
 	return len(v.parts), nil
 }

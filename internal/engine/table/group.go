@@ -34,7 +34,7 @@ func (g Group) acquireVersion(selector *Selector) (*version, error) {
 			}
 		}
 		if err != nil {
-			releaseVersion(union)
+			g[:len(members)].releaseVersion(union)
 			return nil, err
 		}
 	}
@@ -74,7 +74,10 @@ func (v *version) addParts(t *Table, parts []part) {
 	}
 }
 
-func releaseVersion(v *version) {
+func (g Group) releaseVersion(v *version) {
+	for _, t := range g {
+		t.userCount.Add(-1)
+	}
 	releaseSegments(v.getSegmentParts())
 	if v.partHashes != nil {
 		for _, sharers := range v.sharers {

@@ -75,7 +75,7 @@ func (v *version) reclaimLargeRows(space collection.Space) {
 		if totalBytes, _ := p.memtable.measureRows(func(uint32) bool { return true }); totalBytes-keptBytes < max(minReclaimedBytes, copiedBytes) {
 			continue
 		}
-		if *p = p.rewriteMemtable(v.createVectorSet(space)); p.rowCount == 0 {
+		if *p = v.rewriteMemtable(space, p); p.rowCount == 0 {
 			v.parts = slices.Delete(v.parts, partIndex, partIndex+1)
 		}
 	}

@@ -97,6 +97,9 @@ func (m *memtable) appendVector(values []float32, inherited inheritance) {
 		m.borrowedVectors = append(m.borrowedVectors, values)
 		return
 	}
+	if len(m.rows) < m.vectors.GetRowCount() {
+		return // A rewrite has taken over the vector.
+	}
 	if m.vectors.CanAliasRows() {
 		if value := inherited.findLargeValue(segment.ColumnVector); value.source != nil {
 			value.row, value.column = m.vectors.AppendAlias(values), segment.ColumnVector

@@ -18,11 +18,13 @@ type segmentChain struct {
 	// fitsMemtable is set if the indexed segments are small enough to be copied into one memtable, after
 	// which the table needs no later manifest.
 	fitsMemtable bool
+	// isReadWhole is set if no indexed segment is large. Their rows fit a memtable if few of them are live.
+	isReadWhole bool
 }
 
 // selectChain returns the segments that overlap config.Hashes, after checking the invariant of a manifest.
 func selectChain(segments []collection.Segment, config *Config) (segmentChain, error) {
-	chain, hashes, rowCount := segmentChain{fitsMemtable: true}, config.Hashes, 0
+	chain, hashes, rowCount := segmentChain{isReadWhole: true}, config.Hashes, 0
 	for _, entry := range segments {
 		switch {
 		case !entry.Hashes.OverlapsRange(hashes):
@@ -34,13 +36,14 @@ func selectChain(segments []collection.Segment, config *Config) (segmentChain, e
 		case entry.Offsets.Start == chain.endOffset && entry.Kind == collection.SegmentIndexed && len(chain.deltas) == 0:
 			chain.indexed, chain.indexedOffset = append(chain.indexed, entry), entry.Offsets.End
 			rowCount += int(entry.RowCount)
-			chain.fitsMemtable = chain.fitsMemtable && config.isReadWhole(&entry) && rowCount < index.MinIndexedRowCount
+			chain.isReadWhole = chain.isReadWhole && config.isReadWhole(&entry)
 		default:
 			return segmentChain{}, errcode.Errorf(errcode.Corruption, "segment kind=%d offsets=%v cannot follow end_offset=%d with delta_count=%d",
 				entry.Kind, entry.Offsets, chain.endOffset, len(chain.deltas))
 		}
 		chain.endOffset = entry.Offsets.End
 	}
+	chain.fitsMemtable = chain.isReadWhole && rowCount < index.MinIndexedRowCount
 	return chain, nil
 }
 
@@ -50,7 +53,8 @@ func (v *version) needsSegments(chain *segmentChain) bool {
 	case v.offset < chain.indexedOffset:
 		return true
 	case v.segmentCount == 0:
-		return !chain.fitsMemtable && v.deletionLogOffset <= chain.indexedOffset
+		isSmall := chain.fitsMemtable || chain.isReadWhole && v.getRowCount() < index.MinIndexedRowCount
+		return !isSmall && v.deletionLogOffset <= chain.indexedOffset
 	default:
 		return !slices.EqualFunc(v.getSegmentParts(), chain.indexed, func(p part, entry collection.Segment) bool { return p.segment.holdsEntry(&entry) })
 	}
@@ -95,7 +99,7 @@ func (t *Table) applyManifest(ctx context.Context, manifest *collection.Manifest
 	if err != nil {
 		return err
 	}
-	defer releaseSegments(base.getSegmentParts())
+	defer t.releaseVersion(base)
 	if manifest.Version < base.manifestVersion {
 		return nil
 	}

@@ -53,8 +53,8 @@ func TestSlowlyChangingTablesHaveLittleOverhead(t *testing.T) {
 		for _, written := range tables {
 			memoryBytes, rowCount = memoryBytes+int(written.GetMemoryBytes()), rowCount+written.GetRowCount()
 		}
-		if t.Logf("bytes_per_row=%d", memoryBytes/rowCount); memoryBytes/rowCount > rowBytes*5/4 {
-			t.Errorf("expected at most a quarter more than row_bytes=%d", rowBytes)
+		if t.Logf("bytes_per_row=%d", memoryBytes/rowCount); memoryBytes/rowCount > rowBytes*6/5 {
+			t.Errorf("expected at most a fifth more than row_bytes=%d", rowBytes)
 		}
 	})
 }

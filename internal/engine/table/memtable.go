@@ -100,7 +100,7 @@ func (m *memtable) appendRow(stored *record.Record, inherited inheritance, hash 
 	}
 	size := added.getArenaBytes()
 	if len(m.arena) == 0 || m.lastBlockBytes+size > len(m.arena[len(m.arena)-1]) {
-		blockSize := max(size, min(max(minArenaBlockSize, m.arenaSize/4, min(size, minArenaBlockSize)*(m.expectedRowCount-len(m.rows))), maxArenaBlockSize))
+		blockSize := max(size, min(max(minArenaBlockSize, m.arenaSize/8, min(size, minArenaBlockSize)*(m.expectedRowCount-len(m.rows))), maxArenaBlockSize))
 		m.arena = append(m.arena, make([]byte, blockSize))
 		m.arenaSize, m.lastBlockBytes = m.arenaSize+blockSize, 0
 	}

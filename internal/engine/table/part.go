@@ -6,7 +6,6 @@ import (
 	"unsafe"
 
 	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -119,31 +118,6 @@ func (p *part) removeRowsBefore(offset collection.Offset) {
 		p.dead.addRow(row)
 	}
 	p.history = slices.DeleteFunc(slices.Clone(p.history), func(removal rowRemoval) bool { return removal.row < endRow })
-}
-
-// rewriteMemtable returns the part without the dead rows that no read can see.
-func (p *part) rewriteMemtable(vectors *index.Set) part {
-	rowCount := p.getLiveCount() + len(p.history)
-	rewritten := part{memtable: newMemtable(vectors, rowCount), rowCount: rowCount, history: slices.Clone(p.history)}
-	historyIndexes := make(map[uint32]int, len(p.history))
-	for historyIndex, removal := range p.history {
-		historyIndexes[removal.row] = historyIndex
-	}
-	for row := range uint32(p.rowCount) {
-		if p.dead.containsRow(row) {
-			historyIndex, isInHistory := historyIndexes[row]
-			if !isInHistory {
-				continue
-			}
-			rewrittenRow := uint32(len(rewritten.memtable.rows))
-			rewritten.history[historyIndex].row = rewrittenRow
-			rewritten.dead.addRow(rewrittenRow)
-		}
-		stored, offsets := p.getRecord(row, segment.AllColumns), &p.memtable.rows[row]
-		rewritten.memtable.appendRow(&stored, inheritance{part: p, row: row, columns: segment.AllColumns}, collection.HashRecordID(stored.ID), offsets.insertionOffset, offsets.writeOffset)
-	}
-	rewritten.memtable.largeValueBytes = rewritten.memtable.sumLargeValueBytes(func(uint32) bool { return true })
-	return rewritten
 }
 
 func (p *part) getMemoryBytes() int64 {

@@ -66,7 +66,7 @@ func (g Group) Count(ctx context.Context, selector *Selector) (_ int, err error)
 	if err != nil {
 		return 0, err
 	}
-	defer releaseVersion(v)
+	defer g.releaseVersion(v)
 	s := acquireScratch()
 	defer s.releaseScratch()
 	selections, err := v.selectRows(ctx, s, selector)
@@ -98,7 +98,7 @@ func (g Group) Get(ctx context.Context, request *GetRequest) (_ Rows, err error)
 	if err != nil {
 		return nil, err
 	}
-	defer releaseVersion(v)
+	defer g.releaseVersion(v)
 	s := acquireScratch()
 	defer s.releaseScratch()
 	isFound, err := v.probeEarliestRows(ctx, s, request)

@@ -21,7 +21,7 @@ func (t *Table) MeasureRecall(ctx context.Context, node *filter.Filter, vector [
 	if err != nil {
 		return 0, 0, err
 	}
-	defer releaseSegments(v.getSegmentParts())
+	defer t.releaseVersion(v)
 	s := acquireScratch()
 	defer s.releaseScratch()
 	selector, _ := removeTextConditions(Selector{Filter: node})

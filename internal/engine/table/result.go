@@ -7,12 +7,15 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/engine/vector"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // resultFetchRowCount is the number of rows fetched at once, and so the most that an oversized result wastes.
 const resultFetchRowCount = 4096
+
+const maxPrefetchedValueBytes = 512
 
 // rowReadCost estimates the time to rank, locate and measure one row of a result.
 const rowReadCost = 500 * time.Nanosecond
@@ -56,6 +59,10 @@ func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch, sea
 			}
 		}
 		stored := v.parts[location.partIndex].getRecord(location.row, e.columns)
+		// The cache misses of all rows overlap here, and would be serial in encodeLists.
+		for _, value := range [...][]byte{stored.ID, stored.Metadata, stored.Document} {
+			vector.Prefetch(value[:min(len(value), maxPrefetchedValueBytes)])
+		}
 		if e.sizeBytes += rowHeaderBytes + stored.GetEncodedSize(); e.maxBytes > 0 && e.sizeBytes > e.maxBytes {
 			return errcode.Errorf(errcode.TooLarge,
 				"result exceeds max_result_bytes=%d at row %d of %d: request fewer rows or fields", e.maxBytes, rowIndex+1, len(s.locations))

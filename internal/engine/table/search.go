@@ -21,7 +21,7 @@ func (g Group) Search(ctx context.Context, request *SearchRequest) (_ []Rows, er
 	if err != nil {
 		return nil, err
 	}
-	defer releaseVersion(v)
+	defer g.releaseVersion(v)
 	if err := v.validateDimensions(request.Vectors); err != nil {
 		return nil, err
 	}

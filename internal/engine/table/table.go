@@ -7,6 +7,7 @@
 //  2. An ID has at most one live row among the parts of a version.
 //  3. Every fallible read that a batch needs precedes the first change that the batch makes.
 //  4. Results never alias table memory.
+//  5. The vector of a dead row is overwritten only when no read can see that row: see releaseDeadVectors.
 package table
 
 import (
@@ -58,6 +59,8 @@ type Table struct {
 	current atomic.Pointer[version]
 	// offset outlives current.
 	offset atomic.Uint64
+	// userCount is the number of acquired versions.
+	userCount atomic.Int32
 	// writerSlot serializes writers. It is not a mutex, because a writer may wait for a fetch.
 	writerSlot chan struct{}
 }
@@ -104,7 +107,7 @@ func (t *Table) Prefetch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer releaseSegments(v.getSegmentParts())
+	defer t.releaseVersion(v)
 	for _, p := range v.getSegmentParts() {
 		if err := p.segment.Prefetch(ctx); err != nil {
 			return err
@@ -120,17 +123,24 @@ func (t *Table) Close() {
 	}
 }
 
-// acquireVersion returns the current version with a reference to each of its segments.
+// acquireVersion returns the current version with a reference to each of its segments. The caller passes it to releaseVersion.
 func (t *Table) acquireVersion() (*version, error) {
+	t.userCount.Add(1)
 	for {
 		v := t.current.Load()
 		if v == nil {
+			t.userCount.Add(-1)
 			return nil, ErrClosed
 		}
 		if retainSegments(v.getSegmentParts()) {
 			return v, nil
 		}
 	}
+}
+
+func (t *Table) releaseVersion(v *version) {
+	releaseSegments(v.getSegmentParts())
+	t.userCount.Add(-1)
 }
 
 // lockWriter excludes other writers, and acquires the current version.
@@ -152,7 +162,7 @@ func (t *Table) lockWriter(ctx context.Context) (*version, error) {
 }
 
 func (t *Table) unlockWriter(locked *version) {
-	releaseSegments(locked.getSegmentParts())
+	t.releaseVersion(locked)
 	<-t.writerSlot
 }
 

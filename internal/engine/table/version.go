@@ -171,33 +171,6 @@ func (v *version) expireHistory(duration time.Duration) {
 	}
 }
 
-// reclaimRows drops empty memtables, and rewrites those with many unreadable rows.
-//
-// A rewrite delays the writer by about 2 microseconds per kept row, so it is limited to a few thousand.
-// Larger memtables are dropped whole when a manifest covers them.
-func (v *version) reclaimRows(space collection.Space) {
-	maxKeptRowCount := index.MinIndexedRowCount
-	if v.segmentCount > 0 {
-		maxKeptRowCount /= 4
-	}
-	for partIndex := len(v.parts) - 1; partIndex >= v.segmentCount; partIndex-- {
-		p := &v.parts[partIndex]
-		keptCount := p.getLiveCount() + len(p.history)
-		if keptCount == 0 {
-			v.parts = slices.Delete(v.parts, partIndex, partIndex+1)
-		} else if keptCount <= maxKeptRowCount && p.memtable.shouldRewrite(keptCount, p.rowCount-keptCount) {
-			*p = p.rewriteMemtable(v.createVectorSet(space))
-		}
-	}
-}
-
-// shouldRewrite allows two copied rows per removed row, and eight in a memtable that changes slowly. Those have most
-// of a node's rows, but few of its writes.
-func (m *memtable) shouldRewrite(keptCount, removedCount int) bool {
-	const minRemovedCount, slowChangeAge = 8, 20 * time.Second
-	return removedCount >= max(minRemovedCount, keptCount/8) && (removedCount >= keptCount/2 || time.Since(m.creationTime) >= slowChangeAge)
-}
-
 func (v *version) getMemoryBytes() int64 {
 	const writerSlotSize = 112
 	size := int64(unsafe.Sizeof(Table{})+unsafe.Sizeof(*v)) + int64(writerSlotSize+cap(v.deletionLog))

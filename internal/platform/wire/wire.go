@@ -167,7 +167,15 @@ func (r *Reader) ReadCount() int {
 }
 
 // ReadBytes reads a length-prefixed byte string.
-func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadCount()) }
+func (r *Reader) ReadBytes() []byte {
+	// Most lengths take one byte.
+	if data := r.data; len(data) > 0 && int(data[0]) < min(len(data), 0x80) {
+		end := 1 + int(data[0])
+		r.data = data[end:]
+		return data[1:end:end]
+	}
+	return r.ReadFixed(r.ReadCount())
+}
 
 // ReadString reads a length-prefixed string into a copy.
 func (r *Reader) ReadString() string { return string(r.ReadBytes()) }
