@@ -63,10 +63,15 @@ func (s stallingSocket) Write(data []byte) (int, error) {
 	return s.Conn.Write(data)
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T, logEdits ...func(*node.LogConfig)) *fixture {
 	f := &fixture{t: t, registries: make([]*prometheus.Registry, len(queryNodeNames))}
 	f.Cluster = nodetest.Start(t, nodetest.Options{
-		ConfigureLog: func(config *node.LogConfig) { config.WALBytes = 256 << 20 },
+		ConfigureLog: func(config *node.LogConfig) {
+			config.WALBytes = 256 << 20
+			for _, edit := range logEdits {
+				edit(config)
+			}
+		},
 		ConfigureQuery: func(config *node.QueryConfig) {
 			registry := prometheus.NewRegistry()
 			config.Registerer, f.registries[slices.Index(queryNodeNames, config.Name)] = registry, registry

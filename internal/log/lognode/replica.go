@@ -51,6 +51,9 @@ func newReplica(node *Node, handle *multiraft.Replica) *replica {
 			created.machines = append(created.machines, nil)
 		}
 		created.machines[service.ID] = service.NewMachine(handle.GetGroup())
+		if user, usesKeyStore := created.machines[service.ID].(statemachine.KeyStoreUser); usesKeyStore {
+			user.SetKeyStore(serviceKeyStore{handle, service.ID})
+		}
 	}
 	return created
 }

@@ -17,6 +17,8 @@ type checkpointer struct {
 
 	storageLock semaphore // serializes changes of the stored checkpoint
 	state       nodeState // what is stored
+	// deferredWrites belong to the checkpoint in progress.
+	deferredWrites []deferredWrite
 }
 
 // runCheckpoints checkpoints periodically and on wakeSignal, and destroys removed replicas.
@@ -84,7 +86,7 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 		if c.state.SyncedSequence, err = s.wal.Sync(s.ctx); err != nil {
 			return err
 		}
-		if err := s.store.commitBatch(batch, &c.state); err != nil {
+		if err := c.commitWithDeferredWrites(batch); err != nil {
 			return err
 		}
 		s.host.metrics.checkpointSeconds.Observe(time.Since(start).Seconds())

@@ -107,6 +107,8 @@ func (r *Replica) GetLogStatus() statemachine.LogStatus {
 		FirstIndex:   statemachine.RaftIndex(r.statusFirstIndex.Load()),
 		ReclaimIndex: statemachine.RaftIndex(r.statusReclaimIndex.Load()),
 		DiskUsage:    math.Float64frombits(r.diskUsageBits.Load()),
+		BudgetBytes:  r.session.config.WALBytes,
+		Shares:       &r.session.retention.shares,
 	}
 }
 

@@ -73,6 +73,9 @@ type LogStatus struct {
 	ReclaimIndex RaftIndex
 	// DiskUsage is the share of the WAL budget, from 0 to 1, that cannot be deleted yet, on the fullest replica needed for a quorum.
 	DiskUsage float64
+	// BudgetBytes is the local WAL budget, which Shares divides. A host without a WAL has neither.
+	BudgetBytes int64
+	Shares      *WALShares
 }
 
 // Query is a read. Body is valid until its Reply is complete.

@@ -1,9 +1,6 @@
 package catalog
 
 import (
-	"bytes"
-	"time"
-
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -11,10 +8,8 @@ import (
 )
 
 const (
-	// Above maxLargeCommandDiskUsage, commands with large attributes wait for a checkpoint, so that they cannot take the
-	// WAL budget from other tenants' writes.
-	maxLargeCommandDiskUsage = 0.75
-	largeCommandRetryDelay   = 250 * time.Millisecond
+	// maxDeletionDiskUsage admits some deletions to a full WAL, because they free the log of their collections.
+	maxDeletionDiskUsage = 1.02
 	// maxUnfinishedIntents rejects creations while a data shard is unavailable for long. It is ten
 	// seconds of creations at the design rate of the whole cluster.
 	maxUnfinishedIntents = 200_000
@@ -23,25 +18,31 @@ const (
 	maxDeletedDatabases = 64
 )
 
-// Admit implements statemachine.Admitter. It stops the writes of a tenant whose deletion may be committed, and
-// those beyond maxTenantAttributeBytes.
+// Admit implements statemachine.Admitter. It stops the writes of a tenant whose deletion may be committed, and delays
+// those beyond the tenant's share of the WAL or beyond maxDirtyAttributeBytes.
 func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+	maxDiskUsage := statemachine.MaxWriteDiskUsage
 	switch command.Kind {
-	case commandCreateDatabase, commandDeleteDatabase, commandCreateCollection, commandUpdateCollection, commandDeleteCollection:
-		var arguments request
-		// Apply reports a malformed body.
-		if (m.locks.IsEmpty() && len(command.Body) <= freeAttributeBytes) || wire.Unmarshal(command.Body, &arguments) != nil {
-			break
-		}
-		if err := m.checkAttributeLimit(&arguments); err != nil {
+	case commandCreateDatabase, commandCreateCollection, commandUpdateCollection:
+	case commandDeleteDatabase, commandDeleteCollection:
+		maxDiskUsage = maxDeletionDiskUsage
+	default:
+		return statemachine.Admission{}, nil
+	}
+	var arguments request
+	awaitsCheckpoint := m.dirtyAttributeBytes >= maxDirtyAttributeBytes
+	if isUnrestricted := m.locks.IsEmpty() && !awaitsCheckpoint && log.DiskUsage < statemachine.SharedDiskUsage; !isUnrestricted {
+		if err := wire.Unmarshal(command.Body, &arguments); err != nil {
 			return statemachine.Admission{}, err
 		}
-		if len(command.Body) > maxSmallMessageBytes && log.DiskUsage > maxLargeCommandDiskUsage {
-			return statemachine.Admission{Retry: true, Delay: largeCommandRetryDelay}, nil
-		}
-		return m.locks.AdmitWrite(command.Time, deletelock.Target{Tenant: arguments.Tenant})
 	}
-	return statemachine.Admission{}, nil
+	if admission, err := m.locks.AdmitWrite(command.Time, deletelock.Target{Tenant: arguments.Tenant}); admission.Retry || err != nil {
+		return admission, err
+	}
+	if awaitsCheckpoint && m.changesLargeAttribute(&arguments.Collection) {
+		return statemachine.Admission{Retry: true, Delay: checkpointPollInterval}, nil
+	}
+	return log.AdmitTenantWrite(arguments.Tenant, len(command.Body), maxDiskUsage), nil
 }
 
 // Apply implements statemachine.Machine.
@@ -163,9 +164,10 @@ func (m *machine) createCollection(arguments *request, result *reply) error {
 	created := &arguments.Collection
 	existing := m.findEntryByName(database, created.Name)
 	switch {
-	case existing != nil && arguments.GetOrCreate:
-		result.Collections = []Collection{existing.toCollection()}
-		return nil
+	case existing != nil && arguments.GetOrCreate && max(existing.getMetadataBytes(), existing.configuration.length) <= maxSmallAttributeBytes:
+		described, err := existing.readCollection(m.store)
+		result.Collections = []Collection{described}
+		return err
 	case existing != nil || m.findEntryByID(created.ID) != nil:
 		return newCollectionExistsError(created.Name)
 	case arguments.MaxCollections > 0 && m.tenants[database.incarnation].collectionCount >= arguments.MaxCollections:
@@ -175,10 +177,12 @@ func (m *machine) createCollection(arguments *request, result *reply) error {
 		return errcode.Errorf(errcode.Overloaded, "catalog has unfinished_intents=%d, which is its limit", m.intents.Len())
 	}
 	inserted := &entry{
-		id: created.ID, name: created.Name, metadata: created.Metadata, space: created.Space,
+		id: created.ID, name: created.Name, space: created.Space,
 		database: database, configuration: m.internConfiguration(created.Configuration),
 	}
+	m.setMetadata(inserted, created.Metadata)
 	m.insertEntry(inserted)
+	m.countDirtyAttribute(inserted.largeMetadata)
 	m.markDirty(keyEntry, inserted.id)
 	result.Sequence = m.recordIntent(intentCreateCollection, database, inserted)
 	return nil
@@ -189,15 +193,15 @@ func (m *machine) updateCollection(arguments *request) error {
 	if err != nil {
 		return err
 	}
-	updated, changes := *current, &arguments.Collection
+	updated, changes := *current.detachEntry(), &arguments.Collection
 	if changes.Name != "" && changes.Name != current.name {
 		if m.findEntryByName(current.database, changes.Name) != nil {
 			return newCollectionExistsError(changes.Name)
 		}
 		updated.name = changes.Name
 	}
-	if updated.metadata = changes.Metadata; len(changes.Metadata) == 0 {
-		updated.metadata = bytes.Clone(current.metadata)
+	if len(changes.Metadata) > 0 {
+		m.setMetadata(&updated, changes.Metadata)
 	}
 	if expected := arguments.ExpectedConfiguration; expected != nil {
 		if *expected != current.configuration.hash {
@@ -210,6 +214,7 @@ func (m *machine) updateCollection(arguments *request) error {
 	}
 	m.unlinkEntry(current)
 	m.insertEntry(&updated)
+	m.countDirtyAttribute(updated.largeMetadata)
 	m.releaseConfiguration(current.configuration)
 	return nil
 }

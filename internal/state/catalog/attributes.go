@@ -1,66 +1,107 @@
 package catalog
 
 import (
-	"cmp"
-	"context"
+	"bytes"
+	"sync/atomic"
+	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/state/shard"
-	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
-// Every replica holds the metadata and configurations of its collections in memory. A tenant may have
-// freeAttributeBytes per collection, which max_collections bounds, and maxTenantAttributeBytes more.
+// Metadata and configurations above maxSmallAttributeBytes stay in memory only up to maxResidentBytes: per tenant for
+// metadata, and per shard for configurations. Others are read from the stored checkpoint. See journal/catalog.md.
 const (
-	freeAttributeBytes      = 512
-	maxTenantAttributeBytes = 128 << 20
+	maxSmallAttributeBytes = 512
+	maxResidentBytes       = maxListingBytes
+
+	// A checkpoint holds the changed attributes in memory. It starts at checkpointAttributeBytes of them, and commands
+	// that would add to maxDirtyAttributeBytes wait for it.
+	checkpointAttributeBytes = 16 << 20
+	maxDirtyAttributeBytes   = 2 * checkpointAttributeBytes
+	checkpointPollInterval   = 20 * time.Millisecond
 )
 
-// countAttributeBytes omits the ordinary part of a configuration, which most collections share.
-func countAttributeBytes(metadataBytes, configurationBytes int) int64 {
-	return int64(metadataBytes + max(0, configurationBytes-freeAttributeBytes))
+// errAttributeReplaced makes the client repeat a read that a later change and its checkpoint have overtaken.
+var errAttributeReplaced = errcode.Errorf(errcode.Truncated, "the checkpoint no longer has the collection's metadata or configuration")
+
+// attribute is an immutable byte string that is, or will be, the end of the value of a checkpoint key.
+type attribute struct {
+	key        checkpointKey
+	length     int
+	checksum   uint64
+	isResident bool
+	// data becomes nil once the value is stored, unless isResident. It is accessed without the machine's lock.
+	data atomic.Pointer[[]byte]
 }
 
-func (e *entry) getAttributeBytes() int64 {
-	return countAttributeBytes(len(e.metadata), len(e.configuration.data))
+// SetKeyStore implements statemachine.KeyStoreUser.
+func (m *machine) SetKeyStore(store statemachine.KeyStore) { m.store = store }
+
+// createAttribute does not retain data. ownerBytes is the size of the attributes that share its maxResidentBytes.
+func (m *machine) createAttribute(key checkpointKey, data []byte, ownerBytes int64) *attribute {
+	created := &attribute{
+		key: key, length: len(data), checksum: xxhash.Sum64(data),
+		isResident: m.store == nil || len(data) <= maxSmallAttributeBytes || ownerBytes < maxResidentBytes,
+	}
+	if created.isResident || m.isLoaded {
+		created.data.Store(new(bytes.Clone(data)))
+	}
+	return created
 }
 
-// checkAttributeLimit refuses a creation or an update that grows a tenant beyond its limit. It is part of admission, not
-// of Apply, so that replicas of different releases apply the same log alike.
-func (m *machine) checkAttributeLimit(arguments *request) error {
-	state, changes := m.tenants[arguments.Incarnation], &arguments.Collection
-	if state == nil {
-		return nil
+func (a *attribute) needsStore() bool { return a != nil && a.data.Load() == nil }
+
+// readBytes may read the disk. The result is read-only.
+func (a *attribute) readBytes(store statemachine.KeyStore) ([]byte, error) {
+	if data := a.data.Load(); data != nil {
+		return *data, nil
 	}
-	addedBytes := countAttributeBytes(len(changes.Metadata), len(changes.Configuration)) - freeAttributeBytes
-	if current := m.findEntryByID(changes.ID); current != nil {
-		addedBytes = countAttributeBytes(cmp.Or(len(changes.Metadata), len(current.metadata)),
-			cmp.Or(len(changes.Configuration), len(current.configuration.data))) - current.getAttributeBytes()
+	value, err := store.ReadValue(a.key[:])
+	if value = value[max(0, len(value)-a.length):]; err == nil && xxhash.Sum64(value) != a.checksum {
+		err = errAttributeReplaced
 	}
-	if limitBytes := maxTenantAttributeBytes + freeAttributeBytes*state.collectionCount; addedBytes > 0 && state.attributeBytes+addedBytes > limitBytes {
-		return errcode.Errorf(errcode.QuotaExceeded,
-			"Quota exceeded: the collections of tenant [%s] would have %d bytes of metadata and configuration, above the limit of %d; store large values in records",
-			arguments.Tenant, state.attributeBytes+addedBytes, limitBytes)
-	}
-	return nil
+	return value, err
 }
 
-// GetTenantUsage returns the usage of the data shards, with the collections' own attributes in StoredBytes.
-func (c *Client) GetTenantUsage(ctx context.Context, owner *tenant.Tenant) (shard.Usage, error) {
-	usage, err := c.data.GetTenantUsage(ctx, owner.Name)
-	if err != nil {
-		return usage, err
-	}
-	result, err := c.sendRead(ctx, readTenantCollectionCount, newRequest(owner, ""))
-	usage.StoredBytes += uint64(result.AttributeBytes)
-	return usage, err
+// deferWrite stores prefix and the length-prefixed attribute with the current checkpoint.
+func (a *attribute) deferWrite(store statemachine.KeyStore, prefix []byte) {
+	store.DeferWrite(a.key[:], func() ([]byte, error) {
+		data, err := a.readBytes(store)
+		return wire.AppendBytes(prefix, data), err
+	}, func() {
+		if !a.isResident {
+			a.data.Store(nil)
+		}
+	})
 }
 
-// GetStoredBytes is the measurement of tenant.Config. At the quota it also asks the shards to free deleted rows.
-func (c *Client) GetStoredBytes(ctx context.Context, owner *tenant.Tenant) (int64, error) {
-	usage, err := c.GetTenantUsage(ctx, owner)
-	if maxBytes := owner.Quota.MaxStoredBytes; err == nil && maxBytes > 0 && int64(usage.StoredBytes) >= maxBytes {
-		_ = c.data.RequestPurge(ctx, owner.Name) // The next measurement repeats it.
+// countDirtyAttribute records that the next checkpoint has to write changed, which may be nil.
+func (m *machine) countDirtyAttribute(changed *attribute) {
+	if changed == nil || m.store == nil {
+		return
 	}
-	return int64(usage.StoredBytes), err
+	if m.dirtyAttributeBytes += changed.length; m.dirtyAttributeBytes >= checkpointAttributeBytes {
+		m.store.RequestCheckpoint()
+	}
+}
+
+// changesLargeAttribute reports whether a command can add to dirtyAttributeBytes. A rename rewrites the metadata.
+func (m *machine) changesLargeAttribute(changes *Collection) bool {
+	return max(len(changes.Metadata), len(changes.Configuration)) > maxSmallAttributeBytes || m.largeMetadata[changes.ID] != nil
+}
+
+// setMetadata sets the metadata of an entry that is about to be inserted.
+func (m *machine) setMetadata(target *entry, metadata []byte) {
+	if target.metadata, target.largeMetadata = metadata, nil; len(metadata) <= maxSmallAttributeBytes {
+		return
+	}
+	tenantBytes := int64(maxResidentBytes)
+	if !target.database.isDeleted {
+		tenantBytes = m.tenants[target.database.incarnation].attributeBytes
+	}
+	target.metadata, target.largeMetadata = nil, m.createAttribute(makeKey(keyEntry, target.id), metadata, tenantBytes)
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/google/uuid"
@@ -58,10 +59,14 @@ func readIdentifier(reader *wire.Reader) (identifier [identifierLength]byte) {
 	return identifier
 }
 
-func (m *machine) markDirty(kind byte, identifier [identifierLength]byte) {
+func makeKey(kind byte, identifier [identifierLength]byte) checkpointKey {
 	key := checkpointKey{kind}
 	copy(key[1:], identifier[:])
-	m.dirtyKeys[key] = struct{}{}
+	return key
+}
+
+func (m *machine) markDirty(kind byte, identifier [identifierLength]byte) {
+	m.dirtyKeys[makeKey(kind, identifier)] = struct{}{}
 }
 
 // WriteChanges implements statemachine.Machine.
@@ -74,23 +79,29 @@ func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
 	var key checkpointKey
 	var value []byte
 	for key = range m.dirtyKeys {
-		if value = m.appendValue(value[:0], key[0], [identifierLength]byte(key[1:])); len(value) == 0 {
-			writer.DeleteKey(key[:])
-		} else {
+		var suffix *attribute
+		switch value, suffix = m.appendValue(value[:0], key[0], [identifierLength]byte(key[1:])); {
+		case suffix != nil && m.store != nil:
+			suffix.deferWrite(m.store, bytes.Clone(value))
+		case suffix != nil:
+			writer.SetKey(key[:], wire.AppendBytes(value, *suffix.data.Load()))
+		case len(value) > 0:
 			writer.SetKey(key[:], value)
+		default:
+			writer.DeleteKey(key[:])
 		}
 	}
-	m.dirtyKeys = map[checkpointKey]struct{}{}
+	m.dirtyKeys, m.dirtyAttributeBytes = map[checkpointKey]struct{}{}, 0
 }
 
-// appendValue appends nothing if the record does not exist.
-func (m *machine) appendValue(value []byte, kind byte, identifier [identifierLength]byte) []byte {
+// appendValue appends nothing if the record does not exist. If the record ends with an attribute, it omits that suffix.
+func (m *machine) appendValue(value []byte, kind byte, identifier [identifierLength]byte) (_ []byte, suffix *attribute) {
 	switch kind {
 	case keyHeader:
 		value = wire.AppendUvarint(append(value, formatVersion), uint64(m.nextIntent))
 	case keyConfiguration:
 		if shared := m.configurations[identifier]; shared != nil {
-			value = wire.AppendString(value, shared.data)
+			suffix = shared.attribute
 		}
 	case keyDatabase:
 		if database := m.databases[identifier]; database != nil {
@@ -100,6 +111,9 @@ func (m *machine) appendValue(value []byte, kind byte, identifier [identifierLen
 	case keyEntry:
 		if handle, exists := m.entries[identifier]; exists {
 			value = append(value, m.records.GetBytes(handle)[identifierLength:]...)
+			if suffix = m.largeMetadata[identifier]; suffix != nil {
+				value = value[:len(value)-1] // The last byte is the length of the empty metadata.
+			}
 		}
 	case keyIntent:
 		if unfinished, exists := m.intents.Get(intentSequence(decodeKeyNumber(identifier))); exists {
@@ -112,7 +126,7 @@ func (m *machine) appendValue(value []byte, kind byte, identifier [identifierLen
 			value = wire.AppendUvarint(value, uint64(epoch))
 		}
 	}
-	return value
+	return value, suffix
 }
 
 // LoadKey implements statemachine.Machine.
@@ -137,7 +151,7 @@ func (m *machine) LoadKey(key, value []byte) error {
 func (m *machine) loadValue(reader *wire.Reader, kind byte, identifier [identifierLength]byte) {
 	switch kind {
 	case keyConfiguration:
-		m.configurations[identifier] = &configuration{hash: identifier, data: reader.ReadString()}
+		m.insertConfiguration(identifier, reader.ReadBytes())
 	case keyDatabase:
 		m.insertDatabase(&databaseState{
 			tenantName: reader.ReadString(), incarnation: reader.ReadUvarint(),
@@ -149,6 +163,7 @@ func (m *machine) loadValue(reader *wire.Reader, kind byte, identifier [identifi
 			reader.Fail()
 			return
 		}
+		m.setMetadata(loaded, loaded.metadata)
 		m.insertEntry(loaded)
 	case keyIntent:
 		loaded := &intent{}
@@ -173,7 +188,7 @@ func (m *machine) loadValue(reader *wire.Reader, kind byte, identifier [identifi
 // FinishLoad implements statemachine.Machine. In a new cluster it creates the default database. A
 // machine does not know the shard count, so every shard gets one; only the default tenant's is ever used.
 func (m *machine) FinishLoad() error {
-	if m.nextIntent != 0 {
+	if m.isLoaded = true; m.nextIntent != 0 {
 		m.hasResults = true
 		return nil
 	}

@@ -66,6 +66,9 @@ func (c *Client) CreateCollection(ctx context.Context, owner *tenant.Tenant, dat
 	arguments := newRequest(owner, database)
 	arguments.Collection, arguments.GetOrCreate, arguments.MaxCollections = created, create.GetOrCreate, owner.Quota.MaxCollections
 	result, err := c.proposeCommand(ctx, commandCreateCollection, arguments)
+	if create.GetOrCreate && errcode.GetCode(err) == errcode.AlreadyExists {
+		return c.CreateCollection(ctx, owner, database, create) // Only a read returns large attributes.
+	}
 	if err != nil {
 		return Collection{}, err
 	}
@@ -239,6 +242,9 @@ func (c *Client) sendRead(ctx context.Context, kind statemachine.Kind, arguments
 		send = c.log.ReadBulk
 	}
 	result, err := sendRequest(ctx, send, shardID, kind, arguments)
+	for errcode.GetCode(err) == errAttributeReplaced.Code {
+		result, err = sendRequest(ctx, send, shardID, kind, arguments)
+	}
 	if err != nil {
 		return reply{}, err
 	}

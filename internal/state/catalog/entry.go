@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/slab"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -14,13 +15,15 @@ type entry struct {
 	id   collection.ID
 	name string
 	// metadata aliases the record, and is valid until the machine's records change.
-	metadata      []byte
+	metadata []byte
+	// largeMetadata, if not nil, replaces metadata.
+	largeMetadata *attribute
 	database      *databaseState
 	configuration *configuration
 	space         collection.Space
 }
 
-// A record is the collection ID followed by the value of the entry's checkpoint key.
+// A record is the collection ID followed by the value of the entry's checkpoint key, in which large metadata is empty.
 const recordNamePosition = 3*identifierLength + 1
 
 func appendRecord(destination []byte, stored *entry) []byte {
@@ -38,7 +41,9 @@ func (m *machine) readEntry(id collection.ID, reader *wire.Reader) *entry {
 
 func (m *machine) getEntry(handle slab.Handle) *entry {
 	reader := wire.NewReader(m.records.GetBytes(handle))
-	return m.readEntry(readIdentifier(&reader), &reader)
+	found := m.readEntry(readIdentifier(&reader), &reader)
+	found.largeMetadata = m.largeMetadata[found.id]
+	return found
 }
 
 func (m *machine) getName(handle slab.Handle) []byte {
@@ -74,11 +79,33 @@ func (m *machine) findEntryByName(database *databaseState, name string) *entry {
 	return nil
 }
 
-func (e *entry) toCollection() Collection {
-	return Collection{ID: e.id, Name: e.name, Space: e.space, Metadata: bytes.Clone(e.metadata), Configuration: []byte(e.configuration.data)}
+func (e *entry) getMetadataBytes() int {
+	if e.largeMetadata != nil {
+		return e.largeMetadata.length
+	}
+	return len(e.metadata)
+}
+
+// detachEntry makes e valid without the machine's lock, and returns it.
+func (e *entry) detachEntry() *entry {
+	e.metadata = bytes.Clone(e.metadata)
+	return e
+}
+
+func (e *entry) needsStore() bool {
+	return e.largeMetadata.needsStore() || e.configuration.needsStore()
+}
+
+// readCollection reads the disk only for an attribute above maxSmallAttributeBytes. The result is read-only.
+func (e *entry) readCollection(store statemachine.KeyStore) (described Collection, err error) {
+	described = Collection{ID: e.id, Name: e.name, Space: e.space, Metadata: e.metadata}
+	if described.Configuration, err = e.configuration.readBytes(store); err == nil && e.largeMetadata != nil {
+		described.Metadata, err = e.largeMetadata.readBytes(store)
+	}
+	return described, err
 }
 
 // getReplyBytes returns the approximate size of the entry in a reply.
 func (e *entry) getReplyBytes() int {
-	return elementOverheadBytes + len(e.name) + len(e.metadata) + len(e.configuration.data)
+	return elementOverheadBytes + len(e.name) + e.getMetadataBytes() + e.configuration.length
 }

@@ -98,7 +98,7 @@ func TestManyDatabasesAreListedInPages(t *testing.T) {
 	})
 }
 
-func TestCollectionMetadataIsBoundedAndCounted(t *testing.T) {
+func TestCollectionMetadataIsCounted(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const metadataBytes = 900 << 10
 		ctx, owner := t.Context(), f.createTenant("acme")
@@ -108,14 +108,9 @@ func TestCollectionMetadataIsBoundedAndCounted(t *testing.T) {
 				t.Fatalf("stored_bytes=%d error = %v, expected %d", storedBytes, err, expected)
 			}
 		}
-		created, err := f.createWithMetadata(owner, 2000, metadataBytes)
-		requireCode(t, err, errcode.QuotaExceeded)
-		requireStoredBytes(maxTenantAttributeBytes / metadataBytes * metadataBytes)
-		_, err = f.createWithMetadata(defaultTenant, 1, metadataBytes)
+		created, err := f.createWithMetadata(owner, 10, metadataBytes)
 		requireCode(t, err, errcode.OK)
-
-		plain := f.createCollection(owner, "plain", errcode.OK)
-		requireCode(t, f.UpdateCollection(ctx, owner, DefaultDatabaseName, plain.ID, UpdateRequest{Metadata: make([]byte, metadataBytes)}), errcode.QuotaExceeded)
+		requireStoredBytes(len(created) * metadataBytes)
 		requireCode(t, f.UpdateCollection(ctx, owner, DefaultDatabaseName, created[0].ID, UpdateRequest{Metadata: make([]byte, 1000)}), errcode.OK)
 		requireCode(t, f.DeleteCollection(ctx, owner, DefaultDatabaseName, created[1].Name), errcode.OK)
 		requireStoredBytes((len(created)-2)*metadataBytes + 1000)
@@ -124,11 +119,19 @@ func TestCollectionMetadataIsBoundedAndCounted(t *testing.T) {
 	})
 }
 
-func TestLargeCommandsWaitWhileTheWALIsNearlyFull(t *testing.T) {
-	for metadataBytes, expectsRetry := range map[int]bool{1000: false, 900 << 10: true} {
-		command := statemachine.Command{Kind: commandUpdateCollection, Body: wire.Marshal(&request{Collection: Collection{Metadata: make([]byte, metadataBytes)}})}
-		if admission, err := newMachine().Admit(&command, statemachine.LogStatus{DiskUsage: 0.8}); err != nil || admission.Retry != expectsRetry {
-			t.Errorf("metadata_bytes=%d: admission=%+v error = %v", metadataBytes, admission, err)
+func TestCommandsUseOnlyTheirTenantsShareOfANearlyFullWAL(t *testing.T) {
+	m, log := newMachine(), statemachine.LogStatus{DiskUsage: 0.9, BudgetBytes: 1 << 30, Shares: &statemachine.WALShares{}}
+	isAdmitted := func(tenantName string) bool {
+		body := wire.Marshal(&request{Tenant: tenantName, Collection: Collection{Metadata: make([]byte, 10_000)}})
+		admission, err := m.Admit(&statemachine.Command{Kind: commandUpdateCollection, Body: body}, log)
+		return err == nil && !admission.Retry
+	}
+	for admittedCount := 0; isAdmitted("sender"); admittedCount++ {
+		if admittedCount == 1000 {
+			t.Fatal("one tenant has taken a third of the free space")
 		}
+	}
+	if !isAdmitted("neighbor") {
+		t.Error("the command of another tenant was delayed")
 	}
 }

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/slab"
@@ -22,9 +24,10 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	switch query.Kind {
 	case readCollection:
 		found, err := m.findEntry(&arguments)
-		result.IsIncomplete = err == nil && arguments.exceedsReplyLimit(found.getReplyBytes())
+		result.IsIncomplete = err == nil && arguments.exceedsReplyLimit(estimateReadBytes(found))
 		if result.setError(err); err == nil && !result.IsIncomplete {
-			result.DatabaseID, result.Collections = found.database.ID, []Collection{found.toCollection()}
+			result.DatabaseID = found.database.ID
+			return m.createEntryReply(result, found.detachEntry()), nil
 		}
 	case readDatabase, readCollectionCount, readCollectionPage:
 		database, err := m.findDatabase(&arguments)
@@ -61,8 +64,8 @@ func (r *request) exceedsReplyLimit(sizeBytes int) bool {
 	return r.MaxReplyBytes > 0 && sizeBytes > r.MaxReplyBytes
 }
 
-// readEntryPage only copies the entries under the machine's lock, and encodes the page afterwards.
 func (m *machine) readEntryPage(database *databaseState, arguments *request, result reply) (statemachine.Reply, error) {
+	var page []*entry
 	offset, pageBytes := arguments.Offset, 0
 	if result.OrderVersion = database.orderVersion; arguments.AfterName != "" {
 		offset = m.findNameOffset(database, arguments.AfterName+"\x00")
@@ -73,17 +76,38 @@ func (m *machine) readEntryPage(database *databaseState, arguments *request, res
 				return false
 			}
 			listed := m.getEntry(handle)
-			result.Collections, pageBytes = append(result.Collections, listed.toCollection()), pageBytes+listed.getReplyBytes()
-			return pageBytes <= maxListingBytes && len(result.Collections) != arguments.Limit
+			page, pageBytes = append(page, listed.detachEntry()), pageBytes+listed.getReplyBytes()
+			return pageBytes <= maxListingBytes && len(page) != arguments.Limit
 		})
 	}
 	if pageBytes > maxListingBytes {
-		return statemachine.Reply{}, newListingTooLargeError(len(result.Collections))
+		return statemachine.Reply{}, newListingTooLargeError(len(page))
 	}
-	return statemachine.Reply{
-		PayloadBytes: pageBytes,
-		Complete:     func([]byte, statemachine.PayloadReader) ([]byte, error) { return wire.Marshal(&result), nil },
-	}, nil
+	return m.createEntryReply(result, page...), nil
+}
+
+// estimateReadBytes counts a read from the disk as a whole page, so that it is scheduled as a large read.
+func estimateReadBytes(entries ...*entry) (sizeBytes int) {
+	for _, listed := range entries {
+		sizeBytes += listed.getReplyBytes()
+	}
+	if slices.ContainsFunc(entries, (*entry).needsStore) {
+		return max(sizeBytes, listingPageBytes)
+	}
+	return sizeBytes
+}
+
+// createEntryReply adds detached entries to result after the machine's lock is released.
+func (m *machine) createEntryReply(result reply, entries ...*entry) statemachine.Reply {
+	return statemachine.Reply{PayloadBytes: estimateReadBytes(entries...), Complete: func([]byte, statemachine.PayloadReader) (_ []byte, err error) {
+		result.Collections = make([]Collection, len(entries))
+		for index, listed := range entries {
+			if result.Collections[index], err = listed.readCollection(m.store); err != nil {
+				return nil, err
+			}
+		}
+		return wire.Marshal(&result), nil
+	}}
 }
 
 // listDatabases returns a page in name order. A negative limit means all.

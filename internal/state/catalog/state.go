@@ -32,6 +32,12 @@ type machine struct {
 	// nextIntent is zero only before the load.
 	nextIntent intentSequence
 	dirtyKeys  map[checkpointKey]struct{}
+	// store may be nil, which keeps every attribute in memory.
+	store         statemachine.KeyStore
+	largeMetadata map[collection.ID]*attribute
+	// configurationBytes is the size of all configurations, and dirtyAttributeBytes at least that of the attributes of dirtyKeys.
+	configurationBytes, dirtyAttributeBytes int
+	isLoaded                                bool
 	// resultTime is the time of the last command whose result may hold a name or metadata. It is not stored.
 	resultTime statemachine.Time
 	hasResults bool
@@ -65,8 +71,8 @@ type configurationHash [16]byte
 
 // configuration is shared by all entries with equal configuration bytes.
 type configuration struct {
-	hash           configurationHash
-	data           string
+	hash configurationHash
+	*attribute
 	referenceCount int
 }
 
@@ -78,6 +84,7 @@ func newMachine() *machine {
 		databases:      map[collection.DatabaseID]*databaseState{},
 		entries:        map[collection.ID]slab.Handle{},
 		configurations: map[configurationHash]*configuration{},
+		largeMetadata:  map[collection.ID]*attribute{},
 		dirtyKeys:      map[checkpointKey]struct{}{},
 	}
 }
@@ -92,16 +99,24 @@ func (m *machine) internConfiguration(data []byte) *configuration {
 	hash := hashConfiguration(data)
 	shared := m.configurations[hash]
 	if shared == nil {
-		shared = &configuration{hash: hash, data: string(data)}
-		m.configurations[hash] = shared
+		shared = m.insertConfiguration(hash, data)
+		m.countDirtyAttribute(shared.attribute)
 		m.markDirty(keyConfiguration, hash)
 	}
 	return shared
 }
 
+func (m *machine) insertConfiguration(hash configurationHash, data []byte) *configuration {
+	inserted := &configuration{hash: hash, attribute: m.createAttribute(makeKey(keyConfiguration, hash), data, int64(m.configurationBytes))}
+	m.configurations[hash] = inserted
+	m.configurationBytes += len(data)
+	return inserted
+}
+
 func (m *machine) releaseConfiguration(shared *configuration) {
 	if shared.referenceCount--; shared.referenceCount == 0 {
 		delete(m.configurations, shared.hash)
+		m.configurationBytes -= shared.length
 		m.markDirty(keyConfiguration, shared.hash)
 	}
 }
@@ -126,7 +141,9 @@ func (m *machine) insertDatabase(database *databaseState) {
 func (m *machine) insertEntry(inserted *entry) {
 	var buffer [256]byte
 	handle := m.records.AddBytes(appendRecord(buffer[:0], inserted))
-	m.entries[inserted.id] = handle
+	if m.entries[inserted.id] = handle; inserted.largeMetadata != nil {
+		m.largeMetadata[inserted.id] = inserted.largeMetadata
+	}
 	inserted.database.entries.Set(handle)
 	inserted.configuration.referenceCount++
 	m.countEntry(inserted, 1)
@@ -146,6 +163,7 @@ func (m *machine) countEntry(counted *entry, sign int64) {
 func (m *machine) unlinkEntry(unlinked *entry) {
 	handle := m.entries[unlinked.id]
 	delete(m.entries, unlinked.id)
+	delete(m.largeMetadata, unlinked.id)
 	unlinked.database.entries.Delete(handle)
 	m.records.RemoveBytes(handle)
 	m.countEntry(unlinked, -1)

@@ -32,12 +32,6 @@ const (
 	refusalRetryAfter = time.Second
 	// maxBlockedWriters bounds the collections that are remembered as being at a limit.
 	maxBlockedWriters = 1 << 14
-
-	// A tenant with a quarter of the shard's tail is stopped at offenderDiskUsage of the WAL budget, all others at
-	// maxDiskUsage, and deletes at deleteDiskUsage. The rest is left for the commits that free the log.
-	offenderDiskUsage = 0.85
-	maxDiskUsage      = 0.93
-	deleteDiskUsage   = 0.96
 )
 
 // writerState exists while a collection has appends in flight or is at a limit.
@@ -86,14 +80,14 @@ func (a *admitter) findTightestLimit(c *collectionState, pending logSize, reques
 	backlog, tenant := c.getBacklog().addSize(pending), c.getDatabase().tenant
 	tenantBytes := tenant.logBytes + uint64(tenant.inFlightBytes.Load()) + requestBytes
 	tightest := limitUsage{"backlog_records", float64(backlog.records), headroom * float64(a.config.MaxBacklogRecords)}
-	disk := limitUsage{"wal_usage", diskUsage, maxDiskUsage}
+	disk := limitUsage{"wal_usage", diskUsage, statemachine.MaxWriteDiskUsage}
 	switch {
 	case isDelete:
-		disk.size = deleteDiskUsage
+		disk.size = statemachine.MaxDeleteDiskUsage
 	case 4*tenant.logBytes >= a.logBytes && tenant.logBytes >= uint64(a.config.LargeBytes):
-		disk.size = offenderDiskUsage
+		disk.size = statemachine.ReservedDiskUsage // A tenant with a quarter of the shard's tail is the offender.
 	}
-	if disk.size != offenderDiskUsage && disk.used <= disk.size {
+	if disk.size != statemachine.ReservedDiskUsage && disk.used <= disk.size {
 		disk.used = 0 // Only the offender is paced.
 	}
 	for _, usage := range [...]limitUsage{
@@ -125,7 +119,7 @@ func (a *admitter) Admit(command *statemachine.Command, log statemachine.LogStat
 	case kind == commandAppendConditional || kind == commandAppendConditionalChunk:
 		return a.admitConditionalAppend(command, log)
 	case kind == commandPrepareAppend:
-		return a.admitPreparation(command)
+		return a.admitPreparation(command, log)
 	case kind == commandNoOperation && len(command.Body) == len(collection.ID{}):
 		return a.checkLocks(a.findVisible(collection.ID(command.Body)), command.Time)
 	default:
@@ -143,8 +137,8 @@ func (a *admitter) admitAppend(command *statemachine.Command, condition *AppendC
 		return admission, err
 	}
 	// The first chunk of an upload is checked like the whole batch, so that a refused write uses no log space.
-	if !decoded.isFinal() && decoded.chunk.position > 0 && log.DiskUsage <= maxDiskUsage && condition == nil {
-		return statemachine.Admission{}, nil
+	if !decoded.isFinal() && decoded.chunk.position > 0 && log.DiskUsage <= statemachine.MaxWriteDiskUsage && condition == nil {
+		return log.AdmitTenantWrite(decoded.target.getDatabase().tenant.name, len(command.Body), statemachine.MaxWriteDiskUsage), nil
 	}
 	size := logSize{uint64(decoded.batch.GetOffsetCount()), uint64(decoded.batchLength)}
 	if maxBytes := min(a.config.MaxBacklogBytes, a.config.MaxTenantLogBytes); size.records > uint64(a.config.MaxBacklogRecords) || size.bytes > uint64(maxBytes) {
@@ -168,6 +162,13 @@ func (a *admitter) admitAppend(command *statemachine.Command, condition *AppendC
 	limit := a.findTightestLimit(decoded.target, writer.inFlight.addSize(size), size.bytes, isDelete, log.DiskUsage)
 	if limit.getShare() > 1 {
 		return a.blockAppendLocked(id, limit, size.bytes, command.Time)
+	}
+	maxDiskUsage := statemachine.MaxWriteDiskUsage
+	if isDelete {
+		maxDiskUsage = statemachine.MaxDeleteDiskUsage
+	}
+	if usedBytes, limitBytes := log.ChargeTenant(tenant.name, len(command.Body), maxDiskUsage); usedBytes > limitBytes {
+		return a.blockAppendLocked(id, limitUsage{"tenant_wal_bytes", float64(usedBytes), float64(limitBytes)}, size.bytes, command.Time)
 	}
 	if writer.isBlocked && !isDelete {
 		writer.isBlocked = false

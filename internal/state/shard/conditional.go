@@ -88,7 +88,7 @@ func (r *registry) prepareAppend(request prepareRequest, _ statemachine.Time) (c
 	return c.headOffset, nil
 }
 
-func (a *admitter) admitPreparation(command *statemachine.Command) (statemachine.Admission, error) {
+func (a *admitter) admitPreparation(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
 	var request prepareRequest
 	if err := decodeRequest(command.Body, &request); err != nil {
 		return statemachine.Admission{}, err
@@ -97,8 +97,11 @@ func (a *admitter) admitPreparation(command *statemachine.Command) (statemachine
 	if err != nil {
 		return statemachine.Admission{}, err
 	}
-	if admission, err := a.checkLocks(c, command.Time); admission.Retry || err != nil || request.Reservation <= 0 {
+	if admission, err := a.checkLocks(c, command.Time); admission.Retry || err != nil {
 		return admission, err
+	}
+	if admission := log.AdmitTenantWrite(request.Reference.Tenant, len(command.Body), statemachine.MaxDeleteDiskUsage); admission.Retry || request.Reservation <= 0 {
+		return admission, nil
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -3,6 +3,8 @@ package tenant
 import (
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -18,6 +20,9 @@ const maxRecentChanges = 1 << 16
 // machine is the replicated state. A *Tenant is never modified once it is stored, so a Reply may
 // encode it after the lock is released.
 type machine struct {
+	// updatingTenants has the names of the tenants with a commandSetResourceName in flight. It is not replicated.
+	updatingTenants sync.Map
+
 	// version counts changes. A new tenant's incarnation is the version that creates it.
 	version uint64
 	// A name is in at most one of live and deleting.
@@ -148,6 +153,25 @@ func (m *machine) updateTenant(kind statemachine.Kind, arguments *request) (resu
 	}
 	m.storeTenant(&updated)
 	return result, nil
+}
+
+// Admit implements statemachine.Admitter, for the one command that a tenant can send. Every node copies each change, so
+// a tenant has one in flight at a time.
+func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+	const pollInterval = 100 * time.Millisecond
+	var arguments request
+	if command.Kind != commandSetResourceName {
+		return statemachine.Admission{}, nil
+	}
+	if err := wire.Unmarshal(command.Body, &arguments); err != nil {
+		return statemachine.Admission{}, err
+	}
+	if _, isUpdating := m.updatingTenants.LoadOrStore(arguments.Name, true); isUpdating {
+		return statemachine.Admission{Retry: true, Delay: pollInterval}, nil
+	}
+	admission := log.AdmitTenantWrite(arguments.Name, len(command.Body), statemachine.MaxWriteDiskUsage)
+	admission.Release = func() { m.updatingTenants.Delete(arguments.Name) }
+	return admission, nil
 }
 
 // Read implements statemachine.Machine.

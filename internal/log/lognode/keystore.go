@@ -1,0 +1,17 @@
+package lognode
+
+import "github.com/nerola/logvec/internal/log/statemachine"
+
+// serviceKeyStore is the part of a replica's checkpoint that belongs to one service.
+type serviceKeyStore struct {
+	statemachine.KeyStore
+	service statemachine.ServiceID
+}
+
+func (s serviceKeyStore) ReadValue(key []byte) ([]byte, error) {
+	return s.KeyStore.ReadValue(append([]byte{byte(s.service)}, key...))
+}
+
+func (s serviceKeyStore) DeferWrite(key []byte, buildValue func() ([]byte, error), onStored func()) {
+	s.KeyStore.DeferWrite(append([]byte{byte(s.service)}, key...), buildValue, onStored)
+}
