@@ -70,7 +70,7 @@ func TestDeleteWhereIsEvaluatedAtItsOffset(t *testing.T) {
 	operations := []record.Operation{record.OperationAdd, record.OperationUpsert, record.OperationUpdate, record.OperationDelete}
 	runClusterTest(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 		model, node := cluster.createCollection("tenant", 4), cluster.nodes[0]
-		for round := range 300 {
+		for round := range 600 {
 			model.writeRows(record.OperationUpsert, model.sampleIDs(100, 100))
 			var ids []string
 			if round%3 == 0 {
@@ -82,7 +82,7 @@ func TestDeleteWhereIsEvaluatedAtItsOffset(t *testing.T) {
 			}
 			cluster.runAfterNextBarrier(func() {
 				for range 1 + model.random.IntN(4) {
-					model.writeRows(operations[model.random.IntN(len(operations))], model.sampleIDs(1+model.random.IntN(60), 120))
+					model.writeRows(operations[model.random.IntN(len(operations))], model.sampleIDs(1+model.random.IntN([]int{1, 3, 60}[round/4%3]), 120))
 				}
 				if round%10 == 0 {
 					cluster.truncateLog()
@@ -192,4 +192,22 @@ func TestLogHoldsOnlyACheapFilterThatRemovesManyRows(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestComplexDeleteOfMoreIDsThanAResultHoldsLogsItsFilter(t *testing.T) {
+	runClusterTest(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		model, node := cluster.createCollection("tenant", 1), cluster.nodes[0]
+		model.insertRows(1000)
+		node.config.maxNodeResultBytes = 1000
+		regex, err := filter.NewDocumentRegex([]byte("doc.ment"))
+		requireNoError(t, err)
+		removedCount, err := node.DeleteWhere(t.Context(), &DeleteRequest{
+			Collection: model.reference, Selector: Selector{Filter: filter.AppendFilter(nil, regex)}, Limit: NoLimit,
+		})
+		if err != nil || removedCount != 1000 {
+			t.Fatalf("removed_count=%d, error=%v; expected 1000", removedCount, err)
+		}
+		clear(model.rows)
+		model.checkCount(node)
+	})
 }

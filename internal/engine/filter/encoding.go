@@ -66,6 +66,25 @@ func Decode(data []byte) (*Filter, error) {
 	return nil, errcode.Errorf(errcode.Corruption, "malformed filter: version=%d, length=%d", data[0], len(data))
 }
 
+// InspectEncoding describes an encoded filter without the cost of Decode, which sorts values and compiles patterns.
+func InspectEncoding(data []byte) (termCount int, hasRegex bool) {
+	reader := wire.NewReader(data)
+	for reader.ReadUint8(); reader.Len() > 0; {
+		kind, _ := Kind(reader.ReadUint8()), reader.ReadUint8()
+		if kind == KindAnd || kind == KindOr {
+			reader.ReadUvarint()
+			continue
+		}
+		termCount, hasRegex = termCount+1, hasRegex || kind == KindDocumentRegex
+		if reader.ReadBytes(); kind != KindDocumentContains && kind != KindDocumentRegex {
+			for range reader.ReadCount() {
+				reader.ReadBytes()
+			}
+		}
+	}
+	return termCount, hasRegex
+}
+
 // readNode returns nil for a malformed node.
 func readNode(reader *wire.Reader, depth int) *Filter {
 	kind, modifier := Kind(reader.ReadUint8()), reader.ReadUint8()

@@ -62,6 +62,8 @@ var errHostClosed = errcode.Errorf(errcode.Unavailable, "Raft host is closed")
 
 // Host runs the replicas of one node.
 type Host struct {
+	walShares statemachine.WALShares
+
 	delay                               atomic.Int64 // a time.Duration
 	isSlow                              atomic.Bool
 	config                              Config

@@ -108,7 +108,7 @@ func (r *Replica) GetLogStatus() statemachine.LogStatus {
 		ReclaimIndex: statemachine.RaftIndex(r.statusReclaimIndex.Load()),
 		DiskUsage:    math.Float64frombits(r.diskUsageBits.Load()),
 		BudgetBytes:  r.session.config.WALBytes,
-		Shares:       &r.session.retention.shares,
+		Shares:       &r.session.host.walShares,
 	}
 }
 

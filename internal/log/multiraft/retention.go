@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/clock"
 )
@@ -39,8 +38,6 @@ type walRetention struct {
 	// releaseTimes records since when each file has been unneeded.
 	releaseTimes           map[wal.FileNumber]time.Time
 	lastPressureCheckpoint time.Time
-	// shares has its own lock.
-	shares statemachine.WALShares
 }
 
 func (w *walRetention) pinFiles(file wal.FileNumber) *filePin {

@@ -1,8 +1,8 @@
 // Package deletion resolves a delete by filter to record IDs, and logs those, so that no fold evaluates the filter.
 //
-// A delete reads its matches, and appends them on the condition that the collection's head offset has not changed. After
-// a conflict it reserves the collection, evaluates the filter on the records that changed, and appends again. Concurrent
-// deletes of one collection on one node share these steps. See journal/delete-by-filter.md.
+// A delete reads its matches, and appends them on the condition that no write since then can have changed them. After
+// a conflict it reserves the collection, evaluates the filter on the records that changed, and appends again. Conflicting
+// deletes of one collection on one node share those steps. See journal/delete-by-filter.md.
 //
 // Invariants:
 //  1. A delete takes effect at its batch's offset, and removes exactly the first matches there. One that finds no match
@@ -74,19 +74,42 @@ func (c *Coordinator) DeleteMatches(ctx context.Context, reference collection.Re
 	}
 	pending := &pendingDelete{
 		ctx: ctx, reader: c.reader, reference: reference, selector: selector, limit: limit, validOffset: headOffset, isDone: make(chan struct{}),
+		isFilterCheap: isFilterCheap(selector.Filter),
 	}
 	if pending.evaluateAll(0); pending.err != nil || len(pending.matches) == 0 && !pending.isFilterLogged {
 		return 0, pending.err
 	}
 	if pending.isFilterLogged || pending.sumIDBytes() > maxMemberBytes {
 		c.commitGroup(reference, []*pendingDelete{pending})
-	} else {
+	} else if !c.tryCommutingAppend(pending) {
 		c.waitForGroup(pending)
 	}
 	if pending.err != nil {
 		return 0, pending.err
 	}
 	return pending.removedCount, nil
+}
+
+// tryCommutingAppend lets the log compare the delete with concurrent writes. It returns false if pending is not complete.
+func (c *Coordinator) tryCommutingAppend(pending *pendingDelete) (isComplete bool) {
+	if len(pending.selector.Filter) > shard.MaxConditionFilterBytes || !pending.isFilterCheap {
+		return false
+	}
+	batch := buildBatch([]*pendingDelete{pending})
+	condition := shard.AppendCondition{Token: rand.Uint64(), HeadOffset: pending.validOffset, Filter: pending.selector.Filter}
+	err := c.appendBatch(pending.ctx, pending.reference, batch, condition)
+	if isComplete = errcode.GetCode(err) != errcode.Fenced; isComplete {
+		pending.err = err
+	}
+	return isComplete
+}
+
+func (c *Coordinator) appendBatch(ctx context.Context, reference collection.Reference, batch []byte, condition shard.AppendCondition) error {
+	err := c.shards.AppendIfUnchanged(ctx, reference, batch, condition)
+	if err == nil {
+		c.reader.NotifyWrite(reference, len(batch))
+	}
+	return err
 }
 
 // waitForGroup returns when a group has committed pending, or when its context ends before a group has taken it.
@@ -158,11 +181,8 @@ func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collec
 		startTime := time.Now()
 		c.refreshGroup(ctx, reference, group, condition.HeadOffset)
 		batch := buildBatch(group)
-		reservation := max(shard.MinReservation, 2*time.Since(startTime))
-		err := c.shards.AppendIfUnchanged(ctx, reference, batch, condition)
-		if err == nil {
-			c.reader.NotifyWrite(reference, len(batch))
-		}
+		reservation := max(shard.MinReservation, 2*time.Since(startTime), 2*group[0].countDuration)
+		err := c.appendBatch(ctx, reference, batch, condition)
 		if errcode.GetCode(err) != errcode.Fenced {
 			return err
 		}

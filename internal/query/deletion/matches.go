@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/filter"
@@ -12,12 +13,14 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
-// The IDs of tens of millions of records cannot be logged within a request's deadline. A delete of more than
-// maxListedMatchCount records therefore logs its filter, if that has at most maxLoggedTermCount terms and no regular
-// expression. Its fold is then a bounded number of linear scans, which the removal of so many records amortizes.
+// The IDs of millions of records cannot be logged within a request's deadline, so a delete logs its filter if the
+// removed records amortize the fold. For a cheap filter, whose fold is at most maxCheapTermCount linear scans, that is
+// above maxListedMatchCount records. Any other filter has just been evaluated within one deadline, and is logged if
+// its matches have more than maxListedBytes.
 const (
+	maxCheapTermCount   = 16
 	maxListedMatchCount = 1 << 16
-	maxLoggedTermCount  = 16
+	maxListedBytes      = 32 << 20
 )
 
 const noBound = collection.Offset(math.MaxUint64)
@@ -32,18 +35,20 @@ type match struct {
 // Invariant: a record that no operation at or after validOffset names is in matches if and only if it matches selector
 // and was inserted at or before maxInsertionOffset. Reads may see any later state, so a read needs to report no offset.
 type pendingDelete struct {
-	ctx       context.Context
-	reader    Reader
-	reference collection.Reference
-	selector  Selector
-	limit     int
+	ctx           context.Context
+	reader        Reader
+	reference     collection.Reference
+	selector      Selector
+	limit         int
+	isFilterCheap bool
 
 	validOffset collection.Offset
 	// matches is in insertion order.
 	matches            []match
 	maxInsertionOffset collection.Offset
-	// isFilterLogged replaces matches with removedCount.
+	// isFilterLogged replaces matches with removedCount, which took countDuration to read.
 	isFilterLogged, isEvaluated bool
+	countDuration               time.Duration
 
 	// removedCount and err are final when isDone is closed. A delete with an error is left out of its group's batch.
 	removedCount int
@@ -51,44 +56,44 @@ type pendingDelete struct {
 	isDone       chan struct{}
 }
 
-// countTerms counts a regular expression as more than maxLoggedTermCount, because its cost per byte has no small bound.
-func countTerms(node *filter.Filter) (termCount int) {
-	if node.Kind == filter.KindDocumentRegex {
-		return maxLoggedTermCount + 1
-	}
-	for _, child := range node.Children {
-		termCount += countTerms(child)
-	}
-	return max(1, termCount)
-}
-
-// canLogFilter is false after the first read, because the delete may have joined a group since.
-func (p *pendingDelete) canLogFilter() bool {
-	if p.isEvaluated || p.limit != table.NoLimit || p.selector.IDs != nil {
-		return false
-	}
-	root, err := filter.Decode(p.selector.Filter)
-	return err == nil && countTerms(root) <= maxLoggedTermCount
+func isFilterCheap(encodedFilter []byte) bool {
+	termCount, hasRegex := filter.InspectEncoding(encodedFilter)
+	return termCount <= maxCheapTermCount && !hasRegex
 }
 
 // evaluateAll replaces matches. With a limit, it reads extraCount more.
 func (p *pendingDelete) evaluateAll(extraCount int) {
-	limit, canLogFilter := p.limit, p.canLogFilter()
-	if canLogFilter {
-		limit = maxListedMatchCount + 1
-	} else if limit != table.NoLimit {
-		limit += extraCount
-	}
-	p.matches, p.maxInsertionOffset, p.isEvaluated = nil, noBound, true
-	if p.readMatches(p.selector, limit); len(p.matches) != limit || limit == 0 {
+	// After the first read the delete may have joined a group, which lists IDs.
+	limit, canLogFilter := p.limit, !p.isEvaluated && p.limit == table.NoLimit && p.selector.IDs == nil
+	if p.matches, p.maxInsertionOffset, p.isEvaluated = nil, noBound, true; canLogFilter {
+		p.listOrCountMatches()
 		return
 	}
-	if canLogFilter {
-		p.matches, p.isFilterLogged = nil, true
-		p.removedCount, p.err = p.reader.CountMatches(p.ctx, p.reference, p.selector)
-	} else {
+	if limit != table.NoLimit {
+		limit += extraCount
+	}
+	if p.readMatches(p.selector, limit); len(p.matches) == limit && limit > 0 {
 		p.maxInsertionOffset = p.matches[limit-1].insertionOffset
 	}
+}
+
+// listOrCountMatches decides whether the filter is logged.
+func (p *pendingDelete) listOrCountMatches() {
+	startTime, limit := time.Now(), table.NoLimit
+	if p.isFilterCheap {
+		limit = maxListedMatchCount + 1
+	}
+	switch rows, err := p.reader.ListMatches(p.ctx, p.reference, p.selector, limit); {
+	case errcode.GetCode(err) == errcode.TooLarge || rows.CountRows() == limit:
+		p.removedCount, p.err = p.reader.CountMatches(p.ctx, p.reference, p.selector)
+	case len(rows) > maxListedBytes:
+		p.removedCount = rows.CountRows()
+	default:
+		p.err = err
+		p.addMatches(rows)
+		return
+	}
+	p.isFilterLogged, p.countDuration = true, time.Since(startTime)
 }
 
 // readMatches appends to matches those of selector that were inserted at or before maxInsertionOffset.
@@ -97,6 +102,10 @@ func (p *pendingDelete) readMatches(selector Selector, limit int) {
 	if rows, p.err = p.reader.ListMatches(p.ctx, p.reference, selector, limit); errcode.GetCode(p.err) == errcode.TooLarge {
 		p.err = errcode.Errorf(errcode.TooLarge, "the IDs of the matching records are too large for one delete; repeat it with a lower limit: %v", p.err)
 	}
+	p.addMatches(rows)
+}
+
+func (p *pendingDelete) addMatches(rows table.Rows) {
 	for row := range rows.IterateRows() {
 		if row.InsertionOffset <= p.maxInsertionOffset {
 			p.matches = append(p.matches, match{row.ID, row.InsertionOffset})

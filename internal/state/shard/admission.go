@@ -61,6 +61,7 @@ type admitter struct {
 	// blockedCount counts the writers with isBlocked.
 	blockedCount int
 	reservations reservationTable
+	watchTable   watchTable
 }
 
 // limitUsage is the share of one limit that an append would bring into use.
@@ -156,7 +157,8 @@ func (a *admitter) admitAppend(command *statemachine.Command, condition *AppendC
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	writer := a.writers[id]
-	if admission, err := a.reservations.checkAppend(decoded.target, &writer, condition, command.Time); admission.Retry || err != nil {
+	copied, admission, err := a.orderAppendLocked(&decoded, &condition, &writer, command.Time)
+	if admission.Retry || err != nil {
 		return admission, err
 	}
 	limit := a.findTightestLimit(decoded.target, writer.inFlight.addSize(size), size.bytes, isDelete, log.DiskUsage)
@@ -188,7 +190,11 @@ func (a *admitter) admitAppend(command *statemachine.Command, condition *AppendC
 		a.reservations.recordAdmission(&decoded, condition, command.Time)
 	}
 	a.storeWriterLocked(id, writer)
-	return statemachine.Admission{Delay: delay, Release: func() { a.releaseAppend(id, tenant, size) }}, nil
+	release := func() { a.releaseAppend(id, tenant, size) }
+	if copied != nil {
+		release = a.holdCopyLocked(a.watchTable.watches[id], copied, release)
+	}
+	return statemachine.Admission{Delay: delay, Release: release}, nil
 }
 
 // getPacingDelay is a proportional controller: a writer settles at the share where it matches the drain rate.

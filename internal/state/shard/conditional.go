@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
@@ -23,11 +24,14 @@ const (
 	maxReservation = statemachine.RequestTimeout / 2
 )
 
-// AppendCondition is the precondition of AppendIfUnchanged. It is encoded as two uint64 at the end of a command.
+// AppendCondition is the precondition of AppendIfUnchanged. It ends a command: Filter, its uint32 length, and two uint64.
 type AppendCondition struct {
 	// Token identifies the sender's reservation, if it has one.
 	Token      uint64
 	HeadOffset collection.Offset
+	// Filter, if not empty, selected the IDs of a delete, and makes the appends that commute with it count as no change.
+	// It has no regular expression, and its sender has no reservation.
+	Filter []byte
 }
 
 type prepareRequest struct {
@@ -56,19 +60,23 @@ func (c *Client) ReserveAppend(ctx context.Context, reference collection.Referen
 // AppendIfUnchanged is Append that returns errcode.Fenced, and logs nothing, unless the batch starts at
 // condition.HeadOffset. It ends the reservation of condition.Token. A batch without offsets only checks the condition.
 func (c *Client) AppendIfUnchanged(ctx context.Context, reference collection.Reference, batch []byte, condition AppendCondition) error {
-	suffix := wire.AppendUint64(wire.AppendUint64(nil, condition.Token), uint64(condition.HeadOffset))
+	suffix := wire.AppendUint32(slices.Clip(condition.Filter), uint32(len(condition.Filter)))
+	suffix = wire.AppendUint64(wire.AppendUint64(suffix, condition.Token), uint64(condition.HeadOffset))
 	_, err := c.proposeAppend(ctx, commandAppendConditional, reference, batch, suffix)
 	return err
 }
 
 func (a *admitter) admitConditionalAppend(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
-	const conditionBytes = 16
+	const conditionBytes = 20
 	reader := wire.NewReader(command.Body)
 	ordinary := statemachine.Command{Kind: commandAppend, Body: reader.ReadFixed(max(0, len(command.Body)-conditionBytes)), Time: command.Time}
 	if command.Kind == commandAppendConditionalChunk {
 		ordinary.Kind = commandAppendChunk
 	}
-	admission, err := a.admitAppend(&ordinary, &AppendCondition{reader.ReadUint64(), collection.Offset(reader.ReadUint64())}, log)
+	filterIndex := max(0, len(ordinary.Body)-int(reader.ReadUint32()))
+	condition := AppendCondition{reader.ReadUint64(), collection.Offset(reader.ReadUint64()), ordinary.Body[filterIndex:]}
+	ordinary.Body = ordinary.Body[:filterIndex]
+	admission, err := a.admitAppend(&ordinary, &condition, log)
 	if err == nil && !admission.Retry {
 		*command = ordinary
 	}
@@ -100,11 +108,15 @@ func (a *admitter) admitPreparation(command *statemachine.Command, log statemach
 	if admission, err := a.checkLocks(c, command.Time); admission.Retry || err != nil {
 		return admission, err
 	}
-	if admission := log.AdmitTenantWrite(request.Reference.Tenant, len(command.Body), statemachine.MaxDeleteDiskUsage); admission.Retry || request.Reservation <= 0 {
+	if admission := log.AdmitTenantWrite(request.Reference.Tenant, len(command.Body), statemachine.MaxDeleteDiskUsage); admission.Retry {
 		return admission, nil
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if request.Reservation <= 0 {
+		a.watchTable.startWatch(c, command.Time)
+		return statemachine.Admission{}, nil
+	}
 	return a.reservations.reserveCollection(&request, a.writers[c.id].pacingEndTime, command.Time), nil
 }
 
@@ -165,13 +177,15 @@ func (t reservationTable) checkCondition(c *collectionState, writer *writerState
 	return statemachine.Admission{}, nil
 }
 
-// checkAppend delays an append during a reservation or a conditional append. condition may be nil.
-func (t reservationTable) checkAppend(c *collectionState, writer *writerState, condition *AppendCondition, now statemachine.Time) (statemachine.Admission, error) {
+// checkAppend delays an append during a reservation, or beside a conditional append with which it does not commute. condition may be nil.
+func (t reservationTable) checkAppend(
+	c *collectionState, writer *writerState, condition *AppendCondition, isCommuting bool, now statemachine.Time,
+) (statemachine.Admission, error) {
 	if condition != nil {
 		return t.checkCondition(c, writer, condition, now)
 	}
 	current, exists := t[c.id]
-	if now >= current.endTime && !writer.hasConditionalAppend {
+	if now >= current.endTime && !writer.hasConditionalAppend && isCommuting {
 		return statemachine.Admission{}, nil
 	}
 	if !exists {

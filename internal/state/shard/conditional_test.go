@@ -28,7 +28,7 @@ func TestConditionalAppendIsTheOnlyAppendInFlight(t *testing.T) {
 	driver.createCollection(1, "a")
 	body := appendReference(makeBatch(record.OperationDelete, 1, 0), reference)
 	ordinary := &statemachine.Command{Kind: commandAppend, Body: body}
-	conditional := &statemachine.Command{Kind: commandAppendConditional, Body: append(body, make([]byte, 16)...)}
+	conditional := &statemachine.Command{Kind: commandAppendConditional, Body: append(body, make([]byte, 20)...)}
 
 	earlier := requireResult(driver.Admit(ordinary, statemachine.LogStatus{}))
 	if _, err := driver.Admit(conditional, statemachine.LogStatus{}); errcode.GetCode(err) != errcode.Fenced {

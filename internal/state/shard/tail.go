@@ -179,6 +179,7 @@ func (m *machine) applyAppend(command *statemachine.Command) ([]byte, error) {
 		c.dimension = uint32(decoded.batch.Dimension)
 	}
 	m.addBatch(c, location, offsetCount, command.Time)
+	m.observeAppend(&decoded, command.Time)
 	c.getDatabase().tenant.usage.RecordsWritten += uint64(offsetCount)
 	m.markTenant(c.getDatabase().tenant)
 	m.markCollection(c)
