@@ -77,10 +77,23 @@ func (c *Client) avoidFollower(routing *shardRouting, address string, delay time
 }
 
 // invalidateSilentLeader is invalidateLeader after a transport error. A request that has waited for an election must not
-// wait for the same node as a follower: together they exceed the 2 s that a collection may be unavailable.
+// wait for the same node again, on another connection or as a follower: two timeouts approach the 2 s that a collection
+// may be unavailable.
 func (c *Client) invalidateSilentLeader(shard statemachine.ShardID, failed *leaderRoute) {
 	c.avoidFollower(&c.shards[shard], failed.address, silentFollowerDelay)
-	c.invalidateLeader(shard, failed)
+	if !c.invalidateLeader(shard, failed) || failed.relayAddress != "" || c.transport.IsReachable(failed.address) {
+		return
+	}
+	for other := range statemachine.ShardID(len(c.shards)) {
+		if leader := c.shards[other].leader.Load(); leader != nil {
+			if c.avoidFollower(&c.shards[other], failed.address, silentFollowerDelay); leader.path == failed.path {
+				c.invalidateLeader(other, leader)
+			}
+		}
+	}
+	for _, transport := range append(c.followerTransports[:], c.bulkTransport, c.uploadTransport) {
+		transport.CloseConnection(failed.address)
+	}
 }
 
 // selectFollower prefers a replica in this process, which needs no link. It returns "" if that replica is the leader, if

@@ -181,12 +181,11 @@ func (c *Client) recordRoute(routing *shardRouting, route *logproto.Route) {
 	}
 }
 
-// invalidateLeader forgets failed, unless another request has replaced it with a different leader.
-func (c *Client) invalidateLeader(shard statemachine.ShardID, failed *leaderRoute) {
+// invalidateLeader forgets failed and returns true, unless another request has forgotten or replaced it.
+func (c *Client) invalidateLeader(shard statemachine.ShardID, failed *leaderRoute) bool {
 	leader := &c.shards[shard].leader
-	if current := leader.Load(); current != nil && current.path == failed.path && current.stamp.Term == failed.stamp.Term {
-		leader.CompareAndSwap(current, nil)
-	}
+	current := leader.Load()
+	return current != nil && current.path == failed.path && current.stamp.Term == failed.stamp.Term && leader.CompareAndSwap(current, nil)
 }
 
 // decodeReply splits a reply of leader, and updates the cached route from its header.

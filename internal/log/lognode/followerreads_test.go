@@ -144,3 +144,22 @@ func TestBarriersDoNotMakeTheLeaderRepeatLargeAppends(t *testing.T) {
 		}
 	})
 }
+
+// A query reads the log several times in sequence, on different connections.
+func TestSilentLeaderCostsOneTimeoutOnAllConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, lognodetest.Options{})
+		readInBulk := func() {
+			_, err := cluster.Client.ReadBulk(t.Context(), getAddress(dataShard, kindList), nil)
+			checkCode(t, err, errcode.OK)
+		}
+		readInBulk()
+		cluster.Network.Isolate(cluster.GetAddress(cluster.FindLeader(dataShard)))
+		startTime, outcome := time.Now(), startProposal(cluster.Client, "first")
+		time.Sleep(700 * time.Millisecond)
+		if readInBulk(); time.Since(startTime) > time.Second {
+			t.Errorf("the read ended %s after the fault", time.Since(startTime))
+		}
+		checkCode(t, (<-outcome).err, errcode.OK)
+	})
+}

@@ -69,6 +69,10 @@ func (r *Replica) tickElection() {
 		r.nextCampaignTick = s.tickCount + 1 + r.getSuccessionRank()*heartbeatTicks
 		_ = r.node.ForgetLeader() // never fails
 	}
+	// The timeout of an election starts when its vote is synced. Otherwise slow disks would never finish one.
+	if r.voteSequence > s.wal.GetSyncedSequence() {
+		r.postponeCampaign(electionTicks + 2*(s.tickCount-r.voteTick))
+	}
 	// A new group and an only replica need no timeout.
 	isFirst := r.deferredCount == 0 && (len(r.config.Members) == 1 || r.term == 1 && r.id == r.config.Members[0].ReplicaID)
 	if r.config.isVoter(r.id) && r.canCampaign() && (isFirst || s.tickCount >= r.nextCampaignTick) {

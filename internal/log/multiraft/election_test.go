@@ -50,3 +50,16 @@ func TestStarvedLeaderYieldsWithoutThePlanner(t *testing.T) {
 		})
 	})
 }
+
+// An election needs three syncs in sequence: the candidate's vote, another vote, and the first entry.
+func TestElectionOnSlowDisksTakesOneRound(t *testing.T) {
+	runBalancedCluster(t, 3, func(_ *testing.T, c *testCluster) {
+		const syncDelay = 2 * electionTicks * tickInterval
+		for _, n := range c.nodes {
+			n.disk.SyncDelay.Store(int64(syncDelay))
+		}
+		c.network.Isolate(c.nodes[0].Address)
+		c.waitUntilLeaderIs(true, c.nodes[1], 3*syncDelay+time.Second)
+		c.endFaults()
+	})
+}

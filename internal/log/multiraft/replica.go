@@ -47,9 +47,11 @@ type Replica struct {
 	remotes                      map[uint64]*remoteReplica
 	checkpoint                   replicaState // as stored
 	walSequence                  wal.Sequence // of the last appended record
-	deferredCount                int          // messages that wait for a sync
-	uncommittedBytes             int          // proposed in this term
-	reclaimIndex                 uint64       // for the local disk only
+	voteSequence                 wal.Sequence // of the last vote, which was appended at voteTick
+	voteTick                     int64
+	deferredCount                int    // messages that wait for a sync
+	uncommittedBytes             int    // proposed in this term
+	reclaimIndex                 uint64 // for the local disk only
 	// configChangeIndex is the index of the last configuration change that was proposed or applied.
 	configChangeIndex uint64
 	// lastLeaderTick is when the last append or heartbeat of a current leader arrived.

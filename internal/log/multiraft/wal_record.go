@@ -81,5 +81,6 @@ func (r *Replica) writeVote(term, vote uint64) {
 	r.term, r.vote = term, vote
 	record := walRecord{kind: recordVote, instance: r.instance, term: term, vote: vote}
 	_, r.walSequence = r.session.wal.Append(record.appendPrefix(nil), nil)
+	r.voteSequence, r.voteTick = r.walSequence, r.session.tickCount
 	r.session.hasAppendedRecords = true
 }
