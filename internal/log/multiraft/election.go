@@ -12,6 +12,9 @@ import (
 // preVoteRetryTicks is short, because a pre-vote changes no state and waits for no sync.
 const preVoteRetryTicks = 2 * heartbeatTicks
 
+// maxVoterSyncTicks bounds what a slow or full disk adds to the timeout of an election.
+const maxVoterSyncTicks = 4 * electionTicks
+
 // disconnectedElectionTicks replaces electionTicks while the connection to the leader is closed or refused, as after its exit.
 const disconnectedElectionTicks = heartbeatTicks + 1
 
@@ -69,9 +72,10 @@ func (r *Replica) tickElection() {
 		r.nextCampaignTick = s.tickCount + 1 + r.getSuccessionRank()*heartbeatTicks
 		_ = r.node.ForgetLeader() // never fails
 	}
-	// The timeout of an election starts when its vote is synced. Otherwise slow disks would never finish one.
+	// The timeout of an election starts when its vote is synced, and allows for voters with equally slow disks.
 	if r.voteSequence > s.wal.GetSyncedSequence() {
-		r.postponeCampaign(electionTicks + 2*(s.tickCount-r.voteTick))
+		r.postponeCampaign(electionTicks)
+		r.nextCampaignTick += min(2*(s.tickCount-r.voteTick), maxVoterSyncTicks)
 	}
 	// A new group and an only replica need no timeout.
 	isFirst := r.deferredCount == 0 && (len(r.config.Members) == 1 || r.term == 1 && r.id == r.config.Members[0].ReplicaID)
