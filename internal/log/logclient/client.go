@@ -51,6 +51,7 @@ type Client struct {
 	// restoreID is nil until the first leader is found.
 	restoreID           atomic.Pointer[uint64]
 	hasSeenOtherCluster atomic.Bool
+	stagingRetryTimes   sync.Map // of time.Time, by address
 
 	mutex    sync.Mutex // guards logNodes and the fields of shards other than leader, and orders new goroutines before Close
 	logNodes []string

@@ -69,8 +69,10 @@ type pendingCommand struct {
 	appendDeadline time.Time
 	// ambiguousTerm is the highest term whose leader may have appended an attempt, or zero.
 	ambiguousTerm uint64
-	result        []byte
-	err           error
+	// stagedCopies starts with the leader's. Only the first attempt uses them.
+	stagedCopies []stagedCopy
+	result       []byte
+	err          error
 }
 
 func (p *pendingCommand) isAmbiguous() bool { return p.ambiguousTerm != 0 }
@@ -95,11 +97,17 @@ func (c *Client) sendAttempts(ctx context.Context, command *pendingCommand) bool
 		if leader == nil {
 			return false
 		}
-		now := time.Now()
-		if now.Sub(leader.receiveTime) > maxStampAge {
+		if time.Since(leader.receiveTime) > maxStampAge {
 			c.invalidateLeader(shard, leader)
 			continue
 		}
+		if attemptIndex == 0 && !command.isAmbiguous() && len(command.body) >= rpc.MinLargeMessageBytes && !c.stageCommand(ctx, leader, command) {
+			if ctx.Err() == nil {
+				c.invalidateSilentLeader(shard, leader)
+			}
+			continue
+		}
+		now := time.Now()
 		if !command.isAmbiguous() {
 			if !now.Before(command.appendDeadline) {
 				command.err = errcode.Errorf(errcode.Unavailable, "shard=%d had no reachable leader before the request's deadline", shard)
@@ -111,6 +119,7 @@ func (c *Client) sendAttempts(ctx context.Context, command *pendingCommand) bool
 		if c.sendAttempt(ctx, leader, command) {
 			return true
 		}
+		command.stagedCopies = nil
 	}
 }
 
@@ -118,11 +127,13 @@ func (c *Client) sendAttempts(ctx context.Context, command *pendingCommand) bool
 func (c *Client) sendAttempt(ctx context.Context, leader *leaderRoute, command *pendingCommand) bool {
 	var buffer [logproto.RequestHeaderBytes + logproto.EnvelopeBytes]byte
 	header := logproto.AppendEnvelope(logproto.AppendRequestHeader(buffer[:0], command.address), &command.envelope)
-	transport := c.transport
-	if len(command.body) >= rpc.MinLargeMessageBytes {
+	transport, method, body := c.transport, logproto.MethodPropose, command.body
+	if command.stagedCopies != nil {
+		method, body = logproto.MethodProposeStaged, command.encodeHolders()
+	} else if len(body) >= rpc.MinLargeMessageBytes {
 		transport = c.uploadTransport
 	}
-	reply, err := leader.sendCall(ctx, transport, logproto.MethodPropose, header, command.body)
+	reply, err := leader.sendCall(ctx, transport, method, header, body)
 	if isTransportError(err) {
 		if errors.Is(err, rpc.ErrNoReply) {
 			command.markAmbiguous()
@@ -145,9 +156,11 @@ func (c *Client) sendAttempt(ctx context.Context, leader *leaderRoute, command *
 		command.err = errcode.ReadError(&payload)
 		return true
 	case logproto.StatusRejected:
+		c.discardStagedCopies(command)
 		command.err = errcode.ReadError(&payload)
 		return command.isRejectionFinal()
 	case logproto.StatusNotLeader, logproto.StatusStaleEnvelope:
+		c.discardStagedCopies(command)
 		return false
 	default:
 		command.markAmbiguous()

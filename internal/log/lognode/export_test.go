@@ -7,3 +7,6 @@ func (n *Node) SetPacedBytesLimit(limit int64) { n.pacedBytes.limit = limit }
 func (n *Node) GetBytesInFlight() int64 {
 	return n.commandBytes.used.Load() + n.pacedBytes.used.Load() + n.readBytes.used.Load()
 }
+
+// GetStagedBytes returns the size of the staged bodies.
+func (n *Node) GetStagedBytes() int { return n.stagedBodies.GetSizeBytes() }

@@ -51,6 +51,8 @@ func createOverloadedError(format string, arguments ...any) error {
 
 func (n *Node) registerHandlers() {
 	n.server.Handle(logproto.MethodPropose, n.handlePropose)
+	n.server.Handle(logproto.MethodStage, n.handleStage)
+	n.server.Handle(logproto.MethodProposeStaged, n.handleProposeStaged)
 	n.server.Handle(logproto.MethodRead, func(call *rpc.ServerCall) { n.handleRead(call, true) })
 	n.server.Handle(logproto.MethodReadHint, func(call *rpc.ServerCall) { n.handleRead(call, false) })
 	n.server.Handle(logproto.MethodReadFollower, n.handleFollowerRead)

@@ -34,6 +34,7 @@ func newMetrics(node *Node) *metrics {
 	})
 	addGauge("command_bytes_in_flight", "Bytes of commands that are not applied yet.", func() float64 { return float64(node.commandBytes.used.Load()) })
 	addGauge("paced_bytes_in_flight", "Bytes of commands that admission control has delayed.", func() float64 { return float64(node.pacedBytes.used.Load()) })
+	addGauge("staged_bytes", "Bytes of large commands that wait for their Raft entry.", func() float64 { return float64(node.stagedBodies.GetSizeBytes()) })
 	addGauge("read_bytes_in_flight", "Bytes of read requests that are not answered yet.", func() float64 { return float64(node.readBytes.used.Load()) })
 	return &metrics{
 		proposalSeconds:   addHistogram("proposal_seconds", "Time from the arrival of a command at the leader until it is applied, including pacing."),

@@ -27,6 +27,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/staging"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
@@ -100,6 +101,8 @@ type Node struct {
 	replyBuffers                        sync.Pool // of *[]byte
 	background                          backgroundPacer
 	relayBytes                          byteBudget
+	stagedBodies                        staging.Store
+	elider                              staging.Elider
 	relayTransport                      *rpc.Client
 	// entryBuffer holds the entry that the Raft loop builds.
 	entryBuffer []byte
@@ -134,7 +137,7 @@ func Start(config Config) (*Node, error) {
 	node.host, err = multiraft.Open(multiraft.Config{
 		Node:      multiraft.Node{Name: config.Name, Address: config.Address},
 		Directory: config.Directory, FS: config.FS, Network: config.Network, Server: node.server, Store: config.ObjectStore,
-		InitialGroups: listDesiredNodes(node.initialMap), LoadInitialKeys: node.loadInitialKeys, ListRelays: node.listReplicationRelays,
+		InitialGroups: listDesiredNodes(node.initialMap), LoadInitialKeys: node.loadInitialKeys, StagedBodies: &node.stagedBodies, Elider: &node.elider,
 		NewApplication: func(handle *multiraft.Replica) multiraft.Application { return newReplica(node, handle) },
 		WALBytes:       config.WALBytes, CacheBytes: config.CacheBytes,
 		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/log/staging"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -33,6 +34,9 @@ type proposal struct {
 	envelope    logproto.Envelope
 	command     statemachine.Command
 	arrivalTime statemachine.Time
+	// stagedBody is nil, or command.Body as the followers at the rpc targets holders have it.
+	stagedBody *staging.Body
+	holders    []string
 
 	// leadership.mutex guards the fields below.
 
@@ -248,6 +252,7 @@ func (l *leadership) buildEntry() []byte {
 			id: pending.envelope.ID, bucket: getBucketNumber(pending.envelope.FirstAttemptTime),
 			service: pending.service, kind: pending.command.Kind, body: pending.command.Body,
 		})
+		node.elider.AddBody(pending.stagedBody, len(entry)-len(pending.command.Body), pending.holders)
 	}
 	l.queue = slices.Delete(l.queue, 0, commandCount)
 	l.unappliedEntryCount++

@@ -26,6 +26,12 @@ const (
 	MethodRelay
 	// MethodReadFollower answers a query from the state that any replica has applied. The reply's Stamp has only a RestoreID.
 	MethodReadFollower
+	// MethodStage takes a request header, a RequestID and a command's body, which a replica keeps in memory. The reply is
+	// the replica's rpc target. An empty body discards the staged one.
+	MethodStage
+	// MethodProposeStaged is MethodPropose for a body that the leader has staged. It has a uvarint count instead, and
+	// the length-prefixed targets of the followers that have staged it too.
+	MethodProposeStaged
 )
 
 // The reply to MethodRelay starts with one of these bytes. An error means that the request was not appended.
@@ -142,7 +148,7 @@ const (
 	// StatusNotLeader means that this attempt was not appended, because the node does not lead the shard.
 	StatusNotLeader
 	// StatusStaleEnvelope means that this attempt was not appended, because its term is not the
-	// leader's, its deadline has passed or its deduplication bucket has expired.
+	// leader's, its deadline has passed, or its deduplication bucket or its staged body has expired.
 	StatusStaleEnvelope
 	// StatusAmbiguous means that the command may be appended, and that this node will not report its result.
 	StatusAmbiguous

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/nerola/logvec/internal/log/staging"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/objectstore"
@@ -48,8 +49,9 @@ type Config struct {
 	// for every received snapshot, while the group's previous Application still runs. The result may be
 	// discarded without Start or Stop.
 	NewApplication func(replica *Replica) Application
-	// ListRelays is multipath.Config.ListRelays for large appends. The default lists none.
-	ListRelays func(target string) []string
+	// Elider shortens large appends, and StagedBodies restores them. Both default to empty ones.
+	Elider       *staging.Elider
+	StagedBodies *staging.Store
 	// WALBytes is the disk budget of the WAL. The default is 2 GiB.
 	WALBytes int64
 	// CacheBytes bounds the recent entries kept in memory. The default is 128 MiB.
@@ -87,9 +89,7 @@ func (c *Config) applyDefaults() error {
 	c.RetentionPeriod = cmp.Or(c.RetentionPeriod, DefaultRetentionPeriod)
 	c.PurgeInterval = cmp.Or(c.PurgeInterval, 6*time.Hour)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	if c.ListRelays == nil {
-		c.ListRelays = func(string) []string { return nil }
-	}
+	c.Elider, c.StagedBodies = cmp.Or(c.Elider, new(staging.Elider)), cmp.Or(c.StagedBodies, new(staging.Store))
 	if c.OnFatal == nil {
 		c.OnFatal = func(err error) { panic(err) }
 	}

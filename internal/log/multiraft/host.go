@@ -30,7 +30,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/multipath"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/atomicfile"
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -45,6 +44,8 @@ const (
 	methodReject
 	_ // reserved: release 49a45f1 sends it
 	methodWaiting
+	// methodElidedFrame carries the output of staging.Elider.ElideMessage.
+	methodElidedFrame
 )
 
 const (
@@ -70,12 +71,10 @@ type Host struct {
 	metrics                             *metrics
 	directoryLock                       io.Closer
 	client, largeClient, snapshotClient *rpc.Client
-	// largeFrames sends through largeClient.
-	largeFrames     *multipath.Endpoint
-	session         atomic.Pointer[session]
-	replicas        atomic.Pointer[[]*Replica] // the started ones, ordered by group
-	waitingReplicas atomic.Pointer[[]WaitingReplica]
-	isDraining      atomic.Bool
+	session                             atomic.Pointer[session]
+	replicas                            atomic.Pointer[[]*Replica] // the started ones, ordered by group
+	waitingReplicas                     atomic.Pointer[[]WaitingReplica]
+	isDraining                          atomic.Bool
 
 	closeOnce       sync.Once
 	closing, closed chan struct{}
@@ -106,10 +105,6 @@ func Open(config Config) (*Host, error) {
 		closing:        make(chan struct{}), closed: make(chan struct{}),
 		desiredNodes: map[statemachine.ShardID][]Node{},
 	}
-	h.largeFrames = multipath.NewEndpoint(multipath.Config{
-		Client: h.largeClient, Server: config.Server, Method: methodFrame, ListRelays: config.ListRelays,
-		Deliver: func(frame []byte) { h.session.Load().transport.queueFrame(frame) }, CountRelayed: h.metrics.relayedBytes.Add,
-	})
 	h.replicas.Store(new([]*Replica))
 	h.waitingReplicas.Store(new([]WaitingReplica))
 	s, err := openSession(h, 0)
@@ -122,6 +117,7 @@ func Open(config Config) (*Host, error) {
 	h.session.Store(s)
 	config.Server.SetIdentity(config.Node.Name, config.Node.Address)
 	config.Server.Handle(methodFrame, func(call *rpc.ServerCall) { h.session.Load().transport.receiveFrame(call.Body) })
+	config.Server.Handle(methodElidedFrame, func(call *rpc.ServerCall) { h.session.Load().transport.receiveElidedFrame(call.Body) })
 	config.Server.Handle(methodReject, func(call *rpc.ServerCall) { h.session.Load().handleRejection(call.Body) })
 	h.handleInSession(methodPoll, func(s *session, body []byte) ([]byte, error) { return s.poller.handlePoll(body) })
 	h.handleInSession(methodWaiting, (*session).handleWaitingRequest)
@@ -208,7 +204,6 @@ func (h *Host) Close() error {
 
 func (h *Host) releaseResources() error {
 	h.client.Close()
-	h.largeFrames.Close()
 	h.largeClient.Close()
 	h.snapshotClient.Close()
 	return h.directoryLock.Close()

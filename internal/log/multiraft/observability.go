@@ -13,7 +13,7 @@ type metrics struct {
 	syncSeconds, checkpointSeconds                          prometheus.Histogram
 	replicas, leaders, walBytes, diskUsage, delaySeconds    prometheus.Gauge
 	appliedEntries, readRounds, electionsWon, droppedFrames prometheus.Counter
-	relayedBytes                                            prometheus.Counter
+	elidedBytes                                             prometheus.Counter
 	unconfirmedReplicas                                     *prometheus.GaugeVec
 	sentFrames                                              prometheus.Counter
 	snapshotsSent, snapshotsInstalled, stateDiscards        prometheus.Counter
@@ -48,7 +48,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 
 		sentFrames:          newCounter("logvec_raft_sent_frames_total", "Frames sent to peers."),
 		droppedFrames:       newCounter("logvec_raft_dropped_frames_total", "Frames dropped at a full queue or an unreachable peer."),
-		relayedBytes:        newCounter("logvec_raft_relayed_bytes_total", "Bytes of large appends forwarded between two other nodes."),
+		elidedBytes:         newCounter("logvec_raft_elided_bytes_total", "Bytes of large appends that came from their writer instead of the leader."),
 		snapshotsSent:       newCounter("logvec_raft_snapshots_sent_total", "Snapshots sent completely."),
 		snapshotsInstalled:  newCounter("logvec_raft_snapshots_installed_total", "Snapshots received and installed."),
 		stateDiscards:       newCounter("logvec_raft_state_discards_total", "Times that local state was found corrupt or superseded by a later disk."),

@@ -98,7 +98,7 @@ func (t *transport) sendFrames() {
 		if !hasOnlyLargeFrame && s.host.client.Send(p.getTarget(), methodFrame, p.frame.finishFrame(t.headerBuffer)...) != nil {
 			s.host.metrics.droppedFrames.Inc() // Raft repeats what matters
 		}
-		if !p.largeFrame.isEmpty() && s.host.largeFrames.Send(p.getTarget(), p.largeFrame.finishFrame(t.headerBuffer)...) != nil {
+		if !p.largeFrame.isEmpty() && t.sendLargeFrame(p) != nil {
 			s.host.metrics.droppedFrames.Inc()
 		}
 		p.frame.reset()
@@ -107,6 +107,14 @@ func (t *transport) sendFrames() {
 	}
 	s.host.metrics.sentFrames.Add(float64(len(t.outputPeers)))
 	t.outputPeers = t.outputPeers[:0]
+}
+
+func (t *transport) sendLargeFrame(p *peer) error {
+	s, parts := t.session, p.largeFrame.finishFrame(t.headerBuffer)
+	if elided := s.config.Elider.ElideMessage(p.getTarget(), parts); elided != nil {
+		return s.host.largeClient.Send(p.getTarget(), methodElidedFrame, elided...)
+	}
+	return s.host.largeClient.Send(p.getTarget(), methodFrame, parts...)
 }
 
 func (t *transport) receiveFrame(frame []byte) {
@@ -120,13 +128,16 @@ func (t *transport) receiveFrame(frame []byte) {
 	s.runIterationOrSignal()
 }
 
-// queueFrame is receiveFrame that leaves the iteration to the loop's goroutine.
-func (t *transport) queueFrame(frame []byte) {
+func (t *transport) receiveElidedFrame(elided []byte) {
 	s := t.session
-	if !s.isRunning.Load() || !t.inbox.addFrame(frame) {
+	frame, err := s.config.StagedBodies.RestoreMessage(elided)
+	if err != nil {
+		s.logger.Debug("dropped an elided frame", "error", err)
 		s.host.metrics.droppedFrames.Inc()
+		return
 	}
-	s.loopSignal.send()
+	s.host.metrics.elidedBytes.Add(float64(max(0, len(frame)-len(elided))))
+	t.receiveFrame(frame)
 }
 
 func (t *transport) processFrame(frame []byte) {

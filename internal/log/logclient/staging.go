@@ -1,0 +1,101 @@
+package logclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+const (
+	// stagingTimeout is how long a command waits for its followers once the leader has staged it.
+	stagingTimeout = 250 * time.Millisecond
+	// stagingRetryDelay is how long a replica gets bodies from the leader instead, after it has failed to stage one.
+	stagingRetryDelay = 3 * time.Second
+)
+
+// stagedCopy is the result of staging a body on one replica.
+type stagedCopy struct {
+	address string
+	// target names the replica to its leader. It is nil if err is set.
+	target []byte
+	err    error
+}
+
+// stageCommand sends the body of command to the replicas of its shard, and sets command.stagedCopies. It returns false
+// if leader has not answered.
+func (c *Client) stageCommand(ctx context.Context, leader *leaderRoute, command *pendingCommand) bool {
+	copies := c.selectStagingReplicas(leader, &c.shards[command.address.Shard])
+	if len(copies) < 2 {
+		return true
+	}
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	header := command.encodeStagingHeader()
+	stageCopy := func(staged *stagedCopy) {
+		staged.target, staged.err = c.uploadTransport.Call(callContext, staged.address, logproto.MethodStage, header, command.body)
+		if staged.err != nil && ctx.Err() == nil {
+			c.stagingRetryTimes.Store(staged.address, time.Now().Add(stagingRetryDelay))
+		}
+		if errcode.GetCode(staged.err) == errcode.NotFound {
+			c.invalidateLeader(command.address.Shard, leader) // The next discovery lists the present replicas.
+		}
+	}
+	var followerCalls sync.WaitGroup
+	for index := range copies[1:] {
+		followerCalls.Go(func() { stageCopy(&copies[1+index]) })
+	}
+	stageCopy(&copies[0])
+	defer time.AfterFunc(stagingTimeout, cancel).Stop()
+	followerCalls.Wait()
+	if command.stagedCopies = copies; copies[0].err != nil {
+		c.discardStagedCopies(command)
+	}
+	return !isTransportError(copies[0].err)
+}
+
+// selectStagingReplicas returns the leader and then its followers, without those that have recently failed.
+func (c *Client) selectStagingReplicas(leader *leaderRoute, routing *shardRouting) []stagedCopy {
+	hasFailed := func(staged stagedCopy) bool {
+		retryTime, exists := c.stagingRetryTimes.Load(staged.address)
+		return exists && time.Now().Before(retryTime.(time.Time))
+	}
+	copies := []stagedCopy{{address: leader.address}}
+	if leader.relayAddress != "" || hasFailed(copies[0]) {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, address := range routing.replicas {
+		if address != leader.address {
+			copies = append(copies, stagedCopy{address: address})
+		}
+	}
+	return slices.DeleteFunc(copies, hasFailed)
+}
+
+// discardStagedCopies frees the replicas' memory before the copies expire. No leader may have appended them.
+func (c *Client) discardStagedCopies(command *pendingCommand) {
+	for _, staged := range command.stagedCopies {
+		_ = c.uploadTransport.Send(staged.address, logproto.MethodStage, command.encodeStagingHeader())
+	}
+	command.stagedCopies = nil
+}
+
+func (p *pendingCommand) encodeStagingHeader() []byte {
+	return append(logproto.AppendRequestHeader(nil, p.address), p.envelope.ID[:]...)
+}
+
+// encodeHolders returns the body of logproto.MethodProposeStaged.
+func (p *pendingCommand) encodeHolders() []byte {
+	holders := slices.DeleteFunc(slices.Clone(p.stagedCopies[1:]), func(staged stagedCopy) bool { return staged.err != nil })
+	encoded := wire.AppendUvarint(nil, uint64(len(holders)))
+	for _, holder := range holders {
+		encoded = wire.AppendBytes(encoded, holder.target)
+	}
+	return encoded
+}
