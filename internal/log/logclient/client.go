@@ -70,7 +70,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	client := &Client{
 		transport:       rpc.NewClient(config.Network, rpc.ClientOptions{}),
 		bulkTransport:   rpc.NewClient(config.Network, rpc.ClientOptions{}),
-		uploadTransport: rpc.NewClient(config.Network, rpc.ClientOptions{}),
+		uploadTransport: rpc.NewClient(config.Network, rpc.ClientOptions{IsPaced: true}),
 		seeds:           slices.Clone(config.Seeds),
 		logNodes:        slices.Clone(config.Seeds),
 		logger:          config.Logger,

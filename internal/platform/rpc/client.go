@@ -24,12 +24,15 @@ type ClientOptions struct {
 	// SilenceTimeout ends a connection whose peer answers nothing, not even a ping, for this long. A slow
 	// handler does not count as silence. The default is DefaultSilenceTimeout.
 	SilenceTimeout time.Duration
+	// IsPaced spreads each large request over several round trips, so that it does not delay other connections.
+	IsPaced bool
 }
 
 // Client keeps one connection per address. It is safe for concurrent use.
 type Client struct {
 	network        Network
 	silenceTimeout time.Duration
+	isPaced        bool
 	ctx            context.Context
 	cancel         context.CancelFunc
 	goroutines     sync.WaitGroup
@@ -45,7 +48,7 @@ func NewClient(network Network, options ClientOptions) *Client {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Client{
-		network: network, silenceTimeout: options.SilenceTimeout, ctx: ctx, cancel: cancel,
+		network: network, silenceTimeout: options.SilenceTimeout, isPaced: options.IsPaced, ctx: ctx, cancel: cancel,
 		connections: map[string]*clientConnection{},
 	}
 }

@@ -83,6 +83,7 @@ func (c *tlsConnection) Close() error { return c.socket.Close() }
 
 type bufferedSocket struct {
 	net.Conn
+	tcp    *net.TCPConn
 	reader *bufio.Reader
 
 	mutex      sync.Mutex // guards batch and isBatching; crypto/tls also writes from Read
@@ -91,8 +92,8 @@ type bufferedSocket struct {
 }
 
 func newBufferedSocket(connection net.Conn) *bufferedSocket {
-	connection = rawsocket.Wrap(connection)
-	return &bufferedSocket{Conn: connection, reader: bufio.NewReaderSize(connection, socketReadBufferBytes)}
+	wrapped := rawsocket.Wrap(connection)
+	return &bufferedSocket{Conn: wrapped, tcp: connection.(*net.TCPConn), reader: bufio.NewReaderSize(wrapped, socketReadBufferBytes)}
 }
 
 func (s *bufferedSocket) Read(destination []byte) (int, error) { return s.reader.Read(destination) }

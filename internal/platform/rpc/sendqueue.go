@@ -68,7 +68,8 @@ func selectSendMode(otherCallCount int) sendMode {
 
 // sendQueue holds the encoded frames that wait for a connection's writer.
 type sendQueue struct {
-	wake chan struct{}
+	wake    chan struct{}
+	isPaced bool
 
 	mutex  sync.Mutex // guards the fields below
 	frames []byte
@@ -193,6 +194,9 @@ func (q *sendQueue) writeFramesLocked(onFullChunk func()) {
 	socket, batch := q.idleSocket, q.frames
 	q.idleSocket, q.frames, q.spare = nil, q.spare[:0], nil
 	q.mutex.Unlock()
+	if q.isPaced {
+		limitSendBuffer(socket, len(batch))
+	}
 	var err error
 	for chunk := range slices.Chunk(batch, writeChunkBytes) {
 		if _, err = socket.Write(chunk); err != nil {
