@@ -50,6 +50,13 @@ func (s *Series) getPercentile(percentile float64) float64 {
 	return float64(s.histogram.ValueAtPercentile(percentile)) / 1000
 }
 
+func (s *Series) mergeSeries(other *Series) {
+	s.histogram.Merge(other.histogram)
+	for failure, count := range other.Failures {
+		s.Failures[failure] += count
+	}
+}
+
 func (s *Series) getFailureCount() (failureCount int64) {
 	for _, count := range s.Failures {
 		failureCount += count

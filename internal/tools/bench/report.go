@@ -33,6 +33,8 @@ type TimelinePoint struct {
 	Rates       map[string]float64 `json:"rates"`
 	BulkBacklog int64              `json:"bulk_backlog,omitempty"`
 	Gauges      map[string]float64 `json:"gauges,omitempty"`
+	// BulkQueries can be merged, because one copy has too few of them for a percentile.
+	BulkQueries *Series `json:"bulk_queries,omitempty"`
 }
 
 // Report is the result of a run, or of several copies after MergeReport.
@@ -55,17 +57,19 @@ type Report struct {
 	Timeline       []TimelinePoint      `json:"timeline"`
 }
 
-// MergeReport adds another copy's results. The timeline stays that of the receiver, and so do server
-// metrics that both have.
+// MergeReport adds another copy's results. The timeline stays that of the receiver, except for its bulk queries,
+// and so do server metrics that both have.
 func (r *Report) MergeReport(other *Report) {
 	for name, rate := range other.Rates {
 		r.Rates[name] += rate
 	}
 	for name, series := range other.Latency {
-		merged := seriesSet(r.Latency).getSeries(name)
-		merged.histogram.Merge(series.histogram)
-		for failure, count := range series.Failures {
-			merged.Failures[failure] += count
+		seriesSet(r.Latency).getSeries(name).mergeSeries(series)
+	}
+	for index := range min(len(r.Timeline), len(other.Timeline)) {
+		if point, added := r.Timeline[index], other.Timeline[index].BulkQueries; point.BulkQueries != nil && added != nil {
+			point.BulkQueries.mergeSeries(added)
+			point.P99[seriesBulkQuery] = point.BulkQueries.getPercentile(99)
 		}
 	}
 	for name, score := range other.Recall {

@@ -215,6 +215,7 @@ func (r *runner) runTraffic(ctx context.Context) error {
 func (r *runner) recordInterval(gauges map[string]float64) {
 	interval, firstFailure := r.recorder.takeInterval()
 	point := TimelinePoint{Seconds: time.Since(r.recorder.startTime).Seconds(), P99: map[string]float64{}, Rates: map[string]float64{}, Gauges: gauges}
+	point.BulkQueries = interval[seriesBulkQuery]
 	for name, series := range interval {
 		point.P99[name] = series.getPercentile(99)
 		point.Rates[name] = float64(series.histogram.TotalCount()-series.getFailureCount()) / progressInterval.Seconds()
