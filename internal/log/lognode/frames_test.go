@@ -35,9 +35,9 @@ func sumCounter(t *testing.T, registries []*prometheus.Registry, name string) (s
 
 // frameScenario has the load of the full workload, from clients that have too little traffic to batch.
 type frameScenario struct {
-	nodeCount, shardCount, stepRate int
-	batchInterval, syncDuration     time.Duration
-	maxFramesPerStep                float64
+	nodeCount, shardCount, stepRate   int
+	batchInterval, syncDuration       time.Duration
+	maxFramesPerStep, maxSyncsPerStep float64
 	// maxAddedLatency is the limit of the p99 beyond two round trips. It does not follow lognode.DefaultBatchInterval.
 	maxAddedLatency time.Duration
 }
@@ -47,10 +47,11 @@ func TestRaftFramesPerStepOnASlowNetwork(t *testing.T) {
 	for name, scenario := range map[string]frameScenario{
 		"one cell of 18 nodes": {
 			nodeCount: 3, shardCount: 30, stepRate: 8400, batchInterval: 8 * time.Millisecond,
-			syncDuration: time.Millisecond, maxFramesPerStep: 0.4, maxAddedLatency: 10 * time.Millisecond,
+			syncDuration: time.Millisecond, maxFramesPerStep: 0.23, maxSyncsPerStep: 0.07, maxAddedLatency: 10 * time.Millisecond,
 		},
 		"six of 24 nodes": {
-			nodeCount: 6, shardCount: 12, stepRate: 12_000, batchInterval: 4 * time.Millisecond, maxFramesPerStep: 1, maxAddedLatency: 6 * time.Millisecond,
+			nodeCount: 6, shardCount: 12, stepRate: 12_000, batchInterval: 4 * time.Millisecond,
+			maxFramesPerStep: 0.65, maxSyncsPerStep: 0.4, maxAddedLatency: 6 * time.Millisecond,
 		},
 	} {
 		t.Run(name, scenario.checkFramesAndLatency)
@@ -115,8 +116,8 @@ func (s frameScenario) checkFramesAndLatency(t *testing.T) {
 			writeP99, readP99 := writeLatencies[stepCount*99/100], readLatencies[stepCount*99/100]
 			t.Logf("round_trip=%v frames_per_step=%.2f syncs_per_step=%.2f write=%v/%v read=%v/%v", roundTrip, framesPerStep, syncsPerStep,
 				writeLatencies[stepCount/2], writeP99, readLatencies[stepCount/2], readP99)
-			if limit := 2*roundTrip + s.maxAddedLatency; framesPerStep > s.maxFramesPerStep || max(writeP99, readP99) > limit {
-				t.Errorf("expected at most %v frames per step, and a p99 of at most %v", s.maxFramesPerStep, limit)
+			if limit := 2*roundTrip + s.maxAddedLatency; framesPerStep > s.maxFramesPerStep || syncsPerStep > s.maxSyncsPerStep || max(writeP99, readP99) > limit {
+				t.Errorf("expected at most %v frames and %v syncs per step, and a p99 of at most %v", s.maxFramesPerStep, s.maxSyncsPerStep, limit)
 			}
 		})
 	}

@@ -14,6 +14,9 @@ const (
 	// A batch with minBusyRequestCount reads and entries lasts at least busyRoundTripCount round trips. Packets are
 	// expensive where round trips are long, and on a single machine these grow only when its cores are busy.
 	minBusyRequestCount, busyRoundTripCount = 4, 4
+	// minAlignedDuration is the batch duration from which nodes align their batches. The runtime's timers have a
+	// resolution of 1 ms, so a shorter wait for a peer could not be ended in time.
+	minAlignedDuration = 2 * time.Millisecond
 	// bulkEntryBytes is the entry size from which copying costs more than frames and syncs. A group with such entries
 	// proposes outside the batches, so that neither limits the other.
 	bulkEntryBytes = 512 << 10
@@ -25,7 +28,6 @@ type batcher struct {
 	maxDuration time.Duration
 	// isInFlight promises a loop iteration at the end of the batch, so a new request need not wake the loop.
 	isInFlight atomic.Bool
-	timer      *time.Timer
 
 	// The loopLock guards the rest.
 	roundTrip    time.Duration // to the nearest quorum
@@ -35,17 +37,27 @@ type batcher struct {
 	minDuration  time.Duration
 }
 
-func (b *batcher) startBatch(requestCount int) {
+// startBatch reports whether the batch lasts long enough to be aligned. If it joins a peer's batch, it counts from the
+// start of that one, so that both nodes start their next batches together.
+func (b *batcher) startBatch(requestCount int, isJoining bool) (isAligned bool) {
 	if b.removeIdleReplicas(); len(b.replicas) == 0 {
-		return
+		return false
 	}
 	b.startTime, b.minDuration = time.Now(), 0
 	if requestCount >= minBusyRequestCount {
-		b.minDuration, b.lastBusyTime = min(busyRoundTripCount*b.roundTrip, b.maxDuration), b.startTime
+		b.lastBusyTime = b.startTime
+	}
+	if requestCount >= minBusyRequestCount || isJoining {
+		b.minDuration = min(busyRoundTripCount*b.roundTrip, b.maxDuration)
+	}
+	if isJoining {
+		b.startTime = b.startTime.Add(-min(b.roundTrip/2, b.minDuration/4))
 	}
 	b.isInFlight.Store(true)
-	b.timer.Reset(b.maxDuration)
+	return b.isAligned()
 }
+
+func (b *batcher) isAligned() bool { return b.isInFlight.Load() && b.minDuration >= minAlignedDuration }
 
 // isBusy reports whether a batch of the last second had minBusyRequestCount.
 func (b *batcher) isBusy() bool { return time.Since(b.lastBusyTime) < time.Second }
@@ -56,26 +68,20 @@ func (b *batcher) removeIdleReplicas() {
 	})
 }
 
-// tryEndBatch reports whether the next batch may start. It starts early to share a sync that is due anyway, which
-// also aligns the batches of the nodes that follow each other.
-func (b *batcher) tryEndBatch(isSyncDue bool) bool {
-	if !b.isInFlight.Load() {
-		return true
+// getEndTime returns when the batch in flight ends, unless its requests complete or a peer starts an epoch.
+func (b *batcher) getEndTime() time.Time {
+	if len(b.replicas) > 0 {
+		return b.startTime.Add(b.maxDuration)
 	}
-	wasComplete, age := len(b.replicas) == 0, time.Since(b.startTime)
-	b.removeIdleReplicas()
-	switch {
-	case age >= b.maxDuration:
-	case len(b.replicas) > 0:
-		return false
-	case age < b.minDuration/2 || age < b.minDuration && !isSyncDue:
-		if !wasComplete {
-			b.timer.Reset(b.minDuration - age)
-		}
+	return b.startTime.Add(b.minDuration)
+}
+
+// tryEndBatch reports whether the next batch may start.
+func (b *batcher) tryEndBatch(isJoining bool) bool {
+	if b.removeIdleReplicas(); b.isInFlight.Load() && !isJoining && time.Now().Before(b.getEndTime()) {
 		return false
 	}
 	b.replicas = slices.Delete(b.replicas, 0, len(b.replicas))
-	b.timer.Stop()
 	b.isInFlight.Store(false)
 	return true
 }
@@ -83,7 +89,7 @@ func (b *batcher) tryEndBatch(isSyncDue bool) bool {
 // startRequests starts the waiting proposals and read rounds, unless a batch is in flight. A proposal that Raft cannot
 // take yet is tried again in each later iteration.
 func (s *session) startRequests() {
-	isBatchDue, requestCount := s.batcher.tryEndBatch(s.hasAppendedRecords), 0
+	isBatchDue, requestCount := s.batcher.tryEndBatch(s.aligner.hasNewEpoch), 0
 	for _, r := range *s.host.replicas.Load() {
 		previousCount := requestCount
 		if isBatchDue {
@@ -98,7 +104,27 @@ func (s *session) startRequests() {
 		}
 	}
 	s.advanceReplicas()
-	if isBatchDue {
-		s.batcher.startBatch(requestCount)
+	if isBatchDue && s.batcher.startBatch(requestCount, s.aligner.hasNewEpoch) {
+		s.aligner.announceBatch(&s.transport, s.batcher.minDuration)
 	}
+	s.aligner.hasNewEpoch = false
+}
+
+// scheduleIteration sets the loop's timer to the end of the batch in flight, or of an earlier wait for a sync.
+func (s *session) scheduleIteration() {
+	var dueTime time.Time
+	if s.batcher.isInFlight.Load() {
+		dueTime = s.batcher.getEndTime()
+	}
+	if s.hasAppendedRecords && (dueTime.IsZero() || s.aligner.syncDeadline.Before(dueTime)) {
+		dueTime = s.aligner.syncDeadline
+	}
+	switch {
+	case dueTime.Equal(s.timerDueTime):
+	case dueTime.IsZero():
+		s.timer.Stop()
+	default:
+		s.timer.Reset(time.Until(dueTime))
+	}
+	s.timerDueTime = dueTime
 }

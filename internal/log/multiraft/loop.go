@@ -62,7 +62,11 @@ type loopState struct {
 	// hasAppendedRecords asks for a sync.
 	hasAppendedRecords bool
 	batcher            batcher
+	aligner            aligner
 	catchUp            catchUpPacer
+	// timer starts an iteration at timerDueTime, unless that is zero.
+	timer        *time.Timer
+	timerDueTime time.Time
 
 	lastSyncedSequence wal.Sequence
 	lastWALProgress    int64 // a tick
@@ -80,7 +84,7 @@ func (s *session) runLoop() {
 		case <-s.loopSignal:
 		case s.latency.tickDueTime = <-ticker.C:
 			s.runLocked(tick)
-		case <-s.batcher.timer.C:
+		case <-s.timer.C:
 		case <-s.ctx.Done():
 			return
 		}
@@ -102,6 +106,7 @@ func (s *session) runIteration() {
 	if !s.isRunning.Load() || s.ctx.Err() != nil {
 		return
 	}
+	epoch := s.aligner.epoch
 	s.inputFrames = s.transport.inbox.takeFrames(s.inputFrames)
 	for _, frame := range s.inputFrames {
 		s.transport.processFrame(frame)
@@ -115,11 +120,16 @@ func (s *session) runIteration() {
 	s.startRequests()
 	s.catchUp.sendAppends()
 
-	if s.hasAppendedRecords {
+	if s.aligner.isSyncDue() && s.hasAppendedRecords {
 		s.hasAppendedRecords = false
 		s.wal.Flush()
 	}
+	// Answers to read rounds share the frame that follows the sync. A stalled disk delays them for one batch at most.
+	if epoch != s.aligner.epoch || !s.batcher.isAligned() || len(s.deferredMessages) == 0 {
+		s.transport.queueAnsweredPeers()
+	}
 	s.transport.sendFrames()
+	s.scheduleIteration()
 	if len(s.dirtyReplicas) > 0 {
 		s.loopSignal.send()
 	}

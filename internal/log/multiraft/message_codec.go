@@ -34,6 +34,9 @@ const (
 	messageProbeReply raftpb.MessageType = 103
 	// messageLatencyReport is sent by release 49a45f1, and ignored.
 	messageLatencyReport raftpb.MessageType = 104
+	// messageEpoch belongs to no group, and follows the messages of an aligned batch. index is its epoch, and commitIndex
+	// its duration in nanoseconds. Release 49a45f1 ignores it.
+	messageEpoch raftpb.MessageType = 105
 
 	// minReferencedBytes is the entry size from which a frame references data instead of copying it.
 	minReferencedBytes = 512

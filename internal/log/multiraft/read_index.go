@@ -127,7 +127,8 @@ func (r *Replica) handleReadMessage(remote *remoteReplica, m *receivedMessage) b
 	case len(context) != 8 || m.term != r.term:
 		return false
 	case m.messageType == raftpb.MsgHeartbeat && m.commitIndex == 0:
-		r.queueToRemote(remote, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &r.id, To: &m.from, Term: &r.term, Context: context})
+		answer := raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &r.id, To: &m.from, Term: &r.term, Context: context}
+		r.session.transport.deferAnswer(remote.peer, r.group, &answer, r.getReport())
 	case m.messageType == raftpb.MsgHeartbeatResp:
 		remote.answeredRound = max(remote.answeredRound, binary.LittleEndian.Uint64(context))
 		r.completeReads()

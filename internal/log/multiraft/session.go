@@ -93,7 +93,7 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 	s.checkpointer = checkpointer{session: s, wakeSignal: make(signal, 1), storageLock: make(semaphore, 1)}
 	s.snapshots = snapshotReceiver{session: s, stagedSnapshots: map[instanceID]*stagedSnapshot{}}
 	s.retention = walRetention{session: s, pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}}
-	s.batcher.maxDuration, s.batcher.timer = h.config.BatchInterval, time.NewTimer(0)
+	s.batcher.maxDuration, s.timer = h.config.BatchInterval, time.NewTimer(0)
 	s.catchUp.session = s
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	return s

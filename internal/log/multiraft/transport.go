@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
@@ -14,8 +16,10 @@ type transport struct {
 	inbox   inbox
 	peers   map[string]*peer
 	// outputPeers get a frame at the end of the iteration.
-	outputPeers  []*peer
-	headerBuffer []byte
+	outputPeers []*peer
+	// answeredPeers have answers to read rounds in their frames.
+	answeredPeers []*peer
+	headerBuffer  []byte
 }
 
 // peer is another node. It is guarded by the loopLock.
@@ -82,6 +86,23 @@ func (t *transport) queuePeer(p *peer, flags uint8) {
 func (t *transport) queueMessage(p *peer, group statemachine.ShardID, m *raftpb.Message, report replicaReport) {
 	p.frame.appendMessage(group, m, report)
 	t.queuePeer(p, 0)
+}
+
+// deferAnswer is queueMessage for a message that may wait for queueAnsweredPeers.
+func (t *transport) deferAnswer(p *peer, group statemachine.ShardID, m *raftpb.Message, report replicaReport) {
+	if p.frame.isEmpty() {
+		t.answeredPeers = append(t.answeredPeers, p)
+	}
+	p.frame.appendMessage(group, m, report)
+}
+
+func (t *transport) queueAnsweredPeers() {
+	for _, p := range t.answeredPeers {
+		if !p.frame.isEmpty() {
+			t.queuePeer(p, 0)
+		}
+	}
+	t.answeredPeers = t.answeredPeers[:0]
 }
 
 // sendFrames sends one frame to each peer with queued output.
@@ -184,6 +205,8 @@ func (t *transport) routeMessage(p *peer, m *receivedMessage) {
 		s.latency.answerProbe(p, m)
 	case m.messageType == messageProbeReply:
 		s.latency.recordProbeReply(p, m)
+	case m.messageType == messageEpoch:
+		s.aligner.receiveEpoch(p, m.index, time.Duration(m.commitIndex))
 	case r != nil && r.id == m.to:
 		r.receiveMessage(p, m)
 	case (r == nil || r.id < m.to) && m.to > s.destroyedReplicas[m.group]:
