@@ -18,6 +18,9 @@ const (
 	// preallocationBatchCount is the number of batches in one file that shows that the log is busy
 	// enough to zero a spare file.
 	preallocationBatchCount = 64
+	// maxPreallocationBatchBytes is the mean batch size above which zeroing a file costs more CPU than growing it, besides
+	// doubling the bytes written (journal/wal-and-recovery.md).
+	maxPreallocationBatchBytes = 256 << 10
 	// MaxSpareCount bounds the files that wait for reuse. They are not listed by GetFiles.
 	MaxSpareCount = 2
 	// zeroingStepBytes is synced at once while zeroing, so that batch syncs do not queue behind more.

@@ -79,7 +79,8 @@ func (l *Log) planSpareMaintenance() (hasExpiredSpare, needsSpare bool, staleFil
 			l.Flush()
 		case f.number == l.appendFile:
 			// A preallocated file needs its successor only later, by when one is usually recycled.
-			needsSpare = f.batchCount >= preallocationBatchCount && (!f.isPreallocated || f.usedBytes > f.sizeBytes/2)
+			needsSpare = f.batchCount >= preallocationBatchCount && f.usedBytes/f.batchCount <= maxPreallocationBatchBytes &&
+				(!f.isPreallocated || f.usedBytes > f.sizeBytes/2)
 		case f.hasStaleTail && f != l.files[len(l.files)-1]:
 			staleFiles = append(staleFiles, f)
 		}

@@ -253,6 +253,26 @@ func TestRecycledFilesLoseTheirOldRecords(t *testing.T) {
 	})
 }
 
+func TestOnlySmallBatchesGetAZeroedSpare(t *testing.T) {
+	for batchBytes, expectsSpare := range map[int]bool{4 << 10: true, maxPreallocationBatchBytes + 1: false} {
+		synctest.Test(t, func(t *testing.T) {
+			l, err := Open(Config{FS: waltest.NewDisk(), Directory: "/", FileBytes: 20 << 20}, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer l.Close()
+			for range preallocationBatchCount {
+				appendRecord(l, make([]byte, batchBytes))
+				mustSync(t, l)
+			}
+			synctest.Wait()
+			if spareCount := l.GetSpareCount(); (spareCount > 0) != expectsSpare {
+				t.Errorf("batch_bytes=%d: spare_count=%d", batchBytes, spareCount)
+			}
+		})
+	}
+}
+
 func FuzzRecoverBatches(f *testing.F) {
 	b := &batch{sequence: 1, end: batchHeaderBytes + 11, prefixes: []byte("a"), records: []pendingRecord{{1, []byte("bc")}}}
 	f.Add(encodeBatch(nil, b, 0))
