@@ -16,8 +16,12 @@ const MinLargeMessageBytes = 256 << 10
 // DefaultSilenceTimeout leaves time for an election within the 2 s that a collection may be unavailable.
 const DefaultSilenceTimeout = 750 * time.Millisecond
 
-// redialDelay is the minimum time between a failed connection and the next attempt.
-const redialDelay = 25 * time.Millisecond
+// The time between a failed connection and the next attempt is the age of the outage divided by redialDivisor, within these
+// limits. A call waits only for minRedialDelay. maxRedialDelay lets a restarted node hear its leaders before it campaigns.
+const (
+	minRedialDelay, maxRedialDelay = 25 * time.Millisecond, 300 * time.Millisecond
+	redialDivisor                  = 16
+)
 
 // ClientOptions configures a Client.
 type ClientOptions struct {
@@ -125,13 +129,12 @@ func (c *Client) getConnection(address string) *clientConnection {
 		return nil
 	}
 	connection = newClientConnection(c, address)
-	var dialDelay time.Duration
 	if previous != nil && !previous.isRetired.Load() {
-		dialDelay = redialDelay - time.Since(previous.failedAt)
+		connection.outageStartTime, connection.failedAt = previous.outageStartTime, previous.failedAt
 		connection.isSuspect.Store(true)
 	}
 	c.connections[address] = connection
-	c.goroutines.Go(func() { connection.runConnection(dialDelay) })
+	c.goroutines.Go(connection.runConnection)
 	return connection
 }
 

@@ -42,9 +42,9 @@ type clientConnection struct {
 	hasProgress atomic.Bool
 	isSuspect   atomic.Bool
 	isRetired   atomic.Bool
-	// hasFailed publishes failedAt.
-	hasFailed atomic.Bool
-	failedAt  time.Time
+	// hasFailed publishes the next two times. They are the previous connection's until then, or zero.
+	hasFailed                 atomic.Bool
+	outageStartTime, failedAt time.Time
 
 	mutex      sync.Mutex // guards the fields below
 	lastCallID uint64
@@ -119,11 +119,11 @@ func (c *clientConnection) waitWhileBusy() {
 }
 
 // runConnection connects, serves until the first failure, and then fails the outstanding calls.
-func (c *clientConnection) runConnection(dialDelay time.Duration) {
+func (c *clientConnection) runConnection() {
 	class := ErrNotSent
-	socket, err := c.connectToPeer(dialDelay)
+	socket, err := c.connectToPeer()
 	if err == nil {
-		class = ErrNoReply
+		class, c.outageStartTime = ErrNoReply, time.Time{}
 		c.isSuspect.Store(false)
 		c.client.goroutines.Go(func() { c.cancel(c.queue.runWriter(socket, func() { c.hasProgress.Store(true) }, c.waitWhileBusy)) })
 		c.client.goroutines.Go(func() { c.cancel(c.readReplies(socket)) })
@@ -132,6 +132,9 @@ func (c *clientConnection) runConnection(dialDelay time.Duration) {
 	c.cancel(err)
 	c.isSuspect.Store(true)
 	c.failedAt = time.Now()
+	if c.outageStartTime.IsZero() {
+		c.outageStartTime = c.failedAt
+	}
 	c.hasFailed.Store(true)
 	// A call that registers after this point finds the queue closed.
 	c.queue.closeQueue()
@@ -143,8 +146,22 @@ func (c *clientConnection) runConnection(dialDelay time.Duration) {
 	clear(c.pending)
 }
 
-func (c *clientConnection) connectToPeer(dialDelay time.Duration) (io.ReadWriter, error) {
-	if dialDelay > 0 && !clock.SleepFor(c.ctx, dialDelay) {
+// waitForRedial returns false if the connection ends first.
+func (c *clientConnection) waitForRedial() bool {
+	if c.failedAt.IsZero() {
+		return true
+	}
+	backoff := min(c.failedAt.Sub(c.outageStartTime)/redialDivisor, maxRedialDelay)
+	for delay := minRedialDelay; clock.SleepFor(c.ctx, delay-time.Since(c.failedAt)); delay += minRedialDelay {
+		if delay >= backoff || c.countPendingCalls() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *clientConnection) connectToPeer() (io.ReadWriter, error) {
+	if !c.waitForRedial() {
 		return nil, context.Cause(c.ctx)
 	}
 	deadline := time.Now().Add(c.client.silenceTimeout)

@@ -263,3 +263,32 @@ func BenchmarkCall8KiB(b *testing.B) {
 		}
 	})
 }
+
+type dialCountingNetwork struct {
+	rpc.Network
+	dialCount atomic.Int64
+}
+
+func (n *dialCountingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	n.dialCount.Add(1)
+	return n.Network.Dial(ctx, address)
+}
+
+func TestRedialsBackOffUnlessACallWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := &dialCountingNetwork{Network: rpctest.NewNetwork()}
+		client := createClient(t, network, 0)
+		for range 6000 {
+			_ = client.Send("server:1", methodEcho) // The server is down.
+			time.Sleep(10 * time.Millisecond)
+		}
+		if dialCount := network.dialCount.Load(); dialCount < 200 || dialCount > 260 {
+			t.Errorf("dial_count=%d in one minute, expected 200 to 260", dialCount)
+		}
+		startServer(t, network.Network, "server:1")
+		startTime := time.Now()
+		if _, err := client.Call(t.Context(), "server:1", methodEcho); err != nil || time.Since(startTime) > 25*time.Millisecond {
+			t.Errorf("call to the restarted server took %v, error=%v", time.Since(startTime), err)
+		}
+	})
+}
