@@ -121,7 +121,7 @@ func TestHedgesThatLoseBecomeRare(t *testing.T) {
 		var calls sync.WaitGroup
 		for range 5000 {
 			calls.Go(func() {
-				_, err := callWithHedge(t.Context(), other.forwarder, route.Owner, callSlowly, func(ctx context.Context) (answer, error) {
+				_, err := callWithHedge(t.Context(), other.forwarder.hedges, nil, route.Owner, callSlowly, func(ctx context.Context) (answer, error) {
 					hedgeCount.Add(1)
 					return callSlowly(ctx)
 				})

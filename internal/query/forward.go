@@ -3,9 +3,6 @@ package query
 import (
 	"context"
 	"sync"
-	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -15,15 +12,7 @@ import (
 const (
 	// maxNodeAttemptCount bounds the nodes that one operation tries in sequence.
 	maxNodeAttemptCount = 3
-	// Hedges at Config.HedgeDelay are limited to hedgeRate per second, so that they add little to an
-	// overload. A call beyond that budget is hedged after lateHedgeDelay.
-	hedgeRate      = 200
-	hedgeBurst     = 400
-	lateHedgeDelay = time.Second
-	// lostHedgePenalty is charged to that budget for a hedge that gave no answer first, as in an overload of all nodes.
-	lostHedgePenalty = 9
-
-	maxPooledBodyBytes = 64 << 10
+	maxPooledBodyBytes  = 64 << 10
 )
 
 var errNoOtherNode = errcode.Errorf(errcode.Unavailable, "no other query node is reachable")
@@ -32,8 +21,7 @@ var errNoOtherNode = errcode.Errorf(errcode.Unavailable, "no other query node is
 type forwarder struct {
 	peers, bulkPeers *rpc.Client
 	executeLocally   func(context.Context, *operation) (answer, error)
-	hedgeDelay       time.Duration
-	hedgeBudget      *rate.Limiter
+	hedges           *hedgePolicy
 	metrics          *metrics
 }
 
@@ -67,7 +55,7 @@ func (f *forwarder) forwardOperation(ctx context.Context, route routing.Route, n
 	var failedNodes []*routing.Node
 	for {
 		slowNode := node
-		answered, err := callWithHedge(ctx, f, node,
+		answered, err := callWithHedge(ctx, f.hedges, nil, node,
 			func(ctx context.Context) (answer, error) { return f.callNode(ctx, node, methodExecute, op, *body) },
 			func(ctx context.Context) (answer, error) {
 				next := route.SelectNode(slowNode)
@@ -93,58 +81,6 @@ func (f *forwarder) forwardOperation(ctx context.Context, route routing.Route, n
 func isNodeFailure(err error) bool {
 	code := errcode.GetCode(err)
 	return code == errcode.Internal || code == errcode.Unavailable
-}
-
-// callWithHedge runs call, which asks node, on the calling goroutine. If that is slow, a timer also runs
-// callOther, and cancels the first call if it gets an answer.
-func callWithHedge[T any](ctx context.Context, f *forwarder, node *routing.Node, call, callOther func(context.Context) (T, error)) (T, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var hedge struct {
-		running    sync.WaitGroup
-		answered   T
-		err        error
-		isAnswered bool
-	}
-	hedge.running.Add(1)
-	timer := time.AfterFunc(f.hedgeDelay, func() {
-		defer hedge.running.Done()
-		if !f.waitForHedgeBudget(ctx) {
-			return
-		}
-		hedge.answered, hedge.err = callOther(ctx)
-		code := errcode.GetCode(hedge.err)
-		if hedge.isAnswered = code == errcode.OK || code == errcode.NotFound || code == errcode.InvalidArgument; hedge.isAnswered {
-			cancel()
-		} else if f.hedgeBudget.Tokens() > -hedgeBurst {
-			f.hedgeBudget.ReserveN(time.Now(), lostHedgePenalty)
-		}
-	})
-	answered, err := call(ctx)
-	if !timer.Stop() {
-		cancel()
-		hedge.running.Wait()
-		if err != nil && hedge.isAnswered {
-			node.ReportSlowCall()
-			return hedge.answered, hedge.err
-		}
-	}
-	if err == nil {
-		node.ReportAnswer()
-	}
-	return answered, err
-}
-
-func (f *forwarder) waitForHedgeBudget(ctx context.Context) bool {
-	if f.hedgeBudget.Allow() {
-		return true
-	}
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(lateHedgeDelay - f.hedgeDelay):
-		return true
-	}
 }
 
 // callNode sends body, which encodes original or a part of it. It does not use body after it returns.

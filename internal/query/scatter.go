@@ -40,6 +40,8 @@ type scatter struct {
 	state         view.State
 	routes        []routing.Route
 	partitionBits uint8
+	// hasWarmStandbys is false during a bulk load, which standbys do not follow in memory.
+	hasWarmStandbys bool
 	// tier is the slowest tier of any answer so far.
 	tier Tier
 }
@@ -55,6 +57,9 @@ func (e *executor) coordinateOperation(ctx context.Context, op *operation, state
 	e.metrics.scatterCount.Inc()
 	e.waitForAssignment(ctx, op.key, state.PartitionBits)
 	partitions := scatter{forwarder: e.forwarder, state: state, partitionBits: state.PartitionBits, routes: e.router.RoutePartitions(op.key.Collection.ID, state.PartitionBits)}
+	if assignment := e.router.GetMap().Collections[op.key.Collection.ID]; assignment != nil {
+		partitions.hasWarmStandbys = !assignment.Demand.IsLoading()
+	}
 	if op.kind == kindCount {
 		answers, err := partitions.gatherAnswers(ctx, op)
 		return partitions.createAnswer(nil, sumCounts(answers), err)
@@ -162,13 +167,18 @@ func (s *scatter) askNodes(
 		}
 	}
 	if len(nodes) == 1 {
-		return s.askNode(ctx, op, nodes[0], groups[0], method, excludedNodes)
+		return s.askNode(ctx, op, nil, nodes[0], groups[0], method, excludedNodes)
+	}
+	var round *callRound
+	if s.hasWarmStandbys && method != methodHedge {
+		round = s.forwarder.hedges.startRound(len(nodes))
+		defer round.timer.Stop()
 	}
 	answers := make([][]nodeAnswer, len(nodes))
 	calls, ctx := errgroup.WithContext(ctx)
 	for index, node := range nodes {
 		calls.Go(func() (err error) {
-			answers[index], err = s.askNode(ctx, op, node, groups[index], method, excludedNodes)
+			answers[index], err = s.askNode(ctx, op, round, node, groups[index], method, excludedNodes)
 			return err
 		})
 	}
@@ -179,7 +189,7 @@ func (s *scatter) askNodes(
 // askNode asks node for partitions, and the following nodes of their routes if it is slow or fails. This node is
 // hedged like the others, because a partition may be cold here and warm on its previous owner.
 func (s *scatter) askNode(
-	ctx context.Context, op *operation, node *routing.Node, prefixes []uint32, method rpc.Method, excludedNodes []*routing.Node,
+	ctx context.Context, op *operation, round *callRound, node *routing.Node, prefixes []uint32, method rpc.Method, excludedNodes []*routing.Node,
 ) ([]nodeAnswer, error) {
 	body, err := s.encodeOperation(*op, prefixes)
 	if err != nil {
@@ -195,7 +205,7 @@ func (s *scatter) askNode(
 		return call(ctx)
 	}
 	excludedNodes = append(slices.Clip(excludedNodes), node)
-	answers, err := callWithHedge(ctx, s.forwarder, node, call, func(ctx context.Context) ([]nodeAnswer, error) {
+	answers, err := callWithHedge(ctx, s.forwarder.hedges, round, node, call, func(ctx context.Context) ([]nodeAnswer, error) {
 		return s.askNodes(ctx, op, prefixes, methodHedge, excludedNodes)
 	})
 	if !isNodeFailure(err) || ctx.Err() != nil || len(excludedNodes) == maxNodeAttemptCount ||

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/index"
@@ -137,7 +136,7 @@ func NewService(config Config) *Service {
 	s.prefetcher = &prefetcher{router: s.router, views: s.views, poolAgent: s.poolAgent, peers: config.Peers, metrics: s.metrics}
 	s.forwarder = &forwarder{
 		peers: config.Peers, bulkPeers: cmp.Or(config.BulkPeers, config.Peers), metrics: s.metrics,
-		hedgeDelay: config.HedgeDelay, hedgeBudget: rate.NewLimiter(hedgeRate, hedgeBurst),
+		hedges: newHedgePolicy(config.HedgeDelay),
 	}
 	s.executor = &executor{
 		config: &s.config, router: s.router, views: s.views, poolAgent: s.poolAgent, forwarder: s.forwarder, prefetcher: s.prefetcher,
