@@ -148,9 +148,13 @@ func getScatteredNumber(index int) int {
 
 // createIdleCollections returns the references of collections that each have one segment.
 func createIdleCollections(collectionCount, collectionsPerTenant int) (*machineDriver, func(index int) collection.Reference) {
+	return createCollectionsOfTenants(collectionCount, func(index int) int { return index / collectionsPerTenant })
+}
+
+func createCollectionsOfTenants(collectionCount int, getTenantNumber func(index int) int) (*machineDriver, func(index int) collection.Reference) {
 	driver := &machineDriver{machine: requireResult(loadMachine(Config{}, nil))}
 	getSpec := func(index int) CollectionSpec {
-		return makeSpec(getScatteredNumber(index), fmt.Sprint("tenant-", index/collectionsPerTenant))
+		return makeSpec(getScatteredNumber(index), fmt.Sprint("tenant-", getTenantNumber(index)))
 	}
 	batch := makeBatch(record.OperationAdd, 4, 2)
 	for index := range collectionCount {
@@ -211,7 +215,7 @@ func BenchmarkIdleCollections(b *testing.B) {
 	}
 }
 
-// BenchmarkScheduling writes to the same 10,000 collections beside a growing number of idle ones. One
+// BenchmarkScheduling writes to the same 10,000 collections of 400 tenants beside a growing number of idle ones. One
 // operation is one flush of all of them, with the merges, deletions and checkpoint that follow.
 func BenchmarkScheduling(b *testing.B) {
 	const activeCount = 10_000
@@ -219,12 +223,21 @@ func BenchmarkScheduling(b *testing.B) {
 	process.ConfigureRuntime(60, 0)
 	for _, collectionCount := range []int{30_000, 300_000, 3_000_000} {
 		b.Run(fmt.Sprint("collections=", collectionCount), func(b *testing.B) {
-			driver, getReference := createIdleCollections(collectionCount, 75)
+			// The active collections are spread evenly among the idle ones in memory.
+			stride := collectionCount / activeCount
+			driver, getReference := createCollectionsOfTenants(collectionCount, func(index int) int {
+				if index%stride == 0 {
+					index -= index % (25 * stride)
+				}
+				return index / 75
+			})
 			driver.WriteChanges(discardedKeys{})
 			bodies := make([][]byte, activeCount)
 			for index := range bodies {
-				bodies[index] = appendReference(makeBatch(record.OperationUpsert, 4, 2), getReference(index*(collectionCount/activeCount)))
+				bodies[index] = appendReference(makeBatch(record.OperationUpsert, 4, 2), getReference(index*stride))
 			}
+			// In the order of creation, the CPU would prefetch the collections of the smallest table.
+			rand.Shuffle(len(bodies), func(left, right int) { bodies[left], bodies[right] = bodies[right], bodies[left] })
 			// On a log node, a minute of records passes through the CPU cache between a write and its flush. Without
 			// them, 30,000 collections stay in that cache.
 			b.Run("cpu_cache=cold", func(b *testing.B) { measureFlushes(b, driver, bodies, make([]byte, 256<<20)) })
