@@ -6,28 +6,40 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
-// clientTimeout exceeds the server's request timeout of 10 s. A request that reaches it has the status 0.
-const clientTimeout = 12 * time.Second
-
-var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}, Timeout: clientTimeout}
+var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}}
 
 type object = map[string]any
 
 type request struct {
 	method, path string
 	body         []byte
+	// createVariant, if not nil, replaces the request each time that a client sends it.
+	createVariant func(clientIndex, requestIndex int) request
 }
 
-func newPost(path string, body any) request {
+// getTimeout is 2 s more than the server's deadline, which starts again after the upload of a body above 1 MiB, and
+// grows with each 64 MiB.
+func (r request) getTimeout() time.Duration {
+	return 2*time.Second + statemachine.RequestTimeout*time.Duration(1+min(1, len(r.body)>>20)+len(r.body)>>26)
+}
+
+func newPost(path string, body any) request { return newRequest(http.MethodPost, path, body) }
+
+func newRequest(method, path string, body any) request {
 	encoded, _ := json.Marshal(body) // Every body is built from encodable values.
-	return request{http.MethodPost, path, encoded}
+	return request{method: method, path: path, body: encoded}
 }
 
 // tenant is a client with one database and one collection.
@@ -51,8 +63,10 @@ func createTenant(ctx context.Context, server *cluster, name string) *tenant {
 	return t
 }
 
-// sendRequest copies the response to output. It returns the status 0 after a transport error.
+// sendRequest copies the response to output. It returns the status 0 after a transport error or a timeout.
 func (t *tenant) sendRequest(ctx context.Context, sent request, output io.Writer) (status int) {
+	ctx, cancel := context.WithTimeout(ctx, sent.getTimeout())
+	defer cancel()
 	httpRequest, err := http.NewRequestWithContext(ctx, sent.method, t.Endpoints[rand.IntN(len(t.Endpoints))]+"/api/v2"+sent.path, bytes.NewReader(sent.body))
 	if err != nil {
 		return 0
@@ -72,7 +86,11 @@ func (t *tenant) sendRequest(ctx context.Context, sent request, output io.Writer
 // postSetup records a failure in setupErr.
 func (t *tenant) postSetup(ctx context.Context, path string, body, result any) {
 	var response bytes.Buffer
-	status := t.sendRequest(ctx, newPost(path, body), &response)
+	sent, status := newPost(path, body), http.StatusTooManyRequests
+	for attemptCount := 0; status == http.StatusTooManyRequests && attemptCount < 10 && clock.SleepFor(ctx, time.Duration(attemptCount)*time.Second); attemptCount++ {
+		response.Reset()
+		status = t.sendRequest(ctx, sent, &response)
+	}
 	if status != http.StatusOK || json.Unmarshal(response.Bytes(), result) != nil {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -80,23 +98,34 @@ func (t *tenant) postSetup(ctx context.Context, path string, body, result any) {
 	}
 }
 
-// addRecords writes records whose ID and metadata key "user" are their index.
-func (t *tenant) addRecords(ctx context.Context, recordCount, documentBytes int) {
+// dataset describes records whose ID and metadata key "user" are their index.
+type dataset struct {
+	recordCount, documentBytes int
+	// vector, if not nil, sets all but the first four values of each record's vector.
+	vector []float32
+	// metadata is added to each record.
+	metadata object
+}
+
+func (t *tenant) addRecords(ctx context.Context, collectionPath string, data dataset) {
 	const alphabet, maxBatchBytes = "etaoinshrdlu  ", 16 << 20
-	batchSize := min(20_000, max(1, maxBatchBytes/max(1, documentBytes)))
-	for start := 0; start < recordCount; start += batchSize {
-		columns, document := map[string][]any{}, make([]byte, documentBytes)
-		for index := start; index < min(start+batchSize, recordCount); index++ {
+	recordBytes := data.documentBytes + 4*len(data.vector) + len(newPost("", data.metadata).body)
+	batchSize := min(20_000, max(1, maxBatchBytes/recordBytes))
+	for start := 0; start < data.recordCount; start += batchSize {
+		columns, document := map[string][]any{}, make([]byte, data.documentBytes)
+		for index := start; index < min(start+batchSize, data.recordCount); index++ {
 			for position := range document {
 				document[position] = alphabet[rand.IntN(len(alphabet))]
 			}
-			for name, cell := range (object{"ids": fmt.Sprint(index), "embeddings": generateVector(), "documents": string(document), "metadatas": object{"user": index}}) {
+			metadata, vector := object{"user": index}, append(generateVector(), data.vector[min(4, len(data.vector)):]...)
+			maps.Copy(metadata, data.metadata)
+			for name, cell := range (object{"ids": fmt.Sprint(index), "embeddings": wire.CastToBytes(vector), "documents": string(document), "metadatas": metadata}) {
 				columns[name] = append(columns[name], cell)
 			}
 		}
-		t.postSetup(ctx, t.CollectionPath+"/upsert", columns, &object{})
+		t.postSetup(ctx, collectionPath+"/upsert", columns, &object{})
 	}
-	t.postSetup(ctx, t.CollectionPath+"/get", object{"limit": 1, "include": []string{}}, &object{})
+	t.postSetup(ctx, collectionPath+"/get", object{"limit": 1, "include": []string{}}, &object{})
 }
 
 func generateVector() []float32 {
@@ -109,8 +138,8 @@ type summary struct {
 	CountsByStatus map[int]int
 }
 
-func (s summary) hasOnlySuccesses() bool {
-	return len(s.CountsByStatus) == 1 && s.CountsByStatus[http.StatusOK] > 0
+func (s summary) hasOnlyStatuses(expected ...int) bool {
+	return !slices.ContainsFunc(slices.Collect(maps.Keys(s.CountsByStatus)), func(status int) bool { return !slices.Contains(expected, status) })
 }
 
 // recorder is safe for concurrent use.

@@ -25,7 +25,8 @@ func startCluster(ctx context.Context) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{directory: directory, supervisor: exec.Command("taskset", "-c", *serverCores, *binaryPath, "up", "--port", "0", "--data-dir", directory)}
+	c := &cluster{directory: directory, supervisor: exec.Command("taskset", "-c", *serverCores, *binaryPath, "up", "--port", "0", "--data-dir", directory,
+		"--query-cache-bytes", fmt.Sprint(memoryBudgetBytes))}
 	if err := c.supervisor.Start(); err != nil {
 		return nil, err
 	}
@@ -46,15 +47,19 @@ func (c *cluster) stopCluster() {
 	_ = os.RemoveAll(c.directory)
 }
 
-// getPeakBytes returns the highest resident memory that a node of role has had.
-func (c *cluster) getPeakBytes(role string) (peakBytes int) {
-	for _, node := range c.Nodes {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))
-		_, text, _ := strings.Cut(string(status), "VmHWM:")
-		var kibibytes int
-		if _, err := fmt.Sscan(text, &kibibytes); err == nil && node.Role == role {
-			peakBytes = max(peakBytes, kibibytes<<10)
+// measureMemory samples the nodes until ctx ends, and returns the highest anonymous memory of a node of each role, in MiB.
+// The rest of a node's resident memory is page cache, which the kernel can reclaim.
+func (c *cluster) measureMemory(ctx context.Context) map[string]int {
+	peaks := map[string]int{}
+	for clock.SleepFor(ctx, 20*time.Millisecond) {
+		for _, node := range c.Nodes {
+			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))
+			_, text, _ := strings.Cut(string(status), "RssAnon:")
+			var kibibytes int
+			if _, err := fmt.Sscan(text, &kibibytes); err == nil && node.Role != "objectstore" {
+				peaks[node.Role] = max(peaks[node.Role], kibibytes>>10)
+			}
 		}
 	}
-	return peakBytes
+	return peaks
 }

@@ -2,15 +2,13 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // load is clientCount clients that each repeat one request.
@@ -30,10 +28,7 @@ var (
 	manyNegations = object{
 		"where": object{"$and": generateList(4000, func(index int) any { return object{"user": object{"$ne": index}} })}, "query_embeddings": []any{generateVector()},
 	}
-	manyVectors = object{"query_embeddings": generateList(4096, func(int) any { return generateVector() }), "n_results": 200, "include": []string{}}
-	smallUpdate = object{
-		"ids": generateList(25, formatID), "metadatas": generateList(25, func(index int) any { return object{"k": index} }),
-	}
+	manyVectors  = object{"query_embeddings": generateList(4096, func(int) any { return generateVector() }), "n_results": 200, "include": []string{}}
 	manyRegexes  = object{"where_document": object{"$or": generateList(16, func(index int) any { return object{"$regex": fmt.Sprintf(`(?i)\pL{%d}x`, 300+index)} })}}
 	distinctKeys = object{
 		"ids": generateList(20_000, formatID), "embeddings": generateList(20_000, func(int) any { return generateVector() }),
@@ -54,7 +49,36 @@ var loads = []load{
 	{name: "conjunction", clientCount: 16, prepareRequest: prepareRecords(500_000, 0, "query", manyNegations)},
 	{name: "slow-readers", clientCount: 300, readsSlowly: true, prepareRequest: prepareRecords(10_000, 4000, "get", object{})},
 	{name: "burst", clientCount: 4000, prepareRequest: prepareRecords(225, 4000, "get", object{})},
-	{name: "updates", clientCount: 1, prepareRequest: prepareRecords(25, 15<<20, "update", smallUpdate)},
+	{name: "updates", clientCount: 1, prepareRequest: prepareUpdates(1, dataset{recordCount: 100, documentBytes: 15 << 20})},
+	{name: "updates-of-metadata", clientCount: 1, prepareRequest: prepareUpdates(1, dataset{recordCount: 100, metadata: generateLargeMetadata(15)})},
+	{name: "updates-of-vectors", clientCount: 1, prepareRequest: prepareUpdates(1, dataset{recordCount: 1100, vector: generateWideVector()})},
+	{name: "updates-of-collections", clientCount: 32, prepareRequest: prepareUpdates(32, dataset{recordCount: 30_000})},
+	{name: "wide-embeddings", clientCount: 32, prepareRequest: prepareDataset(dataset{recordCount: 1100, vector: generateWideVector()}, "get", object{"include": []string{"embeddings"}})},
+	{name: "integer-arrays", clientCount: 4, prepareRequest: func(_ context.Context, sender *tenant) request {
+		return newPost(sender.CollectionPath+"/upsert", object{
+			"ids": generateList(50_000, formatID), "embeddings": generateList(50_000, func(int) any { return generateVector() }),
+			"metadatas": slices.Repeat([]any{object{"values": generateList(200, func(index int) any { return 1_000_000 + index })}}, 50_000),
+		})
+	}},
+	{name: "creations", clientCount: 64, prepareRequest: func(_ context.Context, sender *tenant) request {
+		metadata := object{"text": strings.Repeat("x", 900<<10)}
+		return request{createVariant: func(clientIndex, requestIndex int) request {
+			return newPost(sender.CollectionsPath, object{"name": fmt.Sprintf("collection-%d-%d", clientIndex, requestIndex), "metadata": metadata})
+		}}
+	}},
+	{name: "tenant-updates", clientCount: 1000, prepareRequest: func(context.Context, *tenant) request {
+		return newRequest(http.MethodPatch, "/tenants/sender", object{"resource_name": "name"})
+	}},
+	{name: "concurrent-deletes", clientCount: 64, prepareRequest: func(_ context.Context, sender *tenant) request {
+		return request{createVariant: func(clientIndex, requestIndex int) request {
+			if requestIndex%2 == 1 {
+				return newPost(sender.CollectionPath+"/delete", object{"where": object{"user": clientIndex}})
+			}
+			return newPost(sender.CollectionPath+"/upsert", object{
+				"ids": []any{formatID(clientIndex)}, "embeddings": []any{generateVector()}, "metadatas": []any{object{"user": clientIndex}},
+			})
+		}}
+	}},
 	{name: "vectors", clientCount: 32, prepareRequest: prepareRecords(4000, 0, "query", manyVectors)},
 	{name: "writes", clientCount: 32, prepareRequest: prepareRecords(1, 0, "upsert", largeWrite)},
 	{name: "deletes", clientCount: 32, prepareRequest: prepareRecords(900, 4<<10, "delete", slowRegex)},
@@ -70,50 +94,11 @@ var loads = []load{
 		return newPost(sender.CollectionPath+"/query", object{"query_embeddings": manyVectors["query_embeddings"]})
 	}},
 	{name: "metadata-updates", clientCount: 64, prepareRequest: func(_ context.Context, sender *tenant) request {
-		update := newPost(sender.CollectionPath, object{"new_metadata": object{"text": strings.Repeat("x", 900<<10)}})
-		update.method = http.MethodPut
-		return update
+		return newRequest(http.MethodPut, sender.CollectionPath, object{"new_metadata": object{"text": strings.Repeat("x", 900<<10)}})
 	}},
 	{name: "lookups", clientCount: 4000, prepareRequest: func(_ context.Context, sender *tenant) request {
 		return newPost(sender.CollectionsPath, object{"name": "repeated", "get_or_create": true})
 	}},
-}
-
-func formatID(index int) any { return fmt.Sprint(index) }
-
-func generateList(length int, generateElement func(index int) any) []any {
-	list := make([]any, length)
-	for index := range list {
-		list[index] = generateElement(index)
-	}
-	return list
-}
-
-func prepareRecords(recordCount, documentBytes int, route string, body object) func(context.Context, *tenant) request {
-	return func(ctx context.Context, sender *tenant) request {
-		sender.addRecords(ctx, recordCount, documentBytes)
-		return newPost(sender.CollectionPath+"/"+route, body)
-	}
-}
-
-// prepareCatalogRead creates collectionCount collections, or as many as the server accepts.
-func prepareCatalogRead(collectionCount, metadataBytes int, pathSuffix string) func(context.Context, *tenant) request {
-	return func(ctx context.Context, sender *tenant) request {
-		var creations errgroup.Group
-		creations.SetLimit(32)
-		metadata := object{"text": strings.Repeat("x", metadataBytes)}
-		for index := range collectionCount {
-			creations.Go(func() error {
-				creation := newPost(sender.CollectionsPath, object{"name": fmt.Sprint("collection-", index), "metadata": metadata})
-				if status := sender.sendRequest(ctx, creation, io.Discard); status != http.StatusOK && status != http.StatusUnprocessableEntity {
-					return fmt.Errorf("create collection %d: status=%d", index, status)
-				}
-				return nil
-			})
-		}
-		sender.setupErr = errors.Join(sender.setupErr, creations.Wait())
-		return request{method: http.MethodGet, path: sender.CollectionsPath + pathSuffix}
-	}
 }
 
 // stalledWriter discards its input, and accepts none before the time that it holds.
@@ -131,12 +116,14 @@ func (l load) sendRequests(ctx context.Context, sender *tenant, sent request) su
 	if l.readsSlowly {
 		output = stalledWriter(endTime)
 	}
-	for range l.clientCount {
+	for clientIndex := range l.clientCount {
 		clients.Go(func() {
-			for startTime := time.Now(); startTime.Before(endTime); startTime = time.Now() {
-				if responses.recordResponse(startTime, sender.sendRequest(ctx, sent, output)); ctx.Err() != nil {
-					return
+			for requestIndex, next := 0, sent; time.Now().Before(endTime) && ctx.Err() == nil; requestIndex++ {
+				if sent.createVariant != nil {
+					next = sent.createVariant(clientIndex, requestIndex)
 				}
+				startTime := time.Now()
+				responses.recordResponse(startTime, sender.sendRequest(ctx, next, output))
 			}
 		})
 	}

@@ -7,14 +7,21 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
+	"net/http"
 	"os"
 	"os/signal"
 	"regexp"
+	"slices"
 	"syscall"
 	"time"
 )
 
-const maxNeighborLatency = 50 * time.Millisecond
+const (
+	maxNeighborLatency = 50 * time.Millisecond
+	// memoryBudgetBytes is the default of a query node under `logvec up` on a machine with 16 GiB. Every role is held to it.
+	memoryBudgetBytes = 2 << 30
+)
 
 var (
 	binaryPath    = flag.String("logvec", "bin/logvec", "path of the binary to measure")
@@ -63,8 +70,10 @@ func measureLoad(ctx context.Context, selected load) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sender, neighbor := createTenant(ctx, server, "sender"), createTenant(ctx, server, "neighbor")
+	memoryResults := make(chan map[string]int, 1)
+	go func() { memoryResults <- server.measureMemory(ctx) }()
 	expensive := selected.prepareRequest(ctx, sender)
-	neighbor.addRecords(ctx, neighborRecordCount, 300)
+	neighbor.addRecords(ctx, neighbor.CollectionPath, dataset{recordCount: neighborRecordCount, documentBytes: 300})
 	if err := errors.Join(sender.setupErr, neighbor.setupErr); err != nil {
 		return err
 	}
@@ -75,10 +84,18 @@ func measureLoad(ctx context.Context, selected load) error {
 		return err
 	}
 	sent := <-senderResults
-	fmt.Printf("%s neighbor: p99=%v %v; sender: max=%v %v; peak MiB: query=%d log=%d\n", selected.name,
-		observed.P99, observed.CountsByStatus, sent.Max, sent.CountsByStatus, server.getPeakBytes("query")>>20, server.getPeakBytes("log")>>20)
-	if observed.P99 > maxNeighborLatency || !observed.hasOnlySuccesses() {
-		return errors.New("missed")
+	cancel()
+	peaks := <-memoryResults
+	fmt.Printf("%s neighbor: p99=%v %v; sender: max=%v %v; peak MiB: %v\n", selected.name,
+		observed.P99, observed.CountsByStatus, sent.Max, sent.CountsByStatus, peaks)
+	switch {
+	case observed.P99 > maxNeighborLatency || !observed.hasOnlyStatuses(http.StatusOK):
+		return errors.New("the neighbor had an error or a high latency")
+	case !sent.hasOnlyStatuses(http.StatusOK, http.StatusTooManyRequests):
+		return errors.New("the sender got neither an answer nor a refusal")
+	case slices.Max(slices.Collect(maps.Values(peaks))) > memoryBudgetBytes>>20:
+		return errors.New("a node exceeded its memory budget")
+	default:
+		return nil
 	}
-	return nil
 }
