@@ -95,6 +95,7 @@ func New(config Config) (*Gateway, error) {
 		unknownRoute: route{name: "unknown"},
 		logLimiter:   rate.NewLimiter(maxLogsPerSecond, maxLogsPerSecond),
 	}
+	config.Catalog.SetScheduler(g.scheduler)
 	g.server.initialize(g)
 	g.metrics = newMetrics(g)
 	g.routes = g.createRoutes()

@@ -22,8 +22,8 @@ const (
 	scanQueueTimeout   = 2 * time.Second
 )
 
-func newScanLimiter() *overload.Limiter {
-	return overload.NewLimiter(overload.LimiterConfig{
+func newScanLimiter(scheduler *overload.Scheduler) *overload.Limiter {
+	return scheduler.NewLimiter(overload.LimiterConfig{
 		Name: "large searches", Capacity: searchesPerCore * runtime.GOMAXPROCS(0),
 		MaxQueueLength: maxScanQueueLength, QueueTimeout: scanQueueTimeout,
 	})

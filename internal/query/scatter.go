@@ -27,8 +27,8 @@ const (
 	assignmentPollInterval = 20 * time.Millisecond
 )
 
-func newScatterLimiter() *overload.Limiter {
-	return overload.NewLimiter(overload.LimiterConfig{
+func newScatterLimiter(scheduler *overload.Scheduler) *overload.Limiter {
+	return scheduler.NewLimiter(overload.LimiterConfig{
 		Name: "searches of partitioned collections", Capacity: scatterCapacity,
 		MaxQueueLength: maxScatterQueueLength, QueueTimeout: scanQueueTimeout,
 	})

@@ -118,7 +118,7 @@ func NewService(config Config) *Service {
 	}
 	s.views = view.NewCache(view.Config{
 		Shards: config.Shards, Blobs: config.Blobs, Searcher: s.searcher, IsOwner: s.router.IsOwner, IsLeaving: s.router.IsEnteringPool,
-		MemoryBytes:      config.MemoryBytes,
+		MemoryBytes: config.MemoryBytes, Scheduler: scheduler,
 		HasLocalFollower: s.router.HasLocalFollower, MaxLoadCount: config.MaxLoadCount, SweepInterval: cmp.Or(config.SweepInterval, 5*time.Minute),
 		Logger: config.Logger, Registerer: config.Registerer,
 	})
@@ -140,7 +140,7 @@ func NewService(config Config) *Service {
 	}
 	s.executor = &executor{
 		config: &s.config, router: s.router, views: s.views, poolAgent: s.poolAgent, forwarder: s.forwarder, prefetcher: s.prefetcher,
-		scheduler: s.scheduler, scanLimiter: newScanLimiter(), scatterLimiter: newScatterLimiter(), metrics: s.metrics,
+		scheduler: s.scheduler, scanLimiter: newScanLimiter(scheduler), scatterLimiter: newScatterLimiter(scheduler), metrics: s.metrics,
 		fillPacer: cachesync.NewPacer(cmp.Or(config.FillRate, int64(runtime.GOMAXPROCS(0))*32<<20)),
 	}
 	s.forwarder.executeLocally = s.executor.executeOperation

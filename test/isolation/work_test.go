@@ -62,3 +62,15 @@ func TestRegexStopsAtTheDeadlineWithAClearRefusal(t *testing.T) {
 		t.Errorf("after the responses: cpu_seconds=%v, waiting_count=%v", lateWork, f.sumMetric(waitingMetric))
 	}
 }
+
+func TestFoldOfASmallUpdateIsChargedToItsTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.addRecords(4, strings.Repeat("x", 1<<20))
+		initialWork := f.sumMetric(workMetric)
+		f.GetAPI(0).RequireSuccess(t, http.MethodPost, f.path+"/update", object{"ids": []string{"0", "1"}, "metadatas": []object{{"k": 1}, {"k": 2}}}, nil)
+		if f.GetAPI(0).RequireSuccess(t, http.MethodGet, f.path+"/count", nil, nil); f.sumMetric(workMetric) == initialWork {
+			t.Error("the fold of two large rows took no turn")
+		}
+	})
+}

@@ -5,16 +5,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 // maxGroupOperationCount ends a group of batches. A group shares one round of fetches and one publication.
 const maxGroupOperationCount = 8192
+
+// operationCost estimates the time to fold one record, and foldedBytesPerNanosecond the rate of its values.
+const operationCost, foldedBytesPerNanosecond = 500 * time.Nanosecond, 2
 
 // stagedOperation is one validated record of a batch.
 type stagedOperation struct {
@@ -116,6 +121,12 @@ func skipAppliedBatches(batches []byte, startOffset, tableOffset collection.Offs
 func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte) ([]byte, error) {
 	s := acquireScratch()
 	defer s.releaseScratch()
+	var meter *overload.Meter
+	if config.Scheduler != nil {
+		s.foldMeter.StartUninterruptible(ctx, config.Scheduler, config.Tenant)
+		meter, ctx = &s.foldMeter, &s.foldMeter
+		defer meter.Stop()
+	}
 	endOffset, groupBatches, inheritedBytes := v.offset, batches, 0
 	for len(batches) > 0 && len(s.operations) < maxGroupOperationCount {
 		batch, remaining, err := record.ReadBatch(batches)
@@ -128,6 +139,7 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 			}
 			break
 		}
+		_ = meter.Charge(time.Duration(batch.RecordCount) * operationCost >> config.Hashes.Bits) // This Meter never fails.
 		if err := v.stageBatch(config, s, &batch, endOffset); err != nil {
 			return nil, err
 		}
@@ -148,7 +160,9 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 			endOffset = staged.batchOffset
 			break
 		}
-		inheritedBytes += v.applyOperation(config, s, index)
+		rowBytes := v.applyOperation(config, s, index)
+		inheritedBytes += rowBytes
+		_ = meter.Charge(operationCost + time.Duration((rowBytes+getInheritedSize(&s.operations[index].operand))/foldedBytesPerNanosecond))
 	}
 	v.expectedRowCount = 0
 	v.offset = endOffset

@@ -20,6 +20,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 var (
@@ -41,6 +42,9 @@ type Config struct {
 	Fetcher         Fetcher
 	// Searcher may be nil, which runs every scan on the calling goroutine.
 	Searcher *index.Searcher
+	// Scheduler, if not nil, charges the CPU time of folds to Tenant.
+	Scheduler *overload.Scheduler
+	Tenant    string
 	// maxWholeReadBytes, if not 0, lets tests read smaller indexed segments on demand.
 	maxWholeReadBytes uint64
 	// indexedBatches holds Compaction.IndexedBatches by start offset.

@@ -13,7 +13,7 @@ import (
 
 func TestLimiterPrefersTheTenantWithTheLowestRunningCost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := NewLimiter(LimiterConfig{Name: "scans", Capacity: 4, MaxQueueLength: 100, QueueTimeout: time.Hour})
+		limiter := NewScheduler(Config{}, nil).NewLimiter(LimiterConfig{Name: "scans", Capacity: 4, MaxQueueLength: 100, QueueTimeout: time.Hour})
 		admitted := make(chan string, 100)
 		startRequest := func(tenant string, duration time.Duration) {
 			go func() {
@@ -46,7 +46,7 @@ func TestLimiterPrefersTheTenantWithTheLowestRunningCost(t *testing.T) {
 
 func TestLimiterBoundsItsQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := NewLimiter(LimiterConfig{Name: "loads", Capacity: 4, MaxQueueLength: 4, QueueTimeout: time.Second})
+		limiter := NewScheduler(Config{}, nil).NewLimiter(LimiterConfig{Name: "loads", Capacity: 4, MaxQueueLength: 4, QueueTimeout: time.Second})
 		release, err := limiter.AcquireCapacity(t.Context(), "tenant", 1000)
 		if err != nil {
 			t.Fatalf("a cost above the capacity was refused: %v", err)
@@ -78,7 +78,7 @@ func TestLimiterBoundsItsQueue(t *testing.T) {
 
 func TestYieldingLimiterShrinksWhileProcessorsAreSaturated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := NewLimiter(LimiterConfig{Name: "loads", Capacity: 24, MaxQueueLength: 100, QueueTimeout: time.Minute, YieldsProcessors: true})
+		limiter := NewScheduler(Config{}, nil).NewLimiter(LimiterConfig{Name: "loads", Capacity: 24, MaxQueueLength: 100, QueueTimeout: time.Minute, YieldsProcessors: true})
 		var runDelay atomic.Int64
 		limiter.monitor = newDelayMonitor(func() time.Duration { return time.Duration(runDelay.Load()) })
 		defer runWorkers(t, 10, func(ctx context.Context, _ int) {

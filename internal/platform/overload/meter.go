@@ -24,8 +24,9 @@ const (
 // Only one goroutine may call Charge and Stop. The methods of the context are safe for concurrent use.
 type Meter struct {
 	context.Context
-	pool   *processorPool
-	tenant string
+	pool              *processorPool
+	tenant            string
+	isUninterruptible bool
 	// pendingWork is the estimate of the work since the last yield.
 	pendingWork time.Duration
 	err         error
@@ -47,6 +48,11 @@ func (m *Meter) Start(ctx context.Context, scheduler *Scheduler, tenant string) 
 	if m.pool.hasBacklog(tenant) {
 		m.pendingWork = quantum // Otherwise a burst would fill the run queues with its first quanta.
 	}
+}
+
+// StartUninterruptible is Start for a computation that must not end early. Its Charge waits, but never fails.
+func (m *Meter) StartUninterruptible(ctx context.Context, scheduler *Scheduler, tenant string) {
+	*m = Meter{Context: ctx, pool: &scheduler.processors, tenant: tenant, isUninterruptible: true}
 }
 
 // GetMeter returns the Meter that ctx derives from, or nil.
@@ -131,11 +137,15 @@ func (m *Meter) yieldSlot() {
 	if m.hasSlot.Load() {
 		runtime.Gosched() // Short work needs no slot, and waits in the run queues.
 	}
+	if m.isUninterruptible {
+		m.err = m.renewSlot(context.Background(), time.Time{})
+		return
+	}
 	deadline := getWorkDeadline(m.Context)
 	if m.err = m.Err(); !deadline.IsZero() && time.Now().After(deadline) {
 		m.err = errTimeout
 	} else if m.err == nil {
-		m.err = m.renewSlot(deadline)
+		m.err = m.renewSlot(m.Context, deadline)
 	}
 	if errors.Is(m.err, errTimeout) {
 		m.err = newOverloadedError("the request reached its deadline after cpu_time=%v; use a cheaper filter, or send fewer expensive requests of tenant %q at once",
@@ -143,7 +153,7 @@ func (m *Meter) yieldSlot() {
 	}
 }
 
-func (m *Meter) renewSlot(deadline time.Time) error {
+func (m *Meter) renewSlot(ctx context.Context, deadline time.Time) error {
 	pool := m.pool
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
@@ -157,7 +167,7 @@ func (m *Meter) renewSlot(deadline time.Time) error {
 		if m.usedTime >= maxShortWork {
 			request.priority += lowPriority
 		}
-		if err := pool.waitLocked(m.Context, m.owner, request, deadline); err != nil {
+		if err := pool.waitLocked(ctx, m.owner, request, deadline); err != nil {
 			return err
 		}
 	}

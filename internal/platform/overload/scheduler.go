@@ -2,7 +2,8 @@
 //
 // Every resource is a fairQueue: what a tenant uses is charged to it, and what becomes free goes to the waiting
 // tenant that has the least. A Request holds its admission and its memory. A Meter charges the CPU time of
-// one computation. The only signal of overload is the delay of runnable goroutines, so waiting for a disk or a
+// one computation, and a Limiter counts work that runs elsewhere.
+// The only signal of overload is the delay of runnable goroutines, so waiting for a disk or a
 // network never causes a refusal. See journal/tenant-scheduling.md.
 //
 // Invariants:
@@ -45,16 +46,17 @@ type Scheduler struct {
 	gate       gate
 	memory     memoryPool
 	processors processorPool
+	metrics    promauto.Factory
 }
 
 // NewScheduler returns an idle Scheduler.
 func NewScheduler(config Config, registerer prometheus.Registerer) *Scheduler {
 	processorCount := cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0))
-	s := &Scheduler{monitor: newDelayMonitor(config.MeasureRunDelay)}
+	s := &Scheduler{monitor: newDelayMonitor(config.MeasureRunDelay), metrics: promauto.With(registerer)}
 	s.gate.initialize(s.monitor, processorCount, cmp.Or(config.MaxRequestCount, defaultMaxRequestCount))
 	s.memory.initialize(cmp.Or(config.MemoryBytes, defaultMemoryBytes))
 	s.processors.initialize(max(1, processorCount/2))
-	s.registerMetrics(promauto.With(registerer))
+	s.registerMetrics()
 	return s
 }
 
@@ -73,14 +75,18 @@ func (s *Scheduler) IsSaturated() bool {
 	return s.gate.limit < s.gate.maxCount
 }
 
-func (s *Scheduler) registerMetrics(factory promauto.Factory) {
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_http_in_flight_bytes", Help: "Memory reserved by requests in progress."},
+func (s *Scheduler) registerMetrics() {
+	s.metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_http_in_flight_bytes", Help: "Memory reserved by requests in progress."},
 		func() float64 { return float64(s.GetReservedBytes()) })
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "logvec_scheduler_long_work_seconds_total", Help: "CPU time of long computations of requests."},
+	s.metrics.NewCounterFunc(prometheus.CounterOpts{Name: "logvec_scheduler_long_work_seconds_total", Help: "CPU time of long computations of requests."},
 		func() float64 { return s.GetMeteredTime().Seconds() })
-	for resource, queue := range map[string]*fairQueue{"admission": &s.gate.fairQueue, "memory": &s.memory.fairQueue, "cpu": &s.processors.fairQueue} {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "logvec_scheduler_waiting_requests", Help: "Requests that wait for a resource.", ConstLabels: prometheus.Labels{"resource": resource},
-		}, func() float64 { return float64(queue.getWaiterCount()) })
-	}
+	s.registerQueue("admission", &s.gate.fairQueue)
+	s.registerQueue("memory", &s.memory.fairQueue)
+	s.registerQueue("cpu", &s.processors.fairQueue)
+}
+
+func (s *Scheduler) registerQueue(resource string, queue *fairQueue) {
+	s.metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "logvec_scheduler_waiting_requests", Help: "Requests that wait for a resource.", ConstLabels: prometheus.Labels{"resource": resource},
+	}, func() float64 { return float64(queue.getWaiterCount()) })
 }

@@ -47,9 +47,10 @@ const (
 
 // Config holds the dependencies and limits of a Cache. Only Registerer may be zero.
 type Config struct {
-	Shards   *shard.Client
-	Blobs    *blobcache.Cache
-	Searcher *index.Searcher
+	Shards    *shard.Client
+	Blobs     *blobcache.Cache
+	Searcher  *index.Searcher
+	Scheduler *overload.Scheduler
 	// HasLocalFollower, if not nil, reports whether this machine has a replica of a collection's shard that does not lead it.
 	HasLocalFollower func(collection.ID) bool
 	// IsOwner reports whether this node is the first choice for a collection or a partition.
@@ -118,7 +119,7 @@ func NewCache(config Config) *Cache {
 	}
 	cache.ctx, cache.cancel = context.WithCancel(context.Background())
 	for _, tier := range []Tier{TierDisk, TierCold} {
-		cache.loadLimiters[tier] = newLoadLimiter(tier, config.MaxLoadCount)
+		cache.loadLimiters[tier] = newLoadLimiter(config.Scheduler, tier, config.MaxLoadCount)
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_query_views", Help: "Views in memory."},
 		func() float64 { return float64(cache.GetUsage().ViewCount) })

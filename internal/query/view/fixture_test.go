@@ -21,6 +21,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query/cachesync"
 	"github.com/nerola/logvec/internal/state/shard"
 )
@@ -81,7 +82,8 @@ func runCacheTest(t *testing.T, memoryBytes int64, test func(t *testing.T, f *fi
 		blobs, compactorBlobs := f.openDiskCache(f.cacheDirectory), f.openDiskCache(f.compactorDirectory)
 		t.Cleanup(compactor.Start(compactor.Config{Log: &f.log, Store: f.store, Cache: compactorBlobs, Concurrency: 2}).Close)
 		f.cache = NewCache(Config{
-			Shards: f.shards, Blobs: blobs, IsOwner: func(collection.ID, collection.HashRange) bool { return true },
+			Scheduler: overload.NewScheduler(overload.Config{}, nil),
+			Shards:    f.shards, Blobs: blobs, IsOwner: func(collection.ID, collection.HashRange) bool { return true },
 			MemoryBytes: cmp.Or(memoryBytes, 1<<30), MaxLoadCount: 16, SweepInterval: 5 * time.Minute, Logger: slog.New(slog.DiscardHandler),
 		})
 		t.Cleanup(f.cache.Close)

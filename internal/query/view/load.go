@@ -62,8 +62,8 @@ type manifestLoad struct {
 	err  error
 }
 
-func newLoadLimiter(tier Tier, maxLoadCount int) *overload.Limiter {
-	return overload.NewLimiter(overload.LimiterConfig{
+func newLoadLimiter(scheduler *overload.Scheduler, tier Tier, maxLoadCount int) *overload.Limiter {
+	return scheduler.NewLimiter(overload.LimiterConfig{
 		Name: tier.String() + " loads", Capacity: maxLoadCount, YieldsProcessors: tier == TierCold,
 		MaxQueueLength: loadQueueFactor * maxLoadCount, QueueTimeout: loadQueueTimeout,
 	})

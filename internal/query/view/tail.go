@@ -187,6 +187,7 @@ func (v *View) createTable(tail *shard.Tail) *table.Table {
 	config := table.Config{
 		Space: tail.Space, Dimension: tail.Dimension, Hashes: v.key.Hashes,
 		Fetcher: table.CacheFetcher{Cache: v.cache.config.Blobs, IsSecondary: v.isSecondary}, Searcher: v.cache.config.Searcher,
+		Scheduler: v.cache.config.Scheduler, Tenant: v.key.Collection.Tenant,
 	}
 	if v.key.Hashes.Bits > 0 {
 		config.HistoryDuration = statemachine.RequestTimeout

@@ -29,7 +29,8 @@ type Client struct {
 // NewClient returns a Client. It has no goroutine.
 func NewClient(log statemachine.Client) *Client {
 	client := newIntentClient(log)
-	client.dimensions, client.largeRequests = &dimensionCache{}, newLargeRequestLimiter()
+	client.dimensions = &dimensionCache{}
+	client.SetScheduler(overload.NewScheduler(overload.Config{}, nil))
 	return client
 }
 

@@ -24,8 +24,9 @@ const (
 	replyCopyCount = 3
 )
 
-func newLargeRequestLimiter() *overload.Limiter {
-	return overload.NewLimiter(overload.LimiterConfig{
+// SetScheduler makes large requests take turns by tenant. It precedes the first request for a collection or a listing.
+func (c *Client) SetScheduler(scheduler *overload.Scheduler) {
+	c.largeRequests = scheduler.NewLimiter(overload.LimiterConfig{
 		// The memory that each waiter has reserved bounds the queue.
 		Name: "large catalog requests", Capacity: maxLargeReadCount, MaxQueueLength: math.MaxInt32, QueueTimeout: statemachine.RequestTimeout / 2,
 	})
