@@ -30,6 +30,8 @@ type Node struct {
 	Machine string `json:"machine,omitempty"`
 	// IsPool reserves a query node or a compactor for large collections.
 	IsPool bool `json:"is_pool,omitempty"`
+	// QueryProtocol is the version of the messages that a query node exchanges with others. It is 0 for release 49a45f1.
+	QueryProtocol int `json:"query_protocol,omitempty"`
 }
 
 // CompareNames orders nodes by name.

@@ -59,6 +59,9 @@ type Member struct {
 // StartMember registers the node and sends its heartbeats, in the background.
 func StartMember(config MemberConfig) *Member {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Node.Role == RoleQuery {
+		config.Node.QueryProtocol = queryProtocol
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	member := &Member{config: config, joined: make(chan struct{}), cancel: cancel}
 	member.currentMap.Store(&placement.Map{})

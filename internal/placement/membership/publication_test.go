@@ -157,3 +157,20 @@ func BenchmarkSystemLeader(b *testing.B) {
 		})
 	}
 }
+
+func TestQueryNodesRouteOnlyToThoseOfTheirOwnProtocol(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, earlier := startService(t), Node{Name: "query-earlier", Role: RoleQuery, Address: "query-earlier:1"}
+		upgraded := joinMember(t, cluster, "query-upgraded", RoleQuery)
+		if err := proposeCommand(t.Context(), cluster, commandJoin, earlier); err != nil {
+			t.Fatal(err)
+		}
+		var reply heartbeatReply
+		body, err := cluster.ReadHint(t.Context(), getAddress(readHeartbeat), wire.Marshal(heartbeat{Node: earlier}))
+		if err != nil || wire.Unmarshal(body, &reply) != nil || !slices.Equal(reply.QueryNodes.Nodes, []Node{earlier}) {
+			t.Errorf("query_nodes=%v, expected only %v; error=%v", reply.QueryNodes, earlier, err)
+		}
+		time.Sleep(HeartbeatInterval)
+		checkQueryNodes(t, upgraded, "query-upgraded")
+	})
+}

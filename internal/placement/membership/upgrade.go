@@ -11,6 +11,14 @@ import (
 // A release without readMap sends node lists in the replies to heartbeats. During a rolling upgrade, either the member
 // or the system shard's leader may run that release.
 
+// queryProtocol is the Node.QueryProtocol of this release. Version 0 coordinates partitioned reads differently, so the map
+// omits its nodes, and their lists omit all others.
+const queryProtocol = 1
+
+func isEarlierQueryNode(node Node) bool {
+	return node.Role == RoleQuery && node.QueryProtocol < queryProtocol
+}
+
 // nodeLists is part of a heartbeatReply. A log node gets Placement, and any other node QueryNodes.
 type nodeLists struct {
 	Version    uint64
@@ -27,7 +35,8 @@ func (s *replicatedState) encodeNodeLists(message *heartbeat) []byte {
 	case isLogNode && message.Version < s.PlacementVersion:
 		lists.Version, lists.Placement = s.PlacementVersion, &initialPlacement{LogNodes: s.listNodes(RoleLog), Layout: s.Layout}
 	case !isLogNode && message.Version < s.QueryVersion:
-		lists.Version, lists.QueryNodes = s.QueryVersion, &queryNodeList{Nodes: s.listNodes(RoleQuery)}
+		peers := slices.DeleteFunc(s.listNodes(RoleQuery), func(node Node) bool { return node.QueryProtocol != message.Node.QueryProtocol })
+		lists.Version, lists.QueryNodes = s.QueryVersion, &queryNodeList{Nodes: peers}
 	default:
 		return nil
 	}
