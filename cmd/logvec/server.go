@@ -29,7 +29,7 @@ func newServerCommand() *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
-			if query.config.Address, query.config.ListenAddress, err = resolveQueryAddresses(config.Log.Config, queryListenAddress); err != nil {
+			if query.config.Address, query.config.ListenAddress, err = resolveQueryAddresses(&member, queryListenAddress); err != nil {
 				return nil, err
 			}
 			if config.Query, err = query.createConfig(p); err != nil {
@@ -49,16 +49,19 @@ func newServerCommand() *cobra.Command {
 	return command
 }
 
-// resolveQueryAddresses puts the port of --query-listen on the hosts of the server's own addresses.
-func resolveQueryAddresses(server node.Config, flagValue string) (advertised, listen string, err error) {
+// resolveQueryAddresses takes the port from --query-listen. The advertised host is that of --advertise, --query-listen or --listen.
+func resolveQueryAddresses(member *memberFlags, flagValue string) (advertised, listen string, err error) {
 	host, port, err := net.SplitHostPort(flagValue)
 	if err != nil {
 		return "", "", fmt.Errorf("--query-listen: %w", err)
 	}
-	listenHost, _, err := net.SplitHostPort(server.ListenAddress)
+	listenHost, _, err := net.SplitHostPort(member.listenAddress)
 	if err != nil {
 		return "", "", fmt.Errorf("--listen: %w", err)
 	}
-	advertisedHost, _, _ := net.SplitHostPort(server.Address) // memberFlags has checked it.
-	return net.JoinHostPort(advertisedHost, port), net.JoinHostPort(cmp.Or(host, listenHost), port), nil
+	advertisedHost, _, _ := net.SplitHostPort(member.advertisedAddress) // memberFlags has checked it, unless it is empty.
+	if !net.ParseIP(host).IsUnspecified() {
+		advertisedHost = cmp.Or(advertisedHost, host)
+	}
+	return net.JoinHostPort(cmp.Or(advertisedHost, listenHost), port), net.JoinHostPort(cmp.Or(host, listenHost), port), nil
 }
