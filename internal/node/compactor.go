@@ -30,7 +30,7 @@ func StartCompactor(ctx context.Context, config CompactorConfig) (*Node, error) 
 	config.applyDefaults()
 	node := newNode()
 	node.cache = config.queryCache
-	err := node.identifyClient(ctx, &config.Config, identity.ReadWrite)
+	err := node.bindClient(ctx, &config.Config, identity.ReadWrite)
 	if err == nil {
 		err = node.waitUnlessFailed(ctx, node.store.WaitUntilVerified)
 	}

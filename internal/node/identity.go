@@ -7,7 +7,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerola/logvec/internal/platform/identity"
+	"github.com/nerola/logvec/internal/platform/rpc"
 )
+
+// clusterBinding is a cluster's ID, and the network and object store that reach only that cluster.
+type clusterBinding struct {
+	clusterID identity.ClusterID
+	network   rpc.Network
+	store     *identity.GuardedStore
+}
 
 func (c *Config) createIdentityConfig(fs vfs.FS) *identity.Config {
 	return &identity.Config{
@@ -23,7 +31,7 @@ func (n *Node) bindCluster(config *Config, settings *identity.Config, id identit
 	if config.CreateClusterNetwork != nil && id != "" {
 		config.Network = config.CreateClusterNetwork(id)
 	}
-	n.store = identity.NewGuardedStore(settings, id, access)
+	n.clusterBinding = clusterBinding{id, config.Network, identity.NewGuardedStore(settings, id, access)}
 	config.Store = n.store
 	n.startCheck(n.store.VerifyPrefix)
 }
@@ -45,10 +53,17 @@ func (n *Node) identifyClient(ctx context.Context, config *Config, access identi
 		return err
 	}
 	n.bindCluster(config, settings, id, access)
-	if err := n.store.WaitForFirstCheck(ctx); err != nil {
+	return n.store.WaitForFirstCheck(ctx)
+}
+
+// bindClient is identifyClient, unless config has a binding. It also binds the cache directory.
+func (n *Node) bindClient(ctx context.Context, config *Config, access identity.Access) error {
+	if binding := config.binding; binding != nil {
+		n.clusterBinding, config.Network, config.Store = *binding, binding.network, binding.store
+	} else if err := n.identifyClient(ctx, config, access); err != nil {
 		return err
 	}
-	return identity.BindCacheDirectory(settings, id)
+	return identity.BindCacheDirectory(config.createIdentityConfig(nil), n.clusterID)
 }
 
 // identifyLog is bindCluster for a log node.

@@ -52,6 +52,9 @@ type Config struct {
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+
+	// binding is set for a role of a server, which has identified the cluster for all of them.
+	binding *clusterBinding
 }
 
 func (c *Config) applyDefaults() {
@@ -66,7 +69,7 @@ type Node struct {
 	// failure ends with the first fatal error as its cause.
 	failure    context.Context
 	setFailure context.CancelCauseFunc
-	store      *identity.GuardedStore
+	clusterBinding
 	// cache is nil on a log node.
 	cache *blobcache.Cache
 	// statusPage is nil except on a query node.

@@ -40,7 +40,7 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	config.applyDefaults()
 	node := newNode()
 	node.addClose(func() { _ = config.HTTPListener.Close() }) // The gateway has usually closed it already.
-	if err := node.identifyClient(ctx, &config.Config, identity.ReadOnly); err != nil {
+	if err := node.bindClient(ctx, &config.Config, identity.ReadOnly); err != nil {
 		return node.abortStart(err)
 	}
 	client, cache, err := node.openClients(ctx, &config.Config, config.DiskCacheBytes)

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"sync"
 
 	"github.com/nerola/logvec/internal/compactor"
 	"github.com/nerola/logvec/internal/platform/identity"
@@ -43,13 +42,18 @@ func StartServer(ctx context.Context, config ServerConfig) (*Node, error) {
 	server.addClose(func() { _ = config.Query.HTTPListener.Close() }) // The query node has usually closed it already.
 	isLogReady := func() bool { return true }
 	clientConfig := *common
-	clientConfig.Directory = config.CacheDirectory
-	if !config.OmitsLog {
+	clientConfig.Directory, clientConfig.binding = config.CacheDirectory, &server.clusterBinding
+	if config.OmitsLog {
+		if err := server.identifyClient(ctx, &clientConfig, identity.ReadWrite); err != nil {
+			return server.abortStart(err)
+		}
+	} else {
 		log, err := StartLog(ctx, config.Log)
 		if err != nil {
 			return server.abortStart(err)
 		}
 		server.addRole(log)
+		server.clusterBinding = log.clusterBinding
 		isLogReady, clientConfig.Seeds = log.IsReady, append([]string{common.Address}, common.Seeds...)
 	}
 
@@ -64,7 +68,7 @@ func StartServer(ctx context.Context, config ServerConfig) (*Node, error) {
 	if err != nil {
 		return server.abortStart(err)
 	}
-	server.store, server.statusPage = query.store, query.statusPage
+	server.statusPage = query.statusPage
 	server.isReady = func() bool { return isLogReady() && query.IsReady() }
 	server.startCompactor(CompactorConfig{
 		Config: clientConfig.deriveRole(CompactorSuffix, "", ""), Compactor: config.Compactor,
@@ -78,18 +82,14 @@ func (c Config) deriveRole(suffix, address, listenAddress string) Config {
 	return c
 }
 
-// shareNetwork gives all roles that start from copies of c one process network.
+// shareNetwork makes the cluster's network a process network.
 func (c *Config) shareNetwork() {
 	network, createNetwork := c.Network, c.CreateClusterNetwork
-	var once sync.Once
 	c.CreateClusterNetwork = func(id identity.ClusterID) rpc.Network {
-		once.Do(func() {
-			if createNetwork != nil {
-				network = createNetwork(id)
-			}
-			network = rpc.NewProcessNetwork(network)
-		})
-		return network
+		if createNetwork != nil {
+			network = createNetwork(id)
+		}
+		return rpc.NewProcessNetwork(network)
 	}
 }
 
