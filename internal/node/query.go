@@ -79,7 +79,7 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 
 	collections := catalog.NewClient(client)
 	tenants := tenant.NewClient(tenant.Config{
-		Client: client, KeyCacheTimeout: config.KeyCacheTimeout, Logger: config.Logger,
+		Client: client, ReadPeriodically: member.GetUplink().Read, KeyCacheTimeout: config.KeyCacheTimeout, Logger: config.Logger,
 		GetStoredBytes: collections.GetStoredBytes,
 	})
 	node.addClose(tenants.Close)

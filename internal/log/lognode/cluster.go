@@ -94,10 +94,12 @@ func (n *Node) IsReady() bool {
 // IsLeader reports whether the node currently serves shard.
 func (n *Node) IsLeader(shard statemachine.ShardID) bool { return n.getLeadership(shard) != nil }
 
+func (n *Node) getMap() *placement.Map { return cmp.Or(n.currentMap.Load(), n.initialMap) }
+
 // buildRoute combines the placement, which may be stale or unknown, with the Raft configurations of the local replicas.
 func (n *Node) buildRoute(shard statemachine.ShardID) *logproto.Route {
 	route := &logproto.Route{ShardCount: int(n.shardCount.Load()), Leader: n.getRemoteLeader(shard)}
-	current := cmp.Or(n.currentMap.Load(), n.initialMap)
+	current := n.getMap()
 	for _, node := range current.LogNodes {
 		route.LogNodes = append(route.LogNodes, node.Address)
 	}

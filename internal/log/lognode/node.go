@@ -31,6 +31,7 @@ import (
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/placement/uplink"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -58,7 +59,7 @@ type Config struct {
 	InitialCluster membership.InitialCluster
 	// Seeds holds RPC addresses of existing log nodes.
 	Seeds []string
-	// Services excludes the membership service, which the node adds.
+	// Services excludes the membership and uplink services, which the node adds.
 	Services []statemachine.Service
 	// LoadInitialKeys is passed to multiraft.Config. A restored cluster starts from these keys.
 	LoadInitialKeys func(ctx context.Context, shard statemachine.ShardID, writer statemachine.ChangeWriter) error
@@ -131,6 +132,7 @@ func Start(config Config) (*Node, error) {
 		return nil, fmt.Errorf("listen on address=%s: %w", config.ListenAddress, err)
 	}
 	node := newNode(config)
+	node.config.Services = append(node.config.Services, uplink.NewServices(node.getMap)...)
 	if len(config.InitialCluster.LogNodes) > 0 {
 		node.shardCount.Store(int64(requiredShardCount))
 	}

@@ -37,6 +37,8 @@ const (
 	ServiceTenants
 	// ServiceBackups holds the list of backups and exports, on the system shard.
 	ServiceBackups
+	// ServiceUplink forwards periodic reads to the system shard. It runs on every shard, and has no state.
+	ServiceUplink
 )
 
 // Kind selects a command or a read within a service. Command kinds are stored.
@@ -199,6 +201,9 @@ type Client interface {
 	// GetShardCount returns the number of data shards, which is fixed when the cluster is created.
 	GetShardCount() int
 }
+
+// ReadFunc is one of the read methods of a Client.
+type ReadFunc func(ctx context.Context, address Address, body []byte) ([]byte, error)
 
 // FollowerReader is a Client that can take the transfer of logged records off a shard's leader.
 type FollowerReader interface {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/pool"
+	"github.com/nerola/logvec/internal/placement/uplink"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -46,12 +48,13 @@ type MemberConfig struct {
 type Member struct {
 	config     MemberConfig
 	currentMap atomic.Pointer[placement.Map]
-	// listVersion is that of the last nodeLists. It belongs to the heartbeat goroutine.
-	listVersion uint64
-	joined      chan struct{}
-	lastError   atomic.Pointer[error]
-	cancel      context.CancelFunc
-	goroutines  sync.WaitGroup
+	uplink     *uplink.Client
+	// listVersion is that of the last nodeLists, and sequence that of the last heartbeat. They belong to the goroutine that sends one.
+	listVersion, sequence uint64
+	joined                chan struct{}
+	lastError             atomic.Pointer[error]
+	cancel                context.CancelFunc
+	goroutines            sync.WaitGroup
 
 	mutex sync.Mutex // orders the changes of currentMap
 }
@@ -63,7 +66,8 @@ func StartMember(config MemberConfig) *Member {
 		config.Node.QueryProtocol = queryProtocol
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	member := &Member{config: config, joined: make(chan struct{}), cancel: cancel}
+	member := &Member{config: config, joined: make(chan struct{}), cancel: cancel, sequence: rand.Uint64()}
+	member.uplink = uplink.NewClient(config.Client, config.Node, member.GetMap)
 	member.currentMap.Store(&placement.Map{})
 	member.goroutines.Go(func() { member.runHeartbeats(ctx) })
 	return member
@@ -86,6 +90,9 @@ func (m *Member) WaitUntilJoined(ctx context.Context) error {
 // GetMap returns the latest map, with one atomic load. It is empty before the node has joined.
 func (m *Member) GetMap() *placement.Map { return m.currentMap.Load() }
 
+// GetUplink returns the client for the node's other periodic reads of the system shard.
+func (m *Member) GetUplink() *uplink.Client { return m.uplink }
+
 // Leave stops the heartbeats and deregisters a query node or compactor.
 func (m *Member) Leave(ctx context.Context) error {
 	m.Close()
@@ -100,8 +107,8 @@ func (m *Member) Close() {
 
 func (m *Member) runHeartbeats(ctx context.Context) {
 	interval, isFailing := joinRetryInterval, false
-	for {
-		err := m.sendHeartbeat(ctx)
+	for dueTime := time.Now(); ; {
+		sendTime, err := m.sendNextHeartbeat(ctx, dueTime)
 		if ctx.Err() != nil {
 			return
 		}
@@ -120,21 +127,39 @@ func (m *Member) runHeartbeats(ctx context.Context) {
 			interval = HeartbeatInterval
 			m.goroutines.Go(func() { m.watchMap(ctx) })
 		}
-		select {
-		case <-time.After(interval):
-		case <-m.config.ReportRequests:
-			clock.SleepFor(ctx, minRequestInterval)
-		case <-ctx.Done():
-			return
-		}
+		dueTime = sendTime.Add(interval)
 	}
 }
 
-// watchMap keeps one readMap waiting at the system shard's leader.
+// sendNextHeartbeat sends a heartbeat through the uplink at dueTime. A report request replaces it with a direct one, also
+// while it waits for a batch.
+func (m *Member) sendNextHeartbeat(ctx context.Context, dueTime time.Time) (sendTime time.Time, err error) {
+	periodicContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if clock.SleepUntil(periodicContext, dueTime) {
+			sendTime = time.Now()
+			err = m.sendHeartbeat(periodicContext, m.uplink.ReadHint)
+		}
+	}()
+	select {
+	case <-done:
+		return sendTime, err
+	case <-m.config.ReportRequests:
+		cancel()
+		<-done
+		clock.SleepFor(ctx, minRequestInterval)
+		return time.Now(), m.sendHeartbeat(ctx, m.config.Client.ReadHint)
+	}
+}
+
+// watchMap keeps one readMap waiting.
 func (m *Member) watchMap(ctx context.Context) {
 	var known publication
 	for interval := time.Duration(0); clock.SleepFor(ctx, interval); {
-		body, err := m.config.Client.ReadHint(ctx, getAddress(readMap), wire.Marshal(mapRequest{Version: known.state.Version, Checksum: known.checksum}))
+		body, err := m.uplink.Watch(ctx, getAddress(readMap), wire.Marshal(mapRequest{Version: known.state.Version, Checksum: known.checksum}))
 		if err == nil && len(body) > 0 {
 			err = handleMessage(body, func(update mapUpdate) error {
 				if update.IsWhole {
@@ -167,11 +192,11 @@ func (m *Member) storeMap(state placement.State) {
 }
 
 // sendHeartbeat exchanges one heartbeat, and another after registering the node if that was needed.
-func (m *Member) sendHeartbeat(ctx context.Context) error {
-	reply, err := m.exchangeHeartbeat(ctx)
+func (m *Member) sendHeartbeat(ctx context.Context, read statemachine.ReadFunc) error {
+	reply, err := m.exchangeHeartbeat(ctx, read)
 	if err == nil && reply.NeedsJoin {
 		if err = proposeCommand(ctx, m.config.Client, commandJoin, m.config.Node); err == nil {
-			reply, err = m.exchangeHeartbeat(ctx)
+			reply, err = m.exchangeHeartbeat(ctx, read)
 		}
 	}
 	if err == nil && reply.Version > m.listVersion {
@@ -181,8 +206,9 @@ func (m *Member) sendHeartbeat(ctx context.Context) error {
 	return err
 }
 
-func (m *Member) exchangeHeartbeat(ctx context.Context) (heartbeatReply, error) {
-	message := heartbeat{Node: m.config.Node, MapVersion: new(m.GetMap().Version), Version: m.listVersion}
+func (m *Member) exchangeHeartbeat(ctx context.Context, read statemachine.ReadFunc) (heartbeatReply, error) {
+	m.sequence++
+	message := heartbeat{Node: m.config.Node, Sequence: m.sequence, MapVersion: new(m.GetMap().Version), Version: m.listVersion}
 	if m.config.GetStatistics != nil {
 		message.Statistics = m.config.GetStatistics()
 	}
@@ -193,7 +219,7 @@ func (m *Member) exchangeHeartbeat(ctx context.Context) (heartbeatReply, error) 
 		message.Pool = m.config.GetPoolReport()
 	}
 	var reply heartbeatReply
-	body, err := m.config.Client.ReadHint(ctx, getAddress(readHeartbeat), wire.Marshal(&message))
+	body, err := read(ctx, getAddress(readHeartbeat), wire.Marshal(&message))
 	if err == nil && len(body) > 0 {
 		err = wire.Unmarshal(body, &reply)
 	}

@@ -59,6 +59,8 @@ type plan struct {
 
 type heartbeat struct {
 	Node Node
+	// Sequence starts at a random value in each process, because a direct heartbeat can overtake a batched one.
+	Sequence uint64 `cbor:",omitempty"`
 	// MapVersion is that of the sender's map. It is nil if the sender needs nodeLists, and Version is that of its lists.
 	MapVersion *uint64 `cbor:",omitempty"`
 	Version    uint64

@@ -14,6 +14,9 @@ import (
 // maxObservationGap is the longest time between two plans that does not suggest a pause of the leader itself.
 const maxObservationGap = 2 * time.Second
 
+// maxOvertakingCount exceeds the heartbeats that a node sends while an earlier one is in transit.
+const maxOvertakingCount = 1024
+
 // observations is the leader's soft state. It is neither replicated nor stored.
 type observations struct {
 	heartbeats map[string]receivedHeartbeat
@@ -71,7 +74,9 @@ func (m *machine) recordHeartbeatLocked(message heartbeat, now statemachine.Time
 	if len(message.Statistics) > maxStatisticCount {
 		message.Statistics = nil
 	}
-	m.observations.heartbeats[message.Node.Name] = receivedHeartbeat{heartbeat: message, receiveTime: now}
+	if lag := m.observations.heartbeats[message.Node.Name].Sequence - message.Sequence; lag == 0 || lag > maxOvertakingCount {
+		m.observations.heartbeats[message.Node.Name] = receivedHeartbeat{heartbeat: message, receiveTime: now}
+	}
 	if message.MapVersion == nil {
 		return m.state.encodeNodeLists(&message)
 	}

@@ -11,26 +11,29 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement/uplink"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 const (
-	// refreshInterval bounds how long another node accepts a revoked key. An idle refresh is a few bytes.
-	refreshInterval = 200 * time.Millisecond
+	// refreshInterval lets another node accept a revoked key for at most uplink.BatchInterval. An idle refresh is a few bytes.
+	refreshInterval = uplink.MaxRepeatInterval
 	// maxRefreshesPerSecond bounds the load that unknown keys and names put on the system shard, per node.
 	maxRefreshesPerSecond = 500
 	refreshBurst          = 100
 )
 
-// cache is a copy of all live tenants. Only runRefreshes writes it; lookups take no lock.
+// cache is a copy of all live tenants. Lookups take no lock.
 type cache struct {
-	client statemachine.Client
-	logger *slog.Logger
-
-	// refreshTime is when the latest successful refresh was sent, in nanoseconds since creationTime.
+	client       statemachine.Client
+	logger       *slog.Logger
 	creationTime time.Time
-	refreshTime  atomic.Int64
+
+	writeMutex sync.Mutex // orders the changes of the next four fields
+	// refreshTime is when the latest successful refresh was sent, in nanoseconds since creationTime.
+	refreshTime atomic.Int64
 
 	version    atomic.Uint64
 	tenants    sync.Map // name -> *Tenant
@@ -93,36 +96,39 @@ func (c *cache) waitForRefresh(ctx context.Context) error {
 	}
 }
 
+// runRefreshes loads the tenants, and then serves waitForRefresh.
 func (c *cache) runRefreshes(ctx context.Context) {
 	defer func() {
 		c.nextRefresh.Load().finishRefresh(errcode.Errorf(errcode.Unavailable, "tenant client is closed"))
 	}()
 	limiter := rate.NewLimiter(maxRefreshesPerSecond, refreshBurst)
-	ticker := time.NewTicker(refreshInterval)
-	defer ticker.Stop()
-	wasFailing := false
 	for limiter.Wait(ctx) == nil {
 		pending := c.nextRefresh.Swap(newRefresh())
-		startTime := time.Since(c.creationTime)
-		err := c.fetchChanges(ctx)
-		if err == nil {
-			c.refreshTime.Store(int64(startTime))
-		}
-		pending.finishRefresh(err)
-		if err != nil && !wasFailing && ctx.Err() == nil {
-			c.logger.Warn("tenant refresh failed; serving cached tenants and keys", "version", c.version.Load(), "error", err)
-		}
-		wasFailing = err != nil
+		pending.finishRefresh(c.fetchChanges(ctx, c.client.Read))
 		select {
 		case <-ctx.Done():
-		case <-ticker.C:
 		case <-c.demand:
 		}
 	}
 }
 
-func (c *cache) fetchChanges(ctx context.Context) error {
-	version, read := c.version.Load(), c.client.Read
+func (c *cache) runPeriodicRefreshes(ctx context.Context, read statemachine.ReadFunc) {
+	for startTime, wasFailing := time.Now(), false; clock.SleepFor(ctx, refreshInterval-time.Since(startTime)); {
+		var err error
+		if startTime = time.Now(); c.version.Load() == 0 {
+			err = c.waitForRefresh(ctx) // The first load has megabytes, so it is shared.
+		} else {
+			err = c.fetchChanges(ctx, read)
+		}
+		if err != nil && !wasFailing && ctx.Err() == nil {
+			c.logger.Warn("tenant refresh failed; serving cached tenants and keys", "version", c.version.Load(), "error", err)
+		}
+		wasFailing = err != nil
+	}
+}
+
+func (c *cache) fetchChanges(ctx context.Context, read statemachine.ReadFunc) error {
+	version, startTime := c.version.Load(), time.Since(c.creationTime)
 	if version == 0 {
 		read = c.client.ReadBulk
 	}
@@ -134,6 +140,17 @@ func (c *cache) fetchChanges(ctx context.Context) error {
 	if err := wire.Unmarshal(body, &changes); err != nil {
 		return err
 	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	// A concurrent refresh may have applied these changes, and later ones.
+	if current := c.version.Load(); current == version || current < changes.Version {
+		c.applyChangesLocked(&changes)
+	}
+	c.refreshTime.Store(max(c.refreshTime.Load(), int64(startTime)))
+	return nil
+}
+
+func (c *cache) applyChangesLocked(changes *changeSet) {
 	if changes.IsComplete {
 		changes.DeletedNames = c.findAbsentNames(changes.Tenants)
 	}
@@ -145,7 +162,6 @@ func (c *cache) fetchChanges(ctx context.Context) error {
 		c.storeTenant(tenant)
 	}
 	c.version.Store(changes.Version)
-	return nil
 }
 
 // findAbsentNames returns the cached names that are not in tenants.

@@ -18,6 +18,8 @@ const DefaultKeyCacheTimeout = 5 * time.Minute
 // Config holds the dependencies of a Client.
 type Config struct {
 	Client statemachine.Client
+	// ReadPeriodically replaces Client.Read for the refreshes that no request waits for. It may be nil.
+	ReadPeriodically statemachine.ReadFunc
 	// GetStoredBytes measures a tenant. If it is nil, Quota.MaxStoredBytes is not enforced.
 	GetStoredBytes func(ctx context.Context, tenant *Tenant) (int64, error)
 	// KeyCacheTimeout is the time for which keys are accepted without a successful refresh, and so
@@ -41,6 +43,9 @@ func NewClient(config Config) *Client {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	if config.ReadPeriodically == nil {
+		config.ReadPeriodically = config.Client.Read
+	}
 	config.KeyCacheTimeout = cmp.Or(config.KeyCacheTimeout, DefaultKeyCacheTimeout)
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{
@@ -50,6 +55,7 @@ func NewClient(config Config) *Client {
 		cancel:           cancel,
 	}
 	client.goroutines.Go(func() { client.cache.runRefreshes(ctx) })
+	client.goroutines.Go(func() { client.cache.runPeriodicRefreshes(ctx, config.ReadPeriodically) })
 	client.goroutines.Go(func() { client.runRateExchanges(ctx) })
 	if config.GetStoredBytes != nil {
 		for range measurementConcurrency {
