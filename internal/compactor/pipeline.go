@@ -149,9 +149,12 @@ func selectRelatedRecords(earlier, batches []record.IndexedBatch) (selected [][]
 	}
 	var joined []byte
 	for _, batch := range earlier {
-		if slices.ContainsFunc(batch.Hashes, isNamed) {
+		switch {
+		case !slices.ContainsFunc(batch.Hashes, func(hash uint64) bool { return !isNamed(hash) }):
+			selected, joined = append(selected, joined, batch.Data), nil
+		case slices.ContainsFunc(batch.Hashes, isNamed):
 			joined, err = record.SelectRecords(joined, batch.Data, isNamed)
-		} else {
+		default:
 			// Parsing the batch again would cost a cache miss per record.
 			joined, err = record.RemoveRecords(joined, batch.Data)
 		}
@@ -159,5 +162,5 @@ func selectRelatedRecords(earlier, batches []record.IndexedBatch) (selected [][]
 			return nil, err
 		}
 	}
-	return [][]byte{joined}, nil
+	return append(selected, joined), nil
 }

@@ -54,7 +54,8 @@ func measureLoads(ctx context.Context) (err error) {
 	for _, selected := range loads {
 		if pattern.MatchString(selected.name) && ctx.Err() == nil {
 			if loadErr := measureLoad(ctx, selected); loadErr != nil {
-				err = errors.Join(err, fmt.Errorf("%s: %w", selected.name, loadErr))
+				fmt.Printf("%s failed: %v\n", selected.name, loadErr)
+				err = errors.New("a load failed")
 			}
 		}
 	}

@@ -152,7 +152,7 @@ func (m Metadata) FindValue(key []byte) Value {
 // mergeMetadata appends current with the keys of patch replaced or, where null, removed. It returns
 // nil if no key remains.
 func mergeMetadata(destination []byte, current, patch Metadata) Metadata {
-	destination = slices.Grow(destination, len(current)+len(patch))
+	destination = wire.GrowBytes(destination, len(current)+len(patch))
 	currentReader, patchReader := wire.NewReader(current), wire.NewReader(patch)
 	currentField, hasCurrent := readField(&currentReader)
 	patchField, hasPatch := readField(&patchReader)

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"runtime"
+	"slices"
 	"time"
 )
 
@@ -20,6 +21,8 @@ type pageReader struct {
 	accessTime time.Time
 	isPagedOut bool
 	requested  []fileExtent
+	// lastIndexes locates the last element of requested for each file.
+	lastIndexes map[*blockFile]int
 }
 
 type fileExtent struct {
@@ -36,9 +39,8 @@ func (r *pageReader) addExtent(file *blockFile, e extent) {
 		r.accessTime = time.Now()
 	}
 	if diskReadTime := file.diskReadTime.Load(); r.isPagedOut || diskReadTime != nil && r.accessTime.Sub(*diskReadTime) < pagedOutDuration {
-		if r.isPagedOut = true; loader.RequestPages(int64(e.position), int64(e.length)) {
-			r.requested = append(r.requested, fileExtent{loader, e})
-		}
+		r.isPagedOut = true
+		r.requestExtent(file, fileExtent{loader, e})
 		return
 	}
 	runtime.KeepAlive(file.body[e.position] + file.body[e.position+e.length-1])
@@ -48,8 +50,24 @@ func (r *pageReader) addExtent(file *blockFile, e extent) {
 	}
 }
 
+// requestExtent extends the file's previous request if that adds no other page, so a large result takes few system calls.
+func (r *pageReader) requestExtent(file *blockFile, e fileExtent) {
+	const pageBytes = 4 << 10
+	if index, exists := r.lastIndexes[file]; exists {
+		if last := &r.requested[index]; e.position >= last.position && e.position < last.position+last.length+pageBytes {
+			last.length = max(last.length, e.position+e.length-last.position)
+			return
+		}
+	} else if r.lastIndexes == nil {
+		r.lastIndexes = map[*blockFile]int{}
+	}
+	r.lastIndexes[file], r.requested = len(r.requested), append(r.requested, e)
+}
+
 // waitForPages returns once the requested values are resident.
 func (r *pageReader) waitForPages() {
+	clear(r.lastIndexes)
+	r.requested = slices.DeleteFunc(r.requested, func(e fileExtent) bool { return !e.loader.RequestPages(int64(e.position), int64(e.length)) })
 	for _, e := range r.requested {
 		e.loader.LoadPages(int64(e.position), int64(e.length))
 	}

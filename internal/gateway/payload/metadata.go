@@ -61,6 +61,7 @@ func (p *Parser) checkMetadataKey(key []byte) {
 
 // readScalar appends a string, boolean or number to valueArena, and returns it.
 func (p *Parser) readScalar() record.Value {
+	p.chargeWork(stringCost)
 	startIndex := len(p.valueArena)
 	switch p.decoder.PeekKind() {
 	case jsoncodec.KindString:

@@ -2,8 +2,10 @@ package payload
 
 import (
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 type writeColumn int
@@ -105,10 +107,13 @@ func (p *Parser) encodeBatch(operation record.Operation, recordCount, spareCapac
 	if sizeBytes > MaxBatchBytes {
 		return nil, newBatchSizeError()
 	}
-	builder := record.StartBatch(slices.Grow(p.batch[:0], sizeBytes+spareCapacity), operation, nil)
+	builder := record.StartBatch(wire.GrowBytes(p.batch[:0], sizeBytes+spareCapacity), operation, nil)
 	for index := range recordCount {
 		operand := getRecord(index)
 		builder.AddRecord(&operand)
+		if err := p.Meter.Charge(stringCost + time.Duration(sizeBytes/recordCount)*textByteCost); err != nil {
+			return nil, err
+		}
 	}
 	p.batch = builder.FinishBatch()
 	return p.batch, nil

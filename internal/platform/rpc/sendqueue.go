@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 const (
@@ -102,11 +104,11 @@ func (q *sendQueue) pushFrame(mode sendMode, header frameHeader, parts ...[]byte
 	}
 	isWriteDue := len(q.frames) > 0 && q.deferralTimer == nil
 	if size := len(q.frames) + frameHeaderBytes + bodyLength; size > max(cap(q.frames), maxRetainedBytes/4) {
-		q.frames = append(acquireLargeBuffer(size), q.frames...)
+		q.frames = wire.AppendLarge(acquireLargeBuffer(size), q.frames)
 	}
 	q.frames = appendFrameHeader(q.frames, header, bodyLength)
 	for _, part := range parts {
-		q.frames = append(q.frames, part...)
+		q.frames = wire.AppendLarge(q.frames, part)
 	}
 	if isWriteDue {
 		return nil

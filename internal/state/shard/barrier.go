@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"slices"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
@@ -256,7 +255,7 @@ func (m *machine) newBatchReply(body []byte, batches []tailBatch, hashes collect
 		if len(uploads) > 0 {
 			payloads = uploadReader{payloads, uploads}
 		}
-		body = slices.Grow(body, payloadBytes>>hashes.Bits)
+		body = wire.GrowBytes(body, payloadBytes>>hashes.Bits)
 		if hashes.Bits == 0 {
 			return appendPayloads(body, batches, payloads)
 		}

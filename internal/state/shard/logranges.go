@@ -93,7 +93,7 @@ func (m *machine) readLogRanges(query *statemachine.Query) (statemachine.Reply, 
 	}
 	uploads := m.uploads
 	complete := func(body []byte, payloads statemachine.PayloadReader) ([]byte, error) {
-		body = slices.Grow(body, payloadBytes+len(batchLists))
+		body = wire.GrowBytes(body, payloadBytes+len(batchLists))
 		for _, batches := range batchLists {
 			if extended, err := appendPayloads(wire.AppendBool(body, len(batches) > 0), batches, uploadReader{payloads, uploads}); err == nil {
 				body = extended
@@ -193,7 +193,7 @@ func decodeLogPage(reply []byte, ranges logRangeList, parts []logPart) error {
 		if data := reader.ReadFixed(ranges[index].ByteCount); part.data == nil {
 			part.data = data
 		} else {
-			copy(part.data, data)
+			part.data = wire.AppendLarge(part.data[:0], data)
 		}
 	}
 	if reader.Err() != nil || reader.Len() > 0 {

@@ -7,6 +7,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 const (
@@ -52,7 +53,7 @@ func (c *splitCache) appendFilteredBatch(
 			close(split.isRead)
 		}
 		if <-split.isRead; split.err == nil {
-			return append(destination, split.partitions[hashes.Prefix]...), nil
+			return wire.AppendLarge(destination, split.partitions[hashes.Prefix]), nil
 		}
 	}
 	batch, err := payloads.AppendPayload(nil, location)

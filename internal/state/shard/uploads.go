@@ -66,7 +66,7 @@ func (c *Client) appendInChunks(ctx context.Context, kind statemachine.Kind, ref
 	for _, value := range [...]int{batch.RecordCount, batch.Dimension, len(encodedBatch)} {
 		header = wire.AppendUint32(header, uint32(value))
 	}
-	body, address := slices.Grow(header, 4+maxChunkBytes+len(suffix)), getAddress(c.SelectShard(reference.ID), commandAppendChunk)
+	body, address := wire.GrowBytes(header, 4+maxChunkBytes+len(suffix)), getAddress(c.SelectShard(reference.ID), commandAppendChunk)
 	if kind == commandAppendConditional {
 		address.Kind = commandAppendConditionalChunk
 	}
@@ -166,7 +166,7 @@ func (r uploadReader) AppendPayload(destination []byte, location statemachine.Pa
 	if index < 0 {
 		return nil, errcode.Errorf(errcode.Truncated, "the chunks of the batch at raft_index=%d were released", location.Index)
 	}
-	destination = slices.Grow(destination, int(location.Length))
+	destination = wire.GrowBytes(destination, int(location.Length))
 	for _, chunk := range r.uploads[index].Chunks {
 		if destination, err = r.payloads.AppendPayload(destination, chunk); err != nil {
 			return nil, err
