@@ -24,12 +24,12 @@ func (l *recordingLoader) LoadPages(int64, int64) { l.calls = append(l.calls, "l
 func TestPagesAreRequestedTogetherOnlyAfterASlowAccess(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loader := &recordingLoader{}
-		file := &blockFile{source: loader, body: make([]byte, 4)}
+		file, strideBytes := &blockFile{source: loader, body: make([]byte, 64<<10)}, 16<<10
 		checkRound := func(secondAccessTime time.Duration, expectedCount int) {
 			t.Helper()
 			var reader pageReader
-			for position := range file.body {
-				if reader.addExtent(file, extent{position, 1}); position == 0 {
+			for index := range 4 {
+				if reader.addExtent(file, extent{index * strideBytes, 1}); index == 0 {
 					time.Sleep(secondAccessTime)
 				}
 			}
@@ -42,6 +42,8 @@ func TestPagesAreRequestedTogetherOnlyAfterASlowAccess(t *testing.T) {
 		checkRound(0, 0)
 		checkRound(minDiskReadTime, 2)
 		checkRound(0, 4)
+		strideBytes = 3000 // Values in adjacent pages share a request.
+		checkRound(0, 1)
 		time.Sleep(pagedOutDuration)
 		checkRound(0, 0)
 	})
