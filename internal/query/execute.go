@@ -38,6 +38,7 @@ type executor struct {
 	scanLimiter, scatterLimiter *overload.Limiter
 	fillPacer                   *cachesync.Pacer
 	recall                      recallSampler
+	distances                   distanceHistory
 	metrics                     *metrics
 }
 

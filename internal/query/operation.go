@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -45,6 +46,7 @@ type operation struct {
 	include          Include
 	// limit is the result count of a search, or the limit of a get.
 	skipCount, limit int
+	mergeHints       index.MergeHints
 	// isHedge is transmitted as the RPC method.
 	isHedge bool
 	// isLimitShared makes a coordinator ask each node for its share of limit. It is not transmitted.
@@ -129,6 +131,7 @@ func readByteStrings[T ~[]byte](reader *wire.Reader) []T {
 //	length-prefixed filter
 //	bool has IDs, the IDs
 //	uvarint count, length-prefixed float32 vectors
+//	with partitions: float32 kept share and distance limit, bool has distance limit
 //	the lineage of the snapshot
 func appendOperation(destination []byte, op *operation) []byte {
 	destination = view.AppendKey(append(destination, byte(op.kind), byte(op.include)), &op.key)
@@ -144,6 +147,10 @@ func appendOperation(destination []byte, op *operation) []byte {
 	destination = wire.AppendUvarint(destination, uint64(len(op.vectors)))
 	for _, vector := range op.vectors {
 		destination = wire.AppendBytes(destination, wire.CastToBytes(vector))
+	}
+	if hints := &op.mergeHints; len(op.snapshot.Partitions) > 0 {
+		destination = wire.AppendUint32(wire.AppendUint32(destination, math.Float32bits(hints.KeptShare)), math.Float32bits(hints.DistanceLimit))
+		destination = wire.AppendBool(destination, hints.HasDistanceLimit)
 	}
 	return appendLineage(destination, &op.snapshot.Snapshot)
 }
@@ -168,6 +175,11 @@ func decodeOperation(body []byte) (operation, error) {
 	op.vectors = make([][]float32, reader.ReadCount())
 	for index := range op.vectors {
 		op.vectors[index] = wire.CastFromBytes[float32](reader.ReadBytes())
+	}
+	if len(op.snapshot.Partitions) > 0 {
+		op.mergeHints = index.MergeHints{
+			KeptShare: math.Float32frombits(reader.ReadUint32()), DistanceLimit: math.Float32frombits(reader.ReadUint32()), HasDistanceLimit: reader.ReadBool(),
+		}
 	}
 	readLineage(&reader, &op.snapshot.Snapshot)
 	if reader.Err() != nil || reader.Len() > 0 || op.kind < kindSearch || op.kind > kindCount || op.snapshot.PartitionBits > view.MaxHashBits {

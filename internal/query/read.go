@@ -59,7 +59,7 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 	search := table.SearchRequest{
 		Selector: selector, Vectors: op.vectors, ResultCount: op.limit, Include: op.include,
 		MaxResultBytes: maxResultBytes, AdmitResult: metered.admitResult,
-		KeptShare: estimateKeptShare(op.limit, len(op.snapshot.Partitions), op.snapshot.PartitionBits),
+		MergeHints: op.mergeHints,
 	}
 	switch op.kind {
 	case kindSearch:

@@ -37,6 +37,7 @@ func newScatterLimiter(scheduler *overload.Scheduler) *overload.Limiter {
 // scatter is one query's connection to all partitions, at one offset.
 type scatter struct {
 	forwarder     *forwarder
+	distances     *distanceHistory
 	state         view.State
 	routes        []routing.Route
 	partitionBits uint8
@@ -56,7 +57,10 @@ type nodeAnswer struct {
 func (e *executor) coordinateOperation(ctx context.Context, op *operation, state view.State) (answer, error) {
 	e.metrics.scatterCount.Inc()
 	e.waitForAssignment(ctx, op.key, state.PartitionBits)
-	partitions := scatter{forwarder: e.forwarder, state: state, partitionBits: state.PartitionBits, routes: e.router.RoutePartitions(op.key.Collection.ID, state.PartitionBits)}
+	partitions := scatter{
+		forwarder: e.forwarder, distances: &e.distances, state: state, partitionBits: state.PartitionBits,
+		routes: e.router.RoutePartitions(op.key.Collection.ID, state.PartitionBits),
+	}
 	if assignment := e.router.GetMap().Collections[op.key.Collection.ID]; assignment != nil {
 		partitions.hasWarmStandbys = !assignment.Demand.IsLoading()
 	}
@@ -223,7 +227,7 @@ func (s *scatter) encodeOperation(op operation, prefixes []uint32) (body *[]byte
 		return !isIncluded
 	})
 	if op.isLimitShared {
-		op.limit = computeNodeLimit(op.limit, len(prefixes), s.partitionBits)
+		op.shareLimit(len(prefixes), s.partitionBits)
 	}
 	if op.snapshot, err = s.state.SelectPartitions(prefixes); err != nil {
 		return nil, err

@@ -8,25 +8,22 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 )
 
-// A node returns its mean share of a result, plus limitDeviationCount standard deviations, plus limitOffset rows.
-const limitDeviationCount, limitOffset = 3.5, 1.5
-
 // computeNodeLimit returns a row count that partitionCount partitions rarely contribute to a result of limit rows.
 // Hashing spreads the rows binomially: for 10 rows and 1 of 16 partitions it is 5, which 0.3% of the results reach.
 func computeNodeLimit(limit, partitionCount int, partitionBits uint8) int {
-	mean := float64(limit) * float64(partitionCount) / float64(int(1)<<partitionBits)
-	return min(limit, max(index.SmallResultCount, int(math.Ceil(mean+limitDeviationCount*math.Sqrt(mean)+limitOffset))))
+	mean := computeMeanShare(limit, partitionCount, partitionBits)
+	return min(limit, max(index.SmallResultCount, int(math.Ceil(mean+3.5*math.Sqrt(mean)+1.5))))
 }
 
-// estimateKeptShare returns the share of a node's nodeLimit rows that the coordinator keeps on average, or slightly more. It
-// inverts computeNodeLimit. Without partitions it returns 1.
-func estimateKeptShare(nodeLimit, partitionCount int, partitionBits uint8) float64 {
-	if partitionCount == 0 {
-		return 1
-	}
-	limit := float64(max(nodeLimit, index.SmallResultCount))
-	deviation := (math.Sqrt(limitDeviationCount*limitDeviationCount+4*(limit-limitOffset)) - limitDeviationCount) / 2
-	return max(deviation*deviation/limit, float64(partitionCount)/float64(int(1)<<partitionBits))
+// shareLimit reduces the search op to what partitionCount partitions contribute.
+func (op *operation) shareLimit(partitionCount int, partitionBits uint8) {
+	meanCount := computeMeanShare(op.limit, partitionCount, partitionBits)
+	op.limit = computeNodeLimit(op.limit, partitionCount, partitionBits)
+	op.mergeHints.KeptShare = float32(meanCount / float64(max(op.limit, 1)))
+}
+
+func computeMeanShare(limit, partitionCount int, partitionBits uint8) float64 {
+	return float64(limit) * float64(partitionCount) / float64(int(1)<<partitionBits)
 }
 
 // getLastDistance returns the distance of row limit, or +Inf if rows is shorter.
@@ -39,24 +36,40 @@ func getLastDistance(rows table.Rows, limit int) float64 {
 	return math.Inf(1)
 }
 
-// searchPartitions asks each node for little more than its share of the result, because a returned row costs about five
-// random reads of the disk cache. It asks again for all rows if a node may hold more of the result than it returned.
+// searchPartitions asks each node for little more than its share of the result, and only for rows as near as the results of recent
+// searches, because a returned row costs about five random reads of the disk cache. It asks again for all rows if a node may
+// hold more of the result than it returned.
 func (s *scatter) searchPartitions(ctx context.Context, op *operation) ([]table.Rows, error) {
-	shared := *op
-	shared.isLimitShared = op.IDs == nil
+	if op.IDs != nil {
+		answers, err := s.gatherAnswers(ctx, op)
+		return mergeLists(op, answers, 0), err
+	}
+	shared, class := *op, searchClass{op.key.Collection.ID, op.limit, len(op.Filter) > 0}
+	shared.isLimitShared = true
+	shared.mergeHints.DistanceLimit, shared.mergeHints.HasDistanceLimit = s.distances.predictLimit(class)
 	answers, err := s.gatherAnswers(ctx, &shared)
 	lists := mergeLists(op, answers, 0)
-	if err != nil || !shared.isLimitShared || s.isComplete(lists, answers, op.limit) {
-		return lists, err
+	if err == nil && !s.isComplete(lists, answers, &shared) {
+		answers, err = s.gatherAnswers(ctx, op)
+		lists = mergeLists(op, answers, 0)
 	}
-	answers, err = s.gatherAnswers(ctx, op)
-	return mergeLists(op, answers, 0), err
+	if err != nil {
+		return nil, err
+	}
+	for _, rows := range lists {
+		s.distances.recordDistance(class, float32(getLastDistance(rows, op.limit)))
+	}
+	return lists, nil
 }
 
 // isComplete reports whether no row that the nodes have omitted can be nearer than the last of its list.
-func (s *scatter) isComplete(lists []table.Rows, answers []nodeAnswer, limit int) bool {
+func (s *scatter) isComplete(lists []table.Rows, answers []nodeAnswer, op *operation) bool {
+	limit := op.limit
 	for listIndex, rows := range lists {
 		lastDistance := getLastDistance(rows, limit)
+		if op.mergeHints.HasDistanceLimit && !(lastDistance < float64(op.mergeHints.DistanceLimit)) {
+			return false
+		}
 		for index := range answers {
 			if getLastDistance(answers[index].lists[listIndex], computeNodeLimit(limit, answers[index].partitionCount, s.partitionBits)) < lastDistance {
 				return false

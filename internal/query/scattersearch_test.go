@@ -81,3 +81,32 @@ func readCounter(t *testing.T, counter prometheus.Counter) float64 {
 	requireNoError(t, err)
 	return families[0].GetMetric()[0].GetCounter().GetValue()
 }
+
+func TestSearchBeyondThePredictedDistanceTakesASecondRound(t *testing.T) {
+	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 4)
+		cluster.growUntilSplit(model, 2, func() {})
+		cluster.waitUntilMoved(model)
+		coordinator, _ := cluster.findOwner(model)
+		var result Result
+		search := func(first float32) (roundCount float64) {
+			startCount := readCounter(t, coordinator.metrics.roundCount)
+			request := SearchRequest{Collection: model.reference, Vectors: [][]float32{{first, 0, 0, 0}}, ResultCount: 3}
+			if requireNoError(t, coordinator.Search(t.Context(), &request, &result)); len(result.Lists[0]) != request.ResultCount {
+				t.Fatalf("row_count=%d, expected %d", len(result.Lists[0]), request.ResultCount)
+			}
+			return readCounter(t, coordinator.metrics.roundCount) - startCount
+		}
+		// The second series is long enough for the history to drop the distant searches of the first.
+		for _, nearCount := range []int{minDistanceCount, 2 * distanceWindowLength} {
+			for range nearCount {
+				if roundCount := search(0); roundCount != 1 {
+					t.Fatalf("round_count=%v within the predicted distance, expected 1", roundCount)
+				}
+			}
+			if first, second := search(100), search(100); first != 2 || second != 1 {
+				t.Errorf("two distant searches took %v and %v rounds, expected 2 and 1", first, second)
+			}
+		}
+	})
+}

@@ -38,12 +38,12 @@ func computeTailCosine(share float64, dimension int) float64 {
 func predictResultShare(query *Query, allowedCount int) float64 {
 	resultCount := float64(max(query.Count, SmallResultCount))
 	if query.KeptShare > 0 {
-		resultCount *= query.KeptShare
+		resultCount *= float64(query.KeptShare)
 	}
 	return resultCount / float64(max(allowedCount, 1))
 }
 
-// matchesPrediction reports whether the last result is about as near as it would be among uniformly distributed rows, or nearer.
+// matchesPrediction reports whether the final threshold is about as low as it would be among uniformly distributed rows, or lower.
 func (s *search) matchesPrediction() bool {
 	// Of uniformly distributed rows, fewer than count are within this rank's expected cosine with a probability of about 1e-4.
 	count := float64(s.query.Count)
@@ -51,11 +51,13 @@ func (s *search) matchesPrediction() bool {
 	minCosine := infinity
 	for _, c := range s.scans {
 		if c.scansPlanes() {
-			minCosine = min(minCosine, c.convertToCosine(s.nearest.limit))
+			minCosine = min(minCosine, c.convertToCosine(s.candidates.getThreshold()))
 		}
 	}
+	// The cosine is too low by the 4-bit margin of an upper bound, and by the distance of the least bias from the mean.
+	const tolerance = nibbleDeviationCount*nibbleErrorFactor/nibbleMagnitude + maxPlaneSpread/2
 	dimension := len(s.query.Vector)
-	return minCosine == infinity || s.resultShare >= 0.5 || minCosine >= computeTailCosine(share, dimension)-maxPlaneSpread/2/math.Sqrt(float64(dimension))
+	return minCosine == infinity || s.resultShare >= 0.5 || minCosine >= computeTailCosine(share, dimension)-tolerance/math.Sqrt(float64(dimension))
 }
 
 func (c *codeScan) scansPlanes() bool {

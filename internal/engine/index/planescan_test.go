@@ -102,3 +102,18 @@ func TestOneRowWithAnotherNormPreventsPlanes(t *testing.T) {
 		}
 	}
 }
+
+func TestDistanceLimitOmitsResultsAndTheirFetches(t *testing.T) {
+	data := getPlaneDataset()
+	part, fetchedCount := data.buildPlanePart(t, collection.SpaceL2), 0
+	part.Fetch = func(ctx context.Context, rows []uint32, destination []float32) error {
+		fetchedCount += len(rows)
+		return data.fetchVectors(ctx, rows, destination)
+	}
+	query := Query{Vector: data.queries[0], Count: 40}
+	expected := searchParts(t, nil, query, part)
+	query.MergeHints, fetchedCount = MergeHints{DistanceLimit: expected[3].Distance, HasDistanceLimit: true}, 0
+	if results := searchParts(t, nil, query, part); !slices.Equal(results, expected[:3]) || fetchedCount >= query.Count/2 {
+		t.Errorf("results=%v after fetched_count=%d, expected %v after fewer than %d", results, fetchedCount, expected[:3], query.Count/2)
+	}
+}

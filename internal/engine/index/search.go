@@ -11,7 +11,8 @@
 //	                 if calibration shows that they prune
 //
 // Invariants:
-//   - A search returns exactly min(k, allowed rows) distinct allowed rows, with exact distances.
+//   - A search returns exactly min(k, allowed rows) distinct allowed rows, with exact distances, except for those
+//     beyond MergeHints.DistanceLimit.
 //   - A scanned row is rejected only if its lower bound exceeds the exact distance of the last result. No size
 //     bound rejects a row.
 //   - For l2 and cosine, the lower bound of a row for its own vector is at most 0, the threshold is at
@@ -60,9 +61,16 @@ type Query struct {
 	// Prefetch, if not nil, is called with the rows of a rerank before their FetchFuncs run in turn, so that
 	// it can read them in parallel. Only PartIndex and Row are set.
 	Prefetch func(ctx context.Context, rows []Result) error
-	// KeptShare, if positive, is the mean share of the results that remain after the caller has merged them with those of
-	// similar parts elsewhere. The recall of the other results may be lower.
-	KeptShare float64
+	MergeHints
+}
+
+// MergeHints describe which results a caller keeps when it merges them with those of similar parts elsewhere. The zero value keeps all.
+type MergeHints struct {
+	// KeptShare, if positive, is their mean share. The recall of the other results may be lower.
+	KeptShare float32
+	// If HasDistanceLimit is set, results at or above DistanceLimit are omitted.
+	DistanceLimit    float32
+	HasDistanceLimit bool
 }
 
 // Result is one row of a search result.
@@ -185,7 +193,9 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 	// No search has 2^31 rows; the bound keeps arithmetic on the count from overflowing.
 	query.Count = min(query.Count, math.MaxInt32)
 	s.query, s.meter, s.parts = query, overload.GetMeter(ctx), append(s.parts[:0], parts...)
-	s.nearest.reset(query.Count)
+	if s.nearest.reset(query.Count); query.HasDistanceLimit {
+		s.nearest.limit = float64(query.DistanceLimit)
+	}
 	s.candidates.reset(query.Count, minDistance, exactThreshold)
 	s.scannedRowCount.Store(0)
 	s.allowedCount, s.resultShare = 0, 1
@@ -312,7 +322,10 @@ func (s *search) scanExactly(ctx context.Context, partIndex int, filter *rowFilt
 			return err
 		}
 	}
-	s.candidates.lowerThresholdLocked(s.nearest.limit)
+	// matchesPrediction needs a threshold that does not come from MergeHints.DistanceLimit.
+	if len(s.nearest.rows) == s.query.Count {
+		s.candidates.lowerThresholdLocked(s.nearest.limit)
+	}
 	return nil
 }
 

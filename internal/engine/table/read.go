@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/pagefault"
@@ -31,8 +32,8 @@ type SearchRequest struct {
 	Selector
 	Vectors     [][]float32
 	ResultCount int
-	// KeptShare is as in index.Query.
-	KeptShare float64
+	// MergeHints may be disregarded.
+	MergeHints index.MergeHints
 	// IsExact compares every selected float32 vector, to measure recall.
 	IsExact bool
 	Include Include

@@ -66,7 +66,7 @@ func (v *version) searchSelection(ctx context.Context, config *Config, request *
 	encoder, prefetch := request.makeEncoder(), v.makeVectorPrefetch(s, partIndexes)
 	for _, vector := range request.Vectors {
 		query := index.Query{
-			Space: config.Space, Vector: vector, Count: request.ResultCount, Exact: request.IsExact, Prefetch: prefetch, KeptShare: request.KeptShare,
+			Space: config.Space, Vector: vector, Count: request.ResultCount, Exact: request.IsExact, Prefetch: prefetch, MergeHints: request.MergeHints,
 		}
 		if s.results, err = config.Searcher.Search(ctx, query, s.searchParts, s.results[:0]); err != nil {
 			return nil, err
