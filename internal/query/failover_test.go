@@ -137,3 +137,18 @@ func TestHedgesThatLoseBecomeRare(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartedOwnerHedgesItsLoadsToTheWarmStandby(t *testing.T) {
+	runClusterTest(t, clusterOptions{nodeCount: 2}, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createColdCollections("tenant", 1, 20)[0]
+		owner, standby := cluster.findOwner(model)
+		owner.stopNode()
+		model.checkCount(standby)
+		cluster.interceptFetch.Store(createDelay(3 * time.Second))
+		cluster.startNode(owner)
+		startTime := time.Now()
+		if model.checkCount(owner); time.Since(startTime) > time.Second {
+			t.Errorf("the query took %v", time.Since(startTime))
+		}
+	})
+}

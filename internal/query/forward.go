@@ -3,16 +3,23 @@ package query
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/routing"
+	"github.com/nerola/logvec/internal/query/view"
 )
 
 const (
 	// maxNodeAttemptCount bounds the nodes that one operation tries in sequence.
 	maxNodeAttemptCount = 3
 	maxPooledBodyBytes  = 64 << 10
+	// For restartPeriod, a read that has waited restartHedgeDelay for a local load is also sent to the standby, which served
+	// the collection while this node was down. The delay exceeds nearly every load from a healthy object store.
+	restartPeriod     = time.Minute
+	restartHedgeDelay = 500 * time.Millisecond
 )
 
 var errNoOtherNode = errcode.Errorf(errcode.Unavailable, "no other query node is reachable")
@@ -22,7 +29,10 @@ type forwarder struct {
 	peers, bulkPeers *rpc.Client
 	executeLocally   func(context.Context, *operation) (answer, error)
 	hedges           *hedgePolicy
-	metrics          *metrics
+	// restartHedges is nil after restartPeriod.
+	restartHedges atomic.Pointer[hedgePolicy]
+	views         *view.Cache
+	metrics       *metrics
 }
 
 var bodyPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -42,20 +52,25 @@ func releaseBody(body *[]byte) {
 // routeOperation runs op on the calling goroutine if this node is the first of route, and otherwise forwards it.
 func (f *forwarder) routeOperation(ctx context.Context, route routing.Route, op *operation) (answer, error) {
 	node := route.SelectNode()
-	if node.IsLocal {
-		return f.executeLocally(ctx, op)
+	if !node.IsLocal {
+		return f.forwardOperation(ctx, f.hedges, route, node, op)
 	}
-	return f.forwardOperation(ctx, route, node, op)
+	if hedges := f.restartHedges.Load(); hedges != nil {
+		if barrierTime, _ := f.views.GetBarrierTime(op.key); barrierTime.IsZero() {
+			return f.forwardOperation(ctx, hedges, route, node, op)
+		}
+	}
+	return f.executeLocally(ctx, op)
 }
 
 // forwardOperation asks node, and the following nodes of route if it fails.
-func (f *forwarder) forwardOperation(ctx context.Context, route routing.Route, node *routing.Node, op *operation) (answer, error) {
+func (f *forwarder) forwardOperation(ctx context.Context, hedges *hedgePolicy, route routing.Route, node *routing.Node, op *operation) (answer, error) {
 	body := encodePooledOperation(op)
 	defer releaseBody(body)
 	var failedNodes []*routing.Node
 	for {
 		slowNode := node
-		answered, err := callWithHedge(ctx, f.hedges, nil, node,
+		answered, err := callWithHedge(ctx, hedges, nil, node,
 			func(ctx context.Context) (answer, error) { return f.callNode(ctx, node, methodExecute, op, *body) },
 			func(ctx context.Context) (answer, error) {
 				next := route.SelectNode(slowNode)

@@ -136,8 +136,10 @@ func NewService(config Config) *Service {
 	s.prefetcher = &prefetcher{router: s.router, views: s.views, poolAgent: s.poolAgent, peers: config.Peers, metrics: s.metrics}
 	s.forwarder = &forwarder{
 		peers: config.Peers, bulkPeers: cmp.Or(config.BulkPeers, config.Peers), metrics: s.metrics,
-		hedges: newHedgePolicy(config.HedgeDelay),
+		hedges: newHedgePolicy(config.HedgeDelay), views: s.views,
 	}
+	s.forwarder.restartHedges.Store(newHedgePolicy(restartHedgeDelay))
+	time.AfterFunc(restartPeriod, func() { s.forwarder.restartHedges.Store(nil) })
 	s.executor = &executor{
 		config: &s.config, router: s.router, views: s.views, poolAgent: s.poolAgent, forwarder: s.forwarder, prefetcher: s.prefetcher,
 		scheduler: s.scheduler, scanLimiter: newScanLimiter(scheduler), scatterLimiter: newScatterLimiter(scheduler), metrics: s.metrics,
