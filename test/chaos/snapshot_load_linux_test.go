@@ -35,15 +35,16 @@ type snapshotLoad struct {
 	*cluster
 	collections []*modelCollection
 	stopClients func()
+	isBulkLoad  bool
 
 	readCount, writeCount, chunkedCount, rejectedCount, unknownCount atomic.Int64
 	returnedCount, nearestCount                                      atomic.Int64
 }
 
-func (c *cluster) startSnapshotLoad() *snapshotLoad {
+func (c *cluster) startSnapshotLoad(isBulkLoad bool) *snapshotLoad {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var clients sync.WaitGroup
-	l := &snapshotLoad{cluster: c, stopClients: func() {
+	l := &snapshotLoad{cluster: c, isBulkLoad: isBulkLoad, stopClients: func() {
 		cancel()
 		clients.Wait()
 	}}
@@ -88,9 +89,24 @@ func (l *snapshotLoad) runCollection(ctx context.Context, path string) {
 			}
 		})
 	}
+	if l.isBulkLoad {
+		readers.Go(func() { l.updateAbsentIDs(readContext, path) })
+	}
 	writers.Wait()
 	cancel()
 	readers.Wait()
+}
+
+// updateAbsentIDs changes no row. The write rate is estimated from offsets, so it reaches that of a bulk load on any machine.
+func (l *snapshotLoad) updateAbsentIDs(ctx context.Context, path string) {
+	var ids []string
+	for index := range 3000 {
+		ids = append(ids, fmt.Sprint("absent-", index))
+	}
+	body := nodetest.Object{"ids": ids, "documents": slices.Repeat([]string{"x"}, len(ids))}
+	for clock.SleepFor(ctx, 2*pollInterval) {
+		_, _ = l.getAPI(l.queryNodes[rand.IntN(len(l.queryNodes))]).SendRequest(ctx, http.MethodPost, path+"/update", body, nil) // A fault may fail it.
+	}
 }
 
 func (l *snapshotLoad) sendRandomWrite(random *rand.Rand, target *modelCollection, writer, sequence int32) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -191,13 +192,11 @@ func (p *process) runUntilOutage() outage {
 			c.reportViolation("shutdown of node=%s: %v", h.name, err)
 		}
 	}
-	if h.role == membership.RoleLog {
-		for name, value := range p.sumMetrics(countedMetrics...) {
-			c.counters.addCount(name, int(value))
-			// Replication hides a needless discard, until it happens on a majority at once.
-			if name == discardsMetric && value > 0 && !h.wasDamaged {
-				c.reportViolation("node=%s discarded the state of an undamaged disk", h.name)
-			}
+	for name, value := range p.sumMetrics(slices.Concat(countedMetrics, bulkMetrics)...) {
+		c.counters.addCount(name, int(value))
+		// Replication hides a needless discard, until it happens on a majority at once.
+		if name == discardsMetric && value > 0 && !h.wasDamaged {
+			c.reportViolation("node=%s discarded the state of an undamaged disk", h.name)
 		}
 	}
 	return *p.outage
@@ -208,6 +207,7 @@ func (p *process) startNode() (*node.Node, error) {
 	common := node.Config{
 		Name: h.name, Zone: h.name, Address: h.name + rpcPort, Seeds: c.seeds,
 		Network: processNetwork{c.network.GetHost(h.name), p}, Store: processStore{c.store, p}, Logger: c.logger.With("node", h.name),
+		Registerer: p.registry,
 	}
 	if c.DiskCacheBytes > 0 {
 		common.Directory = filepath.Join(c.cacheDirectory, fmt.Sprint(h.name, "-", h.cacheGeneration.Load()))
@@ -243,7 +243,7 @@ func (p *process) startNode() (*node.Node, error) {
 
 func (p *process) createLogConfig(common node.Config) node.LogConfig {
 	c := p.host.cluster
-	common.Directory, common.Registerer = dataDirectory, p.registry
+	common.Directory = dataDirectory
 	config := node.LogConfig{
 		Config: common, FS: newProcessFS(p), WALBytes: c.WALBytes, CacheBytes: c.EntryCacheBytes, CheckpointInterval: c.CheckpointInterval,
 		RetentionPeriod: c.RetentionPeriod, ReplacementDelay: c.ReplacementDelay, BatchInterval: c.BatchInterval, Policy: c.Policy,

@@ -89,10 +89,7 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 	stopClients()
 	clients.Wait()
 
-	if c.counters.getCount("destroyed log node") > 0 {
-		c.replaceAwaitedNodes()
-		c.waitUntil(c.resumeDrainedNodes)
-	}
+	c.restoreAfterDestroyedNodes()
 	c.waitUntil(model.compareAllRows)
 	c.waitUntil(model.writeRandomBatch)
 	c.waitForConvergence()
@@ -109,6 +106,13 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 		c.waitUntil(c.auditOverflow)
 	}
 	c.compareReplicas()
+}
+
+func (c *cluster) restoreAfterDestroyedNodes() {
+	if c.counters.getCount("destroyed log node") > 0 {
+		c.replaceAwaitedNodes()
+		c.waitUntil(c.resumeDrainedNodes)
+	}
 }
 
 // TestRandomOperationsMatchModel interleaves the writes of one client with flushes, merges, truncation and

@@ -75,6 +75,7 @@ type Cache struct {
 	downloadSlots chan struct{}
 	pushed        push.Buffer
 	evictionCount prometheus.Counter
+	pushedCount   prometheus.Counter
 	ctx           context.Context
 	cancel        context.CancelFunc
 	goroutines    sync.WaitGroup
@@ -113,6 +114,9 @@ func NewCache(config Config) *Cache {
 		config: config, views: map[Key]*View{}, mappedViews: map[*View]struct{}{},
 		rootViews: map[collection.ID]*View{}, budgetBytes: config.MemoryBytes,
 		downloadSlots: make(chan struct{}, maxDownloadCount),
+		pushedCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "logvec_query_pushed_batches_total", Help: "Batches of a bulk load that partitions took from a gateway instead of the log.",
+		}),
 		evictionCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "logvec_query_view_evictions_total", Help: "Views evicted to stay within the memory budget.",
 		}),

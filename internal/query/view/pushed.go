@@ -28,6 +28,7 @@ func (v *View) applyPushedBatches(ctx context.Context, rows *table.Table, headOf
 		if (batch == nil && rows.GetOffset() == offset) || rows.ApplyBatches(ctx, offset, batch) != nil {
 			return false
 		}
+		v.cache.pushedCount.Add(float64(min(len(batch), 1)))
 	}
 	return true
 }
