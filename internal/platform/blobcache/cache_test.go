@@ -31,8 +31,9 @@ type fixture struct {
 	cache    *blobcache.Cache
 	blob     []byte
 	getCount atomic.Int64
-	// firstGetDelay delays the first GET.
+	// firstGetDelay delays the first GET, and getDelay every GET.
 	firstGetDelay time.Duration
+	getDelay      atomic.Int64
 }
 
 func createFixture(t *testing.T, capacityBytes int64) *fixture {
@@ -43,7 +44,7 @@ func createFixture(t *testing.T, capacityBytes int64) *fixture {
 	_, err := writer.Write(f.blob)
 	f.requireSuccess(errors.Join(err, writer.Close()))
 	store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, _ string, execute func() error) error {
-		delay := time.Millisecond
+		delay := time.Millisecond + time.Duration(f.getDelay.Load())
 		if f.getCount.Add(1) == 1 {
 			delay += f.firstGetDelay
 		}
@@ -129,6 +130,47 @@ func TestSlowRequestIsHedged(t *testing.T) {
 			t.Fatalf("read took %s of virtual time", elapsed)
 		}
 		f.requireGetCount(2)
+	})
+}
+
+func TestOverloadedStoreGetsNoHedgesUntilItRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createFixture(t, 0)
+		f.getDelay.Store(int64(time.Second))
+		const readCount = 200
+		var readers sync.WaitGroup
+		for index := range int64(readCount) {
+			readers.Go(func() { f.readRange(100*index, 100) })
+			time.Sleep(5 * time.Millisecond)
+		}
+		readers.Wait()
+		if hedgeCount := f.getCount.Swap(0) - readCount; hedgeCount > readCount/10 {
+			t.Fatalf("hedge_count=%d, expected at most %d", hedgeCount, readCount/10)
+		}
+		time.Sleep(time.Minute)
+		f.getDelay.Store(0)
+		f.firstGetDelay = 20 * time.Second
+		f.readRange(1<<20, 100)
+		f.requireGetCount(2)
+	})
+}
+
+func TestFillPausesForAWholeBurstOfLoads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createFixture(t, 0)
+		f.getDelay.Store(int64(8 * time.Second))
+		var requests sync.WaitGroup
+		requests.Go(func() { f.readRange(0, 2<<20) })
+		time.Sleep(time.Second)
+		loadGetCount := f.getCount.Load()
+		requests.Go(func() {
+			if err := f.cache.FetchFile(f.cache.WithPacing(t.Context()), object, 4<<20, 1<<20); err != nil {
+				t.Error(err)
+			}
+		})
+		defer requests.Wait()
+		time.Sleep(6 * time.Second)
+		f.requireGetCount(loadGetCount)
 	})
 }
 

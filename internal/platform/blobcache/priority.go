@@ -29,8 +29,10 @@ const (
 	minRequestBytes = 128 << 10
 	// loadGap spans the pause between two rounds of a load.
 	loadGap = 50 * time.Millisecond
-	// maxYieldDelay lets the background progress under steady loads.
-	maxYieldDelay = time.Second
+	// maxYieldDelay lets the background progress under steady loads. No view needs a paced request soon, so that
+	// waits for the end of a burst.
+	maxYieldDelay      = time.Second
+	maxPacedYieldDelay = 15 * time.Second
 )
 
 // transferScheduler makes background fetches yield the link to readers (journal/cold-loads.md).
@@ -65,14 +67,14 @@ func (s *transferScheduler) beginBackground(ctx context.Context, byteCount int64
 	if s.loadBytes.Load() > 0 || s.rowFetchCount.Load() > 0 {
 		weight *= 2
 	}
-	window := s.window
+	window, yieldDelay := s.window, maxYieldDelay
 	if objectstore.IsPaced(ctx) {
-		window = s.pacedWindow
+		window, yieldDelay = s.pacedWindow, maxPacedYieldDelay
 	}
 	if err := window.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
-	for deadline := time.Now().Add(maxYieldDelay); s.isBusy() && time.Now().Before(deadline) && clock.SleepFor(ctx, loadGap/2); {
+	for deadline := time.Now().Add(yieldDelay); s.isBusy() && time.Now().Before(deadline) && clock.SleepFor(ctx, loadGap/2); {
 	}
 	return func() { window.Release(weight) }, nil
 }
