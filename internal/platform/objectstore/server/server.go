@@ -116,7 +116,7 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	}
 	writer = delayedWriter{writer, func(byteCount int64) {
 		clock.SleepUntil(request.Context(), startTime.Add(s.config.Latency.sampleDelay(distribution, byteCount+max(request.ContentLength, 0))))
-		if isReplyLost {
+		if isReplyLost || request.Context().Err() != nil {
 			panic(http.ErrAbortHandler)
 		}
 	}}
@@ -169,9 +169,14 @@ func (s *Server) getObject(writer http.ResponseWriter, request *http.Request, ke
 	if err != nil {
 		return err
 	}
-	firstByte, _, _ := strings.Cut(strings.TrimPrefix(request.Header.Get("Range"), "bytes="), "-")
-	if position, err := strconv.ParseInt(firstByte, 10, 64); err == nil && position >= info.Size() {
-		return &apiError{http.StatusRequestedRangeNotSatisfiable, "InvalidRange", fmt.Sprintf("position=%d is not below size=%d", position, info.Size())}
+	firstByte, lastByte, _ := strings.Cut(strings.TrimPrefix(request.Header.Get("Range"), "bytes="), "-")
+	if position, err := strconv.ParseInt(firstByte, 10, 64); err == nil {
+		if position >= info.Size() {
+			return &apiError{http.StatusRequestedRangeNotSatisfiable, "InvalidRange", fmt.Sprintf("position=%d is not below size=%d", position, info.Size())}
+		}
+		if lastPosition, err := strconv.ParseInt(lastByte, 10, 64); err == nil {
+			prefetchFileRange(file, position, lastPosition+1-position)
+		}
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	http.ServeContent(writer, request, "", info.ModTime(), file)
