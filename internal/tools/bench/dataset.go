@@ -34,7 +34,7 @@ type dataset struct {
 	Bulk   *collectionModel
 	// GlobalWeight is the sum of the popularity of the ranked collections of all copies.
 	GlobalWeight float64
-	// WakeCount is the number of collections at the end of Ranked that earlier wake bursts have passed.
+	// WakeCount is the number of collections that earlier wake bursts have passed.
 	WakeCount int
 }
 

@@ -274,25 +274,3 @@ func (r *runner) runBulkLoader(ctx context.Context) {
 		r.report.Rates["bulk_inserts_while_loading"] = float64(insertedCount) / time.Since(startTime).Seconds()
 	}
 }
-
-// runWakeBurst queries the least popular collections that this run has not read, once each. It continues after those of
-// earlier runs, which are still cached.
-func (r *runner) runWakeBurst(ctx context.Context) {
-	count := min(scaleCount(wakeCollectionCount, r.options.Scale*r.options.WakeFactor)/r.options.CopyCount, len(r.data.Ranked))
-	random := r.createRandom(4)
-	ctx, cancel := context.WithTimeout(ctx, wakeDuration)
-	defer cancel()
-	if r.data.WakeCount+count > len(r.data.Ranked) {
-		r.data.WakeCount = 0
-	}
-	index := len(r.data.Ranked) - r.data.WakeCount
-	defer func() { r.data.WakeCount = len(r.data.Ranked) - max(index, 0) }()
-	generateArrivals(ctx, random, float64(count)/wakeDuration.Seconds(), func(scheduledTime time.Time) {
-		for index--; index >= 0; index-- {
-			if _, isFirstTouch := r.data.Ranked[index].startRead(); isFirstTouch && r.data.Ranked[index].Class == classSmall {
-				r.startSearch(random, r.data.Ranked[index], scheduledTime, seriesWakeQuery)
-				return
-			}
-		}
-	})
-}
