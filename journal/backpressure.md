@@ -35,3 +35,18 @@ retain the log. A throttled collection is flushed as deltas of about one second 
 ## Limits
 
 A new leader does not count the appends that its predecessor admitted until it has applied them. Tenant bytes are limited per shard, not per cluster.
+
+## The end of the WAL budget
+
+Stopping the tenant with a quarter of a shard's tail missed every command that leaves no tail: catalog changes, unfinished uploads, and
+records of collections that were then deleted. While another tenant's one unflushed record retained the WAL, those filled it, and that
+other tenant got 429 (`TestNoTenantCanFillTheWAL`).
+
+| Option | Verdict |
+|---|---|
+| Delay catalog commands above 16 KiB from 75% | The first version. Smaller commands filled the WAL as well |
+| Record each tenant's bytes per WAL file | Exact, but work on every append of every replica, for a state that is rare |
+| A rate in proportion to the free space | While nothing is flushed, the space still tends to zero |
+| **That rate from 70%, and from 85% one share that is not renewed** | Chosen. Below 70% it costs one comparison |
+
+A share is an eighth of the free space. With N leaders on one WAL, a tenant takes N/(N+8) of what was free at 85%.

@@ -82,3 +82,18 @@ that was revoked after it lost contact.
 
 An intent has no deadline, so a deletion that got 504 could complete after later writes. A deletion now locks its target
 before the catalog's command: see [deletion-locks.md](deletion-locks.md).
+
+## Large metadata
+
+2,000 collections with 900 KiB of metadata took 3.9 GB on every log node.
+
+| Option | Verdict |
+|---|---|
+| Refuse a tenant above 128 MiB | Built first, on the wrong belief that a snapshot is installed as one batch in memory: it is staged in chunks. It refused requests that used to succeed |
+| A separate file, or the object store | A second copy with its own deletion, backup and full disk |
+| A new checkpoint key per value | A rename would not rewrite the value, but replicas of 49a45f1 could not load such a snapshot |
+| **Read the end of the existing checkpoint value** | Chosen. No format changes |
+
+A tenant's first 48 MiB, the size of the largest listing, stay in memory, because the store has up to 48 sublevels and no filters. A read
+has the value's checksum, and is repeated if a later checkpoint has replaced it. A checkpoint starts after 16 MiB of changed values, and
+copies them outside the Raft loop. That load now peaks at 686 MiB per log node (one run).

@@ -27,7 +27,7 @@ The first version compared the head in `Apply`. A replica of 49a45f1 would have 
 could have made them diverge. The leader now compares in `Admit`, while the collection has no append in flight, and logs an ordinary append.
 The price is that writes stay blocked until that append is applied.
 
-## Cost
+## Cost of blocking writes
 
 Each client adds a record and deletes it by an equality filter, all in one collection, through two query nodes. Three alternated runs of 4 s on a
 shared machine with a load average of 80 to 130.
@@ -38,12 +38,25 @@ shared machine with a load average of 80 to 130.
 | 64 clients: deletes per second | 529, 880, 934 | 430, 424, 427 |
 | 64 clients: median write, ms | 23, 18, 16 | 33, 30, 34 |
 
-So heavy contention on one collection halves the rate. Concurrent deletes of a node already share one reservation and one append; that was not timed
+So heavy contention on one collection halved the rate. Concurrent deletes of a node already share one reservation and one append; that was not timed
 by itself. A delete that matches nothing, the most common one from frameworks, never reserves.
+
+## Commuting deletes
+
+| Option | Verdict |
+|---|---|
+| Shorten the reserved section, by evaluating changes from the log alone | Not built. It still takes two commits, and two nodes alternate: eight rounds per add and delete, against four |
+| Log the IDs with the filter, which the fold checks again | A record that starts to match in between survives, although a reader can have seen it beside the removed ones |
+| **The leader compares the delete with the batches since its read** | Chosen. Four rounds, and no write waits unless it conflicts |
+
+The leader copies a collection's small batches for one second after a delete's first command. Admission order is not log order, so a later
+append is compared with the deletes in flight too. The comparison is bounded at 512 KiB per admission, and anything beyond it is a conflict.
 
 ## The exception
 
 The IDs of 10 million records are 370 MB, which cannot be logged within a request's deadline, and such a delete used to succeed. A delete of more than
 65,536 records still logs its filter if that has at most 16 terms and no regular expression. Its fold runs detached from any reader.
+Other filters at first got 413 above 256 MiB of IDs. They are now logged above 32 MiB: the read has just evaluated them within a deadline,
+and each such fold removes at least that much data.
 A set of insertion offsets would be compact for every filter, but is a new stored operation that each partition and each pipelined flush
 would have to receive whole. It was not built.

@@ -67,5 +67,10 @@ simpler, but a steady stream of updates would then end with every document on th
 | 49a45f1 | 1,954 MiB | 675 MiB | 0.33 to 1.04 s |
 | Shared values | 518 MiB, with the buffers of the load | 135 MiB | 0.01 to 0.49 s |
 
-Still open: an update copies the row's vector, and one that changes metadata rewrites all of the row's metadata. Updating many rows with megabytes of
-metadata each brings that into memory until the next flush.
+That left the vector, and metadata that an update changes. Such a row now holds a reference to the earlier metadata and the combined patch,
+which each read merges. A patch is idempotent, so it also applies to the value in any later segment. A vector of more than 1,024 dimensions has
+its own chunk in a `Set`, and that chunk points into the segment. The threshold for sharing fell to 1 KiB, so an update copies at most 7 KiB
+per row, plus the vector's codes. In `TestSmallUpdatesShareLargeValues` the table grew by 15.7 MB before, and now by less than 0.4 MB.
+
+Counting the inherited bytes in the backlog was the alternative. The log does not know them, and one atomic request can name 1.5 GB.
+The merge still reads the whole metadata for the key columns, so the fold is charged to its tenant.
