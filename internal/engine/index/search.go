@@ -99,10 +99,10 @@ type search struct {
 	scans           []*codeScan
 	searchSchedule
 
-	scratch    scanScratch
-	queryBytes []int8
-	fetched    []float32
-	prefetched []Result
+	scratch     scanScratch
+	byteScanner byteScanner
+	fetched     []float32
+	prefetched  []Result
 }
 
 var searchPool = sync.Pool{New: func() any { return new(search) }}
@@ -274,7 +274,7 @@ func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64)
 	} else {
 		storage := part.Set.storage.Load()
 		if storage.byteRecords != nil && minByteCodedNorm <= queryNorm && queryNorm <= maxByteCodedNorm {
-			s.scanByteRecords(partIndex, &target.filter, storage.byteRecords, queryNorm)
+			s.scanByteRecords(partIndex, &target.filter, storage, queryNorm)
 			return s.chargeWork(ctx, byteCostRatio*target.filter.allowedCount)
 		}
 		target.quantizer, target.tiles = storage.quantizer, storage.tiles

@@ -27,6 +27,8 @@ type Set struct {
 	setLayout
 	// Append stores rowCount last, so a storage loaded after it holds the vectors and codes of all its rows.
 	rowCount atomic.Uint32
+	// codedSlotCount is the number of byte records in use. It may be newer than a storage loaded earlier.
+	codedSlotCount atomic.Uint32
 	// ownedChunkCount excludes the chunks that AppendAlias added.
 	ownedChunkCount atomic.Int32
 	storage         atomic.Pointer[setStorage]
@@ -175,5 +177,6 @@ func (s *Set) copySet(storage *setStorage) *Set {
 	copied := &Set{setLayout: s.setLayout, setWriter: s.setWriter}
 	copied.storage.Store(storage)
 	copied.ownedChunkCount.Store(s.ownedChunkCount.Load())
+	copied.codedSlotCount.Store(s.codedSlotCount.Load())
 	return copied
 }

@@ -8,10 +8,8 @@ import (
 
 const (
 	// Below these sizes a float32 scan is as fast as byte codes plus a rerank, and needs 20% less memory.
-	minByteCodedRowCount  = 128
+	minByteCodedRowCount  = 64
 	minByteCodedDimension = 40
-	// byteFactorBytes follow the codes in a byte record: float32 step, error norm and row norm.
-	byteFactorBytes = 12
 	// Byte codes bound the distances of vectors with a norm in this range, or 0.
 	minByteCodedNorm, maxByteCodedNorm = 1e-15, 1e15
 	// centroidSampleRowCount rows give a tile's centroid a squared error below 1% of the rows' variance.
@@ -26,7 +24,7 @@ type codeTile struct {
 }
 
 func getByteRecordSize(dimension int) int {
-	return vector.PadDimension(dimension) + byteFactorBytes
+	return vector.PadDimension(dimension) + vector.ByteFactorBytes
 }
 
 func (s *Set) encodeByteRecords(startRow, endRow uint32) {
@@ -52,8 +50,9 @@ func (s *Set) encodeByteRecords(startRow, endRow uint32) {
 		case s.space == collection.SpaceCosine:
 			step, errorNorm, norm = step/float32(norm), errorNorm/float32(norm), 1
 		}
-		putFloats(record[recordSize-byteFactorBytes:], step, errorNorm, float32(norm))
+		putFloats(record[recordSize-vector.ByteFactorBytes:], step, errorNorm, float32(norm))
 	}
+	s.codedSlotCount.Store(s.slotCount)
 	if len(records) != len(storage.byteRecords) {
 		s.storage.Store(&setStorage{chunks: storage.chunks, slots: storage.slots, byteRecords: records})
 	}
@@ -92,45 +91,4 @@ func (s *Set) sampleRows(startRow, endRow, count int) [][]float32 {
 		sample[index] = s.GetVector(uint32(startRow + index*(endRow-startRow)/count))
 	}
 	return sample
-}
-
-// scanByteRecords bounds the distance of every allowed row of a Set. The bounds follow from the
-// Cauchy-Schwarz inequality, so the result after the rerank is that of an exact search.
-// queryNorm is in [minByteCodedNorm, maxByteCodedNorm].
-func (s *search) scanByteRecords(partIndex int, filter *rowFilter, records []byte, queryNorm float64) {
-	dimension := len(s.query.Vector)
-	s.queryBytes = resizeSlice(s.queryBytes, vector.PadDimension(dimension))
-	clear(s.queryBytes[dimension:])
-	queryStep, queryErrorNorm := vector.QuantizeToBytes(s.queryBytes[:dimension], s.query.Vector)
-	// distance = offset + squareWeight*|row|^2 - productWeight*query.row
-	offset, squareWeight, productWeight := 1.0, 0.0, 1.0
-	switch s.query.Space {
-	case collection.SpaceL2:
-		offset, squareWeight, productWeight = queryNorm*queryNorm, 1, 2
-	case collection.SpaceCosine:
-		productWeight = 1 / queryNorm
-	case collection.SpaceInnerProduct:
-	}
-	// The error of a product is at most |quantized query|*|row error| + |query error|*|row|.
-	errorNormWeight := productWeight * (queryNorm + float64(queryErrorNorm))
-	normWeight := productWeight * (float64(queryErrorNorm) + relativeRoundingError*queryNorm)
-	productWeight *= float64(queryStep)
-	storage, recordSize, cursor, scratch := s.parts[partIndex].Set.storage.Load(), getByteRecordSize(dimension), 0, &s.scratch
-	var slotBuffer [len(scratch.rows)]uint32
-	for rows := filter.readBatch(&cursor, scratch.rows[:]); len(rows) > 0; rows = filter.readBatch(&cursor, scratch.rows[:]) {
-		products, slots := scratch.products[:len(rows)], storage.getSlots(rows, slotBuffer[:])
-		vector.ComputeByteProducts(products, s.queryBytes, records, recordSize, slots)
-		threshold := s.candidates.getThreshold()
-		for index, row := range rows {
-			factors := (*[byteFactorBytes]byte)(records[(int(slots[index])+1)*recordSize-byteFactorBytes:])[:]
-			step, errorNorm, norm := readFloat(factors), readFloat(factors[4:]), readFloat(factors[8:])
-			constant := offset + squareWeight*norm*norm
-			distance := constant - productWeight*step*float64(products[index])
-			margin := errorNormWeight*errorNorm + normWeight*norm + relativeRoundingError*constant
-			if lower := distance - margin; lower <= threshold {
-				s.candidates.addRowLocked(partIndex, boundedRow{lower, distance + margin, row})
-				threshold = s.candidates.getThreshold()
-			}
-		}
-	}
 }

@@ -46,6 +46,11 @@ func (p *part) appendResidentRequest(requests []segment.RowRequest, row uint32, 
 // addList fetches and measures the rows at s.locations. searchResults is nil, or has the distance of each.
 func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch, searchResults []index.Result) error {
 	meter := overload.GetMeter(ctx)
+	for _, location := range s.locations {
+		if m := v.parts[location.partIndex].memtable; m != nil {
+			vector.Prefetch(m.rows[location.row:][:1])
+		}
+	}
 	for rowIndex, location := range s.locations {
 		if err := meter.Charge(rowReadCost); err != nil {
 			return err

@@ -39,30 +39,6 @@ func findMaxMagnitude(values []float32) (magnitude float32) {
 	return magnitude
 }
 
-// ComputeByteProducts sets products[i] to the dot product of query and the signed bytes at the start
-// of record rows[i]. Records are stride bytes long, and are prefetched whole. len(query) is a
-// result of PadDimension.
-func ComputeByteProducts(products []float32, query []int8, records []byte, stride int, rows []uint32) {
-	checkLength(len(query), PadDimension(len(query)))
-	if !checkGather(products, records, len(query), stride, rows) {
-		return
-	}
-	switch activeInstructionSet {
-	case avx512:
-		computeByteProductsAVX512(&products[0], &query[0], len(query), &records[0], stride, &rows[0], len(rows))
-	case avx2:
-		computeByteProductsAVX2(&products[0], &query[0], len(query), &records[0], stride, &rows[0], len(rows))
-	case portable:
-		for index, row := range rows {
-			var product int32
-			for component, code := range records[int(row)*stride:][:len(query)] {
-				product += int32(query[component]) * int32(int8(code))
-			}
-			products[index] = float32(product)
-		}
-	}
-}
-
 // checkGather panics unless the first codeBytes of every listed record are inside records. It reports
 // whether any row is listed.
 func checkGather(products []float32, records []byte, codeBytes, stride int, rows []uint32) bool {

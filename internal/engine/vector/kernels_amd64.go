@@ -12,7 +12,7 @@ func computeSquaredDistanceAVX2(a *float32, b *float32, count int) (distance flo
 func computeCosineTermsAVX2(a *float32, b *float32, count int) (ab float32, aa float32, bb float32)
 
 //go:noescape
-func computeByteProductsAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+func computeByteBoundsAVX2(bounds *float32, query *int16, weights *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)
 
 //go:noescape
 func searchPanelAVX2(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
@@ -30,7 +30,7 @@ func computeSquaredDistanceAVX512(a *float32, b *float32, count int) (distance f
 func computeCosineTermsAVX512(a *float32, b *float32, count int) (ab float32, aa float32, bb float32)
 
 //go:noescape
-func computeByteProductsAVX512(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+func computeByteBoundsAVX512(bounds *float32, query *int16, weights *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)
 
 //go:noescape
 func searchPanelAVX512(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)

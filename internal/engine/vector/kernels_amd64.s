@@ -275,104 +275,100 @@ registers1_end:
 	VZEROUPPER
 	RET
 
-// func computeByteProductsAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
-// Requires: AVX, AVX2, MMX+
-TEXT ·computeByteProductsAVX2(SB), NOSPLIT, $0-56
-	MOVQ products+0(FP), AX
+// func computeByteBoundsAVX2(bounds *float32, query *int16, weights *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+// Requires: AVX, AVX2, CMOV, FMA3, MMX+
+TEXT ·computeByteBoundsAVX2(SB), NOSPLIT, $0-64
+	MOVQ bounds+0(FP), AX
 	MOVQ query+8(FP), CX
-	MOVQ dimension+16(FP), DX
-	MOVQ records+24(FP), BX
-	MOVQ stride+32(FP), SI
-	MOVQ rows+40(FP), DI
-	MOVQ rowCount+48(FP), R8
-	MOVQ DI, R9
-	LEAQ (DI)(R8*4), R10
+	MOVQ weights+16(FP), DX
+	MOVQ dimension+24(FP), BX
+	MOVQ records+32(FP), SI
+	MOVQ stride+40(FP), DI
+	MOVQ rows+48(FP), R8
+	MOVQ rowCount+56(FP), R9
+	MOVQ R8, R10
+	LEAQ (R8)(R9*4), R9
 	MOVQ $0x00000020, R11
 	CMPQ R11, $0x00000001
 	JL   first_rows_end
 
 first_rows:
-	CMPQ       R9, R10
+	CMPQ       R10, R9
 	JAE        first_rows_end
-	MOVL       (R9), R12
-	IMULQ      SI, R12
-	ADDQ       BX, R12
+	MOVL       (R10), R12
+	IMULQ      DI, R12
+	ADDQ       SI, R12
 	PREFETCHT0 (R12)
-	MOVQ       SI, R13
+	MOVQ       DI, R13
 
 first_line:
 	PREFETCHT0 -1(R12)(R13*1)
 	SUBQ       $0x40, R13
 	JG         first_line
-	ADDQ       $0x00000004, R9
+	ADDQ       $0x00000004, R10
 	SUBQ       $0x00000001, R11
 	CMPQ       R11, $0x00000001
 	JGE        first_rows
 
 first_rows_end:
-	CMPQ R8, $0x00000001
-	JL   row_end
-
 row:
-	CMPQ       R9, R10
-	JAE        compute
-	MOVL       (R9), R11
-	IMULQ      SI, R11
-	ADDQ       BX, R11
-	PREFETCHT0 (R11)
-	MOVQ       SI, R12
+	LEAQ    128(R8), R10
+	CMPQ    R10, R9
+	CMOVQCC R8, R10
+	MOVL    (R8), R11
+	IMULQ   DI, R11
+	ADDQ    SI, R11
+	MOVL    (R10), R10
+	IMULQ   DI, R10
+	ADDQ    SI, R10
+	XORQ    R12, R12
+	VXORPS  Y0, Y0, Y0
+	VXORPS  Y1, Y1, Y1
 
-later_line:
-	PREFETCHT0 -1(R11)(R12*1)
-	SUBQ       $0x40, R12
-	JG         later_line
-	ADDQ       $0x00000004, R9
-
-compute:
-	MOVQ         CX, R11
-	MOVL         (DI), R12
-	IMULQ        SI, R12
-	ADDQ         BX, R12
-	MOVQ         DX, R13
-	MOVL         $0x00010001, R14
-	VMOVD        R14, X0
-	VPBROADCASTD X0, Y0
-	VXORPS       Y1, Y1, Y1
-	VXORPS       Y2, Y2, Y2
-	CMPQ         R13, $0x00000020
-	JL           dimensions_end
-
-dimensions:
-	VMOVUPS    (R12), Y3
-	VMOVUPS    (R11), Y4
-	VPSIGNB    Y4, Y3, Y3
-	VPABSB     Y4, Y4
-	VPMADDUBSW Y3, Y4, Y3
-	VPMADDWD   Y0, Y3, Y3
-	VPADDD     Y3, Y1, Y1
-	ADDQ       $0x00000020, R12
-	ADDQ       $0x00000020, R11
-	SUBQ       $0x00000020, R13
-	CMPQ       R13, $0x00000020
-	JGE        dimensions
-
-dimensions_end:
-	VPSUBD       Y2, Y1, Y1
-	VEXTRACTF128 $0x01, Y1, X0
-	VPADDD       X0, X1, X1
-	VPERMILPS    $0x4e, X1, X0
-	VPADDD       X0, X1, X1
-	VPERMILPS    $0xb1, X1, X0
-	VPADDD       X0, X1, X1
-	VCVTDQ2PS    X1, X1
-	VMOVSS       X1, (AX)
-	ADDQ         $0x00000004, AX
-	ADDQ         $0x00000004, DI
-	SUBQ         $0x00000001, R8
-	CMPQ         R8, $0x00000001
-	JGE          row
-
-row_end:
+line:
+	PREFETCHT0   (R10)(R12*1)
+	VPMOVSXBW    (R11)(R12*1), Y2
+	VPMADDWD     (CX)(R12*2), Y2, Y2
+	VPADDD       Y2, Y0, Y0
+	VPMOVSXBW    16(R11)(R12*1), Y2
+	VPMADDWD     32(CX)(R12*2), Y2, Y2
+	VPADDD       Y2, Y1, Y1
+	VPMOVSXBW    32(R11)(R12*1), Y2
+	VPMADDWD     64(CX)(R12*2), Y2, Y2
+	VPADDD       Y2, Y0, Y0
+	VPMOVSXBW    48(R11)(R12*1), Y2
+	VPMADDWD     96(CX)(R12*2), Y2, Y2
+	VPADDD       Y2, Y1, Y1
+	ADDQ         $0x00000040, R12
+	CMPQ         R12, BX
+	JL           line
+	PREFETCHT0   (R10)(R12*1)
+	PREFETCHT0   -1(R10)(DI*1)
+	VPADDD       Y1, Y0, Y0
+	VEXTRACTF128 $0x01, Y0, X1
+	VPADDD       X1, X0, X0
+	VPERMILPS    $0x4e, X0, X1
+	VPADDD       X1, X0, X0
+	VPERMILPS    $0xb1, X0, X1
+	VPADDD       X1, X0, X0
+	VCVTDQ2PS    X0, X0
+	VMULSS       (R11)(R12*1), X0, X0
+	VMULSS       (DX), X0, X0
+	VMOVSS       4(R11)(R12*1), X1
+	VMULSS       8(DX), X1, X1
+	VMOVSS       8(R11)(R12*1), X2
+	VFMADD231SS  12(DX), X2, X1
+	VMULSS       X2, X2, X2
+	VFMADD231SS  4(DX), X2, X0
+	VFMADD231SS  16(DX), X2, X1
+	VSUBSS       X1, X0, X2
+	VMOVSS       X2, (AX)
+	VADDSS       X1, X0, X2
+	VMOVSS       X2, 4(AX)
+	ADDQ         $0x00000008, AX
+	ADDQ         $0x00000004, R8
+	CMPQ         R8, R9
+	JB           row
 	VZEROUPPER
 	RET
 
@@ -1211,104 +1207,96 @@ registers1_end:
 	VZEROUPPER
 	RET
 
-// func computeByteProductsAVX512(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
-// Requires: AVX, AVX2, AVX512DQ, AVX512F, AVX512VL, AVX512VNNI, MMX+
-TEXT ·computeByteProductsAVX512(SB), NOSPLIT, $0-56
-	MOVQ products+0(FP), AX
+// func computeByteBoundsAVX512(bounds *float32, query *int16, weights *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+// Requires: AVX, AVX2, AVX512BW, AVX512DQ, AVX512F, AVX512VL, CMOV, FMA3, MMX+
+TEXT ·computeByteBoundsAVX512(SB), NOSPLIT, $0-64
+	MOVQ bounds+0(FP), AX
 	MOVQ query+8(FP), CX
-	MOVQ dimension+16(FP), DX
-	MOVQ records+24(FP), BX
-	MOVQ stride+32(FP), SI
-	MOVQ rows+40(FP), DI
-	MOVQ rowCount+48(FP), R8
-	MOVQ DI, R9
-	LEAQ (DI)(R8*4), R10
+	MOVQ weights+16(FP), DX
+	MOVQ dimension+24(FP), BX
+	MOVQ records+32(FP), SI
+	MOVQ stride+40(FP), DI
+	MOVQ rows+48(FP), R8
+	MOVQ rowCount+56(FP), R9
+	MOVQ R8, R10
+	LEAQ (R8)(R9*4), R9
 	MOVQ $0x00000020, R11
 	CMPQ R11, $0x00000001
 	JL   first_rows_end
 
 first_rows:
-	CMPQ       R9, R10
+	CMPQ       R10, R9
 	JAE        first_rows_end
-	MOVL       (R9), R12
-	IMULQ      SI, R12
-	ADDQ       BX, R12
+	MOVL       (R10), R12
+	IMULQ      DI, R12
+	ADDQ       SI, R12
 	PREFETCHT0 (R12)
-	MOVQ       SI, R13
+	MOVQ       DI, R13
 
 first_line:
 	PREFETCHT0 -1(R12)(R13*1)
 	SUBQ       $0x40, R13
 	JG         first_line
-	ADDQ       $0x00000004, R9
+	ADDQ       $0x00000004, R10
 	SUBQ       $0x00000001, R11
 	CMPQ       R11, $0x00000001
 	JGE        first_rows
 
 first_rows_end:
-	CMPQ R8, $0x00000001
-	JL   row_end
-
 row:
-	CMPQ       R9, R10
-	JAE        compute
-	MOVL       (R9), R11
-	IMULQ      SI, R11
-	ADDQ       BX, R11
-	PREFETCHT0 (R11)
-	MOVQ       SI, R12
+	LEAQ    128(R8), R10
+	CMPQ    R10, R9
+	CMOVQCC R8, R10
+	MOVL    (R8), R11
+	IMULQ   DI, R11
+	ADDQ    SI, R11
+	MOVL    (R10), R10
+	IMULQ   DI, R10
+	ADDQ    SI, R10
+	XORQ    R12, R12
+	VXORPS  Z0, Z0, Z0
+	VXORPS  Z1, Z1, Z1
 
-later_line:
-	PREFETCHT0 -1(R11)(R12*1)
-	SUBQ       $0x40, R12
-	JG         later_line
-	ADDQ       $0x00000004, R9
-
-compute:
-	MOVQ         CX, R11
-	MOVL         (DI), R12
-	IMULQ        SI, R12
-	ADDQ         BX, R12
-	MOVQ         DX, R13
-	MOVL         $0x80808080, R14
-	VMOVD        R14, X0
-	VPBROADCASTD X0, Z0
-	VXORPS       Z1, Z1, Z1
-	VXORPS       Z2, Z2, Z2
-	CMPQ         R13, $0x00000040
-	JL           dimensions_end
-
-dimensions:
-	VMOVUPS  (R12), Z3
-	VMOVUPS  (R11), Z4
-	VXORPS   Z0, Z3, Z3
-	VPDPBUSD Z4, Z3, Z1
-	VPDPBUSD Z4, Z0, Z2
-	ADDQ     $0x00000040, R12
-	ADDQ     $0x00000040, R11
-	SUBQ     $0x00000040, R13
-	CMPQ     R13, $0x00000040
-	JGE      dimensions
-
-dimensions_end:
-	VPSUBD        Z2, Z1, Z1
-	VEXTRACTF64X4 $0x01, Z1, Y0
-	VPADDD        Y0, Y1, Y1
-	VEXTRACTF32X4 $0x01, Y1, X0
-	VPADDD        X0, X1, X1
-	VPERMILPS     $0x4e, X1, X0
-	VPADDD        X0, X1, X1
-	VPERMILPS     $0xb1, X1, X0
-	VPADDD        X0, X1, X1
-	VCVTDQ2PS     X1, X1
-	VMOVSS        X1, (AX)
-	ADDQ          $0x00000004, AX
-	ADDQ          $0x00000004, DI
-	SUBQ          $0x00000001, R8
-	CMPQ          R8, $0x00000001
-	JGE           row
-
-row_end:
+line:
+	PREFETCHT0    (R10)(R12*1)
+	VPMOVSXBW     (R11)(R12*1), Z2
+	VPMADDWD      (CX)(R12*2), Z2, Z2
+	VPADDD        Z2, Z0, Z0
+	VPMOVSXBW     32(R11)(R12*1), Z2
+	VPMADDWD      64(CX)(R12*2), Z2, Z2
+	VPADDD        Z2, Z1, Z1
+	ADDQ          $0x00000040, R12
+	CMPQ          R12, BX
+	JL            line
+	PREFETCHT0    (R10)(R12*1)
+	PREFETCHT0    -1(R10)(DI*1)
+	VPADDD        Z1, Z0, Z0
+	VEXTRACTF64X4 $0x01, Z0, Y1
+	VPADDD        Y1, Y0, Y0
+	VEXTRACTF32X4 $0x01, Y0, X1
+	VPADDD        X1, X0, X0
+	VPERMILPS     $0x4e, X0, X1
+	VPADDD        X1, X0, X0
+	VPERMILPS     $0xb1, X0, X1
+	VPADDD        X1, X0, X0
+	VCVTDQ2PS     X0, X0
+	VMULSS        (R11)(R12*1), X0, X0
+	VMULSS        (DX), X0, X0
+	VMOVSS        4(R11)(R12*1), X1
+	VMULSS        8(DX), X1, X1
+	VMOVSS        8(R11)(R12*1), X2
+	VFMADD231SS   12(DX), X2, X1
+	VMULSS        X2, X2, X2
+	VFMADD231SS   4(DX), X2, X0
+	VFMADD231SS   16(DX), X2, X1
+	VSUBSS        X1, X0, X2
+	VMOVSS        X2, (AX)
+	VADDSS        X1, X0, X2
+	VMOVSS        X2, 4(AX)
+	ADDQ          $0x00000008, AX
+	ADDQ          $0x00000004, R8
+	CMPQ          R8, R9
+	JB            row
 	VZEROUPPER
 	RET
 

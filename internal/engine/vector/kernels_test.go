@@ -42,32 +42,34 @@ func TestRotationIsOrthogonalAndSpreadsOneComponent(t *testing.T) {
 	}
 }
 
-func TestByteProductsAreWithinTheErrorNorm(t *testing.T) {
+func TestByteBoundsAreNarrowAndContainTheExactValue(t *testing.T) {
 	runWithInstructionSets(func(name string) {
 		random := rand.New(rand.NewPCG(1, 3))
 		for _, dimension := range []int{1, 15, 16, 17, 100, 384, 4099} {
-			const rowCount = 40
-			stride := PadDimension(dimension) + 3
-			query, queryCodes, records := make([]float32, dimension), make([]int8, stride-3), make([]byte, rowCount*stride)
-			ScaleAndSubtract(query, generateValues(random, dimension), 2, generateValues(random, dimension))
-			QuantizeToBytes(queryCodes[:dimension], query)
-			for index := range query {
-				query[index] = float32(queryCodes[index])
-			}
+			const rowCount = len(consecutiveRows) + 8
+			recordSize := PadDimension(dimension) + ByteFactorBytes
+			// Equal components give the largest product of codes.
+			vectors, records := [][]float32{slices.Repeat([]float32{1}, dimension)}, make([]byte, rowCount*recordSize)
 			var rows []uint32
-			var expected, steps, errorNorms []float32
-			for _, row := range random.Perm(rowCount) {
-				values := generateValues(random, dimension)
-				step, errorNorm := QuantizeToBytes(wire.CastFromBytes[int8](records[row*stride:][:dimension]), values)
-				rows, steps, errorNorms = append(rows, uint32(row)), append(steps, step), append(errorNorms, errorNorm)
-				expected = append(expected, ComputeDotProduct(query, values))
+			for row, permutedRow := range random.Perm(rowCount) {
+				step, errorNorm := QuantizeToBytes(wire.CastFromBytes[int8](records[row*recordSize:][:dimension]), vectors[row])
+				copy(records[(row+1)*recordSize-ByteFactorBytes:], wire.CastToBytes([]float32{step, errorNorm, float32(ComputeNorm(vectors[row]))}))
+				vectors, rows = append(vectors, generateValues(random, dimension)), append(rows, uint32(permutedRow))
 			}
-			products := make([]float32, rowCount)
-			ComputeByteProducts(products, queryCodes, records, stride, rows)
-			for index, product := range products {
-				if errorNorms[index] > 0.02*float32(math.Sqrt(float64(dimension))) ||
-					!isClose(product*steps[index], expected[index], errorNorms[index]*float32(ComputeNorm(query))+1e-3) {
-					t.Fatalf("%s dimension=%d: product=%g error_norm=%g, expected %g", name, dimension, product*steps[index], errorNorms[index], expected[index])
+			for _, values := range [][]float32{vectors[0], vectors[rowCount]} {
+				var query ByteQuery
+				step, errorNorm := query.SetValues(values)
+				norm := ComputeNorm(values)
+				query.Weights = ByteWeights{float32(-2 * step), 1, float32(2 * (norm + errorNorm)), float32(2*errorNorm + 1e-5*norm), 1e-5}
+				listed, consecutive := make([]Bounds, rowCount), make([]Bounds, rowCount)
+				query.ComputeBounds(listed, records, rows)
+				query.ComputeConsecutiveBounds(consecutive, records)
+				for index, row := range rows {
+					expected := ComputeDotProduct(vectors[row], vectors[row]) - 2*ComputeDotProduct(values, vectors[row])
+					if bounds := listed[index]; bounds != consecutive[row] || expected < bounds.Lower || expected > bounds.Upper ||
+						float64(bounds.Upper-bounds.Lower) > 0.06*norm*ComputeNorm(vectors[row]) {
+						t.Fatalf("%s dimension=%d: listed=%v consecutive=%v, expected value=%g", name, dimension, bounds, consecutive[row], expected)
+					}
 				}
 			}
 		}
@@ -131,7 +133,8 @@ func BenchmarkKernels(b *testing.B) {
 	blocks, records, products := make([]byte, len(masks)*blockSize), make([]byte, 64*400), make([]float32, 64)
 	rows, nearest := make([]uint32, 64), make([]uint32, panelBatchRowCount)
 	matrix, batch := NewCentroidMatrix(generateValues(random, 1024*dimension), dimension), generateValues(random, len(nearest)*dimension)
-	codes := make([]int8, dimension)
+	codes, bounds, byteQuery := make([]int8, dimension), make([]Bounds, len(rows)), new(ByteQuery)
+	byteQuery.SetValues(values)
 	for row := range rowCount { // also replaces the shared zero page, which aliases in the L1 cache
 		EncodeResidual(blocks[row/64*blockSize:][:blockSize], row%64, records[:dimension/2], values, values, 20)
 	}
@@ -155,7 +158,7 @@ func BenchmarkKernels(b *testing.B) {
 		measure("rotate", 2, func() { rotation.Rotate(output, values); rotation.Rotate(values, output) })
 		measure("encode", 1, func() { EncodeResidual(blocks[:blockSize], 0, records[:dimension/2], values, values, 20) })
 		measure("quantize", 1, func() { QuantizeToBytes(codes, values) })
-		measure("byte_products", len(rows), func() { ComputeByteProducts(products, codes, records, 400, rows) })
+		measure("byte_bounds", len(rows), func() { byteQuery.ComputeBounds(bounds, records, rows) })
 		measure("nibble_products", len(rows), func() { ComputeNibbleProducts(products, codes, records, 200, rows) })
 		measure("assign_1024", len(nearest), func() { matrix.AssignRows(nearest, batch) })
 	})

@@ -35,7 +35,7 @@ func getAssemblyCount(count int) int {
 }
 
 // Prefetch starts loading values into the CPU cache.
-func Prefetch[T byte | float32](values []T) {
+func Prefetch[T any](values []T) {
 	if len(values) > 0 && activeInstructionSet != portable {
 		prefetchMemory((*byte)(unsafe.Pointer(&values[0])), len(values)*int(unsafe.Sizeof(values[0])))
 	}

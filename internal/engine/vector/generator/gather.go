@@ -54,36 +54,6 @@ func prefetchNextRecord(label string, records, stride Op, rows Register, end Op,
 	advancePointers(4, rows)
 }
 
-func generateByteProducts(set instructionSet) {
-	generateGather("computeByteProducts"+set.name, func(query, record, dimension Register) Register {
-		// Both multiplications take one unsigned operand. AVX-512 adds 128 to the codes and subtracts the
-		// product of 128 and the query; AVX2 moves the query's signs to the codes.
-		constant := set.broadcastWord(map[int]uint32{64: 0x80808080, 32: 0x00010001}[set.registerBytes])
-		sums := set.newZeroRegisters(2)
-		emitLoop("dimensions", dimension, set.registerBytes, func() {
-			codes, queryBytes := set.newRegister(), set.newRegister()
-			VMOVUPS(formAddress(record, 0), codes)
-			VMOVUPS(formAddress(query, 0), queryBytes)
-			if set.registerBytes == 64 {
-				VXORPS(constant, codes, codes)
-				VPDPBUSD(queryBytes, codes, sums[0])
-				VPDPBUSD(queryBytes, constant, sums[1])
-			} else {
-				VPSIGNB(queryBytes, codes, codes)
-				VPABSB(queryBytes, queryBytes)
-				VPMADDUBSW(codes, queryBytes, codes)
-				VPMADDWD(constant, codes, codes)
-				VPADDD(codes, sums[0], sums[0])
-			}
-			advancePointers(set.registerBytes, record, query)
-		})
-		VPSUBD(sums[1], sums[0], sums[0])
-		total := set.reduceLanes(VPADDD, sums[0])
-		VCVTDQ2PS(total, total)
-		return total
-	})
-}
-
 func generateNibbleProducts() {
 	generateGather("computeNibbleProductsAVX2", func(query, record, dimension Register) Register {
 		nibbleMask, ones, sums := avx2.broadcastWord(0x0f0f0f0f), avx2.broadcastWord(0x00010001), avx2.newZeroRegisters(1)
