@@ -15,8 +15,9 @@ const preVoteRetryTicks = 2 * heartbeatTicks
 // maxVoterSyncTicks bounds what a slow or full disk adds to the timeout of an election.
 const maxVoterSyncTicks = 4 * electionTicks
 
-// disconnectedElectionTicks replaces electionTicks while the connection to the leader is closed or refused, as after its exit.
-const disconnectedElectionTicks = heartbeatTicks + 1
+// A silent leader has exited if the connection to it is closed or refused at minDisconnectedTickCount consecutive ticks. The
+// first one starts a new connection, which succeeds after a mere reset.
+const minDisconnectedTickCount = 2
 
 // canVoteFor is false while the replica cannot store a vote or takes no part in Raft, and for a candidate whose
 // last entry is below the vote floor.
@@ -32,11 +33,17 @@ func (r *Replica) getLastEntry() logPosition {
 }
 
 func (r *Replica) hasLiveLeader() bool {
+	isDisconnected := r.disconnectedTickCount >= minDisconnectedTickCount && r.session.tickCount-r.lastLeaderTick >= heartbeatTicks
+	return r.leaderID == r.id || (r.leaderID != raft.None && r.session.isRecent(r.lastLeaderTick) && !isDisconnected)
+}
+
+func (r *Replica) checkLeaderConnection() {
 	s, leader := r.session, r.remotes[r.leaderID]
-	if leader != nil && s.tickCount-r.lastLeaderTick >= disconnectedElectionTicks && !s.host.client.IsReachable(leader.peer.getTarget()) {
-		return false
+	if leader != nil && s.tickCount-r.lastLeaderTick >= heartbeatTicks && !s.host.client.IsReachable(leader.peer.getTarget()) {
+		r.disconnectedTickCount++
+	} else {
+		r.disconnectedTickCount = 0
 	}
-	return r.leaderID == r.id || (r.leaderID != raft.None && s.isRecent(r.lastLeaderTick))
 }
 
 // hasHeardQuorum reports whether a majority of the voters has answered within the election timeout. The
@@ -64,7 +71,7 @@ func (r *Replica) hasQuorum(isCounted func(*remoteReplica) bool) bool {
 // the leader, and all at the shortest timeout.
 func (r *Replica) tickElection() {
 	s := r.session
-	if r.hasLiveLeader() {
+	if r.checkLeaderConnection(); r.hasLiveLeader() {
 		return
 	}
 	if r.leaderID != raft.None {

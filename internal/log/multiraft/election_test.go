@@ -63,3 +63,21 @@ func TestElectionOnSlowDisksTakesOneRound(t *testing.T) {
 		c.endFaults()
 	})
 }
+
+// A follower answers an append of an earlier term with index 0 in its own term. Here the same node leads both terms.
+func TestReelectedLeaderDoesNotResendItsLog(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.writePastBudget()
+		leader, application := c.waitForLeader(0)
+		restarted := c.getOtherNodes(leader)[0]
+		c.stopNode(restarted)
+		c.network.SetBandwidth(leader.Address, 1<<20)
+		application.submitCommand(c.lastCommandID.Add(1), 400<<10)
+		time.Sleep(tickInterval)
+		c.startNodes(restarted)
+		time.Sleep(5 * time.Second)
+		if count := leader.getCounter("logvec_raft_snapshots_sent_total"); count > 0 {
+			t.Errorf("snapshot_count=%v, expected none", count)
+		}
+	})
+}

@@ -85,7 +85,9 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 			return
 		}
 	case raftpb.MsgAppResp:
-		if m.message.GetReject() && r.isStaleRejection(remote, m) {
+		// The answer to a message of an earlier term has index 0. A reelected leader would send its whole log again.
+		answersEarlierTerm := !m.message.GetReject() && m.index == 0 && m.term <= r.term
+		if answersEarlierTerm || m.message.GetReject() && r.isStaleRejection(remote, m) {
 			return
 		}
 	case raftpb.MsgHeartbeatResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
