@@ -41,6 +41,9 @@ const (
 	minBusyCellRate      = 300
 	// A node that becomes slow within inheritedLoadPeriod after another one shed load has inherited the cause.
 	inheritedLoadPeriod = 30 * time.Second
+	// A hold-down that began above minSaturatingWriteRate bytes per second ends when the cell's rate has halved, as after an import.
+	minSaturatingWriteRate = 32 << 20
+	writeRateTimeConstant  = 20 * time.Second
 
 	maxBackoffLevel     = 4
 	maxCellBackoffLevel = 2
@@ -54,6 +57,8 @@ type Backoff struct {
 	HoldDown   time.Duration
 	// IsRecovering is set if the last change lowered Level.
 	IsRecovering bool
+	// WriteRate is the cell's bytes per second when Level last rose.
+	WriteRate float64 `cbor:",omitempty"`
 }
 
 // GetLoadShare returns the share of load, relative to that of a healthy node or cell.
@@ -68,11 +73,21 @@ func (b Backoff) isOnTrial(now statemachine.Time) bool {
 	return b.IsRecovering && b.getAge(now) < minHoldDown
 }
 
-func (b Backoff) raiseLevel(stepCount int, now statemachine.Time) Backoff {
+func (b Backoff) raiseLevel(stepCount int, writeRate float64, now statemachine.Time) Backoff {
 	if b.IsRecovering {
 		b.HoldDown *= holdDownFactor
 	}
-	return Backoff{Level: min(b.Level+stepCount, maxBackoffLevel), ChangeTime: now, HoldDown: min(max(b.HoldDown, minHoldDown), maxHoldDown)}
+	return Backoff{
+		Level: min(b.Level+stepCount, maxBackoffLevel), ChangeTime: now, HoldDown: min(max(b.HoldDown, minHoldDown), maxHoldDown), WriteRate: writeRate,
+	}
+}
+
+// applyWriteRate ends the hold-down if the writes that caused it have ended.
+func (b Backoff) applyWriteRate(writeRate float64) Backoff {
+	if b.WriteRate > max(minSaturatingWriteRate, 2*writeRate) {
+		b.HoldDown = 0
+	}
+	return b
 }
 
 // advanceRecovery returns the successor of b for a node or cell that has not been slow for healthyDuration.
@@ -80,7 +95,7 @@ func (b Backoff) advanceRecovery(healthyDuration time.Duration, now statemachine
 	switch age := b.getAge(now); {
 	case b.Level > 0 && healthyDuration >= recoveryPeriod && (age >= b.HoldDown || b.IsRecovering && age >= recoveryPeriod):
 		b.Level, b.ChangeTime, b.IsRecovering = b.Level-1, now, true
-	case b.Level == 0 && age >= maxHoldDown:
+	case b.Level == 0 && (age >= maxHoldDown || b.HoldDown == 0 && !b.isOnTrial(now)):
 		return Backoff{}
 	}
 	return b
@@ -167,6 +182,7 @@ func (d *draft) updateBackoffs(elapsed time.Duration) {
 	}
 	var cellDelays []time.Duration
 	for _, cell := range d.cells {
+		d.updateWriteRate(cell, elapsed)
 		for _, node := range cell.nodes {
 			if node.IsLive {
 				previousShare := d.previous.nodeDelays[node.Name].smoothedLateShare
@@ -193,6 +209,27 @@ func (d *draft) updateBackoffs(elapsed time.Duration) {
 	}
 }
 
+// updateWriteRate follows an increase at once, and a decrease within writeRateTimeConstant.
+func (d *draft) updateWriteRate(cell *draftCell, elapsed time.Duration) {
+	for _, node := range cell.nodes {
+		if node.IsLive {
+			cell.writeRate += node.WriteRate
+		}
+	}
+	previousRate, isKnown := d.previous.writeRates[cell.id]
+	if !isKnown { // A new Planner has not heard from every node.
+		previousRate = cell.backoff.WriteRate
+		for _, node := range cell.nodes {
+			previousRate = max(previousRate, node.backoff.WriteRate)
+		}
+	}
+	cell.writeRate = max(cell.writeRate, previousRate*(1-float64(min(elapsed, time.Second))/float64(writeRateTimeConstant)))
+	d.next.writeRates[cell.id], cell.backoff = cell.writeRate, cell.backoff.applyWriteRate(cell.writeRate)
+	for _, node := range cell.nodes {
+		node.backoff = node.backoff.applyWriteRate(cell.writeRate)
+	}
+}
+
 func (d *draft) updateNodeBackoff(cell *draftCell, node *draftNode, isCoping bool) {
 	history, backoff := d.next.nodeDelays[node.Name], node.backoff
 	switch duration := d.getAge(history.startTime); {
@@ -201,22 +238,25 @@ func (d *draft) updateNodeBackoff(cell *draftCell, node *draftNode, isCoping boo
 		node.backoff = backoff.advanceRecovery(duration, d.now)
 	case duration < slowConfirmationPeriod || backoff.Level == maxBackoffLevel:
 	case backoff.Level > 0 && backoff.getAge(d.now) < sheddingPeriod:
-	case backoff.Level == 0 && !d.reserveSpareCapacity(cell, history.episodeStartTime):
+	case backoff.Level == 0 && !d.reserveSpareCapacity(cell, backoff, history.episodeStartTime):
 	case backoff.isOnTrial(d.now):
-		node.backoff = backoff.raiseLevel(1, d.now)
+		node.backoff = backoff.raiseLevel(1, cell.writeRate, d.now)
 	case cell.exceedsDelayLimit(node, severeFactor):
-		node.backoff = backoff.raiseLevel(maxBackoffLevel, d.now)
+		node.backoff = backoff.raiseLevel(maxBackoffLevel, cell.writeRate, d.now)
 	default:
-		node.backoff = backoff.raiseLevel(2-backoff.Level%2, d.now) // to half of its load, or to none
+		node.backoff = backoff.raiseLevel(2-backoff.Level%2, cell.writeRate, d.now) // to half of its load, or to none
 	}
 }
 
 // reserveSpareCapacity reports whether a node that has been slow since slowStartTime may shed load. A majority of the
 // cell keeps its full share, if necessary by ending the hold-down of a node that has recovered. A node that has relapsed
-// is known to look healthy only without load, and keeps its hold-down.
-func (d *draft) reserveSpareCapacity(cell *draftCell, slowStartTime statemachine.Time) bool {
+// is known to look healthy only without load, and keeps its hold-down. So do all if slowBackoff is recent: the nodes would take turns.
+func (d *draft) reserveSpareCapacity(cell *draftCell, slowBackoff Backoff, slowStartTime statemachine.Time) bool {
 	if 2*(countMatches(cell.nodes, (*draftNode).isFullyLoaded)-1) > len(cell.nodes) {
 		return true
+	}
+	if slowBackoff.getAge(d.now) < min(holdDownFactor*slowBackoff.HoldDown, holdDownFactor*minHoldDown) {
+		return false
 	}
 	for _, node := range cell.nodes {
 		history, backoff := d.next.nodeDelays[node.Name], &node.backoff
@@ -241,7 +281,7 @@ func (d *draft) updateCellBackoff(cell *draftCell, isSlow bool) {
 	case duration < cellConfirmationPeriod || cell.backoff.Level == maxCellBackoffLevel:
 	case cell.backoff.Level > 0 && cell.backoff.getAge(d.now) < cellSheddingPeriod:
 	case 2*countMatches(d.cells, isReduced) <= len(d.cells):
-		cell.backoff = cell.backoff.raiseLevel(1, d.now)
+		cell.backoff = cell.backoff.raiseLevel(1, cell.writeRate, d.now)
 		cell.backoff.HoldDown = max(cell.backoff.HoldDown, minCellHoldDown)
 	}
 }

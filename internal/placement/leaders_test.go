@@ -210,3 +210,43 @@ func TestBusyNodeKeepsItsShardsWithABulkLoad(t *testing.T) {
 		t.Errorf("the node leads %d shards, expected %d", c.countLeaders(0), len(loadedShards))
 	}
 }
+
+// A closed-loop load saturates the nodes in turn.
+func TestSaturatedNodesDoNotExchangeTheirHoldDowns(t *testing.T) {
+	slowIndex := 0
+	c := newLoadedCell(t, 3, func(c *modelCluster) {
+		for index := range c.observed.Nodes {
+			c.observed.Nodes[index].Delay = 2 * SlowMargin
+		}
+		if slowIndex >= 0 && c.countLeaders(slowIndex) > 0 {
+			c.observed.Nodes[slowIndex].Delay = 4 * stalledDelay
+		}
+	})
+	c.runPlans(10 * time.Second)
+	slowIndex = -1
+	c.runPlans(100 * time.Second)
+	slowIndex = 1
+	c.runPlans(40 * time.Second)
+	slowIndex = 0
+	if c.runPlans(10 * time.Second); c.countLeaders(1) != 0 {
+		t.Errorf("leader_count=%d before the end of the hold-down, expected 0", c.countLeaders(1))
+	}
+}
+
+func TestHoldDownEndsWithTheWritesThatCausedIt(t *testing.T) {
+	isLoading := true
+	c := newLoadedCell(t, 3, func(c *modelCluster) {
+		if c.observed.Nodes[1].WriteRate = 30 << 20; isLoading {
+			if c.observed.Nodes[1].WriteRate = 150 << 20; c.countLeaders(0) > 0 {
+				c.observed.Nodes[0].Delay = stalledDelay
+			}
+		}
+	})
+	if c.runPlans(18 * time.Minute); c.countLeaders(0) != 0 {
+		t.Fatalf("leader_count=%d during the load, expected 0", c.countLeaders(0))
+	}
+	isLoading = false
+	if c.runPlans(3 * time.Minute); c.countLeaders(0) < 8 || len(c.layout.Backoffs) > 0 {
+		t.Errorf("leader_count=%d and backoffs=%v after the load, expected about 10 and none", c.countLeaders(0), c.layout.Backoffs)
+	}
+}

@@ -52,6 +52,8 @@ type NodeObservation struct {
 	Delay time.Duration
 	// LateShare is the share of the node's recent read barriers that were late.
 	LateShare float64
+	// WriteRate is the bytes per second of commands to the shards that it leads.
+	WriteRate float64
 }
 
 // ShardObservation is the report of a shard's leader. It is zero if no live node leads the shard.
@@ -78,6 +80,7 @@ type histories struct {
 	nodeDelays          map[string]delayHistory
 	cellDelays          map[CellID]delayHistory
 	imbalanceStartTimes map[CellID]statemachine.Time
+	writeRates          map[CellID]float64
 }
 
 // PlanLayout returns the next layout. In order of priority it keeps replicas on active nodes, in distinct zones,
@@ -153,7 +156,7 @@ type draftCell struct {
 	maxZoneReplicaCount int
 	backoff             Backoff
 	// capacity is the number of fully loaded nodes that the cell is worth.
-	capacity, requestRate float64
+	capacity, requestRate, writeRate float64
 }
 
 type draftShard struct {
@@ -169,7 +172,7 @@ type draftShard struct {
 func newDraft(current *Layout, observed *Observation, shardHistories []shardHistory) *draft {
 	d := &draft{now: observed.Time, replicationFactor: len(current.Targets[statemachine.SystemShard])}
 	d.followsLoad = current.FollowsLoad
-	d.next = histories{make(map[string]delayHistory, len(observed.Nodes)), map[CellID]delayHistory{}, map[CellID]statemachine.Time{}}
+	d.next = histories{make(map[string]delayHistory, len(observed.Nodes)), map[CellID]delayHistory{}, map[CellID]statemachine.Time{}, map[CellID]float64{}}
 	nodesByName := make(map[string]*draftNode, len(observed.Nodes))
 	for _, observation := range observed.Nodes {
 		name := observation.Name

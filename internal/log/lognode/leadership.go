@@ -20,10 +20,10 @@ type leadership struct {
 	startShardTime statemachine.Time
 	startTime      time.Time
 	// ctx is canceled when the leadership ends.
-	ctx      context.Context
-	cancel   context.CancelFunc
-	reads    readQueue
-	requests requestMeter
+	ctx                    context.Context
+	cancel                 context.CancelFunc
+	reads                  readQueue
+	requests, commandBytes rateMeter
 
 	mutex sync.Mutex // guards the fields below and the mutable fields of the proposals
 	// proposals holds each command from its arrival until it is answered. It is nil after the leadership has ended.
@@ -83,7 +83,9 @@ func (l *leadership) endLeadership() {
 
 // countRequest records a read barrier, or a command of commandBytes.
 func (l *leadership) countRequest(commandBytes int) {
-	l.requests.count.Add(1)
+	if l.requests.count.Add(1); commandBytes > 0 {
+		l.commandBytes.count.Add(int64(commandBytes))
+	}
 	l.replica.node.background.countRequest(commandBytes)
 }
 

@@ -12,16 +12,16 @@ import (
 // minRateWindow keeps an early heartbeat from reporting the rate of a few requests.
 const minRateWindow = membership.HeartbeatInterval / 2
 
-// requestMeter measures the request rate of one leadership.
-type requestMeter struct {
+// rateMeter measures a rate of one leadership.
+type rateMeter struct {
 	count atomic.Int64
 	// The heartbeat goroutine owns the rest. windowStartAge is relative to the start of the leadership.
 	windowStartAge time.Duration
 	rate           *float64
 }
 
-// measureRate returns the requests per second in the last complete window, or nil if there is none.
-func (m *requestMeter) measureRate(age time.Duration) *float64 {
+// measureRate returns the count per second in the last complete window, or nil if there is none.
+func (m *rateMeter) measureRate(age time.Duration) *float64 {
 	if elapsed := age - m.windowStartAge; elapsed >= minRateWindow {
 		m.windowStartAge, m.rate = age, new(float64(m.count.Swap(0))/elapsed.Seconds())
 	}
@@ -77,11 +77,7 @@ func (n *Node) reportHighDelay(delay time.Duration) {
 }
 
 func (n *Node) collectLogReport() membership.LogReport {
-	return membership.LogReport{Shards: n.collectShardReports(), Delay: n.host.GetDelay(), LateShare: n.barriers.measureLateShare()}
-}
-
-func (n *Node) collectShardReports() []membership.ShardReport {
-	var reports []membership.ShardReport
+	logReport := membership.LogReport{Delay: n.host.GetDelay(), LateShare: n.barriers.measureLateShare()}
 	for shard, replica := range n.getReplicas() {
 		status := replica.handle.GetStatus()
 		if !status.IsLeader {
@@ -90,6 +86,9 @@ func (n *Node) collectShardReports() []membership.ShardReport {
 		report := membership.ShardReport{Shard: shard, Term: status.Term}
 		if leadership := replica.leadership.Load(); leadership != nil {
 			report.RequestRate = leadership.requests.measureRate(time.Since(leadership.startTime))
+			if rate := leadership.commandBytes.measureRate(time.Since(leadership.startTime)); rate != nil {
+				logReport.WriteRate += *rate
+			}
 		}
 		for _, member := range status.Members {
 			if member.IsLearner {
@@ -98,9 +97,9 @@ func (n *Node) collectShardReports() []membership.ShardReport {
 				report.Voters = append(report.Voters, member.Name)
 			}
 		}
-		reports = append(reports, report)
+		logReport.Shards = append(logReport.Shards, report)
 	}
-	return reports
+	return logReport
 }
 
 func (n *Node) collectStatistics() map[string]float64 {

@@ -23,6 +23,8 @@ const (
 	loopPassCount = 2
 	// syncDivisor discounts the leader's syncs, because an entry commits without them until the WAL's queue is full.
 	syncDivisor = 4
+	// fullDiskDelay keeps the planner from giving load to a node that cannot lead.
+	fullDiskDelay = time.Second
 )
 
 // latencyWindow holds the latest samples of one latency.
@@ -118,6 +120,9 @@ func (l *latencyMonitor) measureLatencies() {
 	s.batcher.roundTrip = getKnownLatency(roundTrip)
 	delay := getKnownLatency(roundTrip) + loopPassCount*getKnownLatency(l.tickLatenesses.getMedian(now)) +
 		getKnownLatency(l.syncDurations.getMedian(now))/syncDivisor
+	if s.wal.IsFull() {
+		delay += fullDiskDelay
+	}
 	s.host.delay.Store(int64(delay))
 	s.host.metrics.delaySeconds.Set(delay.Seconds())
 	if s.config.OnDelay != nil {

@@ -179,3 +179,13 @@ func TestLeadershipDoesNotMoveToAFollowerThatReceivesEntriesLate(t *testing.T) {
 		c.waitUntilLeaderIs(true, preferred, slowLeaderTimeout)
 	})
 }
+
+func TestNodeWithAFullDiskHasADelay(t *testing.T) {
+	runBalancedCluster(t, 3, func(_ *testing.T, c *testCluster) {
+		c.nodes[0].disk.IsFull.Store(true)
+		c.nodes[0].host.session.Load().wal.Rotate() // No record waits for a sync.
+		time.Sleep(10 * time.Second)
+		c.waitUntil("the delay is high", 0, func() bool { return c.nodes[0].host.GetDelay() >= time.Second })
+		c.endFaults()
+	})
+}

@@ -195,7 +195,7 @@ func (m *machine) buildObservationLocked(reports []leaderReport, now statemachin
 			observed.Nodes = append(observed.Nodes, placement.NodeObservation{
 				Node: registered.Node, IsActive: registered.State == StateActive, IsLive: m.observations.isLiveLocked(name, now),
 				Silence: m.observations.getSilenceLocked(registered, now), Delay: m.observations.heartbeats[name].Delay,
-				LateShare: m.observations.heartbeats[name].LateShare,
+				LateShare: m.observations.heartbeats[name].LateShare, WriteRate: m.observations.heartbeats[name].WriteRate,
 			})
 		}
 	}

@@ -80,7 +80,8 @@ type ShardReport struct {
 type LogReport struct {
 	// Shards holds the shards that the node leads.
 	Shards []ShardReport `cbor:",omitempty"`
-	// Delay and LateShare are those of placement.NodeObservation.
+	// Delay, LateShare and WriteRate are those of placement.NodeObservation.
 	Delay     time.Duration `cbor:",omitempty"`
 	LateShare float64       `cbor:",omitempty"`
+	WriteRate float64       `cbor:",omitempty"`
 }
