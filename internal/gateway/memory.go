@@ -2,8 +2,11 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 const (
@@ -30,4 +33,25 @@ func decodeBody[T any](ctx context.Context, g *Gateway, e *exchange, parse func(
 		return decoded, err
 	}
 	return decoded, e.admitted.ResizeMemory(&e.meter, max(requestExpansionFactor*bodyBytes, bodyBytes+e.parser.GetDecodedBytes()))
+}
+
+// growBody makes room for addedBytes in e.requestBody. Page faults are most of the cost of reading a large body, so it
+// takes them as a metered computation.
+func (g *Gateway) growBody(ctx context.Context, e *exchange, addedBytes int) error {
+	const pageBytes, pageCost = 4 << 10, 2 * time.Microsecond
+	sizeBytes := len(e.requestBody) + addedBytes
+	if sizeBytes <= max(cap(e.requestBody), overload.SmallAllocationBytes) {
+		e.requestBody = wire.GrowBytes(e.requestBody, addedBytes)
+		return nil
+	}
+	e.meter.Start(ctx, g.scheduler, e.reference.Tenant)
+	defer e.meter.Stop()
+	if err := e.meter.Charge(time.Duration(sizeBytes)); err != nil {
+		return err
+	}
+	e.requestBody = wire.GrowBytes(e.requestBody, addedBytes)
+	for index := len(e.requestBody); index < sizeBytes && e.meter.Charge(pageCost) == nil; index += pageBytes {
+		e.requestBody[:sizeBytes][index] = 0
+	}
+	return e.meter.GetError()
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -102,6 +103,16 @@ func (s *scatter) createAnswer(lists []table.Rows, count int, err error) (answer
 	return merged, nil
 }
 
+// mergeAnswers is mergeLists as a metered step. It returns gatherErr, the error of answers, unless that is nil.
+func mergeAnswers(ctx context.Context, op *operation, answers []nodeAnswer, skipCount int, gatherErr error) (lists []table.Rows, _ error) {
+	sizeBytes := 0
+	for index := range answers {
+		sizeBytes += answers[index].getSizeBytes()
+	}
+	err := overload.RunStep(ctx, time.Duration(sizeBytes)*resultByteCost, func() { lists = mergeLists(op, answers, skipCount) })
+	return lists, cmp.Or(gatherErr, err)
+}
+
 // mergeLists returns the lists of the search or get op.
 func mergeLists(op *operation, answers []nodeAnswer, skipCount int) []table.Rows {
 	merged, lists := make([]table.Rows, op.getListCount()), make([]table.Rows, len(answers))
@@ -195,9 +206,10 @@ func (s *scatter) askNodes(
 func (s *scatter) askNode(
 	ctx context.Context, op *operation, round *callRound, node *routing.Node, prefixes []uint32, method rpc.Method, excludedNodes []*routing.Node,
 ) ([]nodeAnswer, error) {
-	body, err := s.encodeOperation(*op, prefixes)
-	if err != nil {
-		return nil, err
+	var body *[]byte
+	var err error
+	if stepErr := overload.RunStep(ctx, time.Duration(len(op.IDs))*idLookupCost, func() { body, err = s.encodeOperation(*op, prefixes) }); stepErr != nil || err != nil {
+		return nil, cmp.Or(stepErr, err)
 	}
 	defer releaseBody(body)
 	call := func(ctx context.Context) ([]nodeAnswer, error) {

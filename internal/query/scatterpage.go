@@ -27,7 +27,7 @@ func (s *scatter) getPage(ctx context.Context, op *operation) ([]table.Rows, err
 		located.limit += skipCount
 	}
 	answers, err := s.gatherAnswers(ctx, &located)
-	return mergeLists(op, answers, skipCount), err
+	return mergeAnswers(ctx, op, answers, skipCount, err)
 }
 
 // locatePage returns a range of insertion offsets that holds the page of the get op and few other rows, and

@@ -42,16 +42,16 @@ func getLastDistance(rows table.Rows, limit int) float64 {
 func (s *scatter) searchPartitions(ctx context.Context, op *operation) ([]table.Rows, error) {
 	if op.IDs != nil {
 		answers, err := s.gatherAnswers(ctx, op)
-		return mergeLists(op, answers, 0), err
+		return mergeAnswers(ctx, op, answers, 0, err)
 	}
 	shared, class := *op, searchClass{op.key.Collection.ID, op.limit, len(op.Filter) > 0}
 	shared.isLimitShared = true
 	shared.mergeHints.DistanceLimit, shared.mergeHints.HasDistanceLimit = s.distances.predictLimit(class)
 	answers, err := s.gatherAnswers(ctx, &shared)
-	lists := mergeLists(op, answers, 0)
+	lists, err := mergeAnswers(ctx, op, answers, 0, err)
 	if err == nil && !s.isComplete(lists, answers, &shared) {
 		answers, err = s.gatherAnswers(ctx, op)
-		lists = mergeLists(op, answers, 0)
+		lists, err = mergeAnswers(ctx, op, answers, 0, err)
 	}
 	if err != nil {
 		return nil, err

@@ -211,7 +211,7 @@ func (s *Service) readRows(ctx context.Context, op *operation, result *Result) e
 	result.Reset()
 	answered, err := s.serveRead(ctx, op)
 	if err == nil {
-		result.setAnswer(&answered)
+		err = overload.RunStep(ctx, time.Duration(answered.getSizeBytes())*resultByteCost, func() { result.setAnswer(&answered) })
 	}
 	return err
 }

@@ -15,6 +15,10 @@ import (
 // single field has more.
 const maxPassPostingCount = 8 << 20
 
+// A field with more than maxPassPostingCount postings and more than maxPostingsPerRow on average is not indexed, so that
+// long arrays cannot take three times their size in memory. Filters on it read the metadata.
+const maxPostingsPerRow = 16
+
 // posting is the unit of sorting. valueCheck is a second, randomly seeded hash that detects different
 // values with one sort key.
 type posting struct {
@@ -44,6 +48,12 @@ func (w *indexedWriter) writePostings(ctx context.Context) error {
 		}
 		builder.postingCount++
 	})
+	for name, builder := range builders {
+		if builder.postingCount > max(maxPassPostingCount, maxPostingsPerRow*w.directory.rowCount) {
+			delete(builders, name)
+			w.directory.hasAllFields = false
+		}
+	}
 	seed := maphash.MakeSeed()
 	var canonical record.Value
 	var sortBuffer []posting

@@ -298,6 +298,25 @@ func TestFieldsBeyondTheLimitHaveNoPostings(t *testing.T) {
 	}
 }
 
+func TestLongArraysHaveNoPostings(t *testing.T) {
+	records, value := makeRecords(minPostingsRowCount), record.AppendBoolValue(nil, true)
+	metadata := record.AppendMetadata(nil, []record.Field{
+		{Key: []byte("short"), Value: record.AppendArrayValue(nil, []record.Value{value})},
+		{Key: []byte("long"), Value: record.AppendArrayValue(nil, slices.Repeat([]record.Value{value}, 1+maxPassPostingCount/len(records)))},
+	})
+	for row := range records {
+		records[row].Metadata = metadata
+	}
+	entry, data := writeTestSegment(t, records)
+	s, err := OpenBytes(&entry, data)
+	requireNoError(t, err)
+	for _, key := range []string{"short", "long"} {
+		if isIndexed := checkPostings(t, s, records, filter.NewArrayContains([]byte(key), value)); isIndexed != (key == "short") {
+			t.Errorf("%s: is_indexed=%v", key, isIndexed)
+		}
+	}
+}
+
 func TestPostingsSeparateValuesWithOneSortKey(t *testing.T) {
 	for _, distinctCount := range []int{1, 5} {
 		records := makeRecords(minPostingsRowCount)

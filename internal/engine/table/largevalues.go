@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -79,9 +78,12 @@ func (i *inheritance) findLargeValue(column segment.Column) largeValue {
 // appendLargeValue adds a value of the next row.
 func (m *memtable) appendLargeValue(column segment.Column, data []byte, inherited inheritance) {
 	value := inherited.findLargeValue(column)
-	if value.data == nil {
-		value.data, m.largeValueBytes = bytes.Clone(data), m.largeValueBytes+len(data)
-	} else if value.source == nil && inherited.part.memtable != m {
+	switch {
+	case value.data == nil && m.vectors == nil && column != segment.ColumnMetadata:
+		value.data = data // The inputs of a compaction outlive it. Only metadata lies in a reused buffer.
+	case value.data == nil:
+		value.data, m.largeValueBytes = wire.AppendLarge(nil, data), m.largeValueBytes+len(data)
+	case value.source == nil && inherited.part.memtable != m:
 		m.largeValueBytes += len(value.data)
 	}
 	if column == segment.ColumnMetadata && inherited.patch != nil {

@@ -183,3 +183,20 @@ func (m *Meter) returnSlotLocked() {
 		m.pool.returnSlotLocked(m.owner, usedTime)
 	}
 }
+
+// RunStep runs step, which takes about estimate and does not block, as a computation of the Request of ctx. The caller
+// must not have a running Meter.
+func RunStep(ctx context.Context, estimate time.Duration, step func()) error {
+	if estimate >= quantum {
+		if request := GetRequest(ctx); request != nil {
+			var meter Meter
+			meter.Start(ctx, request.scheduler, request.tenant)
+			defer meter.Stop()
+			if err := meter.Charge(estimate); err != nil {
+				return err
+			}
+		}
+	}
+	step()
+	return nil
+}
