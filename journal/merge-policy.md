@@ -30,6 +30,24 @@ rewrite above 8 segments would make 37.
 
 A first flush is written indexed, because with no older segment that reads nothing either. A collection that is written once is never merged.
 
+### An hour for every small collection
+
+In a cell every written byte also crosses the server's link: a step sends about 18 KB, plus 7 KB times the write amplification. With 3 million
+collections most bursts more than double their collection, so the multiplier was 1, and each burst was written again five minutes later. The
+same simulation with `-agents-duration 80m`:
+
+| Idle merge after | Pack rewrite | Write amplification | Space amplification | Mean segments |
+|---|---|---|---|---|
+| 5 minutes times 1 + size / changes | Half live: 20 minutes | 2.83 | 1.40 | 1.44 |
+| That times 24 / deltas, up to an hour | The same | 2.66 | 1.43 | 1.91 |
+| The same | Half live: 70 minutes; a quarter: 20 | 2.28 | 1.67 | 2.03 |
+| The same | Half: 70; an eighth: 20 | 2.18 | 1.81 | 2.07 |
+| An hour | Half: 70; a third: 20 | 2.35 | 1.65 | 2.33 |
+| **An hour** | **Half: 70; a quarter: 20** | 2.25 | 1.77 | 2.38 |
+
+A later merge alone gains little, because pack rewrites then copy the waiting deltas. The fixed hour was chosen because it needs no formula.
+The code waits 75 minutes instead of 70, which keeps the earlier 20 flush ages for short flush ages.
+
 ## Large collections
 
 `TestBulkLoadKeepsSegmentsAndRewritesBounded` plans a load of 20 million rows at 30,000/s with simulated sizes and instant jobs. It ends

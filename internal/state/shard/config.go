@@ -107,10 +107,10 @@ func (c *Config) getIndexingTime(recordCount uint64) statemachine.Time {
 // getIdleDelay returns the time after its last flush at which a collection's burst is taken to be over.
 func (c *Config) getIdleDelay() statemachine.Time { return statemachine.Time(5 * c.FlushAge) }
 
-// getMaxIdleMultiple caps the idle time, in units of getIdleDelay, of a collection whose changes are small
-// beside its size: one hour by default. A FlushAge of seconds asks for prompt compaction, and gets no extension.
-func (c *Config) getMaxIdleMultiple() uint64 {
-	return uint64(min(max(c.FlushAge/(5*time.Second), 1), 12))
+// getSmallIdleDelay returns the idle time after which a small collection is rewritten: one hour by default, because it saves
+// only parallel GETs (journal/merge-policy.md). A FlushAge of seconds asks for prompt compaction, and gets getIdleDelay.
+func (c *Config) getSmallIdleDelay() statemachine.Time {
+	return statemachine.Time(min(max(c.FlushAge/(5*time.Second), 1), 12)) * c.getIdleDelay()
 }
 
 // getPollDelay returns the interval at which compactors poll a shard without urgent work.

@@ -118,8 +118,7 @@ func (p mergePolicy) listSmallMerges(c *collectionState, entries []manifestEntry
 	indexed, deltas := splitByKind(entries)
 	baseBytes := sumByteShares(indexed[:min(1, len(indexed))])
 	changedBytes := max(1, c.segmentBytes-baseBytes)
-	idleMultiple := statemachine.Time(min(1+baseBytes/changedBytes, p.config.getMaxIdleMultiple()))
-	dueTime := min(c.getIdleTime(idleMultiple*p.config.getIdleDelay()), p.getPurgeTime(deadRowTime))
+	dueTime := min(c.getIdleTime(p.config.getSmallIdleDelay()), p.getPurgeTime(deadRowTime))
 	hasManySegments := len(entries) > maxSmallSegments
 	if hasManySegments && (2*changedBytes >= baseBytes || len(indexed) > 1) {
 		dueTime = c.lastFlushTime

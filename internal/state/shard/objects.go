@@ -90,9 +90,11 @@ func (t *objectTable) updateRewriteQueue(object *objectState) {
 	key := notQueued
 	if object.referenceCount > 0 && object.hasDeadBytes {
 		dueTime := object.deadRowTime + statemachine.Time(t.config.PurgeAge/5*4)
-		if object.liveBytes*2 < object.size {
-			// Most segments of a young pack are about to be merged, and copying them first would be wasted.
+		// Most segments of a young pack are about to be merged, and copying them first would be wasted.
+		if object.liveBytes*4 < object.size {
 			dueTime = min(dueTime, object.createTime+4*t.config.getIdleDelay())
+		} else if object.liveBytes*2 < object.size {
+			dueTime = min(dueTime, object.createTime+3*t.config.getIdleDelay()+t.config.getSmallIdleDelay())
 		}
 		key = makeQueueKey(dueTime)
 	}
