@@ -90,7 +90,10 @@ func newHTTPClient(receiveBufferBytes int) *http.Client {
 			if socket, isTCP := connection.(*net.TCPConn); isTCP && receiveBufferBytes > 0 {
 				_ = socket.SetReadBuffer(receiveBufferBytes) // A larger buffer only allows longer bursts.
 			}
-			return connection, err
+			if err != nil {
+				return nil, err
+			}
+			return uploadConnection{connection}, nil
 		},
 		MaxIdleConnsPerHost: idleConnectionLimit,
 		IdleConnTimeout:     idleConnectionExpiry,
