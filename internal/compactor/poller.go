@@ -77,7 +77,7 @@ func (p *shardPoller) pollShard(ctx context.Context) {
 				p.goroutines.Go(func() { p.acquireAndRun(ctx, class) })
 			}
 		}
-		timer.Reset(cmp.Or(p.config.PollInterval, due.PollDelay))
+		timer.Reset(clock.GetPollDelay(cmp.Or(p.config.PollInterval, due.PollDelay)))
 	}
 }
 

@@ -24,3 +24,15 @@ func TestRunPeriodicallyDropsMissedTicksAndStopsWithContext(t *testing.T) {
 		}
 	})
 }
+
+func TestPollsThatStartApartWakeTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expectedTime := time.Now().Truncate(time.Second).Add(time.Second)
+		for range 3 {
+			if wakeTime := time.Now().Add(GetPollDelay(time.Second)); !wakeTime.Equal(expectedTime) {
+				t.Errorf("wake_time=%v, expected %v", wakeTime, expectedTime)
+			}
+			time.Sleep(300 * time.Millisecond)
+		}
+	})
+}

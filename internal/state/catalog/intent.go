@@ -75,7 +75,7 @@ func NewService() statemachine.Service {
 			for {
 				// Intents younger than one interval are left to their clients.
 				end = client.resumeIntents(ctx, shardID, end)
-				if !clock.SleepFor(ctx, resumeInterval) {
+				if !clock.SleepUntilNextPoll(ctx, resumeInterval) {
 					return
 				}
 			}

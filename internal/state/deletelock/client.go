@@ -80,7 +80,7 @@ func RunResolver(ctx context.Context, log statemachine.Client, participant Parti
 	var runningTargets sync.Map
 	var resolutions errgroup.Group
 	resolutions.SetLimit(resolveConcurrency)
-	for clock.SleepFor(ctx, resolveInterval) {
+	for clock.SleepUntilNextPoll(ctx, resolveInterval) {
 		var locks []Lock
 		if body, err := log.ReadHint(ctx, participant.getAddress(ReadExpired), nil); err != nil || wire.Unmarshal(body, &locks) != nil {
 			continue

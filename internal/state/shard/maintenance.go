@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 // These bound the time for which one maintenance command holds the machine's lock.
@@ -96,8 +97,6 @@ type maintainer struct {
 func (r *maintainer) runLeader(ctx context.Context, shardID statemachine.ShardID, client statemachine.Client) {
 	label := strconv.Itoa(int(shardID))
 	defer r.metrics.deleteGauges(label)
-	ticker := time.NewTicker(min(r.config.LeaseDuration/4, 500*time.Millisecond))
-	defer ticker.Stop()
 	for ctx.Err() == nil {
 		// An error means that leadership is in doubt. The next poll, here or on the new leader, finds the same work.
 		reply, err := callControl[maintenanceReply](ctx, client.ReadHint, shardID, readMaintenance, empty{})
@@ -109,9 +108,6 @@ func (r *maintainer) runLeader(ctx context.Context, shardID statemachine.ShardID
 				continue
 			}
 		}
-		select {
-		case <-ctx.Done():
-		case <-ticker.C:
-		}
+		clock.SleepUntilNextPoll(ctx, min(r.config.LeaseDuration/4, 500*time.Millisecond))
 	}
 }
