@@ -20,6 +20,9 @@ const (
 	// maxCatchUpBurstBytes takes 5 ms at 50 MB/s.
 	maxCatchUpBurstBytes = 256 << 10
 	catchUpPollInterval  = 5 * time.Millisecond
+	// A snapshot retains the WAL of both nodes, and a lagging replica that of its own. The writes of all other groups
+	// accumulate behind it, so from maxPacedDiskUsage of either budget the transfer is not paced.
+	maxPacedDiskUsage = 0.65
 )
 
 // catchUpPacer is a token bucket for all groups. It is guarded by the loopLock.
@@ -59,7 +62,7 @@ func (r *Replica) areRequestsWaitingFor(remote *remoteReplica) bool {
 
 // tryReserveBytes reports whether r may send byteCount to remote now.
 func (p *catchUpPacer) tryReserveBytes(r *Replica, remote *remoteReplica, byteCount int) bool {
-	if !p.session.batcher.isBusy() || r.areRequestsWaitingFor(remote) {
+	if !p.session.batcher.isBusy() || max(p.session.retention.diskUsage, remote.peer.diskUsage) >= maxPacedDiskUsage || r.areRequestsWaitingFor(remote) {
 		return true
 	}
 	now := time.Now()
@@ -81,14 +84,19 @@ func (p *catchUpPacer) waitForBytes(r *Replica, remote *remoteReplica, byteCount
 	}
 }
 
-// holdAppend reports whether it has taken m, because m has only committed entries or must follow such an append.
-// The library's limit on the bytes in flight bounds the held ones.
+// lacksWALSpace reports whether the replica's node has used its WAL budget, and only entries of other groups can release it.
+func (r *remoteReplica) lacksWALSpace() bool {
+	return r.peer.diskUsage >= 1 && r.report.reclaimIndex == 0
+}
+
+// holdAppend reports whether it has taken m, because m has only committed entries, must follow such an append, or would
+// exceed the follower's WAL budget. The library's limit on the bytes in flight bounds the held ones.
 func (p *catchUpPacer) holdAppend(r *Replica, remote *remoteReplica, m *raftpb.Message) bool {
 	held := remote.pacedAppends
 	switch {
 	case len(m.Entries) == 0:
 		return len(held) > 0
-	case len(held) == 0 && getLastAppendedIndex(m) > r.commitIndex:
+	case len(held) == 0 && getLastAppendedIndex(m) > r.commitIndex && !remote.lacksWALSpace():
 		return false
 	case len(held) == 0:
 		p.followers = append(p.followers, laggingFollower{r, remote})
@@ -107,7 +115,7 @@ func (p *catchUpPacer) sendAppends() {
 		follower := p.followers[index]
 		r, remote := follower.leader, follower.remote
 		m, isLeading := remote.pacedAppends[0], r.isActive && r.leaderID == r.id
-		if isLeading && !p.tryReserveBytes(r, remote, sumEntryBytes(m)) {
+		if isLeading && (remote.lacksWALSpace() && !r.areRequestsWaitingFor(remote) || !p.tryReserveBytes(r, remote, sumEntryBytes(m))) {
 			index++
 			continue
 		}

@@ -32,16 +32,21 @@ func startReads(leader *testApplication) (stop func()) {
 
 func TestCatchUpIsPacedOnlyWhileRequestsDoNotNeedIt(t *testing.T) {
 	const missedBytes, pacedDuration = 2 * minCatchUpRate, 2 * time.Second
-	for name, test := range map[string]struct{ isIdle, needsSnapshot, isNeededForQuorum, hasLateCommits, isPaced bool }{
+	for name, test := range map[string]struct{ isIdle, needsSnapshot, isNeededForQuorum, hasLateCommits, isWALFilling, isPaced bool }{
 		"appends":       {isPaced: true},
 		"snapshot":      {needsSnapshot: true, isPaced: true},
 		"late commits":  {needsSnapshot: true, hasLateCommits: true, isPaced: true},
+		"filling WAL":   {needsSnapshot: true, isWALFilling: true},
 		"idle leader":   {isIdle: true},
 		"only follower": {isNeededForQuorum: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newCluster(t, 3, 3, 1)
-			c.adjustConfig = func(config *Config) { config.WALBytes = 4 * missedBytes }
+			c.adjustConfig = func(config *Config) {
+				if config.WALBytes = 4 * missedBytes; test.isWALFilling {
+					config.WALBytes = missedBytes * 3 / 2
+				}
+			}
 			c.startNodes(c.nodes...)
 			c.checkConvergence()
 			_, leader := c.waitForLeader(0)
@@ -73,4 +78,28 @@ func TestCatchUpIsPacedOnlyWhileRequestsDoNotNeedIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// One lagging group retains the oldest file of the shared WAL, and thereby everything that the other groups write.
+func TestFollowerThatLagsInOneGroupStaysNearItsWALBudget(t *testing.T) {
+	runCluster(t, 3, 3, 2, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		follower := c.nodes[2]
+		replica := follower.getApplication(0).replica
+		setStalled := func(isStalled bool) {
+			replica.session.runLocked(func() { replica.restart.isDiverged = isStalled })
+		}
+		// In between, the follower receives up to maxInflightBytes per group at once, which exceeds this test's budget.
+		for _, isStalled := range []bool{true, false} {
+			setStalled(isStalled)
+			for range 40 {
+				c.writeToAllGroups(8, 16<<10)
+				c.releasePayloads()
+				time.Sleep(200 * time.Millisecond)
+			}
+			if size, budget := follower.measureWALBytes(), int(replica.session.config.WALBytes); size > budget*5/4 {
+				t.Errorf("is_stalled=%t: wal_bytes=%d with budget=%d", isStalled, size, budget)
+			}
+		}
+	})
 }

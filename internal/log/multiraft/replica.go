@@ -52,6 +52,8 @@ type Replica struct {
 	deferredCount                int    // messages that wait for a sync
 	uncommittedBytes             int    // proposed in this term
 	reclaimIndex                 uint64 // for the local disk only
+	// isYieldingWAL is set while the WAL exceeds its budget because of other groups.
+	isYieldingWAL bool
 	// configChangeIndex is the index of the last configuration change that was proposed or applied.
 	configChangeIndex uint64
 	// lastLeaderTick is when the last append or heartbeat of a current leader arrived.

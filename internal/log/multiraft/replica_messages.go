@@ -202,6 +202,9 @@ func (r *Replica) queueToLargeFrame(remote *remoteReplica, m *raftpb.Message) {
 }
 
 func (r *Replica) getReport() replicaReport {
+	if r.isYieldingWAL {
+		return replicaReport{appliedIndex: r.appliedIndex} // See remoteReplica.lacksWALSpace.
+	}
 	return replicaReport{reclaimIndex: r.reclaimIndex, appliedIndex: r.appliedIndex}
 }
 

@@ -117,15 +117,18 @@ func TestLaggingFollowerGetsRetainedEntriesInASnapshot(t *testing.T) {
 	})
 }
 
+func (n *testNode) measureWALBytes() (size int) {
+	for _, contents := range n.disk.ReadFiles("/data/state/wal") {
+		size += len(contents)
+	}
+	return size
+}
+
 func TestWALStaysWithinItsBudget(t *testing.T) {
 	runCluster(t, 3, 3, 2, func(t *testing.T, c *testCluster) {
 		c.writePastBudget()
 		for _, n := range c.nodes {
-			size := 0
-			for _, contents := range n.disk.ReadFiles("/data/state/wal") {
-				size += len(contents)
-			}
-			if size > 2<<20 || size < 1<<20 {
+			if size := n.measureWALBytes(); size > 2<<20 || size < 1<<20 {
 				t.Errorf("node=%s has wal_bytes=%d, expected most of the budget", n.Name, size)
 			}
 		}

@@ -14,6 +14,8 @@ const (
 	// reclaimShare is the share of the budget that the newest entries may fill before the Applications are
 	// asked to release older ones. The rest absorbs writes until they have.
 	reclaimShare = 0.5
+	// Above the budget, only the groups that retain one of the oldest blockingFileCount files ask for further entries.
+	blockingFileCount = 4
 	// checkpointShare is the share of the budget that a checkpoint must be able to release to run early.
 	checkpointShare = 1.0 / 16
 	// pressureCheckpointInterval is how often checkpoints look for released entries above reclaimShare.
@@ -152,6 +154,7 @@ func (w *walRetention) updatePressure(files []wal.FileInfo, neededFile wal.FileN
 		if reclaimFile != 0 {
 			r.reclaimIndex = r.log.findFirstIndexFrom(reclaimFile)
 		}
+		r.isYieldingWAL = w.diskUsage >= 1 && !isFull && r.checkpoint.RetainedIndex >= r.log.findFirstIndexFrom(neededFile+blockingFileCount)
 	}
 	hasLongReplay := float64(sumFileBytes(files, w.replayFile+1)) > budget*checkpointShare
 	if hasLongReplay || (reclaimFile != 0 && time.Since(w.lastPressureCheckpoint) >= pressureCheckpointInterval) {
