@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// appendFloat32 converts magnitudes from 2^-19 to below 8 in exact 64-bit arithmetic. They are c / 2^shift,
+// AppendFloat32 converts magnitudes from 2^-19 to below 8 in exact 64-bit arithmetic. They are c / 2^shift,
 // for a 24-bit significand c and a shift in this range.
 const (
 	minFloatShift = 21
@@ -36,11 +36,11 @@ var decimalScales = func() (scales [maxFloatShift - minFloatShift + 1]decimalSca
 	return scales
 }()
 
-// appendFloat32 appends the same text as AppendFloat at bitSize 32.
+// AppendFloat32 appends the same text as AppendFloat at bitSize 32.
 //
 // The numbers that round to value form an interval of 1 to 10 units, whose ends are not whole units. If it
 // contains a multiple of 10, that is the only shorter text. Otherwise the nearest unit is the answer.
-func appendFloat32(destination []byte, value float32) []byte {
+func AppendFloat32(destination []byte, value float32) []byte {
 	valueBits := math.Float32bits(value)
 	scaleIndex, fraction := 150-minFloatShift-valueBits>>23&0xff, uint64(valueBits&(1<<23-1))
 	// The interval of a power of two is asymmetric.

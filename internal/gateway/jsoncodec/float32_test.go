@@ -13,7 +13,7 @@ var floatStride = flag.Uint("float-stride", 997, "distance between the tested fl
 func TestAppendFloat32MatchesStrconv(t *testing.T) {
 	var actual, expected []byte
 	checkValue := func(value float32) {
-		actual, expected = appendFloat32(append(actual[:0], '['), value), AppendFloat(append(expected[:0], '['), float64(value), 32)
+		actual, expected = AppendFloat32(append(actual[:0], '['), value), AppendFloat(append(expected[:0], '['), float64(value), 32)
 		if !bytes.Equal(actual, expected) {
 			t.Fatalf("bits=%#x: got %s, expected %s", math.Float32bits(value), actual, expected)
 		}

@@ -36,6 +36,21 @@ func checkNumberVector(t *testing.T, text string) {
 	if isValid != (err == nil) || (isValid && !bytes.Equal(wire.CastToBytes(actual), wire.CastToBytes(expected))) {
 		t.Fatalf("text=%s: vector=%v err=%v, expected %v", text, actual, err, expected)
 	}
+	if prefix, _ := appendDecimalsPortably(nil, []byte(text), 1, testMaxDimension); isValid && text[0] == '[' && !slices.Equal(prefix, expected[:len(prefix)]) {
+		t.Fatalf("text=%s: the portable conversion gave %v, expected a prefix of %v", text, prefix, expected)
+	}
+}
+
+func TestEveryChangedByteOfADecimalIsNoticed(t *testing.T) {
+	const text = "[-0.0123456789012345678,1.5, 0.25,2]"
+	for index := range text {
+		for value := range 256 {
+			checkNumberVector(t, text[:index]+string([]byte{byte(value)})+text[index+1:]+strings.Repeat(" ", 40))
+		}
+	}
+	if values, _ := appendDecimals(nil, []byte(text+strings.Repeat(" ", 40)), 1, testMaxDimension); len(values) != 3 {
+		t.Errorf("values=%v, expected the fast conversion of 3", values)
+	}
 }
 
 func TestNumberVectorIsCorrectlyRounded(t *testing.T) {

@@ -16,6 +16,9 @@ import (
 // decimalWindowBytes covers a digit, the point, 24 fraction digits and the byte after them.
 const decimalWindowBytes = 27
 
+// These widen an interval by more than the three float64 roundings in each of its bounds.
+const lowerScale, upperScale = 1e-16 * (1 - 1e-15), 1e-16 * (1 + 1e-15)
+
 // ReadNumberVector appends an array of 1 to maxDimension numbers, each correctly rounded to a finite float32.
 func (d *Decoder) ReadNumberVector(destination []float32, maxDimension int) []float32 {
 	startIndex := len(destination)
@@ -46,13 +49,13 @@ func (d *Decoder) checkDimension(dimension, maxDimension int) {
 	}
 }
 
-// appendDecimals converts consecutive elements of the form -d.ddd, (the sign is optional), which is
+// appendDecimalsPortably converts consecutive elements of the form -d.ddd, (the sign is optional), which is
 // how embeddings are written, and returns the position of the first element that it did not convert.
 //
 // The first 16 fraction digits bound the number within an interval. Rounding is monotonic, so if both
 // ends round to the same float32, that is the result. The loop has no branch on the sign or the digit
 // count, because neither is predictable.
-func appendDecimals(destination []float32, data []byte, position, maxLength int) ([]float32, int) {
+func appendDecimalsPortably(destination []float32, data []byte, position, maxLength int) ([]float32, int) {
 	for position+1+decimalWindowBytes < len(data) && len(destination) < maxLength {
 		signLength := convertBool(data[position] == '-')
 		window := (*[decimalWindowBytes]byte)(data[position+signLength:])
@@ -67,9 +70,8 @@ func appendDecimals(destination []float32, data []byte, position, maxLength int)
 			break
 		}
 		scaled := int64(window[0]-'0')*1e16 + convertDigits(firstWord, firstCount)*1e8 + convertDigits(secondWord, secondCount)
-		// The factors widen the interval by more than the three float64 roundings in each bound.
-		lowerBound := float32(float64(scaled) * (1e-16 * (1 - 1e-15)))
-		upperBound := float32(float64(scaled+int64(convertBool(thirdCount > 0))) * (1e-16 * (1 + 1e-15)))
+		lowerBound := float32(float64(scaled) * lowerScale)
+		upperBound := float32(float64(scaled+int64(convertBool(thirdCount > 0))) * upperScale)
 		if lowerBound != upperBound {
 			break
 		}
@@ -158,7 +160,7 @@ func AppendVector(destination []byte, vector []float32) []byte {
 		if index > 0 {
 			destination = append(destination, ',')
 		}
-		destination = appendFloat32(destination, value)
+		destination = AppendFloat32(destination, value)
 	}
 	return append(destination, ']')
 }

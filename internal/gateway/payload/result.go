@@ -109,7 +109,7 @@ func appendCell(destination []byte, row *query.Row, column Include) []byte {
 	case includeMetadatas:
 		return appendMetadata(destination, row.Metadata)
 	case includeDistances:
-		return jsoncodec.AppendFloat(destination, clampDistance(float64(row.Distance)), 32)
+		return jsoncodec.AppendFloat32(destination, float32(clampDistance(float64(row.Distance))))
 	default:
 		return jsoncodec.AppendString(destination, row.ID)
 	}

@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package jsoncodec
+
+func appendDecimals(destination []float32, data []byte, position, maxLength int) ([]float32, int) {
+	return appendDecimalsPortably(destination, data, position, maxLength)
+}
