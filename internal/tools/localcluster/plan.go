@@ -148,7 +148,8 @@ func (p *plan) computeProcessorCount(role string) int {
 	case RoleQuery:
 		share = coreCount / p.options.QueryNodeCount
 	case CommandServer:
-		share = (coreCount + p.options.QueryNodeCount - 1) / p.options.QueryNodeCount
+		// With an even share, the busiest server and processors in disk calls leave a quarter of the cores idle.
+		share = min(coreCount, 2*coreCount/p.options.QueryNodeCount)
 	}
 	// One processor would stop a node during each blocking system call.
 	return max(2, share)
