@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"strconv"
 	"strings"
 	"syscall"
@@ -15,23 +14,6 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/wire"
 )
-
-// serveWithStandardLibrary is the net/http alternative to server.go. journal/http-and-json.md compares them.
-func (g *Gateway) serveWithStandardLibrary(writer http.ResponseWriter, incoming *http.Request) {
-	e := g.acquireExchange()
-	defer g.releaseExchange(e)
-	e.request = request{
-		method: incoming.Method, path: incoming.URL.EscapedPath(), rawQuery: incoming.URL.RawQuery,
-		chromaToken: incoming.Header.Get("X-Chroma-Token"), contentLength: int(incoming.ContentLength), bodyReader: incoming.Body,
-	}
-	g.handleExchange(e)
-	writer.Header().Set("Content-Type", "application/json")
-	writer.Header().Set("Content-Length", strconv.Itoa(len(e.responseBody)))
-	writer.Header().Set("Chroma-Trace-Id", string(e.requestID[:]))
-	writer.Header().Set("X-Logvec-Cache", e.cacheTier)
-	writer.WriteHeader(e.status)
-	_, _ = writer.Write(e.responseBody)
-}
 
 func getProcessCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
@@ -63,37 +45,25 @@ func createAgentBodies(recordCount int) (writeBody, queryBody []byte) {
 func BenchmarkRequest(b *testing.B) {
 	loadBody, queryBody := createAgentBodies(60)
 	writeBody, _ := createAgentBodies(4)
-	for _, library := range []string{"fasthttp", "net-http"} {
-		for operation, body := range map[string][]byte{"query": queryBody, "upsert": writeBody} {
-			b.Run(library+"/"+operation, func(b *testing.B) {
-				s := startServer(b, Config{})
-				path := s.createCollection(defaultDatabasePath)
-				s.requireResponse(testAdminKey, "POST", path+"/add", string(loadBody), 201)
-				if library == "net-http" {
-					listener := listenOnLoopback(b)
-					alternative := &http.Server{
-						Handler:     http.HandlerFunc(s.gateway.serveWithStandardLibrary),
-						ReadTimeout: transferTimeout, WriteTimeout: transferTimeout, IdleTimeout: idleTimeout,
-					}
-					go func() { _ = alternative.Serve(listener) }()
-					defer func() { requireNoError(b, alternative.Shutdown(b.Context())) }()
-					s.baseURL = "http://" + listener.Addr().String()
+	for operation, body := range map[string][]byte{"query": queryBody, "upsert": writeBody} {
+		b.Run(operation, func(b *testing.B) {
+			s := startServer(b, Config{})
+			path := s.createCollection(defaultDatabasePath)
+			s.requireResponse(testAdminKey, "POST", path+"/add", string(loadBody), 201)
+			var requestText bytes.Buffer
+			requireNoError(b, s.createRequest(testAdminKey, "POST", path+"/"+operation, bytes.NewReader(body)).Write(&requestText))
+			socket, _ := s.dialServer()
+			reader := bufio.NewReaderSize(socket, 64<<10)
+			b.ReportAllocs()
+			startCPUTime := getProcessCPUTime(b)
+			for b.Loop() {
+				if _, err := socket.Write(requestText.Bytes()); err != nil {
+					b.Fatal(err)
 				}
-				var requestText bytes.Buffer
-				requireNoError(b, s.createRequest(testAdminKey, "POST", path+"/"+operation, bytes.NewReader(body)).Write(&requestText))
-				socket, _ := s.dialServer()
-				reader := bufio.NewReaderSize(socket, 64<<10)
-				b.ReportAllocs()
-				startCPUTime := getProcessCPUTime(b)
-				for b.Loop() {
-					if _, err := socket.Write(requestText.Bytes()); err != nil {
-						b.Fatal(err)
-					}
-					discardResponse(b, reader)
-				}
-				b.ReportMetric(float64((getProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")
-			})
-		}
+				discardResponse(b, reader)
+			}
+			b.ReportMetric(float64((getProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")
+		})
 	}
 }
 

@@ -23,7 +23,8 @@ type requestBuffers struct {
 
 // bufferPools is ready as the zero value.
 type bufferPools struct {
-	exchanges sync.Pool
+	// These hold *exchange, *requestInput and *bufio.Writer.
+	exchanges, inputs, outputs sync.Pool
 	// These hold *requestBuffers up to largeBodyBytes and above it, and *[]byte up to largeBodyBytes.
 	mediumRequests, largeRequests, responses sync.Pool
 }

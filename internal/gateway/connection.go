@@ -2,10 +2,14 @@ package gateway
 
 import (
 	"container/list"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/nerola/logvec/internal/platform/rawsocket"
 )
 
 // lingerTimeout bounds the discarding of a refused request. Closing a socket with unread input resets
@@ -19,7 +23,7 @@ const (
 	connectionClosed
 )
 
-// connection is an accepted socket with the state that graceful shutdown needs.
+// connection is an accepted socket. It borrows its buffers only while it uses them, so that they stay in the CPU's caches.
 type connection struct {
 	// Conn is socket, or the TLS session over it.
 	net.Conn
@@ -30,87 +34,82 @@ type connection struct {
 	watched    watchedRead
 
 	// Only the serving goroutine uses the remaining fields.
-	exchange       *exchange
-	hasUnreadInput bool
+	input *requestInput
 	// evictionEntry is nil once the connection is exempt from eviction, and then counts for tenantName.
 	evictionEntry *list.Element
 	tenantName    string
-	// isResponseWritten says that no request has begun since the last response.
-	isResponseWritten           bool
-	readDeadline, writeDeadline socketDeadline
 }
 
-// socketDeadline moves a socket's timer only before a transfer, and only by more than deadlineTolerance.
-// The HTTP library sets three deadlines per request, of which one usually has no transfer.
-type socketDeadline struct{ requested, applied time.Time }
+// serveRequests runs HTTP/1 on c until either side ends it.
+func (c *connection) serveRequests() {
+	defer func() { _ = c.Close() }()
+	err := c.waitForRequest(transferTimeout)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.rejectRequest(err)
+	}
+	for err == nil && c.serveRequest() {
+		err = c.waitForRequest(idleTimeout)
+	}
+}
 
-// deadlineTolerance is how early a transfer may time out.
-const deadlineTolerance = time.Second
+// waitForRequest fails if shutdown closed the connection first, so a request is either served or never started.
+func (c *connection) waitForRequest(timeout time.Duration) error {
+	if c.releaseInput(); c.input != nil {
+		return nil
+	}
+	c.state.CompareAndSwap(connectionBusy, connectionIdle)
+	_ = c.SetReadDeadline(time.Now().Add(timeout)) // It fails only on a closed socket, as the read then does.
+	rawsocket.WaitForInput(c.Conn)
+	c.acquireInput()
+	_, err := c.input.reader.Peek(1)
+	if !c.state.CompareAndSwap(connectionIdle, connectionBusy) {
+		return net.ErrClosed
+	}
+	return err
+}
 
-// updateApplied reports whether the socket needs the requested deadline.
-func (d *socketDeadline) updateApplied() bool {
-	if advance := d.requested.Sub(d.applied); advance >= 0 && advance < deadlineTolerance {
+// serveRequest reports whether another request may follow.
+func (c *connection) serveRequest() bool {
+	_ = c.SetReadDeadline(time.Now().Add(transferTimeout))
+	incoming, err := c.readRequestHeader()
+	if err != nil {
+		c.rejectRequest(err)
 		return false
 	}
-	d.applied = d.requested
-	return true
+	e := c.gateway.acquireExchange()
+	e.request = incoming
+	c.gateway.handleExchange(e)
+	// The next request starts after this body, so a refused body is either discarded or ends the connection.
+	hasUnreadInput := !e.isBodyRead && e.contentLength != 0 && !discardBody(e)
+	e.isLast = e.isLast || hasUnreadInput || c.gateway.server.isDraining.Load() || (e.bodyStream != nil && !e.isHTTP11)
+	canContinue := c.writeResponse(e) == nil && !e.isLast
+	c.gateway.releaseExchange(e)
+	if hasUnreadInput {
+		c.discardInput()
+	}
+	return canContinue
 }
 
-func (c *connection) SetReadDeadline(deadline time.Time) error {
-	c.readDeadline.requested = deadline
-	return nil
+// rejectRequest answers a request whose header could not be read.
+func (c *connection) rejectRequest(err error) {
+	status, message := classifyHeaderError(err)
+	rejection := exchange{request: request{isLast: true}, response: response{status: status}, responseBody: appendErrorBody(nil, status, message)}
+	rejection.generateRequestID()
+	if c.writeResponse(&rejection) == nil {
+		c.discardInput()
+	}
 }
 
-func (c *connection) SetWriteDeadline(deadline time.Time) error {
-	c.writeDeadline.requested = deadline
-	return nil
-}
-
-func (c *connection) Write(data []byte) (int, error) {
-	if c.writeDeadline.updateApplied() {
-		_ = c.Conn.SetWriteDeadline(c.writeDeadline.applied) // It fails only on a closed socket, as the write then does.
+func (c *connection) discardInput() {
+	if halfCloser, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		_ = halfCloser.CloseWrite()
 	}
-	return c.Conn.Write(data)
-}
-
-// Read fails if shutdown closed the connection first, so a request is either served or never started.
-func (c *connection) Read(buffer []byte) (int, error) {
-	if c.isResponseWritten {
-		c.isResponseWritten = false
-		c.state.Store(connectionIdle)
-	}
-	if c.readDeadline.updateApplied() {
-		_ = c.Conn.SetReadDeadline(c.readDeadline.applied) // It fails only on a closed socket, as the read then does.
-	}
-	count, err := c.Conn.Read(buffer)
-	if !c.state.CompareAndSwap(connectionIdle, connectionBusy) && c.state.Load() == connectionClosed {
-		return 0, io.EOF
-	}
-	return count, err
+	_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+	_, _ = io.Copy(io.Discard, c.socket)
 }
 
 func (c *connection) closeIfIdle() {
 	if c.state.CompareAndSwap(connectionIdle, connectionClosed) {
 		_ = c.socket.Close()
-	}
-}
-
-// Close is called by the serving goroutine after the last response.
-func (c *connection) Close() error {
-	c.releaseExchange()
-	if c.hasUnreadInput {
-		if halfCloser, ok := c.Conn.(interface{ CloseWrite() error }); ok {
-			_ = halfCloser.CloseWrite()
-		}
-		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.Copy(io.Discard, c.socket)
-	}
-	return c.Conn.Close()
-}
-
-func (c *connection) releaseExchange() {
-	if c.exchange != nil {
-		c.gateway.releaseExchange(c.exchange)
-		c.exchange = nil
 	}
 }

@@ -45,11 +45,10 @@ func (s *server) evictConnection() time.Duration {
 	return authenticationGracePeriod
 }
 
-// exemptFromEviction is called by the serving goroutine after authentication. owner is nil for the admin key,
-// and c is nil for an exchange without a connection. A tenant gets no more exempt connections than remain
-// for others. Its further ones are served too, and stay evictable.
+// exemptFromEviction is called by the serving goroutine after authentication. owner is nil for the admin key.
+// A tenant gets no more exempt connections than remain for others. Its further ones are served too, and stay evictable.
 func (c *connection) exemptFromEviction(owner *tenant.Tenant) {
-	if c == nil || c.evictionEntry == nil {
+	if c.evictionEntry == nil {
 		return
 	}
 	s := &c.gateway.server

@@ -31,7 +31,7 @@ const bodyBytesPerTimeout = 64 << 20
 // unknownContentLength is the length of a chunked body.
 const unknownContentLength = -1
 
-// exchange is one request and its response, independent of the HTTP library.
+// exchange is one request and its response.
 type exchange struct {
 	request
 	response
@@ -44,14 +44,16 @@ type exchange struct {
 	meter        overload.Meter
 }
 
-// request is filled in by the server. Its strings alias the server's buffers, except for path, whose
-// segments are passed to code that may retain them.
+// request is filled in by the connection. The method and the keys alias its input, and are valid until the body is read.
 type request struct {
 	method, path, rawQuery     string
 	chromaToken, authorization string
 	contentLength              int
 	bodyReader                 io.Reader
 	connection                 *connection
+	isHead, isHTTP11           bool
+	// isLast says that the connection ends after the response.
+	isLast bool
 }
 
 // response is the part of a response that is not its body.
@@ -83,14 +85,19 @@ type scope struct {
 	isBodyStarted, isBodyRead bool
 }
 
-// handleExchange fills in the response of e.
-func (g *Gateway) handleExchange(e *exchange) {
-	startTime := time.Now()
+func (e *exchange) generateRequestID() {
 	var randomBytes [len(e.requestID) / 2]byte
 	binary.LittleEndian.PutUint64(randomBytes[:], rand.Uint64())
 	hex.Encode(e.requestID[:], randomBytes[:])
+}
+
+// handleExchange fills in the response of e.
+func (g *Gateway) handleExchange(e *exchange) {
+	startTime := time.Now()
+	e.generateRequestID()
 	e.route, e.status = &g.unknownRoute, http.StatusOK
 
+	g.server.pollPacer.beginRequest()
 	err := g.dispatchRequest(e, startTime)
 	if err != nil {
 		e.setErrorResponse(err)
@@ -99,6 +106,7 @@ func (g *Gateway) handleExchange(e *exchange) {
 	}
 	g.finishProcessing(e)
 	duration := time.Since(startTime)
+	g.server.pollPacer.finishRequest(duration)
 	e.route.metrics.observeResponse(e.status, duration)
 	g.logExchange(e, duration, err)
 }
@@ -140,7 +148,7 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 	}
 	if e.admitted != nil {
 		// A write is not canceled, because its chunks or its deletion lock would stay until they expire.
-		if e.route.access == accessRead && e.connection != nil {
+		if e.route.access == accessRead {
 			ctx = e.connection.watchDisconnect(ctx)
 			defer func() { e.isDisconnected = e.connection.stopWatching() }()
 		}
@@ -180,6 +188,7 @@ func (g *Gateway) readBody(ctx context.Context, e *exchange) error {
 			e.isBodyRead = !isChunked
 		}
 	}
+	e.connection.releaseInput()
 	return nil
 }
 

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/placement/routetable"
 )
 
 func formatDocumentWrite(documentBytes int) string {
@@ -189,4 +191,59 @@ func FuzzMatchRoute(f *testing.F) {
 			t.Fatalf("query=%q: offset=%d limit=%d", rawQuery, offset, limit)
 		}
 	})
+}
+
+// Each response must end exactly where the next one starts.
+func TestPipelinedRequestsKeepTheirFraming(t *testing.T) {
+	placementMap := &placement.Map{}
+	placementMap.Version, placementMap.Ranges = 7, make([]placement.Range, 1)
+	s := startServer(t, Config{GetMap: func() *placement.Map { return placementMap }})
+	const fields, create = "Host: h\r\nX-Chroma-Token: " + testAdminKey + "\r\n", "POST /api/v2/tenants HTTP/1.1\r\n"
+	testCases := []struct {
+		text   string
+		status int
+	}{
+		{"HEAD /healthz HTTP/1.1\r\n" + fields + "\r\n", 200},
+		{"GET " + routetable.Path + "?version=7 HTTP/1.1\r\n" + fields + "\r\n", 204},
+		{create + fields + "Content-Length: 14\r\n\r\n" + `{"name":"one"}`, 200},
+		{create + fields + "Transfer-Encoding: chunked\r\n\r\n8\r\n{\"name\":\r\n6\r\n\"two\"}\r\n0\r\nX-Checksum: 1\r\n\r\n", 200},
+		{"GET http://h/api/v2/tenants/two HTTP/1.1\r\n" + fields + "\r\n", 200},
+		{"GET /healthz HTTP/1.0\r\nConnection: keep-alive\r\n\r\n", 200},
+		{"GET /healthz HTTP/1.0\r\n\r\n", 200},
+	}
+	var requests strings.Builder
+	for _, testCase := range testCases {
+		requests.WriteString(testCase.text)
+	}
+	socket, reader := s.dialServer()
+	requireNoError(t, socket.SetDeadline(time.Now().Add(20*time.Second)))
+	_, err := io.WriteString(socket, requests.String())
+	requireNoError(t, err)
+	for index, testCase := range testCases {
+		response, err := http.ReadResponse(reader, &http.Request{Method: strings.Fields(testCase.text)[0]})
+		requireNoError(t, err)
+		_, err = io.ReadAll(response.Body)
+		requireNoError(t, errors.Join(err, response.Body.Close()))
+		if response.StatusCode != testCase.status || response.Close != (index == len(testCases)-1) {
+			t.Fatalf("request=%q: status=%d close=%t, expected status %d", testCase.text, response.StatusCode, response.Close, testCase.status)
+		}
+	}
+	if rest, err := io.ReadAll(reader); err != nil || len(rest) > 0 {
+		t.Errorf("rest=%q err=%v, expected the end of the connection", rest, err)
+	}
+}
+
+func TestTruncatedBodyIsNotApplied(t *testing.T) {
+	s := startServer(t, Config{})
+	const body = `{"name":"one"}`
+	for _, rest := range []string{
+		"Content-Length: 15\r\n\r\n" + body, "Transfer-Encoding: chunked\r\n\r\nf\r\n" + body,
+		"Transfer-Encoding: chunked\r\n\r\ne\r\n" + body + "\r\n", "Transfer-Encoding: chunked\r\n\r\ne\r\n" + body + "\r\n0\r\n",
+	} {
+		socket, reader := s.dialServer()
+		_, err := io.WriteString(socket, "POST /api/v2/tenants HTTP/1.1\r\nHost: h\r\nX-Chroma-Token: "+testAdminKey+"\r\n"+rest)
+		requireNoError(t, errors.Join(err, socket.(*net.TCPConn).CloseWrite()))
+		requireStatus(t, reader, http.StatusBadRequest)
+	}
+	s.requireResponse(testAdminKey, "GET", apiPath+"/tenants/one", "", 404)
 }

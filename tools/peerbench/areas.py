@@ -21,7 +21,7 @@ TASKS = {
     "raft": r"multiraft|lognode|state/shard",
     "rpc": r"platform/rpc",
     "query": r"internal/query",
-    "http": r"fasthttp|internal/gateway",
+    "http": r"internal/gateway|runPolls",
     "scheduler": r"runtime\.(schedule|mcall|sysmon|mstart)",
 }
 KINDS = {

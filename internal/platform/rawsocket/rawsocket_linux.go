@@ -36,14 +36,19 @@ func Wrap(socket net.Conn) net.Conn {
 type connection struct {
 	*net.TCPConn
 	rawSocket        syscall.RawConn
-	reading, writing transfer
+	reading, writing direction
+}
+
+// direction serializes the reads or the writes of a connection.
+type direction struct {
+	mutex sync.Mutex
+	// attempt returns false to wait until the socket is ready.
+	attempt func(descriptor uintptr) bool
+	transfer
 }
 
 // transfer is the state of one Read or Write. It is part of the connection so that a call does not allocate.
 type transfer struct {
-	mutex sync.Mutex
-	// attempt returns false to wait until the socket is ready.
-	attempt   func(descriptor uintptr) bool
 	remaining []byte
 	errno     syscall.Errno
 	// burstBytes counts the bytes read since the socket was last empty.
@@ -65,11 +70,14 @@ func (c *connection) Write(data []byte) (int, error) {
 	return c.writing.runTransfer("write", c.rawSocket.Write, data)
 }
 
-func (t *transfer) runTransfer(name string, poll func(func(uintptr) bool) error, buffer []byte) (int, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.remaining, t.errno = buffer, 0
-	err := poll(t.attempt)
+func (d *direction) runTransfer(name string, poll func(func(uintptr) bool) error, buffer []byte) (int, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.remaining, d.errno = buffer, 0
+	return d.finishTransfer(name, buffer, poll(d.attempt))
+}
+
+func (t *transfer) finishTransfer(name string, buffer []byte, err error) (int, error) {
 	if err == nil && t.errno != 0 {
 		err = &net.OpError{Op: name, Net: "tcp", Err: os.NewSyscallError(name, t.errno)}
 	}

@@ -2,7 +2,21 @@
 
 package rawsocket
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // Wrap returns socket.
 func Wrap(socket net.Conn) net.Conn { return socket }
+
+// WrapListener returns listener.
+func WrapListener(listener net.Listener, _ func() time.Duration) (net.Listener, error) {
+	return listener, nil
+}
+
+// IsClosedByPeer returns false.
+func IsClosedByPeer(net.Conn) bool { return false }
+
+// WaitForInput returns at once.
+func WaitForInput(net.Conn) {}

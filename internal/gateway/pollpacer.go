@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// The interval between two polls of the client sockets is a request's median duration over pollsPerRequest, so it
+	// adds an eighth to the mean latency.
+	pollsPerRequest = 4
+	// maxPollInterval is half of the default interval of Raft batches, for which a request waits next.
+	maxPollInterval = 2 * time.Millisecond
+	// With minBatchedRequestCount requests in progress, two arrive per interval.
+	minBatchedRequestCount = 2 * pollsPerRequest
+	// Each request moves the estimate of the median by a medianStepDivisor-th.
+	medianStepDivisor = 32
+)
+
+// pollPacer chooses how long arriving requests accumulate, so that one thread wake-up serves several.
+type pollPacer struct {
+	requestCount   atomic.Int64
+	medianDuration atomic.Int64
+}
+
+func (p *pollPacer) beginRequest() { p.requestCount.Add(1) }
+
+// finishRequest may lose a concurrent update of the estimate.
+func (p *pollPacer) finishRequest(duration time.Duration) {
+	p.requestCount.Add(-1)
+	median := time.Duration(p.medianDuration.Load())
+	step := median/medianStepDivisor + time.Microsecond
+	p.medianDuration.Store(int64(min(max(duration, median-step), median+step, pollsPerRequest*maxPollInterval)))
+}
+
+func (p *pollPacer) getInterval() time.Duration {
+	if p.requestCount.Load() < minBatchedRequestCount {
+		return 0
+	}
+	return time.Duration(p.medianDuration.Load()) / pollsPerRequest
+}
