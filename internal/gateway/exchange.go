@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
@@ -177,7 +176,9 @@ func (g *Gateway) readBody(ctx context.Context, e *exchange) error {
 			e.isBodyStarted = true
 			g.buffers.lendRequestBuffers(e, stepBytes)
 		}
-		e.requestBody = slices.Grow(e.requestBody, stepBytes)
+		if err := g.growBody(ctx, e, stepBytes); err != nil {
+			return err
+		}
 		count, err := io.ReadFull(e.bodyReader, e.requestBody[readCount:readCount+stepBytes])
 		e.requestBody = e.requestBody[:readCount+count]
 		if isChunked && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) {
