@@ -46,6 +46,13 @@ func WatchHeap(observe func(retainedBytes int64)) { heapObserver.Store(&observe)
 type collectorPolicy struct {
 	growthPercent  int
 	maxMemoryBytes int64
+	// These are the runtime's current settings.
+	appliedPercent, appliedLimitBytes int64
+}
+
+// needsUpdate ignores changes of under a sixteenth, because each update of a setting stops all goroutines.
+func needsUpdate(applied, computed int64) bool {
+	return 16*max(applied-computed, computed-applied) > computed
 }
 
 // adjustCollector sets the next heap goal, and runs again after the next collection.
@@ -55,11 +62,15 @@ func adjustCollector(policy collectorPolicy) {
 	if budgetBytes := heapBudgetBytes.Load(); budgetBytes > 0 {
 		limitBytes = min(limitBytes, computeMemoryLimit(budgetBytes, retainedBytes))
 	}
-	if policy.growthPercent > 0 {
-		debug.SetGCPercent(computeGCPercent(scannedBytes, pointerBytes, policy.growthPercent))
+	if percent := computeGCPercent(scannedBytes, pointerBytes, policy.growthPercent); policy.growthPercent > 0 && needsUpdate(policy.appliedPercent, int64(percent)) {
+		debug.SetGCPercent(percent)
+		policy.appliedPercent = int64(percent)
 	}
-	if policy.maxMemoryBytes > 0 {
+	// The budget itself is applied exactly.
+	isBudget := limitBytes == heapBudgetBytes.Load() && limitBytes != policy.appliedLimitBytes
+	if policy.maxMemoryBytes > 0 && (isBudget || needsUpdate(policy.appliedLimitBytes, limitBytes)) {
 		debug.SetMemoryLimit(limitBytes)
+		policy.appliedLimitBytes = limitBytes
 	}
 	// The sentinel has a pointer, so that the allocator does not batch it with a live object.
 	runtime.AddCleanup(new(*byte), adjustCollector, policy)
