@@ -101,6 +101,7 @@ type collectionTable struct {
 	slotCount           slot
 	freeSlots           []slot
 	byID                map[collection.ID]slot
+	active              activeIndex
 	ordered             *btree.BTreeG[collection.ID]
 	entries             slab.Store
 	databases           []*databaseState
@@ -122,6 +123,9 @@ func (t *collectionTable) getSlot(index slot) *collectionState {
 
 // findCollection returns nil for an unknown ID.
 func (t *collectionTable) findCollection(id collection.ID) *collectionState {
+	if c := t.active.byID[id]; c != nil {
+		return c
+	}
 	if index, exists := t.byID[id]; exists {
 		return t.getSlot(index)
 	}
@@ -161,6 +165,7 @@ func (t *collectionTable) removeCollection(c *collectionState) {
 	}
 	c.getDatabase().tenant.usage.CollectionCount--
 	delete(t.byID, c.id)
+	t.active.removeCollection(c.id)
 	t.ordered.Delete(c.id)
 	t.freeSlots = append(t.freeSlots, c.slot)
 	*c = collectionState{}

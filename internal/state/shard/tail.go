@@ -36,6 +36,7 @@ type activityState struct {
 func (c *collectionState) ensureActivity() *activityState {
 	if c.activity == nil {
 		c.activity = &activityState{}
+		c.table.active.addCollection(c)
 	}
 	return c.activity
 }
@@ -43,6 +44,7 @@ func (c *collectionState) ensureActivity() *activityState {
 func (c *collectionState) releaseActivity() {
 	if c.activity != nil && len(c.activity.batches) == 0 && len(c.activity.tasks) == 0 {
 		c.activity = nil
+		c.table.active.removeCollection(c.id)
 	}
 }
 
