@@ -195,6 +195,9 @@ func openIndexed(ctx context.Context, config *Config, entry *collection.Segment,
 	} else {
 		var file File
 		if file, err = config.Fetcher.OpenFile(entry.Object, int64(entry.Position), int64(entry.Length)); err == nil {
+			if cached, isCached := file.(*blobcache.File); isCached && isLookupOnly {
+				cached.MarkSparse()
+			}
 			s.file = file
 			s.Indexed, err = segment.OpenSource(ctx, entry, file)
 		}

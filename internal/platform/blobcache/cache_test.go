@@ -224,6 +224,21 @@ func TestFileFetchesLazilySurvivesReopeningAndIsPinned(t *testing.T) {
 	})
 }
 
+func TestSparseFilesDoNotPreventDownloads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createFixture(t, 12<<20)
+		sparse, err := f.cache.OpenFile(object, 0, 9<<20)
+		f.requireSuccess(err)
+		file, err := f.cache.OpenFile(object, 1000, 9<<20)
+		f.requireSuccess(err)
+		if err := file.FetchAll(t.Context()); !errors.Is(err, blobcache.ErrFull) {
+			t.Fatalf("error=%v beside a file that may be fetched whole, expected %v", err, blobcache.ErrFull)
+		}
+		sparse.MarkSparse()
+		f.requireSuccess(errors.Join(file.FetchAll(t.Context()), file.Close(), sparse.Close()))
+	})
+}
+
 func TestRunIsFetchedOnceAndRemovedSegmentsAreErased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := createFixture(t, 0)

@@ -25,10 +25,11 @@ func formatFileName(key rangeKey) string {
 type sharedFile struct {
 	key rangeKey
 	// Cache.mutex guards the fields below.
-	mapping        *mapping
-	referenceCount int
-	storedBytes    int64
-	closedAt       time.Time
+	mapping *mapping
+	// sparseCount of the references read only a small part of the file.
+	referenceCount, sparseCount int
+	storedBytes                 int64
+	closedAt                    time.Time
 	// isObsolete removes the file when it is closed.
 	isObsolete bool
 	// isDeleted is set for an obsolete file whose blob may have left the object store.
@@ -43,6 +44,23 @@ type sharedFile struct {
 type File struct {
 	*mapping
 	closeOnce sync.Once
+	isSparse  bool
+}
+
+// getExpectedBytes returns the size that an open file will reach. It needs Cache.mutex.
+func (f *sharedFile) getExpectedBytes() int64 {
+	if f.sparseCount == f.referenceCount {
+		return f.storedBytes
+	}
+	return f.key.length
+}
+
+// MarkSparse declares, once, that this reference reads only a small part of the file, so that the cache keeps no space for the rest.
+func (f *File) MarkSparse() {
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	f.isSparse = true
+	f.shared.sparseCount++
 }
 
 // OpenFile maps a range of a blob without fetching any of it.
@@ -93,7 +111,7 @@ func (c *Cache) createMappingLocked(shared *sharedFile) (*mapping, error) {
 // Close releases the reference. The bytes from GetBytes become invalid.
 func (f *File) Close() error {
 	f.closeOnce.Do(func() {
-		if f.cache.releaseFile(f.shared) && f.file != nil {
+		if f.cache.releaseFile(f.shared, f.isSparse) && f.file != nil {
 			f.cache.goroutines.Go(f.unmapFile)
 		}
 	})
@@ -131,9 +149,12 @@ func (f *File) IsDeleted() bool {
 }
 
 // releaseFile reports whether it dropped the last reference.
-func (c *Cache) releaseFile(shared *sharedFile) bool {
+func (c *Cache) releaseFile(shared *sharedFile, isSparse bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if isSparse {
+		shared.sparseCount--
+	}
 	if shared.referenceCount--; shared.referenceCount > 0 {
 		return false
 	}
@@ -167,7 +188,7 @@ func (c *Cache) GetOpenBytes() (sizeBytes int64) {
 	defer c.mutex.Unlock()
 	for _, file := range c.files {
 		if file.referenceCount > 0 {
-			sizeBytes += file.key.length
+			sizeBytes += file.getExpectedBytes()
 		}
 	}
 	return sizeBytes
@@ -184,7 +205,7 @@ func (c *Cache) hasBackgroundSpace(fetched *sharedFile) bool {
 	}
 	for _, file := range c.files {
 		if file.referenceCount > 0 {
-			openBytes, storedBytes = openBytes+file.key.length, storedBytes+file.storedBytes
+			openBytes, storedBytes = openBytes+file.getExpectedBytes(), storedBytes+file.storedBytes
 		}
 	}
 	return !fetched.isRetired && (openBytes <= c.config.CapacityBytes || storedBytes <= c.config.CapacityBytes/2)
