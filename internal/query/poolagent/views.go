@@ -58,18 +58,22 @@ func (a *Agent) updateViews(ctx context.Context) {
 		}
 	}
 	var warmSlices []pool.SliceKey
-	for key, plan := range plans {
-		if a.followers[key] == nil {
-			a.followers[key] = a.startFollower(ctx, plan, false)
-		} else if a.followers[key].isCaughtUp.Load() {
-			warmSlices = append(warmSlices, key)
-		}
-	}
+	hasColdSlice := map[collection.ID]bool{}
 	for _, assignment := range table {
 		for index, slice := range assignment.Slices {
 			if slice.Owner == localName && a.config.Views.IsWarm(getViewKey(assignment, index), assignment.Demand.PartitionBits) {
 				warmSlices = append(warmSlices, assignment.GetSliceKey(index))
+			} else if slice.Owner == localName {
+				hasColdSlice[assignment.Collection.ID] = true
 			}
+		}
+	}
+	for key, plan := range plans {
+		// A standby waits for the owned slices of its collection, whose load it would delay.
+		if running := a.followers[key]; running == nil && (plan.isMoving || !hasColdSlice[key.ID]) {
+			a.followers[key] = a.startFollower(ctx, plan, false)
+		} else if running != nil && running.isCaughtUp.Load() {
+			warmSlices = append(warmSlices, key)
 		}
 	}
 	if a.warmSlices.Store(&warmSlices); len(table) == 0 {
