@@ -179,7 +179,7 @@ func TestPartitionsDoNotTrustAStaleLeader(t *testing.T) {
 		node.NotifyWrite(model.reference, 4<<20)
 		time.Sleep(100 * time.Millisecond)
 		// The batch is too large for the coordinator to pass on.
-		model.insertRows(40)
+		model.insertRows(140)
 		model.checkCount(node)
 		if cluster.staleHintCount.Load() == 0 {
 			t.Error("no partition received a stale reply")

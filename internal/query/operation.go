@@ -131,7 +131,7 @@ func readByteStrings[T ~[]byte](reader *wire.Reader) []T {
 //	length-prefixed filter
 //	bool has IDs, the IDs
 //	uvarint count, length-prefixed float32 vectors
-//	with partitions: float32 kept share and distance limit, bool has distance limit
+//	with partitions: float32 kept share and distance limit, bools has distance limit and has predecessors
 //	the lineage of the snapshot
 func appendOperation(destination []byte, op *operation) []byte {
 	destination = view.AppendKey(append(destination, byte(op.kind), byte(op.include)), &op.key)
@@ -150,7 +150,7 @@ func appendOperation(destination []byte, op *operation) []byte {
 	}
 	if hints := &op.mergeHints; len(op.snapshot.Partitions) > 0 {
 		destination = wire.AppendUint32(wire.AppendUint32(destination, math.Float32bits(hints.KeptShare)), math.Float32bits(hints.DistanceLimit))
-		destination = wire.AppendBool(destination, hints.HasDistanceLimit)
+		destination = wire.AppendBool(wire.AppendBool(destination, hints.HasDistanceLimit), op.snapshot.HasPredecessors)
 	}
 	return appendLineage(destination, &op.snapshot.Snapshot)
 }
@@ -180,6 +180,7 @@ func decodeOperation(body []byte) (operation, error) {
 		op.mergeHints = index.MergeHints{
 			KeptShare: math.Float32frombits(reader.ReadUint32()), DistanceLimit: math.Float32frombits(reader.ReadUint32()), HasDistanceLimit: reader.ReadBool(),
 		}
+		op.snapshot.HasPredecessors = reader.ReadBool()
 	}
 	readLineage(&reader, &op.snapshot.Snapshot)
 	if reader.Err() != nil || reader.Len() > 0 || op.kind < kindSearch || op.kind > kindCount || op.snapshot.PartitionBits > view.MaxHashBits {

@@ -208,7 +208,7 @@ func (s *scatter) askNode(
 ) ([]nodeAnswer, error) {
 	var body *[]byte
 	var err error
-	if stepErr := overload.RunStep(ctx, time.Duration(len(op.IDs))*idLookupCost, func() { body, err = s.encodeOperation(*op, prefixes) }); stepErr != nil || err != nil {
+	if stepErr := overload.RunStep(ctx, time.Duration(len(op.IDs))*idLookupCost, func() { body, err = s.encodeOperation(*op, node, prefixes) }); stepErr != nil || err != nil {
 		return nil, cmp.Or(stepErr, err)
 	}
 	defer releaseBody(body)
@@ -233,7 +233,7 @@ func (s *scatter) askNode(
 }
 
 // encodeOperation returns op with the IDs and the new records of partitions only.
-func (s *scatter) encodeOperation(op operation, prefixes []uint32) (body *[]byte, err error) {
+func (s *scatter) encodeOperation(op operation, node *routing.Node, prefixes []uint32) (body *[]byte, err error) {
 	op.IDs = slices.DeleteFunc(slices.Clone(op.IDs), func(id []byte) bool {
 		_, isIncluded := slices.BinarySearch(prefixes, uint32(s.findPrefix(collection.HashRecordID(id))))
 		return !isIncluded
@@ -241,7 +241,7 @@ func (s *scatter) encodeOperation(op operation, prefixes []uint32) (body *[]byte
 	if op.isLimitShared {
 		op.shareLimit(len(prefixes), s.partitionBits)
 	}
-	if op.snapshot, err = s.state.SelectPartitions(prefixes); err != nil {
+	if op.snapshot, err = s.state.SelectPartitions(node.Address, prefixes); err != nil {
 		return nil, err
 	}
 	return encodePooledOperation(&op), nil

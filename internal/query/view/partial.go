@@ -1,6 +1,8 @@
 package view
 
 import (
+	"sync"
+
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 )
@@ -13,6 +15,8 @@ type PartialSnapshot struct {
 	PartitionBits uint8
 	// Partitions is in strictly ascending order of prefix.
 	Partitions []SnapshotPartition
+	// HasPredecessors is set if the receiver was sent snapshots up to the quiet offsets. It only decides whether that waits for them.
+	HasPredecessors bool
 }
 
 // SnapshotPartition is one hash range of a PartialSnapshot.
@@ -23,8 +27,37 @@ type SnapshotPartition struct {
 	QuietOffset collection.Offset
 }
 
-// SelectPartitions returns the snapshot of s for the partitions with the ascending prefixes.
-func (s *State) SelectPartitions(prefixes []uint32) (selected PartialSnapshot, err error) {
+// deliveries holds the head of the newest snapshot of each partition that a coordinator has sent to each node.
+type deliveries struct {
+	mutex   sync.Mutex // guards offsets
+	offsets map[deliveryKey]collection.Offset
+}
+
+type deliveryKey struct {
+	receiver string
+	prefix   uint32
+}
+
+// recordSnapshot reports whether receiver was sent the records that precede snapshot, and whether also those of snapshot.
+func (d *deliveries) recordSnapshot(receiver string, snapshot *PartialSnapshot) (hasPredecessors, isRepeated bool) {
+	if d == nil {
+		return false, false
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	hasPredecessors, isRepeated = true, true
+	for _, partition := range snapshot.Partitions {
+		key := deliveryKey{receiver, partition.Prefix}
+		sentOffset := d.offsets[key]
+		hasPredecessors, isRepeated = hasPredecessors && sentOffset >= partition.QuietOffset, isRepeated && sentOffset >= snapshot.HeadOffset
+		d.offsets[key] = max(sentOffset, snapshot.HeadOffset)
+	}
+	return hasPredecessors, isRepeated
+}
+
+// SelectPartitions returns the snapshot of s for the partitions with the ascending prefixes, which the caller sends to the node
+// with the address receiver. Of the queries that share a barrier, only the first takes the records there.
+func (s *State) SelectPartitions(receiver string, prefixes []uint32) (selected PartialSnapshot, err error) {
 	selected = PartialSnapshot{Snapshot: s.Snapshot, PartitionBits: s.PartitionBits, Partitions: make([]SnapshotPartition, len(prefixes))}
 	isSelected := make([]bool, 1<<s.PartitionBits)
 	for index, prefix := range prefixes {
@@ -32,6 +65,16 @@ func (s *State) SelectPartitions(prefixes []uint32) (selected PartialSnapshot, e
 		if s.quietOffsets != nil {
 			selected.Partitions[index].QuietOffset = s.quietOffsets[prefix]
 		}
+	}
+	var isRepeated bool
+	if selected.HasPredecessors, isRepeated = s.deliveries.recordSnapshot(receiver, &selected); isRepeated {
+		selected.BatchOffset, selected.Batches = s.HeadOffset, nil
+		for index, prefix := range prefixes {
+			if selected.Partitions[index].QuietOffset = s.HeadOffset; s.nextQuietOffsets != nil {
+				selected.Partitions[index].QuietOffset = s.nextQuietOffsets[prefix]
+			}
+		}
+		return selected, nil
 	}
 	selected.Batches, err = record.SelectRecords(nil, s.Batches, func(hash uint64) bool { return isSelected[hash>>(64-s.PartitionBits)] })
 	return selected, err

@@ -3,7 +3,9 @@ package view
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/table"
@@ -30,7 +32,7 @@ func TestViewFoldsOnlyASnapshotThatCoversItsHashRange(t *testing.T) {
 			state := State{Snapshot: makeSnapshot(&tail), PartitionBits: partitionBits}
 			state.BatchOffset, state.Batches = tail.Offsets.Start, tail.Batches
 			isOmitted := func(prefix uint32) bool { return subset>>prefix&1 == 0 }
-			snapshot, err := state.SelectPartitions(slices.DeleteFunc([]uint32{0, 1, 2, 3}, isOmitted))
+			snapshot, err := state.SelectPartitions("", slices.DeleteFunc([]uint32{0, 1, 2, 3}, isOmitted))
 			f.requireNoError(err)
 
 			for _, key := range keys {
@@ -46,6 +48,50 @@ func TestViewFoldsOnlyASnapshotThatCoversItsHashRange(t *testing.T) {
 					t.Fatalf("hashes=%+v, subset=%04b: has_read_log=%v, is_covered=%v", key.Hashes, subset, hasReadLog, isCovered)
 				}
 			}
+		}
+	})
+}
+
+func TestSnapshotsCarryRecordsOnceAndMayArriveInAnyOrder(t *testing.T) {
+	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		ids, sent := []string{"first"}, &deliveries{offsets: map[deliveryKey]collection.Offset{}}
+		// createSnapshots writes a record, and returns the snapshots of two queries that share the next barrier.
+		createSnapshots := func() (snapshots []PartialSnapshot) {
+			f.insertIDs(ids[len(ids)-1])
+			tail, err := f.shards.ReadTail(t.Context(), shard.TailRequest{Reference: f.reference, Cursor: collection.Offset(len(ids) - 1)})
+			f.requireNoError(err)
+			state := State{Snapshot: makeSnapshot(&tail), deliveries: sent}
+			state.BatchOffset, state.Batches, ids = tail.Offsets.Start, tail.Batches, append(ids, fmt.Sprint(len(ids)))
+			for index := range 2 {
+				snapshot, err := state.SelectPartitions("receiver", []uint32{0})
+				if f.requireNoError(err); (len(snapshot.Batches) > 0) != (index == 0) {
+					t.Errorf("snapshot %d has %d bytes of batches", index, len(snapshot.Batches))
+				}
+				snapshots = append(snapshots, snapshot)
+			}
+			return snapshots
+		}
+		advanceInReverse := func(snapshots []PartialSnapshot) (hasReadLog bool) {
+			readCount := f.log.readCount.Load()
+			var queries sync.WaitGroup
+			for _, snapshot := range slices.Backward(snapshots) {
+				queries.Go(func() {
+					state := f.retryTruncated(collection.HashRange{}, func(view *View) (State, error) { return view.AdvanceToSnapshot(t.Context(), &snapshot) })
+					if int(snapshot.HeadOffset) == len(ids)-1 {
+						f.requireIDs(table.Group{state.Table}, ids[:len(ids)-1]...)
+					}
+				})
+				synctest.Wait()
+			}
+			queries.Wait()
+			return f.log.readCount.Load() > readCount
+		}
+		advanceInReverse(createSnapshots())
+		if advanceInReverse(append(createSnapshots(), createSnapshots()...)) {
+			t.Error("reordered snapshots caused a read of the log")
+		}
+		if !advanceInReverse(append(createSnapshots()[1:], createSnapshots()...)) {
+			t.Error("a lost snapshot caused no read of the log")
 		}
 	})
 }

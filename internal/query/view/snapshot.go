@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxSnapshotBytes bounds the batches that travel with a query to the partitions.
-	maxSnapshotBytes   = 128 << 10
+	maxSnapshotBytes   = 512 << 10
 	snapshotRetryDelay = time.Second
 )
 
@@ -35,7 +35,10 @@ func (v *View) readSnapshot(ctx context.Context, previous *State, isPrefetch boo
 	if err != nil {
 		return State{}, err
 	}
-	state := State{Snapshot: makeSnapshot(&tail), PartitionBits: tail.PartitionBits}
+	state := State{Snapshot: makeSnapshot(&tail), PartitionBits: tail.PartitionBits, deliveries: previous.deliveries}
+	if state.deliveries == nil || state.PartitionBits != previous.PartitionBits {
+		state.deliveries = &deliveries{offsets: map[deliveryKey]collection.Offset{}}
+	}
 	if len(tail.Batches) >= maxSnapshotBytes {
 		v.snapshotRetryTime = now.Add(snapshotRetryDelay)
 	} else if len(tail.Batches) > 0 && tail.Offsets.End == tail.HeadOffset {

@@ -24,8 +24,9 @@ const (
 	maxReplayRecordCount = 32768
 	// After a split, the alternative to the log is that every new owner downloads the view's segments.
 	maxSplitReplayRecordCount = 8 * maxReplayRecordCount
-	// For largePageTimeout after a large page, a view expects more of a bulk load, and reads it from a follower.
+	// For largePageTimeout after a page of largePageBytes, a view expects more of a bulk load, and reads it from a follower.
 	largePageTimeout = time.Second
+	largePageBytes   = 128 << 10
 )
 
 // readLog sends a barrier and folds the log up to its head. previous is the result of the previous barrier.
@@ -125,7 +126,7 @@ func (v *View) readFirstPage(ctx context.Context, request shard.TailRequest, isS
 			tail, err = v.readCommittedPage(ctx, tail.HeadOffset, request.KnownVersion, request)
 		}
 	}
-	if len(tail.Batches) >= maxSnapshotBytes>>min(v.key.Hashes.Bits, 3) {
+	if len(tail.Batches) >= largePageBytes>>min(v.key.Hashes.Bits, 3) {
 		v.lastLargePageTime = time.Now()
 	}
 	return tail, err

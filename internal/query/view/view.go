@@ -43,6 +43,8 @@ type State struct {
 	// quietOffsets and nextQuietOffsets are indexed by prefix. They hold the offset from which the log has no
 	// operation on a partition, up to BatchOffset and HeadOffset. They are nil if that is unknown.
 	quietOffsets, nextQuietOffsets []collection.Offset
+	// deliveries is shared by the consecutive states of a coordinator. It may be nil.
+	deliveries *deliveries
 }
 
 // Snapshot is what the barrier of a collection's owner tells the partitions.
@@ -87,7 +89,7 @@ type View struct {
 	barrierErr                 error
 	barrierTime                time.Time
 	isBarrierRunning           bool
-	// barrierDone is created by the first request that waits for the running barrier.
+	// barrierDone is created by the first request that waits for the running barrier. The fold of a snapshot closes it too.
 	barrierDone chan struct{}
 	load        *manifestLoad
 	// loadRetryTime delays background loads after a failure, or after a prefetch that did not fit.
@@ -176,50 +178,6 @@ func (v *View) refreshAtPriority(ctx context.Context, priority loadPriority) (St
 	return v.runBarrierAndUnlock(ctx, priority)
 }
 
-// AdvanceToSnapshot returns a state that holds at least [0, partial.HeadOffset). partial must come from a
-// barrier for the same tenant and database. Logged records are immutable, so the caller waits for a barrier
-// of this view only if it lacks records.
-func (v *View) AdvanceToSnapshot(ctx context.Context, partial *PartialSnapshot) (State, error) {
-	snapshot := &partial.Snapshot
-	for required := v.requiredOffset.Load(); required < uint64(snapshot.HeadOffset); required = v.requiredOffset.Load() {
-		v.requiredOffset.CompareAndSwap(required, uint64(snapshot.HeadOffset))
-	}
-	rows := v.table.Load()
-	if rows == nil || v.isManifestStale.Load() || !v.matchLineage(snapshot) {
-		return v.Synchronize(ctx)
-	}
-	quietOffsets, batches := partial.selectRecords(v.key.Hashes)
-	if rows.GetOffset() >= quietOffsets.Start {
-		v.extendLineage(snapshot)
-	}
-	if err := rows.SkipOffsets(ctx, quietOffsets); err != nil {
-		return State{}, v.ConvertTableError(err)
-	}
-	if len(batches) > 0 && rows.GetOffset() >= quietOffsets.End {
-		if err := rows.ApplyBatches(ctx, quietOffsets.End, batches); err != nil {
-			return State{}, v.ConvertTableError(err)
-		}
-	}
-	if rows.GetOffset() < snapshot.HeadOffset && v.receivesBatches() {
-		v.extendLineage(snapshot)
-		v.applyPushedBatches(ctx, rows, snapshot.HeadOffset)
-	}
-	if rows.GetOffset() < snapshot.HeadOffset {
-		return v.synchronizeUntil(ctx, snapshot.HeadOffset)
-	}
-	if v.seenVersion.Load() < uint64(snapshot.Version) {
-		v.startRefresh()
-	}
-	return State{Table: rows}, nil
-}
-
-// CanAdvanceLocally reports whether AdvanceToSnapshot will probably return without reading the log.
-func (v *View) CanAdvanceLocally(partial *PartialSnapshot) bool {
-	quietOffsets, _ := partial.selectRecords(v.key.Hashes)
-	rows := v.table.Load()
-	return rows != nil && !v.isManifestStale.Load() && rows.GetOffset() >= quietOffsets.Start && v.matchLineage(&partial.Snapshot)
-}
-
 // startRefresh fetches the manifest in the background, unless a barrier or a load is running.
 func (v *View) startRefresh() {
 	v.mutex.Lock()
@@ -269,11 +227,15 @@ func (v *View) runBarrierAndUnlock(ctx context.Context, priority loadPriority) (
 		v.finishedNumber, v.barrierErr = v.sentNumber, err
 	}
 	v.isBarrierRunning = false
+	v.wakeWaitersLocked()
+	return state, err
+}
+
+func (v *View) wakeWaitersLocked() {
 	if v.barrierDone != nil {
 		close(v.barrierDone)
 		v.barrierDone = nil
 	}
-	return state, err
 }
 
 // retireFiles reports whether loading the view again would free the disk cache, which its own segments fill.
