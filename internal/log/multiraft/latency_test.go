@@ -181,11 +181,13 @@ func TestLeadershipDoesNotMoveToAFollowerThatReceivesEntriesLate(t *testing.T) {
 }
 
 func TestNodeWithAFullDiskHasADelay(t *testing.T) {
-	runBalancedCluster(t, 3, func(_ *testing.T, c *testCluster) {
-		c.nodes[0].disk.IsFull.Store(true)
-		c.nodes[0].host.session.Load().wal.Rotate() // No record waits for a sync.
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		c.checkConvergence()
+		follower := c.nodes[2]
+		follower.disk.IsFull.Store(true)
+		follower.host.session.Load().wal.Rotate() // No record waits for a sync.
 		time.Sleep(10 * time.Second)
-		c.waitUntil("the delay is high", 0, func() bool { return c.nodes[0].host.GetDelay() >= time.Second })
+		c.waitUntil("the delay is high", 0, func() bool { return follower.host.GetDelay() >= time.Second })
 		c.endFaults()
 	})
 }
