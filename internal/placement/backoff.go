@@ -93,7 +93,7 @@ func (b Backoff) applyWriteRate(writeRate float64) Backoff {
 // advanceRecovery returns the successor of b for a node or cell that has not been slow for healthyDuration.
 func (b Backoff) advanceRecovery(healthyDuration time.Duration, now statemachine.Time) Backoff {
 	switch age := b.getAge(now); {
-	case b.Level > 0 && healthyDuration >= recoveryPeriod && (age >= b.HoldDown || b.IsRecovering && age >= recoveryPeriod):
+	case b.Level > 0 && healthyDuration >= recoveryPeriod && age >= recoveryPeriod && (age >= b.HoldDown || b.IsRecovering):
 		b.Level, b.ChangeTime, b.IsRecovering = b.Level-1, now, true
 	case b.Level == 0 && (age >= maxHoldDown || b.HoldDown == 0 && !b.isOnTrial(now)):
 		return Backoff{}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
 )
 
 const (
@@ -246,7 +248,14 @@ func TestHoldDownEndsWithTheWritesThatCausedIt(t *testing.T) {
 		t.Fatalf("leader_count=%d during the load, expected 0", c.countLeaders(0))
 	}
 	isLoading = false
-	if c.runPlans(3 * time.Minute); c.countLeaders(0) < 8 || len(c.layout.Backoffs) > 0 {
+	for level := maxBackoffLevel; level > 0 && c.observed.Time < statemachine.Time(25*time.Minute); {
+		c.runPlans(recoveryPeriod)
+		previousLevel := level
+		if level = c.layout.Backoffs[c.observed.Nodes[0].Name].Level; level < previousLevel-1 {
+			t.Errorf("level fell from %d to %d within one recovery period", previousLevel, level)
+		}
+	}
+	if c.runPlans(70 * time.Second); c.countLeaders(0) < 8 || len(c.layout.Backoffs) > 0 {
 		t.Errorf("leader_count=%d and backoffs=%v after the load, expected about 10 and none", c.countLeaders(0), c.layout.Backoffs)
 	}
 }
