@@ -35,10 +35,8 @@ const (
 	minCellHoldDown = 16 * time.Minute
 	maxHoldDown     = 64 * time.Minute
 	holdDownFactor  = 4
-	// Returning load costs cold loads, and may make the node slow again. So the hold-down is copingHoldDownFactor times longer while
-	// the cell has minBusyCellRate requests per second and is not saturated.
-	copingHoldDownFactor = 16
-	minBusyCellRate      = 300
+	// A node or cell that is slow again within relapsePeriod after its load has returned has relapsed.
+	relapsePeriod = 3 * time.Minute
 	// A node that becomes slow within inheritedLoadPeriod after another one shed load has inherited the cause.
 	inheritedLoadPeriod = 30 * time.Second
 	// A hold-down that began above minSaturatingWriteRate bytes per second ends when the cell's rate has halved, as after an import.
@@ -95,7 +93,7 @@ func (b Backoff) advanceRecovery(healthyDuration time.Duration, now statemachine
 	switch age := b.getAge(now); {
 	case b.Level > 0 && healthyDuration >= recoveryPeriod && age >= recoveryPeriod && (age >= b.HoldDown || b.IsRecovering):
 		b.Level, b.ChangeTime, b.IsRecovering = b.Level-1, now, true
-	case b.Level == 0 && (age >= maxHoldDown || b.HoldDown == 0 && !b.isOnTrial(now)):
+	case b.Level == 0 && (age >= relapsePeriod || b.HoldDown == 0 && !b.isOnTrial(now)):
 		return Backoff{}
 	}
 	return b
@@ -159,9 +157,18 @@ func (c *draftCell) isCongested() bool {
 
 // isSaturated reports whether many are.
 func (c *draftCell) isSaturated() bool {
-	return slices.ContainsFunc(c.nodes, func(node *draftNode) bool {
-		return node.isFullyLoaded() && (node.Delay > SlowMargin || node.smoothedLateShare > maxLateShare/2)
-	})
+	return slices.ContainsFunc(c.nodes, func(node *draftNode) bool { return node.isFullyLoaded() && node.isSaturated() })
+}
+
+func (n *draftNode) isSaturated() bool {
+	return n.Delay > SlowMargin || n.smoothedLateShare > maxLateShare/2
+}
+
+// canRelieve reports whether another node would answer faster with the load of the slow node. Saturated ones would do so
+// only if that is severely slow.
+func (c *draftCell) canRelieve(slow *draftNode) bool {
+	return c.exceedsDelayLimit(slow, severeFactor) ||
+		slices.ContainsFunc(c.nodes, func(node *draftNode) bool { return node != slow && node.isFullyLoaded() && !node.isSaturated() })
 }
 
 // getDelay returns the highest delay of the nodes that still have load.
@@ -176,10 +183,6 @@ func (c *draftCell) getDelay() (delay time.Duration) {
 
 func (d *draft) updateBackoffs(elapsed time.Duration) {
 	newWeight := float64(min(elapsed, time.Second)) / float64(lateShareTimeConstant)
-	cellRates := map[CellID]float64{}
-	for _, shard := range d.shards[1:] {
-		cellRates[shard.cellID] += shard.smoothedRate
-	}
 	var cellDelays []time.Duration
 	for _, cell := range d.cells {
 		d.updateWriteRate(cell, elapsed)
@@ -194,7 +197,7 @@ func (d *draft) updateBackoffs(elapsed time.Duration) {
 		}
 		for _, node := range cell.nodes {
 			history, previousLevel := d.next.nodeDelays[node.Name], node.backoff.Level
-			if d.updateNodeBackoff(cell, node, cellRates[cell.id] >= minBusyCellRate && !cell.isSaturated()); node.backoff.Level <= previousLevel {
+			if d.updateNodeBackoff(cell, node); node.backoff.Level <= previousLevel {
 				history.smoothedLateShare = node.smoothedLateShare
 			} else {
 				history.smoothedLateShare = 0
@@ -230,13 +233,12 @@ func (d *draft) updateWriteRate(cell *draftCell, elapsed time.Duration) {
 	}
 }
 
-func (d *draft) updateNodeBackoff(cell *draftCell, node *draftNode, isCoping bool) {
+func (d *draft) updateNodeBackoff(cell *draftCell, node *draftNode) {
 	history, backoff := d.next.nodeDelays[node.Name], node.backoff
 	switch duration := d.getAge(history.startTime); {
-	case !history.isSlow && isCoping && !backoff.IsRecovering && backoff.getAge(d.now) < min(copingHoldDownFactor*backoff.HoldDown, maxHoldDown):
 	case !history.isSlow:
 		node.backoff = backoff.advanceRecovery(duration, d.now)
-	case duration < slowConfirmationPeriod || backoff.Level == maxBackoffLevel:
+	case duration < slowConfirmationPeriod || backoff.Level == maxBackoffLevel || !cell.canRelieve(node):
 	case backoff.Level > 0 && backoff.getAge(d.now) < sheddingPeriod:
 	case backoff.Level == 0 && !d.reserveSpareCapacity(cell, backoff, history.episodeStartTime):
 	case backoff.isOnTrial(d.now):
@@ -250,12 +252,12 @@ func (d *draft) updateNodeBackoff(cell *draftCell, node *draftNode, isCoping boo
 
 // reserveSpareCapacity reports whether a node that has been slow since slowStartTime may shed load. A majority of the
 // cell keeps its full share, if necessary by ending the hold-down of a node that has recovered. A node that has relapsed
-// is known to look healthy only without load, and keeps its hold-down. So do all if slowBackoff is recent: the nodes would take turns.
+// is known to look healthy only without load, and keeps its hold-down. So do all if slowBackoff shows a relapse: the nodes would take turns.
 func (d *draft) reserveSpareCapacity(cell *draftCell, slowBackoff Backoff, slowStartTime statemachine.Time) bool {
 	if 2*(countMatches(cell.nodes, (*draftNode).isFullyLoaded)-1) > len(cell.nodes) {
 		return true
 	}
-	if slowBackoff.getAge(d.now) < min(holdDownFactor*slowBackoff.HoldDown, holdDownFactor*minHoldDown) {
+	if slowBackoff.HoldDown > 0 {
 		return false
 	}
 	for _, node := range cell.nodes {

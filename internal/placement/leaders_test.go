@@ -110,16 +110,26 @@ func TestOnlyNodeOfAZoneLeadsLess(t *testing.T) {
 	}
 }
 
-func TestRelievedNodeStaysRelievedWhileItsCellCopes(t *testing.T) {
-	delay := stalledDelay
+func TestLoadReturnsWithinTwoMinutesAfterEachSeparateEpisode(t *testing.T) {
+	var delay time.Duration
 	c := newLoadedCell(t, 3, func(c *modelCluster) { c.observed.Nodes[0].Delay = delay })
-	c.runPlans(10 * time.Second)
-	delay = healthyDelay
-	if c.runPlans(15 * time.Minute) {
-		t.Error("the layout changed")
+	for episodeIndex := range 3 {
+		delay = stalledDelay
+		c.runPlans(10 * time.Second)
+		delay = healthyDelay
+		if c.runPlans(2 * time.Minute); c.countLeaders(0) < 8 {
+			t.Errorf("leader_count=%d after episode %d, expected 8 or more", c.countLeaders(0), episodeIndex)
+		}
+		c.runPlans(3 * time.Minute)
 	}
-	if c.runPlans(2 * time.Minute); c.countLeaders(0) < 8 {
-		t.Errorf("leader_count=%d after the hold-down, expected 8 or more", c.countLeaders(0))
+}
+
+func TestNodeOfASaturatedCellKeepsItsLoad(t *testing.T) {
+	c := newLoadedCell(t, 3, func(c *modelCluster) {
+		c.observed.Nodes[0].Delay, c.observed.Nodes[1].Delay, c.observed.Nodes[2].Delay = 4*stalledDelay, stalledDelay, stalledDelay
+	})
+	if c.runPlans(time.Minute); len(c.layout.Backoffs) > 0 {
+		t.Errorf("backoffs=%v, expected none", c.layout.Backoffs)
 	}
 }
 
@@ -217,9 +227,6 @@ func TestBusyNodeKeepsItsShardsWithABulkLoad(t *testing.T) {
 func TestSaturatedNodesDoNotExchangeTheirHoldDowns(t *testing.T) {
 	slowIndex := 0
 	c := newLoadedCell(t, 3, func(c *modelCluster) {
-		for index := range c.observed.Nodes {
-			c.observed.Nodes[index].Delay = 2 * SlowMargin
-		}
 		if slowIndex >= 0 && c.countLeaders(slowIndex) > 0 {
 			c.observed.Nodes[slowIndex].Delay = 4 * stalledDelay
 		}
