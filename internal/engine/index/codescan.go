@@ -65,9 +65,10 @@ type codeScan struct {
 	ownQuery codeQuery
 	// terms belong to the only list of an Index.
 	terms centroidTerms
-	// planeQuery and queryNorm are set if the scan reads sign planes.
-	planeQuery vector.PlaneQuery
-	queryNorm  float64
+	// These are set if the scan reads sign planes.
+	planeQuery  vector.PlaneQuery
+	windowQuery vector.WindowQuery
+	queryNorm   float64
 	// bitmap is the storage for an allowed-row list converted to a bitmap.
 	bitmap []uint64
 }

@@ -16,10 +16,13 @@ const (
 	// threshold is. That admits 3 in 100,000 rows, and always the query's own row.
 	unrelatedDeviationCount = 4
 	maxThresholdCosine      = 0.99
+	// The margin of the test by a window of the 4-bit codes exceeds that of the planes by windowDeviationCount. Its threshold is
+	// at most maxWindowCosine, far below the query's own row.
+	windowDeviationCount, maxWindowCosine = 1, 0.6
 	// A scan for sparseResultShare of the rows reads minPlaneShare of the planes. More results mean more refined rows, which
 	// more planes exclude, so the share grows by planeShareGain times the logarithm of their ratio.
 	sparseResultShare, planeShareGain = 3e-7, 0.04
-	minPlaneShare, maxPlaneShare      = 1.0 / 3, 0.6
+	minPlaneShare, maxPlaneShare      = 0.27, 0.55
 )
 
 // planeBounds holds for all rows of an index with sign planes. The score of a row is base + bias - query.residual.
@@ -75,18 +78,15 @@ func (c *codeScan) preparePlaneQuery() {
 	share := min(minPlaneShare+planeShareGain*math.Log(max(c.search.resultShare/sparseResultShare, 1)), maxPlaneShare)
 	groupCount := int(math.Round(share * float64(c.quantizer.paddedDimension) / vector.PlaneGroupSize))
 	c.planeQuery.Build(c.query.bytes, groupCount, vector.GetPlaneSize(c.index.rowCount))
+	c.windowQuery.Build(c.query.bytes)
 	c.queryNorm = vector.ComputeNorm(c.query.transformed)
 }
 
-// getMismatchLimit returns the mismatch count up to which rows are refined, or false if all are.
-func (c *codeScan) getMismatchLimit() (limit int, isLimited bool) {
-	cosine := max(c.convertToCosine(c.search.candidates.getThreshold()), computeTailCosine(c.search.resultShare, c.quantizer.dimension))
-	if !(cosine > 0) {
-		return 0, false
-	}
+// getMismatchLimit returns the mismatch count up to which rows are refined.
+func (c *codeScan) getMismatchLimit(cosine float64) int {
 	mean, deviation := c.planeQuery.PredictMismatches(min(cosine, maxThresholdCosine))
 	unrelatedMean, unrelatedDeviation := c.planeQuery.PredictUnrelatedMismatches()
-	return int(max(mean+c.getSignDeviationCount()*deviation, unrelatedMean-unrelatedDeviationCount*unrelatedDeviation)), true
+	return int(max(mean+c.getSignDeviationCount()*deviation, unrelatedMean-unrelatedDeviationCount*unrelatedDeviation))
 }
 
 // scanPlaneUnit runs one work unit of a plane scan.
@@ -99,12 +99,17 @@ func (c *codeScan) scanPlaneUnit(unit int, scratch *scanScratch) {
 	if !slices.ContainsFunc(masks, func(mask uint64) bool { return mask != 0 }) {
 		return
 	}
-	if limit, isLimited := c.getMismatchLimit(); isLimited {
-		scratch.planeScanner.ScanPlanes(masks, &c.planeQuery, c.index.planes, firstRow, limit)
+	cosine := max(c.convertToCosine(c.search.candidates.getThreshold()), computeTailCosine(c.search.resultShare, c.quantizer.dimension))
+	if cosine > 0 {
+		scratch.planeScanner.ScanPlanes(masks, &c.planeQuery, c.index.planes, firstRow, c.getMismatchLimit(cosine))
 	}
 	scratch.planeOffsets = resizeSlice(scratch.planeOffsets, planeUnitRowCount)
-	list := c.index.getList(0)
-	for offsets := range slices.Chunk(vector.ListPositions(scratch.planeOffsets, masks), len(scratch.products)) {
+	list, passed, recordSize := c.index.getList(0), vector.ListPositions(scratch.planeOffsets, masks), c.quantizer.getRecordSize()
+	if cosine > 0 {
+		c.windowQuery.SetLimit(min(cosine, maxWindowCosine), c.getSignDeviationCount()+windowDeviationCount)
+		passed = c.windowQuery.FilterRows(passed, list.records[firstRow*recordSize:], recordSize)
+	}
+	for offsets := range slices.Chunk(passed, len(scratch.products)) {
 		c.refinePositions(&list, &c.terms, firstRow, offsets, scratch)
 	}
 }

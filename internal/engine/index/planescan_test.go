@@ -10,7 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 )
 
-var getPlaneDataset = sync.OnceValue(func() *dataset { return newDataset("uniform", minPlaneRowCount+77, minPlaneDimension, 20) })
+var getPlaneDataset = sync.OnceValue(func() *dataset { return newDataset("uniform", minPlaneRowCount+77, 256, 20) })
 
 func (d *dataset) buildPlanePart(t *testing.T, space collection.Space) Part {
 	t.Helper()

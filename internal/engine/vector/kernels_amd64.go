@@ -90,6 +90,9 @@ func encodeResidualAVX2(signs *byte, nibbles *byte, residual *float32, centroid 
 func computeNibbleProductsAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
 
 //go:noescape
+func filterWindowsAVX2(rows *uint32, rowCount int, records *byte, stride int, lowWeights *int8, highWeights *int8, windowBytes int, limits *int64) (keptCount int)
+
+//go:noescape
 func markInterval16AVX2(bitmap *uint64, values *uint16, wordCount int, offset uint64, limit uint64)
 
 //go:noescape

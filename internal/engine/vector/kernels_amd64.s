@@ -6319,6 +6319,132 @@ row_end:
 	VZEROUPPER
 	RET
 
+// func filterWindowsAVX2(rows *uint32, rowCount int, records *byte, stride int, lowWeights *int8, highWeights *int8, windowBytes int, limits *int64) (keptCount int)
+// Requires: AVX, AVX2, CMOV, MMX+
+TEXT ·filterWindowsAVX2(SB), NOSPLIT, $0-72
+	MOVQ rows+0(FP), AX
+	MOVQ records+16(FP), CX
+	MOVQ rows+0(FP), DX
+	MOVQ lowWeights+32(FP), BX
+	MOVQ highWeights+40(FP), SI
+	MOVQ AX, DI
+	MOVQ rowCount+8(FP), R8
+	LEAQ (AX)(R8*4), R8
+	MOVQ $0x00000030, R9
+	CMPQ R9, $0x00000001
+	JL   first_rows_end
+
+first_rows:
+	CMPQ  DI, R8
+	JAE   first_rows_end
+	MOVL  (DI), R10
+	IMULQ stride+24(FP), R10
+	ADDQ  CX, R10
+	MOVQ  windowBytes+48(FP), R11
+	MOVQ  R10, R12
+	NEGQ  R12
+	ANDQ  $0x38, R12
+	ADDQ  R12, R11
+
+first_line:
+	SUBQ       $0x40, R11
+	PREFETCHT0 (R10)(R11*1)
+	CMPQ       R11, R12
+	JA         first_line
+	ADDQ       $0x00000004, DI
+	SUBQ       $0x00000001, R9
+	CMPQ       R9, $0x00000001
+	JGE        first_rows
+
+first_rows_end:
+	MOVL         $0x0f0f0f0f, R9
+	VMOVD        R9, X0
+	VPBROADCASTD X0, Y0
+	MOVL         $0x00010001, R9
+	VMOVD        R9, X1
+	VPBROADCASTD X1, Y1
+	MOVQ         rowCount+8(FP), R9
+	CMPQ         R9, $0x00000001
+	JL           row_end
+
+row:
+	CMPQ  DI, R8
+	JAE   compute
+	MOVL  (DI), R10
+	IMULQ stride+24(FP), R10
+	ADDQ  CX, R10
+	MOVQ  windowBytes+48(FP), R11
+	MOVQ  R10, R12
+	NEGQ  R12
+	ANDQ  $0x38, R12
+	ADDQ  R12, R11
+
+later_line:
+	SUBQ       $0x40, R11
+	PREFETCHT0 (R10)(R11*1)
+	CMPQ       R11, R12
+	JA         later_line
+	ADDQ       $0x00000004, DI
+
+compute:
+	VXORPS Y2, Y2, Y2
+	MOVL   (AX), R10
+	IMULQ  stride+24(FP), R10
+	ADDQ   CX, R10
+	MOVQ   windowBytes+48(FP), R11
+	MOVQ   R10, R12
+	NEGQ   R12
+	ANDQ   $0x38, R12
+	ADDQ   R12, R11
+
+line:
+	SUBQ         $0x40, R11
+	VMOVDQU      (R10)(R11*1), Y3
+	VPSRLW       $0x04, Y3, Y4
+	VPAND        Y0, Y3, Y3
+	VPMADDUBSW   (BX)(R11*1), Y3, Y3
+	VPAND        Y0, Y4, Y4
+	VPMADDUBSW   (SI)(R11*1), Y4, Y4
+	VPADDW       Y4, Y3, Y3
+	VPMADDWD     Y1, Y3, Y3
+	VPADDD       Y3, Y2, Y2
+	VMOVDQU      32(R10)(R11*1), Y3
+	VPSRLW       $0x04, Y3, Y4
+	VPAND        Y0, Y3, Y3
+	VPMADDUBSW   32(BX)(R11*1), Y3, Y3
+	VPAND        Y0, Y4, Y4
+	VPMADDUBSW   32(SI)(R11*1), Y4, Y4
+	VPADDW       Y4, Y3, Y3
+	VPMADDWD     Y1, Y3, Y3
+	VPADDD       Y3, Y2, Y2
+	CMPQ         R11, R12
+	JA           line
+	VEXTRACTF128 $0x01, Y2, X3
+	VPADDD       X3, X2, X2
+	VPERMILPS    $0x4e, X2, X3
+	VPADDD       X3, X2, X2
+	VPERMILPS    $0xb1, X2, X3
+	VPADDD       X3, X2, X2
+	VMOVD        X2, R10
+	MOVLQSX      R10, R10
+	MOVL         (AX), R11
+	MOVL         R11, (DX)
+	LEAQ         4(DX), R11
+	ADDQ         limits+56(FP), R12
+	CMPQ         R10, (R12)
+	CMOVQGE      R11, DX
+	ADDQ         $0x00000004, AX
+	SUBQ         $0x00000001, R9
+	CMPQ         R9, $0x00000001
+	JGE          row
+
+row_end:
+	SUBQ rows+0(FP), DX
+	SHRQ $0x02, DX
+	MOVQ DX, keptCount+64(FP)
+	VZEROUPPER
+	RET
+
 // func markInterval16AVX2(bitmap *uint64, values *uint16, wordCount int, offset uint64, limit uint64)
 // Requires: AVX, AVX2
 TEXT ·markInterval16AVX2(SB), NOSPLIT, $0-40

@@ -18,6 +18,7 @@ var (
 	searchPanelAVX512            func(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
 	addPlaneGroupAVX2            func(masks *uint64, counters *uint64, source *uint64, counterStride int, sourceStride int, levelCount int, lineCount int, planes *byte, terms *byte, prefetched uintptr, prefetchedTerms *byte)
 	addPlaneGroupAVX512          func(masks *uint64, counters *uint64, source *uint64, counterStride int, sourceStride int, levelCount int, lineCount int, planes *byte, terms *byte, prefetched uintptr, prefetchedTerms *byte)
+	filterWindowsAVX2            func(rows *uint32, rowCount int, records *byte, stride int, lowWeights *int8, highWeights *int8, windowBytes int, limits *int64) (keptCount int)
 	fillSignTablesAVX2           func(tables *byte, terms *float32, tableCount int, inverseStep float32)
 	scanSignBlocksAVX2x1         func(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
 	scanSignBlocksAVX512x1       func(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)

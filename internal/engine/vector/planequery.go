@@ -17,7 +17,7 @@ type planeTerm struct {
 }
 
 // PlaneQuery selects the sign planes of a query's largest components. The mismatch count of a row is the
-// number of those components in which its sign differs from the query's. The largest third counts twice.
+// number of those components in which its sign differs from the query's. The largest quarter counts twice.
 type PlaneQuery struct {
 	// terms is sorted by descending magnitude.
 	terms []planeTerm
@@ -58,7 +58,7 @@ func (q *PlaneQuery) Build(query []int8, groupCount, planeSize int) {
 
 // getWeightShift returns the binary logarithm of the weight of a group.
 func (q *PlaneQuery) getWeightShift(group int) int {
-	if group < (len(q.groupMagnitudes)+2)/3 {
+	if group < (len(q.groupMagnitudes)+1)/4 {
 		return 1
 	}
 	return 0

@@ -54,27 +54,33 @@ func TestScanPlanesKeepsRowsWithinTheLimit(t *testing.T) {
 	}
 }
 
+func drawGaussian(random *rand.Rand, dimension int) []float32 {
+	values := make([]float32, dimension)
+	for index := range values {
+		values[index] = float32(random.NormFloat64())
+	}
+	return values
+}
+
+func drawAtCosine(random *rand.Rand, values []float32, cosine float64) []float32 {
+	row, norm := drawGaussian(random, len(values)), ComputeNorm(values)
+	parallel := float64(ComputeDotProduct(row, values)) / norm
+	orthogonal := math.Sqrt(float64(ComputeDotProduct(row, row)) - parallel*parallel)
+	for index, value := range values {
+		row[index] += value * float32((orthogonal*cosine/math.Sqrt(1-cosine*cosine)-parallel)/norm)
+	}
+	return row
+}
+
 // The recall of a plane scan relies on this error model.
 func TestMismatchCountsMatchTheirPrediction(t *testing.T) {
 	const dimension, sampleCount = 384, 2000
 	random := rand.New(rand.NewPCG(1, 10))
-	drawGaussian := func() []float32 {
-		values := make([]float32, dimension)
-		for index := range values {
-			values[index] = float32(random.NormFloat64())
-		}
-		return values
-	}
 	for _, cosine := range []float64{0, 0.25, 0.6} {
 		var sum, squareSum float64
 		for range sampleCount {
-			values, row := drawGaussian(), drawGaussian()
-			norm := ComputeNorm(values)
-			parallel := float64(ComputeDotProduct(row, values)) / norm
-			orthogonal := math.Sqrt(float64(ComputeDotProduct(row, row)) - parallel*parallel)
-			for index, value := range values {
-				row[index] += value * float32((orthogonal*cosine/math.Sqrt(1-cosine*cosine)-parallel)/norm)
-			}
+			values := drawGaussian(random, dimension)
+			row := drawAtCosine(random, values, cosine)
 			query := buildPlaneQuery(values, 10, 1)
 			mean, deviation := query.PredictMismatches(cosine)
 			normalized := (float64(countMismatches(query, values, row)) - mean) / deviation

@@ -58,16 +58,7 @@ func generateNibbleProducts() {
 	generateGather("computeNibbleProductsAVX2", func(query, record, dimension Register) Register {
 		nibbleMask, ones, sums := avx2.broadcastWord(0x0f0f0f0f), avx2.broadcastWord(0x00010001), avx2.newZeroRegisters(1)
 		emitLoop("dimensions", dimension, 64, func() {
-			low, high := YMM(), YMM()
-			VMOVDQU(formAddress(record, 0), low)
-			VPSRLW(U8(4), low, high)
-			for index, nibbles := range []VecVirtual{low, high} {
-				VPAND(nibbleMask, nibbles, nibbles)
-				VPMADDUBSW(formAddress(query, 32*index), nibbles, nibbles)
-			}
-			VPADDW(high, low, low)
-			VPMADDWD(ones, low, low)
-			VPADDD(low, sums[0], sums[0])
+			addNibbleProducts(sums[0], formAddress(record, 0), [2]Mem{formAddress(query, 0), formAddress(query, 32)}, nibbleMask, ones)
 			advancePointers(32, record)
 			advancePointers(64, query)
 		})
@@ -75,4 +66,18 @@ func generateNibbleProducts() {
 		VCVTDQ2PS(total, total)
 		return total
 	})
+}
+
+// addNibbleProducts adds the products of the low and the high nibbles of 32 bytes of codes with their weights to sum.
+func addNibbleProducts(sum VecVirtual, codes Mem, weights [2]Mem, nibbleMask, ones VecVirtual) {
+	low, high := YMM(), YMM()
+	VMOVDQU(codes, low)
+	VPSRLW(U8(4), low, high)
+	for index, nibbles := range []VecVirtual{low, high} {
+		VPAND(nibbleMask, nibbles, nibbles)
+		VPMADDUBSW(weights[index], nibbles, nibbles)
+	}
+	VPADDW(high, low, low)
+	VPMADDWD(ones, low, low)
+	VPADDD(low, sum, sum)
 }

@@ -45,6 +45,7 @@ func main() {
 	generateByteQuantizer()
 	generateResidualEncoder()
 	generateNibbleProducts()
+	generateWindowFilter()
 	generateIntervalMarker(16)
 	generateIntervalMarker(64)
 	generatePrefetch()
