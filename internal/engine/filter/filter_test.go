@@ -231,3 +231,18 @@ func BenchmarkMatchLargeInSet(b *testing.B) {
 		filter.MatchRecord(metadata, nil)
 	}
 }
+
+func TestInspectEncodingCountsLeavesAndFindsARegex(t *testing.T) {
+	value := record.AppendIntValue(nil, 1)
+	regex, err := NewDocumentRegex([]byte("a+"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	metadata := NewOr(NewEquals([]byte("a"), value, record.AppendIntValue(nil, 2)), NewRange([]byte("b"), Less, value), NewArrayContains([]byte("c"), value))
+	for _, last := range []*Filter{nil, NewDocumentContains([]byte("a")), regex} {
+		root := NewAnd(metadata, last)
+		if termCount, hasRegex := InspectEncoding(AppendFilter(nil, root)); termCount != root.CountTerms() || hasRegex != (last == regex) {
+			t.Errorf("term_count=%d has_regex=%t, expected %d and %t", termCount, hasRegex, root.CountTerms(), last == regex)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"math"
+	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -20,6 +21,8 @@ const (
 	maxListingBytes      = 48 << 20
 	elementOverheadBytes = 40
 	maxLargeReadCount    = 8
+	// A page that fails with less than minPageTimeout left does not show that the shard is unavailable.
+	minPageTimeout = time.Second
 	// replyCopyCount counts a reply and its decoded form, which has more bytes per element.
 	replyCopyCount = 3
 )
@@ -62,9 +65,14 @@ func (c *Client) ListDatabases(ctx context.Context, owner *tenant.Tenant, offset
 func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, database string, offset, limit int) (collections []Collection, _ error) {
 	firstPage := newListing(newRequest(owner, database), offset, limit)
 	for pages, orderVersion := firstPage, uint64(0); ; {
+		pageTime := time.Now()
 		result, err := c.sendLargeRead(ctx, readCollectionPage, &pages.next)
 		if err == nil {
 			_, err = c.describeCollections(ctx, &pages.next, &result)
+		}
+		if deadline, hasDeadline := ctx.Deadline(); err != nil && len(collections) > 0 && hasDeadline && deadline.Sub(pageTime) < minPageTimeout {
+			return nil, errcode.Errorf(errcode.Overloaded,
+				"the listing reached its deadline after collection_count=%d; use a limit, or send fewer listings at once", len(collections))
 		}
 		if err != nil {
 			return nil, err

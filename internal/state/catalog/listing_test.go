@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -134,4 +135,21 @@ func TestCommandsUseOnlyTheirTenantsShareOfANearlyFullWAL(t *testing.T) {
 	if !isAdmitted("neighbor") {
 		t.Error("the command of another tenant was delayed")
 	}
+}
+
+func TestListingThatReachesItsDeadlineIsRefusedAsOverloaded(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		_, err := f.createWithMetadata(defaultTenant, 10, listingPageBytes)
+		requireCode(t, err, errcode.OK)
+		f.cluster.SetInterceptor(func(ctx context.Context, _ statemachine.Address, _ bool, execute func() ([]byte, error)) ([]byte, error) {
+			if !clock.SleepFor(ctx, 300*time.Millisecond) {
+				return nil, errcode.Errorf(errcode.Unavailable, "no reply before the deadline")
+			}
+			return execute()
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err = f.ListCollections(ctx, defaultTenant, DefaultDatabaseName, 0, -1)
+		requireCode(t, err, errcode.Overloaded)
+	})
 }
