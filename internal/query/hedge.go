@@ -63,7 +63,7 @@ func (p *hedgePolicy) startRound(callCount int) *callRound {
 }
 
 func (r *callRound) recordAnswer() {
-	if r != nil && r.missingCount.Add(-1) == 0 {
+	if r.missingCount.Add(-1) == 0 {
 		r.timer.Reset(min(max(time.Since(r.startTime), minStragglerLag), time.Until(r.endTime)))
 	}
 }
@@ -144,7 +144,6 @@ func callWithHedge[T any](
 	}
 	if err == nil {
 		node.ReportAnswer()
-		round.recordAnswer()
 	}
 	return answered, err
 }

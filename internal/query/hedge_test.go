@@ -53,6 +53,7 @@ func TestOnlyLostHedgesOfStragglersAreLimited(t *testing.T) {
 								hedgeCount.Add(1)
 								return clock.SleepFor(ctx, hedgeDuration), ctx.Err()
 							})
+						round.recordAnswer()
 					})
 				}
 				calls.Wait()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
@@ -42,8 +43,8 @@ type scatter struct {
 	state         view.State
 	routes        []routing.Route
 	partitionBits uint8
-	// hasWarmStandbys is false during a bulk load, which standbys do not follow in memory.
-	hasWarmStandbys bool
+	// assignment may be nil.
+	assignment *pool.Assignment
 	// tier is the slowest tier of any answer so far.
 	tier Tier
 }
@@ -60,10 +61,7 @@ func (e *executor) coordinateOperation(ctx context.Context, op *operation, state
 	e.waitForAssignment(ctx, op.key, state.PartitionBits)
 	partitions := scatter{
 		forwarder: e.forwarder, distances: &e.distances, state: state, partitionBits: state.PartitionBits,
-		routes: e.router.RoutePartitions(op.key.Collection.ID, state.PartitionBits),
-	}
-	if assignment := e.router.GetMap().Collections[op.key.Collection.ID]; assignment != nil {
-		partitions.hasWarmStandbys = !assignment.Demand.IsLoading()
+		routes: e.router.RoutePartitions(op.key.Collection.ID, state.PartitionBits), assignment: e.router.GetMap().Collections[op.key.Collection.ID],
 	}
 	if op.kind == kindCount {
 		answers, err := partitions.gatherAnswers(ctx, op)
@@ -185,7 +183,7 @@ func (s *scatter) askNodes(
 		return s.askNode(ctx, op, nil, nodes[0], groups[0], method, excludedNodes)
 	}
 	var round *callRound
-	if s.hasWarmStandbys && method != methodHedge {
+	if method != methodHedge {
 		round = s.forwarder.hedges.startRound(len(nodes))
 		defer round.timer.Stop()
 	}
@@ -193,12 +191,25 @@ func (s *scatter) askNodes(
 	calls, ctx := errgroup.WithContext(ctx)
 	for index, node := range nodes {
 		calls.Go(func() (err error) {
-			answers[index], err = s.askNode(ctx, op, round, node, groups[index], method, excludedNodes)
+			hedgedRound := round
+			if !s.hasWarmStandbys(groups[index]) {
+				hedgedRound = nil
+			}
+			if answers[index], err = s.askNode(ctx, op, hedgedRound, node, groups[index], method, excludedNodes); err == nil && round != nil {
+				round.recordAnswer()
+			}
 			return err
 		})
 	}
 	err := calls.Wait()
 	return slices.Concat(answers...), err
+}
+
+// hasWarmStandbys reports whether all partitions have a standby that follows the log. None does during a bulk load.
+func (s *scatter) hasWarmStandbys(prefixes []uint32) bool {
+	return s.assignment != nil && !s.assignment.Demand.IsLoading() && !slices.ContainsFunc(prefixes, func(prefix uint32) bool {
+		return s.assignment.FindSlice(collection.HashRange{Prefix: prefix, Bits: s.partitionBits}).Standby == ""
+	})
 }
 
 // askNode asks node for partitions, and the following nodes of their routes if it is slow or fails. This node is

@@ -14,6 +14,9 @@ const (
 	// A node gets a standby only up to standbyDiskShare of its disk cache, and loses one above maxDiskShare. The
 	// rest is for merges, whose inputs stay until the output is downloaded.
 	standbyDiskShare, maxDiskShare = 0.85, 0.92
+	// A node's compactor stores the IDs of a whole collection, and the inputs of its small merges. Where lookupDiskShare of the
+	// largest collection exceeds the rest, it lowers both limits.
+	lookupDiskShare = 0.03
 	// A slice moves for balance if it costs less than moveCostShare as much on another node, and its owner uses
 	// at least minBalancedShare of a resource.
 	moveCostShare, minBalancedShare = 0.7, 0.05
@@ -71,8 +74,13 @@ func PlanAssignments(current Table, nodes []Node, restartingNames map[string]boo
 	assignments := slices.SortedFunc(maps.Values(next), func(left, right *Assignment) int {
 		return slices.Compare(left.Collection.ID[:], right.Collection.ID[:])
 	})
+	var maxDiskBytes int64
 	for _, assignment := range assignments {
 		p.chargeAssignment(assignment, 1)
+		maxDiskBytes = max(maxDiskBytes, assignment.Demand.DiskBytes)
+	}
+	for _, node := range p.eligibleNodes {
+		node.diskShare += max(0, lookupDiskShare*computeUsage(&Demand{DiskBytes: maxDiskBytes}, 1, node.Report.Capacity)[diskResource]-(1-maxDiskShare))
 	}
 	for _, assignment := range assignments {
 		p.resizeAssignment(assignment)

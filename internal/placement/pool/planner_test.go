@@ -204,7 +204,12 @@ func TestFleetIsBalancedAlsoAfterANodeJoins(t *testing.T) {
 }
 
 func TestOwnersDisplaceStandbysOnFullDisks(t *testing.T) {
-	const diskBytes = 20 << 30
+	for diskBytes := int64(19 << 30); diskBytes <= 24<<30; diskBytes += 1 << 30 {
+		checkFullDisks(t, diskBytes)
+	}
+}
+
+func checkFullDisks(t *testing.T, diskBytes int64) {
 	s := newSimulation(t, 0, 12)
 	for index := range s.nodes {
 		s.nodes[index].Report.Capacity.DiskBytes = diskBytes
@@ -219,8 +224,9 @@ func TestOwnersDisplaceStandbysOnFullDisks(t *testing.T) {
 			usedBytes[slice.Standby] += assignment.Demand.DiskBytes / int64(len(assignment.Slices))
 		}
 	}
-	if delete(usedBytes, ""); slices.Max(slices.Collect(maps.Values(usedBytes))) > diskBytes {
-		t.Errorf("assigned bytes = %v, expected at most %d per node", usedBytes, diskBytes)
+	const idBytes = 45 * 50e6 // A compactor needs them on its disk.
+	if delete(usedBytes, ""); slices.Max(slices.Collect(maps.Values(usedBytes))) > diskBytes-idBytes {
+		t.Errorf("assigned bytes = %v, expected at most %d per node", usedBytes, diskBytes-idBytes)
 	}
 }
 

@@ -59,7 +59,7 @@ func (d Demand) DiffersFrom(other Demand) bool {
 	}
 	return d.PartitionBits != other.PartitionBits || d.IsSplitting != other.IsSplitting || d.IsQueried != other.IsQueried ||
 		exceedsTolerance(float64(d.RowCount), float64(other.RowCount), 0.1, 0) ||
-		exceedsTolerance(float64(d.DiskBytes), float64(other.DiskBytes), 0.1, 0) ||
+		exceedsTolerance(float64(d.DiskBytes), float64(other.DiskBytes), 0.03, 64<<20) ||
 		exceedsTolerance(d.CoreCount, other.CoreCount, 0.2, 0.1) || exceedsTolerance(d.WriteRate, other.WriteRate, 0.2, 2<<20)
 }
 
