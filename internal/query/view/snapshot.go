@@ -24,6 +24,12 @@ func makeSnapshot(tail *shard.Tail) Snapshot {
 	}
 }
 
+// readHead is a barrier that returns no records. It may run beside other barriers.
+func (v *View) readHead(ctx context.Context) (State, error) {
+	tail, err := v.readTail(ctx, shard.TailRequest{Reference: v.key.Collection, OmitManifest: true, OmitBatches: true})
+	return State{Snapshot: makeSnapshot(&tail), PartitionBits: tail.PartitionBits}, err
+}
+
 // readSnapshot is the barrier of a view without a table. While batches are too large to pass on, it stops
 // asking for them, and the partitions read the log themselves.
 func (v *View) readSnapshot(ctx context.Context, previous *State, isPrefetch bool) (State, error) {

@@ -105,7 +105,19 @@ func (v *View) GetKey() Key { return v.key }
 // Synchronize returns a state of a root view that reflects every write acknowledged before the call. It returns
 // errcode.NotFound only if the collection does not exist under the key's tenant and database.
 func (v *View) Synchronize(ctx context.Context) (State, error) {
+	if v.key.Hashes.Bits == 0 && !v.HasTable() && v.receivesBatches() && v.isBarrierBusy() {
+		// No records travel with these barriers, so waiting for the running one would save nothing.
+		if state, err := v.readHead(ctx); err != nil || state.PartitionBits > 0 {
+			return state, err
+		}
+	}
 	return v.synchronizeUntil(ctx, math.MaxUint64)
+}
+
+func (v *View) isBarrierBusy() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.isBarrierRunning
 }
 
 // synchronizeUntil is Synchronize, but also accepts an earlier barrier that reached sufficientOffset.
