@@ -18,6 +18,8 @@ const (
 	// followerTimeout is what a paused follower adds to a read, once per silentFollowerDelay.
 	followerTimeout     = time.Second
 	silentFollowerDelay = 10 * time.Second
+	// backgroundTimeout covers the concurrent pages of a flush at 5 MB/s. A silent connection fails earlier.
+	backgroundTimeout = 3 * time.Second
 	// laggingFollowerDelay is how long a follower is avoided after it has answered with an error.
 	laggingFollowerDelay = 250 * time.Millisecond
 	// A follower is avoided for slowFollowerDelay after an answer that took more than slowAnswerDuration plus its
@@ -29,22 +31,26 @@ const (
 var _ statemachine.FollowerReader = (*Client)(nil)
 
 // ReadFollower implements statemachine.FollowerReader.
-func (c *Client) ReadFollower(ctx context.Context, address statemachine.Address, body []byte, selector int) ([]byte, error) {
+func (c *Client) ReadFollower(ctx context.Context, address statemachine.Address, body []byte, options statemachine.FollowerOptions) ([]byte, error) {
 	if err := c.checkShard(address.Shard); err != nil {
 		return nil, err
 	}
 	routing := &c.shards[address.Shard]
 	leader := routing.leader.Load()
-	follower := c.selectFollower(routing, leader, selector)
+	follower := c.selectFollower(routing, leader, options.Selector)
 	if follower == "" {
 		return nil, errcode.Errorf(errcode.Unavailable, "shard=%d has no available follower", address.Shard)
 	}
-	callContext, cancel := context.WithTimeout(ctx, followerTimeout)
+	timeout := followerTimeout
+	if options.IsBackground {
+		timeout = backgroundTimeout
+	}
+	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	transport := c.followerTransports[selector%followerConnectionCount]
+	transport := c.followerTransports[options.Selector%followerConnectionCount]
 	startTime := time.Now()
 	reply, err := transport.Call(callContext, follower, logproto.MethodReadFollower, logproto.AppendRequestHeader(nil, address), body)
-	if time.Since(startTime) > slowAnswerDuration+time.Duration(len(reply))*transferTimePerByte {
+	if !options.IsBackground && time.Since(startTime) > slowAnswerDuration+time.Duration(len(reply))*transferTimePerByte {
 		c.avoidFollower(routing, follower, slowFollowerDelay)
 	}
 	reader := wire.NewReader(reply)

@@ -26,6 +26,8 @@ const (
 	maxCommandOverheadBytes = 16 + 2 + 2*binary.MaxVarintLen64
 	// targetEntryBytes limits the commands of one entry, unless its first is larger.
 	targetEntryBytes = 1 << 20
+	// entryBufferBytes holds the entry of a bulk load's batch, which the Raft loop would otherwise allocate.
+	entryBufferBytes = 4<<20 + 64<<10
 )
 
 // This does not compile unless the largest command fits in an entry.

@@ -31,6 +31,7 @@ func (n *Node) handleFollowerRead(call *rpc.ServerCall) {
 	case !n.readBytes.reserveRequest(call):
 		call.Reply(createOverloadedError("log node=%q has more than %d bytes of reads in flight", n.config.Name, maxReadBytes))
 	default:
+		call.PaceReplies()
 		n.goroutines.Go(func() {
 			defer n.readBytes.releaseRequest(call)
 			if err := replica.serveFollowerRead(call, address.Service, statemachine.Query{Kind: address.Kind, Body: reader.PeekRemaining()}); err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
@@ -21,7 +22,7 @@ func TestFollowerReadAvoidsASilentFollowerAndNeverUsesTheLeader(t *testing.T) {
 		time.Sleep(500 * time.Millisecond)
 		countFailedReads := func() (failedCount int) {
 			for selector := range 6 {
-				body, err := client.ReadFollower(t.Context(), getAddress(dataShard, kindList), nil, selector)
+				body, err := client.ReadFollower(t.Context(), getAddress(dataShard, kindList), nil, statemachine.FollowerOptions{Selector: selector})
 				if err != nil {
 					failedCount++
 				} else if string(body) != "first\n" {
@@ -58,16 +59,21 @@ func TestFollowerReadAvoidsASlowFollower(t *testing.T) {
 			}
 			return 0
 		})
-		slowCount := 0
-		for index := range 16 {
-			startTime := time.Now()
-			_, err := client.ReadFollower(t.Context(), getAddress(dataShard, kindList), nil, index%2)
-			if checkCode(t, err, errcode.OK); time.Since(startTime) >= delay {
-				slowCount++
+		for _, expected := range []struct {
+			isBackground bool
+			slowCount    int
+		}{{true, 8}, {false, 1}} {
+			slowCount := 0
+			for index := range 16 {
+				startTime := time.Now()
+				_, err := client.ReadFollower(t.Context(), getAddress(dataShard, kindList), nil, statemachine.FollowerOptions{Selector: index % 2, IsBackground: expected.isBackground})
+				if checkCode(t, err, errcode.OK); time.Since(startTime) >= delay {
+					slowCount++
+				}
 			}
-		}
-		if slowCount != 1 {
-			t.Fatalf("slow_count=%d, expected 1", slowCount)
+			if slowCount != expected.slowCount {
+				t.Fatalf("slow_count=%d, expected %+v", slowCount, expected)
+			}
 		}
 	})
 }
@@ -85,7 +91,7 @@ func TestFollowerReadAvoidsASilentFormerLeader(t *testing.T) {
 			sendRequest(cluster)
 			startTime := time.Now()
 			for selector := range 6 {
-				_, err := cluster.Client.ReadFollower(t.Context(), getAddress(dataShard, kindList), nil, selector)
+				_, err := cluster.Client.ReadFollower(t.Context(), getAddress(dataShard, kindList), nil, statemachine.FollowerOptions{Selector: selector})
 				if elapsed := time.Since(startTime); err != nil || elapsed > 0 {
 					t.Fatalf("after a %s: selector=%d has error=%v and elapsed=%s, expected an immediate answer", name, selector, err, elapsed)
 				}

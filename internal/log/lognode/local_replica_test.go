@@ -8,6 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 )
@@ -28,7 +29,7 @@ func TestFollowerReadBesideAReplicaUsesNoLink(t *testing.T) {
 			checkCode(t, err, errcode.OK)
 			startTime, isLeader := time.Now(), index == cluster.FindLeader(dataShard)
 			for selector := range 2 {
-				_, err := client.ReadFollower(t.Context(), getAddress(dataShard, kindList), nil, selector)
+				_, err := client.ReadFollower(t.Context(), getAddress(dataShard, kindList), nil, statemachine.FollowerOptions{Selector: selector})
 				if (err != nil) != isLeader || time.Since(startTime) > 0 {
 					t.Fatalf("node=%d is_leader=%t: error=%v after %v", index, isLeader, err, time.Since(startTime))
 				}

@@ -191,7 +191,7 @@ func newNode(config Config) *Node {
 		largeReadSlots: make(chan struct{}, largeReadConcurrency), connected: make(chan struct{}),
 		replyBuffers: sync.Pool{New: func() any { return new([]byte) }}, background: backgroundPacer{windowStartTime: time.Now()},
 	}
-	node.entryBuffer = make([]byte, 0, targetEntryBytes)
+	node.entryBuffer = make([]byte, 0, entryBufferBytes)
 	node.commandBytes.limit, node.pacedBytes.limit, node.readBytes.limit = maxCommandBytes, maxPacedBytes, maxReadBytes
 	node.relayBytes.limit, node.relayTransport = maxRelayBytes, rpc.NewClient(config.Network, rpc.ClientOptions{})
 	node.ctx, node.cancel = context.WithCancel(context.Background())

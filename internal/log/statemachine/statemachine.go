@@ -207,9 +207,17 @@ type ReadFunc func(ctx context.Context, address Address, body []byte) ([]byte, e
 
 // FollowerReader is a Client that can take the transfer of logged records off a shard's leader.
 type FollowerReader interface {
-	// ReadFollower makes one attempt on a follower, whose state may be arbitrarily stale. Callers with different
-	// selectors use different followers. After any error, the caller repeats the read on the leader.
-	ReadFollower(ctx context.Context, address Address, body []byte, selector int) ([]byte, error)
+	// ReadFollower makes one attempt on a follower, whose state may be arbitrarily stale.
+	// After any error, the caller repeats the read on the leader.
+	ReadFollower(ctx context.Context, address Address, body []byte, options FollowerOptions) ([]byte, error)
+}
+
+// FollowerOptions describes one read of a FollowerReader.
+type FollowerOptions struct {
+	// Reads with different values of Selector use different followers.
+	Selector int
+	// IsBackground says that no query waits, so that a slow follower is better than more load on the leader.
+	IsBackground bool
 }
 
 // RequestTimeout bounds a client request, including all internal retries.

@@ -57,7 +57,7 @@ func newClientConnection(client *Client, address string) *clientConnection {
 		client: client, address: address, queue: newSendQueue(), ctx: ctx, cancel: cancel,
 		activity: make(chan struct{}, 1), pending: map[uint64]chan callResult{},
 	}
-	connection.queue.isPaced = client.isPaced
+	connection.queue.isPaced.Store(client.isPaced)
 	_ = connection.queue.pushFrame(sendQueued, frameHeader{frameType: frameTarget}, []byte(address)) // the queue is empty
 	return connection
 }

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -71,7 +72,7 @@ func selectSendMode(otherCallCount int) sendMode {
 // sendQueue holds the encoded frames that wait for a connection's writer.
 type sendQueue struct {
 	wake    chan struct{}
-	isPaced bool
+	isPaced atomic.Bool
 
 	mutex  sync.Mutex // guards the fields below
 	frames []byte
@@ -196,7 +197,7 @@ func (q *sendQueue) writeFramesLocked(onFullChunk func()) {
 	socket, batch := q.idleSocket, q.frames
 	q.idleSocket, q.frames, q.spare = nil, q.spare[:0], nil
 	q.mutex.Unlock()
-	if q.isPaced {
+	if q.isPaced.Load() {
 		limitSendBuffer(socket, len(batch))
 	}
 	var err error

@@ -17,3 +17,10 @@ func limitSendBuffer(socket io.Writer, batchBytes int) {
 		_ = connection.socket.tcp.SetWriteBuffer(max(minSendBufferBytes, batchBytes/sendBufferDivisor)) // The write fails too.
 	}
 }
+
+// PaceReplies is ClientOptions.IsPaced for all replies on the call's connection.
+func (c *ServerCall) PaceReplies() {
+	if c.connection != nil {
+		c.connection.queue.isPaced.Store(true)
+	}
+}

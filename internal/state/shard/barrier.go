@@ -102,7 +102,7 @@ func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error
 	body := encodeTailRequest(&request)
 	address := getAddress(c.SelectShard(request.Reference.ID), readTail)
 	if request.IsHint && request.PrefersFollower {
-		if reply, isRead := c.readFollower(ctx, address, body, int(request.Hashes.Prefix)); isRead {
+		if reply, isRead := c.readFollower(ctx, address, body, statemachine.FollowerOptions{Selector: int(request.Hashes.Prefix)}); isRead {
 			return decodeTail(reply)
 		}
 	}

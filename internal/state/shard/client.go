@@ -49,12 +49,12 @@ func callControl[Result any](
 }
 
 // readFollower reports false if the caller must read from the leader instead.
-func (c *Client) readFollower(ctx context.Context, address statemachine.Address, body []byte, selector int) ([]byte, bool) {
+func (c *Client) readFollower(ctx context.Context, address statemachine.Address, body []byte, options statemachine.FollowerOptions) ([]byte, bool) {
 	reader, hasFollowers := c.log.(statemachine.FollowerReader)
 	if !hasFollowers {
 		return nil, false
 	}
-	reply, err := reader.ReadFollower(ctx, address, body, selector)
+	reply, err := reader.ReadFollower(ctx, address, body, options)
 	return reply, err == nil
 }
 

@@ -123,11 +123,12 @@ func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
 	} else {
 		group.SetLimit(logPageConcurrency)
 	}
-	for start, end, pageBytes := 0, 0, 0; end < len(parts); {
+	for start, end, pageBytes, pageCount := 0, 0, 0, 0; end < len(parts); {
 		pageBytes += job.logRanges[end].ByteCount
 		if end++; pageBytes >= logPageBytes || end == len(parts) {
 			pageRanges, pageParts := job.logRanges[start:end], parts[start:end]
-			selector := start
+			selector := pageCount
+			pageCount++
 			group.Go(func() error { return c.readLogPage(ctx, job, pageRanges, pageParts, selector) })
 			start, pageBytes = end, 0
 		}
@@ -171,7 +172,7 @@ func allocateLogParts(job *Job) []logPart {
 func (c *Client) readLogPage(ctx context.Context, job *Job, ranges logRangeList, parts []logPart, selector int) error {
 	address, body := getAddress(job.Shard, readLogRanges), wire.Marshal(ranges)
 	if job.Class == ClassDrain {
-		reply, isRead := c.readFollower(ctx, address, body, selector)
+		reply, isRead := c.readFollower(ctx, address, body, statemachine.FollowerOptions{Selector: selector, IsBackground: true})
 		if isRead && decodeLogPage(reply, ranges, parts) == nil && !slices.ContainsFunc(parts, func(part logPart) bool { return !part.isRead }) {
 			return nil
 		}
