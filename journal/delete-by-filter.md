@@ -52,6 +52,9 @@ by itself. A delete that matches nothing, the most common one from frameworks, n
 The leader copies a collection's small batches for one second after a delete's first command. Admission order is not log order, so a later
 append is compared with the deletes in flight too. The comparison is bounded at 512 KiB per admission, and anything beyond it is a conflict.
 
+`tools/isolation -loads concurrent-deletes` on 4 cores of an idle machine, three alternated runs of 4 s: 1,880, 1,860 and 1,930 deletes per
+second at 49a45f1, and 3,680, 3,360 and 3,280 now. The two commits differ in more than this change.
+
 ## The exception
 
 The IDs of 10 million records are 370 MB, which cannot be logged within a request's deadline, and such a delete used to succeed. A delete of more than

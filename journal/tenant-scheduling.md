@@ -70,19 +70,31 @@ requests occupy a client's connection pool, and its other requests queue there.
 Listings are read in pages of 256 KiB. A listing of several pages is no longer one snapshot. Starting again after every change would never end
 while a tenant creates collections, so it starts again only after a rename, the one change that can hide or repeat a collection.
 
-Large collection metadata could move from the heap to a file. That would not bound memory: a checkpoint and a received snapshot are each one
-batch in memory, so 1.8 GB of metadata would return with every move of its shard. It was not built.
-A tenant is limited to 128 MiB instead, which holds 30,000 collections with 4 KB each. The leader checks this at admission: a check in
-`Apply` would make replicas of two releases diverge.
+Large collection metadata is [read from the checkpoint](catalog.md#large-metadata).
 
 ## What two reviews found
 
 | Load | Effect | Change |
 |---|---|---|
-| 32 gets of 100,000 IDs | Another tenant's p99 was 181 ms, and the node took 2.6 GiB. Each part tested every ID, and kept a list for all of them | A charge per part; the unused list is freed. Not timed again |
+| 32 gets of 100,000 IDs | Another tenant's p99 was 181 ms, and the node took 2.6 GiB. Each part tested every ID, and kept a list for all of them | A charge per part; the unused list is freed |
 | 4,096 query vectors that each return 60,000 control characters | 245 MB of rows became 1.5 GB of JSON in one step: p99 3 to 6 s, 2.2 to 2.7 GiB | Responses above 64 MiB are streamed: 68 ms and 1.2 GiB, in one run with separate roles. All on a busy machine |
-| 64 clients that replace 1 MB of collection metadata | The WAL filled, and another tenant got 429 | One such command per tenant and node at a time, and none above 75% of the WAL. Not timed again |
-| One upsert of 50,000 arrays of 200 integers | 1.4 GiB for a body of 80 MB | None |
+| 64 clients that replace 1 MB of collection metadata | The WAL filled, and another tenant got 429 | One such command per tenant and node at a time, within its [share of the WAL](backpressure.md#the-end-of-the-wal-budget) |
+| One upsert of 50,000 arrays of 200 integers | 1.4 GiB for a body of 80 MB | See below |
+
+## Work that no meter saw
+
+Each figure is the other tenant's p99 in one run of 5 or 6 s, with the cluster on 6 cores of an idle 8-core machine.
+
+| Load | Before, ms | Cause | Change | After, ms |
+|---|--:|---|---|--:|
+| Updates of 32 collections | 270 | Each view folded on its own goroutine | A fold takes turns, but never fails, because other requests wait for it | 40 |
+| 32 gets of 100,000 IDs | 172 | Several `madvise` calls per row. The coordinator split the IDs again for each hedge | Adjacent pages share a call; the coordinator's steps take turns | 97, 21 |
+| 32 upserts of 100,000 records | 65, 99 | The page faults of 32 new bodies at once | A body's pages are touched in the tenant's turn | 40, 21 |
+| Upserts of 80 MB of integer arrays | 1,028 | Go cannot preempt one `memmove` or `slices.Grow`, and a collection stops the world until it ends. New memory took 1 ms per MiB | `wire.AppendLarge` copies in steps | 61, 115, 57 |
+
+That last load also took a compactor to 3.2 GiB: postings need 32 bytes per array element while they are sorted. A large field with more
+than 16 elements per row is no longer indexed, and the peak was 1.2 to 1.5 GiB. Two guesses did not help: a lower priority for the compactors
+(53 against 57 ms), and disabling huge pages (within the noise of a busy machine).
 
 ## The gateway's own cost
 

@@ -111,7 +111,7 @@ func readLineage(reader *wire.Reader, snapshot *view.Snapshot) {
 func appendByteStrings[T ~[]byte](destination []byte, values []T) []byte {
 	destination = wire.AppendUvarint(destination, uint64(len(values)))
 	for _, value := range values {
-		destination = wire.AppendBytes(destination, value)
+		destination = wire.AppendLarge(wire.AppendUvarint(destination, uint64(len(value))), value)
 	}
 	return destination
 }

@@ -80,6 +80,12 @@ var loads = []load{
 		}}
 	}},
 	{name: "vectors", clientCount: 32, prepareRequest: prepareRecords(4000, 0, "query", manyVectors)},
+	{name: "large-searches", clientCount: 32, prepareRequest: prepareDataset(dataset{recordCount: 150_000, vector: generateWideVector()[:384]}, "query", object{
+		"query_embeddings": generateList(256, func(int) any { return generateWideVector()[:384] }),
+	})},
+	{name: "unknown-field", clientCount: 4, prepareRequest: func(_ context.Context, sender *tenant) request {
+		return newPost(sender.CollectionPath+"/get", object{"unknown": strings.Repeat("\n", 90<<20)})
+	}},
 	{name: "writes", clientCount: 32, prepareRequest: prepareRecords(1, 0, "upsert", largeWrite)},
 	{name: "deletes", clientCount: 32, prepareRequest: prepareRecords(900, 4<<10, "delete", slowRegex)},
 	{name: "offset", clientCount: 32, prepareRequest: prepareRecords(1_000_000, 0, "get", object{"offset": 999_000, "limit": 10})},

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // Multiplying a byte by everyByte repeats it in each byte of a word.
@@ -64,7 +66,7 @@ func (d *Decoder) ReadString() []byte {
 func (d *Decoder) unescapeString(prefix, remaining []byte) (text, unread []byte) {
 	d.unescaped = ContinueArena(d.unescaped)
 	startIndex := len(d.unescaped)
-	d.unescaped = append(d.unescaped, prefix...)
+	d.unescaped = wire.AppendLarge(d.unescaped, prefix)
 	for len(remaining) > 0 && remaining[0] == '\\' {
 		value, escapeLength := decodeEscape(remaining)
 		if escapeLength == 0 {
@@ -72,7 +74,7 @@ func (d *Decoder) unescapeString(prefix, remaining []byte) (text, unread []byte)
 		}
 		remaining = remaining[escapeLength:]
 		length := findSpecialByte(remaining)
-		d.unescaped = append(utf8.AppendRune(d.unescaped, value), remaining[:length]...)
+		d.unescaped = wire.AppendLarge(utf8.AppendRune(wire.GrowBytes(d.unescaped, utf8.UTFMax), value), remaining[:length])
 		remaining = remaining[length:]
 	}
 	return d.unescaped[startIndex:len(d.unescaped):len(d.unescaped)], remaining
