@@ -49,6 +49,10 @@ func TestRaftFramesPerStepOnASlowNetwork(t *testing.T) {
 			nodeCount: 3, shardCount: 30, stepRate: 8400, batchInterval: 8 * time.Millisecond,
 			syncDuration: time.Millisecond, maxFramesPerStep: 0.23, maxSyncsPerStep: 0.07, maxAddedLatency: 10 * time.Millisecond,
 		},
+		"one cell of 36 nodes": {
+			nodeCount: 3, shardCount: 30, stepRate: 4200, batchInterval: 4 * time.Millisecond,
+			syncDuration: time.Millisecond, maxFramesPerStep: 0.9, maxSyncsPerStep: 0.5, maxAddedLatency: 6 * time.Millisecond,
+		},
 		"six of 24 nodes": {
 			nodeCount: 6, shardCount: 12, stepRate: 12_000, batchInterval: 4 * time.Millisecond,
 			maxFramesPerStep: 0.65, maxSyncsPerStep: 0.4, maxAddedLatency: 6 * time.Millisecond,

@@ -192,9 +192,14 @@ func (l *leadership) enqueueProposalLocked(pending *proposal) {
 }
 
 // isEntryDueLocked lets small commands accumulate while earlier entries are in flight, because most of
-// an entry's cost is its messages and system calls. Each entry in flight asks for one more command in the next.
+// an entry's cost is its frames and syncs. Unless the node pays for those anyway, each entry in flight asks for one more
+// command in the next.
 func (l *leadership) isEntryDueLocked() bool {
-	return len(l.queue) > l.unappliedEntryCount && l.unappliedEntryCount < maxPipelinedEntryCount || l.queuedBytes >= pipelineBytes
+	minCommandCount := 1
+	if l.unappliedEntryCount > 0 && !l.replica.handle.IsPaced() {
+		minCommandCount += l.unappliedEntryCount
+	}
+	return len(l.queue) >= minCommandCount && l.unappliedEntryCount < maxPipelinedEntryCount || l.queuedBytes >= pipelineBytes
 }
 
 func (l *leadership) requestEntryLocked() {

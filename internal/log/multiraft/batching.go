@@ -28,6 +28,8 @@ type batcher struct {
 	maxDuration time.Duration
 	// isInFlight promises a loop iteration at the end of the batch, so a new request need not wake the loop.
 	isInFlight atomic.Bool
+	// isPaced is set while each batch directly follows an aligned one.
+	isPaced atomic.Bool
 
 	// The loopLock guards the rest.
 	roundTrip    time.Duration // to the nearest quorum
@@ -108,7 +110,11 @@ func (s *session) startRequests() {
 		s.aligner.announceBatch(&s.transport, s.batcher.minDuration)
 	}
 	s.aligner.hasNewEpoch = false
+	s.batcher.isPaced.Store(s.batcher.isAligned())
 }
+
+// IsPaced reports whether the node sends batches at a steady rate, so that a further entry costs no frame and no sync.
+func (r *Replica) IsPaced() bool { return r.session.batcher.isPaced.Load() }
 
 // scheduleIteration sets the loop's timer to the end of the batch in flight, or of an earlier wait for a sync.
 func (s *session) scheduleIteration() {
