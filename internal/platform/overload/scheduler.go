@@ -68,8 +68,12 @@ func (s *Scheduler) GetMeteredTime() time.Duration {
 	return time.Duration(s.processors.meteredTime.Load())
 }
 
-// IsSaturated reports whether saturated processors limit the requests in progress.
+// IsSaturated reports whether saturated processors limit the requests in progress, or many computations wait for one.
 func (s *Scheduler) IsSaturated() bool {
+	const minWaiterCount = 16
+	if s.processors.getWaiterCount() >= minWaiterCount {
+		return true
+	}
 	s.gate.mutex.Lock()
 	defer s.gate.mutex.Unlock()
 	return s.gate.limit < s.gate.maxCount

@@ -22,6 +22,9 @@ const (
 	avoidDuration     = 2 * time.Second
 	// spreadDuration is how long a node passes on the reads of hot collections after it was last saturated.
 	spreadDuration = time.Minute
+	// A collection is also hot from minSpreadRate reads per second, if it has 1 / dominantShareDivisor of a saturated owner's reads.
+	minSpreadRate, dominantShareDivisor = 64, 3
+	allReadsKey                         = 0
 )
 
 // Config holds the dependencies of a Router.
@@ -168,6 +171,10 @@ func (r *Router) RouteRead(id collection.ID, now time.Time) Route {
 	if localRate < r.config.HotReadRate {
 		route.LocalRate = localRate
 	}
+	if r.isSaturatedBy(localRate, sequence, now) && route.Owner.IsLocal {
+		route.Owner, route.LocalRate = r.selectReader(table, &route, hash, sequence, max(len(route.owners), 1+localRate/r.config.HotReadRate)), 0
+		return route
+	}
 	rate := localRate * len(table.QueryNodes)
 	if rate < r.config.HotReadRate {
 		return route
@@ -182,6 +189,19 @@ func (r *Router) RouteRead(id collection.ID, now time.Time) Route {
 	}
 	route.Owner = r.selectReader(table, &route, hash, sequence, 1+rate/r.config.HotReadRate)
 	return route
+}
+
+// isSaturatedBy counts a read. It reports whether the node lacks CPU because of that read's collection,
+// which has localRate. Expensive reads do that far below Config.HotReadRate.
+func (r *Router) isSaturatedBy(localRate, sequence int, now time.Time) bool {
+	if sequence%minSpreadRate == 0 {
+		r.wasSaturated(now)
+	}
+	if now.Unix() >= r.spreadEndTime.Load() {
+		return false
+	}
+	totalRate, _ := r.readRates.countEvent(allReadsKey, now)
+	return localRate >= minSpreadRate && localRate*dominantShareDivisor >= totalRate
 }
 
 // wasSaturated reports whether forwarding a read is useful. It saves this node's CPU, but doubles the bytes on its link.

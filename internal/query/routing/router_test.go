@@ -100,17 +100,24 @@ func TestHotCollectionSpreadsWithItsRate(t *testing.T) {
 		localAddress                 string
 		localRate, expectedNodeCount int
 		isSaturated                  bool
+		// Each read of the collection follows otherCount reads of others.
+		otherCount int
 	}{
-		{"unlisted", 50, 1, false}, {"unlisted", 250, 3, false}, {"unlisted", 5000, 10, false},
+		{"unlisted", 50, 1, false, 0}, {"unlisted", 250, 3, false, 0}, {"unlisted", 5000, 10, false, 0},
 		// A routing load balancer sends every read to the owner, or to the standby.
-		{owners[0].Address, 900, 1, true}, {owners[1].Address, 900, 1, true}, {owners[0].Address, 4500, 5, true}, {owners[0].Address, 4500, 1, false},
+		{owners[0].Address, 900, 1, true, 3}, {owners[1].Address, 900, 1, true, 3}, {owners[0].Address, 4500, 5, true, 3}, {owners[0].Address, 4500, 1, false, 0},
+		// Expensive reads saturate the owner at a low rate.
+		{owners[0].Address, 150, 3, true, 1}, {owners[0].Address, 150, 1, false, 0},
 	} {
 		router, nodes := createRouter(10, test.localAddress)
 		nodes.isSaturated = test.isSaturated
 		startTime, readers := time.Unix(1000, 0), map[*Node]bool{}
 		for index := range 3 * test.localRate {
-			route := router.RouteRead(createID(1), startTime.Add(time.Duration(index)*time.Second/time.Duration(test.localRate)))
-			if index >= test.localRate {
+			now := startTime.Add(time.Duration(index) * time.Second / time.Duration(test.localRate))
+			for otherIndex := range test.otherCount {
+				router.RouteRead(createID(2+index%100*test.otherCount+otherIndex), now)
+			}
+			if route := router.RouteRead(createID(1), now); index >= test.localRate {
 				readers[route.Owner] = true
 			}
 		}
