@@ -34,6 +34,11 @@ type LogConfig struct {
 // StartLog recovers a log node and starts serving. It does not wait for a quorum. With a directory that has no
 // cluster ID yet, it waits for other log nodes and the object store; ctx bounds only that wait.
 func StartLog(ctx context.Context, config LogConfig) (*Node, error) {
+	config.shareNetwork() // A shard's leader polls its own replica.
+	return startLog(ctx, config)
+}
+
+func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 	config.applyDefaults()
 	initialCluster, err := config.InitialCluster.ApplyDefaults()
 	if err != nil && len(config.InitialCluster.LogNodes) > 0 {

@@ -48,7 +48,7 @@ func StartServer(ctx context.Context, config ServerConfig) (*Node, error) {
 			return server.abortStart(err)
 		}
 	} else {
-		log, err := StartLog(ctx, config.Log)
+		log, err := startLog(ctx, config.Log)
 		if err != nil {
 			return server.abortStart(err)
 		}
