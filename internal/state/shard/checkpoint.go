@@ -287,7 +287,7 @@ func (r *registry) loadDatabase(id collection.DatabaseID, value []byte) error {
 	if err := wire.Unmarshal(value, &stored); err != nil {
 		return err
 	}
-	database := &databaseState{id: id, name: stored.Name, tenant: r.ensureTenant(stored.Tenant)}
+	database := r.newDatabase(id, stored.Tenant, stored.Name)
 	r.insertDatabase(database)
 	if _, database.isDeleted = r.deletedDatabases[id]; database.isDeleted {
 		r.collections.drainingDatabases[id] = database

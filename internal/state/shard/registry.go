@@ -4,6 +4,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/slab"
 	"github.com/nerola/logvec/internal/state/deletelock"
 )
 
@@ -20,6 +21,10 @@ type registry struct {
 	// logBytes is the size of all tails.
 	logBytes uint64
 	changes  *changeSet
+	// With many shards, nearly every collection has its own tenantState and databaseState.
+	tenantBlocks               slab.Blocks[tenantState]
+	databaseBlocks             slab.Blocks[databaseState]
+	tenantNames, databaseNames slab.StringBlocks
 }
 
 func newRegistry(changes *changeSet) *registry {
@@ -29,6 +34,12 @@ func newRegistry(changes *changeSet) *registry {
 	}
 	r.collections.initialize()
 	return r
+}
+
+func (r *registry) newDatabase(id collection.DatabaseID, tenantName, name string) *databaseState {
+	database := r.databaseBlocks.AllocateValue()
+	*database = databaseState{id: id, name: r.databaseNames.CopyString(name), tenant: r.ensureTenant(tenantName)}
+	return database
 }
 
 func (r *registry) insertDatabase(database *databaseState) {
@@ -76,8 +87,9 @@ func NewNotFoundError(id collection.ID) error {
 func (r *registry) ensureTenant(name string) *tenantState {
 	tenant := r.tenants[name]
 	if tenant == nil {
-		tenant = &tenantState{name: name}
-		r.tenants[name] = tenant
+		tenant = r.tenantBlocks.AllocateValue()
+		tenant.name = r.tenantNames.CopyString(name)
+		r.tenants[tenant.name] = tenant
 	}
 	return tenant
 }
@@ -102,7 +114,7 @@ func (r *registry) createCollection(spec CollectionSpec, _ statemachine.Time) (e
 		return empty{}, nil
 	}
 	if database == nil {
-		database = &databaseState{id: spec.DatabaseID, name: reference.Database, tenant: r.ensureTenant(reference.Tenant)}
+		database = r.newDatabase(spec.DatabaseID, reference.Tenant, reference.Database)
 		r.insertDatabase(database)
 		r.changes.databases = append(r.changes.databases, database.id)
 	}
