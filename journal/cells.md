@@ -14,7 +14,7 @@ Placement had to follow measured load and delay.
 | Does ownership follow the preferred or the real leader? | The preferred one needs no report; the real one needs a Raft entry per election | The real one. After a crash nobody has planned anything |
 | How does a node learn of a change? | In the next heartbeat's reply (up to 1 s); polling four times a second; a long poll | A long poll, answered with a delta. Members name their map by a checksum, because replicas that were upgraded at different times can disagree on hints under one version |
 | Which standalone query node owns a range? | Whole shards with bounded loads; or rendezvous hashing of 8,192 ranges | Hashing. Bounded loads were even within one range, but a 13th node moved 1,102 of 4,098 ranges instead of 315, and a test of the disk cache found cold collections on nodes that had not changed |
-| Do heartbeats go through the cell? | A relay per cell; or directly | Directly. A relay would be one more node whose stall hides others. See the cost below |
+| Do heartbeats go through the cell? | A relay per cell; or directly | Directly. A relay would be one more node whose stall hides others. See the cost below. Later replaced by [a tree](uplink-tree.md) |
 
 ## Background work
 
@@ -88,3 +88,38 @@ and a load of 4 MB/s in virtual time, each row adds to the previous ones:
 | The server sends pongs while bytes arrive | Never. No more resending, but 4 s of entries queued |
 | Uncommitted bytes follow the commit rate | 6.4 to 7.7 s (6.7 to 9.5 s without the rule against overtaking). Later, 3 of 48 runs took over 10 s |
 | Stale rejections and appends are dropped, and repeated probes back off | 5.5 to 8.8 s in 48 runs |
+
+## Hold-downs that outlasted their cause
+
+Two runs with 750,000 collections on six machines showed these faults. Each change has a test in the planner's model; none was timed alone on machines.
+
+| Observation | Change |
+|---|---|
+| Under a closed-loop import, two nodes of a cell ended each other's hold-down in turn | A node that was relieved recently ends no other's hold-down |
+| The import's hold-downs of 4 minutes became 16 after 20 s of cold caches, a quarter of an hour later. Two healthy servers idled while their peers set the p99 | A relapse must follow within 3 minutes. A hold-down ends when the write rate has halved. The 16 minutes of a busy cell are withdrawn |
+| A node with a full disk got its load back: no record waited, so it had no sync time | A full disk counts as 1 s of delay |
+
+The early end first returned all four quarters within 2 s, which only the logs of a real cluster showed.
+
+## Faults and moves on six machines
+
+4 cores each, 5,000 steps/s, 45,000 collections, `2612a1c`, one run each. The figures are the worse of two generators.
+
+| Event | Result |
+|---|---|
+| A kill, and 10 s later a server of the other cell stopped half of the time; 70 s | Slowest query 451 ms, none failed, p99 90 ms. The stalling server lost half of its shards after about 5 s, and the rest after 8 s |
+| That server down, and one of its own cell stalling; 40 s | p99 270 ms, slowest query 651 ms, none failed. Not improved: every quorum needs the stalling server |
+| A restart, a third cell, and the first 18 s of a drain that took 21 s; 270 s | No failed request, p99 67 ms, slowest 807 ms. An audit of 646,000 keys passed |
+
+## A hot collection
+
+"A hot collection can use several nodes" held only above 2,000 queries per second. Three servers of one core each, 64 clients at the owner, and a document filter
+over 20,000 rows, in three alternate runs on a busy machine:
+
+| Rule | Queries/s | Cores of the owner, and of each other server |
+|---|---|---|
+| By rate | 149, 148, 150 | 0.99, 0.04 |
+| Also by share of a saturated owner's reads | 355, 383, 339 | 0.8 to 1.0 each |
+
+Cheap queries gain little, because the owner still parses every request. On six machines, 6,000 per second on one growing collection had a p99 of 21 to 187 ms, until the load
+moved to another server. That took p99 to 2.1 s for 10 s, and 0.2% got 429. The cause of that move was not found.

@@ -47,8 +47,9 @@ More faults would not have found it; denser requests do:
 | `TestReadsDuringSplitsMatchModel` | 8 of 32 seeds fail | 0 of 400 |
 | `TestSplitsUnderDenseLoad` | 2 of 4 runs fail | No violation in 30 rounds and 305,091 operations |
 
-The relays of bulk replication, and batches that gateways push to the pool, start only at rates that the fault tests do not reach. They were checked
-in builds with those thresholds removed, which the regular runs do not repeat.
+Gateways push batches to the pool only above 16 MiB/s, which no fault test reached. That rate is estimated from offsets, so `TestBulkLoadMatchesModel` and
+`TestBulkLoadUnderFaults` reach it with updates of absent IDs, and need no special build. They fail unless batches were pushed and bodies staged.
+136 seeds folded 25,333 pushed batches without a violation.
 
 ## Other findings
 

@@ -1,0 +1,39 @@
+# Background traffic of the system shard
+
+## Problem
+
+Every role sent its heartbeats, tenant refreshes and map requests to the system shard's leader. Its socket writes grew by 19 per second and server
+(168 at 6 servers, 614 at 30), which extrapolates to 19,000 at 1,000 servers.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Longer intervals, one client per process | Not built. It divides the rate by a constant, and delays the revocation of keys |
+| A planner per cell | Not built. The map, the pool and the tenants are global anyway |
+| A relay node per cell, named in the map | Not built. It needs its own failure detection, through the heartbeats that it relays |
+| **A stateless service on each cell's lowest shard** | Chosen. The log client's discovery, failover and relay apply unchanged, and a slow node loses the role with its leaderships |
+
+One level would still give the root 333 children, so cells form a tree with 20. A parent always has a lower shard, so stale maps cannot form a cycle.
+
+## Details that mattered
+
+- **A revoked key is refused within 200 ms.** A timer per level would add 200 ms each. Only the level below the root has one. Lower levels keep one batch in flight, and so
+  follow it. Equal linearizable reads share a reply, because they join before the batch is sent.
+- **An election report must not wait for a batch.** It goes directly, and can then overtake an older heartbeat, so heartbeats have a sequence number.
+- **A cell without a quorum must not look dead.** After 1.5 s a node reads directly.
+
+## Results
+
+Socket writes per second of idle servers, in virtual time, one run each:
+
+| Servers | Busiest server | Busiest aggregator | Other cells that it reaches |
+|---|---|---|---|
+| 15 | 105 | 183 | 4 |
+| 30 | 112 | 246 (614 before) | 9 |
+| 150 | 111 | 340 | 21 |
+| 300 | 112 | 330 | 21 |
+
+An ordinary server wrote 83 before. The price is a second hop, and up to 0.4 s of delay for a heartbeat.
+1,002 whole servers did not fit in one process with 32 GiB, so that size ran with the tree alone: 140 messages per second at the busiest leader, against 138 at 123 servers.
+The exchange of rate quotas follows requests, and still goes directly.
