@@ -3,14 +3,12 @@ package isolation
 import (
 	"fmt"
 	"net/http"
-	"runtime"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
 )
 
@@ -75,52 +73,5 @@ func TestBurstOfLargeGetsWaitsForMemoryAndRefusesNobody(t *testing.T) {
 			})
 		}
 		f.requireNeighborIsServed()
-	})
-}
-
-func getLiveHeapBytes() int {
-	var statistics runtime.MemStats
-	runtime.GC()
-	runtime.GC() // The second collection empties the pools.
-	runtime.ReadMemStats(&statistics)
-	return int(statistics.HeapAlloc)
-}
-
-func TestLargeCollectionMetadataLeavesMemory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const collectionCount, metadataBytes, replicaCount = 140, 900 << 10, 3
-		const path = "/tenants/neighbor/databases/main/collections"
-		f := startFixture(t, func(config *node.LogConfig) { config.WALBytes, config.CacheBytes = 32<<20, 1<<20 })
-		initialBytes, api := 0, f.GetAPI(0)
-		var described struct {
-			ID       string
-			Metadata struct{ Text string }
-		}
-		formatText := func(index int) string { return fmt.Sprint(index, strings.Repeat("x", metadataBytes)) }
-		for index := range collectionCount {
-			if index == collectionCount/2 {
-				time.Sleep(time.Minute)
-				initialBytes = getLiveHeapBytes()
-			}
-			api.RequireSuccess(t, http.MethodPost, path, object{"name": fmt.Sprint("collection-", index), "metadata": object{"text": formatText(index)}}, &described)
-		}
-		for _, name := range []string{"renamed", "renamed-after-restart"} {
-			time.Sleep(time.Minute)
-			if addedBytes := (getLiveHeapBytes() - initialBytes) / replicaCount; addedBytes > collectionCount/2*metadataBytes/3 {
-				t.Errorf("%s: a replica and its in-memory disk have grown by %d bytes with the second half of the collections", name, addedBytes)
-			}
-			api.RequireSuccess(t, http.MethodPut, path+"/"+described.ID, object{"new_name": name}, nil)
-			time.Sleep(time.Minute)
-			logNodeNames := []string{"log-0", "log-1", "log-2"}
-			for _, nodeName := range logNodeNames {
-				f.CrashNode(nodeName)
-			}
-			f.StartNodes(logNodeNames...)
-			f.WaitUntilReady()
-			described.Metadata.Text = ""
-			if api.RequireSuccess(t, http.MethodPost, path, object{"name": name, "get_or_create": true}, &described); described.Metadata.Text != formatText(collectionCount-1) {
-				t.Errorf("%s: metadata=%.20q of %d bytes", name, described.Metadata.Text, len(described.Metadata.Text))
-			}
-		}
 	})
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // filterFoldTimeout ends a fold that no reader may be waiting for. Earlier releases logged filters that take minutes.
@@ -46,6 +48,13 @@ func (v *version) applyDeleteWhere(ctx context.Context, config *Config, s *scrat
 	if err != nil {
 		return err
 	}
+	logBytes := 0
+	for partIndex := range selections {
+		for row := range selections[partIndex].iterateRows() {
+			logBytes += deletionHeaderBytes + len(v.parts[partIndex].getValue(row, segment.ColumnID))
+		}
+	}
+	v.deletionLog = wire.GrowBytes(v.deletionLog, logBytes)
 	for partIndex := range selections {
 		for row := range selections[partIndex].iterateRows() {
 			v.deleteRow(config, rowLocation{uint32(partIndex), row}, v.offset)

@@ -118,8 +118,11 @@ func (v *version) appendRow(space collection.Space, stored *record.Record, inher
 	last.rowCount++
 }
 
+// deletionHeaderBytes holds the offset and the ID length of nearly every entry of a deletion log.
+const deletionHeaderBytes = 8
+
 func (v *version) logDeletion(offset collection.Offset, id []byte) {
-	v.deletionLog = wire.AppendBytes(wire.AppendUvarint(v.deletionLog, uint64(offset)), id)
+	v.deletionLog = wire.AppendBytes(wire.AppendUvarint(wire.GrowBytes(v.deletionLog, deletionHeaderBytes+len(id)), uint64(offset)), id)
 }
 
 // getDeletionLogFrom returns the suffix of the deletion log that starts at offset.

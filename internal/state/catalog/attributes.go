@@ -45,7 +45,7 @@ func (m *machine) SetKeyStore(store statemachine.KeyStore) { m.store = store }
 func (m *machine) createAttribute(key checkpointKey, data []byte, ownerBytes int64) *attribute {
 	created := &attribute{
 		key: key, length: len(data), checksum: xxhash.Sum64(data),
-		isResident: m.store == nil || len(data) <= maxSmallAttributeBytes || ownerBytes < maxResidentBytes,
+		isResident: m.store == nil || len(data) <= maxSmallAttributeBytes || ownerBytes < m.maxResidentBytes,
 	}
 	if created.isResident || m.isLoaded {
 		created.data.Store(new(bytes.Clone(data)))

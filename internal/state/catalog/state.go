@@ -35,6 +35,8 @@ type machine struct {
 	// store may be nil, which keeps every attribute in memory.
 	store         statemachine.KeyStore
 	largeMetadata map[collection.ID]*attribute
+	// maxResidentBytes is the constant of that name, except in tests.
+	maxResidentBytes int64
 	// configurationBytes is the size of all configurations, and dirtyAttributeBytes at least that of the attributes of dirtyKeys.
 	configurationBytes, dirtyAttributeBytes int
 	isLoaded                                bool
@@ -78,14 +80,15 @@ type configuration struct {
 
 func newMachine() *machine {
 	return &machine{
-		tenants:        map[uint64]*tenantState{},
-		deletedTenants: map[uint64]struct{}{},
-		deletionEpochs: map[uint64]deletelock.Epoch{},
-		databases:      map[collection.DatabaseID]*databaseState{},
-		entries:        map[collection.ID]slab.Handle{},
-		configurations: map[configurationHash]*configuration{},
-		largeMetadata:  map[collection.ID]*attribute{},
-		dirtyKeys:      map[checkpointKey]struct{}{},
+		tenants:          map[uint64]*tenantState{},
+		deletedTenants:   map[uint64]struct{}{},
+		deletionEpochs:   map[uint64]deletelock.Epoch{},
+		databases:        map[collection.DatabaseID]*databaseState{},
+		entries:          map[collection.ID]slab.Handle{},
+		configurations:   map[configurationHash]*configuration{},
+		maxResidentBytes: maxResidentBytes,
+		largeMetadata:    map[collection.ID]*attribute{},
+		dirtyKeys:        map[checkpointKey]struct{}{},
 	}
 }
 
