@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"os"
 	"slices"
 	"testing"
 
@@ -26,6 +27,20 @@ func TestBuildIsDeterministicAndOpenChecksTheSize(t *testing.T) {
 		if _, err := Open(invalid); errcode.GetCode(err) != errcode.Corruption {
 			t.Errorf("Open of %d bytes: error=%v, expected Corruption", len(invalid), err)
 		}
+	}
+}
+
+// The fixture was built with a lower minPlaneRowCount. It is never rewritten.
+func TestPlaneFixture(t *testing.T) {
+	serialized, readError := os.ReadFile("testdata/v2-planes.index")
+	x, err := Open(serialized)
+	if err != nil || x.planes == nil {
+		t.Fatalf("no index with sign planes: read_error=%v open_error=%v", readError, err)
+	}
+	data := newDataset("uniform", x.rowCount, x.dimension, 20)
+	scenarios := []recallScenario{{"k10", 10, data.chooseRows(1)}}
+	if recall := data.measureRecall(t, x.space, scenarios, Part{Index: x, Fetch: data.fetchVectors})[0][0]; recall < minRecall {
+		t.Errorf("recall=%.3f, expected at least %.2f", recall, minRecall)
 	}
 }
 
