@@ -16,8 +16,9 @@ import (
 // maxHintShareBits makes a write of 1 MiB urgent for every partition, however many there are.
 const maxHintShareBits = 2
 
-// recentBarrierAge is the age up to which the last barrier of a partitioned collection serves a write hint.
-const recentBarrierAge = 50 * time.Millisecond
+// recentBarrierAge is the age up to which the last barrier of a partitioned collection serves a write hint. It exceeds
+// the duration of a slow barrier.
+const recentBarrierAge = 250 * time.Millisecond
 
 // prefetcher sends hints to the nodes that should hold a view, and refreshes the views that hints name.
 type prefetcher struct {
