@@ -61,6 +61,8 @@ type Query struct {
 	// Prefetch, if not nil, is called with the rows of a rerank before their FetchFuncs run in turn, so that
 	// it can read them in parallel. Only PartIndex and Row are set.
 	Prefetch func(ctx context.Context, rows []Result) error
+	// PopulationRowCount, if positive, is the number of rows of which the allowed ones are a sample. It selects the error margins.
+	PopulationRowCount int
 	MergeHints
 }
 
@@ -223,7 +225,7 @@ func (s *search) runScans(ctx context.Context, searcher *Searcher) error {
 			fullScanCount, allowedCount = fullScanCount+1, allowedCount+scan.filter.allowedCount
 		}
 	}
-	s.margin.reset(&s.query, allowedCount)
+	s.margin.reset(&s.query, max(allowedCount, s.query.PopulationRowCount))
 	shared, unshared := s.scans[:fullScanCount], s.scans[fullScanCount:]
 	if sumCosts(shared) < minSharedCost {
 		shared, unshared = nil, s.scans

@@ -9,9 +9,9 @@ import (
 	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
-// maxRecallRowCount bounds the float32 vectors that one measurement reads: 400 MB at 384 dimensions. A search
-// of this many rows has the error margins of any larger one.
-const maxRecallRowCount = 1 << 18
+// maxRecallRowCount bounds the float32 vectors that one measurement reads: 25 MB at 384 dimensions. Queries wait
+// behind those reads if the vectors are on the disk.
+const maxRecallRowCount = 1 << 14
 
 // MeasureRecall searches the rows that match node approximately and exactly, and compares distances, so that
 // ties count as found. Of more than maxRecallRowCount rows it takes consecutive ones from a random position.
@@ -29,7 +29,8 @@ func (t *Table) MeasureRecall(ctx context.Context, node *filter.Filter, vector [
 	if err != nil {
 		return 0, 0, err
 	}
-	if excessCount := countSelectedRows(selections) - maxRecallRowCount; excessCount > 0 {
+	selectedCount := countSelectedRows(selections)
+	if excessCount := selectedCount - maxRecallRowCount; excessCount > 0 {
 		rank := -rand.IntN(excessCount + 1)
 		for partIndex := range selections {
 			selections[partIndex].removeRows(s, func(uint32) bool {
@@ -39,7 +40,7 @@ func (t *Table) MeasureRecall(ctx context.Context, node *filter.Filter, vector [
 		}
 	}
 	v.prepareSearchParts(s, selections)
-	query := index.Query{Space: t.config.Space, Vector: vector, Count: resultCount}
+	query := index.Query{Space: t.config.Space, Vector: vector, Count: resultCount, PopulationRowCount: selectedCount}
 	approximate, err := t.config.Searcher.Search(ctx, query, s.searchParts, nil)
 	if err != nil {
 		return 0, 0, err

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// segmentIdleTime exceeds the interval between the flushes of a bulk load.
-	segmentIdleTime = 15 * time.Second
+	// segmentIdleTime exceeds the interval between the flushes of a written collection at the default flush age.
+	segmentIdleTime = 75 * time.Second
 	// maxCachedSegmentCount covers 100 partitions, and stays far below the limits on mappings and open files.
 	maxCachedSegmentCount = 2048
 )
