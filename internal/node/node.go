@@ -156,9 +156,13 @@ func (n *Node) openClients(ctx context.Context, config *Config, diskCacheBytes i
 	var registerer prometheus.Registerer
 	if n.cache == nil {
 		registerer = config.Registerer
-		cache, err := blobcache.Open(blobcache.Config{
+		cacheConfig := blobcache.Config{
 			Directory: config.Directory, CapacityBytes: diskCacheBytes, Store: config.Store, Logger: config.Logger, Registerer: registerer,
-		})
+		}
+		if !config.IsPool {
+			cacheConfig.ReadDiskSpace = blobcache.ReadDiskSpace
+		}
+		cache, err := blobcache.Open(cacheConfig)
 		if err != nil {
 			return nil, nil, fmt.Errorf("open the disk cache in directory=%s: %w", config.Directory, err)
 		}

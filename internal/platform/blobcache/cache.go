@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/objectstore"
 )
@@ -45,6 +46,8 @@ type Config struct {
 	// Directory holds the cache. If it is empty, small ranges are not cached and files are on the heap.
 	Directory     string
 	CapacityBytes int64
+	// ReadDiskSpace, if not nil, makes the cache shrink while its file system is almost full, because a log may share it.
+	ReadDiskSpace func(directory string) (DiskSpace, error)
 	// FetchConcurrency limits the requests for small ranges, hedges included.
 	FetchConcurrency int
 	Store            objectstore.Store
@@ -80,6 +83,9 @@ type Cache struct {
 
 	mutex                    sync.Mutex // guards the fields below, and the accounting fields of sharedFile
 	usedBytes, overflowBytes int64
+	// capacityBytes is at most config.CapacityBytes.
+	capacityBytes int64
+	hasShrunk     bool
 	// packs holds the small ranges of each blob. No inner map is empty.
 	packs         map[collection.ObjectID]map[span]rangeState
 	rangeCount    int
@@ -109,7 +115,7 @@ func Open(config Config) (*Cache, error) {
 	}
 	metrics := promauto.With(config.Registerer)
 	cache := &Cache{
-		config: config, fetcher: newHedgedFetcher(config, metrics), bulkRequests: semaphore.NewWeighted(bulkRequestLimit),
+		config: config, capacityBytes: config.CapacityBytes, fetcher: newHedgedFetcher(config, metrics), bulkRequests: semaphore.NewWeighted(bulkRequestLimit),
 		scheduler:      transferScheduler{window: semaphore.NewWeighted(backgroundWindowBytes), pacedWindow: semaphore.NewWeighted(backgroundWindowBytes)},
 		deferredStores: semaphore.NewWeighted(maxDeferredStoreBytes),
 		packs:          map[collection.ObjectID]map[span]rangeState{}, erasures: map[collection.ObjectID][]span{},
@@ -136,6 +142,10 @@ func Open(config Config) (*Cache, error) {
 	}
 	cache.writebacks = make(chan writebackRequest, writebackQueueLength)
 	cache.goroutines.Go(cache.runWriteback)
+	if config.ReadDiskSpace != nil {
+		cache.fitToFreeSpace(cache.ctx)
+		cache.goroutines.Go(func() { clock.RunPeriodically(cache.ctx, freeSpaceInterval, cache.fitToFreeSpace) })
+	}
 	return cache, nil
 }
 
@@ -171,7 +181,7 @@ func (c *Cache) GetUsage() (usedBytes, capacityBytes int64) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.usedBytes, c.config.CapacityBytes
+	return c.usedBytes, c.capacityBytes
 }
 
 // ContainsRange reports whether the disk holds the range, from ReadRange, or the file, from OpenFile.
@@ -192,7 +202,7 @@ func (c *Cache) reserveBytes(byteCount int64) error {
 
 // reserveBytesLocked accounts for byteCount more bytes, evicting what is needed. It fails if open files fill the cache.
 func (c *Cache) reserveBytesLocked(byteCount int64) error {
-	for c.usedBytes+byteCount > c.config.CapacityBytes {
+	for c.usedBytes+byteCount > c.capacityBytes {
 		if c.evictSecondaryLocked() {
 			continue
 		}
@@ -205,7 +215,7 @@ func (c *Cache) reserveBytesLocked(byteCount int64) error {
 				c.advanceEvictionLocked()
 			}
 		default:
-			return fmt.Errorf("%w: used_bytes=%d capacity_bytes=%d", ErrFull, c.usedBytes, c.config.CapacityBytes)
+			return fmt.Errorf("%w: used_bytes=%d capacity_bytes=%d", ErrFull, c.usedBytes, c.capacityBytes)
 		}
 	}
 	c.usedBytes += byteCount

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -396,4 +397,47 @@ func TestReaderDoesNotWaitForADownloadOfItsBlock(t *testing.T) {
 		}
 		f.requireSuccess(file.Close())
 	})
+}
+
+func TestCacheShrinksWhileOtherFilesFillTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const totalBytes, reservedBytes = 20 << 20, 2 << 20
+		f := createFixture(t, 8<<20)
+		var otherBytes atomic.Int64
+		var opened atomic.Pointer[blobcache.Cache]
+		f.config.ReadDiskSpace = func(string) (blobcache.DiskSpace, error) {
+			var usedBytes int64
+			if cache := opened.Load(); cache != nil {
+				usedBytes, _ = cache.GetUsage()
+			}
+			return blobcache.DiskSpace{AvailableBytes: totalBytes - otherBytes.Load() - usedBytes, TotalBytes: totalBytes}, nil
+		}
+		f.reopenCache()
+		opened.Store(f.cache)
+		for _, otherMebibytes := range []int64{0, 12, 15, 0} {
+			otherBytes.Store(otherMebibytes << 20)
+			expectedBytes := min(8<<20, totalBytes-reservedBytes-otherBytes.Load())
+			time.Sleep(1500 * time.Millisecond)
+			idleBytes, _ := f.cache.GetUsage()
+			for index := range int64(20) {
+				f.readRange(index<<19, 1<<19)
+			}
+			if usedBytes, _ := f.cache.GetUsage(); max(idleBytes, usedBytes) > expectedBytes || usedBytes < expectedBytes-1<<20 {
+				t.Fatalf("other_bytes=%d: used_bytes=%d before the reads and %d after, expected about %d", otherBytes.Load(), idleBytes, usedBytes, expectedBytes)
+			}
+		}
+	})
+}
+
+// Opening a FIFO for writing blocks until it has a reader, like a write to a stalled disk.
+func TestReaderDoesNotWaitForAStalledDisk(t *testing.T) {
+	f := createFixture(t, 0)
+	path := filepath.Join(f.config.Directory, "blobs-v2", "3-7-1.ranges")
+	f.requireSuccess(syscall.Mkfifo(path, 0o600))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	_, readErr := f.cache.ReadRange(ctx, object, 0, 100, func([]byte) error { return nil })
+	reader, err := os.OpenFile(path, os.O_RDWR, 0)
+	f.requireSuccess(err)
+	f.requireSuccess(errors.Join(readErr, f.cache.Close(), reader.Close()))
 }

@@ -208,7 +208,7 @@ func (c *Cache) hasBackgroundSpace(fetched *sharedFile) bool {
 			openBytes, storedBytes = openBytes+file.getExpectedBytes(), storedBytes+file.storedBytes
 		}
 	}
-	return !fetched.isRetired && (openBytes <= c.config.CapacityBytes || storedBytes <= c.config.CapacityBytes/2)
+	return !fetched.isRetired && (openBytes <= c.capacityBytes || storedBytes <= c.capacityBytes/2)
 }
 
 // findOldestClosedFile needs Cache.mutex.

@@ -16,6 +16,9 @@ const sharedFetchTimeout = 30 * time.Second
 // maxDeferredStoreBytes of fetched ranges may wait for the disk. Further ones are not cached.
 const maxDeferredStoreBytes = 64 << 20
 
+// maxStoreWait covers an ordinary write, so that the caller of ReadRange can usually mark the range with SetSecondary.
+const maxStoreWait = 2 * time.Millisecond
+
 // ReadRange returns a range that passed verify, from the disk or else the object store. Concurrent callers
 // share one fetch and its result, which must not be modified.
 func (c *Cache) ReadRange(ctx context.Context, object collection.ObjectID, position, length int64, verify func([]byte) error) ([]byte, error) {
@@ -50,21 +53,25 @@ func (c *Cache) ReadRange(ctx context.Context, object collection.ObjectID, posit
 	}
 }
 
-// storeFetchedRange does not make a reader wait for another write to the same pack, such as one of the fill.
+// storeFetchedRange waits for the disk for at most maxStoreWait. A write to a full cache also erases what it evicts, which
+// can take most of a second on a busy file system (journal/cold-bursts.md).
 func (c *Cache) storeFetchedRange(key rangeKey, data []byte) {
-	store := func() { c.storeRanges(key.object, []span{key.getSpan()}, key.position, data) }
-	if packLock := c.getPackLock(key.object); packLock.TryLock() {
-		packLock.Unlock()
-		store()
-		return
-	}
+	done := make(chan struct{})
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.ctx.Err() == nil && c.deferredStores.TryAcquire(key.length) {
+	isStarted := c.ctx.Err() == nil && c.deferredStores.TryAcquire(key.length)
+	if isStarted {
 		c.goroutines.Go(func() {
+			defer close(done)
 			defer c.deferredStores.Release(key.length)
-			store()
+			c.storeRanges(key.object, []span{key.getSpan()}, key.position, data)
 		})
+	}
+	c.mutex.Unlock()
+	if isStarted {
+		select {
+		case <-done:
+		case <-time.After(maxStoreWait):
+		}
 	}
 }
 

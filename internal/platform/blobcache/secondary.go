@@ -21,7 +21,7 @@ func (c *Cache) GetOccupancy() Occupancy {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	occupancy := Occupancy{PrimaryBytes: c.usedBytes - c.secondaryRangeBytes, CapacityBytes: c.config.CapacityBytes}
+	occupancy := Occupancy{PrimaryBytes: c.usedBytes - c.secondaryRangeBytes, CapacityBytes: c.capacityBytes}
 	for _, file := range c.secondaryFiles {
 		if occupancy.PrimaryBytes -= file.storedBytes; file.referenceCount > 0 {
 			occupancy.OpenSecondaryBytes += file.key.length
