@@ -100,7 +100,6 @@ func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
 	addSizeFlag(flags, &policy.LargeBytes, "large-collection-bytes", "size from which a collection gets its own objects instead of a share of a pack (default 16MiB)")
 	addSizeFlag(flags, &config.WALBytes, "wal-bytes", "disk budget of a log node's write-ahead log; flushes come sooner as it fills (default 2GiB)")
 	flags.DurationVar(&config.ReplacementDelay, "replacement-delay", 0, "silence after which a log node's replicas move to other nodes (default 5m)")
-	// Off by default because it adds latency; it saves CPU at high query rates. See journal/log-batching.md.
 	flags.DurationVar(&config.BatchInterval, "batch-interval", lognode.DefaultBatchInterval,
 		"longest delay by which a busy node batches writes and read barriers; less lowers latency and costs CPU")
 	return flags

@@ -53,6 +53,8 @@ type Config struct {
 	NodeName string
 
 	RequestTimeout time.Duration
+	// MaxPollInterval is how long a busy node may let arriving requests accumulate. The default is no delay.
+	MaxPollInterval time.Duration
 	// MaxConnections bounds open connections. Further ones evict those without a valid key or above
 	// their tenant's share, or wait in the listener's backlog.
 	MaxConnections int

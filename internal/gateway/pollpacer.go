@@ -9,8 +9,6 @@ const (
 	// The interval between two polls of the client sockets is a request's median duration over pollsPerRequest, so it
 	// adds an eighth to the mean latency.
 	pollsPerRequest = 4
-	// maxPollInterval is half of the default interval of Raft batches, for which a request waits next.
-	maxPollInterval = 2 * time.Millisecond
 	// With minBatchedRequestCount requests in progress, two arrive per interval.
 	minBatchedRequestCount = 2 * pollsPerRequest
 	// Each request moves the estimate of the median by a medianStepDivisor-th.
@@ -19,6 +17,7 @@ const (
 
 // pollPacer chooses how long arriving requests accumulate, so that one thread wake-up serves several.
 type pollPacer struct {
+	maxInterval    time.Duration
 	requestCount   atomic.Int64
 	medianDuration atomic.Int64
 }
@@ -30,7 +29,7 @@ func (p *pollPacer) finishRequest(duration time.Duration) {
 	p.requestCount.Add(-1)
 	median := time.Duration(p.medianDuration.Load())
 	step := median/medianStepDivisor + time.Microsecond
-	p.medianDuration.Store(int64(min(max(duration, median-step), median+step, pollsPerRequest*maxPollInterval)))
+	p.medianDuration.Store(int64(min(max(duration, median-step), median+step, pollsPerRequest*p.maxInterval)))
 }
 
 func (p *pollPacer) getInterval() time.Duration {

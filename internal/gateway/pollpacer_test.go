@@ -6,6 +6,7 @@ import (
 )
 
 func TestPollIntervalFollowsTheMedianOfABusyNode(t *testing.T) {
+	const maxPollInterval = 2 * time.Millisecond
 	for _, testCase := range []struct {
 		waitingCount             int
 		median, expectedInterval time.Duration
@@ -14,7 +15,7 @@ func TestPollIntervalFollowsTheMedianOfABusyNode(t *testing.T) {
 		{minBatchedRequestCount, 4 * time.Millisecond, 4 * time.Millisecond / pollsPerRequest},
 		{minBatchedRequestCount, time.Second, maxPollInterval},
 	} {
-		var pacer pollPacer
+		pacer := pollPacer{maxInterval: maxPollInterval}
 		for range testCase.waitingCount {
 			pacer.beginRequest()
 		}

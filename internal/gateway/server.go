@@ -54,6 +54,7 @@ type server struct {
 
 func (s *server) initialize(g *Gateway) {
 	s.gateway, s.connections, s.exemptCountsByTenant = g, map[*connection]struct{}{}, map[string]int{}
+	s.pollPacer.maxInterval = g.config.MaxPollInterval
 	s.handshakes = newHandshakeQueue(max(1, runtime.GOMAXPROCS(0)/processorsPerHandshake))
 	s.connectionSlots, s.drainStarted = make(chan struct{}, g.config.MaxConnections), make(chan struct{})
 }

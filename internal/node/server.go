@@ -1,9 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"github.com/nerola/logvec/internal/compactor"
+	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/platform/identity"
 	"github.com/nerola/logvec/internal/platform/rpc"
 )
@@ -16,6 +19,9 @@ const (
 
 // CacheDirectoryName is the part of a server's data directory that can be emptied without affecting its log.
 const CacheDirectoryName = "cache"
+
+// minPollInterval leaves a server that is configured for low latency without a delay at its gateway.
+const minPollInterval = time.Millisecond
 
 // ServerConfig configures one process with all roles of a machine.
 type ServerConfig struct {
@@ -53,6 +59,10 @@ func StartServer(ctx context.Context, config ServerConfig) (*Node, error) {
 			return server.abortStart(err)
 		}
 		server.addRole(log)
+		// Requests wait for the log's next batch anyway.
+		if pollInterval := cmp.Or(config.Log.BatchInterval, lognode.DefaultBatchInterval) / 2; pollInterval >= minPollInterval {
+			config.Query.Gateway.MaxPollInterval = pollInterval
+		}
 		server.clusterBinding = log.clusterBinding
 		isLogReady, clientConfig.Seeds = log.IsReady, append([]string{common.Address}, common.Seeds...)
 	}

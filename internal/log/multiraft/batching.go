@@ -14,9 +14,11 @@ const (
 	// A batch with minBusyRequestCount reads and entries lasts at least busyRoundTripCount round trips. Packets are
 	// expensive where round trips are long, and on a single machine these grow only when its cores are busy.
 	minBusyRequestCount, busyRoundTripCount = 4, 4
-	// minAlignedDuration is the batch duration from which nodes align their batches. The runtime's timers have a
-	// resolution of 1 ms, so a shorter wait for a peer could not be ended in time.
-	minAlignedDuration = 2 * time.Millisecond
+	// timerResolution is that of the runtime. With a batch interval up to it, no timer extends a batch.
+	timerResolution = time.Millisecond
+	// minAlignedDuration is the batch duration from which nodes align their batches. A shorter
+	// wait for a peer could not be ended in time.
+	minAlignedDuration = 2 * timerResolution
 	// bulkEntryBytes is the entry size from which copying costs more than frames and syncs. A group with such entries
 	// proposes outside the batches, so that neither limits the other.
 	bulkEntryBytes = 512 << 10
@@ -49,7 +51,7 @@ func (b *batcher) startBatch(requestCount int, isJoining bool) (isAligned bool) 
 	if requestCount >= minBusyRequestCount {
 		b.lastBusyTime = b.startTime
 	}
-	if requestCount >= minBusyRequestCount || isJoining {
+	if (requestCount >= minBusyRequestCount || isJoining) && b.maxDuration > timerResolution {
 		b.minDuration = min(busyRoundTripCount*b.roundTrip, b.maxDuration)
 	}
 	if isJoining {

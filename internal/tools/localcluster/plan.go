@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/platform/process"
@@ -65,6 +66,13 @@ func createPlan(options *Options, resolved layout) *plan {
 	return p
 }
 
+// A machine with minLowLatencyCoreCount cores has idle ones, so its nodes spend a quarter more CPU for less than half
+// of the latency (journal/hot-path.md).
+const (
+	minLowLatencyCoreCount  = 16
+	lowLatencyBatchInterval = time.Millisecond
+)
+
 func (p *plan) addLogNodes(storeArgument string) {
 	formatZone := func(index int) string { return formatNodeName("zone", index%p.layout.ZoneCount) }
 	var founders []string
@@ -85,6 +93,9 @@ func (p *plan) addLogNodes(storeArgument string) {
 			arguments = append(arguments, "--seeds="+strings.Join(p.description.Seeds, ","))
 		}
 		arguments = append(arguments, addDefaultArgument(p.options.LogArguments, "--wal-bytes", defaultWALBytes)...)
+		if runtime.GOMAXPROCS(0) >= minLowLatencyCoreCount {
+			arguments = addDefaultArgument(arguments, "--batch-interval", lowLatencyBatchInterval)
+		}
 		if p.options.ServerCount == 0 {
 			p.addNode(RoleLog, index, logMetricsOffset, arguments...)
 			continue
@@ -155,7 +166,7 @@ func (p *plan) computeProcessorCount(role string) int {
 	return max(2, share)
 }
 
-func addDefaultArgument(arguments []string, flag string, value int64) []string {
+func addDefaultArgument(arguments []string, flag string, value any) []string {
 	if slices.ContainsFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, flag) }) {
 		return arguments
 	}
