@@ -215,6 +215,7 @@ func setSizes(demand *pool.Demand, tail *shard.Tail, residentRowCount int) {
 	// A row has a 1-bit and a 4-bit code per dimension in memory, and 35 other bytes.
 	rowMemoryBytes := int64(tail.Dimension*5/8 + 35)
 	demand.RowCount = max(rowCount, int64(residentRowCount))
-	demand.MemoryBytes, demand.DiskBytes = demand.RowCount*rowMemoryBytes, diskBytes+(demand.RowCount-rowCount)*int64(4*tail.Dimension)
+	rowDiskBytes := max(int64(4*tail.Dimension), diskBytes/max(1, rowCount))
+	demand.MemoryBytes, demand.DiskBytes = demand.RowCount*rowMemoryBytes, diskBytes+(demand.RowCount-rowCount)*rowDiskBytes
 	demand.PartitionBits = tail.PartitionBits
 }

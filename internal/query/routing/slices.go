@@ -100,6 +100,11 @@ func (r *Router) IsEnteringPool(id collection.ID) bool {
 	return owner != nil && !owner.IsPool
 }
 
+// IsLeaving is IsEnteringPool that also holds for a collection that has split, and has yet to be assigned to the pool.
+func (r *Router) IsLeaving(id collection.ID, isSplit bool) bool {
+	return r.IsEnteringPool(id) || (isSplit && !r.IsAssigned(id) && len(r.getTable().PoolNodes) > 0)
+}
+
 // IsOwner reports whether this node should cache a hash range: as the owner of its collection, or as the owner or standby of its slice.
 func (r *Router) IsOwner(id collection.ID, hashes collection.HashRange) bool {
 	if assignments, localName := r.GetAssignments(); assignments[id] != nil {

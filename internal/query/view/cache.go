@@ -56,7 +56,7 @@ type Config struct {
 	// IsOwner reports whether this node is the first choice for a collection or a partition.
 	IsOwner func(collection.ID, collection.HashRange) bool
 	// IsLeaving, if not nil, reports whether a collection will soon move to other nodes, so that its segments are not worth a download.
-	IsLeaving   func(collection.ID) bool
+	IsLeaving   func(id collection.ID, isSplit bool) bool
 	MemoryBytes int64
 	// MaxLoadCount bounds the concurrent loads of small collections from each tier.
 	MaxLoadCount int

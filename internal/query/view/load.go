@@ -121,7 +121,7 @@ func (v *View) updateManifest(rows *table.Table, manifest *collection.Manifest) 
 	v.mutex.Lock()
 	isDelayed := time.Now().Before(v.loadRetryTime)
 	v.mutex.Unlock()
-	if !isDelayed && !v.skipsSegments() {
+	if !isDelayed && !v.skipsSegments(false) {
 		_, isStarted = v.startLoad(rows, manifest, true)
 	}
 	return isStarted

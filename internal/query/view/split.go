@@ -69,9 +69,9 @@ func (c *Cache) IsWarm(key Key, partitionBits uint8) bool {
 }
 
 // skipsSegments reports whether a root view keeps new rows in memory until its collection has moved.
-func (v *View) skipsSegments() bool {
+func (v *View) skipsSegments(isSplit bool) bool {
 	config, rows := &v.cache.config, v.table.Load()
-	return v.key.Hashes.Bits == 0 && config.IsLeaving != nil && config.IsLeaving(v.key.Collection.ID) &&
+	return v.key.Hashes.Bits == 0 && config.IsLeaving != nil && config.IsLeaving(v.key.Collection.ID, isSplit) &&
 		rows != nil && rows.GetMemoryBytes() < config.MemoryBytes/leavingMemoryDivisor
 }
 
@@ -85,7 +85,7 @@ func (c *Cache) IsSplitting(id collection.ID) bool {
 
 // startSplit replaces the view with its partitions in the background. A copy of another node's view is left to expire.
 func (v *View) startSplit() {
-	if v.isSplitting.Load() || v.isSecondary() || v.skipsSegments() || v.isSplitting.Swap(true) {
+	if v.isSplitting.Load() || v.isSecondary() || v.skipsSegments(true) || v.isSplitting.Swap(true) {
 		return
 	}
 	v.startPinnedTask(func(ctx context.Context) {

@@ -16,7 +16,7 @@ import (
 
 const (
 	// firstPageBytes bounds a barrier reply, which shares its connection with other barriers. Later pages
-	// use the bulk connection.
+	// use the bulk connection, and are larger unless they load an assigned slice.
 	firstPageBytes = 1 << 20
 	bulkPageBytes  = 8 << 20
 	// maxReplayRecordCount is how far a view may be behind the manifest and still replay the log. Further
@@ -77,7 +77,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 			state.Tier, isStale = max(state.Tier, tier), false
 		}
 		cursor := max(rows.GetOffset(), tail.Offsets.End)
-		nextTail, err := v.foldPage(ctx, rows, &tail, cursor, state.HeadOffset)
+		nextTail, err := v.foldPage(ctx, rows, &tail, cursor, state.HeadOffset, priority)
 		if err != nil {
 			return State{}, err
 		}
@@ -110,7 +110,7 @@ func (v *View) readFirstPage(ctx context.Context, request shard.TailRequest, isS
 	// No query waits for a standby's refresh, so it can wait until its own machine's replica has applied the records.
 	hasLocalFollower := v.cache.config.HasLocalFollower
 	isLocal := priority == priorityPrefetch && hasLocalFollower != nil && hasLocalFollower(v.key.Collection.ID)
-	request.IsBulk, request.PrefersFollower = isLoading, isLoading || isLocal
+	request.IsBulk, request.PrefersFollower, request.IsBackground = isLoading, isLoading || isLocal, priority == priorityAssigned
 	switch {
 	case request.Cursor == 0 || isStale || (v.key.Hashes.Bits == 0 && !request.PrefersFollower) || v.getLineage().needsQuorumRead:
 		tail, err = v.readTail(ctx, request)
@@ -126,10 +126,14 @@ func (v *View) readFirstPage(ctx context.Context, request shard.TailRequest, isS
 			tail, err = v.readCommittedPage(ctx, tail.HeadOffset, request.KnownVersion, request)
 		}
 	}
+	v.recordPageSize(&tail)
+	return tail, err
+}
+
+func (v *View) recordPageSize(tail *shard.Tail) {
 	if len(tail.Batches) >= largePageBytes>>min(v.key.Hashes.Bits, 3) {
 		v.lastLargePageTime = time.Now()
 	}
-	return tail, err
 }
 
 // readCommittedPage skips the quorum round, which under a bulk load waits behind the replication of large
@@ -154,16 +158,23 @@ func (v *View) readCommittedPage(
 
 // foldPage applies the batches of tail. If cursor, the offset after them, is below headOffset, it reads the
 // next page meanwhile and returns it.
-func (v *View) foldPage(ctx context.Context, rows *table.Table, tail *shard.Tail, cursor, headOffset collection.Offset) (*shard.Tail, error) {
+func (v *View) foldPage(
+	ctx context.Context, rows *table.Table, tail *shard.Tail, cursor, headOffset collection.Offset, priority loadPriority,
+) (*shard.Tail, error) {
 	if cursor >= headOffset {
 		return nil, v.ConvertTableError(rows.ApplyBatches(ctx, tail.Offsets.Start, tail.Batches))
+	}
+	v.recordPageSize(tail)
+	pageBytes := bulkPageBytes
+	if priority == priorityAssigned {
+		pageBytes = firstPageBytes
 	}
 	var nextTail shard.Tail
 	var read errgroup.Group
 	read.Go(func() (err error) {
 		nextTail, err = v.readCommittedPage(ctx, headOffset, tail.Version, shard.TailRequest{
 			Reference: v.key.Collection, Hashes: v.key.Hashes, Cursor: cursor, IsBulk: true, PrefersFollower: time.Since(v.lastLargePageTime) < largePageTimeout,
-			MaxBytes:     bulkPageBytes << v.key.Hashes.Bits,
+			MaxBytes: pageBytes << v.key.Hashes.Bits, IsBackground: priority == priorityAssigned,
 			KnownVersion: collection.ManifestVersion(v.knownVersion.Load()),
 		})
 		return err

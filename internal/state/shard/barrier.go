@@ -45,6 +45,8 @@ type TailRequest struct {
 	MinHeadOffset collection.Offset
 	// PrefersFollower, with IsHint, asks a follower first.
 	PrefersFollower bool
+	// IsBackground is statemachine.FollowerOptions.IsBackground.
+	IsBackground bool
 	// Mark makes a replica whose log does not start with that prefix answer errcode.Fenced.
 	Mark LogMark
 }
@@ -102,7 +104,7 @@ func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error
 	body := encodeTailRequest(&request)
 	address := getAddress(c.SelectShard(request.Reference.ID), readTail)
 	if request.IsHint && request.PrefersFollower {
-		if reply, isRead := c.readFollower(ctx, address, body, statemachine.FollowerOptions{Selector: int(request.Hashes.Prefix)}); isRead {
+		if reply, isRead := c.readFollower(ctx, address, body, statemachine.FollowerOptions{Selector: int(request.Hashes.Prefix), IsBackground: request.IsBackground}); isRead {
 			return decodeTail(reply)
 		}
 	}

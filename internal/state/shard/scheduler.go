@@ -35,9 +35,12 @@ type planner struct {
 	tasks        []Task
 	byteCount    uint64
 	segmentCount int
+	// splitPartitionRows, if not 0, is the jobPlan.PartitionRows of an early split.
+	splitPartitionRows int
 }
 
-func (m *machine) buildPlan(class JobClass, scope *JobScope, query *statemachine.Query, maxTasks int) jobPlan {
+// buildPlan also returns planner.splitPartitionRows.
+func (m *machine) buildPlan(class JobClass, scope *JobScope, query *statemachine.Query, maxTasks int) (jobPlan, int) {
 	p := planner{machine: m, scope: scope, log: query.Log, now: scope.Default.getCutoffTime(m.config, query.Time), queryTime: query.Time, maxTasks: maxTasks}
 	plan := jobPlan{Class: class, LeaseDuration: m.config.LeaseDuration, PartitionRows: m.config.PartitionRows}
 	switch class {
@@ -54,7 +57,7 @@ func (m *machine) buildPlan(class JobClass, scope *JobScope, query *statemachine
 	case ClassCount:
 	}
 	plan.Tasks = p.tasks
-	return plan
+	return plan, p.splitPartitionRows
 }
 
 func (m *machine) planJob(request planRequest, query *statemachine.Query) (jobPlan, error) {
@@ -62,11 +65,11 @@ func (m *machine) planJob(request planRequest, query *statemachine.Query) (jobPl
 	if request.Class == ClassDrain {
 		maxTasks = 1 << maxPartitionBits
 	}
-	plan := m.buildPlan(request.Class, &request.JobScope, query, maxTasks)
+	plan, splitPartitionRows := m.buildPlan(request.Class, &request.JobScope, query, maxTasks)
 	for index := range plan.Tasks {
 		c := m.findVisible(plan.Tasks[index].ID)
 		if request.Class == ClassDrain || request.Class == ClassLargeMerge {
-			plan.PartitionRows = m.policy.getPartitionRows(c)
+			plan.PartitionRows = cmp.Or(splitPartitionRows, m.policy.getPartitionRows(c))
 			break
 		}
 		// The collections of a pack share one limit. The highest only postpones a split.
@@ -80,7 +83,7 @@ func (m *machine) planJob(request planRequest, query *statemachine.Query) (jobPl
 func (m *machine) getDueClasses(scope JobScope, query *statemachine.Query) (DueClasses, error) {
 	due := DueClasses{PollDelay: m.getPollDelay(&scope)}
 	for class := range ClassCount {
-		if plan := m.buildPlan(class, &scope, query, 1); !plan.isEmpty() {
+		if plan, _ := m.buildPlan(class, &scope, query, 1); !plan.isEmpty() {
 			due.Classes = append(due.Classes, class)
 		}
 	}
@@ -203,6 +206,8 @@ func (p *planner) planDrain() {
 	})
 	if len(p.tasks) == 0 && flush.Kind != 0 {
 		p.tasks = append(p.tasks, flush)
+	} else {
+		p.splitPartitionRows = 0
 	}
 }
 
@@ -224,7 +229,8 @@ func (p *planner) planLargeFlush(c *collectionState) (Task, statemachine.Time, b
 		task, _ := newFlush(c, TaskFlushIndexed, batches, p.config.getDrainSize())
 		if canStart := c.canStartTask(&task, c.getEntries()); canStart || !isOld {
 			// While a merge holds deltas, a young tail waits for it: more deltas would have to be indexed in turn.
-			return task, batches[0].time, canStart
+			isPlanned := canStart && (isOld || p.planEarlySplit(c, &task))
+			return task, batches[0].time, isPlanned
 		}
 	}
 	task, _ := newFlush(c, TaskFlushDelta, batches, p.getDeltaLimit())
