@@ -18,7 +18,7 @@ import (
 const (
 	// retention exceeds the duration of an append. A view that is further behind reads the log.
 	retention = 3 * time.Second
-	// maxBufferBytes holds retention of a whole bulk load.
+	// maxBufferBytes holds retention of a load of 30,000 records per second.
 	maxBufferBytes = 192 << 20
 	// maxEntryCount bounds the search of one collection's batches.
 	maxEntryCount = 4096
@@ -60,10 +60,14 @@ func (b *Buffer) AddMessage(message Message) {
 	b.RemoveExpired()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.sizeBytes.Load()+int64(len(message.Batch)) > maxBufferBytes {
-		return
-	}
 	received := b.streams[message.Collection]
+	// Views have folded the oldest batches, and would wait for this one.
+	for b.sizeBytes.Load()+int64(len(message.Batch)) > maxBufferBytes {
+		if received == nil || len(received.entries) == 0 {
+			return
+		}
+		b.removeOldestLocked(received)
+	}
 	if received == nil {
 		if b.streams == nil {
 			b.streams = map[collection.Reference]*stream{}
@@ -87,14 +91,18 @@ func (b *Buffer) AddMessage(message Message) {
 	received.changed = make(chan struct{})
 }
 
+func (b *Buffer) removeOldestLocked(received *stream) {
+	b.sizeBytes.Add(-int64(len(received.entries[0].Batch)))
+	received.entries[0], received.entries = nil, received.entries[1:]
+}
+
 // RemoveExpired frees old batches. Call it periodically.
 func (b *Buffer) RemoveExpired() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for reference, received := range b.streams {
 		for len(received.entries) > 0 && time.Since(received.entries[0].arrivalTime) > retention {
-			b.sizeBytes.Add(-int64(len(received.entries[0].Batch)))
-			received.entries[0], received.entries = nil, received.entries[1:]
+			b.removeOldestLocked(received)
 		}
 		if len(received.entries) == 0 {
 			delete(b.streams, reference)
