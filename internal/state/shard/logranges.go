@@ -118,18 +118,24 @@ type logPart struct {
 func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
 	parts := allocateLogParts(job)
 	group, ctx := errgroup.WithContext(ctx)
+	concurrency := logPageConcurrency
 	if job.Class == ClassDrain {
-		group.SetLimit(drainPageConcurrency)
-	} else {
-		group.SetLimit(logPageConcurrency)
+		concurrency = drainPageConcurrency
 	}
-	for start, end, pageBytes, pageCount := 0, 0, 0, 0; end < len(parts); {
+	// A page takes the selector of the last one that has arrived, so a faster follower serves more pages.
+	selectors := make(chan int, concurrency)
+	for selector := range concurrency {
+		selectors <- selector
+	}
+	for start, end, pageBytes := 0, 0, 0; end < len(parts); {
 		pageBytes += job.logRanges[end].ByteCount
 		if end++; pageBytes >= logPageBytes || end == len(parts) {
 			pageRanges, pageParts := job.logRanges[start:end], parts[start:end]
-			selector := pageCount
-			pageCount++
-			group.Go(func() error { return c.readLogPage(ctx, job, pageRanges, pageParts, selector) })
+			selector := <-selectors
+			group.Go(func() error {
+				defer func() { selectors <- selector }()
+				return c.readLogPage(ctx, job, pageRanges, pageParts, selector)
+			})
 			start, pageBytes = end, 0
 		}
 	}
