@@ -23,26 +23,50 @@ type heldRange struct {
 	// batches is set before isRead is closed, and stays nil if the read failed.
 	batches []record.IndexedBatch
 	isRead  chan struct{}
+	// buffer holds batches. It is reused when its own flush and all later ones that read it have released it.
+	buffer    []byte
+	userCount int // guarded by heldRanges.mutex
 }
 
 // heldRanges has at most one element per ClassDrain slot.
 type heldRanges struct {
-	mutex  sync.Mutex // guards ranges
+	mutex  sync.Mutex // guards the fields below
 	ranges []*heldRange
+	// spareBuffer saves the page faults of 100 MB per flush. It is kept only while a flush runs.
+	spareBuffer []byte
 }
 
-func (h *heldRanges) addRange(task *shard.Task) *heldRange {
-	held := &heldRange{id: task.ID, offsets: task.Offsets, isRead: make(chan struct{})}
+func (h *heldRanges) addRange(task *shard.Task) (held *heldRange, spareBuffer []byte) {
+	held = &heldRange{id: task.ID, offsets: task.Offsets, isRead: make(chan struct{}), userCount: 1}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.ranges = append(h.ranges, held)
-	return held
+	spareBuffer, h.spareBuffer = h.spareBuffer, nil
+	return held, spareBuffer
 }
 
+// removeRange does nothing if held is nil.
 func (h *heldRanges) removeRange(held *heldRange) {
+	if held == nil {
+		return
+	}
+	h.mutex.Lock()
+	h.ranges = slices.DeleteFunc(h.ranges, func(other *heldRange) bool { return other == held })
+	h.mutex.Unlock()
+	h.releaseRanges(held)
+}
+
+func (h *heldRanges) releaseRanges(ranges ...*heldRange) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.ranges = slices.DeleteFunc(h.ranges, func(other *heldRange) bool { return other == held })
+	for _, held := range ranges {
+		if held.userCount--; held.userCount == 0 {
+			h.spareBuffer = held.buffer
+		}
+	}
+	if len(h.ranges) == 0 {
+		h.spareBuffer = nil
+	}
 }
 
 func (h *heldRanges) listEnds() []shard.HeldLog {
@@ -55,7 +79,7 @@ func (h *heldRanges) listEnds() []shard.HeldLog {
 	return ends
 }
 
-// findPredecessors returns the ranges from the compacted offset to the start of a flush, oldest first.
+// findPredecessors returns the ranges from the compacted offset to the start of a flush, oldest first. The caller releases them.
 func (h *heldRanges) findPredecessors(input *shard.Input) ([]*heldRange, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -68,6 +92,9 @@ func (h *heldRanges) findPredecessors(input *shard.Input) ([]*heldRange, error) 
 	}
 	if offset != input.Manifest.CompactedOffset {
 		return nil, errcode.Errorf(errcode.Truncated, "collection_id=%s: no running flush ends at offset=%d", input.ID, offset)
+	}
+	for _, held := range chain {
+		held.userCount++
 	}
 	slices.Reverse(chain)
 	return chain, nil
@@ -86,8 +113,9 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer r.held.releaseRanges(predecessors...)
 	input := &r.job.Inputs[0]
-	r.ownRange = r.held.addRange(&input.Task)
+	r.ownRange, r.job.LogBuffer = r.held.addRange(&input.Task)
 	// The segments that are new since the previous flush take two rounds of GETs to open.
 	var preload sync.WaitGroup
 	defer preload.Wait()
@@ -100,6 +128,7 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 		err = r.shards.ReadJobLog(ctx, r.job)
 	}
 	if err == nil && input.Err == nil {
+		r.ownRange.buffer = input.Batches
 		r.ownRange.batches, err = record.IndexBatches(input.Batches)
 	}
 	close(r.ownRange.isRead)
@@ -125,14 +154,14 @@ func waitForRanges(ctx context.Context, ranges []*heldRange) (batches []record.I
 	return batches, nil
 }
 
-// selectRelatedRecords returns the batches of earlier with only the IDs that batches names. A delete by filter
+// selectRelatedRecords returns copies of the batches of earlier with only the IDs that batches names. A delete by filter
 // alone may affect any ID, so it keeps everything.
 func selectRelatedRecords(earlier, batches []record.IndexedBatch) (selected [][]byte, err error) {
 	recordCount := 0
 	for _, batch := range batches {
 		if recordCount += len(batch.Hashes); len(batch.Hashes) == 0 {
 			for _, kept := range earlier {
-				selected = append(selected, kept.Data)
+				selected = append(selected, slices.Clone(kept.Data))
 			}
 			return selected, nil
 		}

@@ -115,7 +115,9 @@ type Job struct {
 	Inputs    []Input
 	Deletions []Deletion
 	// IsUrgent is set by ReadJob for a flush while the log is short of WAL space.
-	IsUrgent  bool
+	IsUrgent bool
+	// LogBuffer, if large enough, is the memory that ReadJobLog uses for the Batches of one input.
+	LogBuffer []byte
 	logRanges logRangeList
 }
 

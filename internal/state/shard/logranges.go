@@ -162,7 +162,11 @@ func allocateLogParts(job *Job) []logPart {
 			continue
 		}
 		if end > start+1 {
-			buffer := make([]byte, taskBytes)
+			buffer := job.LogBuffer
+			if job.LogBuffer = nil; cap(buffer) < taskBytes {
+				buffer = make([]byte, taskBytes, taskBytes+taskBytes/16) // The next flush is about as large.
+			}
+			buffer = buffer[:taskBytes]
 			job.Inputs[ranges[start].TaskIndex].Batches = buffer
 			for index := start; index < end; index++ {
 				parts[index].data, buffer = buffer[:ranges[index].ByteCount], buffer[ranges[index].ByteCount:]
