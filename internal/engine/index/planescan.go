@@ -106,8 +106,8 @@ func (c *codeScan) scanPlaneUnit(unit int, scratch *scanScratch) {
 	scratch.planeOffsets = resizeSlice(scratch.planeOffsets, planeUnitRowCount)
 	list, passed, recordSize := c.index.getList(0), vector.ListPositions(scratch.planeOffsets, masks), c.quantizer.getRecordSize()
 	if cosine > 0 {
-		c.windowQuery.SetLimit(min(cosine, maxWindowCosine), c.getSignDeviationCount()+windowDeviationCount)
-		passed = c.windowQuery.FilterRows(passed, list.records[firstRow*recordSize:], recordSize)
+		deviationCount := c.getSignDeviationCount() + windowDeviationCount
+		passed = c.windowQuery.FilterRows(passed, list.records[firstRow*recordSize:], recordSize, min(cosine, maxWindowCosine), deviationCount)
 	}
 	for offsets := range slices.Chunk(passed, len(scratch.products)) {
 		c.refinePositions(&list, &c.terms, firstRow, offsets, scratch)

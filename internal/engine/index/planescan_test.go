@@ -90,6 +90,11 @@ func TestPlaneUnitsCoverEveryRowOnce(t *testing.T) {
 	if len(isReturned) != 2*rowCount {
 		t.Errorf("result_count=%d, expected %d", len(isReturned), 2*rowCount)
 	}
+	// With a threshold, concurrent units of one scan also run the kernels, which the race detector checks.
+	parts, row := slices.Repeat([]Part{part}, 64), uint32(rowCount%data.rowCount+1)
+	if results := searchParts(t, searcher, Query{Vector: data.getVector(row), Count: 1}, parts...); results[0].Row%uint32(data.rowCount) != row {
+		t.Errorf("a query for row=%d returned %v", row, results)
+	}
 }
 
 func TestOneRowWithAnotherNormPreventsPlanes(t *testing.T) {

@@ -15,7 +15,7 @@ const (
 )
 
 // WindowQuery tests rows by a window of their 4-bit codes: the whole cache lines that hold about two thirds of them. At 384
-// dimensions that reads two lines of a record instead of four.
+// dimensions that reads two lines of a record instead of four. It is read-only after Build.
 type WindowQuery struct {
 	// lowWeights and highWeights hold the query's component for each nibble of the codes.
 	lowWeights, highWeights []int8
@@ -23,7 +23,6 @@ type WindowQuery struct {
 	// These hold the sum of the weights, and of their squares, for each start of the window.
 	sums, squareSums [windowStartCount]int
 	squaredNorm      int
-	limits           [windowStartCount]int64
 }
 
 // Build prepares q for query, reusing its memory.
@@ -53,27 +52,29 @@ func (q *WindowQuery) Build(query []int8) {
 	q.squaredNorm = squareSum
 }
 
-// SetLimit makes FilterRows keep the rows whose product is at most deviationCount standard deviations below that of a random
-// row that has the given cosine with the query.
-func (q *WindowQuery) SetLimit(cosine, deviationCount float64) {
+// computeLimits returns the least product for each start of the window.
+func (q *WindowQuery) computeLimits(cosine, deviationCount float64) (limits [windowStartCount]int64) {
 	squaredNorm, dimension := float64(max(q.squaredNorm, 1)), float64(2*len(q.lowWeights))
 	slope := (1 - nibbleErrorVariance) * cosine * math.Sqrt(dimension/squaredNorm)
 	for index, sum := range q.sums {
 		squareSum := float64(q.squareSums[index])
 		deviation := math.Sqrt(squareSum * ((1-cosine*cosine)*(1-squareSum/squaredNorm) + nibbleErrorVariance))
-		q.limits[index] = int64(math.Floor((slope*squareSum-deviationCount*deviation)/nibbleStep + NibbleMidpoint*float64(sum)))
+		limits[index] = int64(math.Floor((slope*squareSum-deviationCount*deviation)/nibbleStep + NibbleMidpoint*float64(sum)))
 	}
+	return limits
 }
 
-// FilterRows removes the rows below the limit from rows, in place. Records are stride bytes long, and start with their codes.
+// FilterRows removes, in place, the rows whose product is more than deviationCount standard deviations below that of a random
+// row that has the given cosine with the query. Records are stride bytes long, and start with their codes.
 // Below 256 dimensions there is no window, and every row is kept.
-func (q *WindowQuery) FilterRows(rows []uint32, records []byte, stride int) []uint32 {
+func (q *WindowQuery) FilterRows(rows []uint32, records []byte, stride int, cosine, deviationCount float64) []uint32 {
 	if len(rows) == 0 || q.windowBytes == 0 {
 		return rows
 	}
 	_ = records[int(slices.Max(rows))*stride+len(q.lowWeights)-1]
+	limits := q.computeLimits(cosine, deviationCount)
 	if activeInstructionSet != portable {
-		return rows[:filterWindowsAVX2(&rows[0], len(rows), &records[0], stride, &q.lowWeights[0], &q.highWeights[0], q.windowBytes, &q.limits[0])]
+		return rows[:filterWindowsAVX2(&rows[0], len(rows), &records[0], stride, &q.lowWeights[0], &q.highWeights[0], q.windowBytes, &limits[0])]
 	}
 	return slices.DeleteFunc(rows, func(row uint32) bool {
 		record := records[int(row)*stride:]
@@ -81,6 +82,6 @@ func (q *WindowQuery) FilterRows(rows []uint32, records []byte, stride int) []ui
 		for index, codes := range record[start : start+q.windowBytes] {
 			product += int64(codes&15)*int64(q.lowWeights[start+index]) + int64(codes>>4)*int64(q.highWeights[start+index])
 		}
-		return product < q.limits[start/windowStepBytes]
+		return product < limits[start/windowStepBytes]
 	})
 }

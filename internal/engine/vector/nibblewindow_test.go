@@ -21,12 +21,12 @@ func TestWindowFilterKeepsThePredictedShare(t *testing.T) {
 		var query WindowQuery
 		query.Build(codes)
 		for deviationCount, expectedShare := range map[float64]float64{-1: 0.159, 0: 0.5, 1: 0.841, 5: 1} {
-			if query.SetLimit(cosine, deviationCount); dimension < 256 {
+			if dimension < 256 {
 				expectedShare = 1
 			}
 			var expected []uint32
 			runWithInstructionSets(func(name string) {
-				kept := query.FilterRows(slices.Clone(rows), records, stride)
+				kept := query.FilterRows(slices.Clone(rows), records, stride, cosine, deviationCount)
 				if expected == nil {
 					expected = kept
 				}
