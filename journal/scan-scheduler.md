@@ -48,4 +48,4 @@ is 0.43 ns per row for ten queries per pass. Without the kernel's prefetch of 4-
 
 Not built: a bit-sliced scan. By operation count it brings the scan to that memory floor but refines 1.5 to 2.5 times as many rows, which
 cancels most of the gain at 3 million rows, and leaves about 30% at 10 million per node. It needs a second layout for unequal norms.
-It is the next thing to try for AVX2, where the kernel is two thirds of the time.
+It was built later: [sign-planes.md](sign-planes.md).

@@ -64,6 +64,17 @@ the quiet machine of [scan-scheduler.md](scan-scheduler.md), which is 0.4 per mi
 - A segment probes for twice the results that it has contributed, not for all. On these rows the calibration is 3% for a top 10 and 23% for a top 100.
 - What remains is the scan of the query's own topic, about 2.5% of the rows at memory speed, and ranking 7,600 lists. Fewer, larger segments would reduce the second.
 
+Trading recall for time failed. 2 million clustered rows in 16 segments, 400 queries/s, on a busy machine, one run each:
+
+| Probe of a segment | Recall@10 | CPU ms |
+|---|---|---|
+| As calibrated for a top 10 | 0.998 | 1.15, 1.16 |
+| Extrapolated to its share of the result, from one list | 0.993 | 1.11 |
+| Also half the margin | 0.964 | 1.10 |
+| No margin | 0.907 | 1.10 |
+
+A third of the time is outside the probes. The rest is mostly the first touch of each segment's centroids and lists.
+
 ## Not done
 
 A filtered probe tests each row's bit through the position map: 5% allowed costs 1.1 ms against 0.2 ms unfiltered.
