@@ -52,3 +52,6 @@ between collections.
 | The heap grows by eight times its bytes with pointers, from 10% to 100% | Vectors cost a collection almost nothing, so they no longer earn headroom |
 | The same with twenty times | Chosen. With eight, 24 servers under `agents` grew by 12% to 15%, collected 0.7 times per second, and spent 6% to 15% of their CPU on it |
 | Rerank flushed rows from the disk cache, and drop their float32 vectors | Not built. It would save 60% of a view, but by estimate costs a tenth of a step's CPU in reads, and small views would have to follow every merge |
+| Slots for vectors ([small-views.md](small-views.md)); then byte codes grow by an eighth | 2,595 to 2,432 bytes per live row; then 2,405 |
+| The heap grows by twelve times its bytes with pointers | Not kept. At 15,000 steps/s for 32 s, in three alternating runs on a quiet machine, memory fell from 9.0-9.1 to 8.1-8.6 GiB (with the smaller byte codes), but garbage collection rose from 4.3-4.4% to 7.4-7.8% of the CPU |
+| Vectors in a pool outside the garbage collector | Not built. By estimate it halves the time of a collection, which is 2% of the CPU, but the pool could not return memory after evictions |

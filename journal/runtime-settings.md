@@ -31,3 +31,8 @@ CPU and latency is within the noise of this machine. It costs up to 256 MiB per 
 
 The lower percentages for large heaps follow from the arithmetic above, and their CPU cost at 3 million collections is
 not measured.
+
+## Pauses
+
+`debug.SetGCPercent` and `debug.SetMemoryLimit` each stop all goroutines, and both ran after every collection. On virtual machines a collection's own two
+pauses had a median of 2 to 9 ms together. A setting is now updated only when it has changed by a sixteenth. The effect on latency was not measured.

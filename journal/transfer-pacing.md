@@ -29,3 +29,15 @@ The downloads of large segments are paced too. A query that needed a block of a 
 arithmetic took half a second, in each of a load's rounds. After a failover on separate machines, cold queries had a p99 of 1.1 s. A reader now
 takes such a block over and fetches it itself. The same run showed the fill at its lowest rate of 32 MiB/s, which is too much beside a failover,
 so its speculative part now falls to 9 MiB/s.
+
+## Why merges keep their own pacer
+
+`objectstore.Pacer` and the compactor's `mergePacer` look alike, and joining them was examined. They share about six lines, and differ in purpose:
+
+| | `objectstore.Pacer` | `mergePacer` |
+|---|---|---|
+| Paces | Bytes on a socket | The CPU time of building segments. A blob's writer buffers 64 MiB, so a paced upload does not slow the build of a 32 MiB pack |
+| Rate | Follows its own recent rate | Follows the flushes, or `--merge-rate` |
+| Under a backlog | Doubles without limit, because flushes must keep up | Stays, because merges can wait |
+
+With the first rule alone, a backlog of merges would by calculation pass 256 MiB/s after 24 s. With the second alone, flushes would have no rate to follow. Both stay.
