@@ -53,6 +53,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		for _, outcome := range []string{"accepted", "rejected"} {
 			created.tasks.WithLabelValues(class.String(), outcome)
 		}
+		for _, phase := range phaseNames {
+			created.phaseSeconds.WithLabelValues(class.String(), phase)
+		}
 		created.writtenBytes.WithLabelValues(class.String())
 		created.jobSeconds.WithLabelValues(class.String())
 	}
