@@ -166,7 +166,8 @@ func TestViewsYieldMemoryToTheRestOfTheHeap(t *testing.T) {
 		}{
 			{30, budgetBytes / 4, budgetBytes * 3 / 4},
 			{5, 4 * budgetBytes, budgetBytes * 3 / 4},
-			{30, 4 * budgetBytes, budgetBytes / 2},
+			{30, budgetBytes * 3 / 4, budgetBytes / 4},
+			{30, 4 * budgetBytes, budgetBytes / 8},
 			{1, 0, budgetBytes},
 		} {
 			for range step.secondCount {
