@@ -1,6 +1,6 @@
 # Baseline
 
-Commit `2a12e69`, tagged `baseline`, is the first that runs the main job from start to finish. Later speed claims are
+Commit `2a12e69`, called `baseline` in this journal, is the first that runs the main job from start to finish. Later speed claims are
 measured against it with the same command.
 
 ```sh

@@ -19,7 +19,7 @@ A heap profile of a node with a budget of 340 MiB showed that the views were cha
 | A fixed `GOMEMLIMIT` at the budget | Not built. A heap that does not fit would be collected continuously. |
 | A limit that is recomputed after each collection: the budget, or the surviving heap plus 20% if that is more | Chosen. |
 | Views get 70% of the budget, less whatever else survived the last collection, and at least 17.5% | Collapsed. On a saturated machine 450 requests in flight took 150 MiB, the views shrank to 60 MiB, the large collection was reloaded again and again, and that kept the requests in flight. |
-| The same with the lowest measurement of the last 10 to 20 s, and at least 35% | Chosen. A burst of requests exceeds the budget instead of evicting. |
+| The same with the lowest measurement of the last 10 to 20 s, and at least 35% | Chosen. A burst of requests exceeds the budget instead of evicting. The minimum is now 9%: at 35%, a server with the log state of 3 million collections used 4.6 GiB of a 4 GiB budget. |
 
 The default is 60% of the memory, so views get at most 42%, where they had 40%.
 
