@@ -34,6 +34,7 @@ type Replica struct {
 
 	// The fields below are guarded by the session's loopLock.
 	node                         *raft.RawNode
+	followerReads                []followerRead
 	restart                      restartState
 	isActive, isDirty, isRemoved bool
 	isBulkLoading                bool   // its last proposal had bulkEntryBytes
