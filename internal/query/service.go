@@ -220,7 +220,7 @@ func (s *Service) serveRead(ctx context.Context, op *operation) (answer, error) 
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
 	route := s.router.RouteRead(op.key.Collection.ID, time.Now())
-	if !route.Owner.IsLocal && (statemachine.ReadsAtAnyReplica || s.views.IsStandbyFor(op.key, route.LocalRate)) {
+	if !route.Owner.IsLocal && s.views.IsStandbyFor(op.key, route.LocalRate) {
 		route.PreferLocalNode()
 	}
 	return s.admitAndRouteOperation(ctx, route, op)

@@ -11,11 +11,6 @@ import (
 
 // Read implements statemachine.Client.
 func (c *Client) Read(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
-	if statemachine.ReadsAtAnyReplica && address.Service == statemachine.ServiceCollections && c.checkShard(address.Shard) == nil {
-		if reply, isRead := c.readLocalReplica(ctx, address, body); isRead {
-			return reply, nil
-		}
-	}
 	return c.sendRead(ctx, c.transport, logproto.MethodRead, address, body)
 }
 

@@ -19,7 +19,7 @@ const (
 )
 
 // handleFollowerRead serves committed records, which are the same on every replica that has them.
-func (n *Node) handleFollowerRead(call *rpc.ServerCall, needsBarrier bool) {
+func (n *Node) handleFollowerRead(call *rpc.ServerCall) {
 	reader := wire.NewReader(call.Body)
 	address := logproto.ReadRequestHeader(&reader)
 	replica := n.getReplicas()[address.Shard]
@@ -32,21 +32,12 @@ func (n *Node) handleFollowerRead(call *rpc.ServerCall, needsBarrier bool) {
 		call.Reply(createOverloadedError("log node=%q has more than %d bytes of reads in flight", n.config.Name, maxReadBytes))
 	default:
 		call.PaceReplies()
-		serveRead := func() {
+		n.goroutines.Go(func() {
 			defer n.readBytes.releaseRequest(call)
-			if needsBarrier {
-				if err := replica.waitForReadIndex(address); err != nil {
-					call.Reply(err)
-					return
-				}
-			}
 			if err := replica.serveFollowerRead(call, address.Service, statemachine.Query{Kind: address.Kind, Body: reader.PeekRemaining()}); err != nil {
 				call.Reply(err)
 			}
-		}
-		if !needsBarrier || !call.RunOnCaller(serveRead) {
-			n.goroutines.Go(serveRead)
-		}
+		})
 	}
 }
 

@@ -55,9 +55,7 @@ func (n *Node) registerHandlers() {
 	n.server.Handle(logproto.MethodProposeStaged, n.handleProposeStaged)
 	n.server.Handle(logproto.MethodRead, func(call *rpc.ServerCall) { n.handleRead(call, true) })
 	n.server.Handle(logproto.MethodReadHint, func(call *rpc.ServerCall) { n.handleRead(call, false) })
-	n.server.Handle(logproto.MethodReadFollower, func(call *rpc.ServerCall) { n.handleFollowerRead(call, false) })
-	n.server.Handle(logproto.MethodReadReplica, func(call *rpc.ServerCall) { n.handleFollowerRead(call, true) })
-	n.server.Handle(logproto.MethodReadIndex, n.handleReadIndex)
+	n.server.Handle(logproto.MethodReadFollower, n.handleFollowerRead)
 	n.server.Handle(logproto.MethodRelay, n.handleRelay)
 	n.server.Handle(logproto.MethodGetRoute, func(call *rpc.ServerCall) {
 		reader := wire.NewReader(call.Body)

@@ -34,13 +34,6 @@ const (
 	MethodProposeStaged
 )
 
-const (
-	// MethodReadIndex takes a request header, and returns the leader's applied term and index after a read barrier.
-	MethodReadIndex rpc.Method = 0x0280 + iota
-	// MethodReadReplica is MethodReadFollower after the replica has applied the result of MethodReadIndex.
-	MethodReadReplica
-)
-
 // The reply to MethodRelay starts with one of these bytes. An error means that the request was not appended.
 const (
 	// RelayAnswered precedes the leader's reply.

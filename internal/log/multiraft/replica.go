@@ -34,7 +34,6 @@ type Replica struct {
 
 	// The fields below are guarded by the session's loopLock.
 	node                         *raft.RawNode
-	followerReads                []followerRead
 	restart                      restartState
 	isActive, isDirty, isRemoved bool
 	isBulkLoading                bool   // its last proposal had bulkEntryBytes

@@ -105,7 +105,6 @@ func (r *Replica) tickRaft() {
 // advanceRaft runs one loop iteration for the replica.
 func (r *Replica) advanceRaft() {
 	if r.isActive {
-		r.advanceFollowerReads()
 		r.completeReads() // of an only voter
 		for i := 0; i < maxReadyCount && r.node.HasReady(); i++ {
 			r.processReady()
@@ -190,7 +189,6 @@ func (r *Replica) processReady() {
 		}
 	}
 	r.completeReads()
-	r.advanceFollowerReads()
 }
 
 func (r *Replica) appendRecords(ready *raft.Ready) {

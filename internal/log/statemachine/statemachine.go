@@ -8,7 +8,6 @@ package statemachine
 import (
 	"context"
 	"math/bits"
-	"os"
 	"time"
 )
 
@@ -223,9 +222,6 @@ type FollowerOptions struct {
 
 // RequestTimeout bounds a client request, including all internal retries.
 const RequestTimeout = 10 * time.Second
-
-// ReadsAtAnyReplica is an experiment: every server answers the queries that it receives from its own replica and views.
-var ReadsAtAnyReplica = os.Getenv("LOGVEC_READS_AT_ANY_REPLICA") != ""
 
 // LimitDeadline returns a context that ends within RequestTimeout. It creates no timer if ctx already does.
 func LimitDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
