@@ -90,10 +90,18 @@ func TestPlaneUnitsCoverEveryRowOnce(t *testing.T) {
 	if len(isReturned) != 2*rowCount {
 		t.Errorf("result_count=%d, expected %d", len(isReturned), 2*rowCount)
 	}
-	// With a threshold, concurrent units of one scan also run the kernels, which the race detector checks.
-	parts, row := slices.Repeat([]Part{part}, 64), uint32(rowCount%data.rowCount+1)
-	if results := searchParts(t, searcher, Query{Vector: data.getVector(row), Count: 1}, parts...); results[0].Row%uint32(data.rowCount) != row {
-		t.Errorf("a query for row=%d returned %v", row, results)
+}
+
+// The race detector fails this test if a unit writes to the state of its scan.
+func TestPlaneUnitsOfOneScanRunConcurrently(t *testing.T) {
+	data, state := getPlaneDataset(), new(search)
+	parts := []Part{data.buildPlanePart(t, collection.SpaceL2)}
+	if err := state.collectCandidates(t.Context(), nil, Query{Vector: data.getVector(7), Count: 1}, parts, infinity); err != nil {
+		t.Fatal(err)
+	}
+	runInParallel(2, func(int) { state.scans[0].scanPlaneUnit(0, new(scanScratch)) })
+	if rows := state.candidates.rows; len(rows) != 3 || rows[1] != rows[0] || rows[2] != rows[0] {
+		t.Errorf("candidates=%v, expected the query's row three times", rows)
 	}
 }
 
