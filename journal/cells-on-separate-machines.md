@@ -48,7 +48,7 @@ so the hosts were probably disturbed then. Trust the bytes, packets and cores, n
 In an earlier pair that the driver cut short, one generator's 5 s intervals had a p99 of 34 to 45 ms without routing, and 65 to 230 ms on `49a45f1`.
 
 Cells of three stay the default, because they batch more. Their weakness showed in run 8: a cell of three can relieve only one slow machine.
-Reads at any replica were not built.
+[Reads at any replica](read-barrier-alternatives.md#reads-at-any-replica) lost too.
 
 ## Wrong guesses
 

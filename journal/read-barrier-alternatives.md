@@ -35,3 +35,17 @@ CPU by the generator's, whose work is constant. No answer was wrong. The alterna
 - **One shard per log node.** One shard is 10% cheaper, because one leader makes fewer and larger batches, but that
   leader does not scale and its failure stops every collection. Eight per node cost no more than one, because groups
   share frames and syncs: use `--shards` freely for a cluster that will grow.
+
+## Reads at any replica
+
+In a cell, every server has every record in its own log. With `50e2c67` (removed in `8492056`), a server answers the queries that it receives: it asks the leader only for a
+read index, waits until its replica has applied it, and reads the tail locally. That helps most without routing, so we measured that case: one cell on separate machines,
+`logvec bench agents --scale 0.001 --small-only --rate 0.08 --warmup 14s --duration 15s`, three alternating runs. It was not run under faults.
+
+| Reads at | Cores | Sent MB/s | Memory GiB | Query p50 ms | Query p99 ms |
+|---|---|---|---|---|---|
+| **The leader** | 4.20; 4.27; 4.28 | 139; 138; 141 | 2.9; 2.9; 2.9 | 13.2; 12.7; 16.6 | 38; 26; 58 |
+| Any replica | 4.64; 4.46; 4.29 | 120; 125; 118 | 3.9; 3.7; 3.9 | 13.4; 14.5; 12.4 | 44; 836; 39 |
+
+The hosts were disturbed in the leader's third run and the other design's second. Any replica sends 13% fewer bytes, but saves no round trip, and each server folds and holds every busy view.
+It takes 5% more CPU and a third more memory. Routing saves more bytes than that without either cost, so reads stay at the leader.

@@ -18,6 +18,32 @@ Files were first recycled only at the budget, or after five minutes. With a budg
 in zeroing, probably because each page of the page cache was touched for the first time. Files are now reused once the unneeded ones exceed half of the needed ones.
 The next run still showed 6%: a checkpoint releases several files at once, and all but two were deleted. They are now released one at a time, as spares are used.
 
+## Direct I/O and zeroing
+
+CPU time of the writing thread, in µs per 7 KB (one step on one replica), with one `fdatasync` per batch. Two runs of a C loop over 48 MiB, on a shared virtual machine with ext4:
+
+| File | Batches of 120 KiB | Batches of 600 KiB |
+|---|---|---|
+| Recycled | 13.4; 11.7 | 4.6; 4.2 |
+| Recycled, with `O_DIRECT` | 10.7; 10.8 | 2.8; 3.3 |
+| Growing | 28.0; 29.1 | 7.6; 7.7 |
+| Zeroed first, zeroing included | 19.1; 17.7 | 9.8; 10.2 |
+
+`O_DIRECT` saves 1 to 3 µs on each of three replicas. But the compactor later reads each payload once, which then takes 79 to 88 µs instead of 3. So the page cache stays.
+
+Zeroing pays only for small batches, and always doubles the bytes written. A log whose batches average more than 256 KiB now grows its files until it can recycle them. That change was not timed by itself on a cluster.
+
+## A WAL beyond its budget
+
+During a load at 110 to 190 MB/s, one server's WAL grew to 9.4 GiB with a budget of 6, and filled the disk. Admission control follows the emptiest quorum, so nothing limited a single follower.
+The logs show snapshots and lagging replicas, but not which of them retained the oldest file. Two causes each got a failing test:
+
+- A paced snapshot retains the WAL of both nodes while all other groups write at full speed. Pacing now ends at 65% of either budget.
+- A follower that lags in one group accepted the entries of all others. At its budget it now gets only those that release its oldest files, or that a quorum needs.
+  The leader decides, because only it knows whether it needs the follower. In the test, the WAL had reached 2.6 times the budget.
+
+The limit is not exact: up to 6 MiB per group are in flight, and snapshots are never held. A node whose disk is physically full still refuses snapshots until something else frees space.
+
 ## Torn write or corruption
 
 Testing for a zero sector, as etcd does, fails on recycled files. Here a batch is written only after its predecessor is

@@ -9,14 +9,19 @@ import (
 
 const testBatchInterval = 4 * time.Millisecond
 
+// setDelays makes every message and sync take delay, and lets the nodes measure the round trip.
+func (c *testCluster) setDelays(delay time.Duration) {
+	c.network.SetDelay(func(_, _ string) time.Duration { return delay })
+	for _, n := range c.nodes {
+		n.disk.SyncDelay.Store(int64(delay))
+	}
+	time.Sleep(time.Second)
+}
+
 // runDelayedCluster runs test on the leader of one group of three replicas, whose messages and syncs take delay each.
 func runDelayedCluster(t *testing.T, delay time.Duration, test func(t *testing.T, c *testCluster, node *testNode, leader *testApplication)) {
 	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
-		c.network.SetDelay(func(_, _ string) time.Duration { return delay })
-		for _, n := range c.nodes {
-			n.disk.SyncDelay.Store(int64(delay))
-		}
-		time.Sleep(time.Second)
+		c.setDelays(delay)
 		node, leader := c.waitForLeader(0)
 		test(t, c, node, leader)
 	})
