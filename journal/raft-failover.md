@@ -56,6 +56,7 @@ message between an election and its first commit, showed these causes. Gains are
 What failed:
 
 - One failed connection check sufficed at first. A mere reset then sometimes caused an election, because the client dials again only when it is used.
+- In 1 of 150 exits, the standby's pre-vote arrived a tick before the other follower had forgotten the leader, and the cold third node won. One repetition a tick later gave 0 of 1,000.
 - Extending the timeout by twice the sync, without a bound, left a group leaderless for over 15 s after a full disk (`TestRandomFaults`).
 - The slow first commits took 0.6 or 1.8 s, which matched the backoff of a lost probe. That guess was wrong, and a test in virtual time with a short log did not reproduce them.
 

@@ -75,8 +75,8 @@ func (r *Replica) tickElection() {
 		return
 	}
 	if r.leaderID != raft.None {
-		// The other followers forget the leader within one tick, and refuse pre-votes until then.
-		r.nextCampaignTick = s.tickCount + 1 + r.getSuccessionRank()*heartbeatTicks
+		// The other followers forget the leader within about one tick, and ignore pre-votes until then.
+		r.leaderLossTick, r.nextCampaignTick = s.tickCount, s.tickCount+1+r.getSuccessionRank()*heartbeatTicks
 		_ = r.node.ForgetLeader() // never fails
 	}
 	// The timeout of an election starts when its vote is synced, and allows for voters with equally slow disks.
@@ -87,7 +87,9 @@ func (r *Replica) tickElection() {
 	// A new group and an only replica need no timeout.
 	isFirst := r.deferredCount == 0 && (len(r.config.Members) == 1 || r.term == 1 && r.id == r.config.Members[0].ReplicaID)
 	if r.config.isVoter(r.id) && r.canCampaign() && (isFirst || s.tickCount >= r.nextCampaignTick) {
-		r.postponeCampaign(preVoteRetryTicks)
+		if r.postponeCampaign(preVoteRetryTicks); s.tickCount == r.leaderLossTick+1 {
+			r.nextCampaignTick = s.tickCount + 1 // The first successor repeats an ignored pre-vote before the second one starts.
+		}
 		_ = r.node.Campaign() // never fails
 	}
 }

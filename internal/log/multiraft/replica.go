@@ -58,6 +58,7 @@ type Replica struct {
 	configChangeIndex uint64
 	// lastLeaderTick is when the last append or heartbeat of a current leader arrived.
 	lastLeaderTick                                      int64
+	leaderLossTick                                      int64
 	disconnectedTickCount                               int
 	nextTransferTick, nextCampaignTick, lastPreVoteTick int64
 	// recentLastIndexes is a ring of the log's last index at each of the last ticks.
