@@ -51,7 +51,13 @@ func readWithReservation(ctx context.Context, op *operation, read func() (answer
 		return answer{}, err
 	}
 	op.maxUnreservedBytes = 0
-	return read()
+	answered, err = read()
+	if deadline, _ := ctx.Deadline(); err != nil && !time.Now().Before(deadline) {
+		// The first read has shown that the collection is available.
+		err = errcode.Errorf(errcode.Overloaded, "the request reached its deadline before its result_bytes=%d arrived; send fewer large requests of tenant %q at once",
+			sizeBytes, op.key.Collection.Tenant)
+	}
+	return answered, err
 }
 
 // admitAndExecuteOperation runs another node's operation.

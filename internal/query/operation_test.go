@@ -2,10 +2,12 @@ package query
 
 import (
 	"bytes"
+	"context"
 	"testing"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query/view"
 )
 
@@ -41,4 +43,15 @@ func FuzzDecodeAnswer(f *testing.F) {
 			t.Errorf("%d lists became %d", len(answered.lists), len(result.Lists))
 		}
 	})
+}
+
+func TestLargeResultThatMissesItsDeadlineIsRefusedAsOverloaded(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	errs := []error{errcode.Errorf(errcode.ReservationRequired, reservationMessage, 1<<20), ctx.Err()}
+	_, err := readWithReservation(ctx, &operation{}, func() (_ answer, err error) {
+		err, errs = errs[0], errs[1:]
+		return answer{}, err
+	})
+	requireCode(t, err, errcode.Overloaded)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -27,6 +28,8 @@ func startCluster(ctx context.Context) (*cluster, error) {
 	}
 	c := &cluster{directory: directory, supervisor: exec.Command("taskset", "-c", *serverCores, *binaryPath, "up", "--port", "0", "--data-dir", directory,
 		"--query-cache-bytes", fmt.Sprint(memoryBudgetBytes))}
+	var output bytes.Buffer
+	c.supervisor.Stderr = &output
 	if err := c.supervisor.Start(); err != nil {
 		return nil, err
 	}
@@ -38,7 +41,7 @@ func startCluster(ctx context.Context) (*cluster, error) {
 		}
 	}
 	c.stopCluster()
-	return nil, fmt.Errorf("%s up did not become ready: %w", *binaryPath, ctx.Err())
+	return nil, fmt.Errorf("%s up did not become ready: %w: %s", *binaryPath, ctx.Err(), output.Bytes())
 }
 
 func (c *cluster) stopCluster() {

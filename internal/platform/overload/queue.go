@@ -18,7 +18,7 @@ const (
 	// lowPriority, added to a sequence, puts a waiter behind all waiters without it.
 	lowPriority = 1 << 62
 	// deadlineMargin lets a refusal that names its cause reach the client before the caller reports a timeout.
-	deadlineMargin = 100 * time.Millisecond
+	deadlineMargin = 200 * time.Millisecond
 )
 
 var errTimeout = errors.New("timeout")
