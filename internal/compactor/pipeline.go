@@ -180,7 +180,7 @@ func selectRelatedRecords(earlier, batches []record.IndexedBatch) (selected [][]
 	for _, batch := range earlier {
 		switch {
 		case !slices.ContainsFunc(batch.Hashes, func(hash uint64) bool { return !isNamed(hash) }):
-			selected, joined = append(selected, joined, batch.Data), nil
+			selected, joined = append(selected, joined, slices.Clone(batch.Data)), nil
 		case slices.ContainsFunc(batch.Hashes, isNamed):
 			joined, err = record.SelectRecords(joined, batch.Data, isNamed)
 		default:
