@@ -302,7 +302,7 @@ func findNodeStatus(status *membership.Status, member *node) membership.NodeStat
 }
 
 func (c *cluster) getAPI(queryNode *node) nodetest.API {
-	return nodetest.API{HTTPClient: c.httpClient, Endpoint: "http://" + queryNode.formatAddress(httpPort), Key: c.adminKey}
+	return nodetest.API{HTTPClient: c.httpClient, Endpoint: cmp.Or(queryNode.externalEndpoint, "http://"+queryNode.formatAddress(httpPort)), Key: c.adminKey}
 }
 
 // listGateways returns the nodes that serve the HTTP API.

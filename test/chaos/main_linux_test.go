@@ -37,6 +37,8 @@ var (
 	previousFlag      = flag.String("chaos.previous-binary", "", "path of an earlier release's logvec, from which the upgrade tests start")
 	busyDiskFlag      = flag.Int("chaos.busy-disk", 0, "MiB per second to write and sync on the nodes' disk")
 	storeStallFlag    = flag.Duration("chaos.store-stall", 0, "hold the object store's traffic for this long, during half of the time")
+	endpointsFlag     = flag.String("chaos.endpoints", "", "comma-separated URLs of the query nodes of TestExternalCluster")
+	durationFlag      = flag.Duration("chaos.duration", time.Minute, "duration of the load of TestExternalCluster")
 	artifactsFlag     = flag.String("chaos.artifacts", "", "directory that keeps the nodes' output after a failure")
 )
 

@@ -30,6 +30,8 @@ const (
 type node struct {
 	cluster          *cluster
 	name, role, host string
+	// externalEndpoint is the only field of a query node that the driver has not started.
+	externalEndpoint string
 	// listenAddresses maps each port of the node's proxies to the address at which its process listens.
 	listenAddresses map[int]string
 	// diskPath contains the data directory. For a log node it may be a mount point.

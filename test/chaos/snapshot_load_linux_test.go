@@ -52,7 +52,7 @@ func (c *cluster) startSnapshotLoad(isBulkLoad bool) *snapshotLoad {
 		for ctx.Err() == nil && !c.t.Failed() {
 			var created struct{ ID string }
 			const path = "/tenants/default_tenant/databases/default_database/collections"
-			body := nodetest.Object{"name": fmt.Sprint("snapshots-", len(l.collections)), "get_or_create": true}
+			body := nodetest.Object{"name": fmt.Sprint("snapshots-", *seedFlag, "-", len(l.collections)), "get_or_create": true}
 			if _, err := c.getAPI(c.queryNodes[rand.IntN(len(c.queryNodes))]).SendRequest(ctx, http.MethodPost, path, body, &created); err != nil {
 				clock.SleepFor(ctx, pollInterval)
 				continue
@@ -312,6 +312,10 @@ func (l *snapshotLoad) finishAndCheck() {
 	l.stopClients()
 	l.requireExactBucket()
 	l.emptyQueryCaches()
+	l.auditCollections()
+}
+
+func (l *snapshotLoad) auditCollections() {
 	random := rand.New(rand.NewPCG(*seedFlag, 1))
 	for index, target := range l.collections {
 		for kind := range readKindCount {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -233,7 +234,7 @@ func (r *Recorder) Check() Result {
 				startCheck(fmt.Sprintf("%s filler_batch=%d", collection.path, batchIndex), collection.fillerBatches[batchIndex].operations)
 			}
 			for groupIndex, group := range collection.iterateGroups {
-				startCheck(fmt.Sprintf("%s group=%d", collection.path, groupIndex), append(group.operations, collection.drops...))
+				startCheck(fmt.Sprintf("%s group=%d", collection.path, groupIndex), slices.Concat(group.operations, collection.drops))
 			}
 		}
 	}
