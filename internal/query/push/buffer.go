@@ -13,12 +13,13 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
 )
 
 const (
-	// retention exceeds the duration of an append. A view that is further behind reads the log.
-	retention = 3 * time.Second
-	// maxBufferBytes holds retention of a load of 30,000 records per second.
+	// retention covers an append that admission delays. A view that is further behind reads the log.
+	retention = statemachine.RequestTimeout
+	// maxBufferBytes holds retention of a quarter of 30,000 records per second.
 	maxBufferBytes = 192 << 20
 	// maxEntryCount bounds the search of one collection's batches.
 	maxEntryCount = 4096
