@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// stagingTimeout is how long a command waits for its followers once the leader has staged it.
-	stagingTimeout = 250 * time.Millisecond
+	// stagingTimeout is how long a command waits for its followers once the leader has staged it. A follower that
+	// gets much of a bulk load from its leader instead falls behind, so waiting for a slow link is the smaller cost.
+	stagingTimeout = time.Second
 	// stagingRetryDelay is how long a replica gets bodies from the leader instead, after it has failed to stage one.
 	stagingRetryDelay = 3 * time.Second
 )
@@ -38,7 +39,7 @@ func (c *Client) stageCommand(ctx context.Context, leader *leaderRoute, command 
 	header := command.encodeStagingHeader()
 	stageCopy := func(staged *stagedCopy) {
 		staged.target, staged.err = c.uploadTransport.Call(callContext, staged.address, logproto.MethodStage, header, command.body)
-		if staged.err != nil && ctx.Err() == nil {
+		if staged.err != nil && callContext.Err() == nil {
 			c.stagingRetryTimes.Store(staged.address, time.Now().Add(stagingRetryDelay))
 		}
 		if errcode.GetCode(staged.err) == errcode.NotFound {
@@ -62,7 +63,7 @@ func (c *Client) stageCommand(ctx context.Context, leader *leaderRoute, command 
 func (c *Client) selectStagingReplicas(leader *leaderRoute, routing *shardRouting) []stagedCopy {
 	hasFailed := func(staged stagedCopy) bool {
 		retryTime, exists := c.stagingRetryTimes.Load(staged.address)
-		return exists && time.Now().Before(retryTime.(time.Time))
+		return exists && (time.Now().Before(retryTime.(time.Time)) || !c.uploadTransport.IsReachable(staged.address))
 	}
 	copies := []stagedCopy{{address: leader.address}}
 	if leader.relayAddress != "" || hasFailed(copies[0]) {

@@ -157,3 +157,25 @@ func TestRejectedCommandLeavesNoStagedBody(t *testing.T) {
 		}
 	})
 }
+
+// The leader's link cannot carry a bulk load to the follower in time.
+func TestFollowerBehindASlowLinkStillStagesEachCommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 400 * time.Millisecond
+		cluster := startCluster(t, lognodetest.Options{})
+		cluster.appendValue(createLargeValue("connect"))
+		followerAddress := cluster.GetAddress((cluster.FindLeader(dataShard) + 1) % 3)
+		cluster.Network.SetDelay(func(from, to string) time.Duration {
+			if from == "client" && strings.HasPrefix(followerAddress, to) {
+				return delay
+			}
+			return 0
+		})
+		for _, label := range []string{"first", "second"} {
+			startTime := time.Now()
+			if cluster.appendValue(createLargeValue(label)); time.Since(startTime) < delay {
+				t.Errorf("the %s command did not wait for the follower", label)
+			}
+		}
+	})
+}
