@@ -101,11 +101,16 @@ func (c *Client) sendAttempts(ctx context.Context, command *pendingCommand) bool
 			c.invalidateLeader(shard, leader)
 			continue
 		}
-		if attemptIndex == 0 && !command.isAmbiguous() && len(command.body) >= rpc.MinLargeMessageBytes && !c.stageCommand(ctx, leader, command) {
-			if ctx.Err() == nil {
-				c.invalidateSilentLeader(shard, leader)
+		if attemptIndex == 0 && !command.isAmbiguous() && len(command.body) >= rpc.MinLargeMessageBytes {
+			if err := c.stageCommand(ctx, leader, command); isTransportError(err) {
+				if ctx.Err() == nil {
+					c.invalidateSilentLeader(shard, leader)
+				}
+				continue
+			} else if err != nil {
+				command.err = err
+				return true
 			}
-			continue
 		}
 		now := time.Now()
 		if !command.isAmbiguous() {

@@ -2,16 +2,21 @@ package logclient
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 const (
+	// While its leader is behind, a command asks again every admissionInterval, and is refused after admissionTimeout.
+	admissionInterval = 150 * time.Millisecond
+	admissionTimeout  = 4 * time.Second
 	// stagingTimeout is how long a command waits for its followers once the leader has staged it. A follower that
 	// gets much of a bulk load from its leader instead falls behind, so waiting for a slow link is the smaller cost.
 	stagingTimeout = time.Second
@@ -27,12 +32,18 @@ type stagedCopy struct {
 	err    error
 }
 
-// stageCommand sends the body of command to the replicas of its shard, and sets command.stagedCopies. It returns false
-// if leader has not answered.
-func (c *Client) stageCommand(ctx context.Context, leader *leaderRoute, command *pendingCommand) bool {
+// stageCommand sends the body of command to the replicas of its shard, and sets command.stagedCopies. It returns a
+// transport error if leader has not answered, and errcode.Overloaded if it has not admitted the transfer.
+func (c *Client) stageCommand(ctx context.Context, leader *leaderRoute, command *pendingCommand) error {
 	copies := c.selectStagingReplicas(leader, &c.shards[command.address.Shard])
 	if len(copies) < 2 {
-		return true
+		return nil
+	}
+	if err := c.waitForAdmission(ctx, leader, command); err != nil {
+		if isTransportError(err) && ctx.Err() == nil {
+			c.stagingRetryTimes.Store(leader.address, time.Now().Add(stagingRetryDelay))
+		}
+		return err
 	}
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -56,7 +67,21 @@ func (c *Client) stageCommand(ctx context.Context, leader *leaderRoute, command 
 	if command.stagedCopies = copies; copies[0].err != nil {
 		c.discardStagedCopies(command)
 	}
-	return !isTransportError(copies[0].err)
+	if isTransportError(copies[0].err) {
+		return copies[0].err
+	}
+	return nil
+}
+
+// waitForAdmission keeps the bodies that an overloaded leader would refuse from filling its cell's links.
+func (c *Client) waitForAdmission(ctx context.Context, leader *leaderRoute, command *pendingCommand) error {
+	deadline := time.Now().Add(min(admissionTimeout, time.Until(command.appendDeadline)/2))
+	for {
+		_, err := c.transport.Call(ctx, leader.address, logproto.MethodAdmitStaging, logproto.AppendRequestHeader(nil, command.address))
+		if errcode.GetCode(err) != errcode.Overloaded || time.Now().After(deadline) || !clock.SleepFor(ctx, admissionInterval/2+rand.N(admissionInterval)) {
+			return err
+		}
+	}
 }
 
 // selectStagingReplicas returns the leader and then its followers, without those that have recently failed.

@@ -51,6 +51,7 @@ func createOverloadedError(format string, arguments ...any) error {
 
 func (n *Node) registerHandlers() {
 	n.server.Handle(logproto.MethodPropose, n.handlePropose)
+	n.server.Handle(logproto.MethodAdmitStaging, n.handleAdmitStaging)
 	n.server.Handle(logproto.MethodStage, n.handleStage)
 	n.server.Handle(logproto.MethodProposeStaged, n.handleProposeStaged)
 	n.server.Handle(logproto.MethodRead, func(call *rpc.ServerCall) { n.handleRead(call, true) })

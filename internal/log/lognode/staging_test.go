@@ -179,3 +179,29 @@ func TestFollowerBehindASlowLinkStillStagesEachCommand(t *testing.T) {
 		}
 	})
 }
+
+func TestNoBodyIsStagedWhileReplicationIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, lognodetest.Options{Configure: func(config *lognode.Config) { config.WALBytes = 96 << 20 }})
+		leader := cluster.FindLeader(dataShard)
+		cluster.Network.SetDelay(func(from, to string) time.Duration {
+			if from == "client" || to == "client" {
+				return 0
+			}
+			return 100 * time.Millisecond
+		})
+		var outcomes []<-chan proposalOutcome
+		for range 150 {
+			outcomes = append(outcomes, startProposal(cluster.Client, strings.Repeat("x", rpc.MinLargeMessageBytes/2)))
+		}
+		time.Sleep(time.Second)
+		outcomes = append(outcomes, startProposal(cluster.Client, createLargeValue("large")))
+		time.Sleep(200 * time.Millisecond)
+		if stagedBytes := cluster.GetNode((leader + 1) % 3).GetStagedBytes(); stagedBytes > 0 {
+			t.Errorf("a follower has staged_bytes=%d", stagedBytes)
+		}
+		for _, outcome := range outcomes {
+			checkCode(t, (<-outcome).err, errcode.OK)
+		}
+	})
+}

@@ -32,6 +32,8 @@ const (
 	// MethodProposeStaged is MethodPropose for a body that the leader has staged. It has a uvarint count instead, and
 	// the length-prefixed targets of the followers that have staged it too.
 	MethodProposeStaged
+	// MethodAdmitStaging takes a request header. A leader whose replication is behind answers errcode.Overloaded.
+	MethodAdmitStaging
 )
 
 // The reply to MethodRelay starts with one of these bytes. An error means that the request was not appended.
