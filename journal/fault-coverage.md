@@ -87,11 +87,20 @@ load average of 40 to 230. The tests' limits, timing and load never changed.
 The unlimited writer stalled the machine's other work, so it got a rate. That made the later runs easier. All replicas share the disk
 here, so one of its stalls is a fault of a majority; the 2 s were not shown to hold under it.
 
-**Two misses are open**, both during large writes:
+In the two failures of `4103359`, one log node was separated from its peers, and a healthy one handed over all its leaderships for 3 s. With only the
+slow log node's fault, queries stopped for more than 2 s in 3 of 20 runs. After [several fixes](raft-failover.md#slack-below-the-2-s), the runs moved to otherwise idle
+machines with 8 cores, with an unlimited writer again. The first two rows had goroutine dumps compiled into the probes.
 
-- In the two failures of `4103359`, one log node was separated from its peers, and a healthy one handed over all its leaderships for 3 s.
-  No sync of the healthy nodes took over 0.41 s, and the load average was about 190 during the first. The cause was not found.
-- With only the slow log node's fault, queries still stopped for more than 2 s in 3 of 20 runs. They waited for the slow leader itself.
+| Commit | `TestFailoverTime` | During large writes | Longest gap |
+|---|---|---|---|
+| `12fc4e4` | 1 passed, 1 stopped early | 2 passed, 2 stopped early, one of which **would have failed** | 2.56 s after the kill of a query node; otherwise 1.12 s |
+| `2612a1c` | | 14 of 14 passed | 1.19 s |
+| `ba5a7e2` | 10 of 10 passed, with 977,414 checked operations | 10 of 10 passed | 1.24 s |
+
+- The dump of the 2.56 s was lost, and the gap did not return. Its length suggests a standby that needed the stalled store.
+- During large writes the faulty log node often led nothing, because it was still catching up. Three of its faults therefore have medians of 0.12 s.
+- On the shared machine, with up to three tests beside other work, gaps of 2.1 to 3.2 s still occurred before `2612a1c`.
+- With a query node killed every 7 s, 3 of 24 gaps exceeded 2 s. With the hedge of a restarted owner, one did (2.02 s), while a load waited for the store.
 
 ## Runs without a violation
 
