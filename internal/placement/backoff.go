@@ -241,6 +241,9 @@ func (d *draft) updateNodeBackoff(cell *draftCell, node *draftNode) {
 	case duration < slowConfirmationPeriod || backoff.Level == maxBackoffLevel || !cell.canRelieve(node):
 	case backoff.Level > 0 && backoff.getAge(d.now) < sheddingPeriod:
 	case backoff.Level == 0 && !d.reserveSpareCapacity(cell, backoff, history.episodeStartTime):
+		if cell.exceedsDelayLimit(node, severeFactor) {
+			d.startEarlyRecoveries(cell)
+		}
 	case backoff.isOnTrial(d.now):
 		node.backoff = backoff.raiseLevel(1, cell.writeRate, d.now)
 	case cell.exceedsDelayLimit(node, severeFactor):
@@ -270,6 +273,16 @@ func (d *draft) reserveSpareCapacity(cell *draftCell, slowBackoff Backoff, slowS
 		}
 	}
 	return false
+}
+
+// startEarlyRecoveries shortens the hold-downs of a cell to minHoldDown, so that no node idles beside one that has collapsed.
+func (d *draft) startEarlyRecoveries(cell *draftCell) {
+	for _, node := range cell.nodes {
+		backoff := &node.backoff
+		if node.IsLive && !d.next.nodeDelays[node.Name].isSlow && backoff.Level > 0 && backoff.getAge(d.now) >= minHoldDown {
+			backoff.Level, backoff.ChangeTime, backoff.IsRecovering = backoff.Level-1, d.now, true
+		}
+	}
 }
 
 // updateCellBackoff lowers the capacity of a cell whose nodes cannot relieve each other. Half of the cells keep theirs.

@@ -228,7 +228,7 @@ func (b *leaderBalancer) listBalancingHandovers() (handovers []handover) {
 			continue
 		}
 		for followerIndex, node := range shard.target[1:] {
-			if shard.canBeLedBy(node) && shard.getLeaderRank(node) == 0 && shard.canWarmUpOn(node) {
+			if shard.canBeLedBy(node) && shard.getLeaderRank(node) == 0 && shard.canWarmUpOn(node) && !b.cell.exceedsDelayLimit(node, 1) {
 				coldTierCount := min(followerIndex, 1)
 				if node.Name != shard.previousLeader {
 					coldTierCount++

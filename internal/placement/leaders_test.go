@@ -266,3 +266,33 @@ func TestHoldDownEndsWithTheWritesThatCausedIt(t *testing.T) {
 		t.Errorf("leader_count=%d and backoffs=%v after the load, expected about 10 and none", c.countLeaders(0), c.layout.Backoffs)
 	}
 }
+
+func TestRelapsedNodeGetsLoadBackWhenAnotherCollapses(t *testing.T) {
+	hasCollapsed := false
+	c := newLoadedCell(t, 3, func(c *modelCluster) {
+		if hasCollapsed && c.countLeaders(1) > 12 {
+			c.observed.Nodes[1].Delay = 4 * time.Second
+		} else if !hasCollapsed && c.countLeaders(0) > 0 {
+			c.observed.Nodes[0].Delay = stalledDelay
+		}
+	})
+	c.runPlans(10 * time.Minute)
+	hasCollapsed = true
+	if c.runPlans(time.Minute); c.countLeaders(0) < 8 || c.countLeaders(1) > 12 {
+		t.Errorf("leader counts are %d, %d and %d", c.countLeaders(0), c.countLeaders(1), c.countLeaders(2))
+	}
+}
+
+func TestSlowNodeGetsNoShardForBalance(t *testing.T) {
+	c := newLoadedCell(t, 3, func(c *modelCluster) {
+		c.observed.Nodes[0].Delay, c.observed.Nodes[1].Delay, c.observed.Nodes[2].Delay = stalledDelay, 4*stalledDelay, stalledDelay
+		for id, shard := range c.observed.Shards {
+			if id > 0 && shard.Leader == c.observed.Nodes[1].Name {
+				*shard.RequestRate /= 10 // Its closed-loop clients wait.
+			}
+		}
+	})
+	if c.runPlans(5 * time.Minute); c.countLeaders(1) > 10 {
+		t.Errorf("leader_count=%d, expected at most 10", c.countLeaders(1))
+	}
+}
