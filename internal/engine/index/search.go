@@ -5,7 +5,7 @@
 // then reads float32 vectors by ascending lower bound, until no bound is below the k-th exact distance.
 //
 //	rows of a part   codes
-//	below 128        none: float32 scan
+//	below 64         none: float32 scan
 //	below 4,096      int8, with strict bounds: the result is exact
 //	more             1-bit scan and 4-bit refinement, with statistical bounds; an Index adds IVF lists
 //	                 if calibration shows that they prune
