@@ -45,8 +45,8 @@ type proposal struct {
 	release     func()
 	enqueueTime statemachine.Time
 	// delayTimer is set once the proposal has been delayed, which charges it to Node.pacedBytes until it finishes.
-	delayTimer             *time.Timer
-	isAppended, isFinished bool
+	delayTimer                       *time.Timer
+	isUrgent, isAppended, isFinished bool
 }
 
 // submitProposal deduplicates an attempt, and starts the admission of a new command.
@@ -131,7 +131,7 @@ func (l *leadership) admitProposal(pending *proposal, isConfirmed bool) {
 		}
 		return
 	}
-	pending.release = admission.Release
+	pending.release, pending.isUrgent = admission.Release, admission.IsUrgent
 	switch {
 	case err != nil:
 		l.rejectProposalLocked(pending, err)
@@ -183,7 +183,11 @@ func (l *leadership) delayProposalLocked(pending *proposal, delay time.Duration,
 
 func (l *leadership) enqueueProposalLocked(pending *proposal) {
 	pending.enqueueTime = l.getTime()
-	l.queue = append(l.queue, pending)
+	index := len(l.queue)
+	for ; pending.isUrgent && index > 0 && !l.queue[index-1].isUrgent; index-- {
+		pending.enqueueTime = l.queue[index-1].enqueueTime // The head of the queue keeps the oldest time.
+	}
+	l.queue = slices.Insert(l.queue, index, pending)
 	l.queuedBytes += len(pending.command.Body)
 	l.requestEntryLocked()
 	if l.expiryTimer == nil {

@@ -3,6 +3,7 @@ package lognode_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,26 @@ import (
 	"github.com/nerola/logvec/internal/log/wal/waltest"
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
+
+func TestUrgentCommandsPassQueuedOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := waltest.NewDisk()
+		cluster := startCluster(t, lognodetest.Options{NodeCount: 1, Configure: func(config *lognode.Config) { config.FS = disk }})
+		cluster.hooks.setAdmit(func(command *statemachine.Command, _ int) (statemachine.Admission, error) {
+			return statemachine.Admission{IsUrgent: strings.HasPrefix(string(command.Body), "urgent")}, nil
+		})
+		cluster.appendValue("before")
+		disk.SyncDelay.Store(int64(500 * time.Millisecond))
+		// The first six commands fill the three entries that may be in flight.
+		for _, value := range []string{"1", "2", "3", "4", "5", "6", "queued1", "urgent1", "queued2", "urgent2"} {
+			startProposal(cluster.Client, value)
+			time.Sleep(10 * time.Millisecond)
+		}
+		disk.SyncDelay.Store(0)
+		cluster.appendValue("after")
+		cluster.checkValues("before", "1", "2", "3", "4", "5", "6", "urgent1", "urgent2", "queued1", "queued2", "after")
+	})
+}
 
 func TestWriteBehindSlowReplicationIsRefusedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

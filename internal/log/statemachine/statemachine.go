@@ -142,6 +142,8 @@ type Retainer interface {
 
 // Admission is the decision to accept a command.
 type Admission struct {
+	// IsUrgent lets the command pass the queued commands that are not urgent.
+	IsUrgent bool
 	// Delay paces the client: the host waits this long and then proposes the command.
 	Delay time.Duration
 	// Retry makes the host call Admit again after Delay, instead of proposing. At the command's deadline
@@ -157,6 +159,7 @@ type Admission struct {
 //
 // Conditional appends rely on the host for this: if an admitted command is applied, then every command before it in the
 // log was either applied when Admit ran, or admitted by the same machine and not released when Admit ran.
+// Urgent commands are the exception, so their admission must neither read nor change any state.
 type Admitter interface {
 	// Admit may run concurrently with Admit and Read, so it guards its in-flight counters itself. When it accepts
 	// a command, it may change its Kind and shorten its Body, and the host logs the result.

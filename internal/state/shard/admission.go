@@ -119,6 +119,9 @@ func (a *admitter) Admit(command *statemachine.Command, log statemachine.LogStat
 		return a.admitAppend(command, nil, log)
 	case kind == commandAppendConditional || kind == commandAppendConditionalChunk:
 		return a.admitConditionalAppend(command, log)
+	case kind == commandAcquireJob || kind == commandRenewJob || kind == commandCommitJob:
+		// Behind the queued appends, leases would expire while the log most needs their jobs.
+		return statemachine.Admission{IsUrgent: true}, nil
 	case kind == commandPrepareAppend:
 		return a.admitPreparation(command, log)
 	case kind == commandNoOperation && len(command.Body) == len(collection.ID{}):
