@@ -190,3 +190,25 @@ func BenchmarkReadVector(b *testing.B) {
 	output := make([]byte, 1536)
 	runBenchmark("base64/encoding-base64", &base64Texts, func(text []byte) { _, _ = base64.StdEncoding.Decode(output, text[1:len(text)-1]) })
 }
+
+func TestSpecialByteIsFoundAtEveryIndex(t *testing.T) {
+	for index := range 100 {
+		for value := range 256 {
+			text := bytes.Repeat([]byte{'a'}, 100)
+			expected := len(text)
+			if text[index] = byte(value); value < ' ' || value == '"' || value == '\\' {
+				expected = index
+			}
+			if actual := findSpecialByte(text); actual != expected {
+				t.Fatalf("value=%d at index=%d: found %d, expected %d", value, index, actual, expected)
+			}
+		}
+	}
+}
+
+func BenchmarkAppendString(b *testing.B) {
+	text, output := bytes.Repeat([]byte("a text. "), 128<<10), []byte(nil)
+	for b.Loop() {
+		output = AppendString(output[:0], text)
+	}
+}

@@ -18,9 +18,9 @@ const (
 )
 
 // findSpecialByte returns the index of the first quote, backslash or control character in text, or
-// len(text). It examines eight bytes at a time.
+// len(text).
 func findSpecialByte(text []byte) int {
-	index := 0
+	index := skipPlainBlocks(text)
 	for ; index+8 <= len(text); index += 8 {
 		word := binary.LittleEndian.Uint64(text[index:])
 		borrows := (word - ' '*everyByte) | ((word ^ '"'*everyByte) - everyByte) | ((word ^ '\\'*everyByte) - everyByte)

@@ -96,3 +96,32 @@ done:
 	MOVQ SI, byteCount+64(FP)
 	VZEROUPPER
 	RET
+
+// func skipPlainBlocksAVX2(text []byte) int
+TEXT ·skipPlainBlocksAVX2(SB), NOSPLIT, $0-32
+	MOVQ text_base+0(FP), SI
+	MOVQ text_len+8(FP), CX
+	ANDQ $-32, CX
+	XORL BX, BX
+	BROADCAST(0x22222222, X8, Y8)   // the quote
+	BROADCAST(0x5c5c5c5c, X9, Y9)   // the backslash
+	BROADCAST(0x20202020, X10, Y10) // the space, which follows the control characters
+
+block:
+	CMPQ     BX, CX
+	JAE      done
+	VMOVDQU  (SI)(BX*1), Y0
+	VPCMPEQB Y8, Y0, Y1
+	VPCMPEQB Y9, Y0, Y2
+	VPSUBUSB Y0, Y10, Y0
+	VPOR     Y1, Y2, Y1
+	VPOR     Y0, Y1, Y0
+	VPTEST   Y0, Y0
+	JNE      done
+	ADDQ     $32, BX
+	JMP      block
+
+done:
+	MOVQ BX, ret+24(FP)
+	VZEROUPPER
+	RET

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-var hasDecimalKernel = cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasBMI2
+var hasKernels = cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasBMI2
 
 // decimalConstants holds the operands of convertDecimalsAVX2.
 type decimalConstants struct {
@@ -23,7 +23,7 @@ var kernelConstants = decimalConstants{[12]int32{-1, -1, -1, -1, -1, -1, -1, -1}
 func convertDecimalsAVX2(destination []float32, text []byte, constants *decimalConstants) (valueCount, byteCount int)
 
 func appendDecimals(destination []float32, data []byte, position, maxLength int) ([]float32, int) {
-	if !hasDecimalKernel {
+	if !hasKernels {
 		return appendDecimalsPortably(destination, data, position, maxLength)
 	}
 	for isFull := true; isFull && len(destination) < maxLength; isFull = len(destination) == cap(destination) {
@@ -32,4 +32,15 @@ func appendDecimals(destination []float32, data []byte, position, maxLength int)
 		destination, position = destination[:len(destination)+valueCount], position+byteCount
 	}
 	return destination, position
+}
+
+//go:noescape
+func skipPlainBlocksAVX2(text []byte) int
+
+// skipPlainBlocks returns an index up to which text has no special byte.
+func skipPlainBlocks(text []byte) int {
+	if len(text) < 32 || !hasKernels {
+		return 0
+	}
+	return skipPlainBlocksAVX2(text)
 }

@@ -5,3 +5,5 @@ package jsoncodec
 func appendDecimals(destination []float32, data []byte, position, maxLength int) ([]float32, int) {
 	return appendDecimalsPortably(destination, data, position, maxLength)
 }
+
+func skipPlainBlocks([]byte) int { return 0 }
