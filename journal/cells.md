@@ -91,13 +91,14 @@ and a load of 4 MB/s in virtual time, each row adds to the previous ones:
 
 ## Hold-downs that outlasted their cause
 
-Runs on separate machines showed these faults. Each change has a test in the planner's model; none was timed alone on machines.
+Runs on separate machines showed these faults. Each change has a test in virtual time; none was timed alone on machines.
 
 | Observation | Change |
 |---|---|
 | Under a closed-loop import, two nodes of a cell ended each other's hold-down in turn | A node that was relieved recently ends no other's hold-down |
 | The import's hold-downs of 4 minutes became 16 after 20 s of cold caches, a quarter of an hour later. Two healthy servers idled while their peers set the p99 | A relapse must follow within 3 minutes. A hold-down ends when the write rate has halved. The 16 minutes of a busy cell are withdrawn |
 | During the import of the full data set, a node with a delay of 4.6 s led 27 of 30 shards beside an idle, relapsed one. Closed-loop clients send a slow node fewer requests, so it looks underused | A slow node gets no shard for balance, and a severely slow one shortens its peers' hold-downs |
+| The leader of a bulk-loaded shard changed every 15 to 20 s, and each change aborted the snapshot for a lagging follower. Probably that snapshot retained the WAL until its leader handed over for disk usage | A healthy leader keeps a group while it sends a snapshot |
 | A node with a full disk got its load back: no record waited, so it had no sync time | A full disk counts as 1 s of delay |
 
 The early end first returned all four quarters within 2 s, which only the logs of a real cluster showed.

@@ -81,3 +81,29 @@ func TestReelectedLeaderDoesNotResendItsLog(t *testing.T) {
 		}
 	})
 }
+
+// A transfer aborts the snapshot, and the successor starts it again.
+func TestVoluntaryTransferWaitsForASnapshot(t *testing.T) {
+	for _, isRefused := range []bool{false, true} {
+		runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+			leader, successor, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+			c.checkConvergence()
+			c.network.Isolate(lagging.Address)
+			c.writePastBudget()
+			c.writeToAllGroups(10, 100<<10)
+			if lagging.disk.IsFull.Store(isRefused); isRefused {
+				lagging.host.session.Load().wal.Rotate()
+			} else {
+				c.network.SetBandwidth(leader.Address, 250<<10)
+			}
+			c.network.Heal()
+			time.Sleep(time.Second)
+			c.setPlacement(0, successor, leader, lagging)
+			c.waitUntilLeaderIs(true, successor, 10*time.Second)
+			if count := leader.getCounter("logvec_raft_snapshots_sent_total"); (count == 0) != isRefused {
+				t.Errorf("snapshot_count=%v before the transfer, with is_refused=%v", count, isRefused)
+			}
+			c.endFaults()
+		})
+	}
+}

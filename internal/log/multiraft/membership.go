@@ -202,6 +202,10 @@ func (r *Replica) transferLeadership(desired []Node) {
 	}
 	isLeaving := !isDesired(desired, s.config.Node.Name) && r.hasAllVoters(desired)
 	mustTransfer := isLeaving || s.host.isDraining.Load() || s.wal.IsFull() || s.latency.isStarved || r.config.hasSuccessor(s.config.Node.Name, r.id)
+	// A transfer aborts the snapshot. That also retains the WAL, so a handover for disk usage would repeat on each successor.
+	if !mustTransfer && !s.host.isSlow.Load() && !s.isWALStalled() && r.isSendingSnapshot() {
+		return
+	}
 	var targetID, targetMatch uint64
 	var isTargetFast bool
 	for i := range r.config.Members {

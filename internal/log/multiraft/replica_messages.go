@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"sync/atomic"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -26,6 +28,8 @@ type remoteReplica struct {
 	report                        replicaReport
 	lastHeardTick, lastAppendTick int64
 	isReceivingSnapshot           bool
+	// hasChunkFailed describes the last chunk of a snapshot. Its sender sets it without the loopLock.
+	hasChunkFailed atomic.Bool
 	// isMissing is set if the node lacks the replica, and may not create it.
 	isMissing bool
 	// While lastLargeAppendTick is recent, all appends use peer.largeFrame, which keeps them in order.

@@ -75,6 +75,16 @@ func (r *Replica) startSnapshotSend(id uint64, remote *remoteReplica) {
 	})
 }
 
+// isSendingSnapshot reports whether a replica is accepting a snapshot from this one.
+func (r *Replica) isSendingSnapshot() bool {
+	for _, remote := range r.remotes {
+		if remote.isReceivingSnapshot && !remote.hasChunkFailed.Load() {
+			return true
+		}
+	}
+	return false
+}
+
 func (w *snapshotSender) sendSnapshot(id, term uint64) error {
 	r, s := w.replica, w.replica.session
 	s.snapshotSendSlots.acquire()
@@ -144,6 +154,7 @@ func (w *snapshotSender) sendChunk() error {
 	ctx, cancel := context.WithTimeout(s.ctx, snapshotChunkTimeout)
 	defer cancel()
 	_, err := s.host.snapshotClient.Call(ctx, w.target, methodSnapshot, wire.AppendBytes(nil, wire.Marshal(&w.header)), w.items)
+	w.remote.hasChunkFailed.Store(err != nil)
 	w.header.ChunkNumber++
 	w.items = w.items[:0]
 	return err
