@@ -54,3 +54,22 @@ It then took 40% of a scan, at four cache lines per row. On the busy VM, 4 milli
 
 The first result suggests that one core's outstanding misses bound both phases, so only fewer lines help. The window test lowered recall from 0.970 to 0.967 (600 queries).
 
+## Result
+
+`BenchmarkOpenLoop`, old and new alternately, three runs each:
+
+| Machine, rows, queries/s | Version | CPU ms | p50 ms | p99 ms |
+|---|---|---|---|---|
+| Busy, 6 million, 40/s | Lookup tables | 16.3 to 18.8 | 13 | 14 to 20 |
+| | **Planes** | 9.2 to 10.5 | 5.1 to 5.6 | 6 to 11 |
+| Busy, 6 million, 400/s | Lookup tables | 5.6 to 6.0 | 25 | 28 to 42 |
+| | **Planes** | **7.0 to 8.1, worse** | 5.4 to 8.6 | 7 to 31 |
+| | Planes, due within 12 ms | 6.4 to 6.5 | 13 | 14 to 27 |
+| Quiet with AVX2 only, 4 million, 200/s | Lookup tables | 6.9 to 8.2 | 25 | 29 |
+| | Planes, before the window test | **10.3 to 11.6, worse** | 5.2 to 5.4 | 10 to 11 |
+
+So planes save 45% of the CPU where queries are rare, and cost 20 to 50% more where ten or five shared a pass, for a fifth of the wait. Latency decided it: between machines the barrier
+and the calls already take 15 to 20 ms. Recall@10 was 0.960 to 0.970 here.
+
+Wrong guess: that this would meet the target on 8 machines of 4 cores. The median of 400 unfiltered queries/s fell from 61 ms to between 37 and 51, now beside 400 writes/s. But the scan took 1.5 ns per row
+there, so the two slowest machines kept their three workers busy, and the p99 per 5 s stayed at 58 ms or more. Those two were each other's standby.
