@@ -19,6 +19,8 @@ const (
 	gatherCostRatio = 40
 	// setupCost is that of transforming a query, and centroidCost that of ranking one list.
 	setupCost, centroidCost = 512, 8
+	// listCostRatio: lists are too short for the bandwidth of memory, so a probe takes this many times as long per row.
+	listCostRatio = 3
 	// batchRowCount bounds the rows of one gather or fetch.
 	batchRowCount = 256
 )
@@ -103,7 +105,9 @@ func (c *codeScan) chooseMethod() {
 		vector.SetBits(c.bitmap, filter.rows)
 		filter.bitmap, filter.rows = c.bitmap, nil
 	}
-	c.cost = setupCost + cost
+	if c.cost = setupCost + cost; c.method == scanNearestLists {
+		c.cost *= listCostRatio
+	}
 }
 
 func sumCosts(scans []*codeScan) (cost int) {

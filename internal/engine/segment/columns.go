@@ -181,6 +181,9 @@ func (r *readRound) addExtent(file *blockFile, e extent) {
 }
 
 func (r *readRound) finishRound(ctx context.Context) error {
+	if len(r.pages.requested)+len(r.plan.ranges) > 0 {
+		_ = ctx.Done() // This frees the processor slot of an overload.Meter while the disk is read.
+	}
 	defer r.pages.waitForPages()
 	return r.plan.runPlan(ctx)
 }
