@@ -84,24 +84,27 @@ func TestReelectedLeaderDoesNotResendItsLog(t *testing.T) {
 
 // A transfer aborts the snapshot, and the successor starts it again.
 func TestVoluntaryTransferWaitsForASnapshot(t *testing.T) {
-	for _, isRefused := range []bool{false, true} {
+	for _, losesFollower := range []bool{false, true} {
 		runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
 			leader, successor, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
 			c.checkConvergence()
 			c.network.Isolate(lagging.Address)
 			c.writePastBudget()
 			c.writeToAllGroups(10, 100<<10)
-			if lagging.disk.IsFull.Store(isRefused); isRefused {
-				lagging.host.session.Load().wal.Rotate()
-			} else {
-				c.network.SetBandwidth(leader.Address, 250<<10)
-			}
+			c.network.SetBandwidth(leader.Address, 250<<10)
 			c.network.Heal()
-			time.Sleep(time.Second)
+			c.waitUntil("the snapshot has started", 10*time.Second, func() (hasStarted bool) {
+				r := leader.getApplication(0).replica
+				r.session.runLocked(func() { hasStarted = r.remotes[lagging.getApplication(0).replica.id].isReceivingSnapshot })
+				return hasStarted
+			})
+			if losesFollower {
+				c.stopNode(lagging)
+			}
 			c.setPlacement(0, successor, leader, lagging)
-			c.waitUntilLeaderIs(true, successor, 10*time.Second)
-			if count := leader.getCounter("logvec_raft_snapshots_sent_total"); (count == 0) != isRefused {
-				t.Errorf("snapshot_count=%v before the transfer, with is_refused=%v", count, isRefused)
+			c.waitUntilLeaderIs(true, successor, 20*time.Second)
+			if count := leader.getCounter("logvec_raft_snapshots_sent_total"); (count == 0) != losesFollower {
+				t.Errorf("snapshot_count=%v before the transfer, with loses_follower=%v", count, losesFollower)
 			}
 			c.endFaults()
 		})
