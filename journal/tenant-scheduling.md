@@ -96,6 +96,11 @@ That last load also took a compactor to 3.2 GiB: postings need 32 bytes per arra
 than 16 elements per row is no longer indexed, and the peak was 1.2 to 1.5 GiB. Two guesses did not help: a lower priority for the compactors
 (53 against 57 ms), and disabling huge pages (within the noise of a busy machine).
 
+A longer run still took a compactor to 3.0 GiB. Not built: a budget in bytes for a compactor's flushes, and turns by tenant for them.
+
+In the first full run, `results` and `slow-readers` each gave their sender one 503 at the deadline. A large result that misses the deadline is
+now a 429, and work stops 200 ms before it instead of 100. The second run had none.
+
 ## The gateway's own cost
 
 In `BenchmarkRequest` a small query takes 55 µs with both ends of its socket: 7 µs to parse, 5 µs to render, and about 3 µs for routing,
