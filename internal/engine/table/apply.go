@@ -123,8 +123,9 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 	defer s.releaseScratch()
 	var meter *overload.Meter
 	if config.Scheduler != nil {
-		s.foldMeter.StartUninterruptible(ctx, config.Scheduler, config.Tenant)
-		meter, ctx = &s.foldMeter, &s.foldMeter
+		meter = new(overload.Meter)
+		meter.StartUninterruptible(ctx, config.Scheduler, config.Tenant)
+		ctx = meter
 		defer meter.Stop()
 	}
 	endOffset, groupBatches, inheritedBytes := v.offset, batches, 0

@@ -27,8 +27,6 @@ type scratch struct {
 	results     []index.Result
 	// meter is set by selectRows, and may be nil.
 	meter *overload.Meter
-	// foldMeter is the memory of a fold's Meter.
-	foldMeter overload.Meter
 	// allowsSuperset lets a filter select rows whose value only has the same sort key in a segment's postings.
 	allowsSuperset bool
 	// defersDeadRows lets a selection of all rows of a segment set rowSet.isDead instead of building a bitmap.
@@ -58,7 +56,7 @@ func (s *scratch) releaseScratch() {
 	if cap(s.metadata) > maxArenaBlockSize {
 		s.metadata = nil
 	}
-	s.allowsSuperset, s.defersDeadRows, s.foldMeter.Context = false, false, nil
+	s.allowsSuperset, s.defersDeadRows = false, false
 	scratchPool.Put(s)
 }
 

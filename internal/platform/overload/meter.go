@@ -42,7 +42,8 @@ type Meter struct {
 
 type meterKey struct{}
 
-// Start makes m the Meter of a new computation of tenant. The caller must call Stop, and may then reuse m.
+// Start makes m the Meter of a new computation of tenant. The caller must call Stop. It must not reuse an m that it
+// has passed on as a context, because detached work may still hold that.
 func (m *Meter) Start(ctx context.Context, scheduler *Scheduler, tenant string) {
 	*m = Meter{Context: ctx, pool: &scheduler.processors, tenant: tenant}
 	if m.pool.hasBacklog(tenant) {
