@@ -59,3 +59,30 @@ A commit of 2,048 collections held the shard for 5 to 13 ms, and one of 1,024 fo
 
 Log nodes idled at 5.1% to 6.5% of a core, most of it wakeups and system calls. Compactors now poll a shard without tails once a second
 instead of four times. On another machine that gave 3.2% to 4.6%, and the compactors fell from 1.8% to 0.5%.
+
+With 10 shards per node, an idle server switched context 700 times per second. Later changes, on a shared machine:
+
+| Change | Before; after |
+|---|---|
+| The polls of all shards wake at the same multiple of their interval | An empty server, side by side, once: 4.0%; 3.4% |
+| A log node that runs alone polls its shards without a connection to itself | Between garbage collections, at 3 million, in separate runs: 4.6% to 6.3%; 3.3% to 4.5% |
+| Tenants, databases and their names are allocated in blocks | The runtime's collection every two minutes, in the same two runs: about 1.3; 0.85 CPU seconds |
+
+A server with 3 million collections still takes 6.0% to 6.7%. Half of an empty server's time is the scheduler, mostly for heartbeats and latency probes, which set the time of a failover.
+Turning off the periodic collection was not built: the first collection of the next burst would then start too late.
+
+An idle node's resident memory can grow by 1.5 MB/s without any allocation. That is the default rate of `khugepaged`, which probably refills the released parts of huge pages.
+
+## An index of the active collections
+
+The benchmark was itself unequal. At 3 million collections it wrote to 25 times as many tenants, each with a checkpoint record, and at 30,000 it visited memory in order.
+A difference of two profiles then put most of the remaining gap in the map by ID and the table of chunks. Collections with a tail, a history or a task now have their own map.
+These are the ratios of the time at 3 million to that at 30,000, on a quiet machine, with another benchmark on other cores:
+
+| Code | Ratios |
+|---|---|
+| The earlier benchmark | 1.66, 1.29, 1.59 |
+| Equal tenants and a random order | 1.42, 1.43, 1.44; on another machine 1.33, 1.03, 1.24 |
+| **With the index**, alternating with the last three | 1.07, 1.55, 1.10 |
+
+The median time at 3 million fell from 11.9 to 8.8 µs, but the ranges overlap.
