@@ -169,7 +169,9 @@ func Start(config Config) *Compactor {
 	c.goroutines.Go(func() { c.sweepOrphans(ctx) })
 	c.goroutines.Go(func() {
 		for clock.SleepFor(ctx, segmentReleaseInterval) {
-			c.openSegments.ReleaseIdleSegments()
+			if c.openSegments.ReleaseIdleSegments(); c.config.Cache.ShouldCloseSparseFiles() {
+				c.openSegments.Close()
+			}
 		}
 	})
 	return c

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 
@@ -73,6 +74,7 @@ type Cache struct {
 	// bulkRequests limits the part-sized requests of files, and so their buffers.
 	bulkRequests   *semaphore.Weighted
 	deferredStores *semaphore.Weighted
+	sparseFetches  *semaphore.Weighted
 	scheduler      transferScheduler
 	pacer          objectstore.Pacer
 	writebacks     chan writebackRequest
@@ -118,6 +120,7 @@ func Open(config Config) (*Cache, error) {
 		config: config, capacityBytes: config.CapacityBytes, fetcher: newHedgedFetcher(config, metrics), bulkRequests: semaphore.NewWeighted(bulkRequestLimit),
 		scheduler:      transferScheduler{window: semaphore.NewWeighted(backgroundWindowBytes), pacedWindow: semaphore.NewWeighted(backgroundWindowBytes)},
 		deferredStores: semaphore.NewWeighted(maxDeferredStoreBytes),
+		sparseFetches:  semaphore.NewWeighted(int64(sparseFetchesPerCore * max(4, runtime.GOMAXPROCS(0)))),
 		packs:          map[collection.ObjectID]map[span]rangeState{}, erasures: map[collection.ObjectID][]span{},
 		deletedObjects: map[collection.ObjectID]struct{}{}, files: map[rangeKey]*sharedFile{},
 		secondaryRanges: map[rangeKey]struct{}{}, secondaryFiles: map[rangeKey]*sharedFile{},

@@ -240,6 +240,29 @@ func TestSparseFilesDoNotPreventDownloads(t *testing.T) {
 	})
 }
 
+func TestSparseFileLeavesAFullCacheWhenItIsClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createFixture(t, 10<<20)
+		file, err := f.cache.OpenFile(object, 1000, 9<<20)
+		f.requireSuccess(err)
+		f.requireSuccess(file.FetchAll(t.Context()))
+		for _, test := range []struct {
+			fetchedBytes, expectedBytes int64
+		}{{256 << 10, 256 << 10}, {768 << 10, 0}} {
+			sparse, err := f.cache.OpenFile(object, 0, 9<<20)
+			f.requireSuccess(err)
+			sparse.MarkSparse()
+			f.requireSuccess(sparse.FetchRange(t.Context(), 0, test.fetchedBytes))
+			shouldClose := f.cache.ShouldCloseSparseFiles()
+			f.requireSuccess(sparse.Close())
+			if usedBytes, _ := f.cache.GetUsage(); usedBytes != 9<<20+test.expectedBytes || shouldClose != (test.expectedBytes == 0) {
+				t.Errorf("%+v: used_bytes=%d, should_close=%t", test, usedBytes, shouldClose)
+			}
+		}
+		f.requireSuccess(file.Close())
+	})
+}
+
 func TestRunIsFetchedOnceAndRemovedSegmentsAreErased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := createFixture(t, 0)

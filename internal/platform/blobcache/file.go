@@ -47,22 +47,6 @@ type File struct {
 	isSparse  bool
 }
 
-// getExpectedBytes returns the size that an open file will reach. It needs Cache.mutex.
-func (f *sharedFile) getExpectedBytes() int64 {
-	if f.sparseCount == f.referenceCount {
-		return f.storedBytes
-	}
-	return f.key.length
-}
-
-// MarkSparse declares, once, that this reference reads only a small part of the file, so that the cache keeps no space for the rest.
-func (f *File) MarkSparse() {
-	f.cache.mutex.Lock()
-	defer f.cache.mutex.Unlock()
-	f.isSparse = true
-	f.shared.sparseCount++
-}
-
 // OpenFile maps a range of a blob without fetching any of it.
 func (c *Cache) OpenFile(object collection.ObjectID, position, length int64) (*File, error) {
 	c.mutex.Lock()
@@ -165,7 +149,7 @@ func (c *Cache) releaseFile(shared *sharedFile, isSparse bool) bool {
 		delete(c.files, shared.key)
 	case shared.isRetired:
 		c.usedBytes -= shared.storedBytes
-	case shared.isObsolete || shared.storedBytes == 0:
+	case shared.isObsolete || shared.storedBytes == 0 || isSparse && c.shouldRemoveSparseFileLocked(shared):
 		c.removeSharedFileLocked(shared)
 	}
 	return true
