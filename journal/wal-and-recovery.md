@@ -44,6 +44,10 @@ The logs show snapshots and lagging replicas, but not which of them retained the
 
 The limit is not exact: up to 6 MiB per group are in flight, and snapshots are never held. A node whose disk is physically full still refuses snapshots until something else frees space.
 
+That was not enough. In the next load, a follower's WAL reached 16.9 GB. Its leaders logged 18 aborted snapshots of one group, whose leadership kept moving, and the entries of each stayed behind the file
+that the old replica retained. The WAL was back within its budget nine minutes later. Leadership no longer moves voluntarily during a snapshot, but **aborted snapshots remain unbounded**.
+Refusing them would deadlock, because only a complete one releases that file. A bound needs snapshots staged outside the shared WAL, which is not built.
+
 ## Torn write or corruption
 
 Testing for a zero sector, as etcd does, fails on recycled files. Here a batch is written only after its predecessor is
