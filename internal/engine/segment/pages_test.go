@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // recordingLoader records the order of its calls.
@@ -46,5 +48,34 @@ func TestPagesAreRequestedTogetherOnlyAfterASlowAccess(t *testing.T) {
 		checkRound(0, 1)
 		time.Sleep(pagedOutDuration)
 		checkRound(0, 0)
+	})
+}
+
+// blockingLoader reads from the disk until isLoaded is closed.
+type blockingLoader struct {
+	recordingLoader
+	isLoaded chan struct{}
+}
+
+func (l *blockingLoader) LoadPages(int64, int64) { <-l.isLoaded }
+
+func TestDiskReadFreesTheProcessorSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, loader := overload.NewScheduler(overload.Config{ProcessorCount: 1}, nil), &blockingLoader{isLoaded: make(chan struct{})}
+		var reading, other overload.Meter
+		reading.Start(t.Context(), scheduler, "tenant")
+		defer reading.Stop()
+		requireNoError(t, reading.Charge(time.Second))
+		go func() {
+			defer close(loader.isLoaded)
+			other.Start(t.Context(), scheduler, "tenant")
+			defer other.Stop()
+			if err := other.Charge(time.Second); err != nil {
+				t.Error(err)
+			}
+		}()
+		round := readRound{pages: pageReader{isPagedOut: true}}
+		round.pages.addExtent(&blockFile{source: loader, body: make([]byte, 1)}, extent{0, 1})
+		requireNoError(t, round.finishRound(&reading))
 	})
 }
