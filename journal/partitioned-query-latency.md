@@ -36,6 +36,14 @@ These disks allow about 5,000 reads per second.
 
 Built and dropped: skipping a candidate within one deviation of that distance, instead of 2.2. It halves the reads by count, but by the same count loses 16% of a group of near-duplicates.
 
+## Clustered rows on 16 cores
+
+20 million clustered rows on four machines cost 0.7 ms per million rows, but 400 queries/s had a median of 41 ms. A tenant has two processor slots on four cores. Each search held one
+for its probes, whose estimate was a third of their cost, and during its disk reads. With the probes on the workers and the slot freed, the median was 23 ms; that run also had fewer merges beside it.
+
+Both runs refused about 800 queries during one flush. Goroutine dumps of a third showed about 190 concurrent requests of the compactor, one block for each overwritten row, and 187 searches that
+waited for the workers. Those requests are now limited to 12 per core, and their files leave a nearly full cache. That change was not measured on these machines.
+
 ## Placement on small disks
 
 By the planner, for 10 and 50 million rows at the measured 2.25 KB per row, with 22 GiB of disk cache per machine: 12 machines give 20 of the larger collection's 32 slices a standby,
