@@ -112,3 +112,24 @@ Flushes became faster, and a compactor's peak memory fell from about 4 GiB to 1.
 queries per ten requests, which allows 16 / (0.024 + 0.3 × 0.35) = 124 requests per second, as measured. So the limit is how fast the collection's view follows the log.
 b9abd75 striped that view's reads. 86a640f does not, among other changes, and the rest of its queries' slowdown was not found. A write amplification near 1
 means that the split's merge had not finished, so those runs did less work per record.
+
+## The slow queries were dropped pushes
+
+A node's buffer of pushed batches held 192 MiB for 3 s, and refused new batches when full, which is from 33,000 records/s on. A partition waited 150 ms for each of them. The buffer now evicts the oldest.
+With that, [staging](bulk-load-links.md#staging-replaces-the-relays), the early split and a reused log buffer, none of them timed alone, the command above gave:
+
+| Alternated, on the disk | Thousand records/s | Thousand per compactor core | Median query, ms |
+|---|---|---|---|
+| 49d61fa | 85; 110; 109 | 30; 44; 40 | 261 to 352 |
+| 962d7c3 | 127; 129; 165 | 34; 35; 35 | 15 to 19 |
+| 962d7c3, second series | 108; 132; 171 | 30; 38; 34 | 15 to 17 |
+| 1fdd932, second series | 124; 137; 126 | 36; 38; not recorded | 16 in the second run |
+
+Most runs carried 160,000 to 190,000/s for 10 s, and then write p99 rose to about a second, presumably from the disk. The compactor's profile is flat, and its rate per core did not improve:
+the k-means trials of the first merges take 10%, and checksums, uploads and the cache 5 to 7% each.
+
+Two faults came with this:
+
+- **The reused buffer corrupted flushes.** A flush that overwrote a whole earlier batch kept a reference to that batch, whose buffer the next flush reused. A review found it (d5f18d1).
+- **A query node crashed in three of these nine runs.** A fold's pooled meter served as the context of its fetches, and a request that outlived the fold read it after the reset (7bb9b55).
+  The race detector did not show it. The runs were not repeated after the fix.

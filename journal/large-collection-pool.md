@@ -75,3 +75,14 @@ Not built: partitioning a collection from its first flush. It would remove the w
 - **Small standbys on disk only.** They lacked the newest segments while the object store stalled. Every queried standby now follows the log if memory allows.
 - **A parent view folded a snapshot that held only some of its partitions,** as that of a get by ID does. It skipped the others' records, and returned stale rows until the split ended. The history
   check on separate machines found it. A snapshot now names its hash ranges, and a view that they do not cover reads the log (`TestGetByIDDuringASplitDoesNotMakeAParentSkipRecords`).
+
+## Splitting before the first flush
+
+With [staging](bulk-load-links.md#staging-replaces-the-relays), the slow queries of a load were those of its first 30 s. The leader's heap grew to 3.9 GB, and a garbage collection took 50 to 100 ms
+while pages were touched for the first time. Its compactor uploaded the first flushes, and the new owners then read their backlog from it, each at over 120 MB/s.
+
+Only a commit splits, and a new command would make old and new replicas diverge. So the leader postpones a fast load's first flush until 62,500 records, and plans a flush of one batch
+that splits into eight. Its own compactor then waits up to 3 s for the placement map, and new owners read small pages from the followers.
+
+The collection entered the pool after 10 s instead of 30 and 32. The p99 of those 5 s intervals was 88 to 135 ms instead of 90 to 905 (one run against two, per generator), which is still above 100.
+The price is that a fast backfill of 62,500 to 250,000 records keeps 8 partitions.

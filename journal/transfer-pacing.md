@@ -41,3 +41,18 @@ so its speculative part now falls to 9 MiB/s.
 | Under a backlog | Doubles without limit, because flushes must keep up | Stays, because merges can wait |
 
 With the first rule alone, a backlog of merges would by calculation pass 256 MiB/s after 24 s. With the second alone, flushes would have no rate to follow. Both stay.
+
+## Large requests between nodes
+
+Eight machines of 4 cores exchanged the transfers of a staged bulk load over plain TCP with BBR, while each pair measured round trips of 2 KB. Each setting ran for 7.5 s. The ranges are over the machines.
+
+| Setting of the large connections | Round trip to a replica, p99 ms | Median transfer of 1.9 MB, ms |
+|---|---|---|
+| No transfers | 3 to 7 | |
+| Default, twice | 8 to 72 | 17 to 79 |
+| CUBIC | 9 to 34 | 19 to 66 |
+| `SO_MAX_PACING_RATE` of 25; 50 MB/s | 5 to 20; 6 to 29 | 76 to 79; 39 to 56 |
+| Send buffer of 128 KiB | 5 to 13 | 25 to 77 |
+| **Send buffer of 64 KiB** | 4 to 7 | 40 to 66 |
+
+A fixed rate would also limit fast networks. A buffer limits the bytes per round trip, and grows with the connection's queue, so a connection that falls behind gets more.
