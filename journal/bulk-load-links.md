@@ -61,7 +61,7 @@ body has lost a message, which Raft repairs. No stored format and no safety argu
 | Other option | Why it was not built |
 |---|---|
 | Payloads in other shards or in the object store, with a reference in the log | It changes retention and formats, or puts the object store on the write path |
-| Followers wait for a body that the leader has omitted optimistically | It saves a round trip of 130 ms, and makes the shard's small writes wait for transfers again |
+| Followers wait for a body that the leader has omitted optimistically | It saves one round trip of a write that takes 130 ms, and makes the shard's small writes wait for transfers again |
 | Moving other shards off the leader; readers at followers | The leader is now the cell's least loaded sender |
 
 In the virtual-time test, now with one cell, the slowest small write takes 9 ms instead of 22, and the slowest batch 47 instead of 64.
@@ -85,7 +85,7 @@ In the first run half of the flush's reads went to the leader, in bursts of 16 M
 |---|---|
 | Pages alternated between the followers. Reading took 3.5 of a flush's 4.5 s, presumably on the slower link, and the writers were paced | A page goes to the connection that has just become free |
 | Owners waited for pushed batches, at a p99 of 25 to 414 ms. Those expired after 3 s, which is also the longest pacing delay | They last 10 s, and a large batch is appended only once its owners have it |
-| One follower fell behind until it needed snapshots, and leadership changed ten times. The inferred cause: after a staging timeout of 250 ms it got 3 s of batches from the leader, over one link | The timeout is 1 s, and affects only that batch |
+| One follower fell behind until it needed snapshots, and leadership changed at least ten times. The inferred cause: after a staging timeout of 250 ms it got 3 s of batches from the leader, over one link | The timeout is 1 s, and affects only that batch |
 
 A follower that is more than 128 MiB behind still catches up only over its link to the leader. If that link is slower than the load, it stays behind until the load ends.
 
