@@ -40,10 +40,14 @@ func (c *Client) stageCommand(ctx context.Context, leader *leaderRoute, command 
 		return nil
 	}
 	if err := c.waitForAdmission(ctx, leader, command); err != nil {
-		if isTransportError(err) && ctx.Err() == nil {
+		isRefused := errcode.GetCode(err) == errcode.Overloaded
+		if !isRefused && ctx.Err() == nil {
 			c.stagingRetryTimes.Store(leader.address, time.Now().Add(stagingRetryDelay))
 		}
-		return err
+		if isRefused || isTransportError(err) {
+			return err
+		}
+		return nil
 	}
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -205,3 +205,18 @@ func TestNoBodyIsStagedWhileReplicationIsBehind(t *testing.T) {
 		}
 	})
 }
+
+// Release 49a45f1 answers an unknown method with a handler's error.
+func TestLargeCommandReachesALeaderThatCannotStage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, lognodetest.Options{Configure: func(config *lognode.Config) {
+			config.RegisterHandlers = func(_ *lognode.Node, server *rpc.Server) {
+				for _, method := range []rpc.Method{logproto.MethodAdmitStaging, logproto.MethodStage, logproto.MethodProposeStaged} {
+					server.Handle(method, func(call *rpc.ServerCall) { call.Reply(errcode.Errorf(errcode.Unavailable, "no handler")) })
+				}
+			}
+		}})
+		cluster.appendValue(createLargeValue("large"))
+		cluster.checkValues(createLargeValue("large"))
+	})
+}
