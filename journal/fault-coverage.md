@@ -96,6 +96,7 @@ machines with 8 cores, with an unlimited writer again. The first two rows had go
 | `12fc4e4` | 1 passed, 1 stopped early | 2 passed, 2 stopped early, one of which **would have failed** | 2.56 s after the kill of a query node; otherwise 1.12 s |
 | `2612a1c` | | 14 of 14 passed | 1.19 s |
 | `ba5a7e2` | 10 of 10 passed, with 977,414 checked operations | 10 of 10 passed | 1.24 s |
+| `3c9e826` | 10 of 10 passed, with 1,162,182 | 10 of 10 passed | 1.21 s |
 
 - The dump of the 2.56 s was lost, and the gap did not return. Its length suggests a standby that needed the stalled store.
 - During large writes the faulty log node often led nothing, because it was still catching up. Three of its faults therefore have medians of 0.12 s.
@@ -117,6 +118,9 @@ machines with 8 cores, with an unlimited writer again. The first two rows had go
 | `TestSimulation`, seeds 400,000 to 401,499 | `7319dbd` | 13,270 | 546,578 |
 | All of `test/chaos` but the failover tests, with `logvec bench` and the upgrade tests | `7319dbd` | 112 random ones | 314,375 |
 | `TestSimulation`, seeds 500,000 to 500,199 | `945a858` | 1,741 | 72,531 |
+| `TestSimulation`, seeds 600,000 to 600,799 | `ba5a7e2` | | 321,450 |
+| `TestSimulation`, seeds 601,000 to 601,999 | `d5f18d1` | | 379,918 |
+| `TestSimulation`, seeds 602,000 to 603,199 | `3c9e826` | | 447,124 |
 
 Those 10,000 seeds had 4,565 splits, 40,961 configuration changes and 844 plans with a moving slice. **The rule's cost is visible:** of the 531 seeds that
 destroyed a log node, 234 restarted another before its replacement, and needed the operator to start an empty node.
