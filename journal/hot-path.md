@@ -206,3 +206,64 @@ allocation 8%, the search 9% and the fold 8%. Sampling the heap profile every 8 
 Trials of 9 s on a new machine were a bad guide to the rate: 13,000 and 9,192 steps/s failed, so the three alternating confirmations ran at
 7,100, on 4 of 8 cores. On a machine whose memory had been touched once, 13,500 passed for 120 s. The cause of the difference was not isolated.
 At 15,000 with a WAL of 2 GiB, latency rose after 82 s while the servers used 6.2 cores on average. That limit was not found.
+
+## The connection loop and batched polls
+
+`tools/peerbench/profile.sh` divides a cell's CPU by task. The floors are the rows of the roofline above, without the hops that cells removed.
+Both profiles are single runs on quiet machines, near saturation and with flushes.
+
+| µs per step | Floor | `27a8e3e`, 14,000/s | `53ecf43`, 16,400/s |
+|---|---|---|---|
+| Client sockets, HTTP, JSON, query service | 59 | 134 | 120 |
+| Raft, TLS, calls within the process, barriers | 25 | 118 | 117 |
+| WAL and checkpoints | 27 | 42 | 37 |
+| Fold | 12 | 30 | 31 |
+| Search | 16 | 56 | 47 |
+| Flush, object store, disk cache | 46, with a merge | 25 | 32 |
+| Collector, scheduler, other | 0 | 44 | 43 |
+| **Step** | **185** | **451** | **427** |
+
+Samples sit on the first access to an object. fasthttp's server keeps dozens per connection, and with hundreds of connections each is cold.
+At low rates, a thread wake-up per arriving request comes on top.
+
+| Change | Quiet, 18,000/s for 10 s: CPU ms | One cell on separate machines, 4,120/s: cores | Query p50 there, ms |
+|---|---|---|---|
+| Before | 0.372, 0.368, 0.364 | 4.62, 4.61, 4.56 | 11.6, 12.6, 10.8 |
+| Our loop around fasthttp's header parser, with lent buffers and no read that must fail | 0.343, 0.347, 0.338, with the decimal kernel | 4.40, 4.42, 4.51 | 11.8, 12.4, 11.9 |
+| A busy node polls its sockets up to 2 ms apart | 0.332, 0.342, 0.318 | 4.32, 4.21, 4.39 | 14.5, 13.9, 13.3 |
+
+The runs alternated. The guess for the polls was 10%; they gave 3%, for 2 ms.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| AVX2 for decimal vectors | 5.6 to 6.4 µs before, 2.4 to 3.3 after | Yes |
+| Five processors per server on 8 cores instead of three | Of 19,000/s offered, 18,064 to 18,950 completed instead of 15,589 to 18,773. Not alternated, and the ranges overlap | Yes |
+| `--processors` 6, 3 and 2 on separate machines | 3.86, 4.01, 3.47; 3.70, 3.52, 3.41; 3.36, 3.07, 3.15 cores. Query p99 57, 38, 19; 63, 26, 22; 60, 36, 39 ms | No: the default must use the machine at its peak |
+| Profile-guided optimization, in the same series | 3.72, 3.86, 3.65 cores | No |
+| Six shards instead of 30 (shared machine, once) | 0.531 to 0.523 ms | No |
+| Fewer collections in the generator, which made 12 per second | Not timed singly | Yes |
+
+Without routing, one cell on separate machines at 2,990 steps/s for 15 s had a query p50 and p99 of 18 and 46, 26 and 79, and 25 and 70 ms.
+`49a45f1`, alternately, had 24 and 69, 32 and 119, and 36 and 137.
+
+## Delays on a machine with idle cores
+
+Three delays had added up: the polls, the wait between the writes of a busy RPC connection, and the minimum duration of a Raft batch. Separate roles on
+32 quiet cores, 7,900 steps/s, one run each:
+
+| Switched off | Query p50 ms | Cores | Creations per second |
+|---|---|---|---|
+| Nothing | 6.8 | 5.3 | 4,750 |
+| Polls | 5.9 | 5.4 | 5,334 |
+| Polls and RPC | 4.4 | 5.6 | 6,748 |
+| **Polls and Raft** | 2.8 | 6.9 | 7,932 |
+| All | 2.4 | 6.9 | 8,815 |
+
+A node's own utilization cannot choose: it is about 22% both here and on separate machines, where the CPU matters. So `up` sets `--batch-interval` to 1 ms
+from 16 cores on, and only a server with a log delays its polls. The RPC wait stays, because it saves 4% without routing.
+
+## Stalls in the confirmation runs
+
+CPU per step fell, but the rate that passed for 120 s fell too, from 13,500 to 10,700. Short runs with fewer collections had hidden that.
+Three more runs at 15,200 (`3c9e826`) all became late in the 14th to 16th second, when the loaded collections are due for their first flush.
+A few seconds later the planner moved one or two leaderships, and the runs fell behind by the 22nd second. The disk then wrote 300 to 430 MB/s at 8 to 21 ms per request.

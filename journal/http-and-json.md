@@ -43,7 +43,8 @@ service on 60 rows, and an in-memory log. Only the differences are the libraries
 | Upsert of 4 records | 74 to 79 µs, 21 allocations | 86 to 96 µs, 49 allocations |
 
 fasthttp saves about 33 µs per query and write, 8% of the budget, and is the choice. It has no HTTP/2; the Python and
-JavaScript clients work over HTTP/1.1. The net/http adapter stays in `benchmark_test.go`.
+JavaScript clients work over HTTP/1.1. The net/http adapter was in `benchmark_test.go` until `2bdf218`, which
+[left fasthttp only the header](hot-path.md#the-connection-loop-and-batched-polls).
 
 In a profile of the query, system calls take 35%, the query service 23%, parsing 10% and rendering 10%.
 Routing, authentication, the deadline and metrics together take about 3%. What remains to gain here is about 10 µs.

@@ -68,3 +68,8 @@ many short IDs. Reserving the worst case for every body would admit about a thir
 A get of 10,000 embeddings was the worst case against Chroma, at 0.5 to 1.7 times its speed. Formatting takes 20 ns per number, and was already three
 times as fast as `strconv`. The column is now rendered in parts of 65,536 numbers on up to four goroutines, within the tenant's share of the CPU.
 `BenchmarkGetEmbeddings`, alternately on 8 processors of a busy machine: 171, 185 and 192 ms before; 123, 104 and 136 ms after.
+
+## Scanning large strings
+
+A query for 1 MiB documents was the closest case outside the catalog: 16 ms against Chroma's 23. A large response scans its text twice for
+escapes. With AVX2, `BenchmarkAppendString` takes 51, 67 and 66 µs per MiB instead of 258, 304 and 286, alternately on a busy machine.
