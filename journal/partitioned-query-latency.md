@@ -48,3 +48,12 @@ waited for the workers. Those requests are now limited to 12 per core, and their
 
 By the planner, for 10 and 50 million rows at the measured 2.25 KB per row, with 22 GiB of disk cache per machine: 12 machines give 20 of the larger collection's 32 slices a standby,
 and 15 or more give all.
+
+## A failed run of `fleet`
+
+`logvec bench fleet --large-scale 0.5` with `--partition-rows 100000` loaded 300 collections in about 11 minutes. The object store was sized by its disks, which was wrong: each of its 12 one-core
+machines sent and received about 50 MB/s during the load, and several had no idle time. Uploads timed out from the second minute on, and 2,560 jobs failed in 13 minutes. At the end of the traffic 104 collections were
+not split, and 165 were still on their cells. About 600 of 1,000 queries/s succeeded.
+
+After three more minutes at 20 queries/s, the store still sent 600 MB/s and its disks were nearly full, so the run was ended. Not tried: a larger store, or a slower load. The repeated work of
+failed jobs probably prolonged the overload, so a limit on jobs and moves that follows the store's latency is the next thing to try.
