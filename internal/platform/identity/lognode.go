@@ -166,7 +166,15 @@ func (a *acquisition) createRecords(ctx context.Context, replies peerReplies, re
 func (a *acquisition) createOwnershipError(owner string, replies peerReplies) error {
 	message := fmt.Sprintf("the bucket prefix belongs to %s, and neither --data-dir=%s nor any of the log nodes %s identifies as a member of it; "+
 		"a new cluster needs its own --s3-bucket or --s3-prefix, and one that has lost all log disks needs 'logvec restore'", owner, a.Directory, replies)
-	if slices.ContainsFunc(replies, func(reply peerReply) bool { return reply.err != nil }) || !a.IsFounder {
+	// A founder's address may reach this node or a third one (I13).
+	answeredNames := map[string]bool{a.NodeName: true}
+	for _, reply := range replies {
+		if reply.err != nil {
+			return errors.New(message)
+		}
+		answeredNames[reply.NodeName] = true
+	}
+	if !a.IsFounder || len(answeredNames) <= len(a.Founders) {
 		return errors.New(message)
 	}
 	return createRefusal("%s", message)
