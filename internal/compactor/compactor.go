@@ -76,6 +76,9 @@ type Config struct {
 	SharesMachine bool
 	// Concurrency is the number of cores to plan for. The default is GOMAXPROCS.
 	Concurrency int
+	// FlushMemoryBytes bounds the estimated memory of the running indexed flushes of large tails. A larger flush runs
+	// alone. The default is flushMemoryBytesPerSlot for each job that may run.
+	FlushMemoryBytes int64
 	// MergeRate, if not 0, limits the output of pack merges to this many bytes per second. It is off because SharesMachine
 	// derives a rate from the load, and a compactor with its own cores should use them (journal/compaction-placement.md).
 	MergeRate int64
@@ -116,10 +119,12 @@ type Compactor struct {
 	// mergeSpace has mergeSpaceBytes units: the part of the disk cache that the inputs of large merges may fill.
 	mergeSpace      *semaphore.Weighted
 	mergeSpaceBytes int64
-	mergePacer      *mergePacer
-	uncachedBuilds  *semaphore.Weighted
-	cancel          context.CancelFunc
-	goroutines      sync.WaitGroup
+	// flushMemory has Config.FlushMemoryBytes units.
+	flushMemory    *semaphore.Weighted
+	mergePacer     *mergePacer
+	uncachedBuilds *semaphore.Weighted
+	cancel         context.CancelFunc
+	goroutines     sync.WaitGroup
 
 	trialMutex sync.Mutex // guards trials
 	trials     map[collection.ID]*index.TrialHistory
@@ -146,6 +151,7 @@ func getSlotCount(class shard.JobClass, config *Config) int {
 // Start starts a compactor.
 func Start(config Config) *Compactor {
 	config.Concurrency = cmp.Or(config.Concurrency, runtime.GOMAXPROCS(0))
+	config.FlushMemoryBytes = cmp.Or(config.FlushMemoryBytes, flushMemoryBytesPerSlot*int64(getSlotCount(shard.ClassDrain, &config)))
 	config.SweepInterval = cmp.Or(config.SweepInterval, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.GetScopes == nil {
@@ -161,7 +167,7 @@ func Start(config Config) *Compactor {
 	_, capacityBytes := config.Cache.GetUsage()
 	c.mergeSpaceBytes = capacityBytes / 4 * 3
 	c.mergeSpace, c.uncachedBuilds = semaphore.NewWeighted(c.mergeSpaceBytes), semaphore.NewWeighted(maxUncachedBuildCount)
-	c.mergePacer = newMergePacer(&config)
+	c.flushMemory, c.mergePacer = semaphore.NewWeighted(config.FlushMemoryBytes), newMergePacer(&config)
 	for range config.Log.GetShardCount() {
 		c.packReadSlots = append(c.packReadSlots, make(chan struct{}, 1))
 	}

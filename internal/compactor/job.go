@@ -36,7 +36,8 @@ type jobRun struct {
 	output   shard.JobOutput
 	stepTime time.Time
 	isPaused atomic.Bool
-	// ownRange and earlierBatches are set for a large indexed flush.
+	// ownRange, earlierBatches and reservedBytes of flushMemory are set for a large indexed flush.
+	reservedBytes  int64
 	ownRange       *heldRange
 	earlierBatches [][]byte
 	// exceedsCache is set for a large merge whose inputs do not fit the disk cache.
@@ -64,6 +65,7 @@ func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
 	}
 	abort(nil)
 	c.held.removeRange(run.ownRange)
+	c.flushMemory.Release(run.reservedBytes)
 	renewal.Wait()
 
 	c.metrics.recordJob(job, &run.output, result, err, time.Since(startTime))

@@ -16,6 +16,14 @@ import (
 // uncommitted ranges before it. A shard gives such a flush only to the compactor that holds those ranges
 // in memory, and the log is therefore read once (journal/bulk-flushes.md).
 
+const (
+	// flushMemoryBytesPerSlot holds a flush of mostly vectors at a fifth of the default backlog limit.
+	flushMemoryBytesPerSlot = 256 << 20
+	// valueExpansionFactor is the memory per logged byte that is not a vector: the log, its copies for the memtable and for
+	// later flushes, and the postings.
+	valueExpansionFactor = 5
+)
+
 // heldRange is the log input of a running indexed flush.
 type heldRange struct {
 	id      collection.ID
@@ -125,6 +133,9 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 	// Flushes that shared the network would all finish late, and they commit in order.
 	earlier, err := waitForRanges(ctx, predecessors)
 	if err == nil {
+		err = r.reserveFlushMemory(ctx)
+	}
+	if err == nil {
 		err = r.shards.ReadJobLog(ctx, r.job)
 	}
 	if err == nil && input.Err == nil {
@@ -136,6 +147,18 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 		r.earlierBatches, err = selectRelatedRecords(earlier, r.ownRange.batches)
 	}
 	return err
+}
+
+// reserveFlushMemory must follow the reservations of the flush's predecessors, because it cannot commit before them.
+func (r *jobRun) reserveFlushMemory(ctx context.Context) error {
+	input, logBytes := &r.job.Inputs[0], r.job.GetLogBytes()
+	vectorBytes := min(logBytes, 4*int64(input.Dimension)*int64(input.Offsets.End-input.Offsets.Start))
+	sizeBytes := min(vectorBytes+valueExpansionFactor*(logBytes-vectorBytes), r.config.FlushMemoryBytes)
+	if err := r.flushMemory.Acquire(ctx, sizeBytes); err != nil {
+		return err
+	}
+	r.reservedBytes = sizeBytes
+	return nil
 }
 
 // waitForRanges returns the batches of ranges once their flushes have read them.

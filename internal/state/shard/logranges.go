@@ -152,6 +152,14 @@ func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
 	return nil
 }
 
+// GetLogBytes returns the size of what ReadJobLog reads. It is valid after ReadJob.
+func (j *Job) GetLogBytes() (sizeBytes int64) {
+	for _, requested := range j.logRanges {
+		sizeBytes += int64(requested.ByteCount)
+	}
+	return sizeBytes
+}
+
 // allocateLogParts gives each task of several ranges one buffer, which the pages fill in parallel.
 func allocateLogParts(job *Job) []logPart {
 	ranges := job.logRanges
