@@ -21,10 +21,13 @@ const (
 	// admissionTimeout absorbs a burst, because Chroma's clients do not retry. It also keeps the clients of an
 	// overloaded node waiting, where an immediate refusal would spend the CPU on their next requests.
 	admissionTimeout = 2 * time.Second
+	// maxOrderedDelay is the queueing delay that distinguishes a lasting overload from the backlog of a burst or a pause.
+	maxOrderedDelay = 500 * time.Millisecond
 )
 
 // gate limits the requests in progress while the processors are saturated. An account's usage is its requests. It
-// admits the newest waiter first, so that under a lasting overload the requests that succeed are also fast.
+// admits the waiters of tenants with an ordinary usage in order of arrival, which gives a backlog the lowest maximum
+// delay. Under a lasting overload it admits the newest first, so that the requests that succeed are also fast.
 type gate struct {
 	fairQueue
 	monitor            *delayMonitor
@@ -43,8 +46,9 @@ type gate struct {
 
 func (g *gate) initialize(monitor *delayMonitor, processorCount, maxCount int) {
 	g.fairQueue.initialize(func(owner *account, _ *waiter) decision { return g.tryAdmitLocked(owner, g.limit) })
-	g.monitor, g.isNewestFirst, g.maxCount, g.limit = monitor, true, int64(maxCount), int64(maxCount)
+	g.monitor, g.maxCount, g.limit = monitor, int64(maxCount), int64(maxCount)
 	g.minLimit = int64(min(minLimitPerProcessor*max(2, processorCount), maxCount))
+	g.minRankedUsage = g.minLimit / tenantLoadDivisor / 2
 }
 
 func (g *gate) getTenantLoad(owner *account) int64 {
@@ -62,7 +66,7 @@ func (g *gate) tryAdmitLocked(owner *account, limit int64) decision {
 	case g.load >= limit || g.totalUsage >= g.maxCount:
 		return decisionStop
 	case owner.usage >= min(limit, g.maxCount-g.totalUsage):
-		return decisionStop // The following accounts have at least as many requests.
+		return decisionSkip
 	}
 	g.addRequestsLocked(owner, 1)
 	return decisionGrant
@@ -82,7 +86,7 @@ func (g *gate) admitRequest(ctx context.Context, tenant string, isForwarded bool
 	}
 	err := errTimeout
 	if !isForwarded {
-		if err = g.waitLocked(ctx, owner, waiter{priority: g.takeSequenceLocked()}, getQueueDeadline(ctx, admissionTimeout)); err == nil {
+		if err = g.waitForAdmissionLocked(ctx, owner); err == nil {
 			return owner, nil
 		}
 	}
@@ -91,6 +95,13 @@ func (g *gate) admitRequest(ctx context.Context, tenant string, isForwarded bool
 	}
 	g.closeAccountLocked(owner)
 	return nil, err
+}
+
+func (g *gate) waitForAdmissionLocked(ctx context.Context, owner *account) error {
+	startTime := time.Now()
+	err := g.waitLocked(ctx, owner, waiter{priority: g.takeSequenceLocked()}, getQueueDeadline(ctx, admissionTimeout))
+	g.isNewestFirst = g.waiterCount > 0 && (g.isNewestFirst || time.Since(startTime) > maxOrderedDelay)
+	return err
 }
 
 func (g *gate) finishRequest(owner *account) {

@@ -30,7 +30,7 @@ type account struct {
 	usage          int64
 	// waiters is in descending priority value, so the next one is last.
 	waiters []*waiter
-	// sequence is that of the account's latest waiter. It orders accounts of equal usage.
+	// sequence orders accounts of equal usage.
 	sequence int64
 	// blockedUsage is the part of usage that waiters hold.
 	blockedUsage int64
@@ -69,6 +69,9 @@ type fairQueue struct {
 	tryGrantLocked func(*account, *waiter) decision
 	// isNewestFirst serves the latest waiter among equals instead of the earliest.
 	isNewestFirst bool
+	// minRankedUsage, if not 0, makes all accounts with at most that usage equal, and orders equal accounts by their next
+	// waiter instead of their latest.
+	minRankedUsage int64
 
 	mutex           sync.Mutex // guards the fields below, the accounts, and the state of the policy
 	accounts        map[string]*account
@@ -82,7 +85,7 @@ type fairQueue struct {
 func (q *fairQueue) initialize(tryGrantLocked func(*account, *waiter) decision) {
 	q.tryGrantLocked, q.accounts = tryGrantLocked, map[string]*account{}
 	q.waitingAccounts = btree.NewBTreeGOptions(func(left, right *account) bool {
-		return cmp.Or(cmp.Compare(left.usage, right.usage), cmp.Compare(left.sequence, right.sequence)) < 0
+		return cmp.Or(cmp.Compare(max(left.usage, q.minRankedUsage), max(right.usage, q.minRankedUsage)), cmp.Compare(left.sequence, right.sequence)) < 0
 	}, btree.Options{NoLocks: true})
 }
 
@@ -130,6 +133,9 @@ func (q *fairQueue) unlinkAccountLocked(owner *account) {
 
 func (q *fairQueue) linkAccountLocked(owner *account) {
 	if len(owner.waiters) > 0 {
+		if q.minRankedUsage > 0 {
+			owner.sequence = owner.waiters[len(owner.waiters)-1].priority
+		}
 		q.waitingAccounts.Set(owner)
 	}
 }
