@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query/routing"
 )
 
@@ -61,6 +62,21 @@ func TestOnlyLostHedgesOfStragglersAreLimited(t *testing.T) {
 			}
 			if hedgeCount.Load() != expectedCount {
 				t.Errorf("hedge_duration=%v: hedge_count=%d, expected %d", hedgeDuration, hedgeCount.Load(), expectedCount)
+			}
+		})
+	}
+}
+
+func TestHedgeOfAnExpensiveReadEndsEarly(t *testing.T) {
+	for isHedge, expectedWork := range map[bool]time.Duration{false: time.Second, true: maxHedgedWork} {
+		synctest.Test(t, func(t *testing.T) {
+			e := executor{scheduler: overload.NewScheduler(overload.Config{}, nil)}
+			read := e.startMeteredRead(t.Context(), &operation{isHedge: isHedge})
+			for stepCount := 0; stepCount < 1000 && read.Charge(time.Millisecond) == nil; stepCount++ {
+				time.Sleep(time.Millisecond)
+			}
+			if read.Stop(); e.scheduler.GetMeteredTime() != expectedWork || read.isRefused() != isHedge {
+				t.Errorf("is_hedge=%t: cpu_time=%v, error=%v, expected cpu_time=%v", isHedge, e.scheduler.GetMeteredTime(), read.GetError(), expectedWork)
 			}
 		})
 	}

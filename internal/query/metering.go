@@ -19,6 +19,9 @@ const (
 	// A read that took maxRepeatedWork sends its result even without a reservation, because a repetition could miss the
 	// deadline. The Meter's slots bound the rate of such reads.
 	maxRepeatedWork = time.Second
+	// A hedge ends after maxHedgedWork, because the read's own cost then explains its delay. If the first node is silent,
+	// its call fails after rpc.DefaultSilenceTimeout, and the read is repeated without this limit.
+	maxHedgedWork = 50 * time.Millisecond
 
 	// These estimate the time to decode a filter, to look up an ID and to encode a result.
 	filterByteCost = 20 * time.Nanosecond
@@ -81,6 +84,9 @@ type meteredRead struct {
 func (e *executor) startMeteredRead(ctx context.Context, op *operation) *meteredRead {
 	read := &meteredRead{op: op}
 	read.Start(ctx, e.scheduler, op.key.Collection.Tenant)
+	if op.isHedge {
+		read.LimitTime(maxHedgedWork)
+	}
 	return read
 }
 

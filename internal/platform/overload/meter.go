@@ -27,6 +27,8 @@ type Meter struct {
 	pool              *processorPool
 	tenant            string
 	isUninterruptible bool
+	// maxTime, if not 0, bounds usedTime.
+	maxTime time.Duration
 	// pendingWork is the estimate of the work since the last yield.
 	pendingWork time.Duration
 	err         error
@@ -55,6 +57,9 @@ func (m *Meter) Start(ctx context.Context, scheduler *Scheduler, tenant string) 
 func (m *Meter) StartUninterruptible(ctx context.Context, scheduler *Scheduler, tenant string) {
 	*m = Meter{Context: ctx, pool: &scheduler.processors, tenant: tenant, isUninterruptible: true}
 }
+
+// LimitTime makes Charge fail with errcode.Overloaded once the computation has used maxTime.
+func (m *Meter) LimitTime(maxTime time.Duration) { m.maxTime = maxTime }
 
 // GetMeter returns the Meter that ctx derives from, or nil.
 func GetMeter(ctx context.Context) *Meter {
@@ -162,7 +167,10 @@ func (m *Meter) renewSlot(ctx context.Context, deadline time.Time) error {
 		m.owner, m.sequence = pool.openAccountLocked(m.tenant), pool.takeSequenceLocked()
 		pool.meterCount.Add(1)
 	}
-	m.returnSlotLocked()
+	if m.returnSlotLocked(); m.maxTime > 0 && m.usedTime >= m.maxTime {
+		pool.dispatchLocked()
+		return newOverloadedError("the computation reached max_cpu_time=%v", m.maxTime)
+	}
 	if pool.waiterCount > 0 || pool.tryTakeSlotLocked(m.owner) != decisionGrant {
 		request := waiter{priority: m.sequence}
 		if m.usedTime >= maxShortWork {
