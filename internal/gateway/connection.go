@@ -9,12 +9,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rawsocket"
 )
 
 // lingerTimeout bounds the discarding of a refused request. Closing a socket with unread input resets
 // it, and a client that is still sending would lose the error response.
 const lingerTimeout = 5 * time.Second
+
+// pipelineDelay precedes a request that arrived before the previous response. Its goroutine would otherwise never block,
+// and a few such connections would take all processors. Chroma's clients do not pipeline.
+const pipelineDelay = time.Millisecond
 
 // A connection is idle exactly while it waits for the first byte of a request.
 const (
@@ -35,9 +40,24 @@ type connection struct {
 
 	// Only the serving goroutine uses the remaining fields.
 	input *requestInput
+	// chunkMeter is set while a tenant's chunked body is read.
+	chunkMeter *overload.Meter
 	// evictionEntry is nil once the connection is exempt from eviction, and then counts for tenantName.
 	evictionEntry *list.Element
 	tenantName    string
+}
+
+// Read charges the decoding of a chunked body. It holds no processor slot while it waits for the client.
+func (c *connection) Read(destination []byte) (int, error) {
+	// chunkedByteCost is that of chunks of one byte. A read beyond connectionBufferBytes is within one chunk.
+	const chunkedByteCost = 20 * time.Nanosecond
+	if c.chunkMeter == nil {
+		return c.Conn.Read(destination)
+	}
+	c.chunkMeter.Stop()
+	count, err := c.Conn.Read(destination)
+	_ = c.chunkMeter.Charge(time.Duration(min(count, connectionBufferBytes)) * chunkedByteCost) // This Meter never fails.
+	return count, err
 }
 
 // serveRequests runs HTTP/1 on c until either side ends it.
@@ -55,6 +75,7 @@ func (c *connection) serveRequests() {
 // waitForRequest fails if shutdown closed the connection first, so a request is either served or never started.
 func (c *connection) waitForRequest(timeout time.Duration) error {
 	if c.releaseInput(); c.input != nil {
+		time.Sleep(pipelineDelay)
 		return nil
 	}
 	c.state.CompareAndSwap(connectionBusy, connectionIdle)

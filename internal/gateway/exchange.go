@@ -169,6 +169,10 @@ func (g *Gateway) readBody(ctx context.Context, e *exchange) error {
 		if max(readCount, e.contentLength) > payload.MaxBodyBytes {
 			return errcode.Errorf(errcode.TooLarge, "the request body exceeds the limit of %d bytes", payload.MaxBodyBytes)
 		}
+		if readCount > 0 {
+			// The waits of this step get their own timeout, because transferTimeout bounds the upload.
+			ctx = g.deadlines.getContext(time.Now(), g.config.RequestTimeout)
+		}
 		if err := e.admitted.ReserveMemory(ctx, requestExpansionFactor*stepBytes); err != nil {
 			return err
 		}
@@ -179,7 +183,7 @@ func (g *Gateway) readBody(ctx context.Context, e *exchange) error {
 		if err := g.growBody(ctx, e, stepBytes); err != nil {
 			return err
 		}
-		count, err := io.ReadFull(e.bodyReader, e.requestBody[readCount:readCount+stepBytes])
+		count, err := g.readBodyPart(ctx, e, e.requestBody[readCount:readCount+stepBytes])
 		e.requestBody = e.requestBody[:readCount+count]
 		if isChunked && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) {
 			e.isBodyRead = true
@@ -191,6 +195,19 @@ func (g *Gateway) readBody(ctx context.Context, e *exchange) error {
 	}
 	e.connection.releaseInput()
 	return nil
+}
+
+// readBodyPart is io.ReadFull on the body of e.
+func (g *Gateway) readBodyPart(ctx context.Context, e *exchange, destination []byte) (int, error) {
+	if e.contentLength == unknownContentLength {
+		e.meter.StartUninterruptible(ctx, g.scheduler, e.reference.Tenant)
+		e.connection.chunkMeter = &e.meter
+		defer func() {
+			e.meter.Stop()
+			e.connection.chunkMeter = nil
+		}()
+	}
+	return io.ReadFull(e.bodyReader, destination)
 }
 
 // setJSONResponse renders the response of a route that is not on a hot path.

@@ -26,7 +26,7 @@ func (c *connection) acquireInput() {
 	if c.input, _ = c.gateway.buffers.inputs.Get().(*requestInput); c.input == nil {
 		c.input = &requestInput{reader: bufio.NewReaderSize(nil, connectionBufferBytes)}
 	}
-	c.input.reader.Reset(c.Conn)
+	c.input.reader.Reset(c)
 }
 
 // releaseInput does nothing if a pipelined request has been read.

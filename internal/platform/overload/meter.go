@@ -122,7 +122,7 @@ func (m *Meter) GetUsedTime() time.Duration {
 	return m.usedTime
 }
 
-// Stop ends the computation.
+// Stop ends the computation. A later Charge continues it, and needs another Stop.
 func (m *Meter) Stop() {
 	if m.owner == nil {
 		return
