@@ -78,14 +78,18 @@ In the virtual-time test, now with one cell, the slowest small write takes 9 ms 
 
 In the first run half of the flush's reads went to the leader, in bursts of 16 MB: eight concurrent pages made each follower look slow.
 
-**The long run failed,** with a p99 of 221 ms and 28,400 records/s (four times one generator's). Two servers lost a quarter and half of a core to the hypervisor. It showed three faults.
-**Their fixes were not measured on separate machines at this size.**
+**The clustered run failed,** with a p99 of 221 ms and 28,400 records/s (four times one generator's). Two servers lost a quarter and half of a core to the hypervisor. It showed three faults.
 
 | Observation | Change |
 |---|---|
 | Pages alternated between the followers. Reading took 3.5 of a flush's 4.5 s, presumably on the slower link, and the writers were paced | A page goes to the connection that has just become free |
 | Owners waited for pushed batches, at a p99 of 25 to 414 ms. Those expired after 3 s, which is also the longest pacing delay | They last 10 s, and a large batch is appended only once its owners have it |
 | One follower fell behind until it needed snapshots, and leadership changed at least ten times. The inferred cause: after a staging timeout of 250 ms it got 3 s of batches from the leader, over one link | The timeout is 1 s, and affects only that batch |
+
+With those changes (c8181b2), on other machines, 20 million uniform records loaded at 29,941/s without a failure. Both followers got 58 MB/s by staging, and the leader sent 42.
+Other tenants had a p99 of 36 ms. **The collection's p99 was 97 ms, which still misses 50.** That run had no per-query timers, so the cause is unknown: 99% of the leader's
+barriers took under 32 ms. Flushes took 3.7 s on the busiest compactor, and the backlog reached 235,000, so writers were paced at times.
+Not tried: sending a batch's offsets with the barrier instead of through its gateway, and pacing the compactor's uploads.
 
 A follower that is more than 128 MiB behind still catches up only over its link to the leader. If that link is slower than the load, it stays behind until the load ends.
 
