@@ -96,10 +96,45 @@ That last load also took a compactor to 3.2 GiB: postings need 32 bytes per arra
 than 16 elements per row is no longer indexed, and the peak was 1.2 to 1.5 GiB. Two guesses did not help: a lower priority for the compactors
 (53 against 57 ms), and disabling huge pages (within the noise of a busy machine).
 
-A longer run still took a compactor to 3.0 GiB. Not built: a budget in bytes for a compactor's flushes, and turns by tenant for them.
-
 In the first full run, `results` and `slow-readers` each gave their sender one 503 at the deadline. A large result that misses the deadline is
 now a 429, and work stops 200 ms before it instead of 100. The second run had none.
+
+## Flush memory, admission order and hedges
+
+`c8181b2` against the three changes below, alternately. Three clusters ran at once on disjoint cores of 32. The virtual processors waited
+22 to 44 s for the host in each run of the first two pairs, and under 1 s in the third.
+
+| | Before | After |
+|---|---|---|
+| Query p99 at 18,000 requests/s, ms | 3,178; 1,950; 1,098 | 1,155; 1,729; 85 |
+| Answers per second of 36,000 | 17,232; 16,580; 19,149 | 13,273; 16,949; 18,580 |
+| `integer-arrays`: compactor, MiB | 2,232; 2,434; 2,499 | 1,997; 2,280; 2,171 |
+| `integer-arrays`: other tenant's p99, ms | 193; 54; 33 | 51; 43; 37 |
+| `updates-of-collections` | 68; 36; 32 | 35; 30; 32 |
+| `ids` | 31; 29; 31 | 27; 26; 26 |
+
+- **Admission.** With 10% of spare capacity, the backlog of a 150 ms pause drains in 1.5 s. Newest first made its oldest requests wait all
+  that time, and least usage first did so for busy tenants. Tenants with an ordinary usage are now served in order of arrival, until a request has waited 0.5 s.
+- **Flush memory.** Of a live heap of 1.7 GB, four parallel flushes held 388 MB of log, 582 MB of copies of their predecessors' log, and 210 MB
+  of postings. They now reserve an estimate, so two run. The peak fell by only a tenth, with one to three more writes accepted. The rest
+  was not identified; merges and delta flushes reserve nothing.
+- **Hedges** end after 50 ms of metered time. Searches on the shared workers are not metered, and still run twice.
+
+The guess that compactors cause the latency was mostly wrong. In `integer-arrays` they were idle for the first 8 s. With `nice` 10 for them,
+`updates-of-collections` gave 197, 181 and 153 ms against 273, 230 and 245 on a busy machine. A trace there shows a log node's RPC readers and
+its Raft loop running 70 to 85 ms in single copies into new memory. With huge pages disabled for all nodes, that load gave 43, 29 and 32 ms
+against 108, 119 and 173, but `integer-arrays` gave 505, 255 and 564 against 73, 85 and 76. The runs without them always came second.
+Neither setting was changed. Not built: reused buffers for a log node's large entries.
+
+## Uploads and connections
+
+| Load | Before | Change | After |
+|---|---|---|---|
+| 32 connections with pipelined requests | Other tenant's p99 1,129 ms | Their goroutines never blocked. Each request now waits 1 ms | 24 ms |
+| 32 uploads in chunks of one byte | 194 ms | The decoding is metered | 42 ms |
+| A chunked upload of 5 MiB in 15 s | 429, "use a cheaper filter" | Each step's waits get a new timeout | Accepted, in a test |
+
+These are single runs of 4 s on a shared machine.
 
 ## The gateway's own cost
 
