@@ -40,3 +40,39 @@ Seven cell servers, two pool servers and one store, with `--flush-age 3s --delet
 The violations were stale reads during a split. A get by ID names only the partitions of its IDs, and carries only their new records. The parent view, which answers until its
 partitions have loaded, folded those records and advanced its offset, so it missed the others'. The fault came with the pool (`7f77828`), and was never released. Neither 10,000 simulation
 seeds nor the local fault tests had found it. `TestReadsDuringSplitsMatchModel` now does, in a quarter of its seeds. No machine was destroyed in these runs.
+
+## Staging, pushed batches and commuting deletes
+
+Eight cell servers and three pool servers of 3 cores, and one store, with the flags above and `--large-collection-bytes 128KiB --replacement-delay 20s`.
+Eight or nine `logvec check` processes with 64 or 128 clients each sent 14,000 to 17,000 requests per second. `logvec check` has no large write, no search
+with recall and no foreign key, so two processes of `TestExternalCluster` ran beside them. One cluster served all five runs.
+
+| | `7bb9b55`, 12 minutes | `c8181b2`, 22 minutes |
+|---|---|---|
+| Operations checked for linearizability (P1, P2, P3, P5) | 12,205,441 | 22,048,323 |
+| Violations | 0 | 0 |
+| Answers of 503; of 504; none | 206; 0; 93,634 | 768; 345; 155,777 |
+| Faults while clients were sending | 121 | 197 |
+| Power loss of one server; of all cell servers | 19; 10 | 37; 14 |
+| Kills; pauses; partitions | 9; 22; 17 | 35; 36; 13 |
+| Disks with flipped bits; emptied; rolled back | 15; 14; 15 | 22; 18; 19 |
+| Destroyed machines | 0 | 2 cell servers, 1 pool server |
+| Writes of up to 14 MB; reads of whole collections and searches checked against them (P2, P4) | 3,201; 122,021 | 6,630; 169,386 |
+| Lowest recall of a run (P4) | 0.997 | 0.995 |
+| Groups of concurrent deletes with a limit (P3) | 528 | 1,039 |
+| Requests with a foreign key that got 403 or 404; that succeeded (P6) | 20,386; 0 | 38,659; 0 |
+| Staged bytes that followers used; pushed batches; installed snapshots (sampled, so lower bounds) | 10.8 GB; 60,161; 597 | 23.0 GB; 90,239; 1,042 |
+
+The commits differ in the disk cache and in the fallback for a leader that cannot stage. `logvec bench` also ran once on each, with no wrong answer in
+269,000 audited keys. No process panicked or exited by itself. Without any majority, requests got 503 or 504 after 10.1 s. The slowest answers, of up to 12.5 s,
+were in the run that paused a server for 12 s.
+
+**The check can fail.** A record of 2,232 operations from this cluster passed. With the answer of one get replaced by one from before an acknowledged delete, it
+had exactly one violation. The first attempt showed 19, because `Check` sorted a group's log in place together with its deletions, so it could run only once.
+
+Limits: most faults lasted 1 to 6 s, and one disk was damaged at a time. Three minutes on `c8181b2` had no fault. The last audit followed a power loss of all
+cell servers, but only the pool's disk caches were emptied for it. The capacity part of P6 was not checked here.
+
+**A review found what no fault test had.** `962d7c3` reused a flush's log buffer, while a later flush that overwrote a whole batch still referred to it. A third
+flush, of any tenant, could then replace those bytes before they were folded. `TestRelatedRecordsDoNotAliasTheEarlierLog` reproduces the aliasing, and `d5f18d1` fixed it
+before any release.
