@@ -267,3 +267,16 @@ from 16 cores on, and only a server with a log delays its polls. The RPC wait st
 CPU per step fell, but the rate that passed for 120 s fell too, from 13,500 to 10,700. Short runs with fewer collections had hidden that.
 Three more runs at 15,200 (`3c9e826`) all became late in the 14th to 16th second, when the loaded collections are due for their first flush.
 A few seconds later the planner moved one or two leaderships, and the runs fell behind by the 22nd second. The disk then wrote 300 to 430 MB/s at 8 to 21 ms per request.
+
+The guess was the planner. One run each, at 15,200 for 32 s, points to the disk instead:
+
+| Variant | Query p99 ms | Disk from the 16th second |
+|---|---|---|
+| Unchanged | 1,601; cores fell from 5.2 to 2.7 | 310 to 460 MB/s at 3 to 23 ms |
+| Data on tmpfs | 31, with 6.5 cores during the flushes | |
+| No node counts as slow | 121, mostly in the last two seconds | 460 to 680 MB/s at under 1 ms, until those |
+| The same, and flushes paced at 1.2 times the write rate (contended host) | 1,763 | 320 MB/s at 4 to 7 ms |
+
+Waiting writes held up to 253 of a server's 256 connections, so queries waited in the generator. With 2,048 connections, 12,200 passed, and
+13,600 failed in the seconds after the disk became slow. The commit that once passed 13,500 was not run beside these, so a regression is not excluded.
+Five times PostgreSQL would take a step of about 0.3 ms, and a disk that sustains about 800 MB/s.
