@@ -28,7 +28,7 @@ Run 8 showed two more faults:
 - A node that sheds its shards becomes their standby, so the routing table named it second. The generator's deliberately misrouted queries went there: about 300 per second to four such nodes,
   which is 0.6% of all queries. The table now lists slow nodes last. A real load balancer uses the second node only while the first is down, so this helps the benchmark more than it helps users.
 
-Run 9 had those two fixes, and a batch interval of 4 ms instead of 8. Its p50 was 10 ms and its p99 35, on 52 cores ([figures](../docs/performance.md#separate-machines)). The hosts were also calmer:
+Run 9 had those two fixes, and a batch interval of 4 ms instead of 8. Its p50 was 10 ms and its p99 35, on 52 cores ([figures](#run-9)). The hosts were also calmer:
 run 8's last 90 s had about 35 ms too. So the three changes' shares are unknown, except that the interval probably accounts for the median and the five cores. The default is 4 ms again.
 
 ## Alternatives on six machines
@@ -59,3 +59,55 @@ Cells of three stay the default, because they batch more. Their weakness showed 
 
 The runs fit 0.4 cores per server plus 0.65 to 0.8 ms per step. The profile is flat: system calls 18 to 26%, the scheduler 5 to 12%, `memmove` 5 to 8%, search 7%, folding 6%, JSON 3%.
 The same step costs less on loopback. No single item can close the gap to 0.4 ms.
+
+## Run 9
+
+36 servers of 6 cores form 12 cells, with `--wal-bytes 6GiB --disk-cache-bytes 15GiB --deletion-delay 30s --backup-interval 0`. 34 object stores and 16 generators have their own
+machines, and used 2 and 16 cores. The generators [route](../docs/routing.md) as HAProxy does. No machine was replaced.
+
+```sh
+logvec bench --route --scale 0.1 --large-scale 0 --rate 1 --duration 10m --warmup 80s --copies 16 --copy N --state FILE --endpoint ...
+```
+
+| Requests, 10 minutes | Per second | p50 ms | p99 ms | p99.9 ms | Failed |
+|---|---|---|---|---|---|
+| Queries | 49,547 | 10 | **35** | 76 | 0 |
+| From the disk cache | 90 | 12 | 46 | 106 | |
+| From the object store | 1.5 | 69 | 1,172 | 1,204 | |
+| A collection's first query | 236 | 10 | 37 | 82 | |
+| Writes, of 184,000 records/s | 49,542 | 11 | **35** | 73 | 0 |
+| `get_or_create` | 789 | 11 | 38 | 76 | 0 |
+
+Flushes, merges and deletions were running, and the WAL was flat on the two servers examined. The largest server had 11 GiB of anonymous memory at the end. The warm-up followed a restart of all servers,
+and got 429s in its first 15 s. This is the second of two runs. The first, with `--batch-interval 8ms` and before [two fixes](../journal/cells-on-separate-machines.md#runs-in-order),
+had a query p99 of 66 ms and refused 1,029 of 59 million requests, on 47 cores. Its hosts were also more disturbed.
+
+| Per step | Floor | Measured |
+|---|---|---|
+| Round trips between machines, per request | 2 | 2 by design |
+| Bytes that servers send: two followers, one flush, the answers | About 25 KB | 26.6 KB, in 4.5 packets |
+| Bytes per link between two servers of a cell, each way | 10 MB/s at this rate | Not measured per link; a server sent 37 MB/s in all |
+| Disk bytes: three WALs and one cache | About 28 KB | 31 KB |
+| CPU | 0.2 ms | 1.04 ms, or 52 cores |
+
+`go run ./tools/hostfloor` measures the machines without logvec. Before these runs it gave:
+
+| p99 over the 36 servers | Best | Median | Worst |
+|---|---|---|---|
+| Round trip to two peers, sending 10 MB/s | 4 ms | 7 ms | 60 ms |
+| Sending 40 MB/s | 6 ms | 8 ms | 458 ms |
+| Disk sync at 100 MB/s | 3 ms | 9 ms | 780 ms |
+
+During the second run the median server lost 4% of its time to the hypervisor, and the worst 41%.
+
+### With faults
+
+These short runs followed on the same cluster, at the same rate. A stalling server is stopped for half of the time, 30 ms at a time on average.
+
+| Faults | Length | Query p50, p99, p99.9 ms | Write p99, p99.9 ms | Failed |
+|---|---|---|---|---|
+| One server killed after 30 s, and one in another cell stalling from 45 s on | 150 s | 10, **37**, 442 | 37, 684 | 117 writes whose connection broke, and one query with 429 |
+| That server still down, and one in its own cell stalling | 22 s | 10, **154**, 328 | 174, 346 | None |
+
+In the first run the slowest query took 1.6 s from memory, and 2.4 s from the object store. In the second, the cell had no healthy majority left to move load to.
+An audit of 1.0 million sampled keys then passed. Recall@10 was 1.000 on small collections and 0.995 on medium ones.
