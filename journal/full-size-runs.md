@@ -21,7 +21,7 @@ and what failed. Each is a single run.
 These causes are inferred from metrics and logs. None was confirmed by a run without it.
 
 - **Moving load overloads its receiver.** When one server of three sheds its shards, the others carry 3,100 steps/s each over a single link, with cold views. In the first three minutes of the long run,
-  warm-up included, the planner lowered the share of 11 of the 24 servers, and of two cells. Both surviving servers of the lost one's cell had a share of zero at once.
+  warm-up included, the planner lowered the share of 10 of the 24 servers, and of two cells. Both surviving servers of the lost one's cell had a share of zero at once.
 - **Replacing a lost server's replicas looks worse than the loss.** Both long overloads followed the end of a `--replacement-delay`. In the first, servers held 17 to 39 replicas instead of 30.
   The kill itself, in the run with faults, cost about 20 s of a query p99 between 0.8 and 2.1 s at one generator.
 - **An overloaded cell does not refuse early enough.** A refusal took 9 s at the median, measured from the scheduled time.
