@@ -131,6 +131,7 @@ func (m *machine) abortDeletions(incarnation uint64, epoch deletelock.Epoch) {
 func (m *machine) deleteDatabase(database *databaseState) {
 	state := m.tenants[database.incarnation]
 	state.databases.Delete(database.Name)
+	state.changeVersion++
 	state.collectionCount -= int64(database.entries.Len())
 	state.attributeBytes -= database.attributeBytes
 	database.isDeleted = true

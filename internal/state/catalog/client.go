@@ -15,8 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/state/tenant"
 )
 
-// Client reads and changes the catalog. Every method but a long listing is linearizable, and returns errcode.NotFound for
-// a missing database.
+// Client reads and changes the catalog. Every method is linearizable, and returns errcode.NotFound for a missing database.
 type Client struct {
 	log      statemachine.Client
 	data     *shard.Client

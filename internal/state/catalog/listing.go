@@ -19,6 +19,7 @@ const (
 	listingPageBytes     = 256 << 10
 	// maxListingBytes bounds a listing. A larger one is refused, never truncated.
 	maxListingBytes      = 48 << 20
+	pageGrowthFactor     = 4
 	elementOverheadBytes = 40
 	maxLargeReadCount    = 8
 	// A page that fails with less than minPageTimeout left does not show that the shard is unavailable.
@@ -47,6 +48,10 @@ func (c *Client) ListDatabases(ctx context.Context, owner *tenant.Tenant, offset
 		if err != nil {
 			return nil, err
 		}
+		if pages.restartAfterChange(&result) {
+			databases = nil
+			continue
+		}
 		for _, listed := range result.Databases {
 			if err := pages.addElement(listed.Name, 0); err != nil {
 				return nil, err
@@ -59,14 +64,15 @@ func (c *Client) ListDatabases(ctx context.Context, owner *tenant.Tenant, offset
 }
 
 // ListCollections returns a range of a database's collections in name order. A negative limit means all.
-//
-// Each page is linearizable. A listing of several pages has no collection twice, and lacks none that exists from its
-// start to its end. It may or may not have one that is created or deleted meanwhile.
 func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, database string, offset, limit int) (collections []Collection, _ error) {
-	firstPage := newListing(newRequest(owner, database), offset, limit)
-	for pages, orderVersion := firstPage, uint64(0); ; {
+	pages := newListing(newRequest(owner, database), offset, limit)
+	for {
 		pageTime := time.Now()
 		result, err := c.sendLargeRead(ctx, readCollectionPage, &pages.next)
+		if err == nil && pages.restartAfterChange(&result) {
+			collections = nil
+			continue
+		}
 		if err == nil {
 			_, err = c.describeCollections(ctx, &pages.next, &result)
 		}
@@ -77,11 +83,6 @@ func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, data
 		if err != nil {
 			return nil, err
 		}
-		if len(collections) > 0 && result.OrderVersion != orderVersion {
-			pages, collections = firstPage, nil // A rename may have moved a collection across the cursor.
-			continue
-		}
-		orderVersion = result.OrderVersion
 		for _, listed := range result.Collections {
 			if err := pages.addElement(listed.Name, len(listed.Metadata)+len(listed.Configuration)); err != nil {
 				return nil, err
@@ -95,13 +96,28 @@ func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, data
 
 // listing is the cursor of a series of pages.
 type listing struct {
-	next                    request
+	first, next             request
 	elementCount, sizeBytes int
+	// versions is the OrderVersion and the ChangeVersion of the pages so far.
+	versions [2]uint64
 }
 
 func newListing(arguments *request, offset, limit int) listing {
 	arguments.Offset, arguments.Limit, arguments.MaxReplyBytes = offset, limit, listingPageBytes
-	return listing{next: *arguments}
+	return listing{first: *arguments, next: *arguments}
+}
+
+// restartAfterChange reports whether page is from another state than the earlier ones. The listing then starts again with
+// larger pages. At last one page holds all of it, so it ends however frequent the changes are.
+func (l *listing) restartAfterChange(page *reply) bool {
+	versions := [2]uint64{page.OrderVersion, page.ChangeVersion}
+	if l.elementCount == 0 || versions == l.versions {
+		l.versions = versions
+		return false
+	}
+	l.first.MaxReplyBytes = min(pageGrowthFactor*l.first.MaxReplyBytes, maxListingBytes)
+	*l = listing{first: l.first, next: l.first}
+	return true
 }
 
 func (l *listing) addElement(name string, attributeBytes int) error {
@@ -129,7 +145,7 @@ func (c *Client) sendLargeRead(ctx context.Context, kind statemachine.Kind, argu
 	if err := overload.GetRequest(ctx).ReserveMemory(ctx, replyCopyCount*arguments.MaxReplyBytes); err != nil {
 		return reply{}, err
 	}
-	release, err := c.largeRequests.AcquireCapacity(ctx, arguments.Tenant, 1+arguments.MaxReplyBytes/MaxAttributeBytes)
+	release, err := c.largeRequests.AcquireCapacity(ctx, arguments.Tenant, min(1+arguments.MaxReplyBytes/MaxAttributeBytes, maxLargeReadCount/2))
 	if err != nil {
 		return reply{}, err
 	}

@@ -83,6 +83,53 @@ func TestRenameBetweenPagesHidesNoCollection(t *testing.T) {
 	})
 }
 
+func TestListingEndsBesideARenameAfterEveryPage(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		created, err := f.createWithMetadata(defaultTenant, 20, listingPageBytes)
+		requireCode(t, err, errcode.OK)
+		renameCount := 0
+		f.interceptReads(readCollectionPage, func([]byte) {
+			if renameCount++; renameCount == 100 {
+				t.Fatalf("the listing has not ended after page_count=%d", renameCount)
+			}
+			requireCode(t, f.UpdateCollection(t.Context(), defaultTenant, DefaultDatabaseName, created[0].ID, UpdateRequest{Name: fmt.Sprint("a", renameCount)}), errcode.OK)
+		})
+		f.checkListing(0, -1, created)
+	})
+}
+
+func TestListingOfSeveralPagesIsOneState(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		created, err := f.createWithMetadata(defaultTenant, 3, listingPageBytes)
+		requireCode(t, err, errcode.OK)
+		deleteFirstAndLast := sync.OnceFunc(func() {
+			requireCode(t, f.DeleteCollection(t.Context(), defaultTenant, DefaultDatabaseName, created[0].Name), errcode.OK)
+			requireCode(t, f.DeleteCollection(t.Context(), defaultTenant, DefaultDatabaseName, created[2].Name), errcode.OK)
+		})
+		f.interceptReads(readCollectionPage, func([]byte) { deleteFirstAndLast() })
+		f.checkListing(0, -1, created[1:2])
+	})
+}
+
+func TestDatabaseListingOfSeveralPagesIsOneState(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var names []string
+		for index := range 600 {
+			names = append(names, fmt.Sprintf("x%04d%s", index, strings.Repeat("x", 500)))
+			requireCode(t, f.CreateDatabase(t.Context(), defaultTenant, names[index]), errcode.OK)
+		}
+		deleteFirstAndLast := sync.OnceFunc(func() {
+			requireCode(t, f.DeleteDatabase(t.Context(), defaultTenant, names[0]), errcode.OK)
+			requireCode(t, f.DeleteDatabase(t.Context(), defaultTenant, names[599]), errcode.OK)
+		})
+		f.interceptReads(readDatabasePage, func([]byte) { deleteFirstAndLast() })
+		listed, err := f.ListDatabases(t.Context(), defaultTenant, 1, -1)
+		if err != nil || !slices.EqualFunc(listed, names[1:599], func(database Database, name string) bool { return database.Name == name }) {
+			t.Errorf("error = %v, database_count=%d, expected 598", err, len(listed))
+		}
+	})
+}
+
 func TestManyDatabasesAreListedInPages(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		var names []string

@@ -82,6 +82,8 @@ type reply struct {
 	// OrderVersion belongs to readCollectionPage, and AttributeBytes to readTenantCollectionCount.
 	OrderVersion   uint64 `cbor:"13,keyasint,omitempty"`
 	AttributeBytes int64  `cbor:"14,keyasint,omitempty"`
+	// Pages with equal OrderVersion and ChangeVersion belong to one state of their listing.
+	ChangeVersion uint64 `cbor:"15,keyasint,omitempty"`
 }
 
 func (r *reply) setError(err error) {

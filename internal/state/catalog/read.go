@@ -45,6 +45,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		}
 		result.Count, result.AttributeBytes = int(state.collectionCount), state.attributeBytes
 		result.Databases, result.IsIncomplete = state.listDatabases(&arguments)
+		result.ChangeVersion = state.changeVersion
 	case readIntents:
 		result.HasExpiredResults = m.hasExpiredResults(query.Time)
 		m.intents.Ascend(arguments.StartIntent, func(sequence intentSequence, unfinished *intent) bool {
@@ -67,7 +68,7 @@ func (r *request) exceedsReplyLimit(sizeBytes int) bool {
 func (m *machine) readEntryPage(database *databaseState, arguments *request, result reply) (statemachine.Reply, error) {
 	var page []*entry
 	offset, pageBytes := arguments.Offset, 0
-	if result.OrderVersion = database.orderVersion; arguments.AfterName != "" {
+	if result.OrderVersion, result.ChangeVersion = database.orderVersion, database.changeVersion; arguments.AfterName != "" {
 		offset = m.findNameOffset(database, arguments.AfterName+"\x00")
 	}
 	if first, exists := database.entries.GetAt(offset); exists && arguments.Limit != 0 {

@@ -49,6 +49,8 @@ type tenantState struct {
 	// databases holds the live databases by name.
 	databases       btree.Map[string, *databaseState]
 	collectionCount int64
+	// changeVersion changes with databases. It differs between replicas, and only reads see it.
+	changeVersion uint64
 	// attributeBytes is the sum over the live databases.
 	attributeBytes int64
 	// deletions holds the tenant's unfinished deletion intents.
@@ -64,6 +66,8 @@ type databaseState struct {
 	attributeBytes int64
 	// orderVersion changes with each rename. It starts at a random value on each replica, and only reads see it.
 	orderVersion uint64
+	// changeVersion counts the changes of entries on this replica.
+	changeVersion uint64
 	// entries is ordered by name, and finds an offset in logarithmic time.
 	entries *btree.BTreeG[slab.Handle]
 }
@@ -137,7 +141,9 @@ func (m *machine) insertDatabase(database *databaseState) {
 	database.entries = btree.NewBTreeGOptions(m.isNameBefore, btree.Options{NoLocks: true})
 	m.databases[database.ID], database.orderVersion = database, rand.Uint64()
 	if !database.isDeleted {
-		m.getOrCreateTenant(database.incarnation).databases.Set(database.Name, database)
+		state := m.getOrCreateTenant(database.incarnation)
+		state.databases.Set(database.Name, database)
+		state.changeVersion = rand.Uint64()
 	}
 }
 
@@ -155,6 +161,7 @@ func (m *machine) insertEntry(inserted *entry) {
 // countEntry adds counted to the totals if sign is 1, and subtracts it if sign is -1.
 func (m *machine) countEntry(counted *entry, sign int64) {
 	database := counted.database
+	database.changeVersion++
 	if database.attributeBytes += sign * counted.getAttributeBytes(); !database.isDeleted {
 		state := m.tenants[database.incarnation]
 		state.collectionCount += sign
