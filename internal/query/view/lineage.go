@@ -8,6 +8,8 @@ import (
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
+var errMarkUnconfirmed = errcode.Errorf(errcode.Unavailable, "the replica cannot confirm the view; a quorum read must decide")
+
 // lineage is what a view has seen of the log. It detects a log that has lost committed entries, as after a
 // rollback of all its disks. The View's mutex guards it.
 type lineage struct {
@@ -20,7 +22,8 @@ type lineage struct {
 }
 
 func (l *lineage) extendTo(mark shard.LogMark) {
-	if mark.Offset > l.mark.Offset {
+	// A merge changes a fingerprint of segments.
+	if mark.Offset > l.mark.Offset || mark.Offset == l.mark.Offset && mark.Fingerprint != 0 {
 		l.mark = mark
 	}
 }
@@ -41,7 +44,10 @@ func (v *View) readTail(ctx context.Context, request shard.TailRequest) (shard.T
 	if err != nil {
 		return shard.Tail{}, err
 	}
-	if !request.IsHint && tail.IsReset && tail.InstanceID != seen.instanceID && v.HasTable() && keepsRows(tail.Manifest, v.key.Hashes, request.Cursor) {
+	if !tail.IsMarkConfirmed && seen.mark.Offset > 0 && tail.InstanceID != seen.instanceID {
+		if request.IsHint {
+			return shard.Tail{}, errMarkUnconfirmed
+		}
 		return shard.Tail{}, v.discardForRetry("the replica has changed, and lacks the batches that would confirm the view")
 	}
 	v.mutex.Lock()
@@ -79,14 +85,4 @@ func (v *View) extendLineage(snapshot *Snapshot) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.lineage.extendTo(shard.LogMark{Offset: snapshot.HeadOffset, Fingerprint: snapshot.HeadFingerprint})
-}
-
-// keepsRows reports whether a table at cursor keeps its rows when it applies manifest, and only folds deltas onto them.
-func keepsRows(manifest *collection.Manifest, hashes collection.HashRange, cursor collection.Offset) bool {
-	for _, entry := range manifest.SelectSegments(hashes) {
-		if entry.Kind == collection.SegmentIndexed && entry.Offsets.End > cursor {
-			return false
-		}
-	}
-	return true
 }

@@ -62,6 +62,8 @@ type Tail struct {
 	// HeadFingerprint completes the LogMark of HeadOffset. InstanceID is a random value that changes whenever the
 	// answering replica loads its state. Both are 0 if the replica does not report them.
 	HeadFingerprint, InstanceID uint32
+	// IsMarkConfirmed says that the request's Mark is known to be a prefix of the replica's log.
+	IsMarkConfirmed bool
 	// IsReset means that Cursor was not used. Manifest is then set, and Offsets starts at CompactedOffset,
 	// which may be above the request's EndOffset.
 	IsReset bool
@@ -83,6 +85,7 @@ type Tail struct {
 const (
 	replyHasManifest = 1 << iota
 	replyHasFingerprint
+	replyConfirmsMark
 )
 
 func encodeTailRequest(request *TailRequest) []byte {
@@ -148,6 +151,7 @@ func decodeTail(reply []byte) (Tail, error) {
 		IsReset:         reader.ReadBool(),
 	}
 	flags := reader.ReadUint8()
+	tail.IsMarkConfirmed = flags&replyConfirmsMark != 0
 	if flags&replyHasFingerprint != 0 {
 		tail.HeadFingerprint, tail.InstanceID = reader.ReadUint32(), reader.ReadUint32()
 	}
@@ -193,8 +197,10 @@ func (m *machine) readTail(query *statemachine.Query) (statemachine.Reply, error
 	if minHeadOffset > c.headOffset {
 		return statemachine.Reply{}, c.newCursorError(minHeadOffset)
 	}
-	if err := c.checkMark(mark); err != nil {
+	if isConfirmed, err := c.checkMark(mark); err != nil {
 		return statemachine.Reply{}, err
+	} else if isConfirmed && flags&replyHasFingerprint != 0 {
+		flags |= replyConfirmsMark
 	}
 
 	var batches []tailBatch
