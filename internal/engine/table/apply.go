@@ -82,7 +82,7 @@ func (t *Table) closeAfterPageFault(err *error) {
 
 // SkipOffsets advances the table to the end of offsets if it is within them. The log must have no operation on
 // the table's hash range there, and both ends must be batch boundaries.
-func (t *Table) SkipOffsets(ctx context.Context, offsets collection.OffsetRange) error {
+func (t *Table) SkipOffsets(ctx context.Context, offsets collection.OffsetRange) (err error) {
 	isWithin := func(offset collection.Offset) bool { return offsets.Start <= offset && offset < offsets.End }
 	if !isWithin(t.GetOffset()) {
 		return nil
@@ -92,6 +92,8 @@ func (t *Table) SkipOffsets(ctx context.Context, offsets collection.OffsetRange)
 		return err
 	}
 	defer t.unlockWriter(locked)
+	defer t.closeAfterPageFault(&err)
+	defer pagefault.Recover(pagefault.Enable(), &err)
 	if !isWithin(locked.offset) {
 		return nil
 	}

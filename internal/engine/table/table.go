@@ -127,6 +127,9 @@ func (t *Table) Close() {
 	}
 }
 
+// IsClosed reports whether Close was called, which a change does itself after a page fault.
+func (t *Table) IsClosed() bool { return t.current.Load() == nil }
+
 // acquireVersion returns the current version with a reference to each of its segments. The caller passes it to releaseVersion.
 func (t *Table) acquireVersion() (*version, error) {
 	t.userCount.Add(1)

@@ -1,6 +1,7 @@
 package blobcache
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"runtime"
@@ -41,12 +42,15 @@ func (c *Cache) SetPinLimit(limitBytes int64) {
 func (c *Cache) GetPinnedBytes() int64 { return c.pinBudget.usedBytes.Load() }
 
 // PinRange returns a copy of a fetched range in anonymous memory, which has huge pages on every file system and
-// does not compete with other reads for the page cache. Beyond the limit it returns the range of GetBytes.
+// does not compete with other reads for the page cache. Beyond the limit it returns a large range of GetBytes.
 // The result is read-only, and valid as long as that of GetBytes.
 func (m *mapping) PinRange(position, length int64) []byte {
 	source, key, budget := m.data[position:position+length], [2]int64{position, length}, &m.cache.pinBudget
-	if m.file == nil || length < minPinnedBytes {
+	if m.file == nil {
 		return source
+	}
+	if length < minPinnedBytes {
+		return bytes.Clone(source)
 	}
 	m.pinned.mutex.Lock()
 	defer m.pinned.mutex.Unlock()
@@ -54,13 +58,18 @@ func (m *mapping) PinRange(position, length int64) []byte {
 		return copied[:length]
 	}
 	var copied []byte
+	// The copy panics if a page is unreadable.
+	defer func() {
+		if copied == nil {
+			budget.usedBytes.Add(-length)
+		}
+	}()
 	if budget.usedBytes.Add(length) <= budget.limitBytes {
 		budget.copySlots <- struct{}{}
+		defer func() { <-budget.copySlots }()
 		copied = copyToHugePages(source)
-		<-budget.copySlots
 	}
 	if copied == nil {
-		budget.usedBytes.Add(-length)
 		return source
 	}
 	if m.pinned.copies == nil {
@@ -80,12 +89,17 @@ func (m *mapping) unpinRanges() (err error) {
 }
 
 // copyToHugePages returns a mapping that starts with source, or nil if the kernel refuses one.
-func copyToHugePages(source []byte) []byte {
+func copyToHugePages(source []byte) (result []byte) {
 	// The kernel aligns a mapping whose length is a multiple of the huge page size.
 	copied, err := unix.Mmap(-1, 0, (len(source)+hugePageBytes-1)&^(hugePageBytes-1), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		return nil
 	}
+	defer func() {
+		if result == nil {
+			_ = unmapMemory(copied) // The page fault is the error to report.
+		}
+	}()
 	adviseHugePages(copied[:len(source)&^(hugePageBytes-1)])
 	for position := 0; position < len(source); position += hugePageBytes {
 		copy(copied[position:position+hugePageBytes], source[position:])

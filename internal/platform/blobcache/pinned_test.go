@@ -9,6 +9,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 func TestPinnedRangesAreSharedBoundedAndFreed(t *testing.T) {
@@ -47,6 +48,29 @@ func TestPinnedRangesAreSharedBoundedAndFreed(t *testing.T) {
 			if synctest.Wait(); cache.GetPinnedBytes() != 0 {
 				t.Errorf("pinned_bytes=%d after the file was closed", cache.GetPinnedBytes())
 			}
+		}
+	})
+}
+
+func TestUnreadablePageReleasesTheCopySlotAndTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache, err := Open(Config{Directory: t.TempDir(), Store: objectstore.NewMemory()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = cache.Close() }()
+		cache.SetPinLimit(hugePageBytes)
+		file, err := cache.OpenFile(collection.ObjectID{Sequence: 1}, 0, hugePageBytes)
+		if err != nil || file.file.Truncate(0) != nil {
+			t.Fatalf("cannot truncate the file: open_error=%v", err)
+		}
+		defer func() { _ = file.Close() }()
+		func() {
+			defer pagefault.Recover(pagefault.Enable(), &err)
+			file.PinRange(0, hugePageBytes)
+		}()
+		if !errors.Is(err, pagefault.ErrUnreadable) || len(cache.pinBudget.copySlots) != 0 || cache.GetPinnedBytes() != 0 {
+			t.Errorf("error = %v, used_slot_count=%d, pinned_bytes=%d", err, len(cache.pinBudget.copySlots), cache.GetPinnedBytes())
 		}
 	})
 }

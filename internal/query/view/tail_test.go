@@ -1,10 +1,12 @@
 package view
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
 )
 
@@ -47,6 +49,52 @@ func TestViewThatIsNotAPrefixOfTheLogIsDiscarded(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestViewKeepsNoLostDeletionInAnUnchangedSegment(t *testing.T) {
+	makeIDs := func(prefix string, count int) (ids []string) {
+		for index := range count {
+			ids = append(ids, fmt.Sprint(prefix, index))
+		}
+		return ids
+	}
+	for name, test := range map[string]struct {
+		laterCount int
+		isBulkLoad bool
+	}{"newer indexed segment": {laterCount: 20_000}, "newer delta in a bulk load": {laterCount: 3, isBulkLoad: true}} {
+		t.Run(name, func(t *testing.T) {
+			runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+				flushIDs := func(ids []string) {
+					f.insertIDs(ids...)
+					time.Sleep(3 * time.Second)
+					f.log.Load().Truncate()
+					time.Sleep(time.Second)
+				}
+				first := makeIDs("first", 60_000)
+				flushIDs(first)
+				f.appendRecords(record.OperationDelete, record.Record{ID: []byte(first[0])})
+				f.synchronizeRoot()
+				f.replaceLog()
+				flushIDs(first)
+				flushIDs(makeIDs("later", test.laterCount))
+				if test.isBulkLoad {
+					f.cache.views[Key{Collection: f.reference}].lastLargePageTime = time.Now()
+				}
+				if rowCount := f.synchronizeRoot().Table.GetRowCount(); rowCount != len(first)+test.laterCount {
+					t.Errorf("row_count=%d, expected %d", rowCount, len(first)+test.laterCount)
+				}
+			})
+		})
+	}
+}
+
+func TestViewWithAClosedTableIsLoadedAgain(t *testing.T) {
+	runCacheTest(t, 0, func(_ *testing.T, f *fixture) {
+		f.insertIDs("a")
+		f.synchronizeRoot().Table.Close() // As after a page fault in a fold that no request waits for.
+		f.insertIDs("b")
+		f.requireIDs(table.Group{f.synchronizeRoot().Table}, "a", "b")
+	})
 }
 
 func TestViewSurvivesFlushesAndRestartsOfAnIntactLog(t *testing.T) {

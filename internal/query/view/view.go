@@ -256,6 +256,12 @@ func (v *View) retireFiles() bool {
 	return v.cache.config.Blobs.RetireOverflowingFiles() || (rows != nil && rows.HasDeletedSegment())
 }
 
+// hasClosedTable reports whether a page fault has closed the view's table, whichever caller got that error.
+func (v *View) hasClosedTable() bool {
+	rows := v.table.Load()
+	return rows != nil && rows.IsClosed()
+}
+
 // ConvertTableError returns errcode.Truncated for an error of the view's table that a retry from a new
 // barrier can resolve, and any other error unchanged. After a missing object or a bad checksum, that barrier
 // applies the current manifest. After a full disk cache, another view has released its files.
@@ -264,7 +270,7 @@ func (v *View) ConvertTableError(err error) error {
 	case code == errcode.NotFound || code == errcode.Corruption:
 		v.isManifestStale.Store(true)
 	case code == errcode.Overloaded && v.cache.evictMappedView():
-	case errors.Is(err, pagefault.ErrUnreadable), errors.Is(err, blobcache.ErrFull) && v.retireFiles():
+	case errors.Is(err, pagefault.ErrUnreadable), errors.Is(err, table.ErrClosed) && v.hasClosedTable(), errors.Is(err, blobcache.ErrFull) && v.retireFiles():
 		v.cache.discardView(v)
 	case errors.Is(err, table.ErrClosed) || errors.Is(err, table.ErrOffsetNotRetained):
 	default:
