@@ -1,6 +1,7 @@
 package query
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -48,6 +49,21 @@ func TestNodeReadsOnlyTheFeedsOfItsShards(t *testing.T) {
 
 // A page after the end of its file raises the same SIGBUS as one that the disk cannot read.
 func TestUnreadablePageFailsNoRequest(t *testing.T) {
+	checkRequestsAfterDamage(t, func(path string) error { return os.Truncate(path, 0) })
+}
+
+func TestOverwrittenCacheFileFailsNoRequest(t *testing.T) {
+	checkRequestsAfterDamage(t, func(path string) error {
+		status, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		defer time.Sleep(time.Millisecond)
+		return errors.Join(os.Truncate(path, 0), os.Truncate(path, status.Size()))
+	})
+}
+
+func checkRequestsAfterDamage(t *testing.T, damageFile func(path string) error) {
 	options := clusterOptions{diskCacheBytes: 1 << 30, shard: shard.Config{LargeBytes: 1 << 20}}
 	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
 		const rowCount = 40_000
@@ -75,7 +91,7 @@ func TestUnreadablePageFailsNoRequest(t *testing.T) {
 					t.Fatalf("the disk cache has no segment file; error = %v", err)
 				}
 				for _, path := range paths {
-					requireNoError(t, os.Truncate(path, 0))
+					requireNoError(t, damageFile(path))
 				}
 				checkRequest()
 			}

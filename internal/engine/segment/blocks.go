@@ -48,19 +48,24 @@ const (
 // extent is a byte range of a body.
 type extent struct{ position, length int }
 
-// blockFile is a body whose blocks are fetched and verified on first use.
+// blockFile is a body whose blocks are fetched and verified on first use. Later uses of a mapped file verify them again.
 type blockFile struct {
 	entry         collection.Segment
 	body, trailer []byte
 	// source is nil if the whole body has been verified.
 	source         Source
 	verifiedBlocks []atomic.Uint64
+	// verificationTimes holds, for each block, a duration since openTime. It is nil unless the file is mapped.
+	verificationTimes []atomic.Int64
+	openTime          time.Time
 	// diskReadTime is when a pageReader last found a page outside the page cache, or nil.
 	diskReadTime atomic.Pointer[time.Time]
 }
 
 func (f *blockFile) getBytes(e extent) []byte {
-	return f.body[e.position : e.position+e.length : e.position+e.length]
+	data := f.body[e.position : e.position+e.length : e.position+e.length]
+	f.reverifyBytes(data)
+	return data
 }
 
 // fetchVerified fetches a range of the segment and runs verify. It repeats both once after a failure
@@ -101,7 +106,11 @@ func (r blockRange) fetchUnverified(ctx context.Context) error {
 func (r blockRange) fetchBlocks(ctx context.Context) error {
 	file := r.file
 	err := file.fetchVerified(ctx, r.getExtent(), func() error {
-		return verifyBlocks(&file.entry, file.body, file.trailer, r.start, r.end)
+		err := verifyBlocks(&file.entry, file.body, file.trailer, r.start, r.end)
+		if err != nil && file.verificationTimes != nil && verifyTrailer(&file.entry, file.trailer) != nil {
+			pagefault.RaiseFault(file.trailer) // Fetching the blocks again would not repair their checksums.
+		}
+		return err
 	})
 	if err != nil {
 		return err

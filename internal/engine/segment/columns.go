@@ -69,8 +69,11 @@ func (s *Indexed) locateValue(row uint32, column Column) (location extent, isVal
 	if column == ColumnVector {
 		return s.locateVector(row), true
 	}
+	return s.decodeEnds(row, column, s.file.getBytes(s.locateEnds(row, column)))
+}
+
+func (s *Indexed) decodeEnds(row uint32, column Column, ends []byte) (location extent, isValid bool) {
 	values := s.directory.columns[column].values
-	ends := s.file.getBytes(s.locateEnds(row, column))
 	var start, end uint64
 	switch getEndSize(values.length) {
 	case 4:

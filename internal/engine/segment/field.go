@@ -81,6 +81,14 @@ func (f *fieldIndex) buildSpans() {
 	}
 }
 
+func (f *fieldIndex) getRows(start, end int) []uint32 {
+	return reverifyValues(&f.segment.file, f.rows[start:end])
+}
+
+func (f *fieldIndex) getSortKey(position int) uint64 {
+	return reverifyValues(&f.segment.file, f.sortKeys[position:position+1])[0]
+}
+
 // findRun returns the bounds of the postings whose sort key is sortKey.
 func (f *fieldIndex) findRun(sortKey uint64) (start, end int) {
 	spanIndex, _ := slices.BinarySearch(f.lastKeys, sortKey)
@@ -93,6 +101,7 @@ func (f *fieldIndex) findRun(sortKey uint64) (start, end int) {
 	if end = f.spans[spanIndex].end; f.spans[spanIndex].firstKey == f.lastKeys[spanIndex] {
 		return start, end
 	}
+	reverifyValues(&f.segment.file, f.sortKeys[start:end])
 	for f.sortKeys[start] < sortKey {
 		start++
 	}

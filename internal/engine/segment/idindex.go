@@ -16,7 +16,10 @@ const minBucketedEntryCount = 256
 // idIndex finds rows by the high 32 bits of their ID hash. Because the entries are sorted by hash, a
 // hash range is contiguous, and a join of two segments reads both sequentially.
 type idIndex struct {
+	file    *blockFile
 	entries []uint64
+	// firstEntry and lastEntry are copies, which need no verification.
+	firstEntry, lastEntry uint64
 	// bucketStarts[(hash - first hash) >> bucketShift] is the first entry of a bucket of 4 to 16 entries.
 	bucketStarts []uint32
 	bucketShift  int
@@ -25,8 +28,10 @@ type idIndex struct {
 func makeIDEntry(hash uint64, row uint32) uint64 { return hash>>32<<32 | uint64(row) }
 
 // openIndex reports whether entries are ascending and name valid rows.
-func (x *idIndex) openIndex(entries []uint64) bool {
-	x.entries = entries
+func (x *idIndex) openIndex(file *blockFile, entries []uint64) bool {
+	if x.file, x.entries = file, entries; len(entries) > 0 {
+		x.firstEntry, x.lastEntry = entries[0], entries[len(entries)-1]
+	}
 	for index, entry := range entries {
 		if int(uint32(entry)) >= len(entries) || (index > 0 && entry <= entries[index-1]) {
 			return false
@@ -53,13 +58,14 @@ func (x *idIndex) findEntries(hash uint64) []uint64 {
 	entries, firstEntry := x.entries, makeIDEntry(hash, 0)
 	var start int
 	if x.bucketStarts == nil {
-		start, _ = slices.BinarySearch(entries, firstEntry)
+		start, _ = slices.BinarySearch(reverifyValues(x.file, entries), firstEntry)
 	} else {
-		bucket := (hash>>32 - entries[0]>>32) >> x.bucketShift
+		bucket := (hash>>32 - x.firstEntry>>32) >> x.bucketShift
 		if bucket >= uint64(len(x.bucketStarts)-1) {
 			return nil
 		}
-		for start = int(x.bucketStarts[bucket]); start < len(entries) && entries[start] < firstEntry; {
+		entries = reverifyValues(x.file, entries[x.bucketStarts[bucket]:x.bucketStarts[bucket+1]])
+		for start < len(entries) && entries[start] < firstEntry {
 			start++
 		}
 	}
@@ -73,9 +79,11 @@ func (x *idIndex) findEntries(hash uint64) []uint64 {
 // selectEntries returns the entries in hashes.
 func (x *idIndex) selectEntries(hashes collection.HashRange) []uint64 {
 	findPrefix := func(prefix uint64) int {
-		return sort.Search(len(x.entries), func(index int) bool { return x.entries[index]>>(64-hashes.Bits) >= prefix })
+		return sort.Search(len(x.entries), func(index int) bool {
+			return reverifyValues(x.file, x.entries[index:index+1])[0]>>(64-hashes.Bits) >= prefix
+		})
 	}
-	return x.entries[findPrefix(uint64(hashes.Prefix)):findPrefix(uint64(hashes.Prefix)+1)]
+	return reverifyValues(x.file, x.entries[findPrefix(uint64(hashes.Prefix)):findPrefix(uint64(hashes.Prefix)+1)])
 }
 
 // FindRow returns the row of id, whose collection.HashRecordID is hash. A tombstone is not found.
@@ -140,7 +148,7 @@ func (s *Indexed) IterateShadowedRows(newer *Indexed, hashes collection.HashRang
 				if isOlderSmaller {
 					row, newerRow = newerRow, row
 				}
-				if int(row) < s.directory.rowCount && bytes.Equal(s.GetValue(row, ColumnID), newer.GetValue(newerRow, ColumnID)) && !yield(row) {
+				if int(row) < s.directory.rowCount && s.hasEqualID(row, newer, newerRow) && !yield(row) {
 					return
 				}
 			}
@@ -148,10 +156,21 @@ func (s *Indexed) IterateShadowedRows(newer *Indexed, hashes collection.HashRang
 	}
 }
 
+// hasEqualID compares two rows whose hashes are equal. Damage would make equal IDs differ, so only that result is verified.
+func (s *Indexed) hasEqualID(row uint32, other *Indexed, otherRow uint32) bool {
+	id := s.getUnverifiedID(row)
+	return len(id) > 0 && bytes.Equal(id, other.getUnverifiedID(otherRow)) || bytes.Equal(s.GetValue(row, ColumnID), other.GetValue(otherRow, ColumnID))
+}
+
+func (s *Indexed) getUnverifiedID(row uint32) []byte {
+	ends := s.locateEnds(row, ColumnID)
+	location, _ := s.decodeEnds(row, ColumnID, s.file.body[ends.position:][:ends.length])
+	return s.file.body[location.position:][:location.length]
+}
+
 // HasRowsOutside reports whether the ID hash of a row or a tombstone is not in hashes.
 func (s *Indexed) HasRowsOutside(hashes collection.HashRange) bool {
-	entries := s.ids.entries
-	return len(entries) > 0 && (!hashes.ContainsHash(entries[0]) || !hashes.ContainsHash(entries[len(entries)-1]))
+	return len(s.ids.entries) > 0 && (!hashes.ContainsHash(s.ids.firstEntry) || !hashes.ContainsHash(s.ids.lastEntry))
 }
 
 // IterateRowsOutside yields the rows whose ID hash is not in hashes.
@@ -160,7 +179,7 @@ func (s *Indexed) IterateRowsOutside(hashes collection.HashRange) iter.Seq[uint3
 		if !s.HasRowsOutside(hashes) {
 			return
 		}
-		for _, entry := range s.ids.entries {
+		for _, entry := range reverifyValues(&s.file, s.ids.entries) {
 			if row := uint32(entry); !hashes.ContainsHash(entry) && int(row) < s.directory.rowCount && !yield(row) {
 				return
 			}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/index"
@@ -51,6 +52,9 @@ func OpenSource(ctx context.Context, entry *collection.Segment, source Source) (
 		entry: *entry, body: body, trailer: trailer,
 		source: source, verifiedBlocks: make([]atomic.Uint64, countBlocks(len(body))/64+1),
 	}}
+	if pagefault.IsRegistered(body) {
+		s.file.verificationTimes, s.file.openTime = make([]atomic.Int64, countBlocks(len(body))), time.Now()
+	}
 	if err := s.file.fetchVerified(ctx, extent{len(body), len(trailer)}, func() error { return verifyTrailer(entry, trailer) }); err != nil {
 		return nil, err
 	}
@@ -73,7 +77,7 @@ func (s *Indexed) openBody(ctx context.Context, columns Columns) error {
 	if !slices.IsSorted(s.insertionOffsets) || (d.rowCount > 0 && s.insertionOffsets[d.rowCount-1] >= d.offsets.End) {
 		return newCorruptionError(&s.file.entry, "insertion offsets are not ascending and below end_offset=%d", d.offsets.End)
 	}
-	if !s.ids.openIndex(wire.CastFromBytes[uint64](s.file.getBytes(d.idIndex))) {
+	if !s.ids.openIndex(&s.file, wire.CastFromBytes[uint64](s.file.getBytes(d.idIndex))) {
 		return newCorruptionError(&s.file.entry, "malformed ID index: entry_count=%d", d.countValues(ColumnID))
 	}
 	return nil
@@ -114,7 +118,9 @@ func (s *Indexed) GetDimension() int { return s.directory.dimension }
 func (s *Indexed) GetRowCount() int { return s.directory.rowCount }
 
 // GetInsertionOffset returns the insertion offset of a row. It ascends with the row number.
-func (s *Indexed) GetInsertionOffset(row uint32) collection.Offset { return s.insertionOffsets[row] }
+func (s *Indexed) GetInsertionOffset(row uint32) collection.Offset {
+	return reverifyValues(&s.file, s.insertionOffsets[row:row+1])[0]
+}
 
 // GetMemoryBytes returns the size of the bytes that every lookup or search reads: all of them for a
 // segment on the heap.
@@ -135,6 +141,9 @@ func (s *Indexed) OpenVectors(ctx context.Context) (part index.Part, memoryBytes
 			return index.Part{}, 0, err
 		}
 		vectors := s.file.getBytes(d.columns[ColumnVector].values)
+		if s.file.verificationTimes != nil {
+			vectors = wire.AppendLarge(nil, vectors) // A search does not verify what it scans.
+		}
 		set := index.NewSetFromVectors(d.space, d.dimension, wire.CastFromBytes[float32](vectors))
 		if memoryBytes = set.GetMemorySize(); s.file.source == nil {
 			memoryBytes -= int64(len(vectors))

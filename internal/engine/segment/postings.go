@@ -87,7 +87,10 @@ type PostingRange struct {
 }
 
 // GetRows returns the rows of the range, in no order. They alias the segment.
-func (r PostingRange) GetRows() []uint32 { return r.field.rows[r.start:r.end] }
+func (r PostingRange) GetRows() []uint32 { return r.field.getRows(r.start, r.end) }
+
+// GetRowCount returns the length of GetRows without reading them.
+func (r PostingRange) GetRowCount() int { return r.end - r.start }
 
 // IntersectRange reduces r to the rows that other holds too, or returns false if they do not form a range.
 func (r *PostingRange) IntersectRange(other PostingRange) bool {
@@ -187,7 +190,7 @@ func (s *Indexed) appendConfirmedRuns(ctx context.Context, destination, runs []P
 	var requestBuffer [4]RowRequest
 	requests := requestBuffer[:0]
 	for _, run := range runs {
-		requests = append(requests, RowRequest{s, run.GetRows()[0], ColumnMetadata.GetMask()})
+		requests = append(requests, RowRequest{s, run.field.getRows(run.start, run.start+1)[0], ColumnMetadata.GetMask()})
 	}
 	if err := FetchRows(ctx, requests); err != nil {
 		return nil, err

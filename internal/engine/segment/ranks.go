@@ -1,8 +1,10 @@
 package segment
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/nerola/logvec/internal/engine/vector"
 )
@@ -33,7 +35,7 @@ func (f *fieldIndex) getRanks() *rankColumn {
 		for len(f.rows)>>column.shift >= math.MaxUint16-1 {
 			column.shift++
 		}
-		for position, row := range f.rows {
+		for position, row := range f.getRows(0, len(f.rows)) {
 			column.ranks[row] = uint16(1 + position>>column.shift)
 		}
 		f.ranks = column
@@ -54,8 +56,8 @@ func (r PostingRange) convertToRanks() (*rankColumn, rankInterval) {
 	if column == nil || r.start>>column.shift == r.end>>column.shift {
 		return nil, rankInterval{}
 	}
-	first, end, rows := (r.start+1<<column.shift-1)>>column.shift, r.end>>column.shift, r.field.rows
-	return column, rankInterval{uint16(1 + first), uint16(end - first), rows[r.start : first<<column.shift], rows[end<<column.shift : r.end]}
+	first, end := (r.start+1<<column.shift-1)>>column.shift, r.end>>column.shift
+	return column, rankInterval{uint16(1 + first), uint16(end - first), r.field.getRows(r.start, first<<column.shift), r.field.getRows(end<<column.shift, r.end)}
 }
 
 // MarkRows sets the bit of each row of the range. bitmap has a bit for each row of the segment.
@@ -97,11 +99,12 @@ func (r PostingRange) ProbeRows(matches []uint64, rows []uint32) bool {
 
 // searchRows is ProbeRows without a rank column. It needs a range of one sort key, whose rows ascend.
 func (r PostingRange) searchRows(matches []uint64, rows []uint32) bool {
-	if r.start < r.end && r.field.sortKeys[r.start] != r.field.sortKeys[r.end-1] {
+	if r.start < r.end && r.field.getSortKey(r.start) != r.field.getSortKey(r.end-1) {
 		return false
 	}
 	for index, row := range rows {
-		if _, isFound := slices.BinarySearch(r.GetRows(), row); isFound {
+		compareRow := func(offset int) int { return cmp.Compare(row, r.field.getRows(r.start+offset, r.start+offset+1)[0]) }
+		if _, isFound := sort.Find(r.GetRowCount(), compareRow); isFound {
 			matches[index/64] |= 1 << (index % 64)
 		}
 	}

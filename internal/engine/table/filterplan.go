@@ -82,7 +82,7 @@ func (p *part) planLeaf(ctx context.Context, s *scratch, term *filterTerm) error
 
 func countPostings(ranges []segment.PostingRange) (postingCount int) {
 	for _, postings := range ranges {
-		postingCount += len(postings.GetRows())
+		postingCount += postings.GetRowCount()
 	}
 	return postingCount
 }

@@ -57,7 +57,21 @@ func (m *memtable) findLargeValue(row uint32, column segment.Column) largeValue 
 	return largeValue{}
 }
 
+func (v largeValue) reverifyData() {
+	if v.source != nil {
+		v.source.ReverifyValue(v.data)
+	}
+}
+
+// reverifyVector verifies the vector of row if it aliases a segment.
+func (m *memtable) reverifyVector(row uint32) {
+	if len(m.largeValues) > 0 {
+		m.findLargeValue(row, segment.ColumnVector).reverifyData()
+	}
+}
+
 func (v largeValue) getBytes() []byte {
+	v.reverifyData()
 	if v.patch == nil {
 		return slices.Clip(v.data)
 	}

@@ -130,6 +130,7 @@ func (m *memtable) getValue(row uint32, column segment.Column) []byte {
 		if m.vectors == nil {
 			return wire.CastToBytes(m.borrowedVectors[row])
 		}
+		m.reverifyVector(row)
 		return wire.CastToBytes(m.vectors.GetVector(row))
 	}
 	stored := &m.rows[row]

@@ -67,7 +67,7 @@ func (p *part) applyPostings(ctx context.Context, s *scratch, selection *rowSet,
 	}
 	matches := makeBitmap(s, selection.rowCount)
 	for _, postings := range term.postings {
-		if err := s.meter.Charge(time.Duration(len(postings.GetRows())) * stepCost); err != nil {
+		if err := s.meter.Charge(time.Duration(postings.GetRowCount()) * stepCost); err != nil {
 			return err
 		}
 		postings.MarkRows(matches)

@@ -1,4 +1,4 @@
-// Package pagefault turns the SIGBUS of an unreadable page in a mapped file into an error.
+// Package pagefault turns the SIGBUS of an unreadable page in a mapped file, or a page's bad checksum, into an error.
 //
 // Every goroutine that reads such a file needs, in a function that releases its resources with defer:
 //
@@ -62,6 +62,19 @@ func findHandler(address uintptr) func() {
 	}
 	return nil
 }
+
+// IsRegistered reports whether data starts in a registered region.
+func IsRegistered(data []byte) bool {
+	return findHandler(uintptr(unsafe.Pointer(unsafe.SliceData(data)))) != nil
+}
+
+// raisedFault has the method of the runtime's error for a fault.
+type raisedFault uintptr
+
+func (f raisedFault) Addr() uintptr { return uintptr(f) }
+
+// RaiseFault panics as if the first page of data were unreadable.
+func RaiseFault(data []byte) { panic(raisedFault(unsafe.Pointer(unsafe.SliceData(data)))) }
 
 // Enable makes a fault of the calling goroutine a panic, and returns the previous setting.
 func Enable() (wasEnabled bool) { return debug.SetPanicOnFault(true) }

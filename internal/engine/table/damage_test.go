@@ -1,0 +1,182 @@
+package table_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/pagefault"
+)
+
+const damagedBlockBytes = 16 << 10
+
+// mappedCollection has one segment, which it reads through a disk cache.
+type mappedCollection struct {
+	*storedCollection
+	directory string
+	records   []record.Record
+}
+
+func newMappedCollection(t *testing.T, rowCount, dimension, documentBytes int) *mappedCollection {
+	c, random := &mappedCollection{storedCollection: newStoredCollection(), directory: t.TempDir()}, rand.New(rand.NewPCG(1, 1))
+	for row := range rowCount {
+		c.records = append(c.records, record.Record{
+			ID: fmt.Append(nil, "record-", row), Vector: makeVector(random, dimension), Document: fmt.Appendf(nil, "%0*d", documentBytes, row),
+			Metadata: record.AppendMetadata(nil, []record.Field{{Key: []byte("row"), Value: makeInt(row)}}),
+		})
+	}
+	c.flushIndexed(t, appendBatch(nil, record.OperationUpsert, nil, c.records...))
+	entry, store := c.manifest.Segments[0], objectstore.NewMemory()
+	blob, err := c.store.ReadRange(t.Context(), entry.Object, 0, int64(entry.Position+entry.Length), func([]byte) error { return nil })
+	writer := objectstore.NewBlobWriter(t.Context(), store, entry.Object.FormatKey())
+	_, writeErr := writer.Write(blob)
+	cache, openErr := blobcache.Open(blobcache.Config{Directory: c.directory, Store: store})
+	requireNoError(t, errors.Join(err, writeErr, writer.Close(), openErr))
+	t.Cleanup(func() { requireNoError(t, cache.Close()) })
+	c.config.Fetcher = table.CacheFetcher{Cache: cache}
+	c.config.SetMaxWholeReadBytes(1)
+	return c
+}
+
+// invertBlock changes every byte of one block of the cache file, if that exists.
+func (c *mappedCollection) invertBlock(t *testing.T, position int64) {
+	paths, err := filepath.Glob(filepath.Join(c.directory, "*", "*.segment"))
+	requireNoError(t, err)
+	for _, path := range paths {
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		requireNoError(t, err)
+		block := make([]byte, min(damagedBlockBytes, int64(c.manifest.Segments[0].Length)-position))
+		_, readErr := file.ReadAt(block, position)
+		for index := range block {
+			block[index] ^= 1
+		}
+		_, err = file.WriteAt(block, position)
+		requireNoError(t, errors.Join(readErr, err, file.Close()))
+	}
+	time.Sleep(time.Millisecond)
+}
+
+func (c *mappedCollection) makeUpdates() []byte {
+	var operands []record.Record
+	for _, stored := range c.records {
+		operands = append(operands, record.Record{ID: stored.ID, URI: []byte("updated")})
+	}
+	return appendBatch(nil, record.OperationUpdate, nil, operands...)
+}
+
+// checkEveryBlock requires that run has its undamaged result or fails, whichever block changes after prepare.
+func (c *mappedCollection) checkEveryBlock(t *testing.T, name string, prepare, run func(*table.Table) ([]byte, error)) {
+	var expected []byte
+	detectedCount := 0
+	for position := int64(-damagedBlockBytes); position < int64(c.manifest.Segments[0].Length); position += damagedBlockBytes {
+		loaded := c.loadTable(t)
+		requireNoError(t, loaded.Prefetch(t.Context()))
+		_, err := prepare(loaded)
+		requireNoError(t, err)
+		if position >= 0 {
+			c.invertBlock(t, position)
+		}
+		switch result, err := run(loaded); {
+		case position < 0:
+			requireNoError(t, err)
+			expected = result
+		case errors.Is(err, pagefault.ErrUnreadable):
+			detectedCount++
+		case err != nil || !bytes.Equal(result, expected):
+			t.Fatalf("%s: damage at position=%d changed the result; error = %v", name, position, err)
+		default:
+			c.invertBlock(t, position)
+		}
+		loaded.Close()
+		synctest.Wait()
+	}
+	if detectedCount == 0 {
+		t.Errorf("%s read no damaged block", name)
+	}
+}
+
+func TestDamageAfterVerificationChangesNoResult(t *testing.T) {
+	for name, shape := range map[string]struct{ rowCount, dimension, documentBytes int }{
+		"postings and codes": {4200, 4, 4}, "values that updates alias": {20, 1536, 2000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				c, ctx := newMappedCollection(t, shape.rowCount, shape.dimension, shape.documentBytes), t.Context()
+				updates := c.makeUpdates()
+				makeGet := func(where *filter.Filter, include table.Include) func(*table.Table) ([]byte, error) {
+					return func(source *table.Table) ([]byte, error) {
+						return source.Get(ctx, &table.GetRequest{Selector: table.Selector{Filter: where}, Limit: shape.rowCount, Include: include})
+					}
+				}
+				searchRows := func(source *table.Table) ([]byte, error) {
+					lists, err := source.Search(ctx, &table.SearchRequest{Vectors: [][]float32{c.records[0].Vector}, ResultCount: 20})
+					return slices.Concat(lists...), err
+				}
+				updateRows := func(source *table.Table) ([]byte, error) {
+					return nil, source.ApplyBatches(ctx, c.manifest.CompactedOffset, updates)
+				}
+				getAll := makeGet(nil, includeAll)
+				for name, read := range map[string]func(*table.Table) ([]byte, error){
+					"get": getAll, "search": searchRows, "text filter": makeGet(filter.NewDocumentContains([]byte("7")), 0),
+					"range filter": makeGet(filter.NewRange([]byte("row"), filter.Less, makeInt(10)), 0),
+				} {
+					c.checkEveryBlock(t, name, read, read)
+				}
+				c.checkEveryBlock(t, "get of inherited values", updateRows, func(source *table.Table) ([]byte, error) {
+					if err := source.ApplyBatches(ctx, source.GetOffset(), updates); err != nil {
+						return nil, err
+					}
+					return getAll(source)
+				})
+				var cache table.SegmentCache
+				flushUpdates := func(*table.Table) ([]byte, error) {
+					var output bytes.Buffer
+					offset := c.manifest.CompactedOffset
+					_, err := table.Compact(ctx, &table.Compaction{
+						Config: c.config, Segments: c.manifest.Segments, Cache: &cache, Batches: updates, BatchOffset: offset, StartOffset: offset,
+					}, &output)
+					return output.Bytes(), err
+				}
+				c.checkEveryBlock(t, "flush", flushUpdates, func(*table.Table) ([]byte, error) {
+					defer cache.Close()
+					return flushUpdates(nil)
+				})
+			})
+		})
+	}
+}
+
+func TestUnreadablePageInASkipIsAnError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newMappedCollection(t, 20, 1536, 4)
+		c.config.HistoryDuration = time.Second
+		loaded := c.loadTable(t)
+		for range 2 {
+			requireNoError(t, loaded.ApplyBatches(t.Context(), loaded.GetOffset(), c.makeUpdates()))
+		}
+		paths, err := filepath.Glob(filepath.Join(c.directory, "*", "*.segment"))
+		requireNoError(t, errors.Join(err, os.Truncate(paths[0], 0)))
+		// Once the history has expired, a skip rewrites the memtable, whose vectors alias the file.
+		for skipCount := 0; skipCount < 4 && err == nil; skipCount++ {
+			time.Sleep(time.Minute)
+			err = loaded.SkipOffsets(t.Context(), collection.OffsetRange{Start: loaded.GetOffset(), End: loaded.GetOffset() + 1})
+		}
+		if !errors.Is(err, pagefault.ErrUnreadable) || !loaded.IsClosed() {
+			t.Errorf("error = %v, is_closed=%v, expected ErrUnreadable and a closed table", err, loaded.IsClosed())
+		}
+	})
+}
