@@ -61,7 +61,7 @@ func TestViewKeepsNoLostDeletionInAnUnchangedSegment(t *testing.T) {
 	for name, test := range map[string]struct {
 		laterCount int
 		isBulkLoad bool
-	}{"newer indexed segment": {laterCount: 20_000}, "newer delta in a bulk load": {laterCount: 3, isBulkLoad: true}} {
+	}{"newer indexed segment": {laterCount: 26_000}, "newer delta in a bulk load": {laterCount: 3, isBulkLoad: true}} {
 		t.Run(name, func(t *testing.T) {
 			runCacheTest(t, 0, func(t *testing.T, f *fixture) {
 				flushIDs := func(ids []string) {
