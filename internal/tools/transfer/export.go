@@ -35,7 +35,12 @@ func (s *Snapshot) Export(ctx context.Context, output io.Writer, format Format, 
 			return err
 		})
 	}
-	writer := parquet.NewGenericWriter[parquetRow](output, parquet.KeyValueMetadata(spaceKey, spaceNames[s.Space]), parquet.WriteBufferSize(1<<20))
+	options := []parquet.WriterOption{parquet.KeyValueMetadata(spaceKey, spaceNames[s.Space]), parquet.WriteBufferSize(1 << 20)}
+	// Statistics hold whole values, and pyarrow refuses a page header above 16 MiB.
+	for _, name := range []string{"document", "uri", "metadata"} {
+		options = append(options, parquet.SkipPageStatistics(name), parquet.SkipPageBounds(name))
+	}
+	writer := parquet.NewGenericWriter[parquetRow](output, options...)
 	pageCount := 0
 	if err := exportPages(ctx, s, progress, convertToParquet, func(rows []parquetRow) error {
 		_, err := writer.Write(rows)

@@ -170,3 +170,16 @@ func TestExportIsOneSnapshotUnderWritesMergesAndDeletion(t *testing.T) {
 		})
 	})
 }
+
+// Statistics would repeat the document in a page header, whose size pyarrow limits.
+func TestParquetExportHasNoStatisticsOfDocuments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, document := startCluster(t), bytes.Repeat([]byte("x"), 1<<20)
+		client := cluster.openCollection("notes", "")
+		line := payload.AppendLine(nil, &record.Record{ID: []byte("a"), Vector: []float32{1}, Document: document})
+		requireNoError(t, importBytes(t.Context(), FormatJSONLines, line, client, ImportOptions{}))
+		if data, _ := cluster.exportCollection(client, FormatParquet, 0); len(data) > len(document) {
+			t.Fatalf("file_bytes=%d for one compressible document of %d bytes", len(data), len(document))
+		}
+	})
+}

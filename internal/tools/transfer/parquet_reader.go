@@ -32,7 +32,13 @@ var errValueKind = errors.New("the file is damaged: a value does not have the ty
 type valueEncoder func(destination []byte, columns [][]parquet.Value) ([]byte, error)
 
 type parquetReader struct {
-	groups []parquet.RowGroup
+	input io.ReaderAt
+	file  *parquet.File
+	// leaves are those of the imported columns.
+	leaves         []*parquet.Column
+	nextGroupIndex int
+	// groupEnd is the value of rowCount at the end of the current group.
+	groupEnd int64
 	// rows reads the current group. It is nil between two groups.
 	rows         parquet.Rows
 	buffer       []parquet.Row
@@ -65,17 +71,19 @@ func OpenParquet(input io.ReaderAt, size int64, options *ImportOptions) (_ *Sour
 			return nil, fmt.Errorf("the file has no column %q; set --%s-field to one of %q", name, payload.DefaultLineFields[index], names)
 		}
 	}
-	// pyarrow writes a row group without data pages for an empty table, which the library cannot read.
-	groups := slices.DeleteFunc(slices.Clone(file.RowGroups()), func(group parquet.RowGroup) bool { return group.NumRows() == 0 })
-	reader := &parquetReader{groups: groups, buffer: make([]parquet.Row, readRowCount), columns: make([][]parquet.Value, len(file.Schema().Columns()))}
+	reader := &parquetReader{input: input, file: file, buffer: make([]parquet.Row, readRowCount), columns: make([][]parquet.Value, len(file.Schema().Columns()))}
+	for _, column := range selected {
+		reader.leaves = append(reader.leaves, listLeaves(column)...)
+	}
+	schema := readSchema(file)
 	reader.encodeRecord = createObjectEncoder(selected, func(column *parquet.Column) valueEncoder {
-		switch {
-		case column.Name() == embeddingName && isList(column):
-			return createVectorEncoder(listLeaves(column)[0])
-		case column.Name() == metadataName && column.Leaf() && column.Type().Kind() == parquet.ByteArray:
+		switch repeated, leaves := schema.listContainerLeaves(column); {
+		case column.Name() == embeddingName && len(leaves) == 1:
+			return schema.createVectorEncoder(repeated, leaves[0])
+		case column.Name() == metadataName && schema.getType(column) == typeText && !column.Repeated():
 			return createJSONEncoder(column)
 		}
-		return createEncoder(column)
+		return schema.createEncoder(column)
 	})
 	source := &Source{unit: "row", appendLine: reader.appendLine, getPosition: func() int64 { return reader.rowCount }, total: file.NumRows()}
 	if source.Space, _ = file.Lookup(spaceKey); source.Space == "" {
@@ -94,28 +102,55 @@ func recoverDecoderPanic(err *error) {
 func (r *parquetReader) appendLine(destination []byte) (_ []byte, err error) {
 	defer recoverDecoderPanic(&err)
 	for len(r.pending) == 0 {
-		if r.rows == nil {
-			if len(r.groups) == 0 {
-				return destination, io.EOF
-			}
-			r.rows, r.groups = r.groups[0].Rows(), r.groups[1:]
-		}
-		// The rows alias the reader, so it is closed only after they were used.
-		count, err := r.rows.ReadRows(r.buffer)
-		if r.pending = r.buffer[:count]; count == 0 && errors.Is(err, io.EOF) {
-			err, r.rows = r.rows.Close(), nil
-		}
-		if err != nil && !errors.Is(err, io.EOF) {
+		if err := r.readRows(); err != nil {
 			return destination, err
 		}
 	}
+	clear(r.columns)
 	r.pending[0].Range(func(index int, values []parquet.Value) bool {
 		r.columns[index] = values
 		return true
 	})
+	for _, leaf := range r.leaves {
+		if len(r.columns[leaf.Index()]) == 0 {
+			return destination, fmt.Errorf("the file is damaged: column %q ends before its row group", strings.Join(leaf.Path(), "."))
+		}
+	}
 	r.pending = r.pending[1:]
 	r.rowCount++
 	return r.encodeRecord(destination, r.columns)
+}
+
+// readRows replaces pending, possibly with no row. It returns io.EOF only after the last group.
+func (r *parquetReader) readRows() error {
+	if r.rows == nil {
+		groupIndex := r.nextGroupIndex
+		if groupIndex == len(r.file.RowGroups()) {
+			return io.EOF
+		}
+		group := r.file.RowGroups()[groupIndex]
+		// pyarrow writes a row group without data pages for an empty table, which the library cannot read.
+		if r.nextGroupIndex++; group.NumRows() == 0 {
+			return nil
+		}
+		if err := checkDeltaWidths(r.input, &r.file.Metadata().RowGroups[groupIndex], r.leaves); err != nil {
+			return err
+		}
+		r.rows, r.groupEnd = group.Rows(), r.rowCount+group.NumRows()
+	}
+	// The rows alias the reader, so it is closed only after they were used.
+	count, err := r.rows.ReadRows(r.buffer)
+	switch {
+	case err != nil && !errors.Is(err, io.EOF):
+		return err
+	case count > 0 || err == nil:
+		r.pending = r.buffer[:count]
+		return nil
+	case r.rowCount != r.groupEnd:
+		return fmt.Errorf("the file is damaged: its row group ends at row %d, expected row %d", r.rowCount, r.groupEnd)
+	}
+	err, r.rows = r.rows.Close(), nil
+	return err
 }
 
 func listLeaves(column *parquet.Column) (leaves []*parquet.Column) {
@@ -128,45 +163,34 @@ func listLeaves(column *parquet.Column) (leaves []*parquet.Column) {
 	return leaves
 }
 
-// isContainer reports whether column repeats leafCount scalars, in any of Parquet's layouts of lists and maps.
-func isContainer(column *parquet.Column, leafCount int) bool {
-	leaves, children := listLeaves(column), column.Columns()
-	if len(leaves) != leafCount || slices.ContainsFunc(leaves, func(leaf *parquet.Column) bool { return leaf.MaxRepetitionLevel() != 1 }) {
-		return false
-	}
-	return column.Repeated() || (len(children) == 1 && children[0].Repeated())
-}
-
-func isList(column *parquet.Column) bool { return isContainer(column, 1) }
-
-// isEmpty reports whether the values of a leaf below a container stand for a null or an empty container.
-func isEmpty(leaf *parquet.Column, values []parquet.Value) bool {
-	elementLevel := leaf.MaxDefinitionLevel()
-	if leaf.Optional() {
-		elementLevel--
-	}
-	return values[0].DefinitionLevel() < elementLevel
+// isEmpty reports whether the values of a leaf below repeated stand for a null or an empty container.
+func isEmpty(repeated *parquet.Column, values []parquet.Value) bool {
+	return values[0].DefinitionLevel() < repeated.MaxDefinitionLevel()
 }
 
 // createEncoder writes null for an empty list or map, as pandas and Spark cannot always tell the two apart.
-func createEncoder(column *parquet.Column) valueEncoder {
-	leaves := listLeaves(column)
-	switch {
-	case column.Leaf() && !column.Repeated():
-		encodeScalar := createScalarEncoder(column)
+func (s parquetSchema) createEncoder(column *parquet.Column) valueEncoder {
+	err := errors.New("only lists of scalars and maps from strings to scalars are supported")
+	switch repeated, leaves := s.listContainerLeaves(column); {
+	case len(leaves) == 1:
+		return s.createContainerEncoder(repeated, leaves, '[', ']')
+	case len(leaves) == 2:
+		return s.createContainerEncoder(repeated, leaves, '{', '}')
+	case column.Leaf():
+		encodeScalar := s.createScalarEncoder(column)
 		return func(destination []byte, columns [][]parquet.Value) ([]byte, error) {
 			return encodeScalar(destination, columns[column.Index()][0])
 		}
-	case isList(column):
-		return createContainerEncoder(leaves, '[', ']')
-	case isContainer(column, 2) && leaves[0].Name() == "key" && leaves[0].Type().Kind() == parquet.ByteArray:
-		return createContainerEncoder(leaves, '{', '}')
-	case column.MaxRepetitionLevel() == 0 && !slices.ContainsFunc(column.Columns(), (*parquet.Column).Repeated):
-		return createObjectEncoder(column.Columns(), createEncoder)
+	case s.getType(column) == typeStruct && !column.Repeated():
+		return createObjectEncoder(column.Columns(), s.createEncoder)
+	case s.getType(column) == typeUnsupported:
+		err = s.newTypeError(column)
 	}
-	return func(destination []byte, _ [][]parquet.Value) ([]byte, error) {
-		return destination, errors.New("a list of lists or of structs is not supported")
-	}
+	return func(destination []byte, _ [][]parquet.Value) ([]byte, error) { return destination, err }
+}
+
+func (s parquetSchema) newTypeError(column *parquet.Column) error {
+	return fmt.Errorf("the Parquet type %s has no equivalent; convert the column to strings or numbers", s.formatType(column))
 }
 
 func createObjectEncoder(fields []*parquet.Column, createFieldEncoder func(*parquet.Column) valueEncoder) valueEncoder {
@@ -196,13 +220,13 @@ func createObjectEncoder(fields []*parquet.Column, createFieldEncoder func(*parq
 }
 
 // createContainerEncoder writes a list from one leaf, or a map from two.
-func createContainerEncoder(leaves []*parquet.Column, opening, closing byte) valueEncoder {
+func (s parquetSchema) createContainerEncoder(repeated *parquet.Column, leaves []*parquet.Column, opening, closing byte) valueEncoder {
 	var encoders []scalarEncoder
 	for _, leaf := range leaves {
-		encoders = append(encoders, createScalarEncoder(leaf))
+		encoders = append(encoders, s.createScalarEncoder(leaf))
 	}
 	return func(destination []byte, columns [][]parquet.Value) (_ []byte, err error) {
-		if isEmpty(leaves[0], columns[leaves[0].Index()]) {
+		if isEmpty(repeated, columns[leaves[0].Index()]) {
 			return append(destination, "null"...), nil
 		}
 		separator := opening
@@ -239,16 +263,16 @@ func createJSONEncoder(column *parquet.Column) valueEncoder {
 }
 
 // createVectorEncoder writes floating-point lists in base64, which costs far less than decimal text.
-func createVectorEncoder(leaf *parquet.Column) valueEncoder {
-	readFloat := createFloatReader(leaf)
+func (s parquetSchema) createVectorEncoder(repeated, leaf *parquet.Column) valueEncoder {
+	readFloat := createFloatReader(s.getType(leaf))
 	if readFloat == nil {
-		return createContainerEncoder([]*parquet.Column{leaf}, '[', ']')
+		return s.createContainerEncoder(repeated, []*parquet.Column{leaf}, '[', ']')
 	}
 	var vector []float32
 	kind := leaf.Type().Kind()
 	return func(destination []byte, columns [][]parquet.Value) ([]byte, error) {
 		values := columns[leaf.Index()]
-		if isEmpty(leaf, values) {
+		if isEmpty(repeated, values) {
 			return append(destination, "null"...), nil
 		}
 		vector = vector[:0]
@@ -267,44 +291,42 @@ func createVectorEncoder(leaf *parquet.Column) valueEncoder {
 	}
 }
 
-// createFloatReader returns nil unless leaf has a floating-point type.
-func createFloatReader(leaf *parquet.Column) func(*parquet.Value) float64 {
-	switch columnType := leaf.Type(); {
-	case columnType.Kind() == parquet.Float:
+// createFloatReader returns nil unless leafType is a floating-point type.
+func createFloatReader(leafType valueType) func(*parquet.Value) float64 {
+	switch leafType {
+	case typeFloat32:
 		return func(value *parquet.Value) float64 { return float64(value.Float()) }
-	case columnType.Kind() == parquet.Double:
+	case typeFloat64:
 		return func(value *parquet.Value) float64 { return value.Double() }
-	case columnType.Kind() == parquet.FixedLenByteArray && columnType.Length() == 2:
+	case typeFloat16:
 		return func(value *parquet.Value) float64 {
 			return float64(float16.Frombits(binary.LittleEndian.Uint16(value.ByteArray())).Float32())
 		}
+	default:
+		return nil
 	}
-	return nil
 }
 
 type scalarEncoder func(destination []byte, value parquet.Value) ([]byte, error)
 
-func createScalarEncoder(leaf *parquet.Column) scalarEncoder {
-	columnType, readFloat := leaf.Type(), createFloatReader(leaf)
-	kind, typeName := columnType.Kind(), columnType.String()
-	isInteger := strings.HasPrefix(typeName, "INT") && kind != parquet.Int96
-	isUnsigned := strings.HasSuffix(typeName, ",false)")
-	isText := kind == parquet.ByteArray && !strings.HasPrefix(typeName, "DECIMAL")
+func (s parquetSchema) createScalarEncoder(leaf *parquet.Column) scalarEncoder {
+	leafType, kind := s.getType(leaf), leaf.Type().Kind()
+	readFloat := createFloatReader(leafType)
 	return func(destination []byte, value parquet.Value) ([]byte, error) {
 		switch {
 		case value.IsNull():
 			return append(destination, "null"...), nil
 		case value.Kind() != kind:
 			return destination, errValueKind
-		case kind == parquet.Boolean:
+		case leafType == typeBoolean:
 			return strconv.AppendBool(destination, value.Boolean()), nil
-		case isInteger && isUnsigned && kind == parquet.Int32:
+		case leafType == typeUnsigned && kind == parquet.Int32:
 			return strconv.AppendUint(destination, uint64(value.Uint32()), 10), nil
-		case isInteger && isUnsigned:
+		case leafType == typeUnsigned:
 			return strconv.AppendUint(destination, value.Uint64(), 10), nil
-		case isInteger && kind == parquet.Int32:
+		case leafType == typeSigned && kind == parquet.Int32:
 			return strconv.AppendInt(destination, int64(value.Int32()), 10), nil
-		case isInteger:
+		case leafType == typeSigned:
 			return strconv.AppendInt(destination, value.Int64(), 10), nil
 		case readFloat != nil:
 			number := readFloat(&value)
@@ -314,14 +336,14 @@ func createScalarEncoder(leaf *parquet.Column) scalarEncoder {
 				return append(destination, "null"...), nil // pandas marks a missing number with NaN.
 			}
 			return appendShortestFloat(destination, number, kind), nil
-		case isText && utf8.Valid(value.ByteArray()):
+		case leafType == typeText && utf8.Valid(value.ByteArray()):
 			return jsoncodec.AppendString(destination, value.ByteArray()), nil
-		case isText:
+		case leafType == typeText:
 			return destination, fmt.Errorf("%.40q is not UTF-8", value.ByteArray())
-		case typeName == "UUID":
+		case leafType == typeUUID:
 			return strconv.AppendQuote(destination, uuid.UUID(value.ByteArray()).String()), nil
 		}
-		return destination, fmt.Errorf("the Parquet type %s has no equivalent; convert the column to strings or numbers", typeName)
+		return destination, s.newTypeError(leaf)
 	}
 }
 
@@ -329,10 +351,9 @@ func createScalarEncoder(leaf *parquet.Column) scalarEncoder {
 // float64, so the exact value of a float32 0.7 would be less than a filter's 0.7.
 func appendShortestFloat(destination []byte, number float64, kind parquet.Kind) []byte {
 	switch {
-	case kind == parquet.Double || number == math.Trunc(number):
 	case kind == parquet.Float:
 		return jsoncodec.AppendFloat(destination, number, 32)
-	default:
+	case kind != parquet.Double:
 		const maxFloat16Digits = 5
 		for digitCount := 1; digitCount <= maxFloat16Digits; digitCount++ {
 			rounded, _ := strconv.ParseFloat(strconv.FormatFloat(number, 'g', digitCount, 64), 64)
