@@ -4,6 +4,9 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(abspath $(TOOLS))/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 SEAWEEDFS_VERSION := 4.18
 SEAWEEDFS := $(abspath $(TOOLS))/seaweedfs-$(SEAWEEDFS_VERSION)
+# A shallow clone or an archive lacks these commits.
+RELEASES := $(foreach commit,49a45f1 e462288,$(shell git cat-file -e $(commit) 2>/dev/null && echo $(commit)))
+RELEASE_PREFIX := $(abspath $(TOOLS))/logvec-
 PYTHON_BIN := $(abspath $(TOOLS))/python/bin
 PYTHON_READY := $(TOOLS)/python/installed
 NODE_READY := examples/javascript/node_modules/.package-lock.json
@@ -53,6 +56,14 @@ test-real-time:
 	$(if $(shell command -v chromium),,@echo "The browser test of the status page is skipped: chromium is not in PATH.")
 	$(GO_TEST) $(addprefix ./,$(REAL_TIME_PACKAGES))
 
+test-upgrades: $(addprefix test-upgrade-,$(RELEASES))
+	$(if $(word 2,$(RELEASES)),,@echo "Upgrade tests are skipped: the Git history lacks a released commit.")
+
+# Only 49a45f1 has an older index format, which TestUpgradeOrderKeepsEveryIndexReadable needs.
+.PRECIOUS: $(RELEASE_PREFIX)%
+test-upgrade-%: $(RELEASE_PREFIX)%
+	go test -count=1 -timeout 20m ./test/chaos -run Upgrade $(if $(filter-out 49a45f1,$*),-skip UpgradeOrder) -chaos.previous-binary $<
+
 # The race detector makes a seed about eight times slower, so test-go runs only a few.
 SEED_COUNT ?= 400
 test-simulation:
@@ -90,6 +101,11 @@ $(PYTHON_READY): test/requirements.txt test/constraints.txt examples/requirement
 # The optional packages are Chroma's own server.
 $(NODE_READY): examples/javascript/package-lock.json
 	npm ci --prefix examples/javascript --omit=optional --ignore-scripts --no-audit --no-fund
+
+$(RELEASE_PREFIX)%:
+	mkdir -p $@.source && git archive $* | tar -x -C $@.source
+	CGO_ENABLED=0 go build -C $@.source -buildvcs=false -ldflags "-X main.commit=$*" -o $@ ./cmd/logvec
+	rm -r $@.source
 
 $(SEAWEEDFS)/bin/weed:
 	micromamba create --quiet --yes --prefix $(SEAWEEDFS) --override-channels --channel conda-forge seaweedfs=$(SEAWEEDFS_VERSION)
