@@ -91,7 +91,9 @@ func newImportCommand() *cobra.Command {
 				}
 				client.Endpoints, client.Key = description.Endpoints, cmp.Or(client.Key, description.AdminKey)
 			}
-			client.HTTPClient = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: options.Concurrency}}
+			client.HTTPClient = &http.Client{Transport: &http.Transport{
+				Proxy: http.ProxyFromEnvironment, DialContext: transfer.DialWithoutLinger, MaxIdleConnsPerHost: options.Concurrency,
+			}}
 			client.Tenant, client.Database, client.ReportRetry = target.tenant, target.database, bar.reportRetry
 			if err := client.OpenCollection(ctx, target.collection, cmp.Or(space, source.Space)); err != nil {
 				return err

@@ -5,11 +5,24 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rawsocket"
 )
 
 // disconnectCheckInterval is half of the time within which a read stops after its client has closed the connection.
 const disconnectCheckInterval = 100 * time.Millisecond
+
+// errAbandonedWrite reaches only a client that has closed just its sending side, which TCP does not distinguish.
+var errAbandonedWrite = errcode.Errorf(errcode.Unavailable,
+	"the write was not applied, because the client closed the connection; keep both directions open until the response arrives")
+
+// checkConnected is the statemachine.CallerCheck of a write.
+func (c *connection) checkConnected() error {
+	if rawsocket.IsClosedByPeer(c.socket) {
+		return errAbandonedWrite
+	}
+	return nil
+}
 
 // watchedRead is a connection's read request in progress. Nothing reads the socket meanwhile, so one timer for the
 // whole server polls the sockets of those that last.

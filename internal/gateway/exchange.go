@@ -15,6 +15,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query"
@@ -144,6 +145,13 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.Background(), g.config.RequestTimeout*time.Duration(1+len(e.requestBody)/bodyBytesPerTimeout))
 		defer cancel()
+	}
+	if e.route.access > accessRead && e.route.method != http.MethodGet {
+		// The log repeats this check. Here it keeps an abandoned write from logging chunks or taking locks.
+		if err := e.connection.checkConnected(); err != nil {
+			return err
+		}
+		ctx = statemachine.AttachCallerCheck(ctx, e.connection.checkConnected)
 	}
 	if e.admitted != nil {
 		// A write is not canceled, because its chunks or its deletion lock would stay until they expire.

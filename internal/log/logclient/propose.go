@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -39,7 +40,8 @@ func (c *Client) Propose(ctx context.Context, address statemachine.Address, body
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	command := pendingCommand{
-		address: address, body: body, envelope: logproto.Envelope{ID: logproto.NewRequestID()},
+		checkCaller: func() error { return statemachine.CheckCaller(ctx) },
+		address:     address, body: body, envelope: logproto.Envelope{ID: logproto.NewRequestID()},
 		appendDeadline: deadline.Add(-min(time.Until(deadline)/8, maxReplyMargin)),
 	}
 	if c.sendAttempts(ctx, &command) {
@@ -71,8 +73,11 @@ type pendingCommand struct {
 	ambiguousTerm uint64
 	// stagedCopies starts with the leader's. Only the first attempt uses them.
 	stagedCopies []stagedCopy
-	result       []byte
-	err          error
+	// callerErr is the error of checkCaller. Once it is set, attempts only withdraw the command.
+	checkCaller statemachine.CallerCheck
+	callerErr   error
+	result      []byte
+	err         error
 }
 
 func (p *pendingCommand) isAmbiguous() bool { return p.ambiguousTerm != 0 }
@@ -87,6 +92,21 @@ func (p *pendingCommand) markAmbiguous() {
 // delayed attempts of its own term. A temporary refusal is worth a retry.
 func (p *pendingCommand) isRejectionFinal() bool {
 	return !p.isAmbiguous() || p.envelope.Deadline.Term >= p.ambiguousTerm && logproto.IsRejectionPermanent(p.err)
+}
+
+// prepareOrder sets the Order of the next attempt. A pause after the check is safe, because CheckTime is read before it.
+func (p *pendingCommand) prepareOrder(leader *leaderRoute, action logproto.Action) {
+	order := &p.envelope.Order
+	order.Key, order.Action = p.address.OrderKey, action
+	order.CheckTime = max(leader.stamp.Time, statemachine.Time(leader.latestTime.Load()))
+	if order.Key != 0 && p.callerErr == nil {
+		p.callerErr = p.checkCaller()
+	}
+	if p.callerErr != nil {
+		order.Action = logproto.ActionWithdraw
+	} else if !leader.hasOrdering {
+		order.Key = 0
+	}
 }
 
 // sendAttempts returns true after it has set the final result or error of command, and false if ctx ends first.
@@ -121,7 +141,7 @@ func (c *Client) sendAttempts(ctx context.Context, command *pendingCommand) bool
 			command.envelope.FirstAttemptTime = leader.getMinimumTime(now)
 		}
 		command.envelope.Deadline = logproto.Stamp{Term: leader.stamp.Term, Time: leader.getMinimumTime(command.appendDeadline), RestoreID: leader.stamp.RestoreID}
-		if c.sendAttempt(ctx, leader, command) {
+		if c.sendAttempt(ctx, leader, command, logproto.ActionPropose) {
 			return true
 		}
 		command.stagedCopies = nil
@@ -129,11 +149,20 @@ func (c *Client) sendAttempts(ctx context.Context, command *pendingCommand) bool
 }
 
 // sendAttempt returns true if the attempt decided the outcome of command.
-func (c *Client) sendAttempt(ctx context.Context, leader *leaderRoute, command *pendingCommand) bool {
-	var buffer [logproto.RequestHeaderBytes + logproto.EnvelopeBytes]byte
+func (c *Client) sendAttempt(ctx context.Context, leader *leaderRoute, command *pendingCommand, action logproto.Action) bool {
+	if command.prepareOrder(leader, action); command.callerErr != nil {
+		c.discardStagedCopies(command)
+		if action == logproto.ActionPropose && !command.isAmbiguous() {
+			command.err = command.callerErr
+			return true
+		}
+	}
+	var buffer [logproto.RequestHeaderBytes + logproto.EnvelopeBytes + logproto.OrderBytes]byte
 	header := logproto.AppendEnvelope(logproto.AppendRequestHeader(buffer[:0], command.address), &command.envelope)
 	transport, method, body := c.transport, logproto.MethodPropose, command.body
-	if command.stagedCopies != nil {
+	if command.envelope.Order.Action != logproto.ActionPropose {
+		body = nil
+	} else if command.stagedCopies != nil {
 		method, body = logproto.MethodProposeStaged, command.encodeHolders()
 	} else if len(body) >= rpc.MinLargeMessageBytes {
 		transport = c.uploadTransport
@@ -163,8 +192,15 @@ func (c *Client) sendAttempt(ctx context.Context, leader *leaderRoute, command *
 	case logproto.StatusRejected:
 		c.discardStagedCopies(command)
 		command.err = errcode.ReadError(&payload)
-		return command.isRejectionFinal()
+		isFinal := command.isRejectionFinal()
+		command.err = cmp.Or(command.callerErr, command.err)
+		return isFinal
+	case logproto.StatusUnconfirmed:
+		return action == logproto.ActionPropose && c.sendAttempt(ctx, leader, command, logproto.ActionConfirm)
 	case logproto.StatusNotLeader, logproto.StatusStaleEnvelope:
+		if action == logproto.ActionConfirm {
+			command.envelope.Order.ExpiryCount++
+		}
 		c.discardStagedCopies(command)
 		return false
 	default:

@@ -23,12 +23,22 @@ const (
 	discoveryTimeout = time.Second
 )
 
-// leaderRoute is the presumed leader of a shard and a reading of its clock. It is immutable.
+// leaderRoute is the presumed leader of a shard and a reading of its clock. Only latestTime changes.
 type leaderRoute struct {
 	path
 	stamp logproto.Stamp
 	// receiveTime is a local time at which the leader's clock had reached stamp.Time.
 	receiveTime time.Time
+	// hasOrdering is logproto.Route.HasOrdering.
+	hasOrdering bool
+	// latestTime is the statemachine.Time of the latest reply in stamp.Term, or zero.
+	latestTime atomic.Int64
+}
+
+func (l *leaderRoute) advanceLatestTime(replyTime statemachine.Time) {
+	for latest := l.latestTime.Load(); latest < int64(replyTime) && !l.latestTime.CompareAndSwap(latest, int64(replyTime)); {
+		latest = l.latestTime.Load()
+	}
 }
 
 type shardRouting struct {
@@ -76,7 +86,7 @@ func (c *Client) startDiscovery(shard statemachine.ShardID) <-chan struct{} {
 		defer cancel()
 		if probe, isFound := c.probeUntil(ctx, shard, routing, func(route *logproto.Route) bool { return route.Stamp.Term != 0 && c.isOwnCluster(route) }); isFound {
 			c.logger.Debug("found shard leader", "shard", shard, "address", probe.address, "relay_address", probe.relayAddress, "term", probe.route.Stamp.Term)
-			routing.leader.Store(&leaderRoute{path: probe.path, stamp: probe.route.Stamp, receiveTime: time.Now()})
+			routing.leader.Store(&leaderRoute{path: probe.path, stamp: probe.route.Stamp, receiveTime: time.Now(), hasOrdering: probe.route.HasOrdering})
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -200,16 +210,19 @@ func (c *Client) decodeReply(shard statemachine.ShardID, leader *leaderRoute, re
 		// Another cluster now has this address, and its answer must not reach a cache of this one.
 		header.Status = logproto.StatusNotLeader
 		c.invalidateLeader(shard, leader)
-	case header.Stamp.Term == 0, leader.relayAddress != "" && header.Stamp.Term != leader.stamp.Term:
-		// A relay follows a new leader, which may be reachable.
+	case header.Stamp.Term == 0, (leader.relayAddress != "" || !leader.hasOrdering) && header.Stamp.Term != leader.stamp.Term:
+		// A relay follows a new leader, which may be reachable. A leader without ordering may have been upgraded.
 		c.invalidateLeader(shard, leader)
 	case header.Status == logproto.StatusStaleEnvelope || header.Stamp.Term != leader.stamp.Term ||
 		time.Duration(header.Stamp.Time-leader.stamp.Time) > stampRefreshAge:
-		refreshed := &leaderRoute{path: leader.path, stamp: header.Stamp, receiveTime: time.Now()}
+		refreshed := &leaderRoute{path: leader.path, stamp: header.Stamp, receiveTime: time.Now(), hasOrdering: leader.hasOrdering}
 		if leader.relayAddress != "" && c.transport.IsReachable(leader.address) {
 			refreshed.relayAddress = ""
 		}
 		c.shards[shard].leader.CompareAndSwap(leader, refreshed)
+	}
+	if header.Stamp.Term == leader.stamp.Term && header.Stamp.RestoreID == leader.stamp.RestoreID {
+		leader.advanceLatestTime(header.Stamp.Time)
 	}
 	return header.Status, reader
 }

@@ -61,7 +61,9 @@ func (n *Node) registerHandlers() {
 	n.server.Handle(logproto.MethodGetRoute, func(call *rpc.ServerCall) {
 		reader := wire.NewReader(call.Body)
 		shard := logproto.ReadRequestHeader(&reader).Shard
-		call.Reply(reader.Err(), wire.Marshal(n.buildRoute(shard)))
+		route := n.buildRoute(shard)
+		route.HasOrdering = true
+		call.Reply(reader.Err(), wire.Marshal(route))
 	})
 }
 

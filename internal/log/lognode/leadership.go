@@ -31,6 +31,7 @@ type leadership struct {
 	// rejections holds this term's permanent rejections, and refuses the delayed attempts of those commands. Only this
 	// leadership can append an attempt of its term, so they need no replication.
 	rejections *deduplicationTable
+	order      orderTable
 	// queue holds admitted proposals in the order in which they enter the log.
 	queue       []*proposal
 	queuedBytes int
@@ -45,7 +46,7 @@ func startLeadership(replica *replica, term uint64, shardTime statemachine.Time)
 	l := &leadership{
 		replica: replica, term: term, startShardTime: shardTime, startTime: time.Now(),
 		reads: readQueue{wake: make(chan struct{}, 1)}, proposals: map[logproto.RequestID]*proposal{},
-		rejections: newDeduplicationTable(),
+		rejections: newDeduplicationTable(), order: orderTable{waiting: map[statemachine.OrderKey][]*proposal{}},
 	}
 	l.ctx, l.cancel = context.WithCancel(node.ctx)
 	node.goroutines.Go(l.runReads)

@@ -26,7 +26,7 @@ const (
 )
 
 // proposal is a command on its way through the leader: deduplication, admission, an optional delay,
-// the queue, the Raft log, and Apply. One goroutine at a time advances it, but endLeadership may finish it at any step.
+// ordering, the queue, the Raft log, and Apply. One goroutine at a time advances it, but endLeadership may finish it at any step.
 type proposal struct {
 	// call is the first attempt. It owns command.Body.
 	call        *rpc.ServerCall
@@ -40,13 +40,16 @@ type proposal struct {
 
 	// leadership.mutex guards the fields below.
 
-	// replyCall is the latest attempt.
+	// replyCall is the latest attempt. It is nil while the proposal is unconfirmed.
 	replyCall   *rpc.ServerCall
 	release     func()
 	enqueueTime statemachine.Time
 	// delayTimer is set once the proposal has been delayed, which charges it to Node.pacedBytes until it finishes.
 	delayTimer                       *time.Timer
 	isUrgent, isAppended, isFinished bool
+	// confirmationTimer is set while the proposal is unconfirmed, which it became at positionTime.
+	confirmationTimer *time.Timer
+	positionTime      statemachine.Time
 }
 
 // submitProposal deduplicates an attempt, and starts the admission of a new command.
@@ -76,6 +79,9 @@ func (l *leadership) registerProposal(attempt *proposal) bool {
 	switch earlier := l.proposals[attempt.envelope.ID]; {
 	case l.proposals == nil:
 		sendReply(attempt.call, logproto.ReplyHeader{Status: logproto.StatusNotLeader}, nil)
+	case earlier != nil && earlier.confirmationTimer != nil:
+		earlier.replyCall = attempt.call
+		l.resolveUnconfirmedLocked(earlier, &attempt.envelope)
 	case earlier != nil:
 		node.metrics.duplicateCount.Inc()
 		l.sendStatus(earlier.replyCall, logproto.StatusAmbiguous, nil)
@@ -87,6 +93,11 @@ func (l *leadership) registerProposal(attempt *proposal) bool {
 	case isRejected:
 		node.metrics.duplicateCount.Inc()
 		l.sendStatus(attempt.call, logproto.StatusRejected, rejection.payload)
+	case attempt.envelope.Order.Action == logproto.ActionWithdraw:
+		l.rejections.recordResult(getBucketNumber(attempt.envelope.FirstAttemptTime), attempt.envelope.ID, nil, errWithdrawn)
+		l.sendError(attempt.call, logproto.StatusRejected, errWithdrawn)
+	case attempt.envelope.Order.Action != logproto.ActionPropose:
+		l.sendStatus(attempt.call, logproto.StatusStaleEnvelope, nil)
 	case !node.commandBytes.reserveRequest(attempt.call):
 		node.metrics.rejectionCount.Inc()
 		l.sendError(attempt.call, logproto.StatusRejected, createOverloadedError("log node=%q has more than %d bytes of commands in flight", node.config.Name, maxCommandBytes))
@@ -141,7 +152,7 @@ func (l *leadership) admitProposal(pending *proposal, isConfirmed bool) {
 	case admission.Delay > 0 || admission.Retry:
 		l.delayProposalLocked(pending, max(admission.Delay, time.Millisecond), admission.Retry)
 	default:
-		l.enqueueProposalLocked(pending)
+		l.orderProposalLocked(pending)
 	}
 }
 
@@ -176,7 +187,7 @@ func (l *leadership) delayProposalLocked(pending *proposal, delay time.Duration,
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if !pending.isFinished {
-			l.enqueueProposalLocked(pending)
+			l.orderProposalLocked(pending)
 		}
 	})
 }
@@ -308,5 +319,7 @@ func (l *leadership) finishProposalLocked(pending *proposal, header logproto.Rep
 	if pending.release != nil {
 		pending.release()
 	}
-	sendReply(pending.replyCall, header, payload)
+	if pending.replyCall != nil {
+		sendReply(pending.replyCall, header, payload)
+	}
 }

@@ -121,20 +121,69 @@ type Envelope struct {
 	Deadline Stamp
 	// FirstAttemptTime selects the deduplication bucket. It is equal in all attempts that can have been appended.
 	FirstAttemptTime statemachine.Time
+	// Order is sent only if its Key is set, and only to a leader whose Route has HasOrdering.
+	Order Order
 }
+
+// Order lets the leader keep the promise of statemachine.OrderKey.
+type Order struct {
+	Key statemachine.OrderKey
+	// CheckTime is the Time of a Stamp of Deadline.Term that the client had received before its latest CallerCheck.
+	CheckTime statemachine.Time
+	Action    Action
+	// ExpiryCount is the number of the command's confirmations that arrived too late.
+	ExpiryCount uint8
+}
+
+// Action is what an attempt asks for. Like any attempt, each gets the result of a command that is applied or in progress.
+type Action uint8
+
+const (
+	// ActionPropose is the only action with a body.
+	ActionPropose Action = iota
+	// ActionConfirm answers StatusUnconfirmed after a successful CallerCheck.
+	ActionConfirm
+	// ActionWithdraw rejects the command permanently, unless it is too late for that.
+	ActionWithdraw
+)
+
+// hasOrderFlag is set in the encoded term of an envelope with an Order. A log node without ordering therefore relays the
+// attempt unchanged, and as a leader takes it for one of another term.
+const hasOrderFlag = 1 << 63
 
 // EnvelopeBytes is the size of: 16 bytes ID, uint64 term, uint64 deadline, uint64 restore ID, uint64 first attempt time.
 const EnvelopeBytes = 48
 
+// OrderBytes is the size of what follows with hasOrderFlag: uint64 key, uint64 check time, uint8 action, uint8 expiry count.
+const OrderBytes = 18
+
 // AppendEnvelope appends the encoding of envelope.
 func AppendEnvelope(destination []byte, envelope *Envelope) []byte {
-	destination = appendStamp(append(destination, envelope.ID[:]...), envelope.Deadline)
-	return wire.AppendUint64(destination, uint64(envelope.FirstAttemptTime))
+	deadline, order := envelope.Deadline, &envelope.Order
+	if order.Key != 0 {
+		deadline.Term |= hasOrderFlag
+	}
+	destination = wire.AppendUint64(appendStamp(append(destination, envelope.ID[:]...), deadline), uint64(envelope.FirstAttemptTime))
+	if order.Key == 0 {
+		return destination
+	}
+	return append(wire.AppendUint64(wire.AppendUint64(destination, uint64(order.Key)), uint64(order.CheckTime)), byte(order.Action), order.ExpiryCount)
 }
 
 // ReadEnvelope decodes the output of AppendEnvelope.
 func ReadEnvelope(reader *wire.Reader) Envelope {
-	return Envelope{ID: ReadRequestID(reader), Deadline: readStamp(reader), FirstAttemptTime: statemachine.Time(reader.ReadUint64())}
+	envelope := Envelope{ID: ReadRequestID(reader), Deadline: readStamp(reader), FirstAttemptTime: statemachine.Time(reader.ReadUint64())}
+	if envelope.Deadline.Term&hasOrderFlag != 0 {
+		envelope.Deadline.Term &^= hasOrderFlag
+		envelope.Order = Order{
+			Key: statemachine.OrderKey(reader.ReadUint64()), CheckTime: statemachine.Time(reader.ReadUint64()),
+			Action: Action(reader.ReadUint8()), ExpiryCount: reader.ReadUint8(),
+		}
+		if envelope.Order.Key == 0 {
+			reader.Fail()
+		}
+	}
+	return envelope
 }
 
 // Status is the outcome of one attempt. StatusSucceeded and StatusFailed are stored in the deduplication table.
@@ -150,10 +199,12 @@ const (
 	// StatusNotLeader means that this attempt was not appended, because the node does not lead the shard.
 	StatusNotLeader
 	// StatusStaleEnvelope means that this attempt was not appended, because its term is not the
-	// leader's, its deadline has passed, or its deduplication bucket or its staged body has expired.
+	// leader's, its deadline has passed, or its deduplication bucket, its staged body or its position has expired.
 	StatusStaleEnvelope
 	// StatusAmbiguous means that the command may be appended, and that this node will not report its result.
 	StatusAmbiguous
+	// StatusUnconfirmed means that the leader appends the command only after an attempt with ActionConfirm.
+	StatusUnconfirmed
 )
 
 // IsRejectionPermanent reports whether the reason of StatusRejected states a fact about the shard. The leader then
@@ -194,4 +245,6 @@ type Route struct {
 	LogNodes []string `cbor:"4,keyasint"`
 	// Leader is the address of the leader that the answering node follows, if any.
 	Leader string `cbor:"5,keyasint,omitempty"`
+	// HasOrdering says that the answering node implements Envelope.Order.
+	HasOrdering bool `cbor:"6,keyasint,omitempty"`
 }

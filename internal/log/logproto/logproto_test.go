@@ -19,10 +19,17 @@ func FuzzHeadersRoundTrip(f *testing.F) {
 	seed = AppendEnvelope(seed, &Envelope{ID: RequestID{1, 15: 2}, Deadline: Stamp{Term: 4, Time: 5}, FirstAttemptTime: 6})
 	f.Add(AppendReplyHeader(seed, ReplyHeader{Status: StatusRejected, Stamp: Stamp{Term: 8, Time: 9}}))
 	f.Add(seed)
+	ordered := AppendEnvelope(make([]byte, RequestHeaderBytes), &Envelope{Order: Order{Key: 1, CheckTime: 2, Action: ActionConfirm, ExpiryCount: 3}})
+	f.Add(AppendReplyHeader(ordered, ReplyHeader{Status: StatusUnconfirmed}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		const length = RequestHeaderBytes + EnvelopeBytes + ReplyHeaderBytes
+		length := RequestHeaderBytes + EnvelopeBytes + ReplyHeaderBytes
 		reader := wire.NewReader(data)
 		address, envelope, reply := ReadRequestHeader(&reader), ReadEnvelope(&reader), ReadReplyHeader(&reader)
+		if term := wire.NewReader(data[min(len(data), RequestHeaderBytes+len(envelope.ID)):]); term.ReadUint64()&hasOrderFlag != 0 {
+			if length += OrderBytes; envelope.Order.Key == 0 && reader.Err() != nil {
+				return
+			}
+		}
 		if (reader.Err() == nil) != (len(data) >= length) {
 			t.Fatalf("%d bytes gave error=%v", len(data), reader.Err())
 		}

@@ -182,6 +182,8 @@ type Address struct {
 	Shard   ShardID
 	Service ServiceID
 	Kind    Kind
+	// OrderKey is set for the commands that decide the position of a user's write.
+	OrderKey OrderKey
 }
 
 // Client reaches the machines of a cluster. It finds leaders and retries until the deadline of ctx, or

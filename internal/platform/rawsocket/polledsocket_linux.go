@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -40,10 +41,21 @@ type polledSocket struct {
 	localAddress, remoteAddress net.Addr
 }
 
-// IsClosedByPeer reports whether the peer has closed or reset a socket from WrapListener. It neither blocks nor consumes input.
+// IsClosedByPeer reports whether the peer has closed or reset a socket from WrapListener, or Close was called. It neither
+// blocks nor consumes input. It asks the kernel, because the poller may not have run since the process was paused.
 func IsClosedByPeer(socket net.Conn) bool {
 	polled, isPolled := socket.(*polledSocket)
-	return isPolled && polled.isClosedByPeer.Load()
+	if !isPolled {
+		return false
+	}
+	var readyCount uintptr
+	err := polled.useDescriptor(func() {
+		request, timeout := unix.PollFd{Fd: int32(polled.descriptor), Events: unix.POLLRDHUP}, unix.Timespec{}
+		for errno := unix.EINTR; errno == unix.EINTR; {
+			readyCount, _, errno = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+		}
+	})
+	return err != nil || readyCount != 0
 }
 
 // WaitForInput blocks for as long as a Read of socket is known to block, so that the caller needs no buffer meanwhile.

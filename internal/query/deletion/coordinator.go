@@ -20,6 +20,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
 )
@@ -163,7 +164,8 @@ func (c *Coordinator) commitGroup(reference collection.Reference, group []*pendi
 	}
 	ctx, cancel := context.WithDeadline(context.WithoutCancel(group[0].ctx), deadline)
 	defer cancel()
-	err := c.appendUntilUnchanged(ctx, reference, group)
+	// The reservations serve all members, so they do not depend on the caller of the first.
+	err := c.appendUntilUnchanged(statemachine.AttachCallerCheck(ctx, func() error { return nil }), reference, group)
 	for _, member := range group {
 		if member.err == nil {
 			member.err = err
@@ -182,14 +184,35 @@ func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collec
 		c.refreshGroup(ctx, reference, group, condition.HeadOffset)
 		batch := buildBatch(group)
 		reservation := max(shard.MinReservation, 2*time.Since(startTime), 2*group[0].countDuration)
-		err := c.appendBatch(ctx, reference, batch, condition)
-		if errcode.GetCode(err) != errcode.Fenced {
+		err := c.appendBatch(statemachine.AttachCallerCheck(ctx, func() error { return checkCallers(group) }), reference, batch, condition)
+		if errcode.GetCode(err) != errcode.Fenced || !failAbandonedMembers(group) {
 			return err
 		}
 		if condition.HeadOffset, err = c.shards.ReserveAppend(ctx, reference, condition.Token, reservation); err != nil {
 			return err
 		}
 	}
+}
+
+// checkCallers is the statemachine.CallerCheck of a group's batch. It reports a conflict, so that the batch is built again.
+func checkCallers(group []*pendingDelete) error {
+	for _, member := range group {
+		if member.err == nil && statemachine.CheckCaller(member.ctx) != nil {
+			return errcode.Errorf(errcode.Fenced, "the batch has a delete whose caller no longer waits")
+		}
+	}
+	return nil
+}
+
+// failAbandonedMembers excludes the members whose callers no longer wait from the next batch.
+func failAbandonedMembers(group []*pendingDelete) (hasRemainingMember bool) {
+	for _, member := range group {
+		if member.err == nil {
+			member.err = statemachine.CheckCaller(member.ctx)
+		}
+		hasRemainingMember = hasRemainingMember || member.err == nil
+	}
+	return hasRemainingMember
 }
 
 // refreshGroup advances the validOffset of every member to headOffset. The reads run in parallel, so they share barriers.

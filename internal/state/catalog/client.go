@@ -225,7 +225,7 @@ func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arg
 	}
 	shardID := c.selectShard(arguments.Tenant)
 	arguments.FinishedIntents = c.deferred.takeSequences(shardID)
-	result, err := sendRequest(ctx, c.log.Propose, shardID, kind, arguments)
+	result, err := sendRequest(ctx, statemachine.BindOrderKey(c.log, []byte(arguments.Tenant)), shardID, kind, arguments)
 	if err != nil {
 		return reply{}, err
 	}

@@ -150,7 +150,9 @@ func (c *Client) proposeAppend(ctx context.Context, kind statemachine.Kind, refe
 	if len(batch) > maxChunkBytes {
 		reply, err = c.appendInChunks(ctx, kind, reference, batch, suffix)
 	} else {
-		reply, err = c.log.Propose(ctx, getAddress(c.SelectShard(reference.ID), kind), append(appendReference(batch, reference), suffix...))
+		address := getAddress(c.SelectShard(reference.ID), kind)
+		address.OrderKey = statemachine.HashOrderKey(reference.ID[:])
+		reply, err = c.log.Propose(ctx, address, append(appendReference(batch, reference), suffix...))
 	}
 	if err != nil {
 		return collection.OffsetRange{}, err

@@ -50,7 +50,9 @@ func (c *Client) WaitForEarlierWrites(ctx context.Context, reference collection.
 // for at most duration.
 func (c *Client) ReserveAppend(ctx context.Context, reference collection.Reference, token uint64, duration time.Duration) (collection.Offset, error) {
 	shardID := c.SelectShard(reference.ID)
-	headOffset, err := callControl[collection.Offset](ctx, c.log.Propose, shardID, commandPrepareAppend, prepareRequest{reference, token, duration})
+	// For a delete by filter without a match, this is the only command.
+	propose := statemachine.BindOrderKey(c.log, reference.ID[:])
+	headOffset, err := callControl[collection.Offset](ctx, propose, shardID, commandPrepareAppend, prepareRequest{reference, token, duration})
 	if errcode.GetCode(err) == errcode.UnknownOutcome {
 		return 0, errcode.Errorf(errcode.Unavailable, "shard=%d committed nothing before the request's deadline", shardID)
 	}

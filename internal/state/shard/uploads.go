@@ -72,6 +72,9 @@ func (c *Client) appendInChunks(ctx context.Context, kind statemachine.Kind, ref
 	}
 	for position := 0; ; position += maxChunkBytes {
 		end := min(position+maxChunkBytes, len(encodedBatch))
+		if end == len(encodedBatch) {
+			address.OrderKey = statemachine.HashOrderKey(reference.ID[:])
+		}
 		reply, err := c.log.Propose(ctx, address, append(append(wire.AppendUint32(body, uint32(position)), encodedBatch[position:end]...), suffix...))
 		switch {
 		case end == len(encodedBatch):

@@ -176,7 +176,9 @@ func (c *Client) RevokeKey(ctx context.Context, name, keyID string) error {
 }
 
 func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arguments request) ([]byte, error) {
-	return c.config.Client.Propose(ctx, getAddress(kind), wire.Marshal(arguments))
+	address := getAddress(kind)
+	address.OrderKey = statemachine.HashOrderKey([]byte(arguments.Name))
+	return c.config.Client.Propose(ctx, address, wire.Marshal(arguments))
 }
 
 // proposeAndRefresh is for changes that a cache hit would hide.

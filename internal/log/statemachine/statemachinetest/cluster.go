@@ -173,6 +173,11 @@ func (c *Cluster) GetShardCount() int { return len(c.shards) - 1 }
 // Propose implements statemachine.Client.
 func (c *Cluster) Propose(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
 	return c.interceptRequest(ctx, address, true, func() ([]byte, error) {
+		if address.OrderKey != 0 {
+			if err := statemachine.CheckCaller(ctx); err != nil {
+				return nil, err
+			}
+		}
 		// The copy is cleared afterwards, so that a machine that retains Command.Body fails its tests.
 		command := statemachine.Command{Kind: address.Kind, Body: bytes.Clone(body)}
 		defer clear(command.Body)

@@ -1,0 +1,44 @@
+package statemachine
+
+import (
+	"context"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// OrderKey names the data that a user's write changes, within its shard. The zero value orders nothing.
+//
+// A command with an OrderKey is never applied after another command with that key that began after its CallerCheck
+// started to fail, or after its Propose had returned or its process had ended. Equal keys of unrelated data cost only time.
+type OrderKey uint64
+
+// HashOrderKey returns the OrderKey of the data with that name or ID.
+func HashOrderKey(name []byte) OrderKey { return OrderKey(max(xxhash.Sum64(name), 1)) }
+
+// BindOrderKey returns the Propose method of client for commands with the OrderKey of name.
+func BindOrderKey(client Client, name []byte) func(context.Context, Address, []byte) ([]byte, error) {
+	return func(ctx context.Context, address Address, body []byte) ([]byte, error) {
+		address.OrderKey = HashOrderKey(name)
+		return client.Propose(ctx, address, body)
+	}
+}
+
+// CallerCheck returns an error once the caller of a write no longer waits for it, and at every later call. It does not
+// block, and may run on any goroutine.
+type CallerCheck func() error
+
+type callerCheckKey struct{}
+
+// AttachCallerCheck makes Propose call check for each command with an OrderKey. Propose returns the error of check only
+// if the command was not applied and never will be.
+func AttachCallerCheck(ctx context.Context, check CallerCheck) context.Context {
+	return context.WithValue(ctx, callerCheckKey{}, check)
+}
+
+// CheckCaller runs the CallerCheck of ctx, if it has one.
+func CheckCaller(ctx context.Context) error {
+	if check, exists := ctx.Value(callerCheckKey{}).(CallerCheck); exists {
+		return check()
+	}
+	return nil
+}
