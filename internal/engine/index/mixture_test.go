@@ -14,7 +14,7 @@ import (
 // promisedRecall is the recall that every collection must reach, whatever its vectors are.
 const promisedRecall = 0.9
 
-var seedCountFlag = flag.Int("index.seeds", 12, "seed count of the property tests")
+var seedCountFlag = flag.Int("index.seeds", 24, "seed count of the property tests")
 
 // gaussianCluster is a normal distribution. radius is the expected distance of a vector from center.
 type gaussianCluster struct {
@@ -65,14 +65,14 @@ func compareWithExactSearch(t *testing.T, space collection.Space, queries *datas
 // The codes of the first part cannot rank the rows within a cluster, which outnumber maxCandidateCount. The
 // second part lies inside one cluster, so its bounds are narrow.
 func TestWideBoundsDoNotDisplaceRowsOfAnotherPart(t *testing.T) {
-	for index, radius := range []float64{0.1, 0.01} {
+	for index, radius := range []float64{0.1, 0.03, 0.01} {
 		t.Run(fmt.Sprint(radius), func(t *testing.T) {
 			t.Parallel()
 			random, space, root := rand.New(rand.NewPCG(1, 1)), allSpaces[index%2], gaussianCluster{make([]float32, 128), 1}
 			near, far := root.drawSubcluster(random, radius), root.drawSubcluster(random, radius)
-			wide := generateMixture(random, 72_000, near, far).buildIndexPart(t, space)
+			wide := generateMixture(random, 90_000, near, far).buildIndexPart(t, space)
 			for _, cluster := range []gaussianCluster{near, near.drawSubcluster(random, radius)} {
-				added, queries := generateMixture(random, 5000, cluster), generateMixture(random, 2, cluster)
+				added, queries := generateMixture(random, 10_000, cluster), generateMixture(random, 5, cluster)
 				for _, narrow := range []Part{added.buildIndexPart(t, space), added.buildSetPart(space)} {
 					if recall := compareWithExactSearch(t, space, queries, 10, wide, narrow); recall < minRecall {
 						t.Errorf("is_index=%t: recall=%.3f", narrow.Index != nil, recall)

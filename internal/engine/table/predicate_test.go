@@ -91,7 +91,7 @@ func TestRandomFiltersSelectTheMatchingRows(t *testing.T) {
 	}
 	loaded := stored.loadTable(t)
 	applyAtEnd(t, loaded, appendRows(3000))
-	for seed := range uint64(200 * *seedMultiplier) {
+	for seed := range uint64(400 * *seedMultiplier) {
 		node := drawFilter(rand.New(rand.NewPCG(seed, 2)), int(seed)%len(valueCounts), 3)
 		var expectedIDs [][]byte
 		for index := range records {

@@ -231,7 +231,7 @@ func checkFullDisks(t *testing.T, diskBytes int64) {
 }
 
 func TestRandomPlansConvergeAndLeaveTheirInputUnchanged(t *testing.T) {
-	for seed := range uint64(50) {
+	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s := newSimulation(t, 1+random.IntN(3), random.IntN(8))
 		for step := range 30 {
