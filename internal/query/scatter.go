@@ -103,12 +103,15 @@ func (s *scatter) createAnswer(lists []table.Rows, count int, err error) (answer
 
 // mergeAnswers is mergeLists as a metered step. It returns gatherErr, the error of answers, unless that is nil.
 func mergeAnswers(ctx context.Context, op *operation, answers []nodeAnswer, skipCount int, gatherErr error) (lists []table.Rows, _ error) {
-	sizeBytes := 0
+	err := overload.RunStep(ctx, time.Duration(sumAnswerBytes(answers))*resultByteCost, func() { lists = mergeLists(op, answers, skipCount) })
+	return lists, cmp.Or(gatherErr, err)
+}
+
+func sumAnswerBytes(answers []nodeAnswer) (sizeBytes int) {
 	for index := range answers {
 		sizeBytes += answers[index].getSizeBytes()
 	}
-	err := overload.RunStep(ctx, time.Duration(sizeBytes)*resultByteCost, func() { lists = mergeLists(op, answers, skipCount) })
-	return lists, cmp.Or(gatherErr, err)
+	return sizeBytes
 }
 
 // mergeLists returns the lists of the search or get op.

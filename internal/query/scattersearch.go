@@ -1,11 +1,16 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/engine/vector"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // computeNodeLimit returns a row count that partitionCount partitions rarely contribute to a result of limit rows.
@@ -36,10 +41,52 @@ func getLastDistance(rows table.Rows, limit int) float64 {
 	return math.Inf(1)
 }
 
-// searchPartitions asks each node for little more than its share of the result, and only for rows as near as the results of recent
+// searchPartitions returns the lists of the search op. If the reported distances cannot order the rows of different
+// nodes, it asks again for the rows with their vectors.
+func (s *scatter) searchPartitions(ctx context.Context, op *operation) ([]table.Rows, error) {
+	lists, err := s.searchByReportedDistances(ctx, op)
+	if err != nil || !slices.ContainsFunc(lists, func(rows table.Rows) bool {
+		return vector.HasLostPrecision(s.state.Space, getLastDistance(rows, rows.CountRows()))
+	}) {
+		return lists, err
+	}
+	withVectors := *op
+	withVectors.include |= IncludeVector
+	answers, err := s.gatherAnswers(ctx, &withVectors)
+	for listIndex := 0; listIndex < len(lists) && err == nil; listIndex++ {
+		err = overload.RunStep(ctx, time.Duration(sumAnswerBytes(answers)/len(lists))*resultByteCost, func() {
+			lists[listIndex] = s.mergeByVectors(op, answers, listIndex)
+		})
+	}
+	return lists, err
+}
+
+// mergeByVectors returns one list of op from answers that include vectors.
+func (s *scatter) mergeByVectors(op *operation, answers []nodeAnswer, listIndex int) (merged table.Rows) {
+	type rankedRow struct {
+		row      *table.Row
+		distance float64
+	}
+	var rows []rankedRow
+	for index := range answers {
+		for row := range answers[index].lists[listIndex].IterateRows() {
+			rows = append(rows, rankedRow{&row, vector.ComputeRankingDistance(s.state.Space, op.vectors[listIndex], row.Vector)})
+		}
+	}
+	slices.SortStableFunc(rows, func(left, right rankedRow) int { return cmp.Compare(left.distance, right.distance) })
+	for _, ranked := range rows[:min(len(rows), op.limit)] {
+		if ranked.row.Distance = vector.RoundRankingDistance(s.state.Space, ranked.distance); op.include&IncludeVector == 0 {
+			ranked.row.Vector = nil
+		}
+		merged = table.AppendRow(merged, ranked.row)
+	}
+	return merged
+}
+
+// searchByReportedDistances asks each node for little more than its share of the result, and only for rows as near as the results of recent
 // searches, because a returned row costs about five random reads of the disk cache. It asks again for all rows if a node may
 // hold more of the result than it returned.
-func (s *scatter) searchPartitions(ctx context.Context, op *operation) ([]table.Rows, error) {
+func (s *scatter) searchByReportedDistances(ctx context.Context, op *operation) ([]table.Rows, error) {
 	if op.IDs != nil {
 		answers, err := s.gatherAnswers(ctx, op)
 		return mergeAnswers(ctx, op, answers, 0, err)

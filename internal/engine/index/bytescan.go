@@ -29,6 +29,7 @@ func (b *byteScanner) prepareQuery(query *Query, queryNorm float64) (lowerOffset
 	case collection.SpaceCosine:
 		productWeight = 1 / queryNorm
 	case collection.SpaceInnerProduct:
+		offset = 0
 	}
 	// The error of a product is at most |quantized query|*|row error| + |query error|*|row|.
 	b.query.Weights = vector.ByteWeights{

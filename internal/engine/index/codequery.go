@@ -29,11 +29,11 @@ type codeQuery struct {
 	isInnerProduct bool
 	transformed    []float32
 	// uncentered is transformed + origin, and originProduct its dot product with origin (inner product only).
-	uncentered    []float32
-	originProduct float64
-	// distance = distanceOffset + distanceScale*score
-	distanceOffset, distanceScale float64
-	nibbleDeviationCount          float64
+	uncentered                    []float32
+	originProduct, uncenteredNorm float64
+	// distance = distanceScale*score
+	distanceScale        float64
+	nibbleDeviationCount float64
 	// distanceError bounds the rounding of an exact distance, as a score.
 	distanceError float64
 
@@ -46,7 +46,7 @@ type codeQuery struct {
 // prepareQuery transforms values. It returns false if the query cannot be represented in the code space.
 func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables bool) bool {
 	scale := getRowScale(q.space, q.inputScale, values)
-	c.isInnerProduct, c.distanceOffset, c.distanceScale = q.space == collection.SpaceInnerProduct, 0, 1
+	c.isInnerProduct, c.distanceScale = q.space == collection.SpaceInnerProduct, 1
 	c.nibbleDeviationCount, c.distanceError = getNibbleDeviationCount(q.dimension), 0
 	switch q.space {
 	case collection.SpaceL2:
@@ -54,7 +54,7 @@ func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables boo
 	case collection.SpaceInnerProduct:
 		// The ranking does not depend on the query's norm, and the error is least near that of the rows.
 		scale = getRowScale(collection.SpaceCosine, 1, values) * max(q.rowNorm, minResidualNorm)
-		c.distanceOffset, c.distanceScale = 1, 1/(scale*q.inputScale)
+		c.distanceScale = 1 / (scale * q.inputScale)
 	case collection.SpaceCosine:
 		c.distanceError = cosineRoundingError
 	}
@@ -67,6 +67,7 @@ func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables boo
 			c.uncentered[index] = value + q.origin[index]
 		}
 		c.originProduct = float64(vector.ComputeDotProduct(c.uncentered, q.origin))
+		c.uncenteredNorm = vector.ComputeNorm(c.uncentered)
 	}
 	if needsTables {
 		c.tables.Build(c.transformed)
@@ -91,7 +92,7 @@ func (c *codeQuery) scoreCentroid(centroid []float32) float64 {
 }
 
 func (c *codeQuery) convertToScore(distance float64) float64 {
-	return (distance - c.distanceOffset) / c.distanceScale
+	return distance / c.distanceScale
 }
 
 // centroidTerms are the parts of a row's score bounds that depend only on the query and the centroid.
@@ -141,7 +142,7 @@ func (c *codeQuery) boundDistance(terms *centroidTerms, factors []byte, product 
 	if bias < -math.MaxFloat32 {
 		return -infinity, infinity
 	}
-	distance := c.distanceOffset + c.distanceScale*(terms.base+bias-scale*(c.byteStep*float64(product)-c.nibbleOffset))
+	distance := c.distanceScale * (terms.base + bias - scale*(c.byteStep*float64(product)-c.nibbleOffset))
 	margin := c.distanceScale * (scale*terms.nibbleMargin + terms.roundingError)
 	return distance - margin, distance + margin
 }

@@ -3,6 +3,7 @@
 // Every search has two phases. A scan of compact codes gives each allowed row a lower and an upper
 // bound on its distance; the k-th smallest upper bound is a threshold that all parts share. A rerank
 // then reads float32 vectors by ascending lower bound, until no bound is below the k-th exact distance.
+// Bounds and thresholds are those of vector.ComputeRankingDistance; only results are rounded.
 //
 //	rows of a part   codes
 //	below 64         none: float32 scan
@@ -70,7 +71,7 @@ type Query struct {
 type MergeHints struct {
 	// KeptShare, if positive, is their mean share. The recall of the other results may be lower.
 	KeptShare float32
-	// If HasDistanceLimit is set, results at or above DistanceLimit are omitted.
+	// If HasDistanceLimit is set, results whose unrounded distance is at or above DistanceLimit are omitted.
 	DistanceLimit    float32
 	HasDistanceLimit bool
 }
@@ -132,7 +133,7 @@ func (s *Searcher) Search(ctx context.Context, query Query, parts []Part, destin
 	}
 	slices.SortFunc(state.nearest.rows, compareDistances)
 	for _, row := range state.nearest.rows {
-		destination = append(destination, Result{PartIndex: int(row.partIndex), Row: row.row, Distance: float32(row.distance)})
+		destination = append(destination, Result{PartIndex: int(row.partIndex), Row: row.row, Distance: vector.RoundRankingDistance(query.Space, row.distance)})
 	}
 	return destination, nil
 }
@@ -188,15 +189,15 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 	s.clearPlan()
 	queryNorm, minDistance := vector.ComputeNorm(query.Vector), 0.0
 	if query.Space != collection.SpaceL2 && queryNorm == 0 {
-		minDistance = 1
+		minDistance = 1 - vector.GetDistanceOffset(query.Space)
 	} else if query.Space == collection.SpaceInnerProduct {
-		minDistance = -math.MaxFloat32
+		minDistance = -math.MaxFloat64
 	}
 	// No search has 2^31 rows; the bound keeps arithmetic on the count from overflowing.
 	query.Count = min(query.Count, math.MaxInt32)
 	s.query, s.meter, s.parts = query, overload.GetMeter(ctx), append(s.parts[:0], parts...)
 	if s.nearest.reset(query.Count); query.HasDistanceLimit {
-		s.nearest.limit = float64(query.DistanceLimit)
+		s.nearest.limit = float64(query.DistanceLimit) - vector.GetDistanceOffset(query.Space)
 	}
 	s.candidates.reset(query.Count, minDistance, exactThreshold)
 	s.scannedRowCount.Store(0)
@@ -395,7 +396,7 @@ func (s *search) computeExactDistances(ctx context.Context, partIndex int, rows 
 			}
 			values = part.Set.GetVector(row)
 		}
-		s.nearest.addRow(scoredRow{float64(vector.ComputeDistance(s.query.Space, s.query.Vector, values)), int32(partIndex), row})
+		s.nearest.addRow(scoredRow{vector.ComputeRankingDistance(s.query.Space, s.query.Vector, values), int32(partIndex), row})
 	}
 	return nil
 }

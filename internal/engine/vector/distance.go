@@ -13,36 +13,71 @@ const (
 	minSafeSquare = 1e-30
 	maxSafeSquare = 1e37
 	// A smaller cosine distance is recomputed in float64: float32 rounding (about 1e-7) would
-	// otherwise rank a near-duplicate before the query vector itself.
-	minFloat32CosineDistance = 1e-5
+	// otherwise decide the order of near-duplicates.
+	minFloat32CosineDistance = 1e-3
+	// minResolvedProduct is the product a.b of which 1 - a.b keeps three decimal digits in float32.
+	minResolvedProduct = 1e-4
+	minNormalFloat32   = 0x1p-126
 )
 
 // ComputeDistance returns the exact distance between a and b, which must have equal lengths and
 // finite components. The result is always finite. For l2 and cosine, the distance between a nonzero
 // vector and itself is exactly 0.
 func ComputeDistance(space collection.Space, a, b []float32) float32 {
+	return RoundRankingDistance(space, ComputeRankingDistance(space, a, b))
+}
+
+// ComputeRankingDistance returns the distance less GetDistanceOffset, without clamping it to the range of float32.
+// Unlike ComputeDistance, it orders vectors of every magnitude.
+func ComputeRankingDistance(space collection.Space, a, b []float32) float64 {
 	switch space {
 	case collection.SpaceL2:
 		if distance := ComputeSquaredDistance(a, b); isSafeSquare(distance) {
-			return distance
+			return float64(distance)
 		}
 	case collection.SpaceCosine:
 		if ab, aa, bb := computeCosineTerms(a, b); isSafeSquare(aa) && isSafeSquare(bb) {
 			if distance := 1 - float64(ab)/math.Sqrt(float64(aa)*float64(bb)); distance >= minFloat32CosineDistance {
-				return float32(min(distance, 2))
+				return min(distance, 2)
 			}
 		}
 	case collection.SpaceInnerProduct:
-		if product := ComputeDotProduct(a, b); -math.MaxFloat32 <= product && product <= math.MaxFloat32 {
-			return 1 - product
+		if product := ComputeDotProduct(a, b); isSafeSquare(max(product, -product)) {
+			return -float64(product)
 		}
 	}
 	return computeDistanceInFloat64(space, a, b)
 }
 
+// GetDistanceOffset returns the constant term of the distance.
+func GetDistanceOffset(space collection.Space) float64 {
+	if space == collection.SpaceInnerProduct {
+		return 1
+	}
+	return 0
+}
+
+// RoundRankingDistance converts a result of ComputeRankingDistance to that of ComputeDistance. It is monotonic.
+func RoundRankingDistance(space collection.Space, rankingDistance float64) float32 {
+	distance := GetDistanceOffset(space) + rankingDistance
+	if distance > 0 {
+		distance = max(distance, math.SmallestNonzeroFloat32)
+	}
+	return float32(max(-math.MaxFloat32, min(distance, math.MaxFloat32)))
+}
+
+// HasLostPrecision reports whether ranking distances that differ by more than about 0.1% can round to distance.
+func HasLostPrecision(space collection.Space, distance float64) bool {
+	if space == collection.SpaceInnerProduct && math.Abs(distance-1) < minResolvedProduct {
+		return true
+	}
+	return 0 < distance && distance < minNormalFloat32 || math.Abs(distance) == math.MaxFloat32
+}
+
 func isSafeSquare(value float32) bool { return minSafeSquare <= value && value <= maxSafeSquare }
 
-func computeDistanceInFloat64(space collection.Space, a, b []float32) float32 {
+// computeDistanceInFloat64 returns a ranking distance.
+func computeDistanceInFloat64(space collection.Space, a, b []float32) float64 {
 	var ab, aa, bb, distance float64
 	for index := range a {
 		x, y := float64(a[index]), float64(b[index])
@@ -53,18 +88,15 @@ func computeDistanceInFloat64(space collection.Space, a, b []float32) float32 {
 	}
 	switch space {
 	case collection.SpaceL2:
-		if distance > 0 {
-			distance = max(distance, math.SmallestNonzeroFloat32)
-		}
 	case collection.SpaceCosine:
 		if aa == 0 || bb == 0 {
 			return 1
 		}
 		distance = max(0, min(1-ab/math.Sqrt(aa*bb), 2))
 	case collection.SpaceInnerProduct:
-		distance = 1 - ab
+		distance = -ab
 	}
-	return float32(max(-math.MaxFloat32, min(distance, math.MaxFloat32)))
+	return distance
 }
 
 // ComputeNorm returns the Euclidean norm of values, without overflow or underflow.

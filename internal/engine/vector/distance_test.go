@@ -37,7 +37,7 @@ func TestComputeDistanceMatchesFloat64(t *testing.T) {
 		for dimension := 1; dimension < 9000; dimension += 1 + dimension/150*37 {
 			a, b := generateValues(random, dimension), generateValues(random, dimension)
 			for _, space := range allSpaces {
-				actual, expected := ComputeDistance(space, a, b), computeDistanceInFloat64(space, a, b)
+				actual, expected := ComputeDistance(space, a, b), RoundRankingDistance(space, computeDistanceInFloat64(space, a, b))
 				if math.Abs(float64(actual-expected)) > 1e-6*(math.Abs(float64(expected))+math.Sqrt(float64(dimension))) {
 					t.Fatalf("%s space=%d dimension=%d: distance=%g, expected %g", name, space, dimension, actual, expected)
 				}

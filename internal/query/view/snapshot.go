@@ -27,7 +27,7 @@ func makeSnapshot(tail *shard.Tail) Snapshot {
 // readHead is a barrier that returns no records. It may run beside other barriers.
 func (v *View) readHead(ctx context.Context) (State, error) {
 	tail, err := v.readTail(ctx, shard.TailRequest{Reference: v.key.Collection, OmitManifest: true, OmitBatches: true})
-	return State{Snapshot: makeSnapshot(&tail), PartitionBits: tail.PartitionBits}, err
+	return State{Snapshot: makeSnapshot(&tail), PartitionBits: tail.PartitionBits, Space: tail.Space}, err
 }
 
 // readSnapshot is the barrier of a view without a table. While batches are too large to pass on, it stops
@@ -41,7 +41,7 @@ func (v *View) readSnapshot(ctx context.Context, previous *State, isPrefetch boo
 	if err != nil {
 		return State{}, err
 	}
-	state := State{Snapshot: makeSnapshot(&tail), PartitionBits: tail.PartitionBits, deliveries: previous.deliveries}
+	state := State{Snapshot: makeSnapshot(&tail), PartitionBits: tail.PartitionBits, Space: tail.Space, deliveries: previous.deliveries}
 	if state.deliveries == nil || state.PartitionBits != previous.PartitionBits {
 		state.deliveries = &deliveries{offsets: map[deliveryKey]collection.Offset{}}
 	}

@@ -51,7 +51,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 		return State{}, err
 	}
 
-	state := State{Snapshot: makeSnapshot(&tail)}
+	state := State{Snapshot: makeSnapshot(&tail), Space: tail.Space}
 	for {
 		state.PartitionBits = tail.PartitionBits
 		// A table that was serving before a split continues from the log alone, until the new partitions

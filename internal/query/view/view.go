@@ -39,6 +39,7 @@ type State struct {
 	Table *table.Table
 	Snapshot
 	PartitionBits uint8
+	Space         collection.Space
 	Tier          Tier
 	// quietOffsets and nextQuietOffsets are indexed by prefix. They hold the offset from which the log has no
 	// operation on a partition, up to BatchOffset and HeadOffset. They are nil if that is unknown.
