@@ -1,6 +1,7 @@
 # IVF lists and their calibration
 
-Figures are for 384 dimensions and 200 fresh queries, on a shared machine.
+Figures are for 384 dimensions and 200 fresh queries, on a shared machine. A bound has since replaced the stopping rules below
+([a2-ivf-recall.md](a2-ivf-recall.md)); the calibration now only decides whether lists are built, and how many are visited in order.
 
 ## Problem
 

@@ -190,6 +190,7 @@ func (b *builder) buildPartitioned(ctx context.Context) ([]byte, error) {
 	}); err != nil {
 		return nil, err
 	}
+	x.computeListRadii()
 	if x.probeRowCounts, err = calibrateProbes(ctx, x, queries); err != nil || float64(x.probeRowCounts[0]) > maxProbedShare*float64(b.RowCount) {
 		return nil, err
 	}

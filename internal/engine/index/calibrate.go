@@ -42,7 +42,7 @@ func countPrecedingRows(query *codeQuery, lists *listCentroids, listRowCounts []
 	queue.rankLists(query, lists)
 	counts, total := make([]int, len(listRowCounts)), 0
 	for len(queue.lists) > 0 {
-		listIndex, _ := queue.popNearestList(query, lists)
+		listIndex := queue.popNearestList(query, lists)
 		counts[listIndex], total = total, total+listRowCounts[listIndex]
 	}
 	return counts

@@ -60,18 +60,6 @@ func (c *candidateSet) lowerThresholdLocked(distance float64) {
 	}
 }
 
-// countBestRows returns how many of the smallest upper bounds belong to a part.
-func (c *candidateSet) countBestRows(partIndex int) (rowCount int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, row := range c.upperBounds.rows {
-		if int(row.partIndex) == partIndex {
-			rowCount++
-		}
-	}
-	return rowCount
-}
-
 func (c *candidateSet) addRows(partIndex int, rows []boundedRow) {
 	if len(rows) == 0 {
 		return

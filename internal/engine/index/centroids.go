@@ -128,12 +128,12 @@ func (q *listQueue) scoreFirstList(query *codeQuery, lists *listCentroids) {
 }
 
 // popNearestList removes the next list of a non-empty queue.
-func (q *listQueue) popNearestList(query *codeQuery, lists *listCentroids) (listIndex int, score float64) {
+func (q *listQueue) popNearestList(query *codeQuery, lists *listCentroids) (listIndex int) {
 	for !q.lists[0].isExact {
 		q.scoreFirstList(query, lists)
 	}
 	nearest := q.lists[0]
 	q.siftDown(0, q.lists[len(q.lists)-1])
 	q.lists = q.lists[:len(q.lists)-1]
-	return int(nearest.listIndex), nearest.score
+	return int(nearest.listIndex)
 }

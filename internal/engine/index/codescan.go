@@ -19,8 +19,6 @@ const (
 	gatherCostRatio = 40
 	// setupCost is that of transforming a query, and centroidCost that of ranking one list.
 	setupCost, centroidCost = 512, 8
-	// listCostRatio: lists are too short for the bandwidth of memory, so a probe takes this many times as long per row.
-	listCostRatio = 3
 	// batchRowCount bounds the rows of one gather or fetch.
 	batchRowCount = 256
 )
@@ -35,9 +33,8 @@ type scanScratch struct {
 	positions     [tileRowCount]uint32
 	products      [tileRowCount]float32
 	bounded       []boundedRow
-	// hasImproved is set when a refined row lowers the threshold, and hasExcluded when one reaches it but is excluded.
-	hasImproved, hasExcluded bool
-	lists                    listQueue
+	lists         listQueue
+	isListVisited []bool
 	// query serves the scans that have no own query.
 	query       codeQuery
 	listIndexes [batchRowCount]uint32
@@ -53,7 +50,7 @@ type scanMethod uint8
 const (
 	// scanAllTiles scans the 1-bit codes of every row. Concurrent queries can share its pass.
 	scanAllTiles scanMethod = iota
-	// scanNearestLists scans the 1-bit codes of the IVF lists nearest to the query.
+	// scanNearestLists scans the 1-bit codes of the IVF lists that may hold a result.
 	scanNearestLists
 	// gatherAllowedRows scores the 4-bit codes of the allowed rows.
 	gatherAllowedRows
@@ -94,8 +91,8 @@ type scanTarget struct {
 func (c *codeScan) chooseMethod() {
 	filter, cost := &c.filter, c.filter.rowCount
 	if c.method = scanAllTiles; c.index != nil && c.index.HasLists() {
-		probedShare := float64(c.index.getProbeRowCount(c.search.query.Count)) / float64(filter.allowedCount)
-		c.method, cost = scanNearestLists, int(min(probedShare, 1)*float64(filter.rowCount))+centroidCost*c.index.listCount
+		// The lists that can be skipped are unknown before the scan, and may be none.
+		c.method, cost = scanNearestLists, cost+centroidCost*c.index.listCount
 	}
 	if gatherCost := gatherCostRatio * filter.allowedCount; gatherCost <= cost {
 		c.method, cost = gatherAllowedRows, gatherCost
@@ -105,9 +102,7 @@ func (c *codeScan) chooseMethod() {
 		vector.SetBits(c.bitmap, filter.rows)
 		filter.bitmap, filter.rows = c.bitmap, nil
 	}
-	if c.cost = setupCost + cost; c.method == scanNearestLists {
-		c.cost *= listCostRatio
-	}
+	c.cost = setupCost + cost
 }
 
 func sumCosts(scans []*codeScan) (cost int) {
@@ -226,9 +221,7 @@ func (c *codeScan) refinePositions(list *codeList, terms *centroidTerms, firstPo
 				row = list.rows[position]
 			}
 			if c.filter.isExcluded == nil || !c.filter.isExcluded(row) {
-				bounded, scratch.hasImproved = append(bounded, boundedRow{lower, upper, row}), scratch.hasImproved || upper < threshold
-			} else {
-				scratch.hasExcluded = true
+				bounded = append(bounded, boundedRow{lower, upper, row})
 			}
 		}
 	}

@@ -77,6 +77,8 @@ type Index struct {
 	// probeRowCounts holds, for each of calibratedCounts, the rows to scan for the calibrated recall.
 	probeRowCounts            [len(calibratedCounts)]uint32
 	listEnds, rows, positions []uint32
+	// listRadii bounds the residual norms of each list. It is +Inf for a list with a row that is too large to encode.
+	listRadii []float64
 }
 
 // mapIndex returns an Index that aliases the sections of data, whose size matches header.
@@ -124,6 +126,7 @@ func Open(data []byte) (*Index, error) {
 	}
 	if x.HasLists() {
 		x.encodeCentroids(x.quantizer)
+		x.computeListRadii()
 	}
 	return x, nil
 }
@@ -139,7 +142,7 @@ func (x *Index) GetDimension() int { return x.dimension }
 
 // GetMemorySize returns the heap bytes used beside the serialized data.
 func (x *Index) GetMemorySize() int64 {
-	return int64(int(unsafe.Sizeof(*x)) + x.getMemorySize() + len(x.centroidRecords))
+	return int64(int(unsafe.Sizeof(*x)) + x.getMemorySize() + len(x.centroidRecords) + 8*len(x.listRadii))
 }
 
 func (x *Index) getCentroid(listIndex int) []float32 {

@@ -106,8 +106,7 @@ func (p *scanPipeline) refinePendingBatch(scratch *scanScratch) {
 }
 
 // scanList scans list for one query, refines the rows that pass, and returns the number of allowed rows.
-// It prefetches nextBlocks.
-func (c *codeScan) scanList(list *codeList, scanIndex int, nextBlocks []byte, scratch *scanScratch) (allowedCount int) {
+func (c *codeScan) scanList(list *codeList, scanIndex int, scratch *scanScratch) (allowedCount int) {
 	pipeline, terms := &scratch.pipeline, c.query.computeCentroidTerms(list.centroid)
 	endBlock := list.getEndBlock()
 	for blockIndex := list.start / vector.BlockRowCount; blockIndex < endBlock; {
@@ -116,11 +115,7 @@ func (c *codeScan) scanList(list *codeList, scanIndex int, nextBlocks []byte, sc
 		batch := pipeline.getNextBatch()
 		batch.list = *list
 		batch.addMember(batchMember{scan: c, terms: terms, scanIndex: scanIndex})
-		var prefetched []byte
-		if blockIndex+blockCount == endBlock {
-			prefetched = nextBlocks[:min(len(nextBlocks), blockCount*c.quantizer.getBlockSize())]
-		}
-		pipeline.runNextBatch(blockIndex, blockCount, prefetched, scratch)
+		pipeline.runNextBatch(blockIndex, blockCount, nil, scratch)
 		pipeline.refinePendingBatch(scratch)
 		if scannedCount < warmUpRowCount {
 			c.search.scannedRowCount.Add(int64(batch.allowedCount))
@@ -151,7 +146,7 @@ func scanUnit(scans []*codeScan, unit int, scratch *scanScratch) {
 				scanIndexes = append(scanIndexes, scanIndex)
 			case remainingRowCount > 0:
 				list := c.getTile(tileIndex)
-				c.scanList(&list, scanIndex, nil, scratch)
+				c.scanList(&list, scanIndex, scratch)
 			}
 		}
 		if scratch.scanIndexes = scanIndexes; len(scanIndexes) == 0 {
