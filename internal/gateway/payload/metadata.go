@@ -76,7 +76,7 @@ func (p *Parser) readScalar() record.Value {
 	return p.valueArena[startIndex:]
 }
 
-// appendNumber reads a number. An integer outside int64 becomes a float.
+// appendNumber reads a number. An integer outside int64 becomes a float if that is exact, and fails otherwise.
 func (p *Parser) appendNumber(destination []byte) record.Value {
 	text, isInteger := p.decoder.ReadNumber()
 	if isInteger {
@@ -87,6 +87,8 @@ func (p *Parser) appendNumber(destination []byte) record.Value {
 	number, err := strconv.ParseFloat(string(text), 64)
 	if err != nil {
 		p.decoder.Failf("%.40s is outside the range of float64", text)
+	} else if isInteger && strconv.FormatFloat(number, 'f', 0, 64) != string(text) {
+		p.decoder.Failf("the integer %.40s is outside the range of int64, and float64 would round it; send it as a string", text)
 	}
 	return record.AppendFloatValue(destination, number)
 }
@@ -111,7 +113,7 @@ func (p *Parser) readScalarList(maxCount int) {
 	}
 }
 
-// readArrayValue appends an array to valueArena. Integers mixed with floats become floats.
+// readArrayValue appends an array to valueArena. Integers mixed with floats become floats, which must be exact.
 func (p *Parser) readArrayValue() {
 	// A number takes ten bytes in an array: its length, its type and its payload.
 	const maxElementCount = maxMetadataValueBytes / 10
@@ -120,7 +122,11 @@ func (p *Parser) readArrayValue() {
 	if slices.ContainsFunc(p.values, func(value record.Value) bool { return value.GetType() == record.TypeFloat }) {
 		for _, value := range p.values {
 			if value.GetType() == record.TypeInt {
-				record.AppendFloatValue(value[:0], float64(value.GetInt()))
+				integer := value.GetInt()
+				if float64(integer) == 1<<63 || int64(float64(integer)) != integer {
+					p.decoder.Failf("the array has a float, and float64 would round its integer %d", integer)
+				}
+				record.AppendFloatValue(value[:0], float64(integer))
 			}
 		}
 	}
