@@ -21,5 +21,5 @@ The classes are rewritten as text. `\b` cannot be, because Go has no lookaround,
 linear-time simulation of Go's compiled program, and only for documents that have a non-ASCII byte. A fuzz target compares
 the simulation with `regexp` on ASCII input. Syntax that Go would accept with another meaning is refused with 400.
 
-The classes follow the Unicode tables of the Go release. A logged delete with a pattern can therefore match a newly
-assigned character after an upgrade, until the delete is compacted into an indexed segment.
+The classes follow the Unicode tables of the Go release, so a pattern that uses them is never logged
+([a6-regex-read-as-text.md](a6-regex-read-as-text.md)).

@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"iter"
 	"math"
 
 	"github.com/nerola/logvec/internal/engine/record"
@@ -68,21 +69,42 @@ func Decode(data []byte) (*Filter, error) {
 
 // InspectEncoding describes an encoded filter without the cost of Decode, which sorts values and compiles patterns.
 func InspectEncoding(data []byte) (termCount int, hasRegex bool) {
-	reader := wire.NewReader(data)
-	for reader.ReadUint8(); reader.Len() > 0; {
-		kind, _ := Kind(reader.ReadUint8()), reader.ReadUint8()
-		if kind == KindAnd || kind == KindOr {
-			reader.ReadUvarint()
-			continue
-		}
+	for kind := range iterateEncodedLeaves(data) {
 		termCount, hasRegex = termCount+1, hasRegex || kind == KindDocumentRegex
-		if reader.ReadBytes(); kind != KindDocumentContains && kind != KindDocumentRegex {
-			for range reader.ReadCount() {
-				reader.ReadBytes()
+	}
+	return termCount, hasRegex
+}
+
+// DependsOnUnicodeTables reports whether an encoded filter may match other records in a program that another Go release built.
+func DependsOnUnicodeTables(data []byte) bool {
+	for kind, text := range iterateEncodedLeaves(data) {
+		if kind == KindDocumentRegex && unicodeDependencyPattern.Match(text) {
+			return true
+		}
+	}
+	return false
+}
+
+// iterateEncodedLeaves yields the kind of each leaf, and its key or text.
+func iterateEncodedLeaves(data []byte) iter.Seq2[Kind, []byte] {
+	return func(yield func(Kind, []byte) bool) {
+		reader := wire.NewReader(data)
+		for reader.ReadUint8(); reader.Len() > 0; {
+			kind, _ := Kind(reader.ReadUint8()), reader.ReadUint8()
+			if kind == KindAnd || kind == KindOr {
+				reader.ReadUvarint()
+				continue
+			}
+			if !yield(kind, reader.ReadBytes()) {
+				return
+			}
+			if kind != KindDocumentContains && kind != KindDocumentRegex {
+				for range reader.ReadCount() {
+					reader.ReadBytes()
+				}
 			}
 		}
 	}
-	return termCount, hasRegex
 }
 
 // readNode returns nil for a malformed node.
@@ -108,7 +130,7 @@ func readNode(reader *wire.Reader, depth int) *Filter {
 	case KindDocumentContains:
 		node = NewDocumentContains(reader.ReadBytes())
 	case KindDocumentRegex:
-		node, _ = NewDocumentRegex(reader.ReadBytes())
+		node, _ = newStoredRegex(string(reader.ReadBytes()))
 	}
 	if node != nil && kind.isNegatable() {
 		node.IsNegated = modifier != 0

@@ -29,7 +29,7 @@ const (
 	KindArrayContains
 	// KindDocumentContains matches if the document has the substring Text.
 	KindDocumentContains
-	// KindDocumentRegex matches if the pattern Text occurs in the document.
+	// KindDocumentRegex matches if the pattern Text, in the form that rewritePattern returns, occurs in the document.
 	KindDocumentRegex
 )
 
@@ -144,11 +144,19 @@ func NewDocumentContains(text []byte) *Filter {
 // NewDocumentRegex returns a KindDocumentRegex leaf for a pattern in the syntax of Rust's regex
 // crate, or an InvalidArgument error. It copies pattern.
 func NewDocumentRegex(pattern []byte) (*Filter, error) {
-	regex, err := compileRegex(string(pattern))
+	stored, err := rewritePattern(string(pattern))
+	if err != nil {
+		return nil, newPatternError(string(pattern), err)
+	}
+	return newStoredRegex(stored)
+}
+
+func newStoredRegex(pattern string) (*Filter, error) {
+	regex, err := compileRegex(pattern)
 	if err != nil {
 		return nil, err
 	}
-	return &Filter{Kind: KindDocumentRegex, Text: bytes.Clone(pattern), needsDocument: true, regex: regex}, nil
+	return &Filter{Kind: KindDocumentRegex, Text: []byte(pattern), needsDocument: true, regex: regex}, nil
 }
 
 // Negate returns the complement of leaf. It panics for KindAnd, KindOr and KindRange.

@@ -37,12 +37,16 @@ type documentRegex struct {
 func compileRegex(pattern string) (*documentRegex, error) {
 	regex, err := buildRegex(pattern)
 	if err != nil {
-		if syntaxError, ok := errors.AsType[*syntax.Error](err); ok {
-			err = fmt.Errorf("%s: %.40s", syntaxError.Code, syntaxError.Expr)
-		}
-		return nil, errcode.Errorf(errcode.InvalidArgument, "invalid regular expression %.100q: %v", pattern, err)
+		return nil, newPatternError(pattern, err)
 	}
 	return regex, nil
+}
+
+func newPatternError(pattern string, cause error) error {
+	if syntaxError, ok := errors.AsType[*syntax.Error](cause); ok {
+		cause = fmt.Errorf("%s: %.40s", syntaxError.Code, syntaxError.Expr)
+	}
+	return errcode.Errorf(errcode.InvalidArgument, "invalid regular expression %.100q: %v", pattern, cause)
 }
 
 func buildRegex(pattern string) (*documentRegex, error) {

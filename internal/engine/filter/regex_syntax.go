@@ -24,8 +24,10 @@ var (
 )
 
 var (
-	posixClassPattern    = regexp.MustCompile(`^\[:\^?[a-z]+:\]`)
-	unicodeEscapePattern = regexp.MustCompile(`^\\(?:u([0-9A-Fa-f]{4})|U([0-9A-Fa-f]{8})|[uU]\{([0-9A-Fa-f]+)\})`)
+	posixClassPattern = regexp.MustCompile(`^\[:\^?[a-z]+:\]`)
+	// unicodeDependencyPattern finds the Unicode classes, the word boundaries and the flag i.
+	unicodeDependencyPattern = regexp.MustCompile(`\\[bBdDpPsSwW]|\(\?[msU]*i`)
+	unicodeEscapePattern     = regexp.MustCompile(`^\\(?:u([0-9A-Fa-f]{4})|U([0-9A-Fa-f]{8})|[uU]\{([0-9A-Fa-f]+)\})`)
 )
 
 // parseClass returns the sorted pairs of first and last runes of a constant character class.
@@ -45,8 +47,8 @@ func formatComplementClass(classBody string) string {
 	return output.String()
 }
 
-// translatePattern rewrites a Rust pattern in Go syntax. It rejects the constructs that Go would
-// accept with another meaning; Go's parser rejects the remaining differences.
+// translatePattern converts a stored pattern to Go syntax. It defines the meaning of logged deletes, so a
+// difference from Rust must be corrected in rewritePattern instead.
 func translatePattern(pattern string) (string, error) {
 	var output strings.Builder
 	isInClass := false
@@ -65,19 +67,30 @@ func translatePattern(pattern string) (string, error) {
 			isInClass = true
 			length = len(pattern) - len(strings.TrimPrefix(strings.TrimPrefix(pattern[1:], "^"), "]"))
 		case !isInClass:
-		case pattern[0] == '[':
-			if length = len(posixClassPattern.FindString(pattern)); length == 0 {
-				return "", errors.New(`nested character classes are not supported; write \[ for a bracket`)
-			}
+		case pattern[0] == '[' && posixClassPattern.MatchString(pattern):
+			length = len(posixClassPattern.FindString(pattern))
 		case pattern[0] == ']':
 			isInClass = false
-		case strings.HasPrefix(pattern, "&&"), strings.HasPrefix(pattern, "--"), strings.HasPrefix(pattern, "~~"):
-			return "", fmt.Errorf("the character class operator %s is not supported", pattern[:2])
+		default:
+			if err := checkClassSyntax(pattern); err != nil {
+				return "", err
+			}
 		}
 		output.WriteString(pattern[:length])
 		pattern = pattern[length:]
 	}
 	return output.String(), nil
+}
+
+// checkClassSyntax rejects a nested class or a class operator at the start of text, which is within a class.
+func checkClassSyntax(text string) error {
+	if strings.HasPrefix(text, "[") {
+		return errors.New(`nested character classes are not supported; write \[ for a bracket`)
+	}
+	if strings.HasPrefix(text, "&&") || strings.HasPrefix(text, "--") || strings.HasPrefix(text, "~~") {
+		return fmt.Errorf("the character class operator %s is not supported", text[:2])
+	}
+	return nil
 }
 
 // translateEscape returns the Go form and the length of the escape sequence that starts pattern.

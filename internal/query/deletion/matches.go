@@ -16,7 +16,7 @@ import (
 // The IDs of millions of records cannot be logged within a request's deadline, so a delete logs its filter if the
 // removed records amortize the fold. For a cheap filter, whose fold is at most maxCheapTermCount linear scans, that is
 // above maxListedMatchCount records. Any other filter has just been evaluated within one deadline, and is logged if
-// its matches have more than maxListedBytes.
+// its matches have more than maxListedBytes. A filter that depends on Unicode tables is never logged, because folds could disagree.
 const (
 	maxCheapTermCount   = 16
 	maxListedMatchCount = 1 << 16
@@ -64,7 +64,7 @@ func isFilterCheap(encodedFilter []byte) bool {
 // evaluateAll replaces matches. With a limit, it reads extraCount more.
 func (p *pendingDelete) evaluateAll(extraCount int) {
 	// After the first read the delete may have joined a group, which lists IDs.
-	limit, canLogFilter := p.limit, !p.isEvaluated && p.limit == table.NoLimit && p.selector.IDs == nil
+	limit, canLogFilter := p.limit, !p.isEvaluated && p.limit == table.NoLimit && p.selector.IDs == nil && !filter.DependsOnUnicodeTables(p.selector.Filter)
 	if p.matches, p.maxInsertionOffset, p.isEvaluated = nil, noBound, true; canLogFilter {
 		p.listOrCountMatches()
 		return
