@@ -30,9 +30,9 @@ func newBackupCommand() *cobra.Command {
 			return errors.Join(err, writeBackupTable(command.OutOrStdout(), manifests...))
 		})
 	}
-	create := &cobra.Command{Use: "create", Short: "Write a backup now, and verify the segments that it refers to", Args: cobra.NoArgs}
+	create := &cobra.Command{Use: "create", Short: "Write a backup now, and verify its checkpoints and segments", Args: cobra.NoArgs}
 	create.Flags().DurationVar(&retention, "retention", backup.DefaultRetention, "time for which this backup, and every object that it needs, is kept")
-	create.Flags().BoolVar(&skipsVerification, "no-verify", false, "do not read every segment afterwards")
+	create.Flags().BoolVar(&skipsVerification, "no-verify", false, "do not read the backup afterwards")
 	create.RunE = func(command *cobra.Command, _ []string) error {
 		if retention <= 0 {
 			return fmt.Errorf("--retention=%s is not positive", retention)
@@ -45,7 +45,8 @@ func newBackupCommand() *cobra.Command {
 			if err := writeBackupTable(command.OutOrStdout(), manifest); err != nil || skipsVerification {
 				return err
 			}
-			if err := verifyCluster(command.Context(), cluster, "", command.ErrOrStderr()); err != nil {
+			report, err := backup.Verify(command.Context(), cluster.Store, &manifest)
+			if err := writeVerifyReport(command.ErrOrStderr(), &report, err); err != nil {
 				return fmt.Errorf("backup %d was written, but %w", manifest.ID, err)
 			}
 			return nil

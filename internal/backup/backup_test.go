@@ -46,11 +46,14 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func startCluster(t *testing.T, store *objectstore.Memory, policy backup.Policy) *testCluster {
+func startCluster(t *testing.T, store *objectstore.Memory, policy backup.Policy, logEdits ...func(*node.LogConfig)) *testCluster {
 	cluster := nodetest.Start(t, nodetest.Options{
 		Store: store, QueryNodeCount: 1, ShardCount: 3,
 		ConfigureLog: func(config *node.LogConfig) {
 			config.Policy, config.Backup = shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay}, policy
+			for _, edit := range logEdits {
+				edit(config)
+			}
 		},
 		ConfigureCompactor: func(config *node.CompactorConfig) { config.Compactor.SweepInterval = 100 * time.Millisecond },
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"io"
 
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/multiraft"
@@ -22,13 +23,14 @@ type checkpointRequest struct {
 	BackupID ID
 	Shard    statemachine.ShardID
 	MinIndex statemachine.RaftIndex
-	// Base is returned, and nothing is written, if the shard's keys still have its digest.
+	// Base is returned, and nothing is written, if the shard's keys still have its digest and its files are intact.
 	Base Checkpoint
 }
 
 // RegisterHandler makes a log node write checkpoints of its replicas to store. It writes one at a time, so
-// that a backup takes about one of its cores.
+// that a backup takes about one of its cores. It also sweeps store for a leader that cannot.
 func RegisterHandler(node *lognode.Node, server *rpc.Server, store objectstore.Store) {
+	registerSweepHandler(server, store)
 	slot := make(chan struct{}, 1)
 	server.HandleBlocking(methodWriteCheckpoint, func(ctx context.Context, body []byte) ([]byte, error) {
 		var arguments checkpointRequest
@@ -63,6 +65,10 @@ func isBackupKey(shardID statemachine.ShardID, key []byte) bool {
 	}
 }
 
+func (c *Checkpoint) isIntact(ctx context.Context, store objectstore.Store) bool {
+	return c.Keys.downloadContent(ctx, store, io.Discard) == nil && c.Entries.downloadContent(ctx, store, io.Discard) == nil
+}
+
 func writeCheckpoint(ctx context.Context, store objectstore.Store, arguments *checkpointRequest, reader *multiraft.CheckpointReader) (Checkpoint, error) {
 	visitKeys := func(visit visitFunc) error {
 		return reader.VisitKeys(func(key, value []byte) error {
@@ -82,7 +88,7 @@ func writeCheckpoint(ctx context.Context, store objectstore.Store, arguments *ch
 		return ctx.Err()
 	})
 	checkpoint := Checkpoint{BackupID: arguments.BackupID, Digest: digest.Sum(nil)}
-	if err != nil || bytes.Equal(checkpoint.Digest, arguments.Base.Digest) {
+	if err != nil || (bytes.Equal(checkpoint.Digest, arguments.Base.Digest) && arguments.Base.isIntact(ctx, store)) {
 		return arguments.Base, err
 	}
 

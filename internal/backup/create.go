@@ -13,13 +13,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
-	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -32,8 +30,6 @@ const (
 	creationTimeout = 30 * time.Minute
 	// shardConcurrency bounds the shards in progress. Each log node writes one checkpoint at a time.
 	shardConcurrency = 32
-	// uploadSilenceTimeout tolerates a log node that is busy.
-	uploadSilenceTimeout = 5 * time.Second
 )
 
 // Cluster is what the operations on a running cluster need.
@@ -49,20 +45,40 @@ func (c Cluster) CreateBackup(ctx context.Context, retention time.Duration) (Man
 }
 
 func (c Cluster) createBackup(ctx context.Context, retention time.Duration, isScheduled bool) (Manifest, error) {
-	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
-	defer cancel()
-	manifest := Manifest{StartTime: time.Now().UTC(), Checkpoints: make([]Checkpoint, c.Log.GetShardCount()+1)}
 	state, err := callRegistry(ctx, c.Log.Read, readRegistry, request{})
 	if err != nil {
 		return Manifest{}, err
 	}
+	base := state.Registry.getNewest(false)
+	manifest, err := c.commitBackup(ctx, base, retention, isScheduled)
+	if base != nil && errcode.GetCode(err) == errcode.Fenced {
+		// The base has expired or was deleted meanwhile.
+		manifest, err = c.commitBackup(ctx, nil, retention, isScheduled)
+	}
+	if err != nil {
+		return Manifest{}, err
+	}
+	if err := putDocument(ctx, c.Store, formatManifestKey(manifest.ID), manifest); err != nil {
+		// A registry that has issued no ID deletes nothing.
+		if delegationErr := c.delegateSweep(ctx, &registry{Entries: []registryEntry{{ID: manifest.ID, Manifest: &manifest}}}); delegationErr != nil {
+			return manifest, fmt.Errorf("publish backup %d: %w", manifest.ID, errors.Join(err, delegationErr))
+		}
+	}
+	return manifest, nil
+}
+
+// commitBackup performs steps 1 to 4. Unchanged shards share the checkpoints of base, which may be nil.
+func (c Cluster) commitBackup(ctx context.Context, base *Manifest, retention time.Duration, isScheduled bool) (Manifest, error) {
+	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
+	defer cancel()
+	manifest := Manifest{StartTime: time.Now().UTC(), Checkpoints: make([]Checkpoint, c.Log.GetShardCount()+1)}
 	pending, err := c.beginEntry(ctx, creationTimeout, isScheduled)
 	if err != nil {
 		return Manifest{}, err
 	}
 	manifest.ID = pending.ID
 	var baseID ID
-	if base := state.Registry.getNewest(false); base != nil {
+	if base != nil {
 		baseID = base.ID
 		copy(manifest.Checkpoints, base.Checkpoints)
 	}
@@ -78,7 +94,7 @@ func (c Cluster) createBackup(ctx context.Context, retention time.Duration, isSc
 		}
 		return Manifest{}, fmt.Errorf("create backup %d: %w", manifest.ID, err)
 	}
-	return manifest, putDocument(ctx, c.Store, formatManifestKey(manifest.ID), manifest)
+	return manifest, nil
 }
 
 func (c Cluster) beginEntry(ctx context.Context, timeout time.Duration, isScheduled bool) (registryEntry, error) {
@@ -100,7 +116,8 @@ func (c Cluster) DeleteBackup(ctx context.Context, id ID) error {
 		return err
 	}
 	index := state.Registry.findEntry(id)
-	if index < 0 {
+	// An entry without a manifest is the hold of a running export or backup.
+	if index < 0 || state.Registry.Entries[index].Manifest == nil {
 		return errcode.Errorf(errcode.NotFound, "backup %d does not exist", id)
 	}
 	if err := c.dropEntry(ctx, state.Registry.Entries[index]); err != nil {
@@ -111,25 +128,20 @@ func (c Cluster) DeleteBackup(ctx context.Context, id ID) error {
 
 // writeCheckpoints replaces each of manifest.Checkpoints whose shard has changed.
 func (c Cluster) writeCheckpoints(ctx context.Context, manifest *Manifest) error {
-	status, err := membership.NewClient(c.Log).GetStatus(ctx)
+	replicas, err := c.connectToReplicas(ctx)
 	if err != nil {
 		return err
 	}
-	peers := rpc.NewClient(c.Network, rpc.ClientOptions{SilenceTimeout: uploadSilenceTimeout})
-	defer peers.Close()
+	defer replicas.Close()
 	requestCheckpoint := func(ctx context.Context, shardID statemachine.ShardID, minIndex statemachine.RaftIndex) error {
 		checkpoint := &manifest.Checkpoints[shardID]
 		body := wire.Marshal(checkpointRequest{BackupID: manifest.ID, Shard: shardID, MinIndex: minIndex, Base: *checkpoint})
-		err := fmt.Errorf("no replica wrote a checkpoint of shard=%d", shardID)
-		for _, address := range listReplicaAddresses(status, shardID) {
-			result, callErr := peers.Call(ctx, address, methodWriteCheckpoint, body)
-			if callErr == nil {
-				*checkpoint = Checkpoint{}
-				return wire.Unmarshal(result, checkpoint)
-			}
-			err = errors.Join(err, fmt.Errorf("address=%s: %w", address, callErr))
+		result, err := replicas.callAnyReplica(ctx, shardID, methodWriteCheckpoint, body)
+		if err != nil {
+			return fmt.Errorf("write a checkpoint: %w", err)
 		}
-		return err
+		*checkpoint = Checkpoint{}
+		return wire.Unmarshal(result, checkpoint)
 	}
 
 	shards := shard.NewClient(c.Log)
@@ -155,18 +167,6 @@ func (c Cluster) writeCheckpoints(ctx context.Context, manifest *Manifest) error
 		return err
 	}
 	return requestCheckpoint(ctx, statemachine.SystemShard, mark.Index)
-}
-
-// listReplicaAddresses starts with the preferred leader, because those are spread evenly over the nodes.
-func listReplicaAddresses(status *membership.Status, shardID statemachine.ShardID) (addresses []string) {
-	for _, name := range slices.Concat(status.Shards[shardID].Target, status.Shards[shardID].Replicas) {
-		for _, node := range status.Nodes {
-			if node.Role == membership.RoleLog && node.Name == name && !slices.Contains(addresses, node.Address) {
-				addresses = append(addresses, node.Address)
-			}
-		}
-	}
-	return addresses
 }
 
 // HoldShard keeps the blobs of every manifest that readManifests reads from one shard, until release is

@@ -119,8 +119,18 @@ func loadClusterImage(ctx context.Context, store objectstore.Store, manifest *Ma
 	if err := loads.Wait(); err != nil {
 		return nil, err
 	}
+	tenantNames := map[string]bool{}
 	for _, owner := range image.shards[statemachine.SystemShard].tenants.ListTenants() {
-		image.incarnations[owner.Incarnation] = true
+		image.incarnations[owner.Incarnation], tenantNames[owner.Name] = true, true
+	}
+	// The data shards count usage by name, so a name that changed its tenant during the backup starts from zero too.
+	for _, dataShard := range image.shards[1:] {
+		for _, name := range dataShard.catalog.ListDeletedTenants(image) {
+			delete(tenantNames, name)
+		}
+	}
+	for _, dataShard := range image.shards[1:] {
+		dataShard.collections.RetainUsage(tenantNames)
 	}
 	return image, image.applyDeletions()
 }

@@ -4,19 +4,23 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // The keys that a restore adds to its destination:
 //
-//	restore/state        an initialState, as a document
-//	restore/keys/SHARD   a key file
+//	restore/state          an initialState, as a document
+//	restore/keys/SHARD     a key file
+//	restore/markers/INDEX  an empty object, one on each endpoint
 const (
+	markerKeyPrefix   = "restore/markers/"
 	initialStateKey   = "restore/state"
 	initialKeysPrefix = "restore/keys/"
 	loadRetryDelay    = 250 * time.Millisecond
@@ -26,8 +30,75 @@ const (
 type initialState struct {
 	BackupID     ID        `json:"backup_id"`
 	RecoveryTime time.Time `json:"recovery_time"`
+	// RestoreID is random, and not zero.
+	RestoreID uint64 `json:"restore_id"`
+	// MarkerKeys let a founder notice that it lacks one of the restore's endpoints.
+	MarkerKeys []string `json:"marker_keys"`
 	// Shards is indexed by statemachine.ShardID. It is empty until the restore is complete.
 	Shards []File `json:"shards"`
+}
+
+// claimDestination marks the empty destination as an incomplete restore, on every endpoint.
+func claimDestination(ctx context.Context, destination objectstore.Store, manifest *Manifest) (initialState, error) {
+	const occupiedFormat = "the destination has key=%s; a restore needs an empty bucket or prefix"
+	state := initialState{BackupID: manifest.ID, RecoveryTime: manifest.StartTime, RestoreID: rand.Uint64() | 1}
+	existing, err := destination.ListObjects(ctx, "", "", 1)
+	if err != nil {
+		return state, fmt.Errorf("list the destination: %w", err)
+	} else if len(existing) > 0 {
+		return state, errcode.Errorf(errcode.AlreadyExists, occupiedFormat, existing[0].Key)
+	}
+	for index, endpointCount := 0, len(objectstore.GetStripes(destination)); len(state.MarkerKeys) < endpointCount; index++ {
+		if key := fmt.Sprint(markerKeyPrefix, index); objectstore.SelectStripe(key, endpointCount) == len(state.MarkerKeys) {
+			state.MarkerKeys = append(state.MarkerKeys, key)
+		}
+	}
+	// The precondition stops a concurrent restore, and a delayed attempt that would replace the complete state.
+	encoded, err := wire.EncodeDocument(documentFormatVersion, state)
+	if err == nil {
+		_, err = destination.PutObjectIfMatch(ctx, initialStateKey, encoded, "")
+	}
+	if errcode.GetCode(err) == errcode.Fenced {
+		var stored initialState
+		if err = getDocument(ctx, destination, initialStateKey, &stored); err == nil && stored.RestoreID != state.RestoreID {
+			err = errcode.Errorf(errcode.AlreadyExists, occupiedFormat, initialStateKey)
+		}
+	}
+	for index := 0; index < len(state.MarkerKeys) && err == nil; index++ {
+		err = destination.PutObject(ctx, state.MarkerKeys[index], nil)
+	}
+	return state, err
+}
+
+// readInitialState returns a state without shards if store was not restored. It returns errcode.InvalidArgument
+// if a cluster of shardCount data shards must not be founded on store.
+func readInitialState(ctx context.Context, store objectstore.Store, shardCount int) (*initialState, error) {
+	const endpointsFormat = "the bucket prefix has a restore, but lacks its key=%s; set --s3-endpoints as for 'logvec restore', in the same order"
+	var state initialState
+	switch err := getDocument(ctx, store, initialStateKey, &state); {
+	case errcode.GetCode(err) == errcode.NotFound:
+		for _, prefix := range []string{markerKeyPrefix, initialKeysPrefix} {
+			if objects, err := store.ListObjects(ctx, prefix, "", 1); err != nil {
+				return nil, err
+			} else if len(objects) > 0 {
+				return nil, errcode.Errorf(errcode.InvalidArgument, endpointsFormat, initialStateKey)
+			}
+		}
+	case err != nil:
+		return nil, err
+	case len(state.Shards) == 0:
+		return nil, errcode.Errorf(errcode.InvalidArgument, "the restore of backup %d is incomplete; repeat it into an empty destination", state.BackupID)
+	case len(state.Shards)-1 != shardCount:
+		return nil, errcode.Errorf(errcode.InvalidArgument, "backup %d needs --shards=%d, got %d", state.BackupID, len(state.Shards)-1, shardCount)
+	}
+	for _, key := range state.MarkerKeys {
+		if _, err := store.GetObject(ctx, key); errcode.GetCode(err) == errcode.NotFound {
+			return nil, errcode.Errorf(errcode.InvalidArgument, endpointsFormat, key)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return &state, nil
 }
 
 // InitialLoader supplies lognode.Config.LoadInitialKeys. A node calls it only when it founds a cluster,
@@ -37,8 +108,15 @@ type InitialLoader struct {
 	ShardCount int
 	Logger     *slog.Logger
 
-	state      initialState
-	isRestored *bool
+	state *initialState
+}
+
+// CheckStore returns errcode.InvalidArgument if the store has a restore that LoadKeys would refuse.
+func (l *InitialLoader) CheckStore(ctx context.Context) (err error) {
+	if l.state == nil {
+		l.state, err = readInitialState(ctx, l.Store, l.ShardCount)
+	}
+	return err
 }
 
 // LoadKeys writes nothing for a cluster that was not restored. It retries while the store is unavailable.
@@ -60,20 +138,8 @@ func (l *InitialLoader) LoadKeys(ctx context.Context, shardID statemachine.Shard
 }
 
 func (l *InitialLoader) loadKeysOnce(ctx context.Context, shardID statemachine.ShardID, writer statemachine.ChangeWriter) error {
-	if l.isRestored == nil {
-		err := getDocument(ctx, l.Store, initialStateKey, &l.state)
-		if err != nil && errcode.GetCode(err) != errcode.NotFound {
-			return err
-		}
-		l.isRestored = new(err == nil)
-	}
-	switch {
-	case !*l.isRestored:
-		return nil
-	case len(l.state.Shards) == 0:
-		return errcode.Errorf(errcode.InvalidArgument, "the restore of backup %d is incomplete; repeat it into an empty destination", l.state.BackupID)
-	case len(l.state.Shards)-1 != l.ShardCount:
-		return errcode.Errorf(errcode.InvalidArgument, "backup %d needs --shards=%d, got %d", l.state.BackupID, len(l.state.Shards)-1, l.ShardCount)
+	if err := l.CheckStore(ctx); err != nil || len(l.state.Shards) == 0 {
+		return err
 	}
 	l.Logger.Info("starting from a restored backup", "shard", shardID, "backup_id", l.state.BackupID, "recovery_time", l.state.RecoveryTime)
 	return l.state.Shards[shardID].readPairs(ctx, l.Store, func(key, value []byte) error {

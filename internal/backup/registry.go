@@ -26,6 +26,8 @@ const (
 	registryFormatVersion = 1
 	// maxRegistryEntries bounds the holds of a shard, which every released blob is compared with.
 	maxRegistryEntries = 1024
+	// reservedRegistryEntries are left by the schedule for exports and other backups.
+	reservedRegistryEntries = 24
 )
 
 // registryEntry is a backup, or the temporary hold of an export.

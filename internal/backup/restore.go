@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -50,15 +49,8 @@ var ErrDamagedSegment = errors.New("a segment is damaged; --skip-damaged restore
 // Restore fills the empty destination with a backup of source. Log nodes that found a cluster on
 // destination start with that state, and refuse to start after a failed Restore.
 func Restore(ctx context.Context, source, destination objectstore.Store, manifest *Manifest, policy DamagePolicy) (result RestoreResult, _ error) {
-	existing, err := destination.ListObjects(ctx, "", "", 1)
+	state, err := claimDestination(ctx, destination, manifest)
 	if err != nil {
-		return result, fmt.Errorf("list the destination: %w", err)
-	}
-	if len(existing) > 0 {
-		return result, errcode.Errorf(errcode.AlreadyExists, "the destination has key=%s; a restore needs an empty bucket or prefix", existing[0].Key)
-	}
-	state := initialState{BackupID: manifest.ID, RecoveryTime: manifest.StartTime}
-	if err := putDocument(ctx, destination, initialStateKey, state); err != nil {
 		return result, err
 	}
 	image, err := loadClusterImage(ctx, source, manifest)
@@ -66,14 +58,17 @@ func Restore(ctx context.Context, source, destination objectstore.Store, manifes
 		return result, err
 	}
 	if policy == OmitDamaged {
-		if result.Omitted, err = image.omitDamagedCollections(ctx, source); err != nil {
+		if result.Omitted, err = image.omitDamagedCollections(ctx, source); err == nil && len(result.Omitted) > 0 {
+			err = checkRetained(ctx, source, manifest.ID)
+		}
+		if err != nil {
 			return result, err
 		}
 	}
 	result.TenantCount = len(image.incarnations)
 	// The source issues far fewer than one epoch per microsecond, so no key of it or of another restore is reused.
 	minEpoch := collection.FencingEpoch(time.Now().UnixMicro())
-	restoreID := wire.AppendUint64(nil, rand.Uint64()|1)
+	restoreID := wire.AppendUint64(nil, state.RestoreID)
 	for index, restored := range image.shards {
 		restored.keys[lognode.RestoreIDKey] = restoreID
 		if collections := restored.collections; collections != nil {
@@ -94,6 +89,15 @@ func Restore(ctx context.Context, source, destination objectstore.Store, manifes
 		state.Shards, image.shards[index] = append(state.Shards, file), nil
 	}
 	return result, putDocument(ctx, destination, initialStateKey, state)
+}
+
+// checkRetained distinguishes damage from the deletion of a backup's objects, which follows that of its manifest.
+func checkRetained(ctx context.Context, store objectstore.Store, id ID) error {
+	_, err := store.GetObject(ctx, formatManifestKey(id))
+	if errcode.GetCode(err) == errcode.NotFound {
+		return errcode.Errorf(errcode.NotFound, "backup %d expired or was deleted while it was read", id)
+	}
+	return err
 }
 
 func markDamage(err error) error {
@@ -181,7 +185,17 @@ func (f *entryFile) AppendPayload(destination []byte, location statemachine.Payl
 }
 
 // Verify reads everything that a restore of the backup reads, and writes nothing.
-func Verify(ctx context.Context, store objectstore.Store, manifest *Manifest) (report verify.Report, _ error) {
+func Verify(ctx context.Context, store objectstore.Store, manifest *Manifest) (verify.Report, error) {
+	report, err := checkObjects(ctx, store, manifest)
+	if verify.IsDamage(err) || len(report.Damages) > 0 {
+		if err := checkRetained(ctx, store, manifest.ID); err != nil {
+			return verify.Report{}, err
+		}
+	}
+	return report, err
+}
+
+func checkObjects(ctx context.Context, store objectstore.Store, manifest *Manifest) (report verify.Report, _ error) {
 	image, err := loadClusterImage(ctx, store, manifest)
 	if err != nil {
 		return report, err

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -87,6 +86,9 @@ func NewService(config ServiceConfig) statemachine.Service {
 }
 
 func (s *service) runSchedule(ctx context.Context, cluster Cluster) {
+	// observationTime is when this leader first saw the backup newestID.
+	var newestID ID
+	var observationTime time.Time
 	for delay := pollInterval; clock.SleepFor(ctx, delay); {
 		state, err := callRegistry(ctx, cluster.Log.Read, readRegistry, request{})
 		if err != nil {
@@ -95,9 +97,24 @@ func (s *service) runSchedule(ctx context.Context, cluster Cluster) {
 		}
 		age := time.Duration(state.Time)
 		if newest := state.Registry.getNewest(true); newest != nil {
-			age = time.Since(newest.StartTime)
+			if newest.ID != newestID {
+				newestID, observationTime = newest.ID, time.Now()
+			}
+			// A wrong wall clock may cause an early backup, but must not postpone one.
+			if age = time.Since(newest.StartTime); age < 0 {
+				age = s.Interval
+			}
+			age = max(age, time.Since(observationTime))
 		}
 		if delay = min(s.Interval-age, retryDelay); delay > 0 {
+			continue
+		}
+		if surplus := state.Registry.selectSurplusBackup(); surplus != nil {
+			if delay = pollInterval; cluster.dropEntry(ctx, *surplus) == nil {
+				delay = 0
+				s.Logger.Warn("deleted a scheduled backup before its expiry; raise --backup-interval or lower --backup-retention",
+					"backup_id", surplus.ID, "backup_count", len(state.Registry.Entries))
+			}
 			continue
 		}
 		if manifest, err := cluster.createBackup(ctx, s.Retention, true); err == nil {
@@ -116,6 +133,7 @@ func (s *service) runSweeps(ctx context.Context, cluster Cluster) {
 	defer s.heldBytes.Set(0)
 	var sweptVersion string
 	var sweepTime time.Time
+	expiry := expiryTracker{}
 	for clock.SleepFor(ctx, pollInterval) {
 		result, err := callRegistry(ctx, cluster.Log.ReadHint, readRegistry, request{})
 		state := &result.Registry
@@ -123,12 +141,10 @@ func (s *service) runSweeps(ctx context.Context, cluster Cluster) {
 			continue
 		}
 		lastScheduled, version := state.getNewest(true), fmt.Sprint(state.LastID)
-		if newest := state.getNewest(false); newest != nil {
-			s.newestTime.Set(float64(newest.StartTime.Unix()))
-		}
+		expiry.observeRegistry(state)
 		for _, entry := range state.Entries {
 			version += fmt.Sprint(",", entry.ID, entry.Manifest != nil)
-			if isLast := s.Interval > 0 && lastScheduled != nil && entry.ID == lastScheduled.ID; !isLast && time.Now().After(entry.ExpireTime) {
+			if isLast := s.Interval > 0 && lastScheduled != nil && entry.ID == lastScheduled.ID; !isLast && expiry.isExpired(entry) {
 				_ = cluster.dropEntry(ctx, entry) // The next poll repeats it.
 			}
 		}
@@ -136,55 +152,35 @@ func (s *service) runSweeps(ctx context.Context, cluster Cluster) {
 			continue
 		}
 		sweptVersion, sweepTime = version, time.Now().Add(sweepInterval)
-		if err := s.sweepBackups(ctx, cluster, state); err != nil && ctx.Err() == nil {
+		if err := s.sweepBackups(ctx, cluster, state, expiry); err != nil && ctx.Err() == nil {
 			sweepTime = time.Now().Add(retryDelay)
 			s.Logger.Warn("sweep of backups failed", "error", err)
 		}
 	}
 }
 
-func (s *service) sweepBackups(ctx context.Context, cluster Cluster, state *registry) error {
-	published, err := deleteDroppedKeys(ctx, cluster.Store, manifestPrefix, func(id ID, _ string) bool { return state.isDropped(id) })
-	if err != nil {
-		return err
+func (s *service) sweepBackups(ctx context.Context, cluster Cluster, state *registry, expiry expiryTracker) error {
+	areManifestsDeleted, err := sweepStore(ctx, cluster.Store, state)
+	if err != nil && cluster.delegateSweep(ctx, state) == nil {
+		s.Logger.Warn("sweep of backups failed here, and was delegated", "error", err)
+		areManifestsDeleted, err = true, nil
 	}
-	usedBlobs := map[string]bool{}
-	for _, entry := range state.Entries {
-		if entry.Manifest == nil {
-			continue
-		}
-		if key := formatManifestKey(entry.ID); !slices.Contains(published, key) {
-			err = errors.Join(err, putDocument(ctx, cluster.Store, key, entry.Manifest))
-		}
-		for _, checkpoint := range entry.Manifest.Checkpoints {
-			usedBlobs[checkpoint.Keys.Key], usedBlobs[checkpoint.Entries.Key] = true, true
-		}
+	if newest := state.getNewest(false); newest != nil && err == nil {
+		s.newestTime.Set(float64(newest.StartTime.Unix()))
 	}
-	_, deletionErr := deleteDroppedKeys(ctx, cluster.Store, checkpointPrefix, func(id ID, key string) bool {
-		blobKey, _, _ := strings.Cut(key, ".")
-		return state.isDropped(id) && !usedBlobs[blobKey]
-	})
-	return errors.Join(err, deletionErr, s.releaseHolds(ctx, shard.NewClient(cluster.Log), state))
+	return errors.Join(err, s.sweepHolds(ctx, shard.NewClient(cluster.Log), expiry, func(id ID) bool { return areManifestsDeleted && state.isDropped(id) }))
 }
 
-// deleteDroppedKeys considers the keys in which an ID follows prefix, and returns all listed keys.
-func deleteDroppedKeys(ctx context.Context, store objectstore.Store, prefix string, isDropped func(id ID, key string) bool) ([]string, error) {
-	keys, err := listKeys(ctx, store, prefix)
-	for index := 0; index < len(keys) && err == nil; index++ {
-		var id ID
-		if _, parseErr := fmt.Sscanf(keys[index], prefix+"%016x", &id); parseErr == nil && isDropped(id, keys[index]) {
-			err = store.DeleteObject(ctx, keys[index])
-		}
-	}
-	return keys, err
-}
-
-func (s *service) releaseHolds(ctx context.Context, shards *shard.Client, state *registry) (err error) {
+// sweepHolds reports the age of every hold to expiry, and releases those that isReleased selects.
+func (s *service) sweepHolds(ctx context.Context, shards *shard.Client, expiry expiryTracker, isReleased func(ID) bool) (err error) {
 	var heldBytes uint64
 	for shardID := statemachine.ShardID(1); int(shardID) <= shards.GetShardCount() && ctx.Err() == nil; shardID++ {
 		holds, shardErr := shards.ListHolds(ctx, shardID)
-		if dropped := slices.DeleteFunc(holds.IDs, func(id shard.HoldID) bool { return !state.isDropped(ID(id)) }); len(dropped) > 0 {
-			if shardErr = shards.ReleaseHolds(ctx, shardID, dropped...); shardErr == nil {
+		for id, age := range holds.Ages {
+			expiry.observeHold(ID(id), age)
+		}
+		if released := slices.DeleteFunc(holds.IDs, func(id shard.HoldID) bool { return !isReleased(ID(id)) }); len(released) > 0 {
+			if shardErr = shards.ReleaseHolds(ctx, shardID, released...); shardErr == nil {
 				holds, shardErr = shards.ListHolds(ctx, shardID)
 			}
 		}

@@ -36,7 +36,7 @@ func (g *Gateway) createTenant(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return g.config.Tenants.CreateTenant(ctx, name)
+	return g.config.Catalog.CreateTenant(ctx, g.config.Tenants, name)
 }
 
 // getTenant answers from the node's cache, because every new Python client calls it.

@@ -40,11 +40,30 @@ type Deletions interface {
 	IsCollectionDeleted(spec *shard.CollectionSpec) bool
 }
 
+// ListDeletedTenants returns the names of the deleted tenants that still have a database in this checkpoint.
+func (i *Image) ListDeletedTenants(deletions Deletions) (names []string) {
+	for _, database := range i.machine.databases {
+		if deletions.IsTenantDeleted(database.incarnation) {
+			names = append(names, database.tenantName)
+		}
+	}
+	return names
+}
+
 // ApplyDeletions repeats deletions that followed this checkpoint, and returns the remaining collections.
-// The restored cluster finishes the resulting intents.
+// The caller creates those in the data shards. The restored cluster finishes the intents of deletions.
 func (i *Image) ApplyDeletions(shardID statemachine.ShardID, deletions Deletions) (specs []shard.CollectionSpec) {
 	m := i.machine
 	m.locks.RemoveAllLocks()
+	// A create intent can outlast its collection's deletion, of which an earlier data shard checkpoint has no tombstone.
+	var creations []intentSequence
+	m.intents.Scan(func(sequence intentSequence, unfinished *intent) bool {
+		if unfinished.Kind == intentCreateCollection {
+			creations = append(creations, sequence)
+		}
+		return true
+	})
+	m.finishIntents(creations)
 	position := shard.IntentPosition{Catalog: shardID, Sequence: uint64(m.nextIntent)}
 	// A later checkpoint of a data shard refuses the sequences that it has seen finished.
 	m.nextIntent += skippedIntentCount

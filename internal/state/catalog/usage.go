@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/tenant"
 )
@@ -10,6 +11,18 @@ import (
 // getAttributeBytes omits the ordinary part of a configuration, which most collections share.
 func (e *entry) getAttributeBytes() int64 {
 	return int64(e.getMetadataBytes() + max(0, e.configuration.length-maxSmallAttributeBytes))
+}
+
+// CreateTenant creates a tenant that inherits no usage from an earlier one of that name.
+func (c *Client) CreateTenant(ctx context.Context, tenants *tenant.Client, name string) error {
+	err := c.data.ResetOrphanedUsage(ctx, name, func() bool {
+		_, err := tenants.ReadTenant(ctx, name)
+		return errcode.GetCode(err) == errcode.NotFound
+	})
+	if err != nil {
+		return errcode.Errorf(errcode.Unavailable, "the tenant was not created, because the usage of an earlier one of that name was not reset: %v", err)
+	}
+	return tenants.CreateTenant(ctx, name)
 }
 
 // GetTenantUsage returns the usage of the data shards, with the collections' own attributes in StoredBytes.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -84,13 +85,16 @@ func (t *objectTable) releaseHolds(ids []HoldID, now statemachine.Time) (empty, 
 // Holds describes the holds of one shard.
 type Holds struct {
 	IDs []HoldID
+	// Ages is the shard time since each hold was opened. A leader of an earlier release omits it.
+	Ages map[HoldID]time.Duration
 	// HeldBytes is the size of the blobs that only holds refer to.
 	HeldBytes uint64
 }
 
-func (t *objectTable) listHolds(empty, *statemachine.Query) (holds Holds, _ error) {
+func (t *objectTable) listHolds(_ empty, query *statemachine.Query) (Holds, error) {
+	holds := Holds{Ages: map[HoldID]time.Duration{}}
 	for _, hold := range t.holds {
-		holds.IDs = append(holds.IDs, hold.ID)
+		holds.IDs, holds.Ages[hold.ID] = append(holds.IDs, hold.ID), time.Duration(query.Time-hold.OpenTime)
 	}
 	for _, object := range t.heldObjects {
 		holds.HeldBytes += object.size

@@ -76,6 +76,15 @@ func (i *Image) SetCollections(specs map[collection.ID]CollectionSpec) error {
 	return nil
 }
 
+// RetainUsage resets the count of written records of every tenant that is not in tenantNames.
+func (i *Image) RetainUsage(tenantNames map[string]bool) {
+	for name, tenant := range i.machine.tenants {
+		if !tenantNames[name] {
+			_, _ = i.machine.resetUsage(usageReset{name, tenant.usage.RecordsWritten}, i.now) // It cannot fail.
+		}
+	}
+}
+
 // ListCollections returns every collection in ID order.
 func (i *Image) ListCollections() (infos []CollectionInfo) {
 	for c := range i.iterateStates() {

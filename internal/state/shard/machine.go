@@ -50,6 +50,7 @@ const (
 	commandAppendConditional
 	commandAppendConditionalChunk
 	commandRequestPurge
+	commandResetUsage
 )
 
 const (
@@ -137,6 +138,8 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 		return applyControl(command, m.requestIndexing)
 	case commandRequestPurge:
 		return applyControl(command, m.requestPurge)
+	case commandResetUsage:
+		return applyControl(command, m.resetUsage)
 	case commandDeleteDatabase:
 		return applyControl(command, m.deleteDatabase)
 	case commandAcquireJob:

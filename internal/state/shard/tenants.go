@@ -1,6 +1,10 @@
 package shard
 
 import (
+	"context"
+	"slices"
+	"time"
+
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/state/deletelock"
 )
@@ -36,4 +40,44 @@ func (r *registry) removeTenant(name string) {
 			r.changes.databases = append(r.changes.databases, id)
 		}
 	}
+}
+
+// usageReset is the request of commandResetUsage.
+type usageReset struct {
+	Tenant string
+	// RecordsWritten is the expected count, so that a delayed command leaves that of a later tenant alone.
+	RecordsWritten uint64
+}
+
+func (r *registry) resetUsage(request usageReset, _ statemachine.Time) (empty, error) {
+	if tenant := r.tenants[request.Tenant]; tenant != nil && tenant.usage.RecordsWritten == request.RecordsWritten {
+		tenant.usage.RecordsWritten = 0
+		r.markTenant(tenant)
+	}
+	return empty{}, nil
+}
+
+// usageProbeTimeout bounds the delay that an unavailable shard adds to the creation of a tenant.
+const usageProbeTimeout = 500 * time.Millisecond
+
+// ResetOrphanedUsage removes the count of written records that a deletion or a restore by an earlier release has left
+// under tenantName. isNameFree must be a linearizable read. A shard that does not answer the probe keeps its count.
+func (c *Client) ResetOrphanedUsage(ctx context.Context, tenantName string, isNameFree func() bool) error {
+	counts := make([]uint64, c.log.GetShardCount()+1)
+	probeContext, cancel := context.WithTimeout(ctx, usageProbeTimeout)
+	defer cancel()
+	_ = c.callEveryShard(func(shardID statemachine.ShardID) error {
+		usage, _ := callControl[Usage](probeContext, c.log.ReadHint, shardID, readUsage, tenantName)
+		counts[shardID] = usage.RecordsWritten
+		return nil
+	})
+	if slices.Max(counts) == 0 || !isNameFree() {
+		return nil
+	}
+	return c.callEveryShard(func(shardID statemachine.ShardID) (err error) {
+		if counts[shardID] > 0 {
+			_, err = callControl[empty](ctx, c.log.Propose, shardID, commandResetUsage, usageReset{tenantName, counts[shardID]})
+		}
+		return err
+	})
 }

@@ -1,0 +1,73 @@
+package backup
+
+import (
+	"maps"
+	"time"
+)
+
+// expiryTracker decides when the entries of the registry expire, during one leadership. Their stored times come from
+// a wall clock, which may be wrong on the creator or on this node. All times in the tracker are monotonic.
+type expiryTracker map[ID]entryTimes
+
+type entryTimes struct {
+	// beginTime is never before the entry really began.
+	beginTime time.Time
+	// deadline is the entry's ExpireTime at the first observation, or zero if that had already passed.
+	deadline time.Time
+}
+
+func (t expiryTracker) observeRegistry(state *registry) {
+	maps.DeleteFunc(t, func(id ID, _ entryTimes) bool { return state.isDropped(id) })
+	for _, entry := range state.Entries {
+		if _, isKnown := t[entry.ID]; !isKnown {
+			times := entryTimes{beginTime: time.Now()}
+			if remaining := entry.ExpireTime.Sub(times.beginTime); remaining > 0 {
+				times.deadline = times.beginTime.Add(remaining)
+			}
+			t[entry.ID] = times
+		}
+	}
+}
+
+// observeHold takes the age of a hold in shard time, which survives elections and never exceeds the real age.
+func (t expiryTracker) observeHold(id ID, age time.Duration) {
+	if times, isKnown := t[id]; isKnown && age > time.Since(times.beginTime) {
+		times.beginTime = time.Now().Add(-age)
+		t[id] = times
+	}
+}
+
+// isExpired follows observeRegistry.
+func (t expiryTracker) isExpired(entry registryEntry) bool {
+	times, now := t[entry.ID], time.Now()
+	if manifest := entry.Manifest; manifest != nil {
+		duration := min(max(manifest.EndTime.Sub(manifest.StartTime), 0), creationTimeout)
+		return now.Sub(times.beginTime)-duration > manifest.ExpireTime.Sub(manifest.EndTime)
+	}
+	// An export or an unfinished backup stores no duration, so the wall clock must agree with the monotonic one.
+	if times.deadline.IsZero() {
+		times.deadline = times.beginTime.Add(creationTimeout)
+	}
+	return now.After(times.deadline) && now.After(entry.ExpireTime)
+}
+
+// selectSurplusBackup returns a scheduled backup if the registry is nearly full, and otherwise nil. It is the one
+// with the closest neighbors, so the recovery points keep spanning the whole retention.
+func (r *registry) selectSurplusBackup() (surplus *registryEntry) {
+	if len(r.Entries) < maxRegistryEntries-reservedRegistryEntries {
+		return nil
+	}
+	var scheduled []*registryEntry
+	for index, entry := range r.Entries {
+		if entry.IsScheduled && entry.Manifest != nil {
+			scheduled = append(scheduled, &r.Entries[index])
+		}
+	}
+	var minGap ID
+	for index := 1; index < len(scheduled)-1; index++ {
+		if gap := scheduled[index+1].ID - scheduled[index-1].ID; surplus == nil || gap < minGap {
+			surplus, minGap = scheduled[index], gap
+		}
+	}
+	return surplus
+}

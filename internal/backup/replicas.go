@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/rpc"
+)
+
+const (
+	// replicaSilenceTimeout tolerates a log node that is busy.
+	replicaSilenceTimeout = 5 * time.Second
+	// hedgeDelay is the wait for a replica before the next one is asked too. A node with a full or stalled disk still
+	// answers pings, and a timeout would also end a large upload that makes progress.
+	hedgeDelay = 15 * time.Second
+)
+
+// replicaClient calls methods that any replica of a shard serves.
+type replicaClient struct {
+	*rpc.Client
+	status *membership.Status
+}
+
+// connectToReplicas returns a client that the caller closes.
+func (c Cluster) connectToReplicas(ctx context.Context) (replicaClient, error) {
+	status, err := membership.NewClient(c.Log).GetStatus(ctx)
+	if err != nil {
+		return replicaClient{}, err
+	}
+	return replicaClient{rpc.NewClient(c.Network, rpc.ClientOptions{SilenceTimeout: replicaSilenceTimeout}), status}, nil
+}
+
+// callAnyReplica returns the first successful reply, and cancels the other calls.
+func (c replicaClient) callAnyReplica(ctx context.Context, shardID statemachine.ShardID, method rpc.Method, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type callResult struct {
+		address string
+		reply   []byte
+		err     error
+	}
+	addresses := c.listAddresses(shardID)
+	results, err := make(chan callResult, len(addresses)), fmt.Errorf("every replica of shard=%d failed", shardID)
+	for remainingCount := len(addresses); remainingCount > 0; {
+		if len(addresses) > 0 {
+			go func(address string) {
+				reply, err := c.Call(ctx, address, method, body)
+				results <- callResult{address, reply, err}
+			}(addresses[0])
+			addresses = addresses[1:]
+		}
+		select {
+		case <-time.After(hedgeDelay):
+		case result := <-results:
+			if result.err == nil {
+				return result.reply, nil
+			}
+			remainingCount, err = remainingCount-1, errors.Join(err, fmt.Errorf("address=%s: %w", result.address, result.err))
+		}
+	}
+	return nil, err
+}
+
+// listAddresses starts with the preferred leader, because those are spread evenly over the nodes.
+func (c replicaClient) listAddresses(shardID statemachine.ShardID) (addresses []string) {
+	for _, name := range slices.Concat(c.status.Shards[shardID].Target, c.status.Shards[shardID].Replicas) {
+		for _, node := range c.status.Nodes {
+			if node.Role == membership.RoleLog && node.Name == name && !slices.Contains(addresses, node.Address) {
+				addresses = append(addresses, node.Address)
+			}
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,189 @@
+package backup_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/tenant"
+)
+
+// restoreMixedBackup takes the checkpoints of earlyShards from early, and the others from late.
+func (c *testCluster) restoreMixedBackup(early, late backup.Manifest, earlyShards ...statemachine.ShardID) *testCluster {
+	late.Checkpoints = slices.Clone(late.Checkpoints)
+	for _, shardID := range earlyShards {
+		late.Checkpoints[shardID] = early.Checkpoints[shardID]
+	}
+	destination := objectstore.NewMemory()
+	_, err := backup.Restore(c.t.Context(), c.Store, destination, &late, backup.FailOnDamage)
+	requireNoError(c.t, err)
+	return startCluster(c.t, destination, backup.Policy{})
+}
+
+func TestRestoreExecutesNoCreateIntentOfDeletedCollection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startCluster(t, nil, backup.Policy{})
+		tenants := tenant.NewClient(tenant.Config{Client: source.backups.Log})
+		defer tenants.Close()
+		owner, err := tenants.ReadTenant(t.Context(), tenant.DefaultName)
+		requireNoError(t, err)
+		early := source.createBackup(time.Hour)
+		// At most one of two data shards also has the catalog.
+		for testedShards := map[statemachine.ShardID]bool{}; len(testedShards) < 2; {
+			shardID := shard.SelectShard(collection.ID(uuid.MustParse(path.Base(source.api.GetOrCreateCollection(t, "notes")))), 3)
+			// Another client's deletion leaves the create intent unfinished.
+			requireNoError(t, catalog.NewClient(source.backups.Log).DeleteCollection(t.Context(), owner, catalog.DefaultDatabaseName, "notes"))
+			if testedShards[shardID] {
+				continue
+			}
+			testedShards[shardID] = true
+			restored := source.restoreMixedBackup(early, source.createBackup(time.Hour), shardID)
+			time.Sleep(5 * time.Second)
+			if report := restored.checkCluster(restored.Store); report.CollectionCount != 0 {
+				t.Fatalf("shard=%d: collection_count=%d, expected 0", shardID, report.CollectionCount)
+			}
+		}
+	})
+}
+
+func (c *testCluster) createTenantWithRecord(name string) {
+	var created struct{ ID string }
+	collectionsPath := "/tenants/" + name + "/databases/main/collections"
+	c.api.RequireSuccess(c.t, http.MethodPost, "/tenants", object{"name": name}, nil)
+	c.api.RequireSuccess(c.t, http.MethodPost, "/tenants/"+name+"/databases", object{"name": "main"}, nil)
+	c.api.RequireSuccess(c.t, http.MethodPost, collectionsPath, object{"name": "notes"}, &created)
+	c.api.RequireSuccess(c.t, http.MethodPost, collectionsPath+"/"+created.ID+"/add", object{"ids": []string{"a"}, "embeddings": [][]int{{1}}}, nil)
+}
+
+func (c *testCluster) requireRecordsWritten(tenantName string, expected uint64) {
+	c.t.Helper()
+	if usage, err := shard.NewClient(c.backups.Log).GetTenantUsage(c.t.Context(), tenantName); err != nil || usage.RecordsWritten != expected {
+		c.t.Errorf("tenant=%s has records_written=%d, expected %d; error = %v", tenantName, usage.RecordsWritten, expected, err)
+	}
+}
+
+func TestRestoreDropsUsageOfTenantsDeletedDuringTheBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startCluster(t, nil, backup.Policy{})
+		for _, name := range []string{"kept", "deleted", "replaced"} {
+			source.createTenantWithRecord(name)
+		}
+		early := source.createBackup(time.Hour)
+		source.api.RequireSuccess(t, http.MethodDelete, "/tenants/deleted", nil, nil)
+		source.api.RequireSuccess(t, http.MethodDelete, "/tenants/replaced", nil, nil)
+		source.api.RequireSuccess(t, http.MethodPost, "/tenants", object{"name": "replaced"}, nil)
+		restored := source.restoreMixedBackup(early, source.createBackup(time.Hour), 1, 2, 3)
+		restored.requireRecordsWritten("kept", 1)
+		restored.requireRecordsWritten("deleted", 0)
+		restored.requireRecordsWritten("replaced", 0)
+	})
+}
+
+func TestNewTenantInheritsNoOrphanedUsage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, nil, backup.Policy{})
+		cluster.createTenantWithRecord("acme")
+		if status, err := cluster.api.SendRequest(t.Context(), http.MethodPost, "/tenants", object{"name": "acme"}, nil); status != http.StatusConflict {
+			t.Fatalf("repeated creation: status=%d, error = %v", status, err)
+		}
+		cluster.requireRecordsWritten("acme", 1)
+		// A deletion without locks leaves the count, as that of the first release does.
+		tenants := tenant.NewClient(tenant.Config{Client: cluster.backups.Log})
+		defer tenants.Close()
+		requireNoError(t, tenants.DeleteTenant(t.Context(), "acme", func(context.Context, deletelock.Lock) error { return nil }))
+		cluster.requireRecordsWritten("acme", 1)
+		cluster.createTenantWithRecord("acme")
+		cluster.requireRecordsWritten("acme", 1)
+	})
+}
+
+type discardedKeys struct{}
+
+func (discardedKeys) SetKey(_, _ []byte) {}
+func (discardedKeys) DeleteKey([]byte)   {}
+
+func loadInitialKeys(ctx context.Context, store objectstore.Store) error {
+	loader := backup.InitialLoader{Store: store, ShardCount: 3, Logger: slog.New(slog.DiscardHandler)}
+	return loader.LoadKeys(ctx, 1, discardedKeys{})
+}
+
+func TestFounderNeedsEveryEndpointOfTheRestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startCluster(t, nil, backup.Policy{})
+		manifest, endpoints := source.createBackup(time.Hour), make([]objectstore.Store, 8)
+		for index := range endpoints {
+			endpoints[index] = objectstore.NewMemory()
+		}
+		_, err := backup.Restore(t.Context(), source.Store, objectstore.NewStriped(endpoints...), &manifest, backup.FailOnDamage)
+		requireNoError(t, err)
+		requireNoError(t, loadInitialKeys(t.Context(), objectstore.NewStriped(endpoints...)))
+		for index, endpoint := range endpoints {
+			if err := loadInitialKeys(t.Context(), endpoint); !strings.Contains(fmt.Sprint(err), "--s3-endpoints") {
+				t.Errorf("only endpoint_index=%d: error = %v", index, err)
+			}
+		}
+	})
+}
+
+// retryingStore executes its first PUT twice, as after a lost reply, and keeps it for a third, delayed attempt.
+type retryingStore struct {
+	objectstore.Store
+	repeatFirstPut func() error
+}
+
+func (s *retryingStore) executePut(put func() error) error {
+	if s.repeatFirstPut == nil {
+		s.repeatFirstPut, _ = put, put()
+	}
+	return put()
+}
+
+func (s *retryingStore) PutObject(ctx context.Context, key string, data []byte) error {
+	return s.executePut(func() error { return s.Store.PutObject(ctx, key, data) })
+}
+
+func (s *retryingStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected objectstore.ETag) (tag objectstore.ETag, err error) {
+	err = s.executePut(func() (err error) {
+		tag, err = s.Store.PutObjectIfMatch(ctx, key, data, expected)
+		return err
+	})
+	return tag, err
+}
+
+func TestDelayedPutLeavesTheRestoreComplete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startCluster(t, nil, backup.Policy{})
+		manifest, destination := source.createBackup(time.Hour), &retryingStore{Store: objectstore.NewMemory()}
+		_, err := backup.Restore(t.Context(), source.Store, destination, &manifest, backup.FailOnDamage)
+		requireNoError(t, err)
+		_ = destination.repeatFirstPut()
+		requireNoError(t, loadInitialKeys(t.Context(), destination))
+	})
+}
+
+func TestExpiryDuringVerificationIsNotDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, nil, backup.Policy{})
+		manifest := cluster.createBackup(time.Second)
+		time.Sleep(5 * time.Second)
+		if _, err := backup.Verify(t.Context(), cluster.Store, &manifest); !strings.Contains(fmt.Sprint(err), "backup 1 expired") {
+			t.Fatalf("error = %v, expected the expiry", err)
+		}
+	})
+}
