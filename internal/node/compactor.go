@@ -25,14 +25,14 @@ type CompactorConfig struct {
 	queryAddress string
 }
 
-// StartCompactor starts pulling jobs. It waits until a seed and the object store answer; ctx bounds only that wait.
+// StartCompactor starts pulling jobs. It waits until a seed has confirmed its bucket; ctx bounds only that wait.
 func StartCompactor(ctx context.Context, config CompactorConfig) (*Node, error) {
 	config.applyDefaults()
 	node := newNode()
 	node.cache = config.queryCache
 	err := node.bindClient(ctx, &config.Config, identity.ReadWrite)
 	if err == nil {
-		err = node.waitUnlessFailed(ctx, node.store.WaitUntilVerified)
+		err = node.waitUnlessFailed(ctx, node.store.WaitUntilWritable)
 	}
 	if err != nil {
 		return node.abortStart(err)

@@ -3,9 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/identity"
 	"github.com/nerola/logvec/internal/platform/rpc"
 )
@@ -53,6 +56,9 @@ func (n *Node) identifyClient(ctx context.Context, config *Config, access identi
 		return err
 	}
 	n.bindCluster(config, settings, id, access)
+	if access == identity.ReadWrite {
+		n.startCheck(func(ctx context.Context) error { return n.store.AuthorizeWrites(ctx, n.network) })
+	}
 	return n.store.WaitForFirstCheck(ctx)
 }
 
@@ -66,27 +72,40 @@ func (n *Node) bindClient(ctx context.Context, config *Config, access identity.A
 	return identity.BindCacheDirectory(config.createIdentityConfig(nil), n.clusterID)
 }
 
-// identifyLog is bindCluster for a log node.
-func (n *Node) identifyLog(ctx context.Context, config *LogConfig) (identity.ClusterID, *identity.Config, error) {
+// identifyLog is bindCluster for a log node. initialCluster has its defaults.
+func (n *Node) identifyLog(
+	ctx context.Context, config *LogConfig, initialCluster membership.InitialCluster, listSystemReplicas func() map[string]string,
+) (*identity.Registration, *identity.Config, error) {
 	settings := config.createIdentityConfig(config.FS)
-	for _, founder := range config.InitialCluster.LogNodes {
+	var founderNames []string
+	for _, founder := range initialCluster.LogNodes {
+		founderNames = append(founderNames, strings.TrimSuffix(founder.Name+"@"+founder.Zone, "@"))
 		if founder.Name == config.Name {
 			settings.IsFounder = true
 		} else {
 			settings.Founders = append(settings.Founders, founder.Address)
 		}
 	}
+	// The prefix stores this text, so its format is fixed.
+	settings.FoundingConfiguration = fmt.Sprintf("founders=%s shard_count=%d replication_factor=%d cell_size=%d", strings.Join(founderNames, ","),
+		initialCluster.ShardCount, initialCluster.ReplicationFactor, cmp.Or(initialCluster.CellSize, initialCluster.ReplicationFactor))
 	id, err := identity.IdentifyLogNode(ctx, settings)
 	if err != nil {
-		return "", nil, err
+		return nil, nil, err
 	}
 	n.bindCluster(&config.Config, settings, id, identity.ReadWrite)
-	registration := identity.NewRegistration(n.store)
+	registration, err := identity.NewRegistration(n.store)
+	if err != nil {
+		return nil, nil, err
+	}
 	n.startCheck(registration.RunRegistration)
-	if err = n.store.WaitForFirstCheck(ctx); err == nil && n.store.IsVerified() {
+	n.startCheck(func(ctx context.Context) error {
+		return registration.AuthorizeWrites(ctx, n.network, listSystemReplicas)
+	})
+	if err = n.store.WaitForFirstCheck(ctx); err == nil {
 		err = n.waitUnlessFailed(ctx, registration.WaitUntilAccepted)
 	}
-	return id, settings, err
+	return registration, settings, err
 }
 
 // waitUnlessFailed ends wait with the node's fatal error, if there is one.

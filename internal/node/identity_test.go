@@ -29,6 +29,8 @@ type configurableCluster struct {
 	store          objectstore.Store
 	disks          map[string]*vfs.MemFS
 	cacheDirectory string
+	// configureLog, unless nil, runs last.
+	configureLog func(*node.LogConfig)
 
 	collectionPath string
 	expectedIDs    []string
@@ -41,6 +43,9 @@ func newConfigurableCluster(t *testing.T, store objectstore.Store) *configurable
 			config.Store, config.Policy.FlushAge = c.store, time.Second
 			if disk := c.disks[config.Name]; disk != nil {
 				config.FS = disk
+			}
+			if c.configureLog != nil {
+				c.configureLog(config)
 			}
 		},
 		ConfigureQuery:     func(config *node.QueryConfig) { config.Store, config.Directory = c.store, c.cacheDirectory },

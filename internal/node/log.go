@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,7 +33,8 @@ type LogConfig struct {
 }
 
 // StartLog recovers a log node and starts serving. It does not wait for a quorum. With a directory that has no
-// cluster ID yet, it waits for other log nodes and the object store; ctx bounds only that wait.
+// cluster ID yet, it waits for other log nodes and the object store, and at a new location for the object store.
+// ctx bounds only those waits.
 func StartLog(ctx context.Context, config LogConfig) (*Node, error) {
 	config.shareNetwork() // A shard's leader polls its own replica.
 	return startLog(ctx, config)
@@ -45,7 +47,13 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		return nil, err
 	}
 	node := newNode()
-	clusterID, identityConfig, err := node.identifyLog(ctx, &config)
+	var startedLog atomic.Pointer[lognode.Node]
+	registration, identityConfig, err := node.identifyLog(ctx, &config, initialCluster, func() map[string]string {
+		if logNode := startedLog.Load(); logNode != nil {
+			return logNode.ListSystemReplicas()
+		}
+		return nil
+	})
 	if err != nil {
 		return node.abortStart(err)
 	}
@@ -68,14 +76,16 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		Logger: config.Logger, Registerer: config.Registerer,
 		Services:        []statemachine.Service{shard.NewService(config.Policy), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData), backups},
 		LoadInitialKeys: restored.LoadKeys,
+		ClaimFounding:   node.store.ClaimFounding,
 		RegisterHandlers: func(logNode *lognode.Node, server *rpc.Server) {
 			backup.RegisterHandler(logNode, server, config.Store)
-			identity.RegisterHandler(server, clusterID)
+			registration.RegisterHandlers(server)
 		},
 	})
 	if err != nil {
 		return node.abortStart(err)
 	}
+	startedLog.Store(logNode)
 	node.isReady = logNode.IsReady
 	node.addStop(logNode.Shutdown)
 	node.startTask(func(ctx context.Context) {
@@ -85,6 +95,6 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		case <-ctx.Done():
 		}
 	})
-	node.startTask(func(ctx context.Context) { identity.ReportPeers(ctx, identityConfig, clusterID, logNode.IsReady) })
+	node.startTask(func(ctx context.Context) { identity.ReportPeers(ctx, identityConfig, node.clusterID, logNode.IsReady) })
 	return node, nil
 }

@@ -65,6 +65,7 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	})
 	shards, server, peers := shard.NewClient(client), rpc.NewServer(), rpc.NewClient(config.Network, rpc.ClientOptions{})
 	server.SetIdentity(config.Name, config.Address)
+	node.store.RegisterNonceHandler(server)
 	node.addClose(peers.Close)
 	settings := config.Query
 	settings.Address, settings.GetMap, settings.Server, settings.Peers = config.Address, member.GetMap, server, peers

@@ -91,6 +91,25 @@ func (n *Node) IsReady() bool {
 	return true
 }
 
+// ListSystemReplicas returns the addresses of the system shard's voters, by node name. Without a local replica it
+// uses the placement, which may be stale or unknown.
+func (n *Node) ListSystemReplicas() map[string]string {
+	addresses := map[string]string{}
+	if replica := n.getReplicas()[statemachine.SystemShard]; replica != nil {
+		for _, member := range replica.handle.GetStatus().Members {
+			if !member.IsLearner {
+				addresses[member.Name] = member.Address
+			}
+		}
+		return addresses
+	}
+	current := n.getMap()
+	for _, name := range current.Assignments[statemachine.SystemShard].Replicas {
+		addresses[name] = current.Members[name].Address
+	}
+	return addresses
+}
+
 // IsLeader reports whether the node currently serves shard.
 func (n *Node) IsLeader(shard statemachine.ShardID) bool { return n.getLeadership(shard) != nil }
 

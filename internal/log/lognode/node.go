@@ -63,6 +63,8 @@ type Config struct {
 	Services []statemachine.Service
 	// LoadInitialKeys is passed to multiraft.Config. A restored cluster starts from these keys.
 	LoadInitialKeys func(ctx context.Context, shard statemachine.ShardID, writer statemachine.ChangeWriter) error
+	// ClaimFounding is passed to multiraft.Config.
+	ClaimFounding func(ctx context.Context) (bool, error)
 	// RegisterHandlers, if not nil, adds methods to the node's server before it serves.
 	RegisterHandlers func(node *Node, server *rpc.Server)
 	// ObjectStore holds the marker that lets the node tell a lost disk from a first start (I3).
@@ -140,6 +142,7 @@ func Start(config Config) (*Node, error) {
 		Node:      multiraft.Node{Name: config.Name, Address: config.Address},
 		Directory: config.Directory, FS: config.FS, Network: config.Network, Server: node.server, Store: config.ObjectStore,
 		InitialGroups: listDesiredNodes(node.initialMap), LoadInitialKeys: node.loadInitialKeys, StagedBodies: &node.stagedBodies, Elider: &node.elider,
+		ClaimFounding:  config.ClaimFounding,
 		NewApplication: func(handle *multiraft.Replica) multiraft.Application { return newReplica(node, handle) },
 		WALBytes:       config.WALBytes, CacheBytes: config.CacheBytes,
 		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,
@@ -157,6 +160,7 @@ func Start(config Config) (*Node, error) {
 	}
 	node.server.Serve(listener)
 	node.goroutines.Go(node.runMembership)
+	node.goroutines.Go(func() { node.host.RunAddressDiscovery(node.ctx, config.Seeds) })
 	return node, nil
 }
 

@@ -39,12 +39,15 @@ type Config struct {
 	Store objectstore.Store
 	// InitialGroups is the placement of a new cluster, and must be identical on all nodes that it names.
 	// It is used only if the disk is empty and Store has no marker for this node. The first node of a group
-	// campaigns at once. Every other replica is created by a snapshot from its group's leader. At every
-	// start its addresses override the stored ones.
+	// campaigns at once. Every other replica is created by a snapshot from its group's leader. An address
+	// that has changed since the last start overrides the stored one.
 	InitialGroups map[statemachine.ShardID][]Node
 	// LoadInitialKeys, if not nil, writes the keys that a replica of InitialGroups starts with. They must be
 	// equal on all nodes, and refer to no entry. An error is fatal.
 	LoadInitialKeys func(ctx context.Context, group statemachine.ShardID, writer statemachine.ChangeWriter) error
+	// ClaimFounding, if not nil, is called before the replicas of InitialGroups are stored. If it returns false, the
+	// groups may exist with other members, and the node starts without replicas. An error is fatal.
+	ClaimFounding func(ctx context.Context) (bool, error)
 	// NewApplication returns empty state for a replica: at startup, concurrently for different groups, and
 	// for every received snapshot, while the group's previous Application still runs. The result may be
 	// discarded without Start or Stop.

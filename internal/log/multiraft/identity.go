@@ -23,6 +23,8 @@ func (i incarnation) generateSuccessor() incarnation {
 // peerRecord is what this node stores about another node.
 type peerRecord struct {
 	Address string
+	// ConfiguredAddress is the one in Config.InitialGroups at the last start. The node may have announced another since.
+	ConfiguredAddress string `cbor:",omitempty"`
 	// Incarnation is the highest that this node has seen.
 	Incarnation incarnation
 }
@@ -101,14 +103,33 @@ func (s *session) createIncarnation() error {
 	if previous := max(stored.Incarnation, s.lostIncarnation); previous != 0 {
 		s.checkpointer.state.Incarnation = previous.generateSuccessor()
 		s.logger.Warn("the disk of this node was lost; replicas rejoin as learners", "incarnation", s.checkpointer.state.Incarnation>>32)
-	} else {
-		s.checkpointer.state.Incarnation = initialIncarnation
-		replicas, err := s.createInitialReplicas()
-		if err != nil {
-			return err
-		}
-		s.runLocked(func() { maps.Copy(s.replicas, replicas) })
+	} else if err := s.createFirstIncarnation(); err != nil {
+		return err
 	}
 	s.runLocked(func() { s.incarnation = s.checkpointer.state.Incarnation })
 	return s.store.commitBatch(s.store.newBatch(), &s.checkpointer.state)
+}
+
+// createFirstIncarnation gives a founder its replicas. It claims the founding after the initial keys have loaded, so
+// that a configuration which they contradict is not recorded.
+func (s *session) createFirstIncarnation() error {
+	state := &s.checkpointer.state
+	state.Incarnation = initialIncarnation
+	replicas, err := s.createInitialReplicas()
+	isFounder := true
+	if err == nil && len(s.config.InitialGroups) > 0 && s.config.ClaimFounding != nil {
+		isFounder, err = s.config.ClaimFounding(s.ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if isFounder {
+		s.runLocked(func() { maps.Copy(s.replicas, replicas) })
+		return nil
+	}
+	s.logger.Warn("the log exists already; this node joins it without initial replicas")
+	// A group that has this node as an initial member replaces that member as lost.
+	state.Incarnation = initialIncarnation.generateSuccessor()
+	clear(state.Replicas)
+	return s.store.deleteOrphanKeys(nil)
 }

@@ -40,6 +40,12 @@ func (s *session) recoverState() (err error) {
 	if s.checkpointer.state, err = s.store.loadNodeState(); err != nil {
 		return err
 	}
+	for _, state := range s.checkpointer.state.Replicas {
+		if own := state.Config.findMember(state.ReplicaID); own != nil && own.Name != s.config.Node.Name {
+			return errcode.Errorf(errcode.InvalidArgument, "the directory belongs to node=%s, but --name=%s; correct --data-dir or --name, or use an empty directory",
+				own.Name, s.config.Node.Name)
+		}
+	}
 	s.incarnation = s.checkpointer.state.Incarnation
 	maps.Copy(s.destroyedReplicas, s.checkpointer.state.DestroyedReplicas)
 	for name, record := range s.checkpointer.state.Peers {
@@ -51,11 +57,14 @@ func (s *session) recoverState() (err error) {
 			return err
 		}
 	}
-	// A configured address overrides a stored one: if every node has moved, none can announce its new address.
+	// A newly configured address overrides a stored one: if every node has moved, none can announce its new address.
 	for _, nodes := range s.config.InitialGroups {
 		for _, node := range nodes {
-			if node.Name != s.config.Node.Name {
-				s.transport.getPeer(node).Address = node.Address
+			if node.Name == s.config.Node.Name {
+				continue
+			}
+			if p := s.transport.getPeer(node); p.ConfiguredAddress != node.Address {
+				p.Address, p.ConfiguredAddress = node.Address, node.Address
 			}
 		}
 	}

@@ -24,7 +24,12 @@ type directoryRecord struct {
 	ClusterID ClusterID `json:"cluster_id,omitempty"`
 	// CandidateID is what a log node without a ClusterID writes to a prefix that has no ID.
 	CandidateID ClusterID `json:"candidate_id,omitempty"`
-	NodeName    string    `json:"node_name,omitempty"`
+	// NodeName is empty until a log that is older than the file has opened, which compares the name with its replicas.
+	NodeName string `json:"node_name,omitempty"`
+	// Location is where the node has last run. Release e462288 does not record it.
+	Location string `json:"location,omitempty"`
+	// ProcessID is set only in a reply to methodIdentify.
+	ProcessID string `json:"process_id,omitempty"`
 }
 
 // readDirectoryRecord returns a zero record for a missing or damaged file.

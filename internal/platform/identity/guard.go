@@ -19,19 +19,24 @@ const (
 )
 
 // GuardedStore is an objectstore.Store whose requests wait until the prefix has shown the node's cluster ID.
-// It lets a node start while the object store is down.
+// Writes also wait for AuthorizeWrites. It lets a node start while the object store is down.
 type GuardedStore struct {
 	config *Config
 	id     ClusterID
 	access Access
 	// attempted is closed after the first check, and verified once the prefix has shown id.
 	attempted, verified chan struct{}
-	lastErr             atomic.Pointer[error]
+	// compared is closed once the reachable log nodes have not refused the bucket, and writable once writes may pass.
+	compared, writable chan struct{}
+	lastErr            atomic.Pointer[error]
 }
 
 // NewGuardedStore wraps config.Store. The caller runs VerifyPrefix once.
 func NewGuardedStore(config *Config, id ClusterID, access Access) *GuardedStore {
-	store := &GuardedStore{config: config, id: id, access: access, attempted: make(chan struct{}), verified: make(chan struct{})}
+	store := &GuardedStore{
+		config: config, id: id, access: access,
+		attempted: make(chan struct{}), verified: make(chan struct{}), compared: make(chan struct{}), writable: make(chan struct{}),
+	}
 	store.lastErr.Store(new(error))
 	return store
 }
@@ -77,31 +82,28 @@ func (g *GuardedStore) WaitForFirstCheck(ctx context.Context) error {
 }
 
 // IsVerified reports whether the prefix has passed the check.
-func (g *GuardedStore) IsVerified() bool {
-	select {
-	case <-g.verified:
-		return true
-	default:
-		return false
-	}
-}
+func (g *GuardedStore) IsVerified() bool { return isClosed(g.verified) }
 
 // WaitUntilVerified returns errcode.Unavailable if ctx ends first.
 func (g *GuardedStore) WaitUntilVerified(ctx context.Context) error {
-	if g.IsVerified() {
+	return waitForCheck(ctx, g.verified, "the object store has not answered since this node started")
+}
+
+// WaitUntilWritable waits for AuthorizeWrites. It returns errcode.Unavailable if ctx ends first.
+func (g *GuardedStore) WaitUntilWritable(ctx context.Context) error {
+	return waitForCheck(ctx, g.writable, "this node has not yet shown that it may write to the object store")
+}
+
+func waitForCheck(ctx context.Context, passed <-chan struct{}, message string) error {
+	if isClosed(passed) || waitUntilClosed(ctx, passed) == nil {
 		return nil
 	}
-	select {
-	case <-g.verified:
-		return nil
-	case <-ctx.Done():
-		return fmt.Errorf("%w: %w", errcode.Errorf(errcode.Unavailable, "the object store has not answered since this node started"), ctx.Err())
-	}
+	return fmt.Errorf("%w: %w", errcode.Errorf(errcode.Unavailable, "%s", message), ctx.Err())
 }
 
 // PutObject implements objectstore.Store.
 func (g *GuardedStore) PutObject(ctx context.Context, key string, data []byte) error {
-	if err := g.WaitUntilVerified(ctx); err != nil {
+	if err := g.WaitUntilWritable(ctx); err != nil {
 		return err
 	}
 	return g.config.Store.PutObject(ctx, key, data)
@@ -125,7 +127,7 @@ func (g *GuardedStore) GetObjectWithETag(ctx context.Context, key string) ([]byt
 
 // PutObjectIfMatch implements objectstore.Store.
 func (g *GuardedStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected objectstore.ETag) (objectstore.ETag, error) {
-	if err := g.WaitUntilVerified(ctx); err != nil {
+	if err := g.WaitUntilWritable(ctx); err != nil {
 		return "", err
 	}
 	return g.config.Store.PutObjectIfMatch(ctx, key, data, expected)
@@ -141,7 +143,7 @@ func (g *GuardedStore) ReadRange(ctx context.Context, key string, position int64
 
 // DeleteObject implements objectstore.Store.
 func (g *GuardedStore) DeleteObject(ctx context.Context, key string) error {
-	if err := g.WaitUntilVerified(ctx); err != nil {
+	if err := g.WaitUntilWritable(ctx); err != nil {
 		return err
 	}
 	return g.config.Store.DeleteObject(ctx, key)

@@ -6,6 +6,9 @@
 //     makes a node a member, and the ID does not depend on the certificates.
 //  3. A log node sends no Raft message before its directory has an ID.
 //  4. A node sends no other request to the object store before the prefix has shown the node's ID.
+//  5. A node writes no object outside identity/ before it has shown that it shares the log's bucket (nonce.go), and a
+//     log node also that it is no copy of a running one (registration.go).
+//  6. Only founders with one configuration create Raft groups on a prefix (founders.go).
 //
 // docs/identity.md lists each refusal with its remedy.
 package identity
@@ -53,11 +56,13 @@ type Config struct {
 	// Founders holds the RPC addresses of the other founding log nodes, and Seeds those of any log nodes.
 	Founders, Seeds []string
 	IsFounder       bool
-	FS              vfs.FS
-	Directory       string
-	Network         rpc.Network
-	Store           objectstore.Store
-	Logger          *slog.Logger
+	// FoundingConfiguration describes all that determines a founder's initial Raft groups.
+	FoundingConfiguration string
+	FS                    vfs.FS
+	Directory             string
+	Network               rpc.Network
+	Store                 objectstore.Store
+	Logger                *slog.Logger
 }
 
 func isRefusal(err error) bool { return errors.Is(err, ErrRefused) }
@@ -68,7 +73,12 @@ func isPermanentError(err error) bool {
 
 // retryCheck repeats check until it succeeds, isFinal accepts its error, or ctx ends. It logs the other errors with message.
 func retryCheck(ctx context.Context, logger *slog.Logger, message string, isFinal func(error) bool, check func() error) error {
-	reportTime := time.Now().Add(firstReportDelay)
+	return retryCheckAfter(ctx, logger, firstReportDelay, message, isFinal, check)
+}
+
+// retryCheckAfter is retryCheck that logs nothing during reportDelay.
+func retryCheckAfter(ctx context.Context, logger *slog.Logger, reportDelay time.Duration, message string, isFinal func(error) bool, check func() error) error {
+	reportTime := time.Now().Add(reportDelay)
 	for delay := initialRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := check()
 		if err == nil || isFinal(err) {
@@ -82,4 +92,25 @@ func retryCheck(ctx context.Context, logger *slog.Logger, message string, isFina
 			logger.Warn(message, "reason", err)
 		}
 	}
+}
+
+func isClosed(event <-chan struct{}) bool {
+	select {
+	case <-event:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitUntilClosed returns nil for a closed event, also if ctx has ended.
+func waitUntilClosed(ctx context.Context, event <-chan struct{}) error {
+	select {
+	case <-event:
+	case <-ctx.Done():
+	}
+	if isClosed(event) {
+		return nil
+	}
+	return ctx.Err()
 }

@@ -37,17 +37,25 @@ func IdentifyLogNode(ctx context.Context, config *Config) (ClusterID, error) {
 	switch {
 	case err != nil:
 		return "", err
-	case record.ClusterID != "" && record.NodeName != config.NodeName:
+	case record.ClusterID != "" && record.NodeName != "" && record.NodeName != config.NodeName:
 		return "", createRefusal("--data-dir=%s belongs to node=%s of cluster_id=%s, but --name=%s; correct the flag, or use an empty directory",
 			config.Directory, record.NodeName, record.ClusterID, config.NodeName)
 	case record.ClusterID != "":
 		return record.ClusterID, nil
 	}
-	id, err := acquireClusterID(ctx, config, record, isDamaged)
+	_, err = config.FS.Stat(config.FS.PathJoin(config.Directory, stateDirectoryName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	hasLog := err == nil
+	id, err := acquireClusterID(ctx, config, record, isDamaged, hasLog)
 	if err != nil {
 		return "", err
 	}
-	return id, config.writeLogRecord(ctx, directoryRecord{ClusterID: id, NodeName: config.NodeName})
+	if record = (directoryRecord{ClusterID: id}); !hasLog {
+		record.NodeName = config.NodeName
+	}
+	return id, config.writeLogRecord(ctx, record)
 }
 
 // acquisition is a log node whose directory has no ID.
@@ -61,12 +69,8 @@ type acquisition struct {
 	server *rpc.Server
 }
 
-func acquireClusterID(ctx context.Context, config *Config, record directoryRecord, isDamaged bool) (id ClusterID, _ error) {
-	_, err := config.FS.Stat(config.FS.PathJoin(config.Directory, stateDirectoryName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
-	}
-	a := &acquisition{Config: config, candidateID: record.CandidateID, isUpgrade: err == nil && !isDamaged}
+func acquireClusterID(ctx context.Context, config *Config, record directoryRecord, isDamaged, hasLog bool) (id ClusterID, err error) {
+	a := &acquisition{Config: config, candidateID: record.CandidateID, isUpgrade: hasLog && !isDamaged}
 	if a.candidateID == "" && !isDamaged {
 		a.candidateID = ClusterID(rand.Text())
 		if err := config.writeLogRecord(ctx, directoryRecord{CandidateID: a.candidateID}); err != nil {
@@ -95,6 +99,8 @@ func (a *acquisition) startServer() error {
 		return fmt.Errorf("%w on address=%s: %w", errListen, a.ListenAddress, err)
 	}
 	a.server = rpc.NewServer()
+	// A client that takes this address for a shard's leader would return an error reply to its caller.
+	a.server.DisconnectOnUnknownMethod()
 	registerRecord(a.server, directoryRecord{CandidateID: a.candidateID, NodeName: a.NodeName})
 	a.server.Serve(listener)
 	return nil
@@ -120,6 +126,11 @@ func (a *acquisition) resolveClusterID(ctx context.Context) (ClusterID, error) {
 	}
 	id := replies.selectClusterID(records[0].ClusterID)
 	if id == "" {
+		if id, err = a.adoptUpgradedID(ctx, records); err != nil {
+			return "", err
+		}
+	}
+	if id == "" {
 		if id, err = a.candidateID, a.createRecords(ctx, replies, records, hasMarkers); err != nil {
 			return "", err
 		}
@@ -130,7 +141,24 @@ func (a *acquisition) resolveClusterID(ctx context.Context) (ClusterID, error) {
 	if a.isUpgrade && !records[0].IsUpgraded {
 		return "", createRefusal("--data-dir=%s has a log without a cluster ID, so it does not belong to cluster_id=%s; correct the flag, or use an empty directory", a.Directory, id)
 	}
+	if err := a.checkFounder(ctx); err != nil {
+		return "", err
+	}
 	return id, checkWrites(ctx, a.Store, records)
+}
+
+// adoptUpgradedID returns the ID that another node has given the prefix in this upgrade, or an empty one. That node
+// may be in no list of peers, or may have lost its disk. The evidence is that of checkClaim, and that no upgraded
+// node with this name has run at another address, as it would have in another cluster.
+func (a *acquisition) adoptUpgradedID(ctx context.Context, records []prefixRecord) (ClusterID, error) {
+	if isComplete := compareRecords(records, records[0].ClusterID) == nil; !isComplete || !a.isUpgrade || !records[0].IsUpgraded {
+		return "", nil
+	}
+	registered, _, err := readProcessRecord(ctx, a.Store, a.NodeName)
+	if err != nil || registered.ProcessID != "" && registered.getAddress() != a.Address {
+		return "", err
+	}
+	return records[0].ClusterID, a.checkClaim(ctx, nil)
 }
 
 // createRecords gives the prefix this node's candidate, and updates records. No reply has a cluster ID.

@@ -30,9 +30,9 @@ func NewClusterNetwork(config *tls.Config, id ClusterID) rpc.Network {
 	return rpc.NewTLSNetwork(config)
 }
 
-// RegisterHandler makes a log node report id.
-func RegisterHandler(server *rpc.Server, id ClusterID) {
-	registerRecord(server, directoryRecord{ClusterID: id})
+// RegisterHandler makes a log node report id and processID.
+func RegisterHandler(server *rpc.Server, id ClusterID, processID string) {
+	registerRecord(server, directoryRecord{ClusterID: id, ProcessID: processID})
 }
 
 func registerRecord(server *rpc.Server, record directoryRecord) {
@@ -49,9 +49,9 @@ type peerReply struct {
 
 type peerReplies []peerReply
 
-// listPeerAddresses returns each configured log node once, except this node.
-func (c *Config) listPeerAddresses() []string {
-	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Founders, c.Seeds))))
+// listPeerAddresses returns each configured log node and each of otherAddresses once, except this node.
+func (c *Config) listPeerAddresses(otherAddresses ...string) []string {
+	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Founders, c.Seeds, otherAddresses))))
 	return slices.DeleteFunc(addresses, func(address string) bool { return address == c.Address })
 }
 

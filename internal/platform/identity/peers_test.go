@@ -25,7 +25,7 @@ func TestClustersWithEqualCredentialsCannotConnect(t *testing.T) {
 	}
 	server := rpc.NewServer()
 	defer server.Close()
-	identity.RegisterHandler(server, "A")
+	identity.RegisterHandler(server, "A", "process")
 	server.Serve(listener)
 	for network, expected := range map[rpc.Network]string{
 		identity.NewClusterNetwork(config, "A"): "has cluster_id=A",

@@ -19,10 +19,14 @@ import (
 //
 //	identity/endpoints/INDEX  a prefixRecord as a wire document, on the endpoint with that index
 //	identity/processes/NAME   a processRecord as a wire document
+//	identity/founders         a foundingRecord as a wire document
+//	identity/nonces/NONCE     the name of a starting writer, on every endpoint
 const (
 	keyPrefix             = "identity/"
 	recordKeyPrefix       = keyPrefix + "endpoints/"
 	registrationKeyPrefix = keyPrefix + "processes/"
+	foundingKey           = keyPrefix + "founders"
+	nonceKeyPrefix        = keyPrefix + "nonces/"
 	// probeKey is deleted, and never written.
 	probeKey = keyPrefix + "probe"
 	// sampleKeyCount keys of each endpoint are checked against the order of the endpoints.

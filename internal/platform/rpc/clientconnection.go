@@ -232,7 +232,7 @@ func (c *clientConnection) readReplies(socket io.Reader) error {
 		if header.frameType == frameError {
 			err := decodeError(body)
 			if header.method != 0 { // the address may now reach a node of another role
-				err = wrapTransportError(ErrNotSent, c.address, err)
+				err = wrapTransportError(ErrNoHandler, c.address, err)
 			}
 			results <- callResult{err: err}
 		} else {

@@ -33,6 +33,8 @@ const MaxBodyBytes = 1 << 30
 var (
 	// ErrNotSent means that the peer did not receive the request and never will.
 	ErrNotSent = errors.New("request was not sent")
+	// ErrNoHandler is an ErrNotSent: the peer has no handler for the method.
+	ErrNoHandler = fmt.Errorf("%w", ErrNotSent)
 	// ErrNoReply means that the peer may have received the request, or may still receive it.
 	ErrNoReply = errors.New("request got no reply")
 )

@@ -89,6 +89,8 @@ type Server struct {
 	tasks           chan func()
 	idleWorkerCount atomic.Int32
 	identity        serverIdentity
+	// disconnectsOnUnknownMethod is set before Serve.
+	disconnectsOnUnknownMethod bool
 
 	mutex    sync.RWMutex // guards handlers, and orders Serve before Close
 	handlers map[Method]methodHandler
@@ -99,6 +101,10 @@ func NewServer() *Server {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Server{ctx: ctx, cancel: cancel, tasks: make(chan func()), handlers: map[Method]methodHandler{}}
 }
+
+// DisconnectOnUnknownMethod makes a call without a handler end its connection, so that the caller treats the
+// server as down. It precedes Serve.
+func (s *Server) DisconnectOnUnknownMethod() { s.disconnectsOnUnknownMethod = true }
 
 // Handle registers a handler that runs on the connection's read goroutine, in the order of sending. It
 // must not block.
@@ -235,6 +241,8 @@ func (s *Server) serveConnection(socket net.Conn) {
 		switch {
 		case handler.handleCall != nil:
 			handler.handleCall(call)
+		case !call.isOneWay && s.disconnectsOnUnknownMethod:
+			return
 		case !call.isOneWay:
 			err := errcode.Errorf(errcode.Unavailable, "no handler for method=%#04x", uint16(header.method))
 			connection.sendFrame(sendQueued, frameHeader{frameType: frameError, callID: header.callID, method: header.method}, errcode.AppendError(nil, err))
