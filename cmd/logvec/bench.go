@@ -62,6 +62,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&options.AdminKey, "admin-key", "", "admin key for --endpoint; prefer LOGVEC_ADMIN_KEY")
 	flags.StringSliceVar(&metricsURLs, "metrics", nil, "ROLE=URL of Prometheus endpoints, to report the servers' CPU and memory")
 	flags.StringVar(&clusterDirectory, "cluster-dir", "", "data directory of a running `logvec up`, instead of --endpoint, --admin-key and --metrics")
+	markAlternatives(flags, "cluster-dir", "endpoint", "metrics")
 	flags.StringVar(&jsonPath, "json", "-", "file for the JSON report; - is standard output, with the table on standard error")
 	flags.StringArrayVar(&cluster.LogArguments, "log-flag", []string{"--flush-age=20s", "--deletion-delay=20s"}, "flag for the temporary cluster's log nodes")
 	flags.StringArrayVar(&cluster.QueryArguments, "query-flag", nil, "flag for the temporary cluster's query nodes")
@@ -91,7 +92,7 @@ func newBenchCommand() *cobra.Command {
 			report, err = bench.Run(command.Context(), &options)
 		case clusterDirectory != "":
 			var description localcluster.Description
-			if description, err = localcluster.ReadDescription(clusterDirectory); err == nil {
+			if description, err = localcluster.ReadRunningDescription(clusterDirectory); err == nil {
 				report, err = runBenchOnCluster(command.Context(), &options, description)
 			}
 		default:

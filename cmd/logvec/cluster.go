@@ -35,12 +35,13 @@ func (c *connectionFlags) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.dataDirectory, "data-dir", defaultDataDirectory, "directory of a running 'logvec up'; ignored with --seeds")
 	flags.StringSliceVar(&c.seeds, "seeds", nil, "HOST:PORT of some log nodes of a multi-host cluster")
 	flags.StringVar(&c.credentialsDirectory, "credentials-dir", "", "directory written by 'logvec init'; needed with --seeds")
+	markAlternatives(flags, "data-dir", "seeds", "s3-endpoints")
 }
 
 // connectToLog returns a client that the caller must close.
 func (c *connectionFlags) connectToLog(ctx context.Context) (*logclient.Client, error) {
 	if len(c.seeds) == 0 {
-		description, err := localcluster.ReadDescription(c.dataDirectory)
+		description, err := localcluster.ReadRunningDescription(c.dataDirectory)
 		if err != nil {
 			return nil, fmt.Errorf("no cluster is running in --data-dir=%s, and --seeds is not set: %w", c.dataDirectory, err)
 		}

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -42,11 +45,25 @@ func newExportCommand() *cobra.Command {
 		} else if target.collection == "" {
 			return errors.New("--collection is required")
 		}
-		// An empty file, as from mktemp, has nothing to lose.
-		if info, err := os.Stat(path); err == nil && path != "-" && info.Mode().IsRegular() && info.Size() > 0 && !mayOverwrite {
-			return fmt.Errorf("%s exists; choose another path, or set --overwrite to replace it", path)
+		checkDestination := func() error {
+			// An empty file, as from mktemp, has nothing to lose.
+			if info, err := os.Stat(path); err == nil && path != "-" && info.Mode().IsRegular() && info.Size() > 0 && !mayOverwrite {
+				return fmt.Errorf("%s exists; choose another path, or set --overwrite to replace it", path)
+			}
+			return nil
 		}
-		ctx, cancel := context.WithTimeout(command.Context(), timeout)
+		if err := checkDestination(); err != nil {
+			return err
+		}
+		// By default these signals end the process, which would leave the hold and the copies of the segments.
+		signal.Ignore(syscall.SIGPIPE)
+		ctx := command.Context()
+		if !signal.Ignored(syscall.SIGHUP) {
+			var stop context.CancelFunc
+			ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+			defer stop()
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		return data.runWithCluster(ctx, func(cluster backup.Cluster) error {
 			return runWithSnapshot(ctx, cluster, &target, timeout, func(snapshot *transfer.Snapshot) error {
@@ -56,7 +73,8 @@ func newExportCommand() *cobra.Command {
 				if path == "-" {
 					summary, err = command.ErrOrStderr(), writeRecords(command.OutOrStdout())
 				} else {
-					err = atomicfile.StreamFile(path, writeRecords)
+					// Another export may have created the file meanwhile.
+					err = atomicfile.StreamFile(path, func(output io.Writer) error { return cmp.Or(writeRecords(output), checkDestination()) })
 				}
 				if bar.finishBar(); err == nil {
 					_, err = fmt.Fprintf(summary, "Exported %d records at log offset %d in %s.\n",

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -13,12 +14,26 @@ import (
 	"github.com/nerola/logvec/internal/platform/credentials"
 )
 
+const alternativesAnnotation = "alternatives"
+
+// markAlternatives records that the flags alternatives select a cluster in place of the flag name. If the command
+// line has name, their environment variables are ignored.
+func markAlternatives(flags *pflag.FlagSet, name string, alternatives ...string) {
+	flags.Lookup(name).Annotations = map[string][]string{alternativesAnnotation: alternatives}
+}
+
 // applyEnvironment sets each flag that the command line omits from its environment variable.
 func applyEnvironment(flags *pflag.FlagSet) (err error) {
+	// LOGVEC_VERSION commonly names a release, and must not be parsed as the --version switch.
+	ignoredNames := []string{"version"}
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			ignoredNames = append(ignoredNames, flag.Annotations[alternativesAnnotation]...)
+		}
+	})
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := credentials.FormatVariableName(flag.Name)
-		// LOGVEC_VERSION commonly names a release, and must not be parsed as the --version switch.
-		if value := os.Getenv(variable); value != "" && !flag.Changed && flag.Name != "version" {
+		if value := os.Getenv(variable); value != "" && !flag.Changed && !slices.Contains(ignoredNames, flag.Name) {
 			if setErr := flags.Set(flag.Name, value); setErr != nil {
 				err = errors.Join(err, fmt.Errorf("%s: %w", variable, setErr))
 			}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -50,4 +51,30 @@ func FuzzByteSize(f *testing.F) {
 			t.Fatalf("%q parses as %d, which formats as %q", text, size, size.String())
 		}
 	})
+}
+
+func TestDirectoryOnCommandLineOverridesClusterInEnvironment(t *testing.T) {
+	for _, variable := range []string{"SEEDS", "ENDPOINT", "ENDPOINTS", "S3_ENDPOINTS", "FROM_S3_ENDPOINTS", "DATA_DIR"} {
+		t.Setenv("LOGVEC_"+variable, "production")
+	}
+	for _, test := range []struct{ commandLine, flagName, expected string }{
+		{"backup delete --data-dir=restored", "seeds", "[]"},
+		{"backup list --data-dir=restored", "s3-endpoints", "[]"},
+		{"cluster drain --data-dir=restored", "seeds", "[]"},
+		{"export --data-dir=restored", "seeds", "[]"},
+		{"import --data-dir=restored", "endpoints", "[]"},
+		{"restore --data-dir=restored", "s3-endpoints", "[]"},
+		{"restore --from-data-dir=copy", "from-s3-endpoints", "[]"},
+		{"bench --cluster-dir=restored", "endpoint", "[]"},
+		{"export", "seeds", "[production]"},
+		{"query --data-dir=cache", "seeds", "[production]"},
+	} {
+		command, arguments, err := newRootCommand().Find(strings.Fields(test.commandLine))
+		if err = errors.Join(err, command.ParseFlags(arguments), applyEnvironment(command.Flags())); err != nil {
+			t.Fatal(err)
+		}
+		if actual := command.Flag(test.flagName).Value.String(); actual != test.expected {
+			t.Errorf("%+v: got %s", test, actual)
+		}
+	}
 }

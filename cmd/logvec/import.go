@@ -54,6 +54,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&space, "space", "", "l2, cosine or ip, for a new collection (default: that of an exported file, or l2)")
 	flags.StringVar(&dataDirectory, "data-dir", defaultDataDirectory, "directory of a running 'logvec up'; ignored with --endpoints")
 	flags.StringSliceVar(&client.Endpoints, "endpoints", nil, "URLs of query nodes")
+	markAlternatives(flags, "data-dir", "endpoints")
 	flags.StringVar(&client.Key, "key", "", "API key; prefer LOGVEC_KEY (default: the admin key of --data-dir)")
 	for index, name := range payload.DefaultLineFields {
 		flags.StringVar(&options.Fields[index], name+"-field", name, "field or column with the "+name)
@@ -85,7 +86,7 @@ func newImportCommand() *cobra.Command {
 		destination, verb := transfer.Destination(discardDestination{}), "Validated"
 		if options.Progress = bar.reportProgress; !isDryRun {
 			if len(client.Endpoints) == 0 {
-				description, err := localcluster.ReadDescription(dataDirectory)
+				description, err := localcluster.ReadRunningDescription(dataDirectory)
 				if err != nil {
 					return fmt.Errorf("no cluster is running in --data-dir=%s, and --endpoints is not set: %w", dataDirectory, err)
 				}

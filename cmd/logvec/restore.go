@@ -34,6 +34,8 @@ func newRestoreCommand() *cobra.Command {
 	destination.addFlags(flags, "URLs of the new cluster's object store")
 	flags.StringVar(&credentialsDirectory, "credentials-dir", "", "directory with the object-store keys")
 	flags.BoolVar(&skipsDamaged, "skip-damaged", false, "omit and list the collections that have a damaged segment, instead of failing")
+	markAlternatives(flags, "from-data-dir", "from-s3-endpoints")
+	markAlternatives(flags, "data-dir", "s3-endpoints")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		switch {
 		case recoveryPoint == "":
@@ -55,18 +57,20 @@ func newRestoreCommand() *cobra.Command {
 		}
 		local.ShardCount = manifest.GetShardCount()
 		nextStep := fmt.Sprintf("Start new log nodes on that object store with empty data directories and --shards=%d.", local.ShardCount)
-		if len(destination.Endpoints) == 0 {
-			nextStep = "Start it with: logvec up --data-dir " + local.DataDirectory
-			if err := localcluster.CreateDirectory(local); err != nil {
-				return err
-			}
-		}
-		destinationStore, err := destination.openStore(ctx, local.DataDirectory, credentialsDirectory)
-		if err != nil {
+		var result backup.RestoreResult
+		fillStore := func(store objectstore.Store) (err error) {
+			result, err = backup.Restore(ctx, sourceStore, store, &manifest, backup.DamagePolicy(skipsDamaged))
 			return err
 		}
-		result, err := backup.Restore(ctx, sourceStore, destinationStore, &manifest, backup.DamagePolicy(skipsDamaged))
-		if err := errors.Join(err, destinationStore.Close()); err != nil {
+		if len(destination.Endpoints) == 0 {
+			nextStep, err = "Start it with: logvec up --data-dir "+local.DataDirectory, localcluster.RestoreDirectory(local, fillStore)
+		} else {
+			var store objectstore.Store
+			if store, err = destination.connectToS3(credentialsDirectory); err == nil {
+				err = fillStore(store)
+			}
+		}
+		if err != nil {
 			return fmt.Errorf("restore backup %d: %w", manifest.ID, err)
 		}
 		if err := writeDamages(command.OutOrStdout(), "OMITTED", result.Omitted); err != nil {

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 )
 
-// WriteFile replaces path with a durable file of mode 0600. Only one process may write path at a time.
+// WriteFile replaces path with a durable file of mode 0600. Of concurrent calls, the last to finish wins.
 func WriteFile(path string, data []byte) error {
 	return StreamFile(path, func(output io.Writer) error {
 		_, err := output.Write(data)
@@ -22,15 +22,15 @@ func StreamFile(path string, write func(io.Writer) error) error {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s exists and is not a regular file", path)
 	}
-	temporaryPath := path + ".tmp"
-	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
 	if err != nil {
 		return err
 	}
+	defer func() { _ = os.Remove(file.Name()) }()
 	if err := errors.Join(write(file), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(temporaryPath))
+		return err
 	}
-	return renameDurably(temporaryPath, path)
+	return renameDurably(file.Name(), path)
 }
 
 // WriteDirectory creates path, which must be absent or empty, with mode 0700 and the given files.

@@ -33,6 +33,8 @@ type layout struct {
 	ReplicationFactor int `json:"replication_factor"`
 	ZoneCount         int `json:"zones"`
 	ObjectStoreCount  int `json:"object_stores"`
+	// IsRestoring is set until a restore has filled the object store.
+	IsRestoring bool `json:"is_restoring,omitempty"`
 }
 
 // resolveLayout combines options with the stored layout, if there is one, and rejects a conflict.
@@ -47,6 +49,9 @@ func resolveLayout(options *Options) (layout, error) {
 	}
 	if resolved.FormatVersion != layoutFormatVersion {
 		return layout{}, fmt.Errorf("%s has format_version=%d, expected %d", layoutFile, resolved.FormatVersion, layoutFormatVersion)
+	}
+	if resolved.IsRestoring {
+		return layout{}, fmt.Errorf("the restore into --data-dir=%s is incomplete; repeat it into an empty directory", options.DataDirectory)
 	}
 	for _, setting := range []struct {
 		flag              string

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/nerola/logvec/internal/platform/credentials"
 	"github.com/nerola/logvec/internal/platform/objectstore"
@@ -36,20 +37,52 @@ func (s *Store) Close() (err error) {
 	return err
 }
 
-// OpenStore connects to the object store of a running cluster. If the cluster is stopped, it locks the
-// directory and serves the stored objects from this process.
-func OpenStore(ctx context.Context, dataDirectory string) (_ *Store, err error) {
-	store, config := &Store{}, objectstore.S3Config{Bucket: Bucket}
-	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: readinessProbeTimeout}
-	// A killed supervisor leaves its description behind.
-	if description, readErr := ReadDescription(dataDirectory); readErr == nil && len(description.Nodes) > 0 && probeReadiness(ctx, client, description.Nodes[0]) {
-		config.Endpoints = description.ObjectStoreEndpoints
-		if config.AccessKey, err = credentials.ReadSecretFile(description.CredentialsDirectory, credentials.S3AccessKey); err == nil {
-			config.SecretKey, err = credentials.ReadSecretFile(description.CredentialsDirectory, credentials.S3SecretKey)
-		}
-	} else {
-		err = store.serveObjects(dataDirectory, &config)
+// ReadRunningDescription is ReadDescription, but fails unless another process supervises dataDirectory. A copy of a
+// directory and a killed supervisor leave a description whose addresses may belong to another cluster. The supervisor
+// itself must not call it, because closing the lock file would release its lock.
+func ReadRunningDescription(dataDirectory string) (Description, error) {
+	description, err := ReadDescription(dataDirectory)
+	if err != nil {
+		return Description{}, err
 	}
+	file, err := os.Open(filepath.Join(dataDirectory, "lock"))
+	if err != nil {
+		return Description{}, err
+	}
+	lock := unix.Flock_t{Type: unix.F_RDLCK}
+	if err := errors.Join(unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock), file.Close()); err != nil {
+		return Description{}, err
+	}
+	// A copy that consists of hard links shares the lock.
+	actual, _ := os.Stat(dataDirectory)
+	described, err := os.Stat(filepath.Dir(description.CredentialsDirectory))
+	if lock.Type == unix.F_UNLCK || (err == nil && !os.SameFile(actual, described)) {
+		return Description{}, fmt.Errorf("%s was copied, or its 'logvec up' has ended", DescriptionFile)
+	}
+	return description, nil
+}
+
+// OpenStore connects to the object store of a running cluster. Otherwise it serves the stored objects
+// from this process, read-only.
+func OpenStore(ctx context.Context, dataDirectory string) (*Store, error) {
+	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: readinessProbeTimeout}
+	description, err := ReadRunningDescription(dataDirectory)
+	if err != nil || len(description.Nodes) == 0 || !probeReadiness(ctx, client, description.Nodes[0]) {
+		return openStoredObjects(dataDirectory, true)
+	}
+	store, config := &Store{}, objectstore.S3Config{Bucket: Bucket, Endpoints: description.ObjectStoreEndpoints}
+	if config.AccessKey, err = credentials.ReadSecretFile(description.CredentialsDirectory, credentials.S3AccessKey); err == nil {
+		config.SecretKey, err = credentials.ReadSecretFile(description.CredentialsDirectory, credentials.S3SecretKey)
+	}
+	if err == nil {
+		store.Store, err = objectstore.NewS3(config)
+	}
+	return store, err
+}
+
+func openStoredObjects(dataDirectory string, isReadOnly bool) (*Store, error) {
+	store, config := &Store{}, objectstore.S3Config{Bucket: Bucket}
+	err := store.serveObjects(dataDirectory, isReadOnly, &config)
 	if err == nil {
 		store.Store, err = objectstore.NewS3(config)
 	}
@@ -59,21 +92,16 @@ func OpenStore(ctx context.Context, dataDirectory string) (_ *Store, err error) 
 	return store, nil
 }
 
-func (s *Store) serveObjects(dataDirectory string, config *objectstore.S3Config) error {
+func (s *Store) serveObjects(dataDirectory string, isReadOnly bool, config *objectstore.S3Config) error {
 	var stored layout
 	if err := readJSONFile(filepath.Join(dataDirectory, layoutFile), &stored); err != nil {
 		return fmt.Errorf("%s is not a data directory of 'logvec up': %w", dataDirectory, err)
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(dataDirectory, "lock"))
-	if err != nil {
-		return fmt.Errorf("the cluster in %s is running, but its object store is not ready: %w", dataDirectory, err)
-	}
-	s.closeFunctions = append(s.closeFunctions, lock.Close)
 	config.AccessKey, config.SecretKey = rand.Text(), rand.Text()
 	for index := range stored.ObjectStoreCount {
 		handler, err := server.Open(server.Config{
 			DataDirectory: filepath.Join(dataDirectory, formatNodeName(RoleObjectStore, index)),
-			Bucket:        Bucket, AccessKey: config.AccessKey, SecretKey: config.SecretKey,
+			Bucket:        Bucket, AccessKey: config.AccessKey, SecretKey: config.SecretKey, IsReadOnly: isReadOnly,
 		})
 		if err != nil {
 			return err
@@ -91,9 +119,9 @@ func (s *Store) serveObjects(dataDirectory string, config *objectstore.S3Config)
 	return nil
 }
 
-// CreateDirectory creates the data directory of a cluster without starting it. The directory must be
-// missing or empty.
-func CreateDirectory(options Options) error {
+// RestoreDirectory creates the data directory of a cluster, which must be missing or empty. The cluster
+// refuses to start unless fillStore has succeeded.
+func RestoreDirectory(options Options, fillStore func(objectstore.Store) error) error {
 	if entries, _ := os.ReadDir(options.DataDirectory); len(entries) > 0 {
 		return fmt.Errorf("--data-dir=%s is not empty", options.DataDirectory)
 	}
@@ -107,5 +135,22 @@ func CreateDirectory(options Options) error {
 	if err != nil {
 		return err
 	}
-	return writeJSONFile(filepath.Join(options.DataDirectory, layoutFile), created)
+	layoutPath, incomplete := filepath.Join(options.DataDirectory, layoutFile), created
+	incomplete.IsRestoring = true
+	if err := writeJSONFile(layoutPath, incomplete); err != nil {
+		return err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(options.DataDirectory, "lock"))
+	if err != nil {
+		return fmt.Errorf("another process uses --data-dir=%s: %w", options.DataDirectory, err)
+	}
+	defer func() { _ = lock.Close() }()
+	store, err := openStoredObjects(options.DataDirectory, false)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(fillStore(store.Store), store.Close()); err != nil {
+		return err
+	}
+	return writeJSONFile(layoutPath, created)
 }

@@ -39,6 +39,8 @@ type Config struct {
 	AccessKey, SecretKey string
 	Latency              LatencyProfile
 	RateLimit            RateLimit
+	// IsReadOnly changes nothing in DataDirectory, which must exist.
+	IsReadOnly bool
 }
 
 // Server is an http.Handler.
@@ -55,7 +57,7 @@ func Open(config Config) (*Server, error) {
 	if config.AccessKey == "" || config.SecretKey == "" {
 		return nil, errors.New("object store needs an access key and a secret key")
 	}
-	storage, err := openFileStorage(config.DataDirectory)
+	storage, err := openFileStorage(config.DataDirectory, config.IsReadOnly)
 	if err != nil {
 		return nil, fmt.Errorf("open data_directory=%s: %w", config.DataDirectory, err)
 	}
@@ -102,6 +104,8 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		return &apiError{http.StatusNotFound, "NoSuchBucket", "bucket " + bucket + " does not exist"}
 	case len(formatFileName(key)) > maxFileNameBytes:
 		return &apiError{http.StatusBadRequest, "KeyTooLongError", "the escaped key exceeds 254 bytes"}
+	case s.config.IsReadOnly && request.Method != http.MethodGet && request.Method != http.MethodHead:
+		return &apiError{http.StatusMethodNotAllowed, "MethodNotAllowed", "the object store is not running, and its directory is opened read-only"}
 	case key == FaultsKey && request.Method == http.MethodPut:
 		return s.setFaults(request)
 	case rand.Float64() < faults.ErrorRate:

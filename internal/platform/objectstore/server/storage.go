@@ -45,15 +45,17 @@ type fileStorage struct {
 	entries *btree.BTreeG[objectEntry]
 }
 
-func openFileStorage(dataDirectory string) (*fileStorage, error) {
+func openFileStorage(dataDirectory string, isReadOnly bool) (*fileStorage, error) {
 	objectPath := filepath.Join(dataDirectory, objectDirectoryName)
 	storage := &fileStorage{
 		uploadPath: filepath.Join(dataDirectory, uploadDirectoryName),
 		entries:    btree.NewG(btreeDegree, func(left, right objectEntry) bool { return left.key < right.key }),
 	}
-	if err := errors.Join(os.RemoveAll(storage.uploadPath), os.MkdirAll(storage.uploadPath, 0o700), os.MkdirAll(objectPath, 0o700),
-		syncDirectory(dataDirectory), syncDirectory(filepath.Dir(dataDirectory))); err != nil {
-		return nil, err
+	if !isReadOnly {
+		if err := errors.Join(os.RemoveAll(storage.uploadPath), os.MkdirAll(storage.uploadPath, 0o700), os.MkdirAll(objectPath, 0o700),
+			syncDirectory(dataDirectory), syncDirectory(filepath.Dir(dataDirectory))); err != nil {
+			return nil, err
+		}
 	}
 	files, err := os.ReadDir(objectPath)
 	if err != nil {

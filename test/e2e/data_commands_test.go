@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+)
+
+func TestCommandsOnlyReadCopiedDirectory(t *testing.T) {
+	source, copyDirectory := startCluster(t, "--shards=1"), t.TempDir()
+	requireCommand(t, "backup", "create", "--data-dir", source.dataDirectory)
+	// The copy has lost all its objects.
+	requireNoError(t, os.MkdirAll(filepath.Join(copyDirectory, "objectstore-0", "objects-v1"), 0o700))
+	for _, name := range []string{"layout.json", "cluster.json", "lock"} {
+		requireNoError(t, os.Link(filepath.Join(source.dataDirectory, name), filepath.Join(copyDirectory, name)))
+		requireFailure(t, "backup 1 does not exist", "verify", "--backup=1", "--data-dir", copyDirectory)
+		if paths, _ := filepath.Glob(filepath.Join(copyDirectory, "*", "*")); len(paths) != 1 {
+			t.Errorf("paths=%v, expected no new one", paths)
+		}
+		requireFailure(t, "no cluster is running", "backup", "delete", "1", "--data-dir", copyDirectory)
+	}
+	source.supervisor.stopProcess(syscall.SIGKILL)
+	source.waitForExit(source.Nodes...)
+	requireFailure(t, "no cluster is running", "backup", "delete", "1", "--data-dir", source.dataDirectory)
+}
+
+func TestExportToClosedPipeRemovesItsFiles(t *testing.T) {
+	c, temporaryDirectory := startCluster(t, "--shards=1"), t.TempDir()
+	path, _ := writeLines(t, 10, "first")
+	requireCommand(t, "import", path, "--data-dir", c.dataDirectory, "--collection=notes")
+	reader, writer, err := os.Pipe()
+	requireNoError(t, err)
+	defer func() { _ = writer.Close() }()
+	requireNoError(t, reader.Close())
+	export := exec.CommandContext(t.Context(), binaryPath, "export", "-", "--data-dir", c.dataDirectory, "--collection=notes")
+	export.Stdout, export.Env = writer, append(os.Environ(), "TMPDIR="+temporaryDirectory)
+	err = export.Run()
+	if files, _ := os.ReadDir(temporaryDirectory); export.ProcessState.ExitCode() != 1 || len(files) > 0 {
+		t.Fatalf("error = %v, remaining files = %v", err, files)
+	}
+}
