@@ -216,7 +216,7 @@ func (r *Router) wasSaturated(now time.Time) bool {
 // route, its other owners, and then further nodes from a position that depends on hash.
 func (r *Router) selectReader(table *routingTable, route *Route, hash uint64, sequence, readerCount int) *Node {
 	addresses := append(make([]string, 0, 8), route.Owner.Address)
-	start := hash % uint64(len(table.QueryNodes))
+	start := hash % uint64(max(1, len(table.QueryNodes))) // Only pool nodes may be left.
 	for _, members := range [][]*placement.Member{route.owners, table.QueryNodes[start:], table.QueryNodes[:start]} {
 		for index := 0; index < len(members) && len(addresses) < readerCount; index++ {
 			if member := members[index]; !member.IsSlow && !slices.Contains(addresses, member.Address) {
@@ -259,6 +259,11 @@ type Route struct {
 
 // PreferLocalNode makes this node the first of the route.
 func (r *Route) PreferLocalNode() { r.Owner = r.router.localNode }
+
+// IsAssignedTo reports whether node is the first owner, whichever node the route prefers.
+func (r Route) IsAssignedTo(node *Node) bool {
+	return len(r.owners) == 0 || r.owners[0].Address == node.Address
+}
 
 // SelectNode returns the first healthy node that is not excluded. The local node is the last resort, also
 // if it is not in the node list. The result is nil only if the local node is excluded.
