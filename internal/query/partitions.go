@@ -15,16 +15,18 @@ import (
 
 // selectViews returns the views for the partitions of op. During a split, a parent stands for its partitions, unless
 // that would add rows that op does not ask this node for.
-func (e *executor) selectViews(op *operation) (keys []view.Key) {
+func selectViews(op *operation, findServingKey func(key view.Key, minBits uint8) view.Key) (keys []view.Key) {
 	for remaining := op.snapshot.Partitions; len(remaining) > 0; {
 		first := remaining[0].Prefix
 		key, count := view.Key{Collection: op.key.Collection, Hashes: collection.HashRange{Prefix: first, Bits: op.snapshot.PartitionBits}}, 1
-		if parent := e.views.FindServingKey(key, 1); parent != key {
+		if parent := findServingKey(key, 1); parent != key {
 			shift, siblingCount := key.Hashes.Bits-parent.Hashes.Bits, 1
 			for siblingCount < len(remaining) && remaining[siblingCount].Prefix>>shift == first>>shift {
 				siblingCount++
 			}
-			if op.IDs != nil || siblingCount == 1<<shift {
+			// The parent may have begun to serve after an earlier partition of it was selected, whose rows it also has.
+			overlapsPrevious := len(keys) > 0 && keys[len(keys)-1].Hashes.OverlapsRange(parent.Hashes)
+			if op.IDs != nil && !overlapsPrevious || siblingCount == 1<<shift {
 				key, count = parent, siblingCount
 			}
 		}
@@ -35,7 +37,7 @@ func (e *executor) selectViews(op *operation) (keys []view.Key) {
 
 // executePartitions brings the partitions of op to its snapshot, and reads them as one table.
 func (e *executor) executePartitions(ctx context.Context, op *operation, now time.Time) (answer, error) {
-	keys := e.selectViews(op)
+	keys := selectViews(op, e.views.FindServingKey)
 	count := len(keys)
 	views, tables, tiers := make([]*view.View, count), make(table.Group, count), make([]Tier, count)
 	for index, key := range keys {
