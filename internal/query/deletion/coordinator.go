@@ -31,6 +31,8 @@ const (
 	maxMemberBytes = 64 << 10
 )
 
+const maxReservedScanDuration = 20 * time.Millisecond
+
 // Selector restricts a read to the records that match both fields.
 type Selector struct {
 	// IDs is nil for no restriction.
@@ -179,11 +181,11 @@ func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collec
 	for _, member := range group {
 		condition.HeadOffset = max(condition.HeadOffset, member.validOffset)
 	}
-	for {
+	for isReserved := false; ; isReserved = true {
 		startTime := time.Now()
 		c.refreshGroup(ctx, reference, group, condition.HeadOffset)
-		batch := buildBatch(group)
 		reservation := max(shard.MinReservation, 2*time.Since(startTime), 2*group[0].countDuration)
+		batch := c.buildBatchOrRelease(ctx, reference, group, condition, isReserved)
 		err := c.appendBatch(statemachine.AttachCallerCheck(ctx, func() error { return checkCallers(group) }), reference, batch, condition)
 		if errcode.GetCode(err) != errcode.Fenced || !failAbandonedMembers(group) {
 			return err
@@ -213,6 +215,27 @@ func failAbandonedMembers(group []*pendingDelete) (hasRemainingMember bool) {
 		hasRemainingMember = hasRemainingMember || member.err == nil
 	}
 	return hasRemainingMember
+}
+
+// buildBatchOrRelease is buildBatch that ends the reservation if it has to scan the collection for further matches.
+func (c *Coordinator) buildBatchOrRelease(
+	ctx context.Context, reference collection.Reference, group []*pendingDelete, condition shard.AppendCondition, isReserved bool,
+) []byte {
+	if !isReserved {
+		return buildBatch(group)
+	}
+	isReleased := make(chan struct{})
+	timer := time.AfterFunc(maxReservedScanDuration, func() {
+		defer close(isReleased)
+		builder := record.StartBatch(nil, record.OperationDelete, nil)
+		_ = c.shards.AppendIfUnchanged(ctx, reference, builder.FinishBatch(), condition) // Otherwise the reservation expires.
+	})
+	defer func() {
+		if !timer.Stop() {
+			<-isReleased
+		}
+	}()
+	return buildBatch(group)
 }
 
 // refreshGroup advances the validOffset of every member to headOffset. The reads run in parallel, so they share barriers.

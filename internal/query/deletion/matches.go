@@ -23,6 +23,8 @@ const (
 	maxListedBytes      = 32 << 20
 )
 
+const minSpareMatchCount = 256
+
 const noBound = collection.Offset(math.MaxUint64)
 
 type match struct {
@@ -46,6 +48,8 @@ type pendingDelete struct {
 	// matches is in insertion order.
 	matches            []match
 	maxInsertionOffset collection.Offset
+	// spareCount is the number of matches beyond limit that the last scan read, to replace those that later writes remove.
+	spareCount int
 	// isFilterLogged replaces matches with removedCount, which took countDuration to read.
 	isFilterLogged, isEvaluated bool
 	countDuration               time.Duration
@@ -142,7 +146,8 @@ func (p *pendingDelete) selectMatches(removedIDs map[string]struct{}) []match {
 		if len(selected) == p.limit || p.maxInsertionOffset == noBound {
 			return selected
 		}
-		p.evaluateAll(len(removedIDs))
+		p.spareCount = max(2*p.spareCount, minSpareMatchCount)
+		p.evaluateAll(len(removedIDs) + p.spareCount)
 	}
 	return nil
 }

@@ -1,0 +1,15 @@
+# F16: a conflicting delete with a limit blocked writes for a whole scan
+
+**Found by** an independent test of the read path (`delete_with_limit_blocks_writes.py`).
+
+**Symptom.** Unrelated writes waited for as long as the delete's filter took.
+
+**Cause.** If a selected record stopped matching, the delete scanned the collection for another one while it held the reservation, and then doubled the reservation.
+
+**Fix.** A scan that takes over 20 ms ends the reservation. It reads 256 spare matches, and twice as many each time, so that the next reservation evaluates only changed records.
+
+**Test.** `TestScanForFurtherMatchesBlocksNoWrite`.
+
+**Not covered.** A delete that logs its filter, above 65,536 matches, still counts them under the reservation. So does one whose concurrent writes the log no longer serves.
+
+**Cost.** One more log entry for such a scan.
