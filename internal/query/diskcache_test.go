@@ -1,14 +1,22 @@
 package query
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
@@ -97,4 +105,85 @@ func checkRequestsAfterDamage(t *testing.T, damageFile func(path string) error) 
 			}
 		}
 	})
+}
+
+func TestUpdatesThatReadMoreThanTheDiskCacheAreFolded(t *testing.T) {
+	options := clusterOptions{diskCacheBytes: 6 << 20, shard: shard.Config{LargeBytes: 1 << 20}}
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		const rowCount, batchLength = 6000, 100
+		model := cluster.createCollection("tenant", 512)
+		model.insertRows(rowCount)
+		cluster.truncateLog()
+		cluster.restartNodes()
+		model.checkCount(cluster.nodes[0])
+		for ids := range slices.Chunk(formatIDs(0, rowCount), batchLength) {
+			builder := record.StartBatch(nil, record.OperationUpdate, nil)
+			for _, id := range ids {
+				builder.AddRecord(&record.Record{ID: []byte(id)})
+			}
+			_, err := cluster.shards.Append(t.Context(), model.reference, builder.FinishBatch())
+			requireNoError(t, err)
+		}
+		model.checkCount(cluster.nodes[0])
+		model.checkSearch(cluster.nodes[0], allGroups, nil, 10)
+	})
+}
+
+func TestReadEvictsAsManyIdleViewsAsItNeeds(t *testing.T) {
+	options := clusterOptions{diskCacheBytes: 24 << 20, shard: shard.Config{LargeBytes: 1 << 20}}
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		var references []collection.Reference
+		for _, documentCount := range append(slices.Repeat([]int{65}, 10), 700) {
+			reference, builder := cluster.createCollection("tenant", 2).reference, record.StartBatch(nil, record.OperationAdd, nil)
+			for _, id := range formatIDs(0, documentCount) {
+				builder.AddRecord(&record.Record{ID: []byte(id), Vector: []float32{1, 2}, Document: make([]byte, 64<<10)})
+			}
+			_, err := cluster.shards.Append(t.Context(), reference, builder.FinishBatch())
+			requireNoError(t, err)
+			references = append(references, reference)
+		}
+		cluster.truncateLog()
+		cluster.restartNodes()
+		selector := Selector{Filter: filter.AppendFilter(nil, filter.NewDocumentContains([]byte("absent")))}
+		for _, reference := range references {
+			_, err := cluster.nodes[0].executor.executeOperation(t.Context(), &operation{kind: kindCount, key: view.Key{Collection: reference}, Selector: selector})
+			requireNoError(t, err)
+			time.Sleep(time.Millisecond)
+		}
+	})
+}
+
+func TestViewKeepsItsRowsIfTheStoreFailsDuringADownload(t *testing.T) {
+	options := clusterOptions{diskCacheBytes: 1 << 30, shard: shard.Config{FlushAge: 5 * time.Second}}
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		model, node := cluster.createCollection("tenant", 256), cluster.nodes[0]
+		var refusedCount atomic.Int64
+		cluster.queryStore = storeWithoutDownloads{cluster.store, &refusedCount}
+		cluster.restartNodes()
+		model.insertRows(5000)
+		for range 20 {
+			model.checkCount(node)
+			time.Sleep(time.Second)
+		}
+		cluster.interceptFetch.Store(new(interceptor(func(context.Context) error { return errStoreOutage })))
+		if model.checkSearch(node, allGroups, nil, 10); refusedCount.Load() == 0 {
+			t.Error("no download was refused")
+		}
+	})
+}
+
+var errStoreOutage = errcode.Errorf(errcode.Unavailable, "the object store is unreachable")
+
+// storeWithoutDownloads answers only the short reads that open a segment.
+type storeWithoutDownloads struct {
+	objectstore.Store
+	refusedCount *atomic.Int64
+}
+
+func (s storeWithoutDownloads) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
+	if len(destination) > 2<<20 {
+		s.refusedCount.Add(1)
+		return errStoreOutage
+	}
+	return s.Store.ReadRange(ctx, key, position, destination)
 }

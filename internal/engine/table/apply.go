@@ -131,7 +131,7 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 		defer meter.Stop()
 	}
 	endOffset, groupBatches, inheritedBytes := v.offset, batches, 0
-	for len(batches) > 0 && len(s.operations) < maxGroupOperationCount {
+	for len(batches) > 0 && len(s.operations) < maxGroupOperationCount/max(1, config.groupDivisor) {
 		batch, remaining, err := record.ReadBatch(batches)
 		if err != nil {
 			return nil, err

@@ -101,14 +101,8 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (_ c
 		Rows:       rows,
 		Tombstones: v.collectTombstones(firstInput, startOffset, config.Hashes),
 	})
-	err = cmp.Or(context.Cause(ctx), err)
-	for _, input := range load.parts[firstInput:] {
-		if err == nil {
-			input.segment.markObsolete()
-		}
-	}
 	entry.Hashes = config.Hashes
-	return entry, err
+	return entry, cmp.Or(context.Cause(ctx), err)
 }
 
 // resolveCompaction returns the unpublished version that results from the loaded segments and the batches.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -177,6 +178,40 @@ func TestUnreadablePageInASkipIsAnError(t *testing.T) {
 		}
 		if !errors.Is(err, pagefault.ErrUnreadable) || !loaded.IsClosed() {
 			t.Errorf("error = %v, is_closed=%v, expected ErrUnreadable and a closed table", err, loaded.IsClosed())
+		}
+	})
+}
+
+func TestUncommittedMergeKeepsItsCachedInput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newMappedCollection(t, 20, 1536, 4)
+		_, err := table.Compact(t.Context(), &table.Compaction{Config: c.config, Segments: c.manifest.Segments}, io.Discard)
+		paths, globErr := filepath.Glob(filepath.Join(c.directory, "*", "*.segment"))
+		if requireNoError(t, errors.Join(err, globErr)); len(paths) != 1 {
+			t.Errorf("cache files = %v, expected the input", paths)
+		}
+	})
+}
+
+func TestReopenedTableKeepsItsFoldedRows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The vectors are copied to the heap, and the documents are fetched again.
+		c := newMappedCollection(t, 20, 1536, 20<<10)
+		loaded := c.loadTable(t)
+		batches := appendBatch(c.makeUpdates(), record.OperationDelete, nil, record.Record{ID: c.records[0].ID})
+		requireNoError(t, loaded.ApplyBatches(t.Context(), loaded.GetOffset(), batches))
+		readRows := func() []byte {
+			rows, err := loaded.Search(t.Context(), &table.SearchRequest{Vectors: [][]float32{c.records[0].Vector}, ResultCount: 20, Include: includeAll})
+			requireNoError(t, err)
+			return rows[0]
+		}
+		expected := readRows()
+		for range 2 {
+			requireNoError(t, loaded.ReopenSegments(t.Context()))
+			if synctest.Wait(); !bytes.Equal(readRows(), expected) {
+				t.Fatal("the rows differ after ReopenSegments")
+			}
+			requireNoError(t, loaded.ApplyBatches(t.Context(), loaded.GetOffset(), batches))
 		}
 	})
 }

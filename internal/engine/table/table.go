@@ -47,6 +47,8 @@ type Config struct {
 	Tenant    string
 	// maxWholeReadBytes, if not 0, lets tests read smaller indexed segments on demand.
 	maxWholeReadBytes uint64
+	// groupDivisor, if not 0, divides maxGroupOperationCount. Only the writer uses it.
+	groupDivisor int
 	// indexedBatches holds Compaction.IndexedBatches by start offset.
 	indexedBatches map[collection.Offset]*record.IndexedBatch
 }
@@ -59,8 +61,11 @@ func (c *Config) isReadWhole(entry *collection.Segment) bool {
 // Table is the state of one hash range of a collection. It is safe for concurrent use.
 type Table struct {
 	config Config
-	// current is nil after Close. It holds one reference to each of its segments.
-	current atomic.Pointer[version]
+	// current is nil after Close, and during ReopenSegments. It holds one reference to each of its segments.
+	current  atomic.Pointer[version]
+	isClosed atomic.Bool
+	// reopenOffset is the offset at the last ReopenSegments. Only the writer uses it.
+	reopenOffset collection.Offset
 	// offset outlives current.
 	offset atomic.Uint64
 	// userCount is the number of acquired versions.
@@ -122,13 +127,14 @@ func (t *Table) Prefetch(ctx context.Context) error {
 
 // Close releases the segment files once running calls have finished. It does not block.
 func (t *Table) Close() {
+	t.isClosed.Store(true)
 	if v := t.current.Swap(nil); v != nil {
 		releaseSegments(v.getSegmentParts())
 	}
 }
 
 // IsClosed reports whether Close was called, which a change does itself after a page fault.
-func (t *Table) IsClosed() bool { return t.current.Load() == nil }
+func (t *Table) IsClosed() bool { return t.isClosed.Load() }
 
 // acquireVersion returns the current version with a reference to each of its segments. The caller passes it to releaseVersion.
 func (t *Table) acquireVersion() (*version, error) {

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -71,6 +72,7 @@ type Cache struct {
 	goroutines   sync.WaitGroup
 	rangeFetches singleflight.Group
 	fetcher      *hedgedFetcher
+	progress     *progressTracker
 	// bulkRequests limits the part-sized requests of files, and so their buffers.
 	bulkRequests   *semaphore.Weighted
 	deferredStores *semaphore.Weighted
@@ -116,8 +118,10 @@ func Open(config Config) (*Cache, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	metrics := promauto.With(config.Registerer)
+	progress := &progressTracker{Store: config.Store}
+	config.Store = progress
 	cache := &Cache{
-		config: config, capacityBytes: config.CapacityBytes, fetcher: newHedgedFetcher(config, metrics), bulkRequests: semaphore.NewWeighted(bulkRequestLimit),
+		config: config, progress: progress, capacityBytes: config.CapacityBytes, fetcher: newHedgedFetcher(config, metrics), bulkRequests: semaphore.NewWeighted(bulkRequestLimit),
 		scheduler:      transferScheduler{window: semaphore.NewWeighted(backgroundWindowBytes), pacedWindow: semaphore.NewWeighted(backgroundWindowBytes)},
 		deferredStores: semaphore.NewWeighted(maxDeferredStoreBytes),
 		sparseFetches:  semaphore.NewWeighted(int64(sparseFetchesPerCore * max(4, runtime.GOMAXPROCS(0)))),
@@ -153,11 +157,12 @@ func Open(config Config) (*Cache, error) {
 }
 
 func (c *Cache) removeUnusableFiles() error {
-	paths, err := filepath.Glob(filepath.Join(c.config.Directory, "blobs-v*"))
-	partialPaths, _ := filepath.Glob(filepath.Join(c.directory, partialFilePattern)) // It fails only if the first pattern does.
+	// The directory's own name is not part of the patterns, which are constant and so cannot fail.
+	paths, _ := fs.Glob(os.DirFS(c.config.Directory), "blobs-v*")
+	partialPaths, err := fs.Glob(os.DirFS(c.config.Directory), formatDirectoryName+"/"+partialFilePattern)
 	for _, path := range append(paths, partialPaths...) {
-		if path != c.directory {
-			err = errors.Join(err, os.RemoveAll(path))
+		if path != formatDirectoryName {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(c.config.Directory, path)))
 		}
 	}
 	return err

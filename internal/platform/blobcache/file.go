@@ -73,23 +73,46 @@ func (c *Cache) createMappingLocked(shared *sharedFile) (*mapping, error) {
 		opened.data = make([]byte, shared.key.length)
 		return opened, nil
 	}
-	var err error
-	if opened.file, err = os.OpenFile(filepath.Join(c.directory, formatFileName(shared.key)), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
-		return nil, err
-	}
-	if err = opened.file.Truncate(shared.key.length); err == nil {
-		opened.data, err = unix.Mmap(int(opened.file.Fd()), 0, int(shared.key.length), unix.PROT_READ, unix.MAP_SHARED)
-	}
+	path := filepath.Join(c.directory, formatFileName(shared.key))
+	storedBytes, err := opened.mapFile(path)
 	if err != nil {
-		return nil, errors.Join(err, opened.file.Close())
+		c.config.Logger.Warn("cannot open a cache file; the segment is fetched again", "error", errors.Join(err, os.RemoveAll(path), os.MkdirAll(c.directory, 0o700)))
+		storedBytes, err = opened.mapFile(path)
+	}
+	if err != nil && opened.mapWithoutDisk() != nil {
+		return nil, err
 	}
 	opened.unregister = pagefault.RegisterRegion(opened.data, func() { c.retireUnreadableFile(shared) })
 	// Without this advice, the page fault for one vector reads its neighbours too.
 	_ = unix.Madvise(opened.data, unix.MADV_RANDOM)
-	storedBytes := opened.findStoredBlocks()
 	c.usedBytes += storedBytes - shared.storedBytes
 	shared.storedBytes = storedBytes
 	return opened, nil
+}
+
+// mapFile sets file and data, and returns the size of the blocks that are present.
+func (m *mapping) mapFile(path string) (storedBytes int64, err error) {
+	if m.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return 0, err
+	}
+	if err = m.file.Truncate(m.shared.key.length); err == nil {
+		m.data, err = unix.Mmap(int(m.file.Fd()), 0, int(m.shared.key.length), unix.PROT_READ, unix.MAP_SHARED)
+	}
+	if err != nil {
+		return 0, errors.Join(err, m.file.Close())
+	}
+	return m.findStoredBlocks(), nil
+}
+
+// mapWithoutDisk sets a file to which every write fails, so that blocks go to the overflow memory as on a full disk.
+func (m *mapping) mapWithoutDisk() (err error) {
+	if m.file, err = os.Open(os.DevNull); err != nil {
+		return err
+	}
+	if m.data, err = unix.Mmap(-1, 0, int(m.shared.key.length), unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANON); err != nil {
+		return errors.Join(err, m.file.Close())
+	}
+	return nil
 }
 
 // Close releases the reference. The bytes from GetBytes become invalid.

@@ -308,6 +308,15 @@ func (c *Cache) evictMappedView() bool {
 	return oldest != nil
 }
 
+// freeDiskCache evicts idle views until all open files fit the disk cache whole, and reports whether there was one.
+func (c *Cache) freeDiskCache() (hasEvicted bool) {
+	_, capacityBytes := c.config.Blobs.GetUsage()
+	for (!hasEvicted || c.config.Blobs.GetOpenBytes() > capacityBytes) && c.evictMappedView() {
+		hasEvicted = true
+	}
+	return hasEvicted
+}
+
 // RemoveView removes the view of key, if there is one. Requests that use it finish normally.
 func (c *Cache) RemoveView(key Key) {
 	c.mutex.Lock()

@@ -27,7 +27,7 @@ type download struct {
 	isTableChanged bool
 	// postponed holds the merged segments of the latest manifest whose inputs the table still uses.
 	postponed []collection.Segment
-	// finished holds those of them whose download has ended. A failure counts too: the table then opens
+	// finished holds those of them whose download has ended. A full disk counts too: the table then opens
 	// the segment and releases the inputs, which frees their disk space.
 	finished []collection.Segment
 }
@@ -136,8 +136,8 @@ func (v *View) runDownloadStep(ctx context.Context, state *download) bool {
 		entry := postponed[index]
 		fetchErr := v.cache.config.Blobs.FetchFile(v.cache.config.Blobs.WithPacing(ctx), entry.Object, int64(entry.Position), int64(entry.Length))
 		v.mutex.Lock()
-		if errcode.GetCode(fetchErr) == errcode.NotFound {
-			// A later merge has replaced it.
+		if errcode.GetCode(fetchErr) == errcode.NotFound || v.hasStoreFailed(ctx, fetchErr) {
+			// A later merge has replaced it, or the next manifest postpones it again.
 			state.postponed = slices.DeleteFunc(slices.Clone(state.postponed), func(other collection.Segment) bool { return other == entry })
 		} else {
 			state.finished, err = append(slices.Clip(state.finished), entry), errors.Join(err, fetchErr)

@@ -10,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 const (
@@ -142,14 +143,15 @@ func (v *View) startLoad(rows *table.Table, manifest *collection.Manifest, isBac
 	if !v.startPinnedTask(func(ctx context.Context) {
 		loadContext, cancel := context.WithTimeout(ctx, loadTimeout)
 		defer cancel()
-		tier, err := TierCold, error(nil)
+		var err error
+		tier := TierCold
 		applied, postponed := manifest, []collection.Segment(nil)
 		if isBackground {
 			applied, postponed = v.postponeMerges(rows, manifest)
 		}
 		if !isBackground {
 			tier, err = v.applyNow(loadContext, rows, manifest)
-		} else if v.downloadAndApply(downloadContext, rows, manifest, applied) != nil {
+		} else if err = v.downloadAndApply(downloadContext, rows, manifest, applied); err != nil && !v.hasStoreFailed(downloadContext, err) {
 			// The table swaps without the whole download, and queries fetch the blocks that they lack.
 			err = v.ConvertTableError(rows.ApplyManifest(loadContext, applied))
 		}
@@ -162,6 +164,13 @@ func (v *View) startLoad(rows *table.Table, manifest *collection.Manifest, isBac
 		v.finishLoad(load, 0, errcode.Errorf(errcode.Unavailable, "query node is shutting down"))
 	}
 	return load, true
+}
+
+// hasStoreFailed reports whether err, from a download with ctx, is an outage of the object store. The view then keeps its
+// present rows, because queries could not fetch the blocks that the download lacks.
+func (v *View) hasStoreFailed(ctx context.Context, err error) bool {
+	isLocal := errors.Is(err, table.ErrClosed) || errors.Is(err, pagefault.ErrUnreadable)
+	return err != nil && !isLocal && (v.cache.config.Blobs.IsStoreStalled() || ctx.Err() == nil && errcode.GetCode(err) == errcode.Unavailable)
 }
 
 // downloadAndApply applies applied, an equivalent of manifest, once its new segments are on the disk.
@@ -211,5 +220,11 @@ func (v *View) applyNow(ctx context.Context, rows *table.Table, manifest *collec
 	v.reservedBytes.Store(sizeBytes)
 	defer v.reservedBytes.Store(0)
 	v.updateCharge(0)
+	if v.hasRetiredFiles.Load() {
+		err := rows.ReopenSegments(ctx)
+		if v.hasRetiredFiles.Store(false); err != nil {
+			return tier, v.discardForRetry(err.Error())
+		}
+	}
 	return tier, v.ConvertTableError(rows.ApplyManifest(ctx, manifest))
 }

@@ -76,6 +76,8 @@ type View struct {
 	knownVersion, seenVersion atomic.Uint64
 	// isManifestStale makes the next barrier apply the current manifest before it returns.
 	isManifestStale atomic.Bool
+	// hasRetiredFiles makes that barrier reopen the table's segments first. It stays set meanwhile.
+	hasRetiredFiles atomic.Bool
 	// isSplitting is set once narrower partitions begin to load, and isRetired once they answer instead of the table.
 	isSplitting, isRetired atomic.Bool
 	// requiredOffset is the highest offset at which a coordinator has asked a partition to answer.
@@ -265,14 +267,19 @@ func (v *View) hasClosedTable() bool {
 
 // ConvertTableError returns errcode.Truncated for an error of the view's table that a retry from a new
 // barrier can resolve, and any other error unchanged. After a missing object or a bad checksum, that barrier
-// applies the current manifest. After a full disk cache, another view has released its files.
+// applies the current manifest. After a full disk cache, other views have released their files, or it reopens its own.
 func (v *View) ConvertTableError(err error) error {
 	switch code := errcode.GetCode(err); {
 	case code == errcode.NotFound || code == errcode.Corruption:
 		v.isManifestStale.Store(true)
-	case code == errcode.Overloaded && v.cache.evictMappedView():
-	case errors.Is(err, pagefault.ErrUnreadable), errors.Is(err, table.ErrClosed) && v.hasClosedTable(), errors.Is(err, blobcache.ErrFull) && v.retireFiles():
+	case errors.Is(err, blobcache.ErrFull) && v.cache.freeDiskCache(), code == errcode.Overloaded && v.cache.evictMappedView():
+	case errors.Is(err, pagefault.ErrUnreadable), errors.Is(err, table.ErrClosed) && v.hasClosedTable():
 		v.cache.discardView(v)
+	case errors.Is(err, blobcache.ErrFull) && (v.hasRetiredFiles.Load() || v.retireFiles()):
+		v.hasRetiredFiles.Store(true)
+		v.isManifestStale.Store(true)
+	case errors.Is(err, table.ErrClosed) && v.hasRetiredFiles.Load():
+		v.isManifestStale.Store(true)
 	case errors.Is(err, table.ErrClosed) || errors.Is(err, table.ErrOffsetNotRetained):
 	default:
 		return err

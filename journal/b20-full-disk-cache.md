@@ -1,0 +1,12 @@
+# B20: reads that fit the disk cache got 503
+
+**Found by** an independent test of the read path.
+
+| Script | Symptom | Cause | Fix | Test |
+|---|---|---|---|---|
+| `idle_views_fill_disk_cache_and_fail_reads.py` | A read of 60 MB failed with a cache of 128 MiB and no other request | Each of five attempts evicted one idle view, whatever its size | Idle views are evicted until all open files fit | `TestReadEvictsAsManyIdleViewsAsItNeeds` |
+| `small_updates_block_reads_beyond_disk_cache.py` | Every read failed for minutes after 200 small updates | The fold filled the cache with inherited blocks. The view was then discarded with its folded rows, and began again | The table reopens its files and keeps its rows. It folds smaller groups afterwards, and copies inherited values of up to one block to the heap | `TestUpdatesThatReadMoreThanTheDiskCacheAreFolded`, `TestReopenedTableKeepsItsFoldedRows` |
+
+Reading inherited values past the cache was considered. It would not have sufficed, because the next search that fills the cache would discard the folded rows again.
+
+**Cost.** A collection that is larger than the whole cache evicts every idle large view when it fills the cache. In the script, the fold takes about 30 s, and the three reads of that time get 503.
