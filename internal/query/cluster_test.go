@@ -73,10 +73,12 @@ type testNode struct {
 	*Service
 	address, cacheDirectory string
 	stopNode                func()
+	// interceptBarrier and interceptFetch are those of testCluster for this node alone.
+	interceptBarrier, interceptFetch atomic.Pointer[interceptor]
 }
 
-func runInterceptor(ctx context.Context, pointer *atomic.Pointer[interceptor]) error {
-	if intercept := pointer.Load(); intercept != nil {
+func runInterceptor(ctx context.Context, clusterPointer, nodePointer *atomic.Pointer[interceptor]) error {
+	if intercept := cmp.Or(nodePointer.Load(), clusterPointer.Load()); intercept != nil {
 		return (*intercept)(ctx)
 	}
 	return nil
@@ -96,13 +98,14 @@ func createDelay(duration time.Duration) *interceptor {
 type interceptedLog struct {
 	statemachine.Client
 	cluster *testCluster
+	node    *testNode
 }
 
 func (l interceptedLog) Read(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
 	l.cluster.barrierCount.Add(1)
 	reply, err := l.Client.Read(ctx, address, body)
 	l.cluster.logReplyBytes.Add(int64(len(reply)))
-	if interceptorErr := runInterceptor(ctx, &l.cluster.interceptBarrier); interceptorErr != nil {
+	if interceptorErr := runInterceptor(ctx, &l.cluster.interceptBarrier, &l.node.interceptBarrier); interceptorErr != nil {
 		return nil, interceptorErr
 	}
 	return reply, err
@@ -141,11 +144,12 @@ func (l interceptedLog) ReadBulk(ctx context.Context, address statemachine.Addre
 type interceptedStore struct {
 	objectstore.Store
 	cluster *testCluster
+	node    *testNode
 }
 
 func (s interceptedStore) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
 	s.cluster.fetchCount.Add(1)
-	if err := runInterceptor(ctx, &s.cluster.interceptFetch); err != nil {
+	if err := runInterceptor(ctx, &s.cluster.interceptFetch, &s.node.interceptFetch); err != nil {
 		return err
 	}
 	return s.Store.ReadRange(ctx, key, position, destination)
@@ -219,10 +223,10 @@ func (c *testCluster) startNode(node *testNode) {
 	listener, err := host.Listen(node.address)
 	requireNoError(c.t, err)
 	config := c.options.query
-	config.Address, config.GetMap, config.Shards = node.address, c.currentMap.Load, shard.NewClient(interceptedLog{c.log, c})
+	config.Address, config.GetMap, config.Shards = node.address, c.currentMap.Load, shard.NewClient(interceptedLog{c.log, c, node})
 	config.Server, config.Peers = rpc.NewServer(), rpc.NewClient(host, rpc.ClientOptions{})
 	config.Blobs, err = blobcache.Open(blobcache.Config{
-		Store: interceptedStore{cmp.Or[objectstore.Store](c.queryStore, c.store), c}, Directory: node.cacheDirectory, CapacityBytes: c.options.diskCacheBytes,
+		Store: interceptedStore{cmp.Or[objectstore.Store](c.queryStore, c.store), c, node}, Directory: node.cacheDirectory, CapacityBytes: c.options.diskCacheBytes,
 	})
 	requireNoError(c.t, err)
 	node.Service = NewService(config)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/routing"
@@ -28,8 +29,11 @@ var errNoOtherNode = errcode.Errorf(errcode.Unavailable, "no other query node is
 type forwarder struct {
 	peers, bulkPeers *rpc.Client
 	executeLocally   func(context.Context, *operation) (answer, error)
+	isLocallyStalled func(context.Context, collection.Reference) bool
 	hedges           *hedgePolicy
-	// restartHedges is nil after restartPeriod.
+	// loadHedges is for local loads of a collection that another node may have in memory. restartHedges is the same
+	// policy, and nil after restartPeriod.
+	loadHedges    *hedgePolicy
 	restartHedges atomic.Pointer[hedgePolicy]
 	views         *view.Cache
 	metrics       *metrics
@@ -55,7 +59,11 @@ func (f *forwarder) routeOperation(ctx context.Context, route routing.Route, op 
 	if !node.IsLocal {
 		return f.forwardOperation(ctx, f.hedges, route, node, op)
 	}
-	if hedges := f.restartHedges.Load(); hedges != nil {
+	hedges := f.restartHedges.Load()
+	if hedges == nil && !route.IsAssignedTo(node) {
+		hedges = f.loadHedges
+	}
+	if hedges != nil {
 		if barrierTime, _ := f.views.GetBarrierTime(op.key); barrierTime.IsZero() {
 			return f.forwardOperation(ctx, hedges, route, node, op)
 		}
@@ -67,24 +75,32 @@ func (f *forwarder) routeOperation(ctx context.Context, route routing.Route, op 
 func (f *forwarder) forwardOperation(ctx context.Context, hedges *hedgePolicy, route routing.Route, node *routing.Node, op *operation) (answer, error) {
 	body := encodePooledOperation(op)
 	defer releaseBody(body)
-	var failedNodes []*routing.Node
+	var askedNodes []*routing.Node
 	for {
 		slowNode := node
-		answered, err := callWithHedge(ctx, hedges, nil, node,
-			func(ctx context.Context) (answer, error) { return f.callNode(ctx, node, methodExecute, op, *body) },
-			func(ctx context.Context) (answer, error) {
-				next := route.SelectNode(slowNode)
-				if next == nil {
-					return answer{}, errNoOtherNode
-				}
-				f.metrics.hedgeCount.Inc()
-				return f.callNode(ctx, next, methodHedge, op, *body)
-			})
+		askedNodes = append(askedNodes, node)
+		answered, err := callAroundStall(ctx, f, op, route, askedNodes, func(ctx context.Context) (answer, error) {
+			return callWithHedge(ctx, hedges, nil, node,
+				func(ctx context.Context) (answer, error) { return f.callNode(ctx, node, methodExecute, op, *body) },
+				func(ctx context.Context) (answer, error) {
+					next := route.SelectNode(slowNode)
+					if next == nil {
+						return answer{}, errNoOtherNode
+					}
+					f.metrics.hedgeCount.Inc()
+					return f.callNode(ctx, next, methodHedge, op, *body)
+				})
+		}, func(ctx context.Context) (answer, error) {
+			next := route.SelectNode(askedNodes...)
+			if next == nil {
+				return answer{}, errNoOtherNode
+			}
+			return f.callNode(ctx, next, methodExecute, op, *body)
+		})
 		if !isNodeFailure(err) || ctx.Err() != nil {
 			return answered, err
 		}
-		failedNodes = append(failedNodes, node)
-		if node = route.SelectNode(failedNodes...); node == nil || len(failedNodes) == maxNodeAttemptCount {
+		if node = route.SelectNode(askedNodes...); node == nil || len(askedNodes) == maxNodeAttemptCount {
 			return answer{}, err
 		}
 		f.metrics.failoverCount.Inc()

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query/routing"
 )
 
@@ -117,8 +116,7 @@ func callWithHedge[T any](
 		defer hedge.running.Done()
 		hedge.isAnswered, hedge.isEarly = policy.runHedge(ctx, round, func() bool {
 			hedge.answered, hedge.err = callOther(ctx)
-			code := errcode.GetCode(hedge.err)
-			return code == errcode.OK || code == errcode.NotFound || code == errcode.InvalidArgument
+			return isAnswer(hedge.err)
 		})
 		if hedge.isAnswered {
 			cancel()

@@ -19,6 +19,7 @@ const (
 	// methodHedge is methodExecute for an operation that another node is also running.
 	methodHedge rpc.Method = 0x0403
 	methodPush  rpc.Method = 0x0404
+	methodProbe rpc.Method = 0x0405
 )
 
 // operationKind values are transmitted.

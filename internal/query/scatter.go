@@ -235,8 +235,12 @@ func (s *scatter) askNode(
 		return call(ctx)
 	}
 	excludedNodes = append(slices.Clip(excludedNodes), node)
-	answers, err := callWithHedge(ctx, s.forwarder.hedges, round, node, call, func(ctx context.Context) ([]nodeAnswer, error) {
-		return s.askNodes(ctx, op, prefixes, methodHedge, excludedNodes)
+	answers, err := callAroundStall(ctx, s.forwarder, op, s.routes[prefixes[0]], excludedNodes, func(ctx context.Context) ([]nodeAnswer, error) {
+		return callWithHedge(ctx, s.forwarder.hedges, round, node, call, func(ctx context.Context) ([]nodeAnswer, error) {
+			return s.askNodes(ctx, op, prefixes, methodHedge, excludedNodes)
+		})
+	}, func(ctx context.Context) ([]nodeAnswer, error) {
+		return s.askNodes(ctx, op, prefixes, method, excludedNodes)
 	})
 	if !isNodeFailure(err) || ctx.Err() != nil || len(excludedNodes) == maxNodeAttemptCount ||
 		s.routes[prefixes[0]].SelectNode(excludedNodes...) == nil {

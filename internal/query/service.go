@@ -138,14 +138,15 @@ func NewService(config Config) *Service {
 		peers: config.Peers, bulkPeers: cmp.Or(config.BulkPeers, config.Peers), metrics: s.metrics,
 		hedges: newHedgePolicy(config.HedgeDelay), views: s.views,
 	}
-	s.forwarder.restartHedges.Store(newHedgePolicy(restartHedgeDelay))
+	s.forwarder.loadHedges = newHedgePolicy(restartHedgeDelay)
+	s.forwarder.restartHedges.Store(s.forwarder.loadHedges)
 	time.AfterFunc(restartPeriod, func() { s.forwarder.restartHedges.Store(nil) })
 	s.executor = &executor{
 		config: &s.config, router: s.router, views: s.views, poolAgent: s.poolAgent, forwarder: s.forwarder, prefetcher: s.prefetcher,
 		scheduler: s.scheduler, scanLimiter: newScanLimiter(scheduler), scatterLimiter: newScatterLimiter(scheduler), metrics: s.metrics,
 		fillPacer: cachesync.NewPacer(cmp.Or(config.FillRate, int64(runtime.GOMAXPROCS(0))*32<<20)),
 	}
-	s.forwarder.executeLocally = s.executor.executeOperation
+	s.forwarder.executeLocally, s.forwarder.isLocallyStalled = s.executor.executeOperation, s.executor.isStalled
 	s.prefetcher.startTasks(cmp.Or(config.PrefetchRate, 2000), max(1, config.MaxLoadCount/2))
 	synchronization := cachesync.Config{
 		Shards: config.Shards, Blobs: config.Blobs, Views: s.views, Pacer: s.executor.fillPacer, Logger: config.Logger, Registerer: config.Registerer,
@@ -160,6 +161,7 @@ func NewService(config Config) *Service {
 				return s.executor.handleExecute(ctx, method, body)
 			})
 		}
+		config.Server.HandleBlocking(methodProbe, s.executor.handleProbe)
 		config.Server.Handle(methodPush, s.handlePush)
 		config.Server.Handle(methodHints, func(call *rpc.ServerCall) { prefetch.DecodeHints(call.Body, s.prefetcher.handleHint) })
 	}

@@ -1,0 +1,102 @@
+package query
+
+import (
+	"context"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/query/routing"
+	"github.com/nerola/logvec/internal/state/shard"
+)
+
+// A node without the log or the object store still answers pings, and would keep a read until its deadline. A hedge does
+// only cheap work, so such a read is repeated in full. Probes tell that case from an expensive read or an overload.
+const (
+	// The interval between the probes of one call doubles.
+	firstProbeDelay = 500 * time.Millisecond
+	probeTimeout    = 400 * time.Millisecond
+)
+
+// isStalled reports whether this node's reads of the collection's shard, or of the object store, make no progress.
+func (e *executor) isStalled(ctx context.Context, reference collection.Reference) bool {
+	if e.config.Blobs.IsStoreStalled() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := e.config.Shards.ReadTail(ctx, shard.TailRequest{Reference: reference, OmitManifest: true, OmitBatches: true})
+	return isNodeFailure(err)
+}
+
+func (e *executor) handleProbe(ctx context.Context, body []byte) ([]byte, error) {
+	var reference collection.Reference
+	if err := wire.Unmarshal(body, &reference); err != nil {
+		return nil, err
+	}
+	return wire.AppendBool(nil, e.isStalled(ctx, reference)), nil
+}
+
+// probeNode returns the result of isStalled on node, or false if that is unknown.
+func (f *forwarder) probeNode(ctx context.Context, node *routing.Node, reference collection.Reference) (isStalled bool) {
+	if node.IsLocal {
+		return f.isLocallyStalled(ctx, reference)
+	}
+	reply, err := f.peers.Call(ctx, node.Address, methodProbe, wire.Marshal(&reference))
+	reader := wire.NewReader(reply)
+	return err == nil && reader.ReadBool()
+}
+
+// waitForStall returns once the last of askedNodes is stalled and the next node of route is not, or false if ctx ends first.
+func (f *forwarder) waitForStall(ctx context.Context, reference collection.Reference, route routing.Route, askedNodes []*routing.Node) bool {
+	for delay := firstProbeDelay; ; delay *= 2 {
+		if next := route.SelectNode(askedNodes...); next != nil && f.probeNode(ctx, askedNodes[len(askedNodes)-1], reference) && !f.probeNode(ctx, next, reference) {
+			return ctx.Err() == nil
+		}
+		if !clock.SleepFor(ctx, delay) {
+			return false
+		}
+	}
+}
+
+// callAroundStall runs call, which asks the last of askedNodes. If that node is stalled it also runs callOther, and
+// returns the first answer.
+func callAroundStall[T any](
+	ctx context.Context, f *forwarder, op *operation, route routing.Route, askedNodes []*routing.Node, call, callOther func(context.Context) (T, error),
+) (T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var otherAnswer T
+	otherErr := make(chan error, 1)
+	timer := time.AfterFunc(firstProbeDelay, func() {
+		err := error(errNoOtherNode)
+		if f.waitForStall(ctx, op.key.Collection, route, askedNodes) {
+			f.metrics.failoverCount.Inc()
+			if otherAnswer, err = callOther(ctx); isAnswer(err) {
+				cancel()
+			}
+		}
+		otherErr <- err
+	})
+	answered, err := call(ctx)
+	if !timer.Stop() {
+		cancel()
+		if otherErr := <-otherErr; err != nil && isAnswer(otherErr) {
+			askedNodes[len(askedNodes)-1].ReportSlowCall()
+			return otherAnswer, otherErr
+		}
+	}
+	return answered, err
+}
+
+// isAnswer reports whether every working node would return err for the same read.
+func isAnswer(err error) bool {
+	switch errcode.GetCode(err) {
+	case errcode.OK, errcode.NotFound, errcode.InvalidArgument, errcode.ReservationRequired:
+		return true
+	default:
+		return false
+	}
+}

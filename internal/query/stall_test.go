@@ -1,0 +1,68 @@
+package query
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/query/routing"
+	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/state/shard"
+)
+
+func TestOwnerWithoutTheLogOrTheStoreFailsNoRead(t *testing.T) {
+	for name, cutOff := range map[string]func(*testNode){
+		"log":   func(node *testNode) { node.interceptBarrier.Store(createDelay(time.Minute)) },
+		"store": func(node *testNode) { node.interceptFetch.Store(createDelay(time.Minute)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runClusterTest(t, clusterOptions{nodeCount: 2, shard: shard.Config{LargeBytes: 1 << 20}}, func(t *testing.T, cluster *testCluster) {
+				model := cluster.createCollection("tenant", 512)
+				model.insertRows(3000) // A hedge does not load a segment of this size.
+				cluster.truncateLog()
+				cluster.restartNodes()
+				owner, other := cluster.findOwner(model)
+				cutOff(owner)
+				startTime := time.Now()
+				if model.checkCount(other); time.Since(startTime) > 2*time.Second {
+					t.Errorf("duration=%v, expected at most 2s", time.Since(startTime))
+				}
+			})
+		})
+	}
+}
+
+func TestHedgeWithALargeResultCountsAsAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := callWithHedge(t.Context(), newHedgePolicy(time.Millisecond), nil, new(routing.Node),
+			func(ctx context.Context) (bool, error) { return clock.SleepFor(ctx, time.Minute), errNoOtherNode },
+			func(context.Context) (bool, error) {
+				return false, errcode.Errorf(errcode.ReservationRequired, reservationMessage, 1<<20)
+			})
+		requireCode(t, err, errcode.ReservationRequired)
+	})
+}
+
+func TestFurtherReaderOfAHotCollectionUsesTheOwnerInAStoreOutage(t *testing.T) {
+	runClusterTest(t, clusterOptions{nodeCount: 3}, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 4)
+		model.insertRows(100)
+		cluster.truncateLog()
+		cluster.restartNodes()
+		time.Sleep(2 * restartPeriod)
+		owner, other := cluster.findOwner(model)
+		model.checkCount(owner)
+		cluster.interceptFetch.Store(createDelay(time.Minute))
+		route := other.router.RouteCollection(model.reference.ID)
+		route.PreferLocalNode()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		answered, err := other.forwarder.routeOperation(ctx, route, &operation{kind: kindCount, key: view.Key{Collection: model.reference}})
+		if err != nil || answered.count != 100 {
+			t.Errorf("count=%d error = %v, expected 100", answered.count, err)
+		}
+	})
+}
