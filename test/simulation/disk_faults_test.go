@@ -60,10 +60,10 @@ func (f *fault) damageLastBatch() {
 	f.damageDisk(func(h *host) bool { return f.replaceDisk(h, f.flipLastBatchBit) })
 }
 
-// flipLastBatchBit damages the synced WAL batch with the highest sequence, which then looks like a torn write.
+// flipLastBatchBit damages the synced WAL batch with the highest sequence. Without its seal, that looks like a torn write.
 func (f *fault) flipLastBatchBit(disk *waltest.Disk) *waltest.Disk {
 	// These restate the layout of a batch.
-	const lengthPosition, sequencePosition, headerBytes, alignment = 4, 8, 20, 512
+	const lengthPosition, sequencePosition, headerBytes, sealBodyLength, alignment = 4, 8, 20, 1, 512
 	var lastPath string
 	var lastSequence uint64
 	var position int
@@ -71,7 +71,7 @@ func (f *fault) flipLastBatchBit(disk *waltest.Disk) *waltest.Disk {
 		for offset, previous := 0, uint64(0); strings.HasSuffix(path, walSuffix) && offset+headerBytes <= len(contents); {
 			length := headerBytes + int(binary.LittleEndian.Uint32(contents[offset+lengthPosition:]))
 			sequence := binary.LittleEndian.Uint64(contents[offset+sequencePosition:])
-			if offset > 0 && sequence != previous+1 || offset+length > len(contents) {
+			if offset > 0 && sequence != previous+1 || offset+length > len(contents) || length == headerBytes+sealBodyLength {
 				break
 			}
 			if sequence > lastSequence {

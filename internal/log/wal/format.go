@@ -17,10 +17,14 @@ import (
 // XOR the offset of the covered bytes. Stale contents of a recycled file, misdirected writes and
 // payloads that imitate a batch therefore fail verification. Chunks let a ranged read verify only the
 // bytes near its range.
+//
+// A seal is the header of the next batch with sealBodyLength, which no valid body has. It is written after each sync, and
+// the next batch overwrites it. Recovery takes it for a torn write, which proves that its predecessor was synced.
 const (
 	formatVersion     = 1
 	batchAlignment    = 512
 	batchHeaderBytes  = 20
+	sealBodyLength    = 1
 	recordHeaderBytes = 4
 	chunkDataBytes    = 4096
 	checksumBytes     = 4
@@ -70,6 +74,13 @@ func encodeBatch(buffer []byte, b *batch, salt uint32) []byte {
 		}
 	}
 	return append(buffer, make([]byte, alignOffset(len(buffer))-len(buffer))...)
+}
+
+// encodeSeal returns the seal of b and its offset, reusing the capacity of buffer.
+func encodeSeal(buffer []byte, b *batch, salt uint32) (seal []byte, offset int) {
+	offset = alignOffset(b.end)
+	next := batch{sequence: b.sequence + 1, offset: offset, end: offset + batchHeaderBytes + sealBodyLength}
+	return encodeBatch(buffer, &next, salt)[:batchHeaderBytes], offset
 }
 
 type batchHeader struct {

@@ -18,9 +18,9 @@ type Visitor func(location Location, prefix []byte) error
 
 // Open verifies every file of an existing directory, and passes the records to visit in order.
 //
-// An invalid batch is a torn write if no later batch exists: a later batch is written only after the sync
-// of its predecessor. Otherwise synced data is damaged, and Open returns errcode.Corruption. Damage to
-// the last synced batch looks like a torn write. The caller must therefore assume that synced records
+// An invalid batch is a torn write if no later batch or seal exists: those are written only after the sync
+// of their predecessor. Otherwise synced data is damaged, and Open returns errcode.Corruption. If a power loss has dropped
+// its seal, damage to the last synced batch looks like a torn write. The caller must therefore assume that synced records
 // may be missing from the end. Only the caller can tell that the oldest files are missing or unreadable, with GetFirstSequence.
 func Open(config Config, visit Visitor) (*Log, error) {
 	directory, err := config.FS.OpenDir(config.Directory)
@@ -118,7 +118,11 @@ func (l *Log) recoverBatches(f *file, contents []byte, visit Visitor) error {
 		l.lastSequence, f.usedBytes = header.sequence, min(alignOffset(end), len(contents))
 		l.syncedEnd.Store(uint64(f.number)<<32 | uint64(end))
 	}
-	f.hasStaleTail = slices.ContainsFunc(contents[f.usedBytes:], func(value byte) bool { return value != 0 })
+	tail := contents[f.usedBytes:]
+	if _, isHeader := decodeBatchHeader(contents, f.usedBytes, f.salt); isHeader {
+		tail = tail[batchHeaderBytes:] // A seal holds no record.
+	}
+	f.hasStaleTail = slices.ContainsFunc(tail, func(value byte) bool { return value != 0 })
 	for offset := f.usedBytes + batchAlignment; offset < len(contents); offset += batchAlignment {
 		if header, ok := decodeBatchHeader(contents, offset, f.salt); ok {
 			return errcode.Errorf(errcode.Corruption, "file=%d has an invalid batch at offset=%d before sequence=%d at offset=%d",

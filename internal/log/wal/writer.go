@@ -49,6 +49,10 @@ func (l *Log) runWriter() {
 			buffer = encodeBatch(buffer, b, active.salt)
 			err = l.writeBatch(active, buffer, b.offset)
 		}
+		if err == nil {
+			seal, offset := encodeSeal(buffer, b, active.salt)
+			err = l.writeData(active, seal, offset)
+		}
 		if err != nil {
 			l.fail(fmt.Errorf("write WAL batch: sequence=%d file=%d offset=%d: %w", b.sequence, b.file, b.offset, err))
 			return
@@ -89,12 +93,16 @@ func (l *Log) retryWhileFull(operation func() error) error {
 	})
 }
 
-func (l *Log) writeBatch(f *file, data []byte, offset int) error {
-	start := time.Now()
-	err := l.retryWhileFull(func() error {
+func (l *Log) writeData(f *file, data []byte, offset int) error {
+	return l.retryWhileFull(func() error {
 		_, err := f.handle.WriteAt(data, int64(offset))
 		return err
 	})
+}
+
+func (l *Log) writeBatch(f *file, data []byte, offset int) error {
+	start := time.Now()
+	err := l.writeData(f, data, offset)
 	if err == nil {
 		err = f.handle.SyncData()
 	}
