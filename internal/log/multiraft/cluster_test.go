@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -67,7 +68,7 @@ func (s nodeStore) GetObjectWithETag(ctx context.Context, key string) ([]byte, o
 }
 
 func (s nodeStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected objectstore.ETag) (objectstore.ETag, error) {
-	if intercept := s.node.interceptUpload.Load(); intercept != nil {
+	if intercept := s.node.interceptUpload.Load(); intercept != nil && strings.HasPrefix(key, markerKeyPrefix) {
 		if err := (*intercept)(func() { _, _ = s.Store.PutObjectIfMatch(context.Background(), key, data, expected) }); err != nil {
 			return "", err
 		}
@@ -76,6 +77,13 @@ func (s nodeStore) PutObjectIfMatch(ctx context.Context, key string, data []byte
 		return "", err
 	}
 	return s.Store.PutObjectIfMatch(ctx, key, data, expected)
+}
+
+func (s nodeStore) ListObjects(ctx context.Context, prefix, startAfter string, limit int) ([]objectstore.Object, error) {
+	if err := s.checkAvailable(); err != nil {
+		return nil, err
+	}
+	return s.Store.ListObjects(ctx, prefix, startAfter, limit)
 }
 
 type testCluster struct {

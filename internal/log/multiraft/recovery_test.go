@@ -97,13 +97,13 @@ func TestEmptiedDisksDoNotFormANewCluster(t *testing.T) {
 		}
 		c.startNodes(c.nodes...)
 		c.checkNoReplicas(c.nodes...)
-		// Deleting the markers too starts a new cluster.
+		// Deleting the markers and the commit records too starts a new cluster.
 		for _, n := range c.nodes {
 			c.stopNode(n)
 			n.disk = waltest.NewDisk()
 			_ = c.store.DeleteObject(context.Background(), markerKeyPrefix+n.Name)
 		}
-		clear(c.acknowledgedIDs)
+		c.acceptDataLoss()
 		c.startNodes(c.nodes...)
 	})
 }

@@ -20,6 +20,7 @@ import (
 //  7. Only the process that a learner's entry names may create that replica (checkSnapshot, isLost).
 //  8. A leader proposes nothing during a configuration change (buildProposal), and promotes no learner beside an
 //     older member (changeExistingReplica). A removed replica keeps its log until every voter has stored the removal.
+//  9. The commit records in the object store count as one more answer, for faults beyond a minority (commit_record.go).
 //
 // A leader that commits with a lost acknowledgement either covers the entry in its answer to round 1, or has
 // committed before round 2, in which an intact voter of its quorum reports it. The same holds for a lost vote.
@@ -37,6 +38,8 @@ type restartState struct {
 	isUnconfirmed bool
 	// isDiverged marks a replica that has committed entries which its leader lacks. It takes no part in Raft.
 	isDiverged bool
+	// isRecordedEntryLost is set if no member has the entry of the commit records, or this replica has continued without it.
+	isRecordedEntryLost bool
 	// confirmationTerm is the term that the replica took when it was confirmed, or 0.
 	confirmationTerm uint64
 	// voteFloor is zero once the replica's own log has reached it.
@@ -75,7 +78,10 @@ func (r *Replica) tickRestart() {
 		state.round = nil
 	case !state.needsRounds() && tickCount%removalPollTicks != 0:
 	case state.isUnconfirmed && len(r.getNewestConfig().Members) == 1 && r.getNewestConfig().isVoter(r.id):
-		r.confirmRestart(r.term+1, logPosition{})
+		if recorded := r.getRecordedEntry(); !r.awaitsCommitRecords() {
+			r.confirmRestart(max(r.term, recorded.Term)+1, recorded)
+			r.checkRecordedEntry(nil)
+		}
 	case state.round == nil:
 		r.startRound(nil)
 		r.queuePolls()
@@ -118,13 +124,14 @@ func (r *Replica) recordAnswer(name string, answer replicaSummary) {
 		r.isRemoved = true
 		s.checkpointer.wakeSignal.send()
 	}
-	if !state.needsRounds() {
+	if !state.needsRounds() || r.awaitsCommitRecords() {
 		return
 	}
 	result, silentNodes, hasData := r.evaluateRound()
 	if len(silentNodes) > 0 || !hasData {
 		return
 	}
+	r.checkRecordedEntry(round.answers)
 	if r.startRound(&result); round.previous == nil {
 		r.queuePolls()
 		return
@@ -146,6 +153,7 @@ func (round *pollRound) isStoredByAllVoters() bool {
 // evaluateRound combines the answers so far. The round is complete if it has data and no silent node.
 func (r *Replica) evaluateRound() (result roundResult, silentNodes []Node, hasData bool) {
 	s, round := r.session, r.restart.round
+	result = roundResult{term: r.getRecordedEntry().Term, lastEntry: r.getRecordedEntry()}
 	// An only voter is not a minority, and its learners may have no replica yet.
 	hasData = slices.Equal(round.config.getConfState().Voters, []uint64{r.id})
 	for _, m := range round.config.Members {

@@ -276,7 +276,7 @@ func TestLeaderProposesNothingDuringAConfigurationChange(t *testing.T) {
 	})
 }
 
-// Every disk is rolled back, which no rule can detect. Then one node gets its later disk again.
+// Every disk is rolled back, and the operator accepts the loss. Then one node gets its later disk again.
 func TestDivergedReplicaNeverReportsThatItHasRecovered(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
 		c.checkConvergence()
@@ -290,7 +290,7 @@ func TestDivergedReplicaNeverReportsThatItHasRecovered(t *testing.T) {
 		for n, image := range images {
 			n.disk = image
 		}
-		clear(c.acknowledgedIDs)
+		c.acceptDataLoss()
 		c.startNodes(c.nodes...)
 		c.checkConvergence()
 		c.stopNode(n)

@@ -65,6 +65,7 @@ type session struct {
 	transport    transport
 	latency      latencyMonitor
 	poller       poller
+	recorder     commitRecorder
 	checkpointer checkpointer
 	snapshots    snapshotReceiver
 	retention    walRetention
@@ -90,6 +91,7 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 	s.transport = transport{session: s, peers: map[string]*peer{}}
 	s.latency = latencyMonitor{session: s, probeEpoch: time.Now()}
 	s.poller = poller{session: s, learnedConfigs: map[statemachine.ShardID]groupConfig{}}
+	s.recorder = commitRecorder{session: s, uploadLock: make(semaphore, 1)}
 	s.checkpointer = checkpointer{session: s, wakeSignal: make(signal, 1), storageLock: make(semaphore, 1)}
 	s.snapshots = snapshotReceiver{session: s, stagedSnapshots: map[instanceID]*stagedSnapshot{}}
 	s.retention = walRetention{session: s, pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}}
@@ -164,6 +166,7 @@ func (s *session) run() error {
 		s.publishReplicas()
 		s.isRunning.Store(true)
 	})
+	s.startTask(s.recorder.runRecorder)
 	s.startTask(s.checkpointer.runCheckpoints)
 	s.startTask(s.retention.runRetention)
 	s.startTask(s.checkpointer.runPurges)
@@ -179,9 +182,12 @@ func (s *session) publishReplicas() {
 	s.host.publishReplicas(started)
 }
 
-// shutDown stops the Raft loop, stores a last checkpoint and closes the session.
+// shutDown stops the Raft loop, stores a last commit record and checkpoint, and closes the session.
 func (s *session) shutDown() {
 	if s.isRunning.Swap(false) {
+		if err := s.recorder.updateRecord(finalUploadTimeout); err != nil {
+			s.logger.Warn("final upload of the commit record failed", "error", err)
+		}
 		timer := time.AfterFunc(finalCheckpointTimeout, func() { s.fail(errHostClosed) })
 		s.checkpointer.storageLock.acquire()
 		if err := s.checkpointer.writeCheckpoint(); err != nil {

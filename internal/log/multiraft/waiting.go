@@ -21,7 +21,14 @@ const (
 	WaitForMembers WaitReason = "member"
 	// WaitForData means that every other member has answered from an empty disk.
 	WaitForData WaitReason = "data"
+	// WaitForLostEntries means that no member has an entry that the commit records show as committed.
+	WaitForLostEntries WaitReason = "rollback"
+	// WaitForStore means that the node has not read the commit records (awaitsCommitRecords).
+	WaitForStore WaitReason = "store"
 )
+
+const rollbackRemedy = "a majority of the shard's disks has lost committed writes; start the nodes with their latest disks, or restore the cluster " +
+	"from a backup; to accept the loss instead, stop all log nodes and delete the objects below " + CommitRecordKeyPrefix
 
 const (
 	// waitReportTicks is the age of an incomplete round from which its replica is reported as waiting.
@@ -56,8 +63,14 @@ func (w WaitingReplica) FormatRemedy() string {
 	}
 	slices.Sort(descriptions)
 	awaited := strings.Join(descriptions, ", ")
-	if w.Reason == WaitForData {
+	switch w.Reason {
+	case WaitForData:
 		return fmt.Sprintf("the disks of %s are empty, so the shard has lost its majority; restore the cluster from a backup", awaited)
+	case WaitForLostEntries:
+		return rollbackRemedy
+	case WaitForStore:
+		return fmt.Sprintf("restore the access of %s to the object store, which it needs while another voter's disk is empty", w.Node)
+	default:
 	}
 	return fmt.Sprintf("start %s; if a disk is lost, use an empty one with the same name and address, "+
 		"which is safe unless the disk of %s has lost data too", awaited, w.Node)
@@ -67,6 +80,10 @@ func (w WaitingReplica) FormatRemedy() string {
 func (poller *poller) listWaitingReplicas() (replicas []WaitingReplica) {
 	s := poller.session
 	for _, r := range s.replicas {
+		if r.restart.isRecordedEntryLost && !r.hasLiveLeader() {
+			replicas = append(replicas, WaitingReplica{Node: s.config.Node.Name, Shard: r.group, Reason: WaitForLostEntries, AwaitedNodes: []Node{s.config.Node}})
+			continue
+		}
 		if round := r.restart.round; round == nil || s.tickCount-round.startTick < waitReportTicks || !r.restart.needsRounds() || r.hasLiveLeader() {
 			continue
 		}
@@ -79,6 +96,8 @@ func (poller *poller) listWaitingReplicas() (replicas []WaitingReplica) {
 					waiting.AwaitedNodes = append(waiting.AwaitedNodes, s.transport.getPeer(m.Node).getNode())
 				}
 			}
+		} else if len(silentNodes) == 0 {
+			waiting.Reason, waiting.AwaitedNodes = WaitForStore, []Node{s.config.Node}
 		}
 		replicas = append(replicas, waiting)
 	}
