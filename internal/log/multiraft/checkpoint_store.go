@@ -100,7 +100,7 @@ func openCheckpointStore(ctx context.Context, baseFS vfs.FS, path string, logger
 	})
 	if err != nil {
 		// Pebble does not mark every damaged or missing file as corruption.
-		if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errors.Is(err, fs.ErrNotExist) {
+		if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errors.Is(err, fs.ErrNotExist) || isReadError(err) {
 			return nil, errcode.Errorf(errcode.Corruption, "open checkpoint store: path=%q: %v", path, err)
 		}
 		return nil, fmt.Errorf("open checkpoint store: path=%q: %w", path, err)
@@ -108,11 +108,17 @@ func openCheckpointStore(ctx context.Context, baseFS vfs.FS, path string, logger
 	return store, nil
 }
 
+// isReadError reports whether the read of an open file failed, as it does for a bad sector.
+func isReadError(err error) bool {
+	pathError, isPathError := errors.AsType[*fs.PathError](err)
+	return isPathError && pathError.Op == "read"
+}
+
 func classifyStoreError(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case pebble.IsCorruptionError(err):
+	case pebble.IsCorruptionError(err) || isReadError(err):
 		return errcode.Errorf(errcode.Corruption, "checkpoint store: %v", err)
 	}
 	return fmt.Errorf("checkpoint store: %w", err)

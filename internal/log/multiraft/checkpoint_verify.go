@@ -9,17 +9,26 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 // verifyTables checks every block of every table in directory. Loading the live keys skips blocks that only
 // a later compaction reads, and damage found that late can coincide with the loss of another replica.
 func (c *checkpointStore) verifyTables(directory string) error {
+	return c.verifyTablesPaced(directory, func(int) bool { return true })
+}
+
+// verifyTablesPaced passes the size of each table to pace, and stops if that returns false.
+func (c *checkpointStore) verifyTablesPaced(directory string, pace func(sizeBytes int) bool) error {
 	levels, err := c.db.SSTables()
 	if err != nil {
 		return classifyStoreError(err)
 	}
 	for _, table := range slices.Concat(levels...) {
+		if !pace(int(table.Size)) {
+			break
+		}
 		path := c.fs.PathJoin(directory, table.BackingSSTNum.String()+".sst")
 		err := c.verifyTable(path)
 		// A table that is gone was read whole by a compaction, because opening the store has checked that it exists.
@@ -39,6 +48,7 @@ func (c *checkpointStore) verifyTable(path string) error {
 	if err != nil {
 		return err
 	}
+	wal.EvictCachedPages(file, 0)
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return errors.Join(err, file.Close())

@@ -54,17 +54,10 @@ func (r *Replica) hasHeardQuorum() bool {
 
 // hasQuorum reports whether this replica and those that satisfy isCounted are a majority of the voters.
 func (r *Replica) hasQuorum(isCounted func(*remoteReplica) bool) bool {
-	margin := 0
-	for _, m := range r.config.Members {
-		switch remote := r.remotes[m.ReplicaID]; {
-		case m.IsLearner:
-		case m.ReplicaID == r.id || remote != nil && isCounted(remote):
-			margin++
-		default:
-			margin--
-		}
-	}
-	return margin > 0
+	return r.config.hasMajority(func(m member) bool {
+		remote := r.remotes[m.ReplicaID]
+		return m.ReplicaID == r.id || remote != nil && isCounted(remote)
+	})
 }
 
 // tickElection replaces the library's random timeout. The groups of a failed node then get their next desired node as

@@ -55,6 +55,21 @@ func (c groupConfig) isVoter(id uint64) bool {
 	return m != nil && !m.IsLearner
 }
 
+// hasMajority reports whether a majority of the voters satisfies isCounted.
+func (c groupConfig) hasMajority(isCounted func(member) bool) bool {
+	margin := 0
+	for _, m := range c.Members {
+		switch {
+		case m.IsLearner:
+		case isCounted(m):
+			margin++
+		default:
+			margin--
+		}
+	}
+	return margin > 0
+}
+
 // hasSuccessor reports whether the named node has a member that was added after replica id.
 func (c groupConfig) hasSuccessor(name string, id uint64) bool {
 	return slices.ContainsFunc(c.Members, func(m member) bool { return m.Name == name && m.ReplicaID > id })

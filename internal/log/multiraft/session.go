@@ -170,6 +170,8 @@ func (s *session) run() error {
 	s.startTask(s.checkpointer.runCheckpoints)
 	s.startTask(s.retention.runRetention)
 	s.startTask(s.checkpointer.runPurges)
+	s.startTask(func() error { return s.runScrubs(s.verifyWAL) })
+	s.startTask(func() error { return s.runScrubs(s.verifyCheckpoint) })
 	s.runLoop()
 	return nil
 }

@@ -89,12 +89,12 @@ type batchHeader struct {
 	sequence   Sequence
 }
 
-// decodeBatchHeader returns false if the file contents have no valid batch header at offset.
+// decodeBatchHeader returns false unless contents, which were read from offset, start with a valid batch header.
 func decodeBatchHeader(contents []byte, offset int, salt uint32) (batchHeader, bool) {
-	if offset+batchHeaderBytes > len(contents) {
+	if batchHeaderBytes > len(contents) {
 		return batchHeader{}, false
 	}
-	data := contents[offset : offset+batchHeaderBytes]
+	data := contents[:batchHeaderBytes]
 	header := batchHeader{
 		version:    binary.LittleEndian.Uint32(data),
 		bodyLength: int(binary.LittleEndian.Uint32(data[4:])),
@@ -109,12 +109,13 @@ func verifyChunk(chunk []byte, offset int, salt uint32) bool {
 	return computeChecksum(salt, offset, chunk[:dataLength]) == binary.LittleEndian.Uint32(chunk[dataLength:])
 }
 
-// decodeRecords appends the locations of the records in contents[offset:end], without their file
-// number. It returns false if any record is invalid.
-func decodeRecords(locations []Location, contents []byte, offset, end int, salt uint32) ([]Location, bool) {
+// decodeRecords appends the locations of the records in the batch contents[:end], which was read from batchOffset, without
+// their file number. It returns false if any record is invalid.
+func decodeRecords(locations []Location, contents []byte, batchOffset, end int, salt uint32) ([]Location, bool) {
 	if end > len(contents) {
 		return locations, false
 	}
+	offset := batchHeaderBytes
 	for offset+recordHeaderBytes <= end {
 		length := binary.LittleEndian.Uint32(contents[offset:])
 		offset += recordHeaderBytes
@@ -122,9 +123,9 @@ func decodeRecords(locations []Location, contents []byte, offset, end int, salt 
 		if length == 0 || recordEnd > end {
 			return locations, false
 		}
-		locations = append(locations, Location{Offset: uint32(offset), Length: length})
+		locations = append(locations, Location{Offset: uint32(batchOffset + offset), Length: length})
 		for ; offset < recordEnd; offset = min(offset+chunkBytes, recordEnd) {
-			if !verifyChunk(contents[offset:min(offset+chunkBytes, recordEnd)], offset, salt) {
+			if !verifyChunk(contents[offset:min(offset+chunkBytes, recordEnd)], batchOffset+offset, salt) {
 				return locations, false
 			}
 		}

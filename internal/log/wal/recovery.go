@@ -85,15 +85,17 @@ func readContents(buffer []byte, handle vfs.File) ([]byte, error) {
 		return buffer[:0], err
 	}
 	buffer = slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]
-	_, err = handle.ReadAt(buffer, 0)
-	return buffer, err
+	if _, err = handle.ReadAt(buffer, 0); err != nil {
+		return nil, errcode.Errorf(errcode.Corruption, "read WAL file: %v", err)
+	}
+	return buffer, nil
 }
 
 func (l *Log) recoverBatches(f *file, contents []byte, visit Visitor) error {
 	var locations []Location
 	f.sizeBytes = len(contents)
 	for {
-		header, ok := decodeBatchHeader(contents, f.usedBytes, f.salt)
+		header, ok := decodeBatchHeader(contents[f.usedBytes:], f.usedBytes, f.salt)
 		if !ok {
 			break
 		}
@@ -105,7 +107,7 @@ func (l *Log) recoverBatches(f *file, contents []byte, visit Visitor) error {
 				f.number, f.usedBytes, header.sequence, l.lastSequence+1)
 		}
 		end := f.usedBytes + batchHeaderBytes + header.bodyLength
-		if locations, ok = decodeRecords(locations[:0], contents, f.usedBytes+batchHeaderBytes, end, f.salt); !ok {
+		if locations, ok = decodeRecords(locations[:0], contents[f.usedBytes:], f.usedBytes, end-f.usedBytes, f.salt); !ok {
 			break
 		}
 		for _, location := range locations {
@@ -119,12 +121,12 @@ func (l *Log) recoverBatches(f *file, contents []byte, visit Visitor) error {
 		l.syncedEnd.Store(uint64(f.number)<<32 | uint64(end))
 	}
 	tail := contents[f.usedBytes:]
-	if _, isHeader := decodeBatchHeader(contents, f.usedBytes, f.salt); isHeader {
+	if _, isHeader := decodeBatchHeader(tail, f.usedBytes, f.salt); isHeader {
 		tail = tail[batchHeaderBytes:] // A seal holds no record.
 	}
 	f.hasStaleTail = slices.ContainsFunc(tail, func(value byte) bool { return value != 0 })
 	for offset := f.usedBytes + batchAlignment; offset < len(contents); offset += batchAlignment {
-		if header, ok := decodeBatchHeader(contents, offset, f.salt); ok {
+		if header, ok := decodeBatchHeader(contents[offset:], offset, f.salt); ok {
 			return errcode.Errorf(errcode.Corruption, "file=%d has an invalid batch at offset=%d before sequence=%d at offset=%d",
 				f.number, f.usedBytes, header.sequence, offset)
 		}

@@ -1,0 +1,67 @@
+package multiraft
+
+import (
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// A running node reads most of its disk only to send a snapshot, which is when another replica is already lost.
+// Scrubbing finds damage while the other replicas can still repair it.
+
+const (
+	// scrubInterval separates two passes.
+	scrubInterval = 10 * time.Second
+	// A pass waits for scrubStepDelay per scrubStepBytes, which limits it to 4 MiB/s.
+	scrubStepBytes, scrubStepDelay = 256 << 10, time.Second / 16
+)
+
+// runScrubs repeats verify. Corruption ends the session, and so makes the node rejoin, once no group needs it for a quorum.
+func (s *session) runScrubs(verify func(pace func(sizeBytes int) bool) error) error {
+	unpacedBytes := 0
+	pace := func(sizeBytes int) bool {
+		stepCount := (unpacedBytes + sizeBytes) / scrubStepBytes
+		unpacedBytes = (unpacedBytes + sizeBytes) % scrubStepBytes
+		return stepCount == 0 || clock.SleepFor(s.ctx, time.Duration(stepCount)*scrubStepDelay)
+	}
+	for clock.SleepFor(s.ctx, scrubInterval) {
+		err := verify(pace)
+		if err == nil || s.ctx.Err() != nil {
+			continue
+		}
+		isRedundant := false
+		s.runLocked(func() { isRedundant = s.isRedundant() })
+		if isRedundant && errcode.GetCode(err) == errcode.Corruption {
+			return err
+		}
+		s.logger.Error("verification of local state failed; a damaged node rejoins once its groups have a quorum without it", "error", err)
+	}
+	return nil
+}
+
+func (s *session) verifyWAL(pace func(sizeBytes int) bool) error {
+	for _, file := range s.wal.GetFiles() {
+		if err := s.wal.VerifyFile(file.Number, pace); err != nil || s.ctx.Err() != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) verifyCheckpoint(pace func(sizeBytes int) bool) error {
+	return s.store.verifyTablesPaced(s.host.getPath(stateDirectoryName, "checkpoint"), pace)
+}
+
+// isRedundant reports whether every group has a leader, and a majority of live voters on other nodes.
+func (s *session) isRedundant() bool {
+	for _, r := range s.replicas {
+		hasQuorum := r.config.hasMajority(func(m member) bool {
+			return m.ReplicaID != r.id && !r.isLost(m) && s.isRecent(r.remotes[m.ReplicaID].peer.lastHeardTick)
+		})
+		if (!hasQuorum || !r.hasLiveLeader()) && !r.getNewestConfig().isRemoved(r.id) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,76 @@
+package multiraft
+
+import (
+	"io/fs"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/nerola/logvec/internal/log/wal/waltest"
+)
+
+func (c *testCluster) checkDiscardCount(n *testNode, expected float64) {
+	c.t.Helper()
+	if count := n.getCounter("logvec_raft_state_discards_total"); count != expected {
+		c.t.Fatalf("node=%s has discard_count=%v, expected %v", n.Name, count, expected)
+	}
+}
+
+func TestRunningNodeRepairsDamageBeforeAnotherDiskIsLost(t *testing.T) {
+	for _, suffix := range []string{".sst", ".wal"} {
+		t.Run(suffix, func(t *testing.T) {
+			runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+				damaged, emptied := c.nodes[0], c.nodes[1]
+				time.Sleep(6 * time.Second)
+				damaged.disk.FlipBit(t, slices.Max(findFiles(damaged, suffix)), 30)
+				time.Sleep(15 * time.Second)
+				c.checkDiscardCount(damaged, 1)
+				c.checkRejoined(damaged)
+				c.stopNode(emptied)
+				emptied.disk = waltest.NewDisk()
+				c.startNodes(emptied)
+			})
+		})
+	}
+}
+
+func TestScrubKeepsADamagedReplicaThatAQuorumNeeds(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		damaged, absent := c.nodes[1], c.nodes[2]
+		c.stopNode(absent)
+		damaged.disk.FlipBit(t, findFiles(damaged, ".wal")[0], 30)
+		time.Sleep(30 * time.Second)
+		c.checkWritesContinue(100 * time.Millisecond)
+		c.startNodes(absent)
+		time.Sleep(30 * time.Second)
+		c.checkDiscardCount(damaged, 1)
+	})
+}
+
+func TestReadErrorAtAStartMakesTheNodeRejoin(t *testing.T) {
+	for _, pattern := range []string{".sst", ".wal", "/MANIFEST"} {
+		t.Run(pattern, func(t *testing.T) {
+			runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+				n := c.nodes[0]
+				c.stopNode(n)
+				path := slices.Max(slices.DeleteFunc(findFiles(n, ""), func(path string) bool { return !strings.Contains(path, pattern) }))
+				c.adjustConfig = func(config *Config) {
+					config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+						isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
+						if isRead && operation.Path == path && n.getCounter("logvec_raft_state_discards_total") == 0 {
+							return &fs.PathError{Op: "read", Path: path, Err: syscall.EIO}
+						}
+						return nil
+					}))
+				}
+				c.startNodes(n)
+				c.checkRejoined(n)
+			})
+		})
+	}
+}

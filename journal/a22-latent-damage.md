@@ -1,0 +1,16 @@
+# A22: nothing noticed damage on a running node
+
+**Found by** a review of the recovery design, and reproduced by an independent test with `latent_damage_and_one_lost_disk_end_shards.py`.
+
+**Symptom.** Bits flipped in one node's checkpoint tables, and the node stayed ready. When another node got an empty disk 30 s later, all shards ended, although one replica was intact.
+
+**Cause.** Only a start verified the disk. The damaged node first read its tables to send snapshots, and discarded its state while the other node was still a learner. The WAL had the same gap.
+
+**Fix.** Two background tasks verify the checkpoint tables and the WAL files continuously. They evict the cached pages first, so that they read the disk.
+A node that finds damage this way rejoins only while its shards have a live majority without it. Otherwise the scrub itself would turn unread damage into an outage, or discard an only replica.
+
+**Tests.** `multiraft` `TestRunningNodeRepairsDamageBeforeAnotherDiskIsLost` and `TestScrubKeepsADamagedReplicaThatAQuorumNeeds` failed before the fix.
+
+**Cost.** Up to 8 MiB/s of disk reads per log node. An idle node reads its few files once per 10 s.
+
+**Limits.** Damage and the loss of another disk within one pass are still a lost majority. A pass takes 10 s plus 1 s per 4 MiB. Pebble's manifest is verified only at a start, the only time that it is read.
