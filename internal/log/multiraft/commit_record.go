@@ -199,7 +199,9 @@ func (c *commitRecorder) uploadRecord(ctx context.Context) (err error) {
 }
 
 // getRecordedEntry returns the last entry that the records showed as committed when this session read them, or zero.
-func (r *Replica) getRecordedEntry() logPosition { return r.session.recorder.recordedPoints[r.group].Entry }
+func (r *Replica) getRecordedEntry() logPosition {
+	return r.session.recorder.recordedPoints[r.group].Entry
+}
 
 // awaitsCommitRecords reports whether the replica must not be confirmed yet. A failed read ends the wait, so that a cluster
 // resumes without the object store, unless a voter is empty: its disk may have been the only path to the current members.
