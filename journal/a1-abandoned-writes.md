@@ -68,3 +68,11 @@ On real processes, a node was paused before or during upserts of 10 bytes to 1.5
 
 Two system calls per write, and one more round trip to the leader when writes to one collection or catalog overlap. A gateway that stops
 during a confirmation delays that key's writes by 250 ms. A client that closes only its sending side gets 503 for a write.
+
+Single-record upserts per second through two query nodes of `logvec up`, in three alternating runs of 3 s on eight shared cores. No request failed.
+
+| Writers; collections | `e462288` | This change |
+|---|---|---|
+| 1; 1 | 360 to 540 | 410 to 590 |
+| 64; 1 | 12,000 to 14,200 | 7,300 to 10,500 |
+| 64; 64 | 8,500 to 10,100 | 9,800 to 12,800 |

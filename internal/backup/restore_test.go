@@ -106,7 +106,7 @@ func TestNewTenantInheritsNoOrphanedUsage(t *testing.T) {
 		// A deletion without locks leaves the count, as that of the first release does.
 		tenants := tenant.NewClient(tenant.Config{Client: cluster.backups.Log})
 		defer tenants.Close()
-		requireNoError(t, tenants.DeleteTenant(t.Context(), "acme", func(context.Context, deletelock.Lock) error { return nil }))
+		requireNoError(t, tenants.DeleteTenant(t.Context(), &tenant.Tenant{Name: "acme"}, func(context.Context, deletelock.Lock) error { return nil }))
 		cluster.requireRecordsWritten("acme", 1)
 		cluster.createTenantWithRecord("acme")
 		cluster.requireRecordsWritten("acme", 1)

@@ -28,7 +28,7 @@ func TestTenantAboveItsQuotaWritesAgainSoonAfterDeleting(t *testing.T) {
 				f.startCompactor(Config{})
 				reference := f.createCollection(0)
 				f.expectSuccess(tenants.CreateTenant(t.Context(), reference.Tenant))
-				f.expectSuccess(tenants.SetQuota(t.Context(), reference.Tenant, tenant.Quota{MaxStoredBytes: rowCount * documentBytes * 9 / 10}))
+				f.expectSuccess(tenants.SetQuota(t.Context(), &tenant.Tenant{Name: reference.Tenant}, tenant.Quota{MaxStoredBytes: rowCount * documentBytes * 9 / 10}))
 				owner, err := tenants.ReadTenant(t.Context(), reference.Tenant)
 				f.expectSuccess(err)
 				f.appendBatch(reference, makeBatch(record.OperationAdd, 0, rowCount, strings.Repeat("x", documentBytes)))

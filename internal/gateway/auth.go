@@ -46,7 +46,7 @@ func (g *Gateway) authorizeRequest(ctx context.Context, e *exchange) (err error)
 	switch e.owner = e.principal.Tenant; {
 	case e.owner == nil:
 		if e.route.hasTenant {
-			e.owner, err = g.config.Tenants.GetTenant(ctx, e.reference.Tenant)
+			e.owner, err = g.resolveTenant(ctx, e)
 		}
 	case e.route.hasTenant && e.owner.Name != e.reference.Tenant:
 		err = errcode.Errorf(errcode.PermissionDenied, "the API key does not belong to tenant [%s]", e.reference.Tenant)
@@ -66,6 +66,32 @@ func (g *Gateway) authorizeRequest(ctx context.Context, e *exchange) (err error)
 	return err
 }
 
+// resolveTenant returns the path's tenant for the admin key.
+func (g *Gateway) resolveTenant(ctx context.Context, e *exchange) (*tenant.Tenant, error) {
+	getTenant := g.config.Tenants.GetTenant
+	if e.route.access == accessAdmin {
+		getTenant = g.config.Tenants.ReadTenant
+	}
+	owner, err := getTenant(ctx, e.reference.Tenant)
+	if errcode.GetCode(err) == errcode.NotFound && e.route.isWrite() {
+		return g.config.Tenants.ReadAfterEarlierWrites(ctx, e.reference.Tenant)
+	}
+	return owner, err
+}
+
+// confirmKey checks a tenant's key again, because the client decides how long after the header the body arrives.
+// A collection of another incarnation may be newer than the cache, and its data shard compares only the tenant's name.
+func (g *Gateway) confirmKey(ctx context.Context, e *exchange) error {
+	if e.principal.Tenant == nil {
+		return nil
+	}
+	principal, err := g.config.Tenants.RenewPrincipal(ctx, e.principal, catalog.NamesOtherIncarnation(e.reference.ID, e.owner))
+	if err == nil {
+		e.principal, e.owner = principal, principal.Tenant
+	}
+	return err
+}
+
 // selectDefaultDatabase returns the database that wildcardName stands for in a path.
 func (g *Gateway) selectDefaultDatabase(ctx context.Context, owner *tenant.Tenant) (string, error) {
 	if owner.Name == tenant.DefaultName {
@@ -82,9 +108,10 @@ func (g *Gateway) selectDefaultDatabase(ctx context.Context, owner *tenant.Tenan
 }
 
 // confirmMissingTenant returns err, unless that reports a tenant of the admin key's request as missing while its name
-// is in use: the cache may have supplied a deleted incarnation. A tenant's own key belongs to one incarnation.
+// is in use: the cache may have supplied a deleted incarnation. A tenant's own key belongs to one incarnation,
+// and administration does not use the cache.
 func (g *Gateway) confirmMissingTenant(ctx context.Context, e *exchange, err error) error {
-	if err == nil || e.owner == nil || e.principal.Tenant != nil || !tenant.IsNotFoundError(err, e.owner.Name) {
+	if err == nil || e.owner == nil || e.principal.Tenant != nil || e.route.access == accessAdmin || !tenant.IsNotFoundError(err, e.owner.Name) {
 		return err
 	}
 	if _, err := g.config.Tenants.ReadTenant(ctx, e.owner.Name); err != nil {

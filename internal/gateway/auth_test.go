@@ -136,7 +136,7 @@ func TestStaleTenantCacheDoesNotReportANewIncarnationAsMissing(t *testing.T) {
 	defer otherNode.Close()
 	// A closed client keeps its cache, like one that cannot reach the system shard.
 	config.Tenants.Close()
-	requireNoError(t, config.Catalog.DeleteTenant(t.Context(), otherNode, "acme"))
+	requireNoError(t, config.Catalog.DeleteTenant(t.Context(), otherNode, &tenant.Tenant{Name: "acme"}))
 	requireNoError(t, otherNode.CreateTenant(t.Context(), "acme"))
 	server.requireResponse(testAdminKey, "GET", acme.path+"/databases", "", 503)
 	server.requireResponse(acme.key, "GET", acme.path+"/databases", "", 404)

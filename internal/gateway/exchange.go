@@ -146,7 +146,10 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		ctx, cancel = context.WithTimeout(context.Background(), g.config.RequestTimeout*time.Duration(1+len(e.requestBody)/bodyBytesPerTimeout))
 		defer cancel()
 	}
-	if e.route.access > accessRead && e.route.method != http.MethodGet {
+	if err := g.confirmKey(ctx, e); err != nil {
+		return err
+	}
+	if e.route.isWrite() {
 		// The log repeats this check. Here it keeps an abandoned write from logging chunks or taking locks.
 		if err := e.connection.checkConnected(); err != nil {
 			return err

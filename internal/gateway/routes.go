@@ -144,6 +144,8 @@ func (g *Gateway) matchRoute(e *exchange) (collectionID string, err error) {
 	return "", errcode.Errorf(errcode.NotFound, "no route matches the path %.200q", e.path)
 }
 
+func (r *route) isWrite() bool { return r.access > accessRead && r.method != http.MethodGet }
+
 func (r *route) matchPath(segments []string) bool {
 	if len(segments) < len(r.segments) || (len(segments) > len(r.segments) && r.method != anyMethod) {
 		return false

@@ -61,11 +61,11 @@ func (g *Gateway) updateTenant(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return g.config.Tenants.SetResourceName(ctx, e.owner.Name, resourceName)
+	return g.config.Tenants.SetResourceName(ctx, e.owner, resourceName)
 }
 
 func (g *Gateway) deleteTenant(ctx context.Context, e *exchange) error {
-	return g.config.Catalog.DeleteTenant(ctx, g.config.Tenants, e.owner.Name)
+	return g.config.Catalog.DeleteTenant(ctx, g.config.Tenants, e.owner)
 }
 
 func (g *Gateway) createKey(ctx context.Context, e *exchange) error {
@@ -73,7 +73,7 @@ func (g *Gateway) createKey(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
-	key, secret, err := g.config.Tenants.CreateKey(ctx, e.owner.Name, isReadOnly)
+	key, secret, err := g.config.Tenants.CreateKey(ctx, e.owner, isReadOnly)
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (g *Gateway) createKey(ctx context.Context, e *exchange) error {
 }
 
 func (g *Gateway) listKeys(ctx context.Context, e *exchange) error {
-	owner, err := g.config.Tenants.ReadTenant(ctx, e.owner.Name)
+	owner, err := g.config.Tenants.ReadLatestVersion(ctx, e.owner)
 	if err != nil {
 		return err
 	}
@@ -89,7 +89,7 @@ func (g *Gateway) listKeys(ctx context.Context, e *exchange) error {
 }
 
 func (g *Gateway) rotateKey(ctx context.Context, e *exchange) error {
-	key, secret, err := g.config.Tenants.RotateKey(ctx, e.owner.Name, e.resourceName)
+	key, secret, err := g.config.Tenants.RotateKey(ctx, e.owner, e.resourceName)
 	if err != nil {
 		return err
 	}
@@ -97,11 +97,11 @@ func (g *Gateway) rotateKey(ctx context.Context, e *exchange) error {
 }
 
 func (g *Gateway) revokeKey(ctx context.Context, e *exchange) error {
-	return g.config.Tenants.RevokeKey(ctx, e.owner.Name, e.resourceName)
+	return g.config.Tenants.RevokeKey(ctx, e.owner, e.resourceName)
 }
 
 func (g *Gateway) getQuota(ctx context.Context, e *exchange) error {
-	owner, err := g.config.Tenants.ReadTenant(ctx, e.owner.Name)
+	owner, err := g.config.Tenants.ReadLatestVersion(ctx, e.owner)
 	if err != nil {
 		return err
 	}
@@ -113,7 +113,7 @@ func (g *Gateway) setQuota(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return g.config.Tenants.SetQuota(ctx, e.owner.Name, quota)
+	return g.config.Tenants.SetQuota(ctx, e.owner, quota)
 }
 
 func (g *Gateway) getUsage(ctx context.Context, e *exchange) error {

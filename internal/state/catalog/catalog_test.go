@@ -289,7 +289,7 @@ func TestTenantIsolationQuotaAndDeletion(t *testing.T) {
 		_, err = f.GetCollectionByID(t.Context(), owner, "database0", created.ID)
 		requireCode(t, err, errcode.NotFound)
 
-		requireCode(t, f.DeleteTenant(t.Context(), f.tenants, "acme"), errcode.OK)
+		requireCode(t, f.DeleteTenant(t.Context(), f.tenants, &tenant.Tenant{Name: "acme"}), errcode.OK)
 		time.Sleep(usageDelay)
 		f.requireDataCount("acme", 0)
 		f.cluster.Restart()

@@ -62,7 +62,7 @@ func (c *Client) CreateCollection(ctx context.Context, owner *tenant.Tenant, dat
 			return existing, err
 		}
 	}
-	created.ID = collection.ID(uuid.New())
+	created.ID = generateCollectionID(owner)
 	arguments := newRequest(owner, database)
 	arguments.Collection, arguments.GetOrCreate, arguments.MaxCollections = created, create.GetOrCreate, owner.Quota.MaxCollections
 	result, err := c.proposeCommand(ctx, commandCreateCollection, arguments)

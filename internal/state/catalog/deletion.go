@@ -66,8 +66,8 @@ func (r *request) createLock(timeout time.Duration) deletelock.Lock {
 }
 
 // DeleteTenant deletes a tenant with its keys and all its data.
-func (c *Client) DeleteTenant(ctx context.Context, tenants *tenant.Client, name string) error {
-	return tenants.DeleteTenant(ctx, name, c.lockTenant)
+func (c *Client) DeleteTenant(ctx context.Context, tenants *tenant.Client, target *tenant.Tenant) error {
+	return tenants.DeleteTenant(ctx, target, c.lockTenant)
 }
 
 // lockTenant is the tenant.LockFunc.

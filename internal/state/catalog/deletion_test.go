@@ -35,7 +35,7 @@ var deletionScopes = []deletionScope{
 		return f.DeleteDatabase(ctx, owner, DefaultDatabaseName)
 	}},
 	{"tenant", 12, func(ctx context.Context, f *fixture, owner *tenant.Tenant) error {
-		return f.DeleteTenant(ctx, f.tenants, owner.Name)
+		return f.DeleteTenant(ctx, f.tenants, owner)
 	}},
 }
 
@@ -238,7 +238,7 @@ func TestDeletionsNeedNoSystemShard(t *testing.T) {
 			}
 			return execute()
 		})
-		requireCode(t, f.DeleteTenant(t.Context(), f.tenants, owner.Name), errcode.Unavailable)
+		requireCode(t, f.DeleteTenant(t.Context(), f.tenants, owner), errcode.Unavailable)
 		requireCode(t, f.DeleteCollection(t.Context(), owner, DefaultDatabaseName, "notes0"), errcode.OK)
 		requireCode(t, f.appendRecord(references[1]), errcode.OK)
 		requireCode(t, f.DeleteDatabase(t.Context(), owner, DefaultDatabaseName), errcode.OK)

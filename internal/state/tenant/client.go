@@ -15,6 +15,8 @@ import (
 // DefaultKeyCacheTimeout outlasts the reboot of a majority of the system shard's replicas.
 const DefaultKeyCacheTimeout = 5 * time.Minute
 
+var errUnknownKey = errcode.Errorf(errcode.Unauthenticated, "API key is missing, unknown or revoked")
+
 // Config holds the dependencies of a Client.
 type Config struct {
 	Client statemachine.Client
@@ -29,6 +31,7 @@ type Config struct {
 }
 
 // Client changes tenants through the system shard, and answers lookups from a copy of all tenants.
+// A change never reaches a later tenant with the name of its target, unless target.Incarnation is zero.
 type Client struct {
 	config           Config
 	cache            *cache
@@ -79,21 +82,28 @@ func (c *Client) IsFresh() bool {
 // Authenticate returns the principal of an API key, or errcode.Unauthenticated. It returns
 // errcode.Unavailable if the key is not cached or the cache has expired, and a refresh fails.
 func (c *Client) Authenticate(ctx context.Context, secret string) (Principal, error) {
-	if hash, isWellFormed := hashSecret(secret); isWellFormed {
-		// Freshness is read first, so that it describes the cache that answers the lookup.
-		isFresh := c.IsFresh()
-		principal, exists := c.cache.lookUpKey(hash)
-		if !exists || !isFresh {
-			if err := c.cache.waitForRefresh(ctx); err != nil {
-				return Principal{}, err
-			}
-			principal, exists = c.cache.lookUpKey(hash)
-		}
-		if exists {
-			return principal, nil
-		}
+	hash, isWellFormed := hashSecret(secret)
+	if !isWellFormed {
+		return Principal{}, errUnknownKey
 	}
-	return Principal{}, errcode.Errorf(errcode.Unauthenticated, "API key is missing, unknown or revoked")
+	return c.RenewPrincipal(ctx, Principal{keyHash: hash}, false)
+}
+
+// RenewPrincipal repeats Authenticate for the key of earlier. With needsRefresh it is a linearizable read.
+func (c *Client) RenewPrincipal(ctx context.Context, earlier Principal, needsRefresh bool) (Principal, error) {
+	// Freshness is read first, so that it describes the cache that answers the lookup.
+	isFresh := !needsRefresh && c.IsFresh()
+	principal, exists := c.cache.lookUpKey(earlier.keyHash)
+	if !exists || !isFresh {
+		if err := c.cache.waitForRefresh(ctx); err != nil {
+			return Principal{}, err
+		}
+		principal, exists = c.cache.lookUpKey(earlier.keyHash)
+	}
+	if !exists {
+		return Principal{}, errUnknownKey
+	}
+	return principal, nil
 }
 
 // GetTenant returns a tenant from the cache, and falls back to ReadTenant.
@@ -119,6 +129,28 @@ func (c *Client) ReadTenant(ctx context.Context, name string) (*Tenant, error) {
 	return nil, NewNotFoundError(name)
 }
 
+// ReadLatestVersion is ReadTenant for one incarnation.
+func (c *Client) ReadLatestVersion(ctx context.Context, earlier *Tenant) (*Tenant, error) {
+	latest, err := c.ReadTenant(ctx, earlier.Name)
+	if latest.isSuccessorOf(earlier.Incarnation) {
+		return nil, NewNotFoundError(earlier.Name)
+	}
+	return latest, err
+}
+
+// ReadAfterEarlierWrites is ReadTenant once every earlier creation whose outcome was unknown is either applied or
+// permanently lost. A read barrier does not ensure that: it ignores uncommitted entries.
+func (c *Client) ReadAfterEarlierWrites(ctx context.Context, name string) (*Tenant, error) {
+	// Without arguments, this command changes nothing.
+	_, err := statemachine.BindOrderKey(c.config.Client, []byte(name))(ctx, getAddress(commandFinishDeletion), wire.Marshal(request{}))
+	if errcode.GetCode(err) == errcode.UnknownOutcome {
+		return nil, errcode.Errorf(errcode.Unavailable, "Tenant [%s] may have an unfinished creation", name)
+	} else if err != nil {
+		return nil, err
+	}
+	return c.ReadTenant(ctx, name)
+}
+
 // ListTenants returns a page of the tenants in name order. A negative limit means all.
 func (c *Client) ListTenants(ctx context.Context, offset, limit int) ([]*Tenant, error) {
 	return decodeTenants(c.config.Client.ReadBulk(ctx, getAddress(readPage), wire.Marshal(request{Offset: offset, Limit: limit})))
@@ -131,35 +163,35 @@ func (c *Client) CreateTenant(ctx context.Context, name string) error {
 }
 
 // SetResourceName sets Chroma's resource_name of a tenant.
-func (c *Client) SetResourceName(ctx context.Context, name, resourceName string) error {
-	_, err := c.proposeAndRefresh(ctx, commandSetResourceName, request{Name: name, ResourceName: resourceName})
+func (c *Client) SetResourceName(ctx context.Context, target *Tenant, resourceName string) error {
+	_, err := c.proposeAndRefresh(ctx, commandSetResourceName, request{Name: target.Name, Incarnation: target.Incarnation, ResourceName: resourceName})
 	return err
 }
 
 // SetQuota replaces all quotas of a tenant.
-func (c *Client) SetQuota(ctx context.Context, name string, quota Quota) error {
+func (c *Client) SetQuota(ctx context.Context, target *Tenant, quota Quota) error {
 	if min(quota.RequestsPerSecond, quota.MaxCollections, quota.MaxStoredBytes) < 0 {
 		return errcode.Errorf(errcode.InvalidArgument,
 			"quotas must not be negative: requests_per_second=%d max_collections=%d max_stored_bytes=%d",
 			quota.RequestsPerSecond, quota.MaxCollections, quota.MaxStoredBytes)
 	}
-	_, err := c.proposeAndRefresh(ctx, commandSetQuota, request{Name: name, Quota: quota})
+	_, err := c.proposeAndRefresh(ctx, commandSetQuota, request{Name: target.Name, Incarnation: target.Incarnation, Quota: quota})
 	return err
 }
 
 // CreateKey adds an API key to a tenant. The secret cannot be retrieved again.
-func (c *Client) CreateKey(ctx context.Context, name string, isReadOnly bool) (Key, string, error) {
+func (c *Client) CreateKey(ctx context.Context, target *Tenant, isReadOnly bool) (Key, string, error) {
 	key, secret := generateKey(generateRandomHex(keyIDRandomBytes), isReadOnly)
-	if _, err := c.proposeCommand(ctx, commandCreateKey, request{Name: name, Key: key}); err != nil {
+	if _, err := c.proposeCommand(ctx, commandCreateKey, request{Name: target.Name, Incarnation: target.Incarnation, Key: key}); err != nil {
 		return Key{}, "", err
 	}
 	return key, secret, nil
 }
 
 // RotateKey replaces the secret of a key, and keeps its ID and access. The old secret stops working.
-func (c *Client) RotateKey(ctx context.Context, name, keyID string) (Key, string, error) {
+func (c *Client) RotateKey(ctx context.Context, target *Tenant, keyID string) (Key, string, error) {
 	key, secret := generateKey(keyID, false)
-	result, err := c.proposeAndRefresh(ctx, commandRotateKey, request{Name: name, Key: key})
+	result, err := c.proposeAndRefresh(ctx, commandRotateKey, request{Name: target.Name, Incarnation: target.Incarnation, Key: key})
 	if err == nil {
 		err = wire.Unmarshal(result, &key)
 	}
@@ -170,8 +202,8 @@ func (c *Client) RotateKey(ctx context.Context, name, keyID string) (Key, string
 }
 
 // RevokeKey deletes a key. Other nodes refuse it after their next refresh.
-func (c *Client) RevokeKey(ctx context.Context, name, keyID string) error {
-	_, err := c.proposeAndRefresh(ctx, commandRevokeKey, request{Name: name, Key: Key{ID: keyID}})
+func (c *Client) RevokeKey(ctx context.Context, target *Tenant, keyID string) error {
+	_, err := c.proposeAndRefresh(ctx, commandRevokeKey, request{Name: target.Name, Incarnation: target.Incarnation, Key: Key{ID: keyID}})
 	return err
 }
 

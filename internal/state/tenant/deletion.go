@@ -73,16 +73,16 @@ func resumeDeletions(ctx context.Context, client statemachine.Client, deleteData
 
 // DeleteTenant deletes a tenant with its keys and all its data. If that is committed and outlasts the request
 // timeout, it returns errcode.UnknownOutcome, and the deletion continues while the locks refuse the tenant's writes.
-func (c *Client) DeleteTenant(ctx context.Context, name string, lockData LockFunc) error {
-	if name == DefaultName {
-		return errcode.Errorf(errcode.InvalidArgument, "Tenant [%s] cannot be deleted", name)
+func (c *Client) DeleteTenant(ctx context.Context, target *Tenant, lockData LockFunc) error {
+	if target.Name == DefaultName {
+		return errcode.Errorf(errcode.InvalidArgument, "Tenant [%s] cannot be deleted", target.Name)
 	}
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
-	if err := c.commitDeletion(ctx, name, lockData); err != nil {
+	if err := c.commitDeletion(ctx, target, lockData); err != nil {
 		return err
 	}
-	return c.finishDeletion(ctx, name)
+	return c.finishDeletion(ctx, target.Name)
 }
 
 // DeleteAllTenants is DeleteTenant for every tenant except the default one. It is not atomic.
@@ -96,7 +96,7 @@ func (c *Client) DeleteAllTenants(ctx context.Context, lockData LockFunc) error 
 	for _, tenant := range tenants {
 		if tenant.Name != DefaultName {
 			group.Go(func() error {
-				if err := c.commitDeletion(ctx, tenant.Name, lockData); errcode.GetCode(err) != errcode.NotFound {
+				if err := c.commitDeletion(ctx, tenant, lockData); errcode.GetCode(err) != errcode.NotFound {
 					return err
 				}
 				return nil
@@ -109,13 +109,15 @@ func (c *Client) DeleteAllTenants(ctx context.Context, lockData LockFunc) error 
 	return c.finishDeletion(ctx, "")
 }
 
-func (c *Client) commitDeletion(ctx context.Context, name string, lockData LockFunc) error {
+func (c *Client) commitDeletion(ctx context.Context, target *Tenant, lockData LockFunc) error {
 	return deletelock.RunDeletion(ctx, func(ctx context.Context, lockTimeout time.Duration) error {
 		if err := c.cache.waitForRefresh(ctx); err != nil {
 			return err
 		}
-		commit := request{Name: name}
-		if tenant := c.cache.lookUpTenant(name); tenant != nil {
+		commit := request{Name: target.Name}
+		if tenant := c.cache.lookUpTenant(target.Name); tenant.isSuccessorOf(target.Incarnation) {
+			return NewNotFoundError(target.Name)
+		} else if tenant != nil {
 			if err := lockData(ctx, tenant.CreateLock(lockTimeout)); err != nil {
 				return err
 			}

@@ -155,16 +155,21 @@ func (m *machine) updateTenant(kind statemachine.Kind, arguments *request) (resu
 	return result, nil
 }
 
-// Admit implements statemachine.Admitter, for the one command that a tenant can send. Every node copies each change, so
-// a tenant has one in flight at a time.
+// Admit implements statemachine.Admitter. It refuses the change of an earlier incarnation. The creation of the next one
+// cannot pass an admitted change, because both have one OrderKey.
+//
+// A tenant itself can send only commandSetResourceName. Every node copies each change, so it has one in flight at a time.
 func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
 	const pollInterval = 100 * time.Millisecond
 	var arguments request
-	if command.Kind != commandSetResourceName {
-		return statemachine.Admission{}, nil
-	}
 	if err := wire.Unmarshal(command.Body, &arguments); err != nil {
 		return statemachine.Admission{}, err
+	}
+	if current, _ := m.live.Get(arguments.Name); current.isSuccessorOf(arguments.Incarnation) {
+		return statemachine.Admission{}, NewNotFoundError(arguments.Name)
+	}
+	if command.Kind != commandSetResourceName {
+		return statemachine.Admission{}, nil
 	}
 	if _, isUpdating := m.updatingTenants.LoadOrStore(arguments.Name, true); isUpdating {
 		return statemachine.Admission{Retry: true, Delay: pollInterval}, nil

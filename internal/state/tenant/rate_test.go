@@ -25,7 +25,7 @@ func TestRateQuotaIsSharedByAllNodes(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
-				requireCode(t, f.local.SetQuota(t.Context(), DefaultName, Quota{RequestsPerSecond: quota}), errcode.OK)
+				requireCode(t, f.local.SetQuota(t.Context(), &Tenant{Name: DefaultName}, Quota{RequestsPerSecond: quota}), errcode.OK)
 				clients := make([]*Client, testCase.nodeCount)
 				for index := range clients {
 					clients[index] = NewClient(Config{Client: f.cluster})

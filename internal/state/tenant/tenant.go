@@ -56,6 +56,11 @@ func (t *Tenant) getDeletionEpoch() deletelock.Epoch {
 	return deletelock.Epoch(max(t.Incarnation, t.AbortVersion))
 }
 
+// isSuccessorOf reports whether t, which may be nil, has replaced that incarnation of its name. Zero matches any incarnation.
+func (t *Tenant) isSuccessorOf(incarnation uint64) bool {
+	return t != nil && incarnation != 0 && t.Incarnation != incarnation
+}
+
 // CreateLock returns the lock for a deletion of this version of the tenant.
 func (t *Tenant) CreateLock(timeout time.Duration) deletelock.Lock {
 	return deletelock.Lock{Target: deletelock.Target{Tenant: t.Name}, Epoch: t.getDeletionEpoch(), Timeout: timeout}
@@ -87,6 +92,7 @@ type Principal struct {
 	Tenant     *Tenant
 	KeyID      string
 	IsReadOnly bool
+	keyHash    KeyHash
 }
 
 // NewNotFoundError returns the error for a missing or deleted tenant.

@@ -65,7 +65,7 @@ func requireCode(t testing.TB, err error, expected errcode.Code) {
 func (f *fixture) createTenantWithKey(t testing.TB, name string, isReadOnly bool) (Key, string) {
 	t.Helper()
 	requireCode(t, f.local.CreateTenant(t.Context(), name), errcode.OK)
-	key, secret, err := f.local.CreateKey(t.Context(), name, isReadOnly)
+	key, secret, err := f.local.CreateKey(t.Context(), &Tenant{Name: name}, isReadOnly)
 	requireCode(t, err, errcode.OK)
 	return key, secret
 }
@@ -106,7 +106,7 @@ func TestRotationAndRevocationReachEveryNode(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		key, oldSecret := f.createTenantWithKey(t, "acme", true)
 		requireAuthentication(t, f.remote, oldSecret, errcode.OK)
-		rotated, newSecret, err := f.local.RotateKey(t.Context(), "acme", key.ID)
+		rotated, newSecret, err := f.local.RotateKey(t.Context(), &Tenant{Name: "acme"}, key.ID)
 		if err != nil || rotated.ID != key.ID || !rotated.IsReadOnly {
 			t.Fatalf("RotateKey = %+v, %v", rotated, err)
 		}
@@ -114,8 +114,8 @@ func TestRotationAndRevocationReachEveryNode(t *testing.T) {
 		requireAuthentication(t, f.remote, newSecret, errcode.OK)
 		requireAuthentication(t, f.remote, oldSecret, errcode.Unauthenticated)
 
-		requireCode(t, f.local.RevokeKey(t.Context(), DefaultName, key.ID), errcode.NotFound)
-		requireCode(t, f.local.RevokeKey(t.Context(), "acme", key.ID), errcode.OK)
+		requireCode(t, f.local.RevokeKey(t.Context(), &Tenant{Name: DefaultName}, key.ID), errcode.NotFound)
+		requireCode(t, f.local.RevokeKey(t.Context(), &Tenant{Name: "acme"}, key.ID), errcode.OK)
 		// A restarted machine has no change history, so the remote cache takes the complete list.
 		f.cluster.Restart()
 		synctest.Wait()
@@ -170,7 +170,7 @@ func TestDeletionResumesAndNewIncarnationHasNoOldKey(t *testing.T) {
 		_, secret := f.createTenantWithKey(t, "acme", false)
 		deleted := requireAuthentication(t, f.remote, secret, errcode.OK).Tenant
 		f.isDeleteFailing.Store(true)
-		requireCode(t, f.local.DeleteTenant(t.Context(), "acme", lockNothing), errcode.UnknownOutcome)
+		requireCode(t, f.local.DeleteTenant(t.Context(), &Tenant{Name: "acme"}, lockNothing), errcode.UnknownOutcome)
 		requireAuthentication(t, f.remote, secret, errcode.Unauthenticated)
 		requireCode(t, f.local.CreateTenant(t.Context(), "acme"), errcode.AlreadyExists)
 		_, err := f.remote.GetTenant(t.Context(), "acme")
@@ -184,8 +184,8 @@ func TestDeletionResumesAndNewIncarnationHasNoOldKey(t *testing.T) {
 		if err != nil || recreated.Incarnation == deleted.Incarnation || len(recreated.Keys) != 0 || f.deleteCount.Load() != 1 {
 			t.Fatalf("GetTenant = %+v, %v with delete_count=%d", recreated, err, f.deleteCount.Load())
 		}
-		requireCode(t, f.local.DeleteTenant(t.Context(), DefaultName, lockNothing), errcode.InvalidArgument)
-		requireCode(t, f.local.DeleteTenant(t.Context(), "absent", lockNothing), errcode.NotFound)
+		requireCode(t, f.local.DeleteTenant(t.Context(), &Tenant{Name: DefaultName}, lockNothing), errcode.InvalidArgument)
+		requireCode(t, f.local.DeleteTenant(t.Context(), &Tenant{Name: "absent"}, lockNothing), errcode.NotFound)
 	})
 }
 
@@ -213,8 +213,8 @@ func TestListTenantsReturnsPagesInNameOrder(t *testing.T) {
 
 func TestQuotas(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		requireCode(t, f.local.SetQuota(t.Context(), DefaultName, Quota{MaxCollections: -1}), errcode.InvalidArgument)
-		requireCode(t, f.local.SetQuota(t.Context(), DefaultName, Quota{RequestsPerSecond: 100, MaxStoredBytes: 1000}), errcode.OK)
+		requireCode(t, f.local.SetQuota(t.Context(), &Tenant{Name: DefaultName}, Quota{MaxCollections: -1}), errcode.InvalidArgument)
+		requireCode(t, f.local.SetQuota(t.Context(), &Tenant{Name: DefaultName}, Quota{RequestsPerSecond: 100, MaxStoredBytes: 1000}), errcode.OK)
 		tenant, _ := f.local.GetTenant(t.Context(), DefaultName)
 		admittedCount := 0
 		for range 10_000 {

@@ -1,0 +1,35 @@
+# A7: a deleted tenant's key reached the next tenant of that name
+
+Found by the independent test of clients.
+
+## How it showed
+
+- `deleted_tenant_key_reads_recreated_tenant.py`: a query node is paused while a tenant is deleted and created again. Until its next refresh,
+  the old key reads and deletes the new tenant's records, given their collection's ID.
+- `deleted_tenant_key_updates_recreated_tenant.py`: a `PATCH` whose body arrives after the re-creation changes the new tenant.
+
+## Cause
+
+The catalog compares incarnations. Data shards and the system shard's commands compared only names.
+
+## Fix
+
+- A new collection ID is a UUID of version 8 that has its tenant's incarnation. If that differs from the key's, the gateway refreshes its cache
+  before it accepts the key. A mismatch alone refuses nothing, so no ID can lock a tenant out of its data.
+- Changes of a tenant, its keys and its quota carry the incarnation, and `Admit` refuses an earlier one. A deletion compares it before it takes
+  its locks, and the reads of keys and quota afterwards. Admin routes resolve the name with a linearizable read. No `Apply` changed.
+
+Older IDs need no check. Their collections were created before every upgraded node loaded its cache, so no such cache has a key of an earlier incarnation.
+The exception ends with the upgrade: it is a collection that an old node creates while a new one has a stale cache.
+
+## Rejected
+
+- Confirming each collection ID once per node with the system shard or the catalog. Every cold collection would then depend on another shard, and
+  often on another cell.
+- Storing the incarnation in the data shard. That changes logged commands and checkpoints, and existing collections lack it.
+
+## Tests and cost
+
+`gateway` `TestKeyOfADeletedTenantReachesNothingOfItsSuccessor` and `TestDelayedAdministrationDoesNotChangeTheNextTenantOfItsName`.
+
+An ID has 90 random bits instead of 122. An admin route, or a request with another tenant's collection ID, costs one shared read of the system shard.
