@@ -12,12 +12,13 @@
 | DuckDB version 2 `INTEGER` over the whole range | Other numbers, also as IDs | parquet-go unpacks deltas of 33 bits as 32 | Refused |
 | uint64 from 2^63 | A rounded float | The JSON parser (A5) | Refused by that fix |
 | A column that ends before its row group (found while fixing) | The previous row's value, or fewer rows | Rows were not counted | Refused |
+| An unpaired surrogate in UTF-16 JSON Lines (found while fixing) | U+FFFD | The decoder substitutes it | Refused; UTF-32 is read too |
 
 **Fix.** `parquet_schema.go` reads each column's annotation from the file's own schema, and accepts only the types in one table.
 Lists and maps are recognized by the format's rules. A list of structs with exactly the fields `key` and `value` stays a map.
 `parquet_delta.go` decodes each delta-encoded INT32 page with both the 32-bit and the 64-bit decoder, and refuses a difference.
 
-**Tests.** `TestParquetValuesAreConvertedExactlyOrRefused` and `TestParquetColumnThatEndsEarlyIsAnError`.
+**Tests.** `TestParquetValuesAreConvertedExactlyOrRefused`, `TestWideEncodingsAreDecodedExactlyOrRefused` and `TestParquetColumnThatEndsEarlyIsAnError`.
 
 **Cost.** Delta-encoded INT32 columns are read twice and decoded three times; not measured.
 

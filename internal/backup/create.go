@@ -133,15 +133,10 @@ func (c Cluster) writeCheckpoints(ctx context.Context, manifest *Manifest) error
 		return err
 	}
 	defer replicas.Close()
-	requestCheckpoint := func(ctx context.Context, shardID statemachine.ShardID, minIndex statemachine.RaftIndex) error {
-		checkpoint := &manifest.Checkpoints[shardID]
-		body := wire.Marshal(checkpointRequest{BackupID: manifest.ID, Shard: shardID, MinIndex: minIndex, Base: *checkpoint})
-		result, err := replicas.callAnyReplica(ctx, shardID, methodWriteCheckpoint, body)
-		if err != nil {
-			return fmt.Errorf("write a checkpoint: %w", err)
-		}
-		*checkpoint = Checkpoint{}
-		return wire.Unmarshal(result, checkpoint)
+	requestCheckpoint := func(ctx context.Context, shardID statemachine.ShardID, minIndex statemachine.RaftIndex) (err error) {
+		arguments := checkpointRequest{BackupID: manifest.ID, Shard: shardID, MinIndex: minIndex, Base: manifest.Checkpoints[shardID]}
+		manifest.Checkpoints[shardID], err = replicas.requestCheckpoint(ctx, arguments)
+		return err
 	}
 
 	shards := shard.NewClient(c.Log)
@@ -169,10 +164,19 @@ func (c Cluster) writeCheckpoints(ctx context.Context, manifest *Manifest) error
 	return requestCheckpoint(ctx, statemachine.SystemShard, mark.Index)
 }
 
+func (c replicaClient) requestCheckpoint(ctx context.Context, arguments checkpointRequest) (checkpoint Checkpoint, _ error) {
+	result, err := c.callAnyReplica(ctx, arguments.Shard, methodWriteCheckpoint, wire.Marshal(arguments))
+	if err != nil {
+		return checkpoint, fmt.Errorf("write a checkpoint: %w", err)
+	}
+	err = wire.Unmarshal(result, &checkpoint)
+	return checkpoint, err
+}
+
 // HoldShard keeps the blobs of every manifest that readManifests reads from one shard, until release is
 // called or timeout has passed. The caller calls release also after an error.
 func (c Cluster) HoldShard(
-	ctx context.Context, shardID statemachine.ShardID, timeout time.Duration, readManifests func() error,
+	ctx context.Context, shardID statemachine.ShardID, timeout time.Duration, readManifests func(Hold) error,
 ) (release func(), err error) {
 	entry, err := c.beginEntry(ctx, timeout, false)
 	if err != nil {
@@ -180,10 +184,11 @@ func (c Cluster) HoldShard(
 	}
 	release = func() { _ = c.dropEntry(context.WithoutCancel(ctx), entry) } // Otherwise it expires.
 	shards := shard.NewClient(c.Log)
-	if _, err := shards.OpenHold(ctx, shardID, shard.HoldID(entry.ID)); err != nil {
+	minIndex, err := shards.OpenHold(ctx, shardID, shard.HoldID(entry.ID))
+	if err != nil {
 		return release, err
 	}
-	if err := readManifests(); err != nil {
+	if err := readManifests(Hold{c, checkpointRequest{BackupID: entry.ID, Shard: shardID, MinIndex: minIndex}}); err != nil {
 		return release, err
 	}
 	return release, shards.SealHold(ctx, shardID, shard.HoldID(entry.ID))

@@ -139,19 +139,29 @@ func (s *shardImage) copyRecords(ctx context.Context, source, destination object
 	if err := copies.Wait(); err != nil {
 		return err
 	}
-	spool, err := os.CreateTemp("", "logvec-restore-")
+	return entries.readPayloads(ctx, source, func(payloads statemachine.PayloadReader) error {
+		return s.collections.FlushTails(ctx, payloads, destination)
+	})
+}
+
+// readPayloads downloads a file of entries to TMPDIR. The copy has no name, so it cannot outlast the process.
+func (f File) readPayloads(ctx context.Context, store objectstore.Store, read func(statemachine.PayloadReader) error) error {
+	spool, err := os.CreateTemp("", "logvec-entries-")
 	if err != nil {
 		return err
 	}
-	defer func() { _ = errors.Join(spool.Close(), os.Remove(spool.Name())) }()
+	defer func() { _ = spool.Close() }()
+	if err := os.Remove(spool.Name()); err != nil {
+		return err
+	}
 	payloads := &entryFile{file: spool}
-	if err := entries.downloadContent(ctx, source, spool); err != nil {
+	if err := f.downloadContent(ctx, store, spool); err != nil {
 		return err
 	}
-	if err := visitPairs(spool, entries.Size, payloads.addEntry); err != nil {
+	if err := visitPairs(spool, f.Size, payloads.addEntry); err != nil {
 		return err
 	}
-	return s.collections.FlushTails(ctx, payloads, destination)
+	return read(payloads)
 }
 
 // entryFile is the statemachine.PayloadReader of a downloaded file of entries.

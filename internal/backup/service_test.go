@@ -35,7 +35,7 @@ func (c *testCluster) requireHolds(expected ...shard.HoldID) {
 
 // startExport leaves a hold on shard 1.
 func (c *testCluster) startExport(timeout time.Duration) {
-	_, err := c.backups.HoldShard(c.t.Context(), 1, timeout, func() error { return nil })
+	_, err := c.backups.HoldShard(c.t.Context(), 1, timeout, func(backup.Hold) error { return nil })
 	requireNoError(c.t, err)
 }
 

@@ -18,9 +18,10 @@ type LineFields [len(columnNames)]string
 var DefaultLineFields = LineFields{"id", "embedding", "document", "uri", "metadata"}
 
 // lineMetadataRules accept empty arrays, which data frame libraries write for an absent value.
-var lineMetadataRules = metadataRules{allowsNull: true, allowsArray: true, isEmptyArrayNull: true}
+var lineMetadataRules = metadataRules{allowsNull: true, allowsArray: true, isEmptyArrayNull: true, isMerged: true}
 
-// ParseLine decodes one record by the rules of an upsert, except that an integer ID becomes its text.
+// ParseLine decodes one record by the rules of an upsert, except that an integer ID becomes its text, and that
+// the metadata may be that of several upserts.
 // visitOther receives each other field that is not null, with its JSON text, and may reject it.
 func (p *Parser) ParseLine(line []byte, fields *LineFields, visitOther func(name, value []byte) error) (parsed record.Record, _ error) {
 	err := p.parseBody(line, func(name []byte) bool {
@@ -108,8 +109,25 @@ func (b *WriteBuilder) ReserveBytes(sizeBytes int) {
 	b.columns[columnEmbeddings] = slices.Grow(b.columns[columnEmbeddings], sizeBytes)
 }
 
-// AddRecord copies operand, without the null values of its metadata.
+// AddRecord copies operand, without the null values of its metadata. Metadata above the limits of one written record
+// becomes several records of the same ID, which an upsert merges.
 func (b *WriteBuilder) AddRecord(operand *record.Record) {
+	for part, remaining := *operand, operand.Metadata; ; part.Document, part.URI = nil, nil {
+		length, reader := 0, wire.NewReader(remaining)
+		for keyCount := 0; keyCount < maxMetadataKeyCount && reader.Len() > 0; keyCount++ {
+			if _, _ = reader.ReadBytes(), reader.ReadBytes(); len(remaining)-reader.Len() > record.MaxMetadataBytes && length > 0 {
+				break
+			}
+			length = len(remaining) - reader.Len()
+		}
+		part.Metadata, remaining = remaining[:length], remaining[length:]
+		if b.appendColumns(&part); len(remaining) == 0 {
+			return
+		}
+	}
+}
+
+func (b *WriteBuilder) appendColumns(operand *record.Record) {
 	columns := &b.columns
 	columns[columnIDs] = append(jsoncodec.AppendString(columns[columnIDs], operand.ID), ',')
 	columns[columnEmbeddings] = append(AppendBase64Vector(columns[columnEmbeddings], operand.Vector), ',')

@@ -14,6 +14,8 @@ type metadataRules struct {
 	allowsNull, allowsArray bool
 	// isEmptyArrayNull reads [] as null.
 	isEmptyArrayNull bool
+	// isMerged omits the limits of one write on the key count and the total size, which a stored record can exceed.
+	isMerged bool
 }
 
 // readMetadata reads an object into metadataArena. It returns nil for {}.
@@ -24,7 +26,7 @@ func (p *Parser) readMetadata(rules metadataRules) record.Metadata {
 		p.checkMetadataKey(key)
 		if bytes.HasPrefix(key, []byte("chroma:")) {
 			p.decoder.Failf(`the metadata key prefix "chroma:" is reserved`)
-		} else if len(p.fields) == maxMetadataKeyCount {
+		} else if len(p.fields) == maxMetadataKeyCount && !rules.isMerged {
 			p.decoder.Failf("the metadata exceeds the limit of %d keys", maxMetadataKeyCount)
 		}
 		startIndex := len(p.valueArena)
@@ -36,7 +38,7 @@ func (p *Parser) readMetadata(rules metadataRules) record.Metadata {
 		default:
 			p.readScalar()
 		}
-		if keyBytes += len(key); keyBytes+len(p.valueArena) > record.MaxMetadataBytes {
+		if keyBytes += len(key); keyBytes+len(p.valueArena) > record.MaxMetadataBytes && !rules.isMerged {
 			p.decoder.Failf("the metadata exceeds the limit of %d bytes", record.MaxMetadataBytes)
 		}
 		p.fields = append(p.fields, record.Field{Key: key, Value: p.valueArena[startIndex:]})

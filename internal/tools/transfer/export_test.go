@@ -21,9 +21,11 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/log/logclient"
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -43,7 +45,7 @@ func startCluster(t *testing.T) *testCluster {
 	log, err := logclient.Connect(t.Context(), logclient.Config{Seeds: cluster.GetSeeds(), Network: cluster.Network.GetHost("operator")})
 	requireNoError(t, err)
 	t.Cleanup(log.Close)
-	return &testCluster{Cluster: cluster, t: t, backups: backup.Cluster{Log: log, Store: cluster.Store}}
+	return &testCluster{Cluster: cluster, t: t, backups: backup.Cluster{Log: log, Network: cluster.Network.GetHost("operator"), Store: cluster.Store}}
 }
 
 func (c *testCluster) openCollection(name, space string) *Client {
@@ -181,5 +183,69 @@ func TestParquetExportHasNoStatisticsOfDocuments(t *testing.T) {
 		if data, _ := cluster.exportCollection(client, FormatParquet, 0); len(data) > len(document) {
 			t.Fatalf("file_bytes=%d for one compressible document of %d bytes", len(data), len(document))
 		}
+	})
+}
+
+func TestExportOfMergedRecordIsImported(t *testing.T) {
+	for keyCount, valueBytes := range map[int]int{5000: 1, 18: 1_000_000} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := startCluster(t)
+			client := cluster.openCollection("notes", "")
+			for part := range 2 {
+				metadata := nodetest.Object{}
+				for index := range keyCount / 2 {
+					metadata[fmt.Sprint(index, "-", part)] = strings.Repeat("x", valueBytes)
+				}
+				cluster.GetAPI(0).RequireSuccess(t, http.MethodPost, nodetest.DefaultCollectionsPath+"/"+client.collection.ID+"/upsert",
+					nodetest.Object{"ids": []string{"a"}, "embeddings": [][]int{{1}}, "documents": []string{"text"}, "metadatas": []nodetest.Object{metadata}}, nil)
+			}
+			expected, _ := cluster.exportCollection(client, FormatJSONLines, 0)
+			copied := cluster.openCollection("copied", "")
+			requireNoError(t, importBytes(t.Context(), FormatJSONLines, expected, copied, ImportOptions{}))
+			if actual, _ := cluster.exportCollection(copied, FormatJSONLines, 0); !bytes.Equal(actual, expected) {
+				t.Errorf("key_count=%d: the copy has %d bytes, expected %d equal ones", keyCount, len(actual), len(expected))
+			}
+		})
+	}
+}
+
+// delayedLog and delayedStore delay each read of records by one second.
+type delayedLog struct{ statemachine.Client }
+
+func (l delayedLog) ReadBulk(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	time.Sleep(time.Second)
+	return l.Client.ReadBulk(ctx, address, body)
+}
+
+type delayedStore struct{ objectstore.Store }
+
+func (s delayedStore) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
+	time.Sleep(time.Second)
+	return s.Store.ReadRange(ctx, key, position, destination)
+}
+
+func TestDeletionDoesNotAffectExportOfLongTail(t *testing.T) {
+	defer func(original int) { tailPageBytes = original }(tailPageBytes)
+	tailPageBytes = 1
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t)
+		cluster.ShutDownNode("compactor-0")
+		cluster.backups.Log, cluster.backups.Store = delayedLog{cluster.backups.Log}, delayedStore{cluster.Store}
+		var expected []byte
+		for index := range 5 {
+			expected = payload.AppendLine(expected, &record.Record{ID: fmt.Append(nil, index), Vector: []float32{1}})
+		}
+		client := cluster.openCollection("notes", "")
+		requireNoError(t, importBytes(t.Context(), FormatJSONLines, expected, client, ImportOptions{BatchSize: 1}))
+		deletion := time.AfterFunc(1800*time.Millisecond, func() {
+			cluster.GetAPI(0).RequireSuccess(t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/notes", nil, nil)
+		})
+		if actual, _ := cluster.exportCollection(client, FormatJSONLines, 0); deletion.Stop() || !bytes.Equal(actual, expected) {
+			t.Fatalf("the export ended before the deletion, or has other records:\n%s", actual)
+		}
+		nodetest.WaitUntil(t, "the checkpoint of the export is deleted", func() bool {
+			objects, err := cluster.Store.ListObjects(t.Context(), "backups/", "", 1)
+			return err == nil && len(objects) == 0
+		})
 	})
 }

@@ -38,14 +38,14 @@ type Snapshot struct {
 // ends after timeout if the process dies.
 func OpenSnapshot(ctx context.Context, cluster backup.Cluster, fetcher table.Fetcher, reference collection.Reference, timeout time.Duration) (*Snapshot, error) {
 	shards, snapshot := shard.NewClient(cluster.Log), &Snapshot{}
-	var barrier shard.Tail
 	var tails []shard.Tail
 	var err error
-	snapshot.releaseHold, err = cluster.HoldShard(ctx, shards.SelectShard(reference.ID), timeout, func() (err error) {
-		barrier, tails, err = readLog(ctx, shards, reference)
+	snapshot.releaseHold, err = cluster.HoldShard(ctx, shards.SelectShard(reference.ID), timeout, func(hold backup.Hold) (err error) {
+		tails, err = readLog(ctx, shards, hold, reference)
 		return err
 	})
 	if err == nil {
+		barrier := tails[0]
 		snapshot.Space, snapshot.Offset = barrier.Space, barrier.HeadOffset
 		err = snapshot.loadPartitions(ctx, fetcher, &barrier, tails)
 	}
@@ -56,24 +56,26 @@ func OpenSnapshot(ctx context.Context, cluster backup.Cluster, fetcher table.Fet
 	return snapshot, nil
 }
 
-// readLog returns a barrier and the pages from its manifest to its head. If the log has meanwhile dropped a
-// page, that reply is a later barrier, and the read starts again from it.
-func readLog(ctx context.Context, shards *shard.Client, reference collection.Reference) (barrier shard.Tail, pages []shard.Tail, _ error) {
-	const pageBytes = 32 << 20
-	request := shard.TailRequest{Reference: reference, StartAtManifest: true, OmitManifest: true, MaxBytes: pageBytes, IsBulk: true}
-	for {
-		page, err := shards.ReadTail(ctx, request)
-		if err != nil {
-			return barrier, nil, err
-		}
-		if page.IsReset {
-			barrier, pages = page, nil
-		}
-		if pages = append(pages, page); page.Offsets.End >= barrier.HeadOffset {
-			return barrier, pages, nil
-		}
-		request.StartAtManifest, request.Cursor, request.EndOffset = false, page.Offsets.End, barrier.HeadOffset
+// tailPageBytes bounds one read of the log. Tests lower it.
+var tailPageBytes = 32 << 20
+
+// readLog returns the pages from a manifest to the head. The first is the barrier.
+func readLog(ctx context.Context, shards *shard.Client, hold backup.Hold, reference collection.Reference) (pages []shard.Tail, err error) {
+	request := shard.TailRequest{Reference: reference, StartAtManifest: true, OmitManifest: true, MaxBytes: tailPageBytes, IsBulk: true}
+	if page, err := shards.ReadTail(ctx, request); err != nil || page.Offsets.End >= page.HeadOffset {
+		return []shard.Tail{page}, err
 	}
+	// A hold keeps only blobs, so a deletion could remove the tail between two pages.
+	err = hold.ReadCopy(ctx, func(copied *shard.Client) error {
+		for {
+			page, err := copied.ReadTail(ctx, request)
+			if pages = append(pages, page); err != nil || page.Offsets.End >= page.HeadOffset {
+				return err
+			}
+			request.StartAtManifest, request.Cursor = false, page.Offsets.End
+		}
+	})
+	return pages, err
 }
 
 func (s *Snapshot) loadPartitions(ctx context.Context, fetcher table.Fetcher, barrier *shard.Tail, tails []shard.Tail) error {

@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"io"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/nerola/logvec/internal/gateway/payload"
 )
 
@@ -29,11 +26,16 @@ type Source struct {
 type countingReader struct {
 	io.Reader
 	count int64
+	// err is returned again by later reads, because bufio.Reader.Peek consumes it.
+	err error
 }
 
 func (r *countingReader) Read(destination []byte) (int, error) {
+	if r.err != nil {
+		return 0, r.err
+	}
 	length, err := r.Reader.Read(destination)
-	r.count += int64(length)
+	r.count, r.err = r.count+int64(length), err
 	return length, err
 }
 
@@ -42,18 +44,17 @@ func (r *countingReader) Read(destination []byte) (int, error) {
 func OpenJSONLines(input io.Reader, size int64) *Source {
 	const bufferBytes = 1 << 20
 	counter := &countingReader{Reader: input}
-	scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(counter, bufferBytes), unicode.BOMOverride(transform.Nop)))
-	scanner.Buffer(make([]byte, bufferBytes), payload.MaxBodyBytes)
+	lines := bufio.NewReaderSize(decodeText(bufio.NewReaderSize(counter, bufferBytes)), bufferBytes)
 	source := &Source{unit: "line", total: size, getPosition: func() int64 { return counter.count }, appendLine: func(destination []byte) ([]byte, error) {
-		switch {
-		case scanner.Scan():
-			return append(destination, scanner.Bytes()...), nil
-		case errors.Is(scanner.Err(), bufio.ErrTooLong):
-			return destination, fmt.Errorf("the line exceeds the limit of %d bytes; JSON Lines has one record per line", payload.MaxBodyBytes)
-		case scanner.Err() != nil:
-			return destination, scanner.Err()
+		for lineStart := len(destination); len(destination)-lineStart <= payload.MaxBodyBytes; {
+			part, err := lines.ReadSlice('\n')
+			if destination = append(destination, part...); err == nil || (errors.Is(err, io.EOF) && len(destination) > lineStart) {
+				return destination[:lineStart+len(bytes.TrimRight(destination[lineStart:], "\r\n"))], nil
+			} else if !errors.Is(err, bufio.ErrBufferFull) {
+				return destination[:lineStart], err
+			}
 		}
-		return destination, io.EOF
+		return destination, fmt.Errorf("the line exceeds the limit of %d bytes; JSON Lines has one record per line", payload.MaxBodyBytes)
 	}}
 	source.peekSpace()
 	return source

@@ -1,0 +1,50 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/state/shard"
+)
+
+// Hold is the open hold of an export on one shard.
+type Hold struct {
+	cluster Cluster
+	request checkpointRequest
+}
+
+// ReadCopy passes a client of a checkpoint that has every command from before the hold, and that no later command
+// changes. The client supports only ReadTail with IsBulk. The checkpoint's objects are deleted with the hold.
+func (h Hold) ReadCopy(ctx context.Context, read func(*shard.Client) error) error {
+	replicas, err := h.cluster.connectToReplicas(ctx)
+	if err != nil {
+		return err
+	}
+	defer replicas.Close()
+	checkpoint, err := replicas.requestCheckpoint(ctx, h.request)
+	if err != nil {
+		return err
+	}
+	image, err := loadShardImage(ctx, h.cluster.Store, h.request.Shard, checkpoint.Keys)
+	if err != nil {
+		return err
+	}
+	return checkpoint.Entries.readPayloads(ctx, h.cluster.Store, func(payloads statemachine.PayloadReader) error {
+		return read(shard.NewClient(checkpointLog{Client: h.cluster.Log, machine: image.collections, payloads: payloads}))
+	})
+}
+
+// checkpointLog answers ReadBulk from a loaded checkpoint.
+type checkpointLog struct {
+	statemachine.Client
+	machine  statemachine.Machine
+	payloads statemachine.PayloadReader
+}
+
+func (l checkpointLog) ReadBulk(_ context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	result, err := l.machine.Read(&statemachine.Query{Kind: address.Kind, Body: body})
+	if err != nil || result.Complete == nil {
+		return result.Body, err
+	}
+	return result.Complete(result.Body, l.payloads)
+}

@@ -1,0 +1,13 @@
+# F11: deleting the collection, or `backup delete`, failed a running export
+
+**Found by** independent tests of the data tools and of earlier leads.
+
+| Script | How it showed | Cause | Fix |
+|---|---|---|---|
+| `export_fails_if_collection_is_deleted.py` | "Collection does not exist" | A tail above 32 MiB was read in pages from the live collection, and a hold keeps only blobs | Such an export has a replica write a checkpoint of the shard, as a backup does, and reads the tail from it |
+| `backup_delete_breaks_running_export.py` | Status 1 after 32,664 of 60,000 records | `backup delete` accepted the ID of an export's hold | It accepts only a complete backup |
+
+**Tests.** `TestDeletionDoesNotAffectExportOfLongTail` and `TestExportHoldEndsOnlyAtItsTimeout`.
+
+**Cost.** With a tail above 32 MiB, the shard's keys and whole retained log pass through the object store and `TMPDIR`. The snapshot is then taken at
+the checkpoint, so a deletion before that is still an error.
