@@ -86,7 +86,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		return node.abortStart(err)
 	}
 	startedLog.Store(logNode)
-	node.isReady = logNode.IsReady
+	node.isReady, node.hasRecovered = logNode.IsReady, logNode.HasRecovered
 	node.addStop(logNode.Shutdown)
 	node.startTask(func(ctx context.Context) {
 		select {

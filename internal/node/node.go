@@ -70,6 +70,8 @@ type Node struct {
 	failure    context.Context
 	setFailure context.CancelCauseFunc
 	clusterBinding
+	// hasRecovered is lognode.Node.HasRecovered, or nil on another role.
+	hasRecovered func() bool
 	// cache is nil on a log node.
 	cache *blobcache.Cache
 	// statusPage is nil except on a query node.

@@ -33,6 +33,9 @@ type QueryConfig struct {
 	// Query and Gateway hold the optional settings. StartQuery sets their dependencies.
 	Query   query.Config
 	Gateway gateway.Config
+
+	// hasLogRecovered is set if a log node runs in this process.
+	hasLogRecovered func() bool
 }
 
 // StartQuery starts serving. It waits until a seed answers; ctx bounds only that wait.
@@ -84,7 +87,9 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 		GetStoredBytes: collections.GetStoredBytes,
 	})
 	node.addClose(tenants.Close)
-	node.isReady = func() bool { return hasJoined.Load() && tenants.IsFresh() }
+	node.isReady = func() bool {
+		return hasJoined.Load() && tenants.IsFresh() && (config.hasLogRecovered == nil || config.hasLogRecovered())
+	}
 
 	api := config.Gateway
 	api.Tenants, api.Catalog, api.Shards, api.Queries = tenants, collections, shards, service

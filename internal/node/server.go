@@ -46,7 +46,6 @@ func StartServer(ctx context.Context, config ServerConfig) (*Node, error) {
 	common.shareNetwork()
 	server := newNode()
 	server.addClose(func() { _ = config.Query.HTTPListener.Close() }) // The query node has usually closed it already.
-	isLogReady := func() bool { return true }
 	clientConfig := *common
 	clientConfig.Directory, clientConfig.binding = config.CacheDirectory, &server.clusterBinding
 	if config.OmitsLog {
@@ -64,7 +63,7 @@ func StartServer(ctx context.Context, config ServerConfig) (*Node, error) {
 			config.Query.Gateway.MaxPollInterval = pollInterval
 		}
 		server.clusterBinding = log.clusterBinding
-		isLogReady, clientConfig.Seeds = log.IsReady, append([]string{common.Address}, common.Seeds...)
+		config.Query.hasLogRecovered, clientConfig.Seeds = log.hasRecovered, append([]string{common.Address}, common.Seeds...)
 	}
 
 	config.Query.Config = clientConfig.deriveRole(QuerySuffix, config.Query.Address, config.Query.ListenAddress)
@@ -79,7 +78,7 @@ func StartServer(ctx context.Context, config ServerConfig) (*Node, error) {
 		return server.abortStart(err)
 	}
 	server.statusPage = query.statusPage
-	server.isReady = func() bool { return isLogReady() && query.IsReady() }
+	server.isReady = query.IsReady
 	server.startCompactor(CompactorConfig{
 		Config: clientConfig.deriveRole(CompactorSuffix, "", ""), Compactor: config.Compactor,
 		queryCache: query.cache, queryAddress: config.Query.Address,

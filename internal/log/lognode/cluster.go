@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 // runMembership connects the node's own client, and keeps the node registered until it closes.
@@ -30,7 +31,10 @@ func (n *Node) runMembership() {
 		Client: client, Logger: n.config.Logger, ReportRequests: n.reportRequests,
 		GetStatistics: n.collectStatistics, GetLogReport: n.collectLogReport, OnMap: n.applyMap, OnRetired: n.setFailure,
 	})
-	<-n.ctx.Done()
+	// HasRecovered must not depend on the time of the first probe.
+	for clock.SleepFor(n.ctx, membership.HeartbeatInterval) {
+		n.HasRecovered()
+	}
 	// The client closes first, because that is what interrupts an ambiguous proposal.
 	client.Close()
 	member.Close()
@@ -67,9 +71,11 @@ func (n *Node) loadInitialKeys(ctx context.Context, shard statemachine.ShardID, 
 }
 
 // IsReady reports whether the node is registered and is a recovered voter, with a known leader, of every shard placed on it.
+// A shard that is placed elsewhere may still need the node's vote, so that replica must have recovered too.
 func (n *Node) IsReady() bool {
-	current := n.currentMap.Load()
-	if current == nil || n.Err() != nil {
+	current, bootID := n.currentMap.Load(), n.host.GetBootID()
+	isRecovering := func(replica *multiraft.Replica) bool { return replica.GetStatus().IsRecovering }
+	if current == nil || n.Err() != nil || slices.ContainsFunc(n.host.GetReplicas(), isRecovering) {
 		return false
 	}
 	for shard, assignment := range current.Assignments {
@@ -88,7 +94,21 @@ func (n *Node) IsReady() bool {
 			return false
 		}
 	}
+	n.readyBootID.Store(bootID)
 	return true
+}
+
+// HasRecovered reports whether IsReady has been true since the node opened its state, and no replica has left Raft since.
+// Unlike IsReady, it stays true during an election and while the node receives further replicas.
+func (n *Node) HasRecovered() bool {
+	if n.readyBootID.Load() != n.host.GetBootID() {
+		return n.IsReady()
+	}
+	return n.Err() == nil && !slices.ContainsFunc(n.host.GetReplicas(), func(replica *multiraft.Replica) bool {
+		status := replica.GetStatus()
+		// A replica from a snapshot has no members before its first status.
+		return status.IsRecovering && len(status.Members) > 0
+	})
 }
 
 // ListSystemReplicas returns the addresses of the system shard's voters, by node name. Without a local replica it

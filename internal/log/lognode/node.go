@@ -97,6 +97,8 @@ type Node struct {
 	barriers       barrierMeter
 	hasHighDelay   atomic.Bool
 	reportRequests chan struct{}
+	// readyBootID is the host's boot ID at the last time that IsReady was true.
+	readyBootID atomic.Uint64
 	// shardCount is zero until known.
 	shardCount                          atomic.Int64
 	commandBytes, pacedBytes, readBytes byteBudget

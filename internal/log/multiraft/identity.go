@@ -42,6 +42,9 @@ func (s *session) getIdentity() nodeIdentity {
 	return nodeIdentity{Incarnation: s.incarnation, BootID: s.bootID, StartSequence: math.MaxInt64}
 }
 
+// GetBootID returns a number that changes when the host discards its state.
+func (h *Host) GetBootID() uint64 { return h.session.Load().bootID }
+
 // supersededDiskError reports that this node has had a later disk than its current one. It has errcode.Corruption.
 type supersededDiskError struct {
 	cause       error
