@@ -11,7 +11,7 @@ The check of the prefix compared only immutable objects, which replication copie
 
 ## Fix
 
-A compactor, a server and a log node write a random key to every endpoint, and ask the log nodes to read it. Their other writes wait for the
+Compactors, log nodes and backup commands write a random key to every endpoint, and ask the log nodes to read it. Their other writes wait for the
 answer. Only a log node that has itself passed decides. After a restart of all nodes there is none, so a majority of the system shard's
 replicas decides.
 

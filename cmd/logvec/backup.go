@@ -37,6 +37,7 @@ func newBackupCommand() *cobra.Command {
 		if retention <= 0 {
 			return fmt.Errorf("--retention=%s is not positive", retention)
 		}
+		data.writesObjects = true
 		return data.runWithCluster(command.Context(), func(cluster backup.Cluster) error {
 			manifest, err := cluster.CreateBackup(command.Context(), retention)
 			if err != nil {
@@ -58,6 +59,7 @@ func newBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		data.writesObjects = true
 		return data.runWithCluster(command.Context(), func(cluster backup.Cluster) error { return cluster.DeleteBackup(command.Context(), id) })
 	}
 	command := &cobra.Command{Use: "backup", Short: "List, create and delete backups"}

@@ -164,7 +164,7 @@ func (p *roleProcess) loadObjectStoreKeys() (accessKey, secretKey string, err er
 // memberFlags configures a node that is a member of the cluster.
 type memberFlags struct {
 	zone, listenAddress, advertisedAddress string
-	machine                                string
+	machine, connectionScope               string
 	isPool                                 bool
 	seeds                                  []string
 	store                                  storeFlags
@@ -179,6 +179,8 @@ func (m *memberFlags) addFlags(flags *pflag.FlagSet, defaultAddress string) {
 	flags.StringVar(&m.zone, "zone", "", "failure domain of this node")
 	flags.StringVar(&m.machine, "machine", "", "name that the processes of one machine share, so that placement keeps their work together")
 	flags.StringSliceVar(&m.seeds, "seeds", nil, "HOST:PORT of some log nodes")
+	flags.StringVar(&m.connectionScope, "connection-scope", "", "set by 'logvec up'; nodes with different scopes cannot connect")
+	flags.Lookup("connection-scope").Hidden = true
 	m.store.addFlags(flags, "URLs of the object store (required); keys are striped over several, so the list is fixed")
 }
 
@@ -205,7 +207,9 @@ func (m *memberFlags) createConfig(p *roleProcess) (config node.Config, err erro
 		return config, err
 	}
 	config.Network = rpc.NewTLSNetwork(tlsConfig)
-	config.CreateClusterNetwork = func(id identity.ClusterID) rpc.Network { return identity.NewClusterNetwork(tlsConfig, id) }
+	config.CreateClusterNetwork = func(id identity.ClusterID) rpc.Network {
+		return identity.NewClusterNetwork(tlsConfig, id, m.connectionScope)
+	}
 	store, err := m.store.connectToS3(p.credentialsDirectory)
 	if err == nil {
 		config.Store = objectstore.WithMetrics(store, p.registry)

@@ -58,6 +58,8 @@ func (s *storeFlags) connectToS3(credentialsDirectory string) (_ objectstore.Sto
 type dataFlags struct {
 	connectionFlags
 	store storeFlags
+	// writesObjects makes runWithCluster refuse a copy of the bucket.
+	writesObjects bool
 }
 
 func (d *dataFlags) addFlags(flags *pflag.FlagSet) {
@@ -90,6 +92,11 @@ func (d *dataFlags) runWithCluster(ctx context.Context, run func(backup.Cluster)
 	return d.runWithStore(ctx, func(store objectstore.Store) error {
 		if err := identity.CheckClusterPrefix(ctx, connection.network, connection.seeds, store); err != nil {
 			return err
+		}
+		if d.writesObjects {
+			if err := identity.CheckSharedBucket(ctx, connection.network, log.GetLogNodeAddresses(), store); err != nil {
+				return err
+			}
 		}
 		return run(backup.Cluster{Log: log, Network: connection.network, Store: store})
 	})

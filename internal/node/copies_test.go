@@ -173,3 +173,15 @@ func TestWriterWithAReplicaOfTheBucketIsRefused(t *testing.T) {
 		c.requireService()
 	})
 }
+
+func TestCopyWithItsOwnBucketIsRefusedIfItReachesTheOriginal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startConfigurableCluster(t, objectstore.NewMemory())
+		c.shutDownNodes(c.Names...)
+		config := c.createLogConfig("log-0", c.GetDisk("log-0").CrashClone(vfs.CrashCloneCfg{}))
+		config.Address, config.Seeds, config.Store, config.Network = "copy:7000", []string{"copy:7000"}, copyBucket(t, c.store), c.Network.GetHost("copy")
+		c.StartNodes(c.Names...)
+		requireStartRefusal(t, config, "node=log-0 is already running")
+		c.requireService()
+	})
+}

@@ -94,13 +94,13 @@ func (n *Node) identifyLog(
 		return nil, nil, err
 	}
 	n.bindCluster(&config.Config, settings, id, identity.ReadWrite)
-	registration, err := identity.NewRegistration(n.store)
+	registration, err := identity.NewRegistration(n.store, n.network)
 	if err != nil {
 		return nil, nil, err
 	}
 	n.startCheck(registration.RunRegistration)
 	n.startCheck(func(ctx context.Context) error {
-		return registration.AuthorizeWrites(ctx, n.network, listSystemReplicas)
+		return registration.AuthorizeWrites(ctx, listSystemReplicas)
 	})
 	if err = n.store.WaitForFirstCheck(ctx); err == nil {
 		err = n.waitUnlessFailed(ctx, registration.WaitUntilAccepted)

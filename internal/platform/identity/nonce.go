@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -62,6 +63,15 @@ func (g *GuardedStore) AuthorizeWrites(ctx context.Context, network rpc.Network)
 		close(g.writable)
 	}
 	return err
+}
+
+// CheckSharedBucket is AuthorizeWrites for a tool that has passed CheckClusterPrefix.
+func CheckSharedBucket(ctx context.Context, network rpc.Network, seeds []string, store objectstore.Store) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*storeCheckTimeout)
+	defer cancel()
+	guard := NewGuardedStore(&Config{Seeds: seeds, Store: store, Logger: slog.New(slog.DiscardHandler)}, "", ReadWrite)
+	close(guard.verified)
+	return guard.AuthorizeWrites(ctx, network)
 }
 
 // compareBuckets repeats requestNonce until that succeeds or returns ErrRefused, or ctx ends.

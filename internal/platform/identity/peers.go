@@ -2,7 +2,6 @@ package identity
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,14 +20,6 @@ import (
 const methodIdentify rpc.Method = 0x0600
 
 const peerTimeout = time.Second
-
-// NewClusterNetwork returns a network whose TLS handshakes fail if both sides have different cluster IDs. The ID
-// is the ALPN protocol, so a tool, a starting node and a release without IDs can still connect.
-func NewClusterNetwork(config *tls.Config, id ClusterID) rpc.Network {
-	config = config.Clone()
-	config.NextProtos = []string{"logvec/" + string(id)}
-	return rpc.NewTLSNetwork(config)
-}
 
 // RegisterHandler makes a log node report id and processID.
 func RegisterHandler(server *rpc.Server, id ClusterID, processID string) {

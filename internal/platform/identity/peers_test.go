@@ -19,7 +19,7 @@ func TestClustersWithEqualCredentialsCannotConnect(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	listener, err := identity.NewClusterNetwork(config, "A").Listen("127.0.0.1:0")
+	listener, err := identity.NewClusterNetwork(config, "A", "").Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,9 +28,11 @@ func TestClustersWithEqualCredentialsCannotConnect(t *testing.T) {
 	identity.RegisterHandler(server, "A", "process")
 	server.Serve(listener)
 	for network, expected := range map[rpc.Network]string{
-		identity.NewClusterNetwork(config, "A"): "has cluster_id=A",
-		rpc.NewTLSNetwork(config):               "has cluster_id=A",
-		identity.NewClusterNetwork(config, "B"): "failed the TLS handshake",
+		identity.NewClusterNetwork(config, "A", ""):     "has cluster_id=A",
+		identity.NewClusterNetwork(config, "A", "8000"): "has cluster_id=A",
+		identity.NewClusterNetwork(config, "B", "8000"): "failed the TLS handshake",
+		rpc.NewTLSNetwork(config):                       "has cluster_id=A",
+		identity.NewClusterNetwork(config, "B", ""):     "failed the TLS handshake",
 	} {
 		if description := identity.DescribePeers(t.Context(), network, []string{listener.Addr().String()}); !strings.Contains(description, expected) {
 			t.Errorf("description = %s, expected %q", description, expected)

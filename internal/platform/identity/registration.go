@@ -3,7 +3,7 @@ package identity
 // A copy of a log directory has the right cluster ID and name, and may have other credentials or another
 // network. Only the bucket prefix connects it with its original, so the two detect each other there:
 //
-//  1. A starting process writes its random ID to the node's registration, unless the registered process answers at its address.
+//  1. A starting process writes its random ID to the node's registration, unless its node answers at the registered address.
 //  2. Every process reads the registration once per pollInterval. If it finds another ID, it writes its own
 //     again, and names the other as rejected. The rejected process fails.
 //  3. A process is confirmed after confirmationPollCount reads of its own ID. Only then may it write other objects.
@@ -68,7 +68,9 @@ func readProcessRecord(ctx context.Context, store objectstore.Store, nodeName st
 // Registration keeps two processes with one log node's name off one bucket prefix.
 type Registration struct {
 	store *GuardedStore
-	own   processRecord
+	// network reaches only this cluster.
+	network rpc.Network
+	own     processRecord
 	// mayStartUnconfirmed is set while the directory has this process's location, and no registration has shown another.
 	mayStartUnconfirmed atomic.Bool
 	isLogOpen           atomic.Bool
@@ -83,7 +85,7 @@ type Registration struct {
 }
 
 // NewRegistration returns the registration of the log node that uses store. It follows IdentifyLogNode.
-func NewRegistration(store *GuardedStore) (*Registration, error) {
+func NewRegistration(store *GuardedStore, network rpc.Network) (*Registration, error) {
 	hostname, _ := os.Hostname() // The address and the directory remain.
 	location := fmt.Sprintf("host=%s address=%s directory=%s", hostname, store.config.Address, store.config.Directory)
 	directory, _, err := store.config.readDirectoryRecord(logFileName)
@@ -91,7 +93,7 @@ func NewRegistration(store *GuardedStore) (*Registration, error) {
 		return nil, err
 	}
 	r := &Registration{
-		store: store, own: processRecord{ProcessID: rand.Text(), Location: location}, directory: directory,
+		store: store, network: network, own: processRecord{ProcessID: rand.Text(), Location: location}, directory: directory,
 		accepted: make(chan struct{}), confirmed: make(chan struct{}),
 	}
 	r.mayStartUnconfirmed.Store(directory.Location == location)
@@ -200,11 +202,19 @@ func (r *Registration) mustYieldTo(ctx context.Context, stored processRecord) bo
 	case r.isWritten:
 		// A third process may have replaced this one's record, or the rejection of it.
 		return stored.ProcessID == r.predecessor.ProcessID || r.directory.Location != r.own.Location
-	case stored.Location == r.own.Location:
+	}
+	return r.isRunningAt(ctx, stored.Location)
+}
+
+// isRunningAt reports whether another process with this node's name and cluster ID answers at location. One that
+// cannot reach the object store, or uses another copy of the bucket, writes no rejection.
+func (r *Registration) isRunningAt(ctx context.Context, location string) bool {
+	if location == r.own.Location {
 		return false
 	}
-	// A process that cannot reach the object store writes no rejection.
-	return requestRecords(ctx, r.store.config.Network, []string{stored.getAddress()}, nil)[0].ProcessID == stored.ProcessID
+	target := rpc.FormatTarget(r.store.config.NodeName, processRecord{Location: location}.getAddress())
+	reply := requestRecords(ctx, r.network, []string{target}, nil)[0]
+	return reply.ClusterID == r.store.id && reply.ProcessID != r.own.ProcessID
 }
 
 // WaitUntilAccepted returns nil once the node may join Raft. Only a node at its recorded location may do so without the object store.
@@ -224,8 +234,8 @@ func (r *Registration) WaitUntilAccepted(ctx context.Context) error {
 
 // AuthorizeWrites is GuardedStore.AuthorizeWrites for a log node. listSystemReplicas returns the addresses of the
 // system shard's replicas by node name, as far as the node knows them.
-func (r *Registration) AuthorizeWrites(ctx context.Context, network rpc.Network, listSystemReplicas func() map[string]string) error {
-	err := r.store.compareBuckets(ctx, network, listSystemReplicas)
+func (r *Registration) AuthorizeWrites(ctx context.Context, listSystemReplicas func() map[string]string) error {
+	err := r.store.compareBuckets(ctx, r.network, listSystemReplicas)
 	if err == nil {
 		err = waitUntilClosed(ctx, r.confirmed)
 	}

@@ -138,6 +138,10 @@ func (p *plan) addNode(role string, index, metricsOffset int, arguments ...strin
 
 func (p *plan) createNode(command, name string, metricsOffset int, arguments []string) Node {
 	metricsAddress, dataDirectory := p.reserveAddress(metricsOffset), filepath.Join(p.options.DataDirectory, name)
+	if command != RoleObjectStore {
+		// Stored addresses may now belong to a copy of this directory, or to its original.
+		arguments = append(arguments, fmt.Sprint("--connection-scope=", p.options.Port))
+	}
 	return Node{
 		Name: name, Role: command, DataDirectory: dataDirectory, MetricsURL: "http://" + metricsAddress + process.MetricsPath,
 		Command: append([]string{

@@ -1,0 +1,52 @@
+package identity
+
+// The ALPN protocol of a connection is logvec/CLUSTER_ID, or logvec/CLUSTER_ID/SCOPE if the client has a scope.
+// The scope separates the copies of a `logvec up` directory, whose IDs, credentials and stored addresses are equal.
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"strings"
+
+	"github.com/nerola/logvec/internal/platform/rpc"
+)
+
+// clusterNetwork listens with the embedded network.
+type clusterNetwork struct {
+	rpc.Network
+	client rpc.Network
+}
+
+func (n clusterNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return n.client.Dial(ctx, address)
+}
+
+// NewClusterNetwork returns a network whose TLS handshakes fail if both sides have different cluster IDs or different
+// scopes. scope may be empty. A tool, a starting node and a release without IDs can still connect to its listeners.
+func NewClusterNetwork(config *tls.Config, id ClusterID, scope string) rpc.Network {
+	protocol := "logvec/" + string(id)
+	client, server := config.Clone(), config.Clone()
+	client.NextProtos, server.NextProtos = []string{protocol}, []string{protocol}
+	if scope == "" {
+		server.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if len(hello.SupportedProtos) != 1 || !strings.HasPrefix(hello.SupportedProtos[0], protocol+"/") {
+				return server, nil
+			}
+			scoped := config.Clone()
+			scoped.NextProtos = hello.SupportedProtos
+			return scoped, nil
+		}
+	} else {
+		client.NextProtos = []string{protocol + "/" + scope}
+		server.NextProtos = append(server.NextProtos, client.NextProtos...)
+		client.VerifyConnection = func(state tls.ConnectionState) error {
+			if state.NegotiatedProtocol == "" {
+				return errors.New("the peer has no cluster ID")
+			}
+			return nil
+		}
+	}
+	return clusterNetwork{rpc.NewTLSNetwork(server), rpc.NewTLSNetwork(client)}
+}

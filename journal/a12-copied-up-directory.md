@@ -1,0 +1,32 @@
+# A12: a copied `logvec up` directory destroyed its original
+
+## How it showed
+
+Found by the independent test of cluster procedures. In `up_copy_corrupts_original.py`, the copy ran on another port and exchanged Raft
+frames with the original, whose 30 collections became unreadable. That took one of three runs on the unfixed build.
+
+## Cause
+
+The copy has the same cluster ID and credentials, and its stored addresses name the original's nodes. It has its own object store, so no
+registration detects it.
+
+## Fix
+
+`logvec up` gives its nodes its port as a scope, which is part of the ALPN protocol. Such a node connects neither to another scope nor to an
+earlier release. A node that was started by hand has no scope, and can still join.
+
+The same copy can be made on several hosts, from disks and a bucket. A log node whose location has changed is therefore refused if a process
+with its name and cluster ID answers at the registered address.
+
+## Test
+
+`TestCopyOfADirectoryCannotReachItsOriginal` and `TestCopyWithItsOwnBucketIsRefusedIfItReachesTheOriginal`.
+
+## Cost and limits
+
+None in operation. A copy that runs an earlier release still reaches the original. A copy on several hosts that starts beside a stopped
+original is a move.
+
+## Rejected
+
+A list of the addresses that a node may dial. It would have excluded nodes that join a local cluster by hand.
