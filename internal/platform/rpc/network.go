@@ -37,7 +37,7 @@ func (n tlsNetwork) Listen(address string) (net.Listener, error) {
 }
 
 func (n tlsNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := processResolver.dialTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}
