@@ -35,3 +35,19 @@ func TestCopyOfADirectoryCannotReachItsOriginal(t *testing.T) {
 	requireFailure(t, "uses a copy of the bucket", "backup", "create", "--no-verify", "--credentials-dir="+original.CredentialsDirectory,
 		"--seeds="+original.Seeds[0], "--s3-endpoints="+copied.ObjectStoreEndpoints[0])
 }
+
+func TestUpReopensItsDirectoryAfterARemoval(t *testing.T) {
+	c := startCluster(t, append([]string{"--log-nodes=4"}, smallClusterFlags...)...)
+	path := c.getAPI(0).GetOrCreateCollection(t, "memories")
+	requireCommand(t, "cluster", "drain", "log-0", "--data-dir", c.dataDirectory)
+	c.killNode("log-0")
+	nodetest.WaitUntil(t, "log-0 is removed", func() bool {
+		_, err := runCommand(t, "cluster", "remove", "log-0", "--data-dir", c.dataDirectory)
+		return err == nil
+	})
+	c.supervisor.stopProcess(syscall.SIGTERM)
+	c.startSupervisor(smallClusterFlags...)
+	if reopenedPath := c.getAPI(0).GetOrCreateCollection(t, "memories"); reopenedPath != path {
+		t.Fatalf("collection path = %s, expected %s", reopenedPath, path)
+	}
+}

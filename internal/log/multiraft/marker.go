@@ -37,6 +37,12 @@ func RetireNode(ctx context.Context, store objectstore.Store, name string) error
 	return err
 }
 
+// IsNodeRetired reports whether RetireNode has succeeded for name.
+func IsNodeRetired(ctx context.Context, store objectstore.Store, name string) (bool, error) {
+	stored, _, err := readMarker(ctx, store, markerKeyPrefix+name)
+	return stored.IsRetired, err
+}
+
 // retryStoreRequest calls request with the marker's key until it succeeds or the session ends.
 func (s *session) retryStoreRequest(request func(ctx context.Context, key string) error) error {
 	key := markerKeyPrefix + s.config.Node.Name

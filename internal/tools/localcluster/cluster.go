@@ -29,6 +29,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/credentials"
 	"github.com/nerola/logvec/internal/platform/process"
@@ -70,6 +71,7 @@ type Options struct {
 // Cluster supervises the processes of a local cluster. It is safe for concurrent use.
 type Cluster struct {
 	options      Options
+	layout       layout
 	lock         io.Closer
 	children     []*child
 	closeCluster func() error
@@ -135,9 +137,6 @@ func (c *Cluster) startChildren(ctx context.Context) error {
 	if err := c.prepareDirectory(); err != nil {
 		return err
 	}
-	for _, node := range slices.CompactFunc(slices.Clone(c.description.Nodes), Node.sharesProcess) {
-		c.children = append(c.children, newChild(c, node))
-	}
 	// The Go runtime can miss a goroutine that enters a blocking system call, here the wait for a child, while it
 	// stops the world. It looks again at the next timer, or after a minute if there is none (journal/test-stages.md).
 	timerContext, stopTimer := context.WithCancel(ctx)
@@ -148,21 +147,55 @@ func (c *Cluster) startChildren(ctx context.Context) error {
 		}
 	}()
 	// Log nodes read the object store when they start, and the other roles wait for a log node.
-	for _, roles := range [][]string{{RoleObjectStore}, {RoleLog, RoleQuery, RoleCompactor}} {
-		started := c.selectChildren(roles...)
-		for _, child := range started {
-			if err := child.startProcess(); err != nil {
-				return err
-			}
-		}
-		if err := c.waitForChildren(ctx, started); err != nil {
-			return err
-		}
+	if err := c.startRoles(ctx, RoleObjectStore); err != nil {
+		return err
+	}
+	if err := c.omitRetiredNodes(ctx); err != nil {
+		return err
+	}
+	if err := c.startRoles(ctx, RoleLog, RoleQuery, RoleCompactor); err != nil {
+		return err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isPublished = true
 	return writeJSONFile(c.getDescriptionPath(), c.description)
+}
+
+// startRoles starts the nodes that have one of roles, and waits until they are ready.
+func (c *Cluster) startRoles(ctx context.Context, roles ...string) error {
+	for _, node := range slices.CompactFunc(c.GetDescription().Nodes, Node.sharesProcess) {
+		if slices.Contains(roles, node.Role) {
+			started := newChild(c, node)
+			c.children = append(c.children, started)
+			if err := started.startProcess(); err != nil {
+				return err
+			}
+		}
+	}
+	return c.waitForChildren(ctx, c.selectChildren(roles...))
+}
+
+// omitRetiredNodes plans the nodes again, without the removed log nodes. Only the object stores are running.
+func (c *Cluster) omitRetiredNodes(ctx context.Context) error {
+	description := c.GetDescription()
+	store, err := connectToStore(description)
+	if err != nil {
+		return err
+	}
+	retiredNames := map[string]bool{}
+	for index := range c.layout.LogNodeCount {
+		name := formatNodeName(RoleLog, index)
+		if retiredNames[name], err = multiraft.IsNodeRetired(ctx, store, name); err != nil {
+			return fmt.Errorf("read the marker of node %s: %w", name, err)
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	planned := createPlan(&c.options, c.layout, retiredNames).description
+	copy(planned.Nodes, description.Nodes[:c.layout.ObjectStoreCount]) // They have PIDs.
+	c.description.Nodes, c.description.Seeds, c.description.Endpoints = planned.Nodes, planned.Seeds, planned.Endpoints
+	return nil
 }
 
 // prepareDirectory plans the nodes, checks their ports, and creates what is missing in the data directory.
@@ -174,14 +207,14 @@ func (c *Cluster) prepareDirectory() error {
 	if err != nil {
 		return err
 	}
-	planned := createPlan(&c.options, resolved)
+	planned := createPlan(&c.options, resolved, nil)
 	for _, address := range planned.listenAddresses {
 		if err := checkAddressIsFree(address); err != nil {
 			return fmt.Errorf("the cluster needs ports %d to %d; stop the other program or choose another --port: %w",
 				c.options.Port, c.options.Port+PortCount-1, err)
 		}
 	}
-	c.description = planned.description
+	c.layout, c.description = resolved, planned.description
 	directory := c.description.CredentialsDirectory
 	if _, err := os.Stat(directory); errors.Is(err, os.ErrNotExist) {
 		if err := credentials.Generate(directory); err != nil {

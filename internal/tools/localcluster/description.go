@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/nerola/logvec/internal/platform/atomicfile"
+	"github.com/nerola/logvec/internal/platform/credentials"
+	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/process"
 )
 
@@ -82,4 +84,15 @@ func writeJSONFile(path string, value any) error {
 		return err
 	}
 	return atomicfile.WriteFile(path, append(data, '\n'))
+}
+
+func connectToStore(description Description) (_ objectstore.Store, err error) {
+	config := objectstore.S3Config{Bucket: Bucket, Endpoints: description.ObjectStoreEndpoints}
+	if config.AccessKey, err = credentials.ReadSecretFile(description.CredentialsDirectory, credentials.S3AccessKey); err == nil {
+		config.SecretKey, err = credentials.ReadSecretFile(description.CredentialsDirectory, credentials.S3SecretKey)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return objectstore.NewS3(config)
 }

@@ -26,6 +26,8 @@ const (
 type plan struct {
 	options *Options
 	layout  layout
+	// retiredNames holds the log nodes that `logvec cluster remove` has removed. They get no process.
+	retiredNames map[string]bool
 	// description has neither PIDs nor the admin key.
 	description     Description
 	listenAddresses []string
@@ -33,8 +35,8 @@ type plan struct {
 
 func formatNodeName(role string, index int) string { return fmt.Sprintf("%s-%d", role, index) }
 
-func createPlan(options *Options, resolved layout) *plan {
-	p := &plan{options: options, layout: resolved}
+func createPlan(options *Options, resolved layout, retiredNames map[string]bool) *plan {
+	p := &plan{options: options, layout: resolved, retiredNames: retiredNames}
 	description := &p.description
 	description.CredentialsDirectory = filepath.Join(options.DataDirectory, credentialsDirectoryName)
 
@@ -75,15 +77,20 @@ const (
 
 func (p *plan) addLogNodes(storeArgument string) {
 	formatZone := func(index int) string { return formatNodeName("zone", index%p.layout.ZoneCount) }
-	var founders []string
+	var founders, addresses []string
 	for index := range p.layout.LogNodeCount {
 		address := p.reserveAddress(logRPCOffset + index)
-		p.description.Seeds = append(p.description.Seeds, address)
+		if addresses = append(addresses, address); !p.retiredNames[formatNodeName(RoleLog, index)] {
+			p.description.Seeds = append(p.description.Seeds, address)
+		}
 		if index < p.layout.FounderCount {
 			founders = append(founders, formatNodeName(RoleLog, index)+"="+address+"@"+formatZone(index))
 		}
 	}
-	for index, address := range p.description.Seeds {
+	for index, address := range addresses {
+		if p.retiredNames[formatNodeName(RoleLog, index)] {
+			continue
+		}
 		arguments := []string{"--listen=" + address, "--zone=" + formatZone(index), storeArgument}
 		if index < p.layout.FounderCount {
 			arguments = append(arguments, "--initial-cluster="+strings.Join(founders, ","),

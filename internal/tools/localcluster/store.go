@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/nerola/logvec/internal/platform/credentials"
 	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/objectstore/server"
 )
@@ -70,14 +69,8 @@ func OpenStore(ctx context.Context, dataDirectory string) (*Store, error) {
 	if err != nil || len(description.Nodes) == 0 || !probeReadiness(ctx, client, description.Nodes[0]) {
 		return openStoredObjects(dataDirectory, true)
 	}
-	store, config := &Store{}, objectstore.S3Config{Bucket: Bucket, Endpoints: description.ObjectStoreEndpoints}
-	if config.AccessKey, err = credentials.ReadSecretFile(description.CredentialsDirectory, credentials.S3AccessKey); err == nil {
-		config.SecretKey, err = credentials.ReadSecretFile(description.CredentialsDirectory, credentials.S3SecretKey)
-	}
-	if err == nil {
-		store.Store, err = objectstore.NewS3(config)
-	}
-	return store, err
+	store, err := connectToStore(description)
+	return &Store{Store: store}, err
 }
 
 func openStoredObjects(dataDirectory string, isReadOnly bool) (*Store, error) {
