@@ -69,9 +69,11 @@ func (q *queryFlags) createConfig(p *roleProcess) (config node.QueryConfig, err 
 			return config, fmt.Errorf("--tls-cert=%s --tls-key=%s: %w", q.certificatePath, q.keyPath, err)
 		}
 	}
-	if config.HTTPListener, err = listenForClients(q.httpAddress, config.Gateway.NoAuth || config.Gateway.AllowReset); err != nil {
+	listener, err := listenForClients(q.httpAddress, config.Gateway.NoAuth || config.Gateway.AllowReset)
+	if err != nil {
 		return config, err
 	}
+	config.HTTPListener, config.ReleaseListener = listener, gateway.ServeStartup(listener, config.Gateway.TLS)
 	config.Query.MemoryBytes = process.SetHeapBudget(cmp.Or(config.Query.MemoryBytes, process.GetMemoryBytes()/100*defaultCachePercent))
 	config.Query.WatchHeap = process.WatchHeap
 	return config, nil
@@ -92,7 +94,7 @@ func newQueryPolicyFlags(config *node.QueryConfig) *pflag.FlagSet {
 }
 
 // listenForClients checks the resolved address before it binds it.
-func listenForClients(address string, needsLoopback bool) (net.Listener, error) {
+func listenForClients(address string, needsLoopback bool) (*net.TCPListener, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("--http-listen: %w", err)

@@ -26,8 +26,10 @@ import (
 type QueryConfig struct {
 	Config
 	// HTTPListener is the public port. The node closes it, also if it fails to start.
-	HTTPListener   net.Listener
-	DiskCacheBytes int64
+	HTTPListener net.Listener
+	// ReleaseListener, unless nil, stops what has served HTTPListener during the start.
+	ReleaseListener func()
+	DiskCacheBytes  int64
 	// KeyCacheTimeout is that of tenant.Config.
 	KeyCacheTimeout time.Duration
 	// Query and Gateway hold the optional settings. StartQuery sets their dependencies.
@@ -100,6 +102,9 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 		return node.abortStart(err)
 	}
 	startedGateway.Store(httpServer)
+	if config.ReleaseListener != nil {
+		config.ReleaseListener()
+	}
 	node.serveGateway(httpServer, config.HTTPListener)
 	node.statusPage = statuspage.NewHandler(statuspage.Config{
 		NodeName: config.Name, GetClusterStatus: membership.NewClient(client).GetStatus,
