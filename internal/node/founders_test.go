@@ -87,3 +87,14 @@ func TestFoundersJoinTheLogOfAnEarlierRelease(t *testing.T) {
 		})
 	}
 }
+
+func TestFoundersClaimNoPrefixWithAPartOfARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newConfigurableCluster(t, objectstore.NewMemory())
+		requireNoError(t, c.store.PutObject(t.Context(), "restore/keys/0", nil))
+		c.requireRefusal("the bucket prefix has a restore", logNodeNames...)
+		if objects := listObjects(t, c.store); len(objects) != 1 {
+			t.Fatalf("objects = %v, expected only that of the restore", objects)
+		}
+	})
+}

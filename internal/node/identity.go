@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/identity"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -89,6 +90,9 @@ func (n *Node) identifyLog(
 	// The prefix stores this text, so its format is fixed.
 	settings.FoundingConfiguration = fmt.Sprintf("founders=%s shard_count=%d replication_factor=%d cell_size=%d", strings.Join(founderNames, ","),
 		initialCluster.ShardCount, initialCluster.ReplicationFactor, cmp.Or(initialCluster.CellSize, initialCluster.ReplicationFactor))
+	settings.CheckRestore = func(ctx context.Context) error {
+		return (&backup.InitialLoader{Store: settings.Store, ShardCount: initialCluster.ShardCount}).CheckStore(ctx)
+	}
 	id, err := identity.IdentifyLogNode(ctx, settings)
 	if err != nil {
 		return nil, nil, err

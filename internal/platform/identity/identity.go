@@ -58,11 +58,13 @@ type Config struct {
 	IsFounder       bool
 	// FoundingConfiguration describes all that determines a founder's initial Raft groups.
 	FoundingConfiguration string
-	FS                    vfs.FS
-	Directory             string
-	Network               rpc.Network
-	Store                 objectstore.Store
-	Logger                *slog.Logger
+	// CheckRestore returns errcode.InvalidArgument if a founder's flags contradict a restore in the prefix.
+	CheckRestore func(context.Context) error
+	FS           vfs.FS
+	Directory    string
+	Network      rpc.Network
+	Store        objectstore.Store
+	Logger       *slog.Logger
 }
 
 func isRefusal(err error) bool { return errors.Is(err, ErrRefused) }

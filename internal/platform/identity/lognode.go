@@ -218,6 +218,14 @@ func (a *acquisition) checkClaim(ctx context.Context, replies peerReplies) error
 		}
 		return err
 	}
+	// The prefix would keep a wrong number of endpoints, and refuse the corrected start.
+	if a.IsFounder {
+		if err := a.CheckRestore(ctx); errcode.GetCode(err) == errcode.InvalidArgument || errcode.GetCode(err) == errcode.Corruption {
+			return createRefusal("%v", err)
+		} else if err != nil {
+			return err
+		}
+	}
 	// A minority may consist of members that have lost their disks, and have a wrong prefix.
 	newFounders := map[string]bool{a.NodeName: true}
 	for _, reply := range replies {
