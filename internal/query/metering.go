@@ -93,7 +93,7 @@ func (e *executor) startMeteredRead(ctx context.Context, op *operation) *metered
 // prepareRead charges what the operation itself determines, and decodes its filter. rowCount is that of the tables.
 func (r *meteredRead) prepareRead(rowCount int) (*filter.Filter, error) {
 	op := r.op
-	if err := r.ReserveMemory(len(op.vectors) * min(op.limit, rowCount) * searchRowBytes); err != nil {
+	if err := r.ReserveMemory(len(op.vectors)*min(op.limit, rowCount)*searchRowBytes + filter.EstimateRegexBytes(op.Filter)); err != nil {
 		return nil, err
 	}
 	if err := r.Charge(time.Duration(len(op.Filter))*filterByteCost + time.Duration(len(op.IDs))*idLookupCost); err != nil {

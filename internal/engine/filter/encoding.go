@@ -75,6 +75,16 @@ func InspectEncoding(data []byte) (termCount int, hasRegex bool) {
 	return termCount, hasRegex
 }
 
+// EstimateRegexBytes returns the most memory that the patterns of an encoded filter take once they are decoded and used.
+func EstimateRegexBytes(data []byte) (sizeBytes int) {
+	for kind, text := range iterateEncodedLeaves(data) {
+		if kind == KindDocumentRegex {
+			sizeBytes += regexMemoryBytes + classBytesPerPatternByte*len(text)
+		}
+	}
+	return sizeBytes
+}
+
 // DependsOnUnicodeTables reports whether an encoded filter may match other records in a program that another Go release built.
 func DependsOnUnicodeTables(data []byte) bool {
 	for kind, text := range iterateEncodedLeaves(data) {

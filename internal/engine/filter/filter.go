@@ -159,6 +159,9 @@ func newStoredRegex(pattern string) (*Filter, error) {
 	return &Filter{Kind: KindDocumentRegex, Text: []byte(pattern), needsDocument: true, regex: regex}, nil
 }
 
+// ReleaseProgram frees the compiled pattern of a leaf that is not yet shared. The leaf can then be encoded, but not evaluated.
+func (f *Filter) ReleaseProgram() { f.regex = nil }
+
 // Negate returns the complement of leaf. It panics for KindAnd, KindOr and KindRange.
 func Negate(leaf *Filter) *Filter {
 	if !leaf.Kind.isNegatable() {

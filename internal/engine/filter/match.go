@@ -36,7 +36,7 @@ func (f *Filter) MatchMetered(meter *overload.Meter, metadata record.Metadata, d
 		}
 		return !decidingResult
 	case KindDocumentContains:
-		return (document != nil && chargeScan(meter, document) && bytes.Contains(document, f.Text)) != f.IsNegated
+		return (document != nil && chargeScan(meter, document) && containsText(meter, document, f.Text)) != f.IsNegated
 	case KindDocumentRegex:
 		return (document != nil && chargeScan(meter, document) && f.regex.matchDocument(meter, document)) != f.IsNegated
 	default:

@@ -14,6 +14,16 @@ func (f *Filter) CountTerms() (termCount int) {
 	return max(1, termCount)
 }
 
+// CollectKeys adds the metadata keys that the filter reads to keys.
+func (f *Filter) CollectKeys(keys map[string]bool) {
+	if f.Values != nil {
+		keys[string(f.Key)] = true
+	}
+	for _, child := range f.Children {
+		child.CollectKeys(keys)
+	}
+}
+
 // CanMatchAfterMerge returns false only if no record matches once metadata and document are merged into it.
 func (f *Filter) CanMatchAfterMerge(metadata record.Metadata, document []byte) bool {
 	switch f.Kind {

@@ -7,6 +7,7 @@ import (
 	"regexp/syntax"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -26,12 +27,17 @@ const (
 // RegexCompilationCost estimates the time of NewDocumentRegex for a pattern with Unicode classes or repetitions.
 const RegexCompilationCost = 300 * time.Microsecond
 
+// regexMemoryBytes covers a program of maxInstructionCount and its lazyDFA. A class such as \pL has three bytes, and
+// ranges of up to three times classBytesPerPatternByte.
+const regexMemoryBytes, classBytesPerPatternByte = 2 << 20, 3 << 10
+
 // documentRegex is a compiled pattern with the semantics of Rust's regex crate.
 type documentRegex struct {
 	program *syntax.Prog
 	// prefix starts every match.
-	prefix   []byte
-	automata sync.Pool
+	prefix []byte
+	// idleAutomaton may be nil. A sync.Pool would retain it for two garbage collections after its request.
+	idleAutomaton atomic.Pointer[lazyDFA]
 }
 
 func compileRegex(pattern string) (*documentRegex, error) {
@@ -64,7 +70,10 @@ func buildRegex(pattern string) (*documentRegex, error) {
 	if err != nil {
 		return nil, err
 	}
-	program, err := syntax.Compile(parsed.Simplify())
+	if parsed = parsed.Simplify(); countMinInstructions(parsed) > maxInstructionCount {
+		return nil, fmt.Errorf("compiles to more than the limit of %d instructions", maxInstructionCount)
+	}
+	program, err := syntax.Compile(parsed)
 	if err != nil {
 		return nil, err
 	}
@@ -72,18 +81,32 @@ func buildRegex(pattern string) (*documentRegex, error) {
 		return nil, fmt.Errorf("compiles to %d instructions, above the limit of %d", len(program.Inst), maxInstructionCount)
 	}
 	prefix, _ := program.Prefix()
-	return &documentRegex{program: program, prefix: []byte(prefix)}, nil
+	return &documentRegex{program: program, prefix: []byte(prefix[:min(len(prefix), maxShortTextBytes)])}, nil
+}
+
+// countMinInstructions returns a lower bound on the instructions of a simplified expression. It stops above maxInstructionCount.
+func countMinInstructions(expression *syntax.Regexp) (count int) {
+	if expression.Op == syntax.OpLiteral {
+		return len(expression.Rune)
+	}
+	if expression.Op != syntax.OpConcat && expression.Op != syntax.OpAlternate && expression.Op != syntax.OpNoMatch {
+		count = 1
+	}
+	for index := 0; index < len(expression.Sub) && count <= maxInstructionCount; index++ {
+		count += countMinInstructions(expression.Sub[index])
+	}
+	return count
 }
 
 func (r *documentRegex) matchDocument(meter *overload.Meter, document []byte) bool {
 	if !bytes.Contains(document, r.prefix) {
 		return false
 	}
-	automaton, ok := r.automata.Get().(*lazyDFA)
-	if !ok {
+	automaton := r.idleAutomaton.Swap(nil)
+	if automaton == nil {
 		automaton = newLazyDFA(r.program)
 	}
-	defer r.automata.Put(automaton)
+	defer r.idleAutomaton.Store(automaton)
 	automaton.simulation.meter = meter
 	if state := automaton.matchDocument(document); state != stateOverflow {
 		return state == stateMatched

@@ -122,11 +122,16 @@ func (p *Parser) readDocumentOperand(operator []byte) *filter.Filter {
 				p.filterSize.regexCount, p.filterSize.patternBytes, maxFilterRegexCount, filter.MaxPatternBytes)
 			return nil
 		}
-		p.chargeWork(filter.RegexCompilationCost)
+		if p.chargeWork(filter.RegexCompilationCost); p.decoder.HasFailed() {
+			return nil
+		}
 		leaf, err := filter.NewDocumentRegex(pattern)
 		if err != nil {
 			p.decoder.Fail(err)
-		} else if string(operator) == "$not_regex" {
+			return nil
+		}
+		// No reservation covers the program, and the next charge may wait.
+		if leaf.ReleaseProgram(); string(operator) == "$not_regex" {
 			return filter.Negate(leaf)
 		}
 		return leaf

@@ -81,7 +81,7 @@ func (p *memoryPool) growReservation(ctx context.Context, tenant string, held *r
 			request.priority += lowPriority
 		}
 		if err := p.waitLocked(ctx, owner, request, getWorkDeadline(ctx)); errors.Is(err, errTimeout) {
-			return newOverloadedError("too many bytes in flight: the request needs %d more, tenant %q holds %d, and %d of the node's %d are free",
+			return newOverloadedError("too many bytes in flight: the request waited for %d more until its deadline, tenant %q holds %d, and %d of the node's %d are free",
 				addedBytes, tenant, owner.usage, p.limitBytes-p.totalUsage, p.limitBytes)
 		} else if err != nil {
 			return err

@@ -227,6 +227,9 @@ func waitForGrant(ctx context.Context, granted <-chan struct{}, deadline time.Ti
 	case <-granted:
 		return nil
 	case <-ctx.Done():
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			return errTimeout
+		}
 		return ctx.Err()
 	case <-expired:
 		return errTimeout

@@ -1,0 +1,16 @@
+# E3: a long `$contains` held every CPU slot
+
+**Found by** an independent test of heavy use (`long_contains_holds_all_cpu_slots.py`).
+
+**Symptom.** Five gets ran for 140 s after their clients had left, and other tenants got 429.
+
+**Cause.** `bytes.Contains` is quadratic for a long periodic text, and cannot yield.
+
+**Fix.** It now gets at most 128 bytes, of a text or of a pattern's literal prefix. A longer text is then searched by Rabin-Karp with
+a random base, which is linear, needs no memory, and charges the meter as it goes.
+
+**Tests.** `TestSearchForAPeriodicTextIsLinearAndYields` fails without the fix. `TestLongTextMatchesLikeTheStandardLibrary` checks the answers.
+
+**Cost.** A few nanoseconds per byte of a document that has the first 128 bytes of the text, but not the rest at that position.
+
+**Rejected.** Knuth-Morris-Pratt needs a table of four times the text, which would have to be reserved.
