@@ -74,3 +74,4 @@ per row, plus the vector's codes. In `TestSmallUpdatesShareLargeValues` the tabl
 
 Counting the inherited bytes in the backlog was the alternative. The log does not know them, and one atomic request can name 1.5 GB.
 The merge still reads the whole metadata for the key columns, so the fold is charged to its tenant.
+[e1-repeated-id-updates.md](e1-repeated-id-updates.md) and [e6-grown-record-copies.md](e6-grown-record-copies.md) remove further copies.

@@ -60,23 +60,31 @@ func MergeRecord(current, operand *Record, metadataBuffer []byte) Record {
 	if merged.URI == nil {
 		merged.URI = current.URI
 	}
-	merged.Metadata = mergeMetadata(metadataBuffer[:0], current.Metadata, operand.Metadata)
+	merged.Metadata = mergeMetadata(metadataBuffer[:0], current.Metadata, operand.Metadata, false)
 	return merged
 }
 
-// CombineOperands returns one operand whose merge equals merging operands in order. They have one ID.
+// CombineOperands returns one operand whose merge equals merging operands in order. They have one ID. The result aliases them.
 func CombineOperands(operands []*Record) Record {
 	var combined Record
-	var fields []Field
-	for _, operand := range operands {
-		for key, value := range operand.Metadata.IterateFields() {
-			fields = append(fields, Field{Key: key, Value: value})
-		}
+	patches := make([]Metadata, len(operands))
+	for index, operand := range operands {
 		// A merge would drop the null values, which the combined operand must keep.
 		withoutMetadata := *operand
-		withoutMetadata.Metadata = nil
+		patches[index], withoutMetadata.Metadata = operand.Metadata, nil
 		combined = MergeRecord(&combined, &withoutMetadata, nil)
 	}
-	combined.Metadata = AppendMetadata(nil, fields)
+	combined.Metadata = combinePatches(patches)
 	return combined
+}
+
+// combinePatches returns one patch with the effect of all, in order. It is a merge sort, so it holds at most twice their size.
+func combinePatches(patches []Metadata) Metadata {
+	switch len(patches) {
+	case 0:
+		return nil
+	case 1:
+		return patches[0]
+	}
+	return mergeMetadata(nil, combinePatches(patches[:len(patches)/2]), combinePatches(patches[len(patches)/2:]), true)
 }

@@ -149,9 +149,9 @@ func (m Metadata) FindValue(key []byte) Value {
 	return nil
 }
 
-// mergeMetadata appends current with the keys of patch replaced or, where null, removed. It returns
+// mergeMetadata appends current with the keys of patch replaced or, where null and without keepsNulls, removed. It returns
 // nil if no key remains.
-func mergeMetadata(destination []byte, current, patch Metadata) Metadata {
+func mergeMetadata(destination []byte, current, patch Metadata, keepsNulls bool) Metadata {
 	destination = wire.GrowBytes(destination, len(current)+len(patch))
 	currentReader, patchReader := wire.NewReader(current), wire.NewReader(patch)
 	currentField, hasCurrent := readField(&currentReader)
@@ -166,7 +166,7 @@ func mergeMetadata(destination []byte, current, patch Metadata) Metadata {
 		if order < 0 {
 			destination = appendField(destination, currentField)
 		} else {
-			if patchField.Value.GetType() != TypeNull {
+			if keepsNulls || patchField.Value.GetType() != TypeNull {
 				destination = appendField(destination, patchField)
 			}
 			patchField, hasPatch = readField(&patchReader)

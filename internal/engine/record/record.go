@@ -46,7 +46,6 @@ func AppendRecord(destination []byte, record *Record) []byte {
 
 // GetEncodedSize returns the number of bytes that AppendRecord appends.
 func (r *Record) GetEncodedSize() int {
-	getFieldSize := func(length int) int { return (bits.Len(uint(length)|1)+6)/7 + length }
 	sizeBytes := 1
 	if len(r.Vector) > 0 {
 		sizeBytes += getFieldSize(4 * len(r.Vector))
@@ -58,6 +57,9 @@ func (r *Record) GetEncodedSize() int {
 	}
 	return sizeBytes
 }
+
+// getFieldSize returns the size of length bytes with their length prefix.
+func getFieldSize(length int) int { return (bits.Len(uint(length)|1)+6)/7 + length }
 
 // ReadRecord decodes a record written by AppendRecord.
 func ReadRecord(reader *wire.Reader) Record {

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"hash/maphash"
 	"iter"
 	"math/bits"
 	"slices"
@@ -13,6 +14,11 @@ import (
 // minBucketedEntryCount is the size from which a bucket table beats a binary search.
 const minBucketedEntryCount = 256
 
+// maxScannedBucketLength is exceeded by IDs that a client has chosen to collide: collection.HashRecordID has no seed.
+const maxScannedBucketLength = 64
+
+var overflowSeed = maphash.MakeSeed()
+
 // idIndex finds rows by the high 32 bits of their ID hash. Because the entries are sorted by hash, a
 // hash range is contiguous, and a join of two segments reads both sequentially.
 type idIndex struct {
@@ -23,6 +29,8 @@ type idIndex struct {
 	// bucketStarts[(hash - first hash) >> bucketShift] is the first entry of a bucket of 4 to 16 entries.
 	bucketStarts []uint32
 	bucketShift  int
+	// overflowEntries holds the rows of the buckets above maxScannedBucketLength, sorted by their hash with overflowSeed.
+	overflowEntries []uint64
 }
 
 func makeIDEntry(hash uint64, row uint32) uint64 { return hash>>32<<32 | uint64(row) }
@@ -53,8 +61,29 @@ func (x *idIndex) openIndex(file *blockFile, entries []uint64) bool {
 	return true
 }
 
-// findEntries returns the entries whose high 32 bits equal those of hash.
-func (x *idIndex) findEntries(hash uint64) []uint64 {
+// indexOverflowingBuckets fills overflowEntries. The IDs must have been fetched.
+func (s *Indexed) indexOverflowingBuckets() {
+	x := &s.ids
+	for bucket := 1; bucket < len(x.bucketStarts); bucket++ {
+		if entries := x.entries[x.bucketStarts[bucket-1]:x.bucketStarts[bucket]]; len(entries) > maxScannedBucketLength {
+			for _, entry := range entries {
+				row := uint32(entry)
+				x.overflowEntries = append(x.overflowEntries, makeIDEntry(maphash.Bytes(overflowSeed, s.GetValue(row, ColumnID)), row))
+			}
+		}
+	}
+	slices.Sort(x.overflowEntries)
+}
+
+// findOverflowEntries returns the entries that may have id, whose bucket has overflowed.
+func (x *idIndex) findOverflowEntries(id []byte) []uint64 {
+	hash := maphash.Bytes(overflowSeed, id)
+	start, _ := slices.BinarySearch(x.overflowEntries, makeIDEntry(hash, 0))
+	return selectLeadingEntries(x.overflowEntries[start:], hash)
+}
+
+// findEntries returns the entries whose high 32 bits equal those of hash, unless their bucket has overflowed.
+func (x *idIndex) findEntries(hash uint64) (_ []uint64, hasOverflowed bool) {
 	entries, firstEntry := x.entries, makeIDEntry(hash, 0)
 	var start int
 	if x.bucketStarts == nil {
@@ -62,18 +91,26 @@ func (x *idIndex) findEntries(hash uint64) []uint64 {
 	} else {
 		bucket := (hash>>32 - x.firstEntry>>32) >> x.bucketShift
 		if bucket >= uint64(len(x.bucketStarts)-1) {
-			return nil
+			return nil, false
 		}
-		entries = reverifyValues(x.file, entries[x.bucketStarts[bucket]:x.bucketStarts[bucket+1]])
+		if entries = entries[x.bucketStarts[bucket]:x.bucketStarts[bucket+1]]; len(entries) > maxScannedBucketLength {
+			return nil, true
+		}
+		entries = reverifyValues(x.file, entries)
 		for start < len(entries) && entries[start] < firstEntry {
 			start++
 		}
 	}
-	end := start
+	return selectLeadingEntries(entries[start:], hash), false
+}
+
+// selectLeadingEntries returns the prefix of entries whose high 32 bits equal those of hash.
+func selectLeadingEntries(entries []uint64, hash uint64) []uint64 {
+	end := 0
 	for end < len(entries) && entries[end]>>32 == hash>>32 {
 		end++
 	}
-	return entries[start:end]
+	return entries[:end]
 }
 
 // selectEntries returns the entries in hashes.
@@ -94,7 +131,11 @@ func (s *Indexed) FindRow(hash uint64, id []byte) (row uint32, isFound bool) {
 
 // FindRowOrTombstone is FindRow that also finds a tombstone, whose number is GetRowCount or more.
 func (s *Indexed) FindRowOrTombstone(hash uint64, id []byte) (row uint32, isFound bool) {
-	for _, entry := range s.ids.findEntries(hash) {
+	entries, hasOverflowed := s.ids.findEntries(hash)
+	if hasOverflowed {
+		entries = s.ids.findOverflowEntries(id)
+	}
+	for _, entry := range entries {
 		if row := uint32(entry); bytes.Equal(s.GetValue(row, ColumnID), id) {
 			return row, true
 		}
@@ -125,7 +166,7 @@ func (s *Indexed) AppendCandidates(destination []uint32, hashes []uint64) []uint
 			}
 		}
 		for index, hash := range chunk {
-			if len(x.findEntries(hash)) > 0 {
+			if entries, hasOverflowed := x.findEntries(hash); hasOverflowed || len(entries) > 0 {
 				destination = append(destination, uint32(base+index))
 			}
 		}
@@ -143,7 +184,11 @@ func (s *Indexed) IterateShadowedRows(newer *Indexed, hashes collection.HashRang
 			scanned, probed = s, newer
 		}
 		for _, scannedEntry := range scanned.ids.selectEntries(hashes) {
-			for _, probedEntry := range probed.ids.findEntries(scannedEntry) {
+			probedEntries, hasOverflowed := probed.ids.findEntries(scannedEntry)
+			if hasOverflowed {
+				probedEntries = probed.ids.findOverflowEntries(scanned.GetValue(uint32(scannedEntry), ColumnID))
+			}
+			for _, probedEntry := range probedEntries {
 				row, newerRow := uint32(probedEntry), uint32(scannedEntry)
 				if isOlderSmaller {
 					row, newerRow = newerRow, row

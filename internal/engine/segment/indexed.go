@@ -80,6 +80,7 @@ func (s *Indexed) openBody(ctx context.Context, columns Columns) error {
 	if !s.ids.openIndex(&s.file, wire.CastFromBytes[uint64](s.file.getBytes(d.idIndex))) {
 		return newCorruptionError(&s.file.entry, "malformed ID index: entry_count=%d", d.countValues(ColumnID))
 	}
+	s.indexOverflowingBuckets()
 	return nil
 }
 
@@ -129,7 +130,7 @@ func (s *Indexed) GetMemoryBytes() int64 {
 	if d := &s.directory; s.file.source != nil {
 		size = d.vectorIndex.length + d.idIndex.length + d.insertionOffsets.length + len(s.file.trailer)
 	}
-	return int64(size+4*len(s.ids.bucketStarts)) + s.fieldMemoryBytes.Load()
+	return int64(size+4*len(s.ids.bucketStarts)+8*cap(s.ids.overflowEntries)) + s.fieldMemoryBytes.Load()
 }
 
 // OpenVectors fetches what a search scans, and returns it as a part that allows every row, with the

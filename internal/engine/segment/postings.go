@@ -138,6 +138,8 @@ func (s *Indexed) FetchPostings(ctx context.Context, node *filter.Filter) (err e
 func (s *Indexed) AppendPostings(ctx context.Context, destination []PostingRange, leaf *filter.Filter, allowsSuperset bool) (ranges []PostingRange, isIndexed bool, err error) {
 	var runBuffer [4]PostingRange
 	unconfirmedRuns := runBuffer[:0]
+	// Many values of the leaf can have one sort key.
+	isRunSplit := map[PostingRange]bool{}
 	for _, value := range leaf.Values {
 		class := classifyOperand(leaf, value)
 		fieldNumber, isFound := s.findField(class, leaf.Key)
@@ -159,7 +161,9 @@ func (s *Indexed) AppendPostings(ctx context.Context, destination []PostingRange
 		case start == end || isExact && leaf.Kind == filter.KindRange:
 		case isExact || allowsSuperset && !field.hasCollisions && leaf.Kind != filter.KindRange:
 			destination = append(destination, run)
+		case isRunSplit[run]:
 		case field.hasCollisions:
+			isRunSplit[run] = true
 			for position := start; position < end; position++ {
 				unconfirmedRuns = append(unconfirmedRuns, PostingRange{field, position, position + 1})
 			}

@@ -249,7 +249,8 @@ func (v *version) applyOperation(config *Config, s *scratch, operationIndex int)
 		location, isPresent = v.findLiveRow(staged.hash, staged.operand.ID, v.segmentCount, len(v.parts))
 	}
 	var current record.Record
-	insertionOffset := staged.offset
+	var inherited inheritance
+	insertionOffset, inheritedBytes := staged.offset, 0
 	switch record.GetEffect(staged.operation, isPresent) {
 	case record.EffectNone:
 		return 0
@@ -258,10 +259,12 @@ func (v *version) applyOperation(config *Config, s *scratch, operationIndex int)
 		return 0
 	case record.EffectReplace:
 		p := &v.parts[location.partIndex]
-		current, insertionOffset = p.getRecord(location.row, getInheritedColumns(&staged.operand)), p.getInsertionOffset(location.row)
-		if getInheritedSize(&current) >= minCombinedRowBytes && s.deferMerge(operationIndex, config.HistoryDuration > 0) {
+		inheritedBytes, insertionOffset = p.measureInheritedValues(location.row, &staged.operand), p.getInsertionOffset(location.row)
+		isRepeated := p.memtable != nil && p.memtable.rows[location.row].writeOffset >= v.offset
+		if (isRepeated || inheritedBytes >= minCombinedRowBytes) && s.deferMerge(operationIndex, config.HistoryDuration > 0) {
 			return 0
 		}
+		current, inherited = p.inheritValues(location.row, &staged.operand)
 		p.removeRow(location.row, staged.offset, config.HistoryDuration > 0)
 	case record.EffectInsert:
 	}
@@ -269,12 +272,8 @@ func (v *version) applyOperation(config *Config, s *scratch, operationIndex int)
 	if merged.Metadata != nil {
 		s.metadata = merged.Metadata
 	}
-	var inherited inheritance
-	if isPresent {
-		inherited = v.parts[location.partIndex].inheritValues(location.row, &staged.operand, &merged)
-	}
-	v.appendRow(config.Space, &merged, inherited, staged.hash, insertionOffset, staged.offset)
-	return getInheritedSize(&current)
+	v.appendRow(config.Space, &merged, inherited, insertionOffset, staged.offset)
+	return inheritedBytes
 }
 
 func (v *version) deleteRow(config *Config, location rowLocation, offset collection.Offset) {

@@ -2,13 +2,14 @@ package table
 
 import (
 	"bytes"
+	"hash/maphash"
 
 	"github.com/nerola/logvec/internal/engine/record"
 )
 
 // minCombinedRowBytes is the inherited size from which consecutive merges into one row are combined. Each
 // merge copies the row, so without this a small request that repeats one ID would cost its record count
-// times the size of the row. See journal/record-growth.md.
+// times the size of the row. For a smaller row, they are combined once the group has written it. See journal/record-growth.md.
 const minCombinedRowBytes = 4 << 10
 
 func getInheritedSize(current *record.Record) int {
@@ -47,7 +48,7 @@ func (s *scratch) linkOperations() {
 	s.successors = append(s.successors, make([]int, len(s.operations))...)
 	laterIndexes := make(map[uint64]int, len(s.operations))
 	for index := len(s.operations) - 1; index >= 0; index-- {
-		hash := s.operations[index].hash
+		hash := maphash.Bytes(idSeed, s.operations[index].operand.ID)
 		s.successors[index], laterIndexes[hash] = laterIndexes[hash], index
 	}
 }

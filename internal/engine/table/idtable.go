@@ -1,10 +1,14 @@
 package table
 
 import (
+	"hash/maphash"
 	"iter"
 	"math/bits"
 	"sync/atomic"
 )
+
+// idSeed keeps clients from choosing IDs that collide, as they can for collection.HashRecordID.
+var idSeed = maphash.MakeSeed()
 
 // idTable is an insert-only, chained hash table from ID hashes to the rows of a memtable. One writer may
 // insert while readers use copies of the struct, because an entry is complete before a bucket points to it.
@@ -16,7 +20,7 @@ type idTable struct {
 }
 
 type idEntry struct {
-	// hash is the low half of the ID hash. The high bits are constant within a partition.
+	// hash is the low half of the ID's hash with idSeed.
 	hash uint32
 	// older is the bucket's previous row, plus one.
 	older uint32

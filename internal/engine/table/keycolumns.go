@@ -2,6 +2,7 @@ package table
 
 import (
 	"hash/maphash"
+	"iter"
 	"math"
 	"slices"
 
@@ -102,9 +103,9 @@ func (k *keyColumns) findColumn(key []byte) int {
 	return -1
 }
 
-// addColumns adds a column for each new key of metadata, as far as maxKeyColumnCount allows.
-func (k *keyColumns) addColumns(metadata record.Metadata) {
-	for key := range metadata.IterateFields() {
+// addColumns adds a column for each new key of fields, as far as maxKeyColumnCount allows.
+func (k *keyColumns) addColumns(fields iter.Seq2[[]byte, record.Value]) {
+	for key := range fields {
 		if k.findColumn(key) >= 0 {
 			continue
 		}
@@ -125,11 +126,23 @@ func (k *keyColumns) setRow(row uint32, metadata record.Metadata) {
 		column := expectedColumn
 		if expectedColumn++; expectedKeys.Len() == 0 || string(expectedKeys.ReadBytes()) != string(key) {
 			if column = k.findColumn(key); column < 0 && !k.hasOverflow {
-				k.addColumns(metadata)
+				k.addColumns(metadata.IterateFields())
 				column = k.findColumn(key)
 			}
 		}
 		if column >= 0 {
+			k.getColumn(column)[row] = k.computeCell(value)
+		}
+	}
+}
+
+// setPatchedRow is setRow for metadata that is not contiguous.
+func (k *keyColumns) setPatchedRow(row uint32, metadata record.PatchedMetadata) {
+	for key, value := range metadata.IterateFields() {
+		if !k.hasOverflow && k.findColumn(key) < 0 {
+			k.addColumns(metadata.IterateFields())
+		}
+		if column := k.findColumn(key); column >= 0 {
 			k.getColumn(column)[row] = k.computeCell(value)
 		}
 	}
@@ -205,7 +218,7 @@ func (p *part) applyKeyColumn(s *scratch, selection *rowSet, leaf *filter.Filter
 
 // matchStoredValue evaluates a metadata leaf on row, disregarding its IsNegated.
 func (p *part) matchStoredValue(s *scratch, leaf *filter.Filter, row uint32) bool {
-	return s.meter.GetError() == nil && leaf.MatchMetered(s.meter, p.getValue(row, segment.ColumnMetadata), nil) != leaf.IsNegated
+	return s.meter.GetError() == nil && leaf.MatchMetered(s.meter, p.getFilteredMetadata(s.meter, row, leaf), nil) != leaf.IsNegated
 }
 
 // computeOperands returns the sorted cells of the values of leaf.

@@ -32,12 +32,11 @@ func makeLargeRowUpdates(separator []byte) (batches []byte, rowCount int) {
 		rows = append(rows, record.Record{ID: makeInt(index), Vector: []float32{2}})
 	}
 	batches = appendBatch(nil, record.OperationAdd, nil, rows...)
-	// Every later update copies this patch.
-	batches = appendBatch(batches, record.OperationUpdate, nil, record.Record{ID: rows[0].ID, Metadata: record.AppendMetadata(nil, []record.Field{
-		{Key: []byte("text"), Value: record.AppendStringValue(nil, make([]byte, largeRowBytes))},
-	})})
+	// Every update replaces the large value of the previous one.
+	text := record.Field{Key: []byte("text"), Value: record.AppendStringValue(nil, make([]byte, largeRowBytes))}
+	batches = slices.Grow(batches, (largeRowUpdateCount+1)*largeRowBytes)
 	for index := range largeRowUpdateCount {
-		update := record.Record{ID: rows[0].ID, Metadata: makeCounterMetadata(index)}
+		update := makeOperand("large", text, record.Field{Key: []byte("counter"), Value: makeInt(index)})
 		batches = append(appendBatch(batches, record.OperationUpdate, nil, update), separator...)
 	}
 	return batches, len(rows)
@@ -102,6 +101,7 @@ func TestCompactionReclaimsDeadCopiesOfALargeRow(t *testing.T) {
 	startBytes := measureLiveHeap()
 	entry, err := table.Compact(t.Context(), &table.Compaction{Config: stored.config, Batches: batches}, &output)
 	requireNoError(t, err)
+	runtime.KeepAlive(batches) // startBytes includes them.
 	if output.heapBytes > startBytes+largeRowUpdateCount*largeRowBytes/2 {
 		t.Errorf("heap_bytes=%d, start_bytes=%d, row_bytes=%d", output.heapBytes, startBytes, largeRowBytes)
 	}

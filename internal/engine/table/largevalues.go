@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -23,8 +26,8 @@ type largeValue struct {
 	column segment.Column
 	// data is immutable. It may be nil once no read can see the row.
 	data []byte
-	// patch, if not nil, is the operand that every read merges into the metadata in data.
-	patch record.Metadata
+	// patches are the operands that every read merges into the metadata in data.
+	patches []record.Metadata
 	// source is the segment that data aliases, or nil for the heap. It is a segment of every version that has this element.
 	source *openSegment
 }
@@ -34,16 +37,64 @@ type inheritance struct {
 	part    *part
 	row     uint32
 	columns segment.Columns
-	// patch is the change to the inherited metadata, or nil.
-	patch record.Metadata
+	// metadata and metadataSize are those of the new row, if columns has the metadata.
+	metadata     record.PatchedMetadata
+	metadataSize int
 }
 
-// inheritValues returns what merged, the result of operand, can share with row.
-func (p *part) inheritValues(row uint32, operand, merged *record.Record) inheritance {
-	if len(merged.Metadata)-len(operand.Metadata) < minLargeValueBytes {
-		return inheritance{part: p, row: row, columns: getInheritedColumns(operand) &^ segment.ColumnMetadata.GetMask()}
+// measureInheritedValues returns the size of the values of row that a merge of operand reads.
+func (p *part) measureInheritedValues(row uint32, operand *record.Record) int {
+	current := p.getRecord(row, getInheritedColumns(operand)&^segment.ColumnMetadata.GetMask())
+	return getInheritedSize(&current) + p.getMetadataSize(row)
+}
+
+// inheritValues returns the values of row that a merge of operand reads, and what the result can share with row.
+// current omits shared metadata.
+func (p *part) inheritValues(row uint32, operand *record.Record) (current record.Record, inherited inheritance) {
+	inherited = inheritance{part: p, row: row, columns: getInheritedColumns(operand) &^ segment.ColumnMetadata.GetMask()}
+	current = p.getRecord(row, inherited.columns)
+	if p.getMetadataSize(row) < minLargeValueBytes {
+		current.Metadata = p.getValue(row, segment.ColumnMetadata)
+		return current, inherited
 	}
-	return inheritance{p, row, getInheritedColumns(operand), operand.Metadata}
+	inherited.metadata, inherited.metadataSize = p.getLargeMetadata(row).AddPatch(operand.Metadata)
+	if inherited.metadataSize-len(operand.Metadata) < minLargeValueBytes {
+		current.Metadata = inherited.metadata.EncodeFields(nil) // A second merge of operand changes nothing.
+	} else {
+		inherited.columns |= segment.ColumnMetadata.GetMask()
+	}
+	return current, inherited
+}
+
+func (p *part) getMetadataSize(row uint32) int {
+	if p.memtable == nil {
+		return len(p.getValue(row, segment.ColumnMetadata))
+	}
+	return int(max(p.memtable.rows[row].valueSizes[0], 0))
+}
+
+// getLargeMetadata returns metadata of at least minLargeValueBytes without copying it.
+func (p *part) getLargeMetadata(row uint32) record.PatchedMetadata {
+	if p.memtable == nil {
+		return record.PatchedMetadata{Base: p.getValue(row, segment.ColumnMetadata)}
+	}
+	return p.memtable.findLargeValue(row, segment.ColumnMetadata).getMetadata()
+}
+
+// getFilteredMetadata returns at least the fields of row that node reads.
+func (p *part) getFilteredMetadata(meter *overload.Meter, row uint32, node *filter.Filter) record.Metadata {
+	if !node.NeedsMetadata() {
+		return nil
+	}
+	if p.memtable != nil && p.getMetadataSize(row) > overload.SmallAllocationBytes {
+		if metadata := p.getLargeMetadata(row); metadata.Patches != nil {
+			_ = meter.Charge(time.Duration(p.getMetadataSize(row))) // The caller checks the Meter's error.
+			keys := map[string]bool{}
+			node.CollectKeys(keys)
+			return metadata.EncodeFields(keys)
+		}
+	}
+	return p.getValue(row, segment.ColumnMetadata)
 }
 
 // findLargeValue returns the zero value if the row has no large value in column.
@@ -70,12 +121,17 @@ func (m *memtable) reverifyVector(row uint32) {
 	}
 }
 
+func (v largeValue) getMetadata() record.PatchedMetadata {
+	v.reverifyData()
+	return record.PatchedMetadata{Base: v.data, Patches: v.patches}
+}
+
 func (v largeValue) getBytes() []byte {
 	v.reverifyData()
-	if v.patch == nil {
+	if v.patches == nil {
 		return slices.Clip(v.data)
 	}
-	return record.MergeRecord(&record.Record{Metadata: v.data}, &record.Record{Metadata: v.patch}, nil).Metadata
+	return v.getMetadata().EncodeFields(nil)
 }
 
 func (i *inheritance) findLargeValue(column segment.Column) largeValue {
@@ -100,10 +156,15 @@ func (m *memtable) appendLargeValue(column segment.Column, data []byte, inherite
 	case value.source == nil && inherited.part.memtable != m:
 		m.largeValueBytes += len(value.data)
 	}
-	if column == segment.ColumnMetadata && inherited.patch != nil {
-		value.patch = record.CombineOperands([]*record.Record{{Metadata: value.patch}, {Metadata: inherited.patch}}).Metadata
+	if column == segment.ColumnMetadata && inherited.columns.HasColumn(column) {
+		for index, patch := range inherited.metadata.Patches {
+			if inherited.part.memtable != m || index >= len(value.patches) || &patch[0] != &value.patches[index][0] {
+				m.largeValueBytes += len(patch)
+			}
+		}
+		value.patches = inherited.metadata.Patches
 	}
-	value.row, value.column, m.largeValueBytes = uint32(len(m.rows)), column, m.largeValueBytes+len(value.patch)
+	value.row, value.column = uint32(len(m.rows)), column
 	m.largeValues = append(m.largeValues, value)
 }
 
@@ -129,12 +190,20 @@ func (m *memtable) appendVector(values []float32, inherited inheritance) {
 // sumLargeValueBytes returns the heap size of the distinct large values of the rows for which isIncluded is true.
 func (m *memtable) sumLargeValueBytes(isIncluded func(row uint32) bool) (byteCount int) {
 	isCounted := map[*byte]bool{}
+	countBytes := func(data []byte) {
+		if data != nil && !isCounted[&data[0]] {
+			isCounted[&data[0]], byteCount = true, byteCount+len(data)
+		}
+	}
 	for _, value := range m.largeValues {
 		if !isIncluded(value.row) {
 			continue
 		}
-		if byteCount += len(value.patch); value.source == nil && value.data != nil && !isCounted[&value.data[0]] {
-			isCounted[&value.data[0]], byteCount = true, byteCount+len(value.data)
+		if value.source == nil {
+			countBytes(value.data)
+		}
+		for _, patch := range value.patches {
+			countBytes(patch)
 		}
 	}
 	return byteCount

@@ -201,7 +201,7 @@ func (v *version) copySegmentsToMemtable(space collection.Space, segmentParts []
 		for row := range uint32(p.rowCount) {
 			if !p.dead.containsRow(row) {
 				stored := p.getRecord(row, segment.AllColumns)
-				v.appendRow(space, &stored, inheritance{}, collection.HashRecordID(stored.ID), p.getInsertionOffset(row), v.offset-1)
+				v.appendRow(space, &stored, inheritance{}, p.getInsertionOffset(row), v.offset-1)
 			}
 		}
 	}

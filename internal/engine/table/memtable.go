@@ -88,14 +88,17 @@ func getOptionalSize(value []byte) int32 {
 	return int32(len(value))
 }
 
-// appendRow copies stored, whose ID has the given hash, except for the large values that it inherits.
-func (m *memtable) appendRow(stored *record.Record, inherited inheritance, hash uint64, insertionOffset, writeOffset collection.Offset) {
+// appendRow copies stored, except for the large values that it inherits.
+func (m *memtable) appendRow(stored *record.Record, inherited inheritance, insertionOffset, writeOffset collection.Offset) {
 	values := [...][]byte{stored.Metadata, stored.Document, stored.URI}
 	added := memtableRow{insertionOffset: insertionOffset, writeOffset: writeOffset, idSize: uint32(len(stored.ID))}
 	for index, value := range values {
 		added.valueSizes[index] = getOptionalSize(value)
 	}
-	if len(stored.Metadata) == 0 {
+	sharesMetadata := inherited.columns.HasColumn(segment.ColumnMetadata)
+	if sharesMetadata {
+		added.valueSizes[0] = int32(inherited.metadataSize)
+	} else if len(stored.Metadata) == 0 {
 		added.valueSizes[0] = -1
 	}
 	size := added.getArenaBytes()
@@ -111,7 +114,7 @@ func (m *memtable) appendRow(stored *record.Record, inherited inheritance, hash 
 	added.block, added.position = uint32(len(m.arena)-1), uint32(m.lastBlockBytes)
 	m.lastBlockBytes += copy(block[m.lastBlockBytes:], stored.ID)
 	for index, value := range values {
-		if len(value) >= minLargeValueBytes {
+		if added.valueSizes[index] >= minLargeValueBytes {
 			m.appendLargeValue(valueColumns[index], value, inherited)
 		} else {
 			m.lastBlockBytes += copy(block[m.lastBlockBytes:], value)
@@ -120,8 +123,12 @@ func (m *memtable) appendRow(stored *record.Record, inherited inheritance, hash 
 	m.appendVector(stored.Vector, inherited)
 	m.rows = append(m.rows, added)
 	row := uint32(len(m.rows) - 1)
-	m.ids.insertRow(hash, row)
-	m.keyColumns.setRow(row, stored.Metadata)
+	m.ids.insertRow(maphash.Bytes(idSeed, stored.ID), row)
+	if sharesMetadata {
+		m.keyColumns.setPatchedRow(row, inherited.metadata)
+	} else {
+		m.keyColumns.setRow(row, stored.Metadata)
+	}
 }
 
 // getValue has the contract of segment.Indexed.GetValue.
@@ -150,8 +157,8 @@ func (m *memtable) getValue(row uint32, column segment.Column) []byte {
 }
 
 // findRow returns the newest row of id below rowCount.
-func (m *memtable) findRow(hash uint64, id []byte, rowCount int) (uint32, bool) {
-	for row := range m.ids.iterateRows(hash, rowCount) {
+func (m *memtable) findRow(id []byte, rowCount int) (uint32, bool) {
+	for row := range m.ids.iterateRows(maphash.Bytes(idSeed, id), rowCount) {
 		if bytes.Equal(m.getValue(row, segment.ColumnID), id) {
 			return row, true
 		}

@@ -75,7 +75,7 @@ func (p *part) getInsertionOffset(row uint32) collection.Offset {
 // findRow returns the newest row of id below rowCount, live or dead.
 func (p *part) findRow(hash uint64, id []byte, rowCount int) (uint32, bool) {
 	if p.memtable != nil {
-		return p.memtable.findRow(hash, id, rowCount)
+		return p.memtable.findRow(id, rowCount)
 	}
 	return p.segment.FindRow(hash, id)
 }

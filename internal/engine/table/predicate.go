@@ -136,14 +136,11 @@ func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, nod
 		if meter.GetError() != nil {
 			return true
 		}
-		var metadata, document []byte
-		if columns.HasColumn(segment.ColumnMetadata) {
-			metadata = p.getValue(row, segment.ColumnMetadata)
-		}
+		var document []byte
 		if columns.HasColumn(segment.ColumnDocument) {
 			document = p.getValue(row, segment.ColumnDocument)
 		}
-		return !node.MatchMetered(meter, metadata, document)
+		return !node.MatchMetered(meter, p.getFilteredMetadata(meter, row, node), document)
 	})
 	return meter.GetError()
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/index"
-	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/engine/record"
 )
 
 // minReclaimedRowCount is the number of unreadable rows below which no rewrite is worth its allocations.
@@ -82,8 +82,9 @@ func (v *version) rewriteMemtable(space collection.Space, p *part) part {
 	}
 	rewritten.memtable = newMemtable(vectors, len(keptRows))
 	for _, row := range keptRows {
-		stored, offsets := p.getRecord(row, segment.AllColumns), &p.memtable.rows[row]
-		rewritten.memtable.appendRow(&stored, inheritance{part: p, row: row, columns: segment.AllColumns}, collection.HashRecordID(stored.ID), offsets.insertionOffset, offsets.writeOffset)
+		stored, inherited := p.inheritValues(row, &record.Record{})
+		offsets := &p.memtable.rows[row]
+		rewritten.memtable.appendRow(&stored, inherited, offsets.insertionOffset, offsets.writeOffset)
 	}
 	rewritten.memtable.largeValueBytes = rewritten.memtable.sumLargeValueBytes(func(uint32) bool { return true })
 	return rewritten

@@ -66,20 +66,35 @@ func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch, sea
 				return err
 			}
 		}
-		stored := v.parts[location.partIndex].getRecord(location.row, e.columns)
+		p := &v.parts[location.partIndex]
+		// getRecord copies patched metadata.
+		if p.memtable != nil && e.columns.HasColumn(segment.ColumnMetadata) {
+			if err := e.checkSize(p.getMetadataSize(location.row), rowIndex, len(s.locations)); err != nil {
+				return err
+			}
+		}
+		stored := p.getRecord(location.row, e.columns)
 		// The cache misses of all rows overlap here, and would be serial in encodeLists.
 		for _, value := range [...][]byte{stored.ID, stored.Metadata, stored.Document} {
 			vector.Prefetch(value[:min(len(value), maxPrefetchedValueBytes)])
 		}
-		if e.sizeBytes += rowHeaderBytes + stored.GetEncodedSize(); e.maxBytes > 0 && e.sizeBytes > e.maxBytes {
-			return errcode.Errorf(errcode.TooLarge,
-				"result exceeds max_result_bytes=%d at row %d of %d: request fewer rows or fields", e.maxBytes, rowIndex+1, len(s.locations))
+		e.sizeBytes += rowHeaderBytes + stored.GetEncodedSize()
+		if err := e.checkSize(e.sizeBytes, rowIndex, len(s.locations)); err != nil {
+			return err
 		}
 	}
 	s.resultLocations = append(s.resultLocations, s.locations...)
 	s.resultListEnds = append(s.resultListEnds, len(s.resultLocations))
 	for _, result := range searchResults {
 		s.resultDistances = append(s.resultDistances, result.Distance)
+	}
+	return nil
+}
+
+func (e *resultEncoder) checkSize(sizeBytes, rowIndex, rowCount int) error {
+	if e.maxBytes > 0 && sizeBytes > e.maxBytes {
+		return errcode.Errorf(errcode.TooLarge,
+			"result exceeds max_result_bytes=%d at row %d of %d: request fewer rows or fields", e.maxBytes, rowIndex+1, rowCount)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/overload"
 )
 
@@ -53,7 +54,9 @@ func (v *version) matchLocations(ctx context.Context, s *scratch, node *filter.F
 	}
 	meter := overload.GetMeter(ctx)
 	for locationIndex, location := range locations {
-		if stored := v.parts[location.partIndex].getRecord(location.row, columns); node.MatchMetered(meter, stored.Metadata, stored.Document) {
+		p := &v.parts[location.partIndex]
+		stored := p.getRecord(location.row, columns&^segment.ColumnMetadata.GetMask())
+		if node.MatchMetered(meter, p.getFilteredMetadata(meter, location.row, node), stored.Document) {
 			onMatch(locationIndex)
 		}
 	}

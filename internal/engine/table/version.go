@@ -109,12 +109,12 @@ func (v *version) createVectorSet(space collection.Space) *index.Set {
 	return index.NewSet(space, v.dimension)
 }
 
-func (v *version) appendRow(space collection.Space, stored *record.Record, inherited inheritance, hash uint64, insertionOffset, writeOffset collection.Offset) {
+func (v *version) appendRow(space collection.Space, stored *record.Record, inherited inheritance, insertionOffset, writeOffset collection.Offset) {
 	if len(v.parts) == v.segmentCount || v.parts[len(v.parts)-1].rowCount >= maxMemtableRowCount {
 		v.parts = append(v.parts, part{memtable: newMemtable(v.createVectorSet(space), v.expectedRowCount)})
 	}
 	last := &v.parts[len(v.parts)-1]
-	last.memtable.appendRow(stored, inherited, hash, insertionOffset, writeOffset)
+	last.memtable.appendRow(stored, inherited, insertionOffset, writeOffset)
 	last.rowCount++
 }
 

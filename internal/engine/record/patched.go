@@ -1,0 +1,103 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// A new patch is combined with its predecessor if that is at most twice as large or at most smallPatchBytes, and
+// both fit maxCombinedPatchBytes. There are then few patches, and each byte is copied a logarithmic number of times.
+const smallPatchBytes, maxCombinedPatchBytes = 1 << 10, 16 << 20
+
+// PatchedMetadata is the result of merging Patches into Base, in order, without a copy of them. It is immutable.
+type PatchedMetadata struct {
+	Base    Metadata
+	Patches []Metadata
+}
+
+// AddPatch returns m after a merge of patch, which it copies, and the encoded size of that result.
+func (m PatchedMetadata) AddPatch(patch Metadata) (_ PatchedMetadata, sizeBytes int) {
+	if len(patch) == 0 {
+		return m, measureFields(m.IterateFields())
+	}
+	m.Patches = append(slices.Clip(m.Patches), wire.AppendLarge(nil, patch))
+	sizeBytes = measureFields(m.IterateFields())
+	startIndex, patchBytes := len(m.Patches)-1, len(patch)
+	for index, previous := range slices.Backward(m.Patches[:startIndex]) {
+		if index+1 == startIndex && len(previous) <= max(2*patchBytes, smallPatchBytes) && len(previous)+patchBytes <= maxCombinedPatchBytes {
+			startIndex = index
+		}
+		patchBytes += len(previous)
+	}
+	// Most bytes of the patches are then overwritten values.
+	if patchBytes > 2*sizeBytes && patchBytes > 2*measureFields(m.iterateNewestFields(true)) {
+		startIndex = 0
+	}
+	m.Patches = append(m.Patches[:startIndex:startIndex], combinePatches(m.Patches[startIndex:]))
+	return m, sizeBytes
+}
+
+// IterateFields yields the keys and values in ascending key order.
+func (m PatchedMetadata) IterateFields() iter.Seq2[[]byte, Value] { return m.iterateNewestFields(false) }
+
+func (m PatchedMetadata) iterateNewestFields(keepsNulls bool) iter.Seq2[[]byte, Value] {
+	return func(yield func([]byte, Value) bool) {
+		type fieldCursor struct {
+			Field
+			reader     wire.Reader
+			layerIndex int
+		}
+		// cursors is in descending key order, and for one key in ascending layer order.
+		cursors := make([]fieldCursor, 0, len(m.Patches)+1)
+		advanceCursor := func(cursor fieldCursor) {
+			var hasField bool
+			if cursor.Field, hasField = readField(&cursor.reader); hasField {
+				index, _ := slices.BinarySearchFunc(cursors, cursor, func(left, right fieldCursor) int {
+					return cmp.Or(bytes.Compare(right.Key, left.Key), left.layerIndex-right.layerIndex)
+				})
+				cursors = slices.Insert(cursors, index, cursor)
+			}
+		}
+		advanceCursor(fieldCursor{reader: wire.NewReader(m.Base)})
+		for index, patch := range m.Patches {
+			advanceCursor(fieldCursor{reader: wire.NewReader(patch), layerIndex: index + 1})
+		}
+		for previousKey := []byte(nil); len(cursors) > 0; {
+			next := cursors[len(cursors)-1]
+			isReplaced := previousKey != nil && bytes.Equal(next.Key, previousKey)
+			if !isReplaced && (keepsNulls || next.Value.GetType() != TypeNull) && !yield(next.Key, next.Value) {
+				return
+			}
+			previousKey, cursors = next.Key, cursors[:len(cursors)-1]
+			advanceCursor(next)
+		}
+	}
+}
+
+func measureFields(fields iter.Seq2[[]byte, Value]) (sizeBytes int) {
+	for key, value := range fields {
+		sizeBytes += getFieldSize(len(key)) + getFieldSize(len(value))
+	}
+	return sizeBytes
+}
+
+// EncodeFields returns a copy of the fields of includedKeys, or of all fields if that is nil.
+func (m PatchedMetadata) EncodeFields(includedKeys map[string]bool) Metadata {
+	if len(m.Patches) == 1 && includedKeys == nil {
+		return mergeMetadata(nil, m.Base, m.Patches[0], false)
+	}
+	var encoded Metadata
+	if includedKeys == nil {
+		encoded = make(Metadata, 0, measureFields(m.IterateFields()))
+	}
+	for key, value := range m.IterateFields() {
+		if includedKeys == nil || includedKeys[string(key)] {
+			encoded = appendField(encoded, Field{key, value})
+		}
+	}
+	return encoded
+}
