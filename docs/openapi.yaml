@@ -259,6 +259,7 @@ paths:
     post:
       operationId: createCollection
       summary: Create a collection, or get it with get_or_create
+      description: A read-only key may use get_or_create on a collection that exists.
       x-access: write
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CreateCollection"}}}}
       responses:

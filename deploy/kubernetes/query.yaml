@@ -20,7 +20,7 @@ spec:
   ports:
     - {name: rpc, port: 7001}
 ---
-# Collections are routed by node address, so a stable address and volume keep the disk cache useful after a restart.
+# Collections are routed by node name, so a stable name and volume keep the disk cache useful after a restart.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
