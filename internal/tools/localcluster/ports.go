@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"time"
 )
 
 // PortCount is the size of a cluster's port range.
@@ -48,15 +49,28 @@ func FindFreePorts() (int, error) {
 	const minPort, rangeCount, maxAttempts = 20_000, 120, 50
 	for range maxAttempts {
 		firstPort := minPort + rand.IntN(rangeCount)*PortCount
-		var err error
-		for offset := 0; offset < PortCount && err == nil; offset++ {
-			err = checkAddressIsFree(formatAddress(firstPort + offset))
-		}
-		if err == nil {
+		if reserveRange(firstPort) == nil {
 			return firstPort, nil
 		}
 	}
 	return 0, errors.New("found no free range of loopback ports from 20000 to 31999")
+}
+
+// reserveRange fails unless the PortCount ports from firstPort are free. The nodes bind them only later, so a UDP
+// socket keeps other callers, also in other processes, off the range for reservationDuration.
+func reserveRange(firstPort int) error {
+	const reservationDuration = 20 * time.Second
+	reservation, err := net.ListenPacket("udp", formatAddress(firstPort))
+	if err != nil {
+		return err
+	}
+	for offset := range PortCount {
+		if err := checkAddressIsFree(formatAddress(firstPort + offset)); err != nil {
+			return errors.Join(err, reservation.Close())
+		}
+	}
+	time.AfterFunc(reservationDuration, func() { _ = reservation.Close() })
+	return nil
 }
 
 // validateCounts checks that the nodes fit in the port range.
