@@ -29,4 +29,6 @@ Up to five more requests to the object store at the first start of a founder.
 
 - A field in the record of the cluster ID. That is written before a restored state is loaded, so one start with a wrong `--shards` would
   have made the prefix unusable.
+- Deciding only after the initial replicas had loaded. Against a cluster of `49a45f1`, the discarded replicas left the node with its own default
+  shard count, and it could not join.
 - Refusing the ID of a seed, which misses a list that was extended to all six servers.

@@ -27,7 +27,7 @@ func (c *configurableCluster) createLogConfig(name string, disk vfs.FS) node.Log
 
 // startAddedFounders starts addedNodeNames with the cluster's seeds, and with founderNames as their initial cluster.
 func (c *configurableCluster) startAddedFounders(founderNames []string) []error {
-	initial := membership.InitialCluster{ShardCount: 2}
+	var initial membership.InitialCluster // Its default shard count differs from the cluster's.
 	for _, name := range founderNames {
 		initial.LogNodes = append(initial.LogNodes, membership.Node{Name: name, Address: name + ":7000", Zone: name})
 	}

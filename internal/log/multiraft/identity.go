@@ -113,26 +113,22 @@ func (s *session) createIncarnation() error {
 	return s.store.commitBatch(s.store.newBatch(), &s.checkpointer.state)
 }
 
-// createFirstIncarnation gives a founder its replicas. It claims the founding after the initial keys have loaded, so
-// that a configuration which they contradict is not recorded.
+// createFirstIncarnation gives a founder its replicas.
 func (s *session) createFirstIncarnation() error {
-	state := &s.checkpointer.state
-	state.Incarnation = initialIncarnation
+	if len(s.config.InitialGroups) > 0 && s.config.ClaimFounding != nil {
+		isFounder, err := s.config.ClaimFounding(s.ctx)
+		if err != nil {
+			return err
+		}
+		if !isFounder {
+			s.logger.Warn("the log exists already; this node joins it without initial replicas")
+			// A group that has this node as an initial member replaces that member as lost.
+			s.checkpointer.state.Incarnation = initialIncarnation.generateSuccessor()
+			return nil
+		}
+	}
+	s.checkpointer.state.Incarnation = initialIncarnation
 	replicas, err := s.createInitialReplicas()
-	isFounder := true
-	if err == nil && len(s.config.InitialGroups) > 0 && s.config.ClaimFounding != nil {
-		isFounder, err = s.config.ClaimFounding(s.ctx)
-	}
-	if err != nil {
-		return err
-	}
-	if isFounder {
-		s.runLocked(func() { maps.Copy(s.replicas, replicas) })
-		return nil
-	}
-	s.logger.Warn("the log exists already; this node joins it without initial replicas")
-	// A group that has this node as an initial member replaces that member as lost.
-	state.Incarnation = initialIncarnation.generateSuccessor()
-	clear(state.Replicas)
-	return s.store.deleteOrphanKeys(nil)
+	s.runLocked(func() { maps.Copy(s.replicas, replicas) })
+	return err
 }

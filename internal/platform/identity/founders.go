@@ -34,6 +34,15 @@ func (c *Config) compareFoundingRecord(ctx context.Context, store objectstore.St
 	return nil
 }
 
+// compareRestore returns ErrRefused for flags that contradict a restore, so that the prefix does not record them.
+func (c *Config) compareRestore(ctx context.Context) error {
+	err := c.CheckRestore(ctx)
+	if code := errcode.GetCode(err); code == errcode.InvalidArgument || code == errcode.Corruption {
+		return createRefusal("%v", err)
+	}
+	return err
+}
+
 // checkFounder refuses a node that ClaimFounding would refuse, before it has written or served anything.
 func (c *Config) checkFounder(ctx context.Context) error {
 	if !c.IsFounder {
@@ -68,7 +77,9 @@ func (g *GuardedStore) ClaimFounding(ctx context.Context) (isFounder bool, _ err
 			if hasMarkers {
 				return nil
 			}
-			_, err = g.PutObjectIfMatch(ctx, foundingKey, record, "")
+			if err = g.config.compareRestore(ctx); err == nil {
+				_, err = g.PutObjectIfMatch(ctx, foundingKey, record, "")
+			}
 		}
 		isFounder = err == nil
 		return err

@@ -220,9 +220,7 @@ func (a *acquisition) checkClaim(ctx context.Context, replies peerReplies) error
 	}
 	// The prefix would keep a wrong number of endpoints, and refuse the corrected start.
 	if a.IsFounder {
-		if err := a.CheckRestore(ctx); errcode.GetCode(err) == errcode.InvalidArgument || errcode.GetCode(err) == errcode.Corruption {
-			return createRefusal("%v", err)
-		} else if err != nil {
+		if err := a.compareRestore(ctx); err != nil {
 			return err
 		}
 	}
