@@ -34,6 +34,8 @@ const (
 	retryDelay = time.Minute
 	// sweepInterval finds late uploads and holds. A change of the registry starts a sweep at once.
 	sweepInterval = 10 * time.Minute
+	// An election postpones the first backup by at most Policy.Interval / clockDivisor.
+	clockDivisor = 20
 )
 
 // Policy schedules backups. The policy of a cluster is that of the system shard's leader.
@@ -89,13 +91,14 @@ func (s *service) runSchedule(ctx context.Context, cluster Cluster) {
 	// observationTime is when this leader first saw the backup newestID.
 	var newestID ID
 	var observationTime time.Time
+	markTime := time.Now()
 	for delay := pollInterval; clock.SleepFor(ctx, delay); {
 		state, err := callRegistry(ctx, cluster.Log.Read, readRegistry, request{})
 		if err != nil {
 			delay = pollInterval
 			continue
 		}
-		age := time.Duration(state.Time)
+		age, maxDelay := time.Duration(state.Time), retryDelay
 		if newest := state.Registry.getNewest(true); newest != nil {
 			if newest.ID != newestID {
 				newestID, observationTime = newest.ID, time.Now()
@@ -105,8 +108,14 @@ func (s *service) runSchedule(ctx context.Context, cluster Cluster) {
 				age = s.Interval
 			}
 			age = max(age, time.Since(observationTime))
+		} else if age < s.Interval {
+			// A new leader continues the shard's clock from the last entry.
+			if maxDelay = min(maxDelay, s.Interval/clockDivisor); time.Since(markTime) >= s.Interval/clockDivisor {
+				markTime = time.Now()
+				_, _ = callRegistry(ctx, cluster.Log.Propose, commandMark, request{})
+			}
 		}
-		if delay = min(s.Interval-age, retryDelay); delay > 0 {
+		if delay = min(s.Interval-age, maxDelay); delay > 0 {
 			continue
 		}
 		if surplus := state.Registry.selectSurplusBackup(); surplus != nil {

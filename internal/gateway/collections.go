@@ -15,23 +15,26 @@ func (g *Gateway) createCollection(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
-	var refusal error
-	if e.principal.IsReadOnly {
-		refusal = e.newReadOnlyError()
-	} else if len(request.Metadata) > 0 {
-		refusal = g.config.Tenants.AdmitWrite(e.owner)
-	}
-	if refusal != nil {
-		if e.resourceName = request.Name; request.GetOrCreate {
-			if err := g.getCollection(ctx, e); errcode.GetCode(err) != errcode.NotFound {
-				return err
-			}
+	if e.resourceName = request.Name; request.GetOrCreate {
+		if err := g.getCollection(ctx, e); errcode.GetCode(err) != errcode.NotFound {
+			return err
 		}
-		return refusal
 	}
-	entry, err := g.config.Catalog.CreateCollection(ctx, e.owner, e.reference.Database, request)
+	if e.principal.IsReadOnly {
+		return e.newReadOnlyError()
+	}
+	owner, isCurrent, err := g.config.Tenants.RefreshTenant(ctx, e.owner)
+	if err == nil && len(request.Metadata) > 0 {
+		err = g.config.Tenants.AdmitWrite(owner)
+	}
+	if err != nil {
+		return err
+	}
+	entry, err := g.config.Catalog.CreateCollection(ctx, owner, e.reference.Database, request)
 	if err == nil {
 		g.setCollectionResponse(e, &entry)
+	} else if errcode.GetCode(err) == errcode.QuotaExceeded && !isCurrent {
+		return errcode.Errorf(errcode.Unavailable, "tenant [%s] has reached max_collections=%d, which the system shard did not confirm", owner.Name, owner.Quota.MaxCollections)
 	}
 	return err
 }

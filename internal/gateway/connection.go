@@ -67,7 +67,7 @@ func (c *connection) serveRequests() {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		c.rejectRequest(err)
 	}
-	for err == nil && c.serveRequest() {
+	for isFirst := true; err == nil && c.serveRequest(isFirst); isFirst = false {
 		err = c.waitForRequest(idleTimeout)
 	}
 }
@@ -89,13 +89,19 @@ func (c *connection) waitForRequest(timeout time.Duration) error {
 	return err
 }
 
-// serveRequest reports whether another request may follow.
-func (c *connection) serveRequest() bool {
-	_ = c.SetReadDeadline(time.Now().Add(transferTimeout))
+// serveRequest reports whether another request may follow. The first header keeps the deadline of waitForRequest.
+func (c *connection) serveRequest(isFirst bool) bool {
+	deadline := time.Now().Add(transferTimeout)
+	if !isFirst {
+		_ = c.SetReadDeadline(deadline)
+	}
 	incoming, err := c.readRequestHeader()
 	if err != nil {
 		c.rejectRequest(err)
 		return false
+	}
+	if isFirst {
+		_ = c.SetReadDeadline(deadline)
 	}
 	e := c.gateway.acquireExchange()
 	e.request = incoming

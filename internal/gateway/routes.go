@@ -53,7 +53,7 @@ func (g *Gateway) createRoutes() []route {
 			segments:  strings.Split(pattern[1:], "/"),
 			hasTenant: strings.HasPrefix(pattern, tenantPath), hasCollectionID: strings.Contains(pattern, "{collection_id}"),
 			hasBody:   method == http.MethodPost || method == http.MethodPut || method == http.MethodPatch,
-			isAudited: method == http.MethodDelete || (required == accessAdmin && method != http.MethodGet),
+			isAudited: method == http.MethodDelete || ((required == accessAdmin || pattern == tenantPath) && method != http.MethodGet),
 			metrics:   g.metrics.createRouteMetrics(name),
 		})
 	}

@@ -150,6 +150,9 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 		case <-ticker.C:
 			s.visitConnections((*connection).closeIfIdle)
 		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				g.config.Logger.Warn("closing connections whose requests outlasted the shutdown timeout")
+			}
 			s.visitConnections(func(c *connection) { _ = c.socket.Close() })
 			<-stopped
 			return ctx.Err()

@@ -39,9 +39,13 @@ func (g *Gateway) createTenant(ctx context.Context, e *exchange) error {
 	return g.config.Catalog.CreateTenant(ctx, g.config.Tenants, name)
 }
 
-// getTenant answers from the node's cache, because every new Python client calls it.
-func (g *Gateway) getTenant(_ context.Context, e *exchange) error {
-	return e.setJSONResponse(convertTenant(e.owner))
+// getTenant also answers without the system shard, because every new Python client calls it.
+func (g *Gateway) getTenant(ctx context.Context, e *exchange) error {
+	owner, _, err := g.config.Tenants.RefreshTenant(ctx, e.owner)
+	if err != nil {
+		return err
+	}
+	return e.setJSONResponse(convertTenant(owner))
 }
 
 func (g *Gateway) listTenants(ctx context.Context, e *exchange) error {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -127,6 +128,9 @@ func (n *Node) serveGateway(server *gateway.Gateway, listener net.Listener) {
 		err := server.Shutdown(ctx)
 		_ = listener.Close() // Ends a Serve that began only after Shutdown.
 		<-stopped
+		if errors.Is(err, context.DeadlineExceeded) {
+			return nil // A slow client is no failure of the node.
+		}
 		return err
 	})
 }

@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,10 +30,15 @@ const (
 type byteBudget struct {
 	used  atomic.Int64
 	limit int64
+
+	mutex         sync.Mutex // guards bytesByTenant, which only reserveForTenant fills
+	bytesByTenant map[string]int64
 }
 
+func getChargedBytes(call *rpc.ServerCall) int64 { return int64(len(call.Body)) + requestOverheadBytes }
+
 func (b *byteBudget) reserveRequest(call *rpc.ServerCall) bool {
-	if b.used.Add(int64(len(call.Body))+requestOverheadBytes) > b.limit {
+	if b.used.Add(getChargedBytes(call)) > b.limit {
 		b.releaseRequest(call)
 		return false
 	}
@@ -40,7 +46,7 @@ func (b *byteBudget) reserveRequest(call *rpc.ServerCall) bool {
 }
 
 func (b *byteBudget) releaseRequest(call *rpc.ServerCall) {
-	b.used.Add(-int64(len(call.Body)) - requestOverheadBytes)
+	b.used.Add(-getChargedBytes(call))
 }
 
 func createOverloadedError(format string, arguments ...any) error {

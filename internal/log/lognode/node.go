@@ -224,8 +224,12 @@ func (n *Node) Failed() <-chan struct{} { return n.failure.Done() }
 // Err returns the fatal error, or nil.
 func (n *Node) Err() error { return context.Cause(n.failure) }
 
-// Shutdown hands the node's leaderships to other replicas, and then closes it.
+// Shutdown hands the node's leaderships to other replicas, and then closes it. A canceled ctx omits the handover.
+// Its deadline does not apply, because the requests of a server's other roles may have used that up.
 func (n *Node) Shutdown(ctx context.Context) error {
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		ctx = context.WithoutCancel(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
 	n.host.TransferLeaderships(ctx)

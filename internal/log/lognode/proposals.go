@@ -44,8 +44,9 @@ type proposal struct {
 	replyCall   *rpc.ServerCall
 	release     func()
 	enqueueTime statemachine.Time
-	// delayTimer is set once the proposal has been delayed, which charges it to Node.pacedBytes until it finishes.
+	// delayTimer is set once the proposal has been delayed, which charges it to tenant in Node.pacedBytes until it finishes.
 	delayTimer                       *time.Timer
+	tenant                           string
 	isUrgent, isAppended, isFinished bool
 	// confirmationTimer is set while the proposal is unconfirmed, which it became at positionTime.
 	confirmationTimer *time.Timer
@@ -143,6 +144,9 @@ func (l *leadership) admitProposal(pending *proposal, isConfirmed bool) {
 		return
 	}
 	pending.release, pending.isUrgent = admission.Release, admission.IsUrgent
+	if pending.delayTimer == nil {
+		pending.tenant = admission.Tenant
+	}
 	switch {
 	case err != nil:
 		l.rejectProposalLocked(pending, err)
@@ -175,8 +179,8 @@ func (l *leadership) delayProposalLocked(pending *proposal, delay time.Duration,
 		l.rejectProposalLocked(pending, createOverloadedError("the write backlog did not shrink before the request's deadline; retry at a lower rate"))
 		return
 	}
-	if node := l.replica.node; pending.delayTimer == nil && !node.pacedBytes.reserveRequest(pending.call) {
-		l.rejectProposalLocked(pending, createOverloadedError("log node=%q is delaying more than %d bytes of writes; retry at a lower rate", node.config.Name, maxPacedBytes))
+	if node := l.replica.node; pending.delayTimer == nil && !node.pacedBytes.reserveForTenant(pending.tenant, pending.call) {
+		l.rejectProposalLocked(pending, createOverloadedError("log node=%q is delaying this tenant's share of %d bytes of writes; retry at a lower rate", node.config.Name, maxPacedBytes))
 		return
 	}
 	pending.delayTimer = time.AfterFunc(delay, func() {
@@ -314,7 +318,7 @@ func (l *leadership) finishProposalLocked(pending *proposal, header logproto.Rep
 	l.replica.node.commandBytes.releaseRequest(pending.call)
 	if pending.delayTimer != nil {
 		pending.delayTimer.Stop()
-		l.replica.node.pacedBytes.releaseRequest(pending.call)
+		l.replica.node.pacedBytes.releaseForTenant(pending.tenant, pending.call)
 	}
 	if pending.release != nil {
 		pending.release()

@@ -92,8 +92,19 @@ func (r *replica) SetLeadership(state multiraft.Leadership) {
 		current.endLeadership()
 	}
 	if state.IsLeader {
+		r.resetLeaderTimes()
 		r.leadership.Store(startLeadership(r, state.Term, r.header.time))
 		r.node.requestReport()
+	}
+}
+
+func (r *replica) resetLeaderTimes() {
+	r.stateMutex.Lock()
+	defer r.stateMutex.Unlock()
+	for _, machine := range r.machines {
+		if keeper, keepsTimes := machine.(statemachine.LeaderTimeKeeper); keepsTimes {
+			keeper.ResetLeaderTimes()
+		}
 	}
 }
 

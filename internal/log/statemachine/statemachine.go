@@ -85,7 +85,9 @@ type Query struct {
 	Kind Kind
 	Body []byte
 	Time Time
-	Log  LogStatus
+	// UnloggedDuration is the part of Time since the last entry, which the next leader would lose.
+	UnloggedDuration time.Duration
+	Log              LogStatus
 }
 
 // PayloadReader reads byte ranges of retained Raft entries.
@@ -140,6 +142,12 @@ type Retainer interface {
 	GetRetainedIndex() (RaftIndex, bool)
 }
 
+// LeaderTimeKeeper is a Machine whose Admit or Read keeps values of Time, which can be ahead of a later leadership's clock.
+type LeaderTimeKeeper interface {
+	// ResetLeaderTimes is called before each leadership of this replica.
+	ResetLeaderTimes()
+}
+
 // Admission is the decision to accept a command.
 type Admission struct {
 	// IsUrgent lets the command pass the queued commands that are not urgent.
@@ -149,6 +157,8 @@ type Admission struct {
 	// Retry makes the host call Admit again after Delay, instead of proposing. At the command's deadline
 	// the host returns errcode.Overloaded.
 	Retry bool
+	// Tenant is charged for the memory of a delayed command.
+	Tenant string
 	// Release, if not nil, is called exactly once when the command was applied or abandoned, possibly
 	// concurrently with any method of the machine.
 	Release func()

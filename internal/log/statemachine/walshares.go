@@ -59,7 +59,7 @@ func (l *LogStatus) ChargeTenant(tenant string, sizeBytes int, maxDiskUsage floa
 // AdmitTenantWrite is ChargeTenant for a command that waits until its deadline.
 func (l *LogStatus) AdmitTenantWrite(tenant string, sizeBytes int, maxDiskUsage float64) Admission {
 	if usedBytes, limitBytes := l.ChargeTenant(tenant, sizeBytes, maxDiskUsage); usedBytes > limitBytes {
-		return Admission{Retry: true, Delay: shareInterval / 4}
+		return Admission{Retry: true, Delay: shareInterval / 4, Tenant: tenant}
 	}
 	return Admission{}
 }

@@ -17,7 +17,7 @@ import (
 const (
 	// BatchInterval separates the batches that a cell sends to the root. Each level has one batch in flight, so the lower ones
 	// follow that rate. A read that is repeated within MaxRepeatInterval of its previous start joins every batch.
-	BatchInterval     = 200 * time.Millisecond
+	BatchInterval     = 180 * time.Millisecond
 	MaxRepeatInterval = BatchInterval - 2*lingerDuration
 	// lingerDuration lets the senders of one batch join the next.
 	lingerDuration = 10 * time.Millisecond

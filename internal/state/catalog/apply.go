@@ -37,10 +37,11 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 		}
 	}
 	if admission, err := m.locks.AdmitWrite(command.Time, deletelock.Target{Tenant: arguments.Tenant}); admission.Retry || err != nil {
+		admission.Tenant = arguments.Tenant
 		return admission, err
 	}
 	if awaitsCheckpoint && m.changesLargeAttribute(&arguments.Collection) {
-		return statemachine.Admission{Retry: true, Delay: checkpointPollInterval}, nil
+		return statemachine.Admission{Retry: true, Delay: checkpointPollInterval, Tenant: arguments.Tenant}, nil
 	}
 	return log.AdmitTenantWrite(arguments.Tenant, len(command.Body), maxDiskUsage), nil
 }

@@ -109,7 +109,9 @@ func (a *admitter) checkLocks(c *collectionState, now statemachine.Time) (statem
 		return statemachine.Admission{}, nil
 	}
 	database := c.getDatabase()
-	return a.locks.AdmitWrite(now, deletelock.Target{ID: c.id}, deletelock.Target{ID: database.id}, deletelock.Target{Tenant: database.tenant.name})
+	admission, err := a.locks.AdmitWrite(now, deletelock.Target{ID: c.id}, deletelock.Target{ID: database.id}, deletelock.Target{Tenant: database.tenant.name})
+	admission.Tenant = database.tenant.name
+	return admission, err
 }
 
 // Admit implements statemachine.Admitter. Only appends are limited.
@@ -132,11 +134,12 @@ func (a *admitter) Admit(command *statemachine.Command, log statemachine.LogStat
 }
 
 // admitAppend gets a nil condition for an unconditional append.
-func (a *admitter) admitAppend(command *statemachine.Command, condition *AppendCondition, log statemachine.LogStatus) (statemachine.Admission, error) {
+func (a *admitter) admitAppend(command *statemachine.Command, condition *AppendCondition, log statemachine.LogStatus) (result statemachine.Admission, _ error) {
 	decoded, err := a.decodeAppend(command)
 	if err != nil {
 		return statemachine.Admission{}, err
 	}
+	defer func() { result.Tenant = decoded.target.getDatabase().tenant.name }()
 	if admission, err := a.checkLocks(decoded.target, command.Time); admission.Retry || err != nil {
 		return admission, err
 	}

@@ -53,7 +53,7 @@ func (m *machine) planMaintenance(_ empty, query *statemachine.Query) (maintenan
 	return maintenanceReply{
 		Maintenance: work,
 		IsDue: len(work.ExpiredJobs) > 0 || len(work.Removals) > 0 || m.history.isOldestExpired(work.FirstIndex, query.Time) ||
-			slices.ContainsFunc(m.uploads, func(u upload) bool { return u.isExpired(query.Time) }),
+			slices.ContainsFunc(m.uploads, func(u upload) bool { return u.isExpired(query.Time) }) || m.isClockEntryDue(query),
 		Gauges: m.readGauges(query.Time),
 	}, nil
 }

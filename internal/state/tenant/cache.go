@@ -20,7 +20,13 @@ import (
 const (
 	// refreshInterval lets another node accept a revoked key for at most uplink.BatchInterval. An idle refresh is a few bytes.
 	refreshInterval = uplink.MaxRepeatInterval
-	// maxRefreshesPerSecond bounds the load that unknown keys and names put on the system shard, per node.
+	// maxRefreshGap is the time without a successful refresh after which a node also asks the system shard directly.
+	maxRefreshGap = uplink.BatchInterval + 20*time.Millisecond
+	// A request that can use the cache waits for a refresh for electionTimeout, and only for outageTimeout once one such
+	// wait has failed. Their sum is below the 2 s of a failover.
+	electionTimeout = 1500 * time.Millisecond
+	outageTimeout   = 100 * time.Millisecond
+	// maxRefreshesPerSecond bounds the load that a node's refreshes put on the system shard.
 	maxRefreshesPerSecond = 500
 	refreshBurst          = 100
 )
@@ -30,6 +36,7 @@ type cache struct {
 	client       statemachine.Client
 	logger       *slog.Logger
 	creationTime time.Time
+	limiter      *rate.Limiter
 
 	writeMutex sync.Mutex // orders the changes of the next four fields
 	// refreshTime is when the latest successful refresh was sent, in nanoseconds since creationTime.
@@ -42,6 +49,10 @@ type cache struct {
 	// nextRefresh has not been sent yet, so its answer reflects every change before a waiter joined it.
 	nextRefresh atomic.Pointer[refresh]
 	demand      chan struct{}
+	// gapTimer requests a refresh maxRefreshGap after the last successful one. It is nil before that. writeMutex guards it.
+	gapTimer *time.Timer
+	// isUnreachable is set from a failure of tryRefresh until the next successful refresh.
+	isUnreachable atomic.Bool
 }
 
 type refresh struct {
@@ -58,6 +69,7 @@ func (r *refresh) finishRefresh(err error) {
 
 func newCache(client statemachine.Client, logger *slog.Logger) *cache {
 	c := &cache{client: client, logger: logger, creationTime: time.Now(), demand: make(chan struct{}, 1)}
+	c.limiter = rate.NewLimiter(maxRefreshesPerSecond, refreshBurst)
 	c.nextRefresh.Store(newRefresh())
 	return c
 }
@@ -81,13 +93,32 @@ func (c *cache) getAge() time.Duration {
 	return time.Since(c.creationTime) - time.Duration(c.refreshTime.Load())
 }
 
-// waitForRefresh returns once the cache reflects every change that completed before the call.
-func (c *cache) waitForRefresh(ctx context.Context) error {
-	pending := c.nextRefresh.Load()
+func (c *cache) requestRefresh() {
 	select {
 	case c.demand <- struct{}{}:
 	default:
 	}
+}
+
+// tryRefresh is waitForRefresh for a request that must not fail with the system shard. The second wait also covers a
+// pause of this process during the first.
+func (c *cache) tryRefresh(ctx context.Context) (isCurrent bool) {
+	waitWithTimeout := func(timeout time.Duration) bool {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return c.waitForRefresh(ctx) == nil
+	}
+	isCurrent = !c.isUnreachable.Load() && waitWithTimeout(electionTimeout) || waitWithTimeout(outageTimeout)
+	if !isCurrent && ctx.Err() == nil {
+		c.isUnreachable.Store(true)
+	}
+	return isCurrent
+}
+
+// waitForRefresh returns once the cache reflects every change that completed before the call.
+func (c *cache) waitForRefresh(ctx context.Context) error {
+	pending := c.nextRefresh.Load()
+	c.requestRefresh()
 	select {
 	case <-pending.done:
 		return pending.err
@@ -101,8 +132,7 @@ func (c *cache) runRefreshes(ctx context.Context) {
 	defer func() {
 		c.nextRefresh.Load().finishRefresh(errcode.Errorf(errcode.Unavailable, "tenant client is closed"))
 	}()
-	limiter := rate.NewLimiter(maxRefreshesPerSecond, refreshBurst)
-	for limiter.Wait(ctx) == nil {
+	for c.limiter.Wait(ctx) == nil {
 		pending := c.nextRefresh.Swap(newRefresh())
 		pending.finishRefresh(c.fetchChanges(ctx, c.client.Read))
 		select {
@@ -117,7 +147,7 @@ func (c *cache) runPeriodicRefreshes(ctx context.Context, read statemachine.Read
 		var err error
 		if startTime = time.Now(); c.version.Load() == 0 {
 			err = c.waitForRefresh(ctx) // The first load has megabytes, so it is shared.
-		} else {
+		} else if err = c.limiter.Wait(ctx); err == nil {
 			err = c.fetchChanges(ctx, read)
 		}
 		if err != nil && !wasFailing && ctx.Err() == nil {
@@ -147,6 +177,11 @@ func (c *cache) fetchChanges(ctx context.Context, read statemachine.ReadFunc) er
 		c.applyChangesLocked(&changes)
 	}
 	c.refreshTime.Store(max(c.refreshTime.Load(), int64(startTime)))
+	c.isUnreachable.Store(false)
+	if c.gapTimer == nil {
+		c.gapTimer = time.AfterFunc(maxRefreshGap, c.requestRefresh)
+	}
+	c.gapTimer.Reset(maxRefreshGap)
 	return nil
 }
 

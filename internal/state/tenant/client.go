@@ -138,6 +138,15 @@ func (c *Client) ReadLatestVersion(ctx context.Context, earlier *Tenant) (*Tenan
 	return latest, err
 }
 
+// RefreshTenant is ReadLatestVersion that answers from the cache while the system shard is unreachable.
+func (c *Client) RefreshTenant(ctx context.Context, earlier *Tenant) (latest *Tenant, isCurrent bool, err error) {
+	isCurrent = c.cache.tryRefresh(ctx)
+	if latest = c.cache.lookUpTenant(earlier.Name); latest == nil || latest.isSuccessorOf(earlier.Incarnation) {
+		latest, err = c.ReadLatestVersion(ctx, earlier)
+	}
+	return latest, isCurrent, err
+}
+
 // ReadAfterEarlierWrites is ReadTenant once every earlier creation whose outcome was unknown is either applied or
 // permanently lost. A read barrier does not ensure that: it ignores uncommitted entries.
 func (c *Client) ReadAfterEarlierWrites(ctx context.Context, name string) (*Tenant, error) {

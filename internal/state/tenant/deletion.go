@@ -24,7 +24,7 @@ const (
 	deletionWaitInterval = 50 * time.Millisecond
 	// nameReservation keeps a name reserved until every connected cache has dropped its old
 	// incarnation, so that a new tenant of that name works at once on every node.
-	nameReservation     = 3 * refreshInterval
+	nameReservation     = 3 * maxRefreshGap
 	deletionBatchSize   = 1024
 	deletionConcurrency = 32
 )

@@ -172,7 +172,7 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 		return statemachine.Admission{}, nil
 	}
 	if _, isUpdating := m.updatingTenants.LoadOrStore(arguments.Name, true); isUpdating {
-		return statemachine.Admission{Retry: true, Delay: pollInterval}, nil
+		return statemachine.Admission{Retry: true, Delay: pollInterval, Tenant: arguments.Name}, nil
 	}
 	admission := log.AdmitTenantWrite(arguments.Name, len(command.Body), statemachine.MaxWriteDiskUsage)
 	admission.Release = func() { m.updatingTenants.Delete(arguments.Name) }

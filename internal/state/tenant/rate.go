@@ -121,6 +121,13 @@ type debtLedger struct {
 	nextPruneTime statemachine.Time
 }
 
+// ResetLeaderTimes implements statemachine.LeaderTimeKeeper.
+func (m *machine) ResetLeaderTimes() {
+	m.ledger.mutex.Lock()
+	defer m.ledger.mutex.Unlock()
+	m.ledger.arrivalTimes, m.ledger.nextPruneTime = nil, 0
+}
+
 // addCharges returns the resulting debt of each charge's tenant.
 func (l *debtLedger) addCharges(charges []charge, now statemachine.Time) []time.Duration {
 	l.mutex.Lock()
