@@ -66,8 +66,9 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 	for _, r := range replicas {
 		// The loop runs between groups, so it waits for one group's changes at a time.
 		s.runLocked(func() {
-			isChanged = isChanged || r.appliedIndex != r.checkpoint.AppliedIndex
-			c.state.Replicas[r.group] = r.captureState(batch)
+			state := r.adoptReleasePoint(r.captureState(batch))
+			isChanged = isChanged || state.AppliedIndex != r.checkpoint.AppliedIndex || state.RetainedIndex != r.checkpoint.RetainedIndex
+			c.state.Replicas[r.group] = state
 		})
 	}
 	s.runLocked(func() {
@@ -143,7 +144,7 @@ func (c *checkpointer) destroyRemovedReplicas() error {
 }
 
 // beginReplacement stops the group's replica, if any. The caller holds both locks, and keeps the
-// storageLock until commitReplacement returns. No WAL file is deleted in between.
+// storageLock until commitReplacement returns. The stopped replica retains its WAL files until then.
 func (c *checkpointer) beginReplacement(group statemachine.ShardID) {
 	s := c.session
 	s.replacedReplicas[group] = s.replicas[group]

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -57,16 +59,33 @@ func (r *Replica) openCheckpoint() (state replicaState, keys keyIterator, pin *f
 		return state, keys, nil, err
 	}
 	s.runLocked(func() {
-		if r.isActive {
-			state = r.checkpoint
+		if state = r.checkpoint; r.isActive && state.AppliedIndex >= state.CompleteIndex {
 			pin = s.retention.pinFiles(r.log.getOldestFile(state.RetainedIndex, s.wal.GetSyncedFile()))
 		}
 	})
 	if pin == nil {
-		return state, keys, nil, errcode.Errorf(errcode.Unavailable, "replica of group=%d was stopped", r.group)
+		return state, keys, nil, errcode.Errorf(errcode.Unavailable, "replica of group=%d was stopped, or has applied_index=%d below complete_index=%d",
+			r.group, state.AppliedIndex, state.CompleteIndex)
 	}
 	keys, err = s.store.newKeyIterator(r.instance)
 	return state, keys, pin, err
+}
+
+// readPinnedEntry reads an entry of an open checkpoint, and advances pin to it.
+func (r *Replica) readPinnedEntry(pin *filePin, index uint64) (*raftpb.Entry, error) {
+	s := r.session
+	if location, _, err := r.log.findEntry(index); err == nil && location.File > pin.file {
+		s.runLocked(func() { pin.file = location.File })
+	}
+	entry, err := r.log.readEntry(s.wal, index)
+	switch errcode.GetCode(err) {
+	case errcode.Corruption:
+		s.fail(err)
+	case errcode.Truncated:
+		err = errcode.Errorf(errcode.Unavailable, "transfer of group=%d was canceled, because the WAL needed its space: %v", r.group, err)
+	default:
+	}
+	return entry, err
 }
 
 // VisitKeys passes the keys in ascending order. It may be called again.
@@ -74,14 +93,11 @@ func (c *CheckpointReader) VisitKeys(visit func(key, value []byte) error) error 
 	return c.keys.visitKeys(visit)
 }
 
-// VisitEntries passes the retained entries in ascending order. It must precede ReleaseEntries.
+// VisitEntries passes the retained entries in ascending order. It may be called once, before ReleaseEntries.
+// It returns errcode.Unavailable if it is so slow that the WAL needs the space.
 func (c *CheckpointReader) VisitEntries(visit func(index statemachine.RaftIndex, data []byte) error) error {
-	s := c.replica.session
 	for index := c.state.RetainedIndex; index <= c.state.AppliedIndex; index++ {
-		entry, err := c.replica.log.readEntry(s.wal, index)
-		if errcode.GetCode(err) == errcode.Corruption {
-			s.fail(err)
-		}
+		entry, err := c.replica.readPinnedEntry(c.pin, index)
 		if err == nil {
 			err = visit(statemachine.RaftIndex(index), entry.Data)
 		}

@@ -59,6 +59,8 @@ type replicaState struct {
 	AppliedIndex, AppliedTerm uint64
 	// RetainedIndex is the first entry that the replica needs, at most AppliedIndex + 1.
 	RetainedIndex uint64
+	// Until AppliedIndex reaches CompleteIndex, the keys may refer to entries below RetainedIndex (adoptReleasePoint).
+	CompleteIndex uint64 `cbor:",omitempty"`
 	Config        groupConfig
 }
 

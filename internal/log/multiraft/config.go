@@ -99,5 +99,7 @@ func (c *Config) applyDefaults() error {
 	return nil
 }
 
+const minWALFileBytes = 16 << 10
+
 // getWALFileBytes makes a file a small share of the budget, because space is reclaimed by whole files.
-func (c *Config) getWALFileBytes() int64 { return min(max(c.WALBytes/32, 16<<10), 64<<20) }
+func (c *Config) getWALFileBytes() int64 { return min(max(c.WALBytes/32, minWALFileBytes), 64<<20) }

@@ -102,6 +102,20 @@ func (l *entryLog) appendEntry(entry *raftpb.Entry, location wal.Location) {
 	l.cacheBytes += getCachedSize(entry)
 }
 
+// relocateEntries gives the last len(entries) entries new locations, which may not be synced yet.
+func (l *entryLog) relocateEntries(entries []*raftpb.Entry, locations []wal.Location) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for i, location := range locations {
+		l.slots[len(l.slots)-len(entries)+i].location = location
+	}
+	uncached := entries[:max(0, len(entries)-len(l.cache))]
+	for _, entry := range uncached {
+		l.cacheBytes += getCachedSize(entry)
+	}
+	l.cache = slices.Concat(uncached, l.cache)
+}
+
 func getCachedSize(entry *raftpb.Entry) int64 { return int64(len(entry.Data)) + cacheOverheadBytes }
 
 func (l *entryLog) releaseCached(entries []*raftpb.Entry) {

@@ -120,7 +120,7 @@ func (l *latencyMonitor) measureLatencies() {
 	s.batcher.roundTrip = getKnownLatency(roundTrip)
 	delay := getKnownLatency(roundTrip) + loopPassCount*getKnownLatency(l.tickLatenesses.getMedian(now)) +
 		getKnownLatency(l.syncDurations.getMedian(now))/syncDivisor
-	if s.wal.IsFull() {
+	if s.isDiskFull() {
 		delay += fullDiskDelay
 	}
 	s.host.delay.Store(int64(delay))

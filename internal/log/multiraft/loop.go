@@ -70,6 +70,8 @@ type loopState struct {
 
 	lastSyncedSequence wal.Sequence
 	lastWALProgress    int64 // a tick
+	// These are the last ticks without canStoreVote, and without isDiskFull.
+	lastVoteRefusalTick, lastFreeSpaceTick int64
 
 	inputFrames [][]byte
 }
@@ -153,6 +155,12 @@ func (s *session) runTick() {
 	if sequence := s.wal.GetSyncedSequence(); sequence != s.lastSyncedSequence || s.wal.GetPendingBytes() == 0 {
 		s.lastSyncedSequence, s.lastWALProgress = sequence, s.tickCount
 	}
+	if !s.canStoreVote() {
+		s.lastVoteRefusalTick = s.tickCount
+	}
+	if !s.isDiskFull() {
+		s.lastFreeSpaceTick = s.tickCount
+	}
 	s.latency.measureLatencies()
 	var cacheBytes int64
 	leaderCount := 0
@@ -177,8 +185,10 @@ func (s *session) runTick() {
 
 func (s *session) isWALStalled() bool { return s.tickCount-s.lastWALProgress > walStallTicks }
 
+func (s *session) canStoreVote() bool { return !s.isDiskFull() && !s.isWALStalled() }
+
 func (s *session) isWALBlocked() bool {
-	return s.wal.IsFull() || s.wal.GetPendingBytes() > maxPendingWALBytes
+	return s.isDiskFull() || s.wal.GetPendingBytes() > maxPendingWALBytes
 }
 
 // sendAfterSync sends m once everything that r has appended to the WAL is durable.

@@ -25,6 +25,8 @@ const (
 	handoverDiskUsage, returnDiskUsage, successorDiskUsage = 0.8, 0.7, 0.6
 	// preferenceDelayTicks is how long the preferred leader must be healthy before it gets leadership back.
 	preferenceDelayTicks = 40
+	// fullDiskDelayTicks delays the handover from a full disk, so that followers whose disks fill at the same time have reported that.
+	fullDiskDelayTicks = 3 * heartbeatTicks
 )
 
 func (r *Replica) proposeConfigChange(changeType raftpb.ConfChangeType, id uint64, config groupConfig) {
@@ -50,7 +52,7 @@ func (r *Replica) isChangingConfig() bool { return r.appliedIndex < r.configChan
 // reconcileMembers takes the next step from the group's configuration toward its desired nodes.
 func (r *Replica) reconcileMembers() {
 	desired := r.session.host.getDesiredNodes(r.group)
-	r.hasSuccessor.Store(slices.ContainsFunc(r.config.Members, r.acceptsLeadership))
+	r.hasSuccessor.Store(slices.ContainsFunc(r.config.Members, r.acceptsLeadership) && r.canElectSuccessor())
 	if !r.isChangingConfig() && (r.addMissingReplica(desired) || r.changeExistingReplica(desired)) {
 		return
 	}
@@ -182,6 +184,21 @@ func (r *Replica) acceptsLeadership(m member) bool {
 	return r.session.isRecent(remote.lastHeardTick) && r.session.tickCount-remote.peer.lastRefusalTick > 2*heartbeatTicks
 }
 
+// canElectSuccessor reports whether a majority can store a vote. Otherwise a transfer would only depose a leader that still serves reads.
+func (r *Replica) canElectSuccessor() bool {
+	s := r.session
+	if s.isDiskFull() && s.tickCount-s.lastFreeSpaceTick < fullDiskDelayTicks {
+		return false
+	}
+	return r.config.hasMajority(func(m member) bool {
+		if m.ReplicaID == r.id {
+			return !s.isRecent(s.lastVoteRefusalTick)
+		}
+		remote := r.remotes[m.ReplicaID]
+		return s.isRecent(remote.lastHeardTick) && !s.isRecent(remote.peer.lastVoteRefusalTick)
+	})
+}
+
 // pauseForHandover lets a slow node send its queued entries to the preferred leader, which would otherwise never catch up.
 func (r *Replica) pauseForHandover(preferredID uint64) {
 	s := r.session
@@ -197,11 +214,11 @@ func (r *Replica) transferLeadership(desired []Node) {
 	if successor := r.config.findMember(r.handoverID); successor == nil || !r.acceptsLeadership(*successor) {
 		r.handoverPauseEndTick = min(r.handoverPauseEndTick, s.tickCount)
 	}
-	if s.tickCount < r.nextTransferTick {
+	if s.tickCount < r.nextTransferTick || !r.canElectSuccessor() {
 		return
 	}
 	isLeaving := !isDesired(desired, s.config.Node.Name) && r.hasAllVoters(desired)
-	mustTransfer := isLeaving || s.host.isDraining.Load() || s.wal.IsFull() || s.latency.isStarved || r.config.hasSuccessor(s.config.Node.Name, r.id)
+	mustTransfer := isLeaving || s.host.isDraining.Load() || s.isDiskFull() || s.latency.isStarved || r.config.hasSuccessor(s.config.Node.Name, r.id)
 	// A transfer aborts the snapshot. That also retains the WAL, so a handover for disk usage would repeat on each successor.
 	if !mustTransfer && !s.host.isSlow.Load() && !s.isWALStalled() && r.isSendingSnapshot() {
 		return
@@ -224,9 +241,10 @@ func (r *Replica) transferLeadership(desired []Node) {
 			}
 		}
 		// A stalled leader yields only to a follower that is ahead of it, because they may share the cause.
+		// But no follower can get ahead of a leader that has stopped proposing.
 		isUseful := mustTransfer || (isPreferred && healthyTicks >= preferenceDelayTicks) ||
 			(isFast && s.retention.diskUsage >= handoverDiskUsage && p.diskUsage <= successorDiskUsage) ||
-			(s.isWALStalled() && r.getProgress(m.ReplicaID).Match > r.getProgress(r.id).Match)
+			(s.isWALStalled() && (s.isWALBlocked() || r.getProgress(m.ReplicaID).Match > r.getProgress(r.id).Match))
 		if !isUseful || !r.isCaughtUp(m.ReplicaID) {
 			continue
 		}

@@ -23,6 +23,9 @@ const (
 	flagRefusesLeadership = 1 << 1
 	// Bit 2 is reserved: release 49a45f1 sets it.
 
+	// flagCannotStoreVote marks a node whose disk is full or stalled. Releases up to e462288 neither set nor read it.
+	flagCannotStoreVote = 1 << 3
+
 	diskUsageScale = 255
 
 	// Types 100 and 101 are reserved: release 49a45f1 sends them.

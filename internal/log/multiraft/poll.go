@@ -36,6 +36,8 @@ type replicaSummary struct {
 	// NewestConfig is a committed configuration that the node has learned from a poll.
 	NewestConfig        groupConfig `cbor:",omitzero"`
 	StoredConfigVersion configVersion
+	// Release is that of the stored checkpoint. Releases up to e462288 omit it.
+	Release releasePoint `cbor:",omitzero"`
 }
 
 func (a *replicaSummary) getNewestConfig() groupConfig {
@@ -94,6 +96,7 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 				reply.Replicas[group] = replicaSummary{
 					ReplicaID: r.id, Term: r.term, LastEntry: r.getLastEntry(), Config: r.getCommittedConfig(),
 					NewestConfig: poller.learnedConfigs[group], StoredConfigVersion: r.checkpoint.Config.getVersion(),
+					Release: r.checkpoint.getReleasePoint(),
 				}
 			}
 		}

@@ -52,6 +52,8 @@ type Replica struct {
 	deferredCount                int    // messages that wait for a sync
 	uncommittedBytes             int    // proposed in this term
 	reclaimIndex                 uint64 // for the local disk only
+	// groupRelease is the latest that another replica has reported.
+	groupRelease releasePoint
 	// isYieldingWAL is set while the WAL exceeds its budget because of other groups.
 	isYieldingWAL bool
 	// configChangeIndex is the index of the last configuration change that was proposed or applied.
@@ -113,14 +115,14 @@ func (r *Replica) GetLogStatus() statemachine.LogStatus {
 		FirstIndex:   statemachine.RaftIndex(r.statusFirstIndex.Load()),
 		ReclaimIndex: statemachine.RaftIndex(r.statusReclaimIndex.Load()),
 		DiskUsage:    math.Float64frombits(r.diskUsageBits.Load()),
-		BudgetBytes:  r.session.config.WALBytes,
+		BudgetBytes:  r.session.disk.budgetBytes.Load(),
 		Shares:       &r.session.host.walShares,
 	}
 }
 
 // CheckWritable returns errcode.Unavailable while the local disk is full.
 func (r *Replica) CheckWritable() error {
-	if r.session.wal.IsFull() {
+	if r.session.isDiskFull() {
 		return errcode.Errorf(errcode.Unavailable, "the disk of log node=%s is full", r.session.config.Node.Name)
 	}
 	return nil

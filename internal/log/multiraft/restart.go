@@ -74,7 +74,7 @@ func (r *Replica) tickRestart() {
 		state.voteFloor = logPosition{}
 	}
 	switch tickCount := r.session.tickCount; {
-	case !state.needsRounds() && r.hasLiveLeader():
+	case !state.needsRounds() && r.hasLiveLeader() && !r.needsReleasePoint():
 		state.round = nil
 	case !state.needsRounds() && tickCount%removalPollTicks != 0:
 	case state.isUnconfirmed && len(r.getNewestConfig().Members) == 1 && r.getNewestConfig().isVoter(r.id):
@@ -114,6 +114,7 @@ func (r *Replica) queuePolls() {
 func (r *Replica) recordAnswer(name string, answer replicaSummary) {
 	s, state, round := r.session, &r.restart, r.restart.round
 	round.answers[name] = answer
+	r.recordReleasePoint(answer.Release)
 	s.poller.learnConfig(r.group, answer.getNewestConfig())
 	if r.getNewestConfig().getVersion() > round.config.getVersion() {
 		r.startRound(nil)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/clock"
 )
@@ -24,26 +25,42 @@ const (
 	// that lacks more is served as fast by a snapshot. And until files are recycled, each new one must be zeroed first.
 	releasedShare    = 0.5
 	minReleasedBytes = 512 << 20
+	// maxPinnedShare is the share of the budget that a transfer may retain. It is below statemachine.ReservedDiskUsage.
+	maxPinnedShare = 0.75
+	// Behind maxExpiredFileCount needed files the log does not rotate by age. That would delete nothing, and a preallocated
+	// file uses its whole size.
+	maxExpiredFileCount = 4
 )
 
-// filePin keeps the WAL files from file on, for a snapshot in transit.
-type filePin struct{ file wal.FileNumber }
+// filePin keeps the WAL files from file on, for a snapshot or backup in transit. Changes need the loopLock.
+type filePin struct {
+	file wal.FileNumber
+	// stagedBytes is the size of the entries that a received snapshot has written.
+	stagedBytes int64
+	// isCanceled means that the files may be deleted. Reads then return errcode.Truncated, and a received snapshot is refused.
+	isCanceled bool
+}
 
 // walRetention deletes WAL files and reports disk pressure. It is guarded by the loopLock.
 type walRetention struct {
 	session *session
 	// replayFile is the oldest file with records that the stored checkpoint may not cover.
 	replayFile wal.FileNumber
-	pins       map[*filePin]struct{}
-	diskUsage  float64
-	isWALFull  bool
+	// neededFile is the oldest file that the last releaseFiles had to keep.
+	neededFile wal.FileNumber
+	// relocatedFile has the originals of the last relocated entries, which are needed until relocationSequence is synced.
+	relocatedFile      wal.FileNumber
+	relocationSequence wal.Sequence
+	pins               map[*filePin]struct{}
+	diskUsage          float64
+	isWALFull          bool
 	// releaseTimes records since when each file has been unneeded.
 	releaseTimes           map[wal.FileNumber]time.Time
 	lastPressureCheckpoint time.Time
 }
 
 func (w *walRetention) pinFiles(file wal.FileNumber) *filePin {
-	pin := &filePin{file}
+	pin := &filePin{file: file}
 	w.pins[pin] = struct{}{}
 	return pin
 }
@@ -53,26 +70,76 @@ func (w *walRetention) runRetention() error {
 	s := w.session
 	for clock.SleepFor(s.ctx, retentionInterval) {
 		files := s.wal.GetFiles()
-		if len(files) == 0 {
+		if s.measureSpace(files); len(files) == 0 {
 			continue
 		}
-		// Only a file that is no longer written can be deleted, so an idle log must leave its last one.
-		if first := files[len(files)-1].FirstRecordTime; !first.IsZero() &&
-			time.Since(first) > s.config.RetentionPeriod/2 && s.wal.GetPendingBytes() == 0 && !s.wal.IsFull() {
-			s.wal.Rotate()
-		}
 		var limit wal.FileNumber
+		var needsRotation bool
 		s.runLocked(func() {
 			s.snapshots.expireStagedSnapshots()
-			if len(s.replacedReplicas) == 0 {
-				limit = w.releaseFiles(files)
-			}
+			limit, needsRotation = w.releaseFiles(files), w.needsRotation(files[len(files)-1])
 		})
+		if needsRotation {
+			s.wal.Rotate()
+		}
 		if err := s.wal.DeleteFilesBefore(limit); err != nil {
+			return err
+		}
+		if err := w.relocateStalledEntries(files); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// needsRotation reports whether the log must leave its active file, because only a file that is no longer written can be deleted.
+func (w *walRetention) needsRotation(active wal.FileInfo) bool {
+	s := w.session
+	if active.FirstRecordTime.IsZero() || s.wal.GetPendingBytes() > 0 || s.wal.IsFull() {
+		return false
+	}
+	isExpired := time.Since(active.FirstRecordTime) > s.config.RetentionPeriod/2
+	return isExpired && active.Number < w.neededFile+maxExpiredFileCount || s.exceedsReducedBudget(active)
+}
+
+// getOldestReplicaFile returns the oldest file that the stored checkpoint needs, without the replicas that satisfy isSkipped.
+func (w *walRetention) getOldestReplicaFile(isSkipped func(*Replica) bool) wal.FileNumber {
+	file := w.replayFile
+	for _, replicas := range []map[statemachine.ShardID]*Replica{w.session.replicas, w.session.replacedReplicas} {
+		for _, r := range replicas {
+			if r != nil && !isSkipped(r) {
+				file = r.log.getOldestFile(r.checkpoint.RetainedIndex, file)
+			}
+		}
+	}
+	if w.relocationSequence > w.session.wal.GetSyncedSequence() {
+		file = min(file, w.relocatedFile)
+	}
+	return file
+}
+
+func (w *walRetention) getOldestPinnedFile(limit wal.FileNumber) wal.FileNumber {
+	for pin := range w.pins {
+		limit = min(limit, pin.file)
+	}
+	return limit
+}
+
+// cancelSlowPins ends the transfers that would soon stop the writes of all groups. The replicas need the files from replicaFile on.
+func (w *walRetention) cancelSlowPins(files []wal.FileInfo, replicaFile wal.FileNumber) {
+	if len(w.session.replacedReplicas) > 0 {
+		return // A checkpoint that is being stored may name the entries of a pin.
+	}
+	limitBytes := int64(maxPinnedShare * float64(w.session.disk.budgetBytes.Load()))
+	for pin := range w.pins {
+		limitBytes += pin.stagedBytes
+	}
+	for pin := range w.pins {
+		if sumFileBytes(files, pin.file) >= limitBytes && sumFileBytes(files, replicaFile) < limitBytes {
+			pin.isCanceled = true
+			delete(w.pins, pin)
+		}
+	}
 }
 
 func sumFileBytes(files []wal.FileInfo, first wal.FileNumber) (size int64) {
@@ -87,14 +154,11 @@ func sumFileBytes(files []wal.FileInfo, first wal.FileNumber) (size int64) {
 // releaseFiles removes the deletable files from the replicas' logs, and returns the first file to keep.
 func (w *walRetention) releaseFiles(files []wal.FileInfo) wal.FileNumber {
 	s := w.session
-	neededFile := w.replayFile
-	for _, r := range s.replicas {
-		neededFile = r.log.getOldestFile(r.checkpoint.RetainedIndex, neededFile)
-	}
-	for pin := range w.pins {
-		neededFile = min(neededFile, pin.file)
-	}
-	if isWALFull := s.wal.IsFull(); isWALFull != w.isWALFull {
+	replicaFile := w.getOldestReplicaFile(func(*Replica) bool { return false })
+	w.cancelSlowPins(files, replicaFile)
+	neededFile := w.getOldestPinnedFile(replicaFile)
+	w.neededFile = neededFile
+	if isWALFull := s.isDiskFull(); isWALFull != w.isWALFull {
 		w.isWALFull = isWALFull
 		s.logger.Warn("disk space for the WAL changed", "is_full", isWALFull)
 	}
@@ -104,7 +168,7 @@ func (w *walRetention) releaseFiles(files []wal.FileInfo) wal.FileNumber {
 	totalBytes := sumFileBytes(files, 0)
 	s.host.metrics.walBytes.Set(float64(totalBytes))
 	// Spares and the writes until the next call count toward the budget.
-	excessBytes := totalBytes + (wal.MaxSpareCount+2)*s.config.getWALFileBytes() - s.config.WALBytes
+	excessBytes := totalBytes + (wal.MaxSpareCount+2)*s.config.getWALFileBytes() - s.disk.budgetBytes.Load()
 	neededBytes := sumFileBytes(files, neededFile)
 	maxReleasedBytes := max(int64(releasedShare*float64(neededBytes)), minReleasedBytes)
 	// A checkpoint releases several files at once. Deleting more than can become spares would need zeroed ones later.
@@ -135,7 +199,7 @@ func (w *walRetention) releaseFiles(files []wal.FileInfo) wal.FileNumber {
 
 func (w *walRetention) updatePressure(files []wal.FileInfo, neededFile wal.FileNumber, isFull bool) {
 	s := w.session
-	budget := float64(s.config.WALBytes)
+	budget := float64(s.disk.budgetBytes.Load())
 	w.diskUsage = min(1, float64(sumFileBytes(files, neededFile))/budget)
 	keptBytes := int64(budget * reclaimShare)
 	if isFull {

@@ -69,6 +69,7 @@ type session struct {
 	checkpointer checkpointer
 	snapshots    snapshotReceiver
 	retention    walRetention
+	disk         diskSpace
 
 	loopLock semaphore // guards the fields below, and the Raft state of every Replica
 	loopState
@@ -97,6 +98,8 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 	s.retention = walRetention{session: s, pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}}
 	s.batcher.maxDuration, s.timer = h.config.BatchInterval, time.NewTimer(0)
 	s.catchUp.session = s
+	s.disk.budgetBytes.Store(h.config.WALBytes)
+	s.disk.entryBytes.Store(unlimitedBytes)
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	return s
 }

@@ -50,6 +50,7 @@ func (receiver *snapshotReceiver) handleSnapshotChunk(body []byte) ([]byte, erro
 		return nil, err
 	}
 	r := staged.replica
+	slotCount := len(r.log.slots)
 	if header.ChunkNumber == 0 {
 		// A leader has the data, so discarded state is no longer the last copy, and its space is needed.
 		s.checkpointer.storageLock.acquire()
@@ -65,6 +66,9 @@ func (receiver *snapshotReceiver) handleSnapshotChunk(body []byte) ([]byte, erro
 	}
 	s.runLocked(func() {
 		staged.nextChunkNumber, staged.idleSince = header.ChunkNumber+1, time.Now()
+		for _, added := range r.log.slots[min(slotCount, len(r.log.slots)):] {
+			staged.pin.stagedBytes += int64(added.location.Length)
+		}
 		if err != nil || header.IsLast {
 			receiver.releaseSnapshot(staged)
 		}
@@ -100,10 +104,13 @@ func (receiver *snapshotReceiver) checkSnapshot(header *snapshotHeader) error {
 	state, current := &header.State, s.replicas[header.Group]
 	own := state.Config.findMember(state.ReplicaID)
 	isExisting := current != nil && current.id == state.ReplicaID
+	staged := receiver.stagedSnapshots[state.Instance]
 	var reason string
 	switch {
-	case !s.isRunning.Load() || s.wal.IsFull():
+	case !s.isRunning.Load() || s.isDiskFull():
 		reason = "the node is not running or its disk is full"
+	case staged != nil && staged.pin.isCanceled:
+		reason = "it was so slow that the WAL needed its space"
 	case own == nil || own.Name != s.config.Node.Name || own.Incarnation != s.incarnation:
 		reason = "the replica belongs to another node or incarnation"
 	case state.ReplicaID <= s.destroyedReplicas[header.Group] || (current != nil && state.ReplicaID < current.id):
@@ -132,6 +139,9 @@ func (receiver *snapshotReceiver) claimSnapshot(header *snapshotHeader) (*staged
 	if err := receiver.checkSnapshot(header); err != nil {
 		return nil, err
 	}
+	if current := s.replicas[header.Group]; current != nil {
+		current.recordReleasePoint(header.State.getReleasePoint())
+	}
 	staged := receiver.stagedSnapshots[header.State.Instance]
 	if staged == nil && header.ChunkNumber == 0 {
 		for _, other := range receiver.stagedSnapshots {
@@ -141,6 +151,9 @@ func (receiver *snapshotReceiver) claimSnapshot(header *snapshotHeader) (*staged
 		}
 		if len(receiver.stagedSnapshots) >= maxStagedSnapshotCount {
 			return nil, errcode.Errorf(errcode.Overloaded, "refused snapshot: staged_count=%d has reached the limit", len(receiver.stagedSnapshots))
+		}
+		if s.retention.diskUsage >= 1 {
+			return nil, errcode.Errorf(errcode.Overloaded, "refused snapshot: the WAL needs its whole budget of %d bytes", s.disk.budgetBytes.Load())
 		}
 		staged = &stagedSnapshot{replica: s.newReplica(header.Group, header.State), pin: s.retention.pinFiles(s.wal.GetSyncedFile())}
 		receiver.stagedSnapshots[header.State.Instance] = staged
@@ -166,7 +179,7 @@ func (receiver *snapshotReceiver) releaseSnapshot(staged *stagedSnapshot) {
 
 func (receiver *snapshotReceiver) expireStagedSnapshots() {
 	for _, staged := range receiver.stagedSnapshots {
-		if !staged.idleSince.IsZero() && time.Since(staged.idleSince) > snapshotChunkTimeout {
+		if !staged.idleSince.IsZero() && (staged.pin.isCanceled || time.Since(staged.idleSince) > snapshotChunkTimeout) {
 			receiver.releaseSnapshot(staged)
 		}
 	}

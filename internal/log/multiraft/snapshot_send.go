@@ -8,7 +8,6 @@ import (
 
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -103,11 +102,8 @@ func (w *snapshotSender) sendSnapshot(id, term uint64) error {
 		return err
 	}
 	for index := state.RetainedIndex; index <= state.AppliedIndex; index++ {
-		entry, err := r.log.readEntry(s.wal, index)
+		entry, err := r.readPinnedEntry(pin, index)
 		if err != nil {
-			if errcode.GetCode(err) == errcode.Corruption {
-				s.fail(err)
-			}
 			return err
 		}
 		w.items = append(appendEntryHeader(append(w.items, itemEntry), entry), entry.Data...)

@@ -31,6 +31,7 @@ type peer struct {
 	bootID                uint64 // in its latest frame
 	lastHeardTick         int64  // 0 if not in this session
 	lastRefusalTick       int64  // when it last refused leadership, or returned from silence
+	lastVoteRefusalTick   int64  // when it last sent flagCannotStoreVote, or 0
 	latency               peerLatency
 	diskUsage             float64
 	// largeFrame has its own connection, so that heartbeats and other groups do not wait behind megabytes of entries.
@@ -109,7 +110,9 @@ func (t *transport) queueAnsweredPeers() {
 func (t *transport) sendFrames() {
 	s := t.session
 	var flags uint8
-	if s.host.isDraining.Load() || s.wal.IsFull() || s.isWALStalled() || s.latency.isStarved {
+	if !s.canStoreVote() {
+		flags = flagRefusesLeadership | flagCannotStoreVote
+	} else if s.host.isDraining.Load() || s.latency.isStarved {
 		flags = flagRefusesLeadership
 	}
 	for _, p := range t.outputPeers {
@@ -182,6 +185,9 @@ func (t *transport) processFrame(frame []byte) {
 	}
 	if header.flags&flagRefusesLeadership != 0 || !s.isRecent(p.lastHeardTick) {
 		p.lastRefusalTick = s.tickCount
+	}
+	if header.flags&flagCannotStoreVote != 0 {
+		p.lastVoteRefusalTick = s.tickCount
 	}
 	p.lastHeardTick, p.diskUsage = s.tickCount, float64(header.diskUsage)/diskUsageScale
 	if header.flags&flagReplyRequested != 0 {

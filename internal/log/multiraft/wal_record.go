@@ -65,14 +65,19 @@ func decodeWALRecord(prefix []byte) (walRecord, error) {
 	return record, nil
 }
 
-// writeEntry appends entry to the WAL, without waiting for it.
-func (r *Replica) writeEntry(entry *raftpb.Entry) (location wal.Location) {
+func (r *Replica) appendEntryPrefix(destination []byte, entry *raftpb.Entry) []byte {
 	record := walRecord{
 		kind: recordEntry, instance: r.instance, term: entry.GetTerm(), index: entry.GetIndex(),
 		commitIndex: min(r.commitIndex, entry.GetIndex()), entryType: entry.GetType(),
 	}
+	return record.appendPrefix(destination)
+}
+
+// writeEntry appends entry to the WAL, without waiting for it.
+func (r *Replica) writeEntry(entry *raftpb.Entry) (location wal.Location) {
 	var prefix [entryPrefixBytes]byte
-	location, r.walSequence = r.session.wal.Append(record.appendPrefix(prefix[:0]), entry.Data)
+	location, r.walSequence = r.session.wal.Append(r.appendEntryPrefix(prefix[:0], entry), entry.Data)
+	r.session.disk.entryBytes.Add(-int64(location.Length))
 	return location
 }
 

@@ -200,7 +200,7 @@ func (l *Log) DeleteFilesBefore(limit FileNumber) error {
 		f := l.files[0]
 		l.files = slices.Delete(l.files, 0, 1)
 		// Only a well-filled file shows a write rate that overwrites a spare soon.
-		isRecycled := len(l.spares) < MaxSpareCount && !f.hasStaleTail && !l.IsFull() &&
+		isRecycled := len(l.spares) < MaxSpareCount && !f.hasStaleTail && l.canKeepSpares() &&
 			f.usedBytes > l.config.FileBytes/2 && f.sizeBytes <= l.config.FileBytes
 		l.mutex.Unlock()
 

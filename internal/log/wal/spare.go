@@ -20,6 +20,15 @@ func (l *Log) GetSpareCount() int {
 	return len(l.spares)
 }
 
+// SetLowOnSpace deletes the spares and prevents new ones while isLow is true.
+func (l *Log) SetLowOnSpace(isLow bool) {
+	if l.isLowOnSpace.Store(isLow); isLow {
+		l.deleteSpares()
+	}
+}
+
+func (l *Log) canKeepSpares() bool { return !l.IsFull() && !l.isLowOnSpace.Load() }
+
 func (l *Log) addSpare(spare *file) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -85,7 +94,7 @@ func (l *Log) planSpareMaintenance() (hasExpiredSpare, needsSpare bool, staleFil
 			staleFiles = append(staleFiles, f)
 		}
 	}
-	return slices.ContainsFunc(l.spares, isExpired), needsSpare && len(l.spares) == 0 && !l.IsFull(), staleFiles
+	return slices.ContainsFunc(l.spares, isExpired), needsSpare && len(l.spares) == 0 && l.canKeepSpares(), staleFiles
 }
 
 // eraseStaleTail zeroes the unused end of a file that is no longer written.

@@ -81,7 +81,7 @@ type Log struct {
 	writeSignal, spareSignal  chan struct{}
 	syncedSequence, syncedEnd atomic.Uint64 // syncedEnd is the file number << 32 | offset
 	pendingBytes              atomic.Int64
-	isFull                    atomic.Bool
+	isFull, isLowOnSpace      atomic.Bool
 
 	mutex        sync.Mutex // guards the fields below
 	lastSequence Sequence
@@ -98,24 +98,53 @@ type Log struct {
 // has 1 to MaxPrefixBytes bytes, and references body until the returned sequence is synced. The caller
 // bounds memory with GetPendingBytes, and calls Flush after a group of appends.
 func (l *Log) Append(prefix, body []byte) (Location, Sequence) {
-	length := len(prefix) + len(body)
-	size := recordHeaderBytes + getChunkedSize(length)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	b := l.selectBatchLocked(getRecordSize(len(prefix) + len(body)))
+	return l.addRecordLocked(b, prefix, body), b.sequence
+}
+
+// Record holds the arguments of one Append.
+type Record struct{ Prefix, Body []byte }
+
+func getRecordSize(length int) int { return recordHeaderBytes + getChunkedSize(length) }
+
+// AppendAtomically is Append for records of which recovery must find all or none.
+func (l *Log) AppendAtomically(records []Record) ([]Location, Sequence) {
+	size := 0
+	for _, record := range records {
+		size += getRecordSize(len(record.Prefix) + len(record.Body))
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	b, locations := l.selectBatchLocked(size), make([]Location, len(records))
+	for i, record := range records {
+		locations[i] = l.addRecordLocked(b, record.Prefix, record.Body)
+	}
+	return locations, b.sequence
+}
+
+// selectBatchLocked returns the batch that takes the next size bytes.
+func (l *Log) selectBatchLocked(size int) *batch {
 	if l.appendOffset > batchHeaderBytes && alignOffset(l.appendOffset)+batchHeaderBytes+size > l.config.FileBytes {
 		l.rotateLocked()
 	}
 	if count := len(l.queue); count == 0 || l.appendOffset-l.queue[count-1].offset >= maxBatchBytes {
 		l.startBatchLocked()
 	}
-	b := l.queue[len(l.queue)-1]
+	return l.queue[len(l.queue)-1]
+}
+
+func (l *Log) addRecordLocked(b *batch, prefix, body []byte) Location {
+	length := len(prefix) + len(body)
+	size := getRecordSize(length)
 	location := Location{File: b.file, Offset: uint32(b.end + recordHeaderBytes), Length: uint32(length)}
 	b.prefixes = append(b.prefixes, prefix...)
 	b.records = append(b.records, pendingRecord{prefixLength: len(prefix), body: body})
 	b.end += size
 	l.appendOffset = b.end
 	l.pendingBytes.Add(int64(size))
-	return location, b.sequence
+	return location
 }
 
 func (l *Log) startBatchLocked() {

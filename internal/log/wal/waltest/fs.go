@@ -20,6 +20,8 @@ type Disk struct {
 	memory *vfs.MemFS
 	// IsFull fails every write and file creation with ENOSPC.
 	IsFull atomic.Bool
+	// CapacityBytes, if not 0, is the size that GetDiskUsage reports. The disk is full while its files have that size.
+	CapacityBytes atomic.Int64
 	// FailsSync fails every fdatasync of a WAL file with EIO.
 	FailsSync atomic.Bool
 	// SyncDelay is the time.Duration that every fdatasync of a WAL file takes.
@@ -34,7 +36,7 @@ func wrapMemory(memory *vfs.MemFS) *Disk {
 	d.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		switch operation.Kind {
 		case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
-			if d.IsFull.Load() {
+			if usage, err := d.GetDiskUsage(""); d.IsFull.Load() || err == nil && usage.AvailBytes == 0 {
 				return syscall.ENOSPC
 			}
 		default:
@@ -42,6 +44,27 @@ func wrapMemory(memory *vfs.MemFS) *Disk {
 		return nil
 	}))
 	return d
+}
+
+// GetDiskUsage returns vfs.ErrUnsupported without CapacityBytes.
+func (d *Disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	capacityBytes := d.CapacityBytes.Load()
+	if capacityBytes == 0 {
+		return vfs.DiskUsage{}, vfs.ErrUnsupported
+	}
+	usedBytes := min(d.measureBytes("/"), capacityBytes)
+	return vfs.DiskUsage{AvailBytes: uint64(capacityBytes - usedBytes), TotalBytes: uint64(capacityBytes), UsedBytes: uint64(usedBytes)}, nil
+}
+
+func (d *Disk) measureBytes(path string) (size int64) {
+	if info, err := d.memory.Stat(path); err == nil && !info.IsDir() {
+		return info.Size()
+	}
+	names, _ := d.memory.List(path) // a deleted path has no files
+	for _, name := range names {
+		size += d.measureBytes(d.PathJoin(path, name))
+	}
+	return size
 }
 
 // OpenReadWrite is how the WAL opens its files.
