@@ -13,7 +13,7 @@ import (
 const (
 	shardRate    = 550
 	healthyDelay = 4 * time.Millisecond
-	stalledDelay = 50 * time.Millisecond
+	stalledDelay = 30 * time.Millisecond
 )
 
 // newLoadedCell returns one cell whose rates vary by 30% from plan to plan. adjustObservation may override rates and delays.
@@ -135,7 +135,7 @@ func TestNodeOfASaturatedCellKeepsItsLoad(t *testing.T) {
 
 func TestShortStallsMoveNothing(t *testing.T) {
 	c := newLoadedCell(t, 3, func(c *modelCluster) {
-		if time.Duration(c.observed.Time)%(20*time.Second) < 1500*time.Millisecond {
+		if time.Duration(c.observed.Time)%(20*time.Second) < 2*time.Second {
 			c.observed.Nodes[0].Delay, c.observed.Nodes[0].LateShare = time.Second, 1
 		}
 	})
