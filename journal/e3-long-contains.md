@@ -9,6 +9,10 @@
 **Fix.** It now gets at most 128 bytes, of a text or of a pattern's literal prefix. A longer text is then searched by Rabin-Karp with
 a random base, which is linear, needs no memory, and charges the meter as it goes.
 
+Compilation had the same mistake: Go folds the case of a range character by character, so `(?i)` and 1,000 `\S` took 5 s in one step.
+`\S` is now a negated short class. A pattern with more than 32 classes like `[\s\S]` after that flag gets 400
+(`TestPatternThatTakesSecondsToFoldIsRejected`). The slowest pattern found now takes about 0.2 s on a shared machine.
+
 **Tests.** `TestSearchForAPeriodicTextIsLinearAndYields` fails without the fix. `TestLongTextMatchesLikeTheStandardLibrary` checks the answers.
 
 **Cost.** A few nanoseconds per byte of a document that has the first 128 bytes of the text, but not the rest at that position.

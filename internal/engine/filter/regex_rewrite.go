@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"regexp/syntax"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -12,6 +13,10 @@ import (
 
 // maxRepetitionCount bounds each count of a pattern. In Go's parser it also bounds the product of nested counts.
 const maxRepetitionCount = 1000
+
+// Under the flag i, Go's parser visits each character of a range up to lastFoldedRune, and cannot yield.
+// maxFoldedRuneCount takes it about 0.15 s.
+const lastFoldedRune, maxFoldedRuneCount = 0x1E943, 32 * lastFoldedRune
 
 const paddedCountPattern = `[` + spaceClass + `]*([0-9]+)[` + spaceClass + `]*`
 
@@ -31,7 +36,8 @@ type patternRewriter struct {
 	remaining  string
 	groupNames map[string]bool
 	// hasCaseFlag is set once the flag i has occurred.
-	hasCaseFlag bool
+	hasCaseFlag     bool
+	foldedRuneCount int
 }
 
 // patternFragment is a part of a stored pattern.
@@ -214,12 +220,32 @@ func (r *patternRewriter) readClass() (string, error) {
 	}
 	for !r.skipPrefix("]") {
 		member, err := r.readClassMember()
+		if err == nil && r.hasCaseFlag {
+			err = r.countFoldedRunes(member)
+		}
 		if err != nil {
 			return "", err
 		}
 		output.WriteString(member)
 	}
 	return output.String() + "]", nil
+}
+
+func (r *patternRewriter) countFoldedRunes(member string) error {
+	if member == `\S` || member == `\W` {
+		r.foldedRuneCount += lastFoldedRune
+	} else if strings.Contains(member, "-") {
+		// NUL keeps a leading ^ from negating the class. buildRegex reports the errors.
+		translated, _ := translatePattern("[\x00" + member + "]")
+		if class, err := syntax.Parse(translated, syntax.Perl); err == nil && len(class.Rune) >= 2 {
+			bounds := class.Rune[len(class.Rune)-2:]
+			r.foldedRuneCount += int(max(min(bounds[1], lastFoldedRune)-bounds[0], 0))
+		}
+	}
+	if r.foldedRuneCount > maxFoldedRuneCount {
+		return fmt.Errorf("the classes after the flag i span more than the limit of %d characters; write (?s:.) for any character", maxFoldedRuneCount)
+	}
+	return nil
 }
 
 func (r *patternRewriter) readClassMember() (string, error) {

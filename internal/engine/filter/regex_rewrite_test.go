@@ -40,6 +40,18 @@ func TestPatternThatGoWouldReadDifferentlyIsRejected(t *testing.T) {
 	}
 }
 
+func TestPatternThatTakesSecondsToFoldIsRejected(t *testing.T) {
+	for _, class := range []string{`[\s\S]`, `[B-\x{1E900}]`} {
+		for pattern, isAccepted := range map[string]bool{
+			strings.Repeat(class, 100): true, "(?i)" + strings.Repeat(class, 3): true, "(?i)" + strings.Repeat(class, 100): false,
+		} {
+			if _, err := NewDocumentRegex([]byte(pattern)); (err == nil) != isAccepted {
+				t.Errorf("pattern=%.30s length=%d: err=%v, expected is_accepted=%t", pattern, len(pattern), err, isAccepted)
+			}
+		}
+	}
+}
+
 func TestPatternLoggedByAnEarlierReleaseKeepsItsMeaning(t *testing.T) {
 	for pattern, document := range map[string]string{`^\d{3, 5}$`: "1{3, 5}", `^a{,2}$`: "a{,2}", `x[]-a]y`: "x_y", `\p{^Lu}`: "a"} {
 		leaf, err := Decode(AppendFilter(nil, &Filter{Kind: KindDocumentRegex, Text: []byte(pattern)}))
