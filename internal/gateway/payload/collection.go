@@ -105,24 +105,34 @@ func convertLegacySettings(metadata record.Metadata) (indexSettings, error) {
 		if index < 0 {
 			return settings, newInvalidError("metadata.%.40s: unknown index setting", key)
 		}
-		settings.values[index] = string(appendScalar(nil, value))
-		if err := checkSetting(index, settings.values[index]); err != nil {
+		var err error
+		if settings.values[index], err = convertSetting(index, string(appendScalar(nil, value))); err != nil {
 			return settings, newInvalidError("metadata.%s: %v", key, err)
 		}
 	}
 	return settings, nil
 }
 
-// schemaTexts holds the schema of each space. It has only the vector index, without which the Python
-// client raises after it modifies a configuration. Clients take the embedding function from
-// configuration_json, and "legacy" keeps them from substituting their default one.
-var schemaTexts = func() (texts []string) {
-	const indexFormat = `{"float_list":{"vector_index":{"enabled":%t,"config":{"space":%s,"embedding_function":{"type":"legacy"},"hnsw":{}}}}}`
-	for _, space := range spaceTexts {
-		texts = append(texts, fmt.Sprintf(`{"defaults":`+indexFormat+`,"keys":{"#embedding":`+indexFormat+`}}`, false, space, true, space))
+// A schema has only the vector index, without which the Python client raises after it modifies a configuration. Its
+// arguments are the space and the embedding function.
+const (
+	vectorIndexFormat = `"config":{"space":%[1]s,"embedding_function":%[2]s,"hnsw":{}}}}}`
+	schemaFormat      = `{"defaults":{"float_list":{"vector_index":{"enabled":false,` + vectorIndexFormat +
+		`,"keys":{"#embedding":{"float_list":{"vector_index":{"enabled":true,` + vectorIndexFormat + `}}`
+)
+
+// appendSettings appends the fields configuration_json and schema.
+func appendSettings(destination []byte, entry *catalog.Collection) []byte {
+	// "legacy" keeps clients from substituting their default function.
+	configuration, function := entry.Configuration, `{"type":"legacy"}`
+	if settings, err := decodeStoredConfiguration(configuration); err == nil && len(configuration) > 0 {
+		if configuration = settings.encodeConfiguration(); inspectEmbeddingFunction([]byte(settings.embeddingFunction)).isChosen() {
+			function = settings.embeddingFunction
+		}
 	}
-	return texts
-}()
+	destination = appendStoredJSON(append(destination, `,"configuration_json":`...), configuration, "{}")
+	return fmt.Appendf(append(destination, `,"schema":`...), schemaFormat, spaceTexts[entry.Space], function)
+}
 
 // AppendCollection appends the JSON form of a collection.
 func AppendCollection(destination []byte, tenantName, databaseName string, entry *catalog.Collection) []byte {
@@ -131,8 +141,7 @@ func AppendCollection(destination []byte, tenantName, databaseName string, entry
 	destination = jsoncodec.AppendString(append(destination, `,"tenant":`...), []byte(tenantName))
 	destination = jsoncodec.AppendString(append(destination, `,"database":`...), []byte(databaseName))
 	destination = appendStoredJSON(append(destination, `,"metadata":`...), entry.Metadata, "null")
-	destination = appendStoredJSON(append(destination, `,"configuration_json":`...), entry.Configuration, "{}")
-	destination = append(append(destination, `,"schema":`...), schemaTexts[entry.Space]...)
+	destination = appendSettings(destination, entry)
 	if destination = append(destination, `,"dimension":`...); entry.Dimension == 0 {
 		destination = append(destination, "null"...)
 	} else {
@@ -155,7 +164,7 @@ func EstimateCollectionsBytes(tenantName, databaseName string, entries []catalog
 	const fixedBytes = 192
 	for index := range entries {
 		entry := &entries[index]
-		sizeBytes += fixedBytes + len(tenantName) + len(databaseName) + len(entry.Name) + len(entry.Metadata) + len(entry.Configuration) + len(schemaTexts[entry.Space])
+		sizeBytes += fixedBytes + len(tenantName) + len(databaseName) + len(entry.Name) + len(entry.Metadata) + 3*len(entry.Configuration) + len(schemaFormat)
 	}
 	return sizeBytes
 }

@@ -2,6 +2,7 @@ package payload
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strconv"
 
@@ -43,15 +44,65 @@ func findSetting(matchSetting func(*setting) bool) int {
 	return -1
 }
 
-func checkSetting(index int, text string) error {
+// convertSetting returns text in the JSON type that Chroma's clients require for the setting.
+func convertSetting(index int, text string) (string, error) {
 	if index == spaceSettingIndex {
 		if !slices.Contains(spaceTexts, text) {
-			return newInvalidError("expected one of %v, got %.40s", spaceTexts, text)
+			return "", newInvalidError("expected one of %v, got %.40s", spaceTexts, text)
 		}
-	} else if number, err := strconv.ParseFloat(text, 64); err != nil || number < 0 {
-		return newInvalidError("expected a number that is not negative, got %.40s", text)
+		return text, nil
 	}
-	return nil
+	if _, err := strconv.ParseUint(text, 10, 64); err == nil {
+		return text, nil
+	}
+	switch number, err := strconv.ParseFloat(text, 64); {
+	case err != nil || number < 0:
+		return "", newInvalidError("expected a number that is not negative, got %.40s", text)
+	case knownSettings[index].name == "resize_factor":
+		return text, nil
+	case number != math.Trunc(number) || number >= 1<<64:
+		return "", newInvalidError("expected an integer below 2^64, got %.40s", text)
+	default:
+		return strconv.FormatUint(uint64(number), 10), nil
+	}
+}
+
+// functionSummary describes the JSON object of an embedding function.
+type functionSummary struct {
+	functionType, name string
+	hasConfig          bool
+}
+
+func inspectEmbeddingFunction(text []byte) (summary functionSummary) {
+	var decoder jsoncodec.Decoder
+	decoder.Reset(text)
+	for name := range decoder.IterateObject() {
+		switch isString := decoder.PeekKind() == jsoncodec.KindString; {
+		case isString && string(name) == "type":
+			summary.functionType = string(decoder.ReadString())
+		case isString && string(name) == "name":
+			summary.name = string(decoder.ReadString())
+		default:
+			summary.hasConfig = summary.hasConfig || string(name) == "config"
+			decoder.SkipValue()
+		}
+	}
+	return summary
+}
+
+// isChosen returns false for the placeholders that clients send when the caller chose no embedding function.
+func (s functionSummary) isChosen() bool { return s.functionType == "known" && s.name != "default" }
+
+// convertEmbeddingFunction returns the JSON object text with the fields that Chroma's Rust client requires.
+func convertEmbeddingFunction(text []byte) (string, error) {
+	summary := inspectEmbeddingFunction(text)
+	switch isNamed := summary.functionType == "known" && summary.name != ""; {
+	case isNamed && !summary.hasConfig:
+		return string(text[:len(text)-1]) + `,"config":{}}`, nil
+	case isNamed, summary.functionType == "legacy", summary.functionType == "unknown":
+		return string(text), nil
+	}
+	return "", newInvalidError(`expected the type "legacy", "unknown", or "known" with a name; got type=%.40q`, summary.functionType)
 }
 
 func (s *indexSettings) getSpace() collection.Space {
@@ -93,11 +144,18 @@ func combineSettings(fromMetadata, fromConfiguration, fromSchema *indexSettings)
 	if fromSchema == nil {
 		return settings, nil
 	}
-	if hasIndexConfiguration || *fromMetadata != (indexSettings{}) {
+	// The client also adds the default space of its embedding function, which replaces only the l2 of a default schema.
+	space, tuning := settings.values[spaceSettingIndex], *fromConfiguration
+	tuning.values[spaceSettingIndex] = ""
+	schemaSpace := cmp.Or(fromSchema.values[spaceSettingIndex], space)
+	isSchemaDefault := fromSchema.hasOnlyDefaults() && decodeChosenFunction(fromSchema.embeddingFunction) == nil
+	if hasIndexConfiguration && schemaSpace != space && !isSchemaDefault || !tuning.hasOnlyDefaults() || *fromMetadata != (indexSettings{}) {
 		return settings, newInvalidError("schema: cannot be combined with configuration.hnsw, configuration.spann or hnsw:* metadata; " +
 			"set the space and the embedding function in the schema's vector index")
 	}
-	settings.applyOverrides(fromSchema)
+	if settings.applyOverrides(fromSchema); hasIndexConfiguration {
+		settings.values[spaceSettingIndex] = space
+	}
 	settings.embeddingFunction, err = selectEmbeddingFunction(fromConfiguration.embeddingFunction, fromSchema.embeddingFunction)
 	return settings, err
 }
@@ -117,17 +175,26 @@ func (s *indexSettings) encodeConfiguration() []byte {
 	return append(text, '}')
 }
 
+// decodeStoredConfiguration returns the settings of configuration, which may be empty.
+func decodeStoredConfiguration(configuration []byte) (indexSettings, error) {
+	settings := defaultSettings
+	if len(configuration) == 0 {
+		return settings, nil
+	}
+	var stored indexSettings
+	parser := Parser{omitsInvalidSettings: true}
+	parser.decoder.Reset(configuration)
+	parser.readConfiguration(&stored)
+	settings.applyOverrides(&stored)
+	return settings, parser.decoder.Finish()
+}
+
 // updateConfiguration returns the stored configuration current with the changes in s. metadataSpace is the
 // hnsw:space of the request's new metadata, or empty.
 func (s *indexSettings) updateConfiguration(current []byte, metadataSpace string) ([]byte, error) {
-	var parser Parser
-	settings := defaultSettings
-	if len(current) > 0 {
-		parser.decoder.Reset(current)
-		parser.readConfiguration(&settings)
-		if err := parser.decoder.Finish(); err != nil {
-			return nil, err
-		}
+	settings, err := decodeStoredConfiguration(current)
+	if err != nil {
+		return nil, err
 	}
 	for _, space := range [...]string{s.values[spaceSettingIndex], metadataSpace} {
 		if space != "" && space != settings.values[spaceSettingIndex] {
@@ -159,7 +226,12 @@ func (p *Parser) readConfiguration(settings *indexSettings) {
 			if p.decoder.PeekKind() != jsoncodec.KindObject {
 				p.decoder.FailExpected("an object")
 			}
-			settings.embeddingFunction = string(p.decoder.SkipValue())
+			text, err := convertEmbeddingFunction(p.decoder.SkipValue())
+			p.rejectSetting(err)
+			settings.embeddingFunction = text
+		case string(name) == "embeddingFunction":
+			// The JavaScript client sends its caller's object beside embedding_function. It can hold an API key.
+			p.decoder.SkipValue()
 		case string(name) == "source_key":
 			if key := p.decoder.ReadString(); string(key) != "#document" {
 				p.decoder.Failf(`expected "#document", the only supported source of embeddings, got %.40q`, key)
@@ -178,11 +250,16 @@ func (p *Parser) readSetting(name []byte, settings *indexSettings) {
 	switch index := findSetting(func(candidate *setting) bool { return candidate.name == string(name) }); {
 	case kind == jsoncodec.KindNull:
 	case index >= 0:
-		if err := checkSetting(index, text); err != nil {
-			p.decoder.Fail(err)
-		}
-		settings.values[index] = text
+		converted, err := convertSetting(index, text)
+		p.rejectSetting(err)
+		settings.values[index] = converted
 	case kind != jsoncodec.KindNumber && kind != jsoncodec.KindBool && string(name) != "quantize":
 		p.decoder.Failf("unknown index setting with the value %.40s; the distance function is named space", text)
+	}
+}
+
+func (p *Parser) rejectSetting(err error) {
+	if err != nil && !p.omitsInvalidSettings {
+		p.decoder.Fail(err)
 	}
 }

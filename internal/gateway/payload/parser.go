@@ -22,6 +22,8 @@ type Parser struct {
 
 	decoder    jsoncodec.Decoder
 	fieldNames [][]byte
+	// omitsInvalidSettings is set for a stored configuration, which an earlier release may have accepted.
+	omitsInvalidSettings bool
 
 	records []record.Record
 	ids     [][]byte
