@@ -104,10 +104,16 @@ func translateEscape(pattern string, isInClass bool) (string, int, error) {
 	case 's':
 		classBody = spaceClass
 	case 'S':
+		if !isInClass {
+			return "[^" + spaceClass + "]", 2, nil // Case folding of the list of ranges takes milliseconds.
+		}
 		classBody = getNonSpaceClass()
 	case 'w':
 		classBody = wordClass
 	case 'W':
+		if !isInClass {
+			return "[^" + wordClass + "]", 2, nil // The list of ranges has 13 KiB.
+		}
 		classBody = getNonWordClass()
 	case 'u', 'U':
 		if match := unicodeEscapePattern.FindStringSubmatch(pattern); match != nil {

@@ -4,7 +4,7 @@ package payload
 const (
 	// MaxBodyBytes holds a batch of MaxBatchBytes in base64.
 	MaxBodyBytes = 192 << 20
-	// MaxBatchBytes bounds an encoded write, which query nodes and compactors hold whole. It holds AdvertisedBatchSize
+	// MaxBatchBytes bounds the values of an encoded write, which query nodes and compactors hold whole. It holds AdvertisedBatchSize
 	// records of 24 KiB, such as 4,096 dimensions and 8 KiB of other fields.
 	MaxBatchBytes = 128 << 20
 	// AdvertisedBatchSize is the max_batch_size by which clients split their writes. It is Chroma's value.

@@ -136,7 +136,7 @@ func TestLimitsAreExact(t *testing.T) {
 		}, record.MaxMetadataBytes / maxMetadataValueBytes, 0},
 		{"get", `{"ids":[%]}`, func(size int) string { return repeatElements(`"a"`, size) }, maxRecordCount, 50_000},
 		{"get", `{"where":{"k":{"$in":[%]}}}`, func(size int) string { return repeatElements("1", size) }, maxFilterValueCount, 5000},
-		{"get", `{"where":{"$or":[%]}}`, func(size int) string { return repeatElements(`{"k":1}`, size-1) }, maxFilterNodeCount, 1500},
+		{"get", `{"where":{"$or":[%]}}`, func(size int) string { return repeatElements(`{"k":1}`, size) }, maxFilterNodeCount, 1500},
 		{"get", `{"where_document":{"$or":[%]}}`, func(size int) string { return repeatElements(`{"$regex":"a"}`, size) }, maxFilterRegexCount, 0},
 		{"get", `{"where":%}`, func(size int) string {
 			return strings.Repeat(`{"$and":[{"k":1},`, size-1) + `{"k":1}` + strings.Repeat("]}", size-1)

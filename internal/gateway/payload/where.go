@@ -29,12 +29,15 @@ func (p *Parser) readSingleField(readValue func(key []byte) *filter.Filter) *fil
 
 // readFilter reads a where object, or a where_document object if isDocumentFilter.
 func (p *Parser) readFilter(isDocumentFilter bool, depth int) *filter.Filter {
-	if p.filterSize.nodeCount++; p.filterSize.nodeCount > maxFilterNodeCount {
-		p.decoder.Failf("the filter exceeds the limit of %d conditions", maxFilterNodeCount)
-	} else if depth > maxFilterDepth {
+	if depth > maxFilterDepth {
 		p.decoder.Failf("the filter exceeds the limit of %d nesting levels", maxFilterDepth)
 	}
 	return p.readSingleField(func(key []byte) *filter.Filter {
+		if string(key) != "$and" && string(key) != "$or" {
+			if p.filterSize.nodeCount++; p.filterSize.nodeCount > maxFilterNodeCount {
+				p.decoder.Failf("the filter exceeds the limit of %d conditions", maxFilterNodeCount)
+			}
+		}
 		switch {
 		case string(key) == "$and":
 			return filter.NewAnd(p.readChildren(isDocumentFilter, depth+1)...)

@@ -104,7 +104,7 @@ func (p *Parser) encodeBatch(operation record.Operation, recordCount, spareCapac
 		operand := getRecord(index)
 		sizeBytes += maxFramingBytes + len(operand.ID) + 4*len(operand.Vector) + len(operand.Document) + len(operand.URI) + len(operand.Metadata)
 	}
-	if sizeBytes > MaxBatchBytes {
+	if sizeBytes-(recordCount+1)*maxFramingBytes > MaxBatchBytes {
 		return nil, newBatchSizeError()
 	}
 	builder := record.StartBatch(wire.GrowBytes(p.batch[:0], sizeBytes+spareCapacity), operation, nil)

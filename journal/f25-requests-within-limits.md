@@ -1,0 +1,15 @@
+# F25: requests within the documented limits were refused
+
+**Found by** an independent test of the clients (`requests_within_limits_are_refused.py`).
+
+| Request | Cause | Fix |
+|---|---|---|
+| 5,461 records of 24 KiB | 20 bytes of framing per record counted against the 128 MiB | Only IDs and values count |
+| An `$or` of 4,096 conditions | The `$or` counted too | Only leaves count |
+| A pattern with 25 `\W` | Each expanded to 13 KiB of ranges | Outside brackets it is the negation of the short class of `\w`, which parses to the same ranges |
+
+**Test.** `TestRequestsAtTheDocumentedLimitsAreAccepted`.
+
+**Cost.** A batch can be 2 MB larger. During an upgrade, a node of an earlier release answers 400 to such a pattern; it is never logged.
+
+**Not changed.** A pattern still has at most 10,000 instructions, which bounds the time per byte, and at most 19 `\W` within brackets. Both are now documented.
