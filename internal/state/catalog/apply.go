@@ -166,7 +166,8 @@ func (m *machine) createCollection(arguments *request, result *reply) error {
 	created := &arguments.Collection
 	existing := m.findEntryByName(database, created.Name)
 	switch {
-	case existing != nil && arguments.GetOrCreate && max(existing.getMetadataBytes(), existing.configuration.length) <= maxSmallAttributeBytes:
+	case existing != nil && arguments.GetOrCreate &&
+		(!arguments.RereadsLargeAttributes || max(existing.getMetadataBytes(), existing.configuration.length) <= maxSmallAttributeBytes):
 		described, err := existing.readCollection(m.store)
 		result.Collections = []Collection{described}
 		return err

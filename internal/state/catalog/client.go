@@ -65,6 +65,7 @@ func (c *Client) CreateCollection(ctx context.Context, owner *tenant.Tenant, dat
 	created.ID = generateCollectionID(owner)
 	arguments := newRequest(owner, database)
 	arguments.Collection, arguments.GetOrCreate, arguments.MaxCollections = created, create.GetOrCreate, owner.Quota.MaxCollections
+	arguments.RereadsLargeAttributes = create.GetOrCreate
 	result, err := c.proposeCommand(ctx, commandCreateCollection, arguments)
 	if create.GetOrCreate && errcode.GetCode(err) == errcode.AlreadyExists {
 		return c.CreateCollection(ctx, owner, database, create) // Only a read returns large attributes.

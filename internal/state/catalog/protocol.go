@@ -56,6 +56,8 @@ type request struct {
 	MaxReplyBytes int `cbor:"16,keyasint,omitempty"`
 	// AfterName, if not empty, replaces Offset: the page starts after that name.
 	AfterName string `cbor:"17,keyasint,omitempty"`
+	// RereadsLargeAttributes lets GetOrCreate fail with errcode.AlreadyExists, which keeps them out of the recorded result.
+	RereadsLargeAttributes bool `cbor:"18,keyasint,omitempty"`
 }
 
 // reply holds the results of every command and read. An error is part of it, because an answer such as
