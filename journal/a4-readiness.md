@@ -16,6 +16,8 @@ votes in others until they have moved.
 A log node checks all its replicas. Both ports of a server use one condition, which includes that the log node has been ready since it
 opened its state, and that no replica has left Raft since.
 
+A draining node that starts with an empty disk is ready only when no move is pending (`TestDrainingNodeWithAnEmptyDiskIsNotReady`).
+
 ## Test
 
 `TestDisksCanBeReplacedAsSoonAsThePublicPortIsReady`, `TestServersStayReadyWhileTheyReplaceADeadOne` and

@@ -52,7 +52,12 @@ func TestServersStayReadyWhileTheyReplaceADeadOne(t *testing.T) {
 	})
 }
 
-func TestDrainingNodeWithUnconfirmedReplicasIsNotReady(t *testing.T) {
+func TestDrainingNodeWithUnconfirmedReplicasIsNotReady(t *testing.T) { restartDrainingNode(t, false) }
+
+func TestDrainingNodeWithAnEmptyDiskIsNotReady(t *testing.T) { restartDrainingNode(t, true) }
+
+// restartDrainingNode requires that a node whose drain cannot end is not ready after a restart.
+func restartDrainingNode(t *testing.T, erasesDisk bool) {
 	runCellCluster(t, 4, 8, func(c *cellCluster) {
 		systemReplicas := c.GetMap().Assignments[statemachine.SystemShard].Replicas
 		c.CrashNode(c.Names[slices.IndexFunc(c.Names, func(name string) bool { return !slices.Contains(systemReplicas, name) })])
@@ -60,7 +65,9 @@ func TestDrainingNodeWithUnconfirmedReplicasIsNotReady(t *testing.T) {
 		const name = "server-1"
 		requireNoError(c.t, c.administrator.DrainNode(c.t.Context(), name))
 		time.Sleep(8 * time.Second)
-		c.ShutDownNode(name)
+		if c.ShutDownNode(name); erasesDisk {
+			c.EraseDisk(name)
+		}
 		c.StartNode(name)
 		c.requireReadiness(false, 12*time.Second, name)
 	})

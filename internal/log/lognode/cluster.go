@@ -33,7 +33,10 @@ func (n *Node) runMembership() {
 	})
 	// HasRecovered must not depend on the time of the first probe.
 	for clock.SleepFor(n.ctx, membership.HeartbeatInterval) {
-		n.HasRecovered()
+		if !n.HasRecovered() && n.mayHaveLostMovingReplicas() {
+			status, err := membership.NewClient(client).GetStatus(n.ctx)
+			n.isPlacementComplete.Store(err == nil && !status.HasPendingMoves())
+		}
 	}
 	// The client closes first, because that is what interrupts an ambiguous proposal.
 	client.Close()
@@ -78,6 +81,9 @@ func (n *Node) IsReady() bool {
 	if current == nil || n.Err() != nil || slices.ContainsFunc(n.host.GetReplicas(), isRecovering) {
 		return false
 	}
+	if n.readyBootID.Load() != bootID && n.mayHaveLostMovingReplicas() && !n.isPlacementComplete.Load() {
+		return false
+	}
 	for shard, assignment := range current.Assignments {
 		if !slices.Contains(assignment.Replicas, n.config.Name) {
 			continue
@@ -96,6 +102,12 @@ func (n *Node) IsReady() bool {
 	}
 	n.readyBootID.Store(bootID)
 	return true
+}
+
+// mayHaveLostMovingReplicas is true for a draining or replaced node with an empty disk. Its former shards lack a
+// replica until they have moved.
+func (n *Node) mayHaveLostMovingReplicas() bool {
+	return len(n.getReplicas()) == 0 && n.getMap().Members[n.config.Name].Cell == placement.NoCell
 }
 
 // HasRecovered reports whether IsReady has been true since the node opened its state, and no replica has left Raft since.

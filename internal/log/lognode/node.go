@@ -99,6 +99,8 @@ type Node struct {
 	reportRequests chan struct{}
 	// readyBootID is the host's boot ID at the last time that IsReady was true.
 	readyBootID atomic.Uint64
+	// isPlacementComplete is set if no move was pending at the last check. Only a node without a cell or replicas checks.
+	isPlacementComplete atomic.Bool
 	// shardCount is zero until known.
 	shardCount                          atomic.Int64
 	commandBytes, pacedBytes, readBytes byteBudget
