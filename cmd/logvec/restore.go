@@ -86,11 +86,7 @@ func newRestoreCommand() *cobra.Command {
 // selectBackup resolves the value of --backup.
 func selectBackup(ctx context.Context, store objectstore.Store, recoveryPoint string) (backup.Manifest, error) {
 	if recoveryPoint == "latest" {
-		manifests, err := backup.ListManifests(ctx, store)
-		if err != nil || len(manifests) == 0 {
-			return backup.Manifest{}, errors.Join(errors.New("--backup=latest: the object store has no backup, or a damaged one"), err)
-		}
-		return manifests[len(manifests)-1], nil
+		return backup.ReadLatestManifest(ctx, store)
 	}
 	if recoveryTime, err := time.Parse(time.RFC3339, recoveryPoint); err == nil {
 		return backup.FindManifest(ctx, store, recoveryTime)

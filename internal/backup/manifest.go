@@ -133,14 +133,26 @@ func ReadManifest(ctx context.Context, store objectstore.Store, id ID) (manifest
 
 // FindManifest returns the newest backup that has no write that began after recoveryTime.
 func FindManifest(ctx context.Context, store objectstore.Store, recoveryTime time.Time) (Manifest, error) {
-	manifests, err := ListManifests(ctx, store)
+	return findNewestManifest(ctx, store, func(manifest *Manifest) bool { return !manifest.EndTime.After(recoveryTime) },
+		errcode.Errorf(errcode.NotFound, "no backup ended at or before %s", recoveryTime.Format(time.RFC3339)))
+}
+
+// ReadLatestManifest returns the newest backup.
+func ReadLatestManifest(ctx context.Context, store objectstore.Store) (Manifest, error) {
+	return findNewestManifest(ctx, store, func(*Manifest) bool { return true }, errcode.Errorf(errcode.NotFound, "the object store has no backup"))
+}
+
+// findNewestManifest fails on a damaged manifest only if that is newer than the result.
+func findNewestManifest(ctx context.Context, store objectstore.Store, isSelected func(*Manifest) bool, notFoundErr error) (Manifest, error) {
+	keys, err := listKeys(ctx, store, manifestPrefix)
 	if err != nil {
 		return Manifest{}, err
 	}
-	for _, manifest := range slices.Backward(manifests) {
-		if !manifest.EndTime.After(recoveryTime) {
-			return manifest, nil
+	for _, key := range slices.Backward(keys) {
+		var manifest Manifest
+		if err := getDocument(ctx, store, key, &manifest); errcode.GetCode(err) != errcode.NotFound && (err != nil || isSelected(&manifest)) {
+			return manifest, err
 		}
 	}
-	return Manifest{}, errcode.Errorf(errcode.NotFound, "none of the %d backups ended at or before %s", len(manifests), recoveryTime.Format(time.RFC3339))
+	return Manifest{}, notFoundErr
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
@@ -24,6 +25,8 @@ const (
 type replicaClient struct {
 	*rpc.Client
 	status *membership.Status
+	// slowAddresses holds the nodes that have exceeded hedgeDelay.
+	slowAddresses *sync.Map
 }
 
 // connectToReplicas returns a client that the caller closes.
@@ -32,7 +35,7 @@ func (c Cluster) connectToReplicas(ctx context.Context) (replicaClient, error) {
 	if err != nil {
 		return replicaClient{}, err
 	}
-	return replicaClient{rpc.NewClient(c.Network, rpc.ClientOptions{SilenceTimeout: replicaSilenceTimeout}), status}, nil
+	return replicaClient{rpc.NewClient(c.Network, rpc.ClientOptions{SilenceTimeout: replicaSilenceTimeout}), status, &sync.Map{}}, nil
 }
 
 // callAnyReplica returns the first successful reply, and cancels the other calls.
@@ -47,15 +50,17 @@ func (c replicaClient) callAnyReplica(ctx context.Context, shardID statemachine.
 	addresses := c.listAddresses(shardID)
 	results, err := make(chan callResult, len(addresses)), fmt.Errorf("every replica of shard=%d failed", shardID)
 	for remainingCount := len(addresses); remainingCount > 0; {
+		var address string
 		if len(addresses) > 0 {
-			go func(address string) {
+			address, addresses = addresses[0], addresses[1:]
+			go func() {
 				reply, err := c.Call(ctx, address, method, body)
 				results <- callResult{address, reply, err}
-			}(addresses[0])
-			addresses = addresses[1:]
+			}()
 		}
 		select {
 		case <-time.After(hedgeDelay):
+			c.slowAddresses.Store(address, nil)
 		case result := <-results:
 			if result.err == nil {
 				return result.reply, nil
@@ -66,14 +71,22 @@ func (c replicaClient) callAnyReplica(ctx context.Context, shardID statemachine.
 	return nil, err
 }
 
-// listAddresses starts with the preferred leader, because those are spread evenly over the nodes.
-func (c replicaClient) listAddresses(shardID statemachine.ShardID) (addresses []string) {
-	for _, name := range slices.Concat(c.status.Shards[shardID].Target, c.status.Shards[shardID].Replicas) {
+// listAddresses starts with the leader, because leaders are spread evenly over the working nodes. Slow nodes come last.
+func (c replicaClient) listAddresses(shardID statemachine.ShardID) []string {
+	var addresses, slowAddresses []string
+	status := c.status.Shards[shardID]
+	names := slices.Concat([]string{status.Leader}, status.Target, status.Replicas)
+	for index, name := range names {
 		for _, node := range c.status.Nodes {
-			if node.Role == membership.RoleLog && node.Name == name && !slices.Contains(addresses, node.Address) {
+			if node.Role != membership.RoleLog || node.Name != name || slices.Index(names, name) < index {
+				continue
+			}
+			if _, isSlow := c.slowAddresses.Load(node.Address); isSlow {
+				slowAddresses = append(slowAddresses, node.Address)
+			} else {
 				addresses = append(addresses, node.Address)
 			}
 		}
 	}
-	return addresses
+	return append(addresses, slowAddresses...)
 }

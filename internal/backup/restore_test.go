@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/deletelock"
@@ -184,6 +186,50 @@ func TestExpiryDuringVerificationIsNotDamage(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if _, err := backup.Verify(t.Context(), cluster.Store, &manifest); !strings.Contains(fmt.Sprint(err), "backup 1 expired") {
 			t.Fatalf("error = %v, expected the expiry", err)
+		}
+	})
+}
+
+// corruptingStore changes the first response that has a segment.
+type corruptingStore struct {
+	objectstore.Store
+	hasCorrupted atomic.Bool
+}
+
+func (s *corruptingStore) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
+	err := s.Store.ReadRange(ctx, key, position, destination)
+	if strings.HasPrefix(key, collection.SegmentKeyPrefix) && !s.hasCorrupted.Swap(true) {
+		destination[len(destination)/2] ^= 1
+	}
+	return err
+}
+
+func TestOneCorruptResponseOmitsNoCollection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startCluster(t, nil, backup.Policy{})
+		source.writeRecords("notes", 0, 10, "first")
+		time.Sleep(3 * time.Second)
+		manifest, store := source.createBackup(time.Hour), &corruptingStore{Store: source.Store}
+		result, err := backup.Restore(t.Context(), store, objectstore.NewMemory(), &manifest, backup.OmitDamaged)
+		if err != nil || result.CollectionCount != 1 || !store.hasCorrupted.Load() {
+			t.Fatalf("result = %+v, error = %v", result, err)
+		}
+	})
+}
+
+func TestOnlyNewerDamagedManifestFailsTheSelection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startCluster(t, nil, backup.Policy{})
+		source.createBackup(time.Hour)
+		newest, keys := source.createBackup(time.Hour), source.listKeys("backups/manifests/")
+		original := source.flipByte(keys[0])
+		if manifest, err := backup.FindManifest(t.Context(), source.Store, time.Now()); err != nil || manifest.ID != newest.ID {
+			t.Errorf("older manifest is damaged: backup_id=%d, error = %v", manifest.ID, err)
+		}
+		requireNoError(t, source.Store.PutObject(t.Context(), keys[0], original))
+		source.flipByte(keys[1])
+		if _, err := backup.FindManifest(t.Context(), source.Store, time.Now()); errcode.GetCode(err) != errcode.Corruption {
+			t.Errorf("newest manifest is damaged: error = %v", err)
 		}
 	})
 }

@@ -161,18 +161,21 @@ func TestBackupSucceedsIfItsBaseExpires(t *testing.T) {
 }
 
 func TestBackupAvoidsStalledReplica(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := startInterceptedCluster(t, backup.Policy{}, func(ctx context.Context, nodeName string) error {
-			if nodeName == "log-1" {
-				<-ctx.Done()
-			}
-			return ctx.Err()
+	for _, stalledName := range []string{"log-0", "log-1", "log-2"} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := startInterceptedCluster(t, backup.Policy{}, func(ctx context.Context, nodeName string) error {
+				if nodeName == stalledName {
+					<-ctx.Done()
+				}
+				return ctx.Err()
+			})
+			// The backup waits for that node only once.
+			ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+			defer cancel()
+			_, err := cluster.backups.CreateBackup(ctx, time.Hour)
+			requireNoError(t, err)
 		})
-		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second)
-		defer cancel()
-		_, err := cluster.backups.CreateBackup(ctx, time.Hour)
-		requireNoError(t, err)
-	})
+	}
 }
 
 func TestBackupsArePublishedAndReleasedWhileAnyNodeLacksTheStore(t *testing.T) {

@@ -155,6 +155,10 @@ func CheckCollections(ctx context.Context, store objectstore.Store, infos []shar
 		candidates = candidates[runLength:]
 		reads.Go(func() (err error) {
 			checkRun(ctx, store, run)
+			// A response can be corrupt although the object is intact.
+			if slices.ContainsFunc(run, func(checked Damage) bool { return IsDamage(checked.Err) }) {
+				checkRun(ctx, store, run)
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, checked := range run {
