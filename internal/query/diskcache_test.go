@@ -187,3 +187,21 @@ func (s storeWithoutDownloads) ReadRange(ctx context.Context, key string, positi
 	}
 	return s.Store.ReadRange(ctx, key, position, destination)
 }
+
+func TestPartitionsLargerThanTheDiskCacheAnswer(t *testing.T) {
+	options := clusterOptions{diskCacheBytes: 12 << 20, shard: shard.Config{LargeBytes: 1 << 20, PartitionRows: 6000}}
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		const rowCount, pageLength = 18_000, 200
+		model := cluster.createCollection("tenant", 512)
+		model.insertRows(rowCount)
+		time.Sleep(time.Minute)
+		cluster.truncateLog()
+		cluster.restartNodes()
+		if partitionBits := cluster.getManifest(model).PartitionBits; partitionBits < 2 {
+			t.Fatalf("partition_bits=%d, expected at least 2", partitionBits)
+		}
+		for offset := 0; offset < 2*rowCount; offset += pageLength {
+			model.checkGet(cluster.nodes[0], allGroups, nil, offset%rowCount, pageLength)
+		}
+	})
+}

@@ -3,7 +3,9 @@ package view
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -253,10 +255,21 @@ func (v *View) wakeWaitersLocked() {
 	}
 }
 
-// retireFiles reports whether loading the view again would free the disk cache, which its own segments fill.
+// retireFiles makes every view whose files overflow the disk cache reopen them, and reports whether there is one.
 func (v *View) retireFiles() bool {
-	rows := v.table.Load()
-	return v.cache.config.Blobs.RetireOverflowingFiles() || (rows != nil && rows.HasDeletedSegment())
+	c := v.cache
+	hasRetired := c.config.Blobs.RetireOverflowingFiles()
+	c.mutex.Lock()
+	views := slices.AppendSeq([]*View{v}, maps.Keys(c.mappedViews))
+	c.mutex.Unlock()
+	for _, view := range views {
+		if rows := view.table.Load(); view.hasRetiredFiles.Load() || rows != nil && rows.HasDeletedSegment() {
+			view.hasRetiredFiles.Store(true)
+			view.isManifestStale.Store(true)
+			hasRetired = true
+		}
+	}
+	return hasRetired
 }
 
 // hasClosedTable reports whether a page fault has closed the view's table, whichever caller got that error.
@@ -275,9 +288,7 @@ func (v *View) ConvertTableError(err error) error {
 	case errors.Is(err, blobcache.ErrFull) && v.cache.freeDiskCache(), code == errcode.Overloaded && v.cache.evictMappedView():
 	case errors.Is(err, pagefault.ErrUnreadable), errors.Is(err, table.ErrClosed) && v.hasClosedTable():
 		v.cache.discardView(v)
-	case errors.Is(err, blobcache.ErrFull) && (v.hasRetiredFiles.Load() || v.retireFiles()):
-		v.hasRetiredFiles.Store(true)
-		v.isManifestStale.Store(true)
+	case errors.Is(err, blobcache.ErrFull) && v.retireFiles():
 	case errors.Is(err, table.ErrClosed) && v.hasRetiredFiles.Load():
 		v.isManifestStale.Store(true)
 	case errors.Is(err, table.ErrClosed) || errors.Is(err, table.ErrOffsetNotRetained):
