@@ -17,4 +17,4 @@ context had expired returned the context's error, which the parser turned into a
 
 **Tests.** `TestReadReservesTheMemoryOfItsPatterns`, `TestOversizedPatternIsRejectedBeforeItIsCompiled` and `TestWaitThatOutlastsItsContextEndsAsATimeout`.
 
-**Cost.** One tenant evaluates at most about 250 patterns at once on a node; further reads wait.
+**Cost.** One tenant evaluates at most about 250 patterns at once on a node; further reads wait. The script now peaks at 0.7 to 1.0 GiB.

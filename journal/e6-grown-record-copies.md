@@ -14,7 +14,8 @@ names, and a result checks its size limit before it copies.
 
 **Cost.** Up to half of a row's patch bytes can be overwritten values. A fold still visits every key of the row.
 
-**Not changed.** A compactor builds the whole metadata in order to write it, without a reservation.
+**Not changed.** A compactor builds the whole metadata in order to write it, without a reservation. For that record it peaked at 3.1 GiB and
+finished, and a restarted query node stayed within 1.3 GiB (one run).
 
 **Rejected.** Refusing the growth earlier would not help with writes that are already logged, and needs a read before ordinary upserts
 ([record-growth.md](record-growth.md)).
