@@ -24,7 +24,9 @@ RACE_TOOLCHAIN ?= go1.27.3
 # list, the longest stages come first.
 CPU_BOUND_STAGES := test-go lint-go test-simulation lint-python
 REAL_TIME_STAGES := test-real-time test-clients test-examples test-s3
-STAGES := $(CPU_BOUND_STAGES) $(REAL_TIME_STAGES)
+# These start many clusters at once, on fixed ports.
+FINAL_STAGES := test-reproductions test-upgrades
+STAGES := $(CPU_BOUND_STAGES) $(REAL_TIME_STAGES) $(FINAL_STAGES)
 STAGE_FLAGS := --no-print-directory --jobs=$(JOBS) $(if $(filter-out 1,$(JOBS)),$(OUTPUT_SYNC))
 REAL_TIME_PACKAGES := test/chaos test/e2e test/isolation
 GO_TEST := $(if $(RACE),GOTOOLCHAIN=$(RACE_TOOLCHAIN)) go test $(RACE) -timeout 60m
@@ -36,7 +38,8 @@ build:
 
 test:
 	@echo "Running $(STAGES), $(JOBS) at a time."
-	@$(MAKE) $(STAGE_FLAGS) $(CPU_BOUND_STAGES); status=$$?; $(MAKE) $(STAGE_FLAGS) $(REAL_TIME_STAGES) && exit $$status
+	@$(MAKE) $(STAGE_FLAGS) $(CPU_BOUND_STAGES); status=$$?; $(MAKE) $(STAGE_FLAGS) $(REAL_TIME_STAGES) || status=1; \
+		$(MAKE) $(STAGE_FLAGS) $(FINAL_STAGES) && exit $$status
 
 lint: lint-go lint-python
 
@@ -71,7 +74,10 @@ test-simulation:
 	go test -count=1 -timeout 0 ./test/simulation -run '^TestReadsDuringSplitsMatchModel$$' -seed-count 32
 
 test-mutations:
-	go test -count=1 -timeout 0 -v ./test/simulation -run 'MutationsAreDetected$$' -mutations
+	go test -count=1 -timeout 0 -v ./test/simulation -run 'MutationsAreDetected$$' -mutations $(MUTATION_FLAGS)
+
+test-reproductions: build $(PYTHON_READY)
+	$(PYTEST) test/reproductions
 
 test-clients: build $(PYTHON_READY)
 	$(PYTEST) test/conformance test/backpressure

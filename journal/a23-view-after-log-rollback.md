@@ -21,3 +21,7 @@ reloaded every restored collection that is no longer written at each leader chan
 an upgrade of servers each of its elections reloads the shard's views on the upgraded ones.
 
 **Not covered.** Batches that gateways have pushed stay for 10 s. A rollback of all disks that ends within that time, in a bulk load, was not tried.
+
+**A script was replaced.** Both scripts passed 3 of 3 runs unchanged with this fix. Since [A24](a24-rolled-back-majority.md), a rollback of all disks stops the shard until the operator accepts the loss.
+`view_keeps_lost_history_after_log_rollback.py` requires that the shard serves the loss at once, which the script of A24 forbids, so it now ends in a harness error while it waits for a leader.
+The copy in `test/reproductions` adds only the operator's step. It fails on `e462288`, and passes now.
