@@ -9,6 +9,10 @@
 **Fix.** A failed read of an open file is corruption, in the WAL and the checkpoint store, at a start and later. Errors of `open`, `write` and `fsync` stay fatal,
 because a missing permission or a descriptor limit says nothing about the data.
 
-**Test.** `multiraft` `TestReadErrorAtAStartMakesTheNodeRejoin` failed before the fix.
+The first version discarded its state four times a second on a disk that also failed the reads of new files, and each discard replaced the quarantined original.
+A later discard now keeps the original, and the node exits after three damaged new states. The script's `--checkpoint` case exposed that: it injects the error by path, and a new checkpoint store reuses the path.
+For that reason the case still fails. With the error bound to the original file, as for a bad sector, it passed in three runs, and failed on `e462288`.
+
+**Tests.** `multiraft` `TestReadErrorAtAStartMakesTheNodeRejoin` and `TestDiskThatFailsEveryReadStopsTheNodeAndKeepsTheQuarantine` failed before their fixes.
 
 **Cost.** A transient read error now costs a rejoin. The state stays in `quarantine/` until a leader sends a snapshot.

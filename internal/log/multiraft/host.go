@@ -55,6 +55,9 @@ const (
 
 	// finalCheckpointTimeout bounds Close on a stalled or full disk. The checkpoint only shortens the next replay.
 	finalCheckpointTimeout = 3 * time.Second
+	// A disk is defective if it damages maxRepeatedDiscardCount new states in a row, each within minIntactDuration.
+	maxRepeatedDiscardCount = 3
+	minIntactDuration       = time.Minute
 	// snapshotSilenceTimeout tolerates a connection that is saturated with chunks.
 	snapshotSilenceTimeout = 5 * time.Second
 )
@@ -140,7 +143,8 @@ func (h *Host) handleInSession(method rpc.Method, handler func(*session, []byte)
 // superviseSessions replaces a session that finds its state damaged, and ends on Close or a fatal error.
 func (h *Host) superviseSessions(s *session) {
 	defer close(h.closed)
-	for {
+	for discardCount := 0; ; discardCount++ {
+		startTime := time.Now()
 		s.startTask(s.run)
 		select {
 		case <-h.closing:
@@ -149,7 +153,10 @@ func (h *Host) superviseSessions(s *session) {
 		case <-s.ctx.Done():
 		}
 		err := context.Cause(s.ctx)
-		if errcode.GetCode(err) != errcode.Corruption {
+		if time.Since(startTime) >= minIntactDuration {
+			discardCount = 0
+		}
+		if errcode.GetCode(err) != errcode.Corruption || discardCount >= maxRepeatedDiscardCount {
 			h.reportFatal(err)
 			s.close()
 			return
@@ -171,6 +178,9 @@ func (h *Host) reportFatal(err error) {
 // discardState moves the state directory away in one atomic step, and opens an empty one.
 func (h *Host) discardState(reason error) (*session, error) {
 	fs, quarantinePath := h.config.FS, h.getPath(quarantineDirectoryName)
+	if _, err := fs.Stat(quarantinePath); err == nil { // No snapshot has arrived since, so it may be the last copy.
+		quarantinePath = fs.PathJoin(quarantinePath, "later")
+	}
 	h.config.Logger.Error("discarding local state; replicas rejoin as learners", "reason", reason, "quarantine", quarantinePath)
 	h.metrics.stateDiscards.Inc()
 	var lostIncarnation incarnation

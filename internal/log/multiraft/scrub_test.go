@@ -1,7 +1,9 @@
 package multiraft
 
 import (
+	"bytes"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"syscall"
@@ -73,4 +75,27 @@ func TestReadErrorAtAStartMakesTheNodeRejoin(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The tables of every new state are unreadable too, and no leader is reachable.
+func TestDiskThatFailsEveryReadStopsTheNodeAndKeepsTheQuarantine(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		n, payload := c.nodes[0], encodeCommand(c.lastCommandID.Load(), 64)
+		c.network.Isolate(n.Address)
+		for count := 0; count < 10 && len(n.fatalErrors) == 0; count++ {
+			n.host.session.Load().fail(classifyStoreError(&fs.PathError{Op: "read", Err: syscall.EIO}))
+			time.Sleep(time.Second)
+		}
+		if len(n.fatalErrors) == 0 {
+			t.Error("the node still runs after 10 discards")
+		} else if err := <-n.fatalErrors; !strings.Contains(err.Error(), syscall.EIO.Error()) {
+			t.Errorf("fatal error=%v, expected the read error", err)
+		}
+		files := slices.Collect(maps.Values(n.disk.ReadFiles("/data/quarantine")))
+		if !slices.ContainsFunc(files, func(contents []byte) bool { return bytes.Contains(contents, payload) }) {
+			t.Error("the quarantine lacks the original entries")
+		}
+		c.stopNode(n)
+		c.endFaults()
+	})
 }
