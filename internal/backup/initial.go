@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -62,6 +63,15 @@ func claimDestination(ctx context.Context, destination objectstore.Store, manife
 		var stored initialState
 		if err = getDocument(ctx, destination, initialStateKey, &stored); err == nil && stored.RestoreID != state.RestoreID {
 			err = errcode.Errorf(errcode.AlreadyExists, occupiedFormat, initialStateKey)
+		}
+	}
+	if err == nil {
+		// The empty listing above proves nothing unless this key is listed.
+		if existing, err = destination.ListObjects(ctx, "", "", 1); err == nil && len(existing) == 0 {
+			err = objectstore.ErrNormalizedKeys
+		}
+		if errors.Is(err, objectstore.ErrNormalizedKeys) {
+			err = errors.Join(err, destination.DeleteObject(ctx, initialStateKey))
 		}
 	}
 	for index := 0; index < len(state.MarkerKeys) && err == nil; index++ {

@@ -233,3 +233,21 @@ func TestOnlyNewerDamagedManifestFailsTheSelection(t *testing.T) {
 		}
 	})
 }
+
+// unlistedStore lists nothing, as a store that normalizes the keys of objects but not the prefix of a listing does.
+type unlistedStore struct{ objectstore.Store }
+
+func (unlistedStore) ListObjects(context.Context, string, string, int) ([]objectstore.Object, error) {
+	return nil, nil
+}
+
+func TestRestoreRefusesDestinationThatListsNoKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startCluster(t, nil, backup.Policy{})
+		manifest := source.createBackup(time.Hour)
+		_, err := backup.Restore(t.Context(), source.Store, unlistedStore{source.Store}, &manifest, backup.FailOnDamage)
+		if keys := source.listKeys("restore/"); !strings.Contains(fmt.Sprint(err), "--s3-prefix") || len(keys) > 0 {
+			t.Fatalf("error = %v, written keys = %v", err, keys)
+		}
+	})
+}

@@ -201,7 +201,10 @@ const (
 func checkAccess(ctx context.Context, store objectstore.Store, records []prefixRecord, access Access) error {
 	var checks errgroup.Group
 	checks.Go(func() error {
-		_, err := store.ListObjects(ctx, recordKeyPrefix, "", 1)
+		objects, err := store.ListObjects(ctx, recordKeyPrefix, "", 1)
+		if err == nil && len(objects) == 0 && records[0].ClusterID != "" {
+			return objectstore.ErrNormalizedKeys
+		}
 		return err
 	})
 	if access == ReadWrite && records[0].ClusterID != "" {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -206,6 +207,9 @@ func sendRequest[Output any](ctx context.Context, send func(context.Context, ...
 	return output, err
 }
 
+// ErrNormalizedKeys reports a store that does not list the keys that were written.
+var ErrNormalizedKeys = fmt.Errorf(`%w: it normalizes keys, so remove any leading or repeated slash and any "." or ".." from --s3-prefix`, ErrMisconfigured)
+
 func (s *s3Store) ListObjects(ctx context.Context, prefix, startAfter string, limit int) ([]Object, error) {
 	input := &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: aws.String(s.prefix + prefix), MaxKeys: aws.Int32(int32(min(limit, listPageSize)))}
 	if startAfter != "" {
@@ -218,6 +222,9 @@ func (s *s3Store) ListObjects(ctx context.Context, prefix, startAfter string, li
 			return nil, s.classifyError(actionList, prefix, err)
 		}
 		for _, object := range page.Contents {
+			if key := aws.ToString(object.Key); !strings.HasPrefix(key, *input.Prefix) {
+				return nil, fmt.Errorf("%w; the listing of prefix=%q has key=%q", ErrNormalizedKeys, *input.Prefix, key)
+			}
 			objects = append(objects, Object{Key: aws.ToString(object.Key)[len(s.prefix):], Size: aws.ToInt64(object.Size)})
 		}
 	}

@@ -117,3 +117,13 @@ func TestExternalVersionedBucketKeepsNoVersion(t *testing.T) {
 	}
 	requireVersionCount(0)
 }
+
+func TestListingOfNormalizedKeysNamesThePrefix(t *testing.T) {
+	endpoint := startMock(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = fmt.Fprint(writer, "<ListBucketResult><Contents><Key>production/backups/1</Key></Contents></ListBucketResult>")
+	}))
+	store, err := objectstore.NewS3(objectstore.S3Config{Endpoints: []string{endpoint}, Bucket: "logvec", AccessKey: "access", SecretKey: "secret", Prefix: "/production/"})
+	requireSuccess(t, err)
+	_, err = store.ListObjects(t.Context(), "backups/", "", 1)
+	requireMisconfiguration(t, err, "--s3-prefix")
+}

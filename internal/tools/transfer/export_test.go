@@ -38,9 +38,11 @@ type testCluster struct {
 	backups backup.Cluster
 }
 
-func startCluster(t *testing.T) *testCluster {
+func startCluster(t *testing.T) *testCluster { return startClusterWithPartitionRows(t, 500) }
+
+func startClusterWithPartitionRows(t *testing.T, partitionRows int) *testCluster {
 	cluster := nodetest.Start(t, nodetest.Options{ConfigureLog: func(config *node.LogConfig) {
-		config.Policy = shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay, PartitionRows: 500, LargeBytes: 16 << 10}
+		config.Policy = shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay, PartitionRows: partitionRows, LargeBytes: 16 << 10}
 	}})
 	log, err := logclient.Connect(t.Context(), logclient.Config{Seeds: cluster.GetSeeds(), Network: cluster.Network.GetHost("operator")})
 	requireNoError(t, err)
@@ -247,5 +249,36 @@ func TestDeletionDoesNotAffectExportOfLongTail(t *testing.T) {
 			objects, err := cluster.Store.ListObjects(t.Context(), "backups/", "", 1)
 			return err == nil && len(objects) == 0
 		})
+	})
+}
+
+func TestOpenSnapshotNeedsAndHoldsNoObject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, random := startClusterWithPartitionRows(t, 5000), rand.New(rand.NewPCG(3, 3))
+		client := cluster.openCollection("notes", "")
+		// The segment is too large to be read whole when it is opened.
+		var builder payload.WriteBuilder
+		for index := range 2000 {
+			document := make([]byte, 4096)
+			for position := range document {
+				document[position] = 'a' + byte(random.IntN(26))
+			}
+			builder.AddRecord(&record.Record{ID: fmt.Append(nil, index), Vector: []float32{1}, Document: document})
+		}
+		requireNoError(t, client.UpsertRecords(t.Context(), builder.FinishBody()))
+		time.Sleep(10 * time.Second)
+		cache, err := blobcache.Open(blobcache.Config{Store: cluster.Store})
+		requireNoError(t, err)
+		defer func() { _ = cache.Close() }()
+		reference := collection.Reference{Tenant: client.Tenant, Database: client.Database, ID: collection.ID(uuid.MustParse(client.collection.ID))}
+		snapshot, err := OpenSnapshot(t.Context(), cluster.backups, table.CacheFetcher{Cache: cache}, reference, time.Hour)
+		requireNoError(t, err)
+		defer snapshot.Close()
+		cluster.GetAPI(0).RequireSuccess(t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/notes", nil, nil)
+		time.Sleep(time.Minute)
+		if objects, err := cluster.Store.ListObjects(t.Context(), collection.SegmentKeyPrefix, "", 1); err != nil || len(objects) > 0 {
+			t.Errorf("objects = %v, expected none; error = %v", objects, err)
+		}
+		requireNoError(t, snapshot.Export(t.Context(), new(bytes.Buffer), FormatParquet, nil))
 	})
 }

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,7 +25,7 @@ const (
 	partitionConcurrency = 8
 )
 
-// Snapshot is one collection at one log offset. Its blobs are held until Close.
+// Snapshot is one collection at one log offset.
 type Snapshot struct {
 	Space    collection.Space
 	Offset   collection.Offset
@@ -34,8 +35,8 @@ type Snapshot struct {
 	releaseHold func()
 }
 
-// OpenSnapshot takes one read barrier, and loads its manifest and its tail. The hold on the manifest's blobs
-// ends after timeout if the process dies.
+// OpenSnapshot takes one read barrier, and downloads its segments and its tail. Meanwhile it holds the blobs of the
+// whole shard, at most until timeout if the process dies.
 func OpenSnapshot(ctx context.Context, cluster backup.Cluster, fetcher table.Fetcher, reference collection.Reference, timeout time.Duration) (*Snapshot, error) {
 	shards, snapshot := shard.NewClient(cluster.Log), &Snapshot{}
 	var tails []shard.Tail
@@ -53,7 +54,25 @@ func OpenSnapshot(ctx context.Context, cluster backup.Cluster, fetcher table.Fet
 		snapshot.Close()
 		return nil, err
 	}
+	snapshot.releaseHold() // Close repeats it, in case it fails.
 	return snapshot, nil
+}
+
+// eagerFetcher downloads each file whole when it is opened.
+type eagerFetcher struct {
+	table.Fetcher
+	ctx context.Context
+}
+
+func (f eagerFetcher) OpenFile(object collection.ObjectID, position, length int64) (table.File, error) {
+	const chunkBytes = 32 << 20
+	file, err := f.Fetcher.OpenFile(object, position, length)
+	for start := int64(0); err == nil && start < length; start += chunkBytes {
+		if err := file.FetchRange(f.ctx, start, min(chunkBytes, length-start)); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return file, err
 }
 
 // tailPageBytes bounds one read of the log. Tests lower it.
@@ -85,7 +104,7 @@ func (s *Snapshot) loadPartitions(ctx context.Context, fetcher table.Fetcher, ba
 	for index := range s.partitions {
 		loads.Go(func() (err error) {
 			hashes := collection.HashRange{Prefix: uint32(index), Bits: barrier.PartitionBits}
-			config := table.Config{Space: barrier.Space, Dimension: barrier.Dimension, Hashes: hashes, Fetcher: fetcher}
+			config := table.Config{Space: barrier.Space, Dimension: barrier.Dimension, Hashes: hashes, Fetcher: eagerFetcher{fetcher, ctx}}
 			s.partitions[index], err = table.Load(ctx, config, barrier.Manifest)
 			for page := 0; page < len(tails) && err == nil; page++ {
 				err = s.partitions[index].ApplyBatches(ctx, tails[page].Offsets.Start, tails[page].Batches)

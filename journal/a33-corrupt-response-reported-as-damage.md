@@ -1,4 +1,4 @@
-# One corrupt response made a restore omit an intact collection
+# A33: one corrupt response made a restore omit an intact collection
 
 **Found by** an independent test of the operator's tools, `restore_omits_intact_collection_after_one_bad_response.py`. After one bit changed in one
 GET response, `verify` printed `DAMAGED`, and `restore --skip-damaged` omitted the collection and exited with 0.

@@ -1,4 +1,4 @@
-# An older backup's damaged manifest failed `--backup latest`
+# F33: an older backup's damaged manifest failed `--backup latest`
 
 **Found by** an independent test of the operator's tools, `damaged_old_manifest_blocks_latest_backup.py`. The newest backup was intact.
 
