@@ -15,6 +15,11 @@ const (
 	// Writes stop at MaxWriteDiskUsage, and deletes at MaxDeleteDiskUsage. The rest is for the commits that free the log.
 	MaxWriteDiskUsage  = 0.93
 	MaxDeleteDiskUsage = 0.96
+	// MaxCatalogDeletionDiskUsage admits some deletions of collections and databases to a full WAL, because they free it.
+	MaxCatalogDeletionDiskUsage = 1.02
+
+	// CommandOverheadBytes approximates what the WAL stores beside the body of a command that has its own entry.
+	CommandOverheadBytes = 96
 
 	// freeSpaceDivisor lets one tenant take 3/11 of the free space of a WAL that three leaders write to.
 	freeSpaceDivisor = 8
@@ -58,7 +63,7 @@ func (l *LogStatus) ChargeTenant(tenant string, sizeBytes int, maxDiskUsage floa
 
 // AdmitTenantWrite is ChargeTenant for a command that waits until its deadline.
 func (l *LogStatus) AdmitTenantWrite(tenant string, sizeBytes int, maxDiskUsage float64) Admission {
-	if usedBytes, limitBytes := l.ChargeTenant(tenant, sizeBytes, maxDiskUsage); usedBytes > limitBytes {
+	if usedBytes, limitBytes := l.ChargeTenant(tenant, sizeBytes+CommandOverheadBytes, maxDiskUsage); usedBytes > limitBytes {
 		return Admission{Retry: true, Delay: shareInterval / 4, Tenant: tenant}
 	}
 	return Admission{}

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// maxDeletionDiskUsage admits some deletions to a full WAL, because they free the log of their collections.
-	maxDeletionDiskUsage = 1.02
 	// maxUnfinishedIntents rejects creations while a data shard is unavailable for long. It is ten
 	// seconds of creations at the design rate of the whole cluster.
 	maxUnfinishedIntents = 200_000
@@ -25,7 +23,7 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	switch command.Kind {
 	case commandCreateDatabase, commandCreateCollection, commandUpdateCollection:
 	case commandDeleteDatabase, commandDeleteCollection:
-		maxDiskUsage = maxDeletionDiskUsage
+		maxDiskUsage = statemachine.MaxCatalogDeletionDiskUsage
 	default:
 		return statemachine.Admission{}, nil
 	}

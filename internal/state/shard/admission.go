@@ -114,7 +114,19 @@ func (a *admitter) checkLocks(c *collectionState, now statemachine.Time) (statem
 	return admission, err
 }
 
-// Admit implements statemachine.Admitter. Only appends are limited.
+// admitLock charges a tenant for the whole deletion, because the commands that end a lock must not wait.
+func admitLock(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+	const laterCommandCount = 2 // The deletion itself, or an abort and an unlock.
+	var lock deletelock.Lock
+	// Only the admin key deletes a tenant.
+	if err := decodeRequest(command.Body, &lock); err != nil || lock.Target.Tenant != "" {
+		return statemachine.Admission{}, err
+	}
+	sizeBytes := len(command.Body) + laterCommandCount*(len(command.Body)+statemachine.CommandOverheadBytes)
+	return log.AdmitTenantWrite(lock.Tenant, sizeBytes, statemachine.MaxCatalogDeletionDiskUsage), nil
+}
+
+// Admit implements statemachine.Admitter. Only appends and deletion locks are limited.
 func (a *admitter) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
 	switch kind := command.Kind; {
 	case isAppend(kind):
@@ -124,6 +136,8 @@ func (a *admitter) Admit(command *statemachine.Command, log statemachine.LogStat
 	case kind == commandAcquireJob || kind == commandRenewJob || kind == commandCommitJob:
 		// Behind the queued appends, leases would expire while the log most needs their jobs.
 		return statemachine.Admission{IsUrgent: true}, nil
+	case kind == deletelock.CommandLock:
+		return admitLock(command, log)
 	case kind == commandPrepareAppend:
 		return a.admitPreparation(command, log)
 	case kind == commandNoOperation && len(command.Body) == len(collection.ID{}):

@@ -1,0 +1,15 @@
+# E10: deleting empty databases filled the WAL
+
+**Found by** an independent test of the log (`database_deletions_bypass_wal_shares.py`).
+
+**Symptom.** With the object store down, one tenant's 2,660 deletions took a WAL of 128 MiB from 85% to 100%, and other tenants got 429.
+
+**Cause.** A deletion logs two commands on every data shard. Only the body of its commit in the catalog was charged to the tenant.
+
+**Fix.** A data shard's `Admit` charges the lock, and with it the commands that end the lock, which must never wait. `AdmitTenantWrite` also
+counts the overhead of an entry, which can exceed a small body. The script now stops at 88%.
+
+**Tests.** `TestDeletionLocksUseOnlyTheirTenantsShareOfTheWAL` fails without the fix.
+
+**Cost.** Above 70% of the WAL, deletions beyond a tenant's share wait, and fail at their deadline. The deletion of a whole tenant needs the
+admin key, and stays uncharged.
