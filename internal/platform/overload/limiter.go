@@ -42,9 +42,14 @@ type Limiter struct {
 
 // NewLimiter adds a resource to the scheduler. config.Name must be unique.
 func (s *Scheduler) NewLimiter(config LimiterConfig) *Limiter {
+	l := s.createLimiter(config)
+	s.registerQueue(config.Name, &l.queue)
+	return l
+}
+
+func (s *Scheduler) createLimiter(config LimiterConfig) *Limiter {
 	l := &Limiter{config: config, capacity: int64(config.Capacity), tenantCapacity: int64(max(1, config.Capacity*3/4)), monitor: s.monitor}
 	l.queue.initialize(func(owner *account, next *waiter) decision { return l.tryStartLocked(owner, next.amount) })
-	s.registerQueue(config.Name, &l.queue)
 	return l
 }
 

@@ -89,7 +89,7 @@ func (s *Scheduler) registerMetrics() {
 	s.registerQueue("cpu", &s.processors.fairQueue)
 }
 
-func (s *Scheduler) registerQueue(resource string, queue *fairQueue) {
+func (s *Scheduler) registerQueue(resource string, queue interface{ getWaiterCount() int }) {
 	s.metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "logvec_scheduler_waiting_requests", Help: "Requests that wait for a resource.", ConstLabels: prometheus.Labels{"resource": resource},
 	}, func() float64 { return float64(queue.getWaiterCount()) })

@@ -22,7 +22,7 @@ type Client struct {
 	deferred deferredIntents
 	// These are nil in a client that only executes intents.
 	dimensions    *dimensionCache
-	largeRequests *overload.Limiter
+	largeRequests *overload.LimiterSet
 }
 
 // NewClient returns a Client. It has no goroutine.
@@ -125,6 +125,9 @@ func (c *Client) CountTenantCollections(ctx context.Context, owner *tenant.Tenan
 
 // UpdateCollection renames a collection, or replaces its metadata or configuration.
 func (c *Client) UpdateCollection(ctx context.Context, owner *tenant.Tenant, database string, id collection.ID, update UpdateRequest) error {
+	if id == (collection.ID{}) {
+		return newCollectionNotFoundError(id.String()) // The command would select a collection by update.Name.
+	}
 	for {
 		arguments := newRequest(owner, database)
 		arguments.Collection = Collection{ID: id}
@@ -216,17 +219,14 @@ func (c *Client) selectShard(tenantName string) statemachine.ShardID {
 
 // proposeCommand applies a command, and completes the deletions that its answer depends on.
 func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
+	shardID, cost := c.selectShard(arguments.Tenant), 0
 	if len(arguments.Collection.Metadata)+len(arguments.Collection.Configuration) > maxSmallMessageBytes {
-		// A command costs far more than a read, so a tenant sends one at a time.
-		release, err := c.largeRequests.AcquireCapacity(ctx, arguments.Tenant, maxLargeReadCount/2)
-		if err != nil {
-			return reply{}, err
-		}
-		defer release()
+		cost = maxLargeReadCount / 2 // A command costs far more than a read, so a tenant sends one at a time.
 	}
-	shardID := c.selectShard(arguments.Tenant)
-	arguments.FinishedIntents = c.deferred.takeSequences(shardID)
-	result, err := sendRequest(ctx, statemachine.BindOrderKey(c.log, []byte(arguments.Tenant)), shardID, kind, arguments)
+	result, err := c.limitRequest(ctx, arguments.Tenant, cost, func() (reply, error) {
+		arguments.FinishedIntents = c.deferred.takeSequences(shardID)
+		return sendRequest(ctx, statemachine.BindOrderKey(c.log, []byte(arguments.Tenant)), shardID, kind, arguments)
+	})
 	if err != nil {
 		return reply{}, err
 	}
@@ -238,14 +238,17 @@ func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arg
 
 // sendRead is a linearizable read that completes the deletions that its answer depends on.
 func (c *Client) sendRead(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
-	shardID, send := c.selectShard(arguments.Tenant), c.log.Read
+	shardID, send, cost := c.selectShard(arguments.Tenant), c.log.Read, 0
 	if arguments.MaxReplyBytes > maxSmallMessageBytes {
-		send = c.log.ReadBulk
+		send, cost = c.log.ReadBulk, min(1+arguments.MaxReplyBytes/MaxAttributeBytes, maxLargeReadCount/2)
 	}
-	result, err := sendRequest(ctx, send, shardID, kind, arguments)
-	for errcode.GetCode(err) == errAttributeReplaced.Code {
-		result, err = sendRequest(ctx, send, shardID, kind, arguments)
-	}
+	result, err := c.limitRequest(ctx, arguments.Tenant, cost, func() (reply, error) {
+		for {
+			if result, err := sendRequest(ctx, send, shardID, kind, arguments); errcode.GetCode(err) != errAttributeReplaced.Code {
+				return result, err
+			}
+		}
+	})
 	if err != nil {
 		return reply{}, err
 	}

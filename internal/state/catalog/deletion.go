@@ -75,20 +75,19 @@ func (c *Client) lockTenant(ctx context.Context, lock deletelock.Lock) error {
 	return deletelock.AcquireLocks(ctx, c.log, c.listTenantParticipants(lock.Target.Tenant), lock)
 }
 
-// DeleteTenantData is the tenant.DeleteDataFunc that deletes all databases of a tenant.
+// DeleteTenantData is the tenant.DeleteDataFunc that deletes the databases of a tenant, maxDeletedDatabases per call.
 func DeleteTenantData(ctx context.Context, log statemachine.Client, owner *tenant.Tenant) error {
 	client := newIntentClient(log)
-	for {
-		result, err := client.proposeCommand(ctx, commandDeleteTenant, newRequest(owner, ""))
-		if err != nil {
-			return err
-		}
-		if len(result.Intents) == 0 {
-			lock := owner.CreateLock(0)
-			lock.IsFinished = true
-			return deletelock.ReleaseLocks(ctx, log, client.listTenantParticipants(owner.Name), lock)
-		}
+	result, err := client.proposeCommand(ctx, commandDeleteTenant, newRequest(owner, ""))
+	if err != nil {
+		return err
 	}
+	if len(result.Intents) > 0 {
+		return tenant.ErrDataRemains
+	}
+	lock := owner.CreateLock(0)
+	lock.IsFinished = true
+	return deletelock.ReleaseLocks(ctx, log, client.listTenantParticipants(owner.Name), lock)
 }
 
 func (c *Client) listDataParticipants() []deletelock.Participant {

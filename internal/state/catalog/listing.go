@@ -12,7 +12,7 @@ import (
 )
 
 // A shard answers all reads on one goroutine, so a large read would delay the barriers of every tenant. A listing is
-// therefore a series of pages, and each node sends only a few large reads at once.
+// therefore a series of pages, and each node sends a shard only a few large reads at once.
 const (
 	// maxSmallMessageBytes bounds a command or a reply on the connection that barriers use.
 	maxSmallMessageBytes = 16 << 10
@@ -30,7 +30,7 @@ const (
 
 // SetScheduler makes large requests take turns by tenant. It precedes the first request for a collection or a listing.
 func (c *Client) SetScheduler(scheduler *overload.Scheduler) {
-	c.largeRequests = scheduler.NewLimiter(overload.LimiterConfig{
+	c.largeRequests = scheduler.NewLimiterSet(overload.LimiterConfig{
 		// The memory that each waiter has reserved bounds the queue.
 		Name: "large catalog requests", Capacity: maxLargeReadCount, MaxQueueLength: math.MaxInt32, QueueTimeout: statemachine.RequestTimeout / 2,
 	})
@@ -145,10 +145,18 @@ func (c *Client) sendLargeRead(ctx context.Context, kind statemachine.Kind, argu
 	if err := overload.GetRequest(ctx).ReserveMemory(ctx, replyCopyCount*arguments.MaxReplyBytes); err != nil {
 		return reply{}, err
 	}
-	release, err := c.largeRequests.AcquireCapacity(ctx, arguments.Tenant, min(1+arguments.MaxReplyBytes/MaxAttributeBytes, maxLargeReadCount/2))
-	if err != nil {
-		return reply{}, err
-	}
-	defer release()
 	return c.sendRead(ctx, kind, arguments)
+}
+
+// limitRequest calls send with capacity of the tenant's shard, unless cost is 0. send must wait for no other shard,
+// whose outage would then block all tenants of this one.
+func (c *Client) limitRequest(ctx context.Context, tenantName string, cost int, send func() (reply, error)) (reply, error) {
+	if cost > 0 {
+		release, err := c.largeRequests.GetLimiter(int(c.selectShard(tenantName))).AcquireCapacity(ctx, tenantName, cost)
+		if err != nil {
+			return reply{}, err
+		}
+		defer release()
+	}
+	return send()
 }

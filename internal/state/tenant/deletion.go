@@ -2,9 +2,12 @@ package tenant
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -33,7 +36,11 @@ const (
 type LockFunc func(ctx context.Context, lock deletelock.Lock) error
 
 // DeleteDataFunc deletes all data of a tenant, prevents the creation of more, and releases its locks. It is idempotent.
+// One call does a bounded amount of work, and returns ErrDataRemains if that was not all.
 type DeleteDataFunc func(ctx context.Context, client statemachine.Client, tenant *Tenant) error
+
+// ErrDataRemains asks for another call of the DeleteDataFunc.
+var ErrDataRemains = errors.New("the tenant has more data to delete")
 
 // NewService returns the system shard's tenant service.
 func NewService(deleteData DeleteDataFunc) statemachine.Service {
@@ -42,33 +49,45 @@ func NewService(deleteData DeleteDataFunc) statemachine.Service {
 		IsSystem:   true,
 		NewMachine: func(statemachine.ShardID) statemachine.Machine { return newMachine() },
 		RunLeader: func(ctx context.Context, _ statemachine.ShardID, client statemachine.Client) {
-			for clock.SleepFor(ctx, deletionPollInterval) {
-				resumeDeletions(ctx, client, deleteData)
-			}
+			runDeletions(ctx, client, deleteData)
 		},
 	}
 }
 
-// resumeDeletions runs steps 2 and 3 for one batch of tenants. The next call repeats whatever fails.
-func resumeDeletions(ctx context.Context, client statemachine.Client, deleteData DeleteDataFunc) {
-	// A stale answer is safe: a committed deletion is never aborted, and both steps name the incarnation.
-	tenants, err := decodeTenants(client.ReadHint(ctx, getAddress(readDeletions), wire.Marshal(request{Limit: deletionBatchSize})))
-	if err != nil {
-		return
+// runDeletions runs steps 2 and 3 of every committed deletion until ctx ends. The next poll repeats whatever fails.
+func runDeletions(ctx context.Context, client statemachine.Client, deleteData DeleteDataFunc) {
+	var runningIncarnations sync.Map
+	var deletions errgroup.Group
+	deletions.SetLimit(deletionBatchSize)
+	// The semaphore is first in, first out, so the tenants' calls of deleteData run round-robin.
+	slots := semaphore.NewWeighted(deletionConcurrency)
+	runDeletion := func(tenant *Tenant) {
+		reservationEnd, err := time.Now().Add(nameReservation), ErrDataRemains
+		for errors.Is(err, ErrDataRemains) && slots.Acquire(ctx, 1) == nil {
+			err = deleteData(ctx, client, tenant)
+			slots.Release(1)
+		}
+		if err == nil && clock.SleepFor(ctx, time.Until(reservationEnd)) {
+			_, _ = client.Propose(ctx, getAddress(commandFinishDeletion), wire.Marshal(request{Name: tenant.Name, Incarnation: tenant.Incarnation}))
+		}
 	}
-	reservationEnd := time.Now().Add(nameReservation)
-	var group errgroup.Group
-	group.SetLimit(deletionConcurrency)
-	for _, tenant := range tenants {
-		group.Go(func() error {
-			if deleteData(ctx, client, tenant) == nil && clock.SleepFor(ctx, time.Until(reservationEnd)) {
-				_, _ = client.Propose(ctx, getAddress(commandFinishDeletion),
-					wire.Marshal(request{Name: tenant.Name, Incarnation: tenant.Incarnation}))
+	for clock.SleepFor(ctx, deletionPollInterval) {
+		// A stale answer is safe: a committed deletion is never aborted, and both steps name the incarnation.
+		tenants, err := decodeTenants(client.ReadHint(ctx, getAddress(readDeletions), wire.Marshal(request{Limit: deletionBatchSize})))
+		if err != nil {
+			continue
+		}
+		for _, tenant := range tenants {
+			if _, isRunning := runningIncarnations.LoadOrStore(tenant.Incarnation, nil); !isRunning {
+				deletions.Go(func() error {
+					defer runningIncarnations.Delete(tenant.Incarnation)
+					runDeletion(tenant)
+					return nil
+				})
 			}
-			return nil
-		})
+		}
 	}
-	_ = group.Wait()
+	_ = deletions.Wait()
 }
 
 // DeleteTenant deletes a tenant with its keys and all its data. If that is committed and outlasts the request

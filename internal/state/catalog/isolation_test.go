@@ -1,0 +1,84 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/tenant"
+)
+
+func TestListingsThatWaitForAShardDoNotBlockOtherTenants(t *testing.T) {
+	const healthyShard, failedShard = 1, 2
+	for name, catalogShard := range map[string]statemachine.ShardID{"catalog": failedShard, "deletion intent": healthyShard} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				tenantsByShard := map[statemachine.ShardID][]*tenant.Tenant{}
+				for index := 0; min(len(tenantsByShard[healthyShard]), len(tenantsByShard[failedShard])) < 3; index++ {
+					owner := f.createTenant(fmt.Sprint("tenant-", index))
+					tenantsByShard[f.selectShard(owner.Name)] = append(tenantsByShard[f.selectShard(owner.Name)], owner)
+				}
+				blockedTenants := tenantsByShard[catalogShard][:2]
+				f.cluster.SetInterceptor(failDataCommands)
+				for _, owner := range blockedTenants {
+					requireCode(t, f.DeleteDatabase(t.Context(), owner, DefaultDatabaseName), errcode.UnknownOutcome)
+				}
+				f.cluster.SetInterceptor(func(ctx context.Context, address statemachine.Address, _ bool, execute func() ([]byte, error)) ([]byte, error) {
+					if address.Shard == failedShard {
+						clock.SleepFor(ctx, statemachine.RequestTimeout)
+						return nil, errcode.Errorf(errcode.Unavailable, "shard=%d has no leader", address.Shard)
+					}
+					return execute()
+				})
+				var listings sync.WaitGroup
+				defer listings.Wait()
+				for index := range maxLargeReadCount {
+					listings.Go(func() { _, _ = f.ListDatabases(t.Context(), blockedTenants[index%2], 0, -1) })
+				}
+				time.Sleep(time.Second)
+				_, err := f.ListDatabases(t.Context(), tenantsByShard[healthyShard][2], 0, -1)
+				requireCode(t, err, errcode.OK)
+			})
+		})
+	}
+}
+
+func TestSlowTenantDeletionsDoNotBlockAnother(t *testing.T) {
+	// The larger count exceeds the concurrency of the system shard's leader.
+	for tenantCount, roundCount := range map[int]int{1: 10, 33: 4} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			var largeTenants []*tenant.Tenant
+			for tenantIndex := range tenantCount {
+				owner := f.createTenant(fmt.Sprint("large-", tenantIndex))
+				largeTenants = append(largeTenants, owner)
+				for index := range roundCount * maxDeletedDatabases {
+					requireCode(t, f.CreateDatabase(t.Context(), owner, fmt.Sprint("database-", index)), errcode.OK)
+				}
+			}
+			requireCode(t, f.tenants.CreateTenant(t.Context(), "empty"), errcode.OK)
+			const roundDuration = 4 * time.Second
+			f.cluster.SetInterceptor(func(ctx context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+				if isCommand && address.Service == statemachine.ServiceCatalog && address.Kind == commandFinishIntents {
+					clock.SleepFor(ctx, roundDuration)
+				}
+				return execute()
+			})
+			var deletions sync.WaitGroup
+			defer deletions.Wait()
+			for _, owner := range largeTenants {
+				deletions.Go(func() { _ = f.DeleteTenant(t.Context(), f.tenants, owner) })
+			}
+			time.Sleep(time.Second)
+			requireCode(t, f.DeleteTenant(t.Context(), f.tenants, &tenant.Tenant{Name: "empty"}), errcode.OK)
+			time.Sleep(time.Duration(2*roundCount) * roundDuration)
+			for _, owner := range largeTenants {
+				requireCode(t, f.tenants.CreateTenant(t.Context(), owner.Name), errcode.OK)
+			}
+		})
+	}
+}
