@@ -38,6 +38,9 @@ func (g *Gateway) authorizeRequest(ctx context.Context, e *exchange) (err error)
 		return err
 	}
 	e.connection.exemptFromEviction(e.principal.Tenant)
+	if err := e.validateTarget(); err != nil {
+		return err
+	}
 	if e.reference.Tenant == wildcardName && e.route.access != accessAdmin {
 		if e.reference.Tenant = tenant.DefaultName; e.principal.Tenant != nil {
 			e.reference.Tenant = e.principal.Tenant.Name
@@ -62,7 +65,7 @@ func (g *Gateway) authorizeRequest(ctx context.Context, e *exchange) (err error)
 	if err := g.config.Tenants.AdmitRequest(e.owner); err != nil || e.reference.Database != wildcardName || e.route.name == "delete_database" {
 		return err
 	}
-	e.reference.Database, err = g.selectDefaultDatabase(ctx, e.owner)
+	e.reference.Database, err = g.selectDefaultDatabase(ctx, e.owner, e.principal.Tenant == nil)
 	return err
 }
 
@@ -93,8 +96,8 @@ func (g *Gateway) confirmKey(ctx context.Context, e *exchange) error {
 }
 
 // selectDefaultDatabase returns the database that wildcardName stands for in a path.
-func (g *Gateway) selectDefaultDatabase(ctx context.Context, owner *tenant.Tenant) (string, error) {
-	if owner.Name == tenant.DefaultName {
+func (g *Gateway) selectDefaultDatabase(ctx context.Context, owner *tenant.Tenant, isAdmin bool) (string, error) {
+	if isAdmin && owner.Name == tenant.DefaultName {
 		return catalog.DefaultDatabaseName, nil
 	}
 	databases, err := g.config.Catalog.ListDatabases(ctx, owner, 0, 2)
@@ -102,6 +105,9 @@ func (g *Gateway) selectDefaultDatabase(ctx context.Context, owner *tenant.Tenan
 		return "", err
 	}
 	if len(databases) != 1 {
+		if owner.Name == tenant.DefaultName {
+			return catalog.DefaultDatabaseName, nil
+		}
 		return "", errcode.Errorf(errcode.InvalidArgument, "the path has database [*], but tenant [%s] does not have exactly one database; name one in the client", owner.Name)
 	}
 	return databases[0].Name, nil

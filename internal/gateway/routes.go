@@ -13,6 +13,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/placement/routetable"
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
@@ -172,6 +173,28 @@ func (e *exchange) bindParameters(segments []string) (collectionID string) {
 		}
 	}
 	return collectionID
+}
+
+// validateTarget refuses names that no resource can have, which would otherwise be logged and quoted in recorded results.
+//
+// It also refuses a deletion whose path a client has shortened to that of the parent. Chroma's clients resolve the
+// name "..", which leaves a trailing slash except in Python, and the Rust client does not escape "?".
+func (e *exchange) validateTarget() error {
+	for _, name := range [...]string{e.reference.Tenant, e.reference.Database, e.resourceName} {
+		if err := payload.ValidatePathName(name); err != nil {
+			return err
+		}
+	}
+	switch {
+	case e.route.method != http.MethodDelete:
+	case strings.HasSuffix(e.path, "/"):
+		return errcode.Errorf(errcode.NotFound, `no DELETE route matches the path %.200q, which ends with a slash; a name must not be ".."`, e.path)
+	case strings.Contains(e.rawQuery, "/"):
+		return errcode.Errorf(errcode.InvalidArgument, `the query %.200q of a DELETE contains a slash; escape "?" in a name as %%3F`, e.rawQuery)
+	case e.isChromaClientDeletion && e.route.pattern == tenantPath:
+		return errcode.Errorf(errcode.InvalidArgument, `the User-Agent is a Chroma client, which has no call that deletes a tenant; a name must not be ".."`)
+	}
+	return nil
 }
 
 func parseCollectionID(text string) (collection.ID, error) {

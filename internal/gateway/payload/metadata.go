@@ -24,9 +24,7 @@ func (p *Parser) readMetadata(rules metadataRules) record.Metadata {
 	keyBytes := 0
 	for key := range p.decoder.IterateObject() {
 		p.checkMetadataKey(key)
-		if bytes.HasPrefix(key, []byte("chroma:")) {
-			p.decoder.Failf(`the metadata key prefix "chroma:" is reserved`)
-		} else if len(p.fields) == maxMetadataKeyCount && !rules.isMerged {
+		if len(p.fields) == maxMetadataKeyCount && !rules.isMerged {
 			p.decoder.Failf("the metadata exceeds the limit of %d keys", maxMetadataKeyCount)
 		}
 		startIndex := len(p.valueArena)
@@ -56,6 +54,8 @@ func (p *Parser) readMetadata(rules metadataRules) record.Metadata {
 func (p *Parser) checkMetadataKey(key []byte) {
 	if len(key) == 0 || key[0] == '#' || key[0] == '$' {
 		p.decoder.Failf("a metadata key must not be empty or start with # or $, got %.40q", key)
+	} else if bytes.HasPrefix(key, []byte("chroma:")) {
+		p.decoder.Failf(`the metadata key prefix "chroma:" is reserved`)
 	} else if len(key) > maxMetadataKeyBytes {
 		p.decoder.Failf("the key length %d exceeds the limit of %d bytes", len(key), maxMetadataKeyBytes)
 	}

@@ -3,8 +3,10 @@ package payload
 import (
 	"math"
 	"net/netip"
+	"net/url"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -38,11 +40,22 @@ func (p *Parser) parseRequiredField(body []byte, fieldName string, readValue fun
 func (p *Parser) ParseTenantName(body []byte) (string, error) {
 	return p.parseRequiredField(body, "name", func() string {
 		name := string(p.readText(maxNameLength))
-		if len(name) < minNameLength || strings.Contains(name, "/") || strings.ContainsFunc(name, unicode.IsControl) {
-			p.decoder.Failf("expected at least %d characters without a slash or a control character, got %.40q", minNameLength, name)
+		// The Rust client does not escape a name, so with URL syntax it would address another tenant.
+		unescaped, err := url.PathUnescape(name)
+		hasURLSyntax := strings.ContainsAny(name, `/\?#`) || err == nil && unescaped != name
+		if len(name) < minNameLength || hasURLSyntax || strings.ContainsFunc(name, unicode.IsControl) {
+			p.decoder.Failf(`expected at least %d characters without a slash, a backslash, "?", "#", percent-encoding or a control character, got %.40q`, minNameLength, name)
 		}
 		return name
 	})
+}
+
+// ValidatePathName checks what the names of all resources have in common.
+func ValidatePathName(name string) error {
+	if len(name) > maxNameLength || !utf8.ValidString(name) {
+		return newInvalidError("path: expected a name of at most %d bytes of UTF-8, got %.40q with %d bytes", maxNameLength, name, len(name))
+	}
+	return nil
 }
 
 // ParseDatabaseName decodes the body that creates a database.

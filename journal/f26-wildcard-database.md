@@ -1,0 +1,13 @@
+# F26: `*` was not the only database for a key of `default_tenant`
+
+**Found by** an independent test of the clients (`wildcard_database_of_default_tenant.py`).
+
+**Symptom.** After `default_tenant` replaced `default_database`, paths with `*` got 404.
+
+**Cause.** `selectDefaultDatabase` tested the tenant's name, and not whether the key was the admin key.
+
+**Fix.** A key of `default_tenant` gets its only database. With several it gets `default_database`, as before.
+
+**Tests.** `TestWildcardIsTheOnlyDatabaseForAKeyOfTheDefaultTenant` fails without the fix.
+
+**Cost.** Such a request takes one more catalog read, as it does for other tenants.
