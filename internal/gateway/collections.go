@@ -24,7 +24,7 @@ func (g *Gateway) createCollection(ctx context.Context, e *exchange) error {
 		return e.newReadOnlyError()
 	}
 	owner, isCurrent, err := g.config.Tenants.RefreshTenant(ctx, e.owner)
-	if err == nil && len(request.Metadata) > 0 {
+	if err == nil && request.AddsStoredBytes() {
 		err = g.config.Tenants.AdmitWrite(owner)
 	}
 	if err != nil {
@@ -90,7 +90,26 @@ func (g *Gateway) updateCollection(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
+	if err := g.admitCollectionUpdate(ctx, e, &request); err != nil {
+		return err
+	}
 	return g.config.Catalog.UpdateCollection(ctx, e.owner, e.reference.Database, e.reference.ID, request)
+}
+
+// admitCollectionUpdate lets a tenant at its storage quota rename a collection, and shrink its attributes.
+func (g *Gateway) admitCollectionUpdate(ctx context.Context, e *exchange, request *catalog.UpdateRequest) error {
+	quotaErr := g.config.Tenants.AdmitWrite(e.owner)
+	if quotaErr == nil {
+		return nil
+	}
+	current, err := g.config.Catalog.GetCollectionByID(ctx, e.owner, e.reference.Database, e.reference.ID)
+	if err != nil {
+		return err
+	}
+	if addsBytes, err := request.AddsStoredBytes(&current); err != nil || !addsBytes {
+		return err
+	}
+	return quotaErr
 }
 
 func (g *Gateway) deleteCollection(ctx context.Context, e *exchange) error {

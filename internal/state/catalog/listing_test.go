@@ -152,8 +152,8 @@ func TestCollectionMetadataIsCounted(t *testing.T) {
 		ctx, owner := t.Context(), f.createTenant("acme")
 		requireStoredBytes := func(expected int) {
 			t.Helper()
-			if storedBytes, err := f.GetStoredBytes(ctx, owner); err != nil || storedBytes != int64(expected) {
-				t.Fatalf("stored_bytes=%d error = %v, expected %d", storedBytes, err, expected)
+			if parts := f.GetStoredBytes(ctx, owner); slices.Contains(parts, tenant.UnknownBytes) || parts.SumKnownBytes() != int64(expected) {
+				t.Fatalf("stored_bytes=%v, expected a sum of %d", parts, expected)
 			}
 		}
 		created, err := f.createWithMetadata(owner, 10, metadataBytes)

@@ -1,16 +1,43 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"sync"
+	"time"
 
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/tenant"
 )
 
-// getAttributeBytes omits the ordinary part of a configuration, which most collections share.
+// measurementTimeout bounds the wait for an unavailable shard in each of the two steps of GetStoredBytes.
+const measurementTimeout = 2 * time.Second
+
+// countAttributeBytes omits the ordinary part of a configuration, which most collections share.
+func countAttributeBytes(metadataBytes, configurationBytes int) int64 {
+	return int64(metadataBytes + max(0, configurationBytes-maxSmallAttributeBytes))
+}
+
 func (e *entry) getAttributeBytes() int64 {
-	return int64(e.getMetadataBytes() + max(0, e.configuration.length-maxSmallAttributeBytes))
+	return countAttributeBytes(e.getMetadataBytes(), e.configuration.length)
+}
+
+// AddsStoredBytes reports whether the new collection's attributes count in its tenant's usage.
+func (r *CreateRequest) AddsStoredBytes() bool {
+	return countAttributeBytes(len(r.Metadata), len(r.Configuration)) > 0
+}
+
+// AddsStoredBytes reports whether the update of current raises its tenant's usage.
+func (r *UpdateRequest) AddsStoredBytes(current *Collection) (_ bool, err error) {
+	configuration := current.Configuration
+	if r.UpdateConfiguration != nil {
+		configuration, err = r.UpdateConfiguration(configuration)
+	}
+	updatedBytes := countAttributeBytes(cmp.Or(len(r.Metadata), len(current.Metadata)), len(configuration))
+	return updatedBytes > countAttributeBytes(len(current.Metadata), len(current.Configuration)), err
 }
 
 // CreateTenant creates a tenant that inherits no usage from an earlier one of that name.
@@ -37,10 +64,27 @@ func (c *Client) GetTenantUsage(ctx context.Context, owner *tenant.Tenant) (shar
 }
 
 // GetStoredBytes is the measurement of tenant.Config. At the quota it also asks the shards to free deleted rows.
-func (c *Client) GetStoredBytes(ctx context.Context, owner *tenant.Tenant) (int64, error) {
-	usage, err := c.GetTenantUsage(ctx, owner)
-	if maxBytes := owner.Quota.MaxStoredBytes; err == nil && maxBytes > 0 && int64(usage.StoredBytes) >= maxBytes {
-		_ = c.data.RequestPurge(ctx, owner.Name) // The next measurement repeats it.
+// Part 0 is the collections' attributes, and each other part is the data shard with that ID.
+func (c *Client) GetStoredBytes(ctx context.Context, owner *tenant.Tenant) tenant.Measurement {
+	readContext, cancel := context.WithTimeout(ctx, measurementTimeout)
+	defer cancel()
+	parts := slices.Repeat(tenant.Measurement{tenant.UnknownBytes}, 1+c.log.GetShardCount())
+	var reads sync.WaitGroup
+	for index := 1; index < len(parts); index++ {
+		reads.Go(func() {
+			if usage, err := c.data.GetShardUsage(readContext, statemachine.ShardID(index), owner.Name); err == nil {
+				parts[index] = int64(usage.StoredBytes)
+			}
+		})
 	}
-	return int64(usage.StoredBytes), err
+	if result, err := c.sendRead(readContext, readTenantCollectionCount, newRequest(owner, "")); err == nil {
+		parts[0] = result.AttributeBytes
+	}
+	reads.Wait()
+	if maxBytes := owner.Quota.MaxStoredBytes; maxBytes > 0 && parts.SumKnownBytes() >= maxBytes {
+		purgeContext, cancel := context.WithTimeout(ctx, measurementTimeout)
+		defer cancel()
+		_ = c.data.RequestPurge(purgeContext, owner.Name) // The next measurement repeats it.
+	}
+	return parts
 }

@@ -227,12 +227,17 @@ func (c *Client) describeOnShard(ctx context.Context, shardID statemachine.Shard
 // Usage is what a tenant stores, and the number of operations that it has ever logged.
 type Usage struct{ CollectionCount, StoredBytes, RecordsWritten uint64 }
 
+// GetShardUsage returns a tenant's usage in one shard.
+func (c *Client) GetShardUsage(ctx context.Context, shardID statemachine.ShardID, tenant string) (Usage, error) {
+	return callControl[Usage](ctx, c.log.Read, shardID, readUsage, tenant)
+}
+
 // GetTenantUsage sums a tenant's usage over all shards. The collections of a deleted database count
 // until the shard has removed them, about a second later.
 func (c *Client) GetTenantUsage(ctx context.Context, tenant string) (Usage, error) {
 	usages := make([]Usage, c.log.GetShardCount())
 	if err := c.callEveryShard(func(shardID statemachine.ShardID) (err error) {
-		usages[shardID-1], err = callControl[Usage](ctx, c.log.Read, shardID, readUsage, tenant)
+		usages[shardID-1], err = c.GetShardUsage(ctx, shardID, tenant)
 		return err
 	}); err != nil {
 		return Usage{}, err

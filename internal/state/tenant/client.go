@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -23,7 +25,7 @@ type Config struct {
 	// ReadPeriodically replaces Client.Read for the refreshes that no request waits for. It may be nil.
 	ReadPeriodically statemachine.ReadFunc
 	// GetStoredBytes measures a tenant. If it is nil, Quota.MaxStoredBytes is not enforced.
-	GetStoredBytes func(ctx context.Context, tenant *Tenant) (int64, error)
+	GetStoredBytes func(ctx context.Context, tenant *Tenant) Measurement
 	// KeyCacheTimeout is the time for which keys are accepted without a successful refresh, and so
 	// bounds the use of a revoked key on a node that cannot reach the system shard.
 	KeyCacheTimeout time.Duration
@@ -36,6 +38,7 @@ type Client struct {
 	config           Config
 	cache            *cache
 	measurementQueue chan *Tenant
+	measurements     singleflight.Group
 	activeTenants    tenantList
 	cancel           context.CancelFunc
 	goroutines       sync.WaitGroup

@@ -37,7 +37,7 @@ func newFixture(t testing.TB) *fixture {
 		f.deleteCount.Add(1)
 		return nil
 	}))
-	config := Config{Client: f.cluster, GetStoredBytes: func(context.Context, *Tenant) (int64, error) { return f.storedBytes.Load(), nil }}
+	config := Config{Client: f.cluster, GetStoredBytes: func(context.Context, *Tenant) Measurement { return Measurement{f.storedBytes.Load()} }}
 	f.local, f.remote = NewClient(config), NewClient(config)
 	t.Cleanup(func() {
 		f.local.Close()

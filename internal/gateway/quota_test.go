@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+func formatUpsert(documentBytes int) string {
+	return `{"ids":["a"],"embeddings":[[1]],"documents":["` + strings.Repeat("x", documentBytes) + `"]}`
+}
+
+// measureStoredBytes returns after a measurement that began during the call.
+func (s *testServer) measureStoredBytes(collectionPath string) {
+	time.Sleep(3 * time.Second)
+	s.sendText(testAdminKey, "POST", collectionPath+"/upsert", formatUpsert(1))
+	time.Sleep(5 * time.Second)
+}
+
+func TestStorageQuotaRefusesOnlyGrowthOfCollectionAttributes(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		owner, text := s.createTenant("acme"), strings.Repeat("x", 2000)
+		configuration := `{"embedding_function":{"type":"known","name":"custom","config":{"prompt":"` + text + `"}}}`
+		s.requireResponse(owner.key, "PUT", owner.collectionPath, `{"new_metadata":{"a":"`+text+`"}}`, 200)
+		s.requireResponse(testAdminKey, "PUT", owner.path+"/quota", `{"max_stored_bytes":1}`, 200)
+		s.measureStoredBytes(owner.collectionPath)
+		for _, step := range []struct {
+			method, path, body string
+			expectedStatus     int
+		}{
+			{"PUT", owner.collectionPath, `{"new_metadata":{"a":"x` + text + `"}}`, 422},
+			{"PUT", owner.collectionPath, `{"new_configuration":` + configuration + `}`, 422},
+			{"POST", owner.databasePath + "/collections", `{"name":"large","configuration":` + configuration + `}`, 422},
+			{"POST", owner.databasePath + "/collections", `{"name":"empty"}`, 200},
+			{"PUT", owner.collectionPath, `{"new_name":"renamed"}`, 200},
+			{"PUT", owner.collectionPath, `{"new_metadata":{"a":1}}`, 200},
+		} {
+			if response := s.sendText(owner.key, step.method, step.path, step.body); response.status != step.expectedStatus {
+				t.Errorf("%s %.40s: status=%d, expected %d", step.method, step.body, response.status, step.expectedStatus)
+			}
+		}
+	})
+}
+
+func TestStorageQuotaHoldsWhileADataShardIsUnavailable(t *testing.T) {
+	for expectedStatus, documentBytes := range map[int]int{200: 1000, 503: 6000, 422: 11_000} {
+		runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			owner := s.createTenant("acme")
+			selectShard := func(collectionPath string) statemachine.ShardID {
+				id, err := parseCollectionID(path.Base(collectionPath))
+				requireNoError(t, err)
+				return s.gateway.config.Shards.SelectShard(id)
+			}
+			failedShard, healthyPath := selectShard(owner.collectionPath), owner.collectionPath
+			for index := 0; selectShard(healthyPath) == failedShard; index++ {
+				created := s.requireResponse(owner.key, "POST", owner.databasePath+"/collections", fmt.Sprintf(`{"name":"notes-%d"}`, index), 200)
+				healthyPath = owner.databasePath + "/collections/" + created.getField(t, "id")
+			}
+			s.requireResponse(testAdminKey, "PUT", owner.path+"/quota", `{"max_stored_bytes":10000}`, 200)
+			s.requireResponse(owner.key, "POST", owner.collectionPath+"/upsert", formatUpsert(6000), 200)
+			s.measureStoredBytes(healthyPath)
+			s.log.SetInterceptor(func(ctx context.Context, address statemachine.Address, _ bool, execute func() ([]byte, error)) ([]byte, error) {
+				if address.Shard != failedShard {
+					return execute()
+				}
+				clock.SleepFor(ctx, statemachine.RequestTimeout)
+				return nil, errcode.Errorf(errcode.Unavailable, "shard has no leader")
+			})
+			s.requireResponse(owner.key, "POST", healthyPath+"/upsert", formatUpsert(documentBytes), 200)
+			s.measureStoredBytes(healthyPath)
+			s.requireResponse(owner.key, "POST", healthyPath+"/upsert", formatUpsert(1), expectedStatus)
+		})
+	}
+}
+
+func TestStorageQuotaDoesNotRefuseFromAnExpiredMeasurement(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		s.requireResponse(testAdminKey, "PUT", owner.path+"/quota", `{"max_stored_bytes":100000}`, 200)
+		s.requireResponse(owner.key, "POST", owner.collectionPath+"/upsert", formatUpsert(6000), 200)
+		s.measureStoredBytes(owner.collectionPath)
+		s.requireResponse(owner.key, "DELETE", owner.databasePath+"/collections/notes", "", 200)
+		s.requireResponse(testAdminKey, "PUT", owner.path+"/quota", `{"max_stored_bytes":1000}`, 200)
+		s.requireResponse(owner.key, "POST", s.createCollection(owner.databasePath)+"/upsert", formatUpsert(1), 200)
+	})
+}
