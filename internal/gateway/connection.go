@@ -40,6 +40,8 @@ type connection struct {
 
 	// Only the serving goroutine uses the remaining fields.
 	input *requestInput
+	// tlsSocket is nil without TLS.
+	tlsSocket *handshakeSocket
 	// chunkMeter is set while a tenant's chunked body is read.
 	chunkMeter *overload.Meter
 	// evictionEntry is nil once the connection is exempt from eviction, and then counts for tenantName.
@@ -82,11 +84,25 @@ func (c *connection) waitForRequest(timeout time.Duration) error {
 	_ = c.SetReadDeadline(time.Now().Add(timeout)) // It fails only on a closed socket, as the read then does.
 	rawsocket.WaitForInput(c.Conn)
 	c.acquireInput()
-	_, err := c.input.reader.Peek(1)
+	isPipelined, err := c.peekInput()
 	if !c.state.CompareAndSwap(connectionIdle, connectionBusy) {
 		return net.ErrClosed
 	}
+	if isPipelined {
+		time.Sleep(pipelineDelay)
+	}
 	return err
+}
+
+// peekInput waits for one byte. A TLS session returns one record per read and buffers the others, so only its reads of
+// the socket show that the byte had already arrived.
+func (c *connection) peekInput() (isPipelined bool, err error) {
+	var arrivalCount uint64
+	if c.tlsSocket != nil {
+		arrivalCount = c.tlsSocket.arrivalCount
+	}
+	_, err = c.input.reader.Peek(1)
+	return err == nil && c.tlsSocket != nil && c.tlsSocket.arrivalCount == arrivalCount, err
 }
 
 // serveRequest reports whether another request may follow. The first header keeps the deadline of waitForRequest.

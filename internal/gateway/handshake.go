@@ -19,11 +19,18 @@ type handshakeSocket struct {
 	// queue is nil after the handshake.
 	queue              *handshakeQueue
 	hasSlot, isStarted bool
+	// isDrained says that the last read took all available input. arrivalCount counts the reads that followed such a read.
+	isDrained    bool
+	arrivalCount uint64
 }
 
 func (h *handshakeSocket) Read(buffer []byte) (int, error) {
 	h.releaseSlot()
 	count, err := h.Conn.Read(buffer)
+	if h.isDrained {
+		h.arrivalCount++
+	}
+	h.isDrained = count < len(buffer)
 	if h.queue != nil && err == nil {
 		<-h.queue.requestSlot(getSourcePrefix(h.RemoteAddr()), h.isStarted)
 		h.hasSlot, h.isStarted = true, true
@@ -50,6 +57,6 @@ func (s *server) startTLS(c *connection) error {
 	_ = socket.SetDeadline(time.Now().Add(transferTimeout))
 	err := session.HandshakeContext(context.Background())
 	socket.releaseSlot()
-	c.Conn, socket.queue = session, nil
+	c.Conn, c.tlsSocket, socket.queue = session, socket, nil
 	return err
 }
