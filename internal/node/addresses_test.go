@@ -1,11 +1,15 @@
 package node_test
 
 import (
+	"bytes"
+	"log/slog"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/platform/objectstore"
 )
 
@@ -45,4 +49,23 @@ func TestRestartedNodesFindEachOtherThroughSeeds(t *testing.T) {
 		c.StartNodes(c.Names...)
 		c.requireService()
 	})
+}
+
+func TestClientsReportAnotherClusterAtTheirSeeds(t *testing.T) {
+	var output bytes.Buffer
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{Logger: slog.New(slog.NewTextHandler(&output, &slog.HandlerOptions{Level: slog.LevelError}))})
+		for _, name := range logNodeNames {
+			c.CrashNode(name)
+			c.EraseDisk(name)
+		}
+		c.Store = objectstore.NewMemory()
+		c.StartNodes(logNodeNames...)
+		time.Sleep(11 * time.Second)
+	})
+	for _, name := range []string{"query-0", "compactor-0"} {
+		if !strings.Contains(output.String(), "node="+name+" cluster_id=") {
+			t.Errorf("node=%s has logged no error with its cluster ID:\n%s", name, output.String())
+		}
+	}
 }

@@ -19,6 +19,8 @@ type clusterBinding struct {
 	clusterID identity.ClusterID
 	network   rpc.Network
 	store     *identity.GuardedStore
+	// logNetwork, unless nil, replaces network for the client of the log.
+	logNetwork rpc.Network
 }
 
 func (c *Config) createIdentityConfig(fs vfs.FS) *identity.Config {
@@ -35,7 +37,7 @@ func (n *Node) bindCluster(config *Config, settings *identity.Config, id identit
 	if config.CreateClusterNetwork != nil && id != "" {
 		config.Network = config.CreateClusterNetwork(id)
 	}
-	n.clusterBinding = clusterBinding{id, config.Network, identity.NewGuardedStore(settings, id, access)}
+	n.clusterBinding = clusterBinding{clusterID: id, network: config.Network, store: identity.NewGuardedStore(settings, id, access)}
 	config.Store = n.store
 	n.startCheck(n.store.VerifyPrefix)
 }
@@ -57,6 +59,11 @@ func (n *Node) identifyClient(ctx context.Context, config *Config, access identi
 		return err
 	}
 	n.bindCluster(config, settings, id, access)
+	if id != "" {
+		monitor := &identity.SeedMonitor{Network: n.network}
+		n.logNetwork = monitor
+		n.startTask(func(ctx context.Context) { monitor.ReportForeignSeeds(ctx, settings, id) })
+	}
 	if access == identity.ReadWrite {
 		n.startCheck(func(ctx context.Context) error { return n.store.AuthorizeWrites(ctx, n.network) })
 	}

@@ -172,7 +172,7 @@ func (n *Node) openClients(ctx context.Context, config *Config, diskCacheBytes i
 		n.addStop(func(context.Context) error { return cache.Close() })
 	}
 	client, err := logclient.Connect(ctx, logclient.Config{
-		Seeds: config.Seeds, Network: config.Network, Logger: config.Logger, Registerer: registerer,
+		Seeds: config.Seeds, Network: cmp.Or(n.logNetwork, config.Network), Logger: config.Logger, Registerer: registerer,
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("connect to seeds=%v: %w", config.Seeds, err)

@@ -8,8 +8,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"strings"
+	"sync/atomic"
 
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/rpc"
 )
 
@@ -49,4 +52,32 @@ func NewClusterNetwork(config *tls.Config, id ClusterID, scope string) rpc.Netwo
 		}
 	}
 	return clusterNetwork{rpc.NewTLSNetwork(server), rpc.NewTLSNetwork(client)}
+}
+
+// SeedMonitor is a network that explains failed handshakes with the seeds, which its users see only as unreachable nodes.
+type SeedMonitor struct {
+	rpc.Network
+	hasDialed atomic.Bool
+}
+
+// Dial implements rpc.Network.
+func (m *SeedMonitor) Dial(ctx context.Context, address string) (net.Conn, error) {
+	m.hasDialed.Store(true)
+	return m.Network.Dial(ctx, address)
+}
+
+// ReportForeignSeeds logs the seeds whose cluster ID is not id, until ctx ends. It asks them only after a new connection attempt.
+func (m *SeedMonitor) ReportForeignSeeds(ctx context.Context, config *Config, id ClusterID) {
+	for clock.SleepFor(ctx, reportInterval) {
+		if !m.hasDialed.Swap(false) {
+			continue
+		}
+		replies := slices.DeleteFunc(requestRecords(ctx, config.Network, config.Seeds, nil), func(reply peerReply) bool {
+			return reply.ClusterID == "" || reply.ClusterID == id
+		})
+		if len(replies) > 0 {
+			config.Logger.Error("some seeds belong to a restored or re-created cluster; restart this node with that cluster's settings, or correct --seeds",
+				"cluster_id", id, "seeds", replies.String())
+		}
+	}
 }

@@ -1,4 +1,4 @@
-# N2: founders that never became ready, and failed starts of `logvec up`
+# F35 and N2: founders that never became ready, and failed starts of `logvec up`
 
 ## How it showed
 
