@@ -7,14 +7,15 @@
 
 **Fix.** A restore resets the count of every name without a tenant, and of every name whose databases belong to a deleted tenant.
 For counts that earlier releases have left, the creation of a tenant first asks each data shard. If one has a count and the name is free,
-the new `commandResetUsage` clears exactly that count.
+the new `commandResetUsage` clears exactly that count. A replica of an earlier release would ignore it, so every replica must first answer a new read.
+Until then that name's creation gets 503 (`TestUsageIsNotResetBesideAnOldReplica`).
 
 **Tests.** `TestRestoreDropsUsageOfTenantsDeletedDuringTheBackup` and `TestNewTenantInheritsNoOrphanedUsage`.
 
 **Cost.** A tenant's creation makes one read without a quorum round per data shard, and waits up to 500 ms for an unavailable one.
 
-**What remains.** The old count stays on a shard that is unavailable at the creation, and on a replica that still runs an earlier release then.
-The latter needs a rolling upgrade of servers, since log nodes are upgraded before query nodes. It also stays if a tenant's whole deletion lies
+**What remains.** The old count stays on a shard that is unavailable at the creation.
+It also stays if a tenant's whole deletion lies
 between the checkpoints of a data shard and of its catalog, and the name is created again before that backup ends.
 
 **Rejected.** Sending the existing lock and unlock commands at creation: after a concurrent creation, the unlock would detach the new tenant's collections.

@@ -68,6 +68,8 @@ const (
 	readHolds
 	readDueClassesInScope
 	readPurgeCandidates
+	// readResetSupport fails on a replica that does not know commandResetUsage.
+	readResetSupport
 )
 
 // NewService returns the collections service of one log node.
@@ -184,6 +186,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		return readControl(query, m.describeCollections)
 	case readPurgeCandidates:
 		return readControl(query, m.listPurgeCandidates)
+	case readResetSupport:
+		return statemachine.Reply{}, nil
 	case readUsage:
 		return readControl(query, m.getUsage)
 	case readCollectionPage:

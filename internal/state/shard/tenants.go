@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -74,10 +75,21 @@ func (c *Client) ResetOrphanedUsage(ctx context.Context, tenantName string, isNa
 	if slices.Max(counts) == 0 || !isNameFree() {
 		return nil
 	}
-	return c.callEveryShard(func(shardID statemachine.ShardID) (err error) {
-		if counts[shardID] > 0 {
-			_, err = callControl[empty](ctx, c.log.Propose, shardID, commandResetUsage, usageReset{tenantName, counts[shardID]})
+	return c.callEveryShard(func(shardID statemachine.ShardID) error {
+		if counts[shardID] == 0 {
+			return nil
 		}
+		// A replica of an earlier release would ignore the command, and diverge.
+		if reader, hasReplicas := c.log.(replicaReader); hasReplicas {
+			if err := reader.ReadEveryReplica(ctx, getAddress(shardID, readResetSupport), nil); err != nil {
+				return fmt.Errorf("every replica of shard=%d must be running and upgraded: %w", shardID, err)
+			}
+		}
+		_, err := callControl[empty](ctx, c.log.Propose, shardID, commandResetUsage, usageReset{tenantName, counts[shardID]})
 		return err
 	})
+}
+
+type replicaReader interface {
+	ReadEveryReplica(ctx context.Context, address statemachine.Address, body []byte) error
 }
