@@ -26,11 +26,16 @@ type ValueStream struct {
 
 // OpenStream fetches the sections that locate values. source must hold the same bytes as the segment's Source.
 func (s *Indexed) OpenStream(ctx context.Context, source StreamSource, maxReadaheadBytes int) (*ValueStream, error) {
+	return &ValueStream{segment: s, source: source, maxReadaheadBytes: maxReadaheadBytes}, s.FetchValueLocations(ctx)
+}
+
+// FetchValueLocations gives every result of GetValue its true length, but not its contents.
+func (s *Indexed) FetchValueLocations(ctx context.Context) error {
 	var ends [columnCount]extent
 	for column := range ends {
 		ends[column] = s.directory.columns[column].ends
 	}
-	return &ValueStream{segment: s, source: source, maxReadaheadBytes: maxReadaheadBytes}, s.file.fetchExtents(ctx, ends[:]...)
+	return s.file.fetchExtents(ctx, ends[:]...)
 }
 
 // ReadValue has the result of Indexed.GetValue, which is valid until the next call.

@@ -223,6 +223,11 @@ func (v *version) fetchReplacedRows(ctx context.Context, s *scratch) error {
 			s.requests = v.parts[staged.segmentRow.partIndex].appendRowRequest(s.requests, staged.segmentRow.row, getInheritedColumns(&staged.operand))
 		}
 	}
+	if v.omitsStreamedText {
+		if err := omitStreamedText(ctx, v.getSegmentParts(), s.requests); err != nil {
+			return err
+		}
+	}
 	return s.fetchRequests(ctx)
 }
 

@@ -115,6 +115,8 @@ func resolveCompaction(ctx context.Context, config *Config, compaction *Compacti
 	firstScanned := load.lookupOnlyCount
 	if slices.ContainsFunc(slices.Concat(load.deltaBatches, compaction.EarlierBatches, [][]byte{compaction.Batches}), record.ContainsFilter) {
 		firstScanned = 0
+	} else {
+		v.omitsStreamedText = true
 	}
 	for partIndex := firstScanned; partIndex < len(v.parts); partIndex++ {
 		v.parts[partIndex].removeShadowedRows(v.parts[partIndex+1:], config.Hashes, 0)
@@ -160,8 +162,9 @@ func (v *version) applyAllGroups(ctx context.Context, config *Config, batches []
 
 // compactedRows is the segment.RowReader of a compaction.
 type compactedRows struct {
-	parts     []part
-	locations []rowLocation
+	omitsStreamedText bool
+	parts             []part
+	locations         []rowLocation
 }
 
 func (r *compactedRows) GetRowCount() int { return len(r.locations) }
@@ -193,7 +196,9 @@ func (v *version) collectRows(firstInput int, startOffset collection.Offset) *co
 		rowCount += selection.countRows()
 	}
 	cursors := inputs.openCursors(s, s.selections, collection.OffsetRange{})
-	return &compactedRows{parts: inputs.parts, locations: appendMergedRows(make([]rowLocation, 0, rowCount), cursors, math.MaxInt)}
+	return &compactedRows{
+		parts: inputs.parts, locations: appendMergedRows(make([]rowLocation, 0, rowCount), cursors, math.MaxInt), omitsStreamedText: v.omitsStreamedText,
+	}
 }
 
 // collectTombstones returns the IDs in hashes that were deleted at or after startOffset and have no live row.

@@ -9,7 +9,7 @@ import (
 // streamBufferBytes is the readahead of one compaction. Its inputs share it in proportion to their sizes.
 const streamBufferBytes = 64 << 20
 
-// streamedRows is the segment.RowReader of a compaction with inputs whose files are a segment.StreamSource.
+// streamedRows is the segment.RowReader of a compaction. It streams from the files that are a segment.StreamSource.
 // A failed read cancels ctx, which fails the compaction.
 type streamedRows struct {
 	*compactedRows
@@ -17,9 +17,11 @@ type streamedRows struct {
 	abort context.CancelCauseFunc
 	// streams is parallel to parts. It has nil for a part whose values are fetched.
 	streams []*segment.ValueStream
+	// window holds the next results of readStreamedText.
+	window []inheritedText
 }
 
-// openRowReader returns rows itself if no part is streamed.
+// openRowReader is needed even if no part is streamed, because a row can inherit from a segment that is not a part.
 func openRowReader(ctx context.Context, abort context.CancelCauseFunc, rows *compactedRows) (_ segment.RowReader, err error) {
 	sources, totalBytes := map[int]segment.StreamSource{}, uint64(0)
 	for partIndex, input := range rows.parts {
@@ -30,9 +32,6 @@ func openRowReader(ctx context.Context, abort context.CancelCauseFunc, rows *com
 			sources[partIndex], totalBytes = source, totalBytes+input.segment.entry.Length
 		}
 	}
-	if len(sources) == 0 {
-		return rows, nil
-	}
 	streams := make([]*segment.ValueStream, len(rows.parts))
 	for partIndex, source := range sources {
 		input := rows.parts[partIndex].segment
@@ -41,19 +40,25 @@ func openRowReader(ctx context.Context, abort context.CancelCauseFunc, rows *com
 			return nil, err
 		}
 	}
-	return &streamedRows{rows, ctx, abort, streams}, nil
+	return &streamedRows{rows, ctx, abort, streams, nil}, nil
 }
 
 func (r *streamedRows) GetValue(row uint32, column segment.Column) []byte {
 	location := r.locations[row]
-	stream := r.streams[location.partIndex]
-	if stream == nil || column == segment.ColumnID {
+	stream, isInherited := r.streams[location.partIndex], r.findStreamedText(row, column).source != nil
+	if stream == nil && !isInherited || column == segment.ColumnID {
 		return r.compactedRows.GetValue(row, column)
 	}
 	if r.ctx.Err() != nil {
 		return nil
 	}
-	value, err := stream.ReadValue(r.ctx, location.row, column)
+	var value []byte
+	var err error
+	if isInherited {
+		value, err = r.readStreamedText(row, column)
+	} else {
+		value, err = stream.ReadValue(r.ctx, location.row, column)
+	}
 	if err != nil {
 		r.abort(err)
 	}
