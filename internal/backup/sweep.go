@@ -58,7 +58,7 @@ func sweepStore(ctx context.Context, store objectstore.Store, state *registry) (
 			usedBlobs[checkpoint.Keys.Key], usedBlobs[checkpoint.Entries.Key] = true, true
 		}
 	}
-	_, deletionErr := deleteDroppedKeys(ctx, store, checkpointPrefix, func(id ID, key string) bool {
+	_, deletionErr := deleteDroppedKeys(objectstore.WithDeleteMarkers(ctx), store, checkpointPrefix, func(id ID, key string) bool {
 		blobKey, _, _ := strings.Cut(key, ".")
 		return state.isDropped(id) && !usedBlobs[blobKey]
 	})
@@ -68,11 +68,15 @@ func sweepStore(ctx context.Context, store objectstore.Store, state *registry) (
 // deleteDroppedKeys considers the keys in which an ID follows prefix, and returns all listed keys.
 func deleteDroppedKeys(ctx context.Context, store objectstore.Store, prefix string, isDropped func(id ID, key string) bool) ([]string, error) {
 	keys, err := listKeys(ctx, store, prefix)
-	for index := 0; index < len(keys) && err == nil; index++ {
+	if err != nil {
+		return keys, err
+	}
+	var dropped []string
+	for index := range keys {
 		var id ID
 		if _, parseErr := fmt.Sscanf(keys[index], prefix+"%016x", &id); parseErr == nil && isDropped(id, keys[index]) {
-			err = store.DeleteObject(ctx, keys[index])
+			dropped = append(dropped, keys[index])
 		}
 	}
-	return keys, err
+	return keys, objectstore.DeleteObjects(ctx, store, dropped)
 }

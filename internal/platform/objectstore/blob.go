@@ -1,7 +1,9 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -113,13 +115,13 @@ func DeleteBlob(ctx context.Context, store Store, key string, size int64) error 
 	for partIndex := int64(0); partIndex*PartBytes < size; partIndex++ {
 		keys = append(keys, formatPartKey(key, partIndex))
 	}
-	return deleteObjects(ctx, store, keys)
+	return DeleteObjects(ctx, store, keys)
 }
 
 // DeletePrefix removes every object whose key starts with prefix.
 func DeletePrefix(ctx context.Context, store Store, prefix string) error {
 	for startAfter := ""; ; {
-		objects, err := store.ListObjects(ctx, prefix, startAfter, listPageSize)
+		objects, err := store.ListObjects(WithDeleteMarkers(ctx), prefix, startAfter, listPageSize)
 		if err != nil {
 			return err
 		}
@@ -127,17 +129,27 @@ func DeletePrefix(ctx context.Context, store Store, prefix string) error {
 		for index, object := range objects {
 			keys[index], startAfter = object.Key, object.Key
 		}
-		if err := deleteObjects(ctx, store, keys); err != nil || len(objects) < listPageSize {
+		if err := DeleteObjects(ctx, store, keys); err != nil || len(objects) < listPageSize {
 			return err
 		}
 	}
 }
 
-func deleteObjects(ctx context.Context, store Store, keys []string) error {
+// DeleteObjects continues after a denied deletion, which may apply to one key only.
+func DeleteObjects(ctx context.Context, store Store, keys []string) error {
 	deletions, ctx := errgroup.WithContext(ctx)
 	deletions.SetLimit(partConcurrency)
-	for _, key := range keys {
-		deletions.Go(func() error { return store.DeleteObject(ctx, key) })
+	failures := make([]error, len(keys))
+	for index, key := range keys {
+		deletions.Go(func() error {
+			if failures[index] = store.DeleteObject(ctx, key); errors.Is(failures[index], ErrMisconfigured) {
+				return nil
+			}
+			return failures[index]
+		})
 	}
-	return deletions.Wait()
+	if err := deletions.Wait(); err != nil {
+		return err
+	}
+	return cmp.Or(failures...)
 }

@@ -49,10 +49,13 @@ const (
 )
 
 type s3Store struct {
-	client          *s3.Client
-	pacedHTTPClient *http.Client
-	bucket, prefix  string
-	isVersioned     atomic.Bool
+	client                      *s3.Client
+	credentials                 aws.CredentialsProvider
+	httpClient, pacedHTTPClient *http.Client
+	// Paced uploads are slow on purpose, so they have their own limit.
+	uploads, pacedUploads *uploadLimiter
+	bucket, prefix        string
+	isVersioned           atomic.Bool
 }
 
 // NewS3 returns a Store over the S3 API. The bucket must exist.
@@ -78,7 +81,10 @@ func NewS3(config S3Config) (Store, error) {
 			ResponseChecksumValidation:   aws.ResponseChecksumValidationWhenRequired,
 			ContinueHeaderThresholdBytes: -1,
 		})
-		stores = append(stores, &s3Store{client: client, pacedHTTPClient: pacedHTTPClient, bucket: config.Bucket, prefix: config.Prefix})
+		stores = append(stores, &s3Store{
+			client: client, credentials: provider, httpClient: httpClient, pacedHTTPClient: pacedHTTPClient,
+			uploads: newUploadLimiter(), pacedUploads: newUploadLimiter(), bucket: config.Bucket, prefix: config.Prefix,
+		})
 	}
 	return NewStriped(stores...), nil
 }
@@ -121,11 +127,16 @@ func (s *s3Store) sendUpload(ctx context.Context, key string, data []byte, input
 	input.Bucket, input.Key = &s.bucket, aws.String(s.prefix+key)
 	input.ContentLength = new(int64(len(data)))
 	input.ChecksumCRC32C = aws.String(FormatChecksum(wire.ComputeChecksum(data)))
-	err = runAttempts(ctx, attemptTimeout+time.Duration(len(data))*uploadTimePerByte, func(current attempt) (err error) {
+	limiter, timeout := s.uploads, attemptTimeout+time.Duration(len(data))*uploadTimePerByte
+	if IsPaced(ctx) {
+		limiter = s.pacedUploads
+	}
+	send := func(current attempt) (err error) {
 		input.Body = current.wrapBody(bytes.NewReader(data), len(data))
 		output, err = s.client.PutObject(current.ctx, input, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 		return err
-	})
+	}
+	err = limiter.runUpload(ctx, len(data), timeout, func() error { return s.runRequest(ctx, timeout, send) })
 	return output, err
 }
 
@@ -161,7 +172,7 @@ func (s *s3Store) sendDownload(ctx context.Context, key string, byteRange *strin
 	if getPacer(ctx) != nil {
 		options = append(options, func(options *s3.Options) { options.HTTPClient = s.pacedHTTPClient })
 	}
-	return runAttempts(ctx, getStallTimeout, func(current attempt) error {
+	return s.runRequest(ctx, getStallTimeout, func(current attempt) error {
 		output, err := s.client.GetObject(current.ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key), Range: byteRange}, options...)
 		if err != nil {
 			return err
@@ -199,8 +210,8 @@ func (s *s3Store) ReadRange(ctx context.Context, key string, position int64, des
 }
 
 // sendRequest runs an SDK operation without a streamed body.
-func sendRequest[Output any](ctx context.Context, send func(context.Context, ...func(*s3.Options)) (*Output, error)) (output *Output, err error) {
-	err = runAttempts(ctx, attemptTimeout, func(current attempt) (err error) {
+func sendRequest[Output any](ctx context.Context, s *s3Store, send func(context.Context, ...func(*s3.Options)) (*Output, error)) (output *Output, err error) {
+	err = s.runRequest(ctx, attemptTimeout, func(current attempt) (err error) {
 		output, err = send(current.ctx)
 		return err
 	})
@@ -211,13 +222,16 @@ func sendRequest[Output any](ctx context.Context, send func(context.Context, ...
 var ErrNormalizedKeys = fmt.Errorf(`%w: it normalizes keys, so remove any leading or repeated slash and any "." or ".." from --s3-prefix`, ErrMisconfigured)
 
 func (s *s3Store) ListObjects(ctx context.Context, prefix, startAfter string, limit int) ([]Object, error) {
+	if ctx.Value(deleteMarkersKey{}) != nil && s.isVersioned.Load() {
+		return s.listVersionedKeys(ctx, prefix, startAfter, limit)
+	}
 	input := &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: aws.String(s.prefix + prefix), MaxKeys: aws.Int32(int32(min(limit, listPageSize)))}
 	if startAfter != "" {
 		input.StartAfter = aws.String(s.prefix + startAfter)
 	}
 	var objects []Object
 	for pages := s3.NewListObjectsV2Paginator(s.client, input); pages.HasMorePages() && len(objects) < limit; {
-		page, err := sendRequest(ctx, pages.NextPage)
+		page, err := sendRequest(ctx, s, pages.NextPage)
 		if err != nil {
 			return nil, s.classifyError(actionList, prefix, err)
 		}

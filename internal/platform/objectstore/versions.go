@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -32,7 +33,7 @@ func (s *s3Store) DeleteObject(ctx context.Context, key string) error {
 }
 
 func (s *s3Store) sendDeletion(ctx context.Context, key string, versionID *string) (*s3.DeleteObjectOutput, error) {
-	return sendRequest(ctx, func(ctx context.Context, _ ...func(*s3.Options)) (*s3.DeleteObjectOutput, error) {
+	return sendRequest(ctx, s, func(ctx context.Context, _ ...func(*s3.Options)) (*s3.DeleteObjectOutput, error) {
 		return s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key), VersionId: versionID})
 	})
 }
@@ -43,7 +44,7 @@ func (s *s3Store) listVersionIDs(ctx context.Context, key string) ([]*string, er
 	fullKey := s.prefix + key
 	pages := s3.NewListObjectVersionsPaginator(s.client, &s3.ListObjectVersionsInput{Bucket: &s.bucket, Prefix: &fullKey})
 	for pages.HasMorePages() {
-		page, err := sendRequest(ctx, pages.NextPage)
+		page, err := sendRequest(ctx, s, pages.NextPage)
 		if err != nil {
 			return nil, s.classifyError(actionListVersions, key, err)
 		}
@@ -59,4 +60,33 @@ func (s *s3Store) listVersionIDs(ctx context.Context, key string) ([]*string, er
 		}
 	}
 	return append(versionIDs, markerIDs...), nil
+}
+
+type deleteMarkersKey struct{}
+
+// WithDeleteMarkers returns a context in which ListObjects on a versioned bucket also returns the keys behind delete
+// markers, and no sizes. An interrupted first DeleteObject leaves such a key with all its versions.
+func WithDeleteMarkers(ctx context.Context) context.Context {
+	return context.WithValue(ctx, deleteMarkersKey{}, true)
+}
+
+func (s *s3Store) listVersionedKeys(ctx context.Context, prefix, startAfter string, limit int) ([]Object, error) {
+	input := &s3.ListObjectVersionsInput{Bucket: &s.bucket, Prefix: aws.String(s.prefix + prefix)}
+	if startAfter != "" {
+		input.KeyMarker = aws.String(s.prefix + startAfter)
+	}
+	objects := map[Object]bool{}
+	for pages := s3.NewListObjectVersionsPaginator(s.client, input); pages.HasMorePages() && len(objects) < limit; {
+		page, err := sendRequest(ctx, s, pages.NextPage)
+		if err != nil {
+			return nil, s.classifyError(actionListVersions, prefix, err)
+		}
+		for _, version := range page.Versions {
+			objects[Object{Key: aws.ToString(version.Key)[len(s.prefix):]}] = true
+		}
+		for _, marker := range page.DeleteMarkers {
+			objects[Object{Key: aws.ToString(marker.Key)[len(s.prefix):]}] = true
+		}
+	}
+	return selectFirstObjects(slices.Collect(maps.Keys(objects)), limit), nil
 }
