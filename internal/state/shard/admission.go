@@ -44,6 +44,8 @@ type writerState struct {
 
 	isBlocked   bool
 	blockedTime statemachine.Time
+	// exceedsBacklog means that the limit is one of the collection's own.
+	exceedsBacklog bool
 	// A waiting append calls Admit once per waitPollInterval, so the calls in one interval count the waiters.
 	intervalStart statemachine.Time
 	waiterCount   int
@@ -237,6 +239,7 @@ func (a *admitter) blockAppendLocked(id collection.ID, limit limitUsage, byteCou
 		writer.isBlocked, writer.blockedTime = true, now
 		a.blockedCount++
 	}
+	writer.exceedsBacklog = limit.name == "backlog_records" || limit.name == "backlog_bytes"
 	if now-writer.intervalStart >= statemachine.Time(waitPollInterval) {
 		writer.intervalStart, writer.waiterCount, writer.waitingBytes = now, 0, 0
 	}

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
@@ -47,19 +46,31 @@ func appendSegmentRecord(destination []byte, c *collectionState, added, removed 
 	return wire.AppendBytes(wire.AppendBytes(destination, added), removed)
 }
 
-// publishChange reports an entry as removed only once no partition refers to its bytes.
-func (f *segmentFeed) publishChange(c *collectionState, oldEntries, entries []manifestEntry) {
+// publishChange reports an entry as removed only once no partition refers to its bytes. changed is the part of entries
+// that replaces oldEntries.
+func (f *segmentFeed) publishChange(c *collectionState, oldEntries, changed, entries []manifestEntry) {
 	var addedBuffer, removedBuffer [256]byte
 	added, removed := addedBuffer[:0], removedBuffer[:0]
-	for index := range entries {
-		if !containsEntry(oldEntries, &entries[index]) {
-			added = appendEntry(added, &entries[index])
+	for index := range changed {
+		if !containsEntry(oldEntries, &changed[index]) {
+			added = appendEntry(added, &changed[index])
 		}
 	}
+	type location struct {
+		object   collection.ObjectID
+		position uint64
+	}
+	isUnreferenced := map[location]bool{}
 	for index := range oldEntries {
-		old := &oldEntries[index]
-		hasSameBytes := func(entry manifestEntry) bool { return entry.Object == old.Object && entry.Position == old.Position }
-		if !containsEntry(entries, old) && !slices.ContainsFunc(entries, hasSameBytes) {
+		if old := &oldEntries[index]; !containsEntry(changed, old) {
+			isUnreferenced[location{old.Object, old.Position}] = true
+		}
+	}
+	for index := range entries {
+		delete(isUnreferenced, location{entries[index].Object, entries[index].Position})
+	}
+	for index := range oldEntries {
+		if old := &oldEntries[index]; isUnreferenced[location{old.Object, old.Position}] {
 			removed = appendEntry(removed, old)
 		}
 	}

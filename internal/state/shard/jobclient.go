@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
@@ -94,6 +95,8 @@ type Input struct {
 	Manifest collection.Manifest
 	// Batches is the log range of a flush, after ReadJobLog.
 	Batches []byte
+	// IsPurgeDue is set for a TaskCopy whose pack must now be deleted to meet Config.PurgeAge.
+	IsPurgeDue bool
 	// Err is set if the task cannot run, for example because its collection was deleted.
 	Err error
 }
@@ -126,6 +129,8 @@ type DueClasses struct {
 	Classes []JobClass
 	// PollDelay is the time until the next poll.
 	PollDelay time.Duration
+	// PurgeAge is the leader's Config.PurgeAge, or 0 if its release does not report it.
+	PurgeAge time.Duration `cbor:",omitempty"`
 }
 
 // HeldLog says that a compactor has a collection's log in memory, from the compacted offset to EndOffset.
@@ -171,6 +176,7 @@ func (c *Client) ReadJob(ctx context.Context, job *Job) error {
 		if reader.ReadBool() {
 			job.Inputs[index] = Input{
 				Task: task, Space: collection.Space(reader.ReadUint8()), Dimension: int(reader.ReadUvarint()), Manifest: readManifest(&reader),
+				IsPurgeDue: slices.Contains(reply.PurgingTasks, index),
 			}
 		} else {
 			job.Inputs[index] = Input{Task: task, Err: errcode.Errorf(errcode.Fenced, "collection_id=%s was deleted or flushed by another job", task.ID)}

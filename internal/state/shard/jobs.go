@@ -24,7 +24,8 @@ const (
 	// maxRecentCommits bounds the results kept for repeated commits. An older repetition is reported as fenced.
 	maxRecentCommits = 256
 	minBackoff       = 250 * time.Millisecond
-	maxBackoff       = 30 * time.Second
+	// maxBackoff, a handover and a poll together stay below the 30 s in which compaction resumes after an outage.
+	maxBackoff = 20 * time.Second
 	// maxFlushBackoff is short, because a tail retains the shared log.
 	maxFlushBackoff = 2 * time.Second
 	// commitRetryDelay is the wait of a flush that is ready before its predecessor.
@@ -82,7 +83,7 @@ func (m *machine) acquireJob(plan jobPlan, now statemachine.Time) (collection.Fe
 	// Collections point into the array of accepted tasks, so it must not be reallocated.
 	proposed := plan.Tasks
 	plan.Tasks = make([]Task, 0, len(proposed))
-	for _, task := range proposed {
+	for index, task := range proposed {
 		c := m.findVisible(task.ID)
 		if c == nil {
 			continue
@@ -96,9 +97,10 @@ func (m *machine) acquireJob(plan jobPlan, now statemachine.Time) (collection.Fe
 			plan.Tasks = append(plan.Tasks, task)
 			activity := c.ensureActivity()
 			activity.tasks = append(activity.tasks, &plan.Tasks[len(plan.Tasks)-1])
-			if m.updateTailQueues(c); task.Kind != TaskFlushDelta {
-				m.updateMergeQueues(c, entries)
-			}
+			m.updateTailQueues(c)
+		}
+		if task.Kind != TaskFlushDelta && proposed.isLastOfCollection(index) {
+			m.updateMergeQueues(c, entries)
 		}
 	}
 	if plan.isEmpty() {
@@ -126,7 +128,7 @@ func (m *machine) revokeJob(epoch collection.FencingEpoch, now statemachine.Time
 		return empty{}, nil
 	}
 	for index := range job.Plan.Tasks {
-		m.endTask(&job.Plan.Tasks[index], nil, now)
+		m.endTask(job, index, nil, now)
 	}
 	if job.Plan.Class != ClassDelete {
 		m.queueDeletion(deletionEntry{Scope: scopeJob, Object: collection.ObjectID{Shard: uint32(m.shardID), Epoch: epoch}}, now)
@@ -136,28 +138,49 @@ func (m *machine) revokeJob(epoch collection.FencingEpoch, now statemachine.Time
 	return empty{}, nil
 }
 
-// endTask releases a task's claim. installed is the manifest that the task produced, or nil after a failure,
-// which delays only its own collection.
-func (m *machine) endTask(task *Task, installed []manifestEntry, now statemachine.Time) {
+// isLastOfCollection reports whether the task at index ends a run of tasks of one collection.
+func (l taskList) isLastOfCollection(index int) bool {
+	return index+1 == len(l) || l[index+1].ID != l[index].ID
+}
+
+// endTask releases the claim of the job's task at index. installed is the manifest that the task produced, or nil after
+// a failure, which delays only its own collection. The caller ends all tasks of the job, in order.
+func (m *machine) endTask(job *jobState, index int, installed []manifestEntry, now statemachine.Time) {
+	task := &job.Plan.Tasks[index]
 	c := m.collections.findCollection(task.ID)
 	if c == nil {
 		return
 	}
 	c.activity.tasks = slices.DeleteFunc(c.activity.tasks, func(running *Task) bool { return running == task })
-	backoff := min(minBackoff<<min(c.failureCount, 16), maxBackoff)
-	switch {
-	case installed == nil:
-		installed = c.getEntries()
-		c.failureCount = min(c.failureCount+1, 16)
-		c.retryTime = now + statemachine.Time(backoff)
-		if task.Kind == TaskFlushDelta {
-			c.activity.flushRetryTime = now + statemachine.Time(min(backoff, maxFlushBackoff))
-		}
-	case task.Kind != TaskFlushDelta:
+	if installed == nil {
+		c.recordFailure(task, job.startTime, now)
+	} else if task.Kind != TaskFlushDelta {
 		c.failureCount = 0
 	}
-	m.updateQueues(c, installed)
-	c.releaseActivity()
+	if job.Plan.Tasks.isLastOfCollection(index) {
+		if installed == nil {
+			installed = c.getEntries()
+		}
+		m.updateQueues(c, installed)
+		c.releaseActivity()
+	}
+}
+
+// recordFailure counts one failure for all tasks that ran at the same time, such as those of a collection's partitions.
+func (c *collectionState) recordFailure(task *Task, startTime, now statemachine.Time) {
+	const maxFailureCount = 16
+	backoff := min(minBackoff<<c.failureCount, maxBackoff)
+	if task.Kind == TaskFlushDelta {
+		c.activity.flushRetryTime = now + statemachine.Time(min(backoff, maxFlushBackoff))
+	}
+	if c.failureCount > 0 && startTime < c.retryTime {
+		return
+	}
+	// The duration of the attempt counts against maxBackoff, because it may have waited for a fault that has ended.
+	c.retryTime = now + statemachine.Time(min(backoff, max(maxBackoff/4, maxBackoff-time.Duration(now-startTime))))
+	if c.failureCount++; c.failureCount > maxFailureCount {
+		c.failureCount -= 2 // isHandedOver needs the parity.
+	}
 }
 
 type commitRequest struct {
@@ -223,7 +246,7 @@ func (m *machine) commitJob(request commitRequest, now statemachine.Time) (Commi
 		} else {
 			result.RejectedCount++
 		}
-		m.endTask(&tasks[index], installed, now)
+		m.endTask(job, index, installed, now)
 	}
 	for _, object := range objects {
 		m.reviewObject(object, now, now)
@@ -295,6 +318,8 @@ type jobReply struct {
 	LogRanges   logRangeList
 	Deletions   []Deletion
 	IsUrgent    bool `cbor:",omitempty"`
+	// PurgingTasks holds the indexes of the tasks with Input.IsPurgeDue.
+	PurgingTasks []int `cbor:",omitempty"`
 }
 
 func (m *machine) getJob(epoch collection.FencingEpoch, query *statemachine.Query) (jobReply, error) {
@@ -317,6 +342,12 @@ func (m *machine) getJob(epoch collection.FencingEpoch, query *statemachine.Quer
 		if task.IsFlush() {
 			reply.LogRanges = c.appendLogRanges(reply.LogRanges, index, task.Offsets)
 			reply.IsUrgent = query.Log.ReclaimIndex > 0
+		}
+		if task.Kind == TaskCopy && slices.ContainsFunc(c.getEntries(), func(entry manifestEntry) bool {
+			pack := m.objects[entry.Object]
+			return task.claimsEntry(&entry) && pack.hasDeadBytes && m.getPackPurgeTime(pack) <= query.Time
+		}) {
+			reply.PurgingTasks = append(reply.PurgingTasks, index)
 		}
 	}
 	return reply, nil

@@ -20,9 +20,8 @@ const (
 	// maxFinalSegments exceeds what the live rows of a full partition need, so only dead rows reach it.
 	maxFinalSegments = 48
 
-	// After Client.RequestPurge, a partition is merged at once if 1/requestedPurgeDivisor of it is dead by count. Otherwise
-	// it waits requestedPurgeIdleMultiple idle delays, an hour by default, so that single deletes cannot cause constant rewrites.
-	requestedPurgeDivisor      = 20
+	// After Client.RequestPurge, a partition is merged at once if it counts a dead row, because one row may hold most of its
+	// bytes. Otherwise it waits requestedPurgeIdleMultiple idle delays, an hour by default.
 	requestedPurgeIdleMultiple = 12
 
 	// A collection is loading while it gets loadRecordRate records or loadByteRate bytes per second, measured
@@ -156,7 +155,7 @@ func (p mergePolicy) getFullMergeTime(c *collectionState, indexed []manifestEntr
 		purgeTime = min(purgeTime, changeTime+requestedPurgeIdleMultiple*p.config.getIdleDelay())
 	}
 	switch {
-	case finalCount >= maxFinalSegments, c.isPurgeRequested && requestedPurgeDivisor*deadRows >= oldestRows+newerRows:
+	case finalCount >= maxFinalSegments, c.isPurgeRequested && deadRows > 0:
 		return changeTime
 	case newerRows < oldestRows:
 		return purgeTime

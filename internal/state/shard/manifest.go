@@ -228,12 +228,32 @@ func findDeadRowTime(partition []manifestEntry) (statemachine.Time, bool) {
 	return 0, false
 }
 
+// trimEqualPartitions removes the leading and trailing partitions of oldEntries with which entries also begins and ends.
+func trimEqualPartitions(oldEntries, entries []manifestEntry) (oldChanged, changed []manifestEntry) {
+	isBoundary := func(index int) bool {
+		return index == 0 || index == len(oldEntries) || oldEntries[index].Hashes != oldEntries[index-1].Hashes
+	}
+	maxCount, prefixCount, suffixCount := min(len(oldEntries), len(entries)), 0, 0
+	for count := 1; count <= maxCount && oldEntries[count-1] == entries[count-1]; count++ {
+		if isBoundary(count) {
+			prefixCount = count
+		}
+	}
+	for count := 1; count <= maxCount-prefixCount && oldEntries[len(oldEntries)-count] == entries[len(entries)-count]; count++ {
+		if isBoundary(len(oldEntries) - count) {
+			suffixCount = count
+		}
+	}
+	return oldEntries[prefixCount : len(oldEntries)-suffixCount], entries[prefixCount : len(entries)-suffixCount]
+}
+
 // replaceEntries installs entries, and moves the object references and the derived sizes from oldEntries.
 // An entry in both lists does not touch its blob.
 func (m *machine) replaceEntries(c *collectionState, oldEntries, entries []manifestEntry, now statemachine.Time) {
-	for index := range entries {
-		if !containsEntry(oldEntries, &entries[index]) {
-			m.addReference(c, &entries[index])
+	oldEntries, changed := trimEqualPartitions(oldEntries, entries)
+	for index := range changed {
+		if !containsEntry(oldEntries, &changed[index]) {
+			m.addReference(c, &changed[index])
 		}
 	}
 	for partition := range iteratePartitions(oldEntries) {
@@ -242,12 +262,12 @@ func (m *machine) replaceEntries(c *collectionState, oldEntries, entries []manif
 			deadRowTime = now
 		}
 		for index := range partition {
-			if !containsEntry(entries, &partition[index]) {
+			if !containsEntry(changed, &partition[index]) {
 				m.removeReference(&partition[index], deadRowTime, now)
 			}
 		}
 	}
-	m.feed.publishChange(c, oldEntries, entries)
+	m.feed.publishChange(c, oldEntries, changed, entries)
 	c.setEntries(entries)
 	c.updateSizes(entries)
 }

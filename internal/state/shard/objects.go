@@ -86,10 +86,15 @@ func (t *objectTable) reviewObject(object *objectState, deadRowTime, now statema
 	t.updateRewriteQueue(object)
 }
 
+// getPackPurgeTime returns when a blob with dead bytes must be rewritten to meet Config.PurgeAge.
+func (t *objectTable) getPackPurgeTime(object *objectState) statemachine.Time {
+	return object.deadRowTime + statemachine.Time(t.config.PurgeAge/5*4)
+}
+
 func (t *objectTable) updateRewriteQueue(object *objectState) {
 	key := notQueued
 	if object.referenceCount > 0 && object.hasDeadBytes {
-		dueTime := object.deadRowTime + statemachine.Time(t.config.PurgeAge/5*4)
+		dueTime := t.getPackPurgeTime(object)
 		// Most segments of a young pack are about to be merged, and copying them first would be wasted.
 		if object.liveBytes*4 < object.size {
 			dueTime = min(dueTime, object.createTime+4*t.config.getIdleDelay())

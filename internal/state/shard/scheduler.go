@@ -15,6 +15,9 @@ const (
 	maxPackBytes = 32 << 20
 	// maxPackSegments bounds the GETs of a pack job whose inputs cannot be coalesced.
 	maxPackSegments = 8192
+	// maxJobEntries bounds a collection's tasks in one job times its manifest entries, because each task reads and installs
+	// the whole manifest while it holds the shard. A job may always have the partitions of one split.
+	maxJobEntries = 1 << 15
 	// drainGracePeriod is how long an overdue large tail waits for a ClassDrain job before it is flushed as a delta.
 	drainGracePeriod = statemachine.Time(5 * time.Second)
 	// From urgentDiskUsage of the WAL budget, secondary compactors help to free it, and a large tail that retains it gets
@@ -81,7 +84,7 @@ func (m *machine) planJob(request planRequest, query *statemachine.Query) (jobPl
 }
 
 func (m *machine) getDueClasses(scope JobScope, query *statemachine.Query) (DueClasses, error) {
-	due := DueClasses{PollDelay: m.getPollDelay(&scope)}
+	due := DueClasses{PollDelay: m.getPollDelay(&scope), PurgeAge: m.config.PurgeAge}
 	for class := range ClassCount {
 		if plan, _ := m.buildPlan(class, &scope, query, 1); !plan.isEmpty() {
 			due.Classes = append(due.Classes, class)
@@ -92,7 +95,7 @@ func (m *machine) getDueClasses(scope JobScope, query *statemachine.Query) (DueC
 
 func (m *machine) getPollDelay(scope *JobScope) time.Duration {
 	if !scope.HasPrimary() {
-		return m.config.getTakeoverDelay() / 2
+		return m.config.getSecondaryPollDelay()
 	}
 	isDraining := false
 	m.visitQueue(queueLargeTail, math.MaxUint64, func(c *collectionState) bool {
@@ -119,10 +122,26 @@ func (p *planner) getCutoffTime(c *collectionState) statemachine.Time {
 
 // getMergeCutoffTime counts a takeover's delay from the last flush, which may have made a merge due at an earlier time.
 func (p *planner) getMergeCutoffTime(c *collectionState) statemachine.Time {
+	if c.isHandedOver() {
+		return p.scope.getResponsibility(c.id).getHandoverCutoffTime(p.config, p.queryTime)
+	}
 	if cutoffTime := p.getCutoffTime(c); c.lastFlushTime <= cutoffTime {
 		return cutoffTime
 	}
 	return -1
+}
+
+// getPackCutoffTime returns cutoffTime, unless the tasks of c in a pack merge are handed over.
+func (p *planner) getPackCutoffTime(c *collectionState, cutoffTime statemachine.Time) statemachine.Time {
+	if c.isHandedOver() {
+		return p.scope.Default.getHandoverCutoffTime(p.config, p.queryTime)
+	}
+	return cutoffTime
+}
+
+// getTaskLimit returns the task count of the job above which a collection with entries adds no task.
+func (p *planner) getTaskLimit(entries []manifestEntry) int {
+	return len(p.tasks) + max(1<<loadPartitionBits, maxJobEntries/max(1, len(entries)))
 }
 
 func (p *planner) hasRoom() bool {
@@ -209,6 +228,9 @@ func (p *planner) planDrain() {
 	} else {
 		p.splitPartitionRows = 0
 	}
+	if len(p.tasks) == 0 {
+		p.planBlockedDrain()
+	}
 }
 
 // planLargeFlush also returns the time of the task's oldest batch.
@@ -240,30 +262,42 @@ func (p *planner) planLargeFlush(c *collectionState) (Task, statemachine.Time, b
 // planLargeMerge adds the collection's most overdue merge, and returns true if it has none. The partitions that share
 // the inputs after a split are merged in the same job, so that one compactor reads them once.
 func (p *planner) planLargeMerge(c *collectionState) bool {
-	merges := slices.DeleteFunc(p.policy.listMerges(c, c.getEntries()), func(merge plannedMerge) bool {
+	entries := c.getEntries()
+	merges := slices.DeleteFunc(p.policy.listMerges(c, entries), func(merge plannedMerge) bool {
 		return merge.queue != queueLargeMerge || merge.dueTime > p.getMergeCutoffTime(c)
 	})
 	if len(merges) == 0 {
 		return true
 	}
-	first := slices.MinFunc(merges, func(left, right plannedMerge) int { return cmp.Compare(left.dueTime, right.dueTime) })
+	first := slices.MinFunc(merges, compareDueTimes)
 	// Within a partition, the order of preference decides.
 	first = merges[slices.IndexFunc(merges, func(merge plannedMerge) bool { return merge.task.Hashes == first.task.Hashes })]
+	taskLimit := min(p.maxTasks, p.getTaskLimit(entries))
 	for _, merge := range merges {
 		isNewPartition := len(p.tasks) == 0 || p.tasks[len(p.tasks)-1].Hashes != merge.task.Hashes
-		if merge.firstObject == first.firstObject && merge.task.Offsets == first.task.Offsets && isNewPartition && len(p.tasks) < p.maxTasks {
+		if merge.firstObject == first.firstObject && merge.task.Offsets == first.task.Offsets && isNewPartition && len(p.tasks) < taskLimit {
 			p.addMerge(c, &merge)
 		}
 	}
 	return false
 }
 
+func compareDueTimes(left, right plannedMerge) int { return cmp.Compare(left.dueTime, right.dueTime) }
+
 // addDueMerges adds the collection's due merges of one queue, and reports whether the job has room for more.
 func (p *planner) addDueMerges(c *collectionState, queue queueID, cutoffTime statemachine.Time) bool {
-	firstIndex := len(p.tasks)
-	for _, merge := range p.policy.listMerges(c, c.getEntries()) {
+	if c.queueKeys[queue] > makeQueueKey(cutoffTime) {
+		return p.hasRoom()
+	}
+	entries := c.getEntries()
+	firstIndex, taskLimit, merges := len(p.tasks), p.getTaskLimit(entries), p.policy.listMerges(c, entries)
+	if queue == queueDrain {
+		// The job may not have room for all partitions, and the last ones must not starve.
+		slices.SortStableFunc(merges, compareDueTimes)
+	}
+	for _, merge := range merges {
 		isSamePartition := func(task Task) bool { return task.Hashes == merge.task.Hashes }
-		if merge.queue == queue && merge.dueTime <= cutoffTime && len(p.tasks) < p.maxTasks && !slices.ContainsFunc(p.tasks[firstIndex:], isSamePartition) {
+		if merge.queue == queue && merge.dueTime <= cutoffTime && len(p.tasks) < min(p.maxTasks, taskLimit) && !slices.ContainsFunc(p.tasks[firstIndex:], isSamePartition) {
 			p.addMerge(c, &merge)
 		}
 	}
@@ -288,7 +322,9 @@ func (p *planner) planPackMerge() {
 		p.planRewrites()
 	}
 	if len(p.tasks) == 0 {
-		p.visitQueue(queuePackMerge, makeQueueKey(p.now), func(c *collectionState) bool { return p.addDueMerges(c, queuePackMerge, p.now) })
+		p.visitQueue(queuePackMerge, makeQueueKey(p.queryTime), func(c *collectionState) bool {
+			return p.scope.Default != Excluded && p.addDueMerges(c, queuePackMerge, p.getPackCutoffTime(c, p.now))
+		})
 	}
 	if len(p.tasks) == 0 {
 		p.planRewrites()
@@ -305,7 +341,7 @@ func (p *planner) planRewrites() {
 			c := p.collections.getSlot(member)
 			// Polls repeat this scan while the copies run, so it skips busy small collections without decoding them.
 			isBusy := len(c.getTasks()) > 0 && p.policy.isSmall(c)
-			if !c.isVisible() || p.queryTime < c.retryTime || isBusy {
+			if !c.isVisible() || p.getPackCutoffTime(c, p.queryTime) < c.retryTime || isBusy {
 				continue
 			}
 			p.addRewrites(c, pack.id)
@@ -321,7 +357,7 @@ func (p *planner) planRewrites() {
 // needs a merge later, the merge runs now instead.
 func (p *planner) addRewrites(c *collectionState, pack collection.ObjectID) {
 	entries := c.getEntries()
-	for index := range entries {
+	for index, taskLimit := 0, p.getTaskLimit(entries); index < len(entries) && len(p.tasks) < taskLimit; index++ {
 		// A shared segment is not copied once per partition: the merges that replace it are already planned.
 		entry := &entries[index]
 		if entry.Object != pack || entry.sharedBits > 0 || c.isClaimed(entry) {

@@ -23,6 +23,8 @@ const (
 // getTakeoverDelay exceeds the wait for a slot on a busy primary.
 func (c *Config) getTakeoverDelay() time.Duration { return 2 * c.LeaseDuration }
 
+func (c *Config) getSecondaryPollDelay() time.Duration { return c.getTakeoverDelay() / 2 }
+
 // JobScope is the part of a shard's work that one compactor asks for. The zero value is all of it. Scopes only decide
 // where jobs run: they may overlap, and change at any time.
 type JobScope struct {
@@ -53,6 +55,22 @@ func (r Responsibility) getCutoffTime(config *Config, now statemachine.Time) sta
 		return now
 	case Secondary:
 		return max(-1, now-statemachine.Time(config.getTakeoverDelay()))
+	default:
+		return -1
+	}
+}
+
+// isHandedOver reports whether secondaries get the next attempt at a merge that keeps failing. The cause may be in
+// either compactor, so they alternate.
+func (c *collectionState) isHandedOver() bool { return c.failureCount >= 3 && c.failureCount%2 == 1 }
+
+// getHandoverCutoffTime is getCutoffTime for such an attempt: a primary waits until every secondary has polled.
+func (r Responsibility) getHandoverCutoffTime(config *Config, now statemachine.Time) statemachine.Time {
+	switch r {
+	case Primary:
+		return max(-1, now-statemachine.Time(config.getSecondaryPollDelay()*3/2))
+	case Secondary:
+		return now
 	default:
 		return -1
 	}

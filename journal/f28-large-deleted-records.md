@@ -1,0 +1,13 @@
+# F28: a few large deleted records stayed in the storage quota
+
+**Found by** an independent test of clients, `deleted_large_records_stay_in_storage_quota.py`. A tenant deleted 92% of its bytes,
+in 4 of 20,004 records, and still got 422.
+
+**Cause.** The merge for a tenant at its quota compared row counts, and the quota counts bytes.
+
+**Fix.** A manifest does not show the size of dead rows, so one dead row now makes that merge due.
+
+**Tests.** `TestRequestedPurgeMergesForOneDeletedRow`.
+
+**Cost and limits.** A tenant that stays at its quota and keeps deleting has each affected partition rewritten once per flush,
+instead of once per hour.
