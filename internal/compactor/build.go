@@ -111,6 +111,7 @@ func (r *jobRun) sumInputBytes() (sizeBytes int64) {
 
 // writeSegment returns an entry without Object and Position.
 func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, caches segmentCaches, output io.Writer) (entry collection.Segment, err error) {
+	defer recoverPanic(&err)
 	input := p.input
 	segments, firstReplaced := p.selectSegments()
 	replaced := segments[firstReplaced:]
@@ -252,7 +253,8 @@ func (r *jobRun) writeBlobs(ctx context.Context, fetcher table.Fetcher) error {
 		group.SetLimit(min(1+r.config.Concurrency/2, maxSplitConcurrency))
 	}
 	for sequence, plan := range plans {
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer recoverPanic(&err)
 			object := r.getObjectID(sequence)
 			blob := r.createOutputBlob(ctx, object)
 			entry, err := r.buildSegment(ctx, &plan, fetcher, caches, blob)

@@ -32,7 +32,7 @@ func TestStalledMergeDoesNotFailTheOthersOfItsPack(t *testing.T) {
 		f.expectSuccess(err)
 		cache := f.openCache(f.store)
 		defer func() { f.expectSuccess(cache.Close()) }()
-		run := &jobRun{Compactor: Start(Config{Store: f.store, Log: f.cluster, Cache: cache}), job: &shard.Job{Inputs: make([]shard.Input, 2)}}
+		run := &jobRun{recordProgress: func() {}, Compactor: Start(Config{Store: f.store, Log: f.cluster, Cache: cache}), job: &shard.Job{Inputs: make([]shard.Input, 2)}}
 		defer run.Close()
 		run.job.Class, run.output.Segments = shard.ClassPackMerge, make([][]collection.Segment, 2)
 		for index := range run.job.Inputs {

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -84,7 +85,7 @@ type Config struct {
 	MergeRate int64
 	// PollInterval overrides the poll interval that each shard suggests.
 	PollInterval time.Duration
-	// SweepInterval is the time between two pages of the orphan sweep. The default is ten seconds.
+	// SweepInterval is the longest time between two pages of the orphan sweep. The default is ten seconds.
 	SweepInterval time.Duration
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
@@ -125,6 +126,11 @@ type Compactor struct {
 	uncachedBuilds *semaphore.Weighted
 	cancel         context.CancelFunc
 	goroutines     sync.WaitGroup
+
+	// storeSuspension follows a failed upload, and applies to all jobs.
+	storeSuspension suspension
+	// purgeAge is the time.Duration that a shard last reported, or 0.
+	purgeAge atomic.Int64
 
 	trialMutex sync.Mutex // guards trials
 	trials     map[collection.ID]*index.TrialHistory

@@ -3,21 +3,19 @@ package compactor
 import (
 	"context"
 	"fmt"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
 const (
-	// A job that runs this long is stuck, although it still renews its lease. A flush retains the shared log.
+	// A job that completes no upload for this long is stuck, although it still renews its lease. A flush retains the shared log.
 	flushTimeout = 5 * time.Minute
 	mergeTimeout = 2 * time.Hour
 	// cleanupTimeout bounds the revocation of a failed job, and so the duration of Close.
@@ -26,7 +24,6 @@ const (
 	renewalsPerLease = 5
 	// maxCommitRetryDelay bounds the exponential backoff of a commit, each attempt of which is a log entry.
 	maxCommitRetryDelay = 100 * time.Millisecond
-	deletionConcurrency = 16
 )
 
 // jobRun is the state of one running job.
@@ -36,6 +33,9 @@ type jobRun struct {
 	output   shard.JobOutput
 	stepTime time.Time
 	isPaused atomic.Bool
+	// recordProgress restarts the job's timeout.
+	recordProgress  func()
+	hasUploadFailed atomic.Bool
 	// ownRange, earlierBatches and reservedBytes of flushMemory are set for a large indexed flush.
 	reservedBytes  int64
 	ownRange       *heldRange
@@ -53,10 +53,10 @@ func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
 	if job.Class == shard.ClassFlush || job.Class == shard.ClassDrain {
 		timeout = flushTimeout
 	}
-	ctx, cancel := context.WithTimeout(parent, timeout)
-	defer cancel()
-	ctx, abort := context.WithCancelCause(ctx)
-	run := &jobRun{Compactor: c, job: job, stepTime: startTime}
+	ctx, abort := context.WithCancelCause(parent)
+	stallTimer := time.AfterFunc(timeout, func() { abort(fmt.Errorf("the job completed no upload within timeout=%s", timeout)) })
+	defer stallTimer.Stop()
+	run := &jobRun{Compactor: c, job: job, stepTime: startTime, recordProgress: func() { stallTimer.Reset(timeout) }}
 	var renewal sync.WaitGroup
 	renewal.Go(func() { run.renewLease(ctx, abort) })
 	result, err := run.executeSteps(ctx)
@@ -73,10 +73,20 @@ func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
 		if parent.Err() == nil {
 			c.config.Logger.Warn("job failed", "shard", job.Shard, "epoch", job.Epoch, "class", job.Class, "error", err)
 		}
+		if run.hasUploadFailed.Load() {
+			run.suspendAcquisition(parent)
+		}
 		c.config.Cache.RemoveSegments(run.cachedSegments)
 		run.abandonJob(parent, errcode.GetCode(err) == errcode.Fenced)
 	}
 	return err == nil
+}
+
+// recoverPanic, when deferred, turns a panic into *err. The shard repeats a job, so its panic would end each compactor in turn.
+func recoverPanic(err *error) {
+	if cause := recover(); cause != nil {
+		*err = errcode.Errorf(errcode.Internal, "panic: %v\n%s", cause, debug.Stack())
+	}
 }
 
 func (r *jobRun) reachStep(step Step) {
@@ -100,7 +110,8 @@ func (r *jobRun) renewLease(ctx context.Context, abort context.CancelCauseFunc) 
 	}
 }
 
-func (r *jobRun) executeSteps(ctx context.Context) (shard.CommitResult, error) {
+func (r *jobRun) executeSteps(ctx context.Context) (_ shard.CommitResult, err error) {
+	defer recoverPanic(&err)
 	r.reachStep(StepAcquired)
 	if err := r.readInputs(ctx); err != nil {
 		return shard.CommitResult{}, fmt.Errorf("read inputs: %w", err)
@@ -109,7 +120,6 @@ func (r *jobRun) executeSteps(ctx context.Context) (shard.CommitResult, error) {
 	r.reachStep(StepRead)
 
 	r.output.Segments = make([][]collection.Segment, len(r.job.Inputs))
-	var err error
 	switch r.job.Class {
 	case shard.ClassFlush, shard.ClassPackMerge:
 		err = r.writePack(ctx, fetcher)
@@ -169,6 +179,9 @@ func (r *jobRun) commitJob(ctx context.Context) (shard.CommitResult, error) {
 		r.reachStep(StepBeforeCommit)
 		result, err := r.shards.CommitJob(ctx, r.job, &r.output)
 		code := errcode.GetCode(err)
+		if code == errcode.Overloaded {
+			r.recordProgress() // The flush before this one has its own timeout.
+		}
 		isRetryable := code == errcode.Overloaded || code == errcode.Unavailable || code == errcode.UnknownOutcome
 		if !isRetryable || !clock.SleepFor(ctx, delay) {
 			return result, err
@@ -197,18 +210,4 @@ func (r *jobRun) abandonJob(parent context.Context, isFenced bool) {
 
 func (r *jobRun) getObjectID(sequence int) collection.ObjectID {
 	return collection.ObjectID{Epoch: r.job.Epoch, Shard: uint32(r.job.Shard), Sequence: uint32(sequence)}
-}
-
-func (r *jobRun) deleteObjects(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(deletionConcurrency)
-	for _, deletion := range r.job.Deletions {
-		group.Go(func() error {
-			if deletion.IsPrefix {
-				return objectstore.DeletePrefix(ctx, r.config.Store, deletion.Key)
-			}
-			return objectstore.DeleteBlob(ctx, r.config.Store, deletion.Key, deletion.Size)
-		})
-	}
-	return group.Wait()
 }

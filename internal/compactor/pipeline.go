@@ -124,6 +124,8 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 	defer r.held.releaseRanges(predecessors...)
 	input := &r.job.Inputs[0]
 	r.ownRange, r.job.LogBuffer = r.held.addRange(&input.Task)
+	finishRead := sync.OnceFunc(func() { close(r.ownRange.isRead) })
+	defer finishRead()
 	// The segments that are new since the previous flush take two rounds of GETs to open.
 	var preload sync.WaitGroup
 	defer preload.Wait()
@@ -142,7 +144,7 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 		r.ownRange.buffer = input.Batches
 		r.ownRange.batches, err = record.IndexBatches(input.Batches)
 	}
-	close(r.ownRange.isRead)
+	finishRead()
 	if r.ownRange.batches != nil && len(earlier) > 0 {
 		r.earlierBatches, err = selectRelatedRecords(earlier, r.ownRange.batches)
 	}

@@ -44,6 +44,8 @@ type shardPoller struct {
 	isAcquiring       [shard.ClassCount]atomic.Bool
 	wakeup, isStopped chan struct{}
 	scope             atomic.Pointer[shard.JobScope]
+	// deletionSuspension follows a failed deletion job, for which the shard has no backoff.
+	deletionSuspension suspension
 }
 
 func (p *shardPoller) getScope() shard.JobScope {
@@ -72,6 +74,7 @@ func (p *shardPoller) pollShard(ctx context.Context) {
 			timer.Reset(failureDelay)
 			continue
 		}
+		p.purgeAge.Store(int64(due.PurgeAge))
 		for _, class := range due.Classes {
 			if class < shard.ClassCount && p.isAcquiring[class].CompareAndSwap(false, true) {
 				p.goroutines.Go(func() { p.acquireAndRun(ctx, class) })
@@ -107,6 +110,10 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
 	if p.shouldYieldJob(class) {
 		clock.SleepFor(ctx, yieldDelay)
 	}
+	if p.storeSuspension.isActive.Load() || class == shard.ClassDelete && p.deletionSuspension.isActive.Load() {
+		p.isAcquiring[class].Store(false)
+		return
+	}
 	// If the outcome is unknown, the job's lease expires.
 	job, err := p.shards.AcquireJob(ctx, p.shardID, class, p.getScope())
 	p.isAcquiring[class].Store(false)
@@ -117,9 +124,24 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
 		return
 	}
 	p.requestPoll()
-	if p.runJob(ctx, job) {
+	isCommitted := p.runJob(ctx, job)
+	if class == shard.ClassDelete {
+		p.recordDeletionOutcome(ctx, job, isCommitted)
+	}
+	if isCommitted {
 		p.requestPoll()
 	} else {
 		clock.SleepFor(ctx, failureDelay)
+	}
+}
+
+func (p *shardPoller) recordDeletionOutcome(ctx context.Context, job *shard.Job, isCommitted bool) {
+	if isCommitted {
+		p.deletionSuspension.failureCount.Store(0)
+	} else if p.deletionSuspension.isActive.CompareAndSwap(false, true) {
+		p.goroutines.Go(func() {
+			p.deletionSuspension.waitAfterFailure(ctx, job.LeaseDuration)
+			p.deletionSuspension.isActive.Store(false)
+		})
 	}
 }

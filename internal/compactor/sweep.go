@@ -5,23 +5,34 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
 const (
 	sweepPageLength = 1000
-	// sweepPassIntervals is the pause between two passes, in units of Config.SweepInterval.
+	// sweepPassIntervals is the pause between two passes, in units of getSweepInterval.
 	sweepPassIntervals = 30
+	minSweepInterval   = 100 * time.Millisecond
 )
 
-// sweepOrphans finds uploads that arrived after their revoked job's prefix was deleted. It only reports
-// what it lists: the shard decides whether a blob is an orphan.
+// getSweepInterval limits the pause between two passes to a quarter of the purge age.
+func (c *Compactor) getSweepInterval() time.Duration {
+	if purgeAge := time.Duration(c.purgeAge.Load()); purgeAge > 0 {
+		return min(c.config.SweepInterval, max(minSweepInterval, purgeAge/(4*sweepPassIntervals)))
+	}
+	return c.config.SweepInterval
+}
+
+// sweepOrphans finds uploads that arrived after their revoked job's prefix was deleted, and blobs whose deletion was
+// skipped. It only reports what it lists: the shard decides whether a blob is an orphan.
 func (c *Compactor) sweepOrphans(ctx context.Context) {
-	for delay := c.config.SweepInterval; clock.SleepFor(ctx, delay); delay = sweepPassIntervals * c.config.SweepInterval {
+	for delay := c.config.SweepInterval; clock.SleepFor(ctx, delay); delay = sweepPassIntervals * c.getSweepInterval() {
 		for shardID, scope := range c.config.GetScopes() {
 			if scope.Default == shard.Primary {
 				c.sweepShard(ctx, shardID)
@@ -34,10 +45,10 @@ func (c *Compactor) sweepOrphans(ctx context.Context) {
 func (c *Compactor) sweepShard(ctx context.Context, shardID statemachine.ShardID) {
 	for startAfter := ""; ; {
 		nextKey, err := c.sweepPage(ctx, shardID, startAfter)
-		if err != nil {
-			c.config.Logger.Debug("sweep failed", "shard", shardID, "start_after", startAfter, "error", err)
+		if err != nil && ctx.Err() == nil {
+			c.config.Logger.Warn("sweep failed", "shard", shardID, "start_after", startAfter, "error", err)
 		}
-		if startAfter = nextKey; err != nil || nextKey == "" || !clock.SleepFor(ctx, c.config.SweepInterval) {
+		if startAfter = nextKey; err != nil || nextKey == "" || !clock.SleepFor(ctx, c.getSweepInterval()) {
 			return
 		}
 	}
@@ -45,7 +56,7 @@ func (c *Compactor) sweepShard(ctx context.Context, shardID statemachine.ShardID
 
 // sweepPage returns the key to continue after, which is empty at the end of the listing.
 func (c *Compactor) sweepPage(ctx context.Context, shardID statemachine.ShardID, startAfter string) (nextKey string, err error) {
-	listed, err := c.config.Store.ListObjects(ctx, collection.FormatShardPrefix(uint32(shardID)), startAfter, sweepPageLength)
+	listed, err := c.config.Store.ListObjects(objectstore.WithDeleteMarkers(ctx), collection.FormatShardPrefix(uint32(shardID)), startAfter, sweepPageLength)
 	if err != nil {
 		return "", err
 	}

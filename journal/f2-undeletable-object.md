@@ -1,0 +1,15 @@
+# F2: one undeletable object stopped its shard's purge
+
+**Found by** an independent test of earlier leads, `undeletable_object_blocks_purge_of_shard.py`. After 403 for one key, 645 of
+700 deleted objects remained.
+
+**Cause.** A deletion job is a prefix of the queue, and failed as a whole.
+
+**Fix.** After a failure the compactor deletes a key that does not exist. If that works and the object fails again, it logs a
+warning and skips the object. The shard forgets the blob at the commit, so each sweep queues it as an orphan. A denied key also no
+longer stops the other parts of a blob, or the other checkpoints in the sweep of backups.
+
+**Tests.** `TestUndeletableObjectKeepsOnlyItself`, `TestDeniedDeletionKeepsOnlyItsCheckpoint`.
+
+**Cost and limits.** A skipped object waits for the next pass of the sweep. An undeletable backup manifest still stops the sweep
+of backups.
