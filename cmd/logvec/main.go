@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/nerola/logvec/internal/platform/process"
 )
 
 func main() {
@@ -16,7 +18,10 @@ func main() {
 	// After the first signal, a second one ends the process at once.
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "logvec:", err)
+		// A failed node must exit also if standard error is blocked.
+		output := process.NewLogWriter(os.Stderr, func(int) {})
+		_, _ = fmt.Fprintln(output, "logvec:", err) // never fails
+		output.FlushLines()
 		os.Exit(1)
 	}
 }

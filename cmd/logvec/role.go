@@ -47,8 +47,9 @@ type roleProcess struct {
 	processorCount                                            int
 
 	// These are set before the role starts.
-	logger   *slog.Logger
-	registry *prometheus.Registry
+	logger    *slog.Logger
+	logWriter *process.LogWriter
+	registry  *prometheus.Registry
 }
 
 // newRoleCommand returns the command that runs start's role until a signal or a fatal error.
@@ -69,6 +70,7 @@ func newRoleCommand(role, summary string, heapGrowthPercent int, start func(cont
 		if err := errors.Join(rejectNegativeFlags(flags), p.prepareEnvironment(role)); err != nil {
 			return err
 		}
+		defer p.logWriter.FlushLines()
 		process.ConfigureRuntime(heapGrowthPercent, p.processorCount)
 		return p.runRole(command.Context(), start)
 	}
@@ -90,17 +92,22 @@ func (p *roleProcess) prepareEnvironment(role string) error {
 	if level.UnmarshalText([]byte(p.logLevel)) != nil {
 		return fmt.Errorf("--log-level=%s: expected debug, info, warn or error", p.logLevel)
 	}
+	p.logWriter = process.NewLogWriter(os.Stderr, func(lineCount int) { reportDroppedLines(p.logger, lineCount) })
 	var handler slog.Handler
 	switch options := (&slog.HandlerOptions{Level: level}); p.logFormat {
 	case "text":
-		handler = slog.NewTextHandler(os.Stderr, options)
+		handler = slog.NewTextHandler(p.logWriter, options)
 	case "json":
-		handler = slog.NewJSONHandler(os.Stderr, options)
+		handler = slog.NewJSONHandler(p.logWriter, options)
 	default:
 		return fmt.Errorf("--log-format=%s: expected text or json", p.logFormat)
 	}
 	p.logger, p.registry = slog.New(handler).With("node", p.name), process.NewRegistry()
 	return nil
+}
+
+func reportDroppedLines(logger *slog.Logger, lineCount int) {
+	logger.Error("dropped log lines while standard error was blocked", "line_count", lineCount)
 }
 
 func (p *roleProcess) runRole(ctx context.Context, start func(context.Context, *roleProcess) (runningRole, error)) error {

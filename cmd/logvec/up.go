@@ -13,6 +13,7 @@ import (
 
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/platform/objectstore/server"
+	"github.com/nerola/logvec/internal/platform/process"
 	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
@@ -57,7 +58,9 @@ func newUpCommand() *cobra.Command {
 		}
 		options.NoCompactors = options.CompactorCount == 0
 		options.LogArguments, options.QueryArguments = formatChangedFlags(logFlags), formatChangedFlags(queryFlags)
-		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		logWriter := process.NewLogWriter(command.ErrOrStderr(), func(lineCount int) { reportDroppedLines(options.Logger, lineCount) })
+		defer logWriter.FlushLines()
+		options.Logger = slog.New(slog.NewTextHandler(logWriter, nil))
 		cluster, err := localcluster.Start(command.Context(), options)
 		if err != nil {
 			if command.Context().Err() != nil {

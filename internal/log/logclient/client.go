@@ -67,10 +67,11 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	transport := rpc.NewClient(config.Network, rpc.ClientOptions{})
 	client := &Client{
-		transport:       rpc.NewClient(config.Network, rpc.ClientOptions{}),
-		bulkTransport:   rpc.NewClient(config.Network, rpc.ClientOptions{}),
-		uploadTransport: rpc.NewClient(config.Network, rpc.ClientOptions{IsPaced: true}),
+		transport:       transport,
+		bulkTransport:   rpc.NewClient(config.Network, rpc.ClientOptions{Fallback: transport}),
+		uploadTransport: rpc.NewClient(config.Network, rpc.ClientOptions{IsPaced: true, Fallback: transport}),
 		seeds:           slices.Clone(config.Seeds),
 		logNodes:        slices.Clone(config.Seeds),
 		logger:          config.Logger,
@@ -159,7 +160,7 @@ func isTransportError(err error) bool {
 }
 
 func createUnavailableError(ctx context.Context, shard statemachine.ShardID) error {
-	cause := ctx.Err()
+	cause := context.Cause(ctx)
 	if cause == nil {
 		cause = errors.New("log client is closed")
 	}

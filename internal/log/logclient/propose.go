@@ -167,7 +167,7 @@ func (c *Client) sendAttempt(ctx context.Context, leader *leaderRoute, command *
 	} else if len(body) >= rpc.MinLargeMessageBytes {
 		transport = c.uploadTransport
 	}
-	reply, err := leader.sendCall(ctx, transport, method, header, body)
+	reply, err := c.callLeader(ctx, attempt{shard: command.address.Shard, leader: leader, transport: transport}, method, header, body)
 	if isTransportError(err) {
 		if errors.Is(err, rpc.ErrNoReply) {
 			command.markAmbiguous()

@@ -2,6 +2,7 @@ package logclient
 
 import (
 	"context"
+	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/log/statemachine"
@@ -29,11 +30,23 @@ func (c *Client) ReadBulkHint(ctx context.Context, address statemachine.Address,
 	return c.sendRead(ctx, c.bulkTransport, logproto.MethodReadHint, address, body)
 }
 
+// limitRead ends a read after statemachine.RequestTimeout. The duration of a bulk read depends on its size and on the
+// link, so onProgress restarts its timeout.
+func (c *Client) limitRead(parent context.Context, transport *rpc.Client) (_ context.Context, _ context.CancelFunc, onProgress func()) {
+	if transport != c.bulkTransport {
+		ctx, cancel := statemachine.LimitDeadline(parent)
+		return ctx, cancel, nil
+	}
+	ctx, cancel := context.WithCancelCause(parent)
+	timer := time.AfterFunc(statemachine.RequestTimeout, func() { cancel(context.DeadlineExceeded) })
+	return ctx, func() { timer.Stop(); cancel(nil) }, func() { timer.Reset(statemachine.RequestTimeout) }
+}
+
 func (c *Client) sendRead(ctx context.Context, transport *rpc.Client, method rpc.Method, address statemachine.Address, body []byte) ([]byte, error) {
 	if err := c.checkShard(address.Shard); err != nil {
 		return nil, err
 	}
-	ctx, cancel := statemachine.LimitDeadline(ctx)
+	ctx, cancel, onProgress := c.limitRead(ctx, transport)
 	defer cancel()
 	var buffer [logproto.RequestHeaderBytes]byte
 	header := logproto.AppendRequestHeader(buffer[:0], address)
@@ -42,7 +55,7 @@ func (c *Client) sendRead(ctx context.Context, transport *rpc.Client, method rpc
 		if leader == nil {
 			return nil, createUnavailableError(ctx, address.Shard)
 		}
-		reply, err := leader.sendCall(ctx, transport, method, header, body)
+		reply, err := c.callLeader(ctx, attempt{address.Shard, leader, transport, onProgress}, method, header, body)
 		if err != nil {
 			if !isTransportError(err) {
 				return nil, err

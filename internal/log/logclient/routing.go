@@ -48,7 +48,8 @@ type shardRouting struct {
 	discoveryDone chan struct{}
 	replicas      []string
 	// avoidanceEndTimes holds the addresses that get no follower reads.
-	avoidanceEndTimes map[string]time.Time
+	avoidanceEndTimes  map[string]time.Time
+	successorProbeTime time.Time
 }
 
 // waitForLeader returns the cached leader, or waits for a discovery that all requests of the shard
@@ -86,7 +87,7 @@ func (c *Client) startDiscovery(shard statemachine.ShardID) <-chan struct{} {
 		defer cancel()
 		if probe, isFound := c.probeUntil(ctx, shard, routing, func(route *logproto.Route) bool { return route.Stamp.Term != 0 && c.isOwnCluster(route) }); isFound {
 			c.logger.Debug("found shard leader", "shard", shard, "address", probe.address, "relay_address", probe.relayAddress, "term", probe.route.Stamp.Term)
-			routing.leader.Store(&leaderRoute{path: probe.path, stamp: probe.route.Stamp, receiveTime: time.Now(), hasOrdering: probe.route.HasOrdering})
+			routing.leader.Store(probe.createLeaderRoute())
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -100,6 +101,10 @@ type probeResult struct {
 	path
 	route logproto.Route
 	err   error
+}
+
+func (p *probeResult) createLeaderRoute() *leaderRoute {
+	return &leaderRoute{path: p.path, stamp: p.route.Stamp, receiveTime: time.Now(), hasOrdering: p.route.HasOrdering}
 }
 
 // probeUntil asks for the route of shard until a reply satisfies isAccepted or ctx ends. Each round

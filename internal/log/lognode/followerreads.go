@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"context"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
@@ -32,9 +33,10 @@ func (n *Node) handleFollowerRead(call *rpc.ServerCall) {
 		call.Reply(createOverloadedError("log node=%q has more than %d bytes of reads in flight", n.config.Name, maxReadBytes))
 	default:
 		call.PaceReplies()
+		ctx := call.StartContext()
 		n.goroutines.Go(func() {
 			defer n.readBytes.releaseRequest(call)
-			if err := replica.serveFollowerRead(call, address.Service, statemachine.Query{Kind: address.Kind, Body: reader.PeekRemaining()}); err != nil {
+			if err := replica.serveFollowerRead(ctx, call, address.Service, statemachine.Query{Kind: address.Kind, Body: reader.PeekRemaining()}); err != nil {
 				call.Reply(err)
 			}
 		})
@@ -42,7 +44,7 @@ func (n *Node) handleFollowerRead(call *rpc.ServerCall) {
 }
 
 // serveFollowerRead answers call unless it returns an error.
-func (r *replica) serveFollowerRead(call *rpc.ServerCall, service statemachine.ServiceID, query statemachine.Query) error {
+func (r *replica) serveFollowerRead(ctx context.Context, call *rpc.ServerCall, service statemachine.ServiceID, query statemachine.Query) error {
 	node := r.node
 	var reply statemachine.Reply
 	for attempt := 0; ; attempt++ {
@@ -54,16 +56,14 @@ func (r *replica) serveFollowerRead(call *rpc.ServerCall, service statemachine.S
 		if err == nil {
 			break
 		}
-		if errcode.GetCode(err) != errcode.Unavailable || attempt == followerRetryCount || !clock.SleepFor(node.ctx, followerRetryInterval) {
+		if errcode.GetCode(err) != errcode.Unavailable || attempt == followerRetryCount || !clock.SleepFor(ctx, followerRetryInterval) {
 			return err
 		}
 	}
-	select {
-	case node.largeReadSlots <- struct{}{}:
-		defer func() { <-node.largeReadSlots }()
-	case <-node.ctx.Done():
-		return errcode.Errorf(errcode.Unavailable, "log node=%q is shutting down", node.config.Name)
+	if err := node.acquireReadSlot(ctx, call, reply); err != nil {
+		return err
 	}
+	defer node.releaseReadSlot()
 	buffer := node.replyBuffers.Get().(*[]byte)
 	defer node.replyBuffers.Put(buffer)
 	body, err := r.assembleReply(buffer, reply)

@@ -255,7 +255,7 @@ func (n *Node) setReplica(shard statemachine.ShardID, started *replica) {
 
 // getLeadership returns nil unless this node leads shard.
 func (n *Node) getLeadership(shard statemachine.ShardID) *leadership {
-	if replica := n.getReplicas()[shard]; replica != nil {
+	if replica := n.getReplicas()[shard]; replica != nil && !replica.handle.IsLoopStalled() {
 		return replica.leadership.Load()
 	}
 	return nil

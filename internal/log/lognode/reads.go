@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// largeReadBytes is the payload size from which a read gets its own goroutine, so that it does not delay barriers.
+	// largeReadBytes is the reply size from which a read gets its own goroutine, so that it does not delay barriers.
 	largeReadBytes = 256 << 10
 	// largeReadConcurrency bounds the large replies that a node assembles at once.
 	largeReadConcurrency = 8
@@ -24,7 +24,9 @@ const (
 )
 
 type read struct {
-	call        *rpc.ServerCall
+	call *rpc.ServerCall
+	// ctx ends when the caller no longer waits.
+	ctx         context.Context
 	service     statemachine.ServiceID
 	query       statemachine.Query
 	arrivalTime statemachine.Time
@@ -128,12 +130,12 @@ func (l *leadership) executeRead(ready *read) {
 	switch {
 	case err == nil && reply.Await != nil:
 		l.startLongPoll(ready, reply.Await)
+	case err == nil && len(reply.Body)+reply.PayloadBytes >= largeReadBytes:
+		l.startLargeRead(ready, reply)
 	case err != nil || reply.Complete == nil:
 		l.finishRead(ready, reply.Body, err)
-	case reply.PayloadBytes < largeReadBytes:
-		l.completeRead(ready, reply)
 	default:
-		l.startLargeRead(ready, reply)
+		l.completeRead(ready, reply)
 	}
 }
 
@@ -154,16 +156,36 @@ func (l *leadership) startLargeRead(ready *read, reply statemachine.Reply) {
 		delay = node.background.reserveRead(time.Now(), reply.PayloadBytes)
 	}
 	node.goroutines.Go(func() {
-		clock.SleepFor(l.ctx, delay)
-		select {
-		case node.largeReadSlots <- struct{}{}:
+		ctx, cancel := context.WithCancel(ready.ctx)
+		defer cancel()
+		defer context.AfterFunc(l.ctx, cancel)()
+		clock.SleepFor(ctx, delay)
+		switch err := node.acquireReadSlot(ctx, ready.call, reply); {
+		case err == nil:
+			defer node.releaseReadSlot()
 			l.completeRead(ready, reply)
-			<-node.largeReadSlots
-		case <-l.ctx.Done():
+		case l.ctx.Err() != nil:
 			l.redirectRead(ready)
+		default:
+			l.finishRead(ready, nil, err)
 		}
 	})
 }
+
+// acquireReadSlot waits for the connection of call before it takes one of largeReadSlots, so that a slow link delays no
+// other caller.
+func (n *Node) acquireReadSlot(ctx context.Context, call *rpc.ServerCall, reply statemachine.Reply) error {
+	if call.ReserveReply(ctx, len(reply.Body)+reply.PayloadBytes) == nil && ctx.Err() == nil {
+		select {
+		case n.largeReadSlots <- struct{}{}:
+			return nil
+		case <-ctx.Done():
+		}
+	}
+	return errcode.Errorf(errcode.Unavailable, "log node=%q was sending other replies until the read of %d bytes ended: %v", n.config.Name, reply.PayloadBytes, ctx.Err())
+}
+
+func (n *Node) releaseReadSlot() { <-n.largeReadSlots }
 
 func (l *leadership) completeRead(ready *read, reply statemachine.Reply) {
 	buffers := &l.replica.node.replyBuffers

@@ -42,14 +42,15 @@ func (n *Node) handleRelay(call *rpc.ServerCall) {
 		return
 	}
 	n.metrics.relayCount.Inc()
+	ctx, cancel := context.WithCancel(call.StartContext())
 	n.goroutines.Go(func() {
 		defer n.relayBytes.releaseRequest(call)
-		ctx, cancel := context.WithTimeout(n.ctx, statemachine.RequestTimeout)
 		defer cancel()
+		defer context.AfterFunc(n.ctx, cancel)()
 		switch reply, err := n.relayTransport.Call(ctx, leaderAddress, method, request); {
 		case errors.Is(err, rpc.ErrNotSent):
 			call.Reply(nil, []byte{logproto.RelayNotSent})
-		case errors.Is(err, rpc.ErrNoReply):
+		case errors.Is(err, rpc.ErrNoReply) || call.ReserveReply(ctx, len(reply)) != nil:
 			call.Reply(nil, []byte{logproto.RelayNoReply})
 		default:
 			call.Reply(err, []byte{logproto.RelayAnswered}, reply)

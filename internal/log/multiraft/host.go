@@ -100,11 +100,12 @@ func Open(config Config) (*Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock directory=%q: %w", config.Directory, err)
 	}
+	client := rpc.NewClient(config.Network, rpc.ClientOptions{})
 	h := &Host{
 		config: config, metrics: newMetrics(config.Registerer), directoryLock: directoryLock,
-		client:         rpc.NewClient(config.Network, rpc.ClientOptions{}),
-		largeClient:    rpc.NewClient(config.Network, rpc.ClientOptions{}),
-		snapshotClient: rpc.NewClient(config.Network, rpc.ClientOptions{SilenceTimeout: snapshotSilenceTimeout}),
+		client:         client,
+		largeClient:    rpc.NewClient(config.Network, rpc.ClientOptions{Fallback: client}),
+		snapshotClient: rpc.NewClient(config.Network, rpc.ClientOptions{SilenceTimeout: snapshotSilenceTimeout, Fallback: client}),
 		closing:        make(chan struct{}), closed: make(chan struct{}),
 		desiredNodes: map[statemachine.ShardID][]Node{},
 	}

@@ -18,6 +18,8 @@ const (
 	maxPendingWALBytes = 64 << 20
 	// walStallTicks without a finished sync make the node transfer leadership.
 	walStallTicks = 20
+	// After loopStallTimeout without a tick, the followers have had the time to elect other leaders.
+	loopStallTimeout = 2 * electionTicks * tickInterval
 )
 
 // inbox holds the received frames that wait for the loop.
@@ -152,6 +154,7 @@ func (s *session) runTick() {
 		return
 	}
 	s.tickCount++
+	s.lastTickTime.Store(new(time.Now()))
 	if sequence := s.wal.GetSyncedSequence(); sequence != s.lastSyncedSequence || s.wal.GetPendingBytes() == 0 {
 		s.lastSyncedSequence, s.lastWALProgress = sequence, s.tickCount
 	}
@@ -181,6 +184,12 @@ func (s *session) runTick() {
 	}
 	s.host.metrics.replicas.Set(float64(len(s.replicas)))
 	s.host.metrics.leaders.Set(float64(leaderCount))
+}
+
+// IsLoopStalled reports whether the Raft loop is blocked, as by a read of a stalled disk. It then cannot end a leadership.
+func (r *Replica) IsLoopStalled() bool {
+	tickTime := r.session.lastTickTime.Load()
+	return tickTime != nil && time.Since(*tickTime) > loopStallTimeout
 }
 
 func (s *session) isWALStalled() bool { return s.tickCount-s.lastWALProgress > walStallTicks }

@@ -59,8 +59,9 @@ type session struct {
 	// lostIncarnation is the highest incarnation of this node that a previous session found to be lost.
 	lostIncarnation incarnation
 	// bootID distinguishes this session from all others of the node.
-	bootID    uint64
-	isRunning atomic.Bool // from establishIdentity until the shutdown
+	bootID       uint64
+	isRunning    atomic.Bool // from establishIdentity until the shutdown
+	lastTickTime atomic.Pointer[time.Time]
 
 	transport    transport
 	latency      latencyMonitor

@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// cancellationTable holds the running handlers of HandleBlocking on one connection.
+// cancellationTable holds the unanswered calls of one connection that have a context.
 type cancellationTable struct {
 	mutex           sync.Mutex
 	cancelsByCallID map[uint64]context.CancelFunc

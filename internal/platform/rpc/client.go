@@ -2,7 +2,9 @@ package rpc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -30,6 +32,8 @@ type ClientOptions struct {
 	SilenceTimeout time.Duration
 	// IsPaced spreads each large request over several round trips, so that it does not delay other connections.
 	IsPaced bool
+	// Fallback, if not nil, carries the calls and messages to a peer that it is connected to and this client cannot dial.
+	Fallback *Client
 }
 
 // Client keeps one connection per address. It is safe for concurrent use.
@@ -37,6 +41,7 @@ type Client struct {
 	network        Network
 	silenceTimeout time.Duration
 	isPaced        bool
+	fallback       *Client
 	ctx            context.Context
 	cancel         context.CancelFunc
 	goroutines     sync.WaitGroup
@@ -53,7 +58,7 @@ func NewClient(network Network, options ClientOptions) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Client{
 		network: network, silenceTimeout: options.SilenceTimeout, isPaced: options.IsPaced, ctx: ctx, cancel: cancel,
-		connections: map[string]*clientConnection{},
+		fallback: options.Fallback, connections: map[string]*clientConnection{},
 	}
 }
 
@@ -82,7 +87,14 @@ func (c *Client) Call(ctx context.Context, address string, method Method, parts 
 	if connection == nil {
 		return nil, wrapTransportError(ErrNotSent, address, net.ErrClosed)
 	}
-	return connection.sendCall(ctx, header, parts)
+	fallback := connection.findFallback()
+	if fallback == nil {
+		reply, err := connection.sendCall(ctx, header, parts)
+		if fallback = connection.findFallback(); fallback == nil || !errors.Is(err, ErrNotSent) || ctx.Err() != nil {
+			return reply, err
+		}
+	}
+	return fallback.sendCall(ctx, header, parts)
 }
 
 // Send queues a one-way message and never blocks. Messages to one address arrive in order, but any of
@@ -101,7 +113,7 @@ func (c *Client) sendMessage(mode sendMode, address string, method Method, parts
 	if connection == nil {
 		return wrapTransportError(ErrNotSent, address, net.ErrClosed)
 	}
-	return connection.sendFrame(mode, frameHeader{frameType: frameMessage, method: method}, parts)
+	return cmp.Or(connection.findFallback(), connection).sendFrame(mode, frameHeader{frameType: frameMessage, method: method}, parts)
 }
 
 // IsReachable is false from a failed connection to address until a new one is established, which it
@@ -109,6 +121,20 @@ func (c *Client) sendMessage(mode sendMode, address string, method Method, parts
 func (c *Client) IsReachable(address string) bool {
 	connection := c.getConnection(address)
 	return connection != nil && !connection.isSuspect.Load()
+}
+
+// GetLargeReplyBytes returns a counter that grows while replies of at least MinLargeMessageBytes arrive from address. It
+// shows progress for a call that receives such a reply or waits behind one. A new connection resets it.
+func (c *Client) GetLargeReplyBytes(address string) (byteCount int64) {
+	if c.fallback != nil {
+		byteCount = c.fallback.GetLargeReplyBytes(address)
+	}
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if connection := c.connections[address]; connection != nil {
+		byteCount += connection.largeReplyBytes.Load()
+	}
+	return byteCount
 }
 
 // getConnection returns the open or connecting connection to address, or nil after Close.
@@ -131,7 +157,9 @@ func (c *Client) getConnection(address string) *clientConnection {
 	connection = newClientConnection(c, address)
 	if previous != nil && !previous.isRetired.Load() {
 		connection.outageStartTime, connection.failedAt = previous.outageStartTime, previous.failedAt
+		connection.handshake = previous.handshake
 		connection.isSuspect.Store(true)
+		connection.hasDialFailed.Store(previous.hasDialFailed.Load())
 	}
 	c.connections[address] = connection
 	c.goroutines.Go(connection.runConnection)

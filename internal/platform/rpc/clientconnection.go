@@ -42,9 +42,13 @@ type clientConnection struct {
 	hasProgress atomic.Bool
 	isSuspect   atomic.Bool
 	isRetired   atomic.Bool
-	// hasFailed publishes the next two times. They are the previous connection's until then, or zero.
+	// isEstablished is set after the handshake. hasDialFailed is the previous connection's until this one's dial ends.
+	isEstablished, hasDialFailed atomic.Bool
+	largeReplyBytes              atomic.Int64
+	// hasFailed publishes the next three fields. They are the previous connection's until then, or zero.
 	hasFailed                 atomic.Bool
 	outageStartTime, failedAt time.Time
+	handshake                 *handshake
 
 	mutex      sync.Mutex // guards the fields below
 	lastCallID uint64
@@ -122,6 +126,8 @@ func (c *clientConnection) waitWhileBusy() {
 func (c *clientConnection) runConnection() {
 	class := ErrNotSent
 	socket, err := c.connectToPeer()
+	c.hasDialFailed.Store(err != nil)
+	c.isEstablished.Store(err == nil)
 	if err == nil {
 		class, c.outageStartTime = ErrNoReply, time.Time{}
 		c.isSuspect.Store(false)
@@ -164,16 +170,14 @@ func (c *clientConnection) connectToPeer() (io.ReadWriter, error) {
 	if !c.waitForRedial() {
 		return nil, context.Cause(c.ctx)
 	}
-	deadline := time.Now().Add(c.client.silenceTimeout)
-	dialContext, cancel := context.WithDeadline(c.ctx, deadline)
+	dialContext, cancel := context.WithTimeout(c.ctx, c.client.silenceTimeout)
 	defer cancel()
-	_, address := parseTarget(c.address)
-	socket, err := c.client.network.Dial(dialContext, address)
+	socket, err := c.completeHandshake(dialContext)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
-	return socket, exchangePreambles(socket, deadline)
+	return socket, nil
 }
 
 // monitorSilence returns when the connection fails. It has no timer while the connection is idle.
@@ -216,7 +220,7 @@ func (r progressReader) Read(destination []byte) (int, error) {
 }
 
 func (c *clientConnection) readReplies(socket io.Reader) error {
-	reader := frameReader{source: progressReader{socket, &c.hasProgress}}
+	reader := frameReader{source: progressReader{socket, &c.hasProgress}, largeBodyBytes: &c.largeReplyBytes}
 	for {
 		header, body, err := reader.readFrame()
 		if err != nil {

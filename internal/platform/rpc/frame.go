@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -88,6 +89,15 @@ func appendFrameHeader(destination []byte, header frameHeader, bodyLength int) [
 type frameReader struct {
 	source io.Reader
 	header [frameHeaderBytes]byte
+	// largeBodyBytes, if not nil, counts the bytes of bodies of at least MinLargeMessageBytes as they arrive.
+	largeBodyBytes *atomic.Int64
+}
+
+type countingWriter struct{ byteCount *atomic.Int64 }
+
+func (w countingWriter) Write(data []byte) (int, error) {
+	w.byteCount.Add(int64(len(data)))
+	return len(data), nil
 }
 
 // readFrame returns the next frame. The caller owns the body.
@@ -105,8 +115,11 @@ func (r *frameReader) readFrame() (frameHeader, []byte, error) {
 		method:    Method(binary.LittleEndian.Uint16(r.header[16:])),
 		frameType: frameType(r.header[18]),
 	}
-	body := make([]byte, bodyLength)
-	_, err := io.ReadFull(r.source, body)
+	body, source := make([]byte, bodyLength), r.source
+	if bodyLength >= MinLargeMessageBytes && r.largeBodyBytes != nil {
+		source = io.TeeReader(source, countingWriter{r.largeBodyBytes})
+	}
+	_, err := io.ReadFull(source, body)
 	return header, body, err
 }
 

@@ -32,6 +32,7 @@ func (n *processNetwork) Listen(address string) (net.Listener, error) {
 
 // localCaller waits for the reply to a call within the process.
 type localCaller struct {
+	ctx     context.Context
 	results chan localResult
 	// refusesTasks is set by the first RunOnCaller, or when the caller stops waiting.
 	refusesTasks atomic.Bool
@@ -74,7 +75,7 @@ func (c *Client) acquireLocalHandler(address string, method Method) (*Server, fu
 func (c *Client) callLocalHandler(ctx context.Context, server *Server, handleCall func(*ServerCall), call *ServerCall) ([]byte, error) {
 	defer server.goroutines.Done()
 	caller := &call.caller
-	caller.results = make(chan localResult, 1)
+	caller.ctx, caller.results = ctx, make(chan localResult, 1)
 	handleCall(call)
 	hasRunTask, cause := false, net.ErrClosed
 	for {

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -73,6 +75,8 @@ func selectSendMode(otherCallCount int) sendMode {
 type sendQueue struct {
 	wake    chan struct{}
 	isPaced atomic.Bool
+	// capacity admits the reservations of ServerCall.ReserveReply in order of arrival.
+	capacity *semaphore.Weighted
 
 	mutex  sync.Mutex // guards the fields below
 	frames []byte
@@ -85,9 +89,14 @@ type sendQueue struct {
 	idleSocket io.Writer
 	// writeErr passes the failure of a sender's own write to runWriter.
 	writeErr error
+	// reservedBytes is the sum of all reservations. queuedReservations has the sizes of those that wait for the writer.
+	reservedBytes      int
+	queuedReservations []int
 }
 
-func newSendQueue() *sendQueue { return &sendQueue{wake: make(chan struct{}, 1)} }
+func newSendQueue() *sendQueue {
+	return &sendQueue{wake: make(chan struct{}, 1), capacity: semaphore.NewWeighted(maxReservedBytes)}
+}
 
 // pushFrame copies a frame into the queue. It blocks only with sendDirect.
 func (q *sendQueue) pushFrame(mode sendMode, header frameHeader, parts ...[]byte) error {
@@ -100,7 +109,7 @@ func (q *sendQueue) pushFrame(mode sendMode, header frameHeader, parts ...[]byte
 	if q.isClosed {
 		return net.ErrClosed
 	}
-	if len(q.frames) > maxQueuedBytes {
+	if len(q.frames) > maxQueuedBytes+q.reservedBytes {
 		return errQueueFull
 	}
 	isWriteDue := len(q.frames) > 0 && q.deferralTimer == nil
@@ -155,6 +164,7 @@ func (q *sendQueue) wakeWriter() {
 func (q *sendQueue) closeQueue() {
 	q.mutex.Lock()
 	q.frames, q.isClosed = nil, true
+	q.releaseReservationsLocked()
 	q.stopDeferralLocked()
 	q.mutex.Unlock()
 	q.wakeWriter()
@@ -196,6 +206,7 @@ func (q *sendQueue) writeFramesLocked(onFullChunk func()) {
 	q.stopDeferralLocked()
 	socket, batch := q.idleSocket, q.frames
 	q.idleSocket, q.frames, q.spare = nil, q.spare[:0], nil
+	q.releaseReservationsLocked()
 	q.mutex.Unlock()
 	if q.isPaced.Load() {
 		limitSendBuffer(socket, len(batch))

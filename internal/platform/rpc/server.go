@@ -30,6 +30,22 @@ type ServerCall struct {
 	caller     localCaller
 	callID     uint64
 	isOneWay   bool
+	// hasContext and reservedBytes are set by StartContext and ReserveReply.
+	hasContext    bool
+	reservedBytes int
+}
+
+// StartContext returns a context that ends with the caller's deadline, cancellation or connection. The handler may
+// call it once, before it returns, and Reply must follow. It is not for one-way messages.
+func (c *ServerCall) StartContext() context.Context {
+	if c.connection == nil {
+		return c.caller.ctx
+	}
+	if c.hasContext = true; c.Timeout > 0 {
+		c.Timeout += time.Millisecond // The frame rounds it down, and the caller's own deadline must come first.
+	}
+	ctx, _ := c.connection.cancellations.startCall(c.connection.ctx, c) // sendReply cancels it.
+	return ctx
 }
 
 // Reply sends err, or else the concatenation of parts, which it copies. It may be called once, from any
@@ -50,6 +66,12 @@ func (c *ServerCall) sendReply(mode sendMode, err error, parts ...[]byte) {
 		}
 		c.caller.results <- localResult{callResult: result}
 		return
+	}
+	if c.hasContext {
+		defer c.connection.cancellations.cancelCall(c.callID)
+	}
+	if c.reservedBytes > 0 {
+		defer c.connection.queue.endReservation(c.reservedBytes)
 	}
 	if err != nil {
 		c.connection.sendFrame(mode, frameHeader{frameType: frameError, callID: c.callID}, errcode.AppendError(nil, err))
@@ -128,6 +150,10 @@ func (s *Server) HandleBlocking(method Method, handler func(ctx context.Context,
 			defer cancel()
 			defer call.connection.cancellations.cancelCall(call.callID)
 			reply, err := handler(ctx, call.Body)
+			if err == nil && call.ReserveReply(ctx, len(reply)) != nil {
+				call.connection.blockingCallCount.Add(-1)
+				return // The caller no longer waits.
+			}
 			call.sendReply(selectSendMode(int(call.connection.blockingCallCount.Add(-1))), err, reply)
 		})
 	}})

@@ -17,7 +17,7 @@ type chunk struct {
 	delay time.Duration
 }
 
-// stream is one direction of a connection. Writes never block.
+// stream is one direction of a connection. Writes block only after LimitSendBuffers.
 type stream struct {
 	link           link
 	changed        *sync.Cond
@@ -103,6 +103,8 @@ const maxChunkBytes = 64 << 10
 
 func (c *connection) Write(data []byte) (int, error) {
 	data = bytes.Clone(data)
+	var blockDuration time.Duration
+	defer func() { time.Sleep(blockDuration) }()
 	c.network.mutex.Lock()
 	defer c.network.mutex.Unlock()
 	stream := c.outbound
@@ -117,6 +119,9 @@ func (c *connection) Write(data []byte) (int, error) {
 		if sentTime := c.network.reserveBandwidthLocked(stream, len(part)); !stream.isDiscarded {
 			stream.chunks = append(stream.chunks, chunk{data: part, arrivalTime: sentTime.Add(delay), delay: delay})
 		}
+	}
+	if c.network.blocksWrites {
+		blockDuration = time.Until(stream.idleTime)
 	}
 	stream.changed.Broadcast()
 	return len(data), nil

@@ -27,6 +27,7 @@ type Network struct {
 	bandwidths map[string]int
 	// linkBandwidth is the same for what any other host sends to one host, or 0.
 	linkBandwidth int
+	blocksWrites  bool
 }
 
 type link struct{ from, to string }
@@ -103,8 +104,13 @@ func (n *Network) Reconnect(address string) {
 // RefuseConnections breaks every connection of the host of address. Until Heal, it can connect to other
 // hosts, but they cannot connect to it.
 func (n *Network) RefuseConnections(address string) {
-	n.changeFaults(func() { n.refusing[parseHost(address)] = true })
+	n.RefuseNewConnections(address)
 	n.ResetConnections(address)
+}
+
+// RefuseNewConnections is RefuseConnections that keeps the established connections.
+func (n *Network) RefuseNewConnections(address string) {
+	n.changeFaults(func() { n.refusing[parseHost(address)] = true })
 }
 
 // Heal ends every Block, Isolate and RefuseConnections.
@@ -138,6 +144,9 @@ func (n *Network) SetBandwidth(address string, bytesPerSecond int) {
 func (n *Network) SetLinkBandwidth(bytesPerSecond int) {
 	n.changeFaults(func() { n.linkBandwidth = bytesPerSecond })
 }
+
+// LimitSendBuffers makes a write block until its bytes have left its host, as on a socket with a small buffer.
+func (n *Network) LimitSendBuffers() { n.changeFaults(func() { n.blocksWrites = true }) }
 
 // reserveBandwidthLocked returns the time at which length more bytes of sending have left its host.
 func (n *Network) reserveBandwidthLocked(sending *stream, length int) time.Time {

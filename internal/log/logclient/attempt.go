@@ -1,0 +1,83 @@
+package logclient
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/rpc"
+)
+
+const (
+	// successorProbeInterval is how long an attempt waits before the other replicas are asked for a later leader, and the
+	// least time between two such rounds of one shard.
+	successorProbeInterval = 500 * time.Millisecond
+	attemptCheckInterval   = 100 * time.Millisecond
+)
+
+// attempt is one call to the presumed leader of a shard.
+type attempt struct {
+	shard     statemachine.ShardID
+	leader    *leaderRoute
+	transport *rpc.Client
+	// onProgress, if not nil, is called while large replies arrive on the attempt's connection.
+	onProgress func()
+}
+
+// callLeader has the results of rpc.Client.Call. A node whose Raft loop is blocked still answers pings, so the call also
+// ends, with rpc.ErrNoReply, once another node leads a later term. A leader that is only slow gets no second attempt.
+func (c *Client) callLeader(ctx context.Context, sent attempt, method rpc.Method, header, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(successorProbeInterval, func() {
+		c.waitForSuccessor(ctx, sent, method)
+		cancel()
+	}).Stop()
+	return sent.leader.sendCall(ctx, sent.transport, method, header, body)
+}
+
+// waitForSuccessor also returns when ctx ends. A hint needs no Raft loop, and may be a long poll, so it causes no probes.
+func (c *Client) waitForSuccessor(ctx context.Context, sent attempt, method rpc.Method) {
+	peerAddress := cmp.Or(sent.leader.relayAddress, sent.leader.address)
+	previousBytes := sent.transport.GetLargeReplyBytes(peerAddress)
+	for isWaiting := true; isWaiting; isWaiting = clock.SleepFor(ctx, attemptCheckInterval) {
+		if method != logproto.MethodReadHint {
+			if current := c.shards[sent.shard].leader.Load(); current != nil && current.stamp.Term > sent.leader.stamp.Term && current.address != sent.leader.address {
+				return
+			}
+			c.probeSuccessors(sent.shard, sent.leader)
+		}
+		if receivedBytes := sent.transport.GetLargeReplyBytes(peerAddress); receivedBytes > previousBytes && sent.onProgress != nil {
+			previousBytes = receivedBytes
+			sent.onProgress()
+		}
+	}
+}
+
+// probeSuccessors asks the other replicas of shard in the background, and caches a leader of a later term than presumed.
+func (c *Client) probeSuccessors(shard statemachine.ShardID, presumed *leaderRoute) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	routing := &c.shards[shard]
+	if c.ctx.Err() != nil || time.Since(routing.successorProbeTime) < successorProbeInterval {
+		return
+	}
+	routing.successorProbeTime = time.Now()
+	for _, address := range routing.replicas {
+		if address == presumed.address {
+			continue
+		}
+		c.goroutines.Go(func() {
+			ctx, cancel := context.WithTimeout(c.ctx, discoveryTimeout)
+			defer cancel()
+			probe := c.probeNode(ctx, path{address: address}, shard)
+			current := routing.leader.Load()
+			if probe.err == nil && probe.route.Stamp.Term > cmp.Or(current, presumed).stamp.Term && c.isOwnCluster(&probe.route) {
+				routing.leader.CompareAndSwap(current, probe.createLeaderRoute())
+			}
+		})
+	}
+}
