@@ -42,7 +42,9 @@ func (m PatchedMetadata) AddPatch(patch Metadata) (_ PatchedMetadata, sizeBytes 
 }
 
 // IterateFields yields the keys and values in ascending key order.
-func (m PatchedMetadata) IterateFields() iter.Seq2[[]byte, Value] { return m.iterateNewestFields(false) }
+func (m PatchedMetadata) IterateFields() iter.Seq2[[]byte, Value] {
+	return m.iterateNewestFields(false)
+}
 
 func (m PatchedMetadata) iterateNewestFields(keepsNulls bool) iter.Seq2[[]byte, Value] {
 	return func(yield func([]byte, Value) bool) {
