@@ -14,3 +14,6 @@ A node that finds damage this way rejoins only while its shards have a live majo
 **Cost.** Up to 8 MiB/s of disk reads per log node. An idle node reads its few files once per 10 s.
 
 **Limits.** Damage and the loss of another disk within one pass are still a lost majority. A pass takes 10 s plus 1 s per 4 MiB. Pebble's manifest is verified only at a start, the only time that it is read.
+
+**A regression.** An independent test of this fix showed that nodes that started together scrub in phase. Two damaged ones each counted on the other, and discarded their state at once
+(`simultaneous_scrubs_end_all_shards.py`). A node now announces its intent and then asks its peers for theirs, so at most one proceeds. `TestNodesThatFindDamageTogetherRepairItInTurn` fails without that.

@@ -16,3 +16,7 @@ For that reason the case still fails. With the error bound to the original file,
 **Tests.** `multiraft` `TestReadErrorAtAStartMakesTheNodeRejoin` and `TestDiskThatFailsEveryReadStopsTheNodeAndKeepsTheQuarantine` failed before their fixes.
 
 **Cost.** A transient read error now costs a rejoin. The state stays in `quarantine/` until a leader sends a snapshot.
+
+**A regression.** An independent test of this fix showed that one transient `EIO` made an only replica, or two of three, discard intact state for good (`transient_read_error_ends_cluster.py`).
+After a read error, at a start or later, a node now stops its replicas, waits 3 s, and discards its state only if every shard has a leader. Otherwise it exits as before.
+`TestReadErrorDiscardsOnlyStateThatOthersCanReplace` fails without that.

@@ -27,3 +27,13 @@ func (c *Client) ReadEveryReplica(ctx context.Context, address statemachine.Addr
 	}
 	return nil
 }
+
+// WaitForLeaders returns once every shard has had a leader, or an error if ctx ends first.
+func (c *Client) WaitForLeaders(ctx context.Context) error {
+	for shard := range statemachine.ShardID(len(c.shards)) {
+		if c.waitForLeader(ctx, shard) == nil {
+			return createUnavailableError(ctx, shard)
+		}
+	}
+	return nil
+}

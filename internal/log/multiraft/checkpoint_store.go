@@ -101,8 +101,11 @@ func openCheckpointStore(ctx context.Context, baseFS vfs.FS, path string, logger
 		},
 	})
 	if err != nil {
+		if isReadError(err) {
+			return nil, classifyStoreError(err)
+		}
 		// Pebble does not mark every damaged or missing file as corruption.
-		if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errors.Is(err, fs.ErrNotExist) || isReadError(err) {
+		if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errors.Is(err, fs.ErrNotExist) {
 			return nil, errcode.Errorf(errcode.Corruption, "open checkpoint store: path=%q: %v", path, err)
 		}
 		return nil, fmt.Errorf("open checkpoint store: path=%q: %w", path, err)
@@ -120,7 +123,9 @@ func classifyStoreError(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case pebble.IsCorruptionError(err) || isReadError(err):
+	case isReadError(err):
+		return fmt.Errorf("%w: checkpoint store: %w", wal.ErrUnreadable, err)
+	case pebble.IsCorruptionError(err):
 		return errcode.Errorf(errcode.Corruption, "checkpoint store: %v", err)
 	}
 	return fmt.Errorf("checkpoint store: %w", err)

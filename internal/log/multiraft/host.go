@@ -31,6 +31,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/atomicfile"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -46,6 +47,7 @@ const (
 	methodWaiting
 	// methodElidedFrame carries the output of staging.Elider.ElideMessage.
 	methodElidedFrame
+	methodRepairIntent
 )
 
 const (
@@ -66,6 +68,9 @@ var errHostClosed = errcode.Errorf(errcode.Unavailable, "Raft host is closed")
 
 // Host runs the replicas of one node.
 type Host struct {
+	// repairEndTime is nil unless a scrub has decided to discard the state.
+	repairEndTime atomic.Pointer[time.Time]
+
 	walShares statemachine.WALShares
 
 	delay                               atomic.Int64 // a time.Duration
@@ -124,6 +129,7 @@ func Open(config Config) (*Host, error) {
 	config.Server.Handle(methodElidedFrame, func(call *rpc.ServerCall) { h.session.Load().transport.receiveElidedFrame(call.Body) })
 	config.Server.Handle(methodReject, func(call *rpc.ServerCall) { h.session.Load().handleRejection(call.Body) })
 	h.handleInSession(methodPoll, func(s *session, body []byte) ([]byte, error) { return s.poller.handlePoll(body) })
+	config.Server.Handle(methodRepairIntent, func(call *rpc.ServerCall) { call.Reply(h.checkRepairIntent()) })
 	h.handleInSession(methodWaiting, (*session).handleWaitingRequest)
 	h.handleInSession(methodSnapshot, func(s *session, body []byte) ([]byte, error) { return s.snapshots.handleSnapshotChunk(body) })
 	go h.superviseSessions(s)
@@ -178,6 +184,11 @@ func (h *Host) reportFatal(err error) {
 
 // discardState moves the state directory away in one atomic step, and opens an empty one.
 func (h *Host) discardState(reason error) (*session, error) {
+	if errors.Is(reason, wal.ErrUnreadable) && h.config.CheckRedundancy != nil {
+		if err := h.config.CheckRedundancy(); err != nil {
+			return nil, fmt.Errorf("%w; the state is kept, because the other nodes may be unable to replace it: %w", reason, err)
+		}
+	}
 	fs, quarantinePath := h.config.FS, h.getPath(quarantineDirectoryName)
 	if _, err := fs.Stat(quarantinePath); err == nil { // No snapshot has arrived since, so it may be the last copy.
 		quarantinePath = fs.PathJoin(quarantinePath, "later")

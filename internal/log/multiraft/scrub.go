@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -15,6 +17,9 @@ const (
 	scrubInterval = 10 * time.Second
 	// A pass waits for scrubStepDelay per scrubStepBytes, which limits it to 4 MiB/s.
 	scrubStepBytes, scrubStepDelay = 256 << 10, time.Second / 16
+	maxRepairDelay                 = time.Second
+	// repairIntentDuration exceeds the time until the peers know that a node has lost its replicas.
+	repairIntentDuration = 20 * time.Second
 )
 
 // runScrubs repeats verify. Corruption ends the session, and so makes the node rejoin, once no group needs it for a quorum.
@@ -30,12 +35,46 @@ func (s *session) runScrubs(verify func(pace func(sizeBytes int) bool) error) er
 		if err == nil || s.ctx.Err() != nil {
 			continue
 		}
-		isRedundant := false
-		s.runLocked(func() { isRedundant = s.isRedundant() })
-		if isRedundant && errcode.GetCode(err) == errcode.Corruption {
+		if errcode.GetCode(err) == errcode.Corruption && s.claimRepair() {
 			return err
 		}
 		s.logger.Error("verification of local state failed; a damaged node rejoins once its groups have a quorum without it", "error", err)
+	}
+	return nil
+}
+
+// claimRepair reports whether this node may discard its state. It announces that before it asks its peers, so of two
+// damaged nodes at most one proceeds. The random delay keeps them from refusing each other in every pass.
+func (s *session) claimRepair() (isClaimed bool) {
+	clock.SleepFor(s.ctx, rand.N(maxRepairDelay))
+	s.host.repairEndTime.Store(new(time.Now().Add(repairIntentDuration)))
+	targets := map[string]bool{}
+	s.runLocked(func() {
+		for _, r := range s.replicas {
+			for _, remote := range r.remotes {
+				if s.isRecent(remote.peer.lastHeardTick) {
+					targets[remote.peer.getTarget()] = true
+				}
+			}
+		}
+	})
+	ctx, cancel := context.WithTimeout(s.ctx, repairIntentDuration/4)
+	defer cancel()
+	isClaimed = true
+	for target := range targets {
+		// Earlier releases, which do not scrub, answer errcode.Unavailable.
+		_, err := s.host.client.Call(ctx, target, methodRepairIntent)
+		isClaimed = isClaimed && (err == nil || errcode.GetCode(err) == errcode.Unavailable)
+	}
+	if s.runLocked(func() { isClaimed = isClaimed && s.isRedundant() }); !isClaimed {
+		s.host.repairEndTime.Store(nil)
+	}
+	return isClaimed
+}
+
+func (h *Host) checkRepairIntent() error {
+	if endTime := h.repairEndTime.Load(); endTime != nil && time.Now().Before(*endTime) {
+		return errcode.Errorf(errcode.Fenced, "node=%s is discarding its state", h.config.Node.Name)
 	}
 	return nil
 }

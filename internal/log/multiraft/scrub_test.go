@@ -99,3 +99,17 @@ func TestDiskThatFailsEveryReadStopsTheNodeAndKeepsTheQuarantine(t *testing.T) {
 		c.endFaults()
 	})
 }
+
+func TestNodesThatFindDamageTogetherRepairItInTurn(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		time.Sleep(6 * time.Second)
+		for _, damaged := range c.nodes[1:] {
+			damaged.disk.FlipBit(t, slices.Max(findFiles(damaged, ".wal")), 30)
+		}
+		time.Sleep(2 * time.Minute)
+		for _, damaged := range c.nodes[1:] {
+			c.checkDiscardCount(damaged, 1)
+			c.checkRejoined(damaged)
+		}
+	})
+}

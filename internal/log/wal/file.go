@@ -122,7 +122,7 @@ func (l *Log) AppendRange(destination []byte, location Location, start, length i
 	}
 	defer f.releaseHandle()
 	if _, err := f.handle.ReadAt(chunks, int64(offset)); err != nil {
-		return destination, errcode.Errorf(errcode.Corruption, "read WAL record: file=%d offset=%d: %v", f.number, offset, err)
+		return destination, fmt.Errorf("%w: WAL record: file=%d offset=%d: %w", ErrUnreadable, f.number, offset, err)
 	}
 	skipCount := start - chunkStart
 	for chunk := range slices.Chunk(chunks, chunkBytes) {

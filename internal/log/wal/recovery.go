@@ -76,6 +76,9 @@ func (l *Log) recoverFiles(visit Visitor) error {
 }
 
 // readContents syncs before it reads, because a killed process leaves its last batch in the page cache only.
+// ErrUnreadable marks a failed read. Unlike a bad checksum, it may be transient.
+var ErrUnreadable = errcode.Errorf(errcode.Corruption, "the disk failed a read")
+
 func readContents(buffer []byte, handle vfs.File) ([]byte, error) {
 	if err := handle.SyncData(); err != nil {
 		return nil, err
@@ -86,7 +89,7 @@ func readContents(buffer []byte, handle vfs.File) ([]byte, error) {
 	}
 	buffer = slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]
 	if _, err = handle.ReadAt(buffer, 0); err != nil {
-		return nil, errcode.Errorf(errcode.Corruption, "read WAL file: %v", err)
+		return nil, fmt.Errorf("%w: WAL file: %w", ErrUnreadable, err)
 	}
 	return buffer, nil
 }
