@@ -76,3 +76,8 @@ Single-record upserts per second through two query nodes of `logvec up`, in thre
 | 1; 1 | 360 to 540 | 410 to 590 |
 | 64; 1 | 12,000 to 14,200 | 7,300 to 10,500 |
 | 64; 64 | 8,500 to 10,100 | 9,800 to 12,800 |
+
+## A regression
+
+An independent test of this fix showed that an abandoned delete by filter left its reservation, which stopped the collection's writes for 0.5 s (`abandoned_delete_keeps_reservation.py`).
+It now ends it. `TestAbandonedDeleteEndsItsReservation` fails without that.

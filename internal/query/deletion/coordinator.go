@@ -187,7 +187,13 @@ func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collec
 		reservation := max(shard.MinReservation, 2*time.Since(startTime), 2*group[0].countDuration)
 		batch := c.buildBatchOrRelease(ctx, reference, group, condition, isReserved)
 		err := c.appendBatch(statemachine.AttachCallerCheck(ctx, func() error { return checkCallers(group) }), reference, batch, condition)
-		if errcode.GetCode(err) != errcode.Fenced || !failAbandonedMembers(group) {
+		if errcode.GetCode(err) != errcode.Fenced {
+			return err
+		}
+		if !failAbandonedMembers(group) {
+			if isReserved {
+				c.releaseReservation(ctx, reference, condition)
+			}
 			return err
 		}
 		if condition.HeadOffset, err = c.shards.ReserveAppend(ctx, reference, condition.Token, reservation); err != nil {
@@ -227,8 +233,7 @@ func (c *Coordinator) buildBatchOrRelease(
 	isReleased := make(chan struct{})
 	timer := time.AfterFunc(maxReservedScanDuration, func() {
 		defer close(isReleased)
-		builder := record.StartBatch(nil, record.OperationDelete, nil)
-		_ = c.shards.AppendIfUnchanged(ctx, reference, builder.FinishBatch(), condition) // Otherwise the reservation expires.
+		c.releaseReservation(ctx, reference, condition)
 	})
 	defer func() {
 		if !timer.Stop() {
@@ -236,6 +241,11 @@ func (c *Coordinator) buildBatchOrRelease(
 		}
 	}()
 	return buildBatch(group)
+}
+
+func (c *Coordinator) releaseReservation(ctx context.Context, reference collection.Reference, condition shard.AppendCondition) {
+	builder := record.StartBatch(nil, record.OperationDelete, nil)
+	_ = c.shards.AppendIfUnchanged(ctx, reference, builder.FinishBatch(), condition) // Otherwise the reservation expires.
 }
 
 // refreshGroup advances the validOffset of every member to headOffset. The reads run in parallel, so they share barriers.
