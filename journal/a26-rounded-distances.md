@@ -19,3 +19,6 @@ The same mistake was in two more places:
 is clamped or subnormal. An `ip` product of exactly 0 is computed twice.
 
 **Rejected.** A float64 distance in each row would change the messages between query nodes during a rolling upgrade.
+
+**A regression.** An independent test of this fix showed that one zero vector among 250 made the second round read the vectors of all lists, and get 413
+(`second_search_round_exceeds_result_limit.py`, now in `test/reproductions`). Only the affected lists are now read again, in rounds of about 8 MiB.

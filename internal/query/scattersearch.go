@@ -45,24 +45,40 @@ func getLastDistance(rows table.Rows, limit int) float64 {
 // nodes, it asks again for the rows with their vectors.
 func (s *scatter) searchPartitions(ctx context.Context, op *operation) ([]table.Rows, error) {
 	lists, err := s.searchByReportedDistances(ctx, op)
-	if err != nil || !slices.ContainsFunc(lists, func(rows table.Rows) bool {
-		return vector.HasLostPrecision(s.state.Space, getLastDistance(rows, rows.CountRows()))
-	}) {
-		return lists, err
+	if err != nil {
+		return nil, err
 	}
-	withVectors := *op
-	withVectors.include |= IncludeVector
-	answers, err := s.gatherAnswers(ctx, &withVectors)
-	for listIndex := 0; listIndex < len(lists) && err == nil; listIndex++ {
-		err = overload.RunStep(ctx, time.Duration(sumAnswerBytes(answers)/len(lists))*resultByteCost, func() {
-			lists[listIndex] = s.mergeByVectors(op, answers, listIndex)
-		})
+	var listIndexes []int
+	for listIndex, rows := range lists {
+		if vector.HasLostPrecision(s.state.Space, getLastDistance(rows, rows.CountRows())) {
+			listIndexes = append(listIndexes, listIndex)
+		}
+	}
+	for len(listIndexes) > 0 && err == nil {
+		withVectors := *op
+		withVectors.include, withVectors.vectors = op.include|IncludeVector, nil
+		for vectorBytes := 0; len(withVectors.vectors) < len(listIndexes) && vectorBytes < rankingRoundBytes; {
+			listIndex := listIndexes[len(withVectors.vectors)]
+			withVectors.vectors = append(withVectors.vectors, op.vectors[listIndex])
+			vectorBytes += 4 * len(op.vectors[listIndex]) * lists[listIndex].CountRows()
+		}
+		var answers []nodeAnswer
+		answers, err = s.gatherAnswers(ctx, &withVectors)
+		for index := 0; index < len(withVectors.vectors) && err == nil; index++ {
+			err = overload.RunStep(ctx, time.Duration(sumAnswerBytes(answers)/len(withVectors.vectors))*resultByteCost, func() {
+				lists[listIndexes[index]] = s.mergeByVectors(op, withVectors.vectors[index], answers, index)
+			})
+		}
+		listIndexes = listIndexes[len(withVectors.vectors):]
 	}
 	return lists, err
 }
 
-// mergeByVectors returns one list of op from answers that include vectors.
-func (s *scatter) mergeByVectors(op *operation, answers []nodeAnswer, listIndex int) (merged table.Rows) {
+// rankingRoundBytes ends a round of lists whose vectors are read, because those count against MaxResultBytes.
+const rankingRoundBytes = 8 << 20
+
+// mergeByVectors returns the list of op for query, from answers that include vectors.
+func (s *scatter) mergeByVectors(op *operation, query []float32, answers []nodeAnswer, listIndex int) (merged table.Rows) {
 	type rankedRow struct {
 		row      *table.Row
 		distance float64
@@ -70,7 +86,7 @@ func (s *scatter) mergeByVectors(op *operation, answers []nodeAnswer, listIndex 
 	var rows []rankedRow
 	for index := range answers {
 		for row := range answers[index].lists[listIndex].IterateRows() {
-			rows = append(rows, rankedRow{&row, vector.ComputeRankingDistance(s.state.Space, op.vectors[listIndex], row.Vector)})
+			rows = append(rows, rankedRow{&row, vector.ComputeRankingDistance(s.state.Space, query, row.Vector)})
 		}
 	}
 	slices.SortStableFunc(rows, func(left, right rankedRow) int { return cmp.Compare(left.distance, right.distance) })

@@ -8,7 +8,10 @@ import pytest
 # The script, with its arguments, for each ID in the README's known issues.
 KNOWN_ISSUES = {}
 # Scripts of fixed bugs that no Go test repeats on real processes.
-FIXED_COMMANDS = ["query/view_keeps_lost_history_after_log_rollback.py"]
+FIXED_COMMANDS = [
+    "search/second_search_round_exceeds_result_limit.py",
+    "query/view_keeps_lost_history_after_log_rollback.py",
+]
 
 
 class BrokenPromiseError(Exception):

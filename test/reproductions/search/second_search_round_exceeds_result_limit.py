@@ -1,0 +1,94 @@
+"""API-23, API-25, REC-3 (regression from the fix of A26): a query whose result has under 1 MB gets 413. e462288 answers it.
+
+Trigger: a partitioned `ip` collection of 3,072 dimensions, and 250 query vectors with n_results=100 and only distances included.
+One of the query vectors is zero, so its last distance is 1. No fault. --control has no zero vector.
+
+Cause: searchPartitions (internal/query/scattersearch.go) repeats the search for all query vectors with IncludeVector if one list has lost
+its precision. Those vectors count against max_result_bytes and the tenant's memory reservation.
+"""
+
+import time
+
+import numpy
+from stress_support import (
+    Cluster,
+    HarnessError,
+    encode_vectors,
+    run_main,
+    send_request,
+    wait_until,
+)
+
+ROW_COUNT, DIMENSION, QUERY_COUNT, RESULT_COUNT = 1500, 3072, 250, 100
+
+
+def run_scenario(arguments):
+    flags = "--log-nodes 1 --query-nodes 1 --compactors 1 --shards 1 --flush-age 1s --query-cache-bytes 2GiB --disk-cache-bytes 1GiB --wal-bytes 512MiB"
+    with Cluster(
+        arguments.port,
+        [
+            *flags.split(),
+            "--partition-rows",
+            "1000",
+            "--large-collection-bytes",
+            "1MiB",
+        ],
+    ) as cluster:
+        path, vectors = (
+            cluster.create_collection("records", "ip"),
+            numpy.random.default_rng(1).standard_normal((ROW_COUNT, DIMENSION), "f4"),
+        )
+        cluster.call_or_fail(
+            "POST",
+            path + "/add",
+            {
+                "ids": list(map(str, range(ROW_COUNT))),
+                "embeddings": encode_vectors(vectors),
+            },
+        )
+
+        def is_partitioned():
+            send_request(
+                cluster.endpoints[0],
+                "POST",
+                path + "/query",
+                {"query_embeddings": vectors[:1].tolist()},
+            )
+            return (
+                cluster.get_backlog(path) == 0
+                and cluster.sum_metric("query", "logvec_query_scatters_total") > 0
+            )
+
+        if not wait_until(is_partitioned, 90, 0.5):
+            raise HarnessError("the collection is not partitioned after 90 s")
+        queries = vectors[:QUERY_COUNT].round(2).tolist()
+        if not arguments.control:
+            queries[0] = [0.0] * DIMENSION
+        for _ in range(3):
+            status, reply = send_request(
+                cluster.endpoints[0],
+                "POST",
+                path + "/query",
+                {
+                    "query_embeddings": queries,
+                    "n_results": RESULT_COUNT,
+                    "include": ["distances"],
+                },
+            )
+            if status in (200, 413):
+                break
+            time.sleep(1)
+        else:
+            raise HarnessError(f"status={status} body={reply}")
+        is_complete = (
+            status == 200
+            and list(map(len, reply["ids"])) == [RESULT_COUNT] * QUERY_COUNT
+        )
+        return (
+            not is_complete,
+            f"expected 200 with {QUERY_COUNT} lists of {RESULT_COUNT} rows; got status={status} {reply.get('message', '')}",
+        )
+
+
+if __name__ == "__main__":
+    run_main(run_scenario)
