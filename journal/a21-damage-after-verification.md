@@ -29,3 +29,6 @@ Verifying only in compactors would have cost less, but would have left the wrong
 | Flush of 100,000 inserts | 0.70, 0.68, 0.57 s | 0.75, 1.03, 0.79 s |
 | Flush of 50,000 overwrites | 0.81, 0.60, 0.59 s | 1.92, 2.41, 1.44 s |
 | Merge | 3.5, 3.8, 4.9 s | 8.1, 6.3, 4.5 s |
+
+**A regression.** An independent test of this fix saw compactors panic (`uncached_flush_crashes_compactor.py`). An anonymous mapping at the address of a closed cache file counted as that file,
+so blocks that an uncached flush leaves unfetched were verified. Only open files count now (`TestMemoryAtTheAddressOfAClosedRegionIsNotRegistered`).

@@ -47,25 +47,26 @@ func RegisterRegion(data []byte, onFault func()) (unregister func()) {
 }
 
 // findHandler returns nil if no region contains address.
-func findHandler(address uintptr) func() {
+func findHandler(address uintptr) (onFault func(), isOpen bool) {
 	registry.mutex.Lock()
 	defer registry.mutex.Unlock()
 	for open := range registry.open {
 		if address-open.start < open.length {
-			return open.onFault
+			return open.onFault, true
 		}
 	}
 	for _, closed := range registry.closed {
 		if address-closed.start < closed.length {
-			return closed.onFault
+			return closed.onFault, false
 		}
 	}
-	return nil
+	return nil, false
 }
 
-// IsRegistered reports whether data starts in a registered region.
+// IsRegistered reports whether data starts in a region that is still registered. Other memory may reuse the address of a closed one.
 func IsRegistered(data []byte) bool {
-	return findHandler(uintptr(unsafe.Pointer(unsafe.SliceData(data)))) != nil
+	_, isOpen := findHandler(uintptr(unsafe.Pointer(unsafe.SliceData(data))))
+	return isOpen
 }
 
 // raisedFault has the method of the runtime's error for a fault.
@@ -87,7 +88,7 @@ func Recover(wasEnabled bool, err *error) {
 		return
 	}
 	if fault, isFault := cause.(interface{ Addr() uintptr }); isFault {
-		if onFault := findHandler(fault.Addr()); onFault != nil {
+		if onFault, _ := findHandler(fault.Addr()); onFault != nil {
 			onFault()
 			*err = ErrUnreadable
 			return
