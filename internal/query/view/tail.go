@@ -37,6 +37,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 	}
 	isStale := v.isManifestStale.Swap(false)
 	request := shard.TailRequest{Reference: v.key.Collection, Hashes: v.key.Hashes, MaxBytes: firstPageBytes << v.key.Hashes.Bits}
+	request.OnLargeReply = func() { v.hasUnfoldedRecords = true }
 	rows := v.table.Load()
 	if rows != nil {
 		request.Cursor = rows.GetOffset()
@@ -51,6 +52,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 		return State{}, err
 	}
 
+	v.hasUnfoldedRecords = tail.HeadOffset > request.Cursor
 	state := State{Snapshot: makeSnapshot(&tail), Space: tail.Space}
 	for {
 		state.PartitionBits = tail.PartitionBits

@@ -84,8 +84,10 @@ type View struct {
 	isSplitting, isRetired atomic.Bool
 	// requiredOffset is the highest offset at which a coordinator has asked a partition to answer.
 	requiredOffset atomic.Uint64
-	// snapshotRetryTime and lastLargePageTime belong to the goroutine that runs a barrier.
+	// The next three fields belong to the goroutine that runs a barrier.
 	snapshotRetryTime, lastLargePageTime time.Time
+	// hasUnfoldedRecords is set once the running barrier has found records that the table lacked.
+	hasUnfoldedRecords bool
 
 	mutex sync.Mutex // guards the fields below; acquired after the Cache's mutex
 	// Barriers are numbered from 1. state and barrierErr are the result of barrier finishedNumber.
@@ -228,7 +230,16 @@ func (v *View) runBarrierAndUnlock(ctx context.Context, priority loadPriority) (
 	v.mutex.Unlock()
 
 	startTime := time.Now()
+	v.hasUnfoldedRecords = false
 	state, err := v.readLog(ctx, &previous, priority)
+	// One batch can take longer to transfer and fold than any request waits. The next barrier has no deadline, so
+	// that later requests wait for it instead of starting again.
+	if err != nil && v.hasUnfoldedRecords && priority == priorityQuery && errors.Is(ctx.Err(), context.DeadlineExceeded) && v.startPinnedTask(func(ctx context.Context) {
+		v.mutex.Lock()
+		_, _ = v.runBarrierAndUnlock(ctx, priority) // The waiting requests get its result.
+	}) {
+		return State{}, err
+	}
 	if errcode.GetCode(err) == errcode.NotFound {
 		v.cache.RemoveView(v.key)
 	} else if state.Table != nil && state.PartitionBits > v.key.Hashes.Bits {

@@ -39,6 +39,8 @@ type TailRequest struct {
 	EndOffset collection.Offset
 	// IsBulk uses the connection for large replies.
 	IsBulk bool
+	// OnLargeReply, if not nil, is called before a read is repeated with IsBulk because of its size.
+	OnLargeReply func()
 	// IsHint skips the quorum round. The records are committed, but the head may be stale: it is not a barrier.
 	IsHint bool
 	// MinHeadOffset makes a replica that has applied less answer errcode.Unavailable.
@@ -126,7 +128,9 @@ func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error
 			reply, err = c.log.Read(ctx, address, body)
 		}
 		if code := errcode.GetCode(err); code == errcode.TooLarge && !request.IsBulk {
-			request.IsBulk = true
+			if request.IsBulk = true; request.OnLargeReply != nil {
+				request.OnLargeReply()
+			}
 			body = encodeTailRequest(&request)
 		} else if code != errcode.Truncated {
 			break

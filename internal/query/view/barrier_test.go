@@ -1,0 +1,58 @@
+package view
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/state/shard"
+)
+
+// interceptedLog calls beforeRead before each ReadBulk.
+type interceptedLog struct {
+	statemachine.Client
+	beforeRead func(context.Context)
+}
+
+func (l interceptedLog) ReadBulk(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	if l.beforeRead(ctx); ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return l.Client.ReadBulk(ctx, address, body)
+}
+
+// acquireInterceptedView returns the root view in a cache of its own.
+func (f *fixture) acquireInterceptedView(beforeRead func(context.Context)) *View {
+	config := f.cache.config
+	config.Shards = shard.NewClient(interceptedLog{&f.log, beforeRead})
+	cache := NewCache(config)
+	f.t.Cleanup(cache.Close)
+	view := cache.AcquireView(Key{Collection: f.reference})
+	f.t.Cleanup(view.Release)
+	return view
+}
+
+// insertLargeBatch appends a batch that only ReadBulk returns.
+func (f *fixture) insertLargeBatch(id string) {
+	f.appendRecords(record.OperationUpsert, record.Record{ID: []byte(id), Vector: []float32{1, 2}, Document: make([]byte, 6<<20)})
+}
+
+func TestLogReadThatOutlastsARequestServesALaterOne(t *testing.T) {
+	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		f.insertLargeBatch("a")
+		view := f.acquireInterceptedView(func(ctx context.Context) { clock.SleepFor(ctx, statemachine.RequestTimeout+2*time.Second) })
+		for range 3 {
+			ctx, cancel := statemachine.LimitDeadline(t.Context())
+			state, err := view.Synchronize(ctx)
+			if cancel(); err == nil {
+				f.requireIDs(table.Group{state.Table}, "a")
+				return
+			}
+		}
+		t.Fatal("all 3 requests failed")
+	})
+}
