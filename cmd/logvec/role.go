@@ -22,6 +22,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/credentials"
 	"github.com/nerola/logvec/internal/platform/identity"
 	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/process"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/tools/localcluster"
@@ -71,6 +72,7 @@ func newRoleCommand(role, summary string, heapGrowthPercent int, start func(cont
 			return err
 		}
 		defer p.logWriter.FlushLines()
+		panics.SetLogger(p.logger)
 		process.ConfigureRuntime(heapGrowthPercent, p.processorCount)
 		return p.runRole(command.Context(), start)
 	}

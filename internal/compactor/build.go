@@ -17,6 +17,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
@@ -111,7 +112,7 @@ func (r *jobRun) sumInputBytes() (sizeBytes int64) {
 
 // writeSegment returns an entry without Object and Position.
 func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, caches segmentCaches, output io.Writer) (entry collection.Segment, err error) {
-	defer recoverPanic(&err)
+	defer panics.Recover(&err)
 	input := p.input
 	segments, firstReplaced := p.selectSegments()
 	replaced := segments[firstReplaced:]
@@ -254,7 +255,7 @@ func (r *jobRun) writeBlobs(ctx context.Context, fetcher table.Fetcher) error {
 	}
 	for sequence, plan := range plans {
 		group.Go(func() (err error) {
-			defer recoverPanic(&err)
+			defer panics.Recover(&err)
 			object := r.getObjectID(sequence)
 			blob := r.createOutputBlob(ctx, object)
 			entry, err := r.buildSegment(ctx, &plan, fetcher, caches, blob)

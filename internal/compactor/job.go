@@ -3,7 +3,6 @@ package compactor
 import (
 	"context"
 	"fmt"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
@@ -82,13 +82,6 @@ func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
 	return err == nil
 }
 
-// recoverPanic, when deferred, turns a panic into *err. The shard repeats a job, so its panic would end each compactor in turn.
-func recoverPanic(err *error) {
-	if cause := recover(); cause != nil {
-		*err = errcode.Errorf(errcode.Internal, "panic: %v\n%s", cause, debug.Stack())
-	}
-}
-
 func (r *jobRun) reachStep(step Step) {
 	r.metrics.recordStep(r.job.Class, step, time.Since(r.stepTime))
 	r.stepTime = time.Now()
@@ -111,7 +104,7 @@ func (r *jobRun) renewLease(ctx context.Context, abort context.CancelCauseFunc) 
 }
 
 func (r *jobRun) executeSteps(ctx context.Context) (_ shard.CommitResult, err error) {
-	defer recoverPanic(&err)
+	defer panics.Recover(&err)
 	r.reachStep(StepAcquired)
 	if err := r.readInputs(ctx); err != nil {
 		return shard.CommitResult{}, fmt.Errorf("read inputs: %w", err)

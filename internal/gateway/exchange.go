@@ -6,11 +6,9 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"runtime/debug"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
@@ -18,6 +16,7 @@ import (
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/state/tenant"
 )
@@ -115,11 +114,7 @@ func (g *Gateway) handleExchange(e *exchange) {
 
 func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) {
 	// One tenant's request must not stop the node that serves the others.
-	defer func() {
-		if value := recover(); value != nil {
-			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
-		}
-	}()
+	defer panics.Recover(&err)
 	collectionID, err := g.matchRoute(e)
 	if err != nil {
 		return err

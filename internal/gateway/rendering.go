@@ -11,6 +11,7 @@ import (
 
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/query"
 )
 
@@ -88,6 +89,9 @@ func (g *Gateway) estimateResultBytes(ctx context.Context, e *exchange) (int, er
 func (g *Gateway) streamResult(tenantName string, lists [][]query.Row, include payload.Include, isQuery bool) io.ReadCloser {
 	body, output := io.Pipe()
 	g.server.goroutines.Go(func() {
+		var err error
+		defer func() { _ = output.CloseWithError(err) }()
+		defer panics.Recover(&err)
 		var meter overload.Meter
 		meter.Start(context.Background(), g.scheduler, tenantName)
 		defer meter.Stop()
@@ -96,7 +100,7 @@ func (g *Gateway) streamResult(tenantName string, lists [][]query.Row, include p
 			_, err := output.Write(text)
 			return cmp.Or(err, meter.Charge(time.Duration(len(text))*responseByteCost))
 		}}
-		_ = output.CloseWithError(stream.WriteText(appendResult(nil, lists, include, isQuery, payload.RenderOptions{Stream: &stream})))
+		err = stream.WriteText(appendResult(nil, lists, include, isQuery, payload.RenderOptions{Stream: &stream}))
 	})
 	return body
 }
@@ -105,7 +109,8 @@ func (g *Gateway) renderParts(ctx context.Context, tenantName string, partCount 
 	var renderers errgroup.Group
 	var startedCount atomic.Int64
 	for range min(partCount, maxRendererCount) {
-		renderers.Go(func() error {
+		renderers.Go(func() (err error) {
+			defer panics.Recover(&err)
 			var meter overload.Meter
 			meter.Start(ctx, g.scheduler, tenantName)
 			defer meter.Stop()

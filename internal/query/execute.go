@@ -7,6 +7,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/cachesync"
 	"github.com/nerola/logvec/internal/query/poolagent"
@@ -50,7 +51,8 @@ func needsNewBarrier(err error) bool {
 
 // executeOperation answers op from this node's views. Partitions return the errors that need a new barrier
 // to the coordinator.
-func (e *executor) executeOperation(ctx context.Context, op *operation) (answer, error) {
+func (e *executor) executeOperation(ctx context.Context, op *operation) (_ answer, err error) {
+	defer panics.Recover(&err)
 	now := time.Now()
 	if len(op.snapshot.Partitions) > 0 {
 		return e.executePartitions(ctx, op, now)
@@ -118,7 +120,8 @@ func (e *executor) executeCollection(ctx context.Context, root *view.View, op *o
 }
 
 // handleExecute runs another node's operation here, whether or not this node is its owner.
-func (e *executor) handleExecute(ctx context.Context, method rpc.Method, body []byte) ([]byte, error) {
+func (e *executor) handleExecute(ctx context.Context, method rpc.Method, body []byte) (_ []byte, err error) {
+	defer panics.Recover(&err)
 	op, err := decodeOperation(body)
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
@@ -115,7 +116,8 @@ func isNodeFailure(err error) bool {
 }
 
 // callNode sends body, which encodes original or a part of it. It does not use body after it returns.
-func (f *forwarder) callNode(ctx context.Context, node *routing.Node, method rpc.Method, original *operation, body []byte) (answer, error) {
+func (f *forwarder) callNode(ctx context.Context, node *routing.Node, method rpc.Method, original *operation, body []byte) (_ answer, err error) {
+	defer panics.Recover(&err)
 	if node.IsLocal {
 		op, err := decodeOperation(body)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/query/view"
 )
 
@@ -48,6 +49,7 @@ func (e *executor) executePartitions(ctx context.Context, op *operation, now tim
 	var localErr error
 	for index, partition := range views {
 		advance := func() (err error) {
+			defer panics.Recover(&err)
 			tables[index], tiers[index], err = advancePartition(ctx, partition, op)
 			return err
 		}

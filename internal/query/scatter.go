@@ -14,6 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
@@ -194,6 +195,7 @@ func (s *scatter) askNodes(
 	calls, ctx := errgroup.WithContext(ctx)
 	for index, node := range nodes {
 		calls.Go(func() (err error) {
+			defer panics.Recover(&err)
 			hedgedRound := round
 			if !s.hasWarmStandbys(groups[index]) {
 				hedgedRound = nil

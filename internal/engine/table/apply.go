@@ -13,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/pagefault"
+	"github.com/nerola/logvec/internal/platform/panics"
 )
 
 // maxGroupOperationCount ends a group of batches. A group shares one round of fetches and one publication.
@@ -75,7 +76,7 @@ func (t *Table) foldGroup(ctx context.Context, locked *version, batches []byte) 
 
 // closeAfterPageFault keeps other writers from a table whose change was interrupted at an arbitrary point.
 func (t *Table) closeAfterPageFault(err *error) {
-	if errors.Is(*err, pagefault.ErrUnreadable) {
+	if errors.Is(*err, pagefault.ErrUnreadable) || errors.Is(*err, panics.ErrRecovered) {
 		t.Close()
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"unsafe"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/panics"
 )
 
 // ErrUnreadable means that the caller must close the file and open it again. State that it was changing is invalid.
@@ -80,7 +81,8 @@ func RaiseFault(data []byte) { panic(raisedFault(unsafe.Pointer(unsafe.SliceData
 // Enable makes a fault of the calling goroutine a panic, and returns the previous setting.
 func Enable() (wasEnabled bool) { return debug.SetPanicOnFault(true) }
 
-// Recover must be deferred directly. It sets *err after a fault in a registered region, and continues any other panic.
+// Recover must be deferred directly. It sets *err to ErrUnreadable after a fault in a registered region, and is
+// panics.Recover for any other panic.
 func Recover(wasEnabled bool, err *error) {
 	debug.SetPanicOnFault(wasEnabled)
 	cause := recover()
@@ -94,5 +96,5 @@ func Recover(wasEnabled bool, err *error) {
 			return
 		}
 	}
-	panic(cause)
+	*err = panics.ReportPanic(cause)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/log/statemachine/statemachinetest"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/state/shard"
 )
@@ -25,10 +26,14 @@ func (l interceptedLog) ReadBulk(ctx context.Context, address statemachine.Addre
 	return l.Client.ReadBulk(ctx, address, body)
 }
 
-// acquireInterceptedView returns the root view in a cache of its own.
+// acquireInterceptedView returns the root view in a cache of its own. It replaces f.shards with a log that has no compactor.
 func (f *fixture) acquireInterceptedView(beforeRead func(context.Context)) *View {
+	log := statemachinetest.NewCluster(1, shard.NewService(testShardConfig))
+	f.t.Cleanup(log.Close)
+	f.shards = shard.NewClient(log)
+	f.requireNoError(f.shards.CreateCollection(f.t.Context(), shard.CollectionSpec{Reference: f.reference}))
 	config := f.cache.config
-	config.Shards = shard.NewClient(interceptedLog{&f.log, beforeRead})
+	config.Shards = shard.NewClient(interceptedLog{log, beforeRead})
 	cache := NewCache(config)
 	f.t.Cleanup(cache.Close)
 	view := cache.AcquireView(Key{Collection: f.reference})
@@ -43,8 +48,8 @@ func (f *fixture) insertLargeBatch(id string) {
 
 func TestLogReadThatOutlastsARequestServesALaterOne(t *testing.T) {
 	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
-		f.insertLargeBatch("a")
 		view := f.acquireInterceptedView(func(ctx context.Context) { clock.SleepFor(ctx, statemachine.RequestTimeout+2*time.Second) })
+		f.insertLargeBatch("a")
 		for range 3 {
 			ctx, cancel := statemachine.LimitDeadline(t.Context())
 			state, err := view.Synchronize(ctx)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/index"
@@ -74,6 +75,7 @@ type Cache struct {
 	loadLimiters  [TierCount]*overload.Limiter
 	downloadSlots chan struct{}
 	pushed        push.Buffer
+	loadWarnings  rate.Sometimes
 	evictionCount prometheus.Counter
 	pushedCount   prometheus.Counter
 	ctx           context.Context
@@ -113,6 +115,7 @@ func NewCache(config Config) *Cache {
 	cache := &Cache{
 		config: config, views: map[Key]*View{}, mappedViews: map[*View]struct{}{},
 		rootViews: map[collection.ID]*View{}, budgetBytes: config.MemoryBytes,
+		loadWarnings:  rate.Sometimes{Interval: time.Second},
 		downloadSlots: make(chan struct{}, maxDownloadCount),
 		pushedCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "logvec_query_pushed_batches_total", Help: "Batches of a bulk load that partitions took from a gateway instead of the log.",

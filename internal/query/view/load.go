@@ -159,6 +159,11 @@ func (v *View) startLoad(rows *table.Table, manifest *collection.Manifest, isBac
 			v.knownVersion.Store(uint64(manifest.Version))
 			v.startDownload(manifest, postponed)
 		}
+		if err != nil && isBackground && ctx.Err() == nil && errcode.GetCode(err) != errcode.Truncated {
+			v.cache.loadWarnings.Do(func() {
+				v.cache.config.Logger.Warn("background load of a manifest failed", "collection_id", v.key.Collection.ID, "version", manifest.Version, "error", err)
+			})
+		}
 		v.finishLoad(load, tier, err)
 	}) {
 		v.finishLoad(load, 0, errcode.Errorf(errcode.Unavailable, "query node is shutting down"))

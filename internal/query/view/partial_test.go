@@ -15,6 +15,7 @@ import (
 // Every view of up to three hash bits gets the snapshot of every subset of four partitions.
 func TestViewFoldsOnlyASnapshotThatCoversItsHashRange(t *testing.T) {
 	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		synctest.Wait() // The first reads of the background tasks would change readCount.
 		const partitionBits = 2
 		var keys []Key
 		for bits := range uint8(partitionBits + 2) {

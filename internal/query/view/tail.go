@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
@@ -30,7 +31,8 @@ const (
 )
 
 // readLog sends a barrier and folds the log up to its head. previous is the result of the previous barrier.
-func (v *View) readLog(ctx context.Context, previous *State, priority loadPriority) (State, error) {
+func (v *View) readLog(ctx context.Context, previous *State, priority loadPriority) (_ State, err error) {
+	defer panics.Recover(&err)
 	isPrefetch := priority > priorityAssigned
 	if v.isRetired.Load() && v.table.Load() != nil {
 		v.closeTable()
@@ -174,6 +176,7 @@ func (v *View) foldPage(
 	var nextTail shard.Tail
 	var read errgroup.Group
 	read.Go(func() (err error) {
+		defer panics.Recover(&err)
 		nextTail, err = v.readCommittedPage(ctx, headOffset, tail.Version, shard.TailRequest{
 			Reference: v.key.Collection, Hashes: v.key.Hashes, Cursor: cursor, IsBulk: true, PrefersFollower: time.Since(v.lastLargePageTime) < largePageTimeout,
 			MaxBytes: pageBytes << v.key.Hashes.Bits, IsBackground: priority == priorityAssigned,
