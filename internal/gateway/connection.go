@@ -36,7 +36,9 @@ type connection struct {
 	gateway    *Gateway
 	state      atomic.Int32
 	acceptTime time.Time
-	watched    watchedRead
+	// evicted is closed at the eviction.
+	evicted chan struct{}
+	watched watchedRead
 
 	// Only the serving goroutine uses the remaining fields.
 	input *requestInput

@@ -40,6 +40,7 @@ func (s *server) evictConnection() time.Duration {
 		}
 		s.evictable.Remove(oldest)
 		_ = c.socket.Close()
+		close(c.evicted)
 		s.gateway.metrics.evictedConnections.Inc()
 	}
 	return authenticationGracePeriod

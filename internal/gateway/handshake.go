@@ -18,6 +18,7 @@ type handshakeSocket struct {
 	net.Conn
 	// queue is nil after the handshake.
 	queue              *handshakeQueue
+	evicted            <-chan struct{}
 	hasSlot, isStarted bool
 	// isDrained says that the last read took all available input. arrivalCount counts the reads that followed such a read.
 	isDrained    bool
@@ -32,8 +33,17 @@ func (h *handshakeSocket) Read(buffer []byte) (int, error) {
 	}
 	h.isDrained = count < len(buffer)
 	if h.queue != nil && err == nil {
-		<-h.queue.requestSlot(getSourcePrefix(h.RemoteAddr()), h.isStarted)
-		h.hasSlot, h.isStarted = true, true
+		prefix := getSourcePrefix(h.RemoteAddr())
+		granted := h.queue.requestSlot(prefix, h.isStarted)
+		select {
+		case <-granted:
+			h.hasSlot, h.isStarted = true, true
+		case <-h.evicted: // The listener waits for this connection to end.
+			if !h.queue.removeWaiter(prefix, h.isStarted, granted) {
+				h.queue.releaseSlot()
+			}
+			return 0, net.ErrClosed
+		}
 	}
 	return count, err
 }
@@ -52,7 +62,7 @@ func (h *handshakeSocket) releaseSlot() {
 
 // startTLS runs the handshake, and makes c use the TLS session.
 func (s *server) startTLS(c *connection) error {
-	socket := &handshakeSocket{Conn: c.socket, queue: s.handshakes}
+	socket := &handshakeSocket{Conn: c.socket, queue: s.handshakes, evicted: c.evicted}
 	session := tls.Server(socket, s.gateway.config.TLS)
 	_ = socket.SetDeadline(time.Now().Add(transferTimeout))
 	err := session.HandshakeContext(context.Background())

@@ -23,7 +23,8 @@ type handshakeQueue struct {
 }
 
 type handshakeSource struct {
-	prefix netip.Prefix
+	prefix     netip.Prefix
+	orderEntry *list.Element
 	// The lists hold one chan struct{} per waiter, oldest first.
 	startedWaiters, newWaiters list.List
 	isNewestNext               bool
@@ -57,14 +58,30 @@ func (q *handshakeQueue) requestSlot(prefix netip.Prefix, isStarted bool) <-chan
 	if source == nil {
 		source = &handshakeSource{prefix: prefix}
 		q.sources[prefix] = source
-		q.sourceOrder.PushBack(source)
+		source.orderEntry = q.sourceOrder.PushBack(source)
 	}
-	if isStarted {
-		source.startedWaiters.PushBack(granted)
-	} else {
-		source.newWaiters.PushBack(granted)
-	}
+	source.getWaiters(isStarted).PushBack(granted)
 	return granted
+}
+
+// removeWaiter reverses requestSlot, and returns false if the caller already holds the slot. It searches from the
+// oldest waiter, because connections are evicted in that order.
+func (q *handshakeQueue) removeWaiter(prefix netip.Prefix, isStarted bool, granted <-chan struct{}) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	source := q.sources[prefix]
+	if source == nil {
+		return false
+	}
+	waiters := source.getWaiters(isStarted)
+	for entry := waiters.Front(); entry != nil; entry = entry.Next() {
+		if entry.Value.(chan struct{}) == granted {
+			waiters.Remove(entry)
+			q.removeEmptySourceLocked(source)
+			return true
+		}
+	}
+	return false
 }
 
 func (q *handshakeQueue) releaseSlot() {
@@ -77,12 +94,22 @@ func (q *handshakeQueue) releaseSlot() {
 	}
 	source := entry.Value.(*handshakeSource)
 	close(source.removeNextWaiter())
-	if source.startedWaiters.Len()+source.newWaiters.Len() > 0 {
-		q.sourceOrder.MoveToBack(entry)
-	} else {
-		q.sourceOrder.Remove(entry)
+	q.sourceOrder.MoveToBack(entry)
+	q.removeEmptySourceLocked(source)
+}
+
+func (q *handshakeQueue) removeEmptySourceLocked(source *handshakeSource) {
+	if source.startedWaiters.Len()+source.newWaiters.Len() == 0 {
+		q.sourceOrder.Remove(source.orderEntry)
 		delete(q.sources, source.prefix)
 	}
+}
+
+func (s *handshakeSource) getWaiters(isStarted bool) *list.List {
+	if isStarted {
+		return &s.startedWaiters
+	}
+	return &s.newWaiters
 }
 
 func (s *handshakeSource) removeNextWaiter() chan struct{} {

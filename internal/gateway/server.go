@@ -104,7 +104,7 @@ func (s *server) startConnection(socket net.Conn) {
 		_ = socket.Close()
 		return
 	}
-	c := &connection{Conn: socket, socket: socket, gateway: s.gateway, acceptTime: time.Now()}
+	c := &connection{Conn: socket, socket: socket, gateway: s.gateway, acceptTime: time.Now(), evicted: make(chan struct{})}
 	isStarted := s.runUnlessDraining(func() {
 		s.connections[c], c.evictionEntry = struct{}{}, s.evictable.PushBack(c)
 		s.goroutines.Go(func() { s.serveConnection(c) })
