@@ -9,13 +9,14 @@ deletion below the unescaped tenant name `acme?2`, for the tenant `acme`.
 **Cause.** The JavaScript and Rust clients resolve `D/collections/..` to `D/`, and the router ignored a trailing slash. An unescaped `?`
 turns the rest of the path into a query, which the router ignored too.
 
-**Fix.** A `DELETE` gets 404 if its path ends with a slash, as from Chroma, and 400 if its query has a slash. Python removes the trailing
-slash itself, so `DELETE T` gets 400 if the `User-Agent` is that of a Chroma client, which has no such call. A client never sends what
+**Fix.** A `DELETE` gets 404 if its path ends with a slash, as from Chroma, and 400 if its query has a slash. A client never sends what
 follows `#`, so new tenant names cannot contain `#`, `?`, a backslash or percent-encoding.
 
 **Tests.** `TestUnescapedNameDoesNotDeleteItsParent` and `TestTenantNameWithURLSyntaxIsRefused` fail without the fix.
 
-**Cost.** Scripts must omit a trailing slash in a `DELETE`. Two cases remain, because their requests equal a valid deletion: Python's
-`delete_collection("..")` sends exactly `delete_database`, and the Rust client cuts a path at a `#` in a name that its caller passes.
+**Cost.** Scripts must omit a trailing slash in a `DELETE`. Two cases remain, because their requests equal a valid deletion: the Python
+client removes the trailing slash after `..`, and the Rust client cuts a path at a `#` in a name that its caller passes.
 
-**Rejected.** Refusing the trailing slash for every method would break programs without protecting any data.
+**Rejected.** Refusing `DELETE T` with the `User-Agent` of a Chroma client stopped Python's `delete_database("..")`, but broke the
+conformance tests. That client writes its `User-Agent` into the caller's header dictionary, so a program that shares the dictionary could
+not delete a tenant.

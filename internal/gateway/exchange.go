@@ -53,8 +53,6 @@ type request struct {
 	isHead, isHTTP11           bool
 	// isLast says that the connection ends after the response.
 	isLast bool
-	// isChromaClientDeletion marks a DELETE with the User-Agent of one of Chroma's clients.
-	isChromaClientDeletion bool
 }
 
 // response is the part of a response that is not its body.

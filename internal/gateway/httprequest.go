@@ -47,7 +47,6 @@ func (c *connection) readRequestHeader() (request, error) {
 		method: aliasString(header.Method()), chromaToken: aliasString(header.Peek("X-Chroma-Token")),
 		contentLength: header.ContentLength(), bodyReader: c.input.reader, connection: c,
 		isHead: header.IsHead(), isHTTP11: header.IsHTTP11(), isLast: header.ConnectionClose(),
-		isChromaClientDeletion: header.IsDelete() && strings.HasPrefix(aliasString(header.UserAgent()), "Chroma "),
 	}
 	if incoming.chromaToken == "" {
 		incoming.authorization = aliasString(header.Peek(fasthttp.HeaderAuthorization))

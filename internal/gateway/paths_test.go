@@ -13,20 +13,18 @@ import (
 
 func TestUnescapedNameDoesNotDeleteItsParent(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		suffix, userAgent string
-		expectedStatus    int
+		suffix         string
+		expectedStatus int
 	}{
-		"collection ..":      {"/databases/main/", "", 404},
-		"database ..":        {"/", "", 404},
-		"Python database ..": {"", "Chroma Python Client v1.5.9 (https://github.com/chroma-core/chroma)", 400},
-		"tenant acme?2":      {"?2/databases/main", "", 400},
-		"database main?2":    {"/databases/main?2/collections/notes", "", 400},
+		"collection ..":   {"/databases/main/", 404},
+		"database ..":     {"/", 404},
+		"tenant acme?2":   {"?2/databases/main", 400},
+		"database main?2": {"/databases/main?2/collections/notes", 400},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 				owner := s.createTenant("acme")
 				request := s.createRequest(testAdminKey, "DELETE", owner.path+testCase.suffix, nil)
-				request.Header.Set("User-Agent", testCase.userAgent)
 				s.sendRequest(request).requireContent(t, name, testCase.expectedStatus)
 				s.requireUnchanged(owner)
 				s.requireResponse(owner.key, "GET", owner.databasePath+"/", "", 200)

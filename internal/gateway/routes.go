@@ -191,8 +191,6 @@ func (e *exchange) validateTarget() error {
 		return errcode.Errorf(errcode.NotFound, `no DELETE route matches the path %.200q, which ends with a slash; a name must not be ".."`, e.path)
 	case strings.Contains(e.rawQuery, "/"):
 		return errcode.Errorf(errcode.InvalidArgument, `the query %.200q of a DELETE contains a slash; escape "?" in a name as %%3F`, e.rawQuery)
-	case e.isChromaClientDeletion && e.route.pattern == tenantPath:
-		return errcode.Errorf(errcode.InvalidArgument, `the User-Agent is a Chroma client, which has no call that deletes a tenant; a name must not be ".."`)
 	}
 	return nil
 }
