@@ -13,7 +13,7 @@ changed list is encoded once for all nodes. Gossip was not built: the placement 
 
 Soft state is lost with the leader, so silence is counted only from the moment the current leader began to
 listen, and again after a pause of the leader itself. Otherwise an outage of the system shard would end with
-every node expired. The price is that a leader change restarts the replacement delay.
+every node expired. The price was that a leader change restarted the replacement delay, until [that was fixed](c22-replacement-delay-restarts.md).
 
 Clients do not route by the placement. They probe a shard's replicas, so the system shard is on no request's path.
 

@@ -104,7 +104,7 @@ func addLogNode(ctx context.Context, log *logclient.Client, name string, output 
 		return err
 	}
 	return waitForNode(ctx, client, name, output, "in service", func(node membership.NodeStatus, status *membership.Status) bool {
-		return node.State == membership.StateActive && node.ReplicaCount > 0 && !status.HasPendingMoves()
+		return status.HasItsReplicas(node)
 	})
 }
 

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -43,6 +45,11 @@ const (
 	minSaturatingWriteRate = 32 << 20
 	writeRateTimeConstant  = 20 * time.Second
 
+	// minDownSilence distinguishes a node that is down from one whose first heartbeat has yet to reach a new leader.
+	minDownSilence = 5 * time.Second
+	// maxInheritedShare bounds the shards that relief leaves to one node, relative to an even share. It is that of a cell of three.
+	maxInheritedShare = 1.5
+
 	maxBackoffLevel     = 4
 	maxCellBackoffLevel = 2
 )
@@ -78,6 +85,11 @@ func (b Backoff) raiseLevel(stepCount int, writeRate float64, now statemachine.T
 	return Backoff{
 		Level: min(b.Level+stepCount, maxBackoffLevel), ChangeTime: now, HoldDown: min(max(b.HoldDown, minHoldDown), maxHoldDown), WriteRate: writeRate,
 	}
+}
+
+func (b Backoff) restoreLoad(now statemachine.Time) Backoff {
+	b.Level, b.ChangeTime, b.IsRecovering = 0, now, true
+	return b
 }
 
 // applyWriteRate ends the hold-down if the writes that caused it have ended.
@@ -195,6 +207,7 @@ func (d *draft) updateBackoffs(elapsed time.Duration) {
 		for _, node := range cell.nodes {
 			d.next.nodeDelays[node.Name] = d.previous.nodeDelays[node.Name].addObservation(cell.exceedsDelayLimit(node, 1) || cell.isOftenLate(node), d.now)
 		}
+		d.endExcessBackoffs(cell)
 		for _, node := range cell.nodes {
 			history, previousLevel := d.next.nodeDelays[node.Name], node.backoff.Level
 			if d.updateNodeBackoff(cell, node); node.backoff.Level <= previousLevel {
@@ -240,7 +253,7 @@ func (d *draft) updateNodeBackoff(cell *draftCell, node *draftNode) {
 		node.backoff = backoff.advanceRecovery(duration, d.now)
 	case duration < slowConfirmationPeriod || backoff.Level == maxBackoffLevel || !cell.canRelieve(node):
 	case backoff.Level > 0 && backoff.getAge(d.now) < sheddingPeriod:
-	case backoff.Level == 0 && !d.reserveSpareCapacity(cell, backoff, history.episodeStartTime):
+	case backoff.Level == 0 && !d.reserveSpareCapacity(cell, node, history.episodeStartTime):
 		if cell.exceedsDelayLimit(node, severeFactor) {
 			d.startEarlyRecoveries(cell)
 		}
@@ -253,23 +266,62 @@ func (d *draft) updateNodeBackoff(cell *draftCell, node *draftNode) {
 	}
 }
 
+// mayBeFullyLoaded differs from isFullyLoaded only after a change of the system shard's leader.
+func (n *draftNode) mayBeFullyLoaded() bool {
+	return (n.IsLive || n.Silence < minDownSilence) && n.backoff.Level == 0
+}
+
+// canSpareNode reports whether the other nodes for which isLoaded is true are a majority of the cell, and can share the shards
+// of relieved. After two cells have merged, many shards have the same three nodes, so a majority does not imply the latter.
+func (d *draft) canSpareNode(cell *draftCell, relieved *draftNode, isLoaded func(*draftNode) bool) bool {
+	isReceiver := func(node *draftNode) bool { return node != relieved && isLoaded(node) }
+	if 2*countMatches(cell.nodes, isReceiver) <= len(cell.nodes) {
+		return false
+	}
+	maxShardCount := int(math.Ceil(maxInheritedShare * float64(len(d.shards)-1) / float64(countMatches(d.nodes, func(node *draftNode) bool { return node.cellID != NoCell }))))
+	shardCounts := map[*draftNode]int{}
+	for _, shard := range d.shards {
+		if slices.Contains(shard.target, relieved) && countMatches(shard.target, isReceiver) == 1 {
+			receiver := shard.target[slices.IndexFunc(shard.target, isReceiver)]
+			if shardCounts[receiver] += shard.getWeight(); shardCounts[receiver] > maxShardCount {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// endExcessBackoffs returns their load to the relieved nodes that the cell cannot spare any more, after a node failed or
+// changed its cell. The node with the lowest delay is first.
+func (d *draft) endExcessBackoffs(cell *draftCell) {
+	relieved := slices.DeleteFunc(slices.Clone(cell.nodes), func(node *draftNode) bool { return !node.IsLive || node.backoff.Level == 0 })
+	slices.SortStableFunc(relieved, func(left, right *draftNode) int { return cmp.Compare(left.Delay, right.Delay) })
+	for _, node := range relieved {
+		if !d.canSpareNode(cell, node, (*draftNode).mayBeFullyLoaded) {
+			node.backoff = node.backoff.restoreLoad(d.now)
+		}
+	}
+}
+
 // reserveSpareCapacity reports whether a node that has been slow since slowStartTime may shed load. A majority of the
 // cell keeps its full share, if necessary by ending the hold-down of a node that has recovered. A node that has relapsed
-// is known to look healthy only without load, and keeps its hold-down. So do all if slowBackoff shows a relapse: the nodes would take turns.
-func (d *draft) reserveSpareCapacity(cell *draftCell, slowBackoff Backoff, slowStartTime statemachine.Time) bool {
-	if 2*(countMatches(cell.nodes, (*draftNode).isFullyLoaded)-1) > len(cell.nodes) {
+// is known to look healthy only without load, and keeps its hold-down. So do all if slow has relapsed: the nodes would take turns.
+func (d *draft) reserveSpareCapacity(cell *draftCell, slow *draftNode, slowStartTime statemachine.Time) bool {
+	if d.canSpareNode(cell, slow, (*draftNode).isFullyLoaded) {
 		return true
 	}
-	if slowBackoff.HoldDown > 0 {
+	if slow.backoff.HoldDown > 0 {
 		return false
 	}
 	for _, node := range cell.nodes {
-		history, backoff := d.next.nodeDelays[node.Name], &node.backoff
+		history, backoff := d.next.nodeDelays[node.Name], node.backoff
 		hasRelapsed := backoff.HoldDown > minHoldDown && backoff.getAge(d.now) < backoff.HoldDown
 		if node.IsLive && backoff.Level > 0 && !hasRelapsed && !history.isSlow && d.getAge(history.startTime) >= recoveryPeriod &&
 			backoff.getAge(slowStartTime) >= inheritedLoadPeriod {
-			backoff.Level, backoff.ChangeTime, backoff.IsRecovering = 0, d.now, true
-			return true
+			if node.backoff = backoff.restoreLoad(d.now); d.canSpareNode(cell, slow, (*draftNode).isFullyLoaded) {
+				return true
+			}
+			node.backoff = backoff
 		}
 	}
 	return false

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
 )
 
 // cellFormation groups the active nodes into cells. It changes the cell of as few nodes as it can, because such a
@@ -17,8 +19,38 @@ type cellFormation struct {
 	unassigned *draftCell
 }
 
+// assignSuccessors pairs each node that is down with a new node of its zone, which inherits its cell and its replicas when
+// it stops being active. A successor that joined a cell earlier would change the number of cells and their shares of the shards.
+func (d *draft) assignSuccessors() {
+	predecessors := slices.DeleteFunc(slices.Clone(d.nodes), func(node *draftNode) bool { return node.IsLive || node.cellID == NoCell })
+	for _, node := range d.nodes {
+		if !node.IsActive || node.cellID != NoCell || node.replicaCount > 0 || slices.Contains(d.shards[statemachine.SystemShard].target, node) {
+			continue
+		}
+		index := slices.IndexFunc(predecessors, func(other *draftNode) bool { return other.Zone == node.Zone && !other.IsActive })
+		if index >= 0 && node.IsLive {
+			d.replaceNode(predecessors[index], node)
+		} else {
+			index = slices.IndexFunc(predecessors, func(other *draftNode) bool { return other.Zone == node.Zone && other.IsActive })
+			node.isReserved = index >= 0 || node.MayBeSuccessor
+		}
+		if index >= 0 {
+			predecessors = slices.Delete(predecessors, index, index+1)
+		}
+	}
+}
+
+func (d *draft) replaceNode(predecessor, successor *draftNode) {
+	successor.cellID, predecessor.cellID = predecessor.cellID, NoCell
+	for _, shard := range d.shards {
+		if slices.Contains(shard.target, predecessor) {
+			shard.replaceReplica(predecessor, successor)
+		}
+	}
+}
+
 func (d *draft) formCells(cellSize int) {
-	active := slices.DeleteFunc(slices.Clone(d.nodes), func(node *draftNode) bool { return !node.IsActive })
+	active := slices.DeleteFunc(slices.Clone(d.nodes), func(node *draftNode) bool { return !node.IsActive || node.isReserved })
 	f := cellFormation{replicationFactor: d.replicationFactor, cellSize: max(cellSize, d.replicationFactor), maxZoneReplicaCount: 1}
 	zoneSizes := map[string]int{}
 	for _, node := range active {

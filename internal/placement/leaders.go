@@ -221,10 +221,11 @@ type handover struct {
 }
 
 func (b *leaderBalancer) listBalancingHandovers() (handovers []handover) {
-	hasRestartingNode := slices.ContainsFunc(b.cell.nodes, (*draftNode).isRestarting)
+	// A restart suspends balancing, unless a node's load is returning because of it.
+	awaitsRestart := slices.ContainsFunc(b.cell.nodes, (*draftNode).isRestarting) && !b.hasNodeOnTrial()
 	for index, shard := range b.cell.shards {
 		if !b.canHandOver(index) || shard.leaderLoad == 0 || shard.HasBulkLoad || shard.getLeaderRank(shard.target[0]) > 0 ||
-			((b.now < shard.nextHandoverTime || hasRestartingNode) && !shard.isHandoverUrgent()) {
+			((b.now < shard.nextHandoverTime || awaitsRestart) && !shard.isHandoverUrgent()) {
 			continue
 		}
 		for followerIndex, node := range shard.target[1:] {
@@ -269,9 +270,12 @@ func (b *leaderBalancer) startBalancingHandover() bool {
 	return false
 }
 
+func (b *leaderBalancer) hasNodeOnTrial() bool {
+	return slices.ContainsFunc(b.cell.nodes, func(node *draftNode) bool { return node.backoff.isOnTrial(b.now) })
+}
+
 func (b *leaderBalancer) getMargin(leader *draftNode) float64 {
-	isChangingShare := func(node *draftNode) bool { return node.backoff.isOnTrial(b.now) }
-	if leader.isCongested() || leader.backoff.Level > 0 || slices.ContainsFunc(b.cell.nodes, isChangingShare) {
+	if leader.isCongested() || leader.backoff.Level > 0 || b.hasNodeOnTrial() {
 		return b.margin
 	}
 	return uncongestedMarginFactor * b.margin

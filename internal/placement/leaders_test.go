@@ -56,7 +56,14 @@ func TestStallingNodeShedsItsLoadAndGetsItBack(t *testing.T) {
 				t.Fatalf("the layout keeps changing while the node stalls: handover_count=%d", c.handoverCount)
 			}
 			delay = healthyDelay
-			c.runPlans(2 * time.Minute)
+			c.runPlans(time.Second)
+			for _, expectedShare := range []float64{0.25, 0.5, 0.75, 1} {
+				if c.runPlans(10 * time.Second); c.layout.Backoffs[stalled].GetLoadShare() != expectedShare {
+					t.Errorf("backoff=%+v, expected load_share=%v", c.layout.Backoffs[stalled], expectedShare)
+				}
+			}
+			c.runPlans(79 * time.Second)
+			c.checkLeaderSpread(3) // A handover must gain 20% of the mean, which is two shards.
 			returnedCount := 0
 			for id, target := range c.layout.Targets {
 				if target[0] == stalled && slices.Contains(initialTargets[id][:2], stalled) {
@@ -83,6 +90,7 @@ func TestBusiestNodeHandsOverOnce(t *testing.T) {
 			hotShards = append(hotShards, id)
 		}
 	}
+	initialTargets := c.layout.Targets
 	c.runPlans(9 * time.Second)
 	const meanRate = (30 + 3*4) * shardRate / 3
 	if maxRate := max(c.sumRates(0), c.sumRates(1), c.sumRates(2)); maxRate > 1.3*meanRate {
@@ -90,6 +98,42 @@ func TestBusiestNodeHandsOverOnce(t *testing.T) {
 	}
 	if c.runPlans(30 * time.Minute); c.handoverCount > 6 {
 		t.Errorf("handover_count=%d, expected at most 6", c.handoverCount)
+	}
+	movedCount := 0
+	for id, target := range c.layout.Targets {
+		if target[0] != initialTargets[id][0] {
+			movedCount++
+		}
+	}
+	if c.handoverCount != movedCount {
+		t.Errorf("handover_count=%d for %d shards, expected one each", c.handoverCount, movedCount)
+	}
+}
+
+func TestBalancingMarginDependsOnTheDelay(t *testing.T) {
+	// The first node's rates are multiplied by rateFactor. The margin is 20% of the mean rate, or 80% with healthyDelay.
+	for _, test := range []struct {
+		delay           time.Duration
+		rateFactor      float64
+		expectsHandover bool
+	}{
+		{SlowMargin + time.Millisecond, 1.2, false}, {SlowMargin + time.Millisecond, 1.6, true}, {healthyDelay, 2, false}, {healthyDelay, 3, true},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			var initialTargets [][]string
+			c := newLoadedCell(t, 3, func(c *modelCluster) {
+				c.observed.Nodes[0].Delay = test.delay
+				for id, target := range initialTargets {
+					if id > 0 && target[0] == c.observed.Nodes[0].Name {
+						*c.observed.Shards[id].RequestRate *= test.rateFactor
+					}
+				}
+			})
+			initialTargets = c.layout.Targets
+			if c.runPlans(9 * time.Second); (c.handoverCount > 0) != test.expectsHandover {
+				t.Errorf("handover_count=%d", c.handoverCount)
+			}
+		})
 	}
 }
 
@@ -146,13 +190,23 @@ func TestShortStallsMoveNothing(t *testing.T) {
 
 func TestNodeThatIsSlowOnlyUnderLoadBacksOffExponentially(t *testing.T) {
 	slowPlanCount := 0
+	var holdDowns []time.Duration
+	var episodeDuration time.Duration
 	c := newLoadedCell(t, 3, func(c *modelCluster) {
 		if c.countLeaders(0) > 7 {
 			c.observed.Nodes[0].Delay = stalledDelay
 			slowPlanCount++
+			if episodeDuration += planInterval; episodeDuration > 8*time.Second {
+				t.Fatalf("episode_duration=%s, expected at most 8s", episodeDuration)
+			}
+		} else if episodeDuration > 0 {
+			episodeDuration, holdDowns = 0, append(holdDowns, c.layout.Backoffs[c.observed.Nodes[0].Name].HoldDown)
 		}
 	})
 	c.runPlans(time.Hour)
+	if expected := []time.Duration{time.Minute, 4 * time.Minute, 16 * time.Minute, 64 * time.Minute}; !slices.Equal(holdDowns, expected) {
+		t.Errorf("hold_downs=%v, expected %v", holdDowns, expected)
+	}
 	if slowDuration := time.Duration(slowPlanCount) * planInterval; slowDuration > 20*time.Second || c.countLeaders(0) < 5 {
 		t.Errorf("the node was slow for %s and has leader_count=%d", slowDuration, c.countLeaders(0))
 	}

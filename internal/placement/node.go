@@ -40,7 +40,7 @@ func CompareNames(left, right Node) int { return strings.Compare(left.Name, righ
 // CellID identifies a cell: a few log nodes that hold all replicas of their shards.
 type CellID uint32
 
-// NoCell is the cell of other roles, of dead and draining log nodes, and of shards before the first plan.
+// NoCell is the cell of other roles, of dead and draining log nodes, of waiting successors, and of shards before the first plan.
 const NoCell CellID = 0
 
 // Member is a registered node.

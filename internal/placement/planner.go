@@ -21,13 +21,24 @@ type Layout struct {
 	CellBackoffs map[CellID]Backoff `cbor:",omitempty"`
 	// FollowsLoad is set from the first shard that changes its cell because of request rates, until a node changes its cell.
 	FollowsLoad bool `cbor:",omitempty"`
+	// Downtimes carries the silence of log nodes over a leader change. Package membership sets it, and the Planner ignores it.
+	Downtimes map[string]time.Duration `cbor:",omitempty"`
 }
 
 // IsEqual reports whether both layouts hold the same decisions.
 func (l *Layout) IsEqual(other *Layout) bool {
 	return slices.EqualFunc(l.Targets, other.Targets, slices.Equal) && slices.Equal(l.ShardCells, other.ShardCells) &&
 		maps.Equal(l.NodeCells, other.NodeCells) && maps.Equal(l.Backoffs, other.Backoffs) &&
-		maps.Equal(l.CellBackoffs, other.CellBackoffs) && l.FollowsLoad == other.FollowsLoad
+		maps.Equal(l.CellBackoffs, other.CellBackoffs) && l.FollowsLoad == other.FollowsLoad && maps.Equal(l.Downtimes, other.Downtimes)
+}
+
+// NeedsMoves reports whether the next plan moves a replica, a shard or a node, for a reason other than load.
+func (l *Layout) NeedsMoves(observed *Observation) bool {
+	next := new(Planner).PlanLayout(l, observed)
+	hasEqualNodes := func(left, right []string) bool {
+		return slices.Equal(slices.Sorted(slices.Values(left)), slices.Sorted(slices.Values(right)))
+	}
+	return !slices.EqualFunc(l.Targets, next.Targets, hasEqualNodes) || !slices.Equal(l.ShardCells, next.ShardCells) || !maps.Equal(l.NodeCells, next.NodeCells)
 }
 
 // Observation is what the controller knows of the cluster.
@@ -46,6 +57,10 @@ type NodeObservation struct {
 	Node
 	// IsActive is false for a dead or draining node, and IsLive without a recent heartbeat.
 	IsActive, IsLive bool
+	// IsDead is set after the replacement delay, also for a draining node.
+	IsDead bool
+	// MayBeSuccessor is set for a new node until every other node of its zone is known to be running or down.
+	MayBeSuccessor bool
 	// Silence is the time since the last heartbeat.
 	Silence time.Duration
 	// Delay is what the node adds to a request as a leader, or 0 if that is unknown.
@@ -90,6 +105,7 @@ func (p *Planner) PlanLayout(current *Layout, observed *Observation) Layout {
 	p.recordRates(observed)
 	d := newDraft(current, observed, p.shardHistories)
 	d.previous, p.histories = p.histories, d.next
+	d.assignSuccessors()
 	d.formCells(observed.CellSize)
 	for _, cell := range d.cells {
 		cell.backoff = current.CellBackoffs[cell.id]
@@ -144,6 +160,8 @@ type draftNode struct {
 	smoothedLateShare         float64
 	// handoverCount is the number of shards for which the node is warming up.
 	handoverCount int
+	// isReserved keeps a successor out of the cells until its predecessor is dead or has returned.
+	isReserved bool
 }
 
 func (n *draftNode) isAvailable() bool { return n.IsActive && n.IsLive }

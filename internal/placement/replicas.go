@@ -45,7 +45,11 @@ func (s *draftShard) countZonePeers(node, excluded *draftNode) int {
 
 // selectDestination returns the best of nodes for a replica that replaces source, or nil. source may be nil. Ties are
 // broken by a hash, so that a cell's shards use all of its links.
-func (s *draftShard) selectDestination(nodes []*draftNode, source *draftNode) (best *draftNode) {
+func (s *draftShard) selectDestination(nodes []*draftNode, source *draftNode) *draftNode {
+	return s.selectEligibleDestination(nodes, source, (*draftNode).isAvailable)
+}
+
+func (s *draftShard) selectEligibleDestination(nodes []*draftNode, source *draftNode, isEligible func(*draftNode) bool) (best *draftNode) {
 	getRank := func(node *draftNode) int {
 		if node.cellID == s.cellID {
 			return 2 * s.countZonePeers(node, source)
@@ -53,7 +57,7 @@ func (s *draftShard) selectDestination(nodes []*draftNode, source *draftNode) (b
 		return 2*s.countZonePeers(node, source) + 1
 	}
 	for _, node := range nodes {
-		if !node.isAvailable() || slices.Contains(s.target, node) {
+		if !isEligible(node) || slices.Contains(s.target, node) {
 			continue
 		}
 		if best == nil || cmp.Or(getRank(node)-getRank(best), node.replicaCount-best.replicaCount,
@@ -118,13 +122,18 @@ func (s *draftShard) canMoveReplica(source *draftNode) bool {
 	return leader.cellID == s.cellID || !s.isAwaitingHandover(leader) || (source != leader && s.findLeaderInCell() == nil)
 }
 
-// evacuateReplica moves one replica off a dead or draining node.
+// evacuateReplica moves one replica off a dead or draining node. A running draining node takes a dead node's replica if no
+// active node can, because the replication factor has priority over a drain.
 func (s *draftShard) evacuateReplica(nodes []*draftNode) {
 	for _, source := range s.target {
 		if source.IsActive || s.isAwaitingHandover(source) {
 			continue
 		}
-		if destination := s.selectDestination(nodes, source); destination != nil {
+		destination := s.selectDestination(nodes, source)
+		if destination == nil && source.IsDead {
+			destination = s.selectEligibleDestination(nodes, source, func(node *draftNode) bool { return node.IsLive && !node.IsDead })
+		}
+		if destination != nil {
 			s.replaceReplica(source, destination)
 			return
 		}

@@ -5,17 +5,28 @@ import (
 	"time"
 )
 
-// checkRebalancing requires that no node has more than maxRate after timeout, and that no shard moves twice.
-func (c *modelCluster) checkRebalancing(timeout time.Duration, maxRate float64) {
+// checkRebalancing requires the times in docs/placement.md: no move for 45 s, no node above maxRate after a minute plus
+// the duration of the moves, and no second move of a shard within 30 minutes.
+func (c *modelCluster) checkRebalancing(maxRate float64) {
 	c.Helper()
 	initialCells := c.layout.ShardCells
-	c.runPlans(timeout)
+	if c.runPlans(45 * time.Second); c.replicaMoveCount > 0 {
+		c.Errorf("replica_move_count=%d after 45s, expected 0", c.replicaMoveCount)
+	}
+	if c.runPlans(15 * time.Second); c.replicaMoveCount == 0 {
+		c.Error("replica_move_count=0 after 1m, expected more")
+	}
+	// The model transfers a snapshot in one plan, so a shard takes a warm-up and three plans. A cell then balances its leaders.
+	const shardMoveDuration, balancingDuration, maxMoveDuration = warmUpPeriod + 3*planInterval, 9 * time.Second, 30 * time.Second
+	for elapsed := time.Duration(0); elapsed < min(time.Duration(c.replicaMoveCount/3)*shardMoveDuration+balancingDuration, maxMoveDuration); elapsed += planInterval {
+		c.runPlans(planInterval)
+	}
 	for index := range c.observed.Nodes {
 		if rate := c.sumRates(index); rate > maxRate {
 			c.Errorf("node=%d has rate=%.0f, expected at most %.0f", index, rate, maxRate)
 		}
 	}
-	c.runPlans(10 * time.Minute)
+	c.runPlans(29 * time.Minute)
 	expectedMoveCount := 0
 	for id, cell := range initialCells {
 		if c.layout.ShardCells[id] != cell {
@@ -51,7 +62,7 @@ func TestBusiestCellPassesOnShardsAndKeepsThatWhenIdle(t *testing.T) {
 		c.congestNodes(17 * shardRate)
 	})
 	initialCells = c.layout.ShardCells
-	c.checkRebalancing(90*time.Second, 1.2*15*shardRate)
+	c.checkRebalancing(1.2 * 15 * shardRate)
 	moveCount := c.replicaMoveCount
 	isIdle = true
 	if c.runPlans(time.Minute); c.replicaMoveCount > moveCount {
@@ -68,7 +79,7 @@ func TestCellThatLosesANodesCapacityPassesOnShards(t *testing.T) {
 			newLoadedCluster(t, 12, 3, func(c *modelCluster) {
 				injectFault(c)
 				c.congestNodes(13 * shardRate)
-			}).checkRebalancing(90*time.Second, 13.5*shardRate)
+			}).checkRebalancing(13.5 * shardRate)
 		})
 	}
 }
@@ -100,7 +111,7 @@ func TestCellOfWeakNodesPassesOnShards(t *testing.T) {
 			}
 		}
 	})
-	if c.checkRebalancing(90*time.Second, 13*shardRate); sumCellRates(c) > maxCellRate {
+	if c.checkRebalancing(13 * shardRate); sumCellRates(c) > maxCellRate {
 		t.Errorf("the cell has rate=%.0f, expected at most %d", sumCellRates(c), maxCellRate)
 	}
 }

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -102,21 +101,6 @@ func (c *cluster) injectFaults(ctx context.Context, random *rand.Rand) {
 	}
 	running.Wait()
 	c.recordEvent("end of faults")
-}
-
-// resumeDrainedNodes is needed after a node was destroyed: a drain may have counted on that node, which
-// leaves too few to replace it.
-func (c *cluster) resumeDrainedNodes() error {
-	status, err := c.membership.GetStatus(c.t.Context())
-	if err != nil {
-		return err
-	}
-	for _, reported := range status.Nodes {
-		if reported.State == membership.StateDraining || reported.State == membership.StateDrained {
-			err = errors.Join(err, c.membership.ResumeNode(c.t.Context(), reported.Name))
-		}
-	}
-	return err
 }
 
 // crashDuringCreation interrupts the first start of some log nodes, before the cluster exists.

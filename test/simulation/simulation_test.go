@@ -111,7 +111,6 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 func (c *cluster) restoreAfterDestroyedNodes() {
 	if c.counters.getCount("destroyed log node") > 0 {
 		c.replaceAwaitedNodes()
-		c.waitUntil(c.resumeDrainedNodes)
 	}
 }
 

@@ -27,3 +27,9 @@ func (d *starvationDetector) recordTick(now time.Time) {
 	}
 	d.lastTickTime, d.isStarved = now, d.lostTime >= starvedLostTime || d.isStarved && d.lostTime > 0
 }
+
+// shouldYieldForStarvation is false if every quorum includes a starved node, whichever leads. A handover would then
+// only put the load of both survivors of a cell on one of them.
+func (r *Replica) shouldYieldForStarvation() bool {
+	return r.session.latency.isStarved && r.config.hasMajority(r.acceptsLeadership)
+}

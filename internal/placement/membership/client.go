@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -30,7 +31,7 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 }
 
 // DrainNode starts moving every replica off a log node, which is then reported as StateDraining and
-// finally StateDrained. It fails if fewer active log nodes than the replication factor would remain.
+// finally StateDrained. It fails if fewer running, active log nodes than the replication factor would remain.
 func (c *Client) DrainNode(ctx context.Context, name string) error {
 	return proposeCommand(ctx, c.client, commandSetDraining, drainCommand{Name: name, IsDraining: true})
 }
@@ -40,9 +41,27 @@ func (c *Client) ResumeNode(ctx context.Context, name string) error {
 	return proposeCommand(ctx, c.client, commandSetDraining, drainCommand{Name: name})
 }
 
+// waitForReports returns the status once every shard's leader has reported, and the node with name is known to be live or
+// down. A new leader of the system shard knows neither. After 2*LivenessTimeout it returns the incomplete status.
+func (c *Client) waitForReports(ctx context.Context, name string) (*Status, error) {
+	lacksLeader := func(shard ShardStatus) bool { return shard.Leader == "" }
+	isUndecided := func(node NodeStatus) bool {
+		return node.Name == name && !node.IsLive && node.HeartbeatAge < LivenessTimeout
+	}
+	for deadline := time.Now().Add(2 * LivenessTimeout); ; {
+		status, err := c.GetStatus(ctx)
+		if err != nil || time.Now().After(deadline) || (!slices.ContainsFunc(status.Shards, lacksLeader) && !slices.ContainsFunc(status.Nodes, isUndecided)) {
+			return status, err
+		}
+		if !clock.SleepFor(ctx, layoutInterval) {
+			return nil, errcode.Errorf(errcode.Unavailable, "wait for heartbeats before removing node=%q: %v", name, ctx.Err())
+		}
+	}
+}
+
 // RemoveNode forgets a drained or replaced log node whose process has stopped, and returns once its name is retired.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
-	status, err := c.GetStatus(ctx)
+	status, err := c.waitForReports(ctx, name)
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,8 @@ const (
 	layoutInterval = 500 * time.Millisecond
 	// retirementTimeout keeps a plan within maxObservationGap while the object store stalls.
 	retirementTimeout = time.Second
+	// downtimeStepCount bounds the commands that store one node's downtime. A leader change loses at most one step.
+	downtimeStepCount = 20
 )
 
 // ServiceConfig configures the membership service. The zero value describes a cluster of one log node, for unit tests.
@@ -157,7 +159,8 @@ func (m *machine) encodePlanLocked(now statemachine.Time) []byte {
 		m.observations.nextLayoutTime = now + statemachine.Time(layoutInterval)
 		m.planNodesLocked(&plan, now)
 		plan.Collections = m.planCollectionsLocked(now)
-		if layout := m.observations.planner.PlanLayout(&m.state.Layout, m.buildObservationLocked(reports, now)); !layout.IsEqual(&m.state.Layout) {
+		layout := m.observations.planner.PlanLayout(&m.state.Layout, m.buildObservationLocked(reports, now))
+		if layout.Downtimes = m.collectDowntimesLocked(now); !layout.IsEqual(&m.state.Layout) {
 			plan.Layout = layout
 		}
 	}
@@ -178,14 +181,46 @@ func (m *machine) planNodesLocked(plan *plan, now statemachine.Time) {
 		}
 	}
 	for name, registered := range m.state.Nodes {
-		switch silence := m.observations.getSilenceLocked(registered, now); {
-		case silence < LivenessTimeout:
+		switch {
+		case !m.observations.isDownLocked(registered, now):
 		case registered.Node.Role != RoleLog:
 			plan.ExpiredNames = append(plan.ExpiredNames, name)
-		case registered.State == StateActive && silence >= m.replacementDelay:
+		case registered.State == StateActive && m.isDeadLocked(registered, now):
 			plan.DeadNames = append(plan.DeadNames, name)
 		}
 	}
+}
+
+// isDeadLocked is also true for a draining node, whose stored state never becomes StateDead.
+func (m *machine) isDeadLocked(node registeredNode, now statemachine.Time) bool {
+	return node.State == StateDead || (m.observations.isDownLocked(node, now) && m.observations.getDowntimeLocked(node, now) >= m.replacementDelay)
+}
+
+// collectDowntimesLocked returns the next value of Layout.Downtimes.
+func (m *machine) collectDowntimesLocked(now statemachine.Time) map[string]time.Duration {
+	downtimes, step := map[string]time.Duration{}, max(LivenessTimeout, m.replacementDelay/downtimeStepCount)
+	for name, registered := range m.state.Nodes {
+		downtime := min(m.observations.getDowntimeLocked(registered, now), m.replacementDelay).Truncate(step)
+		if downtime > 0 && registered.Node.Role == RoleLog && registered.State != StateDead {
+			downtimes[name] = downtime
+		}
+	}
+	return downtimes
+}
+
+// mayBeSuccessorLocked reports whether a log node that still counts as live may have failed before node joined its zone.
+// A heartbeat that arrives within HeartbeatInterval after the join may have been sent before it.
+func (m *machine) mayBeSuccessorLocked(node registeredNode, now statemachine.Time) bool {
+	if node.State != StateActive || m.state.NodeCells[node.Node.Name] != placement.NoCell {
+		return false
+	}
+	for name := range m.state.NodeCells {
+		if other := m.state.Nodes[name]; other.Node.Zone == node.Node.Zone && !m.observations.isDownLocked(other, now) &&
+			time.Duration(m.observations.heartbeats[name].receiveTime-node.JoinTime) < HeartbeatInterval {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *machine) buildObservationLocked(reports []leaderReport, now statemachine.Time) *placement.Observation {
@@ -194,6 +229,7 @@ func (m *machine) buildObservationLocked(reports []leaderReport, now statemachin
 		if registered.Node.Role == RoleLog {
 			observed.Nodes = append(observed.Nodes, placement.NodeObservation{
 				Node: registered.Node, IsActive: registered.State == StateActive, IsLive: m.observations.isLiveLocked(name, now),
+				IsDead: m.isDeadLocked(registered, now), MayBeSuccessor: m.mayBeSuccessorLocked(registered, now),
 				Silence: m.observations.getSilenceLocked(registered, now), Delay: m.observations.heartbeats[name].Delay,
 				LateShare: m.observations.heartbeats[name].LateShare, WriteRate: m.observations.heartbeats[name].WriteRate,
 			})

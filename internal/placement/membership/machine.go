@@ -71,6 +71,32 @@ func newMachine(replacementDelay time.Duration) *machine {
 	}
 }
 
+// Admit refuses to drain a running node if that relies on nodes that are down. Apply cannot, because liveness is not replicated.
+func (m *machine) Admit(command *statemachine.Command, _ statemachine.LogStatus) (statemachine.Admission, error) {
+	if command.Kind != commandSetDraining {
+		return statemachine.Admission{}, nil
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return statemachine.Admission{}, handleMessage(command.Body, func(drain drainCommand) error {
+		var runningNames, downNames []string
+		for _, node := range m.state.listNodes(RoleLog) {
+			switch registered := m.state.Nodes[node.Name]; {
+			case registered.State != StateActive:
+			case m.observations.isDownLocked(registered, command.Time):
+				downNames = append(downNames, node.Name)
+			default:
+				runningNames = append(runningNames, node.Name)
+			}
+		}
+		if drain.IsDraining && len(downNames) > 0 && slices.Contains(runningNames, drain.Name) && len(runningNames) <= m.state.ReplicationFactor {
+			return errcode.Errorf(errcode.InvalidArgument, "draining node=%q would leave %d running log nodes, fewer than replication_factor=%d; start nodes=%v or add a log node first",
+				drain.Name, len(runningNames)-1, m.state.ReplicationFactor, downNames)
+		}
+		return nil
+	})
+}
+
 func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

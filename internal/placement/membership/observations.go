@@ -25,6 +25,8 @@ type observations struct {
 	startTime, lastPlanTime statemachine.Time
 	planner                 placement.Planner
 	nextLayoutTime          statemachine.Time
+	// inheritedDowntimes is the value of Layout.Downtimes at startTime.
+	inheritedDowntimes map[string]time.Duration
 	// absenceTimes holds since when each node of a large collection has been absent.
 	absenceTimes map[string]statemachine.Time
 }
@@ -42,7 +44,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	switch {
 	case query.Kind == readPlan:
 		err = handleMessage(query.Body, func(controllerID uint64) error {
-			m.observations.recordControllerLocked(controllerID, query.Time)
+			m.observations.recordControllerLocked(controllerID, m.state.Downtimes, query.Time)
 			reply.Body = m.encodePlanLocked(query.Time)
 			return nil
 		})
@@ -85,9 +87,10 @@ func (m *machine) recordHeartbeatLocked(message heartbeat, now statemachine.Time
 
 // recordControllerLocked restarts the measurement of silence after a leader change or a pause, during
 // which this replica could not have received heartbeats.
-func (o *observations) recordControllerLocked(controllerID uint64, now statemachine.Time) {
+func (o *observations) recordControllerLocked(controllerID uint64, downtimes map[string]time.Duration, now statemachine.Time) {
 	if controllerID != o.controllerID || time.Duration(now-o.lastPlanTime) > maxObservationGap {
 		o.controllerID, o.startTime, o.planner, o.nextLayoutTime = controllerID, now, placement.Planner{}, now
+		o.inheritedDowntimes = downtimes
 		maps.DeleteFunc(o.heartbeats, func(name string, _ receivedHeartbeat) bool { return !o.isLiveLocked(name, now) })
 	}
 	o.lastPlanTime = now
@@ -101,6 +104,21 @@ func (o *observations) isLiveLocked(name string, now statemachine.Time) bool {
 // getSilenceLocked returns how long this leader has been listening without a sign of life from node.
 func (o *observations) getSilenceLocked(node registeredNode, now statemachine.Time) time.Duration {
 	return time.Duration(now - max(o.heartbeats[node.Node.Name].receiveTime, node.JoinTime, o.startTime))
+}
+
+// isDownLocked differs from !isLiveLocked for a node whose first heartbeat has yet to reach this leader. It is false
+// before the first plan of a leadership, which restarts the measurement of silence.
+func (o *observations) isDownLocked(node registeredNode, now statemachine.Time) bool {
+	return time.Duration(now-o.lastPlanTime) <= maxObservationGap && o.getSilenceLocked(node, now) >= LivenessTimeout
+}
+
+// getDowntimeLocked returns the silence of node, including that which earlier leaders stored.
+func (o *observations) getDowntimeLocked(node registeredNode, now statemachine.Time) time.Duration {
+	downtime := o.getSilenceLocked(node, now)
+	if _, hasHeartbeat := o.heartbeats[node.Node.Name]; !hasHeartbeat && node.JoinTime <= o.startTime {
+		downtime += o.inheritedDowntimes[node.Node.Name]
+	}
+	return downtime
 }
 
 // leaderReport is the ShardReport with the highest term among live nodes. Its leader is empty if there is none.

@@ -18,6 +18,8 @@ type Status struct {
 	Shards []ShardStatus `json:"shards"`
 	// RetiredNames holds the names of removed log nodes, which no log node may use again.
 	RetiredNames []string `json:"retired_names,omitempty"`
+	// NeedsMoves is set if the planner is about to start further moves. It starts only a few at a time.
+	NeedsMoves bool `json:"needs_moves,omitempty"`
 }
 
 // NodeStatus describes one node. The counts include the system shard.
@@ -46,7 +48,9 @@ type ShardStatus struct {
 func (m *machine) buildStatusLocked(now statemachine.Time) *Status {
 	status := &Status{ShardCount: len(m.state.Targets) - 1, ReplicationFactor: m.state.ReplicationFactor, RetiredNames: m.state.listRetiredNames(true)}
 	published := m.publishLocked().state
-	for index, report := range m.collectReportsLocked(now) {
+	reports := m.collectReportsLocked(now)
+	status.NeedsMoves = m.state.NeedsMoves(m.buildObservationLocked(reports, now))
+	for index, report := range reports {
 		shard := statemachine.ShardID(index)
 		status.Shards = append(status.Shards, ShardStatus{
 			Shard: shard, Cell: published.Assignments[shard].Cell, Leader: report.leader,
@@ -83,6 +87,16 @@ func (s *Status) mayUseNode(name string) bool {
 	return slices.ContainsFunc(s.Shards, func(shard ShardStatus) bool {
 		return shard.Leader == "" || slices.Contains(slices.Concat(shard.Target, shard.Replicas, shard.Learners), name)
 	})
+}
+
+// HasItsReplicas reports whether node has its whole share of the replicas, which may be none if there are few shards.
+// That share is unknown while another node of its cell is down.
+func (s *Status) HasItsReplicas(node NodeStatus) bool {
+	isDownInCell := func(other NodeStatus) bool {
+		return other.Role == RoleLog && other.State == StateActive && other.Cell == node.Cell && !other.IsLive
+	}
+	return node.State == StateActive && (node.Cell != placement.NoCell || node.ReplicaCount > 0) &&
+		!slices.ContainsFunc(s.Nodes, isDownInCell) && !s.NeedsMoves && !s.HasPendingMoves()
 }
 
 // HasPendingMoves reports whether a shard's replicas differ from its target, or have yet to move into its cell.

@@ -1,0 +1,16 @@
+# F19: a successor got other replicas than the dead node's
+
+**Found by** independent tests of the log and of the operator's procedures (`early_successor_joins_wrong_cell.py`, `successor_gets_other_replicas.py`).
+
+**How it showed.** A successor that started within 5 s of the failure ended with 4 of the dead node's 30 shards, and whole shards changed their cell.
+
+**Cause.** The failed node still counted as live, so the successor counted as growth. The planner's model showed a wider fault: with 4 to 8 nodes
+a late successor did too. It formed another cell, joined the wrong one, or took replicas for balance.
+
+**Fix.** A new node joins no cell until every node of its zone has sent a later heartbeat or is down. If one is down, the new node stays in reserve,
+and inherits that node's cell and all of its replicas when it is dead or drained. If the node returns, the new one joins as usual.
+
+**Tests.** `TestSuccessorThatJoinsAtOnceInheritsExactlyTheReplicas` and `TestSuccessorInheritsExactlyTheReplicasInAnyCluster` fail without the fix,
+the latter for 14 of 21 cluster shapes.
+
+**Cost.** A new log node gets its first replica up to about 2 s later. One that is meant as growth waits while a node of its zone is down, at most for the replacement delay.
