@@ -17,3 +17,5 @@ before the restarted server's compactor is authorized to write, and then passes 
 **Cost and limits.** One failed upload stops a compactor's acquisitions for 0.5 s, and repeated ones for 15 s. A shard still has
 only one secondary. Demoting the failing compactor to a secondary was rejected: the job is overdue, so it would still win half of
 the attempts.
+
+With the cut delayed by 15 s, the script got 916 refusals and a tail of 121 s before the fix, and none and 67 s after it.

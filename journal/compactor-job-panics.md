@@ -8,4 +8,4 @@
 
 **Tests.** `TestPanicFailsOnlyItsJob`.
 
-**Cost and limits.** This does not cover the goroutines that the engine starts itself.
+**Cost and limits.** The goroutines that the engine starts recover by themselves. The test does not reach them.

@@ -10,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/panics"
 )
 
 // A streamed segment keeps every fetched byte in memory. A compaction therefore does not fetch the large documents and URIs
@@ -91,6 +92,7 @@ func (r *streamedRows) readWindow(row uint32, column segment.Column) (window []i
 }
 
 func (r *streamedRows) readTextValues(ctx context.Context, values []inheritedText) (err error) {
+	defer panics.Recover(&err)
 	var stream *segment.ValueStream
 	for index, value := range values {
 		if index == 0 || value.source != values[index-1].source {
