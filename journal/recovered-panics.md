@@ -6,7 +6,7 @@
 
 **Cause.** Only the gateway's own goroutine recovered. A panic that it recovered within a barrier left the view blocked.
 
-**Fix.** `panics.Recover` logs the stack, and returns an error without it. It guards the execution of reads, their goroutines for partitions, hedges and rendering, a view's log read, and compaction jobs. `pagefault.Recover` does the same in the engine, and a table whose change was interrupted is closed.
+**Fix.** `panics.Recover` logs the stack, and returns an error without it. It guards the execution of reads, their goroutines for partitions, hedges and rendering, a view's log read, the groups of deletes by filter, and compaction jobs. `pagefault.Recover` does the same in the engine, and a table whose change was interrupted is closed.
 
 The RPC server does not recover, because its handlers include Raft's. Neither do a node's permanent background loops, which would stop unnoticed. A recovered panic fails the simulation.
 

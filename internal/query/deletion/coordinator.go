@@ -22,6 +22,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
@@ -176,7 +177,8 @@ func (c *Coordinator) commitGroup(reference collection.Reference, group []*pendi
 	}
 }
 
-func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collection.Reference, group []*pendingDelete) error {
+func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collection.Reference, group []*pendingDelete) (err error) {
+	defer panics.Recover(&err)
 	condition := shard.AppendCondition{Token: rand.Uint64()}
 	for _, member := range group {
 		condition.HeadOffset = max(condition.HeadOffset, member.validOffset)
@@ -258,7 +260,10 @@ func (c *Coordinator) refreshGroup(ctx context.Context, reference collection.Ref
 	changes := readChanges(ctx, c.shards, reference, offsets)
 	var reads sync.WaitGroup
 	for _, member := range stale {
-		reads.Go(func() { member.evaluateChanges(changes, headOffset) })
+		reads.Go(func() {
+			defer panics.Recover(&member.err)
+			member.evaluateChanges(changes, headOffset)
+		})
 	}
 	reads.Wait()
 }
