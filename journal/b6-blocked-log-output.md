@@ -12,7 +12,7 @@
 2. A node whose loop has not ticked for 1.2 s answers as a follower. That covers other blocks, such as a stalled WAL read, and reads without a quorum round.
 3. After 0.5 s without a reply, the client asks the other replicas for a leader of a later term. If there is one, the attempt ends like a lost reply, so a write stays ambiguous.
 
-A plain timeout per attempt was rejected: it would send a slow leader every request twice.
+A plain timeout per attempt was rejected: it would send a slow leader every request twice. The first version also restarted a bulk read at each election, which [starved it on a busy machine](n1-first-count-after-large-writes.md).
 
 **Tests.** `TestLoggerDoesNotWaitForStandardError` and `lognode` `TestNodeWithABlockedRaftLoopStopsServing` failed before the fix.
 

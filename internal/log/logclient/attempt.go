@@ -43,10 +43,15 @@ func (c *Client) callLeader(ctx context.Context, sent attempt, method rpc.Method
 func (c *Client) waitForSuccessor(ctx context.Context, sent attempt, method rpc.Method) {
 	peerAddress := cmp.Or(sent.leader.relayAddress, sent.leader.address)
 	previousBytes := sent.transport.GetLargeReplyBytes(peerAddress)
+	needsSuccessor := method != logproto.MethodReadHint
 	for isWaiting := true; isWaiting; isWaiting = clock.SleepFor(ctx, attemptCheckInterval) {
-		if method != logproto.MethodReadHint {
+		if needsSuccessor {
 			if current := c.shards[sent.shard].leader.Load(); current != nil && current.stamp.Term > sent.leader.stamp.Term && current.address != sent.leader.address {
-				return
+				// A node that names its successor has a running loop, and answers or redirects. A bulk read keeps its progress there.
+				if sent.transport != c.bulkTransport || c.probeNode(ctx, sent.leader.path, sent.shard).route.Leader == "" {
+					return
+				}
+				needsSuccessor = false
 			}
 			c.probeSuccessors(sent.shard, sent.leader)
 		}

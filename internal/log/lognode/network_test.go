@@ -137,3 +137,20 @@ func TestCanceledLargeReadsDelayNoLaterRead(t *testing.T) {
 		}
 	})
 }
+
+func TestBulkReadKeepsItsProgressAcrossAnElection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startClusterWithLargeList(t, 6, 1<<20)
+		leader, startTime := cluster.FindLeader(dataShard), time.Now()
+		time.AfterFunc(time.Second, func() {
+			// The leader steps down, and then hears from its successor.
+			for _, follower := range []int{(leader + 1) % 3, (leader + 2) % 3} {
+				cluster.Network.Block(cluster.GetAddress(leader), cluster.GetAddress(follower))
+			}
+		})
+		time.AfterFunc(1900*time.Millisecond, cluster.Network.Heal)
+		if cluster.checkBulkRead(6); time.Since(startTime) > 7*time.Second {
+			t.Errorf("the read took %v", time.Since(startTime))
+		}
+	})
+}

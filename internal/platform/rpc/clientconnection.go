@@ -40,8 +40,10 @@ type clientConnection struct {
 	// activity wakes the silence monitor after a send.
 	activity    chan struct{}
 	hasProgress atomic.Bool
-	isSuspect   atomic.Bool
-	isRetired   atomic.Bool
+	// isReaderBusy is set between two reads, as while a large body is allocated. That time is not the peer's silence.
+	isReaderBusy atomic.Bool
+	isSuspect    atomic.Bool
+	isRetired    atomic.Bool
 	// isEstablished is set after the handshake. hasDialFailed is the previous connection's until this one's dial ends.
 	isEstablished, hasDialFailed atomic.Bool
 	largeReplyBytes              atomic.Int64
@@ -194,7 +196,7 @@ func (c *clientConnection) monitorSilence() error {
 			if !clock.SleepFor(c.ctx, c.client.silenceTimeout/silentCheckLimit) {
 				return context.Cause(c.ctx)
 			}
-			if c.hasProgress.Swap(false) {
+			if c.hasProgress.Swap(false) || c.isReaderBusy.Load() {
 				break
 			}
 			if checkCount == silentCheckLimit {
@@ -209,18 +211,20 @@ func (c *clientConnection) monitorSilence() error {
 
 // progressReader records that bytes arrived, also within a large frame.
 type progressReader struct {
-	source      io.Reader
-	hasProgress *atomic.Bool
+	source     io.Reader
+	connection *clientConnection
 }
 
 func (r progressReader) Read(destination []byte) (int, error) {
+	r.connection.isReaderBusy.Store(false)
 	length, err := r.source.Read(destination)
-	r.hasProgress.Store(true)
+	r.connection.hasProgress.Store(true)
+	r.connection.isReaderBusy.Store(true)
 	return length, err
 }
 
 func (c *clientConnection) readReplies(socket io.Reader) error {
-	reader := frameReader{source: progressReader{socket, &c.hasProgress}, largeBodyBytes: &c.largeReplyBytes}
+	reader := frameReader{source: progressReader{socket, c}, largeBodyBytes: &c.largeReplyBytes}
 	for {
 		header, body, err := reader.readFrame()
 		if err != nil {

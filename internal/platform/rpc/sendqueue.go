@@ -104,6 +104,11 @@ func (q *sendQueue) pushFrame(mode sendMode, header frameHeader, parts ...[]byte
 	if bodyLength > MaxBodyBytes {
 		return fmt.Errorf("body_length=%d exceeds %d", bodyLength, MaxBodyBytes)
 	}
+	// Copying a large reply can outlast the peer's silence timeout, so it must not keep pongs from the queue.
+	var largeReply []byte
+	if header.frameType == frameReply && bodyLength > maxPooledBytes {
+		largeReply = appendFrame(make([]byte, 0, bodyLength+maxRetainedBytes), header, parts)
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed {
@@ -113,12 +118,13 @@ func (q *sendQueue) pushFrame(mode sendMode, header frameHeader, parts ...[]byte
 		return errQueueFull
 	}
 	isWriteDue := len(q.frames) > 0 && q.deferralTimer == nil
-	if size := len(q.frames) + frameHeaderBytes + bodyLength; size > max(cap(q.frames), maxRetainedBytes/4) {
-		q.frames = wire.AppendLarge(acquireLargeBuffer(size), q.frames)
-	}
-	q.frames = appendFrameHeader(q.frames, header, bodyLength)
-	for _, part := range parts {
-		q.frames = wire.AppendLarge(q.frames, part)
+	if largeReply != nil {
+		q.frames = wire.AppendLarge(largeReply, q.frames) // Replies have no order.
+	} else {
+		if size := len(q.frames) + frameHeaderBytes + bodyLength; size > max(cap(q.frames), maxRetainedBytes/4) {
+			q.frames = wire.AppendLarge(acquireLargeBuffer(size), q.frames)
+		}
+		q.frames = appendFrame(q.frames, header, parts)
 	}
 	if isWriteDue {
 		return nil
@@ -138,6 +144,14 @@ func (q *sendQueue) pushFrame(mode sendMode, header frameHeader, parts ...[]byte
 	}
 	q.wakeWriter()
 	return nil
+}
+
+func appendFrame(destination []byte, header frameHeader, parts [][]byte) []byte {
+	destination = appendFrameHeader(destination, header, sumLengths(parts))
+	for _, part := range parts {
+		destination = wire.AppendLarge(destination, part)
+	}
+	return destination
 }
 
 func (q *sendQueue) stopDeferralLocked() {
