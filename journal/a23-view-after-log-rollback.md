@@ -20,7 +20,8 @@ reloaded every restored collection that is no longer written at each leader chan
 **Cost.** A view that is behind the log's history when the leader changes is loaded again, from the disk cache. A leader of `e462288` confirms nothing, so during
 an upgrade of servers each of its elections reloads the shard's views on the upgraded ones.
 
-**Not covered.** Batches that gateways have pushed stay for 10 s. A rollback of all disks that ends within that time, in a bulk load, was not tried.
+**Pushed batches.** An independent test of this fix showed that a batch that a gateway had pushed before the rollback replaced a later delete at its offset (`pushed_batch_survives_rollback.py`).
+A view now drops the batches that arrived before its replica instance first answered, and reads those from the log. `TestPushedBatchOfALostHistoryIsNotApplied` fails without that.
 
 **A script was replaced.** Both scripts passed 3 of 3 runs unchanged with this fix. Since [A24](a24-rolled-back-majority.md), a rollback of all disks stops the shard until the operator accepts the loss.
 `view_keeps_lost_history_after_log_rollback.py` requires that the shard serves the loss at once, which the script of A24 forbids, so it now ends in a harness error while it waits for a leader.

@@ -122,6 +122,15 @@ func (b *Buffer) IsReceiving(reference collection.Reference) bool {
 	return b.streams[reference] != nil
 }
 
+// RemoveBefore frees the batches of a collection that arrived before endTime.
+func (b *Buffer) RemoveBefore(reference collection.Reference, endTime time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for received := b.streams[reference]; received != nil && len(received.entries) > 0 && received.entries[0].arrivalTime.Before(endTime); {
+		b.removeOldestLocked(received)
+	}
+}
+
 // WaitForBatch returns the logged batch that starts at offset, with at least the records of hashes. It returns
 // nil once ctx ends, or at once if the node has no earlier batch and so does not expect that one.
 func (b *Buffer) WaitForBatch(ctx context.Context, reference collection.Reference, hashes collection.HashRange, offset collection.Offset) []byte {

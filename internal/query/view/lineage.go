@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -19,6 +20,8 @@ type lineage struct {
 	// instanceID is the shard.Tail.InstanceID of the last quorum read, which confirmed mark.
 	instanceID      uint32
 	needsQuorumRead bool
+	// instanceTime is when that instance first answered.
+	instanceTime time.Time
 }
 
 func (l *lineage) extendTo(mark shard.LogMark) {
@@ -54,6 +57,9 @@ func (v *View) readTail(ctx context.Context, request shard.TailRequest) (shard.T
 	defer v.mutex.Unlock()
 	v.lineage.extendTo(shard.LogMark{Offset: tail.HeadOffset, Fingerprint: tail.HeadFingerprint})
 	if v.lineage.version = max(v.lineage.version, tail.Version); !request.IsHint {
+		if tail.InstanceID != v.lineage.instanceID {
+			v.lineage.instanceTime = time.Now()
+		}
 		v.lineage.instanceID, v.lineage.needsQuorumRead = tail.InstanceID, false
 	}
 	return tail, nil

@@ -20,6 +20,8 @@ func (v *View) receivesBatches() bool { return v.cache.pushed.IsReceiving(v.key.
 
 // applyPushedBatches advances rows towards headOffset, which the view's lineage must cover, and reports whether it got there.
 func (v *View) applyPushedBatches(ctx context.Context, rows *table.Table, headOffset collection.Offset) bool {
+	// A log that was rolled back assigns the offsets of earlier batches again.
+	v.cache.pushed.RemoveBefore(v.key.Collection, v.getLineage().instanceTime)
 	for offset := rows.GetOffset(); offset < headOffset; offset = rows.GetOffset() {
 		waitContext, cancel := context.WithTimeout(ctx, pushTimeout)
 		batch := v.cache.pushed.WaitForBatch(waitContext, v.key.Collection, v.key.Hashes, offset)

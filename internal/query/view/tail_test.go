@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/query/push"
 )
 
 func TestViewThatIsNotAPrefixOfTheLogIsDiscarded(t *testing.T) {
@@ -110,5 +112,20 @@ func TestViewSurvivesFlushesAndRestartsOfAnIntactLog(t *testing.T) {
 			}
 		}
 		f.requireIDs(halves, "a", "b")
+	})
+}
+
+func TestPushedBatchOfALostHistoryIsNotApplied(t *testing.T) {
+	runCacheTest(t, 0, func(_ *testing.T, f *fixture) {
+		f.insertIDs("a", "lost")
+		f.advanceHalves()
+		builder := record.StartBatch(nil, record.OperationUpsert, nil)
+		builder.AddRecord(&record.Record{ID: []byte("lost"), Vector: []float32{1, 2}})
+		f.cache.AddPushedMessage(push.Message{Collection: f.reference, Offsets: collection.OffsetRange{Start: 1, End: 2}, Batch: builder.FinishBatch()})
+		f.replaceLog()
+		f.insertIDs("a")
+		f.advanceHalves()
+		f.insertIDs("b")
+		f.requireIDs(f.advanceHalves(), "a", "b")
 	})
 }

@@ -91,7 +91,8 @@ def check(arguments):
             for path in Path(cluster.data_directory).glob(
                 "objectstore-*/objects-v1/kcommits%2F*"
             ):
-                path.unlink()
+                if not arguments.control:
+                    path.unlink()
             for node in log_nodes:
                 if not arguments.control:
                     shutil.rmtree(node["data_dir"])
