@@ -57,6 +57,7 @@ type blockFile struct {
 	verifiedBlocks []atomic.Uint64
 	// verificationTimes holds, for each block, a duration since openTime. It is nil unless the file is mapped.
 	verificationTimes []atomic.Int64
+	readStartTime     atomic.Int64
 	openTime          time.Time
 	// diskReadTime is when a pageReader last found a page outside the page cache, or nil.
 	diskReadTime atomic.Pointer[time.Time]
@@ -121,6 +122,9 @@ func (r blockRange) fetchBlocks(ctx context.Context) error {
 
 func (r blockRange) markVerified() {
 	for block := r.start; block < r.end; block++ {
+		if r.file.verificationTimes != nil {
+			r.file.verificationTimes[block].Store(int64(time.Since(r.file.openTime)))
+		}
 		r.file.verifiedBlocks[block/64].Or(1 << (block % 64))
 	}
 }

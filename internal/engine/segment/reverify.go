@@ -8,9 +8,16 @@ import (
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
-// verificationLifetime is how long a block of a mapped file counts as verified. The kernel may drop a page and read
-// it from the disk again, so only the accesses of one scan or one result share a verification.
-const verificationLifetime = time.Millisecond
+// The kernel may drop a page of a mapped file and read it from the disk again, so each read verifies the blocks that it
+// uses. A verification counts from sharedVerificationAge before the start of the latest read, and for verificationLifetime.
+const sharedVerificationAge, verificationLifetime = time.Millisecond, time.Second
+
+// BeginRead makes the following accesses verify their blocks again.
+func (s *Indexed) BeginRead() {
+	if s.file.verificationTimes != nil {
+		s.file.readStartTime.Store(int64(time.Since(s.file.openTime)))
+	}
+}
 
 // reverifyBytes verifies the blocks that data aliases again, unless it is not in a mapped file. They must have been
 // fetched. A damaged block is raised like an unreadable page, so the caller needs pagefault.Recover.
@@ -23,8 +30,9 @@ func (f *blockFile) reverifyBytes(data []byte) {
 		return
 	}
 	now := time.Since(f.openTime)
+	expiredTime := max(time.Duration(f.readStartTime.Load())-sharedVerificationAge, now-verificationLifetime)
 	for block := int(position) / blockSize; block*blockSize < int(position)+len(data); block++ {
-		if now-time.Duration(f.verificationTimes[block].Load()) < verificationLifetime {
+		if time.Duration(f.verificationTimes[block].Load()) > expiredTime {
 			continue
 		}
 		if verifyBlocks(&f.entry, f.body, f.trailer, block, block+1) != nil {

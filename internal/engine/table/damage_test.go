@@ -143,6 +143,12 @@ func TestDamageAfterVerificationChangesNoResult(t *testing.T) {
 					}
 					return getAll(source)
 				})
+				if shape.dimension > 1024 { // Narrower vectors are copied.
+					c.checkEveryBlock(t, "search of inherited vectors", updateRows, func(source *table.Table) ([]byte, error) {
+						lists, err := source.Search(ctx, &table.SearchRequest{Vectors: [][]float32{c.records[0].Vector}, ResultCount: 1})
+						return slices.Concat(lists...), err
+					})
+				}
 				var cache table.SegmentCache
 				flushUpdates := func(*table.Table) ([]byte, error) {
 					var output bytes.Buffer

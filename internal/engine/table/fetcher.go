@@ -132,6 +132,7 @@ func (s *openSegment) retainReference() bool {
 			return false
 		}
 		if s.referenceCount.CompareAndSwap(count, count+1) {
+			s.BeginRead()
 			return true
 		}
 	}

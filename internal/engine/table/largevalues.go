@@ -126,6 +126,18 @@ func (v largeValue) getMetadata() record.PatchedMetadata {
 	return record.PatchedMetadata{Base: v.data, Patches: v.patches}
 }
 
+// reverifyVectors precedes a search, which reads aliased vectors directly.
+func (m *memtable) reverifyVectors() {
+	if m.vectors == nil || !m.vectors.CanAliasRows() {
+		return
+	}
+	for index := range m.largeValues {
+		if value := &m.largeValues[index]; value.column == segment.ColumnVector {
+			value.reverifyData()
+		}
+	}
+}
+
 func (v largeValue) getBytes() []byte {
 	v.reverifyData()
 	if v.patches == nil {

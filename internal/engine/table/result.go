@@ -49,9 +49,6 @@ func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch, sea
 	for _, location := range s.locations {
 		if m := v.parts[location.partIndex].memtable; m != nil {
 			vector.Prefetch(m.rows[location.row:][:1])
-			if searchResults != nil {
-				m.reverifyVector(location.row)
-			}
 		}
 	}
 	for rowIndex, location := range s.locations {

@@ -111,6 +111,9 @@ func (v *version) prepareSearchParts(s *scratch, selections []rowSet) []uint32 {
 	partIndexes := s.rows.allocateSlice(len(selections))[:0]
 	for partIndex := range selections {
 		if selectedCount := selections[partIndex].countRows(); selectedCount > 0 {
+			if m := v.parts[partIndex].memtable; m != nil {
+				m.reverifyVectors()
+			}
 			s.searchParts = append(s.searchParts, v.parts[partIndex].makeSearchPart(s, &selections[partIndex], selectedCount))
 			partIndexes = append(partIndexes, uint32(partIndex))
 		}
