@@ -13,3 +13,6 @@
 **Not covered.** A delete that logs its filter, above 65,536 matches, still counts them under the reservation. So does one whose concurrent writes the log no longer serves.
 
 **Cost.** One more log entry for such a scan.
+
+**A regression.** An independent test of this fix showed that encoding 900,000 IDs also took 20 ms, so such a delete lost every reservation and got 503 (`large_delete_starves_beside_writes.py`,
+now in `test/reproductions`). The timer now covers only the scan.

@@ -9,6 +9,8 @@ import pytest
 KNOWN_ISSUES = {}
 # Scripts of fixed bugs that no Go test repeats on real processes.
 FIXED_COMMANDS = [
+    "writes/large_delete_starves_beside_writes.py",
+    "search/filter_verifies_large_metadata_per_condition.py",
     "search/second_search_round_exceeds_result_limit.py",
     "query/view_keeps_lost_history_after_log_rollback.py",
 ]

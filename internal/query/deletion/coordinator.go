@@ -99,7 +99,7 @@ func (c *Coordinator) tryCommutingAppend(pending *pendingDelete) (isComplete boo
 	if len(pending.selector.Filter) > shard.MaxConditionFilterBytes || !pending.isFilterCheap {
 		return false
 	}
-	batch := buildBatch([]*pendingDelete{pending})
+	batch := buildBatch([]*pendingDelete{pending}, func(scan func()) { scan() })
 	condition := shard.AppendCondition{Token: rand.Uint64(), HeadOffset: pending.validOffset, Filter: pending.selector.Filter}
 	err := c.appendBatch(pending.ctx, pending.reference, batch, condition)
 	if isComplete = errcode.GetCode(err) != errcode.Fenced; isComplete {
@@ -186,8 +186,12 @@ func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collec
 	for isReserved := false; ; isReserved = true {
 		startTime := time.Now()
 		c.refreshGroup(ctx, reference, group, condition.HeadOffset)
+		batch := buildBatch(group, func(scan func()) {
+			scanTime := time.Now()
+			c.scanOrRelease(ctx, reference, condition, isReserved, scan)
+			startTime = startTime.Add(time.Since(scanTime)) // The next reservation need not cover a scan.
+		})
 		reservation := max(shard.MinReservation, 2*time.Since(startTime), 2*group[0].countDuration)
-		batch := c.buildBatchOrRelease(ctx, reference, group, condition, isReserved)
 		err := c.appendBatch(statemachine.AttachCallerCheck(ctx, func() error { return checkCallers(group) }), reference, batch, condition)
 		if errcode.GetCode(err) != errcode.Fenced {
 			return err
@@ -225,12 +229,11 @@ func failAbandonedMembers(group []*pendingDelete) (hasRemainingMember bool) {
 	return hasRemainingMember
 }
 
-// buildBatchOrRelease is buildBatch that ends the reservation if it has to scan the collection for further matches.
-func (c *Coordinator) buildBatchOrRelease(
-	ctx context.Context, reference collection.Reference, group []*pendingDelete, condition shard.AppendCondition, isReserved bool,
-) []byte {
+// scanOrRelease runs scan, and ends the reservation if that is slow.
+func (c *Coordinator) scanOrRelease(ctx context.Context, reference collection.Reference, condition shard.AppendCondition, isReserved bool, scan func()) {
 	if !isReserved {
-		return buildBatch(group)
+		scan()
+		return
 	}
 	isReleased := make(chan struct{})
 	timer := time.AfterFunc(maxReservedScanDuration, func() {
@@ -242,7 +245,7 @@ func (c *Coordinator) buildBatchOrRelease(
 			<-isReleased
 		}
 	}()
-	return buildBatch(group)
+	scan()
 }
 
 func (c *Coordinator) releaseReservation(ctx context.Context, reference collection.Reference, condition shard.AppendCondition) {
@@ -269,7 +272,7 @@ func (c *Coordinator) refreshGroup(ctx context.Context, reference collection.Ref
 }
 
 // buildBatch sets the removedCount of each member, and returns the batch that removes those records.
-func buildBatch(group []*pendingDelete) []byte {
+func buildBatch(group []*pendingDelete, runScan func(scan func())) []byte {
 	if first := group[0]; first.isFilterLogged && first.err == nil {
 		builder := record.StartBatch(nil, record.OperationDeleteWhere, first.selector.Filter)
 		return builder.FinishBatch()
@@ -277,7 +280,7 @@ func buildBatch(group []*pendingDelete) []byte {
 	builder := record.StartBatch(nil, record.OperationDeleteWhere, nil)
 	removedIDs, totalCount := map[string]struct{}{}, 0
 	for index, member := range group {
-		selected := member.selectMatches(removedIDs)
+		selected := member.selectMatches(removedIDs, runScan)
 		member.removedCount, totalCount = len(selected), totalCount+len(selected)
 		for _, row := range selected {
 			if builder.AddRecord(&record.Record{ID: row.id}); index < len(group)-1 {

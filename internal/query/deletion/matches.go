@@ -135,7 +135,8 @@ func (p *pendingDelete) evaluateChanges(changes changeSet, headOffset collection
 }
 
 // selectMatches returns the records that the delete removes after earlier members of its group have removed removedIDs.
-func (p *pendingDelete) selectMatches(removedIDs map[string]struct{}) []match {
+// It scans for further matches through runScan.
+func (p *pendingDelete) selectMatches(removedIDs map[string]struct{}, runScan func(scan func())) []match {
 	for p.err == nil {
 		var selected []match
 		for _, row := range p.matches {
@@ -147,7 +148,7 @@ func (p *pendingDelete) selectMatches(removedIDs map[string]struct{}) []match {
 			return selected
 		}
 		p.spareCount = max(2*p.spareCount, minSpareMatchCount)
-		p.evaluateAll(len(removedIDs) + p.spareCount)
+		runScan(func() { p.evaluateAll(len(removedIDs) + p.spareCount) })
 	}
 	return nil
 }
