@@ -19,3 +19,19 @@ still end the hold of a longer export, which then fails with an error if an obje
 **Cost.** Time during which the cluster is stopped no longer counts toward the retention.
 
 **Rejected.** A shard time in the registry entry: replicas of an earlier release would drop the field.
+
+## Follow-up
+
+Found by an independent test of this fix.
+
+| Script | How it showed | Cause |
+|---|---|---|
+| `restarts_postpone_backup_expiry.py` | A retention of 20 s outlasted 48 s of uptime | An idle shard logged no time, so each restart lost the hold's age |
+| `export_hold_has_wrong_duration.py --case restart` | A killed export's hold outlasted `--timeout` | The fixed 30 minutes |
+| `wall_clock_ends_export_hold.py` | A clock 590 s ahead ended a hold of 10 minutes | The monotonic deadline came from the wall clock |
+
+A hold is now a timer of its shard, which logs its time after an eighth of the newest hold's age. That costs about 60 empty entries per idle shard
+and hourly backup, by arithmetic. An export stores its timeout in the fraction of its deadline's second, which replicas of every release preserve.
+Its hold ends when its age exceeds that and the wall clock agrees. The exports of earlier releases keep the rule above.
+
+Tests: `TestRestartsDoNotPostponeExpiryOnIdleCluster` and `TestExportHoldLastsItsTimeoutIfTheLeadersClockIsAhead`.

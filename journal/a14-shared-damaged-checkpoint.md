@@ -11,3 +11,9 @@ the backup itself. Also, `verify --backup` and `restore --skip-damaged` no longe
 **Tests.** `TestBackupSharesNoDamagedCheckpoint` and `TestExpiryDuringVerificationIsNotDamage`.
 
 **Cost.** Each backup reads the checkpoints of its unchanged shards. Without `--no-verify`, `backup create` needs the memory of a restore.
+
+## Follow-up
+
+Found by an independent test of this fix.
+
+The new verification made `backup create` fail after one corrupt response. [A33](a33-corrupt-response-reported-as-damage.md#follow-up) has the fix.

@@ -9,3 +9,11 @@
 **Test.** `TestOverlappingWritesPublishOneWholeFile`.
 
 **Cost.** The `FILE.*.tmp` of an export that was killed with SIGKILL is no longer reused by the next one.
+
+## Follow-up
+
+Found by an independent test of this fix.
+
+In `export_replaces_file_without_overwrite.py`, two exports without `--overwrite` both succeeded, because the check preceded an unconditional rename.
+The file is now published with a hard link, which fails if the path exists. An existing file is checked and replaced under its `flock`.
+On a file system without hard links, the check directly precedes the rename. Test: `TestOneOfConcurrentConditionalWritesSucceeds`.

@@ -8,3 +8,10 @@ GET response, `verify` printed `DAMAGED`, and `restore --skip-damaged` omitted t
 **Fix.** A range with a failed segment is read and checked once more. A corrupt response during the copy itself still fails the restore with an error.
 
 **Test.** `TestOneCorruptResponseOmitsNoCollection`. **Cost.** Damaged ranges are read twice.
+
+## Follow-up
+
+Found by an independent test of this fix.
+
+In `one_bad_response_fails_backup_verification.py`, one corrupt response for an intact checkpoint failed `verify --backup` and `backup create`, because
+only segments were read again. Key files, entry files and documents now are too. Test: `TestOneCorruptCheckpointResponseIsNotDamage`.

@@ -13,3 +13,13 @@ tenant's deleted object stayed beyond `--purge-age`.
 
 **What remains.** An export that is killed with SIGKILL during the download holds the shard until `--timeout`. A hold for one collection would change
 what replicas delete, and make them diverge in a rolling upgrade.
+
+## Follow-up
+
+Found by an independent test of this fix.
+
+In `export_hold_has_wrong_duration.py --case corrupt`, one corrupt response and a deletion failed an export. Each segment is now verified, and if
+necessary downloaded again, before the hold is released. That costs one more checksum pass, with a buffer of up to 32 MiB per segment.
+`TestOpenSnapshotNeedsAndHoldsNoObject` now has such a response.
+
+`--case killed` shows what remains. A short lease was rejected, because it would also end the hold of a paused export.

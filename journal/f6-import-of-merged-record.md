@@ -11,3 +11,10 @@ The import of its export stopped there, which broke the documented repair.
 
 **What remains.** Metadata above 16 MiB is beyond the limit of a stored record. The import of such a record stops with 413 once compaction has found
 another one in the destination, and a record above the 128 MiB of one request is refused.
+
+## Follow-up
+
+Found by an independent test of this fix.
+
+In `import_of_oversized_record_is_refused.py`, repeating an import got 413 for a record with 18 MB of metadata. The gateway now accepts a write that leaves
+the metadata unchanged. `TestExportOfMergedRecordIsImported` now imports again after compaction.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,11 +69,14 @@ func newExportCommand() *cobra.Command {
 				bar := newProgressBar(command.ErrOrStderr())
 				writeRecords := func(output io.Writer) error { return snapshot.Export(ctx, output, format, bar.reportProgress) }
 				summary := command.OutOrStdout()
-				if path == "-" {
-					summary, err = command.ErrOrStderr(), writeRecords(command.OutOrStdout())
-				} else {
+				switch {
+				case path == "-":
+					summary, err = command.ErrOrStderr(), streamUntilCanceled(ctx, command.OutOrStdout(), writeRecords)
+				case mayOverwrite:
+					err = atomicfile.StreamFile(path, writeRecords)
+				default:
 					// Another export may have created the file meanwhile.
-					err = atomicfile.StreamFile(path, func(output io.Writer) error { return cmp.Or(writeRecords(output), checkDestination()) })
+					err = atomicfile.StreamFileIf(path, writeRecords, checkDestination)
 				}
 				if bar.finishBar(); err == nil {
 					_, err = fmt.Fprintf(summary, "Exported %d records at log offset %d in %s.\n",
@@ -85,6 +87,27 @@ func newExportCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// streamUntilCanceled passes the bytes of write to output. It returns when ctx ends, also if a write to output is blocked.
+func streamUntilCanceled(ctx context.Context, output io.Writer, write func(io.Writer) error) error {
+	reader, writer := io.Pipe()
+	defer context.AfterFunc(ctx, func() { reader.CloseWithError(context.Cause(ctx)) })()
+	copyResult := make(chan error, 1)
+	go func() {
+		_, err := io.Copy(output, reader)
+		reader.CloseWithError(err)
+		copyResult <- err
+	}()
+	if err := errors.Join(write(writer), writer.Close()); err != nil {
+		return err
+	}
+	select {
+	case err := <-copyResult:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 func runWithSnapshot(ctx context.Context, cluster backup.Cluster, target *transferFlags, timeout time.Duration, run func(*transfer.Snapshot) error) error {

@@ -25,17 +25,23 @@ type checkpointRequest struct {
 	MinIndex statemachine.RaftIndex
 	// Base is returned, and nothing is written, if the shard's keys still have its digest and its files are intact.
 	Base Checkpoint
+	// IsExport selects a slot that no backup occupies. Earlier releases ignore it.
+	IsExport bool
 }
 
-// RegisterHandler makes a log node write checkpoints of its replicas to store. It writes one at a time, so
-// that a backup takes about one of its cores. It also sweeps store for a leader that cannot.
+// RegisterHandler makes a log node write checkpoints of its replicas to store. It writes one at a time for backups,
+// so that they take about one of its cores, and one for exports. It also sweeps store for a leader that cannot.
 func RegisterHandler(node *lognode.Node, server *rpc.Server, store objectstore.Store) {
 	registerSweepHandler(server, store)
-	slot := make(chan struct{}, 1)
+	backupSlot, exportSlot := make(chan struct{}, 1), make(chan struct{}, 1)
 	server.HandleBlocking(methodWriteCheckpoint, func(ctx context.Context, body []byte) ([]byte, error) {
 		var arguments checkpointRequest
 		if err := wire.Unmarshal(body, &arguments); err != nil {
 			return nil, err
+		}
+		slot := backupSlot
+		if arguments.IsExport {
+			slot = exportSlot
 		}
 		select {
 		case slot <- struct{}{}:

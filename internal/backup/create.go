@@ -98,7 +98,7 @@ func (c Cluster) commitBackup(ctx context.Context, base *Manifest, retention tim
 }
 
 func (c Cluster) beginEntry(ctx context.Context, timeout time.Duration, isScheduled bool) (registryEntry, error) {
-	entry := registryEntry{ExpireTime: time.Now().UTC().Add(timeout), IsScheduled: isScheduled}
+	entry := registryEntry{ExpireTime: encodeDeadline(timeout), IsScheduled: isScheduled}
 	result, err := callRegistry(ctx, c.Log.Propose, commandBegin, request{Entry: entry})
 	entry.ID = result.ID
 	return entry, err
@@ -188,7 +188,7 @@ func (c Cluster) HoldShard(
 	if err != nil {
 		return release, err
 	}
-	if err := readManifests(Hold{c, checkpointRequest{BackupID: entry.ID, Shard: shardID, MinIndex: minIndex}}); err != nil {
+	if err := readManifests(Hold{c, checkpointRequest{BackupID: entry.ID, Shard: shardID, MinIndex: minIndex, IsExport: true}}); err != nil {
 		return release, err
 	}
 	return release, shards.SealHold(ctx, shardID, shard.HoldID(entry.ID))

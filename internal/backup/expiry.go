@@ -16,6 +16,20 @@ type entryTimes struct {
 	deadline time.Time
 }
 
+// The ExpireTime of an entry without a manifest also stores its timeout, because replicas of earlier releases would drop
+// a new field: the fraction of its second is timeoutMarker, plus one nanosecond per second of the timeout.
+const timeoutMarker = 999 * time.Millisecond
+
+func encodeDeadline(timeout time.Duration) time.Time {
+	fraction := min(timeoutMarker+(timeout-1)/time.Second+1, time.Second-1)
+	return time.Now().UTC().Add(timeout).Truncate(time.Second).Add(fraction)
+}
+
+// decodeTimeout is not positive for a deadline without timeoutMarker.
+func decodeTimeout(deadline time.Time) time.Duration {
+	return (time.Duration(deadline.Nanosecond()) - timeoutMarker) * time.Second
+}
+
 func (t expiryTracker) observeRegistry(state *registry) {
 	maps.DeleteFunc(t, func(id ID, _ entryTimes) bool { return state.isDropped(id) })
 	for _, entry := range state.Entries {
@@ -44,8 +58,10 @@ func (t expiryTracker) isExpired(entry registryEntry) bool {
 		duration := min(max(manifest.EndTime.Sub(manifest.StartTime), 0), creationTimeout)
 		return now.Sub(times.beginTime)-duration > manifest.ExpireTime.Sub(manifest.EndTime)
 	}
-	// An export or an unfinished backup stores no duration, so the wall clock must agree with the monotonic one.
-	if times.deadline.IsZero() {
+	// An entry of an earlier release has no timeout, or timeoutMarker by chance, so the wall clock must agree with the monotonic one.
+	if timeout := decodeTimeout(entry.ExpireTime); timeout > 0 {
+		times.deadline = times.beginTime.Add(timeout)
+	} else if times.deadline.IsZero() {
 		times.deadline = times.beginTime.Add(creationTimeout)
 	}
 	return now.After(times.deadline) && now.After(entry.ExpireTime)

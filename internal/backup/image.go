@@ -119,14 +119,19 @@ func loadClusterImage(ctx context.Context, store objectstore.Store, manifest *Ma
 	if err := loads.Wait(); err != nil {
 		return nil, err
 	}
-	tenantNames := map[string]bool{}
+	tenantNames, owners := map[string]bool{}, map[string]*tenant.Tenant{}
 	for _, owner := range image.shards[statemachine.SystemShard].tenants.ListTenants() {
-		image.incarnations[owner.Incarnation], tenantNames[owner.Name] = true, true
+		image.incarnations[owner.Incarnation], tenantNames[owner.Name], owners[owner.Name] = true, true, owner
 	}
 	// The data shards count usage by name, so a name that changed its tenant during the backup starts from zero too.
 	for _, dataShard := range image.shards[1:] {
 		for _, name := range dataShard.catalog.ListDeletedTenants(image) {
 			delete(tenantNames, name)
+		}
+		for _, info := range dataShard.collections.ListCollections() {
+			if owner := owners[info.Reference.Tenant]; owner != nil && catalog.NamesOtherIncarnation(info.Reference.ID, owner) {
+				delete(tenantNames, owner.Name)
+			}
 		}
 	}
 	for _, dataShard := range image.shards[1:] {

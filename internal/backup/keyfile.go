@@ -76,6 +76,14 @@ func copyBlob(ctx context.Context, store objectstore.Store, key string, size int
 	return checksum, nil
 }
 
+// retryCorruptRead calls read once more after errcode.Corruption, because a response can be corrupt although the object is intact.
+func retryCorruptRead(read func() error) error {
+	if err := read(); errcode.GetCode(err) != errcode.Corruption {
+		return err
+	}
+	return read()
+}
+
 // downloadContent writes the file to output, which is valid only if the result is nil.
 func (f File) downloadContent(ctx context.Context, store objectstore.Store, output io.Writer) error {
 	checksum, err := copyBlob(ctx, store, f.Key, f.Size, output)
@@ -113,7 +121,10 @@ func visitPairs(input io.ReaderAt, size int64, visit func(key []byte, position, 
 // readPairs holds the file in memory, and visits it after verifying its checksum. visit may retain its arguments.
 func (f File) readPairs(ctx context.Context, store objectstore.Store, visit visitFunc) error {
 	var buffer bytes.Buffer
-	if err := f.downloadContent(ctx, store, &buffer); err != nil {
+	if err := retryCorruptRead(func() error {
+		buffer.Reset()
+		return f.downloadContent(ctx, store, &buffer)
+	}); err != nil {
 		return err
 	}
 	data := buffer.Bytes()

@@ -86,14 +86,16 @@ func putDocument(ctx context.Context, store objectstore.Store, key string, conte
 }
 
 func getDocument(ctx context.Context, store objectstore.Store, key string, content any) error {
-	data, err := store.GetObject(ctx, key)
-	if err != nil {
-		return err
-	}
-	if err := wire.DecodeDocument(data, documentFormatVersion, content); err != nil {
-		return errcode.Errorf(errcode.Corruption, "read key=%s: %v", key, err)
-	}
-	return nil
+	return retryCorruptRead(func() error {
+		data, err := store.GetObject(ctx, key)
+		if err != nil {
+			return err
+		}
+		if err := wire.DecodeDocument(data, documentFormatVersion, content); err != nil {
+			return errcode.Errorf(errcode.Corruption, "read key=%s: %v", key, err)
+		}
+		return nil
+	})
 }
 
 func listKeys(ctx context.Context, store objectstore.Store, prefix string) (keys []string, _ error) {

@@ -155,7 +155,7 @@ func (f File) readPayloads(ctx context.Context, store objectstore.Store, read fu
 		return err
 	}
 	payloads := &entryFile{file: spool}
-	if err := f.downloadContent(ctx, store, spool); err != nil {
+	if err := retryCorruptRead(func() error { return f.downloadContent(ctx, store, io.NewOffsetWriter(spool, 0)) }); err != nil {
 		return err
 	}
 	if err := visitPairs(spool, f.Size, payloads.addEntry); err != nil {
@@ -211,7 +211,7 @@ func checkObjects(ctx context.Context, store objectstore.Store, manifest *Manife
 		return report, err
 	}
 	for _, checkpoint := range manifest.Checkpoints[1:] {
-		if err := checkpoint.Entries.downloadContent(ctx, store, io.Discard); err != nil {
+		if err := retryCorruptRead(func() error { return checkpoint.Entries.downloadContent(ctx, store, io.Discard) }); err != nil {
 			return report, err
 		}
 	}

@@ -190,15 +190,16 @@ func TestExpiryDuringVerificationIsNotDamage(t *testing.T) {
 	})
 }
 
-// corruptingStore changes the first response that has a segment.
+// corruptingStore changes the first response for a key with prefix.
 type corruptingStore struct {
 	objectstore.Store
+	prefix       string
 	hasCorrupted atomic.Bool
 }
 
 func (s *corruptingStore) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
 	err := s.Store.ReadRange(ctx, key, position, destination)
-	if strings.HasPrefix(key, collection.SegmentKeyPrefix) && !s.hasCorrupted.Swap(true) {
+	if strings.HasPrefix(key, s.prefix) && !s.hasCorrupted.Swap(true) {
 		destination[len(destination)/2] ^= 1
 	}
 	return err
@@ -209,7 +210,7 @@ func TestOneCorruptResponseOmitsNoCollection(t *testing.T) {
 		source := startCluster(t, nil, backup.Policy{})
 		source.writeRecords("notes", 0, 10, "first")
 		time.Sleep(3 * time.Second)
-		manifest, store := source.createBackup(time.Hour), &corruptingStore{Store: source.Store}
+		manifest, store := source.createBackup(time.Hour), &corruptingStore{Store: source.Store, prefix: collection.SegmentKeyPrefix}
 		result, err := backup.Restore(t.Context(), store, objectstore.NewMemory(), &manifest, backup.OmitDamaged)
 		if err != nil || result.CollectionCount != 1 || !store.hasCorrupted.Load() {
 			t.Fatalf("result = %+v, error = %v", result, err)
@@ -248,6 +249,40 @@ func TestRestoreRefusesDestinationThatListsNoKey(t *testing.T) {
 		_, err := backup.Restore(t.Context(), source.Store, unlistedStore{source.Store}, &manifest, backup.FailOnDamage)
 		if keys := source.listKeys("restore/"); !strings.Contains(fmt.Sprint(err), "--s3-prefix") || len(keys) > 0 {
 			t.Fatalf("error = %v, written keys = %v", err, keys)
+		}
+	})
+}
+
+func TestOneCorruptCheckpointResponseIsNotDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startCluster(t, nil, backup.Policy{})
+		manifest := source.createBackup(time.Hour)
+		for _, file := range []backup.File{manifest.Checkpoints[1].Keys, manifest.Checkpoints[1].Entries} {
+			store := &corruptingStore{Store: source.Store, prefix: file.Key}
+			if _, err := backup.Verify(t.Context(), store, &manifest); err != nil || !store.hasCorrupted.Load() {
+				t.Errorf("key=%s: has_corrupted=%t, error = %v", file.Key, store.hasCorrupted.Load(), err)
+			}
+		}
+	})
+}
+
+func TestRestoreDropsUsageOfTenantReplacedBetweenTwoCheckpoints(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, names := startCluster(t, nil, backup.Policy{}), []string{"first", "second", "third", "fourth"}
+		for _, name := range names {
+			source.createTenantWithRecord(name)
+		}
+		early := source.createBackup(time.Hour)
+		for _, name := range names {
+			source.api.RequireSuccess(t, http.MethodDelete, "/tenants/"+name, nil, nil)
+			source.api.RequireSuccess(t, http.MethodPost, "/tenants", object{"name": name}, nil)
+		}
+		late := source.createBackup(time.Hour)
+		for index := range statemachine.ShardID(3) {
+			restored := source.restoreMixedBackup(early, late, index+1)
+			for _, name := range names {
+				restored.requireRecordsWritten(name, 0)
+			}
 		}
 	})
 }

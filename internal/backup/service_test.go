@@ -199,3 +199,34 @@ func TestBackupsArePublishedAndReleasedWhileAnyNodeLacksTheStore(t *testing.T) {
 		}
 	})
 }
+
+func TestExportHoldLastsItsTimeoutIfTheLeadersClockIsAhead(t *testing.T) {
+	for _, offset := range []time.Duration{-15 * time.Second, -time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := startCluster(t, nil, backup.Policy{})
+			cluster.startExport(20 * time.Second)
+			requireNoError(t, cluster.backups.ShiftStoredTimes(t.Context(), offset))
+			time.Sleep(18 * time.Second)
+			cluster.requireHolds(1)
+			time.Sleep(8 * time.Second)
+			cluster.requireHolds()
+		})
+	}
+}
+
+func TestRestartsDoNotPostponeExpiryOnIdleCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, nil, backup.Policy{})
+		cluster.createBackup(40 * time.Second)
+		for range 3 {
+			time.Sleep(15 * time.Second)
+			for _, name := range cluster.Names[:3] {
+				cluster.CrashNode(name)
+			}
+			cluster.StartNodes(cluster.Names[:3]...)
+			cluster.WaitUntilReady()
+		}
+		time.Sleep(15 * time.Second)
+		cluster.requireHolds()
+	})
+}

@@ -13,18 +13,18 @@ type Hold struct {
 	request checkpointRequest
 }
 
-// ReadCopy passes a client of a checkpoint that has every command from before the hold, and that no later command
-// changes. The client supports only ReadTail with IsBulk. The checkpoint's objects are deleted with the hold.
-func (h Hold) ReadCopy(ctx context.Context, read func(*shard.Client) error) error {
+// WriteCheckpoint stores a checkpoint that has every command from before the hold. Its objects are deleted with the hold.
+func (h Hold) WriteCheckpoint(ctx context.Context) (Checkpoint, error) {
 	replicas, err := h.cluster.connectToReplicas(ctx)
 	if err != nil {
-		return err
+		return Checkpoint{}, err
 	}
 	defer replicas.Close()
-	checkpoint, err := replicas.requestCheckpoint(ctx, h.request)
-	if err != nil {
-		return err
-	}
+	return replicas.requestCheckpoint(ctx, h.request)
+}
+
+// ReadCopy passes a client of the result of WriteCheckpoint. The client supports only ReadTail with IsBulk.
+func (h Hold) ReadCopy(ctx context.Context, checkpoint Checkpoint, read func(*shard.Client) error) error {
 	image, err := loadShardImage(ctx, h.cluster.Store, h.request.Shard, checkpoint.Keys)
 	if err != nil {
 		return err

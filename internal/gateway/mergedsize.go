@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/nerola/logvec/internal/engine/collection"
@@ -9,7 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/query"
 )
 
-// checkMergedSizes rejects an upsert or update that would leave a record's metadata above
+// checkMergedSizes rejects an upsert or update that would change a record's metadata, and leave it above
 // record.MaxMetadataBytes without shrinking it. It reads the records, so the shard requires it only for a
 // collection in which compaction has found such a record. See journal/record-growth.md.
 func (g *Gateway) checkMergedSizes(ctx context.Context, reference collection.Reference, encodedBatch []byte) error {
@@ -35,8 +36,8 @@ func (g *Gateway) checkMergedSizes(ctx context.Context, reference collection.Ref
 	}
 	for _, current := range result.Lists[0] {
 		operand := record.CombineOperands(operandsByID[string(current.ID)])
-		sizeBytes := len(record.MergeRecord(&current.Record, &operand, nil).Metadata)
-		if sizeBytes > record.MaxMetadataBytes && sizeBytes >= len(current.Metadata) {
+		merged := record.MergeRecord(&current.Record, &operand, nil).Metadata
+		if sizeBytes := len(merged); sizeBytes > record.MaxMetadataBytes && sizeBytes >= len(current.Metadata) && !bytes.Equal(merged, current.Metadata) {
 			return errcode.Errorf(errcode.TooLarge, "the merged metadata of record %.60q would have %d bytes, which exceeds the limit of %d; "+
 				"remove keys by setting them to null, or delete the record", current.ID, sizeBytes, record.MaxMetadataBytes)
 		}

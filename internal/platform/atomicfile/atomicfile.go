@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // WriteFile replaces path with a durable file of mode 0600. Of concurrent calls, the last to finish wins.
@@ -19,6 +20,30 @@ func WriteFile(path string, data []byte) error {
 
 // StreamFile is WriteFile for the output of write. After an error, path is unchanged.
 func StreamFile(path string, write func(io.Writer) error) error {
+	return streamFile(path, write, os.Rename)
+}
+
+// StreamFileIf is StreamFile that replaces an existing path only if checkExisting returns nil. Among concurrent calls,
+// the check and the replacement are atomic if the file system has hard links.
+func StreamFileIf(path string, write func(io.Writer) error, checkExisting func() error) error {
+	return streamFile(path, write, func(temporaryPath, path string) error {
+		if os.Link(temporaryPath, path) == nil {
+			return os.Remove(temporaryPath)
+		}
+		if existing, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+			defer func() { _ = existing.Close() }() // This releases the lock.
+			if err := syscall.Flock(int(existing.Fd()), syscall.LOCK_EX); err != nil {
+				return fmt.Errorf("lock path=%s: %w", path, err)
+			}
+		}
+		if err := checkExisting(); err != nil {
+			return err
+		}
+		return os.Rename(temporaryPath, path)
+	})
+}
+
+func streamFile(path string, write func(io.Writer) error, rename func(oldPath, newPath string) error) error {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s exists and is not a regular file", path)
 	}
@@ -30,7 +55,7 @@ func StreamFile(path string, write func(io.Writer) error) error {
 	if err := errors.Join(write(file), file.Close()); err != nil {
 		return err
 	}
-	return renameDurably(file.Name(), path)
+	return renameDurably(file.Name(), path, rename)
 }
 
 // WriteDirectory creates path, which must be absent or empty, with mode 0700 and the given files.
@@ -51,14 +76,14 @@ func WriteDirectory(path string, files map[string][]byte) error {
 	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	return renameDurably(temporaryPath, path)
+	return renameDurably(temporaryPath, path, os.Rename)
 }
 
-func renameDurably(oldPath, newPath string) error {
+func renameDurably(oldPath, newPath string, rename func(oldPath, newPath string) error) error {
 	if err := syncPath(oldPath); err != nil {
 		return err
 	}
-	if err := os.Rename(oldPath, newPath); err != nil {
+	if err := rename(oldPath, newPath); err != nil {
 		return err
 	}
 	return syncPath(filepath.Dir(newPath))

@@ -11,6 +11,7 @@ import (
 // after a fraction of the wait, so an election postpones the work by no more than that.
 const (
 	flushClockDivisor     = 8
+	holdClockDivisor      = 8
 	purgeClockDivisor     = 256
 	minClockEntryInterval = time.Second
 )
@@ -21,6 +22,10 @@ func (m *machine) isClockEntryDue(query *statemachine.Query) bool {
 	hasTimer := m.rewriteQueue.Len() > 0 || len(m.deletions.entries) > 0
 	for queue := queueDrain; queue < queueCount; queue++ {
 		hasTimer = hasTimer || m.queues[queue].Len() > 0
+	}
+	// A hold expires by its age, at a limit that only the system shard knows.
+	for _, hold := range m.holds {
+		hasTimer, interval = true, min(interval, time.Duration(query.Time-hold.OpenTime)/holdClockDivisor)
 	}
 	m.visitQueue(queueRetention, math.MaxUint64, func(c *collectionState) bool {
 		// An overdue tail, as in an outage of the object store, would keep every further entry in the WAL.

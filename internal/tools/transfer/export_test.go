@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,9 +41,12 @@ type testCluster struct {
 
 func startCluster(t *testing.T) *testCluster { return startClusterWithPartitionRows(t, 500) }
 
-func startClusterWithPartitionRows(t *testing.T, partitionRows int) *testCluster {
+func startClusterWithPartitionRows(t *testing.T, partitionRows int, logEdits ...func(*node.LogConfig)) *testCluster {
 	cluster := nodetest.Start(t, nodetest.Options{ConfigureLog: func(config *node.LogConfig) {
 		config.Policy = shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay, PartitionRows: partitionRows, LargeBytes: 16 << 10}
+		for _, edit := range logEdits {
+			edit(config)
+		}
 	}})
 	log, err := logclient.Connect(t.Context(), logclient.Config{Seeds: cluster.GetSeeds(), Network: cluster.Network.GetHost("operator")})
 	requireNoError(t, err)
@@ -204,6 +208,9 @@ func TestExportOfMergedRecordIsImported(t *testing.T) {
 			expected, _ := cluster.exportCollection(client, FormatJSONLines, 0)
 			copied := cluster.openCollection("copied", "")
 			requireNoError(t, importBytes(t.Context(), FormatJSONLines, expected, copied, ImportOptions{}))
+			// Compaction finds the oversized record, and the gateway then checks each upsert.
+			time.Sleep(time.Minute)
+			requireNoError(t, importBytes(t.Context(), FormatJSONLines, expected, copied, ImportOptions{}))
 			if actual, _ := cluster.exportCollection(copied, FormatJSONLines, 0); !bytes.Equal(actual, expected) {
 				t.Errorf("key_count=%d: the copy has %d bytes, expected %d equal ones", keyCount, len(actual), len(expected))
 			}
@@ -252,6 +259,44 @@ func TestDeletionDoesNotAffectExportOfLongTail(t *testing.T) {
 	})
 }
 
+func TestExportOfLongTailNeedsNoCheckpoint(t *testing.T) {
+	defer func(original int) { tailPageBytes = original }(tailPageBytes)
+	tailPageBytes = 1
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startClusterWithPartitionRows(t, 500, func(config *node.LogConfig) { config.Store = fullStore{config.Store} })
+		cluster.ShutDownNode("compactor-0")
+		client, lines := cluster.openCollection("notes", ""), `{"id":"a","embedding":[1]}`+"\n"+`{"id":"b","embedding":[1]}`
+		requireNoError(t, importBytes(t.Context(), FormatJSONLines, []byte(lines), client, ImportOptions{BatchSize: 1}))
+		if _, snapshot := cluster.exportCollection(client, FormatJSONLines, 0); snapshot.RowCount != 2 {
+			t.Fatalf("row_count=%d, expected 2", snapshot.RowCount)
+		}
+	})
+}
+
+// fullStore refuses the upload of a checkpoint.
+type fullStore struct{ objectstore.Store }
+
+func (s fullStore) PutObject(ctx context.Context, key string, data []byte) error {
+	if strings.HasPrefix(key, "backups/") {
+		return fmt.Errorf("no space for key=%s", key)
+	}
+	return s.Store.PutObject(ctx, key, data)
+}
+
+// corruptingStore changes one bit of the first response that has at least 1 MiB.
+type corruptingStore struct {
+	objectstore.Store
+	hasCorrupted atomic.Bool
+}
+
+func (s *corruptingStore) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
+	err := s.Store.ReadRange(ctx, key, position, destination)
+	if len(destination) >= 1<<20 && !s.hasCorrupted.Swap(true) {
+		destination[len(destination)/2] ^= 1
+	}
+	return err
+}
+
 func TestOpenSnapshotNeedsAndHoldsNoObject(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, random := startClusterWithPartitionRows(t, 5000), rand.New(rand.NewPCG(3, 3))
@@ -267,7 +312,7 @@ func TestOpenSnapshotNeedsAndHoldsNoObject(t *testing.T) {
 		}
 		requireNoError(t, client.UpsertRecords(t.Context(), builder.FinishBody()))
 		time.Sleep(10 * time.Second)
-		cache, err := blobcache.Open(blobcache.Config{Store: cluster.Store})
+		cache, err := blobcache.Open(blobcache.Config{Store: &corruptingStore{Store: cluster.Store}})
 		requireNoError(t, err)
 		defer func() { _ = cache.Close() }()
 		reference := collection.Reference{Tenant: client.Tenant, Database: client.Database, ID: collection.ID(uuid.MustParse(client.collection.ID))}

@@ -3,12 +3,15 @@ package transfer
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
@@ -58,21 +61,45 @@ func OpenSnapshot(ctx context.Context, cluster backup.Cluster, fetcher table.Fet
 	return snapshot, nil
 }
 
-// eagerFetcher downloads each file whole when it is opened.
+// eagerFetcher downloads and verifies each file whole when it is opened.
 type eagerFetcher struct {
 	table.Fetcher
-	ctx context.Context
+	ctx      context.Context
+	segments []collection.Segment
+	// verifications is parallel to segments. The partitions of a split open the same file.
+	verifications []sync.Once
 }
 
 func (f eagerFetcher) OpenFile(object collection.ObjectID, position, length int64) (table.File, error) {
-	const chunkBytes = 32 << 20
 	file, err := f.Fetcher.OpenFile(object, position, length)
-	for start := int64(0); err == nil && start < length; start += chunkBytes {
-		if err := file.FetchRange(f.ctx, start, min(chunkBytes, length-start)); err != nil {
-			return nil, errors.Join(err, file.Close())
-		}
+	if err != nil {
+		return nil, err
 	}
-	return file, err
+	index := slices.IndexFunc(f.segments, func(entry collection.Segment) bool {
+		return entry.Object == object && int64(entry.Position) == position
+	})
+	readRange := func(start int64, destination []byte) error {
+		err := file.FetchRange(f.ctx, start, int64(len(destination)))
+		if err == nil {
+			copy(destination, file.GetBytes()[start:])
+		}
+		return err
+	}
+	f.verifications[index].Do(func() {
+		// A response can be corrupt although the object is intact.
+		if err = segment.VerifyRanges(&f.segments[index], readRange); errcode.GetCode(err) == errcode.Corruption {
+			file.DiscardRange(0, length)
+			err = segment.VerifyRanges(&f.segments[index], readRange)
+		}
+		// Damage of the object fails the export only if it reads that block.
+		if errcode.GetCode(err) == errcode.Corruption {
+			err = file.FetchRange(f.ctx, 0, length)
+		}
+	})
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // tailPageBytes bounds one read of the log. Tests lower it.
@@ -81,30 +108,61 @@ var tailPageBytes = 32 << 20
 // readLog returns the pages from a manifest to the head. The first is the barrier.
 func readLog(ctx context.Context, shards *shard.Client, hold backup.Hold, reference collection.Reference) (pages []shard.Tail, err error) {
 	request := shard.TailRequest{Reference: reference, StartAtManifest: true, OmitManifest: true, MaxBytes: tailPageBytes, IsBulk: true}
-	if page, err := shards.ReadTail(ctx, request); err != nil || page.Offsets.End >= page.HeadOffset {
-		return []shard.Tail{page}, err
+	barrier, err := shards.ReadTail(ctx, request)
+	if err != nil || barrier.Offsets.End >= barrier.HeadOffset {
+		return []shard.Tail{barrier}, err
 	}
-	// A hold keeps only blobs, so a deletion could remove the tail between two pages.
-	err = hold.ReadCopy(ctx, func(copied *shard.Client) error {
-		for {
-			page, err := copied.ReadTail(ctx, request)
-			if pages = append(pages, page); err != nil || page.Offsets.End >= page.HeadOffset {
-				return err
-			}
-			request.StartAtManifest, request.Cursor = false, page.Offsets.End
+	// A hold keeps only blobs, so a deletion can remove the tail between two pages. A concurrent checkpoint then has it.
+	ctx, cancel := context.WithCancel(ctx)
+	var upload sync.WaitGroup
+	defer upload.Wait()
+	defer cancel()
+	var checkpoint backup.Checkpoint
+	var uploadErr error
+	upload.Go(func() { checkpoint, uploadErr = hold.WriteCheckpoint(ctx) })
+	if pages, err = readRemainingPages(ctx, shards, request, barrier); err == nil {
+		return pages, nil
+	}
+	if upload.Wait(); uploadErr != nil {
+		return nil, errors.Join(err, uploadErr)
+	}
+	err = hold.ReadCopy(ctx, checkpoint, func(copied *shard.Client) error {
+		barrier, err := copied.ReadTail(ctx, request)
+		if err == nil {
+			pages, err = readRemainingPages(ctx, copied, request, barrier)
 		}
+		return err
 	})
 	return pages, err
+}
+
+// readRemainingPages returns barrier and the pages up to its head. If the log has meanwhile dropped a page, that reply
+// is a later barrier, and the read starts again from it.
+func readRemainingPages(ctx context.Context, shards *shard.Client, request shard.TailRequest, barrier shard.Tail) ([]shard.Tail, error) {
+	pages := []shard.Tail{barrier}
+	for pages[len(pages)-1].Offsets.End < pages[0].HeadOffset {
+		request.StartAtManifest, request.Cursor, request.EndOffset = false, pages[len(pages)-1].Offsets.End, pages[0].HeadOffset
+		page, err := shards.ReadTail(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if page.IsReset {
+			pages = nil
+		}
+		pages = append(pages, page)
+	}
+	return pages, nil
 }
 
 func (s *Snapshot) loadPartitions(ctx context.Context, fetcher table.Fetcher, barrier *shard.Tail, tails []shard.Tail) error {
 	s.partitions = make([]*table.Table, 1<<barrier.PartitionBits)
 	loads, ctx := errgroup.WithContext(ctx)
 	loads.SetLimit(partitionConcurrency)
+	fetcher = eagerFetcher{fetcher, ctx, barrier.Manifest.Segments, make([]sync.Once, len(barrier.Manifest.Segments))}
 	for index := range s.partitions {
 		loads.Go(func() (err error) {
 			hashes := collection.HashRange{Prefix: uint32(index), Bits: barrier.PartitionBits}
-			config := table.Config{Space: barrier.Space, Dimension: barrier.Dimension, Hashes: hashes, Fetcher: eagerFetcher{fetcher, ctx}}
+			config := table.Config{Space: barrier.Space, Dimension: barrier.Dimension, Hashes: hashes, Fetcher: fetcher}
 			s.partitions[index], err = table.Load(ctx, config, barrier.Manifest)
 			for page := 0; page < len(tails) && err == nil; page++ {
 				err = s.partitions[index].ApplyBatches(ctx, tails[page].Offsets.Start, tails[page].Batches)
