@@ -11,3 +11,8 @@
 **Test.** `multiraft` `TestStalledLeaderThatCannotProposeHandsOver` failed before the fix.
 
 **Cost.** None.
+
+**An unneeded election.** `TestBriefStallsCauseNoElection` failed in about 1 of 200 runs. A stall of all disks began after a follower had synced an entry and before the leader had.
+The follower was ahead and did not yet report a stall, so the leader handed over, and the election took 9 s or more on the stalled disks. The leader now requires that the follower has synced
+an entry that was appended after the stall was detected, and proposes an empty one if it is idle. `TestSharedStallThatReachesTheLeaderFirstCausesNoElection` fails without that.
+The handover takes one more commit. Without the empty entry an idle leader stayed, which `TestLeaderWithAFullOrStalledDiskHandsOver` showed.

@@ -37,3 +37,22 @@ func TestStalledLeaderThatCannotProposeHandsOver(t *testing.T) {
 		c.releasePayloads()
 	})
 }
+
+// The stall of all disks begins after the followers have synced an entry, and before the leader has.
+func TestSharedStallThatReachesTheLeaderFirstCausesNoElection(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		node, leader := c.waitForLeader(0)
+		expectedTerm := leader.replica.GetStatus().Term
+		node.disk.SyncDelay.Store(int64(2 * time.Second))
+		c.writeToAllGroups(1, 64)
+		for _, follower := range c.getOtherNodes(node) {
+			follower.disk.SyncDelay.Store(int64(2 * time.Second))
+		}
+		time.Sleep(8 * time.Second)
+		if term := leader.replica.GetStatus().Term; term != expectedTerm {
+			t.Errorf("term=%d, expected %d", term, expectedTerm)
+		}
+		c.endFaults()
+	})
+}

@@ -168,6 +168,9 @@ func (s *session) runTick() {
 	var cacheBytes int64
 	leaderCount := 0
 	for _, r := range s.replicas {
+		if !s.isWALStalled() {
+			r.lastIndexBeforeStall = r.log.getLastIndex()
+		}
 		r.tickRaft()
 		cacheBytes += r.log.cacheBytes
 		if r.leadership.IsLeader {

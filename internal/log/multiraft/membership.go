@@ -208,6 +208,17 @@ func (r *Replica) pauseForHandover(preferredID uint64) {
 	}
 }
 
+// probeFollowerDisk reports whether the follower has synced an entry after lastIndexBeforeStall. An earlier entry does not
+// show that its disk still works, so an idle leader proposes an empty one once the follower is ahead of it.
+func (r *Replica) probeFollowerDisk(followerID uint64) (hasSynced bool) {
+	matchIndex := r.getProgress(followerID).Match
+	needsEntry := matchIndex > r.getProgress(r.id).Match && r.log.getLastIndex() == r.lastIndexBeforeStall
+	if needsEntry && !r.isChangingConfig() && r.node.Propose(nil) == nil {
+		r.processReady() // buildProposal expects every entry to be in the log
+	}
+	return matchIndex > r.lastIndexBeforeStall
+}
+
 // transferLeadership leaves a node that should not lead, or moves to the preferred one.
 func (r *Replica) transferLeadership(desired []Node) {
 	s := r.session
@@ -240,11 +251,11 @@ func (r *Replica) transferLeadership(desired []Node) {
 				r.pauseForHandover(m.ReplicaID)
 			}
 		}
-		// A stalled leader yields only to a follower that is ahead of it, because they may share the cause.
-		// But no follower can get ahead of a leader that has stopped proposing.
+		// A stalled leader yields only to a follower that has synced an entry from during the stall, because they may share the cause.
+		// But a leader that has stopped proposing has no such entry.
 		isUseful := mustTransfer || (isPreferred && healthyTicks >= preferenceDelayTicks) ||
 			(isFast && s.retention.diskUsage >= handoverDiskUsage && p.diskUsage <= successorDiskUsage) ||
-			(s.isWALStalled() && (s.isWALBlocked() || r.getProgress(m.ReplicaID).Match > r.getProgress(r.id).Match))
+			(s.isWALStalled() && (s.isWALBlocked() || r.probeFollowerDisk(m.ReplicaID)))
 		if !isUseful || !r.isCaughtUp(m.ReplicaID) {
 			continue
 		}

@@ -63,6 +63,8 @@ type Replica struct {
 	leaderLossTick                                      int64
 	disconnectedTickCount                               int
 	nextTransferTick, nextCampaignTick, lastPreVoteTick int64
+	// lastIndexBeforeStall is the log's last index at the last tick without isWALStalled.
+	lastIndexBeforeStall uint64
 	// recentLastIndexes is a ring of the log's last index at each of the last ticks.
 	recentLastIndexes [maxSuccessorLagTicks]uint64
 	// recentCommittedBytes is a ring of what left uncommittedBytes in each of those ticks.
