@@ -16,3 +16,6 @@ applies to the disk. Below that is a reserve that entries never use. A follower 
 **Rejected.** A reserve file: once it is deleted, the WAL or another program takes the space before the checkpoint does.
 
 **Limit.** If other programs take all free space on a majority, and the WAL has no unneeded file, writes resume only when they return the reserve.
+
+**A regression.** An independent test of this fix showed that a quarantine that left less than the reserve made the node refuse the snapshot that would delete it
+(`quarantine_blocks_snapshots_on_small_disk.py`). A valid snapshot header now deletes the quarantine before the checks of the free space. `TestNodeRejoinsIfItsQuarantineFillsTheDisk` fails without that.

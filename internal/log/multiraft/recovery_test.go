@@ -184,3 +184,30 @@ func TestVoteSurvivesPowerLoss(t *testing.T) {
 		c.startNodes(c.nodes[0])
 	})
 }
+
+func TestNodeRejoinsIfItsQuarantineFillsTheDisk(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		const capacityBytes = 4 << 20
+		n := c.nodes[2]
+		c.writeToAllGroups(10, 8000)
+		c.checkConvergence()
+		c.stopNode(n)
+		n.disk.FlipBit(t, findFiles(n, ".wal")[0], 30)
+		c.network.Isolate(n.Address)
+		c.startNodes(n)
+		time.Sleep(time.Second)
+		n.disk.CapacityBytes.Store(capacityBytes)
+		usage, _ := n.disk.GetDiskUsage("")
+		file, err := n.disk.Create("/data/quarantine/filler", "")
+		if err == nil {
+			_, err = file.Write(make([]byte, usage.AvailBytes-capacityBytes/reserveDivisor/2))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = file.Close()
+		time.Sleep(time.Second)
+		c.network.Heal()
+		c.checkRejoined(n)
+	})
+}

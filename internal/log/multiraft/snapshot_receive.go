@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -31,6 +32,8 @@ type stagedSnapshot struct {
 type snapshotReceiver struct {
 	session         *session
 	stagedSnapshots map[instanceID]*stagedSnapshot // guarded by the loopLock
+	// quarantineMutex is not the storageLock, which a checkpoint holds while it waits for free space.
+	quarantineMutex sync.Mutex
 }
 
 func (receiver *snapshotReceiver) handleSnapshotChunk(body []byte) ([]byte, error) {
@@ -43,6 +46,11 @@ func (receiver *snapshotReceiver) handleSnapshotChunk(body []byte) ([]byte, erro
 	if err := header.validateState(); err != nil {
 		return nil, err
 	}
+	if header.ChunkNumber == 0 {
+		if err := receiver.deleteQuarantine(&header); err != nil {
+			return nil, err
+		}
+	}
 	var staged *stagedSnapshot
 	var err error = errHostClosed
 	s.runLocked(func() { staged, err = receiver.claimSnapshot(&header) })
@@ -52,15 +60,9 @@ func (receiver *snapshotReceiver) handleSnapshotChunk(body []byte) ([]byte, erro
 	r := staged.replica
 	slotCount := len(r.log.slots)
 	if header.ChunkNumber == 0 {
-		// A leader has the data, so discarded state is no longer the last copy, and its space is needed.
-		s.checkpointer.storageLock.acquire()
-		err = s.config.FS.RemoveAll(s.host.getPath(quarantineDirectoryName))
-		s.checkpointer.storageLock.release()
 		r.application = s.config.NewApplication(r)
 	}
-	if err == nil {
-		err = receiver.stageItems(r, &reader)
-	}
+	err = receiver.stageItems(r, &reader)
 	if err == nil && header.IsLast {
 		err = receiver.installSnapshot(r, &header)
 	}
@@ -77,6 +79,19 @@ func (receiver *snapshotReceiver) handleSnapshotChunk(body []byte) ([]byte, erro
 		return nil, fmt.Errorf("receive snapshot: group=%d chunk=%d: %w", header.Group, header.ChunkNumber, err)
 	}
 	return nil, nil
+}
+
+// deleteQuarantine deletes discarded state if header shows that a leader has the data. It precedes the checks of
+// the free space, because the quarantine may be what fills the disk.
+func (receiver *snapshotReceiver) deleteQuarantine(header *snapshotHeader) error {
+	s := receiver.session
+	var err error = errHostClosed
+	if s.runLocked(func() { err = receiver.checkHeader(header) }); err != nil {
+		return err
+	}
+	receiver.quarantineMutex.Lock()
+	defer receiver.quarantineMutex.Unlock()
+	return s.config.FS.RemoveAll(s.host.getPath(quarantineDirectoryName))
 }
 
 // validateState refuses what no leader sends. Installing it would make the Raft library panic, at every start.
@@ -100,6 +115,14 @@ func (h *snapshotHeader) validateState() error {
 
 // checkSnapshot returns an error if this node must not accept the snapshot.
 func (receiver *snapshotReceiver) checkSnapshot(header *snapshotHeader) error {
+	if receiver.session.isRunning.Load() && receiver.session.isDiskFull() {
+		return errcode.Errorf(errcode.Unavailable, "refused snapshot for group=%d: the node's disk is full", header.Group)
+	}
+	return receiver.checkHeader(header)
+}
+
+// checkHeader is checkSnapshot without the check of the free space.
+func (receiver *snapshotReceiver) checkHeader(header *snapshotHeader) error {
 	s := receiver.session
 	state, current := &header.State, s.replicas[header.Group]
 	own := state.Config.findMember(state.ReplicaID)
@@ -107,8 +130,8 @@ func (receiver *snapshotReceiver) checkSnapshot(header *snapshotHeader) error {
 	staged := receiver.stagedSnapshots[state.Instance]
 	var reason string
 	switch {
-	case !s.isRunning.Load() || s.isDiskFull():
-		reason = "the node is not running or its disk is full"
+	case !s.isRunning.Load():
+		reason = "the node is not running"
 	case staged != nil && staged.pin.isCanceled:
 		reason = "it was so slow that the WAL needed its space"
 	case own == nil || own.Name != s.config.Node.Name || own.Incarnation != s.incarnation:
