@@ -17,3 +17,8 @@ A node that finds damage this way rejoins only while its shards have a live majo
 
 **A regression.** An independent test of this fix showed that nodes that started together scrub in phase. Two damaged ones each counted on the other, and discarded their state at once
 (`simultaneous_scrubs_end_all_shards.py`). A node now announces its intent and then asks its peers for theirs, so at most one proceeds. `TestNodesThatFindDamageTogetherRepairItInTurn` fails without that.
+
+**A second regression.** The same test showed that a peer with a full disk counted as a live voter, so the discard ended the quorum (`scrub_discards_beside_full_disk.py`).
+A voter now counts only if it can store a vote. `TestScrubKeepsADamagedReplicaBesideAFullDisk` fails without that.
+The check after [a read error](b25-read-error-at-start.md) had the same mistake, because a full follower still answers heartbeats. It now asks every log node for the state of its disk,
+with a new RPC that earlier releases pass (`lognode` `TestReadErrorKeepsTheStateBesideAFullDisk`). A node with a permanent read error therefore exits while any log disk is full.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -12,8 +14,11 @@ import (
 // stepDownDelay exceeds the time after which a leader without a quorum steps down.
 const stepDownDelay = 3 * time.Second
 
-// checkRedundancy returns an error unless every shard has a leader. This node's replicas must be stopped.
-func (n *Node) checkRedundancy() error {
+const diskCheckTimeout = time.Second
+
+// checkRedundancy returns an error unless every shard has a leader, and every log node passes checkDisk: a follower with a full
+// disk answers heartbeats, but cannot commit the replacement of a replica. This node's replicas must be stopped.
+func (n *Node) checkRedundancy(checkDisk func(ctx context.Context, address string) error) error {
 	clock.SleepFor(n.ctx, stepDownDelay)
 	ctx, cancel := context.WithTimeout(n.ctx, statemachine.RequestTimeout)
 	defer cancel()
@@ -22,5 +27,14 @@ func (n *Node) checkRedundancy() error {
 		return err
 	}
 	defer client.Close()
-	return client.WaitForLeaders(ctx)
+	if err := client.WaitForLeaders(ctx); err != nil {
+		return err
+	}
+	ctx, cancelChecks := context.WithTimeout(n.ctx, diskCheckTimeout)
+	defer cancelChecks()
+	var checks errgroup.Group
+	for _, address := range client.GetLogNodeAddresses() {
+		checks.Go(func() error { return checkDisk(ctx, address) })
+	}
+	return checks.Wait()
 }

@@ -48,6 +48,7 @@ const (
 	// methodElidedFrame carries the output of staging.Elider.ElideMessage.
 	methodElidedFrame
 	methodRepairIntent
+	methodCheckDisk
 )
 
 const (
@@ -130,6 +131,7 @@ func Open(config Config) (*Host, error) {
 	config.Server.Handle(methodReject, func(call *rpc.ServerCall) { h.session.Load().handleRejection(call.Body) })
 	h.handleInSession(methodPoll, func(s *session, body []byte) ([]byte, error) { return s.poller.handlePoll(body) })
 	config.Server.Handle(methodRepairIntent, func(call *rpc.ServerCall) { call.Reply(h.checkRepairIntent()) })
+	h.handleInSession(methodCheckDisk, func(s *session, _ []byte) ([]byte, error) { return nil, s.checkDisk() })
 	h.handleInSession(methodWaiting, (*session).handleWaitingRequest)
 	h.handleInSession(methodSnapshot, func(s *session, body []byte) ([]byte, error) { return s.snapshots.handleSnapshotChunk(body) })
 	go h.superviseSessions(s)
@@ -185,7 +187,7 @@ func (h *Host) reportFatal(err error) {
 // discardState moves the state directory away in one atomic step, and opens an empty one.
 func (h *Host) discardState(reason error) (*session, error) {
 	if errors.Is(reason, wal.ErrUnreadable) && h.config.CheckRedundancy != nil {
-		if err := h.config.CheckRedundancy(); err != nil {
+		if err := h.config.CheckRedundancy(h.checkPeerDisk); err != nil {
 			return nil, fmt.Errorf("%w; the state is kept, because the other nodes may be unable to replace it: %w", reason, err)
 		}
 	}

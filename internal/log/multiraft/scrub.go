@@ -79,6 +79,24 @@ func (h *Host) checkRepairIntent() error {
 	return nil
 }
 
+// checkDisk returns errcode.Overloaded if this node's disk is full or stalled.
+func (s *session) checkDisk() (err error) {
+	s.runLocked(func() {
+		if !s.canStoreVote() {
+			err = errcode.Errorf(errcode.Overloaded, "the disk of node=%s is full or stalled", s.config.Node.Name)
+		}
+	})
+	return err
+}
+
+// checkPeerDisk returns the error of checkDisk at address. An unreachable node and an earlier release pass.
+func (h *Host) checkPeerDisk(ctx context.Context, address string) error {
+	if _, err := h.client.Call(ctx, address, methodCheckDisk); errcode.GetCode(err) == errcode.Overloaded {
+		return err
+	}
+	return nil
+}
+
 func (s *session) verifyWAL(pace func(sizeBytes int) bool) error {
 	for _, file := range s.wal.GetFiles() {
 		if err := s.wal.VerifyFile(file.Number, pace); err != nil || s.ctx.Err() != nil {
@@ -92,11 +110,15 @@ func (s *session) verifyCheckpoint(pace func(sizeBytes int) bool) error {
 	return s.store.verifyTablesPaced(s.host.getPath(stateDirectoryName, "checkpoint"), pace)
 }
 
-// isRedundant reports whether every group has a leader, and a majority of live voters on other nodes.
+// isRedundant reports whether every group has a leader, and a majority of live voters on other nodes whose disks accept writes.
 func (s *session) isRedundant() bool {
 	for _, r := range s.replicas {
 		hasQuorum := r.config.hasMajority(func(m member) bool {
-			return m.ReplicaID != r.id && !r.isLost(m) && s.isRecent(r.remotes[m.ReplicaID].peer.lastHeardTick)
+			if m.ReplicaID == r.id || r.isLost(m) {
+				return false
+			}
+			p := r.remotes[m.ReplicaID].peer
+			return s.isRecent(p.lastHeardTick) && !s.isRecent(p.lastVoteRefusalTick)
 		})
 		if (!hasQuorum || !r.hasLiveLeader()) && !r.getNewestConfig().isRemoved(r.id) {
 			return false

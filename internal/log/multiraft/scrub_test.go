@@ -113,3 +113,19 @@ func TestNodesThatFindDamageTogetherRepairItInTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestScrubKeepsADamagedReplicaBesideAFullDisk(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		damaged, full := c.nodes[1], c.nodes[2]
+		full.disk.IsFull.Store(true)
+		c.writeToAllGroups(1, 64)
+		damaged.disk.FlipBit(t, findFiles(damaged, ".wal")[0], 30)
+		time.Sleep(30 * time.Second)
+		c.checkDiscardCount(damaged, 0)
+		c.checkWritesContinue(100 * time.Millisecond)
+		full.disk.IsFull.Store(false)
+		time.Sleep(30 * time.Second)
+		c.checkDiscardCount(damaged, 1)
+	})
+}
