@@ -30,3 +30,10 @@ original is a move.
 ## Rejected
 
 A list of the addresses that a node may dial. It would have excluded nodes that join a local cluster by hand.
+
+## Nodes that joined by hand
+
+An independent test of this fix showed that such a node accepted every scope, and so connected the copy with its original
+(`up_copy_reaches_manually_added_node.py`). It now accepts only the first scope with which its own handshake with a seed succeeds.
+`TestNodeWithoutAScopeAcceptsOnlyTheScopeOfItsSeeds` fails without that. After its start it needs one running seed before the nodes of `logvec up`
+can connect to it. Two nodes that both joined by hand, one on each side, can still connect.

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -28,30 +29,80 @@ func (n clusterNetwork) Dial(ctx context.Context, address string) (net.Conn, err
 
 // NewClusterNetwork returns a network whose TLS handshakes fail if both sides have different cluster IDs or different
 // scopes. scope may be empty. A tool, a starting node and a release without IDs can still connect to its listeners.
-func NewClusterNetwork(config *tls.Config, id ClusterID, scope string) rpc.Network {
+// With seeds and an empty scope, the listeners accept only the scope of the seeds.
+func NewClusterNetwork(config *tls.Config, id ClusterID, scope string, seeds ...string) rpc.Network {
 	protocol := "logvec/" + string(id)
 	client, server := config.Clone(), config.Clone()
 	client.NextProtos, server.NextProtos = []string{protocol}, []string{protocol}
 	if scope == "" {
+		inherited := &inheritedScope{config: config, seeds: seeds}
 		server.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			if len(hello.SupportedProtos) != 1 || !strings.HasPrefix(hello.SupportedProtos[0], protocol+"/") {
+			if len(hello.SupportedProtos) == 0 || !strings.HasPrefix(hello.SupportedProtos[0], protocol+"/") || !inherited.acceptClient(hello) {
 				return server, nil
 			}
 			scoped := config.Clone()
-			scoped.NextProtos = hello.SupportedProtos
+			scoped.NextProtos = hello.SupportedProtos[:1]
 			return scoped, nil
 		}
 	} else {
 		client.NextProtos = []string{protocol + "/" + scope}
 		server.NextProtos = append(server.NextProtos, client.NextProtos...)
-		client.VerifyConnection = func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol == "" {
-				return errors.New("the peer has no cluster ID")
-			}
-			return nil
-		}
+		client.VerifyConnection = requireProtocol
 	}
 	return clusterNetwork{rpc.NewTLSNetwork(server), rpc.NewTLSNetwork(client)}
+}
+
+func requireProtocol(state tls.ConnectionState) error {
+	if state.NegotiatedProtocol == "" {
+		return errors.New("the peer has no cluster ID")
+	}
+	return nil
+}
+
+// probeProtocol follows the scoped protocol in a probe. The receiver starts no probe of its own, because seeds may form a cycle.
+const probeProtocol = "logvec-probe"
+
+// inheritedScope is the scope of a node that was started by hand: the first one with which a handshake with a seed succeeds.
+type inheritedScope struct {
+	config     *tls.Config
+	seeds      []string
+	probeMutex sync.Mutex
+	protocol   atomic.Pointer[string]
+}
+
+// acceptClient reports whether the first protocol of hello has the scope of the seeds.
+func (s *inheritedScope) acceptClient(hello *tls.ClientHelloInfo) bool {
+	if len(s.seeds) == 0 {
+		return true
+	}
+	if !slices.Contains(hello.SupportedProtos, probeProtocol) {
+		s.probeSeeds(hello.Context(), hello.SupportedProtos[0])
+	}
+	protocol := s.protocol.Load()
+	return protocol != nil && *protocol == hello.SupportedProtos[0]
+}
+
+func (s *inheritedScope) probeSeeds(ctx context.Context, protocol string) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	s.probeMutex.Lock()
+	defer s.probeMutex.Unlock()
+	if s.protocol.Load() != nil {
+		return
+	}
+	config := s.config.Clone()
+	config.NextProtos, config.VerifyConnection = []string{protocol, probeProtocol}, requireProtocol
+	var probes sync.WaitGroup
+	for _, seed := range s.seeds {
+		probes.Go(func() {
+			if connection, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", seed); err == nil {
+				s.protocol.Store(&protocol)
+				cancel()
+				_ = connection.Close()
+			}
+		})
+	}
+	probes.Wait()
 }
 
 // SeedMonitor is a network that explains failed handshakes with the seeds, which its users see only as unreachable nodes.

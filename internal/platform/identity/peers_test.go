@@ -1,6 +1,7 @@
 package identity_test
 
 import (
+	"crypto/tls"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -10,7 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/rpc"
 )
 
-func TestClustersWithEqualCredentialsCannotConnect(t *testing.T) {
+func generateTLSConfig(t *testing.T) *tls.Config {
 	directory := filepath.Join(t.TempDir(), "credentials")
 	if err := credentials.Generate(directory); err != nil {
 		t.Fatal(err)
@@ -19,14 +20,47 @@ func TestClustersWithEqualCredentialsCannotConnect(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	listener, err := identity.NewClusterNetwork(config, "A", "").Listen("127.0.0.1:0")
+	return config
+}
+
+// startServer serves the cluster ID "A" on network, and returns its address.
+func startServer(t *testing.T, network rpc.Network) string {
+	listener, err := network.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	server := rpc.NewServer()
-	defer server.Close()
+	t.Cleanup(server.Close)
 	identity.RegisterHandler(server, "A", "process")
 	server.Serve(listener)
+	return listener.Addr().String()
+}
+
+func TestNodeWithoutAScopeAcceptsOnlyTheScopeOfItsSeeds(t *testing.T) {
+	config := generateTLSConfig(t)
+	address := startServer(t, identity.NewClusterNetwork(config, "A", "8000"))
+	// The second node's only seed is the first one, which has no scope of its own.
+	for range 2 {
+		address = startServer(t, identity.NewClusterNetwork(config, "A", "", address))
+		canConnect := func(scope string) bool {
+			return strings.Contains(identity.DescribePeers(t.Context(), identity.NewClusterNetwork(config, "A", scope), []string{address}), "has cluster_id=A")
+		}
+		for _, scope := range []string{"9000", "8000", "9000", ""} {
+			isExpected, isConnected := scope != "9000", canConnect(scope)
+			// A probe may time out on a busy machine.
+			for retryCount := 0; isExpected && !isConnected && retryCount < 10; retryCount++ {
+				isConnected = canConnect(scope)
+			}
+			if isConnected != isExpected {
+				t.Errorf("scope=%q: is_connected=%t, expected %t", scope, isConnected, isExpected)
+			}
+		}
+	}
+}
+
+func TestClustersWithEqualCredentialsCannotConnect(t *testing.T) {
+	config := generateTLSConfig(t)
+	address := startServer(t, identity.NewClusterNetwork(config, "A", ""))
 	for network, expected := range map[rpc.Network]string{
 		identity.NewClusterNetwork(config, "A", ""):     "has cluster_id=A",
 		identity.NewClusterNetwork(config, "A", "8000"): "has cluster_id=A",
@@ -34,7 +68,7 @@ func TestClustersWithEqualCredentialsCannotConnect(t *testing.T) {
 		rpc.NewTLSNetwork(config):                       "has cluster_id=A",
 		identity.NewClusterNetwork(config, "B", ""):     "failed the TLS handshake",
 	} {
-		if description := identity.DescribePeers(t.Context(), network, []string{listener.Addr().String()}); !strings.Contains(description, expected) {
+		if description := identity.DescribePeers(t.Context(), network, []string{address}); !strings.Contains(description, expected) {
 			t.Errorf("description = %s, expected %q", description, expected)
 		}
 	}
