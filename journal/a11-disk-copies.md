@@ -37,3 +37,13 @@ runs `49a45f1` has no registration.
 
 Marking the registration as released at a clean shutdown would save the 3 s. It would also let a copy take over during every restart of the
 original.
+
+## Resumed originals
+
+An independent test of this fix showed that paused originals rejected the copies that had been confirmed meanwhile, and served the old state
+(`paused_originals_reject_confirmed_copies.py`). A confirmed process never yielded. A confirmation is now a conditional write that increments
+the registration's `generation`, and a process that reads a higher one exits. A restarted successor inherits it. `TestOriginalYieldsToAConfirmedSuccessor`
+fails without that.
+
+It costs one PUT per start. A resumed original runs until its next read of the registration. One that was cut off from both the store and the
+copy also yields, although it may have acknowledged writes; they stay on its disks.

@@ -25,3 +25,8 @@ Every disk and the store then have exactly the bytes that a power loss before th
 before each acknowledgement would separate the two, which puts the store on the path of a write. So the last 0.5 s before a crash, and the writes during a store outage, stay exposed.
 By the same argument a start that cannot reach the store must continue, or a power loss would need the store. It checks the records once it can read them,
 which finds the loss unless the new history has repeated the recorded term, stayed below the recorded position, or already truncated that index.
+
+**A gap after each start.** An independent test of this fix showed that uploads wait about 3 s for [the registration](a11-disk-copies.md), so a clean stop in that time uploaded nothing
+(`no_commit_record_after_restart.py`). A stop now waits up to 4 s for the permission to write. `node` `TestShutdownBeforeTheConfirmationUploadsACommitRecord` fails without that.
+A crash in those 3 s still leaves their writes unrecorded. An earlier upload would let a copy that is about to be rejected record its own history, which would stop the original at its next start.
+Delaying acknowledgements instead would add 3 s of unavailability to every restart of a majority. Neither was tried.

@@ -185,3 +185,53 @@ func TestCopyWithItsOwnBucketIsRefusedIfItReachesTheOriginal(t *testing.T) {
 		c.requireService()
 	})
 }
+
+func TestOriginalYieldsToAConfirmedSuccessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := objectstore.NewMemory()
+		originalStore := &objectstoretest.RevocableStore{Store: bucket}
+		c := startConfigurableCluster(t, originalStore)
+		config := c.createLogConfig("log-0", c.GetDisk("log-0").CrashClone(vfs.CrashCloneCfg{}))
+		config.Address, config.Store, config.Network = "copy:7000", bucket, rpctest.NewNetwork().GetHost("copy")
+		config.Registerer = nil
+		originalStore.IsRevoked.Store(true)
+		successor, err := node.StartLog(t.Context(), config)
+		requireNoError(t, err)
+		// The restarted successor is not yet confirmed when the original reads the registration.
+		requireNoError(t, successor.Close())
+		successor, err = node.StartLog(t.Context(), config)
+		requireNoError(t, err)
+		defer func() { requireNoError(t, successor.Close()) }()
+		originalStore.IsRevoked.Store(false)
+		c.requireEventualRefusal(nil, "log-0", "is already running")
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if err := successor.WaitForFailure(ctx); ctx.Err() == nil {
+			t.Errorf("the successor failed: error=%v", err)
+		}
+	})
+}
+
+func TestShutdownBeforeTheConfirmationUploadsACommitRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startConfigurableCluster(t, objectstore.NewMemory())
+		// Each process uploads to a new key.
+		listRecordKeys := func() (keys string) {
+			for _, object := range listObjects(t, c.store) {
+				if strings.HasPrefix(object.Key, "commits/log-0/") {
+					keys += object.Key
+				}
+			}
+			return keys
+		}
+		c.ShutDownNode("log-0")
+		previousKeys := listRecordKeys()
+		c.StartNode("log-0")
+		addRecord(t, c.GetAPI(0), c.collectionPath, len(c.expectedIDs))
+		time.Sleep(500 * time.Millisecond)
+		c.ShutDownNode("log-0")
+		if keys := listRecordKeys(); keys == previousKeys {
+			t.Errorf("record_keys=%q, expected a new key", keys)
+		}
+	})
+}

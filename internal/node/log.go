@@ -19,6 +19,9 @@ import (
 	"github.com/nerola/logvec/internal/state/tenant"
 )
 
+// writableStoreTimeout exceeds the confirmation of a registration on a healthy object store.
+const writableStoreTimeout = 4 * time.Second
+
 // LogConfig configures a log node. Zero fields get the defaults of lognode.Config and shard.Config.
 type LogConfig struct {
 	Config
@@ -88,6 +91,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 	startedLog.Store(logNode)
 	node.isReady, node.hasRecovered = logNode.IsReady, logNode.HasRecovered
 	node.addStop(logNode.Shutdown)
+	node.addStop(node.waitForWritableStore)
 	node.startTask(func(ctx context.Context) {
 		select {
 		case <-logNode.Failed():
@@ -97,4 +101,14 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 	})
 	node.startTask(func(ctx context.Context) { identity.ReportPeers(ctx, identityConfig, node.clusterID, logNode.IsReady) })
 	return node, nil
+}
+
+// waitForWritableStore lets a node that stops just after its start upload its final commit record. The log reports a failed upload.
+func (n *Node) waitForWritableStore(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, writableStoreTimeout)
+	defer cancel()
+	if n.store.IsVerified() {
+		_ = n.waitUnlessFailed(ctx, n.store.WaitUntilWritable)
+	}
+	return nil
 }

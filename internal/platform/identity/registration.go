@@ -9,6 +9,8 @@ package identity
 //  3. A process is confirmed after confirmationPollCount reads of its own ID. Only then may it write other objects.
 //  4. A process starts unconfirmed only at the location that its directory has recorded, so that a restart
 //     needs no object store. A rejection erases that location.
+//  5. A confirmation increments the registration's generation. A process that reads a higher generation than its
+//     own was replaced while it was paused or cut off, and fails instead of rejecting its successor.
 //
 // Every write is conditional, so a delayed one of an ended process has no effect.
 
@@ -47,6 +49,8 @@ type processRecord struct {
 	ProcessID         string `json:"process_id"`
 	Location          string `json:"location"`
 	RejectedProcessID string `json:"rejected_process_id,omitempty"`
+	// Generation counts the confirmed processes. Release e462288 writes none.
+	Generation uint64 `json:"generation,omitempty"`
 }
 
 func (p processRecord) getAddress() string {
@@ -113,7 +117,12 @@ func (r *Registration) RunRegistration(ctx context.Context) error {
 	var earliestConfirmationTime time.Time
 	for pollCount := 0; ; pollCount++ {
 		startTime := time.Now()
-		err := retryCheck(ctx, r.store.config.Logger, "waiting for the object store", isRefusal, func() error { return r.updateRecord(ctx) })
+		err := retryCheck(ctx, r.store.config.Logger, "waiting for the object store", isRefusal, func() error {
+			return r.updateRecord(ctx, func() bool {
+				isFirstDelay := earliestConfirmationTime.IsZero() && time.Since(startTime) > pollInterval
+				return pollCount >= confirmationPollCount && startTime.After(earliestConfirmationTime) && !isFirstDelay
+			})
+		})
 		if err != nil {
 			if isRefusal(err) && r.directory.Location == r.own.Location {
 				r.recordLocation(rejectedLocation)
@@ -124,7 +133,7 @@ func (r *Registration) RunRegistration(ctx context.Context) error {
 			earliestConfirmationTime = time.Now().Add(outageRecoveryDelay)
 		}
 		delay := confirmationPollInterval
-		if r.predecessor.ProcessID == "" || isClosed(r.confirmed) || pollCount >= confirmationPollCount && startTime.After(earliestConfirmationTime) {
+		if r.predecessor.ProcessID == "" || r.own.Generation > r.predecessor.Generation {
 			r.recordLocation(r.own.Location)
 			acceptProcess()
 			confirmProcess()
@@ -149,8 +158,8 @@ func (r *Registration) recordLocation(location string) {
 	}
 }
 
-// updateRecord writes this process's ID unless the registration has it.
-func (r *Registration) updateRecord(ctx context.Context) error {
+// updateRecord writes this process's ID unless the registration has it. If it has, and mayConfirm returns true, it writes the confirmation.
+func (r *Registration) updateRecord(ctx context.Context, mayConfirm func() bool) error {
 	ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)
 	defer cancel()
 	config := r.store.config
@@ -162,8 +171,12 @@ func (r *Registration) updateRecord(ctx context.Context) error {
 		r.recordPredecessor(stored)
 	}
 	if stored.ProcessID == r.own.ProcessID {
-		r.isWritten = true
-		return nil
+		r.isWritten, r.own.Generation = true, max(r.own.Generation, stored.Generation) // The reply to the confirmation may have been lost.
+		if isClosed(r.confirmed) || stored.Generation > r.predecessor.Generation || !mayConfirm() {
+			return nil
+		}
+		stored.Generation++
+		return r.writeRecord(ctx, stored, tag)
 	}
 	if r.mustYieldTo(ctx, stored) {
 		return createRefusal("node=%s is already running on this bucket prefix at %s, so --name is a duplicate or --data-dir=%s is a copy; use 'logvec restore' to copy a cluster",
@@ -173,16 +186,23 @@ func (r *Registration) updateRecord(ctx context.Context) error {
 	if r.isWritten {
 		current.RejectedProcessID = stored.ProcessID
 	}
-	data, err := wire.EncodeDocument(formatVersion, current)
+	return r.writeRecord(ctx, current, tag)
+}
+
+func (r *Registration) writeRecord(ctx context.Context, record processRecord, tag objectstore.ETag) error {
+	config := r.store.config
+	data, err := wire.EncodeDocument(formatVersion, record)
 	if err == nil {
 		_, err = config.Store.PutObjectIfMatch(ctx, registrationKeyPrefix+config.NodeName, data, tag)
 	}
-	r.isWritten = r.isWritten || err == nil
+	if err == nil {
+		r.isWritten, r.own.Generation = true, record.Generation
+	}
 	return err
 }
 
 func (r *Registration) recordPredecessor(stored processRecord) {
-	r.predecessor = &stored
+	r.predecessor, r.own.Generation = &stored, stored.Generation
 	if stored.Location != "" && stored.Location != r.own.Location {
 		r.mayStartUnconfirmed.Store(false)
 	}
@@ -195,7 +215,7 @@ func (r *Registration) recordPredecessor(stored processRecord) {
 // mustYieldTo reports whether the other process in stored has precedence over this one.
 func (r *Registration) mustYieldTo(ctx context.Context, stored processRecord) bool {
 	switch {
-	case stored.RejectedProcessID == r.own.ProcessID:
+	case stored.RejectedProcessID == r.own.ProcessID || stored.Generation > r.own.Generation:
 		return true
 	case stored.ProcessID == "" || isClosed(r.confirmed):
 		return false
