@@ -125,7 +125,8 @@ func (c *controller) retireNode(ctx context.Context, name string) bool {
 }
 
 func (p *plan) isEmpty() bool {
-	return len(p.ExpiredNames)+len(p.DeadNames)+len(p.RetiredNames)+len(p.Targets)+len(p.Leaders)+len(p.Collections) == 0 && p.MinMapVersion == 0
+	return len(p.ExpiredNames)+len(p.DeadNames)+len(p.RetiredNames)+len(p.Targets)+len(p.Leaders)+len(p.Collections) == 0 &&
+		p.MinMapVersion == 0 && p.CopyToken == 0 && p.State == nil
 }
 
 func (c *controller) createCluster(ctx context.Context) error {
@@ -163,6 +164,9 @@ func (m *machine) encodePlanLocked(now statemachine.Time) []byte {
 		if layout.Downtimes = m.collectDowntimesLocked(now); !layout.IsEqual(&m.state.Layout) {
 			plan.Layout = layout
 		}
+	}
+	if plan.isEmpty() {
+		m.planStateCopyLocked(&plan, now)
 	}
 	if plan.isEmpty() {
 		return nil

@@ -35,6 +35,8 @@ type replicatedState struct {
 	PlacementVersion, QueryVersion uint64
 	// RetiredNames holds the removed log nodes. A value is true once ServiceConfig.RetireNode has succeeded.
 	RetiredNames map[string]bool `cbor:",omitempty"`
+	// CopyToken is plan.CopyToken if the last command was a plan, and otherwise 0.
+	CopyToken uint64 `cbor:",omitempty"`
 }
 
 type registeredNode struct {
@@ -100,8 +102,14 @@ func (m *machine) Admit(command *statemachine.Command, _ statemachine.LogStatus)
 func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if err := m.state.applyCommand(command); err != nil {
+	if err := m.applyCommandLocked(command); err != nil {
+		if m.state.CopyToken != 0 { // The command may have succeeded on a replica whose state differs.
+			m.observations.scheduleStateCopyLocked(command.Time)
+		}
 		return nil, err
+	}
+	if command.Kind != commandApplyPlan {
+		m.state.CopyToken = 0
 	}
 	m.isDirty = true
 	m.state.MapVersion++
@@ -109,7 +117,8 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 	return nil, nil
 }
 
-func (s *replicatedState) applyCommand(command *statemachine.Command) error {
+func (m *machine) applyCommandLocked(command *statemachine.Command) error {
+	s := &m.state
 	if command.Kind != commandCreate && !s.isCreated() {
 		return errcode.Errorf(errcode.Unavailable, "the cluster is not created yet")
 	}
@@ -125,7 +134,13 @@ func (s *replicatedState) applyCommand(command *statemachine.Command) error {
 	case commandRemove:
 		return handleMessage(command.Body, s.removeLogNode)
 	case commandApplyPlan:
-		return handleMessage(command.Body, s.applyPlan)
+		return handleMessage(command.Body, func(plan plan) error {
+			if plan.State == nil {
+				return s.applyPlan(plan)
+			}
+			m.applyStateCopyLocked(plan.State)
+			return nil
+		})
 	}
 	return errcode.Errorf(errcode.InvalidArgument, "unknown membership command kind=%d", command.Kind)
 }
@@ -298,7 +313,7 @@ func (s *replicatedState) applyPlan(plan plan) error {
 	if len(plan.Collections) > 0 {
 		s.Collections = s.Collections.ApplyChanges(plan.Collections)
 	}
-	s.MapVersion = max(s.MapVersion, plan.MinMapVersion)
+	s.MapVersion, s.CopyToken = max(s.MapVersion, plan.MinMapVersion), plan.CopyToken
 	return nil
 }
 

@@ -55,6 +55,9 @@ type plan struct {
 	Collections pool.Table `cbor:",omitempty"`
 	// MinMapVersion is set if a member has a higher version than this replica, which was then upgraded after another.
 	MinMapVersion uint64 `cbor:",omitempty"`
+	// CopyToken and State are the two steps of a copy of the leader's state (convergence.go). Such a plan has no other change.
+	CopyToken uint64           `cbor:",omitempty"`
+	State     *replicatedState `cbor:",omitempty"`
 }
 
 type heartbeat struct {

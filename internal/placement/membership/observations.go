@@ -29,6 +29,9 @@ type observations struct {
 	inheritedDowntimes map[string]time.Duration
 	// absenceTimes holds since when each node of a large collection has been absent.
 	absenceTimes map[string]statemachine.Time
+	// copyToken identifies the scheduled copy of this replica's state, or is 0. The copy starts at copyTime.
+	copyToken uint64
+	copyTime  statemachine.Time
 }
 
 type receivedHeartbeat struct {
@@ -75,6 +78,9 @@ func (m *machine) recordHeartbeatLocked(message heartbeat, now statemachine.Time
 	}
 	if len(message.Statistics) > maxStatisticCount {
 		message.Statistics = nil
+	}
+	if message.Node.Role == RoleLog && m.observations.isNewProcessLocked(&message) {
+		m.observations.scheduleStateCopyLocked(now)
 	}
 	if lag := m.observations.heartbeats[message.Node.Name].Sequence - message.Sequence; lag == 0 || lag > maxOvertakingCount {
 		m.observations.heartbeats[message.Node.Name] = receivedHeartbeat{heartbeat: message, receiveTime: now}
