@@ -117,18 +117,20 @@ func (c *commitRecorder) getOwnKeyPrefix() string {
 	return CommitRecordKeyPrefix + c.session.config.Node.Name + "/"
 }
 
-func readCommitRecord(ctx context.Context, store objectstore.Store, key string, record *commitRecord) error {
-	data, _, err := store.GetObjectWithETag(ctx, key)
-	if err == nil {
-		err = wire.Unmarshal(data, record)
+// readRecord returns an empty record for an undecodable object, because no retry can repair it and the other records still count.
+func (c *commitRecorder) readRecord(ctx context.Context, key string) (record commitRecord, _ error) {
+	data, _, err := c.session.config.Store.GetObjectWithETag(ctx, key)
+	if err != nil {
+		return commitRecord{}, fmt.Errorf("read commit record: key=%q: %w", key, err)
 	}
-	if err == nil && record.Version != commitRecordVersion {
+	if err = wire.Unmarshal(data, &record); err == nil && record.Version != commitRecordVersion {
 		err = fmt.Errorf("format version=%d, expected %d", record.Version, commitRecordVersion)
 	}
 	if err != nil {
-		return fmt.Errorf("read commit record: key=%q: %w", key, err)
+		c.session.logger.Error("ignoring an object that is not a valid commit record", "key", key, "error", err)
+		return commitRecord{}, nil
 	}
-	return nil
+	return record, nil
 }
 
 func (c *commitRecorder) loadRecords(ctx context.Context) error {
@@ -140,7 +142,10 @@ func (c *commitRecorder) loadRecords(ctx context.Context) error {
 	records := make([]commitRecord, len(objects))
 	var readers errgroup.Group
 	for i, object := range objects {
-		readers.Go(func() error { return readCommitRecord(ctx, s.config.Store, object.Key, &records[i]) })
+		readers.Go(func() (err error) {
+			records[i], err = c.readRecord(ctx, object.Key)
+			return err
+		})
 	}
 	if err := readers.Wait(); err != nil {
 		return err

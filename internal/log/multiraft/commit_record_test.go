@@ -156,3 +156,27 @@ func TestCommitRecordsMoveToNewKeysAndAnIdleNodeUploadsNone(t *testing.T) {
 		}
 	})
 }
+
+func TestRollbackIsDetectedBesideUndecodableObjects(t *testing.T) {
+	runCluster(t, 1, 1, 1, func(t *testing.T, c *testCluster) {
+		n := c.nodes[0]
+		c.stopNode(n)
+		for key, data := range map[string]string{"other/empty": "", "other/empty-map": "\xa0", n.Name + "/damaged": "\xff"} {
+			if _, err := c.store.PutObjectIfMatch(t.Context(), CommitRecordKeyPrefix+key, []byte(data), ""); err != nil {
+				t.Fatal(err)
+			}
+		}
+		restoreDisks := copyDisks(n)
+		c.startNodes(n)
+		c.waitForLeader(0)
+		c.writeDuring(time.Second)
+		c.stopNode(n)
+		restoreDisks()
+		c.startNodes(n)
+		c.checkNoWriteSucceeds()
+		c.checkWaitReason(n, WaitForLostEntries)
+		c.stopNode(n)
+		c.acceptDataLoss()
+		c.startNodes(n)
+	})
+}
