@@ -13,3 +13,8 @@
 **Cost.** A batch can be 2 MB larger. During an upgrade, a node of an earlier release answers 400 to such a pattern; it is never logged.
 
 **Not changed.** A pattern still has at most 10,000 instructions, which bounds the time per byte, and at most 19 `\W` within brackets. Both are now documented.
+
+**Regressions.** An independent test of the fixes found valid patterns that the rewriter refused (`patterns_within_limits_are_refused.py`).
+The limits of the flag `i` outlasted its group and `(?-i)`; they now follow its scope (`TestLimitsOfTheCaseFlagEndWithItsScope`).
+Escaping the hyphen of `[0-9-_]` took a pattern above 2 KiB; after a range of plain ASCII characters it stays unescaped (`TestHyphenAfterARangeDoesNotLengthenThePattern`).
+The script's last case, 20 `[\W_]`, still gets 400.

@@ -35,7 +35,7 @@ var (
 type patternRewriter struct {
 	remaining  string
 	groupNames map[string]bool
-	// hasCaseFlag is set once the flag i has occurred.
+	// hasCaseFlag is set while the flag i is in effect.
 	hasCaseFlag     bool
 	foldedRuneCount int
 }
@@ -118,7 +118,7 @@ func (r *patternRewriter) readOperand() (operand patternFragment, isRepeatable b
 
 // readGroup reads a group or a change of flags, after its opening parenthesis. It drops the group's name.
 func (r *patternRewriter) readGroup() (group patternFragment, isRepeatable bool, err error) {
-	opening := "("
+	opening, hadCaseFlag := "(", r.hasCaseFlag
 	if name := r.readMatch(groupNamePattern); name != nil {
 		if r.groupNames[name[1]] {
 			return group, false, fmt.Errorf("the group name %.40q occurs twice", name[1])
@@ -129,7 +129,8 @@ func (r *patternRewriter) readGroup() (group patternFragment, isRepeatable bool,
 		if flags == nil || flags[0] == "?)" || strings.ContainsFunc(flags[1], func(flag rune) bool { return strings.Count(flags[1], string(flag)) > 1 }) {
 			return group, false, fmt.Errorf("expected a group name or distinct flags of i, m, s and U at %.20q; lookaround is not supported", text)
 		}
-		r.hasCaseFlag = r.hasCaseFlag || strings.Contains(flags[1], "i")
+		setFlags, clearedFlags, _ := strings.Cut(flags[1], "-")
+		r.hasCaseFlag = strings.Contains(setFlags, "i") || r.hasCaseFlag && !strings.Contains(clearedFlags, "i")
 		if opening += flags[0]; flags[2] == ")" {
 			return patternFragment{opening, 1}, false, nil
 		}
@@ -137,7 +138,7 @@ func (r *patternRewriter) readGroup() (group patternFragment, isRepeatable bool,
 	if group, err = r.readAlternatives(); err == nil && !r.skipPrefix(")") {
 		err = errors.New("missing closing )")
 	}
-	group.text = opening + group.text + ")"
+	group.text, r.hasCaseFlag = opening+group.text+")", hadCaseFlag
 	return group, true, err
 }
 
@@ -218,8 +219,14 @@ func (r *patternRewriter) readClass() (string, error) {
 		output.WriteByte('-')
 		r.remaining = strings.TrimLeft(r.remaining, "-")
 	}
-	for !r.skipPrefix("]") {
+	for followsRange := false; !r.skipPrefix("]"); {
+		isHyphen := strings.HasPrefix(r.remaining, "-")
 		member, err := r.readClassMember()
+		// Go also reads a hyphen after a range as a character, and an escape would count against MaxPatternBytes.
+		if followsRange && isHyphen && member == `\-` {
+			member = "-"
+		}
+		followsRange = len(member) == 3 && member[1] == '-'
 		if err == nil && r.hasCaseFlag {
 			err = r.countFoldedRunes(member)
 		}

@@ -60,3 +60,22 @@ func TestPatternLoggedByAnEarlierReleaseKeepsItsMeaning(t *testing.T) {
 		}
 	}
 }
+
+func TestLimitsOfTheCaseFlagEndWithItsScope(t *testing.T) {
+	for prefix, isAccepted := range map[string]bool{
+		"(?i:a)": true, "(?-i)": true, "(?i)(?s-i)": true, "((?i)a)": true, "(?i)(?-i:a)": false, "(?i)(?-s)": false, "(?i)(a)|": false,
+	} {
+		for _, suffix := range []string{`\p{LC}`, strings.Repeat(`[\s\S]`, 33)} {
+			if _, err := NewDocumentRegex([]byte(prefix + suffix)); (err == nil) != isAccepted {
+				t.Errorf("pattern=%.30s: err=%v, expected is_accepted=%t", prefix+suffix, err, isAccepted)
+			}
+		}
+	}
+}
+
+func TestHyphenAfterARangeDoesNotLengthenThePattern(t *testing.T) {
+	leaf, err := NewDocumentRegex([]byte(strings.Repeat("[a-z0-9-_]", 200)))
+	if err != nil || !leaf.MatchRecord(nil, []byte(strings.Repeat("-_", 100))) || leaf.MatchRecord(nil, []byte(strings.Repeat("A", 200))) {
+		t.Errorf("expected a match of hyphens and underscores, and none of capitals: err=%v", err)
+	}
+}
