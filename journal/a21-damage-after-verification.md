@@ -15,7 +15,7 @@ Verifying only in compactors would have cost less, but would have left the wrong
 
 **Tests.** `TestDamageAfterVerificationChangesNoResult` damages each block in turn under gets, searches, filters, folds and a flush. `TestOverwrittenCacheFileFailsNoRequest`.
 
-**Not covered.** A change between a verification and the use that follows it. Vector codes above 1 MiB that do not fit the memory budget stay mapped, and are verified once.
+**Not covered.** A change between a verification and the use that follows it.
 
 **Cost.** Segments of up to 4 MiB are unaffected. `BenchmarkLargeTable` (1 million rows), old and new alternately on two cores of a saturated machine, three runs each:
 
@@ -36,3 +36,7 @@ so blocks that an uncached flush leaves unfetched were verified. Only open files
 The same test found two more. A search read the aliased vectors of updated rows unverified, so damage hid a record; it now verifies them all first (`damaged_aliased_vector_is_missed.py`).
 And a filter on large metadata took longer than a millisecond per condition, so it verified everything for each one and got 429 (`filter_verifies_large_metadata_per_condition.py`).
 A verification now lasts until the segment's next read begins, and at most a second. The table above predates that change.
+
+Vector codes above 1 MiB that do not fit the memory budget stay mapped, and were verified once, so damage hid 5 of 50 records (`damaged_mapped_codes_hide_records.py`).
+A search now verifies all mapped codes of its segments first (`TestSearchDetectsDamageInMappedCodes`). That reads about five times the bytes of a full 1-bit scan, even with a selective filter;
+the time was not measured. Codes within the budget cost nothing more.

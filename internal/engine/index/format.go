@@ -70,6 +70,7 @@ type Index struct {
 	*quantizer
 	codeArray
 	listCentroids
+	data []byte
 	// planes is nil unless it replaces the sign blocks.
 	planes              []byte
 	planeBounds         planeBounds
@@ -87,6 +88,7 @@ func mapIndex(header *indexHeader, data []byte) *Index {
 	getSection := func(index int) []byte { return data[offsets[index]:offsets[index+1]] }
 	center := wire.CastFromBytes[float32](getSection(0))[:header.Dimension]
 	x := &Index{
+		data:      data,
 		quantizer: newQuantizer(collection.Space(header.Space), header.InputScale, header.RowNorm, center),
 		codeArray: codeArray{blocks: getSection(signSection), records: getSection(7)},
 		rowCount:  int(header.RowCount), listCount: int(header.ListCount), probeRowCounts: header.ProbeRowCounts,
@@ -130,6 +132,9 @@ func Open(data []byte) (*Index, error) {
 	}
 	return x, nil
 }
+
+// GetBytes returns the serialized bytes that a search reads.
+func (x *Index) GetBytes() []byte { return x.data }
 
 // GetRowCount returns the number of rows.
 func (x *Index) GetRowCount() int { return x.rowCount }

@@ -28,6 +28,7 @@ const damagedBlockBytes = 16 << 10
 type mappedCollection struct {
 	*storedCollection
 	directory string
+	cache     *blobcache.Cache
 	records   []record.Record
 }
 
@@ -47,7 +48,7 @@ func newMappedCollection(t *testing.T, rowCount, dimension, documentBytes int) *
 	cache, openErr := blobcache.Open(blobcache.Config{Directory: c.directory, Store: store})
 	requireNoError(t, errors.Join(err, writeErr, writer.Close(), openErr))
 	t.Cleanup(func() { requireNoError(t, cache.Close()) })
-	c.config.Fetcher = table.CacheFetcher{Cache: cache}
+	c.cache, c.config.Fetcher = cache, table.CacheFetcher{Cache: cache}
 	c.config.SetMaxWholeReadBytes(1)
 	return c
 }
@@ -218,6 +219,24 @@ func TestReopenedTableKeepsItsFoldedRows(t *testing.T) {
 				t.Fatal("the rows differ after ReopenSegments")
 			}
 			requireNoError(t, loaded.ApplyBatches(t.Context(), loaded.GetOffset(), batches))
+		}
+	})
+}
+
+func TestSearchDetectsDamageInMappedCodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The codes have more than 1 MiB, and the cache has no memory to pin them.
+		c := newMappedCollection(t, 4200, 512, 4)
+		loaded, request := c.loadTable(t), &table.SearchRequest{Vectors: [][]float32{c.records[0].Vector}, ResultCount: 1}
+		requireNoError(t, loaded.Prefetch(t.Context()))
+		_, err := loaded.Search(t.Context(), request)
+		paths, globErr := filepath.Glob(filepath.Join(c.directory, "*", "*.segment"))
+		requireNoError(t, errors.Join(err, globErr))
+		data, err := os.ReadFile(paths[0])
+		requireNoError(t, err)
+		c.invertBlock(t, int64(bytes.Index(data, []byte("LVIX")))+1<<19)
+		if _, err := loaded.Search(t.Context(), request); !errors.Is(err, pagefault.ErrUnreadable) {
+			t.Errorf("error = %v, expected ErrUnreadable", err)
 		}
 	})
 }

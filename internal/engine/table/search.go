@@ -111,8 +111,10 @@ func (v *version) prepareSearchParts(s *scratch, selections []rowSet) []uint32 {
 	partIndexes := s.rows.allocateSlice(len(selections))[:0]
 	for partIndex := range selections {
 		if selectedCount := selections[partIndex].countRows(); selectedCount > 0 {
-			if m := v.parts[partIndex].memtable; m != nil {
-				m.reverifyVectors()
+			if p := &v.parts[partIndex]; p.memtable != nil {
+				p.memtable.reverifyVectors()
+			} else if codes := p.segment.vectors.Index; codes != nil {
+				p.segment.ReverifyValue(codes.GetBytes()) // Codes beyond the memory budget stay in the mapped file.
 			}
 			s.searchParts = append(s.searchParts, v.parts[partIndex].makeSearchPart(s, &selections[partIndex], selectedCount))
 			partIndexes = append(partIndexes, uint32(partIndex))
