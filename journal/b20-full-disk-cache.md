@@ -10,3 +10,9 @@
 Reading inherited values past the cache was considered. It would not have sufficed, because the next search that fills the cache would discard the folded rows again.
 
 **Cost.** A collection that is larger than the whole cache evicts every idle large view when it fills the cache. In the script, the fold takes about 30 s, and the three reads of that time get 503.
+
+**Large documents.** An independent test of this fix blocked all reads again with documents of 20 KB (`updates_of_large_documents_block_reads.py`), because the reopened table fetched all inherited values
+above one block at once. After a reopening or a new manifest, an inherited document or URI of any size now keeps only its position. A read fetches it like a value of a segment's row
+(`TestReopenedTableFetchesInheritedDocumentsOnlyForAReadOfThem`), so its first read may wait for the object store.
+
+**Still open.** Inherited metadata and vectors above 16 KiB are still fetched at once, because folds and searches read them without a fetch.

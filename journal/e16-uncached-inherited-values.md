@@ -14,5 +14,9 @@ wrote zeros when the streamed segment was only looked up and not merged.
 
 **Cost.** The flush fetches the value positions of each segment that it inherits from.
 
-**Still open.** Inherited vectors, metadata and shorter documents stay in the mapping, in blocks of 16 KiB. So does everything if the flush has
-a logged filter, which can read the documents. The fold needs the metadata, and the index build reads vectors several times.
+**Metadata.** An independent test of this fix reached 755 MiB with a budget of 160 MiB by updating records with 1 MB of metadata (`uncached_flush_holds_inherited_metadata.py`).
+The fold now only collects the patches of such metadata, and the writer merges them into the streamed value (`TestStreamedFlushDoesNotRetainInheritedMetadata`).
+The writer reads that metadata from the object store in each of its passes, at least three times.
+
+**Still open.** Inherited vectors and values below 1 KiB stay in the mapping, in blocks of 16 KiB. So does everything if the flush has
+a logged filter, which can read the documents. The index build reads vectors several times.

@@ -43,6 +43,16 @@ func (s *Indexed) GetValue(row uint32, column Column) []byte {
 	return column.removePresenceByte(s.file.getBytes(location))
 }
 
+// GetUnfetchedValue returns the slice that GetValue would, after FetchValueLocations. Its contents are valid only once the row is fetched.
+func (s *Indexed) GetUnfetchedValue(row uint32, column Column) []byte {
+	location, _ := s.locateValue(row, column)
+	if location.length == 0 {
+		return nil
+	}
+	end := location.position + location.length
+	return column.removePresenceByte(s.file.body[location.position:end:end])
+}
+
 func (c Column) removePresenceByte(stored []byte) []byte {
 	if c.hasPresenceByte() {
 		return stored[1:]

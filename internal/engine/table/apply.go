@@ -270,7 +270,7 @@ func (v *version) applyOperation(config *Config, s *scratch, operationIndex int)
 		if (isRepeated || inheritedBytes >= minCombinedRowBytes) && s.deferMerge(operationIndex, config.HistoryDuration > 0) {
 			return 0
 		}
-		current, inherited = p.inheritValues(location.row, &staged.operand)
+		current, inherited = p.inheritValues(location.row, &staged.operand, v.omitsStreamedText)
 		p.removeRow(location.row, staged.offset, config.HistoryDuration > 0)
 	case record.EffectInsert:
 	}

@@ -8,12 +8,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/panics"
 )
 
-// A streamed segment keeps every fetched byte in memory. A compaction therefore does not fetch the large documents and URIs
+// A streamed segment keeps every fetched byte in memory. A compaction therefore does not fetch the large documents, URIs and metadata
 // that its merges inherit from one. Their largeValue.data gives only their size, and the writer reads them one window at a time.
 const (
 	textWindowBytes = 16 << 20
@@ -24,6 +25,15 @@ const (
 func (s *openSegment) isStreamed() bool {
 	_, isStreamed := s.file.(segment.StreamSource)
 	return isStreamed
+}
+
+// hasStreamedMetadata reports whether the large metadata of row lies in a streamed segment, apart from its patches.
+func (p *part) hasStreamedMetadata(row uint32) bool {
+	source := p.segment
+	if p.memtable != nil {
+		source = p.memtable.findLargeValue(row, segment.ColumnMetadata).source
+	}
+	return source != nil && source.isStreamed()
 }
 
 // omitStreamedText removes the values that streamedRows reads later from requests.
@@ -37,7 +47,7 @@ func omitStreamedText(ctx context.Context, parts []part, requests []segment.RowR
 			return err
 		}
 		for index, request := range requests {
-			for _, column := range [...]segment.Column{segment.ColumnDocument, segment.ColumnURI} {
+			for _, column := range valueColumns {
 				if isRequested(request) && len(p.getValue(request.Row, column)) >= minLargeValueBytes {
 					requests[index].Columns &^= column.GetMask()
 				}
@@ -55,10 +65,10 @@ type inheritedText struct {
 	data   []byte
 }
 
-// findStreamedText returns a value whose source is nil unless row inherits a document or URI from a streamed segment.
+// findStreamedText returns a value whose source is nil unless row inherits a document, URI or metadata from a streamed segment.
 func (r *streamedRows) findStreamedText(row uint32, column segment.Column) largeValue {
 	location := r.locations[row]
-	if m := r.parts[location.partIndex].memtable; r.omitsStreamedText && m != nil && (column == segment.ColumnDocument || column == segment.ColumnURI) {
+	if m := r.parts[location.partIndex].memtable; r.omitsStreamedText && m != nil && slices.Contains(valueColumns[:], column) {
 		if value := m.findLargeValue(location.row, column); value.source != nil && value.source.isStreamed() {
 			return value
 		}
@@ -109,7 +119,11 @@ func (r *streamedRows) readTextValues(ctx context.Context, values []inheritedTex
 		if err != nil {
 			return err
 		}
-		values[index].data = bytes.Clone(data)
+		if patches := r.findStreamedText(value.row, value.column).patches; patches != nil {
+			values[index].data = record.PatchedMetadata{Base: data, Patches: patches}.EncodeFields(nil)
+		} else {
+			values[index].data = bytes.Clone(data)
+		}
 	}
 	return nil
 }

@@ -76,3 +76,39 @@ func TestStreamedFlushDoesNotRetainInheritedDocuments(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamedFlushDoesNotRetainInheritedMetadata(t *testing.T) {
+	const rowCount, maxRetainedBytes = 240, 6 << 20
+	stored := newStoredCollection()
+	stored.config.SetMaxWholeReadBytes(1)
+	var rows, updates []record.Record
+	for index := range rowCount {
+		id := fmt.Sprintf("%03d ", index)
+		text := record.AppendStringValue(nil, bytes.Repeat([]byte(id), []int{1, 250, 256, 100_000}[index%4]))
+		row := makeOperand(id, record.Field{Key: []byte("text"), Value: text})
+		row.Vector = []float32{1}
+		// An update adds a key, deletes the only key, or has no metadata.
+		fields := [][]record.Field{{{Key: []byte("n"), Value: makeInt(index)}}, {{Key: []byte("text"), Value: record.AppendNullValue(nil)}}, nil}[index%3]
+		rows, updates = append(rows, row), append(updates, makeOperand(id, fields...))
+	}
+	stored.flushIndexed(t, appendBatch(nil, record.OperationAdd, nil, rows...))
+	batches := appendBatch(nil, record.OperationUpdate, nil, updates...)
+	// These span several groups, so they also inherit from rows of the flush.
+	for index := range 20_000 {
+		batches = appendBatch(batches, record.OperationUpdate, nil,
+			makeOperand(string(rows[index%24].ID), record.Field{Key: fmt.Append(nil, index/1000), Value: makeInt(index)}))
+	}
+	streaming, outputs, offset := &streamingFetcher{Fetcher: stored.store}, [2]bytes.Buffer{}, stored.manifest.CompactedOffset
+	for index, fetcher := range []table.Fetcher{stored.store, streaming} {
+		compaction := table.Compaction{Config: stored.config, Segments: stored.manifest.Segments, Batches: batches, BatchOffset: offset, StartOffset: offset}
+		compaction.Config.Fetcher = fetcher
+		_, err := table.Compact(t.Context(), &compaction, &outputs[index])
+		requireNoError(t, err)
+	}
+	if !bytes.Equal(outputs[0].Bytes(), outputs[1].Bytes()) {
+		t.Error("the streamed segment differs from the cached one")
+	}
+	if retainedBytes := streaming.retainedBytes.Load(); retainedBytes > maxRetainedBytes {
+		t.Errorf("retained_bytes=%d, expected at most %d", retainedBytes, maxRetainedBytes)
+	}
+}

@@ -30,7 +30,13 @@ type largeValue struct {
 	patches []record.Metadata
 	// source is the segment that data aliases, or nil for the heap. It is a segment of every version that has this element.
 	source *openSegment
+	// needsFetch is set for a document or URI whose data is valid only after a fetch of sourceRow.
+	needsFetch bool
+	sourceRow  uint32
 }
+
+// textColumns are those that a merge inherits without reading them.
+var textColumns = [...]segment.Column{segment.ColumnDocument, segment.ColumnURI}
 
 // inheritance names the values that a new row takes from an existing one. The zero value names none.
 type inheritance struct {
@@ -40,21 +46,61 @@ type inheritance struct {
 	// metadata and metadataSize are those of the new row, if columns has the metadata.
 	metadata     record.PatchedMetadata
 	metadataSize int
+	// isMetadataUnfetched is set if metadata lacks its Base. metadataSize is then that of the existing row.
+	isMetadataUnfetched bool
+}
+
+// getInheritedRecord is getRecord, except that a large document or URI of a memtable gives only its size.
+func (p *part) getInheritedRecord(row uint32, columns segment.Columns) record.Record {
+	var texts [len(textColumns)][]byte
+	for index, column := range textColumns {
+		if !columns.HasColumn(column) {
+			continue
+		}
+		if columns &^= column.GetMask(); p.memtable != nil {
+			texts[index] = p.memtable.findLargeValue(row, column).data
+		}
+		if texts[index] == nil {
+			texts[index] = p.getValue(row, column)
+		}
+	}
+	stored := p.getRecord(row, columns)
+	stored.Document, stored.URI = texts[0], texts[1]
+	return stored
+}
+
+// appendTextRequests appends the requests that make the inherited document and URI of row readable, if they are in columns.
+func (m *memtable) appendTextRequests(requests []segment.RowRequest, row uint32, columns segment.Columns) []segment.RowRequest {
+	for _, column := range textColumns {
+		if len(m.largeValues) == 0 || !columns.HasColumn(column) {
+			continue
+		}
+		if value := m.findLargeValue(row, column); value.needsFetch {
+			requests = append(requests, segment.RowRequest{Segment: value.source.Indexed, Row: value.sourceRow, Columns: column.GetMask()})
+		}
+	}
+	return requests
 }
 
 // measureInheritedValues returns the size of the values of row that a merge of operand reads.
 func (p *part) measureInheritedValues(row uint32, operand *record.Record) int {
-	current := p.getRecord(row, getInheritedColumns(operand)&^segment.ColumnMetadata.GetMask())
+	current := p.getInheritedRecord(row, getInheritedColumns(operand)&^segment.ColumnMetadata.GetMask())
 	return getInheritedSize(&current) + p.getMetadataSize(row)
 }
 
 // inheritValues returns the values of row that a merge of operand reads, and what the result can share with row.
 // current omits shared metadata.
-func (p *part) inheritValues(row uint32, operand *record.Record) (current record.Record, inherited inheritance) {
+func (p *part) inheritValues(row uint32, operand *record.Record, omitsStreamedText bool) (current record.Record, inherited inheritance) {
 	inherited = inheritance{part: p, row: row, columns: getInheritedColumns(operand) &^ segment.ColumnMetadata.GetMask()}
-	current = p.getRecord(row, inherited.columns)
+	current = p.getInheritedRecord(row, inherited.columns)
 	if p.getMetadataSize(row) < minLargeValueBytes {
 		current.Metadata = p.getValue(row, segment.ColumnMetadata)
+		return current, inherited
+	}
+	if omitsStreamedText && p.hasStreamedMetadata(row) {
+		inherited.metadata, _ = record.PatchedMetadata{Patches: p.getLargeMetadata(row).Patches}.AddPatch(operand.Metadata)
+		inherited.metadataSize, inherited.isMetadataUnfetched = p.getMetadataSize(row), true
+		inherited.columns |= segment.ColumnMetadata.GetMask()
 		return current, inherited
 	}
 	inherited.metadata, inherited.metadataSize = p.getLargeMetadata(row).AddPatch(operand.Metadata)
@@ -231,6 +277,7 @@ func (v *version) rebindLargeValues(ctx context.Context) error {
 	var requests []segment.RowRequest
 	var rebound []*largeValue
 	var changedMemtables []*memtable
+	hasLocations := map[*openSegment]bool{}
 	for partIndex := v.segmentCount; partIndex < len(v.parts); partIndex++ {
 		p := &v.parts[partIndex]
 		if !slices.ContainsFunc(p.memtable.largeValues, isStale) {
@@ -243,11 +290,21 @@ func (v *version) rebindLargeValues(ctx context.Context) error {
 			switch value := &copied.largeValues[index]; {
 			case !isStale(*value):
 			case !isReadable(value.row):
-				value.data, value.source = nil, nil
+				value.data, value.source, value.needsFetch = nil, nil, false
 			default:
 				source, row, err := v.findSegmentRow(p.getValue(value.row, segment.ColumnID))
 				if err != nil {
 					return err
+				}
+				if slices.Contains(textColumns[:], value.column) { // All of them together may exceed the disk cache.
+					if !hasLocations[source] {
+						if err := source.FetchValueLocations(ctx); err != nil {
+							return err
+						}
+						hasLocations[source] = true
+					}
+					value.data, value.source, value.sourceRow, value.needsFetch = source.GetUnfetchedValue(row, value.column), source, row, true
+					continue
 				}
 				value.source, rebound = source, append(rebound, value)
 				requests = append(requests, segment.RowRequest{Segment: source.Indexed, Row: row, Columns: value.column.GetMask()})

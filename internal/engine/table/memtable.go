@@ -124,9 +124,11 @@ func (m *memtable) appendRow(stored *record.Record, inherited inheritance, inser
 	m.rows = append(m.rows, added)
 	row := uint32(len(m.rows) - 1)
 	m.ids.insertRow(maphash.Bytes(idSeed, stored.ID), row)
-	if sharesMetadata {
+	switch {
+	case inherited.isMetadataUnfetched: // Such a compaction has no filter.
+	case sharesMetadata:
 		m.keyColumns.setPatchedRow(row, inherited.metadata)
-	} else {
+	default:
 		m.keyColumns.setRow(row, stored.Metadata)
 	}
 }

@@ -82,10 +82,11 @@ func (p *part) findRow(hash uint64, id []byte, rowCount int) (uint32, bool) {
 
 // appendRowRequest appends the request that makes columns of row readable, if one is needed.
 func (p *part) appendRowRequest(requests []segment.RowRequest, row uint32, columns segment.Columns) []segment.RowRequest {
-	if p.segment != nil {
-		if columns = p.segment.GetMissingColumns(columns); columns != 0 {
-			return append(requests, segment.RowRequest{Segment: p.segment.Indexed, Row: row, Columns: columns})
-		}
+	if p.memtable != nil {
+		return p.memtable.appendTextRequests(requests, row, columns)
+	}
+	if columns = p.segment.GetMissingColumns(columns); columns != 0 {
+		return append(requests, segment.RowRequest{Segment: p.segment.Indexed, Row: row, Columns: columns})
 	}
 	return requests
 }

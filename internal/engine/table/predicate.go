@@ -146,10 +146,14 @@ func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, nod
 }
 
 func (p *part) fetchSelection(ctx context.Context, s *scratch, selection *rowSet, columns segment.Columns) error {
-	if p.segment == nil || p.segment.GetMissingColumns(columns) == 0 {
+	switch {
+	case p.memtable != nil:
+		if len(p.memtable.largeValues) == 0 || !columns.HasColumn(segment.ColumnDocument) {
+			return nil
+		}
+	case p.segment.GetMissingColumns(columns) == 0:
 		return nil
-	}
-	if selection.countRows()*columnFetchRatio > selection.rowCount {
+	case selection.countRows()*columnFetchRatio > selection.rowCount:
 		return p.segment.FetchColumns(ctx, columns)
 	}
 	for row := range selection.iterateRows() {

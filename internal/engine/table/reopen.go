@@ -78,14 +78,15 @@ func (t *Table) ReopenSegments(ctx context.Context) (err error) {
 	return nil
 }
 
-// copySmallAliases moves the values of up to maxCopiedValueBytes that alias a segment to the heap.
+// copySmallAliases moves the vectors and metadata of up to maxCopiedValueBytes that alias a segment to the heap.
 func (v *version) copySmallAliases() {
 	for partIndex := v.segmentCount; partIndex < len(v.parts); partIndex++ {
 		p := &v.parts[partIndex]
 		copied, isReadable := *p.memtable, p.getReadablePredicate()
 		p.memtable, copied.largeValues = &copied, slices.Clone(copied.largeValues)
 		for index := range copied.largeValues {
-			if value := &copied.largeValues[index]; value.source != nil && len(value.data) <= maxCopiedValueBytes && isReadable(value.row) {
+			if value := &copied.largeValues[index]; value.source != nil && len(value.data) <= maxCopiedValueBytes && isReadable(value.row) &&
+				!slices.Contains(textColumns[:], value.column) {
 				value.reverifyData()
 				value.data, value.source = bytes.Clone(value.data), nil
 				copied.largeValueBytes += len(value.data)

@@ -37,7 +37,10 @@ func (r *SearchRequest) makeEncoder() resultEncoder {
 
 // appendResidentRequest is appendRowRequest that also covers fetched columns, which may have left the page cache.
 func (p *part) appendResidentRequest(requests []segment.RowRequest, row uint32, columns segment.Columns) []segment.RowRequest {
-	if p.segment == nil || p.segment.file == nil {
+	if p.memtable != nil {
+		return p.memtable.appendTextRequests(requests, row, columns)
+	}
+	if p.segment.file == nil {
 		return requests
 	}
 	return append(requests, segment.RowRequest{Segment: p.segment.Indexed, Row: row, Columns: columns})

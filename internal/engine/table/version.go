@@ -37,7 +37,7 @@ type version struct {
 	sharers map[int][]*part
 	// borrowsVectors is set in a compaction, whose inputs outlive the version and which never searches.
 	borrowsVectors bool
-	// omitsStreamedText is set in a compaction without a filter, whose fold reads no document.
+	// omitsStreamedText is set in a compaction without a filter, whose fold needs no large document, URI or metadata.
 	omitsStreamedText bool
 	// expectedRowCount sizes a memtable that the current group of operations starts.
 	expectedRowCount int

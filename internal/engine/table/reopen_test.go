@@ -1,0 +1,64 @@
+package table_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/table"
+)
+
+func TestReopenedTableFetchesInheritedDocumentsOnlyForAReadOfThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount = 200
+		c, ctx := newMappedCollection(t, rowCount, 4, 40<<10), t.Context()
+		loaded, first := c.loadTable(t), c.records[1]
+		where := table.Selector{Filter: filter.NewDocumentContains([]byte("00001"))}
+		reopenTable := func() {
+			t.Helper()
+			pattern := filepath.Join(c.directory, "*", "*.segment")
+			entry := c.manifest.Segments[0]
+			file, err := c.cache.OpenFile(entry.Object, int64(entry.Position), int64(entry.Length))
+			requireNoError(t, err)
+			file.MarkObsolete()
+			requireNoError(t, file.Close())
+			requireNoError(t, loaded.ReopenSegments(ctx))
+			requireNoError(t, loaded.ApplyBatches(ctx, loaded.GetOffset(), c.makeUpdates()))
+			paths, err := filepath.Glob(pattern)
+			requireNoError(t, err)
+			data, err := os.ReadFile(paths[0])
+			if requireNoError(t, err); bytes.Contains(data, []byte("0000000150")) {
+				t.Fatal("the cache file has the document of row=150, which no read has requested")
+			}
+		}
+		requireNoError(t, loaded.ApplyBatches(ctx, loaded.GetOffset(), c.makeUpdates()))
+		for name, read := range map[string]func() ([]byte, error){
+			"result": func() ([]byte, error) {
+				return loaded.Get(ctx, &table.GetRequest{Limit: rowCount, Include: includeAll})
+			},
+			"filter": func() ([]byte, error) { return loaded.Get(ctx, &table.GetRequest{Selector: where, Limit: rowCount}) },
+			"probe":  func() ([]byte, error) { return loaded.Get(ctx, &table.GetRequest{Selector: where, Limit: 1}) },
+			"search": func() ([]byte, error) {
+				lists, err := loaded.Search(ctx, &table.SearchRequest{Selector: where, Vectors: [][]float32{first.Vector}, ResultCount: 1, Include: includeAll})
+				return slices.Concat(lists...), err
+			},
+		} {
+			expected, err := read()
+			requireNoError(t, err)
+			reopenTable()
+			if result, err := read(); err != nil || len(result) == 0 || !bytes.Equal(result, expected) {
+				t.Fatalf("%s: the rows differ after ReopenSegments; error = %v", name, err)
+			}
+		}
+		reopenTable()
+		requireNoError(t, loaded.ApplyBatches(ctx, loaded.GetOffset(), appendBatch(nil, record.OperationDeleteWhere, where.Filter)))
+		if rows, err := loaded.Get(ctx, &table.GetRequest{Selector: table.Selector{IDs: [][]byte{first.ID}}, Limit: 1}); err != nil || len(rows) > 0 {
+			t.Errorf("id=%s has result_bytes=%d and error = %v after its deletion, expected no row", first.ID, len(rows), err)
+		}
+	})
+}
