@@ -28,3 +28,9 @@ Only its recorded result differs between releases, for the 15 s that it is kept.
 ## Rejected
 
 Answering in `Admit`, where a deposed leader could return a deleted collection.
+
+## Still open
+
+A query node of `49a45f1` answers 500 instead of 429 at `max_collections` once the log nodes are upgraded (`upgrade_catalog_errors.py`), because it does not know
+`errcode.QuotaExceeded`. The creation is refused either way. A flag in the command does not help here: `49a45f1` and `e462288` send the same command and read
+the same field of the reply, so the old code would also turn the documented 422 of `e462288` into 429 during its upgrade.
