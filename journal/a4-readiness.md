@@ -32,3 +32,8 @@ stays out until that has returned or is replaced. Readiness describes one node, 
 
 Forwarding the log node's own condition. That is false on all healthy servers during an election, and while they take over a dead node's
 replicas.
+
+## A race at the start
+
+`TestDrainingNodeWithUnconfirmedReplicasIsNotReady` failed in 4 of 1,896 runs on a busy machine. `IsReady` looked for recovering replicas in the host's list, which is empty until all have started,
+and for an empty disk in the node's list, which grows as each starts. In between, a draining node passed both checks. Both now use one reading of the host's list.

@@ -33,7 +33,7 @@ func (n *Node) runMembership() {
 	})
 	// HasRecovered must not depend on the time of the first probe.
 	for clock.SleepFor(n.ctx, membership.HeartbeatInterval) {
-		if !n.HasRecovered() && n.mayHaveLostMovingReplicas() {
+		if !n.HasRecovered() && n.mayHaveLostMovingReplicas(n.host.GetReplicas()) {
 			status, err := membership.NewClient(client).GetStatus(n.ctx)
 			n.isPlacementComplete.Store(err == nil && !status.HasPendingMoves())
 		}
@@ -76,12 +76,12 @@ func (n *Node) loadInitialKeys(ctx context.Context, shard statemachine.ShardID, 
 // IsReady reports whether the node is registered and is a recovered voter, with a known leader, of every shard placed on it.
 // A shard that is placed elsewhere may still need the node's vote, so that replica must have recovered too.
 func (n *Node) IsReady() bool {
-	current, bootID := n.currentMap.Load(), n.host.GetBootID()
+	current, bootID, replicas := n.currentMap.Load(), n.host.GetBootID(), n.host.GetReplicas()
 	isRecovering := func(replica *multiraft.Replica) bool { return replica.GetStatus().IsRecovering }
-	if current == nil || n.Err() != nil || slices.ContainsFunc(n.host.GetReplicas(), isRecovering) {
+	if current == nil || n.Err() != nil || slices.ContainsFunc(replicas, isRecovering) {
 		return false
 	}
-	if n.readyBootID.Load() != bootID && n.mayHaveLostMovingReplicas() && !n.isPlacementComplete.Load() {
+	if n.readyBootID.Load() != bootID && n.mayHaveLostMovingReplicas(replicas) && !n.isPlacementComplete.Load() {
 		return false
 	}
 	for shard, assignment := range current.Assignments {
@@ -105,9 +105,9 @@ func (n *Node) IsReady() bool {
 }
 
 // mayHaveLostMovingReplicas is true for a draining or replaced node with an empty disk. Its former shards lack a
-// replica until they have moved.
-func (n *Node) mayHaveLostMovingReplicas() bool {
-	return len(n.getReplicas()) == 0 && n.getMap().Members[n.config.Name].Cell == placement.NoCell
+// replica until they have moved. replicas, the host's list, is also empty until all stored replicas have started.
+func (n *Node) mayHaveLostMovingReplicas(replicas []*multiraft.Replica) bool {
+	return len(replicas) == 0 && n.getMap().Members[n.config.Name].Cell == placement.NoCell
 }
 
 // HasRecovered reports whether IsReady has been true since the node opened its state, and no replica has left Raft since.
