@@ -40,6 +40,3 @@ A verification now lasts until the segment's next read begins, and at most a sec
 Vector codes above 1 MiB that do not fit the memory budget stay mapped, and were verified once, so damage hid 5 of 50 records (`damaged_mapped_codes_hide_records.py`).
 A search now verifies all mapped codes of its segments first (`TestSearchDetectsDamageInMappedCodes`). That reads about five times the bytes of a full 1-bit scan, even with a selective filter;
 the time was not measured. Codes within the budget cost nothing more.
-
-Vector codes beyond the memory budget stay mapped, and damage to them hid records (`damaged_mapped_codes_hide_records.py`). Each search now verifies them whole, about 250 bytes per row
-at 384 dimensions (`TestSearchDetectsDamageToMappedCodes`).

@@ -26,8 +26,6 @@ type Indexed struct {
 	rankColumnCount  atomic.Int32
 	insertionOffsets []collection.Offset
 	ids              idIndex
-	// codes is set by OpenVectors.
-	codes []byte
 }
 
 // OpenBytes opens an indexed segment whose bytes passed Verify. The result aliases data.
@@ -161,7 +159,6 @@ func (s *Indexed) OpenVectors(ctx context.Context) (part index.Part, memoryBytes
 	if loader, isLoader := s.file.source.(PageLoader); isLoader {
 		codes = loader.PinRange(int64(d.vectorIndex.position), int64(d.vectorIndex.length))
 	}
-	s.codes = codes
 	vectorIndex, err := index.Open(codes)
 	if err != nil {
 		return index.Part{}, 0, newCorruptionError(&s.file.entry, "%v", err)

@@ -48,8 +48,5 @@ func reverifyValues[T wire.Number](file *blockFile, values []T) []T {
 	return values
 }
 
-// ReverifyCodes must precede each search. It does nothing if the vector codes were copied into memory.
-func (s *Indexed) ReverifyCodes() { s.file.reverifyBytes(s.codes) }
-
 // ReverifyValue must precede each later use of a result of GetValue that the caller has kept.
 func (s *Indexed) ReverifyValue(value []byte) { s.file.reverifyBytes(value) }

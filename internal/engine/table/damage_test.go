@@ -240,25 +240,3 @@ func TestSearchDetectsDamageInMappedCodes(t *testing.T) {
 		}
 	})
 }
-
-func TestSearchDetectsDamageToMappedCodes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newMappedCollection(t, 4200, 512, 4) // The codes exceed 1 MiB, and the cache may pin none.
-		loaded, request := c.loadTable(t), &table.SearchRequest{Vectors: [][]float32{c.records[0].Vector}, ResultCount: 1}
-		paths, err := filepath.Glob(filepath.Join(c.directory, "*", "*.segment"))
-		requireNoError(t, err)
-		data, err := os.ReadFile(paths[0])
-		requireNoError(t, err)
-		// Most of the blocks that a load fetches are codes.
-		var fetchedPositions []int64
-		for position := 0; position+damagedBlockBytes <= len(data); position += damagedBlockBytes {
-			if slices.Max(data[position:][:damagedBlockBytes]) > 0 {
-				fetchedPositions = append(fetchedPositions, int64(position))
-			}
-		}
-		c.invertBlock(t, fetchedPositions[len(fetchedPositions)/2])
-		if _, err := loaded.Search(t.Context(), request); !errors.Is(err, pagefault.ErrUnreadable) {
-			t.Errorf("error = %v, expected ErrUnreadable", err)
-		}
-	})
-}
