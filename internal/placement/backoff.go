@@ -257,6 +257,10 @@ func (d *draft) updateNodeBackoff(cell *draftCell, node *draftNode) {
 		if cell.exceedsDelayLimit(node, severeFactor) {
 			d.startEarlyRecoveries(cell)
 		}
+	case !d.canShedAllLoad(node):
+		if stepCount := maxBackoffLevel/2 - backoff.Level; stepCount > 0 {
+			node.backoff = backoff.raiseLevel(stepCount, cell.writeRate, d.now)
+		}
 	case backoff.isOnTrial(d.now):
 		node.backoff = backoff.raiseLevel(1, cell.writeRate, d.now)
 	case cell.exceedsDelayLimit(node, severeFactor):
@@ -266,17 +270,21 @@ func (d *draft) updateNodeBackoff(cell *draftCell, node *draftNode) {
 	}
 }
 
-// mayBeFullyLoaded differs from isFullyLoaded only after a change of the system shard's leader.
-func (n *draftNode) mayBeFullyLoaded() bool {
-	return (n.IsLive || n.Silence < minDownSilence) && n.backoff.Level == 0
+// mayBeLive differs from IsLive only after a change of the system shard's leader.
+func (n *draftNode) mayBeLive() bool { return n.IsLive || n.Silence < minDownSilence }
+
+func (n *draftNode) mayBeFullyLoaded() bool { return n.mayBeLive() && n.backoff.Level == 0 }
+
+// canSpareNode reports whether the other nodes for which isLoaded is true are a majority of the cell.
+func (c *draftCell) canSpareNode(relieved *draftNode, isLoaded func(*draftNode) bool) bool {
+	return 2*countMatches(c.nodes, func(node *draftNode) bool { return node != relieved && isLoaded(node) }) > len(c.nodes)
 }
 
-// canSpareNode reports whether the other nodes for which isLoaded is true are a majority of the cell, and can share the shards
-// of relieved. After two cells have merged, many shards have the same three nodes, so a majority does not imply the latter.
-func (d *draft) canSpareNode(cell *draftCell, relieved *draftNode, isLoaded func(*draftNode) bool) bool {
-	isReceiver := func(node *draftNode) bool { return node != relieved && isLoaded(node) }
-	if 2*countMatches(cell.nodes, isReceiver) <= len(cell.nodes) {
-		return false
+// canShedAllLoad reports whether the shards of relieved would overload no other node. After two cells have merged, many
+// shards have the same three nodes, so a fully loaded majority of the cell does not imply that.
+func (d *draft) canShedAllLoad(relieved *draftNode) bool {
+	isReceiver := func(node *draftNode) bool {
+		return node != relieved && node.mayBeLive() && node.backoff.Level < maxBackoffLevel
 	}
 	maxShardCount := int(math.Ceil(maxInheritedShare * float64(len(d.shards)-1) / float64(countMatches(d.nodes, func(node *draftNode) bool { return node.cellID != NoCell }))))
 	shardCounts := map[*draftNode]int{}
@@ -297,8 +305,10 @@ func (d *draft) endExcessBackoffs(cell *draftCell) {
 	relieved := slices.DeleteFunc(slices.Clone(cell.nodes), func(node *draftNode) bool { return !node.IsLive || node.backoff.Level == 0 })
 	slices.SortStableFunc(relieved, func(left, right *draftNode) int { return cmp.Compare(left.Delay, right.Delay) })
 	for _, node := range relieved {
-		if !d.canSpareNode(cell, node, (*draftNode).mayBeFullyLoaded) {
+		if !cell.canSpareNode(node, (*draftNode).mayBeFullyLoaded) {
 			node.backoff = node.backoff.restoreLoad(d.now)
+		} else if node.backoff.Level == maxBackoffLevel && !d.canShedAllLoad(node) {
+			node.backoff.Level = maxBackoffLevel / 2
 		}
 	}
 }
@@ -307,7 +317,7 @@ func (d *draft) endExcessBackoffs(cell *draftCell) {
 // cell keeps its full share, if necessary by ending the hold-down of a node that has recovered. A node that has relapsed
 // is known to look healthy only without load, and keeps its hold-down. So do all if slow has relapsed: the nodes would take turns.
 func (d *draft) reserveSpareCapacity(cell *draftCell, slow *draftNode, slowStartTime statemachine.Time) bool {
-	if d.canSpareNode(cell, slow, (*draftNode).isFullyLoaded) {
+	if cell.canSpareNode(slow, (*draftNode).isFullyLoaded) {
 		return true
 	}
 	if slow.backoff.HoldDown > 0 {
@@ -318,10 +328,8 @@ func (d *draft) reserveSpareCapacity(cell *draftCell, slow *draftNode, slowStart
 		hasRelapsed := backoff.HoldDown > minHoldDown && backoff.getAge(d.now) < backoff.HoldDown
 		if node.IsLive && backoff.Level > 0 && !hasRelapsed && !history.isSlow && d.getAge(history.startTime) >= recoveryPeriod &&
 			backoff.getAge(slowStartTime) >= inheritedLoadPeriod {
-			if node.backoff = backoff.restoreLoad(d.now); d.canSpareNode(cell, slow, (*draftNode).isFullyLoaded) {
-				return true
-			}
-			node.backoff = backoff
+			node.backoff = backoff.restoreLoad(d.now)
+			return true
 		}
 	}
 	return false

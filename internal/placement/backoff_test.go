@@ -71,4 +71,7 @@ func TestSurvivorsOfADissolvedCellDoNotOverloadOneNode(t *testing.T) {
 			t.Fatalf("leader_counts=%v, expected at most twice the initial 10", leaderCounts)
 		}
 	}
+	if c.countRelievedNodes() != 2 {
+		t.Errorf("backoffs=%v, expected both survivors to shed some load", c.layout.Backoffs)
+	}
 }

@@ -1,0 +1,27 @@
+# B26: relieving slow nodes overloaded the others
+
+**Found by** runs at full size, and by an independent stress test (`regrouped_cell_has_two_relieved_nodes.py`).
+
+| How it showed | Cause | Fix | Test that fails without it |
+|---|---|---|---|
+| A cell of three had two relieved nodes | The majority rule was checked only when a backoff rose | Every plan checks it, and returns the load at once | `TestRegroupedCellKeepsAMajorityFullyLoaded` |
+| A node stayed relieved after a peer died | The same. Balancing also paused for a minute after a failure | Balancing continues while load returns | `TestRelievedNodeGetsItsLoadBackWhenAPeerFails` |
+| A lost server's zone peer led 32 shards instead of 10, in the planner's model | It is the only other replica for both survivors, and a cell of five may relieve two nodes | A node keeps half of its load if losing all would force 1.5 even shares on one node | `TestSurvivorsOfADissolvedCellDoNotOverloadOneNode` |
+| One survivor led all 30 shards of its cell | A starved leader handed over everything, without the planner | It does so only if the other healthy replicas are a majority | `TestStarvedLeaderKeepsItsGroupsWhileAPeerIsDown` |
+
+**Cost.** A slow or starved node keeps leaderships while a peer is down. Every quorum then includes it anyway.
+
+## The overload after a lost server
+
+Nine servers and `logvec bench --small-only --scale 0.0003 --rate 0.04` ran on eight cores, which other work also used. That is 2,000 queries and 2,000 writes
+per second, for 70 s. One server was killed after 20 s, with a replacement delay of 15 s. Runs with and without the change alternated.
+
+| Change | Failed requests of 277,000, per run | Without it |
+|---|---|---|
+| First attempt: the second survivor sheds no load at all | 324; 3,213; 275 | 0; 93; 0 |
+| Final: it sheds half | 0; 0 | 0; 0 |
+
+The first attempt was worse: that survivor stayed the busiest node. An earlier run of it, before the rule for starved leaders, failed 17,000 requests and showed the fourth cause.
+
+These runs do not show that the final change prevents the overload. They are few, the available CPU varied, and the busiest server still led 16 and 25 shards at times,
+against 17 and 27. The zone peer still holds 57 replicas against about 30, because a shard's replicas stay in distinct zones of one cell. A successor avoids that.
