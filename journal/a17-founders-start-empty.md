@@ -10,3 +10,8 @@
 A destination that an earlier release filled has no markers. It is refused only if the remaining endpoints have one of `restore/keys/`.
 
 **Tests.** `TestFounderNeedsEveryEndpointOfTheRestore` and `TestIncompleteRestoreHasNoValidLayout`. **Cost.** One empty object per endpoint.
+
+## Follow-up
+
+An independent test of this fix, `founders_start_empty_on_earlier_restore.py`, showed the case of an earlier release. A founder now also refuses a prefix
+that has segments, but neither a restore nor a log node's marker. Test: `TestFounderRefusesSegmentsWithoutRestore`.

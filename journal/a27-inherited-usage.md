@@ -19,3 +19,20 @@ It also stays if a tenant's whole deletion lies
 between the checkpoints of a data shard and of its catalog, and the name is created again before that backup ends.
 
 **Rejected.** Sending the existing lock and unlock commands at creation: after a concurrent creation, the unlock would detach the new tenant's collections.
+
+## Follow-up
+
+Found by independent tests of this fix.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| `slow_shard_keeps_usage_of_deleted_tenant.py` | A timeout counted as zero | The creation needs a linearizable read of every data shard | `TestUnreadableUsageDoesNotCountAsZero` |
+| `tenant_creation_needs_every_replica.py` | A stopped replica could not show its release | A log node's registration in the object store has a `command_version` | `TestOrphanedUsageIsResetWhileAReplicaIsDown` |
+| 503 for a creation that raced a deletion, beside an old replica | The count was read before the deletion ended | It is read again | `TestCreationThatRacesDeletionNeedsNoUpgradedReplica` |
+| `restore_keeps_usage_of_recreated_tenant.py` | Only the catalog showed a replaced tenant | The incarnation in a data shard's collection IDs does too | `TestRestoreDropsUsageOfTenantReplacedBetweenTwoCheckpoints` |
+
+**Cost.** Creating a tenant gets 503 while any data shard lacks a quorum, as deleting one does.
+
+**What remains.** A name with a leftover count still gets 503 while a replica runs an earlier release (`--intermediate-binary`). No command of those
+releases clears only the count, and they would drop a new field with an offset, so either would diverge. By the code, the restore case remains if the
+earlier checkpoints have no collection of the replaced tenant, or only IDs of an earlier release.

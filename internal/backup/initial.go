@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -24,6 +25,7 @@ const (
 	markerKeyPrefix   = "restore/markers/"
 	initialStateKey   = "restore/state"
 	initialKeysPrefix = "restore/keys/"
+	nodeKeyPrefix     = "nodes/"
 	loadRetryDelay    = 250 * time.Millisecond
 )
 
@@ -93,6 +95,19 @@ func readInitialState(ctx context.Context, store objectstore.Store, shardCount i
 			} else if len(objects) > 0 {
 				return nil, errcode.Errorf(errcode.InvalidArgument, endpointsFormat, initialStateKey)
 			}
+		}
+		// The restore of an earlier release has no markers. A founded cluster has a key below nodeKeyPrefix before any segment.
+		segments, err := store.ListObjects(ctx, collection.SegmentKeyPrefix, "", 1)
+		if err != nil {
+			return nil, err
+		} else if len(segments) == 0 {
+			break
+		}
+		if nodes, err := store.ListObjects(ctx, nodeKeyPrefix, "", 1); err != nil {
+			return nil, err
+		} else if len(nodes) == 0 {
+			return nil, errcode.Errorf(errcode.InvalidArgument, "the bucket prefix has key=%s, but no restore and no cluster; "+
+				"set --s3-endpoints as for 'logvec restore', in the same order, or use an empty prefix", segments[0].Key)
 		}
 	case err != nil:
 		return nil, err

@@ -286,3 +286,28 @@ func TestRestoreDropsUsageOfTenantReplacedBetweenTwoCheckpoints(t *testing.T) {
 		}
 	})
 }
+
+func TestOrphanedUsageIsResetWhileAReplicaIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, nil, backup.Policy{})
+		cluster.createTenantWithRecord("acme")
+		tenants := tenant.NewClient(tenant.Config{Client: cluster.backups.Log})
+		defer tenants.Close()
+		requireNoError(t, tenants.DeleteTenant(t.Context(), &tenant.Tenant{Name: "acme"}, func(context.Context, deletelock.Lock) error { return nil }))
+		cluster.CrashNode("log-2")
+		time.Sleep(5 * time.Second)
+		cluster.createTenantWithRecord("acme")
+		cluster.requireRecordsWritten("acme", 1)
+	})
+}
+
+func TestFounderRefusesSegmentsWithoutRestore(t *testing.T) {
+	store := objectstore.NewMemory()
+	requireNoError(t, store.PutObject(t.Context(), collection.SegmentKeyPrefix+"0001", nil))
+	if err := loadInitialKeys(t.Context(), store); !strings.Contains(fmt.Sprint(err), "--s3-endpoints") {
+		t.Errorf("error = %v, expected a refusal", err)
+	}
+	// A founder may start after the others have written segments.
+	requireNoError(t, store.PutObject(t.Context(), "nodes/log-0", nil))
+	requireNoError(t, loadInitialKeys(t.Context(), store))
+}

@@ -48,6 +48,7 @@ const (
 type processRecord struct {
 	ProcessID         string `json:"process_id"`
 	Location          string `json:"location"`
+	CommandVersion    int    `json:"command_version,omitempty"`
 	RejectedProcessID string `json:"rejected_process_id,omitempty"`
 	// Generation counts the confirmed processes. Release e462288 writes none.
 	Generation uint64 `json:"generation,omitempty"`
@@ -97,7 +98,7 @@ func NewRegistration(store *GuardedStore, network rpc.Network) (*Registration, e
 		return nil, err
 	}
 	r := &Registration{
-		store: store, network: network, own: processRecord{ProcessID: rand.Text(), Location: location}, directory: directory,
+		store: store, network: network, own: processRecord{ProcessID: rand.Text(), Location: location, CommandVersion: commandVersion}, directory: directory,
 		accepted: make(chan struct{}), confirmed: make(chan struct{}),
 	}
 	r.mayStartUnconfirmed.Store(directory.Location == location)

@@ -40,14 +40,21 @@ func (r *UpdateRequest) AddsStoredBytes(current *Collection) (_ bool, err error)
 	return updatedBytes > countAttributeBytes(len(current.Metadata), len(current.Configuration)), err
 }
 
+// SetUpgradeCheck lets CreateTenant reset a count while a replica is down. It precedes every other call.
+func (c *Client) SetUpgradeCheck(isUpgraded shard.UpgradeCheck) { c.isUpgraded = isUpgraded }
+
 // CreateTenant creates a tenant that inherits no usage from an earlier one of that name.
 func (c *Client) CreateTenant(ctx context.Context, tenants *tenant.Client, name string) error {
-	err := c.data.ResetOrphanedUsage(ctx, name, func() bool {
-		_, err := tenants.ReadTenant(ctx, name)
-		return errcode.GetCode(err) == errcode.NotFound
-	})
+	ctx, cancel := statemachine.LimitDeadline(ctx)
+	defer cancel()
+	err := c.data.ResetOrphanedUsage(ctx, name, func() (bool, error) {
+		if _, err := tenants.ReadTenant(ctx, name); errcode.GetCode(err) != errcode.NotFound {
+			return false, err
+		}
+		return true, nil
+	}, c.isUpgraded)
 	if err != nil {
-		return errcode.Errorf(errcode.Unavailable, "the tenant was not created, because the usage of an earlier one of that name was not reset: %v", err)
+		return errcode.Errorf(errcode.Unavailable, "the tenant was not created, because the usage under its name could not be read or reset: %v", err)
 	}
 	return tenants.CreateTenant(ctx, name)
 }

@@ -3,8 +3,6 @@ package shard
 import (
 	"context"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/state/deletelock"
@@ -58,34 +56,31 @@ func (r *registry) resetUsage(request usageReset, _ statemachine.Time) (empty, e
 	return empty{}, nil
 }
 
-// usageProbeTimeout bounds the delay that an unavailable shard adds to the creation of a tenant.
-const usageProbeTimeout = 500 * time.Millisecond
+// UpgradeCheck reports whether every replica of a shard, running or not, is known to have commandResetUsage.
+type UpgradeCheck func(context.Context, statemachine.ShardID) bool
 
 // ResetOrphanedUsage removes the count of written records that a deletion or a restore by an earlier release has left
-// under tenantName. isNameFree must be a linearizable read. A shard that does not answer the probe keeps its count.
-func (c *Client) ResetOrphanedUsage(ctx context.Context, tenantName string, isNameFree func() bool) error {
-	counts := make([]uint64, c.log.GetShardCount()+1)
-	probeContext, cancel := context.WithTimeout(ctx, usageProbeTimeout)
-	defer cancel()
-	_ = c.callEveryShard(func(shardID statemachine.ShardID) error {
-		usage, _ := callControl[Usage](probeContext, c.log.ReadHint, shardID, readUsage, tenantName)
-		counts[shardID] = usage.RecordsWritten
-		return nil
-	})
-	if slices.Max(counts) == 0 || !isNameFree() {
-		return nil
-	}
+// under tenantName. isNameFree must be a linearizable read that waits for an unfinished deletion. isUpgraded may be nil.
+func (c *Client) ResetOrphanedUsage(ctx context.Context, tenantName string, isNameFree func() (bool, error), isUpgraded UpgradeCheck) error {
 	return c.callEveryShard(func(shardID statemachine.ShardID) error {
-		if counts[shardID] == 0 {
-			return nil
-		}
-		// A replica of an earlier release would ignore the command, and diverge.
-		if reader, hasReplicas := c.log.(replicaReader); hasReplicas {
-			if err := reader.ReadEveryReplica(ctx, getAddress(shardID, readResetSupport), nil); err != nil {
-				return fmt.Errorf("every replica of shard=%d must be running and upgraded: %w", shardID, err)
+		// The first count may be that of a tenant whose deletion ends before isNameFree returns.
+		var usage Usage
+		for range 2 {
+			var err error
+			if usage, err = c.GetShardUsage(ctx, shardID, tenantName); err != nil || usage.RecordsWritten == 0 {
+				return err
+			}
+			if isFree, err := isNameFree(); !isFree {
+				return err
 			}
 		}
-		_, err := callControl[empty](ctx, c.log.Propose, shardID, commandResetUsage, usageReset{tenantName, counts[shardID]})
+		// A replica of an earlier release would ignore the command, and diverge.
+		if reader, hasReplicas := c.log.(replicaReader); hasReplicas && (isUpgraded == nil || !isUpgraded(ctx, shardID)) {
+			if err := reader.ReadEveryReplica(ctx, getAddress(shardID, readResetSupport), nil); err != nil {
+				return fmt.Errorf("every replica of shard=%d must be upgraded: %w", shardID, err)
+			}
+		}
+		_, err := callControl[empty](ctx, c.log.Propose, shardID, commandResetUsage, usageReset{tenantName, usage.RecordsWritten})
 		return err
 	})
 }

@@ -18,9 +18,39 @@ func TestUsageIsNotResetBesideAnOldReplica(t *testing.T) {
 	runWithFixture(t, Config{}, func(f *fixture) {
 		f.appendRecords(f.createCollection(1, "acme"), 1)
 		entryCount := f.cluster.GetEntryCount()
-		err := NewClient(logWithOldReplica{f.cluster}).ResetOrphanedUsage(f.Context(), "acme", func() bool { return true })
+		err := NewClient(logWithOldReplica{f.cluster}).ResetOrphanedUsage(f.Context(), "acme", func() (bool, error) { return true, nil }, nil)
 		if err == nil || f.cluster.GetEntryCount() != entryCount {
 			f.Errorf("error = %v with new_entry_count=%d, expected an error and no entry", err, f.cluster.GetEntryCount()-entryCount)
+		}
+	})
+}
+
+func TestCreationThatRacesDeletionNeedsNoUpgradedReplica(t *testing.T) {
+	runWithFixture(t, Config{}, func(f *fixture) {
+		f.appendRecords(f.createCollection(1, "acme"), 1)
+		finishDeletion := func() (bool, error) {
+			return true, NewClient(f.cluster).ResetOrphanedUsage(f.Context(), "acme", func() (bool, error) { return true, nil }, nil)
+		}
+		if err := NewClient(logWithOldReplica{f.cluster}).ResetOrphanedUsage(f.Context(), "acme", finishDeletion, nil); err != nil {
+			f.Errorf("error = %v, expected none", err)
+		}
+	})
+}
+
+type unreadableLog struct{ statemachine.Client }
+
+func (unreadableLog) Read(context.Context, statemachine.Address, []byte) ([]byte, error) {
+	return nil, errcode.Errorf(errcode.Unavailable, "no leader")
+}
+
+func (l unreadableLog) ReadHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	return l.Read(ctx, address, body)
+}
+
+func TestUnreadableUsageDoesNotCountAsZero(t *testing.T) {
+	runWithFixture(t, Config{}, func(f *fixture) {
+		if NewClient(unreadableLog{f.cluster}).ResetOrphanedUsage(f.Context(), "acme", func() (bool, error) { return true, nil }, nil) == nil {
+			f.Errorf("expected the error of the unavailable shard")
 		}
 	})
 }
