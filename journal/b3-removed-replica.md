@@ -20,4 +20,8 @@ The replica keeps its term, vote and last position, so [the restart rule](restar
 
 **Cost.** One new CBOR field each in the poll answer and in the stored replica state. A follower above 60% of its budget polls its peers every 0.6 s.
 
-**Limit.** A replica without a leader whose own unflushed entries exceed 128 MiB is not copied, and retains the WAL until its shard recovers.
+**More than 128 MiB.** An independent test of this fix showed that 140 MB without a leader still stopped other shards (`leaderless_replica_retains_wal.py`), because one batch passes through memory.
+Such entries are now copied in chunks, with a record kind that recovery ignores until a final record commits the copies. Earlier releases refuse to open a WAL with these two kinds.
+`TestEntriesWithoutALeaderAreRelocatedInSeveralChunks` fails if one chunk is the limit, and also cuts the power between two chunks.
+
+**Limit.** The copies must fit the budget and free twice their size. Replicas without a leader that hold more than about a third of the budget retain the WAL until their shards recover.

@@ -48,6 +48,8 @@ type Config struct {
 	// CheckRedundancy, if not nil, is called while the replicas are stopped after a read error. If it fails, the other nodes may
 	// be unable to replace the state, so the error is fatal and the state stays. checkDisk fails for a node that cannot write.
 	CheckRedundancy func(checkDisk func(ctx context.Context, address string) error) error
+	// relocationChunkBytes, if not 0, replaces maxRelocatedBytes in a test.
+	relocationChunkBytes int64
 	// ClaimFounding, if not nil, is called before the replicas of InitialGroups are stored. If it returns false, the
 	// groups may exist with other members, and the node starts without replicas. An error is fatal.
 	ClaimFounding func(ctx context.Context) (bool, error)

@@ -102,12 +102,12 @@ func (l *entryLog) appendEntry(entry *raftpb.Entry, location wal.Location) {
 	l.cacheBytes += getCachedSize(entry)
 }
 
-// relocateEntries gives the last len(entries) entries new locations, which may not be synced yet.
+// relocateEntries gives the last len(locations) entries new locations. It caches the last len(entries), which may not be synced yet.
 func (l *entryLog) relocateEntries(entries []*raftpb.Entry, locations []wal.Location) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for i, location := range locations {
-		l.slots[len(l.slots)-len(entries)+i].location = location
+		l.slots[len(l.slots)-len(locations)+i].location = location
 	}
 	uncached := entries[:max(0, len(entries)-len(l.cache))]
 	for _, entry := range uncached {
@@ -189,7 +189,7 @@ func (l *entryLog) readEntry(log *wal.Log, index uint64) (*raftpb.Entry, error) 
 		return nil, err
 	}
 	record, err := decodeWALRecord(data)
-	if err != nil || record.kind != recordEntry || record.index != index {
+	if err != nil || (record.kind != recordEntry && record.kind != recordCopy) || record.index != index {
 		return nil, errcode.Errorf(errcode.Corruption, "read entry: index=%d has a record of kind=%d index=%d", index, record.kind, record.index)
 	}
 	return newEntry(record.term, index, record.entryType, slices.Clip(data[entryPrefixBytes:])), nil

@@ -125,9 +125,15 @@ func (s *session) recoverWAL(path string, instances map[instanceID]*Replica) (er
 }
 
 func (r *Replica) recoverRecord(record *walRecord, location wal.Location) error {
-	if record.kind == recordEntry {
-		r.commitIndex = max(r.commitIndex, record.commitIndex)
+	r.commitIndex = max(r.commitIndex, record.commitIndex)
+	switch record.kind {
+	case recordEntry:
 		return r.log.recoverSlot(record.index, slot{record.term, location, record.entryType})
+	case recordCopy:
+		r.recoveredCopies.appendSlot(record.index, slot{record.term, location, record.entryType})
+		return nil
+	case recordRelocation:
+		return r.recoverRelocation(record.index)
 	}
 	if record.term > r.term || (record.term == r.term && r.vote == 0) {
 		r.term, r.vote = record.term, record.vote

@@ -65,6 +65,8 @@ type Replica struct {
 	nextTransferTick, nextCampaignTick, lastPreVoteTick int64
 	// lastIndexBeforeStall is the log's last index at the last tick without isWALStalled.
 	lastIndexBeforeStall uint64
+	// recoveredCopies is the last run of recordCopy that the recovery has read.
+	recoveredCopies copyRun
 	// recentLastIndexes is a ring of the log's last index at each of the last ticks.
 	recentLastIndexes [maxSuccessorLagTicks]uint64
 	// recentCommittedBytes is a ring of what left uncommittedBytes in each of those ticks.

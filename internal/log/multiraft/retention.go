@@ -48,6 +48,8 @@ type walRetention struct {
 	replayFile wal.FileNumber
 	// neededFile is the oldest file that the last releaseFiles had to keep.
 	neededFile wal.FileNumber
+	// relocation is the unfinished one, or nil.
+	relocation *relocation
 	// relocatedFile has the originals of the last relocated entries, which are needed until relocationSequence is synced.
 	relocatedFile      wal.FileNumber
 	relocationSequence wal.Sequence

@@ -176,3 +176,38 @@ func TestSmallRetainedWritesDoNotExhaustTheBudgetWithPreallocatedFiles(t *testin
 		}
 	})
 }
+
+func TestEntriesWithoutALeaderAreRelocatedInSeveralChunks(t *testing.T) {
+	for _, isInterrupted := range []bool{false, true} {
+		runCluster(t, 5, 3, 2, func(_ *testing.T, c *testCluster) {
+			n := c.nodes[0]
+			c.adjustConfig = func(config *Config) { config.relocationChunkBytes = 40 << 10 }
+			c.stopNode(n)
+			c.startNodes(n)
+			c.setPlacement(1, n, c.nodes[3], c.nodes[4])
+			c.checkConvergence()
+			c.stopNode(c.nodes[2])
+			c.writeToGroup(0, 10, 16<<10)
+			c.stopNode(c.nodes[1])
+			if isInterrupted {
+				s := n.host.session.Load()
+				c.waitUntil("a relocation is unfinished", time.Minute, func() (isUnfinished bool) {
+					c.writeToGroup(1, 1, 8<<10)
+					_, leader := c.findLeader(1)
+					_ = c.tryCommand(leader, 0, 16) // The next iteration repeats a failed release.
+					time.Sleep(retentionInterval)
+					s.runLocked(func() { isUnfinished = s.retention.relocation != nil })
+					return isUnfinished
+				})
+				c.cutPowerOfNodes(n)
+				c.restartNode(n)
+			}
+			c.checkWALAdvances(n, 1)
+			c.cutPowerOfNodes(n)
+			c.restartNode(n)
+			c.checkDiscardCount(n, 0)
+			c.nodes[1].disk = waltest.NewDisk() // Only the relocated entries remain.
+			c.endFaults()
+		})
+	}
+}

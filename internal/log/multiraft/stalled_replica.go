@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,7 +17,8 @@ import (
 const (
 	// releasePollDiskUsage is the share of the budget from which a follower that retains old files asks what its group has released.
 	releasePollDiskUsage = 0.6
-	// maxRelocatedBytes bounds the entries of one replica that are copied, because they pass through memory as one batch.
+	// maxRelocatedBytes bounds the entries that are copied at once, because they pass through memory as one batch.
+	// It is also how far copies may exceed the budget.
 	maxRelocatedBytes = 128 << 20
 )
 
@@ -59,7 +61,7 @@ func (r *Replica) getRetainedSlots() []slot {
 // selectRelocatedReplica returns the stalled replica with the oldest entry, if copying releases at least twice what it writes.
 func (w *walRetention) selectRelocatedReplica(files []wal.FileInfo) (selected *Replica) {
 	s := w.session
-	if w.diskUsage < reclaimShare || s.wal.IsFull() || w.relocationSequence > s.wal.GetSyncedSequence() {
+	if w.diskUsage < reclaimShare || s.wal.IsFull() {
 		return nil
 	}
 	isCandidate := func(r *Replica) bool { return r.isActive && r.isStalled() && r.retainsOldFiles() }
@@ -79,48 +81,126 @@ func (w *walRetention) selectRelocatedReplica(files []wal.FileInfo) (selected *R
 			selected, selectedBytes, oldestFile = r, sizeBytes, file
 		}
 	}
-	if 2*totalBytes > sumFileBytes(files, oldestFile)-sumFileBytes(files, otherFile) || selectedBytes > min(maxRelocatedBytes, s.disk.availableBytes/2) {
+	// A leader's appends would cancel a relocation of several chunks.
+	maxBytes := s.config.getRelocationChunkBytes()
+	if selected != nil && !selected.hasLiveLeader() {
+		maxBytes += int64((1 - w.diskUsage) * float64(s.disk.budgetBytes.Load()))
+	}
+	if 2*totalBytes > sumFileBytes(files, oldestFile)-sumFileBytes(files, otherFile) || selectedBytes > min(maxBytes, s.disk.availableBytes/2) {
 		return nil
 	}
 	return selected
 }
 
-// relocateStalledEntries writes the retained entries of at most one replica again. They share a batch, because at recovery
-// the first of them replaces all of the originals.
+func (c *Config) getRelocationChunkBytes() int64 {
+	return cmp.Or(c.relocationChunkBytes, maxRelocatedBytes)
+}
+
+// copyRun holds the copies of consecutive entries.
+type copyRun struct {
+	firstIndex uint64
+	slots      []slot
+}
+
+func (c *copyRun) appendSlot(index uint64, copied slot) {
+	if index != c.firstIndex+uint64(len(c.slots)) {
+		*c = copyRun{firstIndex: index}
+	}
+	c.slots = append(c.slots, copied)
+}
+
+// recoverRelocation replays the copies from firstIndex on. Earlier ones belong to a canceled relocation.
+func (r *Replica) recoverRelocation(firstIndex uint64) error {
+	copies := r.recoveredCopies
+	r.recoveredCopies = copyRun{}
+	for i, copied := range copies.slots {
+		if index := copies.firstIndex + uint64(i); index >= firstIndex {
+			if err := r.log.recoverSlot(index, copied); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// relocation copies the retained entries of a replica. Any change of those cancels it.
+type relocation struct {
+	replica       *Replica
+	firstIndex    uint64
+	originalSlots []slot
+	copyLocations []wal.Location
+}
+
+// readChunk returns the next entries to copy: at least one, and otherwise at most maxBytes.
+func (m *relocation) readChunk(maxBytes int64) (entries []*raftpb.Entry, _ error) {
+	for i := len(m.copyLocations); i < len(m.originalSlots); i++ {
+		if maxBytes -= int64(m.originalSlots[i].location.Length); maxBytes < 0 && len(entries) > 0 {
+			break
+		}
+		entry, err := m.replica.log.readEntry(m.replica.session.wal, m.firstIndex+uint64(i))
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+// relocateStalledEntries copies one chunk of the retained entries of at most one replica.
 func (w *walRetention) relocateStalledEntries(files []wal.FileInfo) error {
 	s := w.session
-	var r *Replica
-	var firstIndex uint64
-	var slots []slot
+	var current *relocation
 	s.runLocked(func() {
-		if r = w.selectRelocatedReplica(files); r != nil {
-			firstIndex, slots = r.checkpoint.RetainedIndex, slices.Clone(r.getRetainedSlots())
-		}
-	})
-	if r == nil {
-		return nil
-	}
-	entries := make([]*raftpb.Entry, len(slots))
-	for i := range entries {
-		var err error
-		if entries[i], err = r.log.readEntry(s.wal, firstIndex+uint64(i)); errcode.GetCode(err) == errcode.Truncated {
-			return nil // A new leader has shortened the log.
-		} else if err != nil {
-			return err
-		}
-	}
-	s.runLocked(func() {
-		if !r.isActive || !slices.Equal(slots, r.getRetainedSlots()) {
+		if w.relocationSequence > s.wal.GetSyncedSequence() {
 			return
 		}
-		records := make([]wal.Record, len(entries))
-		for i, entry := range entries {
-			records[i] = wal.Record{Prefix: r.appendEntryPrefix(nil, entry), Body: entry.Data}
+		if current, w.relocation = w.relocation, nil; current != nil {
+			return
 		}
-		locations, sequence := s.wal.AppendAtomically(records)
-		r.log.relocateEntries(entries, locations)
-		w.relocatedFile, w.relocationSequence = slots[0].location.File, sequence
+		if r := w.selectRelocatedReplica(files); r != nil {
+			current = &relocation{replica: r, firstIndex: r.checkpoint.RetainedIndex, originalSlots: slices.Clone(r.getRetainedSlots())}
+		}
+	})
+	if current == nil {
+		return nil
+	}
+	entries, err := current.readChunk(s.config.getRelocationChunkBytes())
+	if errcode.GetCode(err) == errcode.Truncated {
+		return nil // A new leader has shortened the log.
+	} else if err != nil {
+		return err
+	}
+	s.runLocked(func() {
+		if r := current.replica; r.isActive && slices.Equal(current.originalSlots, r.getRetainedSlots()) {
+			w.writeChunk(current, entries)
+		}
 	})
 	s.wal.Flush()
 	return nil
+}
+
+// writeChunk appends entries, and after the last chunk gives the replica their new locations. An only chunk is one batch of
+// recordEntry, because at recovery the first of those replaces all of the originals.
+func (w *walRetention) writeChunk(current *relocation, entries []*raftpb.Entry) {
+	r, log, kind := current.replica, w.session.wal, uint8(recordCopy)
+	if len(entries) == len(current.originalSlots) {
+		kind = recordEntry
+	}
+	records := make([]wal.Record, len(entries))
+	for i, entry := range entries {
+		records[i] = wal.Record{Prefix: r.appendEntryPrefix(nil, kind, entry), Body: entry.Data}
+	}
+	locations, sequence := log.AppendAtomically(records)
+	current.copyLocations, w.relocationSequence = append(current.copyLocations, locations...), sequence
+	first := current.originalSlots[0]
+	w.relocatedFile = first.location.File
+	if len(current.copyLocations) < len(current.originalSlots) {
+		w.relocation = current
+		return
+	}
+	if kind == recordCopy {
+		firstEntry := newEntry(first.term, current.firstIndex, first.entryType, nil)
+		_, w.relocationSequence = log.Append(r.appendEntryPrefix(nil, recordRelocation, firstEntry), nil)
+	}
+	r.log.relocateEntries(entries, current.copyLocations)
 }

@@ -13,13 +13,18 @@ import (
 //	entry      = 1:u8 instance:u64 term:u64 index:u64 commitIndex:u64 type:u8 data
 //	vote       = 2:u8 instance:u64 term:u64 vote:u64
 //	generation = 3:u8 generation:u64
+//	copy       = 4:u8, and the fields of an entry
+//	relocation = 5:u8, and the fields of the first copy without its data
 //
 // An entry replaces the instance's entries from its index on. The commit index has no record of its own:
 // the copy in each entry ensures that a replica with a configuration change has committed the previous one.
+// Copies have no effect until a relocation, which turns the last run of them, from its index on, into entries.
 const (
 	recordEntry = iota + 1
 	recordVote
 	recordGeneration
+	recordCopy
+	recordRelocation
 
 	entryPrefixBytes = 34
 )
@@ -47,7 +52,7 @@ func decodeWALRecord(prefix []byte) (walRecord, error) {
 	reader := wire.NewReader(prefix)
 	record := walRecord{kind: reader.ReadUint8()}
 	switch record.kind {
-	case recordEntry:
+	case recordEntry, recordCopy, recordRelocation:
 		record.instance, record.term = instanceID(reader.ReadUint64()), reader.ReadUint64()
 		record.index, record.commitIndex = reader.ReadUint64(), reader.ReadUint64()
 		record.entryType = raftpb.EntryType(reader.ReadUint8())
@@ -65,9 +70,9 @@ func decodeWALRecord(prefix []byte) (walRecord, error) {
 	return record, nil
 }
 
-func (r *Replica) appendEntryPrefix(destination []byte, entry *raftpb.Entry) []byte {
+func (r *Replica) appendEntryPrefix(destination []byte, kind uint8, entry *raftpb.Entry) []byte {
 	record := walRecord{
-		kind: recordEntry, instance: r.instance, term: entry.GetTerm(), index: entry.GetIndex(),
+		kind: kind, instance: r.instance, term: entry.GetTerm(), index: entry.GetIndex(),
 		commitIndex: min(r.commitIndex, entry.GetIndex()), entryType: entry.GetType(),
 	}
 	return record.appendPrefix(destination)
@@ -76,7 +81,7 @@ func (r *Replica) appendEntryPrefix(destination []byte, entry *raftpb.Entry) []b
 // writeEntry appends entry to the WAL, without waiting for it.
 func (r *Replica) writeEntry(entry *raftpb.Entry) (location wal.Location) {
 	var prefix [entryPrefixBytes]byte
-	location, r.walSequence = r.session.wal.Append(r.appendEntryPrefix(prefix[:0], entry), entry.Data)
+	location, r.walSequence = r.session.wal.Append(r.appendEntryPrefix(prefix[:0], recordEntry, entry), entry.Data)
 	r.session.disk.entryBytes.Add(-int64(location.Length))
 	return location
 }
