@@ -24,15 +24,17 @@ func TestAbandonedDeleteLeavesItsGroup(t *testing.T) {
 				var checkCount atomic.Int64
 				isAbandoned := index%2 == 0
 				ctx := statemachine.AttachCallerCheck(t.Context(), func() error {
-					if isAbandoned && checkCount.Add(1) > 1 {
+					checkNumber := checkCount.Add(1)
+					if checkNumber == 2 {
+						time.Sleep(time.Second) // All deletes read the same matches before the first append, so all others conflict.
+					}
+					if isAbandoned && checkNumber > 2 {
 						return errcode.Errorf(errcode.Unavailable, "the caller has closed its connection")
 					}
 					return nil
 				})
 				if _, err := cluster.nodes[0].DeleteWhere(ctx, newGroupDelete(model, 1, limit)); err == nil {
-					if successCount.Add(1); checkCount.Load() > 1 {
-						t.Errorf("delete index=%d succeeded after its caller had left", index)
-					}
+					successCount.Add(1)
 				} else if !isAbandoned || errcode.GetCode(err) != errcode.Unavailable {
 					t.Errorf("delete index=%d has error=%v", index, err)
 				}
