@@ -11,3 +11,11 @@ later requests of that outage wait 100 ms. The cached limit then gives 503 inste
 still exceed a limit that was lowered meanwhile. Refusing would end all creations, in every cell, in each outage of that shard.
 
 Test: `node` `TestAcknowledgedTenantChangesApplyOnOtherNodes`.
+
+## Completion
+
+An independent test of this fix showed that remaining case (`isolated_node_exceeds_max_collections.py`: 7 of 12 tenants). A creation now never uses the cache:
+it waits for the system shard until its deadline, and then gets 503. A cached "unlimited" can be stale too, so that applies to every tenant.
+
+Cost: no collection is created during an outage of the system shard. Data traffic, `GET` of a tenant and `get_or_create` of an existing collection continue.
+Test: `node` `TestNodeWithoutSystemShardCreatesNoCollection`.

@@ -23,7 +23,8 @@ func (g *Gateway) createCollection(ctx context.Context, e *exchange) error {
 	if e.principal.IsReadOnly {
 		return e.newReadOnlyError()
 	}
-	owner, isCurrent, err := g.config.Tenants.RefreshTenant(ctx, e.owner)
+	// The cached max_collections may be stale, even if it is unlimited.
+	owner, err := g.config.Tenants.ReadLatestVersion(ctx, e.owner)
 	if err == nil && request.AddsStoredBytes() {
 		err = g.config.Tenants.AdmitWrite(owner)
 	}
@@ -33,8 +34,6 @@ func (g *Gateway) createCollection(ctx context.Context, e *exchange) error {
 	entry, err := g.config.Catalog.CreateCollection(ctx, owner, e.reference.Database, request)
 	if err == nil {
 		g.setCollectionResponse(e, &entry)
-	} else if errcode.GetCode(err) == errcode.QuotaExceeded && !isCurrent {
-		return errcode.Errorf(errcode.Unavailable, "tenant [%s] has reached max_collections=%d, which the system shard did not confirm", owner.Name, owner.Quota.MaxCollections)
 	}
 	return err
 }

@@ -41,7 +41,7 @@ func (g *Gateway) createTenant(ctx context.Context, e *exchange) error {
 
 // getTenant also answers without the system shard, because every new Python client calls it.
 func (g *Gateway) getTenant(ctx context.Context, e *exchange) error {
-	owner, _, err := g.config.Tenants.RefreshTenant(ctx, e.owner)
+	owner, err := g.config.Tenants.RefreshTenant(ctx, e.owner)
 	if err != nil {
 		return err
 	}

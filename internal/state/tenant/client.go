@@ -142,12 +142,12 @@ func (c *Client) ReadLatestVersion(ctx context.Context, earlier *Tenant) (*Tenan
 }
 
 // RefreshTenant is ReadLatestVersion that answers from the cache while the system shard is unreachable.
-func (c *Client) RefreshTenant(ctx context.Context, earlier *Tenant) (latest *Tenant, isCurrent bool, err error) {
-	isCurrent = c.cache.tryRefresh(ctx)
+func (c *Client) RefreshTenant(ctx context.Context, earlier *Tenant) (latest *Tenant, err error) {
+	c.cache.tryRefresh(ctx)
 	if latest = c.cache.lookUpTenant(earlier.Name); latest == nil || latest.isSuccessorOf(earlier.Incarnation) {
 		latest, err = c.ReadLatestVersion(ctx, earlier)
 	}
-	return latest, isCurrent, err
+	return latest, err
 }
 
 // ReadAfterEarlierWrites is ReadTenant once every earlier creation whose outcome was unknown is either applied or
