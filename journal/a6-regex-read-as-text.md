@@ -32,3 +32,7 @@ A pattern that an earlier release logged still depends on the tables until it is
 
 **Cost.** Patterns that Rust refuses, such as `a{,2}`, an unescaped `{` and `[\w-.]`, now get 400. A delete that depends on Unicode tables
 needs `limit` above 256 MiB of IDs, and logs up to that much instead of 32 MiB.
+
+**A regression.** An independent test of this fix found refused patterns that `e462288` had answered (`patterns_within_limits_are_refused.py`).
+`\p{LC}` under `(?i)` is now spelled as its three categories, which Go folds. A hyphen in a class is escaped only after a leading `]` or before `\W`.
+Test: `TestPatternWithManyClassesIsAccepted`. The comparison with Rust's crate was not run again.

@@ -18,3 +18,7 @@ Compilation had the same mistake: Go folds the case of a range character by char
 **Cost.** A few nanoseconds per byte of a document that has the first 128 bytes of the text, but not the rest at that position.
 
 **Rejected.** Knuth-Morris-Pratt needs a table of four times the text, which would have to be reserved.
+
+**A regression.** That limit refused patterns that `e462288` had answered (`patterns_within_limits_are_refused.py`, an independent test of this fix).
+Folding cannot change a class with `\S`, so after 16 of them the flag is cleared for each further one. `\W` now consists mostly of categories, which fold quickly.
+Test: `TestPatternWithManyClassesIsAccepted`. Still refused under `(?i)`: 33 explicit ranges as wide as `[\x{80}-\x{10FFFF}]`, and a pattern that these spellings take above 2 KiB.

@@ -18,3 +18,7 @@
 The limits of the flag `i` outlasted its group and `(?-i)`; they now follow its scope (`TestLimitsOfTheCaseFlagEndWithItsScope`).
 Escaping the hyphen of `[0-9-_]` took a pattern above 2 KiB; after a range of plain ASCII characters it stays unescaped (`TestHyphenAfterARangeDoesNotLengthenThePattern`).
 The script's last case, 20 `[\W_]`, still gets 400.
+
+**Completion.** Within brackets, `\W` is now eleven categories and the remaining ranges, and the limit on the translated length is gone. The slowest such pattern
+found, 1,020 `\W` in one class, compiles in 0.3 s on a shared machine. `TestPatternWithManyClassesIsAccepted` fails without the change, and
+`TestNonWordClassKeepsItsRanges` covers logged patterns. It showed that a first version changed the meaning of `[\x00-\W]`. The limit of 10,000 instructions remains.

@@ -20,7 +20,6 @@ import (
 const (
 	// MaxPatternBytes is the greatest length of a $regex pattern.
 	MaxPatternBytes     = 2048
-	maxTranslatedBytes  = 256 << 10
 	maxInstructionCount = 10_000
 )
 
@@ -62,9 +61,6 @@ func buildRegex(pattern string) (*documentRegex, error) {
 	translated, err := translatePattern(pattern)
 	if err != nil {
 		return nil, err
-	}
-	if len(translated) > maxTranslatedBytes {
-		return nil, fmt.Errorf("character classes expand to %d bytes, above the limit of %d", len(translated), maxTranslatedBytes)
 	}
 	parsed, err := syntax.Parse(translated, syntax.Perl)
 	if err != nil {

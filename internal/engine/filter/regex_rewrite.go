@@ -94,7 +94,7 @@ func (r *patternRewriter) readAlternatives() (patternFragment, error) {
 
 func checkRewrittenLength(length int) error {
 	if length > MaxPatternBytes {
-		return fmt.Errorf("nested repetitions and script names expand to more than the limit of %d bytes", MaxPatternBytes)
+		return fmt.Errorf("nested repetitions, script names and classes under the flag i expand to more than the limit of %d bytes", MaxPatternBytes)
 	}
 	return nil
 }
@@ -192,7 +192,7 @@ func (r *patternRewriter) readCharacter(isInClass bool) (text string, isClass bo
 		text, err = rewriteProperty(match[2]+match[3], match[1] == "P", isInClass)
 		// Go has no case folding table for this category, and would omit U+0345.
 		if r.hasCaseFlag && strings.HasSuffix(text, "{LC}") {
-			err = errors.New(`the category LC is not supported with the flag i; write [\p{Lu}\p{Ll}\p{Lt}]`)
+			text = formatCasedLetters(text[1] == 'P', isInClass)
 		}
 		return text, true, err
 	}
@@ -204,6 +204,18 @@ func (r *patternRewriter) readCharacter(isInClass bool) (text string, isClass bo
 		return "", false, fmt.Errorf("%.20s is a surrogate; write the code point of the whole character", text)
 	}
 	return text, text[0] == '\\' && strings.ContainsAny(text[1:2], "dDsSwW"), nil
+}
+
+// formatCasedLetters returns \p{LC} or its complement as categories that have case folding tables.
+func formatCasedLetters(isNegated, isInClass bool) string {
+	body := `\p{Lu}\p{Ll}\p{Lt}`
+	if isNegated {
+		body = `\PL\p{Lm}\p{Lo}`
+	}
+	if isInClass {
+		return body
+	}
+	return "[" + body + "]"
 }
 
 // readClass reads a character class, after its opening bracket.
@@ -219,40 +231,50 @@ func (r *patternRewriter) readClass() (string, error) {
 		output.WriteByte('-')
 		r.remaining = strings.TrimLeft(r.remaining, "-")
 	}
-	for followsRange := false; !r.skipPrefix("]"); {
-		isHyphen := strings.HasPrefix(r.remaining, "-")
+	countBeforeClass, hasNonSpace := r.foldedRuneCount, false
+	for followsBracket := strings.HasSuffix(output.String(), "]"); !r.skipPrefix("]"); followsBracket = false {
 		member, err := r.readClassMember()
-		// Go also reads a hyphen after a range as a character, and an escape would count against MaxPatternBytes.
-		if followsRange && isHyphen && member == `\-` {
-			member = "-"
-		}
-		followsRange = len(member) == 3 && member[1] == '-'
-		if err == nil && r.hasCaseFlag {
-			err = r.countFoldedRunes(member)
-		}
 		if err != nil {
 			return "", err
 		}
+		if r.hasCaseFlag {
+			r.countFoldedRunes(member)
+		}
+		// Go would read a range that starts at the bracket, and translatePattern one that ends at \W.
+		if followsBracket && member[0] == '-' && !strings.HasPrefix(member[1:]+r.remaining, "]") || member == "-" && strings.HasPrefix(r.remaining, `\W`) {
+			output.WriteByte('\\')
+		}
 		output.WriteString(member)
+		hasNonSpace = hasNonSpace || member == `\S`
 	}
-	return output.String() + "]", nil
+	class := output.String() + "]"
+	// \S has every cased character, so the flag changes nothing. Clearing it takes bytes, so the first classes keep it.
+	if r.hasCaseFlag && hasNonSpace && r.foldedRuneCount > maxFoldedRuneCount/2 {
+		if r.foldedRuneCount = countBeforeClass; class == `[\s\S]` || class == `[\S\s]` {
+			return "(?s:.)", nil
+		}
+		return "(?-i:" + class + ")", nil
+	}
+	if r.foldedRuneCount > maxFoldedRuneCount {
+		return "", fmt.Errorf("the ranges under the flag i span more than the limit of %d characters; write (?s:.) for any character", maxFoldedRuneCount)
+	}
+	return class, nil
 }
 
-func (r *patternRewriter) countFoldedRunes(member string) error {
-	if member == `\S` || member == `\W` {
+func (r *patternRewriter) countFoldedRunes(member string) {
+	if member == `\S` {
 		r.foldedRuneCount += lastFoldedRune
 	} else if strings.Contains(member, "-") {
 		// NUL keeps a leading ^ from negating the class. buildRegex reports the errors.
 		translated, _ := translatePattern("[\x00" + member + "]")
 		if class, err := syntax.Parse(translated, syntax.Perl); err == nil && len(class.Rune) >= 2 {
 			bounds := class.Rune[len(class.Rune)-2:]
-			r.foldedRuneCount += int(max(min(bounds[1], lastFoldedRune)-bounds[0], 0))
+			// Go does not fold a range that has every cased character.
+			if bounds[0] > 'A' || bounds[1] < lastFoldedRune {
+				r.foldedRuneCount += int(max(min(bounds[1], lastFoldedRune)-bounds[0], 0))
+			}
 		}
 	}
-	if r.foldedRuneCount > maxFoldedRuneCount {
-		return fmt.Errorf("the classes after the flag i span more than the limit of %d characters; write (?s:.) for any character", maxFoldedRuneCount)
-	}
-	return nil
 }
 
 func (r *patternRewriter) readClassMember() (string, error) {
@@ -263,9 +285,6 @@ func (r *patternRewriter) readClassMember() (string, error) {
 		return "", err
 	}
 	first, isFirstClass, err := r.readCharacter(true)
-	if first == "-" && !strings.HasPrefix(r.remaining, "]") {
-		first = `\-`
-	}
 	if err != nil || strings.HasPrefix(r.remaining, "-]") || strings.HasPrefix(r.remaining, "--") || !r.skipPrefix("-") {
 		return first, err
 	}

@@ -31,7 +31,7 @@ func TestStoredPatternHasTheMeaningOfTheRustPattern(t *testing.T) {
 
 func TestPatternThatGoWouldReadDifferentlyIsRejected(t *testing.T) {
 	for _, pattern := range []string{
-		`a{,2}`, `a{`, `{a}`, `a{1, }`, `[\w-a]`, `[a-\d]`, `\p{^Lu}`, `a(?i)*`, `(?)`, `(?ii)a`, `\x{D800}`, `(?<n>a)(?<n>b)`, `(?i)\p{LC}`,
+		`a{,2}`, `a{`, `{a}`, `a{1, }`, `[\w-a]`, `[a-\d]`, `\p{^Lu}`, `a(?i)*`, `(?)`, `(?ii)a`, `\x{D800}`, `(?<n>a)(?<n>b)`,
 		`a{01001}`, `a{2,01}`, `a{99999999999999999999}`, `((a{1000}){1000}){1000}`, `[a`, `[a-`, `a)`,
 	} {
 		if _, err := NewDocumentRegex([]byte(pattern)); errcode.GetCode(err) != errcode.InvalidArgument {
@@ -41,7 +41,7 @@ func TestPatternThatGoWouldReadDifferentlyIsRejected(t *testing.T) {
 }
 
 func TestPatternThatTakesSecondsToFoldIsRejected(t *testing.T) {
-	for _, class := range []string{`[\s\S]`, `[B-\x{1E900}]`} {
+	for _, class := range []string{`[^b-\x{10FFFF}]`, `[B-\x{1E900}]`} {
 		for pattern, isAccepted := range map[string]bool{
 			strings.Repeat(class, 100): true, "(?i)" + strings.Repeat(class, 3): true, "(?i)" + strings.Repeat(class, 100): false,
 		} {
@@ -65,7 +65,7 @@ func TestLimitsOfTheCaseFlagEndWithItsScope(t *testing.T) {
 	for prefix, isAccepted := range map[string]bool{
 		"(?i:a)": true, "(?-i)": true, "(?i)(?s-i)": true, "((?i)a)": true, "(?i)(?-i:a)": false, "(?i)(?-s)": false, "(?i)(a)|": false,
 	} {
-		for _, suffix := range []string{`\p{LC}`, strings.Repeat(`[\s\S]`, 33)} {
+		for _, suffix := range []string{strings.Repeat(`\p{LC}`, 200), strings.Repeat(`[B-\x{1E900}]`, 33)} {
 			if _, err := NewDocumentRegex([]byte(prefix + suffix)); (err == nil) != isAccepted {
 				t.Errorf("pattern=%.30s: err=%v, expected is_accepted=%t", prefix+suffix, err, isAccepted)
 			}

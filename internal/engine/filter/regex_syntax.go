@@ -17,14 +17,22 @@ const (
 	wordClass  = `\pL\pM\p{Nd}\p{Nl}\p{Pc}\x{200C}-\x{200D}\x{24B6}-\x{24E9}\x{1F130}-\x{1F149}\x{1F150}-\x{1F169}\x{1F170}-\x{1F189}`
 )
 
+// nonWordCategories have most characters of \W. Unlike ranges, they take no time under the flag i.
+const nonWordCategories = `\p{Cn}\p{Co}\p{Cs}\p{No}\p{Pd}\p{Pe}\p{Po}\p{Ps}\p{Sc}\p{Sk}\p{Sm}`
+
 // Go cannot nest a negated class in a class, so the complements are lists of ranges.
 var (
 	getNonSpaceClass = sync.OnceValue(func() string { return formatComplementClass(spaceClass) })
-	getNonWordClass  = sync.OnceValue(func() string { return formatComplementClass(wordClass) })
+	getNonWordClass  = sync.OnceValue(func() string {
+		// The first and the last member are ranges, because an adjacent hyphen in a logged pattern depends on them.
+		const first, last = `\x{0}-\x{2F}`, `\x{E01F0}-\x{10FFFF}`
+		return first + nonWordCategories + formatComplementClass(wordClass+nonWordCategories) + last
+	})
 )
 
 var (
-	posixClassPattern = regexp.MustCompile(`^\[:\^?[a-z]+:\]`)
+	posixClassPattern   = regexp.MustCompile(`^\[:\^?[a-z]+:\]`)
+	rangeFromNULPattern = regexp.MustCompile(`(?:\x00|00|0\})-$`)
 	// unicodeDependencyPattern finds the Unicode classes, the word boundaries and the flag i.
 	unicodeDependencyPattern = regexp.MustCompile(`\\[bBdDpPsSwW]|\(\?[msU]*i`)
 	unicodeEscapePattern     = regexp.MustCompile(`^\\(?:u([0-9A-Fa-f]{4})|U([0-9A-Fa-f]{8})|[uU]\{([0-9A-Fa-f]+)\})`)
@@ -59,6 +67,10 @@ func translatePattern(pattern string) (string, error) {
 			replacement, escapeLength, err := translateEscape(pattern, isInClass)
 			if err != nil {
 				return "", err
+			}
+			// A logged range from NUL to \W takes its end from the first range of \W, and so lacks a part of nonWordCategories.
+			if text := output.String(); isInClass && pattern[1] == 'W' && rangeFromNULPattern.MatchString(text[max(len(text)-3, 0):]) {
+				replacement = formatComplementClass(wordClass)
 			}
 			output.WriteString(replacement)
 			pattern = pattern[escapeLength:]
@@ -112,7 +124,7 @@ func translateEscape(pattern string, isInClass bool) (string, int, error) {
 		classBody = wordClass
 	case 'W':
 		if !isInClass {
-			return "[^" + wordClass + "]", 2, nil // The list of ranges has 13 KiB.
+			return "[^" + wordClass + "]", 2, nil
 		}
 		classBody = getNonWordClass()
 	case 'u', 'U':
