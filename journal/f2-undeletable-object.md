@@ -13,3 +13,7 @@ longer stops the other parts of a blob, or the other checkpoints in the sweep of
 
 **Cost and limits.** A skipped object waits for the next pass of the sweep. An undeletable backup manifest still stops the sweep
 of backups.
+
+**Completion.** An independent test of this fix showed that case (`undeletable_manifest_keeps_other_backups.py`). After a failed deletion, the sweep now reads
+the remaining manifests of dropped backups. It keeps their holds and checkpoints, also shared ones, and releases the rest. It still releases nothing
+if such a manifest is also unreadable. Test: `TestUndeletableManifestKeepsOnlyItsBackup`.

@@ -13,3 +13,7 @@ reports the leader's purge age, and the pause of the orphan sweep is at most a q
 
 **Cost and limits.** A purge age below 20 minutes causes more listings. If another compactor left the marker, the sweeping one
 finds it after its own next deletion or restart. The sweep of backups still runs every 10 minutes.
+
+**Completion.** An independent test of this fix showed both limits. The sweep of backups now also runs at least four times per purge age
+(`late_checkpoint_upload_outlives_purge_age.py`, `TestLateCheckpointUploadLeavesWithinPurgeAge`). Each pass of the orphan sweep first deletes a key
+that no blob has, which shows whether versioning was enabled meanwhile (`marker_of_other_compactor_hides_versions.py`, `TestIdleCompactorDeletesInEachSweep`).

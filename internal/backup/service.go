@@ -53,6 +53,8 @@ type ServiceConfig struct {
 	Store      objectstore.Store
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// MaxSweepInterval shortens the time between two sweeps, if it is positive.
+	MaxSweepInterval time.Duration
 }
 
 type service struct {
@@ -65,6 +67,7 @@ type service struct {
 func NewService(config ServiceConfig) statemachine.Service {
 	config.Interval, config.Retention = cmp.Or(config.Interval, DefaultInterval), cmp.Or(config.Retention, DefaultRetention)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.MaxSweepInterval = cmp.Or(config.MaxSweepInterval, sweepInterval)
 	factory := promauto.With(config.Registerer)
 	s := &service{
 		ServiceConfig: config,
@@ -160,24 +163,24 @@ func (s *service) runSweeps(ctx context.Context, cluster Cluster) {
 		if version == sweptVersion && time.Now().Before(sweepTime) {
 			continue
 		}
-		sweptVersion, sweepTime = version, time.Now().Add(sweepInterval)
+		sweptVersion, sweepTime = version, time.Now().Add(min(sweepInterval, s.MaxSweepInterval))
 		if err := s.sweepBackups(ctx, cluster, state, expiry); err != nil && ctx.Err() == nil {
-			sweepTime = time.Now().Add(retryDelay)
+			sweepTime = time.Now().Add(min(retryDelay, s.MaxSweepInterval))
 			s.Logger.Warn("sweep of backups failed", "error", err)
 		}
 	}
 }
 
 func (s *service) sweepBackups(ctx context.Context, cluster Cluster, state *registry, expiry expiryTracker) error {
-	areManifestsDeleted, err := sweepStore(ctx, cluster.Store, state)
+	isReleased, err := sweepStore(ctx, cluster.Store, state)
 	if err != nil && cluster.delegateSweep(ctx, state) == nil {
 		s.Logger.Warn("sweep of backups failed here, and was delegated", "error", err)
-		areManifestsDeleted, err = true, nil
+		isReleased, err = state.isDropped, nil
 	}
 	if newest := state.getNewest(false); newest != nil && err == nil {
 		s.newestTime.Set(float64(newest.StartTime.Unix()))
 	}
-	return errors.Join(err, s.sweepHolds(ctx, shard.NewClient(cluster.Log), expiry, func(id ID) bool { return areManifestsDeleted && state.isDropped(id) }))
+	return errors.Join(err, s.sweepHolds(ctx, shard.NewClient(cluster.Log), expiry, isReleased))
 }
 
 // sweepHolds reports the age of every hold to expiry, and releases those that isReleased selects.

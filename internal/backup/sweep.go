@@ -40,13 +40,29 @@ func (c Cluster) delegateSweep(ctx context.Context, state *registry) error {
 	return err
 }
 
-// sweepStore makes the manifests and checkpoints in store agree with state, which may be stale.
-func sweepStore(ctx context.Context, store objectstore.Store, state *registry) (areManifestsDeleted bool, _ error) {
+// sweepStore makes the manifests and checkpoints in store agree with state, which may be stale. isReleased selects
+// the dropped backups without a stored manifest: a backup stays whole for as long as it is listed.
+func sweepStore(ctx context.Context, store objectstore.Store, state *registry) (isReleased func(ID) bool, _ error) {
+	var retained []Manifest
 	published, err := deleteDroppedKeys(ctx, store, manifestPrefix, func(id ID, _ string) bool { return state.isDropped(id) })
 	if err != nil {
-		return false, err
+		var readErr error
+		if retained, readErr = readDroppedManifests(ctx, store, state); readErr != nil {
+			return func(ID) bool { return false }, errors.Join(err, readErr)
+		}
+	}
+	isReleased = func(id ID) bool {
+		return state.isDropped(id) && !slices.ContainsFunc(retained, func(manifest Manifest) bool { return manifest.ID == id })
 	}
 	usedBlobs := map[string]bool{}
+	markUsedBlobs := func(manifest *Manifest) {
+		for _, checkpoint := range manifest.Checkpoints {
+			usedBlobs[checkpoint.Keys.Key], usedBlobs[checkpoint.Entries.Key] = true, true
+		}
+	}
+	for _, manifest := range retained {
+		markUsedBlobs(&manifest)
+	}
 	for _, entry := range state.Entries {
 		if entry.Manifest == nil {
 			continue
@@ -54,15 +70,31 @@ func sweepStore(ctx context.Context, store objectstore.Store, state *registry) (
 		if key := formatManifestKey(entry.ID); !slices.Contains(published, key) {
 			err = errors.Join(err, putDocument(ctx, store, key, entry.Manifest))
 		}
-		for _, checkpoint := range entry.Manifest.Checkpoints {
-			usedBlobs[checkpoint.Keys.Key], usedBlobs[checkpoint.Entries.Key] = true, true
-		}
+		markUsedBlobs(entry.Manifest)
 	}
 	_, deletionErr := deleteDroppedKeys(objectstore.WithDeleteMarkers(ctx), store, checkpointPrefix, func(id ID, key string) bool {
 		blobKey, _, _ := strings.Cut(key, ".")
 		return state.isDropped(id) && !usedBlobs[blobKey]
 	})
-	return true, errors.Join(err, deletionErr)
+	return isReleased, errors.Join(err, deletionErr)
+}
+
+// readDroppedManifests returns the stored manifests of the backups that state has dropped.
+func readDroppedManifests(ctx context.Context, store objectstore.Store, state *registry) (manifests []Manifest, _ error) {
+	keys, err := listKeys(ctx, store, manifestPrefix)
+	for _, key := range keys {
+		if id, isValid := parseKeyID(manifestPrefix, key); err == nil && isValid && state.isDropped(id) {
+			var manifest Manifest
+			manifest, err = ReadManifest(ctx, store, id)
+			manifests = append(manifests, manifest)
+		}
+	}
+	return manifests, err
+}
+
+func parseKeyID(prefix, key string) (id ID, isValid bool) {
+	_, err := fmt.Sscanf(key, prefix+"%016x", &id)
+	return id, err == nil
 }
 
 // deleteDroppedKeys considers the keys in which an ID follows prefix, and returns all listed keys.
@@ -73,8 +105,7 @@ func deleteDroppedKeys(ctx context.Context, store objectstore.Store, prefix stri
 	}
 	var dropped []string
 	for index := range keys {
-		var id ID
-		if _, parseErr := fmt.Sscanf(keys[index], prefix+"%016x", &id); parseErr == nil && isDropped(id, keys[index]) {
+		if id, isValid := parseKeyID(prefix, keys[index]); isValid && isDropped(id, keys[index]) {
 			dropped = append(dropped, keys[index])
 		}
 	}

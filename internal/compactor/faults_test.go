@@ -105,37 +105,6 @@ func TestPanicFailsOnlyItsJob(t *testing.T) {
 	}
 }
 
-func TestDamagedSegmentMovesOnlyForThePurgeOfItsPack(t *testing.T) {
-	config := shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay, PurgeAge: 10 * time.Minute}
-	runWithFixture(t, config, func(f *fixture) {
-		f.startCompactor(Config{PollInterval: time.Second})
-		damaged, deleted := f.createCollection(0), f.createCollection(1)
-		f.appendBatch(damaged, makeBatch(record.OperationAdd, 0, 1, "intact"))
-		f.appendBatch(deleted, makeBatch(record.OperationAdd, 0, 500, "secret"))
-		f.waitUntilIndexed(5*time.Second, damaged)
-		replaceText := func(oldText, newText string) collection.ObjectID {
-			object := f.getManifest(damaged).Segments[0].Object
-			pack, err := f.store.GetObject(f.Context(), object.FormatKey()+".000000")
-			f.expectSuccess(err)
-			f.expectSuccess(f.store.PutObject(f.Context(), object.FormatKey()+".000000", []byte(strings.Replace(string(pack), oldText, newText, 1))))
-			return object
-		}
-		original := replaceText("intact", "broken")
-		f.expectSuccess(f.client.DeleteCollection(f.Context(), deleted.ID))
-		if time.Sleep(config.PurgeAge / 2); f.getManifest(damaged).Segments[0].Object != original {
-			f.Fatal("the damaged segment moved before the purge was due")
-		}
-		if time.Sleep(config.PurgeAge / 2); f.isTextStored("secret") {
-			f.Fatalf("the deleted collection is stored after purge_age=%v", config.PurgeAge)
-		}
-		if _, err := f.loadRows(f.Context(), damaged); errcode.GetCode(err) != errcode.Corruption {
-			f.Fatalf("error=%v, expected corruption", err)
-		}
-		replaceText("broken", "intact")
-		f.expectRowCount(damaged, 1)
-	})
-}
-
 func TestUndeletableObjectKeepsOnlyItself(t *testing.T) {
 	config := shard.Config{FlushAge: time.Second, DeletionDelay: time.Second, PurgeAge: time.Minute}
 	runWithFixture(t, config, func(f *fixture) {

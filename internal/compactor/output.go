@@ -1,7 +1,6 @@
 package compactor
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/blobcache"
-	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/shard"
 )
@@ -77,12 +75,8 @@ func (r *jobRun) buildSegment(ctx context.Context, plan *segmentPlan, fetcher ta
 		output.cacheCopy.BeginSegment(position)
 	}
 	entry, err := r.writeSegmentWithinCapacity(ctx, plan, fetcher, caches, output)
-	isDamaged := plan.input.IsPurgeDue && errcode.GetCode(err) == errcode.Corruption
-	if isDamaged {
-		entry, err = r.copyDamagedSegment(ctx, plan, output)
-	}
 	entry.Object, entry.Position = output.object, uint64(position)
-	if err != nil || isDamaged {
+	if err != nil {
 		output.cacheCopy.DiscardSegment()
 	} else if shouldCache {
 		output.cacheCopy.EndSegment(segment.IsSmall(&entry))
@@ -90,27 +84,5 @@ func (r *jobRun) buildSegment(ctx context.Context, plan *segmentPlan, fetcher ta
 		r.cachedSegments = append(r.cachedSegments, entry)
 		r.cachedMutex.Unlock()
 	}
-	return entry, err
-}
-
-// copyDamagedSegment moves the stored bytes of a TaskCopy with their original checksum, so that the damage stays
-// detectable, and the segment does not keep the deleted data in its pack. Two reads must agree: damage in transit must not become permanent.
-func (r *jobRun) copyDamagedSegment(ctx context.Context, plan *segmentPlan, output *outputBlob) (collection.Segment, error) {
-	segments, firstReplaced := plan.selectSegments()
-	entry := segments[firstReplaced]
-	key, reads := entry.Object.FormatKey(), [2][]byte{make([]byte, entry.Length), make([]byte, entry.Length)}
-	for _, data := range reads {
-		if err := objectstore.ReadBlobRange(ctx, r.config.Store, key, int64(entry.Position), data); err != nil {
-			return entry, err
-		}
-	}
-	if !bytes.Equal(reads[0], reads[1]) {
-		return entry, errcode.Errorf(errcode.Corruption, "two reads of key=%s position=%d returned different bytes", key, entry.Position)
-	}
-	if err := segment.Verify(&entry, reads[0]); err != nil {
-		r.config.Logger.Error("moving a damaged segment", "collection_id", plan.input.ID, "length", entry.Length, "old_key", key,
-			"old_position", entry.Position, "new_key", output.object.FormatKey(), "new_position", output.GetSize(), "error", err)
-	}
-	_, err := output.Write(reads[0])
 	return entry, err
 }

@@ -33,6 +33,10 @@ func (c *Compactor) getSweepInterval() time.Duration {
 // skipped. It only reports what it lists: the shard decides whether a blob is an orphan.
 func (c *Compactor) sweepOrphans(ctx context.Context) {
 	for delay := c.config.SweepInterval; clock.SleepFor(ctx, delay); delay = sweepPassIntervals * c.getSweepInterval() {
+		// A deletion shows the store whether versioning was enabled since the last one. No blob has this key.
+		if err := c.config.Store.DeleteObject(ctx, collection.ObjectID{}.FormatKey()); err != nil && ctx.Err() == nil {
+			c.config.Logger.Warn("sweep could not detect bucket versioning", "error", err)
+		}
 		for shardID, scope := range c.config.GetScopes() {
 			if scope.Default == shard.Primary {
 				c.sweepShard(ctx, shardID)

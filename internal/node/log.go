@@ -68,6 +68,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 	}
 	backups := backup.NewService(backup.ServiceConfig{
 		Policy: config.Backup, Network: config.Network, Store: config.Store, Logger: config.Logger, Registerer: config.Registerer,
+		MaxSweepInterval: purgeInterval,
 	})
 	restored := &backup.InitialLoader{Store: config.Store, ShardCount: initialCluster.ShardCount, Logger: config.Logger}
 	logNode, err := lognode.Start(lognode.Config{

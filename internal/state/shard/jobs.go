@@ -318,8 +318,6 @@ type jobReply struct {
 	LogRanges   logRangeList
 	Deletions   []Deletion
 	IsUrgent    bool `cbor:",omitempty"`
-	// PurgingTasks holds the indexes of the tasks with Input.IsPurgeDue.
-	PurgingTasks []int `cbor:",omitempty"`
 }
 
 func (m *machine) getJob(epoch collection.FencingEpoch, query *statemachine.Query) (jobReply, error) {
@@ -342,12 +340,6 @@ func (m *machine) getJob(epoch collection.FencingEpoch, query *statemachine.Quer
 		if task.IsFlush() {
 			reply.LogRanges = c.appendLogRanges(reply.LogRanges, index, task.Offsets)
 			reply.IsUrgent = query.Log.ReclaimIndex > 0
-		}
-		if task.Kind == TaskCopy && slices.ContainsFunc(c.getEntries(), func(entry manifestEntry) bool {
-			pack := m.objects[entry.Object]
-			return task.claimsEntry(&entry) && pack.hasDeadBytes && m.getPackPurgeTime(pack) <= query.Time
-		}) {
-			reply.PurgingTasks = append(reply.PurgingTasks, index)
 		}
 	}
 	return reply, nil

@@ -1,0 +1,55 @@
+package backup_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+)
+
+func TestUndeletableManifestKeepsOnlyItsBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, nil, backup.Policy{})
+		base, denied := cluster.createBackup(time.Minute), cluster.createBackup(time.Minute)
+		deniedKey := cluster.listKeys("backups/manifests/")[1]
+		cluster.writeRecords("notes", 0, 1, "secret")
+		later := cluster.createBackup(time.Minute)
+		cluster.Store.SetInterceptor(func(_ context.Context, method objectstore.Method, key string, execute func() error) error {
+			if method == objectstore.MethodDelete && key == deniedKey {
+				return objectstore.ErrMisconfigured
+			}
+			return execute()
+		})
+		time.Sleep(80 * time.Second)
+		cluster.requireHolds(2)
+		for shardID, retained := range denied.Checkpoints {
+			for _, key := range []string{base.Checkpoints[shardID].Keys.Key, retained.Keys.Key, later.Checkpoints[shardID].Keys.Key} {
+				if isStored := len(cluster.listKeys(key)) > 0; isStored != (key == retained.Keys.Key && retained.Keys.Size > 0) {
+					t.Errorf("key=%s is_stored=%t, expected only the checkpoints of backup 2", key, isStored)
+				}
+			}
+		}
+		cluster.Store.SetInterceptor(nil)
+		time.Sleep(70 * time.Second)
+		cluster.requireHolds()
+	})
+}
+
+func TestLateCheckpointUploadLeavesWithinPurgeAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const purgeAge = 20 * time.Second
+		cluster := startCluster(t, nil, backup.Policy{}, func(config *node.LogConfig) { config.Policy.PurgeAge = purgeAge })
+		manifest := cluster.createBackup(time.Hour)
+		key := cluster.listKeys(manifest.Checkpoints[0].Keys.Key)[0]
+		requireNoError(t, cluster.backups.DeleteBackup(t.Context(), manifest.ID))
+		time.Sleep(3 * time.Second)
+		requireNoError(t, cluster.Store.PutObject(t.Context(), key, []byte("secret")))
+		if time.Sleep(purgeAge / 2); len(cluster.listKeys(key)) > 0 {
+			t.Errorf("key=%s is stored after half of purge_age=%v", key, purgeAge)
+		}
+	})
+}

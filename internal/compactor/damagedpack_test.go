@@ -1,0 +1,56 @@
+package compactor
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/state/shard"
+)
+
+func TestPurgeWaitsUntilItsPackIsReadIntact(t *testing.T) {
+	config := shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay, PurgeAge: 10 * time.Minute}
+	runWithFixture(t, config, func(f *fixture) {
+		f.startCompactor(Config{PollInterval: time.Second})
+		retained, deleted := f.createCollection(0), f.createCollection(1)
+		f.appendBatch(retained, makeBatch(record.OperationAdd, 0, 1, "intact"))
+		f.appendBatch(deleted, makeBatch(record.OperationAdd, 0, 1, "secret"))
+		f.waitUntilIndexed(5*time.Second, retained)
+		key := f.getManifest(retained).Segments[0].Object.FormatKey() + ".000000"
+		pack, err := f.store.GetObject(f.Context(), key)
+		f.expectSuccess(err)
+		f.expectSuccess(f.store.PutObject(f.Context(), key, bytes.ReplaceAll(pack, []byte("intact"), []byte("broken"))))
+		f.expectSuccess(f.client.DeleteCollection(f.Context(), deleted.ID))
+		time.Sleep(2 * config.PurgeAge)
+		if _, err := f.loadRows(f.Context(), retained); errcode.GetCode(err) != errcode.Corruption {
+			f.Fatalf("error=%v, expected corruption", err)
+		}
+		f.expectSuccess(f.store.PutObject(f.Context(), key, pack))
+		if time.Sleep(time.Minute); f.isTextStored("secret") {
+			f.Error("the deleted collection is stored a minute after the repair")
+		}
+		f.expectRowCount(retained, 1)
+	})
+}
+
+// The S3 store detects versioning only from the response to a deletion.
+func TestIdleCompactorDeletesInEachSweep(t *testing.T) {
+	runWithFixture(t, shard.Config{}, func(f *fixture) {
+		var deletionCount atomic.Int64
+		f.store.SetInterceptor(func(_ context.Context, method objectstore.Method, _ string, execute func() error) error {
+			if method == objectstore.MethodDelete {
+				deletionCount.Add(1)
+			}
+			return execute()
+		})
+		f.startCompactor(Config{SweepInterval: time.Second})
+		if time.Sleep(3 * sweepPassIntervals * time.Second); deletionCount.Load() != 3 {
+			f.Errorf("deletion_count=%d, expected 3", deletionCount.Load())
+		}
+	})
+}
