@@ -81,3 +81,7 @@ Single-record upserts per second through two query nodes of `logvec up`, in thre
 
 An independent test of this fix showed that an abandoned delete by filter left its reservation, which stopped the collection's writes for 0.5 s (`abandoned_delete_keeps_reservation.py`).
 It now ends it. `TestAbandonedDeleteEndsItsReservation` fails without that.
+
+A second one is open: a query node with a round trip of 0.6 s to the log delays other nodes' writes to the same collection by up to 1 s each
+(`slow_query_node_stalls_writes_of_healthy_node.py`). Two changes were considered and not built. Letting later commands pass an unconfirmed position needs a
+new check after each of them, which starves the slow node. Remembering a node's longer timeout saves its expiries, but others still wait for its round trip.

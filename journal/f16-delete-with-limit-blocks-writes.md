@@ -16,3 +16,7 @@
 
 **A regression.** An independent test of this fix showed that encoding 900,000 IDs also took 20 ms, so such a delete lost every reservation and got 503 (`large_delete_starves_beside_writes.py`,
 now in `test/reproductions`). The timer now covers only the scan.
+
+**Logged filters.** In `logged_filter_blocks_writes.py`, from the same test, writes waited for the count of 70,000 matches. After its first conflict, such a delete
+now lists its matches before it reserves, and corrects their count from the changed records. That costs the memory of the IDs. It still counts under the
+reservation above 1,048,576 matches or 256 MiB of IDs, or if its deadline leaves no time for two scans. Test: `TestCountOfALoggedFilterBlocksNoWrite`.

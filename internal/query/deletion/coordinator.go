@@ -202,6 +202,9 @@ func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collec
 			}
 			return err
 		}
+		if !isReserved {
+			group[0].trackLoggedMatches()
+		}
 		if condition.HeadOffset, err = c.shards.ReserveAppend(ctx, reference, condition.Token, reservation); err != nil {
 			return err
 		}

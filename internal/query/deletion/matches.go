@@ -25,6 +25,9 @@ const (
 
 const minSpareMatchCount = 256
 
+// maxTrackedMatchCount bounds the memory of trackLoggedMatches.
+const maxTrackedMatchCount = 1 << 20
+
 const noBound = collection.Offset(math.MaxUint64)
 
 type match struct {
@@ -53,6 +56,8 @@ type pendingDelete struct {
 	// isFilterLogged replaces matches with removedCount, which took countDuration to read.
 	isFilterLogged, isEvaluated bool
 	countDuration               time.Duration
+	// areMatchesTracked is set if matches is valid although the filter is logged.
+	areMatchesTracked bool
 
 	// removedCount and err are final when isDone is closed. A delete with an error is left out of its group's batch.
 	removedCount int
@@ -100,6 +105,19 @@ func (p *pendingDelete) listOrCountMatches() {
 	p.isFilterLogged, p.countDuration = true, time.Since(startTime)
 }
 
+// trackLoggedMatches lists the matches of a logged filter whose count is slow, so that a reservation evaluates only
+// the changed records. After an error, such as too many bytes of IDs, the reservation counts instead.
+func (p *pendingDelete) trackLoggedMatches() {
+	// A scan for the list must leave time for one for the count.
+	deadline, _ := p.ctx.Deadline()
+	if p.isFilterLogged && p.countDuration > maxReservedScanDuration && p.removedCount <= maxTrackedMatchCount && time.Until(deadline) > 2*p.countDuration {
+		if rows, err := p.reader.ListMatches(p.ctx, p.reference, p.selector, table.NoLimit); err == nil {
+			p.areMatchesTracked = true
+			p.addMatches(rows)
+		}
+	}
+}
+
 // readMatches appends to matches those of selector that were inserted at or before maxInsertionOffset.
 func (p *pendingDelete) readMatches(selector Selector, limit int) {
 	var rows table.Rows
@@ -121,7 +139,8 @@ func (p *pendingDelete) addMatches(rows table.Rows) {
 func (p *pendingDelete) evaluateChanges(changes changeSet, headOffset collection.Offset) {
 	p.validOffset = headOffset
 	switch {
-	case p.isFilterLogged:
+	case p.isFilterLogged && (changes == nil || !p.areMatchesTracked):
+		p.matches, p.areMatchesTracked = nil, false
 		p.removedCount, p.err = p.reader.CountMatches(p.ctx, p.reference, p.selector)
 	case changes == nil:
 		p.evaluateAll(0)
@@ -130,6 +149,9 @@ func (p *pendingDelete) evaluateChanges(changes changeSet, headOffset collection
 		if ids := changes.listWrittenIDs(p.selector.IDs); len(ids) > 0 {
 			p.readMatches(Selector{IDs: ids, Filter: p.selector.Filter}, table.NoLimit)
 			slices.SortFunc(p.matches, func(left, right match) int { return cmp.Compare(left.insertionOffset, right.insertionOffset) })
+		}
+		if p.isFilterLogged {
+			p.removedCount = len(p.matches)
 		}
 	}
 }
