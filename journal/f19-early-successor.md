@@ -14,3 +14,7 @@ and inherits that node's cell and all of its replicas when it is dead or drained
 the latter for 14 of 21 cluster shapes.
 
 **Cost.** A new log node gets its first replica up to about 2 s later. One that is meant as growth waits while a node of its zone is down, at most for the replacement delay.
+
+**Follow-up.** An independent test found a regression (`early_drain_dissolves_cell.py`). A node that was drained while it still counted as live
+was no predecessor, and its successor was still in reserve. The cell dissolved, and 14 replicas moved instead of 6. A draining node is now a
+predecessor too. `TestSuccessorInheritsTheReplicasOfADrainedNodeThatCountsAsLive` fails without this.

@@ -19,10 +19,10 @@ type cellFormation struct {
 	unassigned *draftCell
 }
 
-// assignSuccessors pairs each node that is down with a new node of its zone, which inherits its cell and its replicas when
+// assignSuccessors pairs each node that is down or draining with a new node of its zone, which inherits its cell and its replicas when
 // it stops being active. A successor that joined a cell earlier would change the number of cells and their shares of the shards.
 func (d *draft) assignSuccessors() {
-	predecessors := slices.DeleteFunc(slices.Clone(d.nodes), func(node *draftNode) bool { return node.IsLive || node.cellID == NoCell })
+	predecessors := slices.DeleteFunc(slices.Clone(d.nodes), func(node *draftNode) bool { return node.IsLive && node.IsActive || node.cellID == NoCell })
 	for _, node := range d.nodes {
 		if !node.IsActive || node.cellID != NoCell || node.replicaCount > 0 || slices.Contains(d.shards[statemachine.SystemShard].target, node) {
 			continue

@@ -47,3 +47,20 @@ func TestSuccessorGetsItsOwnShareIfThePredecessorReturns(t *testing.T) {
 		t.Errorf("shards=%v, expected 15 of them", c.listShards(3))
 	}
 }
+
+func TestSuccessorInheritsTheReplicasOfADrainedNodeThatCountsAsLive(t *testing.T) {
+	const nodeCount = 6
+	for drainedIndex := range nodeCount {
+		c := newModelCluster(t, nodeCount, 3, 3*nodeCount, 3, 0)
+		expected := c.listShards(drainedIndex)
+		c.addNodes(1)
+		c.observed.Nodes[nodeCount].Zone, c.observed.Nodes[nodeCount].MayBeSuccessor = c.observed.Nodes[drainedIndex].Zone, true
+		c.runPlans(time.Second)
+		c.observed.Nodes[drainedIndex].IsActive = false
+		c.runPlans(3 * time.Second)
+		c.observed.Nodes[nodeCount].MayBeSuccessor = false
+		if c.runPlans(10 * time.Second); !slices.Equal(c.listShards(nodeCount), expected) || c.replicaMoveCount != len(expected) {
+			t.Errorf("the successor of node=%d has shards=%v after move_count=%d, expected %v", drainedIndex, c.listShards(nodeCount), c.replicaMoveCount, expected)
+		}
+	}
+}
