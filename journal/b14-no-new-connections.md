@@ -13,3 +13,5 @@ A handover was rejected: after a change of a firewall, every node can have the s
 **Test.** `lognode` `TestLargeMessagesUseEstablishedConnectionsIfNewOnesFail` failed before the fix.
 
 **Cost.** During the fault, small messages wait behind large ones.
+
+**Follow-up.** An independent test of the fix restarted a query node during the fault (`relay_needs_new_connection.py`). Followers could not relay for it, because a relay also dials on first use. Its fallback is now the connection for Raft messages, so it names its recipient as they do. `TestRelayUsesAnEstablishedConnectionIfNewOnesFail` failed before.

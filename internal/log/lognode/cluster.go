@@ -149,7 +149,7 @@ func (n *Node) getMap() *placement.Map { return cmp.Or(n.currentMap.Load(), n.in
 
 // buildRoute combines the placement, which may be stale or unknown, with the Raft configurations of the local replicas.
 func (n *Node) buildRoute(shard statemachine.ShardID) *logproto.Route {
-	route := &logproto.Route{ShardCount: int(n.shardCount.Load()), Leader: n.getRemoteLeader(shard)}
+	route := &logproto.Route{ShardCount: int(n.shardCount.Load()), Leader: n.getRemoteLeader(shard).Address}
 	current := n.getMap()
 	for _, node := range current.LogNodes {
 		route.LogNodes = append(route.LogNodes, node.Address)

@@ -154,3 +154,13 @@ func TestBulkReadKeepsItsProgressAcrossAnElection(t *testing.T) {
 		}
 	})
 }
+
+func TestRelayUsesAnEstablishedConnectionIfNewOnesFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, lognodetest.Options{})
+		cluster.appendValue("first")
+		cluster.Network.RefuseNewConnections(cluster.GetAddress(cluster.FindLeader(dataShard)))
+		_, err := proposeValue(cluster.NewClient("writer"), "second")
+		checkCode(t, err, errcode.OK)
+	})
+}

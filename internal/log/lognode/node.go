@@ -158,6 +158,7 @@ func Start(config Config) (*Node, error) {
 		node.server.Close()
 		return nil, errors.Join(fmt.Errorf("open log directory=%s: %w", config.Directory, err), listener.Close())
 	}
+	node.relayTransport = node.host.NewPeerClient()
 	node.registerHandlers()
 	if config.RegisterHandlers != nil {
 		config.RegisterHandlers(node, node.server)
@@ -201,7 +202,7 @@ func newNode(config Config) *Node {
 	}
 	node.entryBuffer = make([]byte, 0, entryBufferBytes)
 	node.commandBytes.limit, node.pacedBytes.limit, node.readBytes.limit = maxCommandBytes, maxPacedBytes, maxReadBytes
-	node.relayBytes.limit, node.relayTransport = maxRelayBytes, rpc.NewClient(config.Network, rpc.ClientOptions{})
+	node.relayBytes.limit = maxRelayBytes
 	node.ctx, node.cancel = context.WithCancel(context.Background())
 	node.failure, node.setFailure = context.WithCancelCause(context.Background())
 	node.replicas.Store(&map[statemachine.ShardID]*replica{})

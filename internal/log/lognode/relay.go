@@ -5,20 +5,21 @@ import (
 	"errors"
 
 	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
-// getRemoteLeader returns the address of the leader that the local replica of shard follows, or "".
-func (n *Node) getRemoteLeader(shard statemachine.ShardID) string {
+// getRemoteLeader returns the leader that the local replica of shard follows, or the zero value.
+func (n *Node) getRemoteLeader(shard statemachine.ShardID) multiraft.Node {
 	if replica := n.getReplicas()[shard]; replica != nil {
 		if leader := replica.handle.GetStatus().Leader; leader.Name != n.config.Name {
-			return leader.Address
+			return leader
 		}
 	}
-	return ""
+	return multiraft.Node{}
 }
 
 // handleRelay forwards a request to its shard's leader once, unchanged. The client's envelope and the
@@ -32,8 +33,8 @@ func (n *Node) handleRelay(call *rpc.ServerCall) {
 		call.Reply(errcode.Errorf(errcode.InvalidArgument, "relay request of %d bytes for method=%#04x: %v", len(call.Body), uint16(method), reader.Err()))
 		return
 	}
-	leaderAddress := n.getRemoteLeader(shard)
-	if leaderAddress == "" {
+	leader := n.getRemoteLeader(shard)
+	if leader.Address == "" {
 		call.Reply(nil, []byte{logproto.RelayNotSent})
 		return
 	}
@@ -47,7 +48,7 @@ func (n *Node) handleRelay(call *rpc.ServerCall) {
 		defer n.relayBytes.releaseRequest(call)
 		defer cancel()
 		defer context.AfterFunc(n.ctx, cancel)()
-		switch reply, err := n.relayTransport.Call(ctx, leaderAddress, method, request); {
+		switch reply, err := n.relayTransport.Call(ctx, rpc.FormatTarget(leader.Name, leader.Address), method, request); {
 		case errors.Is(err, rpc.ErrNotSent):
 			call.Reply(nil, []byte{logproto.RelayNotSent})
 		case errors.Is(err, rpc.ErrNoReply) || call.ReserveReply(ctx, len(reply)) != nil:

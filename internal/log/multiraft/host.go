@@ -276,3 +276,9 @@ func (h *Host) TransferLeaderships(ctx context.Context) {
 		}
 	}
 }
+
+// NewPeerClient returns a client, which the caller closes, whose fallback is the connections for Raft messages.
+// Those are keyed by rpc.FormatTarget.
+func (h *Host) NewPeerClient() *rpc.Client {
+	return rpc.NewClient(h.config.Network, rpc.ClientOptions{Fallback: h.client})
+}
