@@ -17,3 +17,5 @@
 **Tests.** `lognode` `TestBulkReadTimesOutOnlyWithoutProgress` and `TestConcurrentLargeRepliesKeepTheirConnection`, and `view` `TestLogReadThatOutlastsARequestServesALaterOne`, failed before the fix.
 
 **Cost.** One connection assembles at most 64 MiB of replies at once, or one larger reply.
+
+**Follow-up.** In an independent test of the fix, a client with a timeout of 5 s never got a result (`large_batch_on_slow_link.py --case client-timeout`), because only a deadline started the background barrier. A cancellation now does too, so a canceled request can leave one read per view running. `TestLogReadThatOutlastsACanceledRequestServesALaterOne` failed before.

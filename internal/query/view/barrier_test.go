@@ -61,3 +61,22 @@ func TestLogReadThatOutlastsARequestServesALaterOne(t *testing.T) {
 		t.Fatal("all 3 requests failed")
 	})
 }
+
+func TestLogReadThatOutlastsACanceledRequestServesALaterOne(t *testing.T) {
+	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		const clientTimeout = 5 * time.Second
+		view := f.acquireInterceptedView(func(ctx context.Context) { clock.SleepFor(ctx, clientTimeout+time.Second) })
+		f.insertLargeBatch("a")
+		for range 3 {
+			ctx, cancel := context.WithCancel(t.Context())
+			timer := time.AfterFunc(clientTimeout, cancel)
+			state, err := view.Synchronize(ctx)
+			timer.Stop()
+			if cancel(); err == nil {
+				f.requireIDs(table.Group{state.Table}, "a")
+				return
+			}
+		}
+		t.Fatal("all 3 requests failed")
+	})
+}

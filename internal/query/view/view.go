@@ -234,7 +234,7 @@ func (v *View) runBarrierAndUnlock(ctx context.Context, priority loadPriority) (
 	state, err := v.readLog(ctx, &previous, priority)
 	// One batch can take longer to transfer and fold than any request waits. The next barrier has no deadline, so
 	// that later requests wait for it instead of starting again.
-	if err != nil && v.hasUnfoldedRecords && priority == priorityQuery && errors.Is(ctx.Err(), context.DeadlineExceeded) && v.startPinnedTask(func(ctx context.Context) {
+	if err != nil && v.hasUnfoldedRecords && priority == priorityQuery && ctx.Err() != nil && v.startPinnedTask(func(ctx context.Context) {
 		v.mutex.Lock()
 		_, _ = v.runBarrierAndUnlock(ctx, priority) // The waiting requests get its result.
 	}) {
