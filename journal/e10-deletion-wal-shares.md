@@ -13,3 +13,7 @@ counts the overhead of an entry, which can exceed a small body. The script now s
 
 **Cost.** Above 70% of the WAL, deletions beyond a tenant's share wait, and fail at their deadline. The deletion of a whole tenant needs the
 admin key, and stays uncharged.
+
+**Follow-up.** An independent test found a regression (`tenant_at_wal_share_cannot_delete.py`): a tenant whose writes had used its share could
+not delete the collection that filled the WAL. Deletions of collections and databases now have a reserve of an eighth of the share, which nothing
+else uses. `TestTenantWhoseWritesExhaustedItsShareCanStillDelete` fails without this.

@@ -23,6 +23,8 @@ const (
 
 	// freeSpaceDivisor lets one tenant take 3/11 of the free space of a WAL that three leaders write to.
 	freeSpaceDivisor = 8
+	// deletionReserveDivisor is the ratio of a tenant's share to its reserve for deletions of collections and databases.
+	deletionReserveDivisor = 8
 	// shareInterval exceeds the age of LogStatus.DiskUsage.
 	shareInterval = 200 * time.Millisecond
 )
@@ -61,9 +63,15 @@ func (l *LogStatus) ChargeTenant(tenant string, sizeBytes int, maxDiskUsage floa
 	return usedBytes, limitBytes
 }
 
-// AdmitTenantWrite is ChargeTenant for a command that waits until its deadline.
+// AdmitTenantWrite is ChargeTenant for a command that waits until its deadline. Deletions of collections and
+// databases have a reserve beyond the share, because the writes that they free may have used all of it.
 func (l *LogStatus) AdmitTenantWrite(tenant string, sizeBytes int, maxDiskUsage float64) Admission {
-	if usedBytes, limitBytes := l.ChargeTenant(tenant, sizeBytes+CommandOverheadBytes, maxDiskUsage); usedBytes > limitBytes {
+	sizeBytes += CommandOverheadBytes
+	usedBytes, limitBytes := l.ChargeTenant(tenant, sizeBytes, maxDiskUsage)
+	if usedBytes > limitBytes && maxDiskUsage == MaxCatalogDeletionDiskUsage {
+		usedBytes, limitBytes = l.ChargeTenant(tenant+"\x00deletions", deletionReserveDivisor*sizeBytes, maxDiskUsage)
+	}
+	if usedBytes > limitBytes {
 		return Admission{Retry: true, Delay: shareInterval / 4, Tenant: tenant}
 	}
 	return Admission{}

@@ -28,3 +28,15 @@ func TestDeletionLocksUseOnlyTheirTenantsShareOfTheWAL(t *testing.T) {
 		t.Error("expected a full WAL to admit another tenant's lock, and an unlock")
 	}
 }
+
+func TestTenantWhoseWritesExhaustedItsShareCanStillDelete(t *testing.T) {
+	m, _ := createMachineWithCollection(t)
+	log := statemachine.LogStatus{DiskUsage: statemachine.ReservedDiskUsage, BudgetBytes: 16 << 20, Shares: &statemachine.WALShares{}}
+	for !log.AdmitTenantWrite("abc", 1000, statemachine.MaxDeleteDiskUsage).Retry {
+	}
+	log.DiskUsage = statemachine.MaxDeleteDiskUsage
+	lock := deletelock.Lock{Target: deletelock.Target{ID: [16]byte{1}}, Timeout: time.Second, Tenant: "abc", Incarnation: 2, Database: "abc"}
+	if requireResult(m.Admit(&statemachine.Command{Kind: deletelock.CommandLock, Body: wire.Marshal(lock)}, log)).Retry {
+		t.Errorf("the lock has retry=true at disk_usage=%.2f, expected false", log.DiskUsage)
+	}
+}
