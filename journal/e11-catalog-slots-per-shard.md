@@ -15,3 +15,8 @@ data shard that had to execute a deletion.
 and the memory budget are unchanged.
 
 **Rejected.** A small read before taking a slot would not help: requests that are in flight when the cell fails would still hold every slot.
+
+**Follow-up.** In an independent test of the fix, 2,000 listings of a failed cell each reserved 768 KiB before they waited for a slot, and so
+exhausted the node's request memory (`cell_outage_listings_exhaust_request_memory.py`). A large read that would queue now first needs a small
+reply from its shard, and reserves nothing until then. That costs one small read per queued page. Reserving after the slot was rejected, because
+slots would then wait for the memory of listings that wait for slots. `TestListingsThatWaitForAFailedShardReserveBoundedMemory` fails without this.

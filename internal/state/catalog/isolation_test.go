@@ -10,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/state/tenant"
 )
 
@@ -81,4 +82,31 @@ func TestSlowTenantDeletionsDoNotBlockAnother(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestListingsThatWaitForAFailedShardReserveBoundedMemory(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		scheduler := overload.NewScheduler(overload.Config{}, nil)
+		f.SetScheduler(scheduler)
+		f.cluster.SetInterceptor(func(ctx context.Context, address statemachine.Address, _ bool, _ func() ([]byte, error)) ([]byte, error) {
+			clock.SleepFor(ctx, statemachine.RequestTimeout)
+			return nil, errcode.Errorf(errcode.Unavailable, "shard=%d has no leader", address.Shard)
+		})
+		var listings sync.WaitGroup
+		defer listings.Wait()
+		for range 10 * maxLargeReadCount {
+			admitted, err := scheduler.AdmitRequest(t.Context(), defaultTenant.Name)
+			requireCode(t, err, errcode.OK)
+			admitted.Context = t.Context()
+			listings.Go(func() {
+				defer admitted.Close()
+				_, _ = f.ListDatabases(admitted, defaultTenant, 0, -1)
+			})
+			time.Sleep(time.Millisecond)
+		}
+		const maxReservedBytes = (maxLargeReadCount + 1) * replyCopyCount * listingPageBytes
+		if reservedBytes := scheduler.GetReservedBytes(); reservedBytes > maxReservedBytes {
+			t.Errorf("reserved_bytes=%d, expected at most %d", reservedBytes, maxReservedBytes)
+		}
+	})
 }

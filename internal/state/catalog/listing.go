@@ -141,7 +141,15 @@ func (c *Client) lookUpCollection(ctx context.Context, arguments request) (reply
 	return result, err
 }
 
+// sendLargeRead reserves the reply's memory first, so that no slot waits for memory. A read that would queue must first
+// get a small reply from the shard: otherwise the waiters of a failed shard would reserve all memory of the node.
 func (c *Client) sendLargeRead(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
+	if shardID := c.selectShard(arguments.Tenant); c.largeRequests.GetLimiter(int(shardID)).HasWaiters() {
+		probe := request{Tenant: arguments.Tenant, Incarnation: arguments.Incarnation, Database: DefaultDatabaseName}
+		if _, err := sendRequest(ctx, c.log.Read, shardID, readDatabase, &probe); err != nil {
+			return reply{}, err
+		}
+	}
 	if err := overload.GetRequest(ctx).ReserveMemory(ctx, replyCopyCount*arguments.MaxReplyBytes); err != nil {
 		return reply{}, err
 	}
