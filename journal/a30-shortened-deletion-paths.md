@@ -20,3 +20,8 @@ client removes the trailing slash after `..`, and the Rust client cuts a path at
 **Rejected.** Refusing `DELETE T` with the `User-Agent` of a Chroma client stopped Python's `delete_database("..")`, but broke the
 conformance tests. That client writes its `User-Agent` into the caller's header dictionary, so a program that shares the dictionary could
 not delete a tenant.
+
+**Follow-up.** An independent test of the fix deleted `main` through the name `main?v2`, whose query has no slash
+(`question_mark_in_last_name_deletes_prefix.py`). No `DELETE` route has a parameter, so any query now gets 400, also an empty one. Two new cases of
+`TestUnescapedNameDoesNotDeleteItsParent` fail without this. `fragment_in_name_deletes_parent.py` and `python_client_dot_segment_deletes_parent.py`
+show the two remaining cases.

@@ -33,3 +33,11 @@ The exception ends with the upgrade: it is a collection that an old node creates
 `gateway` `TestKeyOfADeletedTenantReachesNothingOfItsSuccessor` and `TestDelayedAdministrationDoesNotChangeTheNextTenantOfItsName`.
 
 An ID has 90 random bits instead of 122. An admin route, or a request with another tenant's collection ID, costs one shared read of the system shard.
+
+## Follow-up: IDs from an old node
+
+An independent test of the fix reproduced that exception (`deleted_tenant_key_in_rolling_upgrade.py`). The gateway now refreshes its cache before the
+first use of an ID of version 4, and remembers up to 131,072 such IDs in 1 MiB. Each miss costs one shared read of the system shard.
+A failed refresh refuses nothing, so a node that cannot reach the system shard still has the exception, for at most `--key-cache-timeout`.
+
+`TestUnconfirmedVersion4IDRefreshesTheTenantCache` fails without this. `TestVersion4IDDoesNotRequireTheSystemShard` covers the outage.

@@ -11,3 +11,7 @@
 **Tests.** `TestWildcardIsTheOnlyDatabaseForAKeyOfTheDefaultTenant` fails without the fix.
 
 **Cost.** Such a request takes one more catalog read, as it does for other tenants.
+
+**Follow-up.** An independent test found a regression (`wildcard_of_default_tenant_needs_catalog.py`): that read made healthy collections depend on
+the catalog's cell. The gateway now first asks the collection's own shard whether it is in `default_database`, and lists databases only otherwise.
+`TestWildcardNeedsNoCatalogForACollectionOfTheDefaultDatabase` fails without this.

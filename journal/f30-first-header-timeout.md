@@ -5,3 +5,6 @@ two minutes instead of one. The wait for the first byte and the header each had 
 The body's timeout is unchanged.
 
 Test: `gateway` `TestFirstByteDoesNotRestartTheTimeoutOfTheFirstHeader`.
+
+An independent test of the fix showed that a TLS handshake restarted the timeout too (`tls_handshake_restarts_header_timeout.py`). The deadline now
+counts from the accept. `TestHandshakeDoesNotRestartTheTimeoutOfTheFirstHeader` fails without this.

@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"log/slog"
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 // lastLogLine keeps the latest line of a logger.
@@ -32,4 +36,23 @@ func TestEveryChangeOfATenantIsLoggedWithItsPath(t *testing.T) {
 			t.Errorf("change=%v has last_log_line=%q", change, line)
 		}
 	}
+}
+
+func TestChangeWithAnUnknownOutcomeIsLoggedBeyondTheRateLimit(t *testing.T) {
+	var lastLine lastLogLine
+	runInVirtualTime(t, Config{Logger: slog.New(slog.NewTextHandler(&lastLine, nil))}, func(t *testing.T, s *testServer) {
+		path := s.createTenant("acme").path + "/quota"
+		s.log.SetInterceptor(func(_ context.Context, address statemachine.Address, _ bool, execute func() ([]byte, error)) ([]byte, error) {
+			reply, err := execute()
+			if address.Service == statemachine.ServiceTenants && address.OrderKey != 0 {
+				return nil, errcode.Errorf(errcode.UnknownOutcome, "shard=%d sent no reply", address.Shard)
+			}
+			return reply, err
+		})
+		s.gateway.logLimiter.SetBurst(0)
+		s.requireResponse(testAdminKey, "PUT", path, "{}", 504)
+		if line := lastLine.Load().(string); !strings.Contains(line, "path="+path+" ") {
+			t.Errorf("last_log_line=%q, expected path=%s", line, path)
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/subtle"
 	"strings"
 
+	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -65,7 +66,7 @@ func (g *Gateway) authorizeRequest(ctx context.Context, e *exchange) (err error)
 	if err := g.config.Tenants.AdmitRequest(e.owner); err != nil || e.reference.Database != wildcardName || e.route.name == "delete_database" {
 		return err
 	}
-	e.reference.Database, err = g.selectDefaultDatabase(ctx, e.owner, e.principal.Tenant == nil)
+	e.reference.Database, err = g.selectPathDatabase(ctx, e)
 	return err
 }
 
@@ -88,11 +89,25 @@ func (g *Gateway) confirmKey(ctx context.Context, e *exchange) error {
 	if e.principal.Tenant == nil {
 		return nil
 	}
+	g.confirmVersion4ID(ctx, e.reference.ID)
 	principal, err := g.config.Tenants.RenewPrincipal(ctx, e.principal, catalog.NamesOtherIncarnation(e.reference.ID, e.owner))
 	if err == nil {
 		e.principal, e.owner = principal, principal.Tenant
 	}
 	return err
+}
+
+// selectPathDatabase is selectDefaultDatabase that needs no catalog, which may be in another cell, for a collection of
+// the default tenant's default database: while that database exists, it is the result.
+func (g *Gateway) selectPathDatabase(ctx context.Context, e *exchange) (string, error) {
+	isAdmin := e.principal.Tenant == nil
+	if reference := e.reference; !isAdmin && e.route.hasCollectionID && reference.Tenant == tenant.DefaultName {
+		reference.Database = catalog.DefaultDatabaseName
+		if descriptions, err := g.config.Shards.DescribeCollections(ctx, []collection.Reference{reference}); err != nil || descriptions[0].Exists {
+			return reference.Database, err
+		}
+	}
+	return g.selectDefaultDatabase(ctx, e.owner, isAdmin)
 }
 
 // selectDefaultDatabase returns the database that wildcardName stands for in a path.

@@ -67,7 +67,7 @@ func (c *connection) Read(destination []byte) (int, error) {
 // serveRequests runs HTTP/1 on c until either side ends it.
 func (c *connection) serveRequests() {
 	defer func() { _ = c.Close() }()
-	err := c.waitForRequest(transferTimeout)
+	err := c.waitForRequest(transferTimeout - time.Since(c.acceptTime))
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		c.rejectRequest(err)
 	}

@@ -101,7 +101,8 @@ func (g *Gateway) logExchange(e *exchange, duration time.Duration, err error) {
 	} else if e.route.isAudited && err == nil {
 		level = slog.LevelInfo
 	}
-	if !g.config.Logger.Enabled(context.Background(), level) || (level > slog.LevelInfo && !g.logLimiter.Allow()) {
+	mayBeApplied := e.route.isAudited && e.status == http.StatusGatewayTimeout
+	if !g.config.Logger.Enabled(context.Background(), level) || (level > slog.LevelInfo && !mayBeApplied && !g.logLimiter.Allow()) {
 		return
 	}
 	g.config.Logger.LogAttrs(context.Background(), level, "request",

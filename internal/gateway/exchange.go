@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -46,6 +47,7 @@ type exchange struct {
 // request is filled in by the connection. The method and the keys alias its input, and are valid until the body is read.
 type request struct {
 	method, path, rawQuery     string
+	hasQuery                   bool // also for an empty rawQuery after "?"
 	chromaToken, authorization string
 	contentLength              int
 	bodyReader                 io.Reader
@@ -118,13 +120,11 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		return err
 	}
 	ctx := g.deadlines.getContext(startTime, g.config.RequestTimeout)
-	if err := g.authorizeRequest(ctx, e); err != nil {
-		return err
-	}
 	if e.route.hasCollectionID {
-		if e.reference.ID, err = parseCollectionID(collectionID); err != nil {
-			return err
-		}
+		e.reference.ID, err = parseCollectionID(collectionID)
+	}
+	if err := cmp.Or(g.authorizeRequest(ctx, e), err); err != nil {
+		return err
 	}
 	if e.route.hasTenant && e.route.access != accessAdmin {
 		if e.admitted, err = g.scheduler.AdmitRequest(ctx, e.reference.Tenant); err != nil {

@@ -77,6 +77,8 @@ type Gateway struct {
 	deadlines  sharedDeadlines
 	buffers    bufferPools
 	server     server
+
+	confirmedIDs confirmedIDs
 }
 
 // New returns a Gateway that is ready for Serve.

@@ -60,7 +60,7 @@ func (c *connection) readRequestHeader() (request, error) {
 		target = absolute.RequestURI()
 	}
 	target, _, _ = strings.Cut(target, "#")
-	incoming.path, incoming.rawQuery, _ = strings.Cut(target, "?")
+	incoming.path, incoming.rawQuery, incoming.hasQuery = strings.Cut(target, "?")
 	if incoming.contentLength == unknownContentLength {
 		incoming.bodyReader = &chunkedBody{chunks: httputil.NewChunkedReader(c.input.reader), input: c.input}
 	} else {

@@ -9,6 +9,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 func TestUnescapedNameDoesNotDeleteItsParent(t *testing.T) {
@@ -16,10 +17,12 @@ func TestUnescapedNameDoesNotDeleteItsParent(t *testing.T) {
 		suffix         string
 		expectedStatus int
 	}{
-		"collection ..":   {"/databases/main/", 404},
-		"database ..":     {"/", 404},
-		"tenant acme?2":   {"?2/databases/main", 400},
-		"database main?2": {"/databases/main?2/collections/notes", 400},
+		"collection ..":    {"/databases/main/", 404},
+		"database ..":      {"/", 404},
+		"last name main?2": {"/databases/main?2", 400},
+		"last name main?":  {"/databases/main?", 400},
+		"tenant acme?2":    {"?2/databases/main", 400},
+		"database main?2":  {"/databases/main?2/collections/notes", 400},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
@@ -98,5 +101,26 @@ func TestWildcardIsTheOnlyDatabaseForAKeyOfTheDefaultTenant(t *testing.T) {
 		s.requireResponse(key, "DELETE", defaultDatabasePath, "", 200)
 		s.requireResponse(key, "GET", wildcardPath, "", 200, `"name":"main"`)
 		s.requireResponse(testAdminKey, "GET", wildcardPath, "", 404, "default_database")
+	})
+}
+
+func TestWildcardNeedsNoCatalogForACollectionOfTheDefaultDatabase(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		const path, wildcardPath = apiPath + "/tenants/default_tenant", apiPath + "/tenants/*/databases/*/collections"
+		key := s.requireResponse(testAdminKey, "POST", path+"/keys", "", 200).getField(t, "key")
+		id := s.requireResponse(key, "POST", wildcardPath, `{"name":"notes"}`, 200).getField(t, "id")
+		s.log.SetInterceptor(func(_ context.Context, address statemachine.Address, _ bool, execute func() ([]byte, error)) ([]byte, error) {
+			if address.Service == statemachine.ServiceCatalog {
+				return nil, errcode.Errorf(errcode.Unavailable, "shard=%d has no leader", address.Shard)
+			}
+			return execute()
+		})
+		s.requireResponse(key, "GET", wildcardPath+"/"+id+"/count", "", 200)
+		s.log.SetInterceptor(nil)
+		s.requireResponse(key, "POST", path+"/databases", `{"name":"main"}`, 200)
+		id = s.requireResponse(key, "POST", path+"/databases/main/collections", `{"name":"notes"}`, 200).getField(t, "id")
+		s.requireResponse(key, "GET", wildcardPath+"/"+id+"/count", "", 404)
+		s.requireResponse(key, "DELETE", defaultDatabasePath, "", 200)
+		s.requireResponse(key, "GET", wildcardPath+"/"+id+"/count", "", 200)
 	})
 }

@@ -40,7 +40,7 @@ type route struct {
 
 	segments                            []string
 	hasTenant, hasCollectionID, hasBody bool
-	// isAudited says that each successful request is logged.
+	// isAudited says that each request that succeeds or has an unknown outcome is logged.
 	isAudited bool
 	metrics   routeMetrics
 }
@@ -189,8 +189,8 @@ func (e *exchange) validateTarget() error {
 	case e.route.method != http.MethodDelete:
 	case strings.HasSuffix(e.path, "/"):
 		return errcode.Errorf(errcode.NotFound, `no DELETE route matches the path %.200q, which ends with a slash; a name must not be ".."`, e.path)
-	case strings.Contains(e.rawQuery, "/"):
-		return errcode.Errorf(errcode.InvalidArgument, `the query %.200q of a DELETE contains a slash; escape "?" in a name as %%3F`, e.rawQuery)
+	case e.hasQuery:
+		return errcode.Errorf(errcode.InvalidArgument, `a DELETE takes no query, but has query=%.200q; escape "?" in a name as %%3F`, e.rawQuery)
 	}
 	return nil
 }

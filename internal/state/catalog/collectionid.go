@@ -21,7 +21,7 @@ func generateCollectionID(owner *tenant.Tenant) collection.ID {
 }
 
 // NamesOtherIncarnation reports whether id was generated for another tenant than owner. It is false for an ID of version 4,
-// whose collection is older than the tenant cache of every node that generates version 8.
+// which names no incarnation.
 func NamesOtherIncarnation(id collection.ID, owner *tenant.Tenant) bool {
 	return uuid.UUID(id).Version() == collectionIDVersion && binary.BigEndian.Uint32(id[12:])^binary.BigEndian.Uint32(id[:]) != uint32(owner.Incarnation)
 }

@@ -102,16 +102,17 @@ func (c *cache) requestRefresh() {
 
 // tryRefresh is waitForRefresh for a request that must not fail with the system shard. The second wait also covers a
 // pause of this process during the first.
-func (c *cache) tryRefresh(ctx context.Context) {
+func (c *cache) tryRefresh(ctx context.Context) (isCurrent bool) {
 	waitWithTimeout := func(timeout time.Duration) bool {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		return c.waitForRefresh(ctx) == nil
 	}
-	isCurrent := !c.isUnreachable.Load() && waitWithTimeout(electionTimeout) || waitWithTimeout(outageTimeout)
+	isCurrent = !c.isUnreachable.Load() && waitWithTimeout(electionTimeout) || waitWithTimeout(outageTimeout)
 	if !isCurrent && ctx.Err() == nil {
 		c.isUnreachable.Store(true)
 	}
+	return isCurrent
 }
 
 // waitForRefresh returns once the cache reflects every change that completed before the call.
