@@ -12,3 +12,8 @@ span the whole retention, and leave entries for exports.
 **Cost.** With such settings, some scheduled backups end before their retention. Each is logged. Those of `backup create` are never deleted early.
 
 **Rejected.** Refusing the flags would stop nodes from starting after an upgrade. A higher limit changes what a logged command does.
+
+## Follow-up
+
+An independent test of this fix found that manual backups could still fill the registry, and stop exports. `backup create` is now refused from 1,012
+entries on. Test: `TestManualBackupsLeaveEntriesForExports`.

@@ -49,6 +49,10 @@ func (c Cluster) createBackup(ctx context.Context, retention time.Duration, isSc
 	if err != nil {
 		return Manifest{}, err
 	}
+	// The last entries are left for exports and the schedule.
+	if entryCount := len(state.Registry.Entries); !isScheduled && entryCount >= maxRegistryEntries-reservedRegistryEntries/2 {
+		return Manifest{}, errcode.Errorf(errcode.Overloaded, "the cluster has %d backups and exports; delete a backup first", entryCount)
+	}
 	base := state.Registry.getNewest(false)
 	manifest, err := c.commitBackup(ctx, base, retention, isScheduled)
 	if base != nil && errcode.GetCode(err) == errcode.Fenced {

@@ -230,3 +230,17 @@ func TestRestartsDoNotPostponeExpiryOnIdleCluster(t *testing.T) {
 		cluster.requireHolds()
 	})
 }
+
+func TestManualBackupsLeaveEntriesForExports(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, nil, backup.Policy{})
+		err := cluster.backups.AddRegistryEntries(t.Context(), 1000)
+		for err == nil {
+			_, err = cluster.backups.CreateBackup(t.Context(), time.Hour)
+		}
+		if errcode.GetCode(err) != errcode.Overloaded || len(cluster.listBackupIDs()) == 0 {
+			t.Fatalf("ids=%v, error = %v; expected backups and then a refusal", cluster.listBackupIDs(), err)
+		}
+		cluster.startExport(time.Hour)
+	})
+}
