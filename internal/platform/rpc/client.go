@@ -157,7 +157,7 @@ func (c *Client) getConnection(address string) *clientConnection {
 	connection = newClientConnection(c, address)
 	if previous != nil && !previous.isRetired.Load() {
 		connection.outageStartTime, connection.failedAt = previous.outageStartTime, previous.failedAt
-		connection.handshake = previous.handshake
+		connection.handshakes = previous.handshakes
 		connection.isSuspect.Store(true)
 		connection.hasDialFailed.Store(previous.hasDialFailed.Load())
 	}

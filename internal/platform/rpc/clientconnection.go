@@ -50,7 +50,7 @@ type clientConnection struct {
 	// hasFailed publishes the next three fields. They are the previous connection's until then, or zero.
 	hasFailed                 atomic.Bool
 	outageStartTime, failedAt time.Time
-	handshake                 *handshake
+	handshakes                []*handshake // oldest first
 
 	mutex      sync.Mutex // guards the fields below
 	lastCallID uint64

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
+	"time"
 )
 
 // handshakeTimeoutFactor is the lifetime of a client's handshake in silence timeouts.
@@ -13,6 +15,8 @@ const handshakeTimeoutFactor = 6
 // fail after one silence timeout. Otherwise a busy peer would spend its processors on handshakes that nobody completes.
 type handshake struct {
 	socket net.Conn
+	// redialTime is the middle of its lifetime. Only another dial can distinguish a lost handshake from a slow one.
+	redialTime time.Time
 	// takeSocket returns false if the socket is closed. Otherwise the caller must close it.
 	takeSocket func() bool
 	// err is valid once done is closed.
@@ -21,9 +25,10 @@ type handshake struct {
 }
 
 func (c *Client) startHandshake(socket net.Conn) *handshake {
-	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeoutFactor*c.silenceTimeout)
+	lifetime := handshakeTimeoutFactor * c.silenceTimeout
+	ctx, cancel := context.WithTimeout(c.ctx, lifetime)
 	stopClose := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	started := &handshake{socket: socket, done: make(chan struct{}), takeSocket: func() bool {
+	started := &handshake{socket: socket, redialTime: time.Now().Add(lifetime / 2), done: make(chan struct{}), takeSocket: func() bool {
 		defer cancel()
 		return stopClose()
 	}}
@@ -37,30 +42,58 @@ func (c *Client) startHandshake(socket net.Conn) *handshake {
 	return started
 }
 
-// completeHandshake continues the previous connection's handshake, and dials if there is none or it fails. If ctx ends
-// first, c.handshake remains for the next connection.
+func (h *handshake) isDone() bool {
+	select {
+	case <-h.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *clientConnection) needsDial() bool {
+	return !slices.ContainsFunc(c.handshakes, func(pending *handshake) bool { return pending.isDone() || time.Now().Before(pending.redialTime) })
+}
+
+// completeHandshake continues the previous connection's handshakes, and dials if all have failed or passed their redialTime.
+// It returns the first that succeeds. If ctx ends first, c.handshakes remain for the next connection.
 func (c *clientConnection) completeHandshake(ctx context.Context) (net.Conn, error) {
+	var dialed *handshake
 	for {
-		isInherited := c.handshake != nil
-		if !isInherited {
+		if c.needsDial() {
 			_, address := parseTarget(c.address)
 			socket, err := c.client.network.Dial(ctx, address)
 			if err != nil {
 				return nil, err
 			}
-			c.handshake = c.client.startHandshake(socket)
+			dialed = c.client.startHandshake(socket)
+			c.handshakes = append(c.handshakes, dialed)
 		}
+		// At most two are within their lifetime.
+		finished, newest := c.handshakes[0], c.handshakes[len(c.handshakes)-1]
 		select {
-		case <-c.handshake.done:
+		case <-finished.done:
+		case <-newest.done:
+			finished = newest
 		case <-ctx.Done():
 			return nil, fmt.Errorf("peer has not completed the handshake: %v", context.Cause(ctx)) //nolint:errorlint // This is not the caller's context.
 		}
-		finished := c.handshake
-		if c.handshake = nil; finished.err == nil && finished.takeSocket() {
+		c.handshakes = slices.DeleteFunc(c.handshakes, func(pending *handshake) bool { return pending == finished })
+		if finished.err == nil && finished.takeSocket() {
+			c.closeHandshakes()
 			return finished.socket, nil
 		}
-		if finished.err != nil && !isInherited {
+		if finished.err != nil && finished == dialed {
 			return nil, finished.err
 		}
 	}
+}
+
+func (c *clientConnection) closeHandshakes() {
+	for _, pending := range c.handshakes {
+		if pending.takeSocket() {
+			c.client.goroutines.Go(func() { _ = pending.socket.Close() }) // Closing a TLS socket can block.
+		}
+	}
+	c.handshakes = nil
 }
