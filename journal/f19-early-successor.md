@@ -18,3 +18,6 @@ the latter for 14 of 21 cluster shapes.
 **Follow-up.** An independent test found a regression (`early_drain_dissolves_cell.py`). A node that was drained while it still counted as live
 was no predecessor, and its successor was still in reserve. The cell dissolved, and 14 replicas moved instead of 6. A draining node is now a
 predecessor too. `TestSuccessorInheritsTheReplicasOfADrainedNodeThatCountsAsLive` fails without this.
+
+The same tester suspected a second case, which showed only in the planner's model. A first successor that had failed too kept the predecessor, so the second one counted as growth. A new node that is down
+is now paired with no predecessor, and joins a cell only if that would otherwise lack a node. `TestSecondSuccessorInheritsTheReplicasIfTheFirstIsDown` fails without this.

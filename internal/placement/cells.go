@@ -23,8 +23,13 @@ type cellFormation struct {
 // it stops being active. A successor that joined a cell earlier would change the number of cells and their shares of the shards.
 func (d *draft) assignSuccessors() {
 	predecessors := slices.DeleteFunc(slices.Clone(d.nodes), func(node *draftNode) bool { return node.IsLive && node.IsActive || node.cellID == NoCell })
+	var downSuccessors []*draftNode
 	for _, node := range d.nodes {
 		if !node.IsActive || node.cellID != NoCell || node.replicaCount > 0 || slices.Contains(d.shards[statemachine.SystemShard].target, node) {
+			continue
+		}
+		if !node.mayBeLive() {
+			downSuccessors = append(downSuccessors, node)
 			continue
 		}
 		index := slices.IndexFunc(predecessors, func(other *draftNode) bool { return other.Zone == node.Zone && !other.IsActive })
@@ -37,6 +42,11 @@ func (d *draft) assignSuccessors() {
 		if index >= 0 {
 			predecessors = slices.Delete(predecessors, index, index+1)
 		}
+	}
+	// A new node that is down is no growth. It joins a cell only if a cell would otherwise lack a node.
+	hasEnoughNodes := countMatches(d.nodes, func(node *draftNode) bool { return node.IsActive && node.cellID != NoCell }) >= d.replicationFactor
+	for _, node := range downSuccessors {
+		node.isReserved = hasEnoughNodes && !slices.ContainsFunc(predecessors, func(other *draftNode) bool { return other.Zone == node.Zone && !other.IsActive })
 	}
 }
 

@@ -64,3 +64,23 @@ func TestSuccessorInheritsTheReplicasOfADrainedNodeThatCountsAsLive(t *testing.T
 		}
 	}
 }
+
+func TestSecondSuccessorInheritsTheReplicasIfTheFirstIsDown(t *testing.T) {
+	for nodeCount := 3; nodeCount <= 9; nodeCount++ {
+		for failedIndex := range nodeCount {
+			c := newModelCluster(t, nodeCount, 3, 3*nodeCount, 3, 0)
+			expected := c.listShards(failedIndex)
+			for offset, stoppedIndex := range []int{failedIndex, nodeCount} {
+				c.stopNode(stoppedIndex)
+				c.addNodes(1)
+				c.observed.Nodes[nodeCount+offset].Zone = c.observed.Nodes[failedIndex].Zone
+				c.runPlans(10 * time.Second)
+			}
+			c.observed.Nodes[failedIndex].IsActive = false
+			if c.runPlans(10 * time.Second); !slices.Equal(c.listShards(nodeCount+1), expected) || c.replicaMoveCount != len(expected) {
+				t.Errorf("node_count=%d: the second successor of node=%d has shards=%v after move_count=%d, expected %v",
+					nodeCount, failedIndex, c.listShards(nodeCount+1), c.replicaMoveCount, expected)
+			}
+		}
+	}
+}
