@@ -280,6 +280,16 @@ func (c *draftCell) canSpareNode(relieved *draftNode, isLoaded func(*draftNode) 
 	return 2*countMatches(c.nodes, func(node *draftNode) bool { return node != relieved && isLoaded(node) }) > len(c.nodes)
 }
 
+// canShardsSpareNode reports whether every shard of relieved has a majority of fully loaded replicas.
+func (d *draft) canShardsSpareNode(relieved *draftNode) bool {
+	for _, shard := range d.shards {
+		if slices.Contains(shard.target, relieved) && 2*countMatches(shard.target, (*draftNode).mayBeFullyLoaded) <= len(shard.target) {
+			return false
+		}
+	}
+	return true
+}
+
 // canShedAllLoad reports whether the shards of relieved would overload no other node. After two cells have merged, many
 // shards have the same three nodes, so a fully loaded majority of the cell does not imply that.
 func (d *draft) canShedAllLoad(relieved *draftNode) bool {
@@ -300,12 +310,14 @@ func (d *draft) canShedAllLoad(relieved *draftNode) bool {
 }
 
 // endExcessBackoffs returns their load to the relieved nodes that the cell cannot spare any more, after a node failed or
-// changed its cell. The node with the lowest delay is first.
+// changed its cell. The node with the lowest delay is first. A failure counts only if a shard of the relieved node needs that node.
 func (d *draft) endExcessBackoffs(cell *draftCell) {
 	relieved := slices.DeleteFunc(slices.Clone(cell.nodes), func(node *draftNode) bool { return !node.IsLive || node.backoff.Level == 0 })
 	slices.SortStableFunc(relieved, func(left, right *draftNode) int { return cmp.Compare(left.Delay, right.Delay) })
 	for _, node := range relieved {
-		if !cell.canSpareNode(node, (*draftNode).mayBeFullyLoaded) {
+		isLoadedOrDown := func(other *draftNode) bool { return other.backoff.Level == 0 || !other.mayBeLive() }
+		canSpareNode := cell.canSpareNode(node, (*draftNode).mayBeFullyLoaded) || cell.canSpareNode(node, isLoadedOrDown) && d.canShardsSpareNode(node)
+		if !canSpareNode {
 			node.backoff = node.backoff.restoreLoad(d.now)
 		} else if node.backoff.Level == maxBackoffLevel && !d.canShedAllLoad(node) {
 			node.backoff.Level = maxBackoffLevel / 2

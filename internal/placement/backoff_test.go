@@ -75,3 +75,12 @@ func TestSurvivorsOfADissolvedCellDoNotOverloadOneNode(t *testing.T) {
 		t.Errorf("backoffs=%v, expected both survivors to shed some load", c.layout.Backoffs)
 	}
 }
+
+func TestSlowNodeStaysRelievedWhenANodeWithoutACommonShardFails(t *testing.T) {
+	c := newStallingCluster(t, 4, 3, &[]int{0})
+	c.runPlans(10 * time.Second)
+	c.stopNode(3)
+	if c.runPlans(30 * time.Second); c.layout.Backoffs[c.observed.Nodes[0].Name].Level != maxBackoffLevel || c.countLeaders(0) != 0 {
+		t.Errorf("backoffs=%v leader_count=%d, expected node=0 to have no load", c.layout.Backoffs, c.countLeaders(0))
+	}
+}
