@@ -12,10 +12,21 @@
 - A large reply reserves its bytes on the connection before it is assembled, until the writer takes it. Relayed replies and forwarded query results wait in the same way.
 - After a view's barrier has reached a request's deadline, the next one runs in the background without a deadline, and later requests wait for it.
 
-**What remains.** Requests get 503 until that transfer ends. A relay forwards only whole replies, so a relayed read still fails if the leader needs over 10 s to send it to the relay.
+**What remains.** Requests get 503 until that transfer ends.
 
 **Tests.** `lognode` `TestBulkReadTimesOutOnlyWithoutProgress` and `TestConcurrentLargeRepliesKeepTheirConnection`, and `view` `TestLogReadThatOutlastsARequestServesALaterOne`, failed before the fix.
 
 **Cost.** One connection assembles at most 64 MiB of replies at once, or one larger reply.
 
 **Follow-up.** In an independent test of the fix, a client with a timeout of 5 s never got a result (`large_batch_on_slow_link.py --case client-timeout`), because only a deadline started the background barrier. A cancellation now does too, so a canceled request can leave one read per view running. `TestLogReadThatOutlastsACanceledRequestServesALaterOne` failed before.
+
+Further cases of that script:
+
+| Case | Cause | Fix | Test that failed before |
+|---|---|---|---|
+| `relay`, `relay-flush` | A relay forwards only whole replies, so the client saw no progress | The client reads the relay's byte counter once per second. It is a new optional field of `Route`, so an older relay shows no progress, as before | `TestRelayedBulkReadDoesNotTimeOutWhileTheRelayReceivesIt` |
+| `relay-flush` | Lease renewals waited behind the reply on the relay's connection to the leader | Relayed reads have their own connection | The same |
+| `relay` | The background barrier waited behind the transfer that the request had abandoned | A request starts the background barrier before the large transfer, and waits for it. That costs one more small read | `TestLargeBatchThatOutlastsARequestIsTransferredOnce` |
+| `flushed`, a regression | Requests waited for the background transfer although the batch had been flushed | The refused small read is repeated every 2 s beside the transfer, and the first reply counts | `TestBackgroundLogReadEndsOnceItsBatchIsFlushed` |
+
+With the first fix alone, both relay cases still failed. `first-read` remains, because a transfer of 16 s exceeds the request's deadline. Its first success takes 32 s instead of 48 s, and 64 s through a relay. That is still the time of two transfers, and the source of the second is not known. `neighbor` was not attempted with these changes.

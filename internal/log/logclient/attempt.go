@@ -16,6 +16,7 @@ const (
 	// least time between two such rounds of one shard.
 	successorProbeInterval = 500 * time.Millisecond
 	attemptCheckInterval   = 100 * time.Millisecond
+	relayProgressInterval  = time.Second
 )
 
 // attempt is one call to the presumed leader of a shard.
@@ -36,7 +37,23 @@ func (c *Client) callLeader(ctx context.Context, sent attempt, method rpc.Method
 		c.waitForSuccessor(ctx, sent, method)
 		cancel()
 	}).Stop()
+	if sent.onProgress != nil && sent.leader.relayAddress != "" {
+		defer time.AfterFunc(relayProgressInterval, func() { c.monitorRelayProgress(ctx, sent) }).Stop()
+	}
 	return sent.leader.sendCall(ctx, sent.transport, method, header, body)
+}
+
+// monitorRelayProgress calls sent.onProgress while large replies arrive at the attempt's relay, until ctx ends.
+func (c *Client) monitorRelayProgress(ctx context.Context, sent attempt) {
+	fetchRelayedBytes := func() int64 {
+		return c.probeNode(ctx, path{address: sent.leader.relayAddress}, sent.shard).route.RelayedBytes
+	}
+	for previousBytes := fetchRelayedBytes(); clock.SleepFor(ctx, relayProgressInterval); {
+		if relayedBytes := fetchRelayedBytes(); relayedBytes > previousBytes {
+			previousBytes = relayedBytes
+			sent.onProgress()
+		}
+	}
 }
 
 // waitForSuccessor also returns when ctx ends. A hint needs no Raft loop, and may be a long poll, so it causes no probes.

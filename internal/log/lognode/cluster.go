@@ -12,6 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/rpc"
 )
 
 // runMembership connects the node's own client, and keeps the node registered until it closes.
@@ -149,7 +150,9 @@ func (n *Node) getMap() *placement.Map { return cmp.Or(n.currentMap.Load(), n.in
 
 // buildRoute combines the placement, which may be stale or unknown, with the Raft configurations of the local replicas.
 func (n *Node) buildRoute(shard statemachine.ShardID) *logproto.Route {
-	route := &logproto.Route{ShardCount: int(n.shardCount.Load()), Leader: n.getRemoteLeader(shard).Address}
+	leader := n.getRemoteLeader(shard)
+	route := &logproto.Route{ShardCount: int(n.shardCount.Load()), Leader: leader.Address}
+	route.RelayedBytes = n.relayReadTransport.GetLargeReplyBytes(rpc.FormatTarget(leader.Name, leader.Address))
 	current := n.getMap()
 	for _, node := range current.LogNodes {
 		route.LogNodes = append(route.LogNodes, node.Address)

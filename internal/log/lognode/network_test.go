@@ -164,3 +164,25 @@ func TestRelayUsesAnEstablishedConnectionIfNewOnesFail(t *testing.T) {
 		checkCode(t, err, errcode.OK)
 	})
 }
+
+func TestRelayedBulkReadDoesNotTimeOutWhileTheRelayReceivesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sizeMiB = 6
+		cluster := startClusterWithLargeList(t, sizeMiB, 512<<10)
+		defer cluster.Network.Heal()
+		cluster.Network.Block("reader", cluster.GetAddress(cluster.FindLeader(dataShard)))
+		client := cluster.NewClient("reader")
+		var proposals sync.WaitGroup
+		defer proposals.Wait()
+		proposals.Go(func() {
+			time.Sleep(3 * time.Second)
+			startTime := time.Now()
+			if _, err := proposeValue(client, "small"); err != nil || time.Since(startTime) > maxUnavailableTime {
+				t.Errorf("a concurrent command has error=%v after %v, expected nil within %v", err, time.Since(startTime), maxUnavailableTime)
+			}
+		})
+		if body, err := client.ReadBulk(t.Context(), getAddress(dataShard, kindList), nil); len(body) != sizeMiB<<20 {
+			t.Errorf("read %d bytes, expected %d; error=%v", len(body), sizeMiB<<20, err)
+		}
+	})
+}

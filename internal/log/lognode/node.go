@@ -110,7 +110,7 @@ type Node struct {
 	relayBytes                          byteBudget
 	stagedBodies                        staging.Store
 	elider                              staging.Elider
-	relayTransport                      *rpc.Client
+	relayTransport, relayReadTransport  *rpc.Client
 	// entryBuffer holds the entry that the Raft loop builds.
 	entryBuffer []byte
 	// connected is closed when client is set.
@@ -158,7 +158,7 @@ func Start(config Config) (*Node, error) {
 		node.server.Close()
 		return nil, errors.Join(fmt.Errorf("open log directory=%s: %w", config.Directory, err), listener.Close())
 	}
-	node.relayTransport = node.host.NewPeerClient()
+	node.relayTransport, node.relayReadTransport = node.host.NewPeerClient(), node.host.NewPeerClient()
 	node.registerHandlers()
 	if config.RegisterHandlers != nil {
 		config.RegisterHandlers(node, node.server)
@@ -214,6 +214,7 @@ func newNode(config Config) *Node {
 		node.cancel()
 		node.server.Close()
 		node.relayTransport.Close()
+		node.relayReadTransport.Close()
 		err := node.host.Close()
 		node.goroutines.Wait()
 		return err

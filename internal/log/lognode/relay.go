@@ -43,12 +43,17 @@ func (n *Node) handleRelay(call *rpc.ServerCall) {
 		return
 	}
 	n.metrics.relayCount.Inc()
+	// Behind the reply to a large read, a job's lease would expire before its renewal is confirmed.
+	transport := n.relayTransport
+	if method == logproto.MethodRead || method == logproto.MethodReadHint {
+		transport = n.relayReadTransport
+	}
 	ctx, cancel := context.WithCancel(call.StartContext())
 	n.goroutines.Go(func() {
 		defer n.relayBytes.releaseRequest(call)
 		defer cancel()
 		defer context.AfterFunc(n.ctx, cancel)()
-		switch reply, err := n.relayTransport.Call(ctx, rpc.FormatTarget(leader.Name, leader.Address), method, request); {
+		switch reply, err := transport.Call(ctx, rpc.FormatTarget(leader.Name, leader.Address), method, request); {
 		case errors.Is(err, rpc.ErrNotSent):
 			call.Reply(nil, []byte{logproto.RelayNotSent})
 		case errors.Is(err, rpc.ErrNoReply) || call.ReserveReply(ctx, len(reply)) != nil:

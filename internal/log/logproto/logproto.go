@@ -247,4 +247,6 @@ type Route struct {
 	Leader string `cbor:"5,keyasint,omitempty"`
 	// HasOrdering says that the answering node implements Envelope.Order.
 	HasOrdering bool `cbor:"6,keyasint,omitempty"`
+	// RelayedBytes grows while the answering node receives large replies from Leader, which it relays only when complete.
+	RelayedBytes int64 `cbor:"7,keyasint,omitempty"`
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/compactor"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/log/statemachine"
@@ -28,7 +29,10 @@ func (l interceptedLog) ReadBulk(ctx context.Context, address statemachine.Addre
 
 // acquireInterceptedView returns the root view in a cache of its own. It replaces f.shards with a log that has no compactor.
 func (f *fixture) acquireInterceptedView(beforeRead func(context.Context)) *View {
-	log := statemachinetest.NewCluster(1, shard.NewService(testShardConfig))
+	return f.acquireInterceptedViewOfLog(statemachinetest.NewCluster(1, shard.NewService(testShardConfig)), beforeRead)
+}
+
+func (f *fixture) acquireInterceptedViewOfLog(log *statemachinetest.Cluster, beforeRead func(context.Context)) *View {
 	f.t.Cleanup(log.Close)
 	f.shards = shard.NewClient(log)
 	f.requireNoError(f.shards.CreateCollection(f.t.Context(), shard.CollectionSpec{Reference: f.reference}))
@@ -78,5 +82,46 @@ func TestLogReadThatOutlastsACanceledRequestServesALaterOne(t *testing.T) {
 			}
 		}
 		t.Fatal("all 3 requests failed")
+	})
+}
+
+func TestBackgroundLogReadEndsOnceItsBatchIsFlushed(t *testing.T) {
+	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		log := statemachinetest.NewCluster(1, shard.NewService(testShardConfig))
+		view := f.acquireInterceptedViewOfLog(log, func(ctx context.Context) { clock.SleepFor(ctx, time.Hour) })
+		f.insertLargeBatch("a")
+		synchronizeView := func() (State, error) {
+			ctx, cancel := statemachine.LimitDeadline(t.Context())
+			defer cancel()
+			return view.Synchronize(ctx)
+		}
+		if _, err := synchronizeView(); err == nil {
+			t.Fatal("the first request succeeded, expected a timeout")
+		}
+		t.Cleanup(compactor.Start(compactor.Config{Log: log, Store: f.store, Cache: f.openDiskCache(t.TempDir()), Concurrency: 2}).Close)
+		time.Sleep(5 * time.Second)
+		state, err := synchronizeView()
+		f.requireNoError(err)
+		f.requireIDs(table.Group{state.Table}, "a")
+	})
+}
+
+func TestLargeBatchThatOutlastsARequestIsTransferredOnce(t *testing.T) {
+	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		transferCount := 0
+		view := f.acquireInterceptedView(func(ctx context.Context) {
+			if transferCount++; transferCount == 1 && !clock.SleepFor(ctx, statemachine.RequestTimeout+2*time.Second) {
+				t.Error("the first transfer was canceled")
+			}
+		})
+		f.insertLargeBatch("a")
+		ctx, cancel := statemachine.LimitDeadline(t.Context())
+		defer cancel()
+		if _, err := view.Synchronize(ctx); err == nil {
+			t.Fatal("the first request succeeded, expected a timeout")
+		}
+		state, err := view.Synchronize(t.Context())
+		f.requireNoError(err)
+		f.requireIDs(table.Group{state.Table}, "a")
 	})
 }

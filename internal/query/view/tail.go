@@ -39,7 +39,13 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 	}
 	isStale := v.isManifestStale.Swap(false)
 	request := shard.TailRequest{Reference: v.key.Collection, Hashes: v.key.Hashes, MaxBytes: firstPageBytes << v.key.Hashes.Bits}
-	request.OnLargeReply = func() { v.hasUnfoldedRecords = true }
+	request.OnLargeReply = func() error {
+		v.hasUnfoldedRecords = true
+		if _, hasDeadline := ctx.Deadline(); hasDeadline && priority == priorityQuery {
+			return errNeedsBackgroundBarrier
+		}
+		return nil
+	}
 	rows := v.table.Load()
 	if rows != nil {
 		request.Cursor = rows.GetOffset()

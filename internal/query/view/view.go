@@ -130,7 +130,11 @@ func (v *View) isBarrierBusy() bool {
 // synchronizeUntil is Synchronize, but also accepts an earlier barrier that reached sufficientOffset.
 func (v *View) synchronizeUntil(ctx context.Context, sufficientOffset collection.Offset) (State, error) {
 	v.mutex.Lock()
-	arrivalNumber := v.sentNumber
+	return v.synchronizeAfterAndUnlock(ctx, v.sentNumber, sufficientOffset)
+}
+
+// synchronizeAfterAndUnlock is synchronizeUntil for a request that any barrier after arrivalNumber answers.
+func (v *View) synchronizeAfterAndUnlock(ctx context.Context, arrivalNumber uint64, sufficientOffset collection.Offset) (State, error) {
 	var tier Tier
 	for v.isBarrierRunning && v.finishedNumber <= arrivalNumber {
 		if err := v.waitForBarrierLocked(ctx); err != nil {
@@ -222,11 +226,15 @@ func (v *View) waitForBarrierLocked(ctx context.Context) error {
 	}
 }
 
+// errNeedsBackgroundBarrier ends a request's barrier before a large transfer. The log would complete a transfer that the
+// request's deadline abandons, and the next one would wait behind it.
+var errNeedsBackgroundBarrier = errcode.Errorf(errcode.Unavailable, "a large log read needs a background task, but the node is stopping")
+
 // runBarrierAndUnlock runs the next barrier on the calling goroutine.
 func (v *View) runBarrierAndUnlock(ctx context.Context, priority loadPriority) (State, error) {
 	v.isBarrierRunning = true
 	v.sentNumber++
-	previous := v.state
+	previous, barrierNumber := v.state, v.sentNumber
 	v.mutex.Unlock()
 
 	startTime := time.Now()
@@ -234,10 +242,15 @@ func (v *View) runBarrierAndUnlock(ctx context.Context, priority loadPriority) (
 	state, err := v.readLog(ctx, &previous, priority)
 	// One batch can take longer to transfer and fold than any request waits. The next barrier has no deadline, so
 	// that later requests wait for it instead of starting again.
-	if err != nil && v.hasUnfoldedRecords && priority == priorityQuery && ctx.Err() != nil && v.startPinnedTask(func(ctx context.Context) {
+	needsBackground := errors.Is(err, errNeedsBackgroundBarrier)
+	if (needsBackground || err != nil && v.hasUnfoldedRecords && priority == priorityQuery && ctx.Err() != nil) && v.startPinnedTask(func(ctx context.Context) {
 		v.mutex.Lock()
 		_, _ = v.runBarrierAndUnlock(ctx, priority) // The waiting requests get its result.
 	}) {
+		if needsBackground {
+			v.mutex.Lock()
+			return v.synchronizeAfterAndUnlock(ctx, barrierNumber, math.MaxUint64)
+		}
 		return State{}, err
 	}
 	if errcode.GetCode(err) == errcode.NotFound {

@@ -39,8 +39,8 @@ type TailRequest struct {
 	EndOffset collection.Offset
 	// IsBulk uses the connection for large replies.
 	IsBulk bool
-	// OnLargeReply, if not nil, is called before a read is repeated with IsBulk because of its size.
-	OnLargeReply func()
+	// OnLargeReply, if not nil, is called before a read is repeated with IsBulk because of its size. Its error ends the read.
+	OnLargeReply func() error
 	// IsHint skips the quorum round. The records are committed, but the head may be stale: it is not a barrier.
 	IsHint bool
 	// MinHeadOffset makes a replica that has applied less answer errcode.Unavailable.
@@ -113,11 +113,13 @@ func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error
 			return decodeTail(reply)
 		}
 	}
-	var reply []byte
+	var reply, refusedBody []byte
 	var err error
 	// The log may delete compacted batches while it reads them. The next attempt finds them missing, and resets.
 	for range 4 {
 		switch {
+		case refusedBody != nil && !request.IsHint:
+			reply, err = c.readOversizedTail(ctx, address, body, refusedBody)
 		case request.IsHint && request.IsBulk:
 			reply, err = c.log.ReadBulkHint(ctx, address, body)
 		case request.IsHint:
@@ -129,9 +131,11 @@ func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error
 		}
 		if code := errcode.GetCode(err); code == errcode.TooLarge && !request.IsBulk {
 			if request.IsBulk = true; request.OnLargeReply != nil {
-				request.OnLargeReply()
+				if err := request.OnLargeReply(); err != nil {
+					return Tail{}, err
+				}
 			}
-			body = encodeTailRequest(&request)
+			refusedBody, body = body, encodeTailRequest(&request)
 		} else if code != errcode.Truncated {
 			break
 		}
