@@ -15,3 +15,18 @@ third of their timeout, and shrinks when they take over half. Waiting does not c
 **Cost and limits.** A new process starts with 4 uploads, and doubles that with each round. The limit is at least 2, so a link far
 below 1 MB/s per process can still time out. Reading the socket's acknowledged bytes was rejected, because a proxy's buffers hide
 the progress too.
+
+## The limit collapsed on slow connections
+
+**Found by** an independent test of the fix, `upload_limit_collapses_on_slow_connections.py`. With 1.3 MB/s per connection and no
+total limit, two uploads ran at a time, and flushes fell behind 7 MB/s of writes.
+
+**Cause.** Every slow upload counted as saturation, also if a lower concurrency did not shorten it.
+
+**Fix.** The limiter records the time per byte at the limit of 2, and grows by half per round while uploads stay within 1.25 times
+that. Uploads between a third and half of their timeout now lower the limit too, so that this baseline gets measured.
+
+**Test.** `TestUploadLimitGrowsOnSlowConnections`.
+
+**Cost and limits.** Slow connections first take a few rounds at a low limit. On a link that barely completes two uploads, trying a
+third can time out. For 5 minutes after a timeout, only uploads within two thirds of their timeout therefore raise the limit.

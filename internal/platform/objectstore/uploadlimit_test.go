@@ -48,3 +48,25 @@ func TestUploadsUseTheLinkWithoutTimeouts(t *testing.T) {
 		})
 	}
 }
+
+func TestUploadLimitGrowsOnSlowConnections(t *testing.T) {
+	const uploadCount, maxRoundCount, timeout = 200, 15, attemptTimeout + PartBytes*uploadTimePerByte
+	for _, uploadDuration := range []time.Duration{timeout * 4 / 10, timeout * 6 / 10, timeout * 9 / 10} {
+		synctest.Test(t, func(t *testing.T) {
+			var uploads errgroup.Group
+			limiter, startTime := newUploadLimiter(), time.Now()
+			for range uploadCount {
+				uploads.Go(func() error {
+					return limiter.runUpload(t.Context(), PartBytes, timeout, func() error {
+						time.Sleep(uploadDuration)
+						return nil
+					})
+				})
+			}
+			err := uploads.Wait()
+			if roundCount := int(time.Since(startTime) / uploadDuration); err != nil || roundCount > maxRoundCount {
+				t.Errorf("upload_duration=%s: error=%v round_count=%d, expected at most %d", uploadDuration, err, roundCount, maxRoundCount)
+			}
+		})
+	}
+}
