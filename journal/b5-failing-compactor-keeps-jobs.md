@@ -19,3 +19,17 @@ only one secondary. Demoting the failing compactor to a secondary was rejected: 
 the attempts.
 
 With the cut delayed by 15 s, the script got 916 refusals and a tail of 121 s before the fix, and none and 67 s after it.
+
+## Three defects of the suspension
+
+**Found by** an independent test of the fix.
+
+| Script | Symptom and cause | Fix | Test |
+|---|---|---|---|
+| `full_bucket_suspends_deletions.py` | A bucket at its quota stayed full, because refused uploads suspended deletions too | Deletions wait only until a GET is answered, which is now sent at once | `TestRefusedUploadsDoNotSuspendDeletions` |
+| `long_lease_delays_resumption.py` | With `--job-lease 30s`, the suspension lasted 90 s | It lasts at most 15 s, and a secondary polls at least every 5 s | `TestLongLeaseDoesNotExtendSuspension` |
+| `server_with_slow_store_stops_cell_writes.py` | At 100 KB/s, a third of the writes got 429. Queued uploads timed out in sequence, and each suspension ended before the secondary polled | An upload that fails after 5 s or more, in which the compactor completed fewer bytes than its size, starts the longest suspension and cancels the uploads of all flushes | `TestStalledUploadReleasesQueuedFlushes` |
+
+**Cost and limits.** One such timeout stops a compactor's flushes for 15 s, also if it is the only compactor, or if only one striped
+endpoint has failed. A compactor with a slow link still acquires flushes after each suspension, and holds them until the first upload
+times out. Requiring a successful probe upload was rejected: a single compactor on a slow link would never run the small jobs that it can complete.

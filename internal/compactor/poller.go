@@ -110,7 +110,7 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
 	if p.shouldYieldJob(class) {
 		clock.SleepFor(ctx, yieldDelay)
 	}
-	if p.storeSuspension.isActive.Load() || class == shard.ClassDelete && p.deletionSuspension.isActive.Load() {
+	if p.isSuspended(class) {
 		p.isAcquiring[class].Store(false)
 		return
 	}
@@ -126,7 +126,7 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
 	p.requestPoll()
 	isCommitted := p.runJob(ctx, job)
 	if class == shard.ClassDelete {
-		p.recordDeletionOutcome(ctx, job, isCommitted)
+		p.recordDeletionOutcome(job, isCommitted)
 	}
 	if isCommitted {
 		p.requestPoll()
@@ -135,13 +135,18 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
 	}
 }
 
-func (p *shardPoller) recordDeletionOutcome(ctx context.Context, job *shard.Job, isCommitted bool) {
+// isSuspended exempts deletions from the backoff of uploads, because they free a bucket that is at its quota.
+func (p *shardPoller) isSuspended(class shard.JobClass) bool {
+	if class == shard.ClassDelete {
+		return p.isProbingStore.Load() || p.deletionSuspension.isActive()
+	}
+	return p.isProbingStore.Load() || p.storeSuspension.isActive()
+}
+
+func (p *shardPoller) recordDeletionOutcome(job *shard.Job, isCommitted bool) {
 	if isCommitted {
-		p.deletionSuspension.failureCount.Store(0)
-	} else if p.deletionSuspension.isActive.CompareAndSwap(false, true) {
-		p.goroutines.Go(func() {
-			p.deletionSuspension.waitAfterFailure(ctx, job.LeaseDuration)
-			p.deletionSuspension.isActive.Store(false)
-		})
+		p.deletionSuspension.resetBackoff()
+	} else {
+		p.deletionSuspension.recordFailure(failureDelay, job.LeaseDuration)
 	}
 }

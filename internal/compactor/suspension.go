@@ -2,24 +2,72 @@ package compactor
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/state/shard"
 )
+
+const (
+	// maxSuspension is three polls of a secondary, and half of the time in which compaction resumes after an outage.
+	maxSuspension = 15 * time.Second
+	// An upload that fails after minStallDuration has used its retries or timeouts.
+	minStallDuration = 5 * time.Second
+)
+
+var errUploadsStalled = errors.New("upload canceled, because another upload timed out and the compactor's uploads make no progress")
 
 // suspension keeps a compactor from acquiring jobs that it would fail, so that another one takes them.
 type suspension struct {
-	isActive atomic.Bool
-	// failureCount counts the suspensions since the last success.
-	failureCount atomic.Int32
+	mutex   sync.Mutex // guards the fields below
+	endTime time.Time
+	// backoff is the duration of the last suspension, or 0 after a success.
+	backoff time.Duration
 }
 
-// waitAfterFailure grows to three leases: a secondary takes a job that is overdue by two, and polls once in each.
-func (s *suspension) waitAfterFailure(ctx context.Context, leaseDuration time.Duration) {
-	clock.SleepFor(ctx, min(failureDelay<<(2*min(s.failureCount.Add(1)-1, 8)), 3*leaseDuration))
+func (s *suspension) isActive() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Now().Before(s.endTime)
+}
+
+func (s *suspension) resetBackoff() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.backoff = 0
+}
+
+// recordFailure starts or extends the suspension. Three leases suffice: a secondary takes a job that is overdue by two, and
+// polls at least once in each.
+func (s *suspension) recordFailure(minBackoff, leaseDuration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	remaining := time.Until(s.endTime)
+	if remaining <= 0 {
+		s.backoff *= 4
+	}
+	s.backoff = min(max(s.backoff, minBackoff), 3*leaseDuration, maxSuspension)
+	s.endTime = time.Now().Add(max(s.backoff, remaining))
+}
+
+// uploadTracker holds the progress of all uploads of a compactor.
+type uploadTracker struct {
+	completedBytes atomic.Int64
+	// flushUploads maps the context of each running or queued upload of a flush to its context.CancelCauseFunc.
+	flushUploads sync.Map
+}
+
+// cancelFlushUploads releases the tails whose uploads would otherwise time out one after another.
+func (t *uploadTracker) cancelFlushUploads() {
+	for _, value := range t.flushUploads.Range {
+		cancel, _ := value.(context.CancelCauseFunc)
+		cancel(errUploadsStalled)
+	}
 }
 
 // uploadObserver is the store through which a job uploads.
@@ -30,25 +78,38 @@ type uploadObserver struct {
 
 // PutObject implements objectstore.Store.
 func (o uploadObserver) PutObject(ctx context.Context, key string, data []byte) error {
-	err := o.Store.PutObject(ctx, key, data)
+	tracker := &o.run.uploads
+	uploadContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if class := o.run.job.Class; class == shard.ClassFlush || class == shard.ClassDrain {
+		tracker.flushUploads.Store(uploadContext, cancel)
+		defer tracker.flushUploads.Delete(uploadContext)
+	}
+	startTime, initialBytes := time.Now(), tracker.completedBytes.Load()
+	err := o.Store.PutObject(uploadContext, key, data)
 	if err == nil {
+		tracker.completedBytes.Add(int64(len(data)))
 		o.run.recordProgress()
-		o.run.storeSuspension.failureCount.Store(0)
+		o.run.storeSuspension.resetBackoff()
 	} else if ctx.Err() == nil {
 		o.run.hasUploadFailed.Store(true)
+		if time.Since(startTime) >= minStallDuration && tracker.completedBytes.Load()-initialBytes < int64(len(data)) {
+			o.run.storeSuspension.recordFailure(maxSuspension, o.run.job.LeaseDuration)
+			tracker.cancelFlushUploads()
+		}
 	}
 	return err
 }
 
-// suspendAcquisition stops the acquisition of all jobs for a backoff, and then until the object store answers.
+// suspendAcquisition stops the acquisition of jobs that upload for a backoff, and of all jobs until the object store answers.
 func (r *jobRun) suspendAcquisition(ctx context.Context) {
-	if !r.storeSuspension.isActive.CompareAndSwap(false, true) {
+	r.storeSuspension.recordFailure(failureDelay, r.job.LeaseDuration)
+	if !r.isProbingStore.CompareAndSwap(false, true) {
 		return
 	}
-	c, leaseDuration, probe := r.Compactor, r.job.LeaseDuration, r.getObjectID(0)
+	c, probe := r.Compactor, r.getObjectID(0)
 	c.goroutines.Go(func() {
-		defer c.storeSuspension.isActive.Store(false)
-		c.storeSuspension.waitAfterFailure(ctx, leaseDuration)
+		defer c.isProbingStore.Store(false)
 		// No object has the key of a blob. The key varies, so that one unavailable stripe does not stop all jobs.
 		for ; ; probe.Sequence++ {
 			_, err := c.config.Store.GetObject(ctx, probe.FormatKey())

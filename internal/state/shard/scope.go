@@ -23,7 +23,12 @@ const (
 // getTakeoverDelay exceeds the wait for a slot on a busy primary.
 func (c *Config) getTakeoverDelay() time.Duration { return 2 * c.LeaseDuration }
 
-func (c *Config) getSecondaryPollDelay() time.Duration { return c.getTakeoverDelay() / 2 }
+// maxSecondaryPollDelay lets a secondary poll during the suspension of a failing primary, whatever LeaseDuration is.
+const maxSecondaryPollDelay = 5 * time.Second
+
+func (c *Config) getSecondaryPollDelay() time.Duration {
+	return min(c.getTakeoverDelay()/2, maxSecondaryPollDelay)
+}
 
 // JobScope is the part of a shard's work that one compactor asks for. The zero value is all of it. Scopes only decide
 // where jobs run: they may overlap, and change at any time.

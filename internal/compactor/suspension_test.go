@@ -1,0 +1,75 @@
+package compactor
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/state/shard"
+)
+
+func refuseUploads(_ context.Context, method objectstore.Method, _ string, execute func() error) error {
+	if method == objectstore.MethodPut {
+		return errors.New("the bucket is at its quota")
+	}
+	return execute()
+}
+
+func TestRefusedUploadsDoNotSuspendDeletions(t *testing.T) {
+	runWithFixture(t, shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay}, func(f *fixture) {
+		f.startCompactor(Config{})
+		deleted := f.createCollection(0)
+		f.appendBatch(deleted, makeBatch(record.OperationAdd, 0, 1, "secret"))
+		f.waitUntilIndexed(5*time.Second, deleted)
+		f.store.SetInterceptor(refuseUploads)
+		f.appendBatch(f.createCollection(1), makeBatch(record.OperationAdd, 0, 1, "document"))
+		time.Sleep(16 * time.Second)
+		f.expectSuccess(f.client.DeleteCollection(f.Context(), deleted.ID))
+		f.waitUntilNoLeak(3 * time.Second)
+	})
+}
+
+func TestLongLeaseDoesNotExtendSuspension(t *testing.T) {
+	runWithFixture(t, shard.Config{FlushAge: time.Second, LeaseDuration: 30 * time.Second}, func(f *fixture) {
+		f.store.SetInterceptor(refuseUploads)
+		f.startCompactor(Config{})
+		reference := f.createCollection(0)
+		f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 1, "document"))
+		time.Sleep(50 * time.Second)
+		f.store.SetInterceptor(nil)
+		f.waitUntil(30*time.Second, "the tail is flushed", func() bool { return f.describeCollection(reference).CompactedOffset > 0 })
+	})
+}
+
+func TestStalledUploadReleasesQueuedFlushes(t *testing.T) {
+	runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
+		faulty, scopes, permits := objectstore.NewMemory(), Scopes{1: {Default: shard.Secondary}}, make(chan struct{}, 1)
+		faulty.SetInterceptor(func(ctx context.Context, method objectstore.Method, key string, execute func() error) error {
+			if method != objectstore.MethodPut {
+				return execute()
+			}
+			permits <- struct{}{}
+			defer func() { <-permits }()
+			return failAfterTimeout(method)(ctx, method, key, execute)
+		})
+		f.startCompactor(Config{Store: faulty})
+		f.startCompactor(Config{GetScopes: func() Scopes { return scopes }})
+		var references []collection.Reference
+		for index := range 4 {
+			references = append(references, f.createCollection(index))
+			f.appendBatch(references[index], makeBatch(record.OperationAdd, 0, 1, "document"))
+			time.Sleep(2 * time.Second)
+		}
+		// The first upload fails after 13.5 s, and the secondary polls every 5 s.
+		time.Sleep(14 * time.Second)
+		for index, reference := range references {
+			if offset := f.describeCollection(reference).CompactedOffset; offset != 1 {
+				f.Errorf("collection_index=%d: compacted_offset=%d, expected 1", index, offset)
+			}
+		}
+	})
+}
