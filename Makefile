@@ -76,8 +76,8 @@ test-simulation:
 test-mutations:
 	go test -count=1 -timeout 0 -v ./test/simulation -run 'MutationsAreDetected$$' -mutations $(MUTATION_FLAGS)
 
-test-reproductions: build $(PYTHON_READY)
-	$(PYTEST) test/reproductions
+test-reproductions: build $(PYTHON_READY) $(addprefix $(RELEASE_PREFIX),$(RELEASES))
+	LOGVEC_RELEASE_PREFIX=$(RELEASE_PREFIX) $(PYTEST) test/reproductions
 
 test-clients: build $(PYTHON_READY)
 	$(PYTEST) test/conformance test/backpressure

@@ -1,7 +1,9 @@
 """Run the reproduction scripts, each on its own cluster.
 
 A script exits with 1 if it shows its bug, with 0 if the promise holds, and with 2 after a
-harness error. It takes the binary from LOGVEC_BINARY, and its first port from --port.
+harness error. EX_UNAVAILABLE skips its test, with the last line of output as the reason.
+It takes the binary from LOGVEC_BINARY, that of a release from LOGVEC_RELEASE_PREFIX followed by
+the commit, and its first port from --port. --control omits the trigger.
 """
 
 import concurrent.futures
@@ -9,9 +11,11 @@ import contextlib
 import os
 import queue
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -21,7 +25,20 @@ DIRECTORY = Path(__file__).resolve().parent
 FIRST_PORT, PORTS_PER_SCRIPT = 9000, 200
 # The scripts' slot counts and pool sizes assume this many cores. They leave them mostly idle.
 CORES_PER_SCRIPT, MAX_JOB_COUNT = 8, 8
-TIMEOUT_SECONDS = 900
+TIMEOUT_SECONDS, PORT_TIMEOUT_SECONDS = 900, 30
+
+
+def wait_for_free_ports(first_port):
+    """Wait for the previous script's nodes, which can outlive it, to release their ports."""
+    deadline = time.monotonic() + PORT_TIMEOUT_SECONDS
+    for port in range(first_port, first_port + PORTS_PER_SCRIPT):
+        while time.monotonic() < deadline:
+            with (
+                contextlib.suppress(OSError),
+                socket.create_server(("127.0.0.1", port)),
+            ):
+                break
+            time.sleep(0.2)
 
 
 def run_script(command, job_index):
@@ -32,7 +49,9 @@ def run_script(command, job_index):
         str(cores[(job_index * CORES_PER_SCRIPT + offset) % len(cores)])
         for offset in range(CORES_PER_SCRIPT)
     }
-    arguments += ["--port", str(FIRST_PORT + job_index * PORTS_PER_SCRIPT)]
+    first_port = FIRST_PORT + job_index * PORTS_PER_SCRIPT
+    wait_for_free_ports(first_port)
+    arguments += ["--port", str(first_port)]
     with tempfile.TemporaryFile("w+", errors="replace") as output:
         process = subprocess.Popen(
             ["taskset", "-c", ",".join(cpu_list), sys.executable, "-u"]

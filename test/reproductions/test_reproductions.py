@@ -1,12 +1,33 @@
 """Show each known issue of the README on real processes."""
 
+import os
 import re
 from pathlib import Path
 
 import pytest
 
-# The script, with its arguments, for each ID in the README's known issues.
-KNOWN_ISSUES = {}
+# The script, with its arguments, for each ID in the README's known issues. The slowest start first.
+KNOWN_ISSUES = {
+    "B20": "search/updates_of_large_metadata_block_reads.py",
+    "B3": "operations/leaderless_replica_retains_wal.py",
+    "E6": "search/flush_copies_grown_record.py",
+    "E16": "search/uncached_flush_holds_inherited_vectors.py",
+    "B26": "operations/lost_server_overloads_zone_peer.py",
+    "F1": "operations/damaged_segment_blocks_purge_of_other_collections.py",
+    "F2": "operations/inaccessible_manifest_keeps_other_backups.py",
+    "F32": "operations/killed_export_keeps_deleted_data.py",
+    "F36": "operations/tenant_creation_needs_every_replica.py",
+    "A24": "operations/rollback_in_store_outage_is_undetected.py",
+    "B38": "writes/slow_query_node_stalls_writes_of_healthy_node.py",
+    "E17": "clients/handshakes_delay_clients_of_same_address.py",
+    "A7": "operations/deleted_tenant_key_in_rolling_upgrade.py",
+    "A27": "operations/restore_keeps_usage_of_recreated_tenant.py",
+    "F11": "operations/export_from_full_store_fails_on_deletion.py",
+    "F9": "operations/upgrade_catalog_errors.py",
+    "A30": "clients/python_client_dot_segment_deletes_parent.py",
+    "F25": "search/large_pattern_is_refused.py",
+    "A1": "writes/late_request_resurrects_deleted_record.py",
+}
 # Scripts of fixed bugs that no Go test repeats on real processes.
 FIXED_COMMANDS = [
     "writes/large_delete_starves_beside_writes.py",
@@ -22,6 +43,8 @@ class BrokenPromiseError(Exception):
 
 def require_promise(script_results, command):
     status, output = script_results[command].result()
+    if status == os.EX_UNAVAILABLE:
+        pytest.skip(output.splitlines()[-1])
     # Python also exits with 1 after an uncaught exception.
     if status == 1 and not re.match(
         r"[\w.]*(Error|Exception)\b", output.splitlines()[-1]

@@ -1,0 +1,107 @@
+"""A restored tenant has the records_written of a deleted tenant of the same name.
+
+Trigger: tenants delete their collections. A proxy then delays the upload of a backup's first
+checkpoint, while the tenants are deleted and created again. --control does that before the backup.
+"""
+
+import concurrent.futures
+import threading
+import time
+
+from operations_support import (
+    Cluster,
+    get_binary,
+    require,
+    run_scenario,
+    start_nodes,
+    start_store_proxy,
+    wait_until,
+)
+
+TENANT_NAMES = [f"tenant-{index}" for index in range(6)]
+
+
+def run_test(directory, options):
+    upload_started, upload_allowed = threading.Event(), threading.Event()
+
+    def delay_checkpoint(request, forward):
+        if request.command == "PUT" and "/checkpoints/" in request.path:
+            upload_started.set()
+            upload_allowed.wait(60)
+        return forward()
+
+    cluster = Cluster(
+        directory,
+        options.port,
+        get_binary(),
+        LOGVEC_S3_ENDPOINTS=f"http://127.0.0.1:{options.port + 2}",
+    )
+    start_store_proxy(options.port + 2, options.port, delay_checkpoint)
+    servers = start_nodes(cluster.define_founders("server", ["server-0"], "--shards=3"))
+    cluster.set_seeds(servers)
+    api, executor = (
+        cluster.get_api(servers[0]),
+        concurrent.futures.ThreadPoolExecutor(16),
+    )
+    for name in TENANT_NAMES:
+        api.call("POST", "/api/v2/tenants", {"name": name})
+        api.call("POST", f"/api/v2/tenants/{name}/databases", {"name": "main"})
+        path = f"/api/v2/tenants/{name}/databases/main/collections"
+        for index in range(6):
+            api.call(
+                "POST",
+                f"{path}/{api.call('POST', path, {'name': f'notes-{index}'})['id']}/add",
+                {"ids": ["a"], "embeddings": [[1, 2]]},
+            )
+            api.call("DELETE", f"{path}/notes-{index}")
+    time.sleep(3)  # The data shards drop the collections.
+
+    def recreate_tenant(name):
+        require(
+            wait_until(
+                lambda: api.send("DELETE", f"/api/v2/tenants/{name}")[0] in (200, 404),
+                30,
+            ),
+            "the deletion",
+        )
+        api.call("POST", "/api/v2/tenants", {"name": name})
+
+    def get_counts(api):
+        return [
+            api.call("GET", f"/api/v2/tenants/{name}/usage")["records_written"]
+            for name in TENANT_NAMES
+        ]
+
+    if options.control:
+        list(executor.map(recreate_tenant, TENANT_NAMES))
+    backup = executor.submit(cluster.run_command, "backup", "create")
+    require(upload_started.wait(60), "the first checkpoint")
+    if not options.control:
+        list(executor.map(recreate_tenant, TENANT_NAMES))
+    time.sleep(2)
+    upload_allowed.set()
+    require(backup.result()[0] == 0, f"backup create: {backup.result()}")
+    expected = get_counts(api)
+    result = cluster.run_command(
+        "restore",
+        "--backup=latest",
+        f"--from-s3-endpoints=http://127.0.0.1:{options.port}",
+        "--s3-prefix=restored/",
+    )
+    require(result[0] == 0, f"restore: {result}")
+    servers[0].stop()
+    del cluster.environment["LOGVEC_SEEDS"]
+    (restored,) = start_nodes(
+        cluster.define_founders(
+            "server", ["restored-0"], "--shards=3", "--s3-prefix=restored/"
+        )
+    )
+    time.sleep(3)
+    actual = get_counts(cluster.get_api(restored))
+    return any(
+        actual
+    ), f"expected records_written={expected} as in the source; got {actual}"
+
+
+if __name__ == "__main__":
+    run_scenario(run_test)
