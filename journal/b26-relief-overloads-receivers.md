@@ -28,7 +28,7 @@ against 17 and 27. The zone peer still holds 57 replicas against about 30, becau
 
 ## Follow-up
 
-An independent test of the fix found a regression (`slow_node_regains_load_in_cell_of_four.py`). In a cell of four, a node that was still slow lost its relief
-when its zone peer failed, although they share no shard. In the script it became eligible for leaderships, but received none. The check counted only a majority of the cell. A failure now ends the relief only if a shard of the
+An independent test of the fix suggested a regression. In a cell of four, a node that was still slow lost its relief
+when its zone peer failed, although they share no shard. On real processes it became eligible for leaderships, but received none. The check counted only a majority of the cell. A failure now ends the relief only if a shard of the
 relieved node lacks a majority of fully loaded replicas. `TestSlowNodeStaysRelievedWhenANodeWithoutACommonShardFails` fails without this.
 The cost is that two of the four nodes lead all shards. A node that becomes slow only after the failure is still not relieved until the failed one is replaced.
