@@ -29,4 +29,6 @@ Further cases of that script:
 | `relay` | The background barrier waited behind the transfer that the request had abandoned | A request starts the background barrier before the large transfer, and waits for it. That costs one more small read | `TestLargeBatchThatOutlastsARequestIsTransferredOnce` |
 | `flushed`, a regression | Requests waited for the background transfer although the batch had been flushed | The refused small read is repeated every 2 s beside the transfer, and the first reply counts | `TestBackgroundLogReadEndsOnceItsBatchIsFlushed` |
 
-With the first fix alone, both relay cases still failed. `first-read` remains, because a transfer of 16 s exceeds the request's deadline. Its first success takes 32 s instead of 48 s, and 64 s through a relay. That is still the time of two transfers, and the source of the second is not known. `neighbor` was not attempted with these changes.
+With the first fix alone, both relay cases still failed. `first-read` remains, because a transfer of 16 s exceeds the request's deadline. Its first success takes 32 s instead of 48 s, and 64 s through a relay. That is still the time of two transfers, and the source of the second is not known.
+
+In `neighbor`, another collection's reply waited behind the large one. A client now has a second connection for bulk reads, and takes the one that has received less of its current reply. That also covers a transfer whose caller has left. `TestBulkReadDoesNotWaitBehindALongTransfer` failed before. The cost is one more connection per client and log node, opened on demand, with its own 64 MiB of replies. Both share the link. A read still waits behind two long transfers, behind one whose first byte had not arrived, and between a relay and the leader.

@@ -3,6 +3,7 @@ package logclient
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
@@ -65,7 +66,7 @@ func (c *Client) waitForSuccessor(ctx context.Context, sent attempt, method rpc.
 		if needsSuccessor {
 			if current := c.shards[sent.shard].leader.Load(); current != nil && current.stamp.Term > sent.leader.stamp.Term && current.address != sent.leader.address {
 				// A node that names its successor has a running loop, and answers or redirects. A bulk read keeps its progress there.
-				if sent.transport != c.bulkTransport || c.probeNode(ctx, sent.leader.path, sent.shard).route.Leader == "" {
+				if !slices.Contains(c.bulkTransports[:], sent.transport) || c.probeNode(ctx, sent.leader.path, sent.shard).route.Leader == "" {
 					return
 				}
 				needsSuccessor = false

@@ -36,11 +36,12 @@ type Config struct {
 
 // Client is safe for concurrent use. A process needs only one.
 type Client struct {
-	// Large replies use bulkTransport and large commands uploadTransport, so that neither delays a barrier.
-	transport, bulkTransport, uploadTransport *rpc.Client
-	followerTransports                        [followerConnectionCount]*rpc.Client
-	seeds                                     []string
-	logger                                    *slog.Logger
+	// Large replies use bulkTransports and large commands uploadTransport, so that neither delays a barrier.
+	transport, uploadTransport *rpc.Client
+	bulkTransports             [2]*rpc.Client
+	followerTransports         [followerConnectionCount]*rpc.Client
+	seeds                      []string
+	logger                     *slog.Logger
 	// shards is indexed by ShardID.
 	shards              []shardRouting
 	retryCount          prometheus.Counter
@@ -70,11 +71,13 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	transport := rpc.NewClient(config.Network, rpc.ClientOptions{})
 	client := &Client{
 		transport:       transport,
-		bulkTransport:   rpc.NewClient(config.Network, rpc.ClientOptions{Fallback: transport}),
 		uploadTransport: rpc.NewClient(config.Network, rpc.ClientOptions{IsPaced: true, Fallback: transport}),
 		seeds:           slices.Clone(config.Seeds),
 		logNodes:        slices.Clone(config.Seeds),
 		logger:          config.Logger,
+	}
+	for index := range client.bulkTransports {
+		client.bulkTransports[index] = rpc.NewClient(config.Network, rpc.ClientOptions{Fallback: transport})
 	}
 	for index := range client.followerTransports {
 		client.followerTransports[index] = rpc.NewClient(config.Network, rpc.ClientOptions{})
@@ -108,12 +111,15 @@ func (c *Client) Close() {
 	c.cancel()
 	c.mutex.Unlock()
 	c.transport.Close()
-	c.bulkTransport.Close()
-	c.uploadTransport.Close()
-	for _, transport := range c.followerTransports {
+	for _, transport := range c.listSecondaryTransports() {
 		transport.Close()
 	}
 	c.goroutines.Wait()
+}
+
+// listSecondaryTransports returns every transport other than c.transport.
+func (c *Client) listSecondaryTransports() []*rpc.Client {
+	return append(slices.Concat(c.followerTransports[:], c.bulkTransports[:]), c.uploadTransport)
 }
 
 // GetShardCount implements statemachine.Client.

@@ -97,7 +97,7 @@ func (c *Client) invalidateSilentLeader(shard statemachine.ShardID, failed *lead
 			}
 		}
 	}
-	for _, transport := range append(c.followerTransports[:], c.bulkTransport, c.uploadTransport) {
+	for _, transport := range c.listSecondaryTransports() {
 		transport.CloseConnection(failed.address)
 	}
 }

@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -12,28 +13,28 @@ import (
 
 // Read implements statemachine.Client.
 func (c *Client) Read(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
-	return c.sendRead(ctx, c.transport, logproto.MethodRead, address, body)
+	return c.sendRead(ctx, false, logproto.MethodRead, address, body)
 }
 
 // ReadBulk implements statemachine.Client.
 func (c *Client) ReadBulk(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
-	return c.sendRead(ctx, c.bulkTransport, logproto.MethodRead, address, body)
+	return c.sendRead(ctx, true, logproto.MethodRead, address, body)
 }
 
 // ReadHint implements statemachine.Client.
 func (c *Client) ReadHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
-	return c.sendRead(ctx, c.transport, logproto.MethodReadHint, address, body)
+	return c.sendRead(ctx, false, logproto.MethodReadHint, address, body)
 }
 
 // ReadBulkHint implements statemachine.Client.
 func (c *Client) ReadBulkHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
-	return c.sendRead(ctx, c.bulkTransport, logproto.MethodReadHint, address, body)
+	return c.sendRead(ctx, true, logproto.MethodReadHint, address, body)
 }
 
 // limitRead ends a read after statemachine.RequestTimeout. The duration of a bulk read depends on its size and on the
 // link, so onProgress restarts its timeout.
-func (c *Client) limitRead(parent context.Context, transport *rpc.Client) (_ context.Context, _ context.CancelFunc, onProgress func()) {
-	if transport != c.bulkTransport {
+func (c *Client) limitRead(parent context.Context, isBulk bool) (_ context.Context, _ context.CancelFunc, onProgress func()) {
+	if !isBulk {
 		ctx, cancel := statemachine.LimitDeadline(parent)
 		return ctx, cancel, nil
 	}
@@ -42,11 +43,22 @@ func (c *Client) limitRead(parent context.Context, transport *rpc.Client) (_ con
 	return ctx, func() { timer.Stop(); cancel(nil) }, func() { timer.Reset(statemachine.RequestTimeout) }
 }
 
-func (c *Client) sendRead(ctx context.Context, transport *rpc.Client, method rpc.Method, address statemachine.Address, body []byte) ([]byte, error) {
+// selectReadTransport keeps a bulk read from waiting behind the longest transfer, because a connection carries one reply at a time.
+func (c *Client) selectReadTransport(leader *leaderRoute, isBulk bool) *rpc.Client {
+	switch peerAddress := cmp.Or(leader.relayAddress, leader.address); {
+	case !isBulk:
+		return c.transport
+	case c.bulkTransports[0].GetPartialReplyBytes(peerAddress) > c.bulkTransports[1].GetPartialReplyBytes(peerAddress):
+		return c.bulkTransports[1]
+	}
+	return c.bulkTransports[0]
+}
+
+func (c *Client) sendRead(ctx context.Context, isBulk bool, method rpc.Method, address statemachine.Address, body []byte) ([]byte, error) {
 	if err := c.checkShard(address.Shard); err != nil {
 		return nil, err
 	}
-	ctx, cancel, onProgress := c.limitRead(ctx, transport)
+	ctx, cancel, onProgress := c.limitRead(ctx, isBulk)
 	defer cancel()
 	var buffer [logproto.RequestHeaderBytes]byte
 	header := logproto.AppendRequestHeader(buffer[:0], address)
@@ -55,7 +67,7 @@ func (c *Client) sendRead(ctx context.Context, transport *rpc.Client, method rpc
 		if leader == nil {
 			return nil, createUnavailableError(ctx, address.Shard)
 		}
-		reply, err := c.callLeader(ctx, attempt{address.Shard, leader, transport, onProgress}, method, header, body)
+		reply, err := c.callLeader(ctx, attempt{address.Shard, leader, c.selectReadTransport(leader, isBulk), onProgress}, method, header, body)
 		if err != nil {
 			if !isTransportError(err) {
 				return nil, err

@@ -137,6 +137,16 @@ func (c *Client) GetLargeReplyBytes(address string) (byteCount int64) {
 	return byteCount
 }
 
+// GetPartialReplyBytes returns how much of an incomplete large reply has arrived from address, even if its caller has left.
+func (c *Client) GetPartialReplyBytes(address string) int64 {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if connection := c.connections[address]; connection != nil && connection.acceptsCalls() {
+		return max(0, connection.largeReplyBytes.Load()-connection.completeReplyBytes.Load())
+	}
+	return 0
+}
+
 // getConnection returns the open or connecting connection to address, or nil after Close.
 func (c *Client) getConnection(address string) *clientConnection {
 	c.mutex.RLock()

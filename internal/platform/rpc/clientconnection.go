@@ -46,7 +46,8 @@ type clientConnection struct {
 	isRetired    atomic.Bool
 	// isEstablished is set after the handshake. hasDialFailed is the previous connection's until this one's dial ends.
 	isEstablished, hasDialFailed atomic.Bool
-	largeReplyBytes              atomic.Int64
+	// completeReplyBytes is largeReplyBytes at the end of the latest frame.
+	largeReplyBytes, completeReplyBytes atomic.Int64
 	// hasFailed publishes the next three fields. They are the previous connection's until then, or zero.
 	hasFailed                 atomic.Bool
 	outageStartTime, failedAt time.Time
@@ -230,6 +231,7 @@ func (c *clientConnection) readReplies(socket io.Reader) error {
 		if err != nil {
 			return err
 		}
+		c.completeReplyBytes.Store(c.largeReplyBytes.Load())
 		if header.frameType == frameAlias {
 			c.client.goroutines.Go(c.retireAlias)
 		}
