@@ -47,3 +47,6 @@ fails without that.
 
 It costs one PUT per start. A resumed original runs until its next read of the registration. One that was cut off from both the store and the
 copy also yields, although it may have acknowledged writes; they stay on its disks.
+
+**A regression.** An independent test of the generations showed that a restarted node yielded to the late confirmation of its own killed predecessor (`delayed_confirmation_stops_restarted_node.py`).
+Until its first write, a node now follows its predecessor's record. `TestLateConfirmationOfAKilledPredecessorRefusesNobody` fails without that.

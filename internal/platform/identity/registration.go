@@ -168,7 +168,8 @@ func (r *Registration) updateRecord(ctx context.Context, mayConfirm func() bool)
 	if err != nil {
 		return err
 	}
-	if r.predecessor == nil {
+	// The predecessor's confirmation may arrive between the first read and the first write.
+	if r.predecessor == nil || !r.isWritten && stored.ProcessID == r.predecessor.ProcessID {
 		r.recordPredecessor(stored)
 	}
 	if stored.ProcessID == r.own.ProcessID {
