@@ -1,0 +1,24 @@
+# What the correctness fixes cost together
+
+`e462288` and `4a3f15d` ran alternately, three times each, on an idle machine with 32 AMD EPYC cores:
+
+```sh
+logvec bench agents --scale 0.004 --rate 0.08 --duration 20s --warmup 5s
+```
+
+That is 1.07 million records, and 4,000 queries and 4,000 writes per second. No request failed. Each audit of 1.28 million keys found no wrong answer, and the lowest recall was 0.988.
+
+| | `e462288` | `4a3f15d` |
+|---|---|---|
+| Query p50, ms | 2.4, 2.0, 2.0 | 2.3, 2.0, 2.1 |
+| Query p99, ms | 9.6, 6.3, 6.4 | 7.6, 6.2, 7.4 |
+| Query of a large collection, p50, ms | 3.2, 2.7, 2.9 | 3.5, 3.1, 3.1 |
+| Write p50, ms | 2.9, 2.4, 2.5 | 3.0, 2.7, 2.7 |
+| Write p99, ms | 9.2, 6.5, 7.4 | 8.3, 7.1, 7.6 |
+| Queries per second and server core | 593, 689, 682 | 616, 658, 657 |
+| Collections created per second | 5,826, 7,730, 7,693 | 5,131, 5,383, 5,458 |
+| Records loaded per second | 108,000, 224,000, 215,000 | 225,000, 229,000, 219,000 |
+
+In the medians, a core serves 4% fewer queries, and creations are 30% slower. Each creation now reads its quota from the system shard.
+
+This workload has uniform vectors, and no collection with many concurrent writers. The files of A1, A2 and A21 have the larger costs of those cases.
