@@ -262,12 +262,22 @@ func (b *leaderBalancer) startBalancingHandover() bool {
 	for _, h := range handovers {
 		relay, exists := relays[h.successor]
 		if exists && max(h.successor.getUtilization(h.load-relay.load), relay.successor.getUtilization(relay.load))+b.getMargin(h.leader) < h.leader.getUtilization(0) {
-			b.chargeSuccessor(relay.shardIndex, relay.successor)
-			b.chargeSuccessor(h.shardIndex, h.successor)
+			b.startRelay(h, relay, handovers)
 			return true
 		}
 	}
 	return false
+}
+
+// startRelay starts first and second. If one of handovers skips the node between them and gains half of the margin, it starts only that.
+func (b *leaderBalancer) startRelay(first, second handover, handovers []handover) {
+	hasDirectHandover := slices.ContainsFunc(handovers, func(h handover) bool { return h.shardIndex == first.shardIndex && h.successor == second.successor })
+	if hasDirectHandover && second.successor.getUtilization(first.load)+b.getMargin(first.leader)/2 < first.leader.getUtilization(0) {
+		b.chargeSuccessor(first.shardIndex, second.successor)
+		return
+	}
+	b.chargeSuccessor(second.shardIndex, second.successor)
+	b.chargeSuccessor(first.shardIndex, first.successor)
 }
 
 func (b *leaderBalancer) hasNodeOnTrial() bool {

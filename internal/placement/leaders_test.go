@@ -350,3 +350,19 @@ func TestSlowNodeGetsNoShardForBalance(t *testing.T) {
 		t.Errorf("leader_count=%d, expected at most 10", c.countLeaders(1))
 	}
 }
+
+func TestSlowNodeHandsOverDirectlyInsteadOfThroughAThirdNode(t *testing.T) {
+	c := newModelCluster(t, 3, 3, 3, 3, 3)
+	for id, target := range c.layout.Targets {
+		if id > 0 && target[0] == c.observed.Nodes[0].Name {
+			c.observed.Shards[id].RequestRate = new(50.0)
+		}
+	}
+	c.runUntilStable()
+	c.observed.Nodes[0].Delay = stalledDelay
+	c.runPlans(slowConfirmationPeriod + planInterval)
+	c.observed.Nodes[0].Delay = healthyDelay
+	if c.runPlans(20 * time.Second); c.countLeaders(0) != 0 || c.handoverCount != 1 {
+		t.Errorf("the slow node has leader_count=%d after handover_count=%d, expected 0 and 1", c.countLeaders(0), c.handoverCount)
+	}
+}

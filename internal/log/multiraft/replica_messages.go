@@ -84,6 +84,7 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		if s.isWALBlocked() {
 			return
 		}
+		trimCommittedEntries(&m.message, r.node.BasicStatus().GetCommit())
 	case raftpb.MsgPreVote:
 		if r.contestPreVote(m) {
 			return
@@ -99,6 +100,16 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		return
 	}
 	r.stepMessage(&m.message)
+}
+
+// trimCommittedEntries removes the entries up to commitIndex from the append m, if it has later ones. The library ignores a whole
+// append that starts below commitIndex. The follower would then reject all appends in flight, and the leader would send them again.
+func trimCommittedEntries(m *raftpb.Message, commitIndex uint64) {
+	if m.GetIndex() < commitIndex && commitIndex < getLastAppendedIndex(m) {
+		committedCount := commitIndex - m.GetIndex()
+		previous := m.Entries[committedCount-1]
+		m.Index, m.LogTerm, m.Entries = new(commitIndex), new(previous.GetTerm()), m.Entries[committedCount:]
+	}
 }
 
 // isStaleRejection reports whether m rejects an append that was already sent again. One gap makes a follower reject every

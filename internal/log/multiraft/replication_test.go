@@ -3,6 +3,7 @@ package multiraft
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -306,5 +307,39 @@ func TestWALRecyclesFilesLongBeforeItsBudget(t *testing.T) {
 				}
 			})
 		}
+	})
+}
+
+// A leader that changes the connection sends again from the follower's last answer, which can be below its commit index.
+func TestFollowerKeepsTheNewEntriesOfAnAppendThatStartsBelowItsCommitIndex(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		node, leader := c.waitForLeader(0)
+		followerNode := c.getOtherNodes(node)[0]
+		sender, follower := leader.replica, followerNode.getApplication(0).replica
+		c.network.Isolate(followerNode.Address)
+		c.writeToAllGroups(1, 64)
+		var frame []byte
+		var expectedIndex uint64
+		sender.session.runLocked(func() {
+			expectedIndex = sender.log.getLastIndex()
+			entries, err := raftStorage{sender}.Entries(expectedIndex-1, expectedIndex+1, maxMessageBytes)
+			if err != nil {
+				t.Error(err)
+			}
+			var builder frameBuilder
+			builder.appendMessage(0, &raftpb.Message{
+				Type: raftpb.MsgApp.Enum(), From: &sender.id, To: &follower.id, Term: &sender.term,
+				Index: new(expectedIndex - 2), LogTerm: new(sender.log.getTerm(expectedIndex - 2)), Entries: entries,
+			}, sender.getReport())
+			frame = slices.Concat(builder.finishFrame(appendFrameHeader(nil, 0, 0, node.Node, sender.session.getIdentity()))...)
+		})
+		follower.session.runLocked(func() {
+			follower.session.transport.processFrame(frame)
+			if follower.session.runIteration(); follower.log.getLastIndex() != expectedIndex {
+				t.Errorf("last_index=%d, expected %d", follower.log.getLastIndex(), expectedIndex)
+			}
+		})
+		c.endFaults()
 	})
 }
