@@ -103,3 +103,28 @@ func TestFollowerThatLagsInOneGroupStaysNearItsWALBudget(t *testing.T) {
 		}
 	})
 }
+
+// Only the follower has both groups, so the DiskUsage of neither leader shows its pressure.
+func TestFollowerAtItsWALBudgetResumesWhenAnotherGroupObeysReclaimIndex(t *testing.T) {
+	runCluster(t, 5, 3, 2, func(t *testing.T, c *testCluster) {
+		follower := c.nodes[2]
+		c.setPlacement(1, c.nodes[3], c.nodes[4], follower)
+		time.Sleep(10 * time.Second)
+		c.checkConvergence()
+		for range 24 {
+			c.writeToGroup(1, 8, 16<<10)
+			_, leader := c.waitForLeader(1)
+			if err := c.tryCommand(leader, 0, 16); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+		if time.Sleep(5 * time.Second); follower.getDiskUsage() < 1 || c.isConverged(1) {
+			t.Fatalf("disk_usage=%.2f, expected a follower that lags at its budget\n%s", follower.getDiskUsage(), c.formatStatuses())
+		}
+		c.waitUntil("group=1 converges without a further write", 5*time.Second, func() bool {
+			c.releaseReclaimedPayloads(1)
+			return c.isConverged(1)
+		})
+	})
+}

@@ -96,6 +96,8 @@ type testCluster struct {
 	// adjustConfig, if not nil, changes the Config of each node that starts.
 	adjustConfig  func(*Config)
 	lastCommandID atomic.Uint64
+	// obeysReclaimIndex makes checkConvergence call releaseReclaimedPayloads.
+	obeysReclaimIndex bool
 
 	mutex           sync.Mutex
 	acknowledgedIDs map[statemachine.ShardID][]uint64
@@ -367,9 +369,34 @@ func (c *testCluster) checkConvergence() {
 	c.writeToAllGroups(1, 64)
 	for group := range c.groups {
 		c.waitUntil(fmt.Sprintf("group=%d converges", group), time.Minute, func() bool {
+			if c.obeysReclaimIndex {
+				c.releaseReclaimedPayloads(group)
+			}
 			_, leader := c.findLeader(group)
 			return leader != nil && c.checkRead(leader) == nil && c.isConverged(group) && c.readPayloads(group) == nil
 		})
+	}
+}
+
+// releaseReclaimedPayloads obeys LogStatus.ReclaimIndex, as an Application must, but only for a node of laggingGroup
+// that has used its whole WAL budget. It releases only other groups, after it has verified their replicas and payloads.
+func (c *testCluster) releaseReclaimedPayloads(laggingGroup statemachine.ShardID) {
+	isAtBudget := func(n *testNode) bool {
+		return slices.Contains(c.groups[laggingGroup], n.Node) && n.getDiskUsage() >= 1
+	}
+	if c.isConverged(laggingGroup) || !slices.ContainsFunc(c.nodes, isAtBudget) {
+		return
+	}
+	for group := range c.groups {
+		_, leader := c.findLeader(group)
+		if group == laggingGroup || leader == nil {
+			continue
+		}
+		_, retained := leader.getCommands()
+		isRequested := len(retained) > 0 && retained[0].Location.Index < leader.replica.GetLogStatus().ReclaimIndex
+		if isRequested && c.isConverged(group) && c.readPayloads(group) == nil {
+			_ = c.tryCommand(leader, 0, 16) // The next call repeats a failed release.
+		}
 	}
 }
 

@@ -23,6 +23,7 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			runCluster(t, 5, 3+2*int(seed%3/2), 2, func(_ *testing.T, c *testCluster) {
+				c.obeysReclaimIndex = true
 				random, delayRandom := rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1))
 				c.network.SetDelay(func(_, _ string) time.Duration { return time.Duration(delayRandom.IntN(5000)) * time.Microsecond })
 				c.adjustConfig = func(config *Config) { config.BatchInterval = time.Duration(seed%2) * testBatchInterval } // from each node's next restart
