@@ -8,9 +8,12 @@
 |---|---|---|
 | When appends move to the connection for large entries, the leader sends again from the follower's last answer. The Raft library ignores a whole append that starts below the follower's commit index. The follower then rejected all later appends, and the megabytes of repetitions outlasted the handover's pause | The follower removes the committed entries from such an append, and keeps the others | `TestFollowerKeepsTheNewEntriesOfAnAppendThatStartsBelowItsCommitIndex` |
 | At half of the slow node's load share, a direct handover just missed the planner's margin, and two handovers through a third node met it | The planner replaces such a pair with the direct handover if that gains half of the margin | `TestSlowNodeHandsOverDirectlyInsteadOfThroughAThirdNode` |
+| Replies to probes behind a large entry arrive as one burst, which is one sample. The median of nine samples kept those from before the load for about 4 s | The median omits samples that are over 2.25 s older than the latest, but uses at least three | `TestMedianOmitsOldSamplesWhenRepliesArriveInBursts` |
 
-**Cost.** No format or message changes.
+With the first two fixes, 1 of 311 runs failed. With all three, none of 406 did, and the slowest handover took 8.3 s. The test is unchanged.
 
-**Tried without success.** Holding the first large append until the other connection had drained avoided more repetitions, but 3 of 329 runs failed, against 1 of 311 without it.
+**Cost.** No format or message changes. Two long stalls in direct succession now raise a median; a single one still does not.
+
+**Tried without success.** Holding the first large append until the other connection had drained avoided more repetitions, but with the first two fixes 3 of 329 runs still failed.
 
 **Limit.** The pause still ends after 4.8 s, and is repeated 30 s later. A successor whose queued entries need longer than that does not get the shard.

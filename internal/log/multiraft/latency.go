@@ -30,6 +30,7 @@ const (
 // latencyWindow holds the latest samples of one latency.
 type latencyWindow struct {
 	samples        [latencySampleCount]time.Duration
+	sampleTimes    [latencySampleCount]time.Time
 	sampleCount    int
 	lastSampleTime time.Time
 }
@@ -43,16 +44,24 @@ func (w *latencyWindow) addSample(sample time.Duration, now time.Time) {
 	if age > maxLatencyAge {
 		w.sampleCount = 0
 	}
-	w.samples[w.sampleCount%latencySampleCount], w.lastSampleTime = sample, now
+	index := w.sampleCount % latencySampleCount
+	w.samples[index], w.sampleTimes[index], w.lastSampleTime = sample, now, now
 	w.sampleCount++
 }
 
+// getMedian uses the samples of the last latencySampleCount probe intervals, and at least minLatencySampleCount. A saturated
+// link yields few samples, so older ones would hide it for many seconds.
 func (w *latencyWindow) getMedian(now time.Time) time.Duration {
 	if w.sampleCount < minLatencySampleCount || now.Sub(w.lastSampleTime) > maxLatencyAge {
 		return unknownLatency
 	}
-	samples := w.samples
-	sorted := samples[:min(w.sampleCount, latencySampleCount)]
+	sorted := make([]time.Duration, 0, latencySampleCount)
+	for count := range min(w.sampleCount, latencySampleCount) {
+		index := (w.sampleCount - 1 - count) % latencySampleCount
+		if count < minLatencySampleCount || w.lastSampleTime.Sub(w.sampleTimes[index]) <= latencySampleCount*probeInterval {
+			sorted = append(sorted, w.samples[index])
+		}
+	}
 	slices.Sort(sorted)
 	return sorted[(len(sorted)-1)/2]
 }

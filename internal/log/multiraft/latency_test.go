@@ -191,3 +191,20 @@ func TestNodeWithAFullDiskHasADelay(t *testing.T) {
 		c.endFaults()
 	})
 }
+
+// Behind large entries, the replies to probes arrive in one burst per entry.
+func TestMedianOmitsOldSamplesWhenRepliesArriveInBursts(t *testing.T) {
+	var window latencyWindow
+	now := time.Now()
+	for range latencySampleCount {
+		now = now.Add(probeInterval)
+		window.addSample(time.Millisecond, now)
+	}
+	const burstInterval = 1200 * time.Millisecond
+	for index, expected := range []time.Duration{time.Millisecond, burstInterval} {
+		now = now.Add(burstInterval)
+		if window.addSample(burstInterval, now); window.getMedian(now) != expected {
+			t.Errorf("median=%s after burst_count=%d, expected %s", window.getMedian(now), index+1, expected)
+		}
+	}
+}
