@@ -9,7 +9,9 @@ import pytest
 # The script, with its arguments, for each ID in the README's known issues. The slowest start first.
 KNOWN_ISSUES = {
     "B20": "search/updates_of_large_metadata_block_reads.py",
+    "B37": "operations/replica_move_stalls_in_rolling_upgrade.py",
     "B3": "operations/leaderless_replica_retains_wal.py",
+    "B39": "operations/leaderless_replica_retains_wal.py --wal-share 0.26",
     "E6": "search/flush_copies_grown_record.py",
     "E16": "search/uncached_flush_holds_inherited_vectors.py",
     "B26": "operations/lost_server_overloads_zone_peer.py",
@@ -19,6 +21,8 @@ KNOWN_ISSUES = {
     "F36": "operations/tenant_creation_needs_every_replica.py",
     "A24": "operations/rollback_in_store_outage_is_undetected.py",
     "B38": "writes/slow_query_node_stalls_writes_of_healthy_node.py",
+    "B12": "search/large_write_on_slow_link_fails_reads.py",
+    "F16": "writes/logged_filter_blocks_writes.py",
     "E17": "clients/handshakes_delay_clients_of_same_address.py",
     "A7": "operations/deleted_tenant_key_in_rolling_upgrade.py",
     "A27": "operations/restore_keeps_usage_of_recreated_tenant.py",
@@ -62,7 +66,7 @@ def mark_known_issue(issue_id):
 
 
 @pytest.mark.parametrize(
-    "command", [*map(mark_known_issue, KNOWN_ISSUES), *FIXED_COMMANDS]
+    "command", [*FIXED_COMMANDS, *map(mark_known_issue, KNOWN_ISSUES)]
 )
 def test_promise_holds(script_results, command):
     require_promise(script_results, command)

@@ -1,8 +1,8 @@
 """A leaderless replica with many unflushed entries stops the writes of its node's other shards.
 
 Trigger: of five log nodes, two replicas of one shard are killed while its unflushed entries
-take 40% of --wal-bytes. Another shard keeps a majority, which includes the third replica.
---control fills 15% of --wal-bytes.
+take --wal-share of --wal-bytes. Another shard keeps a majority, which includes the third replica.
+With 0.26 its writes wait for --flush-age, and with 0.4 for the first shard. --control uses 0.13.
 """
 
 import itertools
@@ -20,7 +20,8 @@ from operations_support import (
     wait_until,
 )
 
-SHARD_COUNT, WRITE_COUNT, TIMEOUT_SECONDS = 10, 130, 20
+SHARD_COUNT, WRITE_COUNT, TIMEOUT_SECONDS = 10, 250, 20
+WAL_BYTES, DOCUMENT_BYTES = 256 << 20, 2_000_000
 
 
 def get_shard(path):
@@ -66,8 +67,13 @@ def run_test(directory, options):
         create_collections(api, stalled),
         create_collections(api, live),
     )
-    body = {"ids": ["record"], "embeddings": [[1, 2]], "documents": ["d" * 2_000_000]}
-    for _ in range(20 if options.control else 54):
+    body = {
+        "ids": ["record"],
+        "embeddings": [[1, 2]],
+        "documents": ["d" * DOCUMENT_BYTES],
+    }
+    wal_share = 0.13 if options.control else options.wal_share
+    for _ in range(round(wal_share * WAL_BYTES / DOCUMENT_BYTES)):
         api.call("POST", next(stalled_paths) + "/upsert", body)
     for name in killed:
         cluster.nodes[name].stop(signal.SIGKILL)
@@ -88,4 +94,7 @@ def run_test(directory, options):
 
 
 if __name__ == "__main__":
-    run_scenario(run_test)
+    run_scenario(
+        run_test,
+        lambda parser: parser.add_argument("--wal-share", type=float, default=0.4),
+    )
