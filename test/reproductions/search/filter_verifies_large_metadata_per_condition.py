@@ -2,7 +2,7 @@
 
 Trigger: eight indexed records with 15 MB of metadata each, and a get with an $and of 4,000 conditions. No fault. --control stores 15 KB each.
 
-Cause: matchStoredValue (table/keycolumns.go) reads the metadata once per condition, and blockFile.getBytes verifies all its blocks
+Cause before the fix: matchStoredValue (table/keycolumns.go) reads the metadata once per condition, and blockFile.getBytes verifies all its blocks
 unless that happened within verificationLifetime=1 ms (segment/reverify.go). One pass over the rows takes longer, so no verification is shared.
 """
 

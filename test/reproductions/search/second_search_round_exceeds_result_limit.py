@@ -3,7 +3,7 @@
 Trigger: a partitioned `ip` collection of 3,072 dimensions, and 250 query vectors with n_results=100 and only distances included.
 One of the query vectors is zero, so its last distance is 1. No fault. --control has no zero vector.
 
-Cause: searchPartitions (internal/query/scattersearch.go) repeats the search for all query vectors with IncludeVector if one list has lost
+Cause before the fix: searchPartitions (internal/query/scattersearch.go) repeats the search for all query vectors with IncludeVector if one list has lost
 its precision. Those vectors count against max_result_bytes and the tenant's memory reservation.
 """
 

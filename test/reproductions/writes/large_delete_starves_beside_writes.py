@@ -2,7 +2,7 @@
 """A delete by filter that lists many IDs never commits beside a writer of an unrelated record, and gets 503 or 429 after 10 s.
 
 Promise: DEL-5, DEL-2. --control leaves the writer out.
-Cause: buildBatchOrRelease (internal/query/deletion/coordinator.go) ends the reservation whenever buildBatch takes over 20 ms,
+Cause before the fix: buildBatchOrRelease (internal/query/deletion/coordinator.go) ends the reservation whenever buildBatch takes over 20 ms,
 also if it only encodes IDs. Each attempt takes as long, so each is fenced by the next write.
 """  # noqa: EXE001
 
