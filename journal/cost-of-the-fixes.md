@@ -22,3 +22,5 @@ That is 1.07 million records, and 4,000 queries and 4,000 writes per second. No 
 In the medians, a core serves 4% fewer queries, and creations are 30% slower. Each creation now reads its quota from the system shard.
 
 This workload has uniform vectors, and no collection with many concurrent writers. The files of A1, A2 and A21 have the larger costs of those cases.
+
+A `$not_contains` scan of 1.1 million rows took 1.7 to 2.4 s instead of 0.9 s, in three alternating runs on shared cores. The verification of each access (A21) is the likely cause, but was not profiled.

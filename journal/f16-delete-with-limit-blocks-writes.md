@@ -20,3 +20,5 @@ now in `test/reproductions`). The timer now covers only the scan.
 **Logged filters.** In `logged_filter_blocks_writes.py`, from the same test, writes waited for the count of 70,000 matches. After its first conflict, such a delete
 now lists its matches before it reserves, and corrects their count from the changed records. That costs the memory of the IDs. It still counts under the
 reservation above 1,048,576 matches or 256 MiB of IDs, or if its deadline leaves no time for two scans. Test: `TestCountOfALoggedFilterBlocksNoWrite`.
+
+**Still open.** With a million matches beside other writes, those waited 0.8 to 1.4 s in four of six runs, and the delete got 429 in the other two. With 500,000 they waited in one of two.
