@@ -47,7 +47,7 @@ var mutations = []mutation{
 	{"directory_sync", "log/wal/file.go", []string{"return f, l.directory.Sync()", "return f, nil"}},
 	{"sync_during_recovery", "log/wal/recovery.go", []string{"if err := handle.SyncData(); err != nil {", "if err := error(nil); err != nil {"}},
 	{"new_incarnation", "log/multiraft/identity.go", []string{"previous := max(stored.Incarnation, s.lostIncarnation); previous != 0", "previous := stored.Incarnation; false"}},
-	{"barrier_after_arrival", "query/view/view.go", []string{"arrivalNumber := v.sentNumber", "arrivalNumber := v.finishedNumber"}},
+	{"barrier_after_arrival", "query/view/view.go", []string{"(ctx, v.sentNumber, sufficientOffset)", "(ctx, v.finishedNumber, sufficientOffset)"}},
 	{"orphan_of_ended_job", "state/shard/objects.go", []string{".jobs[id.Epoch] == nil", ".jobs != nil"}},
 	{"deletion_lock", "state/deletelock/table.go", []string{"if !exists {\n\t\t\tcontinue", "if true || !exists {\ncontinue"}},
 	{"orphan_sweep", "compactor/sweep.go", []string{"if len(objects) > 0 {", "if false {"}},
