@@ -33,3 +33,12 @@ With the cut delayed by 15 s, the script got 916 refusals and a tail of 121 s be
 **Cost and limits.** One such timeout stops a compactor's flushes for 15 s, also if it is the only compactor, or if only one striped
 endpoint has failed. A compactor with a slow link still acquires flushes after each suspension, and holds them until the first upload
 times out. Requiring a successful probe upload was rejected: a single compactor on a slow link would never run the small jobs that it can complete.
+
+## Open: B41, a stalled upload cancels small flushes
+
+**Found by** an independent test of the second fix, `stalled_upload_cancels_other_flushes.py`. At 300 KB/s per connection, beside two
+flushes of 12 MB, 5 and 6 of 25 small collections stayed unflushed in two runs. `e462288` flushed each within 7 s, so this is a regression.
+
+**Cause.** The large parts hold all upload permits. Their timeout cancels the queued small uploads and starts the longest suspension.
+
+**Next.** No fix has been tried. The cancellation could spare uploads that are much smaller than the one that timed out.

@@ -12,6 +12,8 @@ KNOWN_ISSUES = {
     "B37": "operations/replica_move_stalls_in_rolling_upgrade.py",
     "B3": "operations/leaderless_replica_retains_wal.py",
     "B39": "operations/leaderless_replica_retains_wal.py --wal-share 0.26",
+    "B40": "network/upload_limit_stays_low_after_outage.py",
+    "B41": "network/stalled_upload_cancels_other_flushes.py",
     "E6": "search/flush_copies_grown_record.py",
     "E16": "search/uncached_flush_holds_inherited_vectors.py",
     "B26": "operations/lost_server_overloads_zone_peer.py",
