@@ -74,7 +74,7 @@ test-simulation:
 	go test -count=1 -timeout 0 ./test/simulation -run '^TestReadsDuringSplitsMatchModel$$' -seed-count 32
 
 test-mutations:
-	go test -count=1 -timeout 0 -v ./test/simulation -run 'MutationsAreDetected$$' -mutations $(MUTATION_FLAGS)
+	go test -count=1 -timeout 0 -parallel 5 -v ./test/simulation -run 'MutationsAreDetected$$' -mutations $(MUTATION_FLAGS)
 
 test-reproductions: build $(PYTHON_READY) $(addprefix $(RELEASE_PREFIX),$(RELEASES))
 	LOGVEC_RELEASE_PREFIX=$(RELEASE_PREFIX) $(PYTEST) test/reproductions

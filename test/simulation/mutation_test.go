@@ -104,6 +104,7 @@ func TestMutationsAreDetected(t *testing.T) {
 	}
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-count=1", "-v", "-timeout=0",
 				"-run=^TestSimulation$", ".", fmt.Sprint("-seed=", *firstSeedFlag), fmt.Sprint("-seed-count=", seedCount),
 				fmt.Sprint("-max-failures=", *maxFailuresFlag)).CombinedOutput()
