@@ -15,4 +15,17 @@ Reading inherited values past the cache was considered. It would not have suffic
 above one block at once. After a reopening or a new manifest, an inherited document or URI of any size now keeps only its position. A read fetches it like a value of a segment's row
 (`TestReopenedTableFetchesInheritedDocumentsOnlyForAReadOfThem`), so its first read may wait for the object store.
 
-**Still open.** Inherited metadata and vectors above 16 KiB are still fetched at once, because folds and searches read them without a fetch.
+**Large metadata and vectors.** `updates_of_large_metadata_block_reads.py` showed the same for metadata of 20 KB. The reopened table fetched all
+inherited metadata and vectors above 16 KiB at once, because folds, filters and searches read them without a fetch. One update of many records also
+failed at any value size, because a fold fetched a whole batch's values together.
+
+A table that has filled the disk cache now defers all inherited values from 1 KiB, and vectors above 1,024 dimensions: it keeps their position, and folds
+without reading them. A filter evaluates such a row on its patches if they have the key, and otherwise on the postings of its segment. A search scans it
+in the vector index of its segment. The row then needs the same blocks as before its update. This replaces the copies on the heap. Copying all values
+was rejected, because it would turn a full disk cache into an out-of-memory kill.
+
+Tests: `TestInheritedValuesMayExceedTheDiskCache` failed before. `TestRandomOperationsOnReopenedTableMatchModel` and `TestDeferredMetadataCanLoseAllKeys`
+check the results.
+
+The cost, for such tables only, is one lookup per unflushed row in each search and metadata condition. A result can wait for the object store, and must fit
+the disk cache, like one of flushed rows.

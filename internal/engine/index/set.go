@@ -74,7 +74,7 @@ func NewSet(space collection.Space, dimension int) *Set {
 // NewSetFromVectors returns a Set whose first rows alias the row-major array vectors, which must
 // stay valid and unchanged.
 func NewSetFromVectors(space collection.Space, dimension int, vectors []float32) *Set {
-	rowsPerChunk := max(1, maxChunkBytes/(4*max(dimension, 1)))
+	rowsPerChunk := countRowsPerChunk(dimension)
 	s := &Set{setLayout: setLayout{space: space, dimension: dimension, aliasedVectors: vectors, chunkShift: uint8(bits.Len(uint(rowsPerChunk)) - 1)}}
 	if len(vectors) > 0 {
 		s.aliasedSlotCount = uint32(len(vectors) / dimension)
@@ -84,6 +84,8 @@ func NewSetFromVectors(space collection.Space, dimension int, vectors []float32)
 	s.publishRows(0, s.slotCount)
 	return s
 }
+
+func countRowsPerChunk(dimension int) int { return max(1, maxChunkBytes/(4*max(dimension, 1))) }
 
 // Append copies values into a new row and returns its number.
 func (s *Set) Append(values []float32) uint32 {

@@ -221,7 +221,8 @@ func (v *version) fetchReplacedRows(ctx context.Context, s *scratch) error {
 		}
 		staged.segmentRow, staged.isInSegment = v.findLiveRow(staged.hash, staged.operand.ID, 0, v.segmentCount)
 		if record.GetEffect(staged.operation, staged.isInSegment) == record.EffectReplace {
-			s.requests = v.parts[staged.segmentRow.partIndex].appendRowRequest(s.requests, staged.segmentRow.row, getInheritedColumns(&staged.operand))
+			p, row := &v.parts[staged.segmentRow.partIndex], staged.segmentRow.row
+			s.requests = p.appendRowRequest(s.requests, row, p.removeDeferredColumns(row, getInheritedColumns(&staged.operand)))
 		}
 	}
 	if v.omitsStreamedText {

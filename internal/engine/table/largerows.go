@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/engine/segment"
 )
 
 // Each merge copies its row's vector and metadata, so a stream of tiny updates leaves dead copies that no limit on
@@ -23,7 +22,7 @@ func (m *memtable) getCopiedBytes(row uint32) int {
 	if m.vectors == nil {
 		return m.rows[row].getArenaBytes()
 	}
-	return m.rows[row].getArenaBytes() + len(m.getValue(row, segment.ColumnVector))
+	return m.rows[row].getArenaBytes() + 4*len(m.vectors.GetVector(row))
 }
 
 // getRowBytes includes large values, which other rows may share.

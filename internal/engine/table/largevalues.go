@@ -3,6 +3,7 @@ package table
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -30,13 +31,15 @@ type largeValue struct {
 	patches []record.Metadata
 	// source is the segment that data aliases, or nil for the heap. It is a segment of every version that has this element.
 	source *openSegment
-	// needsFetch is set for a document or URI whose data is valid only after a fetch of sourceRow.
+	// needsFetch is set for a deferred value, whose data is valid only after a fetch of sourceRow.
 	needsFetch bool
 	sourceRow  uint32
 }
 
 // textColumns are those that a merge inherits without reading them.
 var textColumns = [...]segment.Column{segment.ColumnDocument, segment.ColumnURI}
+
+var inheritableColumns = [...]segment.Column{segment.ColumnVector, segment.ColumnDocument, segment.ColumnURI, segment.ColumnMetadata}
 
 // inheritance names the values that a new row takes from an existing one. The zero value names none.
 type inheritance struct {
@@ -46,40 +49,32 @@ type inheritance struct {
 	// metadata and metadataSize are those of the new row, if columns has the metadata.
 	metadata     record.PatchedMetadata
 	metadataSize int
-	// isMetadataUnfetched is set if metadata lacks its Base. metadataSize is then that of the existing row.
+	// isMetadataUnfetched is set if metadata lacks its Base. metadataSize is then an estimate, of at least minLargeValueBytes.
 	isMetadataUnfetched bool
 }
 
-// getInheritedRecord is getRecord, except that a large document or URI of a memtable gives only its size.
+// getInheritedRecord is getRecord without the metadata. A deferred value, and a large document or URI of a memtable, give only their size.
 func (p *part) getInheritedRecord(row uint32, columns segment.Columns) record.Record {
-	var texts [len(textColumns)][]byte
-	for index, column := range textColumns {
+	getValue := func(column segment.Column) []byte {
 		if !columns.HasColumn(column) {
-			continue
+			return nil
 		}
-		if columns &^= column.GetMask(); p.memtable != nil {
-			texts[index] = p.memtable.findLargeValue(row, column).data
+		var data []byte
+		if p.memtable != nil && column != segment.ColumnVector {
+			data = p.memtable.findLargeValue(row, column).data
+		} else {
+			data = p.findDeferredValue(row, column).data
 		}
-		if texts[index] == nil {
-			texts[index] = p.getValue(row, column)
+		if data != nil {
+			return data
 		}
+		return p.getValue(row, column)
 	}
-	stored := p.getRecord(row, columns)
-	stored.Document, stored.URI = texts[0], texts[1]
+	stored := record.Record{ID: p.getValue(row, segment.ColumnID), Document: getValue(segment.ColumnDocument), URI: getValue(segment.ColumnURI)}
+	if columns.HasColumn(segment.ColumnVector) {
+		stored.Vector = wire.CastFromBytes[float32](getValue(segment.ColumnVector))
+	}
 	return stored
-}
-
-// appendTextRequests appends the requests that make the inherited document and URI of row readable, if they are in columns.
-func (m *memtable) appendTextRequests(requests []segment.RowRequest, row uint32, columns segment.Columns) []segment.RowRequest {
-	for _, column := range textColumns {
-		if len(m.largeValues) == 0 || !columns.HasColumn(column) {
-			continue
-		}
-		if value := m.findLargeValue(row, column); value.needsFetch {
-			requests = append(requests, segment.RowRequest{Segment: value.source.Indexed, Row: value.sourceRow, Columns: column.GetMask()})
-		}
-	}
-	return requests
 }
 
 // measureInheritedValues returns the size of the values of row that a merge of operand reads.
@@ -95,6 +90,12 @@ func (p *part) inheritValues(row uint32, operand *record.Record, omitsStreamedTe
 	current = p.getInheritedRecord(row, inherited.columns)
 	if p.getMetadataSize(row) < minLargeValueBytes {
 		current.Metadata = p.getValue(row, segment.ColumnMetadata)
+		return current, inherited
+	}
+	if value := p.findDeferredValue(row, segment.ColumnMetadata); value.needsFetch {
+		inherited.metadata, _ = record.PatchedMetadata{Patches: value.patches}.AddPatch(operand.Metadata)
+		inherited.metadataSize = min(max(minLargeValueBytes, len(value.data)+sumPatchBytes(inherited.metadata.Patches)), math.MaxInt32)
+		inherited.columns, inherited.isMetadataUnfetched = inherited.columns|segment.ColumnMetadata.GetMask(), true
 		return current, inherited
 	}
 	if omitsStreamedText && p.hasStreamedMetadata(row) {
@@ -113,6 +114,9 @@ func (p *part) inheritValues(row uint32, operand *record.Record, omitsStreamedTe
 }
 
 func (p *part) getMetadataSize(row uint32) int {
+	if p.defersLargeValues {
+		return len(p.segment.GetUnfetchedValue(row, segment.ColumnMetadata))
+	}
 	if p.memtable == nil {
 		return len(p.getValue(row, segment.ColumnMetadata))
 	}
@@ -178,7 +182,7 @@ func (m *memtable) reverifyVectors() {
 		return
 	}
 	for index := range m.largeValues {
-		if value := &m.largeValues[index]; value.column == segment.ColumnVector {
+		if value := &m.largeValues[index]; value.column == segment.ColumnVector && !value.needsFetch {
 			value.reverifyData()
 		}
 	}
@@ -189,7 +193,10 @@ func (v largeValue) getBytes() []byte {
 	if v.patches == nil {
 		return slices.Clip(v.data)
 	}
-	return v.getMetadata().EncodeFields(nil)
+	if encoded := v.getMetadata().EncodeFields(nil); len(encoded) > 0 {
+		return encoded
+	}
+	return nil // The patches of deferred metadata have removed every key.
 }
 
 func (i *inheritance) findLargeValue(column segment.Column) largeValue {
@@ -197,6 +204,9 @@ func (i *inheritance) findLargeValue(column segment.Column) largeValue {
 	case !i.columns.HasColumn(column):
 		return largeValue{}
 	case i.part.segment != nil:
+		if value := i.part.findDeferredValue(i.row, column); value.needsFetch {
+			return value
+		}
 		return largeValue{data: i.part.getValue(i.row, column), source: i.part.segment}
 	default:
 		return i.part.memtable.findLargeValue(i.row, column)
@@ -207,6 +217,8 @@ func (i *inheritance) findLargeValue(column segment.Column) largeValue {
 func (m *memtable) appendLargeValue(column segment.Column, data []byte, inherited inheritance) {
 	value := inherited.findLargeValue(column)
 	switch {
+	case value.needsFetch:
+		m.deferredColumns |= column.GetMask()
 	case value.data == nil && m.vectors == nil && column != segment.ColumnMetadata:
 		value.data = data // The inputs of a compaction outlive it. Only metadata lies in a reused buffer.
 	case value.data == nil:
@@ -237,6 +249,10 @@ func (m *memtable) appendVector(values []float32, inherited inheritance) {
 	}
 	if m.vectors.CanAliasRows() {
 		if value := inherited.findLargeValue(segment.ColumnVector); value.source != nil {
+			if value.needsFetch {
+				values = m.getZeroVector(len(values))
+				m.deferredColumns |= segment.ColumnVector.GetMask()
+			}
 			value.row, value.column = m.vectors.AppendAlias(values), segment.ColumnVector
 			m.largeValues = append(m.largeValues, value)
 			return
@@ -269,8 +285,15 @@ func (m *memtable) sumLargeValueBytes(isIncluded func(row uint32) bool) (byteCou
 
 // rebindLargeValues moves the values that alias a replaced segment to the present segments. Those have the same value:
 // it was inherited up to a write that they do not cover, so no operation that they cover has changed it, except in the keys
-// that its patch replaces.
-func (v *version) rebindLargeValues(ctx context.Context) error {
+// that its patch replaces. Documents and URIs become deferred. With defersAllColumns, so do the other values, and the
+// large ones that later merges inherit.
+func (v *version) rebindLargeValues(ctx context.Context, defersAllColumns bool) error {
+	for partIndex := 0; defersAllColumns && partIndex < v.segmentCount; partIndex++ {
+		if err := v.parts[partIndex].segment.FetchValueLocations(ctx); err != nil {
+			return err
+		}
+		v.parts[partIndex].defersLargeValues = true
+	}
 	isStale := func(value largeValue) bool {
 		return value.source != nil && !slices.ContainsFunc(v.getSegmentParts(), func(p part) bool { return p.segment == value.source })
 	}
@@ -296,7 +319,7 @@ func (v *version) rebindLargeValues(ctx context.Context) error {
 				if err != nil {
 					return err
 				}
-				if slices.Contains(textColumns[:], value.column) { // All of them together may exceed the disk cache.
+				if defersAllColumns || slices.Contains(textColumns[:], value.column) {
 					if !hasLocations[source] {
 						if err := source.FetchValueLocations(ctx); err != nil {
 							return err
@@ -304,6 +327,7 @@ func (v *version) rebindLargeValues(ctx context.Context) error {
 						hasLocations[source] = true
 					}
 					value.data, value.source, value.sourceRow, value.needsFetch = source.GetUnfetchedValue(row, value.column), source, row, true
+					copied.deferredColumns |= value.column.GetMask()
 					continue
 				}
 				value.source, rebound = source, append(rebound, value)
@@ -328,18 +352,24 @@ func (m *memtable) rebindVectors(dimension int) {
 	if m.vectors == nil || !m.vectors.CanAliasRows() {
 		return
 	}
-	// The Set encodes unreadable rows too.
-	zeroVector := make([]float32, dimension)
 	m.vectors = m.vectors.ForkSet()
 	for _, value := range m.largeValues {
 		switch {
 		case value.column != segment.ColumnVector:
-		case value.data == nil:
-			m.vectors.MoveAlias(value.row, zeroVector)
+		case value.data == nil || value.needsFetch:
+			m.vectors.MoveAlias(value.row, m.getZeroVector(dimension))
 		default:
 			m.vectors.MoveAlias(value.row, wire.CastFromBytes[float32](value.data))
 		}
 	}
+}
+
+// getZeroVector returns the placeholder for the vectors that are deferred or unreadable, because the Set encodes those too.
+func (m *memtable) getZeroVector(dimension int) []float32 {
+	if m.zeroVector == nil {
+		m.zeroVector = make([]float32, dimension)
+	}
+	return m.zeroVector
 }
 
 // findSegmentRow returns the newest row of id in the segments, live or dead.

@@ -3,11 +3,13 @@ package table
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
@@ -156,7 +158,8 @@ func (t *Table) installSegments(ctx context.Context, change *manifestChange) err
 	} else {
 		change.catchUp(current)
 		next.replaceSegments(change.parts, indexedOffset)
-		if err := next.rebindLargeValues(ctx); err != nil {
+		if err := next.rebindLargeValues(ctx, t.hasFilledDiskCache); err != nil {
+			t.hasFilledDiskCache = t.hasFilledDiskCache || errors.Is(err, blobcache.ErrFull)
 			return err
 		}
 	}

@@ -36,6 +36,9 @@ type memtable struct {
 	// largeValues is in ascending row order. largeValueBytes is its size on the heap.
 	largeValues     []largeValue
 	largeValueBytes int
+	// deferredColumns includes the column of each large value with needsFetch.
+	deferredColumns segment.Columns
+	zeroVector      []float32
 	// rows, ids and keyColumns have the same capacity.
 	ids        idTable
 	keyColumns keyColumns
@@ -138,6 +141,9 @@ func (m *memtable) getValue(row uint32, column segment.Column) []byte {
 	if column == segment.ColumnVector {
 		if m.vectors == nil {
 			return wire.CastToBytes(m.borrowedVectors[row])
+		}
+		if value := m.findDeferredValue(row, column); value.needsFetch {
+			return value.getBytes()
 		}
 		m.reverifyVector(row)
 		return wire.CastToBytes(m.vectors.GetVector(row))

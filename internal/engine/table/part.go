@@ -22,6 +22,8 @@ type part struct {
 	history []rowRemoval
 	// uncheckedDeadBytes is the size of the memtable rows that died since reclaimLargeRows measured the part.
 	uncheckedDeadBytes int
+	// defersLargeValues is set for a segment from which merges inherit large values without a fetch. Its value locations are fetched.
+	defersLargeValues bool
 }
 
 // rowRemoval records that the operation at offset replaced or deleted row.
@@ -83,7 +85,7 @@ func (p *part) findRow(hash uint64, id []byte, rowCount int) (uint32, bool) {
 // appendRowRequest appends the request that makes columns of row readable, if one is needed.
 func (p *part) appendRowRequest(requests []segment.RowRequest, row uint32, columns segment.Columns) []segment.RowRequest {
 	if p.memtable != nil {
-		return p.memtable.appendTextRequests(requests, row, columns)
+		return p.memtable.appendDeferredRequests(requests, row, columns)
 	}
 	if columns = p.segment.GetMissingColumns(columns); columns != 0 {
 		return append(requests, segment.RowRequest{Segment: p.segment.Indexed, Row: row, Columns: columns})

@@ -44,11 +44,19 @@ func (p *part) applyTerm(ctx context.Context, s *scratch, selection *rowSet, ter
 		return p.applyConjunction(ctx, s, selection, term.children)
 	case term.node.Kind == filter.KindOr:
 		return p.applyDisjunction(ctx, s, selection, term.children)
-	case !term.node.NeedsDocument() && p.applyKeyColumn(s, selection, term.node):
-		return s.meter.Charge(time.Duration(selection.rowCount/cellsPerStep) * stepCost)
+	case p.memtable != nil && p.memtable.deferredColumns.HasColumn(segment.ColumnMetadata) && term.node.NeedsMetadata():
+		return p.applyLeafWithDeferredRows(ctx, s, selection, term.node)
 	default:
-		return p.matchRows(ctx, s, selection, term.node)
+		return p.applyLeaf(ctx, s, selection, term.node)
 	}
+}
+
+// applyLeaf is applyTerm without postings. If leaf reads metadata, no row of selection may have deferred metadata.
+func (p *part) applyLeaf(ctx context.Context, s *scratch, selection *rowSet, leaf *filter.Filter) error {
+	if !leaf.NeedsDocument() && p.applyKeyColumn(s, selection, leaf) {
+		return s.meter.Charge(time.Duration(selection.rowCount/cellsPerStep) * stepCost)
+	}
+	return p.matchRows(ctx, s, selection, leaf)
 }
 
 func (p *part) applyPostings(ctx context.Context, s *scratch, selection *rowSet, term *filterTerm) error {
@@ -148,7 +156,7 @@ func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, nod
 func (p *part) fetchSelection(ctx context.Context, s *scratch, selection *rowSet, columns segment.Columns) error {
 	switch {
 	case p.memtable != nil:
-		if len(p.memtable.largeValues) == 0 || !columns.HasColumn(segment.ColumnDocument) {
+		if p.memtable.deferredColumns&columns == 0 {
 			return nil
 		}
 	case p.segment.GetMissingColumns(columns) == 0:

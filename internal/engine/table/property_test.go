@@ -33,6 +33,8 @@ type scenario struct {
 	*storedCollection
 	t            *testing.T
 	maxBatchSize int
+	// reopenInterval, if not 0, is the number of steps between two calls of ReopenSegments.
+	reopenInterval int
 	// log starts with an empty batch, so that every boundary is the end of an entry.
 	log   []loggedBatch
 	table *table.Table
@@ -80,7 +82,7 @@ func isRaceEnabled() bool {
 
 func (s *scenario) runSteps(stepCount int) {
 	s.table, s.segmentCache = s.loadTable(s.t), &table.SegmentCache{}
-	for range stepCount {
+	for step := range stepCount {
 		time.Sleep(time.Second)
 		s.segmentCache.ReleaseIdleSegments()
 		s.appendRandomBatch()
@@ -95,6 +97,9 @@ func (s *scenario) runSteps(stepCount int) {
 			s.applyManifest()
 		default:
 			s.applyLog()
+		}
+		if s.reopenInterval > 0 && step%s.reopenInterval == 0 {
+			requireNoError(s.t, s.table.ReopenSegments(s.t.Context()))
 		}
 		s.checkReads()
 	}

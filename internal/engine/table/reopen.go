@@ -1,9 +1,7 @@
 package table
 
 import (
-	"bytes"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -11,8 +9,6 @@ import (
 )
 
 const (
-	// maxCopiedValueBytes is the size of a block. A smaller value takes less space on the heap than in the disk cache.
-	maxCopiedValueBytes = 16 << 10
 	// groupShrinkFactor divides the size of a group whose blocks did not fit the disk cache.
 	groupShrinkFactor = 16
 	userPollInterval  = time.Millisecond
@@ -34,10 +30,7 @@ func (t *Table) ReopenSegments(ctx context.Context) (err error) {
 	}()
 	defer pagefault.Recover(pagefault.Enable(), &err)
 	next := locked.cloneVersion()
-	func() {
-		defer t.releaseVersion(locked)
-		next.copySmallAliases()
-	}()
+	t.releaseVersion(locked)
 	if !t.current.CompareAndSwap(locked, nil) {
 		return ErrClosed
 	}
@@ -50,7 +43,7 @@ func (t *Table) ReopenSegments(ctx context.Context) (err error) {
 	if t.config.groupDivisor == 0 || t.reopenOffset == locked.offset {
 		t.config.groupDivisor = min(groupShrinkFactor*max(1, t.config.groupDivisor), maxGroupOperationCount)
 	}
-	t.reopenOffset = locked.offset
+	t.reopenOffset, t.hasFilledDiskCache = locked.offset, true
 
 	load := segmentLoad{parts: make([]part, next.segmentCount)}
 	defer releaseSegments(load.parts)
@@ -68,7 +61,7 @@ func (t *Table) ReopenSegments(ctx context.Context) (err error) {
 	for partIndex, opened := range load.parts {
 		opened.segment.isShared, next.parts[partIndex].segment = next.parts[partIndex].segment.isShared, opened.segment
 	}
-	if err := next.rebindLargeValues(ctx); err != nil {
+	if err := next.rebindLargeValues(ctx, t.hasFilledDiskCache); err != nil {
 		return err
 	}
 	retainSegments(load.parts)
@@ -76,22 +69,4 @@ func (t *Table) ReopenSegments(ctx context.Context) (err error) {
 		return ErrClosed
 	}
 	return nil
-}
-
-// copySmallAliases moves the vectors and metadata of up to maxCopiedValueBytes that alias a segment to the heap.
-func (v *version) copySmallAliases() {
-	for partIndex := v.segmentCount; partIndex < len(v.parts); partIndex++ {
-		p := &v.parts[partIndex]
-		copied, isReadable := *p.memtable, p.getReadablePredicate()
-		p.memtable, copied.largeValues = &copied, slices.Clone(copied.largeValues)
-		for index := range copied.largeValues {
-			if value := &copied.largeValues[index]; value.source != nil && len(value.data) <= maxCopiedValueBytes && isReadable(value.row) &&
-				!slices.Contains(textColumns[:], value.column) {
-				value.reverifyData()
-				value.data, value.source = bytes.Clone(value.data), nil
-				copied.largeValueBytes += len(value.data)
-			}
-		}
-		copied.rebindVectors(v.dimension)
-	}
 }

@@ -38,7 +38,7 @@ func (r *SearchRequest) makeEncoder() resultEncoder {
 // appendResidentRequest is appendRowRequest that also covers fetched columns, which may have left the page cache.
 func (p *part) appendResidentRequest(requests []segment.RowRequest, row uint32, columns segment.Columns) []segment.RowRequest {
 	if p.memtable != nil {
-		return p.memtable.appendTextRequests(requests, row, columns)
+		return p.memtable.appendDeferredRequests(requests, row, columns)
 	}
 	if p.segment.file == nil {
 		return requests
@@ -69,7 +69,7 @@ func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch, sea
 		p := &v.parts[location.partIndex]
 		// getRecord copies patched metadata.
 		if p.memtable != nil && e.columns.HasColumn(segment.ColumnMetadata) {
-			if err := e.checkSize(p.getMetadataSize(location.row), rowIndex, len(s.locations)); err != nil {
+			if err := e.checkSize(p.measureFetchedMetadata(location.row), rowIndex, len(s.locations)); err != nil {
 				return err
 			}
 		}

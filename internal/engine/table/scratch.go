@@ -25,6 +25,8 @@ type scratch struct {
 	locations   []rowLocation
 	searchParts []index.Part
 	results     []index.Result
+	// deferredSearchRows maps the index of a search part that stands for deferred vectors to their rows.
+	deferredSearchRows map[int]*deferredRows
 	// meter is set by selectRows, and may be nil.
 	meter *overload.Meter
 	// allowsSuperset lets a filter select rows whose value only has the same sort key in a segment's postings.
@@ -56,7 +58,7 @@ func (s *scratch) releaseScratch() {
 	if cap(s.metadata) > maxArenaBlockSize {
 		s.metadata = nil
 	}
-	s.allowsSuperset, s.defersDeadRows = false, false
+	s.allowsSuperset, s.defersDeadRows, s.deferredSearchRows = false, false, nil
 	scratchPool.Put(s)
 }
 

@@ -92,7 +92,7 @@ func (v *version) makeVectorPrefetch(s *scratch, partIndexes []uint32) func(cont
 	}
 	return func(ctx context.Context, rows []index.Result) error {
 		for _, row := range rows {
-			s.requests = v.parts[partIndexes[row.PartIndex]].appendResidentRequest(s.requests, row.Row, segment.ColumnVector.GetMask())
+			s.requests = v.parts[partIndexes[row.PartIndex]].appendResidentRequest(s.requests, s.getResultRow(row), segment.ColumnVector.GetMask())
 		}
 		return s.fetchRequests(ctx)
 	}
@@ -102,20 +102,34 @@ func (v *version) makeVectorPrefetch(s *scratch, partIndexes []uint32) func(cont
 func (s *scratch) setLocations(partIndexes []uint32, results []index.Result) {
 	s.locations = s.locations[:0]
 	for _, result := range results {
-		s.locations = append(s.locations, rowLocation{partIndexes[result.PartIndex], result.Row})
+		s.locations = append(s.locations, rowLocation{partIndexes[result.PartIndex], s.getResultRow(result)})
 	}
+}
+
+// getResultRow returns the row of result in its part of the version.
+func (s *scratch) getResultRow(result index.Result) uint32 {
+	if group := s.deferredSearchRows[result.PartIndex]; group != nil {
+		return group.findMemtableRow(result.Row)
+	}
+	return result.Row
 }
 
 // prepareSearchParts fills s.searchParts with the parts that have selected rows, and returns their indexes in v.
 func (v *version) prepareSearchParts(s *scratch, selections []rowSet) []uint32 {
 	partIndexes := s.rows.allocateSlice(len(selections))[:0]
 	for partIndex := range selections {
-		if selectedCount := selections[partIndex].countRows(); selectedCount > 0 {
-			if p := &v.parts[partIndex]; p.memtable != nil {
-				p.memtable.reverifyVectors()
-			} else if codes := p.segment.vectors.Index; codes != nil {
-				p.segment.ReverifyValue(codes.GetBytes()) // Codes beyond the memory budget stay in the mapped file.
+		if m := v.parts[partIndex].memtable; m != nil {
+			for _, group := range m.extractDeferredRows(s, &selections[partIndex], segment.ColumnVector) {
+				if s.deferredSearchRows == nil {
+					s.deferredSearchRows = map[int]*deferredRows{}
+				}
+				s.deferredSearchRows[len(s.searchParts)] = &group
+				source, sourceRows := group.selectSourceRows(s)
+				s.searchParts = append(s.searchParts, source.makeSearchPart(s, sourceRows, len(group.rows)))
+				partIndexes = append(partIndexes, uint32(partIndex))
 			}
+		}
+		if selectedCount := selections[partIndex].countRows(); selectedCount > 0 {
 			s.searchParts = append(s.searchParts, v.parts[partIndex].makeSearchPart(s, &selections[partIndex], selectedCount))
 			partIndexes = append(partIndexes, uint32(partIndex))
 		}
@@ -126,9 +140,10 @@ func (v *version) prepareSearchParts(s *scratch, selections []rowSet) []uint32 {
 func (p *part) makeSearchPart(s *scratch, selection *rowSet, selectedCount int) index.Part {
 	var searchPart index.Part
 	if p.memtable != nil {
+		p.memtable.reverifyVectors()
 		searchPart = index.Part{Set: p.memtable.vectors, RowCount: selection.rowCount}
-	} else {
-		searchPart = p.segment.vectors
+	} else if searchPart = p.segment.vectors; searchPart.Index != nil {
+		p.segment.ReverifyValue(searchPart.Index.GetBytes()) // Codes beyond the memory budget stay in the mapped file.
 	}
 	if selectedCount*sparseRatio <= selection.rowCount {
 		selection.convertToList(s)

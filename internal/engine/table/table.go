@@ -66,6 +66,8 @@ type Table struct {
 	isClosed atomic.Bool
 	// reopenOffset is the offset at the last ReopenSegments. Only the writer uses it.
 	reopenOffset collection.Offset
+	// hasFilledDiskCache makes all large inherited values deferred. It is never cleared. Only the writer uses it.
+	hasFilledDiskCache bool
 	// offset outlives current.
 	offset atomic.Uint64
 	// userCount is the number of acquired versions.
