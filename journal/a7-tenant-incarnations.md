@@ -38,6 +38,24 @@ An ID has 90 random bits instead of 122. An admin route, or a request with anoth
 
 An independent test of the fix reproduced that exception (`deleted_tenant_key_in_rolling_upgrade.py`). The gateway now refreshes its cache before the
 first use of an ID of version 4, and remembers up to 131,072 such IDs in 1 MiB. Each miss costs one shared read of the system shard.
-A failed refresh refuses nothing, so a node that cannot reach the system shard still has the exception, for at most `--key-cache-timeout`.
 
 `TestUnconfirmedVersion4IDRefreshesTheTenantCache` fails without this. `TestVersion4IDDoesNotRequireTheSystemShard` covers the outage.
+
+## Follow-up: the same IDs without the system shard
+
+A failed refresh refused nothing. With the system shard killed, the same script read 8 of the new tenant's 16 collections with the old key.
+
+After a failed refresh the gateway now needs one of two proofs, and answers 503 without one:
+
+1. The collection's data shard reports how long ago its leader last created a collection with an ID of version 4, or loaded a checkpoint.
+   If the tenant cache is newer than that, it has no key of an earlier incarnation. The time is local to the replica, so no replicated state changed.
+   A leader of an earlier release refuses the read, which counts as age 0. Like `--key-cache-timeout`, this relies on the rate of monotonic clocks.
+2. The tenant's catalog has not deleted the key's incarnation. In every release that deletion precedes the reuse of the name.
+   This result is not cached: a live tenant could otherwise confirm the ID for the deleted one.
+
+The catalog alone was rejected, because the cell of the system shard also has catalogs: their tenants would lose older collections in healthy cells.
+
+**Tests.** `TestStaleKeyIsRefusedForVersion4IDOfSuccessor` and `TestVersion4IDRequiresTheCatalogOnlyIfItMayBeNewerThanTheTenantCache`.
+
+**Cost.** None while the system shard answers. Without it, the first use of an ID of version 4 costs one read of its data shard. If that proves nothing,
+each request costs that read and one of the catalog, and gets 503 while the catalog is unavailable too.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
@@ -366,6 +367,7 @@ func (t *objectTable) loadDeletion(value []byte) error {
 
 // FinishLoad implements statemachine.Machine.
 func (m *machine) FinishLoad() error {
+	m.version4CreationTime = time.Now()
 	for _, object := range m.objects {
 		m.updateRewriteQueue(object)
 	}

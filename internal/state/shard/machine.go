@@ -70,6 +70,7 @@ const (
 	readPurgeCandidates
 	// readResetSupport fails on a replica that does not know commandResetUsage.
 	readResetSupport
+	readMinVersion4Age
 )
 
 // NewService returns the collections service of one log node.
@@ -188,6 +189,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		return readControl(query, m.listPurgeCandidates)
 	case readResetSupport:
 		return statemachine.Reply{}, nil
+	case readMinVersion4Age:
+		return readControl(query, m.getMinVersion4Age)
 	case readUsage:
 		return readControl(query, m.getUsage)
 	case readCollectionPage:
