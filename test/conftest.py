@@ -34,7 +34,12 @@ IS_EXTERNAL_SERVER = bool(os.environ.get("LOGVEC_URL"))
 
 class Server(NamedTuple):
     endpoints: list[str]
-    auth_headers: dict[str, str]
+    token: str | None
+
+    @property
+    def auth_headers(self) -> dict[str, str]:
+        """Return a new dictionary, because chromadb adds its User-Agent to it."""
+        return {"x-chroma-token": self.token} if self.token else {}
 
 
 def pytest_configure(config):
@@ -101,8 +106,7 @@ def run_cluster(flags):
 def server(request):
     if IS_EXTERNAL_SERVER:
         token = os.environ.get("LOGVEC_TOKEN")
-        headers = {"x-chroma-token": token} if token else {}
-        yield Server([os.environ["LOGVEC_URL"].rstrip("/")], headers)
+        yield Server([os.environ["LOGVEC_URL"].rstrip("/")], token)
         return
     with run_cluster(FLAG_SETS[request.param]) as cluster:
-        yield Server(cluster["endpoints"], {"x-chroma-token": cluster["admin_key"]})
+        yield Server(cluster["endpoints"], cluster["admin_key"])
