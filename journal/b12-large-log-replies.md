@@ -29,6 +29,18 @@ Further cases of that script:
 | `relay` | The background barrier waited behind the transfer that the request had abandoned | A request starts the background barrier before the large transfer, and waits for it. That costs one more small read | `TestLargeBatchThatOutlastsARequestIsTransferredOnce` |
 | `flushed`, a regression | Requests waited for the background transfer although the batch had been flushed | The refused small read is repeated every 2 s beside the transfer, and the first reply counts | `TestBackgroundLogReadEndsOnceItsBatchIsFlushed` |
 
-With the first fix alone, both relay cases still failed. `first-read` remains, because a transfer of 16 s exceeds the request's deadline. Its first success takes 32 s instead of 48 s, and 64 s through a relay. That is still the time of two transfers, and the source of the second is not known.
+With the first fix alone, both relay cases still failed. `first-read` remains, because a transfer of 16 s exceeds the request's deadline. Its first success takes 32 s instead of 48 s, and 64 s through a relay. That was still the time of two transfers.
 
 In `neighbor`, another collection's reply waited behind the large one. A client now has a second connection for bulk reads, and takes the one that has received less of its current reply. That also covers a transfer whose caller has left. `TestBulkReadDoesNotWaitBehindALongTransfer` failed before. The cost is one more connection per client and log node, opened on demand, with its own 64 MiB of replies. Both share the link. A read still waits behind two long transfers, behind one whose first byte had not arrived, and between a relay and the leader.
+
+## The second transfer
+
+The write's own prefetch began the transfer and abandoned it after 10 s, and the query's transfer waited behind that reply. Prefetches, hedges and loads of assigned
+partitions now use the background barrier too (`TestLargeBatchThatOutlastsARefreshIsTransferredOnce`). The coordinator of a partitioned collection transferred such a
+batch under each request's deadline, only to discard it. It now asks for the head alone (`TestCoordinatorDoesNotTransferALargeBatch`). Both tests failed before.
+Each change costs one more small read. The first success in `--case client-timeout --control` now takes 17 s instead of 36 s, and 32 s over the two links of a relay.
+
+**Still open.** `large_write_on_slow_link_fails_reads.py` expects the first read to succeed, although the write that it must reflect takes 16 s to arrive.
+A longer wait would break the documented deadline of 10 s, on which draining and the history of partitions rely. A log reply without documents would answer
+that script's count, but no search after a large write of vectors. A transfer is also still repeated once if it began as a later page, or within a second of
+another large page, and once more if a follower was asked first. Continuing such a read would lose the switch to a flushed segment, or to a faster leader.

@@ -125,3 +125,39 @@ func TestLargeBatchThatOutlastsARequestIsTransferredOnce(t *testing.T) {
 		f.requireIDs(table.Group{state.Table}, "a")
 	})
 }
+
+func TestLargeBatchThatOutlastsARefreshIsTransferredOnce(t *testing.T) {
+	for name, refreshView := range map[string]func(*View, context.Context) (State, error){"prefetch": (*View).Refresh, "hedge": (*View).RefreshForHedge} {
+		t.Run(name, func(t *testing.T) {
+			runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+				transferCount := 0
+				view := f.acquireInterceptedView(func(ctx context.Context) {
+					transferCount++
+					clock.SleepFor(ctx, statemachine.RequestTimeout+2*time.Second)
+				})
+				f.insertLargeBatch("a")
+				ctx, cancel := statemachine.LimitDeadline(t.Context())
+				defer cancel()
+				if _, err := refreshView(view, ctx); err == nil {
+					t.Fatal("the refresh succeeded, expected a timeout")
+				}
+				time.Sleep(5 * time.Second)
+				state, err := view.Synchronize(t.Context())
+				f.requireNoError(err)
+				if f.requireIDs(table.Group{state.Table}, "a"); transferCount != 1 {
+					t.Errorf("transfer_count=%d, expected 1", transferCount)
+				}
+			})
+		})
+	}
+}
+
+func TestCoordinatorDoesNotTransferALargeBatch(t *testing.T) {
+	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		view := f.acquireInterceptedView(func(context.Context) { t.Error("the barrier used ReadBulk for a batch that no snapshot carries") })
+		f.insertLargeBatch("a")
+		if state, err := view.readSnapshot(t.Context(), &State{}, false); err != nil || state.HeadOffset != 1 || state.BatchOffset != 1 {
+			t.Errorf("head_offset=%d batch_offset=%d, expected 1 and 1; error = %v", state.HeadOffset, state.BatchOffset, err)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	maxSnapshotBytes   = 512 << 10
 	snapshotRetryDelay = time.Second
 )
+
+var errSnapshotTooLarge = errors.New("the batches exceed the size of a snapshot")
 
 // makeSnapshot returns a snapshot without batches.
 func makeSnapshot(tail *shard.Tail) Snapshot {
@@ -34,10 +37,16 @@ func (v *View) readHead(ctx context.Context) (State, error) {
 // asking for them, and the partitions read the log themselves.
 func (v *View) readSnapshot(ctx context.Context, previous *State, isPrefetch bool) (State, error) {
 	now := time.Now()
-	tail, err := v.readTail(ctx, shard.TailRequest{
+	request := shard.TailRequest{
 		Reference: v.key.Collection, Cursor: previous.HeadOffset, MaxBytes: maxSnapshotBytes, OmitManifest: true,
-		OmitBatches: isPrefetch || v.key.Hashes.Bits > 0 || now.Before(v.snapshotRetryTime) || v.receivesBatches(),
-	})
+		OmitBatches:  isPrefetch || v.key.Hashes.Bits > 0 || now.Before(v.snapshotRetryTime) || v.receivesBatches(),
+		OnLargeReply: func() error { return errSnapshotTooLarge },
+	}
+	tail, err := v.readTail(ctx, request)
+	if errors.Is(err, errSnapshotTooLarge) {
+		v.snapshotRetryTime, request.OmitBatches = now.Add(snapshotRetryDelay), true
+		tail, err = v.readTail(ctx, request)
+	}
 	if err != nil {
 		return State{}, err
 	}

@@ -41,7 +41,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 	request := shard.TailRequest{Reference: v.key.Collection, Hashes: v.key.Hashes, MaxBytes: firstPageBytes << v.key.Hashes.Bits}
 	request.OnLargeReply = func() error {
 		v.hasUnfoldedRecords = true
-		if _, hasDeadline := ctx.Deadline(); hasDeadline && priority == priorityQuery {
+		if _, hasDeadline := ctx.Deadline(); hasDeadline {
 			return errNeedsBackgroundBarrier
 		}
 		return nil

@@ -226,15 +226,15 @@ func (v *View) waitForBarrierLocked(ctx context.Context) error {
 	}
 }
 
-// errNeedsBackgroundBarrier ends a request's barrier before a large transfer. The log would complete a transfer that the
-// request's deadline abandons, and the next one would wait behind it.
+// errNeedsBackgroundBarrier ends a barrier that has a deadline before a large transfer. The log would complete a transfer that the
+// deadline abandons, and the next one would wait behind it.
 var errNeedsBackgroundBarrier = errcode.Errorf(errcode.Unavailable, "a large log read needs a background task, but the node is stopping")
 
 // runBarrierAndUnlock runs the next barrier on the calling goroutine.
 func (v *View) runBarrierAndUnlock(ctx context.Context, priority loadPriority) (State, error) {
 	v.isBarrierRunning = true
 	v.sentNumber++
-	previous, barrierNumber := v.state, v.sentNumber
+	previous := v.state
 	v.mutex.Unlock()
 
 	startTime := time.Now()
@@ -242,15 +242,11 @@ func (v *View) runBarrierAndUnlock(ctx context.Context, priority loadPriority) (
 	state, err := v.readLog(ctx, &previous, priority)
 	// One batch can take longer to transfer and fold than any request waits. The next barrier has no deadline, so
 	// that later requests wait for it instead of starting again.
-	needsBackground := errors.Is(err, errNeedsBackgroundBarrier)
-	if (needsBackground || err != nil && v.hasUnfoldedRecords && priority == priorityQuery && ctx.Err() != nil) && v.startPinnedTask(func(ctx context.Context) {
-		v.mutex.Lock()
-		_, _ = v.runBarrierAndUnlock(ctx, priority) // The waiting requests get its result.
-	}) {
-		if needsBackground {
-			v.mutex.Lock()
-			return v.synchronizeAfterAndUnlock(ctx, barrierNumber, math.MaxUint64)
+	if errors.Is(err, errNeedsBackgroundBarrier) {
+		if waitForResult := v.startBackgroundBarrier(priority); waitForResult != nil {
+			return waitForResult(ctx)
 		}
+	} else if err != nil && v.hasUnfoldedRecords && priority == priorityQuery && ctx.Err() != nil && v.startBackgroundBarrier(priority) != nil {
 		return State{}, err
 	}
 	if errcode.GetCode(err) == errcode.NotFound {
@@ -270,6 +266,28 @@ func (v *View) runBarrierAndUnlock(ctx context.Context, priority loadPriority) (
 	v.isBarrierRunning = false
 	v.wakeWaitersLocked()
 	return state, err
+}
+
+// startBackgroundBarrier replaces the caller's running barrier with one that has no deadline. It returns nil if the cache is closed.
+func (v *View) startBackgroundBarrier(priority loadPriority) (waitForResult func(context.Context) (State, error)) {
+	var state State
+	var err error
+	done := make(chan struct{})
+	if !v.startPinnedTask(func(ctx context.Context) {
+		defer close(done)
+		v.mutex.Lock()
+		state, err = v.runBarrierAndUnlock(ctx, priority)
+	}) {
+		return nil
+	}
+	return func(ctx context.Context) (State, error) {
+		select {
+		case <-done:
+			return state, err
+		case <-ctx.Done():
+			return State{}, ctx.Err()
+		}
+	}
 }
 
 func (v *View) wakeWaitersLocked() {
