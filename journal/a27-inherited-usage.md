@@ -34,5 +34,23 @@ Found by independent tests of this fix.
 **Cost.** Creating a tenant gets 503 while any data shard lacks a quorum, as deleting one does.
 
 **What remains.** A name with a leftover count still gets 503 while a replica runs an earlier release (`--intermediate-binary`). No command of those
-releases clears only the count, and they would drop a new field with an offset, so either would diverge. By the code, the restore case remains if the
-earlier checkpoints have no collection of the replaced tenant, or only IDs of an earlier release.
+releases clears only the count, and they would drop a new field with an offset, so either would diverge.
+
+## Follow-up: a replaced tenant without collections
+
+`restore_keeps_usage_of_recreated_tenant.py` still restored the old count for 3 of 6 tenants if they had deleted their collections first.
+No checkpoint then shows that the name changed its tenant.
+
+**Fix.** A backup reads the version of the tenant table before its first checkpoint, and stores it in the manifest as `tenant_version`. A tenant with a higher
+incarnation was created during the backup. A restore keeps its count only on a shard whose checkpoint has a write to one of its restored collections,
+because that checkpoint follows the predecessor's deletion.
+
+**Test.** `TestRestoreDropsUsageOfReplacedTenantWithoutDatabases`.
+
+**Cost.** One read of the system shard per backup, which a leader of an earlier release answers with all tenants. A tenant that was created during the backup can lose the count
+of writes to collections that it also deleted during the backup.
+
+**Limits.** Backups by earlier releases lack the field. So does a manifest that a replica of an earlier release has recorded or published for a creator that could not
+publish it. The registries of a mixed cluster can differ in this field, which no command reads.
+
+**Rejected.** Resetting every new tenant's count, which would restore records with `records_written=0`.

@@ -23,6 +23,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 const (
@@ -137,6 +138,9 @@ func (c Cluster) writeCheckpoints(ctx context.Context, manifest *Manifest) error
 		return err
 	}
 	defer replicas.Close()
+	if manifest.TenantVersion, err = tenant.ReadVersion(ctx, c.Log); err != nil {
+		return err
+	}
 	requestCheckpoint := func(ctx context.Context, shardID statemachine.ShardID, minIndex statemachine.RaftIndex) (err error) {
 		arguments := checkpointRequest{BackupID: manifest.ID, Shard: shardID, MinIndex: minIndex, Base: manifest.Checkpoints[shardID]}
 		manifest.Checkpoints[shardID], err = replicas.requestCheckpoint(ctx, arguments)

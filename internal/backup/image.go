@@ -134,10 +134,33 @@ func loadClusterImage(ctx context.Context, store objectstore.Store, manifest *Ma
 			}
 		}
 	}
-	for _, dataShard := range image.shards[1:] {
-		dataShard.collections.RetainUsage(tenantNames)
+	if err := image.applyDeletions(); err != nil {
+		return nil, err
 	}
-	return image, image.applyDeletions()
+	newTenantNames := map[string]bool{}
+	for name := range tenantNames {
+		if manifest.TenantVersion != 0 && owners[name].Incarnation > manifest.TenantVersion {
+			newTenantNames[name] = true
+		}
+	}
+	for _, dataShard := range image.shards[1:] {
+		dataShard.retainUsage(tenantNames, newTenantNames)
+	}
+	return image, nil
+}
+
+// retainUsage keeps the counts of tenantNames, and follows applyDeletions. The checkpoint may be older than the tenants
+// in newTenantNames, so their counts stay only if it has a write to one of their collections. It sets their values in tenantNames.
+func (s *shardImage) retainUsage(tenantNames, newTenantNames map[string]bool) {
+	for name := range newTenantNames {
+		tenantNames[name] = false
+	}
+	for _, info := range s.collections.ListCollections() {
+		if newTenantNames[info.Reference.Tenant] && info.HeadOffset > 0 {
+			tenantNames[info.Reference.Tenant] = true
+		}
+	}
+	s.collections.RetainUsage(tenantNames)
 }
 
 func (c *clusterImage) applyDeletions() (err error) {

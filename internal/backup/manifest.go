@@ -43,6 +43,9 @@ type Manifest struct {
 	ExpireTime time.Time `json:"expire_time"`
 	// Checkpoints is indexed by statemachine.ShardID.
 	Checkpoints []Checkpoint `json:"checkpoints"`
+	// TenantVersion is tenant.ReadVersion before the first checkpoint, or 0 if unknown. A replica of an earlier release
+	// drops it from the registry, so no command may depend on it.
+	TenantVersion uint64 `json:"tenant_version,omitempty"`
 }
 
 // Checkpoint is the state of one shard.

@@ -1,6 +1,11 @@
 package tenant
 
-import "github.com/nerola/logvec/internal/log/statemachine"
+import (
+	"context"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
 
 // Image is a checkpoint of the tenants, loaded outside a cluster by a restore.
 type Image struct {
@@ -17,3 +22,13 @@ func NewImage() *Image {
 
 // ListTenants returns the tenants that are not being deleted.
 func (i *Image) ListTenants() []*Tenant { return i.machine.live.Values() }
+
+// ReadVersion returns a positive number that only the incarnations of tenants created after this linearizable read exceed.
+func ReadVersion(ctx context.Context, client statemachine.Client) (uint64, error) {
+	var changes changeSet
+	body, err := client.ReadBulk(ctx, getAddress(readChanges), wire.Marshal(request{IsVersionOnly: true}))
+	if err == nil {
+		err = wire.Unmarshal(body, &changes)
+	}
+	return changes.Version, err
+}

@@ -187,6 +187,9 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	}
 	switch query.Kind {
 	case readChanges:
+		if arguments.IsVersionOnly {
+			return createReply(&changeSet{Version: m.version}, 0), nil
+		}
 		changes := m.collectChanges(arguments.Version)
 		return createReply(changes, len(changes.Tenants)), nil
 	case readPage:

@@ -43,6 +43,8 @@ type request struct {
 	Charges      []charge `cbor:"9,keyasint,omitempty"`
 	// Epoch is that of a deletion's locks, or zero if it found no tenant to lock.
 	Epoch deletelock.Epoch `cbor:"10,keyasint,omitempty"`
+	// IsVersionOnly omits the tenants from the reply to readChanges. Earlier releases ignore it.
+	IsVersionOnly bool `cbor:"11,keyasint,omitempty"`
 }
 
 // changeSet brings a cache from the requested version to Version.
