@@ -20,12 +20,6 @@ nodes, and takes their maximum as one more answer to its poll. The vote floor is
 **Cost.** Up to two small PUTs per second for each log node that applies entries, and one LIST and one GET per log node at a start. An unreachable store adds 3 s to a restart, and 0.5 s to a stop.
 An operator who restores all log disks on purpose must delete `commits/`.
 
-**What remains undetectable.** Let a majority acknowledge a write, and return to copies from just before it, while no upload that covers the write has reached the store.
-Every disk and the store then have exactly the bytes that a power loss before the write would have left, and after that the cluster must resume. Only an upload
-before each acknowledgement would separate the two, which puts the store on the path of a write. So the last 0.5 s before a crash, and the writes during a store outage, stay exposed.
-By the same argument a start that cannot reach the store must continue, or a power loss would need the store. It checks the records once it can read them,
-which finds the loss unless the new history has repeated the recorded term, stayed below the recorded position, or already truncated that index.
-
 **A gap after each start.** An independent test of this fix showed that uploads wait about 3 s for [the registration](a11-disk-copies.md), so a clean stop in that time uploaded nothing
 (`no_commit_record_after_restart.py`). A stop now waits up to 4 s for the permission to write. `node` `TestShutdownBeforeTheConfirmationUploadsACommitRecord` fails without that.
 A crash in those 3 s still leaves their writes unrecorded. An earlier upload would let a copy that is about to be rejected record its own history, which would stop the original at its next start.
@@ -33,3 +27,39 @@ Delaying acknowledgements instead would add 3 s of unavailability to every resta
 
 **An undecodable record.** An independent test of this fix pointed out that one such object below `commits/` failed the read of all records, so a node neither
 checked nor uploaded any. It is now logged as an error and skipped (`TestRollbackIsDetectedBesideUndecodableObjects`). What only that object recorded is lost.
+
+## Outages of the object store
+
+**Found by** an independent test of the fix, with the cases `write`, `crash` and `start` of `rollback_in_store_outage_is_undetected.py`. Each returned a deleted record with status 200.
+
+| Evidence that was not used | Fix | Test that fails without it |
+|---|---|---|
+| A record that becomes readable after the start. The new history had repeated its term, stayed below it, or truncated its index | The restart of a majority takes the clock as its term, and the checkpoint keeps the last 32 changes of the term. A committed position inside such a change is lost | `TestLateCommitRecordShowsARollbackAfterElectionsAndTruncation` |
+| The same, with a later term than the new history | The record raises the term and the vote floor of a running replica | `TestLateCommitRecordOfALaterTermDeposesTheLeader` |
+| The query node that acknowledged the write | Replies carry a receipt, which each new leader must check (`receipt.go`) | `lognode` `TestReceiptOfAClientStopsARolledBackShard` |
+| A poll answer of a learner, or of a voter that is rolled back afterwards | Answers carry a receipt | `TestReceiptOfAPollShowsConsecutiveRollbacks` |
+| A record whose GET response was corrupt | A checksum, and three reads | `TestOneCorruptResponseHidesNoRollback` |
+
+- **No false alarm.** Every leader of a later term has every committed entry. So only a loss puts a committed position between the last entry of one term and the next term,
+  whatever the clocks say. A leader of an earlier term than a receipt may just be deposed, and only steps down.
+- **An accepted loss.** A receipt names the random ID of a commit record, and counts only while that record exists. Query nodes therefore need no restart after the operator has
+  deleted `commits/` (`TestDeletionOfTheCommitRecordsVoidsReceipts`).
+- **A key that is listed but not found twice** counts as deleted. It used to fail every read of the records, so no receipt could be voided (`view_keeps_lost_history_after_log_rollback.py`).
+- **Each record is checked**, because the maximum of all records can belong to the new history.
+
+**Cost.** 25 bytes per reply to a write, and about 5 more bytes per term in a Raft message after a majority has restarted. One more route request when the same node is elected again.
+
+**Rejected.** A random term: the system shard ignores the reports of a leader with a lower term, so the map would stay stale after an accepted loss. Storing the position at which
+a start continued without the records: a rollback of one disk would restore it beside later records, and stop an intact shard.
+
+## What remains undetectable
+
+Let a majority acknowledge a write and return to copies from just before it. Let no upload that covers it have reached the store, and every process that knew of it have ended.
+All disks, the store and all memory then hold exactly what a power loss before the write would have left, and after that the cluster must resume. Only an upload before each
+acknowledgement would separate the two, which puts the store on the path of a write.
+
+By the same argument a shard must serve while the evidence is unreachable, or a power loss would need the store and every query node. So requests can see the loss until the store returns,
+or until the holder of the receipt next uses the shard.
+
+Three limits are not inherent. Evidence is missed if it arrives after 32 further terms and the truncation of its index. Nodes of earlier releases issue and keep no receipts.
+A restarted learner has no receipt, so it reports its diverged log and leaves service, but does not stop the shard.

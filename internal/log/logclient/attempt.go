@@ -47,7 +47,7 @@ func (c *Client) callLeader(ctx context.Context, sent attempt, method rpc.Method
 // monitorRelayProgress calls sent.onProgress while large replies arrive at the attempt's relay, until ctx ends.
 func (c *Client) monitorRelayProgress(ctx context.Context, sent attempt) {
 	fetchRelayedBytes := func() int64 {
-		return c.probeNode(ctx, path{address: sent.leader.relayAddress}, sent.shard).route.RelayedBytes
+		return c.probeNode(ctx, path{address: sent.leader.relayAddress}, sent.shard, &c.shards[sent.shard]).route.RelayedBytes
 	}
 	for previousBytes := fetchRelayedBytes(); clock.SleepFor(ctx, relayProgressInterval); {
 		if relayedBytes := fetchRelayedBytes(); relayedBytes > previousBytes {
@@ -66,7 +66,7 @@ func (c *Client) waitForSuccessor(ctx context.Context, sent attempt, method rpc.
 		if needsSuccessor {
 			if current := c.shards[sent.shard].leader.Load(); current != nil && current.stamp.Term > sent.leader.stamp.Term && current.address != sent.leader.address {
 				// A node that names its successor has a running loop, and answers or redirects. A bulk read keeps its progress there.
-				if !slices.Contains(c.bulkTransports[:], sent.transport) || c.probeNode(ctx, sent.leader.path, sent.shard).route.Leader == "" {
+				if !slices.Contains(c.bulkTransports[:], sent.transport) || c.probeNode(ctx, sent.leader.path, sent.shard, &c.shards[sent.shard]).route.Leader == "" {
 					return
 				}
 				needsSuccessor = false
@@ -96,10 +96,12 @@ func (c *Client) probeSuccessors(shard statemachine.ShardID, presumed *leaderRou
 		c.goroutines.Go(func() {
 			ctx, cancel := context.WithTimeout(c.ctx, discoveryTimeout)
 			defer cancel()
-			probe := c.probeNode(ctx, path{address: address}, shard)
+			probe := c.probeNode(ctx, path{address: address}, shard, routing)
 			current := routing.leader.Load()
 			if probe.err == nil && probe.route.Stamp.Term > cmp.Or(current, presumed).stamp.Term && c.isOwnCluster(&probe.route) {
-				routing.leader.CompareAndSwap(current, probe.createLeaderRoute())
+				if routing.leader.CompareAndSwap(current, probe.createLeaderRoute()) {
+					c.recordReceipt(routing, probe.route.Receipt, true)
+				}
 			}
 		})
 	}

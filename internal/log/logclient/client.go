@@ -53,6 +53,8 @@ type Client struct {
 	restoreID           atomic.Pointer[uint64]
 	hasSeenOtherCluster atomic.Bool
 	stagingRetryTimes   sync.Map // of time.Time, by address
+	// lastRecordID is a recent logproto.Receipt.RecordID of any shard.
+	lastRecordID atomic.Uint64
 
 	mutex    sync.Mutex // guards logNodes and the fields of shards other than leader, and orders new goroutines before Close
 	logNodes []string

@@ -141,6 +141,7 @@ func (c *Client) sendAttempts(ctx context.Context, command *pendingCommand) bool
 			command.envelope.FirstAttemptTime = leader.getMinimumTime(now)
 		}
 		command.envelope.Deadline = logproto.Stamp{Term: leader.stamp.Term, Time: leader.getMinimumTime(command.appendDeadline), RestoreID: leader.stamp.RestoreID}
+		command.envelope.NeedsReceipt = leader.hasReceipts
 		if c.sendAttempt(ctx, leader, command, logproto.ActionPropose) {
 			return true
 		}
@@ -181,7 +182,7 @@ func (c *Client) sendAttempt(ctx context.Context, leader *leaderRoute, command *
 		command.err = err
 		return !command.isAmbiguous()
 	}
-	status, payload := c.decodeReply(command.address.Shard, leader, reply)
+	status, payload := c.decodeReply(command.address.Shard, leader, reply, false)
 	switch status {
 	case logproto.StatusSucceeded:
 		command.result, command.err = payload.PeekRemaining(), nil

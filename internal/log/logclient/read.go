@@ -77,7 +77,7 @@ func (c *Client) sendRead(ctx context.Context, isBulk bool, method rpc.Method, a
 			}
 			continue
 		}
-		status, payload := c.decodeReply(address.Shard, leader, reply)
+		status, payload := c.decodeReply(address.Shard, leader, reply, true)
 		if status == logproto.StatusSucceeded {
 			return payload.PeekRemaining(), nil
 		}

@@ -15,7 +15,7 @@ func (c *Client) ReadEveryReplica(ctx context.Context, address statemachine.Addr
 	}
 	var replicas []string
 	if leader := c.shards[address.Shard].leader.Load(); leader != nil {
-		replicas = c.probeNode(ctx, leader.path, address.Shard).route.Replicas
+		replicas = c.probeNode(ctx, leader.path, address.Shard, &c.shards[address.Shard]).route.Replicas
 	}
 	if len(replicas) == 0 {
 		return fmt.Errorf("the leader of shard=%d did not list its replicas", address.Shard)

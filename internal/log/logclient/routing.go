@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,8 @@ type leaderRoute struct {
 	receiveTime time.Time
 	// hasOrdering is logproto.Route.HasOrdering.
 	hasOrdering bool
+	// hasReceipts says that the leader has checked the client's receipt in stamp.Term, and issues new ones.
+	hasReceipts bool
 	// latestTime is the statemachine.Time of the latest reply in stamp.Term, or zero.
 	latestTime atomic.Int64
 }
@@ -50,6 +53,9 @@ type shardRouting struct {
 	// avoidanceEndTimes holds the addresses that get no follower reads.
 	avoidanceEndTimes  map[string]time.Time
 	successorProbeTime time.Time
+
+	receiptMutex sync.Mutex // guards receipt
+	receipt      logproto.Receipt
 }
 
 // waitForLeader returns the cached leader, or waits for a discovery that all requests of the shard
@@ -87,6 +93,7 @@ func (c *Client) startDiscovery(shard statemachine.ShardID) <-chan struct{} {
 		defer cancel()
 		if probe, isFound := c.probeUntil(ctx, shard, routing, func(route *logproto.Route) bool { return route.Stamp.Term != 0 && c.isOwnCluster(route) }); isFound {
 			c.logger.Debug("found shard leader", "shard", shard, "address", probe.address, "relay_address", probe.relayAddress, "term", probe.route.Stamp.Term)
+			c.recordReceipt(routing, probe.route.Receipt, true)
 			routing.leader.Store(probe.createLeaderRoute())
 		}
 		c.mutex.Lock()
@@ -104,7 +111,7 @@ type probeResult struct {
 }
 
 func (p *probeResult) createLeaderRoute() *leaderRoute {
-	return &leaderRoute{path: p.path, stamp: p.route.Stamp, receiveTime: time.Now(), hasOrdering: p.route.HasOrdering}
+	return &leaderRoute{path: p.path, stamp: p.route.Stamp, receiveTime: time.Now(), hasOrdering: p.route.HasOrdering, hasReceipts: p.route.Receipt.Term != 0}
 }
 
 // probeUntil asks for the route of shard until a reply satisfies isAccepted or ctx ends. Each round
@@ -121,7 +128,7 @@ func (c *Client) probeUntil(ctx context.Context, shard statemachine.ShardID, rou
 			isProbing[target] = true
 			c.goroutines.Go(func() {
 				select {
-				case results <- c.probeNode(ctx, target, shard):
+				case results <- c.probeNode(ctx, target, shard, routing):
 				case <-ctx.Done():
 				}
 			})
@@ -175,9 +182,10 @@ func (c *Client) probeUntil(ctx context.Context, shard statemachine.ShardID, rou
 	}
 }
 
-func (c *Client) probeNode(ctx context.Context, target path, shard statemachine.ShardID) probeResult {
+func (c *Client) probeNode(ctx context.Context, target path, shard statemachine.ShardID, routing *shardRouting) probeResult {
 	result := probeResult{path: target}
-	reply, err := target.sendCall(ctx, c.transport, logproto.MethodGetRoute, logproto.AppendRequestHeader(nil, statemachine.Address{Shard: shard}), nil)
+	header := logproto.AppendRequestHeader(nil, statemachine.Address{Shard: shard})
+	reply, err := target.sendCall(ctx, c.transport, logproto.MethodGetRoute, header, logproto.AppendReceipt(nil, routing.getReceipt()))
 	if result.err = err; err == nil {
 		result.err = wire.Unmarshal(reply, &result.route)
 	}
@@ -204,7 +212,7 @@ func (c *Client) invalidateLeader(shard statemachine.ShardID, failed *leaderRout
 }
 
 // decodeReply splits a reply of leader, and updates the cached route from its header.
-func (c *Client) decodeReply(shard statemachine.ShardID, leader *leaderRoute, reply []byte) (logproto.Status, wire.Reader) {
+func (c *Client) decodeReply(shard statemachine.ShardID, leader *leaderRoute, reply []byte, isRead bool) (logproto.Status, wire.Reader) {
 	reader := wire.NewReader(reply)
 	header := logproto.ReadReplyHeader(&reader)
 	switch {
@@ -215,12 +223,14 @@ func (c *Client) decodeReply(shard statemachine.ShardID, leader *leaderRoute, re
 		// Another cluster now has this address, and its answer must not reach a cache of this one.
 		header.Status = logproto.StatusNotLeader
 		c.invalidateLeader(shard, leader)
-	case header.Stamp.Term == 0, (leader.relayAddress != "" || !leader.hasOrdering) && header.Stamp.Term != leader.stamp.Term:
-		// A relay follows a new leader, which may be reachable. A leader without ordering may have been upgraded.
-		c.invalidateLeader(shard, leader)
-	case header.Status == logproto.StatusStaleEnvelope || header.Stamp.Term != leader.stamp.Term ||
-		time.Duration(header.Stamp.Time-leader.stamp.Time) > stampRefreshAge:
-		refreshed := &leaderRoute{path: leader.path, stamp: header.Stamp, receiveTime: time.Now(), hasOrdering: leader.hasOrdering}
+	case header.Stamp.Term != leader.stamp.Term:
+		// The leader of another term has not checked the receipt, so it may lack an acknowledged write. It may also
+		// have been upgraded, or be reachable without the relay.
+		if c.invalidateLeader(shard, leader); isRead {
+			header.Status = logproto.StatusNotLeader
+		}
+	case header.Status == logproto.StatusStaleEnvelope || time.Duration(header.Stamp.Time-leader.stamp.Time) > stampRefreshAge:
+		refreshed := &leaderRoute{path: leader.path, stamp: header.Stamp, receiveTime: time.Now(), hasOrdering: leader.hasOrdering, hasReceipts: leader.hasReceipts}
 		if leader.relayAddress != "" && c.transport.IsReachable(leader.address) {
 			refreshed.relayAddress = ""
 		}
@@ -228,6 +238,10 @@ func (c *Client) decodeReply(shard statemachine.ShardID, leader *leaderRoute, re
 	}
 	if header.Stamp.Term == leader.stamp.Term && header.Stamp.RestoreID == leader.stamp.RestoreID {
 		leader.advanceLatestTime(header.Stamp.Time)
+	}
+	if header.Status == logproto.StatusApplied {
+		c.recordReceipt(&c.shards[shard], logproto.ReadReceipt(&reader), false)
+		header.Status = logproto.Status(reader.ReadUint8())
 	}
 	return header.Status, reader
 }

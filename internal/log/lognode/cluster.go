@@ -149,7 +149,7 @@ func (n *Node) IsLeader(shard statemachine.ShardID) bool { return n.getLeadershi
 func (n *Node) getMap() *placement.Map { return cmp.Or(n.currentMap.Load(), n.initialMap) }
 
 // buildRoute combines the placement, which may be stale or unknown, with the Raft configurations of the local replicas.
-func (n *Node) buildRoute(shard statemachine.ShardID) *logproto.Route {
+func (n *Node) buildRoute(shard statemachine.ShardID, receipt logproto.Receipt) *logproto.Route {
 	leader := n.getRemoteLeader(shard)
 	route := &logproto.Route{ShardCount: int(n.shardCount.Load()), Leader: leader.Address}
 	route.RelayedBytes = n.relayReadTransport.GetLargeReplyBytes(rpc.FormatTarget(leader.Name, leader.Address))
@@ -170,8 +170,12 @@ func (n *Node) buildRoute(shard statemachine.ShardID) *logproto.Route {
 			}
 		}
 	}
-	if leadership := n.getLeadership(shard); leadership != nil {
-		route.Stamp = leadership.getStamp()
+	if replica := n.getReplicas()[shard]; replica != nil {
+		// The check follows both loads, so it covers the start of their term.
+		leadership, status := n.getLeadership(shard), replica.handle.GetStatus()
+		if replica.handle.CheckReceipt(multiraft.Receipt(receipt)) && leadership != nil && status.IsLeader && status.Term == leadership.term {
+			route.Stamp, route.Receipt = leadership.getStamp(), leadership.createReceipt(status.AppliedIndex)
+		}
 	}
 	return route
 }

@@ -67,7 +67,11 @@ func (n *Node) registerHandlers() {
 	n.server.Handle(logproto.MethodGetRoute, func(call *rpc.ServerCall) {
 		reader := wire.NewReader(call.Body)
 		shard := logproto.ReadRequestHeader(&reader).Shard
-		route := n.buildRoute(shard)
+		var receipt logproto.Receipt
+		if reader.Len() > 0 {
+			receipt = logproto.ReadReceipt(&reader)
+		}
+		route := n.buildRoute(shard, receipt)
 		route.HasOrdering = true
 		call.Reply(reader.Err(), wire.Marshal(route))
 	})

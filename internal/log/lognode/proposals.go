@@ -51,6 +51,23 @@ type proposal struct {
 	// confirmationTimer is set while the proposal is unconfirmed, which it became at positionTime.
 	confirmationTimer *time.Timer
 	positionTime      statemachine.Time
+	// receipt is zero until the command is applied.
+	receipt logproto.Receipt
+}
+
+func (l *leadership) createReceipt(index statemachine.RaftIndex) logproto.Receipt {
+	return logproto.Receipt{Term: l.term, Index: uint64(index), RecordID: l.replica.handle.GetRecordID()}
+}
+
+// sendResult is sendReply with the receipt, if the client has asked for it.
+func (p *proposal) sendResult(call *rpc.ServerCall, header logproto.ReplyHeader, payload []byte) {
+	if !p.envelope.NeedsReceipt || p.receipt.Term == 0 {
+		sendReply(call, header, payload)
+		return
+	}
+	var buffer [logproto.ReplyHeaderBytes + logproto.ReceiptBytes + 1]byte
+	prefix := logproto.AppendReplyHeader(buffer[:0], logproto.ReplyHeader{Status: logproto.StatusApplied, Stamp: header.Stamp})
+	call.Reply(nil, append(logproto.AppendReceipt(prefix, p.receipt), byte(header.Status)), payload)
 }
 
 // submitProposal deduplicates an attempt, and starts the admission of a new command.
@@ -59,10 +76,13 @@ func (l *leadership) submitProposal(attempt *proposal) {
 	l.replica.stateMutex.RLock()
 	recorded, isApplied := l.replica.results.findResult(getBucketNumber(attempt.envelope.FirstAttemptTime), attempt.envelope.ID)
 	isNew := !isApplied && l.registerProposal(attempt)
+	if isApplied {
+		attempt.receipt = l.replica.getReceiptLocked(l)
+	}
 	l.replica.stateMutex.RUnlock()
 	if isApplied {
 		l.replica.node.metrics.duplicateCount.Inc()
-		l.sendStatus(attempt.call, recorded.status, recorded.payload)
+		attempt.sendResult(attempt.call, logproto.ReplyHeader{Status: recorded.status, Stamp: l.getStamp()}, recorded.payload)
 	}
 	if isNew {
 		l.countRequest(len(attempt.command.Body))
@@ -286,7 +306,7 @@ func (l *leadership) buildEntry() []byte {
 }
 
 // completeProposals answers the commands of an applied entry.
-func (l *leadership) completeProposals(commands []appliedCommand) {
+func (l *leadership) completeProposals(commands []appliedCommand, receipt logproto.Receipt) {
 	stamp := l.getStamp()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -295,6 +315,7 @@ func (l *leadership) completeProposals(commands []appliedCommand) {
 	for _, applied := range commands {
 		if pending := l.proposals[applied.id]; pending != nil {
 			l.replica.node.metrics.proposalSeconds.Observe(time.Duration(stamp.Time - pending.arrivalTime).Seconds())
+			pending.receipt = receipt
 			l.finishProposalLocked(pending, logproto.ReplyHeader{Status: applied.result.status, Stamp: stamp}, applied.result.payload)
 		}
 	}
@@ -324,6 +345,6 @@ func (l *leadership) finishProposalLocked(pending *proposal, header logproto.Rep
 		pending.release()
 	}
 	if pending.replyCall != nil {
-		sendReply(pending.replyCall, header, payload)
+		pending.sendResult(pending.replyCall, header, payload)
 	}
 }

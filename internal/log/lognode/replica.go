@@ -37,6 +37,9 @@ type replica struct {
 	stateMutex sync.RWMutex // guards the machines and the fields below; precedes leadership.mutex
 	header     shardHeader
 	results    *deduplicationTable
+	// lastTerm and lastIndex belong to the last entry with commands that was applied since the start.
+	lastTerm  uint64
+	lastIndex statemachine.RaftIndex
 }
 
 type appliedCommand struct {
@@ -122,15 +125,25 @@ func (r *replica) Apply(entry multiraft.Entry) {
 	}
 	r.stateMutex.Lock()
 	err := r.applyEntryLocked(entry)
+	r.lastTerm, r.lastIndex = entry.Term, entry.Index
 	r.stateMutex.Unlock()
 	if err != nil {
 		panic(fmt.Sprintf("apply index=%d of shard=%d: %v", entry.Index, r.handle.GetGroup(), err))
 	}
 	if leadership := r.leadership.Load(); leadership != nil {
-		leadership.completeProposals(r.applied)
+		leadership.completeProposals(r.applied, r.getReceiptLocked(leadership))
 	}
 	clear(r.applied)
 	r.applied, r.command = r.applied[:0], statemachine.Command{}
+}
+
+// getReceiptLocked returns a receipt that covers all applied commands, or zero if the last one has another term than
+// leadership. The Raft loop needs no lock for it.
+func (r *replica) getReceiptLocked(leadership *leadership) logproto.Receipt {
+	if r.lastTerm != leadership.term {
+		return logproto.Receipt{}
+	}
+	return leadership.createReceipt(r.lastIndex)
 }
 
 func (r *replica) applyEntryLocked(entry multiraft.Entry) error {

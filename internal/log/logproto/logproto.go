@@ -20,7 +20,7 @@ const (
 	MethodRead
 	// MethodReadHint answers a query from the presumed leader's state.
 	MethodReadHint
-	// MethodGetRoute takes a request header and returns a Route. Any log node answers it, without a quorum.
+	// MethodGetRoute takes a request header and optionally a Receipt, and returns a Route. Any log node answers it, without a quorum.
 	MethodGetRoute
 	// MethodRelay takes a relay header and a request of one of the methods above, which a follower passes to its leader.
 	MethodRelay
@@ -114,6 +114,22 @@ func readStamp(reader *wire.Reader) Stamp {
 	return Stamp{Term: reader.ReadUint64(), Time: statemachine.Time(reader.ReadUint64()), RestoreID: reader.ReadUint64()}
 }
 
+// Receipt is a multiraft.Receipt. A client shows its latest to each new leader, which exposes a rollback of the shard's disks.
+type Receipt struct{ Term, Index, RecordID uint64 }
+
+// ReceiptBytes is the size of the three fields as uint64.
+const ReceiptBytes = 24
+
+// AppendReceipt appends the encoding of receipt.
+func AppendReceipt(destination []byte, receipt Receipt) []byte {
+	return wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(destination, receipt.Term), receipt.Index), receipt.RecordID)
+}
+
+// ReadReceipt decodes the output of AppendReceipt.
+func ReadReceipt(reader *wire.Reader) Receipt {
+	return Receipt{Term: reader.ReadUint64(), Index: reader.ReadUint64(), RecordID: reader.ReadUint64()}
+}
+
 // Envelope makes a command safe to retry and safe to abandon.
 type Envelope struct {
 	ID RequestID
@@ -123,6 +139,8 @@ type Envelope struct {
 	FirstAttemptTime statemachine.Time
 	// Order is sent only if its Key is set, and only to a leader whose Route has HasOrdering.
 	Order Order
+	// NeedsReceipt asks for StatusApplied. It is sent only to a leader whose Route has a Receipt.
+	NeedsReceipt bool
 }
 
 // Order lets the leader keep the promise of statemachine.OrderKey.
@@ -151,6 +169,9 @@ const (
 // attempt unchanged, and as a leader takes it for one of another term.
 const hasOrderFlag = 1 << 63
 
+// needsReceiptFlag encodes Envelope.NeedsReceipt in the same way.
+const needsReceiptFlag = 1 << 62
+
 // EnvelopeBytes is the size of: 16 bytes ID, uint64 term, uint64 deadline, uint64 restore ID, uint64 first attempt time.
 const EnvelopeBytes = 48
 
@@ -163,6 +184,9 @@ func AppendEnvelope(destination []byte, envelope *Envelope) []byte {
 	if order.Key != 0 {
 		deadline.Term |= hasOrderFlag
 	}
+	if envelope.NeedsReceipt {
+		deadline.Term |= needsReceiptFlag
+	}
 	destination = wire.AppendUint64(appendStamp(append(destination, envelope.ID[:]...), deadline), uint64(envelope.FirstAttemptTime))
 	if order.Key == 0 {
 		return destination
@@ -173,6 +197,8 @@ func AppendEnvelope(destination []byte, envelope *Envelope) []byte {
 // ReadEnvelope decodes the output of AppendEnvelope.
 func ReadEnvelope(reader *wire.Reader) Envelope {
 	envelope := Envelope{ID: ReadRequestID(reader), Deadline: readStamp(reader), FirstAttemptTime: statemachine.Time(reader.ReadUint64())}
+	envelope.NeedsReceipt = envelope.Deadline.Term&needsReceiptFlag != 0
+	envelope.Deadline.Term &^= needsReceiptFlag
 	if envelope.Deadline.Term&hasOrderFlag != 0 {
 		envelope.Deadline.Term &^= hasOrderFlag
 		envelope.Order = Order{
@@ -205,6 +231,8 @@ const (
 	StatusAmbiguous
 	// StatusUnconfirmed means that the leader appends the command only after an attempt with ActionConfirm.
 	StatusUnconfirmed
+	// StatusApplied wraps the result of an applied command. The payload is a Receipt, a Status as a uint8, and the payload of that status.
+	StatusApplied
 )
 
 // IsRejectionPermanent reports whether the reason of StatusRejected states a fact about the shard. The leader then
@@ -249,4 +277,6 @@ type Route struct {
 	HasOrdering bool `cbor:"6,keyasint,omitempty"`
 	// RelayedBytes grows while the answering node receives large replies from Leader, which it relays only when complete.
 	RelayedBytes int64 `cbor:"7,keyasint,omitempty"`
+	// Receipt accompanies Stamp, except in releases up to 4c73e20. A leader omits both if it lacks the entry of the request's Receipt.
+	Receipt Receipt `cbor:"8,keyasint,omitzero"`
 }

@@ -113,7 +113,7 @@ func (r *Replica) captureState(batch *checkpointBatch) replicaState {
 	batch.selectInstance(r.instance)
 	r.application.WriteChanges(batch)
 	state.AppliedIndex, state.AppliedTerm, state.Config = r.appliedIndex, r.appliedTerm, r.config
-	state.RetainedIndex = r.appliedIndex + 1
+	state.RetainedIndex, state.TermChanges = r.appliedIndex+1, *r.termChanges.Load()
 	if index, ok := r.application.GetRetainedIndex(); ok {
 		// What an earlier checkpoint has released may be deleted already.
 		state.RetainedIndex = max(r.checkpoint.RetainedIndex, min(state.RetainedIndex, uint64(index)))

@@ -62,6 +62,8 @@ type replicaState struct {
 	// Until AppliedIndex reaches CompleteIndex, the keys may refer to entries below RetainedIndex (adoptReleasePoint).
 	CompleteIndex uint64 `cbor:",omitempty"`
 	Config        groupConfig
+	// TermChanges holds the latest ones up to AppliedIndex. Releases up to 4c73e20 omit them.
+	TermChanges []termChange `cbor:",omitempty"`
 }
 
 // checkpointStore runs Pebble without its own log: a commit is a flush, and the shared WAL covers the rest.

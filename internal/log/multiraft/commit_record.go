@@ -1,13 +1,18 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
@@ -32,6 +37,8 @@ const (
 	finalUploadTimeout = 500 * time.Millisecond
 	// After maxUploadsPerKey the record moves to a new key, because a versioned bucket keeps every version until a deletion.
 	maxUploadsPerKey = 120
+	// A record is damaged if maxRecordReadCount responses in a row are invalid.
+	maxRecordReadCount = 3
 )
 
 // commitPoint is a committed state of a group.
@@ -39,6 +46,8 @@ type commitPoint struct {
 	// Entry was committed in its own term, so every log that ends at or after this position contains it.
 	Entry  logPosition
 	Config groupConfig
+	// LostEntry is the entry of a Receipt that the group has skipped. Entry may belong to the history without it.
+	LostEntry logPosition `cbor:",omitzero"`
 }
 
 type commitPoints map[statemachine.ShardID]commitPoint
@@ -46,14 +55,47 @@ type commitPoints map[statemachine.ShardID]commitPoint
 // commitRecord is a node's object in the store, as CBOR.
 type commitRecord struct {
 	Version int
-	Points  commitPoints
+	Points  cbor.RawMessage // commitPoints
+	// ID is random, and passes to the node's later records until the operator deletes them. Releases up to 4c73e20 omit both fields.
+	ID       uint64
+	Checksum uint32
+}
+
+func (r *commitRecord) computeChecksum() uint32 {
+	return wire.ComputeChecksum(append(wire.AppendUint64(nil, r.ID), r.Points...))
+}
+
+// storedRecord is a decoded commitRecord.
+type storedRecord struct {
+	key       string
+	id        uint64
+	points    commitPoints
+	isMissing bool
+}
+
+func decodeRecord(key string, data []byte) (storedRecord, error) {
+	var record commitRecord
+	if err := wire.Unmarshal(data, &record); err != nil {
+		return storedRecord{}, err
+	}
+	if record.Version != commitRecordVersion {
+		return storedRecord{}, fmt.Errorf("format version=%d, expected %d", record.Version, commitRecordVersion)
+	}
+	if checksum := record.computeChecksum(); (record.ID != 0 || record.Checksum != 0) && checksum != record.Checksum {
+		return storedRecord{}, fmt.Errorf("checksum=%#x, expected %#x", checksum, record.Checksum)
+	}
+	decoded := storedRecord{key: key, id: record.ID}
+	err := wire.Unmarshal(record.Points, &decoded.points)
+	return decoded, err
 }
 
 // mergePoints keeps the later entry and the newer configuration of each group.
 func (p commitPoints) mergePoints(other commitPoints) (isChanged bool) {
 	for group, point := range other {
-		if own := p[group]; point.Entry.compareTo(own.Entry) > 0 || point.Config.getVersion() > own.Config.getVersion() {
-			p[group], isChanged = commitPoint{selectLaterPosition(own.Entry, point.Entry), selectNewerConfig(own.Config, point.Config)}, true
+		own := p[group]
+		merged := commitPoint{selectLaterPosition(own.Entry, point.Entry), selectNewerConfig(own.Config, point.Config), cmp.Or(own.LostEntry, point.LostEntry)}
+		if merged.Entry != own.Entry || merged.Config.getVersion() != own.Config.getVersion() || merged.LostEntry != own.LostEntry {
+			p[group], isChanged = merged, true
 		}
 	}
 	return isChanged
@@ -62,11 +104,17 @@ func (p commitPoints) mergePoints(other commitPoints) (isChanged bool) {
 // commitRecorder reads the records of all nodes once, and then maintains the record of this node.
 type commitRecorder struct {
 	session *session
-	// The loopLock guards these two fields. recordedPoints is nil until the records of all nodes have been read.
-	recordedPoints commitPoints
-	hasReadFailed  bool
+	// The loopLock guards these two fields. recordedEntries is nil until the records of all nodes have been read. It has the
+	// entries of each record, because after a rollback the latest one does not imply the others.
+	recordedEntries map[statemachine.ShardID][]logPosition
+	hasReadFailed   bool
+	// storedID is id once the object store has a record with it.
+	storedID atomic.Uint64
+	// deletedIDs has a key for each Receipt.RecordID that was not found.
+	deletedIDs sync.Map
 
 	uploadLock     semaphore // guards the fields below
+	id             uint64
 	ownPoints      commitPoints
 	needsUpload    bool
 	key            string
@@ -99,47 +147,82 @@ func (c *commitRecorder) updateRecord(timeout time.Duration) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	for c.ownPoints == nil {
-		// A listed record that is not found has moved to a new key.
-		if err := c.loadRecords(ctx); err != nil && (errcode.GetCode(err) != errcode.NotFound || !clock.SleepFor(ctx, tickInterval)) {
+	if c.ownPoints == nil {
+		if err := c.loadRecords(ctx); err != nil {
 			s.runLocked(func() { c.hasReadFailed = true })
 			return err
 		}
 	}
 	s.runLocked(func() { c.needsUpload = c.ownPoints.mergePoints(c.capturePoints()) || c.needsUpload })
-	if !c.needsUpload || ctx.Err() != nil {
-		return ctx.Err()
+	entries, err := c.verifyReceipts(ctx)
+	if c.needsUpload && ctx.Err() == nil {
+		err = cmp.Or(c.uploadRecord(ctx), err)
 	}
-	return c.uploadRecord(ctx)
+	// This follows the upload, because it can end the session.
+	for group, entry := range entries {
+		s.runLocked(func() {
+			c.addRecordedEntry(group, entry)
+			if r := s.replicas[group]; r != nil {
+				r.applyRecordedEntries()
+			}
+		})
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+func (c *commitRecorder) addRecordedEntry(group statemachine.ShardID, entry logPosition) {
+	if entry != (logPosition{}) && !slices.Contains(c.recordedEntries[group], entry) {
+		c.recordedEntries[group] = append(c.recordedEntries[group], entry)
+	}
 }
 
 func (c *commitRecorder) getOwnKeyPrefix() string {
 	return CommitRecordKeyPrefix + c.session.config.Node.Name + "/"
 }
 
-// readRecord returns an empty record for an undecodable object, because no retry can repair it and the other records still count.
-func (c *commitRecorder) readRecord(ctx context.Context, key string) (record commitRecord, _ error) {
-	data, _, err := c.session.config.Store.GetObjectWithETag(ctx, key)
-	if err != nil {
-		return commitRecord{}, fmt.Errorf("read commit record: key=%q: %w", key, err)
+// readRecord returns an empty record for a damaged object, because the other records still count.
+func (c *commitRecorder) readRecord(ctx context.Context, key string) (storedRecord, error) {
+	for readCount := 1; ; readCount++ {
+		data, _, err := c.session.config.Store.GetObjectWithETag(ctx, key)
+		if errcode.GetCode(err) == errcode.NotFound {
+			return storedRecord{key: key, isMissing: true}, nil
+		} else if err != nil {
+			return storedRecord{}, fmt.Errorf("read commit record: key=%q: %w", key, err)
+		}
+		record, err := decodeRecord(key, data)
+		if err == nil {
+			return record, nil
+		}
+		if readCount == maxRecordReadCount {
+			c.session.logger.Error("ignoring an object that is not a valid commit record", "key", key, "error", err)
+			return storedRecord{key: key}, nil
+		}
 	}
-	if err = wire.Unmarshal(data, &record); err == nil && record.Version != commitRecordVersion {
-		err = fmt.Errorf("format version=%d, expected %d", record.Version, commitRecordVersion)
-	}
-	if err != nil {
-		c.session.logger.Error("ignoring an object that is not a valid commit record", "key", key, "error", err)
-		return commitRecord{}, nil
-	}
-	return record, nil
 }
 
-func (c *commitRecorder) loadRecords(ctx context.Context) error {
-	s := c.session
-	objects, err := s.config.Store.ListObjects(ctx, CommitRecordKeyPrefix, "", math.MaxInt16)
-	if err != nil {
-		return err
+// readRecords returns the records of all nodes. A listed one that is not found has moved to a new key, unless the next listing still has it.
+func (c *commitRecorder) readRecords(ctx context.Context) ([]storedRecord, error) {
+	missingKeys := map[string]bool{}
+	for {
+		objects, err := c.session.config.Store.ListObjects(ctx, CommitRecordKeyPrefix, "", math.MaxInt16)
+		if err != nil {
+			return nil, err
+		}
+		records, err := c.readListedRecords(ctx, objects)
+		hasMoved := false
+		for _, record := range records {
+			if record.isMissing && !missingKeys[record.key] {
+				missingKeys[record.key], hasMoved = true, true
+			}
+		}
+		if err != nil || !hasMoved {
+			return records, err
+		}
 	}
-	records := make([]commitRecord, len(objects))
+}
+
+func (c *commitRecorder) readListedRecords(ctx context.Context, objects []objectstore.Object) ([]storedRecord, error) {
+	records := make([]storedRecord, len(objects))
 	var readers errgroup.Group
 	for i, object := range objects {
 		readers.Go(func() (err error) {
@@ -147,22 +230,37 @@ func (c *commitRecorder) loadRecords(ctx context.Context) error {
 			return err
 		})
 	}
-	if err := readers.Wait(); err != nil {
+	return records, readers.Wait()
+}
+
+func (c *commitRecorder) loadRecords(ctx context.Context) error {
+	s := c.session
+	records, err := c.readRecords(ctx)
+	if err != nil {
 		return err
 	}
 	points := commitPoints{}
 	c.ownPoints = commitPoints{}
-	for i, object := range objects {
-		points.mergePoints(records[i].Points)
-		if strings.HasPrefix(object.Key, c.getOwnKeyPrefix()) {
-			c.ownPoints.mergePoints(records[i].Points)
-			c.supersededKeys = append(c.supersededKeys, object.Key)
+	for _, record := range records {
+		points.mergePoints(record.points)
+		if strings.HasPrefix(record.key, c.getOwnKeyPrefix()) {
+			c.ownPoints.mergePoints(record.points)
+			c.id, c.supersededKeys = cmp.Or(c.id, record.id), append(c.supersededKeys, record.key)
 		}
 	}
+	c.storedID.Store(c.id)
+	c.id = cmp.Or(c.id, generateRandomID())
 	s.runLocked(func() {
-		c.recordedPoints = points
+		c.recordedEntries = map[statemachine.ShardID][]logPosition{}
+		for _, record := range records {
+			for group, point := range record.points {
+				c.addRecordedEntry(group, point.Entry)
+				c.addRecordedEntry(group, point.LostEntry)
+			}
+		}
 		for _, r := range s.replicas {
-			r.applyRecordedPoint()
+			s.poller.learnConfig(r.group, points[r.group].Config)
+			r.applyRecordedEntries()
 		}
 	})
 	return nil
@@ -171,8 +269,8 @@ func (c *commitRecorder) loadRecords(ctx context.Context) error {
 func (c *commitRecorder) capturePoints() commitPoints {
 	points := commitPoints{}
 	for group, r := range c.session.replicas {
-		if r.appliedTerm == r.term && !r.restart.isExcludedFromRaft() {
-			points[group] = commitPoint{logPosition{r.appliedTerm, r.appliedIndex}, r.config}
+		if receipt := r.captureReceipt(); receipt.Term != 0 {
+			points[group] = commitPoint{Entry: receipt.getEntry(), Config: r.config}
 		}
 	}
 	return points
@@ -187,7 +285,9 @@ func (c *commitRecorder) uploadRecord(ctx context.Context) (err error) {
 		}
 		c.key, c.tag, c.uploadCount = fmt.Sprintf("%s%016x", c.getOwnKeyPrefix(), generateRandomID()), "", 1
 	}
-	data := wire.Marshal(commitRecord{Version: commitRecordVersion, Points: c.ownPoints})
+	record := commitRecord{Version: commitRecordVersion, Points: wire.Marshal(c.ownPoints), ID: c.id}
+	record.Checksum = record.computeChecksum()
+	data := wire.Marshal(record)
 	tag, err := store.PutObjectIfMatch(ctx, c.key, data, c.tag)
 	if errcode.GetCode(err) == errcode.Fenced { // The reply to an earlier upload was lost, or the record was deleted.
 		if _, tag, err = store.GetObjectWithETag(ctx, c.key); err == nil || errcode.GetCode(err) == errcode.NotFound {
@@ -198,14 +298,18 @@ func (c *commitRecorder) uploadRecord(ctx context.Context) (err error) {
 		return err
 	}
 	c.tag, c.needsUpload, c.uploadCount = tag, false, (c.uploadCount+1)%maxUploadsPerKey
+	c.storedID.Store(c.id)
 	// The next upload repeats a failed deletion.
 	c.supersededKeys = slices.DeleteFunc(c.supersededKeys, func(key string) bool { return store.DeleteObject(ctx, key) == nil })
 	return nil
 }
 
-// getRecordedEntry returns the last entry that the records showed as committed when this session read them, or zero.
-func (r *Replica) getRecordedEntry() logPosition {
-	return r.session.recorder.recordedPoints[r.group].Entry
+// getRecordedEntry returns the last entry that the records and the verified receipts show as committed, or zero.
+func (r *Replica) getRecordedEntry() (last logPosition) {
+	for _, entry := range r.session.recorder.recordedEntries[r.group] {
+		last = selectLaterPosition(last, entry)
+	}
+	return last
 }
 
 // awaitsCommitRecords reports whether the replica must not be confirmed yet. A failed read ends the wait, so that a cluster
@@ -216,7 +320,7 @@ func (r *Replica) awaitsCommitRecords() bool {
 		answer, hasAnswered := round.answers[m.Name]
 		return hasAnswered && !m.IsLearner && answer.getNewestConfig().getVersion() == 0
 	}
-	return recorder.recordedPoints == nil && (!recorder.hasReadFailed || round != nil && slices.ContainsFunc(round.config.Members, isEmptyVoter))
+	return recorder.recordedEntries == nil && (!recorder.hasReadFailed || round != nil && slices.ContainsFunc(round.config.Members, isEmptyVoter))
 }
 
 // checkRecordedEntry updates isRecordedEntryLost from the answers of a complete round.
@@ -225,26 +329,45 @@ func (r *Replica) checkRecordedEntry(answers map[string]replicaSummary) {
 	for _, answer := range answers {
 		lastEntry = selectLaterPosition(lastEntry, answer.LastEntry)
 	}
-	r.restart.isRecordedEntryLost = lastEntry.compareTo(r.getRecordedEntry()) < 0 || r.contradictsRecordedEntry()
+	r.restart.isRecordedEntryLost = lastEntry.compareTo(r.getRecordedEntry()) < 0 || r.findLostEntry() != logPosition{}
 }
 
-// contradictsRecordedEntry reports whether the replica's log has continued without the recorded entry.
-func (r *Replica) contradictsRecordedEntry() bool {
-	recorded, last := r.getRecordedEntry(), r.getLastEntry()
-	term := r.log.getTerm(recorded.Index)
-	lacksEntry := last.Index < recorded.Index || term != 0 && term != recorded.Term
-	return lacksEntry && (last.Term > recorded.Term || r.commitIndex >= recorded.Index)
+// findLostEntry returns a recorded entry without which the replica's log has continued, or zero.
+func (r *Replica) findLostEntry() logPosition {
+	last := r.getLastEntry()
+	for _, recorded := range r.session.recorder.recordedEntries[r.group] {
+		term := r.log.getTerm(recorded.Index)
+		lacksEntry := last.Index < recorded.Index || term != 0 && term != recorded.Term
+		if lacksEntry && (last.Term > recorded.Term || r.commitIndex >= recorded.Index) || r.hasSkippedEntry(recorded) {
+			return recorded
+		}
+	}
+	return logPosition{}
 }
 
-func (r *Replica) applyRecordedPoint() {
-	s := r.session
-	s.poller.learnConfig(r.group, s.recorder.recordedPoints[r.group].Config)
-	switch {
-	case !r.contradictsRecordedEntry():
+func (r *Replica) stopIfRecordedEntryIsLost() {
+	switch lostEntry := r.findLostEntry(); {
+	case lostEntry == logPosition{}:
 	case r.restart.isExcludedFromRaft():
 		r.restart.isDiverged, r.restart.isRecordedEntryLost = true, true
-	default: // The replica was confirmed while the object store was unreachable. The next start excludes it.
-		s.fail(errcode.Errorf(errcode.Internal, "group=%d has last_entry=%+v without the committed entry=%+v: %s",
-			r.group, r.getLastEntry(), r.getRecordedEntry(), rollbackRemedy))
+	default: // The replica was confirmed before the node knew of the entry. The next start excludes it.
+		r.session.fail(errcode.Errorf(errcode.Internal, "group=%d has last_entry=%+v without the committed entry=%+v: %s",
+			r.group, r.getLastEntry(), lostEntry, rollbackRemedy))
+	}
+}
+
+// applyRecordedEntries also gives a confirmed replica the term and the vote floor that its poll would have taken from the records.
+func (r *Replica) applyRecordedEntries() {
+	r.stopIfRecordedEntryIsLost()
+	recorded := r.getRecordedEntry()
+	if r.restart.isExcludedFromRaft() || r.getLastEntry().Term >= recorded.Term {
+		return
+	}
+	r.restart.voteFloor, r.restart.round = selectLaterPosition(r.restart.voteFloor, recorded), nil
+	if r.term < recorded.Term { // Any response with a later term makes the replica a follower.
+		r.stepMessage(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &r.id, To: &r.id, Term: &recorded.Term})
+	}
+	if r.isOnlyMember() {
+		r.checkRecordedEntry(nil)
 	}
 }

@@ -38,6 +38,9 @@ type replicaSummary struct {
 	StoredConfigVersion configVersion
 	// Release is that of the stored checkpoint. Releases up to e462288 omit it.
 	Release releasePoint `cbor:",omitzero"`
+	// Releases up to 4c73e20 omit these two fields.
+	Receipt       Receipt `cbor:",omitzero"`
+	IsUnconfirmed bool    `cbor:",omitempty"`
 }
 
 func (a *replicaSummary) getNewestConfig() groupConfig {
@@ -96,7 +99,7 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 				reply.Replicas[group] = replicaSummary{
 					ReplicaID: r.id, Term: r.term, LastEntry: r.getLastEntry(), Config: r.getCommittedConfig(),
 					NewestConfig: poller.learnedConfigs[group], StoredConfigVersion: r.checkpoint.Config.getVersion(),
-					Release: r.checkpoint.getReleasePoint(),
+					Release: r.checkpoint.getReleasePoint(), Receipt: r.captureReceipt(), IsUnconfirmed: r.restart.isUnconfirmed,
 				}
 			}
 		}

@@ -29,6 +29,10 @@ type Replica struct {
 	// hasSuccessor is set on a leader while another voter accepts leadership.
 	hasSuccessor atomic.Bool
 	status       atomic.Pointer[Status]
+	// termChanges is replicaState.TermChanges as of appliedIndex. The slice is immutable.
+	termChanges atomic.Pointer[[]termChange]
+	// unverifiedReceipt is the last one that CheckReceipt refused, until the commitRecorder has looked for its record.
+	unverifiedReceipt atomic.Pointer[Receipt]
 	// The published LogStatus. diskUsageBits holds a float64.
 	statusFirstIndex, statusReclaimIndex, diskUsageBits atomic.Uint64
 
@@ -85,6 +89,7 @@ func (s *session) newReplica(group statemachine.ShardID, state replicaState) *Re
 		config: state.Config, checkpoint: state, remotes: map[uint64]*remoteReplica{},
 	}
 	r.status.Store(&Status{ReplicaID: r.id, IsRecovering: true})
+	r.termChanges.Store(&state.TermChanges)
 	return r
 }
 

@@ -208,6 +208,9 @@ func (r *Replica) appendRecords(ready *raft.Ready) {
 
 func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
+		if entry.GetTerm() != r.appliedTerm {
+			r.recordTermChange(entry.GetTerm())
+		}
 		r.appliedIndex, r.appliedTerm = entry.GetIndex(), entry.GetTerm()
 		data := entry.Data
 		if entry.GetType() != raftpb.EntryNormal {

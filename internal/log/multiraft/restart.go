@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -21,6 +22,8 @@ import (
 //  8. A leader proposes nothing during a configuration change (buildProposal), and promotes no learner beside an
 //     older member (changeExistingReplica). A removed replica keeps its log until every voter has stored the removal.
 //  9. The commit records in the object store count as one more answer, for faults beyond a minority (commit_record.go).
+//  10. If a majority restarts, the term is at least the time in milliseconds. A history that continues after a rollback of that
+//     majority then repeats no lost term, so a record or a Receipt that arrives later still shows the loss.
 //
 // A leader that commits with a lost acknowledgement either covers the entry in its answer to round 1, or has
 // committed before round 2, in which an intact voter of its quorum reports it. The same holds for a lost vote.
@@ -44,6 +47,8 @@ type restartState struct {
 	confirmationTerm uint64
 	// voteFloor is zero once the replica's own log has reached it.
 	voteFloor logPosition
+	// polledReceipt is the latest of the answers that the replica got while it was unconfirmed.
+	polledReceipt Receipt
 	// round is nil while the replica does not poll.
 	round *pollRound
 }
@@ -67,6 +72,12 @@ func (r *restartState) isExcludedFromRaft() bool { return r.isUnconfirmed || r.i
 
 func (r *restartState) needsRounds() bool { return r.isUnconfirmed || r.voteFloor != logPosition{} }
 
+func (r *Replica) isOnlyMember() bool {
+	return len(r.getNewestConfig().Members) == 1 && r.getNewestConfig().isVoter(r.id)
+}
+
+func getClockTerm() uint64 { return uint64(max(0, time.Now().UnixMilli())) }
+
 // tickRestart repeats the requests to all nodes, because one that has answered may have a newer configuration by now.
 func (r *Replica) tickRestart() {
 	state := &r.restart
@@ -77,9 +88,9 @@ func (r *Replica) tickRestart() {
 	case !state.needsRounds() && r.hasLiveLeader() && !r.needsReleasePoint():
 		state.round = nil
 	case !state.needsRounds() && tickCount%removalPollTicks != 0:
-	case state.isUnconfirmed && len(r.getNewestConfig().Members) == 1 && r.getNewestConfig().isVoter(r.id):
+	case state.isUnconfirmed && r.isOnlyMember():
 		if recorded := r.getRecordedEntry(); !r.awaitsCommitRecords() {
-			r.confirmRestart(max(r.term, recorded.Term)+1, recorded)
+			r.confirmRestart(max(r.term, recorded.Term, getClockTerm())+1, recorded)
 			r.checkRecordedEntry(nil)
 		}
 	case state.round == nil:
@@ -115,6 +126,9 @@ func (r *Replica) recordAnswer(name string, answer replicaSummary) {
 	s, state, round := r.session, &r.restart, r.restart.round
 	round.answers[name] = answer
 	r.recordReleasePoint(answer.Release)
+	if state.isUnconfirmed && answer.Receipt.RecordID != 0 && answer.Receipt.getEntry().compareTo(state.polledReceipt.getEntry()) > 0 {
+		state.polledReceipt = answer.Receipt
+	}
 	s.poller.learnConfig(r.group, answer.getNewestConfig())
 	if r.getNewestConfig().getVersion() > round.config.getVersion() {
 		r.startRound(nil)
@@ -168,6 +182,13 @@ func (r *Replica) evaluateRound() (result roundResult, silentNodes []Node, hasDa
 		if answer.ReplicaID == m.ReplicaID && !m.IsLearner && answer.Config.isVoter(m.ReplicaID) {
 			result.lastEntry = selectLaterPosition(result.lastEntry, answer.LastEntry)
 		}
+	}
+	hasRestarted := func(m member) bool {
+		answer := round.answers[m.Name] // This replica has none.
+		return answer.IsUnconfirmed || answer.ReplicaID != m.ReplicaID
+	}
+	if round.config.hasMajority(hasRestarted) {
+		result.term = max(result.term, getClockTerm())
 	}
 	return result, silentNodes, hasData
 }

@@ -1,0 +1,30 @@
+package logclient
+
+import (
+	"github.com/nerola/logvec/internal/log/logproto"
+)
+
+func (r *shardRouting) getReceipt() logproto.Receipt {
+	r.receiptMutex.Lock()
+	defer r.receiptMutex.Unlock()
+	return r.receipt
+}
+
+// recordReceipt keeps the later receipt of one term. Only a leader that has checked the current receipt, which isChecked
+// says, replaces it with one of another term.
+func (c *Client) recordReceipt(routing *shardRouting, receipt logproto.Receipt, isChecked bool) {
+	if receipt.Term == 0 {
+		return
+	}
+	// A leader that has started without the object store knows no record.
+	if lastID := c.lastRecordID.Load(); receipt.RecordID == 0 {
+		receipt.RecordID = lastID
+	} else if isChecked || lastID == 0 {
+		c.lastRecordID.Store(receipt.RecordID)
+	}
+	routing.receiptMutex.Lock()
+	defer routing.receiptMutex.Unlock()
+	if isSameTerm := receipt.Term == routing.receipt.Term; isSameTerm && receipt.Index >= routing.receipt.Index || !isSameTerm && isChecked {
+		routing.receipt = receipt
+	}
+}

@@ -1,0 +1,95 @@
+package lognode_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerola/logvec/internal/log/lognode"
+	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
+	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/objectstore/objectstoretest"
+)
+
+// loseUnrecordedWrite returns a stopped cluster whose disks and commit records lack the last write of its Client.
+func loseUnrecordedWrite(t *testing.T) (*testCluster, objectstore.Store) {
+	store := &objectstoretest.RevocableStore{Store: objectstore.NewMemory()}
+	disks := map[string]*vfs.MemFS{"log-0": vfs.NewCrashableMem(), "log-1": vfs.NewCrashableMem(), "log-2": vfs.NewCrashableMem()}
+	cluster := startCluster(t, lognodetest.Options{Configure: func(config *lognode.Config) {
+		config.FS, config.ObjectStore = disks[config.Name], store
+	}})
+	time.Sleep(5 * time.Second)
+	cluster.appendValue("kept")
+	time.Sleep(time.Second)
+	store.IsRevoked.Store(true)
+	images := map[string]*vfs.MemFS{}
+	for name, disk := range disks {
+		images[name] = disk.CrashClone(vfs.CrashCloneCfg{})
+	}
+	cluster.appendValue("lost")
+	for index := range 3 {
+		cluster.CrashNode(index)
+	}
+	disks = images
+	store.IsRevoked.Store(false)
+	return cluster, store
+}
+
+func (c *testCluster) restartAllNodes() {
+	for index := range 3 {
+		c.CrashNode(index)
+	}
+	for index := range 3 {
+		c.StartNode(index)
+	}
+}
+
+func checkShardUnavailable(t *testing.T, client statemachine.Client) {
+	t.Helper()
+	_, err := client.Read(t.Context(), getAddress(dataShard, kindList), nil)
+	checkCode(t, err, errcode.Unavailable)
+}
+
+func TestReceiptOfAClientStopsARolledBackShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, _ := loseUnrecordedWrite(t)
+		cluster.restartAllNodes()
+		// The new history passes the lost index and is uploaded before the client returns.
+		otherClient := cluster.NewClient("other")
+		for range 10 {
+			if _, err := otherClient.Propose(t.Context(), getAddress(dataShard, kindClear), nil); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Second)
+		}
+		checkShardUnavailable(t, cluster.Client)
+		if err := cluster.GetNode(0).Err(); err == nil || !strings.Contains(err.Error(), "has lost committed writes") {
+			t.Errorf("node error=%v, expected the remedy for a rollback", err)
+		}
+		cluster.Client.Close()
+		cluster.restartAllNodes()
+		checkShardUnavailable(t, otherClient)
+	})
+}
+
+func TestDeletionOfTheCommitRecordsVoidsReceipts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, store := loseUnrecordedWrite(t)
+		objects, err := store.ListObjects(t.Context(), multiraft.CommitRecordKeyPrefix, "", 100)
+		checkCode(t, err, errcode.OK)
+		for _, object := range objects {
+			checkCode(t, store.DeleteObject(t.Context(), object.Key), errcode.OK)
+		}
+		cluster.restartAllNodes()
+		cluster.checkValues("kept")
+		cluster.appendValue("later")
+		cluster.restartAllNodes()
+		cluster.checkValues("kept", "later")
+	})
+}

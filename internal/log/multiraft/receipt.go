@@ -1,0 +1,104 @@
+package multiraft
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+)
+
+// The commit records lack the entries since their last upload. A process that outlives a rollback still knows those: a client
+// keeps the receipt of its last write, and a replica reports one in its poll answers. A receipt that a replica's history
+// contradicts counts as a commit record, unless the operator has accepted the loss since.
+
+// maxTermChangeCount bounds replicaState.TermChanges.
+const maxTermChangeCount = 32
+
+// Receipt names an entry that was committed in its own term.
+type Receipt struct {
+	Term, Index uint64
+	// RecordID is the ID of a commit record that existed before the receipt. Deleting that record voids the receipt, as does 0.
+	RecordID uint64
+}
+
+func (r Receipt) getEntry() logPosition { return logPosition{r.Term, r.Index} }
+
+// termChange says that the committed entry after LastEntry has NextTerm. It outlasts the truncation of both entries.
+type termChange struct {
+	LastEntry logPosition `cbor:"1,keyasint"`
+	NextTerm  uint64      `cbor:"2,keyasint"`
+}
+
+// recordTermChange precedes the application of the first entry of nextTerm.
+func (r *Replica) recordTermChange(nextTerm uint64) {
+	changes := *r.termChanges.Load()
+	changes = slices.Clip(changes[max(0, len(changes)+1-maxTermChangeCount):])
+	r.termChanges.Store(new(append(changes, termChange{logPosition{r.appliedTerm, r.appliedIndex}, nextTerm})))
+	r.stopIfRecordedEntryIsLost()
+	r.CheckReceipt(r.restart.polledReceipt)
+}
+
+// hasSkippedEntry reports whether the applied entries have reached a later term without entry.
+func (r *Replica) hasSkippedEntry(entry logPosition) bool {
+	return slices.ContainsFunc(*r.termChanges.Load(), func(change termChange) bool {
+		return change.LastEntry.compareTo(entry) < 0 && entry.Term < change.NextTerm
+	})
+}
+
+// GetRecordID returns the Receipt.RecordID for an entry that this replica has applied.
+func (r *Replica) GetRecordID() uint64 { return r.session.recorder.storedID.Load() }
+
+// captureReceipt returns the last applied entry if that has the current term, and otherwise zero.
+func (r *Replica) captureReceipt() Receipt {
+	if r.appliedTerm != r.term || r.restart.isExcludedFromRaft() {
+		return Receipt{}
+	}
+	return Receipt{r.appliedTerm, r.appliedIndex, r.GetRecordID()}
+}
+
+// CheckReceipt returns false if the replica must not serve the holder of receipt, because it has skipped the entry or leads
+// an earlier term. The node then verifies the receipt in the background, and stops if the entry is lost.
+func (r *Replica) CheckReceipt(receipt Receipt) bool {
+	status := r.GetStatus()
+	lacksEntry := r.hasSkippedEntry(receipt.getEntry()) || status.IsLeader && status.Term < receipt.Term
+	if !lacksEntry || receipt.RecordID == 0 {
+		return true
+	}
+	_, isVoid := r.session.recorder.deletedIDs.Load(receipt.RecordID)
+	if !isVoid {
+		r.unverifiedReceipt.Store(&receipt)
+	}
+	return isVoid
+}
+
+// verifyReceipts returns the entries of the unverified receipts whose records still exist, and adds them to ownPoints.
+func (c *commitRecorder) verifyReceipts(ctx context.Context) (map[statemachine.ShardID]logPosition, error) {
+	receipts := map[*Replica]*Receipt{}
+	for _, r := range *c.session.host.replicas.Load() {
+		if receipt := r.unverifiedReceipt.Load(); receipt != nil {
+			receipts[r] = receipt
+		}
+	}
+	if len(receipts) == 0 {
+		return nil, nil
+	}
+	records, err := c.readRecords(ctx)
+	if err != nil {
+		return nil, err
+	}
+	entries := map[statemachine.ShardID]logPosition{}
+	for r, receipt := range receipts {
+		r.unverifiedReceipt.CompareAndSwap(receipt, nil)
+		if !slices.ContainsFunc(records, func(record storedRecord) bool { return record.id == receipt.RecordID }) {
+			c.deletedIDs.Store(receipt.RecordID, true)
+			continue
+		}
+		point := commitPoint{Entry: receipt.getEntry()}
+		if r.hasSkippedEntry(point.Entry) {
+			point.LostEntry = point.Entry
+		}
+		entries[r.group] = point.Entry
+		c.needsUpload = c.ownPoints.mergePoints(commitPoints{r.group: point}) || c.needsUpload
+	}
+	return entries, nil
+}

@@ -1,0 +1,148 @@
+package multiraft
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// checkRollbackFailure requires that nodes fail with the remedy for a rollback, and that a restart of the cluster does not end the outage.
+func (c *testCluster) checkRollbackFailure(nodes ...*testNode) {
+	c.t.Helper()
+	for _, n := range nodes {
+		c.waitUntil("the node fails", 5*time.Second, func() bool { return len(n.fatalErrors) > 0 })
+		if err := <-n.fatalErrors; !strings.Contains(err.Error(), rollbackRemedy) {
+			c.t.Errorf("fatal error=%v, expected the remedy for a rollback", err)
+		}
+	}
+	c.stopAllNodes()
+	c.startNodes(c.nodes...)
+	c.checkNoWriteSucceeds()
+	c.checkWaitReason(nodes[0], WaitForLostEntries)
+	c.stopAllNodes()
+	c.acceptDataLoss()
+	c.startNodes(c.nodes...)
+}
+
+func TestLateCommitRecordShowsARollbackAfterElectionsAndTruncation(t *testing.T) {
+	for _, replicaCount := range []int{1, 3} {
+		for lostRestartCount := range 3 {
+			t.Run(fmt.Sprint(replicaCount, lostRestartCount), func(t *testing.T) {
+				runCluster(t, replicaCount, replicaCount, 1, func(_ *testing.T, c *testCluster) {
+					c.checkConvergence()
+					restoreDisks := copyDisks(c.nodes...)
+					for range lostRestartCount {
+						c.stopAllNodes()
+						c.startNodes(c.nodes...)
+						c.waitForLeader(0)
+					}
+					c.writeToAllGroups(3, 64)
+					time.Sleep(time.Second)
+					c.stopAllNodes()
+					restoreDisks()
+					c.isStoreDown.Store(true)
+					for range 2 {
+						c.stopAllNodes()
+						c.startNodes(c.nodes...)
+						for range 4 {
+							c.writeToAllGroups(10, 40<<10)
+							c.releasePayloads()
+							time.Sleep(time.Second)
+						}
+					}
+					c.isStoreDown.Store(false)
+					c.checkRollbackFailure(c.nodes...)
+				})
+			})
+		}
+	}
+}
+
+// The lost history has the later term if the clock was set back.
+func TestLateCommitRecordOfALaterTermDeposesTheLeader(t *testing.T) {
+	for _, replicaCount := range []int{1, 3} {
+		runCluster(t, replicaCount, replicaCount, 1, func(t *testing.T, c *testCluster) {
+			c.checkConvergence()
+			c.stopAllNodes()
+			record := wire.Marshal(map[string]any{"Version": 1, "Points": commitPoints{0: {Entry: logPosition{Term: 1 << 50, Index: 1 << 20}}}})
+			if _, err := c.store.PutObjectIfMatch(t.Context(), CommitRecordKeyPrefix+"other/record", record, ""); err != nil {
+				t.Fatal(err)
+			}
+			c.isStoreDown.Store(true)
+			c.startNodes(c.nodes...)
+			c.waitForLeader(0)
+			c.isStoreDown.Store(false)
+			time.Sleep(2 * commitRecordInterval)
+			c.checkNoWriteSucceeds()
+			c.checkWaitReason(c.nodes[0], WaitForLostEntries)
+			c.stopAllNodes()
+			c.acceptDataLoss()
+			c.startNodes(c.nodes...)
+		})
+	}
+}
+
+// The second disk is rolled back after it has answered the poll of the first, which receives no entries.
+func TestReceiptOfAPollShowsConsecutiveRollbacks(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		c.checkConvergence()
+		time.Sleep(2 * commitRecordInterval)
+		leader, _ := c.waitForLeader(0)
+		follower, absent := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
+		c.isStoreDown.Store(true)
+		c.cutPowerOfNodes(absent)
+		restoreLeader, restoreFollower := copyDisks(leader), copyDisks(follower)
+		c.writeToAllGroups(1, 64)
+		c.cutPowerOfNodes(follower)
+		restoreFollower()
+		c.startNodes(follower)
+		time.Sleep(time.Second)
+		c.cutPowerOfNodes(leader)
+		restoreLeader()
+		c.startNodes(leader, absent)
+		c.isStoreDown.Store(false)
+		c.checkRollbackFailure(follower)
+	})
+}
+
+// corruptingStore flips one bit in the first response for a commit record.
+type corruptingStore struct {
+	objectstore.Store
+	findByteIndex func(data []byte) int
+	hasCorrupted  atomic.Bool
+}
+
+func (s *corruptingStore) GetObjectWithETag(ctx context.Context, key string) ([]byte, objectstore.ETag, error) {
+	data, tag, err := s.Store.GetObjectWithETag(ctx, key)
+	if err == nil && strings.HasPrefix(key, CommitRecordKeyPrefix) && !s.hasCorrupted.Swap(true) {
+		data = slices.Clone(data)
+		data[s.findByteIndex(data)] ^= 4
+	}
+	return data, tag, err
+}
+
+func TestOneCorruptResponseHidesNoRollback(t *testing.T) {
+	for _, field := range []string{"Version", "Index"} {
+		t.Run(field, func(t *testing.T) {
+			runCluster(t, 1, 1, 1, func(_ *testing.T, c *testCluster) {
+				restoreDisks := copyDisks(c.nodes...)
+				c.writeToAllGroups(1, 64)
+				c.stopAllNodes()
+				restoreDisks()
+				c.store = &corruptingStore{Store: c.store, findByteIndex: func(data []byte) int { return strings.Index(string(data), field) + len(field) }}
+				c.startNodes(c.nodes...)
+				c.checkNoWriteSucceeds()
+				c.stopAllNodes()
+				c.acceptDataLoss()
+				c.startNodes(c.nodes...)
+			})
+		})
+	}
+}
