@@ -35,5 +35,12 @@ A list of the addresses that a node may dial. It would have excluded nodes that 
 
 An independent test of this fix showed that such a node accepted every scope, and so connected the copy with its original
 (`up_copy_reaches_manually_added_node.py`). It now accepts only the first scope with which its own handshake with a seed succeeds.
-`TestNodeWithoutAScopeAcceptsOnlyTheScopeOfItsSeeds` fails without that. After its start it needs one running seed before the nodes of `logvec up`
-can connect to it. Two nodes that both joined by hand, one on each side, can still connect.
+`TestNodeWithoutAScopeAcceptsOnlyTheScopeOfItsSeeds` fails without that. Two nodes that both joined by hand, one on each side, can still connect.
+
+## Regression: a restart without a seed
+
+Found by reading that change, and reproduced with `added_node_refuses_up_without_seed.py`, which passes on `e462288`. The scope was only in memory.
+A node that restarted while its seeds were down refused every node of `logvec up`, and was not ready although all members of its shards ran.
+
+The node now stores the scope and its seeds in `connection-scope.json`, and accepts that scope without a probe while `--seeds` is unchanged. A process still
+accepts only one scope. `TestRestartedNodeAcceptsTheRecordedScopeWithoutASeed` fails without the record. It costs one file write, and none outside `logvec up`.

@@ -217,7 +217,7 @@ func (m *memberFlags) createConfig(p *roleProcess) (config node.Config, err erro
 	}
 	config.Network = rpc.NewTLSNetwork(tlsConfig)
 	config.CreateClusterNetwork = func(id identity.ClusterID) rpc.Network {
-		return identity.NewClusterNetwork(tlsConfig, id, m.connectionScope, m.seeds...)
+		return identity.NewClusterNetwork(tlsConfig, id, m.connectionScope, p.dataDirectory, m.seeds...)
 	}
 	store, err := m.store.connectToS3(p.credentialsDirectory)
 	if err == nil {

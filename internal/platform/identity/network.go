@@ -29,13 +29,13 @@ func (n clusterNetwork) Dial(ctx context.Context, address string) (net.Conn, err
 
 // NewClusterNetwork returns a network whose TLS handshakes fail if both sides have different cluster IDs or different
 // scopes. scope may be empty. A tool, a starting node and a release without IDs can still connect to its listeners.
-// With seeds and an empty scope, the listeners accept only the scope of the seeds.
-func NewClusterNetwork(config *tls.Config, id ClusterID, scope string, seeds ...string) rpc.Network {
+// With seeds and an empty scope, the listeners accept only the scope of the seeds, which is recorded in directory unless that is empty.
+func NewClusterNetwork(config *tls.Config, id ClusterID, scope, directory string, seeds ...string) rpc.Network {
 	protocol := "logvec/" + string(id)
 	client, server := config.Clone(), config.Clone()
 	client.NextProtos, server.NextProtos = []string{protocol}, []string{protocol}
 	if scope == "" {
-		inherited := &inheritedScope{config: config, seeds: seeds}
+		inherited := &inheritedScope{config: config, seeds: seeds, directory: directory, recordedProtocol: readScopeRecord(directory, seeds)}
 		server.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			if len(hello.SupportedProtos) == 0 || !strings.HasPrefix(hello.SupportedProtos[0], protocol+"/") || !inherited.acceptClient(hello) {
 				return server, nil
@@ -62,12 +62,14 @@ func requireProtocol(state tls.ConnectionState) error {
 // probeProtocol follows the scoped protocol in a probe. The receiver starts no probe of its own, because seeds may form a cycle.
 const probeProtocol = "logvec-probe"
 
-// inheritedScope is the scope of a node that was started by hand: the first one with which a handshake with a seed succeeds.
+// inheritedScope is the scope of a node that was started by hand: the first one with which a handshake with a seed succeeds,
+// or has succeeded in an earlier process.
 type inheritedScope struct {
-	config     *tls.Config
-	seeds      []string
-	probeMutex sync.Mutex
-	protocol   atomic.Pointer[string]
+	config                      *tls.Config
+	seeds                       []string
+	directory, recordedProtocol string
+	probeMutex                  sync.Mutex
+	protocol                    atomic.Pointer[string]
 }
 
 // acceptClient reports whether the first protocol of hello has the scope of the seeds.
@@ -75,7 +77,9 @@ func (s *inheritedScope) acceptClient(hello *tls.ClientHelloInfo) bool {
 	if len(s.seeds) == 0 {
 		return true
 	}
-	if !slices.Contains(hello.SupportedProtos, probeProtocol) {
+	if hello.SupportedProtos[0] == s.recordedProtocol {
+		s.protocol.CompareAndSwap(nil, &s.recordedProtocol)
+	} else if !slices.Contains(hello.SupportedProtos, probeProtocol) {
 		s.probeSeeds(hello.Context(), hello.SupportedProtos[0])
 	}
 	protocol := s.protocol.Load()
@@ -96,13 +100,16 @@ func (s *inheritedScope) probeSeeds(ctx context.Context, protocol string) {
 	for _, seed := range s.seeds {
 		probes.Go(func() {
 			if connection, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", seed); err == nil {
-				s.protocol.Store(&protocol)
+				s.protocol.CompareAndSwap(nil, &protocol)
 				cancel()
 				_ = connection.Close()
 			}
 		})
 	}
 	probes.Wait()
+	if s.protocol.Load() == &protocol {
+		_ = writeScopeRecord(s.directory, scopeRecord{Seeds: s.seeds, Protocol: protocol}) // After a failure, the next process probes again.
+	}
 }
 
 // SeedMonitor is a network that explains failed handshakes with the seeds, which its users see only as unreachable nodes.
