@@ -15,5 +15,12 @@ longer stops the other parts of a blob, or the other checkpoints in the sweep of
 of backups.
 
 **Completion.** An independent test of this fix showed that case (`undeletable_manifest_keeps_other_backups.py`). After a failed deletion, the sweep now reads
-the remaining manifests of dropped backups. It keeps their holds and checkpoints, also shared ones, and releases the rest. It still releases nothing
-if such a manifest is also unreadable. Test: `TestUndeletableManifestKeepsOnlyItsBackup`.
+the remaining manifests of dropped backups. It keeps their holds and checkpoints, also shared ones, and releases the rest. Test: `TestUndeletableManifestKeepsOnlyItsBackup`.
+
+**An unreadable manifest.** The sweep still released nothing if such a manifest could not be read (`inaccessible_manifest_keeps_other_backups.py`), because
+only the manifest names the checkpoints that its backup shares. Its key gives the ID of the holds. For each shard, the sweep now keeps the newest complete
+checkpoint up to that ID, and releases the rest. Keeping all earlier checkpoints was rejected, because they hold other backups' unflushed records.
+Test: `TestInaccessibleManifestKeepsOnlyItsBackup`.
+
+The cost is one listing per such manifest and sweep. If an export or another backup ran beside the deleted one, the sweep can keep their checkpoint
+instead of a shared one. A restore of the deleted backup then fails with a missing object.

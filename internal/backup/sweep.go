@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -60,8 +62,15 @@ func sweepStore(ctx context.Context, store objectstore.Store, state *registry) (
 			usedBlobs[checkpoint.Keys.Key], usedBlobs[checkpoint.Entries.Key] = true, true
 		}
 	}
+	var inferredPrefixes []string
 	for _, manifest := range retained {
-		markUsedBlobs(&manifest)
+		if markUsedBlobs(&manifest); manifest.Checkpoints == nil {
+			prefixes, listErr := inferCheckpointPrefixes(ctx, store, manifest.ID)
+			if listErr != nil {
+				return isReleased, errors.Join(err, listErr)
+			}
+			inferredPrefixes = append(inferredPrefixes, prefixes...)
+		}
 	}
 	for _, entry := range state.Entries {
 		if entry.Manifest == nil {
@@ -74,22 +83,45 @@ func sweepStore(ctx context.Context, store objectstore.Store, state *registry) (
 	}
 	_, deletionErr := deleteDroppedKeys(objectstore.WithDeleteMarkers(ctx), store, checkpointPrefix, func(id ID, key string) bool {
 		blobKey, _, _ := strings.Cut(key, ".")
-		return state.isDropped(id) && !usedBlobs[blobKey]
+		return state.isDropped(id) && !usedBlobs[blobKey] &&
+			!slices.ContainsFunc(inferredPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 	})
 	return isReleased, errors.Join(err, deletionErr)
 }
 
-// readDroppedManifests returns the stored manifests of the backups that state has dropped.
+// readDroppedManifests returns the stored manifests of the backups that state has dropped. An unreadable one has only its ID.
 func readDroppedManifests(ctx context.Context, store objectstore.Store, state *registry) (manifests []Manifest, _ error) {
 	keys, err := listKeys(ctx, store, manifestPrefix)
+	if err != nil {
+		return nil, err
+	}
 	for _, key := range keys {
-		if id, isValid := parseKeyID(manifestPrefix, key); err == nil && isValid && state.isDropped(id) {
-			var manifest Manifest
-			manifest, err = ReadManifest(ctx, store, id)
+		id, isValid := parseKeyID(manifestPrefix, key)
+		if !isValid || !state.isDropped(id) {
+			continue
+		}
+		if manifest, err := ReadManifest(ctx, store, id); err == nil {
 			manifests = append(manifests, manifest)
+		} else if errcode.GetCode(err) != errcode.NotFound {
+			manifests = append(manifests, Manifest{ID: id})
 		}
 	}
-	return manifests, err
+	return manifests, nil
+}
+
+// inferCheckpointPrefixes returns the key prefixes of a backup's checkpoints without its manifest. A backup writes a shard's
+// checkpoint or shares that of its predecessor, so it is the complete one with the highest ID up to id.
+func inferCheckpointPrefixes(ctx context.Context, store objectstore.Store, id ID) ([]string, error) {
+	keys, err := listKeys(ctx, store, checkpointPrefix)
+	prefixes := map[statemachine.ShardID]string{}
+	for _, key := range keys {
+		var writerID ID
+		var shardID statemachine.ShardID
+		if _, err := fmt.Sscanf(key, checkpointPrefix+"%016x/%x-", &writerID, &shardID); err == nil && writerID <= id && strings.Contains(key, "-keys") {
+			prefixes[shardID] = formatCheckpointPrefix(writerID, shardID)
+		}
+	}
+	return slices.Collect(maps.Values(prefixes)), err
 }
 
 func parseKeyID(prefix, key string) (id ID, isValid bool) {

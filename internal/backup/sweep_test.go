@@ -53,3 +53,32 @@ func TestLateCheckpointUploadLeavesWithinPurgeAge(t *testing.T) {
 		}
 	})
 }
+
+func TestInaccessibleManifestKeepsOnlyItsBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, nil, backup.Policy{})
+		earlier := cluster.createBackup(time.Minute)
+		cluster.writeRecords("notes", 0, 1, "kept")
+		time.Sleep(5 * time.Second)
+		cluster.createBackup(time.Minute) // The next backup shares its checkpoints.
+		denied := cluster.createBackup(time.Minute)
+		deniedKey := cluster.listKeys("backups/manifests/")[2]
+		cluster.writeRecords("notes", 1, 2, "secret")
+		later := cluster.createBackup(time.Minute)
+		cluster.Store.SetInterceptor(func(_ context.Context, _ objectstore.Method, key string, execute func() error) error {
+			if key == deniedKey {
+				return objectstore.ErrMisconfigured
+			}
+			return execute()
+		})
+		time.Sleep(80 * time.Second)
+		cluster.requireHolds(3)
+		for shardID, retained := range denied.Checkpoints {
+			for _, key := range []string{earlier.Checkpoints[shardID].Keys.Key, retained.Keys.Key, later.Checkpoints[shardID].Keys.Key} {
+				if isStored := len(cluster.listKeys(key)) > 0; isStored != (key == retained.Keys.Key) {
+					t.Errorf("key=%s is_stored=%t, expected only the checkpoints of backup 3", key, isStored)
+				}
+			}
+		}
+	})
+}
