@@ -20,5 +20,19 @@ The checkpoint made an export fail on a store that refuses writes (`export_needs
 deletion failed it (`export_behind_backup_fails_on_deletion.py`).
 
 The export keeps its read barrier and reads pages from the log again. The checkpoint is written concurrently, in a slot that no backup occupies, and is
-read only if a page fails. Otherwise it is canceled. A deletion between two pages still fails the export if the store also refuses writes.
+read only if a page fails. Otherwise it is canceled.
 Test: `TestExportOfLongTailNeedsNoCheckpoint`.
+
+## A store that refuses writes
+
+A deletion between two pages still failed the export if the store refused the checkpoint (`export_from_full_store_fails_on_deletion.py`). The checkpoint was also
+taken only after the first page, so it could miss the collection.
+
+Before it reads a tail above 1 MiB, the export now has a replica pin a checkpoint. If a page fails, it downloads that checkpoint directly from the replica. The upload
+stays, for a pin that has ended and for replicas of earlier releases, which lack the three new RPC methods. One reply with the whole tail was rejected, because
+the log node would assemble up to 1 GiB in memory.
+
+Tests: `TestDeletionDoesNotAffectExportFromFullStore` failed before. `TestUploadedCheckpointReplacesAnExpiredPin` covers the upload.
+
+The cost for such a tail is one more read of up to 5 MiB, one local checkpoint, and WAL files that stay while the export reads the tail. The pin ends after 10 idle
+minutes or an eighth of `--purge-age`, and when the WAL needs its space, so that an export stops neither writes nor the purge.

@@ -11,7 +11,7 @@ tenant's deleted object stayed beyond `--purge-age`.
 
 **Cost.** The first record follows the whole download. A block that fails its checksum afterwards can be fetched again only if its object still exists.
 
-**What remains.** An export that is killed with SIGKILL during the download holds the shard until `--timeout`. A hold for one collection would change
+**What remained.** An export that was killed with SIGKILL during the download held the shard until `--timeout`. A hold for one collection would change
 what replicas delete, and make them diverge in a rolling upgrade.
 
 ## Follow-up
@@ -22,4 +22,16 @@ In `export_hold_has_wrong_duration.py --case corrupt`, one corrupt response and 
 necessary downloaded again, before the hold is released. That costs one more checksum pass, with a buffer of up to 32 MiB per segment.
 `TestOpenSnapshotNeedsAndHoldsNoObject` now has such a response.
 
-`--case killed` shows what remains. A short lease was rejected, because it would also end the hold of a paused export.
+## A killed export
+
+`--case killed` and `killed_export_keeps_deleted_data.py` showed what remained: nothing told the cluster that the export had ended.
+
+An export now renews a lease every second, and the leader drops its entry after an eighth of `--purge-age` without a renewal. Renewals are reads, and the
+entry is marked in the fraction of its deadline, so `Apply` is unchanged. A lease had been rejected because it also ends the hold of a paused export. By default
+that now takes 3 hours, and an export that fails after losing its hold starts again, up to twice. Watching the connection was rejected, because it
+would miss a lost machine, or a kill during an election.
+
+Tests: `TestSilentExportLosesItsHoldAndStartsAgain` failed before. `TestRunningExportRenewsItsLease` covers the renewals.
+
+The cost is one read per second and export. An export that pauses beyond its lease fails if its collection is deleted meanwhile. A leader or an export of an
+earlier release still waits for `--timeout`. One in 1,000 deadlines of a command from `49a45f1` or `e462288` has the mark by chance, and must finish within one lease.

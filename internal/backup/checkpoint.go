@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"io"
+	"time"
 
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/multiraft"
@@ -31,8 +32,9 @@ type checkpointRequest struct {
 
 // RegisterHandler makes a log node write checkpoints of its replicas to store. It writes one at a time for backups,
 // so that they take about one of its cores, and one for exports. It also sweeps store for a leader that cannot.
-func RegisterHandler(node *lognode.Node, server *rpc.Server, store objectstore.Store) {
+func RegisterHandler(node *lognode.Node, server *rpc.Server, store objectstore.Store, leaseDuration time.Duration) {
 	registerSweepHandler(server, store)
+	registerPinHandlers(node, server, leaseDuration)
 	backupSlot, exportSlot := make(chan struct{}, 1), make(chan struct{}, 1)
 	server.HandleBlocking(methodWriteCheckpoint, func(ctx context.Context, body []byte) ([]byte, error) {
 		var arguments checkpointRequest
@@ -75,15 +77,25 @@ func (c *Checkpoint) isIntact(ctx context.Context, store objectstore.Store) bool
 	return c.Keys.downloadContent(ctx, store, io.Discard) == nil && c.Entries.downloadContent(ctx, store, io.Discard) == nil
 }
 
+func visitBackupKeys(reader *multiraft.CheckpointReader, shardID statemachine.ShardID, visit visitFunc) error {
+	return reader.VisitKeys(func(key, value []byte) error {
+		if !isBackupKey(shardID, key) {
+			return nil
+		}
+		return visit(key, value)
+	})
+}
+
+func visitAndReleaseEntries(reader *multiraft.CheckpointReader, visit visitFunc) error {
+	defer reader.ReleaseEntries()
+	var key [8]byte
+	return reader.VisitEntries(func(index statemachine.RaftIndex, data []byte) error {
+		return visit(wire.AppendUint64(key[:0], uint64(index)), data)
+	})
+}
+
 func writeCheckpoint(ctx context.Context, store objectstore.Store, arguments *checkpointRequest, reader *multiraft.CheckpointReader) (Checkpoint, error) {
-	visitKeys := func(visit visitFunc) error {
-		return reader.VisitKeys(func(key, value []byte) error {
-			if !isBackupKey(arguments.Shard, key) {
-				return nil
-			}
-			return visit(key, value)
-		})
-	}
+	visitKeys := func(visit visitFunc) error { return visitBackupKeys(reader, arguments.Shard, visit) }
 	digest := sha256.New()
 	var pair []byte
 	err := visitKeys(func(key, value []byte) error {
@@ -101,10 +113,7 @@ func writeCheckpoint(ctx context.Context, store objectstore.Store, arguments *ch
 	// An abandoned attempt may still be uploading, so each has its own keys.
 	prefix := formatCheckpointPrefix(arguments.BackupID, arguments.Shard) + rand.Text()
 	checkpoint.Entries, err = writeKeyFile(ctx, store, prefix+"-entries", func(visit visitFunc) error {
-		defer reader.ReleaseEntries()
-		return reader.VisitEntries(func(index statemachine.RaftIndex, data []byte) error {
-			return visit(wire.AppendUint64(pair[:0], uint64(index)), data)
-		})
+		return visitAndReleaseEntries(reader, visit)
 	})
 	if err == nil {
 		checkpoint.Keys, err = writeKeyFile(ctx, store, prefix+"-keys", visitKeys)

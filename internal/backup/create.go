@@ -182,22 +182,21 @@ func (c replicaClient) requestCheckpoint(ctx context.Context, arguments checkpoi
 }
 
 // HoldShard keeps the blobs of every manifest that readManifests reads from one shard, until release is
-// called or timeout has passed. The caller calls release also after an error.
+// called, timeout has passed or its lease has expired. The caller calls release also after an error.
 func (c Cluster) HoldShard(
 	ctx context.Context, shardID statemachine.ShardID, timeout time.Duration, readManifests func(Hold) error,
 ) (release func(), err error) {
-	entry, err := c.beginEntry(ctx, timeout, false)
+	id, release, err := c.beginLeasedEntry(ctx, timeout)
 	if err != nil {
-		return func() {}, err
+		return release, err
 	}
-	release = func() { _ = c.dropEntry(context.WithoutCancel(ctx), entry) } // Otherwise it expires.
 	shards := shard.NewClient(c.Log)
-	minIndex, err := shards.OpenHold(ctx, shardID, shard.HoldID(entry.ID))
+	minIndex, err := shards.OpenHold(ctx, shardID, shard.HoldID(id))
 	if err != nil {
 		return release, err
 	}
-	if err := readManifests(Hold{c, checkpointRequest{BackupID: entry.ID, Shard: shardID, MinIndex: minIndex, IsExport: true}}); err != nil {
+	if err := readManifests(Hold{c, checkpointRequest{BackupID: id, Shard: shardID, MinIndex: minIndex, IsExport: true}}); err != nil {
 		return release, err
 	}
-	return release, shards.SealHold(ctx, shardID, shard.HoldID(entry.ID))
+	return release, shards.SealHold(ctx, shardID, shard.HoldID(id))
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"maps"
+	"sync"
 	"time"
 )
 
@@ -14,32 +15,56 @@ type entryTimes struct {
 	beginTime time.Time
 	// deadline is the entry's ExpireTime at the first observation, or zero if that had already passed.
 	deadline time.Time
+	// renewalTime is never before the last renewal of the entry's lease.
+	renewalTime    time.Time
+	isLeaseExpired bool
 }
 
 // The ExpireTime of an entry without a manifest also stores its timeout, because replicas of earlier releases would drop
 // a new field: the fraction of its second is timeoutMarker, plus one nanosecond per second of the timeout.
-const timeoutMarker = 999 * time.Millisecond
+// An entry with a lease has leaseMarker instead.
+const timeoutMarker, leaseMarker = 999 * time.Millisecond, 998 * time.Millisecond
+
+func getMarker(deadline time.Time) time.Duration {
+	return time.Duration(deadline.Nanosecond()).Truncate(time.Millisecond)
+}
 
 func encodeDeadline(timeout time.Duration) time.Time {
 	fraction := min(timeoutMarker+(timeout-1)/time.Second+1, time.Second-1)
 	return time.Now().UTC().Add(timeout).Truncate(time.Second).Add(fraction)
 }
 
-// decodeTimeout is not positive for a deadline without timeoutMarker.
+// decodeTimeout is not positive for a deadline without a marker.
 func decodeTimeout(deadline time.Time) time.Duration {
-	return (time.Duration(deadline.Nanosecond()) - timeoutMarker) * time.Second
+	return (time.Duration(deadline.Nanosecond()) - max(getMarker(deadline), leaseMarker)) * time.Second
 }
 
 func (t expiryTracker) observeRegistry(state *registry) {
 	maps.DeleteFunc(t, func(id ID, _ entryTimes) bool { return state.isDropped(id) })
 	for _, entry := range state.Entries {
 		if _, isKnown := t[entry.ID]; !isKnown {
-			times := entryTimes{beginTime: time.Now()}
+			times := entryTimes{beginTime: time.Now(), renewalTime: time.Now()}
 			if remaining := entry.ExpireTime.Sub(times.beginTime); remaining > 0 {
 				times.deadline = times.beginTime.Add(remaining)
 			}
 			t[entry.ID] = times
 		}
+	}
+}
+
+// observeRenewals follows observeRegistry, and empties renewedIDs.
+func (t expiryTracker) observeRenewals(renewedIDs *sync.Map, leaseDuration time.Duration) {
+	isRenewed := map[any]bool{}
+	for id := range renewedIDs.Range {
+		renewedIDs.Delete(id)
+		isRenewed[id] = true
+	}
+	for id, times := range t {
+		if isRenewed[id] {
+			times.renewalTime = time.Now()
+		}
+		times.isLeaseExpired = time.Since(times.renewalTime) > leaseDuration
+		t[id] = times
 	}
 }
 
@@ -57,6 +82,9 @@ func (t expiryTracker) isExpired(entry registryEntry) bool {
 	if manifest := entry.Manifest; manifest != nil {
 		duration := min(max(manifest.EndTime.Sub(manifest.StartTime), 0), creationTimeout)
 		return now.Sub(times.beginTime)-duration > manifest.ExpireTime.Sub(manifest.EndTime)
+	}
+	if times.isLeaseExpired && getMarker(entry.ExpireTime) == leaseMarker && !entry.IsScheduled {
+		return true
 	}
 	// An entry of an earlier release has no timeout, or timeoutMarker by chance, so the wall clock must agree with the monotonic one.
 	if timeout := decodeTimeout(entry.ExpireTime); timeout > 0 {

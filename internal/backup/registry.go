@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
@@ -18,6 +19,8 @@ const (
 	commandDrop
 
 	readRegistry statemachine.Kind = 1
+	// readRenewLease takes the ID of an entry. Earlier releases answer it like readRegistry.
+	readRenewLease statemachine.Kind = 2
 )
 
 // The checkpoint has the one key registryKey. Its value is the format version and the registry as CBOR.
@@ -80,6 +83,8 @@ type reply struct {
 type registryMachine struct {
 	registry
 	isDirty bool
+	// renewedIDs is not replicated. It has the ID of each readRenewLease since the leader's last poll.
+	renewedIDs *sync.Map
 }
 
 // Apply implements statemachine.Machine.
@@ -121,6 +126,12 @@ func (m *registryMachine) Apply(command *statemachine.Command) ([]byte, error) {
 
 // Read implements statemachine.Machine.
 func (m *registryMachine) Read(query *statemachine.Query) (statemachine.Reply, error) {
+	if query.Kind == readRenewLease {
+		var arguments request
+		err := wire.Unmarshal(query.Body, &arguments)
+		m.renewedIDs.Store(arguments.Entry.ID, nil)
+		return statemachine.Reply{Body: wire.Marshal(reply{})}, err
+	}
 	return statemachine.Reply{Body: wire.Marshal(reply{Registry: m.registry, Time: query.Time})}, nil
 }
 

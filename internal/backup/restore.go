@@ -144,16 +144,25 @@ func (s *shardImage) copyRecords(ctx context.Context, source, destination object
 	})
 }
 
-// readPayloads downloads a file of entries to TMPDIR. The copy has no name, so it cannot outlast the process.
-func (f File) readPayloads(ctx context.Context, store objectstore.Store, read func(statemachine.PayloadReader) error) error {
+// createEntrySpool returns a file in TMPDIR. It has no name, so it cannot outlast the process.
+func createEntrySpool() (*os.File, error) {
 	spool, err := os.CreateTemp("", "logvec-entries-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(spool.Name()); err != nil {
+		return nil, errors.Join(err, spool.Close())
+	}
+	return spool, nil
+}
+
+// readPayloads downloads a file of entries to TMPDIR.
+func (f File) readPayloads(ctx context.Context, store objectstore.Store, read func(statemachine.PayloadReader) error) error {
+	spool, err := createEntrySpool()
 	if err != nil {
 		return err
 	}
 	defer func() { _ = spool.Close() }()
-	if err := os.Remove(spool.Name()); err != nil {
-		return err
-	}
 	payloads := &entryFile{file: spool}
 	if err := retryCorruptRead(func() error { return f.downloadContent(ctx, store, io.NewOffsetWriter(spool, 0)) }); err != nil {
 		return err

@@ -55,12 +55,15 @@ type ServiceConfig struct {
 	Registerer prometheus.Registerer
 	// MaxSweepInterval shortens the time between two sweeps, if it is positive.
 	MaxSweepInterval time.Duration
+	// LeaseDuration is a result of ComputeLeaseDuration.
+	LeaseDuration time.Duration
 }
 
 type service struct {
 	ServiceConfig
 	newestTime, heldBytes prometheus.Gauge
 	failures              prometheus.Counter
+	renewedIDs            sync.Map
 }
 
 // NewService returns the system shard's backup service.
@@ -77,7 +80,7 @@ func NewService(config ServiceConfig) statemachine.Service {
 	}
 	return statemachine.Service{
 		ID: statemachine.ServiceBackups, IsSystem: true,
-		NewMachine: func(statemachine.ShardID) statemachine.Machine { return &registryMachine{} },
+		NewMachine: func(statemachine.ShardID) statemachine.Machine { return &registryMachine{renewedIDs: &s.renewedIDs} },
 		RunLeader: func(ctx context.Context, _ statemachine.ShardID, log statemachine.Client) {
 			cluster := Cluster{Log: log, Network: config.Network, Store: config.Store}
 			var schedule sync.WaitGroup
@@ -154,6 +157,7 @@ func (s *service) runSweeps(ctx context.Context, cluster Cluster) {
 		}
 		lastScheduled, version := state.getNewest(true), fmt.Sprint(state.LastID)
 		expiry.observeRegistry(state)
+		expiry.observeRenewals(&s.renewedIDs, s.LeaseDuration)
 		for _, entry := range state.Entries {
 			version += fmt.Sprint(",", entry.ID, entry.Manifest != nil)
 			if isLast := s.Interval > 0 && lastScheduled != nil && entry.ID == lastScheduled.ID; !isLast && expiry.isExpired(entry) {

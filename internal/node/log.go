@@ -66,9 +66,10 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 	if config.RetentionPeriod == 0 && purgeInterval < multiraft.DefaultRetentionPeriod {
 		config.RetentionPeriod = purgeInterval
 	}
+	leaseDuration := backup.ComputeLeaseDuration(config.Policy.PurgeAge)
 	backups := backup.NewService(backup.ServiceConfig{
 		Policy: config.Backup, Network: config.Network, Store: config.Store, Logger: config.Logger, Registerer: config.Registerer,
-		MaxSweepInterval: purgeInterval,
+		MaxSweepInterval: purgeInterval, LeaseDuration: leaseDuration,
 	})
 	restored := &backup.InitialLoader{Store: config.Store, ShardCount: initialCluster.ShardCount, Logger: config.Logger}
 	logNode, err := lognode.Start(lognode.Config{
@@ -82,7 +83,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		LoadInitialKeys: restored.LoadKeys,
 		ClaimFounding:   node.store.ClaimFounding,
 		RegisterHandlers: func(logNode *lognode.Node, server *rpc.Server) {
-			backup.RegisterHandler(logNode, server, config.Store)
+			backup.RegisterHandler(logNode, server, config.Store, leaseDuration)
 			registration.RegisterHandlers(server)
 		},
 	})

@@ -26,6 +26,9 @@ const (
 	maxMergedBytes = 2 << 20
 	// partitionConcurrency bounds the partitions that are loaded at once.
 	partitionConcurrency = 8
+	// shortTailBytes is the size of a tail that is read without a checkpoint.
+	shortTailBytes          = 1 << 20
+	maxSnapshotAttemptCount = 3
 )
 
 // Snapshot is one collection at one log offset.
@@ -39,26 +42,37 @@ type Snapshot struct {
 }
 
 // OpenSnapshot takes one read barrier, and downloads its segments and its tail. Meanwhile it holds the blobs of the
-// whole shard, at most until timeout if the process dies.
+// whole shard, at most until timeout. It starts again if it fails after the hold's lease has expired, as during a long pause.
 func OpenSnapshot(ctx context.Context, cluster backup.Cluster, fetcher table.Fetcher, reference collection.Reference, timeout time.Duration) (*Snapshot, error) {
-	shards, snapshot := shard.NewClient(cluster.Log), &Snapshot{}
+	for attemptCount := 1; ; attemptCount++ {
+		snapshot := &Snapshot{}
+		hold, err := snapshot.downloadCollection(ctx, cluster, fetcher, reference, timeout)
+		if err == nil {
+			snapshot.releaseHold() // Close repeats it, in case it fails.
+			return snapshot, nil
+		}
+		isExpired := hold.IsExpired(ctx)
+		if snapshot.Close(); !isExpired || attemptCount == maxSnapshotAttemptCount {
+			return nil, err
+		}
+	}
+}
+
+func (s *Snapshot) downloadCollection(
+	ctx context.Context, cluster backup.Cluster, fetcher table.Fetcher, reference collection.Reference, timeout time.Duration,
+) (hold backup.Hold, err error) {
+	shards := shard.NewClient(cluster.Log)
 	var tails []shard.Tail
-	var err error
-	snapshot.releaseHold, err = cluster.HoldShard(ctx, shards.SelectShard(reference.ID), timeout, func(hold backup.Hold) (err error) {
+	s.releaseHold, err = cluster.HoldShard(ctx, shards.SelectShard(reference.ID), timeout, func(opened backup.Hold) (err error) {
+		hold = opened
 		tails, err = readLog(ctx, shards, hold, reference)
 		return err
 	})
-	if err == nil {
-		barrier := tails[0]
-		snapshot.Space, snapshot.Offset = barrier.Space, barrier.HeadOffset
-		err = snapshot.loadPartitions(ctx, fetcher, &barrier, tails)
-	}
 	if err != nil {
-		snapshot.Close()
-		return nil, err
+		return hold, err
 	}
-	snapshot.releaseHold() // Close repeats it, in case it fails.
-	return snapshot, nil
+	s.Space, s.Offset = tails[0].Space, tails[0].HeadOffset
+	return hold, s.loadPartitions(ctx, fetcher, &tails[0], tails)
 }
 
 // eagerFetcher downloads and verifies each file whole when it is opened.
@@ -105,34 +119,55 @@ func (f eagerFetcher) OpenFile(object collection.ObjectID, position, length int6
 // tailPageBytes bounds one read of the log. Tests lower it.
 var tailPageBytes = 32 << 20
 
+var errLongTail = errors.New("the tail needs the bulk connection")
+
 // readLog returns the pages from a manifest to the head. The first is the barrier.
 func readLog(ctx context.Context, shards *shard.Client, hold backup.Hold, reference collection.Reference) (pages []shard.Tail, err error) {
-	request := shard.TailRequest{Reference: reference, StartAtManifest: true, OmitManifest: true, MaxBytes: tailPageBytes, IsBulk: true}
+	request := shard.TailRequest{
+		Reference: reference, StartAtManifest: true, OmitManifest: true, MaxBytes: min(shortTailBytes, tailPageBytes),
+		OnLargeReply: func() error { return errLongTail },
+	}
 	barrier, err := shards.ReadTail(ctx, request)
-	if err != nil || barrier.Offsets.End >= barrier.HeadOffset {
+	if !errors.Is(err, errLongTail) && (err != nil || barrier.Offsets.End >= barrier.HeadOffset) {
 		return []shard.Tail{barrier}, err
 	}
-	// A hold keeps only blobs, so a deletion can remove the tail between two pages. A concurrent checkpoint then has it.
+	// A hold keeps only blobs, so a deletion can remove the tail between two reads. A replica's pinned checkpoint then has it.
+	// A concurrent upload of a checkpoint covers a pin that ends early, and replicas of earlier releases.
+	pinned, pinErr := hold.PinCheckpoint(ctx)
+	if pinErr == nil {
+		defer pinned.Close(ctx)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var upload sync.WaitGroup
 	defer upload.Wait()
 	defer cancel()
 	var checkpoint backup.Checkpoint
 	var uploadErr error
-	upload.Go(func() { checkpoint, uploadErr = hold.WriteCheckpoint(ctx) })
-	if pages, err = readRemainingPages(ctx, shards, request, barrier); err == nil {
-		return pages, nil
+	request.MaxBytes, request.IsBulk = tailPageBytes, true
+	if barrier, err = shards.ReadTail(ctx, request); err == nil {
+		if barrier.Offsets.End < barrier.HeadOffset {
+			upload.Go(func() { checkpoint, uploadErr = hold.WriteCheckpoint(ctx) })
+		}
+		if pages, err = readRemainingPages(ctx, shards, request, barrier); err == nil {
+			return pages, nil
+		}
 	}
-	if upload.Wait(); uploadErr != nil {
-		return nil, errors.Join(err, uploadErr)
-	}
-	err = hold.ReadCopy(ctx, checkpoint, func(copied *shard.Client) error {
+	readCopiedPages := func(copied *shard.Client) error {
 		barrier, err := copied.ReadTail(ctx, request)
 		if err == nil {
 			pages, err = readRemainingPages(ctx, copied, request, barrier)
 		}
 		return err
-	})
+	}
+	if pinErr == nil {
+		if pinErr = pinned.ReadCopy(ctx, readCopiedPages); pinErr == nil {
+			return pages, nil
+		}
+	}
+	if upload.Wait(); uploadErr != nil || checkpoint.BackupID == 0 {
+		return nil, errors.Join(err, pinErr, uploadErr)
+	}
+	err = hold.ReadCopy(ctx, checkpoint, readCopiedPages)
 	return pages, err
 }
 

@@ -1,0 +1,90 @@
+package transfer
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/node/nodetest"
+)
+
+const twoLines = `{"id":"a","embedding":[1.0]}` + "\n" + `{"id":"b","embedding":[2.0]}` + "\n"
+
+func TestDeletionDoesNotAffectExportFromFullStore(t *testing.T) {
+	defer func(original int) { tailPageBytes = original }(tailPageBytes)
+	tailPageBytes = 1
+	// The deletion precedes the first page or the second.
+	for _, deletionDelay := range []time.Duration{800 * time.Millisecond, 1800 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := startClusterWithPartitionRows(t, 500, func(config *node.LogConfig) { config.Store = fullStore{config.Store} })
+			cluster.ShutDownNode("compactor-0")
+			cluster.backups.Log = delayedLog{cluster.backups.Log}
+			client := cluster.openCollection("notes", "")
+			requireNoError(t, importBytes(t.Context(), FormatJSONLines, []byte(twoLines), client, ImportOptions{BatchSize: 1}))
+			deletion := cluster.scheduleDeletion(deletionDelay)
+			if actual, _ := cluster.exportCollection(client, FormatJSONLines, 0); deletion.Stop() || string(actual) != twoLines {
+				t.Fatalf("the export ended before the deletion, or has other records:\n%s", actual)
+			}
+		})
+	}
+}
+
+// startClusterWithShortLease returns a cluster whose leases and idle pins last 5 s.
+func startClusterWithShortLease(t *testing.T) (*testCluster, *Client) {
+	cluster := startClusterWithPartitionRows(t, 500, func(config *node.LogConfig) { config.Policy.PurgeAge = 10 * time.Second })
+	return cluster, cluster.openCollection("notes", "")
+}
+
+func (c *testCluster) scheduleDeletion(delay time.Duration) *time.Timer {
+	return time.AfterFunc(delay, func() {
+		c.GetAPI(0).RequireSuccess(c.t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/notes", nil, nil)
+	})
+}
+
+func TestUploadedCheckpointReplacesAnExpiredPin(t *testing.T) {
+	defer func(original int) { tailPageBytes = original }(tailPageBytes)
+	tailPageBytes = 1
+	synctest.Test(t, func(t *testing.T) {
+		cluster, client := startClusterWithShortLease(t)
+		cluster.ShutDownNode("compactor-0")
+		cluster.backups.Log = delayedLog{cluster.backups.Log}
+		for range 5 {
+			requireNoError(t, importBytes(t.Context(), FormatJSONLines, []byte(twoLines), client, ImportOptions{BatchSize: 1}))
+		}
+		deletion := cluster.scheduleDeletion(7800 * time.Millisecond)
+		if actual, _ := cluster.exportCollection(client, FormatJSONLines, 0); deletion.Stop() || string(actual) != twoLines {
+			t.Fatalf("the export ended before the deletion, or has other records:\n%s", actual)
+		}
+	})
+}
+
+func TestRunningExportRenewsItsLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, client := startClusterWithShortLease(t)
+		requireNoError(t, importBytes(t.Context(), FormatJSONLines, []byte(twoLines), client, ImportOptions{}))
+		time.Sleep(3 * time.Second)
+		cluster.scheduleDeletion(time.Second)
+		if actual, _ := cluster.exportCollection(client, FormatJSONLines, 20*time.Second); string(actual) != twoLines {
+			t.Fatalf("records=%q, expected %q", actual, twoLines)
+		}
+	})
+}
+
+func TestSilentExportLosesItsHoldAndStartsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, client := startClusterWithShortLease(t)
+		requireNoError(t, importBytes(t.Context(), FormatJSONLines, []byte(`{"id":"a","embedding":[3.0]}`), client, ImportOptions{}))
+		time.Sleep(3 * time.Second)
+		time.AfterFunc(time.Second, func() {
+			cluster.Network.Isolate("operator")
+			defer cluster.Network.Reconnect("operator")
+			requireNoError(t, importBytes(t.Context(), FormatJSONLines, []byte(twoLines), client, ImportOptions{}))
+			time.Sleep(15 * time.Second)
+		})
+		if actual, _ := cluster.exportCollection(client, FormatJSONLines, 20*time.Second); string(actual) != twoLines {
+			t.Fatalf("records=%q, expected %q after the purge of the overwritten record", actual, twoLines)
+		}
+	})
+}
