@@ -43,6 +43,16 @@ No server can prevent that for Chroma's clients. Their requests have no ID, sequ
 abandoned and held by the network while a delete succeeds; in the other, the same request is first sent after the delete. Every node receives the
 same bytes at the same times until the close arrives. The second run must apply the write, and cannot wait for a close that may never come.
 
+A second review looked for a way around that argument (`late_request_resurrects_deleted_record.py`), and found none:
+
+| Idea | Result |
+|---|---|
+| Send `100 Continue` or another interim response, and wait for its TCP acknowledgment | The proxy's kernel acknowledges it, not the client's |
+| Redirect each write to a URL with a stamp | Python's client uses `httpx` without `follow_redirects`, so every write would fail |
+| `option nolinger` in the shipped HAProxy configuration | Not needed. With HAProxy 2.6.12, a mock node received a reset 1 ms after the client's close, and at HAProxy's own timeout. So its kernel retransmits nothing, like that of `logvec import` |
+| HAProxy or `logvec import` adds the time of sending | It needs agreeing wall clocks, which the fault model does not assume, and a request delayed by less than the allowed age still passes |
+| They first fetch a stamp from the shard's leader, and send it as the check time | If a later write has arrived, the node must ask the sender again. That is a new protocol with a second request per write, and it does not cover the network before HAProxy |
+
 ## Rejected
 
 - A check before the handler alone leaves the wait at the leader, and any pause after the check.
@@ -82,6 +92,4 @@ Single-record upserts per second through two query nodes of `logvec up`, in thre
 An independent test of this fix showed that an abandoned delete by filter left its reservation, which stopped the collection's writes for 0.5 s (`abandoned_delete_keeps_reservation.py`).
 It now ends it. `TestAbandonedDeleteEndsItsReservation` fails without that.
 
-A second one is open: a query node with a round trip of 0.6 s to the log delays other nodes' writes to the same collection by up to 1 s each
-(`slow_query_node_stalls_writes_of_healthy_node.py`). Two changes were considered and not built. Letting later commands pass an unconfirmed position needs a
-new check after each of them, which starves the slow node. Remembering a node's longer timeout saves its expiries, but others still wait for its round trip.
+A second one concerns [query nodes with a slow link](b38-slow-query-node-stalls-writes.md).

@@ -46,7 +46,7 @@ func startLeadership(replica *replica, term uint64, shardTime statemachine.Time)
 	l := &leadership{
 		replica: replica, term: term, startShardTime: shardTime, startTime: time.Now(),
 		reads: readQueue{wake: make(chan struct{}, 1)}, proposals: map[logproto.RequestID]*proposal{},
-		rejections: newDeduplicationTable(), order: orderTable{waiting: map[statemachine.OrderKey][]*proposal{}},
+		rejections: newDeduplicationTable(), order: newOrderTable(),
 	}
 	l.ctx, l.cancel = context.WithCancel(node.ctx)
 	node.goroutines.Go(l.runReads)

@@ -31,7 +31,21 @@ type orderTable struct {
 	// arrivalTimes holds the latest arrival among the commands that were given a position.
 	arrivalTimes [arrivalSlotCount]statemachine.Time
 	// waiting holds the commands of a key that cannot join the queue yet, in order. The first one is unconfirmed.
-	waiting map[statemachine.OrderKey][]*proposal
+	waiting   map[statemachine.OrderKey][]*proposal
+	deferrals map[statemachine.OrderKey]*deferral
+}
+
+func newOrderTable() orderTable {
+	return orderTable{waiting: map[statemachine.OrderKey][]*proposal{}, deferrals: map[statemachine.OrderKey]*deferral{}}
+}
+
+// getConfirmationTimeout skips the timeouts that a slow client would miss. An estimate above the longest one suggests a pause.
+func (p *proposal) getConfirmationTimeout() time.Duration {
+	const maxTimeout = minConfirmationTimeout << maxTimeoutDoublings
+	if roundTrip := p.estimateRoundTrip(); roundTrip > minConfirmationTimeout && roundTrip < maxTimeout {
+		return maxTimeout
+	}
+	return minConfirmationTimeout << min(p.envelope.Order.ExpiryCount, maxTimeoutDoublings)
 }
 
 // orderProposalLocked gives an admitted command its position among those with its key.
@@ -46,13 +60,14 @@ func (l *leadership) orderProposalLocked(pending *proposal) {
 	*latestArrivalTime = max(*latestArrivalTime, pending.arrivalTime)
 	waiting := l.order.waiting[order.Key]
 	if !needsConfirmation && len(waiting) == 0 {
+		l.updateDeferralLocked(pending, 0)
 		l.enqueueProposalLocked(pending)
 		return
 	}
 	l.order.waiting[order.Key] = append(waiting, pending)
 	if needsConfirmation {
 		pending.positionTime = l.getTime()
-		pending.confirmationTimer = time.AfterFunc(minConfirmationTimeout<<min(order.ExpiryCount, maxTimeoutDoublings), func() { l.expirePosition(pending) })
+		pending.confirmationTimer = time.AfterFunc(pending.getConfirmationTimeout(), func() { l.expirePosition(pending) })
 		l.requestConfirmationLocked(pending)
 	}
 }
@@ -91,6 +106,7 @@ func (l *leadership) endConfirmationLocked(pending *proposal) {
 	waiting, readyCount := l.order.waiting[key], 0
 	for ; readyCount < len(waiting) && waiting[readyCount].confirmationTimer == nil; readyCount++ {
 		if ready := waiting[readyCount]; !ready.isFinished {
+			l.updateDeferralLocked(ready, l.measureSlowWait(ready, pending))
 			l.enqueueProposalLocked(ready)
 		}
 	}

@@ -146,6 +146,9 @@ func (l *leadership) requestAdmission(pending *proposal) (statemachine.Admission
 
 // admitProposal queues, delays or rejects pending. isConfirmed says that a read barrier has followed its arrival.
 func (l *leadership) admitProposal(pending *proposal, isConfirmed bool) {
+	if l.deferAdmission(pending) {
+		return
+	}
 	admission, err := l.requestAdmission(pending)
 	if admission.Release != nil && (err != nil || admission.Retry) {
 		admission.Release()

@@ -23,6 +23,13 @@ func BindOrderKey(client Client, name []byte) func(context.Context, Address, []b
 	}
 }
 
+// Deferrer is a Machine that lets the leader delay the admission of a slow client's commands with an OrderKey, by up to
+// half of RequestTimeout, in favor of other clients' commands with that key.
+type Deferrer interface {
+	// IsDeferrable is false if the sender may hold a lock or a reservation, or needs further commands. It reads no state.
+	IsDeferrable(kind Kind) bool
+}
+
 // CallerCheck returns an error once the caller of a write no longer waits for it, and at every later call. It does not
 // block, and may run on any goroutine.
 type CallerCheck func() error

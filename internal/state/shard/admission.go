@@ -149,6 +149,11 @@ func (a *admitter) Admit(command *statemachine.Command, log statemachine.LogStat
 	}
 }
 
+var _ statemachine.Deferrer = (*machine)(nil)
+
+// IsDeferrable implements statemachine.Deferrer.
+func (*admitter) IsDeferrable(kind statemachine.Kind) bool { return isAppend(kind) }
+
 // admitAppend gets a nil condition for an unconditional append.
 func (a *admitter) admitAppend(command *statemachine.Command, condition *AppendCondition, log statemachine.LogStatus) (result statemachine.Admission, _ error) {
 	decoded, err := a.decodeAppend(command)

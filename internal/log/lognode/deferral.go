@@ -1,0 +1,107 @@
+package lognode
+
+import (
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+)
+
+// The commands behind an unconfirmed position wait for its client's round trip, and a client with a slow link could
+// hold such positions all the time. After a long wait, the leader therefore defers the admission of the key's slow
+// commands, and then admits them together, so that their confirmations overlap.
+//
+// A deferred command has neither an admission nor a position, as if it were still in the network. So a wrong estimate of
+// a round trip affects only latency.
+const (
+	// deferralMultiple is the length of a deferral relative to the wait that caused it.
+	deferralMultiple = 7
+	maxDeferral      = 4 * time.Second
+	// deferralDeadlineMargin is the least time that a deferral leaves a command before its deadline.
+	deferralDeadlineMargin = statemachine.RequestTimeout / 2
+	// deferralIdleTimeout ends a deferral that no command of a fast client has used for that long.
+	deferralIdleTimeout = time.Second
+	// Nothing is deferred while the node's commands in flight exceed maxDeferringBytes.
+	maxDeferringBytes = maxCommandBytes / 4
+)
+
+// deferral is the period in which the slow commands of one key are not admitted.
+type deferral struct {
+	maxEndTime, lastUseTime statemachine.Time
+}
+
+func (d *deferral) getEndTime() statemachine.Time {
+	return min(d.maxEndTime, d.lastUseTime+statemachine.Time(deferralIdleTimeout))
+}
+
+// estimateRoundTrip returns the transit time of the client's stamp plus that of the command. It is too high after an
+// ambiguous attempt or a pause.
+func (p *proposal) estimateRoundTrip() time.Duration {
+	return time.Duration(p.arrivalTime - p.envelope.FirstAttemptTime)
+}
+
+func (p *proposal) hasSlowClient() bool {
+	return p.envelope.Order.ExpiryCount > 0 || p.estimateRoundTrip() > minConfirmationTimeout
+}
+
+// measureSlowWait returns how long waiter has been behind the position of blocker, or 0 unless blocker has a slow client.
+func (l *leadership) measureSlowWait(waiter, blocker *proposal) time.Duration {
+	if !blocker.hasSlowClient() {
+		return 0
+	}
+	return time.Duration(l.getTime() - max(waiter.arrivalTime, blocker.positionTime))
+}
+
+// updateDeferralLocked is called when pending, which has an order key, joins the queue after waitDuration behind a slow client.
+func (l *leadership) updateDeferralLocked(pending *proposal, waitDuration time.Duration) {
+	key, isLongWait := pending.envelope.Order.Key, waitDuration > minConfirmationTimeout
+	current := l.order.deferrals[key]
+	if current == nil && !isLongWait || pending.hasSlowClient() {
+		return
+	}
+	if current == nil {
+		current = &deferral{}
+		l.order.deferrals[key] = current
+		l.scheduleDeferralRemoval(key)
+	}
+	if current.lastUseTime = l.getTime(); isLongWait {
+		current.maxEndTime = max(current.maxEndTime, current.lastUseTime+statemachine.Time(min(deferralMultiple*waitDuration, maxDeferral)))
+	}
+}
+
+func (l *leadership) scheduleDeferralRemoval(key statemachine.OrderKey) {
+	time.AfterFunc(maxDeferral, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if l.getTime() < l.order.deferrals[key].maxEndTime {
+			l.scheduleDeferralRemoval(key)
+		} else {
+			delete(l.order.deferrals, key)
+		}
+	})
+}
+
+// deferAdmission returns true if it has scheduled the admission of pending for later.
+func (l *leadership) deferAdmission(pending *proposal) bool {
+	if pending.envelope.Order.Key == 0 || !pending.hasSlowClient() || l.replica.node.commandBytes.used.Load() > maxDeferringBytes {
+		return false
+	}
+	if deferrer, isDeferrer := l.replica.machines[pending.service].(statemachine.Deferrer); !isDeferrer || !deferrer.IsDeferrable(pending.command.Kind) {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	current := l.order.deferrals[pending.envelope.Order.Key]
+	if current == nil {
+		return false
+	}
+	delay := time.Duration(min(current.getEndTime(), pending.envelope.Deadline.Time-statemachine.Time(deferralDeadlineMargin)) - l.getTime())
+	if delay <= 0 {
+		return false
+	}
+	time.AfterFunc(delay, func() {
+		if l.ctx.Err() == nil { // Otherwise endLeadership answers pending.
+			l.admitProposal(pending, false)
+		}
+	})
+	return true
+}
