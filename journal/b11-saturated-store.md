@@ -31,12 +31,4 @@ that. Uploads between a third and half of their timeout now lower the limit too,
 **Cost and limits.** Slow connections first take a few rounds at a low limit. On a link that barely completes two uploads, trying a
 third can time out. For 5 minutes after a timeout, only uploads within two thirds of their timeout therefore raise the limit.
 
-## Open: B40, the limit stays at 2 after one outage
-
-**Found by** an independent test of the second fix, `upload_limit_stays_low_after_outage.py`. With 1 MB/s per connection, one outage
-of 12 s led to 285 and 113 refused writes in two runs. `e462288` refused none, so this is a regression.
-
-**Cause**, from the code. During the 5 minutes, an 8 MiB part takes 8.4 of its 11.4 s, and lowers the limit even at the baseline rate.
-
-**Next.** No fix has been tried. A timeout could start the backoff only if other uploads completed meanwhile, which distinguishes
-saturation from an outage. The limiter stays, because without it a saturated link stops all flushes.
+That backoff caused [B40](b40-upload-limit-after-outage.md).

@@ -34,11 +34,4 @@ With the cut delayed by 15 s, the script got 916 refusals and a tail of 121 s be
 endpoint has failed. A compactor with a slow link still acquires flushes after each suspension, and holds them until the first upload
 times out. Requiring a successful probe upload was rejected: a single compactor on a slow link would never run the small jobs that it can complete.
 
-## Open: B41, a stalled upload cancels small flushes
-
-**Found by** an independent test of the second fix, `stalled_upload_cancels_other_flushes.py`. At 300 KB/s per connection, beside two
-flushes of 12 MB, 5 and 6 of 25 small collections stayed unflushed in two runs. `e462288` flushed each within 7 s, so this is a regression.
-
-**Cause.** The large parts hold all upload permits. Their timeout cancels the queued small uploads and starts the longest suspension.
-
-**Next.** No fix has been tried. The cancellation could spare uploads that are much smaller than the one that timed out.
+The cancellation and the suspension of an only compactor caused [B41](b41-stalled-upload-delays-small-flushes.md).

@@ -73,6 +73,8 @@ type Config struct {
 	// GetScopes returns the shards to ask, and for which jobs. It is called often and concurrently. The default is all
 	// jobs of all shards.
 	GetScopes func() Scopes
+	// IsOnlyCompactor, if not nil, reports whether no other compactor can take the jobs during a suspension.
+	IsOnlyCompactor func() bool
 	// SharesMachine limits the jobs on small collections to what the load needs, because requests use the same cores.
 	SharesMachine bool
 	// Concurrency is the number of cores to plan for. The default is GOMAXPROCS.

@@ -18,6 +18,8 @@ const (
 	maxSuspension = 15 * time.Second
 	// An upload that fails after minStallDuration has used its retries or timeouts.
 	minStallDuration = 5 * time.Second
+	// An upload that is smaller than a stalled one by exemptSizeRatio can still complete within its retries.
+	exemptSizeRatio = 4
 )
 
 var errUploadsStalled = errors.New("upload canceled, because another upload timed out and the compactor's uploads make no progress")
@@ -58,15 +60,21 @@ func (s *suspension) recordFailure(minBackoff, leaseDuration time.Duration) {
 // uploadTracker holds the progress of all uploads of a compactor.
 type uploadTracker struct {
 	completedBytes atomic.Int64
-	// flushUploads maps the context of each running or queued upload of a flush to its context.CancelCauseFunc.
+	// flushUploads maps the context of each running or queued upload of a flush to its flushUpload.
 	flushUploads sync.Map
 }
 
-// cancelFlushUploads releases the tails whose uploads would otherwise time out one after another.
-func (t *uploadTracker) cancelFlushUploads() {
+type flushUpload struct {
+	sizeBytes int
+	cancel    context.CancelCauseFunc
+}
+
+// cancelFlushUploads releases the tails whose uploads would otherwise time out one after another, like that of stalledBytes.
+func (t *uploadTracker) cancelFlushUploads(stalledBytes int) {
 	for _, value := range t.flushUploads.Range {
-		cancel, _ := value.(context.CancelCauseFunc)
-		cancel(errUploadsStalled)
+		if upload, _ := value.(flushUpload); upload.sizeBytes > stalledBytes/exemptSizeRatio {
+			upload.cancel(errUploadsStalled)
+		}
 	}
 }
 
@@ -82,7 +90,7 @@ func (o uploadObserver) PutObject(ctx context.Context, key string, data []byte) 
 	uploadContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if class := o.run.job.Class; class == shard.ClassFlush || class == shard.ClassDrain {
-		tracker.flushUploads.Store(uploadContext, cancel)
+		tracker.flushUploads.Store(uploadContext, flushUpload{len(data), cancel})
 		defer tracker.flushUploads.Delete(uploadContext)
 	}
 	startTime, initialBytes := time.Now(), tracker.completedBytes.Load()
@@ -94,8 +102,10 @@ func (o uploadObserver) PutObject(ctx context.Context, key string, data []byte) 
 	} else if ctx.Err() == nil {
 		o.run.hasUploadFailed.Store(true)
 		if time.Since(startTime) >= minStallDuration && tracker.completedBytes.Load()-initialBytes < int64(len(data)) {
-			o.run.storeSuspension.recordFailure(maxSuspension, o.run.job.LeaseDuration)
-			tracker.cancelFlushUploads()
+			if isOnlyCompactor := o.run.config.IsOnlyCompactor; isOnlyCompactor == nil || !isOnlyCompactor() {
+				o.run.storeSuspension.recordFailure(maxSuspension, o.run.job.LeaseDuration)
+			}
+			tracker.cancelFlushUploads(len(data))
 		}
 	}
 	return err

@@ -3,11 +3,13 @@ package compactor
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/shard"
 )
@@ -72,4 +74,35 @@ func TestStalledUploadReleasesQueuedFlushes(t *testing.T) {
 			}
 		}
 	})
+}
+
+// slowUploadStore completes an upload below 50 KB in 3 s, and fails a larger one after 10 s.
+type slowUploadStore struct{ objectstore.Store }
+
+func (s slowUploadStore) PutObject(ctx context.Context, key string, data []byte) error {
+	if len(data) >= 50_000 {
+		clock.SleepFor(ctx, 10*time.Second)
+		return context.DeadlineExceeded
+	}
+	if !clock.SleepFor(ctx, 3*time.Second) {
+		return ctx.Err()
+	}
+	return s.Store.PutObject(ctx, key, data)
+}
+
+func TestStalledUploadDoesNotDelaySmallFlushes(t *testing.T) {
+	// The large upload fails after about 11 s. The small one is then running, or starts during the longest suspension.
+	for writeDelay, isOnlyCompactor := range map[time.Duration]bool{8500 * time.Millisecond: false, 15 * time.Second: true} {
+		runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
+			f.startCompactor(Config{Store: slowUploadStore{f.store}, IsOnlyCompactor: func() bool { return isOnlyCompactor }})
+			f.appendBatch(f.createCollection(0), makeBatch(record.OperationAdd, 0, 1, strings.Repeat("x", 50_000)))
+			time.Sleep(writeDelay)
+			small := f.createCollection(1)
+			f.appendBatch(small, makeBatch(record.OperationAdd, 0, 1, "document"))
+			time.Sleep(6 * time.Second)
+			if offset := f.describeCollection(small).CompactedOffset; offset != 1 {
+				f.Errorf("write_delay=%s is_only_compactor=%t: compacted_offset=%d, expected 1", writeDelay, isOnlyCompactor, offset)
+			}
+		})
+	}
 }

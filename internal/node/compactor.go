@@ -49,6 +49,7 @@ func StartCompactor(ctx context.Context, config CompactorConfig) (*Node, error) 
 	settings.Log, settings.Store, settings.Cache = client, config.Store, cache
 	settings.Logger, settings.Registerer = config.Logger, config.Registerer
 	settings.GetScopes = compactor.FollowMap(config.Name, client.GetShardCount(), member.GetMap)
+	settings.IsOnlyCompactor = func() bool { return len(member.GetMap().Compactors) == 1 }
 	settings.SharesMachine = config.Machine != ""
 	router := routing.NewRouter(routing.Config{LocalAddress: config.queryAddress, GetMap: member.GetMap})
 	settings.GetCacheOwner = func(id collection.ID) string { return router.RouteCollection(id).Owner.Address }

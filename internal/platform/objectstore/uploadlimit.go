@@ -9,14 +9,18 @@ import (
 const (
 	// A smaller upload is not limited, so that it never waits behind the parts of blobs.
 	minLimitedUploadBytes = 256 << 10
+	// An upload of up to maxReservedUploadBytes can take the reserved permit.
+	maxReservedUploadBytes = PartBytes / 4
 	// maxUploadLimit exceeds the parts of all jobs of a compactor.
 	minUploadLimit, initialUploadLimit, maxUploadLimit = 2, 4, 1024
 	// An upload within maxSlowdown of the baseline was limited by its connection. A third upload on a saturated link causes 1.5.
 	maxSlowdown = 1.25
 	// probeStep changes the limit by half in each round of uploads.
 	probeStep = 0.5
-	// probeBackoff follows a timeout. In it the limit grows only if the next round would not time out on a saturated link.
+	// probeBackoff follows a repeated timeout. In it the limit exceeds recoveryLimit only if the next round would not time out on a saturated link.
 	probeBackoff = 5 * time.Minute
+	// A timeout is repeated if uploads have recovered from another one within repeatedTimeoutInterval.
+	repeatedTimeoutInterval = 2 * probeBackoff
 )
 
 // uploadLimiter adapts the number of concurrent uploads, so that each takes a third of its timeout, or as long as at the
@@ -24,16 +28,25 @@ const (
 type uploadLimiter struct {
 	// permits has one element per upload that may start. Waiting uploads start in order.
 	permits chan struct{}
-	mutex   sync.Mutex // guards the fields below
+	// reservedPermit keeps small flushes running while large parts hold all permits. It is outside the limit.
+	reservedPermit chan struct{}
+	mutex          sync.Mutex // guards the fields below
 	// The integer part of limit is the number of permits.
 	limit float64
-	// baselineSecondsPerByte is from the last upload that ran at minUploadLimit, or 0 after a timeout.
+	// baselineSecondsPerByte is from the last upload that ran at minUploadLimit, or 0 after a repeated timeout.
 	baselineSecondsPerByte float64
 	probeResumeTime        time.Time
+	// timeoutTime is that of the first timeout of the last fault. recoveryTime is that of the first success after it, or zero.
+	timeoutTime, recoveryTime time.Time
+	// maxSuccessfulConcurrency is the highest runningCount at the start of an upload that has succeeded since timeoutTime.
+	runningCount, maxSuccessfulConcurrency int
+	// Up to recoveryLimit, uploads at the baseline rate double the limit in each round, because a fault leaves a backlog.
+	recoveryLimit int
 }
 
 func newUploadLimiter() *uploadLimiter {
-	l := &uploadLimiter{permits: make(chan struct{}, maxUploadLimit), limit: initialUploadLimit}
+	l := &uploadLimiter{permits: make(chan struct{}, maxUploadLimit), reservedPermit: make(chan struct{}, 1), limit: initialUploadLimit}
+	l.reservedPermit <- struct{}{}
 	for range initialUploadLimit {
 		l.permits <- struct{}{}
 	}
@@ -45,13 +58,21 @@ func (l *uploadLimiter) runUpload(ctx context.Context, byteCount int, timeout ti
 	if byteCount < minLimitedUploadBytes {
 		return upload()
 	}
+	var reservedPermit chan struct{}
+	if byteCount <= maxReservedUploadBytes {
+		reservedPermit = l.reservedPermit
+	}
 	select {
 	case <-l.permits:
+	case <-reservedPermit:
+		defer func() { reservedPermit <- struct{}{} }()
+		return upload()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 	l.mutex.Lock()
-	isBaseline := int(l.limit) == minUploadLimit
+	l.runningCount++
+	isBaseline, concurrency := int(l.limit) == minUploadLimit, l.runningCount
 	l.mutex.Unlock()
 	startTime := time.Now()
 	err := upload()
@@ -60,25 +81,56 @@ func (l *uploadLimiter) runUpload(ctx context.Context, byteCount int, timeout ti
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err != nil && duration >= timeout {
-		l.baselineSecondsPerByte, l.probeResumeTime = 0, time.Now().Add(probeBackoff)
-	} else if err == nil && isBaseline && int(l.limit) == minUploadLimit {
-		l.baselineSecondsPerByte = secondsPerByte
+	l.runningCount--
+	if err == nil {
+		l.recordSuccess(startTime, concurrency)
+		if isBaseline && int(l.limit) == minUploadLimit {
+			l.baselineSecondsPerByte = secondsPerByte
+		}
+	} else if duration >= timeout {
+		l.recordTimeout(startTime)
 	}
-	canProbe := duration < timeout*2/3 || time.Now().After(l.probeResumeTime)
+	hasBaselineRate := err == nil && secondsPerByte <= maxSlowdown*l.baselineSecondsPerByte
 	var step float64
 	switch {
-	case err == nil && duration < timeout/3:
+	case err == nil && duration < timeout/3, hasBaselineRate && int(l.limit) < l.recoveryLimit:
 		step = 1
-	case err == nil && canProbe && secondsPerByte <= maxSlowdown*l.baselineSecondsPerByte:
-		step = probeStep
+	case hasBaselineRate:
+		if duration < timeout*2/3 || time.Now().After(l.probeResumeTime) {
+			step = probeStep
+		}
 	case duration > timeout/2:
 		step = -1
 	case duration >= timeout/3:
 		step = -probeStep
 	}
+	if err == nil && step < 0 && l.baselineSecondsPerByte > 0 && l.recoveryLimit == maxUploadLimit {
+		l.recoveryLimit = 0 // The link is saturated.
+	}
 	l.releasePermit(step)
 	return err
+}
+
+func (l *uploadLimiter) recordSuccess(startTime time.Time, concurrency int) {
+	if startTime.Before(l.timeoutTime) {
+		return
+	}
+	l.maxSuccessfulConcurrency = max(l.maxSuccessfulConcurrency, concurrency)
+	if l.recoveryTime.IsZero() {
+		l.recoveryTime = time.Now()
+	}
+}
+
+// recordTimeout treats a first timeout as an outage. Saturation looks the same, but recurs when the limit has grown again.
+func (l *uploadLimiter) recordTimeout(startTime time.Time) {
+	if !l.timeoutTime.IsZero() && (l.recoveryTime.IsZero() || startTime.Before(l.recoveryTime)) {
+		return // The upload belongs to the recorded fault.
+	}
+	l.recoveryLimit = maxUploadLimit
+	if time.Since(l.timeoutTime) < repeatedTimeoutInterval {
+		l.recoveryLimit, l.baselineSecondsPerByte, l.probeResumeTime = l.maxSuccessfulConcurrency, 0, time.Now().Add(probeBackoff)
+	}
+	l.timeoutTime, l.recoveryTime, l.maxSuccessfulConcurrency = time.Now(), time.Time{}, 0
 }
 
 // releasePermit adds step, from -1 to 1, to the limit. The limit grows only while all permits are in use.

@@ -1,8 +1,10 @@
 package objectstore
 
 import (
+	"context"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -69,4 +71,77 @@ func TestUploadLimitGrowsOnSlowConnections(t *testing.T) {
 			}
 		})
 	}
+}
+
+const partTimeout = attemptTimeout + PartBytes*uploadTimePerByte
+
+// startPartUploads keeps 64 parts queued until the test ends. Each takes 75% of partTimeout, or times out if shouldTimeOut
+// is true for the concurrency shortly after its start. It returns the number of running uploads.
+func startPartUploads(t *testing.T, limiter *uploadLimiter, shouldTimeOut func(concurrency int64) bool) *atomic.Int64 {
+	var runningCount atomic.Int64
+	var uploaders sync.WaitGroup
+	t.Cleanup(uploaders.Wait)
+	uploadPart := func() error {
+		runningCount.Add(1)
+		defer runningCount.Add(-1)
+		if time.Sleep(time.Millisecond); shouldTimeOut(runningCount.Load()) {
+			time.Sleep(partTimeout)
+			return errStalled
+		}
+		time.Sleep(partTimeout * 3 / 4)
+		return nil
+	}
+	for range 64 {
+		uploaders.Go(func() {
+			for t.Context().Err() == nil {
+				_ = limiter.runUpload(t.Context(), PartBytes, partTimeout, uploadPart)
+			}
+		})
+	}
+	return &runningCount
+}
+
+func TestUploadLimitRecoversFromOutages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isUnavailable atomic.Bool
+		runningCount := startPartUploads(t, newUploadLimiter(), func(int64) bool { return isUnavailable.Load() })
+		for outageIndex := range 3 {
+			isUnavailable.Store(true)
+			time.Sleep(30 * time.Second)
+			isUnavailable.Store(false)
+			if time.Sleep(time.Minute); runningCount.Load() < 16 {
+				t.Errorf("outage_index=%d: concurrency=%d after 1 minute, expected at least 16", outageIndex, runningCount.Load())
+			}
+		}
+	})
+}
+
+func TestRepeatedTimeoutsStopTheGrowthOfTheUploadLimit(t *testing.T) {
+	for _, maxConcurrency := range []int64{2, 10} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			startPartUploads(t, newUploadLimiter(), func(concurrency int64) bool {
+				if elapsed := time.Since(startTime); concurrency > maxConcurrency && elapsed > 3*time.Minute && elapsed < probeBackoff {
+					t.Errorf("concurrency=%d after elapsed=%s, expected at most %d", concurrency, elapsed, maxConcurrency)
+				}
+				return concurrency > maxConcurrency
+			})
+			time.Sleep(probeBackoff)
+		})
+	}
+}
+
+func TestSmallUploadDoesNotWaitBehindStalledParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newUploadLimiter()
+		startPartUploads(t, limiter, func(int64) bool { return true })
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		for _, byteCount := range []int{300_000, 2 << 20} {
+			if err := limiter.runUpload(ctx, byteCount, attemptTimeout, func() error { return nil }); err != nil {
+				t.Errorf("byte_count=%d: error=%v, expected a permit within 1 s", byteCount, err)
+			}
+		}
+	})
 }

@@ -1,0 +1,15 @@
+# B41: a stalled upload delayed small flushes
+
+**Found by** an independent test of the second fix of [B5](b5-failing-compactor-keeps-jobs.md), `stalled_upload_cancels_other_flushes.py`. At 300 KB/s
+per connection, beside two flushes of 12 MB, small collections waited for over 45 s. `e462288` flushed each within 7 s.
+
+**Cause.** The large parts held all upload permits. Their timeout canceled the queued small uploads, and started the longest suspension.
+
+**Fix.** One permit outside the limit is reserved for uploads of up to 2 MiB. A stall cancels only uploads above a quarter of its size. A compactor
+that is alone in the placement map takes the ordinary backoff, because no other one can take its jobs. In three runs, 73 of 75 small collections
+were flushed within 7 s, and the others within 24 s.
+
+**Tests.** `TestSmallUploadDoesNotWaitBehindStalledParts`, `TestStalledUploadDoesNotDelaySmallFlushes`.
+
+**Cost and limits.** A saturated link carries one more small upload. If several compactors all have slow connections, each still pauses for 15 s after
+a stall. A small tail that shares a pack with a large one fails with it.
