@@ -1,19 +1,32 @@
-# B37: a leader of `49a45f1` cannot add a replica on an upgraded node
+# B37: a leader of `49a45f1` could not add a replica on an upgraded node
 
-**Open.** Found by a test of replacements in a mixed cluster (`replacement_in_mixed_cluster.py`). [The restart rule](restart-rule.md) had predicted it.
+**Partly fixed.** Found by a test of replacements in a mixed cluster (`replacement_in_mixed_cluster.py`). [The restart rule](restart-rule.md) had predicted it.
 
-**Symptom.** One of four log nodes is upgraded, and another fails for good. A move to the upgraded node stalls while `49a45f1` leads the shard.
-After a restart that node is not ready, because it lacks a replica that is placed on it.
+**Symptom.** One of four log nodes is upgraded, and another fails for good (`replica_move_stalls_in_rolling_upgrade.py`). A move to the upgraded node stalled
+while `49a45f1` led the shard. After a restart that node was not ready, because it lacked a replica that was placed on it.
 
-**Cause.** Only the process that a learner's entry names may create the replica. Entries of `49a45f1` name none, so `checkSnapshot` refuses the snapshot.
+**Cause.** Only the process that a learner's entry names may create the replica. Entries of `49a45f1` name none, so `checkSnapshot` refused the snapshot.
 
-**Why it stays.** These options were rejected by reasoning. None was built.
+**Fix.** The rule only has to keep a second process from creating the same replica. A learner without a name is now accepted by two kinds of session:
+
+- The one that created the node's incarnation. The entry has that incarnation, which no earlier process had. This covers new nodes and empty disks.
+- The node's first process after `49a45f1`: neither the object store nor its directory had a registration. A rollback of the disk cannot repeat that state.
+
+The second kind cannot exclude a replica that `49a45f1` created and that a rollback removed before the upgrade. That needs a disk copy from before the upgrade,
+which was already documented as unsafe, and a snapshot that still lists the replica as a learner.
+
+**Tests.** `TestOnlyAFirstSessionCreatesALearnerWithoutABootID` and `TestProcessIsFirstOnlyWithoutAnyRecordOfAnEarlierOne`.
+`replica_moves_under_old_leader.py --control` replaced, added and drained a node under writes, and then finished the upgrade. No write failed or was lost (one run each).
+
+**Cost.** No further request, and no change of a format or protocol.
+
+**What remains.** The move still stalls if the upgraded node has restarted again before it gets the replica (that script without `--control`).
+These options were rejected by reasoning.
 
 | Option | Why not |
 |---|---|
-| Accept a learner that names no process | A node could create the replica, acknowledge entries as a voter, be rolled back, and create it again from a stale leader's snapshot. It would then vote without those entries |
+| Accept such a learner in every process | A node could create the replica, acknowledge entries as a voter, be rolled back, and create it again from a stale leader's snapshot. It would then vote without those entries |
+| Claim each such replica in the object store | `49a45f1` also drops the name from an upgraded leader's entry, whose replica was created without a claim. Claiming every replica would stop all moves during an outage of the store |
 | Accept it as unconfirmed, so that it polls | The poll replies of `49a45f1` have no term and no log position, and all other members may run that release |
 | Transfer the leadership, or select another node | Here no voter of the shard is upgraded, and no other node is left |
 | Report the node as ready | The operator would restart the next node while the shard has only two running replicas |
-
-`docs/upgrade.md` states the limit.

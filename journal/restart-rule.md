@@ -58,4 +58,4 @@ The slowest write and count took 0.07 s with SIGTERM, and 1.18 s with SIGKILL.
 - A former member's disk still counts. A write is lost if A returns to a configuration whose other members have left, one of them was emptied, and the other
   runs unaware. Retired names are refused for that reason. A node that stays in the cluster after a move is not retired, but the case takes three faulty nodes.
 - A rollback of a majority, or of an only replica, was no longer detected. [Commit records](a24-rolled-back-majority.md) now cover this case and [the previous one](a19-revived-configuration.md).
-- A leader of `49a45f1` cannot create a replica on an upgraded node, because its entries name no process. The move continues once the leader is upgraded.
+- A leader of `49a45f1` cannot create a replica on an upgraded node [that has restarted again](b37-replica-from-old-leader.md), because its entries name no process. The move continues once the leader is upgraded.

@@ -79,9 +79,10 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		WALBytes: config.WALBytes, CacheBytes: config.CacheBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
 		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BatchInterval: config.BatchInterval,
 		Logger: config.Logger, Registerer: config.Registerer,
-		Services:        []statemachine.Service{shard.NewService(config.Policy), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData), backups},
-		LoadInitialKeys: restored.LoadKeys,
-		ClaimFounding:   node.store.ClaimFounding,
+		Services:                 []statemachine.Service{shard.NewService(config.Policy), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData), backups},
+		LoadInitialKeys:          restored.LoadKeys,
+		ClaimFounding:            node.store.ClaimFounding,
+		IsFirstRegisteredProcess: registration.IsFirstProcess(),
 		RegisterHandlers: func(logNode *lognode.Node, server *rpc.Server) {
 			backup.RegisterHandler(logNode, server, config.Store, leaseDuration)
 			registration.RegisterHandlers(server)

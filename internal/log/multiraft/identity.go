@@ -109,7 +109,7 @@ func (s *session) createIncarnation() error {
 	} else if err := s.createFirstIncarnation(); err != nil {
 		return err
 	}
-	s.runLocked(func() { s.incarnation = s.checkpointer.state.Incarnation })
+	s.runLocked(func() { s.incarnation, s.snapshots.isIncarnationNew = s.checkpointer.state.Incarnation, true })
 	return s.store.commitBatch(s.store.newBatch(), &s.checkpointer.state)
 }
 
