@@ -15,7 +15,7 @@ import (
 func (s *Service) DeleteWhere(ctx context.Context, request *DeleteRequest) (int, error) {
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
-	return s.deletions.DeleteMatches(ctx, request.Collection, deletion.Selector(request.Selector), min(request.Limit, maxRowCount))
+	return s.deletions.DeleteMatches(ctx, request.Collection, deletion.Selector{IDs: request.IDs, Filter: request.Filter}, min(request.Limit, maxRowCount))
 }
 
 // matchReader implements deletion.Reader.
@@ -23,7 +23,9 @@ type matchReader struct{ *Service }
 
 // ListMatches implements deletion.Reader.
 func (r matchReader) ListMatches(ctx context.Context, reference collection.Reference, selector deletion.Selector, limit int) (table.Rows, error) {
-	answered, err := r.serveRead(ctx, &operation{kind: kindGet, key: view.Key{Collection: reference}, Selector: Selector(selector), limit: limit})
+	answered, err := r.serveRead(ctx, &operation{
+		kind: kindGet, key: view.Key{Collection: reference}, Selector: convertSelector(selector), limit: limit, expectedBytes: selector.ExpectedBytes,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -32,6 +34,10 @@ func (r matchReader) ListMatches(ctx context.Context, reference collection.Refer
 
 // CountMatches implements deletion.Reader.
 func (r matchReader) CountMatches(ctx context.Context, reference collection.Reference, selector deletion.Selector) (int, error) {
-	answered, err := r.serveRead(ctx, &operation{kind: kindCount, key: view.Key{Collection: reference}, Selector: Selector(selector)})
+	answered, err := r.serveRead(ctx, &operation{kind: kindCount, key: view.Key{Collection: reference}, Selector: convertSelector(selector)})
 	return answered.count, err
+}
+
+func convertSelector(selector deletion.Selector) Selector {
+	return Selector{IDs: selector.IDs, Filter: selector.Filter}
 }

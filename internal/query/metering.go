@@ -35,9 +35,15 @@ const (
 func (s *Service) GetScheduler() *overload.Scheduler { return s.scheduler }
 
 // readWithReservation calls read, which runs op. If another node has a large result, that node only reports its size.
-// read is then called again once the request has reserved the memory.
+// read is then called again once the request has reserved the memory. op.expectedBytes avoids that repetition.
 func readWithReservation(ctx context.Context, op *operation, read func() (answer, error)) (answer, error) {
 	request := overload.GetRequest(ctx)
+	if op.expectedBytes > 0 {
+		if err := request.ReserveMemory(ctx, resultCopyCount*op.expectedBytes); err != nil {
+			return answer{}, err
+		}
+		return read()
+	}
 	if request != nil {
 		op.maxUnreservedBytes = overload.SmallAllocationBytes
 	}

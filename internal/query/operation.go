@@ -52,6 +52,8 @@ type operation struct {
 	isHedge bool
 	// isLimitShared makes a coordinator ask each node for its share of limit. It is not transmitted.
 	isLimitShared bool
+	// expectedBytes, if not 0, estimates the size of the result. It is not transmitted.
+	expectedBytes int
 }
 
 // answer is the result of an operation.

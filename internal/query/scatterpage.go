@@ -5,10 +5,15 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 // pageSlackRowCount is how many rows outside a page the partitions may send, per end of the page.
 const pageSlackRowCount = 256
+
+// maxUnlocatedIDCount is the limit up to which every node sends its first IDs for a filter, because locatePage evaluates
+// the filter once per probe. It covers the first read of a delete by filter.
+const maxUnlocatedIDCount = 1<<16 + 1
 
 // rankedOffset is an insertion offset and the number of matching rows inserted before it.
 type rankedOffset struct {
@@ -18,6 +23,12 @@ type rankedOffset struct {
 
 // getPage returns the one list of the get op.
 func (s *scatter) getPage(ctx context.Context, op *operation) ([]table.Rows, error) {
+	if len(op.Filter) > 0 && op.include == 0 && op.skipCount == 0 && op.limit > pageSlackRowCount && op.limit <= maxUnlocatedIDCount {
+		// After errcode.TooLarge, a node's part of the located page may still fit.
+		if answers, err := s.gatherAnswers(ctx, op); errcode.GetCode(err) != errcode.TooLarge {
+			return mergeAnswers(ctx, op, answers, 0, err)
+		}
+	}
 	offsets, skipCount, err := s.locatePage(ctx, op)
 	if err != nil {
 		return nil, err

@@ -34,12 +34,14 @@ const (
 
 const maxReservedScanDuration = 20 * time.Millisecond
 
-// Selector restricts a read to the records that match both fields.
+// Selector restricts a read to the records that match both IDs and Filter.
 type Selector struct {
 	// IDs is nil for no restriction.
 	IDs [][]byte
 	// Filter is the output of filter.AppendFilter.
 	Filter []byte
+	// ExpectedBytes, if not 0, estimates the size of a list, so that the reader needs no scan to measure it.
+	ExpectedBytes int
 }
 
 // Reader runs linearizable reads of a collection.
@@ -80,7 +82,10 @@ func (c *Coordinator) DeleteMatches(ctx context.Context, reference collection.Re
 		ctx: ctx, reader: c.reader, reference: reference, selector: selector, limit: limit, validOffset: headOffset, isDone: make(chan struct{}),
 		isFilterCheap: isFilterCheap(selector.Filter),
 	}
-	if pending.evaluateAll(0); pending.err != nil || len(pending.matches) == 0 && !pending.isFilterLogged {
+	if pending.evaluateAll(0); pending.isFilterLogged && !pending.isCounted && !c.canSkipFirstCount(pending) {
+		pending.countLoggedMatches()
+	}
+	if pending.err != nil || len(pending.matches) == 0 && !pending.isFilterLogged {
 		return 0, pending.err
 	}
 	if pending.isFilterLogged || pending.sumIDBytes() > maxMemberBytes {
@@ -191,7 +196,7 @@ func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collec
 			c.scanOrRelease(ctx, reference, condition, isReserved, scan)
 			startTime = startTime.Add(time.Since(scanTime)) // The next reservation need not cover a scan.
 		})
-		reservation := max(shard.MinReservation, 2*time.Since(startTime), 2*group[0].countDuration)
+		reservation := max(shard.MinReservation, 2*time.Since(startTime), 2*(group[0].firstReadDuration+group[0].countDuration))
 		err := c.appendBatch(statemachine.AttachCallerCheck(ctx, func() error { return checkCallers(group) }), reference, batch, condition)
 		if errcode.GetCode(err) != errcode.Fenced {
 			return err

@@ -3,6 +3,7 @@ package deletion
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 const initialMatchCount = 70_000
@@ -74,4 +77,77 @@ func TestCountOfALoggedFilterBlocksNoWrite(t *testing.T) {
 			counter.Add(1)
 		}
 	})
+}
+
+// timedReader has matchCount matches, none of which a test writes. Its reads fail at their deadline.
+type timedReader struct {
+	matchCount   int
+	scanDuration time.Duration
+	// listDelay is added to a list without a limit.
+	listDelay time.Duration
+}
+
+func (*timedReader) NotifyWrite(collection.Reference, int) {}
+
+func simulateScan(ctx context.Context, duration time.Duration) error {
+	if !clock.SleepFor(ctx, duration) {
+		return errcode.Errorf(errcode.Overloaded, "a scan of duration=%v reached its deadline", duration)
+	}
+	return nil
+}
+
+func (r *timedReader) CountMatches(ctx context.Context, _ collection.Reference, selector Selector) (int, error) {
+	if selector.Filter == nil {
+		return r.matchCount + 1, nil
+	}
+	return r.matchCount, simulateScan(ctx, r.scanDuration)
+}
+
+func (r *timedReader) ListMatches(ctx context.Context, _ collection.Reference, selector Selector, limit int) (table.Rows, error) {
+	if selector.IDs != nil {
+		return nil, nil
+	}
+	duration := r.scanDuration
+	if limit == table.NoLimit {
+		limit, duration = r.matchCount, duration+r.listDelay
+	}
+	if err := simulateScan(ctx, duration); err != nil {
+		return nil, err
+	}
+	return slices.Repeat(table.AppendRow(nil, &table.Row{Record: record.Record{ID: []byte("match")}}), limit), nil
+}
+
+func TestLargeDeleteSucceedsBesideWrites(t *testing.T) {
+	const shortWait = 100 * time.Millisecond
+	for name, testCase := range map[string]struct {
+		reader           timedReader
+		maxWriteDuration time.Duration
+	}{
+		"over a million matches":    {timedReader{matchCount: 1_100_000, scanDuration: time.Second}, shortWait},
+		"time for only two scans":   {timedReader{matchCount: 70_000, scanDuration: 4 * time.Second}, shortWait},
+		"list that never ends":      {timedReader{matchCount: 70_000, scanDuration: time.Second, listDelay: time.Hour}, time.Second + shortWait},
+		"too many matches to track": {timedReader{matchCount: 100_000_000, scanDuration: 4 * time.Second, listDelay: time.Hour}, 4*time.Second + shortWait},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, shards, _ := startShard(t)
+				selector := Selector{Filter: filter.AppendFilter(nil, filter.NewDocumentContains([]byte("a")))}
+				var isFinished atomic.Bool
+				go func() {
+					defer isFinished.Store(true)
+					if count, err := NewCoordinator(shards, &testCase.reader).DeleteMatches(ctx, reference, selector, table.NoLimit); err != nil || count != testCase.reader.matchCount {
+						t.Errorf("count=%d error = %v, expected %d", count, err, testCase.reader.matchCount)
+					}
+				}()
+				for !isFinished.Load() {
+					time.Sleep(190 * time.Millisecond)
+					builder, startTime := record.StartBatch(nil, record.OperationUpsert, nil), time.Now()
+					builder.AddRecord(&record.Record{ID: []byte("other"), Vector: []float32{1}})
+					if _, err := shards.Append(t.Context(), reference, builder.FinishBatch()); err != nil || time.Since(startTime) > testCase.maxWriteDuration {
+						t.Errorf("write: duration=%v error = %v, expected at most %v", time.Since(startTime), err, testCase.maxWriteDuration)
+					}
+				}
+			})
+		})
+	}
 }

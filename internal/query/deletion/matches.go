@@ -25,9 +25,6 @@ const (
 
 const minSpareMatchCount = 256
 
-// maxTrackedMatchCount bounds the memory of trackLoggedMatches.
-const maxTrackedMatchCount = 1 << 20
-
 const noBound = collection.Offset(math.MaxUint64)
 
 type match struct {
@@ -48,16 +45,22 @@ type pendingDelete struct {
 	isFilterCheap bool
 
 	validOffset collection.Offset
-	// matches is in insertion order.
+	// matches is in insertion order, unless the filter is logged.
 	matches            []match
 	maxInsertionOffset collection.Offset
 	// spareCount is the number of matches beyond limit that the last scan read, to replace those that later writes remove.
 	spareCount int
-	// isFilterLogged replaces matches with removedCount, which took countDuration to read.
-	isFilterLogged, isEvaluated bool
-	countDuration               time.Duration
+	// isFilterLogged replaces matches with removedCount. countDuration is that of its latest scan.
+	isFilterLogged, isEvaluated      bool
+	countDuration, firstReadDuration time.Duration
 	// areMatchesTracked is set if matches is valid although the filter is logged.
 	areMatchesTracked bool
+	// isCounted is false for a logged filter only if the head offset is past validOffset, so no append can succeed.
+	isCounted bool
+	// meanRowBytes describes the first read of a logged filter, and is 0 if its result was too large. listedRows is
+	// that result if it has every match.
+	meanRowBytes int
+	listedRows   table.Rows
 
 	// removedCount and err are final when isDone is closed. A delete with an error is left out of its group's batch.
 	removedCount int
@@ -75,7 +78,7 @@ func (p *pendingDelete) evaluateAll(extraCount int) {
 	// After the first read the delete may have joined a group, which lists IDs.
 	limit, canLogFilter := p.limit, !p.isEvaluated && p.limit == table.NoLimit && p.selector.IDs == nil && !filter.DependsOnUnicodeTables(p.selector.Filter)
 	if p.matches, p.maxInsertionOffset, p.isEvaluated = nil, noBound, true; canLogFilter {
-		p.listOrCountMatches()
+		p.listMatchesOrLogFilter()
 		return
 	}
 	if limit != table.NoLimit {
@@ -86,36 +89,26 @@ func (p *pendingDelete) evaluateAll(extraCount int) {
 	}
 }
 
-// listOrCountMatches decides whether the filter is logged.
-func (p *pendingDelete) listOrCountMatches() {
+// listMatchesOrLogFilter decides whether the filter is logged. If so, its matches may not be counted yet.
+func (p *pendingDelete) listMatchesOrLogFilter() {
 	startTime, limit := time.Now(), table.NoLimit
 	if p.isFilterCheap {
 		limit = maxListedMatchCount + 1
 	}
 	switch rows, err := p.reader.ListMatches(p.ctx, p.reference, p.selector, limit); {
-	case errcode.GetCode(err) == errcode.TooLarge || rows.CountRows() == limit:
-		p.removedCount, p.err = p.reader.CountMatches(p.ctx, p.reference, p.selector)
+	case errcode.GetCode(err) == errcode.TooLarge:
+	case rows.CountRows() == limit:
+		p.meanRowBytes = len(rows) / limit
 	case len(rows) > maxListedBytes:
-		p.removedCount = rows.CountRows()
+		p.listedRows, p.removedCount, p.isCounted = rows, rows.CountRows(), true
+		p.meanRowBytes = len(rows) / p.removedCount
 	default:
 		p.err = err
 		p.addMatches(rows)
 		return
 	}
-	p.isFilterLogged, p.countDuration = true, time.Since(startTime)
-}
-
-// trackLoggedMatches lists the matches of a logged filter whose count is slow, so that a reservation evaluates only
-// the changed records. After an error, such as too many bytes of IDs, the reservation counts instead.
-func (p *pendingDelete) trackLoggedMatches() {
-	// A scan for the list must leave time for one for the count.
-	deadline, _ := p.ctx.Deadline()
-	if p.isFilterLogged && p.countDuration > maxReservedScanDuration && p.removedCount <= maxTrackedMatchCount && time.Until(deadline) > 2*p.countDuration {
-		if rows, err := p.reader.ListMatches(p.ctx, p.reference, p.selector, table.NoLimit); err == nil {
-			p.areMatchesTracked = true
-			p.addMatches(rows)
-		}
-	}
+	p.firstReadDuration = time.Since(startTime)
+	p.isFilterLogged, p.countDuration = true, p.firstReadDuration
 }
 
 // readMatches appends to matches those of selector that were inserted at or before maxInsertionOffset.
@@ -141,17 +134,19 @@ func (p *pendingDelete) evaluateChanges(changes changeSet, headOffset collection
 	switch {
 	case p.isFilterLogged && (changes == nil || !p.areMatchesTracked):
 		p.matches, p.areMatchesTracked = nil, false
-		p.removedCount, p.err = p.reader.CountMatches(p.ctx, p.reference, p.selector)
+		p.countLoggedMatches()
 	case changes == nil:
 		p.evaluateAll(0)
 	default:
 		p.matches = slices.DeleteFunc(p.matches, func(row match) bool { return changes.containsID(row.id) })
 		if ids := changes.listWrittenIDs(p.selector.IDs); len(ids) > 0 {
 			p.readMatches(Selector{IDs: ids, Filter: p.selector.Filter}, table.NoLimit)
-			slices.SortFunc(p.matches, func(left, right match) int { return cmp.Compare(left.insertionOffset, right.insertionOffset) })
+			if !p.isFilterLogged {
+				slices.SortFunc(p.matches, func(left, right match) int { return cmp.Compare(left.insertionOffset, right.insertionOffset) })
+			}
 		}
 		if p.isFilterLogged {
-			p.removedCount = len(p.matches)
+			p.removedCount, p.isCounted = len(p.matches), true
 		}
 	}
 }
