@@ -22,13 +22,13 @@ follows `#`, so new tenant names cannot contain `#`, `?`, a backslash or percent
 
 ## Tenants and keys
 
-With the admin key, Python's `delete_database("..")` and Rust's `delete_collection("../../../../acme")` still sent the deletion of a tenant, and
-`delete_collection("../../../keys/ID")` that of a key. Neither client has a method that deletes a tenant or key, so these two routes now answer 400 to a
-`User-Agent` that starts with `Chroma `. `TestChromaClientDeletesNoTenantOrKey` fails without that.
+With the admin key, Python's `delete_database("..")` and Rust's `delete_collection("../../../../acme")` still send the deletion of a tenant, and
+`delete_collection("../../../keys/ID")` that of a key. Neither client has a method that deletes a tenant or key.
 
-This was rejected at first, because it has a false positive. Python's client writes its `User-Agent` into the caller's header dictionary, and
-`httpx.Client(headers=...)` with that dictionary sends the same bytes, as the conformance tests did. Such a program now gets an error that names the
-remedy, and must copy the dictionary. That costs less than a lost tenant. A proxy that replaces the `User-Agent` disables the check.
+**Tried twice, and undone.** `0a45816` answered 400 on these two routes to a `User-Agent` that starts with `Chroma `. Python's client writes its
+`User-Agent` into the caller's header dictionary, and `httpx.Client(headers=...)` with that dictionary sends the same bytes. A program that follows the
+documents of both releases, as the conformance tests do, could no longer delete a tenant. Users gained little, because a name such as
+`../../acme/databases/main` still deleted any database.
 
 ## What no server can fix
 

@@ -34,12 +34,7 @@ IS_EXTERNAL_SERVER = bool(os.environ.get("LOGVEC_URL"))
 
 class Server(NamedTuple):
     endpoints: list[str]
-    token: str | None
-
-    @property
-    def auth_headers(self) -> dict[str, str]:
-        """Return a new dictionary, because chromadb adds its User-Agent to it."""
-        return {"x-chroma-token": self.token} if self.token else {}
+    auth_headers: dict[str, str]
 
 
 def pytest_configure(config):
@@ -106,7 +101,8 @@ def run_cluster(flags):
 def server(request):
     if IS_EXTERNAL_SERVER:
         token = os.environ.get("LOGVEC_TOKEN")
-        yield Server([os.environ["LOGVEC_URL"].rstrip("/")], token)
+        headers = {"x-chroma-token": token} if token else {}
+        yield Server([os.environ["LOGVEC_URL"].rstrip("/")], headers)
         return
     with run_cluster(FLAG_SETS[request.param]) as cluster:
-        yield Server(cluster["endpoints"], cluster["admin_key"])
+        yield Server(cluster["endpoints"], {"x-chroma-token": cluster["admin_key"]})

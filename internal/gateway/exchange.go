@@ -53,8 +53,6 @@ type request struct {
 	bodyReader                 io.Reader
 	connection                 *connection
 	isHead, isHTTP11           bool
-	// isChromaDeletion marks a DELETE with the User-Agent of Chroma's Python or Rust client.
-	isChromaDeletion bool
 	// isLast says that the connection ends after the response.
 	isLast bool
 }

@@ -16,8 +16,6 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
-const chromaUserAgentPrefix = "Chroma "
-
 // requestInput holds the unread input of a connection, and the header of its current request.
 type requestInput struct {
 	reader *bufio.Reader
@@ -50,7 +48,6 @@ func (c *connection) readRequestHeader() (request, error) {
 		contentLength: header.ContentLength(), bodyReader: c.input.reader, connection: c,
 		isHead: header.IsHead(), isHTTP11: header.IsHTTP11(), isLast: header.ConnectionClose(),
 	}
-	incoming.isChromaDeletion = header.IsDelete() && strings.HasPrefix(aliasString(header.UserAgent()), chromaUserAgentPrefix)
 	if incoming.chromaToken == "" {
 		incoming.authorization = aliasString(header.Peek(fasthttp.HeaderAuthorization))
 	}

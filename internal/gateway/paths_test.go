@@ -36,25 +36,6 @@ func TestUnescapedNameDoesNotDeleteItsParent(t *testing.T) {
 	}
 }
 
-func TestChromaClientDeletesNoTenantOrKey(t *testing.T) {
-	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		for _, language := range []string{"Python", "Rust"} {
-			owner := s.createTenant(language)
-			requireDeleteResponse := func(path string, expectedStatus int, expectedParts ...string) {
-				request := s.createRequest(testAdminKey, "DELETE", path, nil)
-				request.Header.Set("User-Agent", "Chroma "+language+" Client v1.5.9 (https://github.com/chroma-core/chroma)")
-				s.sendRequest(request).requireContent(t, path, expectedStatus, expectedParts...)
-			}
-			requireDeleteResponse(owner.path, 400, "User-Agent")
-			requireDeleteResponse(owner.path+"/keys/"+owner.keyID, 400, "User-Agent")
-			s.requireUnchanged(owner)
-			requireDeleteResponse(owner.databasePath+"/collections/notes", 200)
-			requireDeleteResponse(owner.databasePath, 200)
-			s.requireResponse(testAdminKey, "DELETE", owner.path, "", 200)
-		}
-	})
-}
-
 func TestTenantNameWithURLSyntaxIsRefused(t *testing.T) {
 	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
 		for _, name := range []string{"acme#2", "acme?2", `acme\2`, "acm%65"} {

@@ -191,9 +191,6 @@ func (e *exchange) validateTarget() error {
 		return errcode.Errorf(errcode.NotFound, `no DELETE route matches the path %.200q, which ends with a slash; a name must not be ".."`, e.path)
 	case e.hasQuery:
 		return errcode.Errorf(errcode.InvalidArgument, `a DELETE takes no query, but has query=%.200q; escape "?" in a name as %%3F`, e.rawQuery)
-	case e.isChromaDeletion && e.route.access == accessAdmin:
-		return errcode.Errorf(errcode.InvalidArgument, `Chroma's clients have no %s, so a name with ".." or "#" probably produced the path %.200q; `+
-			`to delete that resource, send a User-Agent that does not start with %q`, e.route.name, e.path, chromaUserAgentPrefix)
 	}
 	return nil
 }
