@@ -21,7 +21,26 @@ The replica keeps its term, vote and last position, so [the restart rule](restar
 **Cost.** One new CBOR field each in the poll answer and in the stored replica state. A follower above 60% of its budget polls its peers every 0.6 s.
 
 **More than 128 MiB.** An independent test of this fix showed that 140 MB without a leader still stopped other shards (`leaderless_replica_retains_wal.py`), because one batch passes through memory.
-Such entries are now copied in chunks, with a record kind that recovery ignores until a final record commits the copies. Earlier releases refuse to open a WAL with these two kinds.
+Such entries were then copied in chunks, with a record kind that recovery ignores until a final record commits the copies. Earlier releases refuse to open a WAL with these two kinds.
 `TestEntriesWithoutALeaderAreRelocatedInSeveralChunks` fails if one chunk is the limit, and also cuts the power between two chunks.
 
-**Limit.** The copies must fit the budget and free twice their size. Replicas without a leader that hold more than about a third of the budget retain the WAL until their shards recover.
+## Large backlogs without a leader (B3, B39)
+
+**Found by** an independent test of that change, with `leaderless_replica_retains_wal.py`.
+
+| Share of the budget | Other shards' writes | Cause | Fix (`relocation.go`) |
+|---|---|---|---|
+| Above a third | 429 until the shard recovered | All originals stayed until the last copy, so the entries had to fit twice | A new record kind moves one entry, so each chunk frees its files |
+| Above a sixth | 429 for `--flush-age` | Other shards could fill half of the budget before they were asked to release entries, and copying waited for that release | Their share shrinks with the bytes that stalled replicas hold |
+
+A replica's entries are then no longer sorted by file. The log keeps the indexes at which the order restarts, and a snapshot's pin follows the oldest file of all remaining entries.
+At recovery, the remaining originals are the end of the log, the copies supply what precedes them, and a later entry voids the copies from its index on.
+
+**Tests.** `TestLargeBacklogWithoutALeaderStopsNoOtherGroup` failed at 26 and 40% before the fix, and cuts the power during the moves.
+`TestRecoveryFindsEveryEntryAfterRandomMovesReplacementsAndDeletions` compares a recovery with the running log after each of 20,000 steps.
+
+**Cost.** While a shard has no leader, the others flush earlier. By calculation, the node copies 1.9 bytes per written byte with a backlog of 40%, and 8.4 with 60%. The limit is 16.
+
+**Rejected.** Letting the copies exceed the budget needs disk space that the operator has not granted. Deleting files from the middle of the WAL frees nothing if shards are interleaved.
+
+**Limit.** The entries still count toward the budget. A backlog that alone approaches the thresholds of admission control slows the other shards.

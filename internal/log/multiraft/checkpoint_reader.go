@@ -75,7 +75,7 @@ func (r *Replica) openCheckpoint() (state replicaState, keys keyIterator, pin *f
 func (r *Replica) readPinnedEntry(pin *filePin, index uint64) (*raftpb.Entry, error) {
 	s := r.session
 	if location, _, err := r.log.findEntry(index); err == nil && location.File > pin.file {
-		s.runLocked(func() { pin.file = location.File })
+		s.runLocked(func() { pin.file = r.log.getOldestFile(index, location.File) })
 	}
 	entry, err := r.log.readEntry(s.wal, index)
 	switch errcode.GetCode(err) {

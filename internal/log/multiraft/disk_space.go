@@ -22,7 +22,9 @@ type diskSpace struct {
 	// budgetBytes is Config.WALBytes, or less if the disk lacks the space.
 	budgetBytes atomic.Int64
 	// entryBytes is what further entries may use until the next measurement. It is negative once the reserve is reached.
-	entryBytes     atomic.Int64
+	entryBytes atomic.Int64
+	// appendedBytes counts the entries since the last selectChunk.
+	appendedBytes  atomic.Int64
 	availableBytes int64
 	hasWarned      bool
 }

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 	"sync"
@@ -46,8 +47,10 @@ type entryLog struct {
 	// previousTerm is the term of entry firstIndex-1, or 0 if unknown. slots is not empty in that case.
 	previousTerm uint64
 	slots        []slot
-	cache        []*raftpb.Entry // the entries of the last len(cache) slots
-	cacheBytes   int64
+	// runStarts holds, ascending, each index whose file precedes that of the previous entry. Only relocateEntry adds one.
+	runStarts  []uint64
+	cache      []*raftpb.Entry // the entries of the last len(cache) slots
+	cacheBytes int64
 }
 
 func (l *entryLog) getLastIndex() uint64 { return l.firstIndex + uint64(len(l.slots)) - 1 }
@@ -98,22 +101,44 @@ func (l *entryLog) appendEntry(entry *raftpb.Entry, location wal.Location) {
 	keptCacheCount := max(0, len(l.cache)-(len(l.slots)-keptCount))
 	l.releaseCached(l.cache[keptCacheCount:])
 	l.slots = append(l.slots[:keptCount], slot{entry.GetTerm(), location, entry.GetType()})
+	l.runStarts = slices.DeleteFunc(l.runStarts, func(index uint64) bool { return index >= entry.GetIndex() })
 	l.cache = append(l.cache[:keptCacheCount], entry)
 	l.cacheBytes += getCachedSize(entry)
 }
 
-// relocateEntries gives the last len(locations) entries new locations. It caches the last len(entries), which may not be synced yet.
-func (l *entryLog) relocateEntries(entries []*raftpb.Entry, locations []wal.Location) {
+// relocateEntry gives an entry the location of a synced copy.
+func (l *entryLog) relocateEntry(index uint64, location wal.Location) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for i, location := range locations {
-		l.slots[len(l.slots)-len(locations)+i].location = location
+	l.slots[index-l.firstIndex].location = location
+	l.runStarts = slices.DeleteFunc(l.runStarts, func(start uint64) bool { return start == index || start == index+1 })
+	for start := max(index, l.firstIndex+1); start <= min(index+1, l.getLastIndex()); start++ {
+		if l.slots[start-l.firstIndex].location.File < l.slots[start-l.firstIndex-1].location.File {
+			l.runStarts = append(l.runStarts, start)
+		}
 	}
-	uncached := entries[:max(0, len(entries)-len(l.cache))]
-	for _, entry := range uncached {
-		l.cacheBytes += getCachedSize(entry)
+	slices.Sort(l.runStarts)
+}
+
+// iterateRuns divides the slots from index on into runs that are sorted by file, and yields each with its first index.
+func (l *entryLog) iterateRuns(index uint64) iter.Seq2[uint64, []slot] {
+	return func(yield func(uint64, []slot) bool) {
+		start := max(index, l.firstIndex)
+		for _, end := range l.runStarts {
+			if end > start && !yield(start, l.slots[start-l.firstIndex:end-l.firstIndex]) {
+				return
+			}
+			start = max(start, end)
+		}
+		if start <= l.getLastIndex() {
+			yield(start, l.slots[start-l.firstIndex:])
+		}
 	}
-	l.cache = slices.Concat(uncached, l.cache)
+}
+
+// countSlotsBefore returns how many slots of a run are in files below limit.
+func countSlotsBefore(run []slot, limit wal.FileNumber) int {
+	return sort.Search(len(run), func(i int) bool { return run[i].location.File >= limit })
 }
 
 func getCachedSize(entry *raftpb.Entry) int64 { return int64(len(entry.Data)) + cacheOverheadBytes }
@@ -135,26 +160,33 @@ func (l *entryLog) shrinkCache(log *wal.Log, targetBytes int64) {
 	}
 }
 
-// findFirstIndexFrom returns the first index that is stored in file or later, or the last index + 1.
+// findFirstIndexFrom returns the first index from which all entries are stored in file or later, or the last index + 1.
 func (l *entryLog) findFirstIndexFrom(file wal.FileNumber) uint64 {
-	return l.firstIndex + uint64(sort.Search(len(l.slots), func(i int) bool { return l.slots[i].location.File >= file }))
+	index := l.firstIndex
+	for start, run := range l.iterateRuns(l.firstIndex) {
+		if count := countSlotsBefore(run, file); count > 0 {
+			index = start + uint64(count)
+		}
+	}
+	return index
 }
 
 // getOldestFile returns the oldest of limit and the files of the entries from index on.
 func (l *entryLog) getOldestFile(index uint64, limit wal.FileNumber) wal.FileNumber {
-	if index > l.getLastIndex() {
-		return limit
+	for _, run := range l.iterateRuns(index) {
+		limit = min(limit, run[0].location.File)
 	}
-	return min(limit, l.slots[index-l.firstIndex].location.File)
+	return limit
 }
 
-// dropFilesBefore forgets the entries in files below limit.
+// dropFilesBefore forgets the entries up to the last one in a file below limit.
 func (l *entryLog) dropFilesBefore(limit wal.FileNumber) {
 	firstIndex := l.findFirstIndexFrom(limit)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.previousTerm = l.getTerm(firstIndex - 1)
 	l.slots, l.firstIndex = l.slots[firstIndex-l.firstIndex:], firstIndex
+	l.runStarts = slices.DeleteFunc(l.runStarts, func(index uint64) bool { return index <= firstIndex })
 	evictedCount := max(0, len(l.cache)-len(l.slots))
 	l.releaseCached(l.cache[:evictedCount])
 	l.cache = l.cache[evictedCount:]
@@ -189,7 +221,7 @@ func (l *entryLog) readEntry(log *wal.Log, index uint64) (*raftpb.Entry, error) 
 		return nil, err
 	}
 	record, err := decodeWALRecord(data)
-	if err != nil || (record.kind != recordEntry && record.kind != recordCopy) || record.index != index {
+	if err != nil || (record.kind != recordEntry && record.kind != recordCopy && record.kind != recordMove) || record.index != index {
 		return nil, errcode.Errorf(errcode.Corruption, "read entry: index=%d has a record of kind=%d index=%d", index, record.kind, record.index)
 	}
 	return newEntry(record.term, index, record.entryType, slices.Clip(data[entryPrefixBytes:])), nil

@@ -84,6 +84,7 @@ func (s *session) recoverState() (err error) {
 		return err
 	}
 	for _, r := range s.replicas {
+		r.recoveredMoves.applyToLog(&r.log, r.checkpoint.RetainedIndex)
 		if err := r.log.finishRecovery(&r.checkpoint); err != nil {
 			return fmt.Errorf("recover group=%d: %w", r.group, err)
 		}
@@ -128,7 +129,11 @@ func (r *Replica) recoverRecord(record *walRecord, location wal.Location) error 
 	r.commitIndex = max(r.commitIndex, record.commitIndex)
 	switch record.kind {
 	case recordEntry:
+		r.recoveredMoves.deleteSlotsFrom(record.index)
 		return r.log.recoverSlot(record.index, slot{record.term, location, record.entryType})
+	case recordMove:
+		r.recoveredMoves.addSlot(record.index, slot{record.term, location, record.entryType})
+		return nil
 	case recordCopy:
 		r.recoveredCopies.appendSlot(record.index, slot{record.term, location, record.entryType})
 		return nil

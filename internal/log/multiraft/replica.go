@@ -71,6 +71,7 @@ type Replica struct {
 	lastIndexBeforeStall uint64
 	// recoveredCopies is the last run of recordCopy that the recovery has read.
 	recoveredCopies copyRun
+	recoveredMoves  recoveredMoves
 	// recentLastIndexes is a ring of the log's last index at each of the last ticks.
 	recentLastIndexes [maxSuccessorLagTicks]uint64
 	// recentCommittedBytes is a ring of what left uncommittedBytes in each of those ticks.

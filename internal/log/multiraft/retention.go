@@ -48,14 +48,17 @@ type walRetention struct {
 	replayFile wal.FileNumber
 	// neededFile is the oldest file that the last releaseFiles had to keep.
 	neededFile wal.FileNumber
-	// relocation is the unfinished one, or nil.
-	relocation *relocation
-	// relocatedFile has the originals of the last relocated entries, which are needed until relocationSequence is synced.
-	relocatedFile      wal.FileNumber
+	// The entries of stalledReplicas in files below relocationLimit are due for relocation.
+	stalledReplicas []*Replica
+	relocationLimit wal.FileNumber
+	// relocation is the chunk whose copies end at relocationSequence, or nil.
+	relocation         []movedEntry
 	relocationSequence wal.Sequence
-	pins               map[*filePin]struct{}
-	diskUsage          float64
-	isWALFull          bool
+	// relocatedBytes counts copies, minus maxRelocationFactor times the bytes of new entries.
+	relocatedBytes int64
+	pins           map[*filePin]struct{}
+	diskUsage      float64
+	isWALFull      bool
 	// releaseTimes records since when each file has been unneeded.
 	releaseTimes           map[wal.FileNumber]time.Time
 	lastPressureCheckpoint time.Time
@@ -87,7 +90,7 @@ func (w *walRetention) runRetention() error {
 		if err := s.wal.DeleteFilesBefore(limit); err != nil {
 			return err
 		}
-		if err := w.relocateStalledEntries(files); err != nil {
+		if err := w.relocateStalledEntries(); err != nil {
 			return err
 		}
 	}
@@ -113,9 +116,6 @@ func (w *walRetention) getOldestReplicaFile(isSkipped func(*Replica) bool) wal.F
 				file = r.log.getOldestFile(r.checkpoint.RetainedIndex, file)
 			}
 		}
-	}
-	if w.relocationSequence > w.session.wal.GetSyncedSequence() {
-		file = min(file, w.relocatedFile)
 	}
 	return file
 }
@@ -199,6 +199,16 @@ func (w *walRetention) releaseFiles(files []wal.FileInfo) wal.FileNumber {
 	return limit
 }
 
+// findReclaimFile returns the oldest of the newest files that fit keptBytes, or 0 if all from neededFile on do.
+func findReclaimFile(files []wal.FileInfo, neededFile wal.FileNumber, keptBytes int64) wal.FileNumber {
+	for i := len(files) - 1; i > 0 && files[i].Number > neededFile; i-- {
+		if keptBytes -= files[i].SizeBytes; keptBytes < files[i-1].SizeBytes {
+			return files[i].Number
+		}
+	}
+	return 0
+}
+
 func (w *walRetention) updatePressure(files []wal.FileInfo, neededFile wal.FileNumber, isFull bool) {
 	s := w.session
 	budget := float64(s.disk.budgetBytes.Load())
@@ -209,12 +219,8 @@ func (w *walRetention) updatePressure(files []wal.FileInfo, neededFile wal.FileN
 	}
 	s.host.metrics.diskUsage.Set(w.diskUsage)
 
-	var reclaimFile wal.FileNumber
-	for i := len(files) - 1; i > 0 && reclaimFile == 0 && files[i].Number > neededFile; i-- {
-		if keptBytes -= files[i].SizeBytes; keptBytes < files[i-1].SizeBytes {
-			reclaimFile = files[i].Number
-		}
-	}
+	w.planRelocation(files)
+	reclaimFile := max(findReclaimFile(files, neededFile, keptBytes), w.relocationLimit)
 	for _, r := range s.replicas {
 		r.reclaimIndex = 0
 		if reclaimFile != 0 {

@@ -15,16 +15,19 @@ import (
 //	generation = 3:u8 generation:u64
 //	copy       = 4:u8, and the fields of an entry
 //	relocation = 5:u8, and the fields of the first copy without its data
+//	move       = 6:u8, and the fields of an entry
 //
 // An entry replaces the instance's entries from its index on. The commit index has no record of its own:
 // the copy in each entry ensures that a replica with a configuration change has committed the previous one.
-// Copies have no effect until a relocation, which turns the last run of them, from its index on, into entries.
+// Copies have no effect until a relocation, which turns the last run of them, from its index on, into entries. Only
+// release 4c73e20 writes those two kinds. A move is the new location of one entry, and does not affect the others.
 const (
 	recordEntry = iota + 1
 	recordVote
 	recordGeneration
 	recordCopy
 	recordRelocation
+	recordMove
 
 	entryPrefixBytes = 34
 )
@@ -52,7 +55,7 @@ func decodeWALRecord(prefix []byte) (walRecord, error) {
 	reader := wire.NewReader(prefix)
 	record := walRecord{kind: reader.ReadUint8()}
 	switch record.kind {
-	case recordEntry, recordCopy, recordRelocation:
+	case recordEntry, recordCopy, recordRelocation, recordMove:
 		record.instance, record.term = instanceID(reader.ReadUint64()), reader.ReadUint64()
 		record.index, record.commitIndex = reader.ReadUint64(), reader.ReadUint64()
 		record.entryType = raftpb.EntryType(reader.ReadUint8())
@@ -83,6 +86,7 @@ func (r *Replica) writeEntry(entry *raftpb.Entry) (location wal.Location) {
 	var prefix [entryPrefixBytes]byte
 	location, r.walSequence = r.session.wal.Append(r.appendEntryPrefix(prefix[:0], recordEntry, entry), entry.Data)
 	r.session.disk.entryBytes.Add(-int64(location.Length))
+	r.session.disk.appendedBytes.Add(int64(location.Length))
 	return location
 }
 
