@@ -95,3 +95,28 @@ func (c *cluster) waitForPreferredLeader() *host {
 	hosts := c.listHosts(membership.RoleLog)
 	return hosts[slices.IndexFunc(hosts, func(h *host) bool { return h.name == name })]
 }
+
+// TestDiskThatFillsDuringAStartDoesNotStopVirtualTime ends at seedTimeout without waltest.Disk.ReservesStartupFiles.
+func TestDiskThatFillsDuringAStartDoesNotStopVirtualTime(t *testing.T) {
+	runSeeds(t, 1, nil, func(t *testing.T, seed uint64, totals *counters) {
+		runCluster(t, rand.New(rand.NewPCG(seed, 2)), totals, func(c *cluster) {
+			h := c.listHosts(membership.RoleLog)[0]
+			trigger := new(stepTrigger)
+			trigger.run = func(path string) {
+				if strings.HasSuffix(path, ".log") { // pebble.Open creates it.
+					h.process.Load().disk.IsFull.Store(true)
+				} else {
+					trigger.remainingCount.Store(1)
+				}
+			}
+			trigger.remainingCount.Store(1)
+			h.stepTrigger.Store(trigger)
+			h.stopProcess(outage{})
+			time.Sleep(2 * time.Second)
+			if !h.process.Load().disk.IsFull.Swap(false) {
+				c.t.Fatalf("the disk of node=%s has not filled", h)
+			}
+			c.waitUntil(c.checkReadiness)
+		})
+	})
+}

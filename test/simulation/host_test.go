@@ -104,6 +104,7 @@ func (h *host) runsRole(role membership.Role) bool {
 
 func (h *host) createProcess(disk *waltest.Disk) {
 	disk.SyncDelay.Store(int64(drawDuration(h.cluster.noise, h.cluster.SyncLatency)))
+	disk.ReservesStartupFiles.Store(true)
 	p := &process{host: h, disk: disk, nextDisk: disk, registry: prometheus.NewRegistry()}
 	p.ctx, p.cancel = context.WithCancel(h.lifetime)
 	h.process.Store(p)

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -14,12 +15,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
+// startupFilePattern matches the files that pebble.Open writes under a mutex that its compaction scheduler also
+// locks. A wait for space there stops virtual time, because a blocked Lock is not durable in a synctest bubble.
+var startupFilePattern = regexp.MustCompile(`\.log$|\.dbtmp$|marker\.format-version\.`)
+
 // Disk is a crashable file system whose faults can be switched at any time.
 type Disk struct {
 	vfs.FS
 	memory *vfs.MemFS
 	// IsFull fails every write and file creation with ENOSPC.
 	IsFull atomic.Bool
+	// ReservesStartupFiles exempts the files that match startupFilePattern from ENOSPC.
+	ReservesStartupFiles atomic.Bool
 	// CapacityBytes, if not 0, is the size that GetDiskUsage reports. The disk is full while its files have that size.
 	CapacityBytes atomic.Int64
 	// FailsSync fails every fdatasync of a WAL file with EIO.
@@ -36,6 +43,9 @@ func wrapMemory(memory *vfs.MemFS) *Disk {
 	d.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		switch operation.Kind {
 		case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
+			if d.ReservesStartupFiles.Load() && startupFilePattern.MatchString(operation.Path) {
+				return nil
+			}
 			if usage, err := d.GetDiskUsage(""); d.IsFull.Load() || err == nil && usage.AvailBytes == 0 {
 				return syscall.ENOSPC
 			}
