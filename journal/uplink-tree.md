@@ -37,3 +37,12 @@ Socket writes per second of idle servers, in virtual time, one run each:
 An ordinary server wrote 83 before. The price is a second hop, and up to 0.4 s of delay for a heartbeat.
 1,002 whole servers did not fit in one process with 32 GiB, so that size ran with the tree alone: 140 messages per second at the busiest leader, against 138 at 123 servers.
 The exchange of rate quotas follows requests, and still goes directly.
+
+## Batches lost their common phase
+
+`TestIdleTrafficStaysWithinTheCell` failed in about 1% of runs under the race detector, with 124 writes per second against 98. Each batch that reaches the root has a linearizable read, which
+the system shard's followers confirm. Batches that arrive together share that round. They did so only because the test's nodes start in one instant: each timer ran from its cell's previous batch.
+After 2 s of random network delay, the test failed 3 of 3 runs, with 158 against 117 to 123.
+
+A batch is now sent at the next multiple of `BatchInterval` on the wall clock, which is never later than before. The wait is still monotonic. The test now includes the random delay,
+within the same 20 s before it measures, and its limits are unchanged. Twelve runs with that delay gave 94 to 107 against 96 to 108.

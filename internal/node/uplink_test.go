@@ -3,6 +3,7 @@ package node_test
 import (
 	"flag"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -33,6 +34,14 @@ func (c *cellCluster) measureWriteRates() map[[2]string]float64 {
 	return maps.Clone(rates)
 }
 
+// desynchronizeTimers shifts the phase of each cell's batches, with round trips above uplink.BatchInterval.
+func (c *cellCluster) desynchronizeTimers() {
+	time.Sleep(5 * time.Second)
+	c.Network.SetDelay(func(_, _ string) time.Duration { return rand.N(100 * time.Millisecond) })
+	time.Sleep(2 * time.Second)
+	c.Network.SetDelay(nil)
+}
+
 // listAggregators returns the leader of each cell's lowest shard.
 func listAggregators(current *placement.Map) map[placement.CellID]string {
 	names := map[placement.CellID]string{}
@@ -48,7 +57,8 @@ func TestIdleTrafficStaysWithinTheCell(t *testing.T) {
 	var maxRates []float64
 	for _, serverCount := range []int{15, *serverCountFlag} {
 		runCellCluster(t, serverCount, serverCount, func(c *cellCluster) {
-			time.Sleep(20 * time.Second)
+			c.desynchronizeTimers()
+			time.Sleep(13 * time.Second)
 			current := c.GetMap()
 			aggregators, sentRates, uplinkCounts := listAggregators(current), map[string]float64{}, map[string]int{}
 			for link, rate := range c.measureWriteRates() {

@@ -134,7 +134,8 @@ func (a *aggregator) runBatches(ctx context.Context) {
 		}
 		parent, delay := a.findParent(), lingerDuration
 		if parent == statemachine.SystemShard {
-			delay = time.Until(sendTime.Add(BatchInterval))
+			// Cells with synchronized clocks share one phase, and so one confirmation of the system shard's leadership.
+			delay = time.Until(sendTime.Add(BatchInterval - time.Duration(sendTime.UnixNano())%BatchInterval))
 		}
 		clock.SleepFor(ctx, delay)
 		sent := a.takeBatch()
