@@ -129,11 +129,12 @@ type Compactor struct {
 	cancel         context.CancelFunc
 	goroutines     sync.WaitGroup
 
-	// storeSuspension follows a failed upload, and applies to the jobs that upload.
+	// storeSuspension follows a failed upload or a takeover, and applies to the jobs that upload.
 	storeSuspension suspension
 	// isProbingStore is set from a failed upload until the object store answers, and stops all acquisitions.
 	isProbingStore atomic.Bool
 	uploads        uploadTracker
+	shortJobs      shortJobTracker
 	// purgeAge is the time.Duration that a shard last reported, or 0.
 	purgeAge atomic.Int64
 

@@ -29,10 +29,11 @@ const (
 // jobRun is the state of one running job.
 type jobRun struct {
 	*Compactor
-	job      *shard.Job
-	output   shard.JobOutput
-	stepTime time.Time
-	isPaused atomic.Bool
+	job                    *shard.Job
+	output                 shard.JobOutput
+	startTime, stepTime    time.Time
+	abort                  context.CancelCauseFunc
+	isPaused, isCommitting atomic.Bool
 	// recordProgress restarts the job's timeout.
 	recordProgress  func()
 	hasUploadFailed atomic.Bool
@@ -56,7 +57,10 @@ func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
 	ctx, abort := context.WithCancelCause(parent)
 	stallTimer := time.AfterFunc(timeout, func() { abort(fmt.Errorf("the job completed no upload within timeout=%s", timeout)) })
 	defer stallTimer.Stop()
-	run := &jobRun{Compactor: c, job: job, stepTime: startTime, recordProgress: func() { stallTimer.Reset(timeout) }}
+	run := &jobRun{Compactor: c, job: job, abort: abort, startTime: startTime, stepTime: startTime, recordProgress: func() { stallTimer.Reset(timeout) }}
+	if job.Class == shard.ClassFlush || job.Class == shard.ClassPackMerge {
+		c.shortJobs.addJob(run)
+	}
 	var renewal sync.WaitGroup
 	renewal.Go(func() { run.renewLease(ctx, abort) })
 	result, err := run.executeSteps(ctx)
@@ -64,6 +68,7 @@ func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
 		err = context.Cause(ctx)
 	}
 	abort(nil)
+	c.shortJobs.removeJob(run)
 	c.held.removeRange(run.ownRange)
 	c.flushMemory.Release(run.reservedBytes)
 	renewal.Wait()
@@ -99,6 +104,7 @@ func (r *jobRun) renewLease(ctx context.Context, abort context.CancelCauseFunc) 
 		}
 		if err := r.shards.RenewJob(ctx, r.job); errcode.GetCode(err) == errcode.Fenced {
 			abort(err)
+			r.handleRevocation()
 		}
 	}
 }
@@ -128,6 +134,7 @@ func (r *jobRun) executeSteps(ctx context.Context) (_ shard.CommitResult, err er
 	}
 	r.reachStep(StepUploaded)
 
+	r.isCommitting.Store(true)
 	result, err := r.commitJob(ctx)
 	if err == nil {
 		r.reachStep(StepCommitted)
@@ -153,6 +160,9 @@ func (r *jobRun) readInputs(ctx context.Context) error {
 	}
 	if r.job.Class == shard.ClassDrain && r.job.Inputs[0].Kind == shard.TaskFlushIndexed && r.job.Inputs[0].Err == nil {
 		return r.readPipelinedFlush(ctx)
+	}
+	if r.job.Class == shard.ClassDrain && r.job.Inputs[0].Kind == shard.TaskFlushDelta {
+		r.shortJobs.addJob(r)
 	}
 	if r.job.Class == shard.ClassFlush {
 		slot := r.packReadSlots[r.job.Shard-1]

@@ -46,6 +46,8 @@ type shardPoller struct {
 	scope             atomic.Pointer[shard.JobScope]
 	// deletionSuspension follows a failed deletion job, for which the shard has no backoff.
 	deletionSuspension suspension
+	// lastRevocation is nil once a flush has committed.
+	lastRevocation atomic.Pointer[revocation]
 }
 
 func (p *shardPoller) getScope() shard.JobScope {
@@ -75,10 +77,14 @@ func (p *shardPoller) pollShard(ctx context.Context) {
 			continue
 		}
 		p.purgeAge.Store(int64(due.PurgeAge))
+		p.revokeSlowFlushes(ctx, due.SlowFlushes)
 		for _, class := range due.Classes {
 			if class < shard.ClassCount && p.isAcquiring[class].CompareAndSwap(false, true) {
 				p.goroutines.Go(func() { p.acquireAndRun(ctx, class) })
 			}
+		}
+		if last := p.lastRevocation.Load(); last != nil && time.Since(last.time) < takeoverPollDuration {
+			due.PollDelay = min(due.PollDelay, takeoverPollDelay)
 		}
 		timer.Reset(clock.GetPollDelay(cmp.Or(p.config.PollInterval, due.PollDelay)))
 	}
@@ -110,6 +116,9 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
 	if p.shouldYieldJob(class) {
 		clock.SleepFor(ctx, yieldDelay)
 	}
+	if class == shard.ClassFlush && p.shortJobs.hasSlowFlush(slowYieldDuration) && p.hasOtherCompactor() {
+		clock.SleepFor(ctx, slowYieldDelay)
+	}
 	if p.isSuspended(class) {
 		p.isAcquiring[class].Store(false)
 		return
@@ -127,6 +136,8 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
 	isCommitted := p.runJob(ctx, job)
 	if class == shard.ClassDelete {
 		p.recordDeletionOutcome(job, isCommitted)
+	} else if isCommitted && (class == shard.ClassFlush || class == shard.ClassDrain) {
+		p.lastRevocation.Store(nil)
 	}
 	if isCommitted {
 		p.requestPoll()

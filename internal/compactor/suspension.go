@@ -102,7 +102,7 @@ func (o uploadObserver) PutObject(ctx context.Context, key string, data []byte) 
 	} else if ctx.Err() == nil {
 		o.run.hasUploadFailed.Store(true)
 		if time.Since(startTime) >= minStallDuration && tracker.completedBytes.Load()-initialBytes < int64(len(data)) {
-			if isOnlyCompactor := o.run.config.IsOnlyCompactor; isOnlyCompactor == nil || !isOnlyCompactor() {
+			if o.run.hasOtherCompactor() {
 				o.run.storeSuspension.recordFailure(maxSuspension, o.run.job.LeaseDuration)
 			}
 			tracker.cancelFlushUploads(len(data))

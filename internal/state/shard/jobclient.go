@@ -128,7 +128,12 @@ type DueClasses struct {
 	PollDelay time.Duration
 	// PurgeAge is the leader's Config.PurgeAge, or 0 if its release does not report it.
 	PurgeAge time.Duration `cbor:",omitempty"`
+	// SlowFlushes are the pack flushes and delta flushes in the poll's scope that have run for SlowFlushDuration.
+	SlowFlushes []collection.FencingEpoch `cbor:",omitempty"`
 }
+
+// SlowFlushDuration is the time of the largest pack at about 3 MB/s.
+const SlowFlushDuration = 10 * time.Second
 
 // HeldLog says that a compactor has a collection's log in memory, from the compacted offset to EndOffset.
 // Only that compactor is offered the flush that starts there before the earlier ones have committed.

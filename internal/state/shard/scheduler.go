@@ -84,13 +84,39 @@ func (m *machine) planJob(request planRequest, query *statemachine.Query) (jobPl
 }
 
 func (m *machine) getDueClasses(scope JobScope, query *statemachine.Query) (DueClasses, error) {
-	due := DueClasses{PollDelay: m.getPollDelay(&scope), PurgeAge: m.config.PurgeAge}
+	due := DueClasses{PollDelay: m.getPollDelay(&scope), PurgeAge: m.config.PurgeAge, SlowFlushes: m.listSlowFlushes(&scope, query)}
 	for class := range ClassCount {
 		if plan, _ := m.buildPlan(class, &scope, query, 1); !plan.isEmpty() {
 			due.Classes = append(due.Classes, class)
 		}
 	}
 	return due, nil
+}
+
+// listSlowFlushes omits a flush that scope could not acquire after its revocation.
+func (m *machine) listSlowFlushes(scope *JobScope, query *statemachine.Query) (epochs []collection.FencingEpoch) {
+	p := planner{machine: m, log: query.Log, queryTime: query.Time}
+	for epoch, job := range m.jobs {
+		responsibility := Excluded
+		if plan := &job.Plan; plan.Class == ClassFlush {
+			responsibility = scope.Default
+		} else if plan.Class == ClassDrain && plan.Tasks[0].Kind == TaskFlushDelta {
+			responsibility = scope.getResponsibility(plan.Tasks[0].ID)
+		}
+		isDue := func(task Task) bool {
+			c := m.findVisible(task.ID)
+			if c == nil {
+				return false
+			}
+			tail, _ := c.findBatches(c.compactedOffset)
+			return len(tail) > 0 && p.isFlushDue(&tail[0], responsibility.getCutoffTime(m.config, query.Time))
+		}
+		if responsibility != Excluded && query.Time-job.startTime >= statemachine.Time(SlowFlushDuration) && slices.ContainsFunc(job.Plan.Tasks, isDue) {
+			epochs = append(epochs, epoch)
+		}
+	}
+	slices.Sort(epochs)
+	return epochs
 }
 
 func (m *machine) getPollDelay(scope *JobScope) time.Duration {
