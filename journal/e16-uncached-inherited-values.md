@@ -18,5 +18,9 @@ wrote zeros when the streamed segment was only looked up and not merged.
 The fold now only collects the patches of such metadata, and the writer merges them into the streamed value (`TestStreamedFlushDoesNotRetainInheritedMetadata`).
 The writer reads that metadata from the object store in each of its passes, at least three times.
 
-**Still open.** Inherited vectors and values below 1 KiB stay in the mapping, in blocks of 16 KiB. So does everything if the flush has
-a logged filter, which can read the documents. The index build reads vectors several times.
+**Vectors and small values.** Updates of 12,000 records with 4,096 dimensions took 440 MiB (`uncached_flush_holds_inherited_vectors.py`). The writer now
+reads inherited vectors in windows, and only their blocks (`TestStreamedFlushDoesNotRetainInheritedVectors`). It repeats that for each pass of the
+index build, up to five times. The fold copies values below 1 KiB, fetches their blocks for 1,024 operations at a time, and releases those above 32 MiB
+(`TestStreamedFlushReleasesSmallInheritedValues`).
+
+**Limit.** A flush with a logged filter still keeps the documents and metadata, because the filter can read them.

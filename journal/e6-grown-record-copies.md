@@ -14,8 +14,18 @@ names, and a result checks its size limit before it copies.
 
 **Cost.** Up to half of a row's patch bytes can be overwritten values. A fold still visits every key of the row.
 
-**Not changed.** A compactor builds the whole metadata in order to write it, without a reservation. For that record it peaked at 3.1 GiB and
-finished, and a restarted query node stayed within 1.3 GiB (one run).
-
 **Rejected.** Refusing the growth earlier would not help with writes that are already logged, and needs a read before ordinary upserts
 ([record-growth.md](record-growth.md)).
+
+## The compactor's copies
+
+**Found by** an independent test of this fix, `flush_copies_grown_record.py`. A record of 687 MiB took a compactor to between 1,347 and 1,978 MiB.
+
+**Cause.** A flush copied the related log of its running predecessors, combined all patches into one, copied that, and built the whole metadata for the writer.
+
+**Fix.** A flush that needs most of its predecessors' log keeps their buffers instead. A compaction shares its patches with the log, combines at
+most 16 MiB at a time, and writes the fields from an iterator. The script peaks at 734 to 787 MiB.
+
+**Tests.** `TestFlushDoesNotCopyGrownMetadata`, `TestRelatedRecordsAliasALogThatIsMostlyRelated`, `TestAliasedLogIsNotReusedByALaterFlush`.
+
+**Cost and limits.** Those buffers are reused later. Patches below 8 MiB are still copied once, and a build without the disk cache reads a stored record whole.

@@ -41,6 +41,8 @@ type jobRun struct {
 	reservedBytes  int64
 	ownRange       *heldRange
 	earlierBatches [][]byte
+	// aliasedRanges are the predecessors whose buffers earlierBatches aliases.
+	aliasedRanges []*heldRange
 	// exceedsCache is set for a large merge whose inputs do not fit the disk cache.
 	exceedsCache bool
 
@@ -69,6 +71,7 @@ func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
 	}
 	abort(nil)
 	c.shortJobs.removeJob(run)
+	c.held.releaseRanges(run.aliasedRanges...)
 	c.held.removeRange(run.ownRange)
 	c.flushMemory.Release(run.reservedBytes)
 	renewal.Wait()

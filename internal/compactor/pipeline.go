@@ -22,6 +22,8 @@ const (
 	// valueExpansionFactor is the memory per logged byte that is not a vector: the log, its copies for the memtable and for
 	// later flushes, and the postings.
 	valueExpansionFactor = 5
+	// minAliasedLogBytes is the size below which a copy of earlier records is cheaper than keeping their buffers from reuse.
+	minAliasedLogBytes = 1 << 20
 )
 
 // heldRange is the log input of a running indexed flush.
@@ -121,7 +123,7 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer r.held.releaseRanges(predecessors...)
+	defer func() { r.held.releaseRanges(predecessors...) }()
 	input := &r.job.Inputs[0]
 	r.ownRange, r.job.LogBuffer = r.held.addRange(&input.Task)
 	finishRead := sync.OnceFunc(func() { close(r.ownRange.isRead) })
@@ -146,7 +148,10 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 	}
 	finishRead()
 	if r.ownRange.batches != nil && len(earlier) > 0 {
-		r.earlierBatches, err = selectRelatedRecords(earlier, r.ownRange.batches)
+		var isAliased bool
+		if r.earlierBatches, isAliased, err = selectRelatedRecords(earlier, r.ownRange.batches); isAliased {
+			r.aliasedRanges, predecessors = predecessors, nil
+		}
 	}
 	return err
 }
@@ -179,14 +184,33 @@ func waitForRanges(ctx context.Context, ranges []*heldRange) (batches []record.I
 	return batches, nil
 }
 
-// selectRelatedRecords returns copies of the batches of earlier with only the IDs that batches names. A delete by filter
-// alone may affect any ID, so it keeps everything.
-func selectRelatedRecords(earlier, batches []record.IndexedBatch) (selected [][]byte, err error) {
+// selectRelatedRecords returns the batches of earlier with only the IDs that batches names. They are copies, unless they
+// are most of earlier: then isAliased is set, and the caller must keep the buffers of earlier.
+func selectRelatedRecords(earlier, batches []record.IndexedBatch) (selected [][]byte, isAliased bool, err error) {
+	selected, err = filterRelatedRecords(earlier, batches)
+	earlierBytes, selectedBytes := 0, 0
+	for _, batch := range earlier {
+		earlierBytes += len(batch.Data)
+	}
+	for _, data := range selected {
+		selectedBytes += len(data)
+	}
+	if selectedBytes >= max(minAliasedLogBytes, earlierBytes/2) {
+		return selected, true, err
+	}
+	for index, data := range selected {
+		selected[index] = slices.Clone(data)
+	}
+	return selected, false, err
+}
+
+// filterRelatedRecords aliases the batches that it keeps whole. A delete by filter alone may affect any ID, so it keeps everything.
+func filterRelatedRecords(earlier, batches []record.IndexedBatch) (selected [][]byte, err error) {
 	recordCount := 0
 	for _, batch := range batches {
 		if recordCount += len(batch.Hashes); len(batch.Hashes) == 0 {
 			for _, kept := range earlier {
-				selected = append(selected, slices.Clone(kept.Data))
+				selected = append(selected, kept.Data)
 			}
 			return selected, nil
 		}
@@ -205,7 +229,7 @@ func selectRelatedRecords(earlier, batches []record.IndexedBatch) (selected [][]
 	for _, batch := range earlier {
 		switch {
 		case !slices.ContainsFunc(batch.Hashes, func(hash uint64) bool { return !isNamed(hash) }):
-			selected, joined = append(selected, joined, slices.Clone(batch.Data)), nil
+			selected, joined = append(selected, joined, batch.Data), nil
 		case slices.ContainsFunc(batch.Hashes, isNamed):
 			joined, err = record.SelectRecords(joined, batch.Data, isNamed)
 		default:

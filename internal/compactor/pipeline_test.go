@@ -2,11 +2,13 @@ package compactor
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/state/shard"
 )
@@ -31,7 +33,7 @@ func indexDeletions(t *testing.T, batchIDs ...string) (log []byte, batches []rec
 func TestRelatedRecordsDoNotAliasTheEarlierLog(t *testing.T) {
 	earlierLog, earlier := indexDeletions(t, "ab", "bc", "cd")
 	_, batches := indexDeletions(t, "ab")
-	selected, err := selectRelatedRecords(earlier, batches)
+	selected, _, err := selectRelatedRecords(earlier, batches)
 	expected := bytes.Join(selected, nil)
 	clear(earlierLog)
 	if actual := bytes.Join(selected, nil); err != nil || len(actual) == 0 || !bytes.Equal(actual, expected) {
@@ -62,4 +64,54 @@ func TestIndexedFlushesStayWithinTheMemoryBudget(t *testing.T) {
 			f.expectRowCount(reference, 3*recordCount)
 		})
 	}
+}
+
+func TestRelatedRecordsAliasALogThatIsMostlyRelated(t *testing.T) {
+	log := makeBatch(record.OperationUpsert, 0, 1, strings.Repeat("x", minAliasedLogBytes))
+	batches, err := record.IndexBatches(log)
+	if err != nil {
+		t.Fatal(err)
+	}
+	selected, isAliased, err := selectRelatedRecords(batches, batches)
+	log[len(log)-1]++
+	if err != nil || !isAliased || !bytes.Equal(bytes.Join(selected, nil), log) {
+		t.Errorf("is_aliased=%t error=%v, expected the earlier log without a copy", isAliased, err)
+	}
+}
+
+func TestAliasedLogIsNotReusedByALaterFlush(t *testing.T) {
+	const recordCount, documentBytes = 100, 50_000
+	runWithFixture(t, shard.Config{MaxBacklogRecords: 5 * recordCount}, func(f *fixture) {
+		reference := f.createCollection(0)
+		addRecords := func(firstNumber int, character string) {
+			for number := firstNumber; number < firstNumber+recordCount; number += 10 {
+				f.appendBatch(reference, makeBatch(record.OperationAdd, number, 10, strings.Repeat(character, documentBytes)))
+			}
+		}
+		addRecords(0, "a")
+		updates := record.StartBatch(nil, record.OperationUpdate, nil)
+		for number := range recordCount {
+			updates.AddRecord(&record.Record{ID: fmt.Appendf(nil, "id-%d", number), URI: []byte("updated")})
+		}
+		f.appendBatch(reference, updates.FinishBatch())
+		// The flush of the updates folds its log after the first flush has ended, and the third has read its own.
+		delays := map[collection.Offset]time.Duration{0: time.Second / 2, recordCount: 3 * time.Second}
+		f.startCompactor(Config{OnStep: func(step Step, job *shard.Job) {
+			if step == StepRead && job.Class == shard.ClassDrain {
+				time.Sleep(delays[job.Inputs[0].Offsets.Start])
+			}
+		}})
+		time.Sleep(time.Second)
+		addRecords(recordCount, "b")
+		f.waitUntilIndexed(4*time.Second, reference)
+		f.expectRowCount(reference, 2*recordCount)
+		for index, row := range f.readRows(reference) {
+			if expected := "ab"[index/recordCount:][:1]; string(row.Document) != strings.Repeat(expected, documentBytes) {
+				f.Fatalf("id=%s has document=%.10q, expected only %q", row.ID, row.Document, expected)
+			}
+		}
+		if rowCount := f.getManifest(reference).Segments[1].RowCount; rowCount != recordCount {
+			f.Errorf("the segment of the updates has row_count=%d, expected %d", rowCount, recordCount)
+		}
+	})
 }

@@ -21,10 +21,15 @@ type PatchedMetadata struct {
 
 // AddPatch returns m after a merge of patch, which it copies, and the encoded size of that result.
 func (m PatchedMetadata) AddPatch(patch Metadata) (_ PatchedMetadata, sizeBytes int) {
+	return m.AddSharedPatch(wire.AppendLarge(nil, patch))
+}
+
+// AddSharedPatch is AddPatch whose result may alias patch, which must then not change.
+func (m PatchedMetadata) AddSharedPatch(patch Metadata) (_ PatchedMetadata, sizeBytes int) {
 	if len(patch) == 0 {
 		return m, measureFields(m.IterateFields())
 	}
-	m.Patches = append(slices.Clip(m.Patches), wire.AppendLarge(nil, patch))
+	m.Patches = append(slices.Clip(m.Patches), patch)
 	sizeBytes = measureFields(m.IterateFields())
 	startIndex, patchBytes := len(m.Patches)-1, len(patch)
 	for index, previous := range slices.Backward(m.Patches[:startIndex]) {
@@ -102,4 +107,18 @@ func (m PatchedMetadata) EncodeFields(includedKeys map[string]bool) Metadata {
 		}
 	}
 	return encoded
+}
+
+// WriteFields passes consecutive parts of the result of EncodeFields(nil) to write, without a copy of the values.
+func (m PatchedMetadata) WriteFields(write func(data []byte)) {
+	if len(m.Patches) == 0 {
+		write(m.Base)
+		return
+	}
+	var prefix []byte
+	for key, value := range m.IterateFields() {
+		prefix = wire.AppendUvarint(wire.AppendBytes(prefix[:0], key), uint64(len(value)))
+		write(prefix)
+		write(value)
+	}
 }

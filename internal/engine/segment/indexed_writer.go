@@ -28,6 +28,8 @@ type Contents struct {
 	Dimension int
 	Offsets   collection.OffsetRange
 	Rows      RowReader
+	// GetMetadata, if not nil, replaces Rows.GetValue for ColumnMetadata, which would have to copy patched metadata.
+	GetMetadata func(row uint32) record.PatchedMetadata
 	// Tombstones are distinct IDs that have no row.
 	Tombstones [][]byte
 	// IsPartition is set for the rows of a partitioned collection.
@@ -92,17 +94,31 @@ func (w *indexedWriter) getValue(row int, column Column) []byte {
 	return w.contents.Rows.GetValue(uint32(row), column)
 }
 
+func (w *indexedWriter) getMetadata(row uint32) record.PatchedMetadata {
+	if w.contents.GetMetadata != nil {
+		return w.contents.GetMetadata(row)
+	}
+	return record.PatchedMetadata{Base: w.contents.Rows.GetValue(row, ColumnMetadata)}
+}
+
+func (w *indexedWriter) writeValue(row int, column Column) {
+	if column == ColumnMetadata {
+		position := w.output.bodySize
+		w.getMetadata(uint32(row)).WriteFields(w.output.writeBytes)
+		w.maxMetadataBytes = max(w.maxMetadataBytes, w.output.bodySize-position)
+		return
+	}
+	value := w.getValue(row, column)
+	if value != nil && column.hasPresenceByte() {
+		w.output.writeBytes([]byte{0})
+	}
+	w.output.writeBytes(value)
+}
+
 func (w *indexedWriter) writeColumn(column Column) {
 	ends, position := w.integers[:w.directory.countValues(column)], w.output.bodySize
 	for row := range ends {
-		value := w.getValue(row, column)
-		if value != nil && column.hasPresenceByte() {
-			w.output.writeBytes([]byte{0})
-		}
-		if column == ColumnMetadata {
-			w.maxMetadataBytes = max(w.maxMetadataBytes, len(value))
-		}
-		w.output.writeBytes(value)
+		w.writeValue(row, column)
 		ends[row] = uint64(w.output.bodySize - position)
 	}
 	sections := &w.directory.columns[column]

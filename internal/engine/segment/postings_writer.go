@@ -93,17 +93,28 @@ func allocatePass(builders map[string]*fieldBuilder, names []string) int {
 // visitFieldValues calls visit for every scalar and array element, in row order. name is reused.
 func (w *indexedWriter) visitFieldValues(visit func(name []byte, row uint32, value record.Value)) {
 	var name []byte
+	visitField := func(row uint32, key []byte, value record.Value) {
+		name = append(append(name[:0], byte(classifyScalar(value))), key...)
+		if value.GetType() != record.TypeArray {
+			visit(name, row, value)
+			return
+		}
+		name[0] = byte(classElement)
+		for element := range value.IterateElements() {
+			visit(name, row, element)
+		}
+	}
 	for row := range uint32(w.directory.rowCount) {
-		for key, value := range record.Metadata(w.contents.Rows.GetValue(row, ColumnMetadata)).IterateFields() {
-			name = append(append(name[:0], byte(classifyScalar(value))), key...)
-			if value.GetType() != record.TypeArray {
-				visit(name, row, value)
-				continue
+		metadata := w.getMetadata(row)
+		if len(metadata.Patches) > 0 {
+			for key, value := range metadata.IterateFields() {
+				visitField(row, key, value)
 			}
-			name[0] = byte(classElement)
-			for element := range value.IterateElements() {
-				visit(name, row, element)
-			}
+			continue
+		}
+		// This iterator allocates nothing.
+		for key, value := range metadata.Base.IterateFields() {
+			visitField(row, key, value)
 		}
 	}
 }

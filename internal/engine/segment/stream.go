@@ -2,15 +2,22 @@ package segment
 
 import (
 	"context"
+	"iter"
 	"slices"
+	"unsafe"
 )
 
 // maxSkippedBytes is the gap up to which reading on costs less than the first byte of another request.
 const maxSkippedBytes = 2 << 20
 
+// MaxReadPaddingBytes is what the alignment to blocks adds to a range at most.
+const MaxReadPaddingBytes = 2 * blockSize
+
 // StreamSource is a Source that can also read a range without keeping it.
 type StreamSource interface {
 	ReadRange(ctx context.Context, position int64, destination []byte) error
+	// ReleaseRange frees the memory of a range of whole blocks, so that FetchRange reads it again.
+	ReleaseRange(position, length int64)
 }
 
 // ValueStream reads the values of a segment through one buffer, so it needs no room for their columns. Its readahead
@@ -71,4 +78,59 @@ func (v *ValueStream) fillBuffer(ctx context.Context, value, section extent) err
 		err = verifyBlock(&file.entry, v.buffer[start:min(start+blockSize, window.length)], file.trailer, blocks.start+start/blockSize)
 	}
 	return err
+}
+
+// FindVectorRow returns the row for which GetValue has returned vector, or false if vector does not alias the segment.
+func (s *Indexed) FindVectorRow(vector []byte) (uint32, bool) {
+	section := s.directory.columns[ColumnVector].values
+	position := uintptr(unsafe.Pointer(unsafe.SliceData(vector))) - uintptr(unsafe.Pointer(unsafe.SliceData(s.file.body))) - uintptr(section.position)
+	if position >= uintptr(section.length) {
+		return 0, false
+	}
+	return uint32(position / uintptr(4*s.directory.dimension)), true
+}
+
+// ReadVectors returns the verified vectors of the rows [firstRow, endRow) without keeping them. The result aliases buffer if
+// that exceeds their size by MaxReadPaddingBytes.
+func (s *Indexed) ReadVectors(ctx context.Context, source StreamSource, firstRow, endRow uint32, buffer []byte) ([]byte, error) {
+	vectors, stream := s.locateVector(firstRow), ValueStream{segment: s, source: source, buffer: buffer}
+	vectors.length *= int(endRow - firstRow)
+	if err := stream.fillBuffer(ctx, vectors, vectors); err != nil {
+		return nil, err
+	}
+	return stream.buffer[vectors.position-stream.position:][:vectors.length], nil
+}
+
+// iterateFetchedTextBlocks yields the blocks that FetchRows has fetched, and that hold only documents, URIs or metadata.
+func (s *Indexed) iterateFetchedTextBlocks() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for _, column := range [...]Column{ColumnDocument, ColumnURI, ColumnMetadata} {
+			if s.file.source == nil || s.GetMissingColumns(column.GetMask()) == 0 {
+				continue
+			}
+			section := s.directory.columns[column].values
+			for block := countBlocks(section.position); block < (section.position+section.length)/blockSize; block++ {
+				if s.file.verifiedBlocks[block/64].Load()&(1<<(block%64)) != 0 && !yield(block) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// MeasureFetchedText returns the number of bytes that ReleaseFetchedText would free.
+func (s *Indexed) MeasureFetchedText() (sizeBytes int) {
+	for range s.iterateFetchedTextBlocks() {
+		sizeBytes += blockSize
+	}
+	return sizeBytes
+}
+
+// ReleaseFetchedText invalidates the documents, URIs and metadata that FetchRows has fetched. source is the segment's Source.
+// The caller must be the segment's only user.
+func (s *Indexed) ReleaseFetchedText(source StreamSource) {
+	for block := range s.iterateFetchedTextBlocks() {
+		s.file.verifiedBlocks[block/64].And(^(uint64(1) << (block % 64)))
+		source.ReleaseRange(int64(block)*blockSize, blockSize)
+	}
 }

@@ -33,6 +33,8 @@ type stagedOperation struct {
 	// segmentRow is the live row that a segment had for the ID before the group, if isInSegment.
 	segmentRow  rowLocation
 	isInSegment bool
+	// isCombined is set once operand includes earlier merges.
+	isCombined bool
 }
 
 // ApplyBatches folds concatenated batches, the first at startOffset. Batches that are already applied
@@ -120,7 +122,7 @@ func skipAppliedBatches(batches []byte, startOffset, tableOffset collection.Offs
 }
 
 // applyGroup applies a non-empty prefix of batches and returns the rest. After an error it has appended
-// nothing to the arrays that v shares.
+// nothing to the arrays that v shares, except in a compaction, which discards v.
 func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte) ([]byte, error) {
 	s := acquireScratch()
 	defer s.releaseScratch()
@@ -152,10 +154,17 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 		}
 		endOffset, batches = endOffset+batch.GetOffsetCount(), remaining
 	}
-	if err := v.fetchReplacedRows(ctx, s); err != nil {
-		return nil, err
+	v.locateReplacedRows(s)
+	fetchInterval := len(s.operations)
+	if len(v.listStreamedSegments()) > 0 {
+		fetchInterval = streamedOperationCount
 	}
 	for index := range s.operations {
+		if index%fetchInterval == 0 {
+			if err := v.fetchReplacedRows(ctx, s, s.operations[index:min(index+fetchInterval, len(s.operations))]); err != nil {
+				return nil, err
+			}
+		}
 		// With history, merges of different batches are not combined, so the group ends early to reclaim their copies.
 		if staged := &s.operations[index]; inheritedBytes >= deadByteCheckInterval && config.HistoryDuration > 0 &&
 			staged.batchOffset != s.operations[index-1].batchOffset {
@@ -197,10 +206,10 @@ func (v *version) stageBatch(config *Config, s *scratch, batch *record.Batch, st
 	return err
 }
 
-// fetchReplacedRows locates the staged IDs in the segments, and fetches the values that merges inherit.
-func (v *version) fetchReplacedRows(ctx context.Context, s *scratch) error {
+// locateReplacedRows locates the staged IDs in the segments.
+func (v *version) locateReplacedRows(s *scratch) {
 	if v.segmentCount == 0 {
-		return nil
+		return
 	}
 	// Most IDs of a bulk load are in no segment. Testing them against one segment at a time avoids most cache misses.
 	s.hashes = s.hashes[:0]
@@ -220,12 +229,24 @@ func (v *version) fetchReplacedRows(ctx context.Context, s *scratch) error {
 			continue
 		}
 		staged.segmentRow, staged.isInSegment = v.findLiveRow(staged.hash, staged.operand.ID, 0, v.segmentCount)
-		if record.GetEffect(staged.operation, staged.isInSegment) == record.EffectReplace {
+	}
+}
+
+// fetchReplacedRows fetches the values that operations inherit, except those that streamedRows reads later. All earlier
+// operations must have been applied.
+func (v *version) fetchReplacedRows(ctx context.Context, s *scratch, operations []stagedOperation) error {
+	for index := range operations {
+		if staged := &operations[index]; record.GetEffect(staged.operation, staged.isInSegment) == record.EffectReplace {
 			p, row := &v.parts[staged.segmentRow.partIndex], staged.segmentRow.row
-			s.requests = p.appendRowRequest(s.requests, row, p.removeDeferredColumns(row, getInheritedColumns(&staged.operand)))
+			columns := p.removeDeferredColumns(row, getInheritedColumns(&staged.operand))
+			if v.borrowsVectors && p.segment.isStreamed() {
+				columns &^= segment.ColumnVector.GetMask()
+			}
+			s.requests = p.appendRowRequest(s.requests, row, columns)
 		}
 	}
 	if v.omitsStreamedText {
+		releaseCopiedText(v.listStreamedSegments())
 		if err := omitStreamedText(ctx, v.getSegmentParts(), s.requests); err != nil {
 			return err
 		}
@@ -268,10 +289,10 @@ func (v *version) applyOperation(config *Config, s *scratch, operationIndex int)
 		p := &v.parts[location.partIndex]
 		inheritedBytes, insertionOffset = p.measureInheritedValues(location.row, &staged.operand), p.getInsertionOffset(location.row)
 		isRepeated := p.memtable != nil && p.memtable.rows[location.row].writeOffset >= v.offset
-		if (isRepeated || inheritedBytes >= minCombinedRowBytes) && s.deferMerge(operationIndex, config.HistoryDuration > 0) {
+		if (isRepeated || inheritedBytes >= minCombinedRowBytes) && s.deferMerge(operationIndex, config.HistoryDuration > 0, v.borrowsVectors) {
 			return 0
 		}
-		current, inherited = p.inheritValues(location.row, &staged.operand, v.omitsStreamedText)
+		current, inherited = p.inheritValues(location.row, &staged.operand, v)
 		p.removeRow(location.row, staged.offset, config.HistoryDuration > 0)
 	case record.EffectInsert:
 	}

@@ -12,6 +12,10 @@ import (
 // times the size of the row. For a smaller row, they are combined once the group has written it. See journal/record-growth.md.
 const minCombinedRowBytes = 4 << 10
 
+// maxCombinedMetadataBytes bounds the metadata that a compaction combines at once. It shares each operand, so a
+// combination is its only copy.
+const maxCombinedMetadataBytes = 16 << 20
+
 func getInheritedSize(current *record.Record) int {
 	return 4*len(current.Vector) + len(current.Document) + len(current.URI) + len(current.Metadata)
 }
@@ -19,26 +23,29 @@ func getInheritedSize(current *record.Record) int {
 // deferMerge combines the merge at firstIndex, whose ID is present, with the merges that follow it before any
 // delete of that ID. The last of them gets the combined operand, and the others lose their effect. It returns
 // false if no merge follows. With keepsHistory, each batch's result is readable, so only one batch is combined.
-func (s *scratch) deferMerge(firstIndex int, keepsHistory bool) bool {
+func (s *scratch) deferMerge(firstIndex int, keepsHistory, isCompaction bool) bool {
 	if len(s.successors) == 0 {
 		s.linkOperations()
 	}
 	first := &s.operations[firstIndex]
 	var operands []*record.Record
-	last := first
-	for index := s.successors[firstIndex]; index != 0; index = s.successors[index] {
+	last, metadataBytes := first, len(first.operand.Metadata)
+	for index := s.successors[firstIndex]; index != 0 && !first.isCombined; index = s.successors[index] {
 		next := &s.operations[index]
 		effect := record.GetEffect(next.operation, true)
 		if effect == record.EffectRemove || !bytes.Equal(next.operand.ID, first.operand.ID) || (keepsHistory && next.batchOffset != first.batchOffset) {
 			break
 		}
 		if effect == record.EffectReplace {
+			if metadataBytes += len(next.operand.Metadata); isCompaction && metadataBytes > maxCombinedMetadataBytes {
+				break
+			}
 			// An add has no effect, because the ID stays present.
 			operands, last.operation, last = append(operands, &last.operand), record.OperationAdd, next
 		}
 	}
 	if last != first {
-		last.operand = record.CombineOperands(append(operands, &last.operand))
+		last.operand, last.isCombined = record.CombineOperands(append(operands, &last.operand)), true
 	}
 	return last != first
 }

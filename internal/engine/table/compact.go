@@ -98,7 +98,7 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (_ c
 	entry, err := segment.WriteIndexed(ctx, output, &segment.Contents{
 		Space: config.Space, Dimension: v.dimension, Offsets: collection.OffsetRange{Start: startOffset, End: v.offset},
 		IsPartition: config.Hashes.Bits > 0, Trials: compaction.Trials,
-		Rows:       rows,
+		Rows: rows, GetMetadata: rows.getMetadata,
 		Tombstones: v.collectTombstones(firstInput, startOffset, config.Hashes),
 	})
 	entry.Hashes = config.Hashes
@@ -165,6 +165,8 @@ type compactedRows struct {
 	omitsStreamedText bool
 	parts             []part
 	locations         []rowLocation
+	// streamedSegments includes those that only resolve operations.
+	streamedSegments []*openSegment
 }
 
 func (r *compactedRows) GetRowCount() int { return len(r.locations) }
@@ -198,6 +200,7 @@ func (v *version) collectRows(firstInput int, startOffset collection.Offset) *co
 	cursors := inputs.openCursors(s, s.selections, collection.OffsetRange{})
 	return &compactedRows{
 		parts: inputs.parts, locations: appendMergedRows(make([]rowLocation, 0, rowCount), cursors, math.MaxInt), omitsStreamedText: v.omitsStreamedText,
+		streamedSegments: v.listStreamedSegments(),
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/panics"
@@ -20,11 +19,37 @@ const (
 	textWindowBytes = 16 << 20
 	// Updated rows can be far apart, so a window is read by textReaderCount concurrent streams.
 	textReaderCount = 32
+	// The fold copies smaller values. It fetches their blocks for streamedOperationCount operations at a time, and releases
+	// them above maxFetchedTextBytes.
+	streamedOperationCount, maxFetchedTextBytes = 1024, 32 << 20
 )
 
 func (s *openSegment) isStreamed() bool {
 	_, isStreamed := s.file.(segment.StreamSource)
 	return isStreamed
+}
+
+// listStreamedSegments returns nil outside a compaction.
+func (v *version) listStreamedSegments() (segments []*openSegment) {
+	for _, p := range v.getSegmentParts() {
+		if v.borrowsVectors && p.segment.isStreamed() {
+			segments = append(segments, p.segment)
+		}
+	}
+	return segments
+}
+
+// releaseCopiedText frees the blocks that earlier operations have fetched from segments, if they exceed maxFetchedTextBytes.
+func releaseCopiedText(segments []*openSegment) {
+	fetchedBytes := 0
+	for _, streamed := range segments {
+		fetchedBytes += streamed.MeasureFetchedText()
+	}
+	if fetchedBytes > maxFetchedTextBytes {
+		for _, streamed := range segments {
+			streamed.ReleaseFetchedText(streamed.file.(segment.StreamSource))
+		}
+	}
 }
 
 // hasStreamedMetadata reports whether the large metadata of row lies in a streamed segment, apart from its patches.
@@ -105,7 +130,7 @@ func (r *streamedRows) readTextValues(ctx context.Context, values []inheritedTex
 	defer panics.Recover(&err)
 	var stream *segment.ValueStream
 	for index, value := range values {
-		if index == 0 || value.source != values[index-1].source {
+		if stream == nil || value.source != values[index-1].source {
 			if stream, err = value.source.OpenStream(ctx, value.source.file.(segment.StreamSource), textWindowBytes/textReaderCount); err != nil {
 				return err
 			}
@@ -119,8 +144,8 @@ func (r *streamedRows) readTextValues(ctx context.Context, values []inheritedTex
 		if err != nil {
 			return err
 		}
-		if patches := r.findStreamedText(value.row, value.column).patches; patches != nil {
-			values[index].data = record.PatchedMetadata{Base: data, Patches: patches}.EncodeFields(nil)
+		if len(data) >= textWindowBytes/textReaderCount {
+			values[index].data, stream = data, nil // The value keeps the stream's buffer.
 		} else {
 			values[index].data = bytes.Clone(data)
 		}

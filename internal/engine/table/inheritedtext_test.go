@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -24,16 +25,31 @@ type streamingFile struct {
 	fetcher  *streamingFetcher
 	object   collection.ObjectID
 	position int64
+	// fetchedBlocks has the index of each retained block.
+	fetchedBlocks *sync.Map
 }
+
+const streamedBlockBytes = 16 << 10
 
 func (f *streamingFetcher) OpenFile(object collection.ObjectID, position, length int64) (table.File, error) {
 	file, err := f.Fetcher.OpenFile(object, position, length)
-	return streamingFile{file, f, object, position}, err
+	return streamingFile{file, f, object, position, new(sync.Map)}, err
 }
 
 func (f streamingFile) FetchRange(ctx context.Context, position, length int64) error {
-	f.fetcher.retainedBytes.Add(length)
+	for block := position / streamedBlockBytes; block*streamedBlockBytes < position+length; block++ {
+		if _, isFetched := f.fetchedBlocks.LoadOrStore(block, true); !isFetched {
+			f.fetcher.retainedBytes.Add(streamedBlockBytes)
+		}
+	}
 	return f.File.FetchRange(ctx, position, length)
+}
+
+func (f streamingFile) ReleaseRange(position, length int64) {
+	f.fetcher.retainedBytes.Add(-length)
+	f.fetchedBlocks.Delete(position / streamedBlockBytes)
+	clear(f.GetBytes()[position:][:length])
+	f.DiscardRange(position, length)
 }
 
 func (f streamingFile) ReadRange(ctx context.Context, position int64, destination []byte) error {
@@ -98,6 +114,12 @@ func TestStreamedFlushDoesNotRetainInheritedMetadata(t *testing.T) {
 		batches = appendBatch(batches, record.OperationUpdate, nil,
 			makeOperand(string(rows[index%24].ID), record.Field{Key: fmt.Append(nil, index/1000), Value: makeInt(index)}))
 	}
+	requireStreamedFlush(t, stored, batches, maxRetainedBytes)
+}
+
+// requireStreamedFlush requires the output of a flush of batches with the cache, and at most maxRetainedBytes of its inputs at its end.
+func requireStreamedFlush(t *testing.T, stored *storedCollection, batches []byte, maxRetainedBytes int64) {
+	t.Helper()
 	streaming, outputs, offset := &streamingFetcher{Fetcher: stored.store}, [2]bytes.Buffer{}, stored.manifest.CompactedOffset
 	for index, fetcher := range []table.Fetcher{stored.store, streaming} {
 		compaction := table.Compaction{Config: stored.config, Segments: stored.manifest.Segments, Batches: batches, BatchOffset: offset, StartOffset: offset}
@@ -110,5 +132,75 @@ func TestStreamedFlushDoesNotRetainInheritedMetadata(t *testing.T) {
 	}
 	if retainedBytes := streaming.retainedBytes.Load(); retainedBytes > maxRetainedBytes {
 		t.Errorf("retained_bytes=%d, expected at most %d", retainedBytes, maxRetainedBytes)
+	}
+}
+
+func TestStreamedFlushDoesNotRetainInheritedVectors(t *testing.T) {
+	// The first output has a vector index, and the second has several windows.
+	for dimension, rowCount := range map[int]int{100: 6000, 3001: 1200} {
+		stored := newStoredCollection()
+		stored.config.SetMaxWholeReadBytes(1)
+		var rows, replacements, updates []record.Record
+		for index := range rowCount {
+			id, vector := fmt.Sprint(index), make([]float32, dimension)
+			vector[0], vector[dimension-1] = float32(index), float32(index%7)
+			rows = append(rows, record.Record{ID: []byte(id), Vector: vector})
+			update := makeOperand(id, record.Field{Key: []byte("n"), Value: makeInt(index)})
+			if index%5 == 0 {
+				replacements = append(replacements, record.Record{ID: update.ID, Vector: rows[index/2].Vector})
+			} else if index%17 == 0 {
+				update.Vector = rows[index/3].Vector
+			}
+			if index%100 >= 10 {
+				updates = append(updates, update)
+			}
+		}
+		stored.flushIndexed(t, appendBatch(nil, record.OperationAdd, nil, rows...))
+		stored.flushIndexed(t, appendBatch(nil, record.OperationUpdate, nil, replacements...))
+		batches := appendBatch(appendBatch(nil, record.OperationUpdate, nil, updates...), record.OperationDeleteWhere, filter.NewEquals([]byte("n"), makeInt(11)))
+		requireStreamedFlush(t, stored, appendBatch(batches, record.OperationUpdate, nil, updates[:50]...), 1<<20)
+	}
+}
+
+func TestStreamedFlushReleasesSmallInheritedValues(t *testing.T) {
+	const rowCount = 24_000
+	stored := newStoredCollection()
+	stored.config.SetMaxWholeReadBytes(1)
+	var rows, updates []record.Record
+	for index := range rowCount {
+		id := fmt.Sprintf("%09d ", index)
+		text := bytes.Repeat([]byte(id), 100)
+		rows = append(rows, record.Record{ID: []byte(id), Vector: []float32{float32(index)}, Document: text, URI: text[1:]})
+	}
+	// The updates touch every block of 48 MB, and then the first ones again.
+	for index := range rowCount/7 + 500 {
+		updates = append(updates, makeOperand(string(rows[index*7%rowCount].ID), record.Field{Key: []byte("n"), Value: makeInt(index)}))
+	}
+	stored.flushIndexed(t, appendBatch(nil, record.OperationAdd, nil, rows...))
+	requireStreamedFlush(t, stored, appendBatch(appendBatch(nil, record.OperationUpdate, nil, updates...), record.OperationUpdate, nil, updates[:50]...), 32<<20)
+}
+
+func TestFlushDoesNotCopyGrownMetadata(t *testing.T) {
+	const valueBytes = 9 << 20
+	stored, id := newStoredCollection(), []byte("a")
+	batches := appendBatch(nil, record.OperationAdd, nil, record.Record{ID: id, Vector: []float32{1}, Metadata: record.AppendMetadata(nil,
+		[]record.Field{{Key: []byte("removed"), Value: record.AppendStringValue(nil, make([]byte, 8<<10))}})})
+	var fields []record.Field
+	for index := range byte(8) {
+		fields = append(fields, record.Field{Key: []byte{'z' - index}, Value: record.AppendStringValue(nil, bytes.Repeat([]byte{'a' + index}, valueBytes))})
+		batches = appendBatch(batches, record.OperationUpdate, nil, makeOperand("a", fields[index]))
+	}
+	batches = appendBatch(batches, record.OperationUpdate, nil, makeOperand("a", record.Field{Key: []byte("removed"), Value: record.AppendNullValue(nil)}))
+	var output bytes.Buffer
+	output.Grow(len(batches) + valueBytes)
+	// The last two updates are combined, and the fold's buffer for one operand grows once.
+	requireAllocationBelow(t, 4*valueBytes, func() {
+		entry, err := table.Compact(t.Context(), &table.Compaction{Config: stored.config, Batches: batches}, &output)
+		if err != nil || !entry.HasOversizedMetadata {
+			t.Errorf("has_oversized_metadata=%t error=%v, expected true and no error", entry.HasOversizedMetadata, err)
+		}
+	})
+	if !bytes.HasPrefix(output.Bytes()[4:], record.AppendMetadata(nil, fields)) {
+		t.Error("the metadata after the vector differs from the merged fields")
 	}
 }

@@ -85,7 +85,7 @@ func (p *part) measureInheritedValues(row uint32, operand *record.Record) int {
 
 // inheritValues returns the values of row that a merge of operand reads, and what the result can share with row.
 // current omits shared metadata.
-func (p *part) inheritValues(row uint32, operand *record.Record, omitsStreamedText bool) (current record.Record, inherited inheritance) {
+func (p *part) inheritValues(row uint32, operand *record.Record, v *version) (current record.Record, inherited inheritance) {
 	inherited = inheritance{part: p, row: row, columns: getInheritedColumns(operand) &^ segment.ColumnMetadata.GetMask()}
 	current = p.getInheritedRecord(row, inherited.columns)
 	if p.getMetadataSize(row) < minLargeValueBytes {
@@ -98,13 +98,17 @@ func (p *part) inheritValues(row uint32, operand *record.Record, omitsStreamedTe
 		inherited.columns, inherited.isMetadataUnfetched = inherited.columns|segment.ColumnMetadata.GetMask(), true
 		return current, inherited
 	}
-	if omitsStreamedText && p.hasStreamedMetadata(row) {
-		inherited.metadata, _ = record.PatchedMetadata{Patches: p.getLargeMetadata(row).Patches}.AddPatch(operand.Metadata)
+	addPatch := record.PatchedMetadata.AddPatch
+	if v.borrowsVectors {
+		addPatch = record.PatchedMetadata.AddSharedPatch // The inputs of a compaction outlive it.
+	}
+	if v.omitsStreamedText && p.hasStreamedMetadata(row) {
+		inherited.metadata, _ = addPatch(record.PatchedMetadata{Patches: p.getLargeMetadata(row).Patches}, operand.Metadata)
 		inherited.metadataSize, inherited.isMetadataUnfetched = p.getMetadataSize(row), true
 		inherited.columns |= segment.ColumnMetadata.GetMask()
 		return current, inherited
 	}
-	inherited.metadata, inherited.metadataSize = p.getLargeMetadata(row).AddPatch(operand.Metadata)
+	inherited.metadata, inherited.metadataSize = addPatch(p.getLargeMetadata(row), operand.Metadata)
 	if inherited.metadataSize-len(operand.Metadata) < minLargeValueBytes {
 		current.Metadata = inherited.metadata.EncodeFields(nil) // A second merge of operand changes nothing.
 	} else {

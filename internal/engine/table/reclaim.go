@@ -82,7 +82,7 @@ func (v *version) rewriteMemtable(space collection.Space, p *part) part {
 	}
 	rewritten.memtable = newMemtable(vectors, len(keptRows))
 	for _, row := range keptRows {
-		stored, inherited := p.inheritValues(row, &record.Record{}, v.omitsStreamedText)
+		stored, inherited := p.inheritValues(row, &record.Record{}, v)
 		offsets := &p.memtable.rows[row]
 		rewritten.memtable.appendRow(&stored, inherited, offsets.insertionOffset, offsets.writeOffset)
 	}

@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 )
 
@@ -18,11 +19,12 @@ type streamedRows struct {
 	// streams is parallel to parts. It has nil for a part whose values are fetched.
 	streams []*segment.ValueStream
 	// window holds the next results of readStreamedText.
-	window []inheritedText
+	window       []inheritedText
+	vectorWindow vectorWindow
 }
 
 // openRowReader is needed even if no part is streamed, because a row can inherit from a segment that is not a part.
-func openRowReader(ctx context.Context, abort context.CancelCauseFunc, rows *compactedRows) (_ segment.RowReader, err error) {
+func openRowReader(ctx context.Context, abort context.CancelCauseFunc, rows *compactedRows) (_ *streamedRows, err error) {
 	sources, totalBytes := map[int]segment.StreamSource{}, uint64(0)
 	for partIndex, input := range rows.parts {
 		if input.segment == nil {
@@ -40,12 +42,29 @@ func openRowReader(ctx context.Context, abort context.CancelCauseFunc, rows *com
 			return nil, err
 		}
 	}
-	return &streamedRows{rows, ctx, abort, streams, nil}, nil
+	return &streamedRows{compactedRows: rows, ctx: ctx, abort: abort, streams: streams}, nil
 }
 
+// getMetadata is segment.Contents.GetMetadata.
+func (r *streamedRows) getMetadata(row uint32) record.PatchedMetadata {
+	if value := r.findStreamedText(row, segment.ColumnMetadata); value.source != nil {
+		return record.PatchedMetadata{Base: r.GetValue(row, segment.ColumnMetadata), Patches: value.patches}
+	}
+	location := r.locations[row]
+	if p := &r.parts[location.partIndex]; p.memtable != nil && p.getMetadataSize(location.row) >= minLargeValueBytes {
+		return p.getLargeMetadata(location.row)
+	}
+	return record.PatchedMetadata{Base: r.GetValue(row, segment.ColumnMetadata)}
+}
+
+// GetValue returns metadata that is inherited from a streamed segment without its patches, which getMetadata adds.
 func (r *streamedRows) GetValue(row uint32, column segment.Column) []byte {
 	location := r.locations[row]
 	stream, isInherited := r.streams[location.partIndex], r.findStreamedText(row, column).source != nil
+	if column == segment.ColumnVector {
+		source, _ := r.findStreamedVector(row)
+		isInherited = source != nil
+	}
 	if stream == nil && !isInherited || column == segment.ColumnID {
 		return r.compactedRows.GetValue(row, column)
 	}
@@ -54,10 +73,13 @@ func (r *streamedRows) GetValue(row uint32, column segment.Column) []byte {
 	}
 	var value []byte
 	var err error
-	if isInherited {
-		value, err = r.readStreamedText(row, column)
-	} else {
+	switch {
+	case !isInherited:
 		value, err = stream.ReadValue(r.ctx, location.row, column)
+	case column == segment.ColumnVector:
+		value, err = r.readStreamedVector(row)
+	default:
+		value, err = r.readStreamedText(row, column)
 	}
 	if err != nil {
 		r.abort(err)
