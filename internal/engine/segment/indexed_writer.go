@@ -30,7 +30,9 @@ type Contents struct {
 	Rows      RowReader
 	// GetMetadata, if not nil, replaces Rows.GetValue for ColumnMetadata, which would have to copy patched metadata.
 	GetMetadata func(row uint32) record.PatchedMetadata
-	// Tombstones are distinct IDs that have no row.
+	// ReverifyValue, if not nil, is called after the output may have blocked while a value was being copied.
+	ReverifyValue func(value []byte)
+	// Tombstones are distinct IDs that have no row. They must not alias a mapped file.
 	Tombstones [][]byte
 	// IsPartition is set for the rows of a partitioned collection.
 	IsPartition bool
@@ -102,17 +104,21 @@ func (w *indexedWriter) getMetadata(row uint32) record.PatchedMetadata {
 }
 
 func (w *indexedWriter) writeValue(row int, column Column) {
+	var value []byte
+	position, bufferedBytes := w.output.bodySize, len(w.output.buffer)
 	if column == ColumnMetadata {
-		position := w.output.bodySize
-		w.getMetadata(uint32(row)).WriteFields(w.output.writeBytes)
-		w.maxMetadataBytes = max(w.maxMetadataBytes, w.output.bodySize-position)
-		return
+		metadata := w.getMetadata(uint32(row))
+		metadata.WriteFields(w.output.writeBytes)
+		value, w.maxMetadataBytes = metadata.Base, max(w.maxMetadataBytes, w.output.bodySize-position)
+	} else {
+		if value = w.getValue(row, column); value != nil && column.hasPresenceByte() {
+			w.output.writeBytes([]byte{0})
+		}
+		w.output.writeBytes(value)
 	}
-	value := w.getValue(row, column)
-	if value != nil && column.hasPresenceByte() {
-		w.output.writeBytes([]byte{0})
+	if hasFlushed := len(w.output.buffer)-bufferedBytes < w.output.bodySize-position; hasFlushed && w.contents.ReverifyValue != nil {
+		w.contents.ReverifyValue(value)
 	}
-	w.output.writeBytes(value)
 }
 
 func (w *indexedWriter) writeColumn(column Column) {

@@ -98,7 +98,7 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (_ c
 	entry, err := segment.WriteIndexed(ctx, output, &segment.Contents{
 		Space: config.Space, Dimension: v.dimension, Offsets: collection.OffsetRange{Start: startOffset, End: v.offset},
 		IsPartition: config.Hashes.Bits > 0, Trials: compaction.Trials,
-		Rows: rows, GetMetadata: rows.getMetadata,
+		Rows: rows, GetMetadata: rows.getMetadata, ReverifyValue: rows.reverifyValue,
 		Tombstones: v.collectTombstones(firstInput, startOffset, config.Hashes),
 	})
 	entry.Hashes = config.Hashes
@@ -165,7 +165,8 @@ type compactedRows struct {
 	omitsStreamedText bool
 	parts             []part
 	locations         []rowLocation
-	// streamedSegments includes those that only resolve operations.
+	// segmentParts and streamedSegments include the segments that only resolve operations.
+	segmentParts     []part
 	streamedSegments []*openSegment
 }
 
@@ -178,7 +179,19 @@ func (r *compactedRows) GetInsertionOffset(row uint32) collection.Offset {
 
 func (r *compactedRows) GetValue(row uint32, column segment.Column) []byte {
 	location := r.locations[row]
-	return r.parts[location.partIndex].getValue(location.row, column)
+	p := &r.parts[location.partIndex]
+	value := p.getValue(location.row, column)
+	if p.memtable != nil && column == segment.ColumnVector {
+		r.reverifyValue(value) // A borrowed vector does not name its segment.
+	}
+	return value
+}
+
+// reverifyValue verifies value again if it aliases a mapped segment.
+func (r *compactedRows) reverifyValue(value []byte) {
+	for index := range r.segmentParts {
+		r.segmentParts[index].segment.ReverifyValue(value)
+	}
 }
 
 // collectRows returns the live rows of the parts from firstInput on that were written at or after startOffset.
@@ -200,7 +213,7 @@ func (v *version) collectRows(firstInput int, startOffset collection.Offset) *co
 	cursors := inputs.openCursors(s, s.selections, collection.OffsetRange{})
 	return &compactedRows{
 		parts: inputs.parts, locations: appendMergedRows(make([]rowLocation, 0, rowCount), cursors, math.MaxInt), omitsStreamedText: v.omitsStreamedText,
-		streamedSegments: v.listStreamedSegments(),
+		segmentParts: v.getSegmentParts(), streamedSegments: v.listStreamedSegments(),
 	}
 }
 
@@ -211,7 +224,9 @@ func (v *version) collectTombstones(firstInput int, startOffset collection.Offse
 	}
 	var ids [][]byte
 	for _, input := range v.getSegmentParts()[firstInput:] {
-		ids = slices.AppendSeq(ids, input.segment.IterateTombstones())
+		for id := range input.segment.IterateTombstones() {
+			ids = append(ids, bytes.Clone(id)) // They are written last, long after their verification.
+		}
 	}
 	for _, id := range v.iterateDeletions(startOffset) {
 		ids = append(ids, id)

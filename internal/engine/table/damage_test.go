@@ -41,6 +41,11 @@ func newMappedCollection(t *testing.T, rowCount, dimension, documentBytes int) *
 		})
 	}
 	c.flushIndexed(t, appendBatch(nil, record.OperationUpsert, nil, c.records...))
+	c.mapFirstSegment(t)
+	return c
+}
+
+func (c *mappedCollection) mapFirstSegment(t *testing.T) {
 	entry, store := c.manifest.Segments[0], objectstore.NewMemory()
 	blob, err := c.store.ReadRange(t.Context(), entry.Object, 0, int64(entry.Position+entry.Length), func([]byte) error { return nil })
 	writer := objectstore.NewBlobWriter(t.Context(), store, entry.Object.FormatKey())
@@ -50,7 +55,6 @@ func newMappedCollection(t *testing.T, rowCount, dimension, documentBytes int) *
 	t.Cleanup(func() { requireNoError(t, cache.Close()) })
 	c.cache, c.config.Fetcher = cache, table.CacheFetcher{Cache: cache}
 	c.config.SetMaxWholeReadBytes(1)
-	return c
 }
 
 // invertBlock changes every byte of one block of the cache file, if that exists.
@@ -238,5 +242,67 @@ func TestSearchDetectsDamageInMappedCodes(t *testing.T) {
 		if _, err := loaded.Search(t.Context(), request); !errors.Is(err, pagefault.ErrUnreadable) {
 			t.Errorf("error = %v, expected ErrUnreadable", err)
 		}
+	})
+}
+
+// stallingWriter calls stall before its first write.
+type stallingWriter struct {
+	bytes.Buffer
+	stall func()
+}
+
+func (w *stallingWriter) Write(data []byte) (int, error) {
+	if w.Len() == 0 {
+		w.stall()
+	}
+	return w.Buffer.Write(data)
+}
+
+// checkDamageDuringUpload requires that compaction has its undamaged output or fails, whichever block changes while the output stalls.
+func (c *mappedCollection) checkDamageDuringUpload(t *testing.T, compaction *table.Compaction) {
+	var expected bytes.Buffer
+	_, err := table.Compact(t.Context(), compaction, &expected)
+	requireNoError(t, err)
+	for position := int64(0); position < int64(c.manifest.Segments[0].Length); position += damagedBlockBytes {
+		output := stallingWriter{stall: func() {
+			c.invertBlock(t, position)
+			time.Sleep(2 * time.Second)
+		}}
+		switch _, err := table.Compact(t.Context(), compaction, &output); {
+		case errors.Is(err, pagefault.ErrUnreadable):
+		case err != nil || !bytes.Equal(output.Bytes(), expected.Bytes()):
+			t.Fatalf("damage at position=%d changed the output; error = %v", position, err)
+		default:
+			c.invertBlock(t, position)
+		}
+		synctest.Wait()
+	}
+}
+
+func TestDamageDuringAnUploadChangesNoInheritedValue(t *testing.T) {
+	for dimension, documentBytes := range map[int]int{3000: 4, 4: 20_000} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newMappedCollection(t, 30, dimension, documentBytes)
+			offset := c.manifest.CompactedOffset
+			c.checkDamageDuringUpload(t, &table.Compaction{Config: c.config, Segments: c.manifest.Segments, Batches: c.makeUpdates(), BatchOffset: offset, StartOffset: offset})
+		})
+	}
+}
+
+func TestDamageDuringAnUploadChangesNoTombstone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &mappedCollection{storedCollection: newStoredCollection(), directory: t.TempDir()}
+		var deletions []record.Record
+		for row := range 500 {
+			id := fmt.Appendf(nil, "%0100d", row)
+			c.records, deletions = append(c.records, record.Record{ID: id, Vector: []float32{1}}), append(deletions, record.Record{ID: id})
+		}
+		c.flushIndexed(t, appendBatch(nil, record.OperationAdd, nil, c.records...))
+		addition := appendBatch(nil, record.OperationAdd, nil, record.Record{ID: []byte("a"), Vector: []float32{1}, Document: make([]byte, 300<<10)})
+		c.flushIndexed(t, appendBatch(addition, record.OperationDelete, nil, deletions...))
+		segments := c.manifest.Segments
+		c.manifest.Segments = segments[1:]
+		c.mapFirstSegment(t)
+		c.checkDamageDuringUpload(t, &table.Compaction{Config: c.config, Segments: segments, StartOffset: segments[1].Offsets.Start})
 	})
 }
