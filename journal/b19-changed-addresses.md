@@ -21,4 +21,4 @@ host sends an empty poll to every seed once a second, and takes the address at w
 
 ## Cost and limits
 
-One small call per seed and second while a replica waits. Nodes that move at the same time must be in `--seeds` or `--initial-cluster`.
+One small call per seed and second while a replica waits. Nodes that move at the same time [need a common seed](b43-moved-added-nodes.md).

@@ -38,6 +38,7 @@ func (n *Node) runMembership() {
 			status, err := membership.NewClient(client).GetStatus(n.ctx)
 			n.isPlacementComplete.Store(err == nil && !status.HasPendingMoves())
 		}
+		n.announceToSilentNodes()
 	}
 	// The client closes first, because that is what interrupts an ambiguous proposal.
 	client.Close()
@@ -160,6 +161,7 @@ func (n *Node) buildRoute(shard statemachine.ShardID, receipt logproto.Receipt) 
 	for _, name := range current.Assignments[shard].Replicas {
 		route.Replicas = append(route.Replicas, current.Members[name].Address)
 	}
+	n.addAnnouncedReplicas(shard, route)
 	for replicaShard, replica := range n.getReplicas() {
 		for _, member := range replica.handle.GetStatus().Members {
 			if !slices.Contains(route.LogNodes, member.Address) {

@@ -167,7 +167,7 @@ func Start(config Config) (*Node, error) {
 	}
 	node.server.Serve(listener)
 	node.goroutines.Go(node.runMembership)
-	node.goroutines.Go(func() { node.host.RunAddressDiscovery(node.ctx, config.Seeds) })
+	node.goroutines.Go(func() { node.host.RunAddressDiscovery(node.ctx, config.Seeds, node.hasPublishedMap) })
 	return node, nil
 }
 

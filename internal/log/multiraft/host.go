@@ -49,6 +49,7 @@ const (
 	methodElidedFrame
 	methodRepairIntent
 	methodCheckDisk
+	methodAnnounce
 )
 
 const (
@@ -87,6 +88,8 @@ type Host struct {
 
 	closeOnce       sync.Once
 	closing, closed chan struct{}
+
+	announced announcementTable
 
 	desiredMutex sync.Mutex
 	desiredNodes map[statemachine.ShardID][]Node
@@ -132,6 +135,7 @@ func Open(config Config) (*Host, error) {
 	h.handleInSession(methodPoll, func(s *session, body []byte) ([]byte, error) { return s.poller.handlePoll(body) })
 	config.Server.Handle(methodRepairIntent, func(call *rpc.ServerCall) { call.Reply(h.checkRepairIntent()) })
 	h.handleInSession(methodCheckDisk, func(s *session, _ []byte) ([]byte, error) { return nil, s.checkDisk() })
+	config.Server.Handle(methodAnnounce, h.announced.handleAnnouncement)
 	h.handleInSession(methodWaiting, (*session).handleWaitingRequest)
 	h.handleInSession(methodSnapshot, func(s *session, body []byte) ([]byte, error) { return s.snapshots.handleSnapshotChunk(body) })
 	go h.superviseSessions(s)

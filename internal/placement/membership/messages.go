@@ -21,10 +21,11 @@ const (
 )
 
 const (
-	readHeartbeat statemachine.Kind = iota + 64 // heartbeat -> heartbeatReply, or nothing if the sender is registered
-	readPlan                                    // controller ID -> plan, or nothing if no change is needed
-	readStatus                                  // nothing -> Status
-	readMap                                     // mapRequest -> mapUpdate, or nothing after watchTimeout
+	readHeartbeat      statemachine.Kind = iota + 64 // heartbeat -> heartbeatReply, or nothing if the sender is registered
+	readPlan                                         // controller ID -> plan, or nothing if no change is needed
+	readStatus                                       // nothing -> Status
+	readMap                                          // mapRequest -> mapUpdate, or nothing after watchTimeout
+	readSilentLogNodes                               // nothing -> addresses
 )
 
 type createCommand struct {

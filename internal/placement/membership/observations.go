@@ -63,6 +63,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 			reply.Await = func(ctx context.Context) []byte { return m.waitForUpdate(ctx, request) }
 			return nil
 		})
+	case query.Kind == readSilentLogNodes:
+		reply.Body = wire.Marshal(m.listSilentLogNodesLocked(query.Time))
 	case query.Kind == readStatus:
 		reply.Body = wire.Marshal(m.buildStatusLocked(query.Time))
 	default:
