@@ -98,7 +98,8 @@ func (v *View) startSplit() {
 	})
 }
 
-// loadSplitPartitions repeats a load that fails before splitTimeout. The parent still answers then, and its partitions could not.
+// loadSplitPartitions repeats a load that fails before splitTimeout, or while the object store is stalled. The parent still
+// answers then, and its partitions could not.
 func (v *View) loadSplitPartitions(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -111,7 +112,7 @@ func (v *View) loadSplitPartitions(ctx context.Context) error {
 	for {
 		loadContext, cancelLoad := context.WithTimeout(ctx, splitTimeout)
 		_, err := v.cache.LoadPartitions(loadContext, v.key, v.GetLastState().PartitionBits)
-		isFinal := err == nil || loadContext.Err() != nil || errcode.GetCode(err) == errcode.NotFound
+		isFinal := err == nil || loadContext.Err() != nil && !v.cache.config.Blobs.IsStoreStalled() || errcode.GetCode(err) == errcode.NotFound
 		if cancelLoad(); isFinal || !clock.SleepFor(ctx, splitRetryDelay) {
 			return err
 		}
@@ -156,7 +157,10 @@ func (v *View) loadAndDownload(ctx context.Context) error {
 	if state.Table == nil {
 		return v.NewSplitError(&state)
 	}
-	_ = state.Table.Prefetch(ctx) // Without the download the view still answers.
+	// Without the download the view still answers, but only while the object store does.
+	if err := state.Table.Prefetch(ctx); v.hasStoreFailed(ctx, err) {
+		return err
+	}
 	return ctx.Err()
 }
 
