@@ -32,7 +32,7 @@ type forwarder struct {
 	executeLocally   func(context.Context, *operation) (answer, error)
 	isLocallyStalled func(context.Context, collection.Reference) bool
 	hedges           *hedgePolicy
-	// loadHedges is for local loads of a collection that another node may have in memory. restartHedges is the same
+	// loadHedges is for local reads of a collection that another node may have in memory. restartHedges is the same
 	// policy, and nil after restartPeriod.
 	loadHedges    *hedgePolicy
 	restartHedges atomic.Pointer[hedgePolicy]
@@ -60,11 +60,11 @@ func (f *forwarder) routeOperation(ctx context.Context, route routing.Route, op 
 	if !node.IsLocal {
 		return f.forwardOperation(ctx, f.hedges, route, node, op)
 	}
-	hedges := f.restartHedges.Load()
-	if hedges == nil && !route.IsAssignedTo(node) {
-		hedges = f.loadHedges
+	// Only the owner's view follows every flush. Another one may be absent, stale or partly downloaded.
+	if !route.IsAssignedTo(node) {
+		return f.forwardOperation(ctx, f.loadHedges, route, node, op)
 	}
-	if hedges != nil {
+	if hedges := f.restartHedges.Load(); hedges != nil {
 		if barrierTime, _ := f.views.GetBarrierTime(op.key); barrierTime.IsZero() {
 			return f.forwardOperation(ctx, hedges, route, node, op)
 		}

@@ -1,0 +1,34 @@
+package query
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/query/view"
+)
+
+func TestFurtherReaderWithAStaleViewUsesTheOwnerInAStoreOutage(t *testing.T) {
+	runClusterTest(t, clusterOptions{nodeCount: 3}, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 4)
+		model.insertRows(100)
+		time.Sleep(2 * restartPeriod)
+		owner, other := cluster.findOwner(model)
+		checkLocalCount := func() {
+			route := other.router.RouteCollection(model.reference.ID)
+			route.PreferLocalNode()
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			answered, err := other.forwarder.routeOperation(ctx, route, &operation{kind: kindCount, key: view.Key{Collection: model.reference}})
+			if err != nil || answered.count != len(model.rows) {
+				t.Errorf("count=%d error=%v, expected %d", answered.count, err, len(model.rows))
+			}
+		}
+		checkLocalCount()
+		model.insertRows(100)
+		cluster.truncateLog()
+		model.checkCount(owner)
+		cluster.interceptFetch.Store(createDelay(time.Minute))
+		checkLocalCount()
+	})
+}
