@@ -7,7 +7,9 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query/view"
@@ -47,7 +49,8 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 	}
 	metered := e.startMeteredRead(ctx, op)
 	defer metered.Stop()
-	ctx = &metered.Meter
+	bypass := &segment.BypassContext{Context: &metered.Meter}
+	ctx = bypass
 	if selector.Filter, err = metered.prepareRead(rowCount); err != nil {
 		return answer{}, err
 	}
@@ -72,6 +75,9 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 		})
 	case kindCount:
 		answered.count, err = tables.Count(ctx, &selector)
+	}
+	if bypass.IsBypassing() {
+		_ = views[0].ConvertTableError(blobcache.ErrFull) // This frees cache space for later reads.
 	}
 	if err != nil && metered.isRefused() {
 		return answer{}, err // ConvertTableError would evict a view, which does not help.

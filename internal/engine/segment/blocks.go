@@ -108,8 +108,8 @@ func (r blockRange) fetchBlocks(ctx context.Context) error {
 	file := r.file
 	err := file.fetchVerified(ctx, r.getExtent(), func() error {
 		err := verifyBlocks(&file.entry, file.body, file.trailer, r.start, r.end)
-		if err != nil && file.verificationTimes != nil && verifyTrailer(&file.entry, file.trailer) != nil {
-			pagefault.RaiseFault(file.trailer) // Fetching the blocks again would not repair their checksums.
+		if err != nil {
+			file.reverifyTrailer()
 		}
 		return err
 	})
@@ -118,6 +118,17 @@ func (r blockRange) fetchBlocks(ctx context.Context) error {
 	}
 	r.markVerified()
 	return nil
+}
+
+// reverifyTrailer raises a fault for a damaged trailer in a mapped file. Fetching blocks again would not repair their checksums.
+func (f *blockFile) reverifyTrailer() {
+	if f.verificationTimes != nil && verifyTrailer(&f.entry, f.trailer) != nil {
+		pagefault.RaiseFault(f.trailer)
+	}
+}
+
+func (f *blockFile) isVerified(block int) bool {
+	return f.verifiedBlocks[block/64].Load()&(1<<(block%64)) != 0
 }
 
 func (r blockRange) markVerified() {
@@ -162,7 +173,7 @@ func (p *fetchPlan) addExtent(file *blockFile, e extent) (isAdded bool) {
 		return false
 	}
 	for block := e.position / blockSize; block*blockSize < e.position+e.length; block++ {
-		if file.verifiedBlocks[block/64].Load()&(1<<(block%64)) == 0 {
+		if !file.isVerified(block) {
 			p.addRange(blockRange{file, block, block + 1})
 			isAdded = true
 		}

@@ -47,10 +47,10 @@ func (s *Indexed) fetchField(ctx context.Context, fieldNumber int) (*fieldIndex,
 		return field, nil
 	}
 	section := &s.directory.fields[fieldNumber]
-	if err := s.file.fetchExtents(ctx, section.postings); err != nil {
+	data, heapBytes, err := s.readPostings(ctx, section.postings)
+	if err != nil {
 		return nil, err
 	}
-	data := s.file.getBytes(section.postings)
 	rowsPosition := len(data) / postingSize * 8
 	field := &fieldIndex{
 		segment: s, sortKeys: wire.CastFromBytes[uint64](data[:rowsPosition]), rows: wire.CastFromBytes[uint32](data[rowsPosition:]),
@@ -61,9 +61,22 @@ func (s *Indexed) fetchField(ctx context.Context, fieldNumber int) (*fieldIndex,
 	}
 	field.buildSpans()
 	if s.fields[fieldNumber].CompareAndSwap(nil, field) {
-		s.fieldMemoryBytes.Add(int64(16*cap(field.spans) + 8*cap(field.lastKeys)))
+		s.fieldMemoryBytes.Add(int64(heapBytes + 16*cap(field.spans) + 8*cap(field.lastKeys)))
 	}
 	return s.fields[fieldNumber].Load(), nil
+}
+
+// readPostings returns a copy of heapBytes if the read bypasses the disk cache.
+func (s *Indexed) readPostings(ctx context.Context, postings extent) (data []byte, heapBytes int, err error) {
+	isBypassing, err := FetchOrBypass(ctx, func() error { return s.file.fetchExtents(ctx, postings) })
+	if err != nil {
+		return nil, 0, err
+	}
+	if !isBypassing || s.file.isFetched(postings) {
+		return s.file.getBytes(postings), 0, nil
+	}
+	data, err = s.file.copyExtent(ctx, postings)
+	return data, postings.position%blockSize + cap(data), err
 }
 
 func (f *fieldIndex) buildSpans() {

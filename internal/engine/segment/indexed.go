@@ -3,12 +3,14 @@ package segment
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/pagefault"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -138,12 +140,9 @@ func (s *Indexed) GetMemoryBytes() int64 {
 func (s *Indexed) OpenVectors(ctx context.Context) (part index.Part, memoryBytes int64, err error) {
 	d := &s.directory
 	if d.vectorIndex.length == 0 {
-		if err := s.FetchColumns(ctx, ColumnVector.GetMask()); err != nil {
+		vectors, err := s.readAllVectors(ctx)
+		if err != nil {
 			return index.Part{}, 0, err
-		}
-		vectors := s.file.getBytes(d.columns[ColumnVector].values)
-		if s.file.verificationTimes != nil {
-			vectors = wire.AppendLarge(nil, vectors) // A search does not verify what it scans.
 		}
 		set := index.NewSetFromVectors(d.space, d.dimension, wire.CastFromBytes[float32](vectors))
 		if memoryBytes = set.GetMemorySize(); s.file.source == nil {
@@ -170,20 +169,37 @@ func (s *Indexed) OpenVectors(ctx context.Context) (part index.Part, memoryBytes
 	return index.Part{Index: vectorIndex, Fetch: s.copyVectors}, vectorIndex.GetMemorySize(), nil
 }
 
+// readAllVectors returns the vector column. That of a mapped file is copied, because a search does not verify what it
+// scans. The copy bypasses a disk cache that has no space for the segment.
+func (s *Indexed) readAllVectors(ctx context.Context) ([]byte, error) {
+	values := s.directory.columns[ColumnVector].values
+	if source, isCached := s.file.source.(cachedSource); isCached && !source.CanFetchAll() {
+		return s.file.copyExtent(ctx, values)
+	}
+	switch err := s.FetchColumns(ctx, ColumnVector.GetMask()); {
+	case errors.Is(err, blobcache.ErrFull):
+		return s.file.copyExtent(ctx, values)
+	case err != nil:
+		return nil, err
+	case s.file.verificationTimes != nil:
+		return wire.AppendLarge(nil, s.file.getBytes(values)), nil
+	default:
+		return s.file.getBytes(values), nil
+	}
+}
+
 // copyVectors is an index.FetchFunc.
 func (s *Indexed) copyVectors(ctx context.Context, rows []uint32, destination []float32) error {
 	var plan fetchPlan
 	for _, row := range rows {
 		plan.addExtent(&s.file, s.locateVector(row))
 	}
-	if err := plan.runPlan(ctx); err != nil {
+	isBypassing, err := FetchOrBypass(ctx, func() error { return plan.runPlan(ctx) })
+	if err != nil {
 		return err
 	}
 	output := wire.CastToBytes(destination)
-	for _, row := range rows {
-		output = output[copy(output, s.file.getBytes(s.locateVector(row))):]
-	}
-	return nil
+	return s.visitValues(ctx, rows, ColumnVector, isBypassing, func(_ int, vector []byte) { output = output[copy(output, vector):] })
 }
 
 // Prefetch makes the whole segment present in its Source. Blocks are still verified on first use.

@@ -192,17 +192,20 @@ func (s *Indexed) appendConfirmedRuns(ctx context.Context, destination, runs []P
 		return destination, nil
 	}
 	var requestBuffer [4]RowRequest
-	requests := requestBuffer[:0]
+	var rowBuffer [len(requestBuffer)]uint32
+	requests, rows := requestBuffer[:0], rowBuffer[:0]
 	for _, run := range runs {
-		requests = append(requests, RowRequest{s, run.field.getRows(run.start, run.start+1)[0], ColumnMetadata.GetMask()})
+		row := run.field.getRows(run.start, run.start+1)[0]
+		requests, rows = append(requests, RowRequest{s, row, ColumnMetadata.GetMask()}), append(rows, row)
 	}
-	if err := FetchRows(ctx, requests); err != nil {
+	isBypassing, err := FetchOrBypass(ctx, func() error { return FetchRows(ctx, requests) })
+	if err != nil {
 		return nil, err
 	}
-	for index, run := range runs {
-		if leaf.MatchValue(record.Metadata(s.GetValue(requests[index].Row, ColumnMetadata)).FindValue(leaf.Key)) != leaf.IsNegated {
-			destination = append(destination, run)
+	err = s.visitValues(ctx, rows, ColumnMetadata, isBypassing, func(index int, metadata []byte) {
+		if leaf.MatchValue(record.Metadata(metadata).FindValue(leaf.Key)) != leaf.IsNegated {
+			destination = append(destination, runs[index])
 		}
-	}
-	return destination, nil
+	})
+	return destination, err
 }

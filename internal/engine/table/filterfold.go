@@ -21,7 +21,7 @@ func (t *Table) foldFilterDetached(ctx context.Context, locked *version, batch [
 	go func() {
 		foldContext, cancel := context.WithTimeout(context.Background(), filterFoldTimeout)
 		defer cancel()
-		_, err := t.foldGroup(foldContext, locked, batch)
+		_, err := t.foldGroup(&segment.BypassContext{Context: foldContext}, locked, batch)
 		result <- err
 	}()
 	select {

@@ -136,8 +136,12 @@ func getFilterColumns(node *filter.Filter) (columns segment.Columns) {
 // matchRows evaluates node on the stored values of each selected row.
 func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) error {
 	columns := getFilterColumns(node)
-	if err := p.fetchSelection(ctx, s, selection, columns); err != nil {
+	isBypassing, err := segment.FetchOrBypass(ctx, func() error { return p.fetchSelection(ctx, s, selection, columns) })
+	if err != nil {
 		return err
+	}
+	if isBypassing && p.hasUnfetchedValues(columns) {
+		return p.matchUnfetchedRows(ctx, s, selection, node)
 	}
 	meter := s.meter
 	selection.removeRows(s, func(row uint32) bool {
@@ -153,15 +157,18 @@ func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, nod
 	return meter.GetError()
 }
 
+func (p *part) hasUnfetchedValues(columns segment.Columns) bool {
+	if p.memtable != nil {
+		return p.memtable.deferredColumns&columns != 0
+	}
+	return p.segment.GetMissingColumns(columns) != 0
+}
+
 func (p *part) fetchSelection(ctx context.Context, s *scratch, selection *rowSet, columns segment.Columns) error {
 	switch {
-	case p.memtable != nil:
-		if p.memtable.deferredColumns&columns == 0 {
-			return nil
-		}
-	case p.segment.GetMissingColumns(columns) == 0:
+	case !p.hasUnfetchedValues(columns):
 		return nil
-	case selection.countRows()*columnFetchRatio > selection.rowCount:
+	case p.memtable == nil && selection.countRows()*columnFetchRatio > selection.rowCount:
 		return p.segment.FetchColumns(ctx, columns)
 	}
 	for row := range selection.iterateRows() {

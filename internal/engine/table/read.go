@@ -114,7 +114,7 @@ func (g Group) Get(ctx context.Context, request *GetRequest) (_ Rows, err error)
 		return nil, err
 	}
 	var lists [1]Rows
-	err = encoder.encodeLists(v, s, lists[:])
+	err = encoder.encodeLists(ctx, v, s, lists[:])
 	return lists[0], err
 }
 

@@ -1,11 +1,13 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/vector"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -29,6 +31,8 @@ type resultEncoder struct {
 	columns             segment.Columns
 	admitResult         AdmitResultFunc
 	sizeBytes, maxBytes int
+	// isBypassing is set once a row was measured without a fetch. encodeLists then downloads it again.
+	isBypassing bool
 }
 
 func (r *SearchRequest) makeEncoder() resultEncoder {
@@ -62,8 +66,15 @@ func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch, sea
 			for _, fetched := range s.locations[rowIndex:min(rowIndex+resultFetchRowCount, len(s.locations))] {
 				s.requests = v.parts[fetched.partIndex].appendResidentRequest(s.requests, fetched.row, e.columns|segment.ColumnID.GetMask())
 			}
-			if err := s.fetchRequests(ctx); err != nil {
+			isBypassing, err := s.fetchRequestsOrBypass(ctx)
+			if err != nil {
 				return err
+			}
+			if isBypassing {
+				if err := e.measureUnfetchedRows(ctx, v, s.locations, rowIndex); err != nil {
+					return err
+				}
+				break
 			}
 		}
 		p := &v.parts[location.partIndex]
@@ -91,6 +102,17 @@ func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch, sea
 	return nil
 }
 
+// measureUnfetchedRows measures locations from firstIndex on, for a read that bypasses the disk cache.
+func (e *resultEncoder) measureUnfetchedRows(ctx context.Context, v *version, locations []rowLocation, firstIndex int) error {
+	meter, measured := overload.GetMeter(ctx), *e // The copy keeps e off the heap.
+	err := visitUnfetchedRecords(ctx, v.iterateLocations(locations[firstIndex:]), e.columns, func(index int, _ partRow, stored *record.Record) error {
+		measured.sizeBytes += rowHeaderBytes + stored.GetEncodedSize()
+		return cmp.Or(meter.Charge(rowReadCost), measured.checkSize(measured.sizeBytes, firstIndex+index, len(locations)))
+	})
+	e.sizeBytes, e.isBypassing = measured.sizeBytes, true
+	return err
+}
+
 func (e *resultEncoder) checkSize(sizeBytes, rowIndex, rowCount int) error {
 	if e.maxBytes > 0 && sizeBytes > e.maxBytes {
 		return errcode.Errorf(errcode.TooLarge,
@@ -100,11 +122,14 @@ func (e *resultEncoder) checkSize(sizeBytes, rowIndex, rowCount int) error {
 }
 
 // encodeLists sets one element of lists for each call of addList.
-func (e *resultEncoder) encodeLists(v *version, s *scratch, lists []Rows) error {
+func (e *resultEncoder) encodeLists(ctx context.Context, v *version, s *scratch, lists []Rows) error {
 	if e.admitResult != nil {
 		if err := e.admitResult(e.sizeBytes); err != nil {
 			return err
 		}
+	}
+	if e.isBypassing {
+		return e.encodeUnfetchedLists(ctx, v, s, lists)
 	}
 	output, rowIndex := make(Rows, 0, e.sizeBytes), 0
 	for listIndex, endIndex := range s.resultListEnds {
@@ -118,6 +143,24 @@ func (e *resultEncoder) encodeLists(v *version, s *scratch, lists []Rows) error 
 			output = AppendRow(output, &row)
 		}
 		lists[listIndex], output = slices.Clip(output), output[len(output):]
+	}
+	return nil
+}
+
+func (e *resultEncoder) encodeUnfetchedLists(ctx context.Context, v *version, s *scratch, lists []Rows) error {
+	output, startIndex := make(Rows, 0, e.sizeBytes), 0
+	for listIndex, endIndex := range s.resultListEnds {
+		if err := visitUnfetchedRecords(ctx, v.iterateLocations(s.resultLocations[startIndex:endIndex]), e.columns, func(index int, source partRow, stored *record.Record) error {
+			row := Row{Record: *stored, InsertionOffset: source.part.getInsertionOffset(source.row)}
+			if len(s.resultDistances) > 0 {
+				row.Distance = s.resultDistances[startIndex+index]
+			}
+			output = AppendRow(output, &row)
+			return nil
+		}); err != nil {
+			return err
+		}
+		lists[listIndex], output, startIndex = slices.Clip(output), output[len(output):], endIndex
 	}
 	return nil
 }

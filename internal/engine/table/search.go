@@ -82,7 +82,7 @@ func (v *version) searchSelection(ctx context.Context, config *Config, request *
 			return nil, err
 		}
 	}
-	return results, encoder.encodeLists(v, s, results)
+	return results, encoder.encodeLists(ctx, v, s, results)
 }
 
 // makeVectorPrefetch returns the index.Query.Prefetch that reads the vectors of all segments in one round.
@@ -92,9 +92,12 @@ func (v *version) makeVectorPrefetch(s *scratch, partIndexes []uint32) func(cont
 	}
 	return func(ctx context.Context, rows []index.Result) error {
 		for _, row := range rows {
-			s.requests = v.parts[partIndexes[row.PartIndex]].appendResidentRequest(s.requests, s.getResultRow(row), segment.ColumnVector.GetMask())
+			if s.searchParts[row.PartIndex].Index != nil { // The vectors of a Set are in memory.
+				s.requests = v.parts[partIndexes[row.PartIndex]].appendResidentRequest(s.requests, s.getResultRow(row), segment.ColumnVector.GetMask())
+			}
 		}
-		return s.fetchRequests(ctx)
+		_, err := s.fetchRequestsOrBypass(ctx) // With a bypass, each index.FetchFunc downloads its own rows.
+		return err
 	}
 }
 

@@ -49,7 +49,16 @@ func (v *version) matchLocations(ctx context.Context, s *scratch, node *filter.F
 	for _, location := range locations {
 		s.requests = v.parts[location.partIndex].appendRowRequest(s.requests, location.row, columns)
 	}
-	if err := s.fetchRequests(ctx); err != nil {
+	isBypassing, err := s.fetchRequestsOrBypass(ctx)
+	if err != nil {
+		return err
+	}
+	if isBypassing {
+		var matchIndexes []int // Passing on onMatch would move it to the heap in every read.
+		err := matchUnfetchedRecords(ctx, v.iterateLocations(locations), node, func(index int, _ uint32) { matchIndexes = append(matchIndexes, index) })
+		for _, index := range matchIndexes {
+			onMatch(index)
+		}
 		return err
 	}
 	meter := overload.GetMeter(ctx)
@@ -128,5 +137,5 @@ func (v *version) probeNearestRows(ctx context.Context, config *Config, request 
 			return nil, err
 		}
 	}
-	return results, encoder.encodeLists(v, s, results)
+	return results, encoder.encodeLists(ctx, v, s, results)
 }

@@ -83,7 +83,7 @@ func (m *mapping) FetchAll(ctx context.Context) error {
 }
 
 func (m *mapping) fetchAll(ctx context.Context, concurrency int) error {
-	if m.file != nil && !m.cache.hasBackgroundSpace(m.shared) {
+	if !m.CanFetchAll() {
 		return ErrFull
 	}
 	requests, requestContext := errgroup.WithContext(ctx)

@@ -6,11 +6,32 @@ package blobcache
 // empty files. A retired file is freed with its last reference.
 
 import (
+	"context"
 	"path/filepath"
 	"unsafe"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
+
+// CanFetchAll reports whether the cache has space for FetchAll.
+func (m *mapping) CanFetchAll() bool { return m.file == nil || m.cache.hasBackgroundSpace(m.shared) }
+
+// DownloadRange reads a range of the segment from the object store, in parallel requests, and does not cache it.
+func (m *mapping) DownloadRange(ctx context.Context, position int64, destination []byte) error {
+	requests, requestContext := errgroup.WithContext(ctx)
+	for start := 0; start < len(destination); start += maxRunBytes {
+		chunk := destination[start:min(start+maxRunBytes, len(destination))]
+		key := rangeKey{m.shared.key.object, m.shared.key.position + position + int64(start), int64(len(chunk))}
+		requests.Go(func() error {
+			return m.cache.downloadRange(requestContext, key, priorityForeground, func(data []byte) error {
+				copy(chunk, data)
+				return nil
+			})
+		})
+	}
+	return requests.Wait()
+}
 
 // mapAnonymous replaces the pages of a range, which no reader uses, with zeroed memory.
 func (m *mapping) mapAnonymous(position, length int64) error {
