@@ -29,8 +29,12 @@ Only its recorded result differs between releases, for the 15 s that it is kept.
 
 Answering in `Admit`, where a deposed leader could return a deleted collection.
 
-## Still open
+## Follow-up: 500 at `max_collections`
 
-A query node of `49a45f1` answers 500 instead of 429 at `max_collections` once the log nodes are upgraded (`upgrade_catalog_errors.py`), because it does not know
-`errcode.QuotaExceeded`. The creation is refused either way. A flag in the command does not help here: `49a45f1` and `e462288` send the same command and read
-the same field of the reply, so the old code would also turn the documented 422 of `e462288` into 429 during its upgrade.
+A query node of `49a45f1` answered 500 instead of 429 once the log nodes were upgraded (`upgrade_catalog_errors.py`), because it does not know
+`errcode.QuotaExceeded`. A flag in the command does not help: `49a45f1` and `e462288` send the same command, and `e462288` documents 422.
+
+Their connections differ, because `49a45f1` sends no cluster ID in the TLS handshake. For such a connection the leader now converts the code as it sends the reply.
+`Apply` and the recorded result are unchanged. `TestClientWithoutAClusterIDGetsTheEarlierQuotaCode` fails without that.
+
+It costs one more decoding of each creation's result for those clients. A request that a follower relays during a partition still gets 500.

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -34,6 +35,9 @@ type ServerCall struct {
 	hasContext    bool
 	reservedBytes int
 }
+
+// LacksProtocol reports whether the call arrived on a TLS connection without an ALPN protocol.
+func (c *ServerCall) LacksProtocol() bool { return c.connection != nil && c.connection.lacksProtocol }
 
 // StartContext returns a context that ends with the caller's deadline, cancellation or connection. The handler may
 // call it once, before it returns, and Reply must follow. It is not for one-way messages.
@@ -82,6 +86,8 @@ func (c *ServerCall) sendReply(mode sendMode, err error, parts ...[]byte) {
 
 type serverConnection struct {
 	queue *sendQueue
+	// lacksProtocol is set after a TLS handshake that negotiated no ALPN protocol.
+	lacksProtocol bool
 	// blockingCallCount is the number of running handlers of HandleBlocking.
 	blockingCallCount atomic.Int32
 	cancellations     cancellationTable
@@ -232,6 +238,9 @@ func (s *Server) serveConnection(socket net.Conn) {
 	})
 	if exchangePreambles(socket, time.Now().Add(handshakeTimeout)) != nil {
 		return
+	}
+	if secured, isTLS := socket.(interface{ ConnectionState() tls.ConnectionState }); isTLS {
+		connection.lacksProtocol = secured.ConnectionState().NegotiatedProtocol == ""
 	}
 	s.goroutines.Go(func() {
 		defer cancel()
