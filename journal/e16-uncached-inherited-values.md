@@ -24,3 +24,6 @@ index build, up to five times. The fold copies values below 1 KiB, fetches their
 (`TestStreamedFlushReleasesSmallInheritedValues`).
 
 **Limit.** A flush with a logged filter still keeps the documents and metadata, because the filter can read them.
+
+**Open.** The script still peaks at 239 to 265 MiB, above its limit of 187 MiB. A heap profile shows upload buffers, the index, its sample and garbage, because
+a heap grows by 256 MiB before a collection. With `GOGC=10` the peak fell from 345 to 143 MiB, and with 36,000 records from 992 to about 480 MiB.

@@ -26,4 +26,26 @@ stored bytes: the segment's checksum fails either way, and an ETag need not be a
 **Test.** `TestPurgeWaitsUntilItsPackIsReadIntact` replaces the test above, and fails with the move.
 
 **Open.** A damaged, truncated or missing segment keeps its pack's deleted data until its collection is repaired or deleted. The two original scripts,
-`truncated_pack_keeps_deleted_data.py` and `damaged_shared_delta_keeps_deleted_data.py` cover that. A copy within the store (`UploadPartCopy`) was not tried.
+`truncated_pack_keeps_deleted_data.py` and `damaged_shared_delta_keeps_deleted_data.py` cover that.
+
+## Why no move is safe
+
+An object can only be replaced or deleted whole. Removing its dead bytes therefore destroys the only stored copy of the segment, and keeps what some
+read returned. That read failed the segment's checksum. Until a fault ends, a defect in the store's own read path and damaged stored bytes give the
+same responses, so any rule that purges in the second case loses data in the first. That also excludes `UploadPartCopy`, which uses the same read path, and
+a comparison with an ETag: a digest from the upload differs in both cases, and a recomputed one agrees in both. Neither was implemented. A fix needs
+another format, such as one encryption key per segment, or one object per collection.
+
+## Fixed: the damage also kept intact packs
+
+**Found by** reading the scheduler, and shown on real processes by `damaged_collection_keeps_intact_pack.py`.
+
+**Cause.** A partitioned collection's deltas left a pack only through merges, which fail while an older segment is damaged. Each later flush of that
+collection therefore kept one more pack, with its neighbors' deleted data.
+
+**Fix.** When the pack's purge is due, the leader plans a concatenation of that one delta for each partition. The task verifies its input, and no command changes.
+On real processes the failing merge often claimed the delta first, so every second attempt at that merge now waits for 2 s.
+
+**Test.** `TestDamagedCollectionDoesNotKeepIntactPacks`.
+
+**Limits.** The move waits for up to two backoffs, about 50 s. An indexed segment that partitions share is still moved only by merges.

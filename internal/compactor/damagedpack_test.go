@@ -3,10 +3,12 @@ package compactor
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/objectstore"
@@ -52,5 +54,36 @@ func TestIdleCompactorDeletesInEachSweep(t *testing.T) {
 		if time.Sleep(3 * sweepPassIntervals * time.Second); deletionCount.Load() != 3 {
 			f.Errorf("deletion_count=%d, expected 3", deletionCount.Load())
 		}
+	})
+}
+
+// A partitioned collection with a damaged segment cannot index its later deltas, each of which is in another pack.
+func TestDamagedCollectionDoesNotKeepIntactPacks(t *testing.T) {
+	config := shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay, PurgeAge: 5 * time.Minute, PartitionRows: 100}
+	runWithFixture(t, config, func(f *fixture) {
+		f.startCompactor(Config{PollInterval: time.Second})
+		damaged, deleted := f.createCollection(0), f.createCollection(1)
+		f.appendBatch(damaged, makeBatch(record.OperationAdd, 0, 300, "intact"))
+		time.Sleep(30 * time.Second)
+		key := f.getManifest(damaged).Segments[0].Object.FormatKey() + ".000000"
+		blob, err := f.store.GetObject(f.Context(), key)
+		f.expectSuccess(err)
+		f.expectSuccess(f.store.PutObject(f.Context(), key, bytes.ReplaceAll(blob, []byte("intact"), []byte("broken"))))
+		f.appendBatch(damaged, makeBatch(record.OperationAdd, 300, 40, "later"))
+		f.appendBatch(damaged, makeBatch(record.OperationDelete, 0, 20, ""))
+		f.appendBatch(deleted, makeBatch(record.OperationAdd, 0, 1, "secret"))
+		time.Sleep(30 * time.Second)
+		pack := f.getManifest(deleted).Segments[0].Object
+		if !slices.ContainsFunc(f.getManifest(damaged).Segments, func(entry collection.Segment) bool { return entry.Object == pack }) {
+			f.Fatalf("the damaged collection has no delta in pack=%v", pack)
+		}
+		f.expectSuccess(f.client.DeleteCollection(f.Context(), deleted.ID))
+		if time.Sleep(config.PurgeAge); f.isTextStored("secret") {
+			f.Errorf("the deleted collection is stored after purge_age=%s", config.PurgeAge)
+		}
+		f.expectSuccess(f.store.PutObject(f.Context(), key, blob))
+		f.expectRowCount(damaged, 320)
+		f.waitUntilIndexed(time.Minute, damaged)
+		f.expectRowCount(damaged, 320)
 	})
 }

@@ -152,9 +152,18 @@ func (p *planner) getMergeCutoffTime(c *collectionState) statemachine.Time {
 		return p.scope.getResponsibility(c.id).getHandoverCutoffTime(p.config, p.queryTime)
 	}
 	if cutoffTime := p.getCutoffTime(c); c.lastFlushTime <= cutoffTime {
+		// A failing merge would claim the deltas, or restart the backoff, before every attempt to move them.
+		if c.failureCount >= 2 && c.partitionBits > 0 && slices.ContainsFunc(c.getEntries(), p.isSharedDeltaBlockingPurge) {
+			return max(-1, cutoffTime-statemachine.Time(2*idlePollDelay))
+		}
 		return cutoffTime
 	}
 	return -1
+}
+
+func (p *planner) isSharedDeltaBlockingPurge(entry manifestEntry) bool {
+	pack := p.objects[entry.Object]
+	return entry.Kind == collection.SegmentDelta && entry.sharedBits > 0 && pack.hasDeadBytes && p.getPackPurgeTime(pack) <= p.queryTime
 }
 
 // getPackCutoffTime returns cutoffTime, unless the tasks of c in a pack merge are handed over.
@@ -384,9 +393,16 @@ func (p *planner) planRewrites() {
 func (p *planner) addRewrites(c *collectionState, pack collection.ObjectID) {
 	entries := c.getEntries()
 	for index, taskLimit := 0, p.getTaskLimit(entries); index < len(entries) && len(p.tasks) < taskLimit; index++ {
-		// A shared segment is not copied once per partition: the merges that replace it are already planned.
 		entry := &entries[index]
-		if entry.Object != pack || entry.sharedBits > 0 || c.isClaimed(entry) {
+		if entry.Object != pack || c.isClaimed(entry) {
+			continue
+		}
+		// A shared segment is not copied once per partition: the merges that replace it are already planned. Those fail while
+		// an older segment is damaged, so a due purge moves each partition's part of a delta.
+		if entry.sharedBits > 0 {
+			if p.isSharedDeltaBlockingPurge(*entry) {
+				p.addMerge(c, new(newMerge(c, TaskConcatenate, entries[index:index+1], queuePackMerge, 0)))
+			}
 			continue
 		}
 		if len(entries) > 1 && 2*entry.Length >= c.segmentBytes && p.policy.isSmall(c) && p.canIndex(c) {
