@@ -120,7 +120,7 @@ func (r *Replica) changeExistingReplica(desired []Node) bool {
 		case r.isLost(m):
 			// Its successor goes first, because without a desired placement only a member records the node.
 			isRemovable = !isKept || r.findIntactMember(m.Name) != nil
-		case m.IsLearner && isKept && r.isCaughtUp(m.ReplicaID) && !r.config.hasPredecessor(m.Name, m.ReplicaID):
+		case m.IsLearner && isKept && r.checkPromotion(m.ReplicaID) && !r.config.hasPredecessor(m.Name, m.ReplicaID):
 			r.proposeConfigChange(raftpb.ConfChangeAddNode, m.ReplicaID, r.config.promoteMember(m.ReplicaID))
 			return true
 		case !isKept:
@@ -142,7 +142,11 @@ func (r *Replica) hasAllVoters(nodes []Node) bool {
 }
 
 func (r *Replica) hasLiveQuorumWithout(id uint64) bool {
-	voterCount, liveCount := 0, 0
+	voterCount, liveCount := r.countVotersWithout(id)
+	return liveCount > voterCount/2
+}
+
+func (r *Replica) countVotersWithout(id uint64) (voterCount, liveCount int) {
 	for _, m := range r.config.Members {
 		if m.ReplicaID != id && !m.IsLearner {
 			voterCount++
@@ -151,7 +155,7 @@ func (r *Replica) hasLiveQuorumWithout(id uint64) bool {
 			}
 		}
 	}
-	return liveCount > voterCount/2
+	return voterCount, liveCount
 }
 
 func (r *Replica) getProgress(id uint64) (found tracker.Progress) {
@@ -163,11 +167,16 @@ func (r *Replica) getProgress(id uint64) (found tracker.Progress) {
 	return found
 }
 
-// isCaughtUp reports whether a replica is live, has applied the current configuration and is near the commit index.
+// isCaughtUp reports whether a replica isReplicating and is near the commit index.
 func (r *Replica) isCaughtUp(id uint64) bool {
+	return r.remotes[id].report.appliedIndex+maxCaughtUpLag >= r.commitIndex && r.isReplicating(id)
+}
+
+// isReplicating reports whether a replica is live, accepts appends and has applied the current configuration.
+func (r *Replica) isReplicating(id uint64) bool {
 	remote := r.remotes[id]
 	return r.session.isRecent(remote.lastHeardTick) && remote.report.appliedIndex >= r.configChangeIndex &&
-		remote.report.appliedIndex+maxCaughtUpLag >= r.commitIndex && r.getProgress(id).State == tracker.StateReplicate
+		r.getProgress(id).State == tracker.StateReplicate
 }
 
 // hasRecentEntries reports whether a follower has the entries that this leader had maxSuccessorLagTicks ago.

@@ -41,7 +41,8 @@ type remoteReplica struct {
 	// pacedAppends wait for the catchUpPacer.
 	pacedAppends []*raftpb.Message
 	// answeredRound is the latest read round that it has answered.
-	answeredRound uint64
+	answeredRound   uint64
+	learnerProgress learnerProgress
 }
 
 // getRemote returns the route to a replica, which a lagging configuration may not have yet.

@@ -1,0 +1,48 @@
+package multiraft
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// runReplacementTest replaces a stopped voter under 50 kB/s of writes, and returns the longest write until its removal.
+func runReplacementTest(t *testing.T, injectFault func(c *testCluster)) (longestWrite time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4, 3, 1)
+		c.adjustConfig = func(config *Config) { config.WALBytes = 64 << 20 }
+		c.startNodes(c.nodes...)
+		c.checkConvergence()
+		c.stopNode(c.nodes[2])
+		c.writeToAllGroups(10, 40_000)
+		injectFault(c)
+		stopWrites := c.startWrites(0, 200*time.Millisecond, 10_000)
+		c.setPlacement(0, c.nodes[0], c.nodes[1], c.nodes[3])
+		c.waitUntil("the stopped voter is removed", 5*time.Minute, func() bool {
+			time.Sleep(200 * time.Millisecond)
+			startTime := time.Now()
+			c.writeToAllGroups(1, 64)
+			longestWrite = max(longestWrite, time.Since(startTime))
+			_, leader := c.waitForLeader(0)
+			return !slices.ContainsFunc(leader.replica.GetStatus().Members, func(m Member) bool { return m.Name == c.nodes[2].Name })
+		})
+		time.Sleep(time.Second)
+		stopWrites()
+		c.checkConvergence()
+	})
+	return longestWrite
+}
+
+func TestLearnerIsPromotedOnlyAfterTheWritesDuringItsSnapshot(t *testing.T) {
+	if longestWrite := runReplacementTest(t, func(c *testCluster) { c.network.SetLinkBandwidth(110_000) }); longestWrite > 500*time.Millisecond {
+		t.Errorf("longest_write=%v, expected at most 500ms", longestWrite)
+	}
+}
+
+func TestLearnerWithAConstantLagIsPromoted(t *testing.T) {
+	const syncDelay = 400 * time.Millisecond
+	if longestWrite := runReplacementTest(t, func(c *testCluster) { c.nodes[3].disk.SyncDelay.Store(int64(syncDelay)) }); longestWrite > 5*syncDelay {
+		t.Errorf("longest_write=%v, expected at most five times sync_delay=%v", longestWrite, syncDelay)
+	}
+}

@@ -1,0 +1,19 @@
+# B45: the replacement of a dead log node stalled writes
+
+**Found by** an independent test of histories (`lagging_learner_promotion_stalls_writes.py`).
+
+**Symptom.** A dead node was replaced under 4 MB/s of writes, by a successor that receives 6 MB/s. Shards committed nothing for 6 to 9 s, and writes got 429.
+
+**Cause.** A learner counted as caught up within 2,048 entries of any size, so it was promoted right after its snapshot. With one of four voters dead,
+every commit then waited until it had received the writes from the time of the transfer.
+
+**Fix.** The promotion also requires every committed entry, or every entry older than 0.2 s. A learner with a constant lag, such as one with a slow disk, might never
+meet that under steady writes, and the group would stay without redundancy. So it is also promoted once its lag has reached no new minimum for 5 s.
+Only the time of the leader's proposal changed.
+
+That alone failed three of five runs, with writes of 2.1 to 9.8 s. Shards that share the successor's link take turns, so a shrinking lag had no new minimum for 6 s and more,
+and a learner was current for only a moment. A learner that commits will need therefore gets 30 s, and must not have lagged for 1 s. The longest write of six runs then took 0.7 s.
+
+**Tests.** `TestLearnerIsPromotedOnlyAfterTheWritesDuringItsSnapshot` fails without the fix. `TestLearnerWithAConstantLagIsPromoted` covers the timeout.
+
+**Cost.** A move lasts until its replica is current: 63 s instead of 35 s in the script. A learner that does not gain on the writes still delays them by its lag, if a voter is down.
