@@ -33,7 +33,7 @@ Verifying only in compactors would have cost less, but would have left the wrong
 **A regression.** An independent test of this fix saw compactors panic (`uncached_flush_crashes_compactor.py`). An anonymous mapping at the address of a closed cache file counted as that file,
 so blocks that an uncached flush leaves unfetched were verified. Only open files count now (`TestMemoryAtTheAddressOfAClosedRegionIsNotRegistered`).
 
-The same test found two more. A search read the aliased vectors of updated rows unverified, so damage hid a record; it now verifies them all first (`damaged_aliased_vector_is_missed.py`).
+The same test found two more. A search read the aliased vectors of updated rows unverified, so damage hid a record; it now [verifies each one that it reads](aliased-vectors-slow-searches.md) (`damaged_aliased_vector_is_missed.py`).
 And a filter on large metadata took longer than a millisecond per condition, so it verified everything for each one and got 429 (`filter_verifies_large_metadata_per_condition.py`).
 A verification now lasts until the segment's next read begins, and at most a second. The table above predates that change.
 

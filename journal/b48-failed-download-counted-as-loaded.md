@@ -5,7 +5,7 @@
 | Script | Symptom | Test |
 |---|---|---|
 | `split_in_store_outage_drops_complete_view.py` | Two minutes into a store outage, the node dropped the parent of a split, and 70 queries got 503 | `TestSplitKeepsItsParentIfTheStoreFailsDuringTheDownload` |
-| `slice_moves_to_node_without_its_download.py` | A slice moved to a node whose download had failed, and its queries got 503 | `TestLoadPartitionsReportsAFailedDownload` |
+| `slice_moves_to_node_without_its_download.py` | A slice moved to a node whose download had failed. No query failed in that run | `TestLoadPartitionsReportsAFailedDownload` |
 
 **Cause.** `loadAndDownload` ignored every error of the download. A download that failed quickly counted as complete. One that failed slowly was repeated until the timeout of the split, which was final.
 

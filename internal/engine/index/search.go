@@ -394,6 +394,9 @@ func (s *search) computeExactDistances(ctx context.Context, partIndex int, rows 
 			for ; prefetchedCount < min(len(rows), index+exactPrefetchRowCount); prefetchedCount++ {
 				vector.Prefetch(part.Set.GetVector(rows[prefetchedCount]))
 			}
+			if part.VerifyVector != nil {
+				part.VerifyVector(row)
+			}
 			values = part.Set.GetVector(row)
 		}
 		s.nearest.addRow(scoredRow{vector.ComputeRankingDistance(s.query.Space, s.query.Vector, values), int32(partIndex), row})

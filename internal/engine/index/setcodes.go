@@ -27,6 +27,18 @@ func getByteRecordSize(dimension int) int {
 	return vector.PadDimension(dimension) + vector.ByteFactorBytes
 }
 
+// GetEncodingStartRow returns the lowest row whose vector the next append may read to compute codes. Only the writer may call it.
+func (s *Set) GetEncodingStartRow() uint32 {
+	switch row := s.rowCount.Load(); {
+	case s.encoder != nil && row%tileRowCount == 0:
+		return row - tileRowCount
+	case s.encoder == nil && (row+1 >= MinIndexedRowCount || s.storage.Load().byteRecords == nil && s.slotCount+1 >= minByteCodedRowCount):
+		return 0
+	default:
+		return row
+	}
+}
+
 func (s *Set) encodeByteRecords(startRow, endRow uint32) {
 	storage, recordSize := s.storage.Load(), getByteRecordSize(s.dimension)
 	records := storage.byteRecords

@@ -180,12 +180,10 @@ func (v largeValue) getMetadata() record.PatchedMetadata {
 	return record.PatchedMetadata{Base: v.data, Patches: v.patches}
 }
 
-// reverifyVectors precedes a search, which reads aliased vectors directly.
+// reverifyVectors precedes an append, which may compute codes from the aliased vectors of earlier rows.
 func (m *memtable) reverifyVectors() {
-	if m.vectors == nil || !m.vectors.CanAliasRows() {
-		return
-	}
-	for index := range m.largeValues {
+	startRow := m.vectors.GetEncodingStartRow()
+	for index := len(m.largeValues) - 1; index >= 0 && m.largeValues[index].row >= startRow; index-- {
 		if value := &m.largeValues[index]; value.column == segment.ColumnVector && !value.needsFetch {
 			value.reverifyData()
 		}
@@ -252,6 +250,7 @@ func (m *memtable) appendVector(values []float32, inherited inheritance) {
 		return // A rewrite has taken over the vector.
 	}
 	if m.vectors.CanAliasRows() {
+		m.reverifyVectors()
 		if value := inherited.findLargeValue(segment.ColumnVector); value.source != nil {
 			if value.needsFetch {
 				values = m.getZeroVector(len(values))

@@ -143,8 +143,10 @@ func (v *version) prepareSearchParts(s *scratch, selections []rowSet) []uint32 {
 func (p *part) makeSearchPart(s *scratch, selection *rowSet, selectedCount int) index.Part {
 	var searchPart index.Part
 	if p.memtable != nil {
-		p.memtable.reverifyVectors()
 		searchPart = index.Part{Set: p.memtable.vectors, RowCount: selection.rowCount}
+		if len(p.memtable.largeValues) > 0 && p.memtable.vectors.CanAliasRows() {
+			searchPart.VerifyVector = p.memtable.reverifyVector
+		}
 	} else if searchPart = p.segment.vectors; searchPart.Index != nil {
 		p.segment.ReverifyValue(searchPart.Index.GetBytes()) // Codes beyond the memory budget stay in the mapped file.
 	}
