@@ -32,3 +32,20 @@ An independent test of the fix suggested a regression. In a cell of four, a node
 when its zone peer failed, although they share no shard. On real processes it became eligible for leaderships, but received none. The check counted only a majority of the cell. A failure now ends the relief only if a shard of the
 relieved node lacks a majority of fully loaded replicas. `TestSlowNodeStaysRelievedWhenANodeWithoutACommonShardFails` fails without this.
 The cost is that two of the four nodes lead all shards. A node that becomes slow only after the failure is still not relieved until the failed one is replaced.
+
+## Spreading the survivors, which was not kept
+
+Both survivors of a dissolved cell join one other cell, so its only node in the lost zone replicates the shards of five nodes. A prototype gave each survivor another cell.
+In the planner's model, with three zones and ten shards per node:
+
+| Nodes before the loss | Most replicas on one node | With the prototype | Replica moves | With the prototype |
+|---|---|---|---|---|
+| 9 | 57 | 46 | 42 to 43 | 74 to 76 |
+| 12 | 56 | 45 | 44 to 45 | 78 to 80 |
+| 18 | 54 | 43 | 50 to 51 | 84 to 86 |
+
+It sends about 70% more snapshots while the cluster lacks a node, and fails the limit of 60 moves in `TestCellThatLosesANodeMergesWithFewMoves`. No such layout meets that limit: each of the
+dissolved cell's 30 shards needs two moves, and with even leaderships at least two need a third. Giving the cell of five fewer shards costs three moves per shard, and unbalances the leaderships.
+
+While a shard's replicas stay in distinct zones, the two remaining nodes of a zone hold half of all shards each, so 46 is the minimum for nine nodes. With six, the zone peer must hold every shard.
+The planner already gives that node fewer leaderships under load (`chargeExcessReplicas`). The bug stays open.
