@@ -36,7 +36,7 @@ func (n *Node) runMembership() {
 	for clock.SleepFor(n.ctx, membership.HeartbeatInterval) {
 		if !n.HasRecovered() && n.mayHaveLostMovingReplicas(n.host.GetReplicas()) {
 			status, err := membership.NewClient(client).GetStatus(n.ctx)
-			n.isPlacementComplete.Store(err == nil && !status.HasPendingMoves())
+			n.isPlacementComplete.Store(err == nil && status.IsReplicatedWithout(n.config.Name))
 		}
 		n.announceToSilentNodes()
 	}

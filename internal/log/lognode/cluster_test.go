@@ -158,3 +158,19 @@ func TestExistingClusterIgnoresTheDefaultShardCount(t *testing.T) {
 		}
 	})
 }
+
+// After the loss of log-4, no active node can take the replicas of log-0, so its drain never ends.
+func TestDrainedNodeIsReadyAfterARestartBesideAnUnfinishedDrain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, lognodetest.Options{NodeCount: 5, Configure: func(config *lognode.Config) { config.ReplacementDelay = 10 * time.Second }})
+		administrator := membership.NewClient(cluster.Client)
+		checkCode(t, administrator.DrainNode(t.Context(), "log-3"), errcode.OK)
+		time.Sleep(20 * time.Second)
+		cluster.ShutDownNode(3)
+		cluster.CrashNode(4)
+		checkCode(t, administrator.DrainNode(t.Context(), "log-0"), errcode.OK)
+		time.Sleep(30 * time.Second)
+		cluster.StartNode(3)
+		cluster.WaitUntilReady()
+	})
+}

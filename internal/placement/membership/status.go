@@ -106,7 +106,15 @@ func (s *Status) HasPendingMoves() bool {
 		cells[node.Name] = node.Cell
 	}
 	return slices.ContainsFunc(s.Shards, func(shard ShardStatus) bool {
-		return len(shard.Replicas) != len(shard.Target) ||
-			slices.ContainsFunc(shard.Target, func(name string) bool { return cells[name] != shard.Cell || !slices.Contains(shard.Replicas, name) })
+		return shard.differsFromTarget() || slices.ContainsFunc(shard.Target, func(name string) bool { return cells[name] != shard.Cell })
 	})
+}
+
+// IsReplicatedWithout reports whether the voters of every shard equal its target, and none is on the named node.
+func (s *Status) IsReplicatedWithout(name string) bool {
+	return !s.mayUseNode(name) && !slices.ContainsFunc(s.Shards, ShardStatus.differsFromTarget)
+}
+
+func (s ShardStatus) differsFromTarget() bool {
+	return len(s.Replicas) != len(s.Target) || slices.ContainsFunc(s.Target, func(name string) bool { return !slices.Contains(s.Replicas, name) })
 }
