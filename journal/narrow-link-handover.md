@@ -16,4 +16,4 @@ With the first two fixes, 1 of 311 runs failed. With all three, none of 406 did,
 
 **Tried without success.** Holding the first large append until the other connection had drained avoided more repetitions, but with the first two fixes 3 of 329 runs still failed.
 
-**Limit.** The pause still ends after 4.8 s, and is repeated 30 s later. A successor whose queued entries need longer than that does not get the shard.
+A successor whose queued entries needed longer than the pause still did not get the shard. [B50](b50-forced-handover.md) fixed that.

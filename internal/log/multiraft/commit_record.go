@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
-	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
@@ -364,8 +363,8 @@ func (r *Replica) applyRecordedEntries() {
 		return
 	}
 	r.restart.voteFloor, r.restart.round = selectLaterPosition(r.restart.voteFloor, recorded), nil
-	if r.term < recorded.Term { // Any response with a later term makes the replica a follower.
-		r.stepMessage(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &r.id, To: &r.id, Term: &recorded.Term})
+	if r.term < recorded.Term {
+		r.becomeFollower(recorded.Term)
 	}
 	if r.isOnlyMember() {
 		r.checkRecordedEntry(nil)

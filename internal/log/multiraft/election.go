@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // The rules in this file only drop messages or start pre-votes, so they cannot violate Raft's safety.
@@ -25,7 +26,16 @@ func (r *Replica) canVoteFor(lastEntry logPosition) bool {
 	return !r.session.wal.IsFull() && !r.restart.isExcludedFromRaft() && lastEntry.compareTo(r.restart.voteFloor) >= 0
 }
 
-func (r *Replica) canCampaign() bool { return r.canVoteFor(r.getLastEntry()) }
+func (r *Replica) canCampaign() bool {
+	return r.canVoteFor(r.getLastEntry()) && !r.isCampaignPaused()
+}
+
+func (r *Replica) isCampaignPaused() bool { return r.session.tickCount < r.campaignPauseEndTick }
+
+// becomeFollower takes a later term, as any response with that term would make the library do.
+func (r *Replica) becomeFollower(term uint64) {
+	r.stepMessage(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &r.id, To: &r.id, Term: &term})
+}
 
 func (r *Replica) getLastEntry() logPosition {
 	lastIndex := r.log.getLastIndex()
@@ -114,7 +124,7 @@ func (r *Replica) contestPreVote(m *receivedMessage) (isDropped bool) {
 	}
 	isCampaigning := r.lastPreVoteTick != 0 && r.session.tickCount-r.lastPreVoteTick < heartbeatTicks
 	logOrder := r.getLastEntry().compareTo(logPosition{m.logTerm, m.index})
-	if logOrder > 0 && !isCampaigning {
+	if logOrder > 0 && !isCampaigning && !r.isCampaignPaused() {
 		_ = r.node.Campaign() // a learner ignores it
 	}
 	return logOrder == 0 && isCampaigning && r.id < m.from

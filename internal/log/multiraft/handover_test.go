@@ -56,3 +56,69 @@ func TestSharedStallThatReachesTheLeaderFirstCausesNoElection(t *testing.T) {
 		c.endFaults()
 	})
 }
+
+// The entry needs 24 s to reach both followers.
+func TestSlowLeaderYieldsWithoutItsQueuedEntries(t *testing.T) {
+	for _, areFollowersSeparated := range []bool{false, true} {
+		runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+			time.Sleep(3 * time.Second)
+			node, leader := c.waitForLeader(0)
+			followers := c.getOtherNodes(node)
+			if areFollowersSeparated {
+				c.network.Block(followers[0].Address, followers[1].Address)
+				c.network.Block(followers[1].Address, followers[0].Address)
+			}
+			c.network.SetBandwidth(node.Address, 50_000)
+			leader.submitCommand(c.lastCommandID.Add(1), 600_000)
+			time.Sleep(time.Second)
+			node.host.SetSlow(true)
+			c.setPlacement(0, followers[0], followers[1], node)
+			c.waitUntil("the slow node has stepped down", 6*time.Second, func() bool { return !leader.replica.GetStatus().IsLeader })
+			if areFollowersSeparated {
+				c.network.SetBandwidth(node.Address, 0)
+				c.writeToAllGroups(1, 64)
+			} else {
+				c.checkWritesContinue(time.Second)
+			}
+			c.network.SetBandwidth(node.Address, 0)
+			c.endFaults()
+		})
+	}
+}
+
+func TestRoundTripIsKnownWhileProbesWaitBehindLargeEntries(t *testing.T) {
+	s, now := newSession(&Host{}, 0), time.Now()
+	p := s.transport.getPeer(Node{Name: "peer"})
+	s.tickCount, p.lastHeardTick = 100, 100
+	for range 4 * time.Second / probeInterval {
+		now = now.Add(probeInterval)
+		s.latency.sendProbe(p, now, true)
+	}
+	if roundTrip := getKnownLatency(p.latency.getRoundTrip(now)); roundTrip < 2*time.Second {
+		t.Errorf("round_trip=%v after 4s without a reply, expected at least 2s", roundTrip)
+	}
+}
+
+func TestLeadershipDoesNotReturnToANodeWhoseRoundTripExceedsTheElectionTimeout(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.setPlacement(0, c.nodes...)
+		c.checkConvergence()
+		c.network.SetDelay(func(from, to string) time.Duration {
+			if from == c.nodes[0].Name || to == c.nodes[0].Name {
+				return 315 * time.Millisecond
+			}
+			return 0
+		})
+		c.stopNode(c.nodes[0])
+		c.waitForLeader(0)
+		c.startNodes(c.nodes[0])
+		time.Sleep(10 * time.Second)
+		_, leader := c.waitForLeader(0)
+		expectedTerm := leader.replica.GetStatus().Term
+		if time.Sleep(20 * time.Second); leader.replica.GetStatus().Term != expectedTerm || leader == c.nodes[0].getApplication(0) {
+			t.Errorf("leadership=%+v, expected term=%d on another node than %s", leader.replica.GetStatus().Leadership, expectedTerm, c.nodes[0].Name)
+		}
+		c.network.SetDelay(nil)
+		c.waitUntilLeaderIs(true, c.nodes[0], 10*time.Second)
+	})
+}

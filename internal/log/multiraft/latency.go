@@ -18,7 +18,9 @@ const (
 	// minLatencySampleCount keeps the setup of a connection from being the median.
 	minLatencySampleCount = 3
 	maxLatencyAge         = 3 * time.Second
-	unknownLatency        = time.Duration(math.MaxInt64)
+	// The age of a probe that has waited maxProbeWait behind large entries is a sample, because its reply may come after maxLatencyAge.
+	maxProbeWait   = 2 * time.Second
+	unknownLatency = time.Duration(math.MaxInt64)
 	// A request passes the leader's loop when it arrives and when a follower has answered.
 	loopPassCount = 2
 	// syncDivisor discounts the leader's syncs, because an entry commits without them until the WAL's queue is full.
@@ -72,6 +74,8 @@ type peerLatency struct {
 	// remoteRoundTrip is the median that the peer has measured, or zero.
 	remoteRoundTrip time.Duration
 	lastProbeTime   time.Time
+	// queuedProbeTime is when the first probe since the last reply entered peer.largeFrame, or zero.
+	queuedProbeTime time.Time
 }
 
 // getRoundTrip takes the higher of both nodes' medians, because a node that runs in short slices sends
@@ -166,6 +170,14 @@ func (l *latencyMonitor) sendProbe(p *peer, now time.Time, usesLargeFrame bool) 
 		return
 	}
 	p.latency.lastProbeTime = now
+	switch age := now.Sub(p.latency.queuedProbeTime); {
+	case !usesLargeFrame || !l.session.isRecent(p.lastHeardTick):
+		p.latency.queuedProbeTime = time.Time{}
+	case p.latency.queuedProbeTime.IsZero():
+		p.latency.queuedProbeTime = now
+	case age >= maxProbeWait:
+		p.latency.roundTrips.addSample(age, now)
+	}
 	probe := &raftpb.Message{Type: messageProbe.Enum(), Term: &l.session.bootID, Index: new(uint64(now.Sub(l.probeEpoch)))}
 	if median := p.latency.roundTrips.getMedian(now); median != unknownLatency {
 		probe.Commit = new(uint64(median))
@@ -186,7 +198,16 @@ func (l *latencyMonitor) answerProbe(p *peer, m *receivedMessage) {
 func (l *latencyMonitor) recordProbeReply(p *peer, m *receivedMessage) {
 	if now := time.Now(); m.term == l.session.bootID {
 		p.latency.roundTrips.addSample(now.Sub(l.probeEpoch)-time.Duration(m.index), now)
+		p.latency.queuedProbeTime = time.Time{}
 	}
+}
+
+// isTooDistantToLead reports whether the round trip to p approaches the election timeout, and is twice that to this leader's quorum.
+// Such a node would lose the leadership again at once.
+func (r *Replica) isTooDistantToLead(p *peer) bool {
+	now := time.Now()
+	roundTrip := getKnownLatency(p.latency.getRoundTrip(now))
+	return roundTrip >= electionTicks*tickInterval*3/4 && r.computeQuorumRoundTrip(now) <= roundTrip/2 && !r.session.host.isSlow.Load()
 }
 
 func (r *Replica) computeQuorumRoundTrip(now time.Time) time.Duration {

@@ -20,6 +20,8 @@ const (
 	// A count of entries does not, because an entry may have megabytes.
 	maxSuccessorLagTicks                      = electionTicks / 3
 	maxHandoverPauseTicks, handoverRetryTicks = 8 * electionTicks, 50 * electionTicks
+	// campaignPauseTicks lets the other voters hold a second election after a forced handover, if the successor's log is too short.
+	campaignPauseTicks = 3 * electionTicks
 	// Admission control refuses the writes of a leader whose WAL budget is nearly used. From handoverDiskUsage it
 	// therefore yields to a follower at successorDiskUsage or less, and gets leadership back at returnDiskUsage.
 	handoverDiskUsage, returnDiskUsage, successorDiskUsage = 0.8, 0.7, 0.6
@@ -179,6 +181,13 @@ func (r *Replica) isReplicating(id uint64) bool {
 		r.getProgress(id).State == tracker.StateReplicate
 }
 
+// isNearCommitIndex is isCaughtUp, also while the leader probes for the replica's last entry.
+func (r *Replica) isNearCommitIndex(id uint64) bool {
+	remote := r.remotes[id]
+	return r.session.isRecent(remote.lastHeardTick) && remote.report.appliedIndex >= r.configChangeIndex &&
+		remote.report.appliedIndex+maxCaughtUpLag >= r.commitIndex
+}
+
 // hasRecentEntries reports whether a follower has the entries that this leader had maxSuccessorLagTicks ago.
 func (r *Replica) hasRecentEntries(id uint64) bool {
 	return r.getProgress(id).Match >= slices.Min(r.recentLastIndexes[:])
@@ -215,6 +224,28 @@ func (r *Replica) pauseForHandover(preferredID uint64) {
 	if isDue && s.host.isSlow.Load() && r.isCaughtUp(preferredID) {
 		r.handoverPauseEndTick, r.handoverID = s.tickCount+maxHandoverPauseTicks, preferredID
 	}
+	// A node that was elected again after a forced handover may be the only one that reaches a majority.
+	mayForce := r.campaignPauseEndTick == 0 || s.tickCount >= r.campaignPauseEndTick+handoverRetryTicks
+	if mayForce && r.forcedHandoverTick == 0 && s.host.isSlow.Load() && r.isNearCommitIndex(preferredID) {
+		r.forcedHandoverTick, r.handoverID = s.tickCount+maxHandoverPauseTicks, preferredID
+	}
+}
+
+// forceHandover ends the leadership of a slow node that has completed no transfer within maxHandoverPauseTicks, because its links
+// delay its entries or their responses. The other voters elect a leader without its uncommitted entries, as after a crash.
+func (r *Replica) forceHandover(desired []Node) bool {
+	s := r.session
+	if !s.host.isSlow.Load() || len(desired) == 0 || desired[0].Name == s.config.Node.Name {
+		r.forcedHandoverTick = 0
+	}
+	if r.forcedHandoverTick == 0 || s.tickCount < r.forcedHandoverTick || !r.config.hasMajority(r.acceptsLeadership) {
+		return false
+	}
+	s.logger.Info("ending the leadership of a slow node", "group", r.group, "successor", r.getNode(r.handoverID).Name)
+	r.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &r.id, To: &r.handoverID, Term: &r.term})
+	r.becomeFollower(r.term + 1)
+	r.campaignPauseEndTick = s.tickCount + campaignPauseTicks
+	return true
 }
 
 // probeFollowerDisk reports whether the follower has synced an entry after lastIndexBeforeStall. An earlier entry does not
@@ -234,7 +265,7 @@ func (r *Replica) transferLeadership(desired []Node) {
 	if successor := r.config.findMember(r.handoverID); successor == nil || !r.acceptsLeadership(*successor) {
 		r.handoverPauseEndTick = min(r.handoverPauseEndTick, s.tickCount)
 	}
-	if s.tickCount < r.nextTransferTick || !r.canElectSuccessor() {
+	if r.forceHandover(desired) || s.tickCount < r.nextTransferTick || !r.canElectSuccessor() {
 		return
 	}
 	isLeaving := !isDesired(desired, s.config.Node.Name) && r.hasAllVoters(desired)
@@ -254,7 +285,7 @@ func (r *Replica) transferLeadership(desired []Node) {
 		p := r.remotes[m.ReplicaID].peer
 		healthyTicks := s.tickCount - p.lastRefusalTick
 		isFast := r.hasRecentEntries(m.ReplicaID)
-		isPreferred := len(desired) > 0 && desired[0].Name == m.Name && p.diskUsage <= max(returnDiskUsage, s.retention.diskUsage)
+		isPreferred := len(desired) > 0 && desired[0].Name == m.Name && p.diskUsage <= max(returnDiskUsage, s.retention.diskUsage) && !r.isTooDistantToLead(p)
 		if isPreferred && !isFast {
 			if isPreferred = false; healthyTicks >= preferenceDelayTicks {
 				r.pauseForHandover(m.ReplicaID)

@@ -79,7 +79,9 @@ type Replica struct {
 	// handoverPauseEndTick ends the pause of proposals in which a slow leader lets replica handoverID catch up.
 	handoverPauseEndTick int64
 	handoverID           uint64
-	lastLargeAppendTick  int64
+	// forcedHandoverTick, if not 0, is when forceHandover is due. The replica then does not campaign until campaignPauseEndTick.
+	forcedHandoverTick, campaignPauseEndTick int64
+	lastLargeAppendTick                      int64
 }
 
 func (s *session) newReplica(group statemachine.ShardID, state replicaState) *Replica {

@@ -239,7 +239,7 @@ func (r *Replica) setLeadership(leadership Leadership) {
 		r.session.host.metrics.electionsWon.Inc()
 		r.configChangeIndex = r.appliedIndex
 	}
-	r.leadership, r.uncommittedBytes, r.handoverPauseEndTick = leadership, 0, 0
+	r.leadership, r.uncommittedBytes, r.handoverPauseEndTick, r.forcedHandoverTick = leadership, 0, 0, 0
 	r.publishStatus()
 	failedReads := r.reads.reset(leadership.IsLeader)
 	r.application.SetLeadership(leadership)
