@@ -15,7 +15,7 @@ Verifying only in compactors would have cost less, but would have left the wrong
 
 **Tests.** `TestDamageAfterVerificationChangesNoResult` damages each block in turn under gets, searches, filters, folds and a flush. `TestOverwrittenCacheFileFailsNoRequest`.
 
-**Not covered.** A change between a verification and the use that follows it.
+**Not covered.** A change between a verification and the use that follows it, which became [A36](a36-damage-between-verification-and-use.md).
 
 **Cost.** Segments of up to 4 MiB are unaffected. `BenchmarkLargeTable` (1 million rows), old and new alternately on two cores of a saturated machine, three runs each:
 

@@ -59,6 +59,8 @@ type blockFile struct {
 	verificationTimes []atomic.Int64
 	readStartTime     atomic.Int64
 	openTime          time.Time
+	// blockGroups is nil unless the file is mapped.
+	blockGroups []blockGroup
 	// diskReadTime is when a pageReader last found a page outside the page cache, or nil.
 	diskReadTime atomic.Pointer[time.Time]
 }

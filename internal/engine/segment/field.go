@@ -47,6 +47,7 @@ func (s *Indexed) fetchField(ctx context.Context, fieldNumber int) (*fieldIndex,
 		return field, nil
 	}
 	section := &s.directory.fields[fieldNumber]
+	startEpoch := StartEpoch()
 	data, heapBytes, err := s.readPostings(ctx, section.postings)
 	if err != nil {
 		return nil, err
@@ -60,6 +61,7 @@ func (s *Indexed) fetchField(ctx context.Context, fieldNumber int) (*fieldIndex,
 		return nil, newCorruptionError(&s.file.entry, "malformed postings: field=%q size=%d", section.name, len(data))
 	}
 	field.buildSpans()
+	s.VerifyUsedBlocks(startEpoch)
 	if s.fields[fieldNumber].CompareAndSwap(nil, field) {
 		s.fieldMemoryBytes.Add(int64(heapBytes + 16*cap(field.spans) + 8*cap(field.lastKeys)))
 	}

@@ -56,7 +56,9 @@ func OpenSource(ctx context.Context, entry *collection.Segment, source Source) (
 	}}
 	if pagefault.IsRegistered(body) {
 		s.file.verificationTimes, s.file.openTime = make([]atomic.Int64, countBlocks(len(body))), time.Now()
+		s.file.blockGroups = make([]blockGroup, countBlocks(len(body))/groupBlockCount+1)
 	}
+	defer s.VerifyUsedBlocks(StartEpoch())
 	if err := s.file.fetchVerified(ctx, extent{len(body), len(trailer)}, func() error { return verifyTrailer(entry, trailer) }); err != nil {
 		return nil, err
 	}
@@ -95,14 +97,14 @@ func (s *Indexed) readDirectory(ctx context.Context) error {
 	if err := file.fetchExtents(ctx, extent{end, directorySizeBytes}); err != nil {
 		return err
 	}
-	size := int(binary.LittleEndian.Uint32(file.body[end:]))
+	size := int(binary.LittleEndian.Uint32(file.getBytes(extent{end, directorySizeBytes})))
 	if size > end {
 		return newCorruptionError(&file.entry, "directory_size=%d exceeds the body", size)
 	}
 	if err := file.fetchExtents(ctx, extent{end - size, size}); err != nil {
 		return err
 	}
-	if !d.decodeDirectory(file.body[end-size:end], end-size) {
+	if !d.decodeDirectory(file.getBytes(extent{end - size, size}), end-size) {
 		return newCorruptionError(&file.entry, "malformed directory: directory_size=%d", size)
 	}
 	if d.offsets != file.entry.Offsets {
@@ -138,6 +140,7 @@ func (s *Indexed) GetMemoryBytes() int64 {
 // OpenVectors fetches what a search scans, and returns it as a part that allows every row, with the
 // memory that it adds to GetMemoryBytes. The segment must have rows.
 func (s *Indexed) OpenVectors(ctx context.Context) (part index.Part, memoryBytes int64, err error) {
+	defer s.VerifyUsedBlocks(StartEpoch())
 	d := &s.directory
 	if d.vectorIndex.length == 0 {
 		vectors, err := s.readAllVectors(ctx)

@@ -35,9 +35,11 @@ func (f *fieldIndex) getRanks() *rankColumn {
 		for len(f.rows)>>column.shift >= math.MaxUint16-1 {
 			column.shift++
 		}
+		startEpoch := StartEpoch()
 		for position, row := range f.getRows(0, len(f.rows)) {
 			column.ranks[row] = uint16(1 + position>>column.shift)
 		}
+		s.VerifyUsedBlocks(startEpoch)
 		f.ranks = column
 		s.fieldMemoryBytes.Add(2 * int64(len(column.ranks)))
 	})

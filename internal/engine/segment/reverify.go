@@ -32,6 +32,7 @@ func (f *blockFile) reverifyBytes(data []byte) {
 	now := time.Since(f.openTime)
 	expiredTime := max(time.Duration(f.readStartTime.Load())-sharedVerificationAge, now-verificationLifetime)
 	for block := int(position) / blockSize; block*blockSize < int(position)+len(data); block++ {
+		f.recordAccess(block)
 		if time.Duration(f.verificationTimes[block].Load()) > expiredTime {
 			continue
 		}

@@ -63,6 +63,7 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (_ c
 	}
 	load.parts = make([]part, len(load.indexed))
 	defer releaseSegments(load.parts)
+	defer verifyUsedBlocks(load.parts, segment.StartEpoch())
 	load.lookupOnlyCount = firstInput
 	for partIndex := range load.parts {
 		cache := compaction.Cache

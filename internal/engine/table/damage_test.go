@@ -30,6 +30,8 @@ type mappedCollection struct {
 	directory string
 	cache     *blobcache.Cache
 	records   []record.Record
+	// isClockFrozen makes invertBlock take no virtual time, so that no verification before an access expires.
+	isClockFrozen bool
 }
 
 func newMappedCollection(t *testing.T, rowCount, dimension, documentBytes int) *mappedCollection {
@@ -72,7 +74,9 @@ func (c *mappedCollection) invertBlock(t *testing.T, position int64) {
 		_, err = file.WriteAt(block, position)
 		requireNoError(t, errors.Join(readErr, err, file.Close()))
 	}
-	time.Sleep(time.Millisecond)
+	if !c.isClockFrozen {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 func (c *mappedCollection) makeUpdates() []byte {
@@ -305,4 +309,49 @@ func TestDamageDuringAnUploadChangesNoTombstone(t *testing.T) {
 		c.mapFirstSegment(t)
 		c.checkDamageDuringUpload(t, &table.Compaction{Config: c.config, Segments: segments, StartOffset: segments[1].Offsets.Start})
 	})
+}
+
+func TestDamageBetweenVerificationAndUseIsNotPublished(t *testing.T) {
+	for _, name := range []string{"get", "count", "search", "fold", "flush"} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, ctx := newMappedCollection(t, 100, 64, 300), t.Context()
+				c.isClockFrozen = true
+				var cache table.SegmentCache
+				offset := c.manifest.CompactedOffset
+				getAll := func(source *table.Table) ([]byte, error) {
+					return source.Get(ctx, &table.GetRequest{Limit: table.NoLimit, Include: includeAll})
+				}
+				flushUpdates := func(*table.Table) ([]byte, error) {
+					var output bytes.Buffer
+					_, err := table.Compact(ctx, &table.Compaction{
+						Config: c.config, Segments: c.manifest.Segments, Cache: &cache, Batches: c.makeUpdates(), BatchOffset: offset, StartOffset: offset,
+					}, &output)
+					return output.Bytes(), err
+				}
+				prepare := getAll
+				if name == "flush" {
+					prepare = flushUpdates
+				}
+				c.checkEveryBlock(t, name, prepare, func(source *table.Table) ([]byte, error) {
+					switch name {
+					case "count":
+						rowCount, err := source.Count(ctx, &table.Selector{Filter: filter.NewDocumentContains([]byte("007"))})
+						return fmt.Append(nil, rowCount), err
+					case "search":
+						lists, err := source.Search(ctx, &table.SearchRequest{Vectors: [][]float32{c.records[0].Vector}, ResultCount: 20, Include: includeAll})
+						return slices.Concat(lists...), err
+					case "flush":
+						defer cache.Close()
+						return flushUpdates(source)
+					case "fold": // The fold copies every value to the heap.
+						if err := source.ApplyBatches(ctx, offset, c.makeUpdates()); err != nil {
+							return nil, err
+						}
+					}
+					return getAll(source)
+				})
+			})
+		})
+	}
 }

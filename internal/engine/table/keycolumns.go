@@ -65,9 +65,11 @@ func (s *openSegment) getKeyColumns() *keyColumns {
 		return k
 	}
 	k := &keyColumns{seed: maphash.MakeSeed(), rowCapacity: rowCount}
+	startEpoch := segment.StartEpoch()
 	for row := range uint32(rowCount) {
 		k.setRow(row, s.GetValue(row, segment.ColumnMetadata))
 	}
+	s.VerifyUsedBlocks(startEpoch)
 	s.keyColumns.Store(k)
 	return k
 }

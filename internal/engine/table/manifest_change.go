@@ -53,6 +53,7 @@ func (c *manifestChange) prepareChange(ctx context.Context, shouldPrefetch bool)
 	if err != nil {
 		return err
 	}
+	defer verifyUsedBlocks(c.parts, segment.StartEpoch())
 	for partIndex := range c.parts {
 		c.parts[partIndex].removeShadowedRows(c.parts[partIndex+1:], c.config.Hashes, shadowedUntil[partIndex])
 	}
@@ -65,6 +66,7 @@ func (c *manifestChange) catchUp(v *version) {
 	if v.offset <= c.offset {
 		return
 	}
+	defer verifyUsedBlocks(c.parts, segment.StartEpoch())
 	for partIndex := range c.parts {
 		p := &c.parts[partIndex]
 		if reused := v.findSegmentPart(&p.segment.entry); reused != nil && reused.segment == p.segment {
@@ -164,16 +166,17 @@ func (t *Table) installSegments(ctx context.Context, change *manifestChange) err
 		}
 	}
 	retainSegments(next.getSegmentParts())
+	unpublished := next
+	defer func() { releaseSegments(unpublished.getSegmentParts()) }() // publishVersion can raise a fault.
 	if err := t.publishVersion(current, next); err != nil {
-		releaseSegments(next.getSegmentParts())
 		return err
 	}
+	unpublished = current
 	for _, p := range current.getSegmentParts() {
 		if next.findSegmentPart(&p.segment.entry) == nil {
 			p.segment.markObsolete()
 		}
 	}
-	releaseSegments(current.getSegmentParts())
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/pagefault"
 )
@@ -61,9 +62,11 @@ func (t *Table) ReopenSegments(ctx context.Context) (err error) {
 	for partIndex, opened := range load.parts {
 		opened.segment.isShared, next.parts[partIndex].segment = next.parts[partIndex].segment.isShared, opened.segment
 	}
+	startEpoch := segment.StartEpoch()
 	if err := next.rebindLargeValues(ctx, t.hasFilledDiskCache); err != nil {
 		return err
 	}
+	verifyUsedBlocks(load.parts, startEpoch)
 	retainSegments(load.parts)
 	if t.current.Store(next); t.IsClosed() {
 		return ErrClosed

@@ -8,6 +8,7 @@
 //  3. Every fallible read that a batch needs precedes the first change that the batch makes.
 //  4. Results never alias table memory.
 //  5. The vector of a dead row is overwritten only when no read can see that row: see releaseDeadVectors.
+//  6. A result, a version or a segment is published only after verifyUsedBlocks for the mapped files that it was derived from.
 package table
 
 import (
@@ -68,6 +69,8 @@ type Table struct {
 	reopenOffset collection.Offset
 	// hasFilledDiskCache makes all large inherited values deferred. It is never cleared. Only the writer uses it.
 	hasFilledDiskCache bool
+	// writerEpoch is the epoch at the last lockWriter. Only the writer uses it.
+	writerEpoch segment.Epoch
 	// offset outlives current.
 	offset atomic.Uint64
 	// userCount is the number of acquired versions.
@@ -169,6 +172,7 @@ func (t *Table) lockWriter(ctx context.Context) (*version, error) {
 			return nil, ctx.Err()
 		}
 	}
+	t.writerEpoch = segment.StartEpoch()
 	v, err := t.acquireVersion()
 	if err != nil {
 		<-t.writerSlot
@@ -181,12 +185,23 @@ func (t *Table) unlockWriter(locked *version) {
 	<-t.writerSlot
 }
 
+// verifyUsedBlocks is segment.Indexed.VerifyUsedBlocks for the opened segments of parts. If it is deferred, its fault also
+// replaces any error or panic that the damage has caused.
+func verifyUsedBlocks(parts []part, startEpoch segment.Epoch) {
+	for partIndex := range parts {
+		if s := parts[partIndex].segment; s != nil {
+			s.VerifyUsedBlocks(startEpoch)
+		}
+	}
+}
+
 // publishVersion replaces previous with next, which must not be modified afterwards. The caller is the writer.
 func (t *Table) publishVersion(previous, next *version) error {
 	next.expireHistory(t.config.HistoryDuration)
 	next.reclaimLargeRows(t.config.Space)
 	next.reclaimRows(t.config.Space)
 	next.limitDeletionLog()
+	verifyUsedBlocks(next.getSegmentParts(), t.writerEpoch)
 	if !t.current.CompareAndSwap(previous, next) {
 		return ErrClosed
 	}

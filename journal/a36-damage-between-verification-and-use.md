@@ -1,0 +1,17 @@
+# A36: damage between a block's verification and its use lasted in a view
+
+**Found by** an independent test of clients. One run of `model_load.py` that overwrote, truncated and unlinked cache files gave wrong counts, IDs, vectors and documents until its end.
+`damage_during_fold_lasts_in_view.py` isolates one case: an overwrite during a fold left 112 to 787 wrong vectors, in three of three runs.
+
+**Cause.** A block was verified before its first use in a read, and then trusted for up to a second. What a fold copied or derived in that time stayed on the heap,
+and nothing read the block again. The same window existed for dead sets, copied vector codes, ID buckets, posting spans, ranks, key columns, a compaction's output and
+every result. The result of a delete's filter goes to the log, so by reading that error was permanent.
+
+**Fix.** Each access records a logical time in its block. Before any of the above is published, the blocks accessed since that work began are verified again.
+A bad block is raised like an unreadable page, so the file is retired and the work repeated.
+
+**Tests.** `TestDamageBetweenVerificationAndUseIsNotPublished` damages each block in turn, with the clock stopped, under a get, a count, a search, a fold and a flush.
+
+**Rejected.** A set of blocks per read would avoid verifying those of concurrent reads, but every accessor would need the reader as a parameter.
+
+**Not covered.** Bytes that are wrong during their use and correct again at the verification after it.
