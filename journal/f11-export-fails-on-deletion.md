@@ -36,3 +36,13 @@ Tests: `TestDeletionDoesNotAffectExportFromFullStore` failed before. `TestUpload
 
 The cost for such a tail is one more read of up to 5 MiB, one local checkpoint, and WAL files that stay while the export reads the tail. The pin ends after 10 idle
 minutes or an eighth of `--purge-age`, and when the WAL needs its space, so that an export stops neither writes nor the purge.
+
+## A deletion during the first reply
+
+An independent test of that fix found a regression (`export_fails_on_deletion_before_pin.py`). The export read 1 MiB of records to learn the tail's size, discarded them, and
+only then pinned. A deletion during that transfer failed it, also for a tail below 32 MiB, which one reply used to cover.
+
+The first read now has no records, and every tail that is not empty is pinned before its barrier. `TestDeletionDuringTheFirstReplyDoesNotAffectExport` failed before.
+
+The cost is that a tail below 1 MiB also takes a second read and a local checkpoint. Restoring the first reply of 32 MiB was rejected, because a longer tail would keep the bug.
+A deletion before the pin precedes the barrier, and fails the export as one before the command does.

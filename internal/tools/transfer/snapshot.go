@@ -25,9 +25,7 @@ const (
 	// maxMergedBytes ends a page of merged rows.
 	maxMergedBytes = 2 << 20
 	// partitionConcurrency bounds the partitions that are loaded at once.
-	partitionConcurrency = 8
-	// shortTailBytes is the size of a tail that is read without a checkpoint.
-	shortTailBytes          = 1 << 20
+	partitionConcurrency    = 8
 	maxSnapshotAttemptCount = 3
 )
 
@@ -119,16 +117,12 @@ func (f eagerFetcher) OpenFile(object collection.ObjectID, position, length int6
 // tailPageBytes bounds one read of the log. Tests lower it.
 var tailPageBytes = 32 << 20
 
-var errLongTail = errors.New("the tail needs the bulk connection")
-
 // readLog returns the pages from a manifest to the head. The first is the barrier.
 func readLog(ctx context.Context, shards *shard.Client, hold backup.Hold, reference collection.Reference) (pages []shard.Tail, err error) {
-	request := shard.TailRequest{
-		Reference: reference, StartAtManifest: true, OmitManifest: true, MaxBytes: min(shortTailBytes, tailPageBytes),
-		OnLargeReply: func() error { return errLongTail },
-	}
+	// The first read has no records, so that no transfer precedes the pin. It is the barrier only of an empty tail.
+	request := shard.TailRequest{Reference: reference, StartAtManifest: true, OmitManifest: true, OmitBatches: true}
 	barrier, err := shards.ReadTail(ctx, request)
-	if !errors.Is(err, errLongTail) && (err != nil || barrier.Offsets.End >= barrier.HeadOffset) {
+	if err != nil || barrier.Offsets.End >= barrier.HeadOffset {
 		return []shard.Tail{barrier}, err
 	}
 	// A hold keeps only blobs, so a deletion can remove the tail between two reads. A replica's pinned checkpoint then has it.
@@ -143,7 +137,7 @@ func readLog(ctx context.Context, shards *shard.Client, hold backup.Hold, refere
 	defer cancel()
 	var checkpoint backup.Checkpoint
 	var uploadErr error
-	request.MaxBytes, request.IsBulk = tailPageBytes, true
+	request.MaxBytes, request.IsBulk, request.OmitBatches = tailPageBytes, true, false
 	if barrier, err = shards.ReadTail(ctx, request); err == nil {
 		if barrier.Offsets.End < barrier.HeadOffset {
 			upload.Go(func() { checkpoint, uploadErr = hold.WriteCheckpoint(ctx) })

@@ -1,11 +1,16 @@
 package transfer
 
 import (
+	"bytes"
+	"context"
 	"net/http"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
 )
@@ -87,4 +92,48 @@ func TestSilentExportLosesItsHoldAndStartsAgain(t *testing.T) {
 			t.Fatalf("records=%q, expected %q after the purge of the overwritten record", actual, twoLines)
 		}
 	})
+}
+
+// observedLog calls onLargeReply before it returns a reply of more than 100 kB.
+type observedLog struct {
+	statemachine.Client
+	onLargeReply func()
+}
+
+func (l observedLog) observeReply(reply []byte, err error) ([]byte, error) {
+	if len(reply) > 100_000 {
+		l.onLargeReply()
+	}
+	return reply, err
+}
+
+func (l observedLog) Read(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	return l.observeReply(l.Client.Read(ctx, address, body))
+}
+
+func (l observedLog) ReadBulk(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	return l.observeReply(l.Client.ReadBulk(ctx, address, body))
+}
+
+func TestDeletionDuringTheFirstReplyDoesNotAffectExport(t *testing.T) {
+	defer func(original int) { tailPageBytes = original }(tailPageBytes)
+	var expected []byte
+	for _, id := range "abcdefghijkl" {
+		expected = append(expected, `{"id":"`+string(id)+`","embedding":[1.0],"document":"`+strings.Repeat("x", 120_000)+"\"}\n"...)
+	}
+	for _, tailPageBytes = range []int{tailPageBytes, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := startCluster(t)
+			cluster.ShutDownNode("compactor-0")
+			client, isDeleted := cluster.openCollection("notes", ""), false
+			requireNoError(t, importBytes(t.Context(), FormatJSONLines, expected, client, ImportOptions{BatchSize: 1, Concurrency: 1}))
+			cluster.backups.Log = observedLog{cluster.backups.Log, sync.OnceFunc(func() {
+				cluster.GetAPI(0).RequireSuccess(t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/notes", nil, nil)
+				isDeleted = true
+			})}
+			if actual, _ := cluster.exportCollection(client, FormatJSONLines, 0); !isDeleted || !bytes.Equal(actual, expected) {
+				t.Fatalf("is_deleted=%t exported_bytes=%d, expected a deletion and the %d imported bytes", isDeleted, len(actual), len(expected))
+			}
+		})
+	}
 }
