@@ -13,3 +13,17 @@ announced addresses of the members that it waits for. As before, an address is u
 
 **Cost and limit.** One more call per seed and second during that wait. Two moved replicas of the system shard need a running seed in common,
 unless one is a seed of the other.
+
+## Follow-up: seeds that keep running
+
+**Found by** an independent test of the fix (`running_nodes_lose_moved_system_shard.py`).
+
+**Symptom.** Only the system shard's cell restarted at new addresses. It elected a leader, but its shards got 503, and the healthy seeds were later marked dead.
+
+**Cause.** A node ignored announcements once it had any map, although only the moved shard could correct that map.
+
+**Fix.** It also adds them to the route after 3 s without a successful heartbeat. Adding them always was rejected, because `ReadEveryReplica` would then require an answer from a node that has just lost its replica.
+
+**Test.** `TestRunningSeedsFindTheSystemShardAtNewAddresses`.
+
+**Cost.** No further request.

@@ -14,6 +14,11 @@ const maxAnnouncementCount = 16
 
 func (n *Node) hasPublishedMap() bool { return n.currentMap.Load() != nil }
 
+func (n *Node) hasCurrentMap() bool {
+	member := n.member.Load()
+	return n.hasPublishedMap() && member != nil && member.HasRecentHeartbeat()
+}
+
 // announceToSilentNodes lets the system shard's leader reach the log nodes that cannot find it through their seeds.
 func (n *Node) announceToSilentNodes() {
 	if !n.IsLeader(statemachine.SystemShard) {
@@ -25,9 +30,9 @@ func (n *Node) announceToSilentNodes() {
 	}
 }
 
-// addAnnouncedReplicas completes the system shard's route. Without a published map, no known node may have that shard.
+// addAnnouncedReplicas completes the system shard's route. If the map is missing or stale, no known address may have that shard.
 func (n *Node) addAnnouncedReplicas(shard statemachine.ShardID, route *logproto.Route) {
-	if shard != statemachine.SystemShard || n.hasPublishedMap() {
+	if shard != statemachine.SystemShard || n.hasCurrentMap() {
 		return
 	}
 	announced := n.host.ListAnnouncedSystemReplicas()

@@ -1,6 +1,7 @@
 package lognode_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -59,4 +60,25 @@ func TestClusterRestartsAfterTheSystemShardHasLeftTheFounders(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRunningSeedsFindTheSystemShardAtNewAddresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		configure := func(*lognode.Config) {}
+		cluster := lognodetest.Start(t, lognodetest.Options{ShardCount: 1, Configure: func(config *lognode.Config) { configure(config) }})
+		moveSystemShardToAddedNodes(t, cluster)
+		time.Sleep(5 * time.Second) // The founders destroy their removed replicas.
+		for index := 3; index < 6; index++ {
+			cluster.CrashNode(index)
+		}
+		configure = func(config *lognode.Config) { config.Address = config.Name + ":2" }
+		for index := 3; index < 6; index++ {
+			cluster.StartNode(index)
+		}
+		time.Sleep(30 * time.Second) // The announcements expire, so the seeds need the new map.
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := membership.NewClient(cluster.Client).GetStatus(ctx)
+		checkCode(t, err, errcode.OK)
+	})
 }

@@ -32,6 +32,7 @@ func (n *Node) runMembership() {
 		Client: client, Logger: n.config.Logger, ReportRequests: n.reportRequests,
 		GetStatistics: n.collectStatistics, GetLogReport: n.collectLogReport, OnMap: n.applyMap, OnRetired: n.setFailure,
 	})
+	n.member.Store(member)
 	// HasRecovered must not depend on the time of the first probe.
 	for clock.SleepFor(n.ctx, membership.HeartbeatInterval) {
 		if !n.HasRecovered() && n.mayHaveLostMovingReplicas(n.host.GetReplicas()) {

@@ -94,6 +94,8 @@ type Node struct {
 	replicas atomic.Pointer[map[statemachine.ShardID]*replica]
 	// currentMap is the latest from the system shard, or nil.
 	currentMap atomic.Pointer[placement.Map]
+	// member is nil until the node's client has connected.
+	member atomic.Pointer[membership.Member]
 	// initialMap gives routing hints until currentMap is known. It is empty unless this is a founding node.
 	initialMap     *placement.Map
 	barriers       barrierMeter

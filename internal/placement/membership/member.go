@@ -49,6 +49,8 @@ type Member struct {
 	config     MemberConfig
 	currentMap atomic.Pointer[placement.Map]
 	uplink     *uplink.Client
+	// heartbeatTime is that of the last successful heartbeat, or nil.
+	heartbeatTime atomic.Pointer[time.Time]
 	// listVersion is that of the last nodeLists, and sequence that of the last heartbeat. They belong to the goroutine that sends one.
 	listVersion, sequence uint64
 	joined                chan struct{}
@@ -90,6 +92,12 @@ func (m *Member) WaitUntilJoined(ctx context.Context) error {
 // GetMap returns the latest map, with one atomic load. It is empty before the node has joined.
 func (m *Member) GetMap() *placement.Map { return m.currentMap.Load() }
 
+// HasRecentHeartbeat reports whether the system shard has answered a heartbeat within minReportedSilence.
+func (m *Member) HasRecentHeartbeat() bool {
+	heartbeatTime := m.heartbeatTime.Load()
+	return heartbeatTime != nil && time.Since(*heartbeatTime) < minReportedSilence
+}
+
 // GetUplink returns the client for the node's other periodic reads of the system shard.
 func (m *Member) GetUplink() *uplink.Client { return m.uplink }
 
@@ -122,7 +130,9 @@ func (m *Member) runHeartbeats(ctx context.Context) {
 				m.config.Logger.Warn("heartbeat failed; retrying", "error", err)
 			}
 		}
-		isFailing = err != nil
+		if isFailing = err != nil; !isFailing {
+			m.heartbeatTime.Store(new(time.Now()))
+		}
 		if interval == joinRetryInterval && err == nil {
 			interval = HeartbeatInterval
 			m.goroutines.Go(func() { m.watchMap(ctx) })
