@@ -59,3 +59,19 @@ The catalog alone was rejected, because the cell of the system shard also has ca
 
 **Cost.** None while the system shard answers. Without it, the first use of an ID of version 4 costs one read of its data shard. If that proves nothing,
 each request costs that read and one of the catalog, and gets 503 while the catalog is unavailable too.
+
+### That cost, as observed
+
+An independent test of the fix reproduced the 503 (`old_collections_need_catalog_after_restart.py`), and it is **not fixed**. The system shard's cell was down, and the
+other cell's nodes restarted one at a time. Of the collections from `e462288` that the admin key could read, 11 of 18, 8 of 17 and 6 of 14 refused their tenant's key.
+`4c73e20` served them, until `--key-cache-timeout`. A restart resets the age of the first proof, and the catalogs of the second were in the failed cell.
+
+These options were rejected by reasoning, because a 503 is better than access to another tenant's data.
+
+| Option | Why not |
+|---|---|
+| Keep no time at a restart | The successor's collection may have been created just before it |
+| Store the creation time in the checkpoint | A replica of an earlier release creates collections without updating it, and passes the stale value on in snapshots. A wall-clock time would also make the proof depend on synchronized clocks |
+| Use the shard time of the checkpoint, or of the collection's last flush | A recent checkpoint or flush proves nothing, and an empty collection has no flush |
+| Skip the proof if the last map has no node of an earlier release | That map is as stale as the tenant cache, so such a node may have started since |
+| Fetch every shard's version 4 IDs in advance | Safe, but each query node needs a new background read of all shards, and memory for every such ID |
