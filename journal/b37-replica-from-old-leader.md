@@ -30,3 +30,15 @@ These options were rejected by reasoning.
 | Accept it as unconfirmed, so that it polls | The poll replies of `49a45f1` have no term and no log position, and all other members may run that release |
 | Transfer the leadership, or select another node | Here no voter of the shard is upgraded, and no other node is left |
 | Report the node as ready | The operator would restart the next node while the shard has only two running replicas |
+
+## Follow-up: a stale map after a drain
+
+**Found by** an independent test of this fix (`upgraded_node_keeps_stale_map.py`).
+
+**Symptom.** The first upgraded node led the system shard, was drained, and was added again after the upgrade. It kept its old map, so leaders undid each other's
+configuration changes about three times per second. No write failed.
+
+**Cause.** `49a45f1` stores no `MapVersion`, so later leaders had a lower one than the node's watch asked for. A leader raises its version above any that a heartbeat
+reports. Heartbeats reported that of the current map, which the node lists of a leader of `49a45f1` had reset.
+
+**Fix.** Heartbeats report the version of the watch, in every role. **Test.** `TestMemberFollowsALowerMapVersionAfterNodeLists`. **Cost.** None.

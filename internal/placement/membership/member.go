@@ -49,6 +49,8 @@ type Member struct {
 	config     MemberConfig
 	currentMap atomic.Pointer[placement.Map]
 	uplink     *uplink.Client
+	// watchedVersion is the version that watchMap asks to exceed. Heartbeats report it, because nodeLists reset that of currentMap.
+	watchedVersion atomic.Uint64
 	// heartbeatTime is that of the last successful heartbeat, or nil.
 	heartbeatTime atomic.Pointer[time.Time]
 	// listVersion is that of the last nodeLists, and sequence that of the last heartbeat. They belong to the goroutine that sends one.
@@ -176,6 +178,7 @@ func (m *Member) watchMap(ctx context.Context) {
 					known = publication{}
 				}
 				known = publication{state: known.state.ApplyDelta(&update.Delta), checksum: update.Checksum}
+				m.watchedVersion.Store(known.state.Version)
 				m.storeMap(known.state)
 				return nil
 			})
@@ -218,7 +221,7 @@ func (m *Member) sendHeartbeat(ctx context.Context, read statemachine.ReadFunc) 
 
 func (m *Member) exchangeHeartbeat(ctx context.Context, read statemachine.ReadFunc) (heartbeatReply, error) {
 	m.sequence++
-	message := heartbeat{Node: m.config.Node, Sequence: m.sequence, MapVersion: new(m.GetMap().Version), Version: m.listVersion}
+	message := heartbeat{Node: m.config.Node, Sequence: m.sequence, MapVersion: new(m.watchedVersion.Load()), Version: m.listVersion}
 	if m.config.GetStatistics != nil {
 		message.Statistics = m.config.GetStatistics()
 	}
