@@ -35,3 +35,13 @@ Tests: `TestSilentExportLosesItsHoldAndStartsAgain` failed before. `TestRunningE
 
 The cost is one read per second and export. An export that pauses beyond its lease fails if its collection is deleted meanwhile. A leader or an export of an
 earlier release still waits for `--timeout`. One in 1,000 deadlines of a command from `49a45f1` or `e462288` has the mark by chance, and must finish within one lease.
+
+## A pause during a download
+
+An independent test of the lease paused exports for 15 s during a GET (`paused_export_fails_during_download.py`). They failed when they resumed, as in `e462288`:
+the pause had used the request's retry budget of 10 s, so its first failure was final.
+
+The first attempt that lasts twice its stall timeout no longer counts against that budget, for any request to the object store. `TestPausedAttemptIsRepeatedOnce` failed before.
+
+The cost is that a request which keeps failing after a slow attempt retries for up to 10 s more, within its caller's deadline. A second pause during the same request still fails it.
+Exempting every such attempt was rejected, because a slow response that always breaks would be repeated without end.

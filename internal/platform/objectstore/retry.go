@@ -17,7 +17,8 @@ import (
 
 // The only retry policy for the object store; the SDK's is off. An attempt includes the response body. A request starts
 // attempts until its context ends or its budget is used, with exponential backoff and jitter. An attempt that stalls
-// is repeated with twice the timeout, so that a slow link still completes one.
+// is repeated with twice the timeout, so that a slow link still completes one. The first attempt that lasts twice its
+// timeout does not count against the budget: it made progress, or the process was paused.
 const (
 	// retryBudget is the deadline of a client's request.
 	retryBudget = 10 * time.Second
@@ -81,12 +82,17 @@ func runAttempts(ctx context.Context, stallTimeout time.Duration, send func(atte
 	if ctx.Value(singleAttemptKey{}) != nil {
 		deadline, stallTimeout = time.Time{}, retryBudget
 	}
+	isExtended := false
 	for backoff := initialRetryDelay; ; backoff = min(2*backoff, maxRetryDelay) {
+		startTime := time.Now()
 		attemptContext, cancel := context.WithCancelCause(ctx)
 		timer := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
 		err := send(attempt{attemptContext, timer, stallTimeout})
 		timer.Stop()
 		cancel(nil)
+		if duration := time.Since(startTime); duration > 2*stallTimeout && !isExtended {
+			deadline, isExtended = deadline.Add(duration), true
+		}
 		switch {
 		case err == nil || !isRetryable(err):
 			return err
