@@ -42,3 +42,21 @@ configuration changes about three times per second. No write failed.
 reports. Heartbeats reported that of the current map, which the node lists of a leader of `49a45f1` had reset.
 
 **Fix.** Heartbeats report the version of the watch, in every role. **Test.** `TestMemberFollowsALowerMapVersionAfterNodeLists`. **Cost.** None.
+
+## Follow-up: the only upgraded node loses its disk
+
+**Found by** the same test (`first_upgraded_node_cannot_rejoin.py`). `e462288` fails too.
+
+**Symptom.** That node waited for the cluster ID until a second node was upgraded, which the procedure forbids while one is down.
+
+**Cause.** An empty directory took its ID only from a peer, and `49a45f1` has none.
+
+**Fix.** It takes the ID of an upgraded prefix if it has registered there at its current address, and a running log node of `49a45f1` lists that address in its route.
+A new cluster on a used prefix has no such peer, and neither has one that lost all its log disks.
+
+**Test.** `TestEmptyDirectoryAdoptsTheUpgradedIDOnlyAsARegisteredAndListedMember`.
+
+**Cost and limits.** One GET and one call per attempt. A node that loses its disk before any node was upgraded must first rejoin with `49a45f1`, and one that also changes its address still waits.
+As for a directory with a log, the rule cannot distinguish two clusters from `49a45f1` with equal names and addresses, if one is given the other's prefix.
+
+**Rejected.** Accepting any peer that lacks the identity method, because a query node lacks it too.

@@ -3,7 +3,7 @@
 // Invariants:
 //  1. A prefix gets its ID once, from a conditional PUT of a log node that has stored that ID as its candidate.
 //  2. Any other directory gets its ID from a log node, over mutual TLS. Access to the prefix alone never
-//     makes a node a member, and the ID does not depend on the certificates.
+//     makes a node a member, and the ID does not depend on the certificates. adoptUpgradedID has the rule for an upgrade.
 //  3. A log node sends no Raft message before its directory has an ID.
 //  4. A node sends no other request to the object store before the prefix has shown the node's ID.
 //  5. A node writes no object outside identity/ before it has shown that it shares the log's bucket (nonce.go), and a
@@ -58,6 +58,8 @@ type Config struct {
 	IsFounder       bool
 	// FoundingConfiguration describes all that determines a founder's initial Raft groups.
 	FoundingConfiguration string
+	// IsListedBy reports whether peerAddress is a log node that has Address among its cluster's log nodes.
+	IsListedBy func(ctx context.Context, peerAddress string) bool
 	// CheckRestore returns errcode.InvalidArgument if a founder's flags contradict a restore in the prefix.
 	CheckRestore func(context.Context) error
 	FS           vfs.FS
