@@ -52,6 +52,21 @@ checked nor uploaded any. It is now logged as an error and skipped (`TestRollbac
 **Rejected.** A random term: the system shard ignores the reports of a leader with a lower term, so the map would stay stale after an accepted loss. Storing the position at which
 a start continued without the records: a rollback of one disk would restore it beside later records, and stop an intact shard.
 
+## Gaps in the receipts
+
+**Found by** an independent test of that change.
+
+| Script | Cause | Fix | Test |
+|---|---|---|---|
+| `poll_receipt_stops_only_one_replica.py` | Only the polling replica had the receipt, and the other two kept serving | Poll requests pass receipts on | `TestReceiptOfAPollShowsConsecutiveRollbacks` |
+| `receipt_without_record_id_is_ignored.py` | After a start without the store, no node knew a record's ID | The checkpoint stores it | `TestReceiptOfAStartWithoutTheStoreStopsTheNodeAfterItsUpload` |
+| `node_exits_before_uploading_lost_entry.py` | The node exited with the only copy of the evidence | It exits only after the upload | The same |
+| `past_clock_error_disables_receipts.py` | A term ahead of the clock repeated | It grows by a random amount below 65,536 | `TestRestartsFromATermAheadOfTheClockTakeDifferentTerms` |
+
+**Open.** In `latest_disks_do_not_recover_shard.py`, merely starting the latest disks does not recover. A replica that has followed the new history has the later term, so it wins the election and can erase the
+recovered writes. Shards that lost nothing have recorded entries that the latest disks lack, and stop. To a node, the return is a second rollback, and only the operator knows which history is meant.
+No automatic choice was tried. `docs/log.md` has the procedure.
+
 ## What remains undetectable
 
 Let a majority acknowledge a write and return to copies from just before it. Let no upload that covers it have reached the store, and every process that knew of it have ended.

@@ -82,6 +82,9 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 		}
 		c.state.Peers, c.obsoleteInstances = peers, nil
 	})
+	if recordID := s.recorder.storedID.Load(); recordID != c.state.RecordID {
+		c.state.RecordID, isChanged = recordID, true
+	}
 	if isChanged {
 		c.state.ReplaySequence = replaySequence
 		if c.state.SyncedSequence, err = s.wal.Sync(s.ctx); err != nil {

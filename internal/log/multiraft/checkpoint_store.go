@@ -49,6 +49,8 @@ type nodeState struct {
 	Peers                          map[string]peerRecord
 	// LearnedConfigs has the configuration that removed each destroyed replica. It leads a poll to the current members.
 	LearnedConfigs map[statemachine.ShardID]groupConfig `cbor:",omitempty"`
+	// RecordID is the last commitRecorder.storedID, for the receipts of a start without the object store.
+	RecordID uint64 `cbor:",omitempty"`
 }
 
 // replicaState is the Raft state that belongs to a replica's stored keys.

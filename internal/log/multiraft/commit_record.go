@@ -107,19 +107,20 @@ type commitRecorder struct {
 	// entries of each record, because after a rollback the latest one does not imply the others.
 	recordedEntries map[statemachine.ShardID][]logPosition
 	hasReadFailed   bool
-	// storedID is id once the object store has a record with it.
+	// storedID is id once the object store has a record with it. Before the first read, it is nodeState.RecordID.
 	storedID atomic.Uint64
 	// deletedIDs has a key for each Receipt.RecordID that was not found.
 	deletedIDs sync.Map
 
-	uploadLock     semaphore // guards the fields below
-	id             uint64
-	ownPoints      commitPoints
-	needsUpload    bool
-	key            string
-	tag            objectstore.ETag
-	uploadCount    int // to key
-	supersededKeys []string
+	uploadLock      semaphore // guards the fields below
+	id              uint64
+	ownPoints       commitPoints
+	needsUpload     bool
+	verifiedEntries map[statemachine.ShardID]logPosition // of receipts, until ownPoints is uploaded
+	key             string
+	tag             objectstore.ETag
+	uploadCount     int // to key
+	supersededKeys  []string
 }
 
 func (c *commitRecorder) runRecorder() error {
@@ -153,12 +154,16 @@ func (c *commitRecorder) updateRecord(timeout time.Duration) error {
 		}
 	}
 	s.runLocked(func() { c.needsUpload = c.ownPoints.mergePoints(c.capturePoints()) || c.needsUpload })
-	entries, err := c.verifyReceipts(ctx)
+	err := c.verifyReceipts(ctx)
 	if c.needsUpload && ctx.Err() == nil {
 		err = cmp.Or(c.uploadRecord(ctx), err)
 	}
-	// This follows the upload, because it can end the session.
-	for group, entry := range entries {
+	if c.needsUpload {
+		return cmp.Or(err, ctx.Err())
+	}
+	// This needs the upload, because it can end the session.
+	for group, entry := range c.verifiedEntries {
+		delete(c.verifiedEntries, group)
 		s.runLocked(func() {
 			c.addRecordedEntry(group, entry)
 			if r := s.replicas[group]; r != nil {
@@ -239,7 +244,7 @@ func (c *commitRecorder) loadRecords(ctx context.Context) error {
 		return err
 	}
 	points := commitPoints{}
-	c.ownPoints = commitPoints{}
+	c.ownPoints, c.verifiedEntries = commitPoints{}, map[statemachine.ShardID]logPosition{}
 	for _, record := range records {
 		points.mergePoints(record.points)
 		if strings.HasPrefix(record.key, c.getOwnKeyPrefix()) {
@@ -297,7 +302,9 @@ func (c *commitRecorder) uploadRecord(ctx context.Context) (err error) {
 		return err
 	}
 	c.tag, c.needsUpload, c.uploadCount = tag, false, (c.uploadCount+1)%maxUploadsPerKey
-	c.storedID.Store(c.id)
+	if c.storedID.Swap(c.id) != c.id {
+		c.session.checkpointer.wakeSignal.send()
+	}
 	// The next upload repeats a failed deletion.
 	c.supersededKeys = slices.DeleteFunc(c.supersededKeys, func(key string) bool { return store.DeleteObject(ctx, key) == nil })
 	return nil
@@ -349,6 +356,7 @@ func (r *Replica) stopIfRecordedEntryIsLost() {
 	case lostEntry == logPosition{}:
 	case r.restart.isExcludedFromRaft():
 		r.restart.isDiverged, r.restart.isRecordedEntryLost = true, true
+		r.addPolledReceipt(Receipt{lostEntry.Term, lostEntry.Index, r.GetRecordID()}) // Running members do not read the records again.
 	default: // The replica was confirmed before the node knew of the entry. The next start excludes it.
 		r.session.fail(errcode.Errorf(errcode.Internal, "group=%d has last_entry=%+v without the committed entry=%+v: %s",
 			r.group, r.getLastEntry(), lostEntry, rollbackRemedy))

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
@@ -16,6 +17,8 @@ const pollTimeout = 5 * time.Second
 type pollRequest struct {
 	// Configs holds the committed configuration of each polled round.
 	Configs map[statemachine.ShardID]groupConfig
+	// Receipts holds the sender's polledReceipts. Releases up to 4c73e20 ignore it.
+	Receipts map[statemachine.ShardID][]Receipt `cbor:",omitempty"`
 }
 
 type pollReply struct {
@@ -96,6 +99,9 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 					continue
 				}
 				poller.learnConfig(group, request.Configs[group])
+				for _, receipt := range request.Receipts[group] {
+					r.addPolledReceipt(receipt)
+				}
 				reply.Replicas[group] = replicaSummary{
 					ReplicaID: r.id, Term: r.term, LastEntry: r.getLastEntry(), Config: r.getCommittedConfig(),
 					NewestConfig: poller.learnedConfigs[group], StoredConfigVersion: r.checkpoint.Config.getVersion(),
@@ -147,11 +153,20 @@ func (poller *poller) sendPolls() {
 	}
 }
 
-func (poller *poller) fetchAnswers(target string, rounds map[statemachine.ShardID]*pollRound) (reply pollReply, err error) {
-	request := pollRequest{Configs: map[statemachine.ShardID]groupConfig{}}
+func (poller *poller) buildRequest(rounds map[statemachine.ShardID]*pollRound) pollRequest {
+	request := pollRequest{Configs: map[statemachine.ShardID]groupConfig{}, Receipts: map[statemachine.ShardID][]Receipt{}}
 	for group, round := range rounds {
 		request.Configs[group] = round.config
+		if r := poller.session.replicas[group]; r != nil && len(r.restart.polledReceipts) > 0 {
+			request.Receipts[group] = slices.Clone(r.restart.polledReceipts)
+		}
 	}
+	return request
+}
+
+func (poller *poller) fetchAnswers(target string, rounds map[statemachine.ShardID]*pollRound) (reply pollReply, err error) {
+	var request pollRequest
+	poller.session.runLocked(func() { request = poller.buildRequest(rounds) })
 	ctx, cancel := context.WithTimeout(poller.session.ctx, pollTimeout)
 	defer cancel()
 	body, err := poller.session.host.client.Call(ctx, target, methodPoll, wire.Marshal(request))

@@ -3,8 +3,6 @@ package multiraft
 import (
 	"context"
 	"slices"
-
-	"github.com/nerola/logvec/internal/log/statemachine"
 )
 
 // The commit records lack the entries since their last upload. A process that outlives a rollback still knows those: a client
@@ -13,6 +11,9 @@ import (
 
 // maxTermChangeCount bounds replicaState.TermChanges.
 const maxTermChangeCount = 32
+
+// maxPolledReceiptCount bounds what one replica adds to a poll request.
+const maxPolledReceiptCount = 4
 
 // Receipt names an entry that was committed in its own term.
 type Receipt struct {
@@ -35,7 +36,25 @@ func (r *Replica) recordTermChange(nextTerm uint64) {
 	changes = slices.Clip(changes[max(0, len(changes)+1-maxTermChangeCount):])
 	r.termChanges.Store(new(append(changes, termChange{logPosition{r.appliedTerm, r.appliedIndex}, nextTerm})))
 	r.stopIfRecordedEntryIsLost()
-	r.CheckReceipt(r.restart.polledReceipt)
+	r.checkPolledReceipts()
+}
+
+// addPolledReceipt keeps the latest receipt of each of the last maxPolledReceiptCount terms that polls have brought.
+func (r *Replica) addPolledReceipt(receipt Receipt) {
+	receipts := r.restart.polledReceipts
+	switch i := slices.IndexFunc(receipts, func(other Receipt) bool { return other.Term == receipt.Term }); {
+	case receipt.RecordID == 0:
+	case i < 0:
+		r.restart.polledReceipts = append(receipts[max(0, len(receipts)+1-maxPolledReceiptCount):], receipt)
+	case receipt.Index > receipts[i].Index:
+		receipts[i] = receipt
+	}
+}
+
+func (r *Replica) checkPolledReceipts() {
+	for _, receipt := range r.restart.polledReceipts {
+		r.CheckReceipt(receipt)
+	}
 }
 
 // hasSkippedEntry reports whether the applied entries have reached a later term without entry.
@@ -71,8 +90,8 @@ func (r *Replica) CheckReceipt(receipt Receipt) bool {
 	return isVoid
 }
 
-// verifyReceipts returns the entries of the unverified receipts whose records still exist, and adds them to ownPoints.
-func (c *commitRecorder) verifyReceipts(ctx context.Context) (map[statemachine.ShardID]logPosition, error) {
+// verifyReceipts adds the unverified receipts whose records still exist to ownPoints and verifiedEntries.
+func (c *commitRecorder) verifyReceipts(ctx context.Context) error {
 	receipts := map[*Replica]*Receipt{}
 	for _, r := range *c.session.host.replicas.Load() {
 		if receipt := r.unverifiedReceipt.Load(); receipt != nil {
@@ -80,13 +99,12 @@ func (c *commitRecorder) verifyReceipts(ctx context.Context) (map[statemachine.S
 		}
 	}
 	if len(receipts) == 0 {
-		return nil, nil
+		return nil
 	}
 	records, err := c.readRecords(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	entries := map[statemachine.ShardID]logPosition{}
 	for r, receipt := range receipts {
 		r.unverifiedReceipt.CompareAndSwap(receipt, nil)
 		if !slices.ContainsFunc(records, func(record storedRecord) bool { return record.id == receipt.RecordID }) {
@@ -97,8 +115,8 @@ func (c *commitRecorder) verifyReceipts(ctx context.Context) (map[statemachine.S
 		if r.hasSkippedEntry(point.Entry) {
 			point.LostEntry = point.Entry
 		}
-		entries[r.group] = point.Entry
+		c.verifiedEntries[r.group] = point.Entry
 		c.needsUpload = c.ownPoints.mergePoints(commitPoints{r.group: point}) || c.needsUpload
 	}
-	return entries, nil
+	return nil
 }

@@ -108,7 +108,7 @@ func TestReceiptOfAPollShowsConsecutiveRollbacks(t *testing.T) {
 		restoreLeader()
 		c.startNodes(leader, absent)
 		c.isStoreDown.Store(false)
-		c.checkRollbackFailure(follower)
+		c.checkRollbackFailure(follower, leader, absent)
 	})
 }
 
@@ -145,4 +145,71 @@ func TestOneCorruptResponseHidesNoRollback(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (n *testNode) captureReceipt() (receipt Receipt) {
+	s := n.host.session.Load()
+	s.runLocked(func() { receipt = s.replicas[0].captureReceipt() })
+	return receipt
+}
+
+// loseWriteOfAnOutage restarts an only node without the object store, and returns the receipt of a write that it then rolls back.
+func (c *testCluster) loseWriteOfAnOutage() Receipt {
+	time.Sleep(2 * commitRecordInterval)
+	c.stopAllNodes()
+	restoreDisks := copyDisks(c.nodes...)
+	c.isStoreDown.Store(true)
+	c.startNodes(c.nodes...)
+	c.writeToAllGroups(3, 64)
+	receipt := c.nodes[0].captureReceipt()
+	c.stopAllNodes()
+	restoreDisks()
+	c.isStoreDown.Store(false)
+	return receipt
+}
+
+// readOnlyStore refuses uploads until isWritable is set.
+type readOnlyStore struct {
+	objectstore.Store
+	isWritable atomic.Bool
+}
+
+func (s *readOnlyStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected objectstore.ETag) (objectstore.ETag, error) {
+	if !s.isWritable.Load() {
+		return "", fmt.Errorf("upload of key=%q is refused", key)
+	}
+	return s.Store.PutObjectIfMatch(ctx, key, data, expected)
+}
+
+func TestReceiptOfAStartWithoutTheStoreStopsTheNodeAfterItsUpload(t *testing.T) {
+	runCluster(t, 1, 1, 1, func(t *testing.T, c *testCluster) {
+		receipt, store := c.loseWriteOfAnOutage(), &readOnlyStore{Store: c.store}
+		c.store = store
+		c.startNodes(c.nodes...)
+		if _, leader := c.waitForLeader(0); leader.replica.CheckReceipt(receipt) {
+			t.Fatalf("the leader accepted receipt=%+v of a lost entry", receipt)
+		}
+		if time.Sleep(5 * time.Second); len(c.nodes[0].fatalErrors) > 0 {
+			t.Fatal("the node failed before it had uploaded the lost entry")
+		}
+		store.isWritable.Store(true)
+		c.checkRollbackFailure(c.nodes...)
+	})
+}
+
+func TestRestartsFromATermAheadOfTheClockTakeDifferentTerms(t *testing.T) {
+	runCluster(t, 1, 1, 1, func(t *testing.T, c *testCluster) {
+		s := c.nodes[0].host.session.Load()
+		s.runLocked(func() { s.replicas[0].becomeFollower(uint64(time.Now().Add(time.Hour).UnixMilli())) })
+		time.Sleep(2 * time.Second)
+		terms := map[uint64]bool{}
+		for range 3 {
+			terms[c.loseWriteOfAnOutage().Term] = true
+		}
+		if len(terms) == 1 {
+			t.Errorf("three starts from one disk had terms=%v, expected different ones", terms)
+		}
+		c.acceptDataLoss()
+		c.startNodes(c.nodes...)
+	})
 }

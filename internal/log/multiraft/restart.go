@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -48,8 +49,8 @@ type restartState struct {
 	confirmationTerm uint64
 	// voteFloor is zero once the replica's own log has reached it.
 	voteFloor logPosition
-	// polledReceipt is the latest of the answers that the replica got while it was unconfirmed.
-	polledReceipt Receipt
+	// polledReceipts come from the answers to an unconfirmed replica, whose requests pass them to the other members.
+	polledReceipts []Receipt
 	// round is nil while the replica does not poll.
 	round *pollRound
 }
@@ -77,7 +78,15 @@ func (r *Replica) isOnlyMember() bool {
 	return len(r.getNewestConfig().Members) == 1 && r.getNewestConfig().isVoter(r.id)
 }
 
-func getClockTerm() uint64 { return uint64(max(0, time.Now().UnixMilli())) }
+// generateUniqueTerm returns at least minTerm. The result is random if an earlier clock error has put minTerm ahead of the clock.
+func generateUniqueTerm(minTerm uint64) uint64 {
+	const maxSkewMilliseconds, randomTermCount = 1000, 1 << 16
+	clockTerm := uint64(max(0, time.Now().UnixMilli()))
+	if minTerm > clockTerm+maxSkewMilliseconds {
+		return minTerm + rand.Uint64N(randomTermCount)
+	}
+	return max(minTerm, clockTerm)
+}
 
 // tickRestart repeats the requests to all nodes, because one that has answered may have a newer configuration by now.
 func (r *Replica) tickRestart() {
@@ -85,13 +94,16 @@ func (r *Replica) tickRestart() {
 	if r.getLastEntry().compareTo(state.voteFloor) >= 0 {
 		state.voteFloor = logPosition{}
 	}
+	if r.session.tickCount%electionTicks == 0 && !state.isExcludedFromRaft() {
+		r.checkPolledReceipts() // A receipt or a snapshot may arrive after the change of the term.
+	}
 	switch tickCount := r.session.tickCount; {
 	case !state.needsRounds() && r.hasLiveLeader() && !r.needsReleasePoint():
 		state.round = nil
 	case !state.needsRounds() && tickCount%removalPollTicks != 0:
 	case state.isUnconfirmed && r.isOnlyMember():
 		if recorded := r.getRecordedEntry(); !r.awaitsCommitRecords() {
-			r.confirmRestart(max(r.term, recorded.Term, getClockTerm())+1, recorded)
+			r.confirmRestart(generateUniqueTerm(max(r.term, recorded.Term))+1, recorded)
 			r.checkRecordedEntry(nil)
 		}
 	case state.round == nil:
@@ -127,8 +139,8 @@ func (r *Replica) recordAnswer(name string, answer replicaSummary) {
 	s, state, round := r.session, &r.restart, r.restart.round
 	round.answers[name] = answer
 	r.recordReleasePoint(answer.Release)
-	if state.isUnconfirmed && answer.Receipt.RecordID != 0 && answer.Receipt.getEntry().compareTo(state.polledReceipt.getEntry()) > 0 {
-		state.polledReceipt = answer.Receipt
+	if state.isUnconfirmed {
+		r.addPolledReceipt(answer.Receipt)
 	}
 	s.poller.learnConfig(r.group, answer.getNewestConfig())
 	if r.getNewestConfig().getVersion() > round.config.getVersion() {
@@ -189,7 +201,7 @@ func (r *Replica) evaluateRound() (result roundResult, silentNodes []Node, hasDa
 		return answer.IsUnconfirmed || answer.ReplicaID != m.ReplicaID
 	}
 	if round.config.hasMajority(hasRestarted) {
-		result.term = max(result.term, getClockTerm())
+		result.term = generateUniqueTerm(max(result.term, r.term))
 	}
 	return result, silentNodes, hasData
 }
@@ -218,7 +230,7 @@ func (r *Replica) admitMessage(m *receivedMessage) bool {
 		r.restart.isDiverged = true
 		r.session.logger.Error("replica has committed entries that its leader lacks, because a majority of the disks has lost data",
 			"group", r.group, "commit_index", r.commitIndex, "leader", r.getNode(m.from).Name,
-			"remedy", "save a copy of this node's data directory, and restart the node with an empty one")
+			"remedy", "save a copy of this node's data directory, which may be the only one with those entries; then see docs/log.md, When a shard waits")
 		return false
 	}
 	return true

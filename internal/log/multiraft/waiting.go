@@ -27,7 +27,7 @@ const (
 	WaitForStore WaitReason = "store"
 )
 
-const rollbackRemedy = "a majority of the shard's disks has lost committed writes; start the nodes with their latest disks, or restore the cluster " +
+const rollbackRemedy = "a majority of the shard's disks has lost committed writes; return to the latest disks with the procedure in docs/log.md, or restore the cluster " +
 	"from a backup; to accept the loss instead, stop all log nodes and delete the objects below " + CommitRecordKeyPrefix
 
 const (
