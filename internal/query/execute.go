@@ -2,9 +2,12 @@ package query
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
@@ -26,6 +29,9 @@ const (
 )
 
 var errHedgeRefused = errcode.Errorf(errcode.Overloaded, "the collection is too large for a hedged read")
+
+// errDiskFull has a code after which the caller asks the next node.
+var errDiskFull = errcode.Errorf(errcode.Unavailable, "the disk of a query node is full")
 
 // executor answers operations from this node's views, and coordinates those of partitioned collections.
 type executor struct {
@@ -53,6 +59,11 @@ func needsNewBarrier(err error) bool {
 // to the coordinator.
 func (e *executor) executeOperation(ctx context.Context, op *operation) (_ answer, err error) {
 	defer panics.Recover(&err)
+	defer func() {
+		if errors.Is(err, blobcache.ErrFull) && e.config.Blobs.IsDiskFull() {
+			err = fmt.Errorf("%w: %w", errDiskFull, err)
+		}
+	}()
 	now := time.Now()
 	if len(op.snapshot.Partitions) > 0 {
 		return e.executePartitions(ctx, op, now)

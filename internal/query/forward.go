@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,7 +70,14 @@ func (f *forwarder) routeOperation(ctx context.Context, route routing.Route, op 
 			return f.forwardOperation(ctx, hedges, route, node, op)
 		}
 	}
-	return f.executeLocally(ctx, op)
+	answered, err := f.executeLocally(ctx, op)
+	if errors.Is(err, errDiskFull) || f.hasExhaustedRetries(ctx, node, op, err) {
+		if next := route.SelectNode(node); next != nil {
+			f.metrics.failoverCount.Inc()
+			return f.forwardOperation(ctx, f.hedges, route, next, op)
+		}
+	}
+	return answered, err
 }
 
 // forwardOperation asks node, and the following nodes of route if it fails.
@@ -98,7 +106,7 @@ func (f *forwarder) forwardOperation(ctx context.Context, hedges *hedgePolicy, r
 			}
 			return f.callNode(ctx, next, methodExecute, op, *body)
 		})
-		if !isNodeFailure(err) || ctx.Err() != nil {
+		if !isNodeFailure(err) && !f.hasExhaustedRetries(ctx, node, op, err) || ctx.Err() != nil {
 			return answered, err
 		}
 		if node = route.SelectNode(askedNodes...); node == nil || len(askedNodes) == maxNodeAttemptCount {

@@ -20,9 +20,9 @@ const (
 	probeTimeout    = 400 * time.Millisecond
 )
 
-// isStalled reports whether this node's reads of the collection's shard, or of the object store, make no progress.
+// isStalled reports whether this node's reads of the collection's shard, or of the object store, make no progress, or its disk is full.
 func (e *executor) isStalled(ctx context.Context, reference collection.Reference) bool {
-	if e.config.Blobs.IsStoreStalled() {
+	if e.config.Blobs.IsStoreStalled() || e.config.Blobs.IsDiskFull() {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -47,6 +47,12 @@ func (f *forwarder) probeNode(ctx context.Context, node *routing.Node, reference
 	reply, err := f.peers.Call(ctx, node.Address, methodProbe, wire.Marshal(&reference))
 	reader := wire.NewReader(reply)
 	return err == nil && reader.ReadBool()
+}
+
+// hasExhaustedRetries reports whether node has used all its barriers for op, and is stalled. A full disk has that effect. So has a
+// cache that is configured too small, but a failover would then only evict the views of the next node too.
+func (f *forwarder) hasExhaustedRetries(ctx context.Context, node *routing.Node, op *operation, err error) bool {
+	return errcode.GetCode(err) == errcode.Truncated && ctx.Err() == nil && f.probeNode(ctx, node, op.key.Collection)
 }
 
 // waitForStall returns once the last of askedNodes is stalled and the next node of route is not, or false if ctx ends first.

@@ -90,6 +90,8 @@ type Cache struct {
 	// capacityBytes is at most config.CapacityBytes.
 	capacityBytes int64
 	hasShrunk     bool
+	// diskFullTime is when a reader last got ErrFull because of the disk.
+	diskFullTime time.Time
 	// packs holds the small ranges of each blob. No inner map is empty.
 	packs         map[collection.ObjectID]map[span]rangeState
 	rangeCount    int

@@ -183,7 +183,9 @@ func (m *mapping) fetchRun(ctx context.Context, run *blockRun, priority priority
 			blockData := data[stored.position-bounds.position:][:stored.length]
 			err := m.storeRange(blockData, stored.position)
 			if err != nil && priority == priorityForeground {
-				err = m.storeInMemory(blockData, stored.position, err)
+				if err = m.storeInMemory(blockData, stored.position, err); err != nil {
+					m.cache.recordStoreError(err)
+				}
 			}
 			if err != nil {
 				return err

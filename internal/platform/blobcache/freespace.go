@@ -2,6 +2,8 @@ package blobcache
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,6 +28,23 @@ func ReadDiskSpace(directory string) (DiskSpace, error) {
 	err := unix.Statfs(directory, &status)
 	blockSize := uint64(status.Bsize)
 	return DiskSpace{AvailableBytes: int64(status.Bavail * blockSize), TotalBytes: int64(status.Blocks * blockSize)}, err
+}
+
+// recordStoreError takes the error of a reader's block that fits neither the disk nor the overflow memory.
+func (c *Cache) recordStoreError(err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, isWriteError := errors.AsType[*fs.PathError](err); isWriteError || c.capacityBytes < c.config.CapacityBytes {
+		c.diskFullTime = time.Now()
+	}
+}
+
+// IsDiskFull reports whether a reader got ErrFull within diskFullDuration because of the disk, and not of Config.CapacityBytes.
+func (c *Cache) IsDiskFull() bool {
+	const diskFullDuration = 2 * time.Second
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Since(c.diskFullTime) < diskFullDuration
 }
 
 // fitToFreeSpace sets the capacity so that the reserve stays free, and evicts the excess.
