@@ -64,9 +64,12 @@ func ReadRunningDescription(dataDirectory string) (Description, error) {
 // OpenStore connects to the object store of a running cluster. Otherwise it serves the stored objects
 // from this process, read-only.
 func OpenStore(ctx context.Context, dataDirectory string) (*Store, error) {
-	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: readinessProbeTimeout}
+	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	description, err := ReadRunningDescription(dataDirectory)
-	if err != nil || len(description.Nodes) == 0 || !probeReadiness(ctx, client, description.Nodes[0]) {
+	probeCtx, cancel := context.WithTimeout(ctx, readinessProbeTimeout)
+	defer cancel()
+	// A stopped object store refuses the connection, so a probe timeout means that it is running.
+	if err != nil || len(description.Nodes) == 0 || (!probeReadiness(probeCtx, client, description.Nodes[0]) && probeCtx.Err() == nil) {
 		return openStoredObjects(dataDirectory, true)
 	}
 	store, err := connectToStore(description)

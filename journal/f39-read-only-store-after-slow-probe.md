@@ -1,0 +1,13 @@
+# F39: a slow object store of `logvec up` was opened read-only
+
+**Found by** an independent test of operator procedures.
+
+**Symptom.** `backup create` failed once with 405 "opened read-only" beside injected faults.
+
+**Cause.** `OpenStore` treated a readiness probe's timeout of 1 s as a stopped object store.
+
+**Fix.** While `up` holds its lock, a probe timeout selects the running store. A refused connection still selects the read-only one.
+
+**Test.** `TestOpenStoreFallsBackOnlyForAStoppedObjectStore`.
+
+**Cost.** Commands that only read now also wait for a paused object store.
