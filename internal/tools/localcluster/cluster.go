@@ -153,6 +153,9 @@ func (c *Cluster) startChildren(ctx context.Context) error {
 	if err := c.omitRetiredNodes(ctx); err != nil {
 		return err
 	}
+	if err := removeUnusedCaches(c.options.DataDirectory, c.GetDescription().Nodes); err != nil {
+		return err
+	}
 	if err := c.startRoles(ctx, RoleLog, RoleQuery, RoleCompactor); err != nil {
 		return err
 	}
