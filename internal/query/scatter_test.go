@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
@@ -170,6 +171,7 @@ func TestPartitionsReceiveSmallWritesFromTheCoordinator(t *testing.T) {
 		cluster.growUntilSplit(model, 3, func() {})
 		cluster.truncateLog()
 		model.checkCount(node)
+		synctest.Wait() // The last split loads its partitions in the background, with barriers.
 		cluster.barrierCount.Store(0)
 		for range 100 {
 			model.insertRows(4)
