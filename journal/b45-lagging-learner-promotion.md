@@ -17,3 +17,15 @@ and a learner was current for only a moment. A learner that commits will need th
 **Tests.** `TestLearnerIsPromotedOnlyAfterTheWritesDuringItsSnapshot` fails without the fix. `TestLearnerWithAConstantLagIsPromoted` covers the timeout.
 
 **Cost.** A move lasts until its replica is current: 63 s instead of 35 s in the script. A learner that does not gain on the writes still delays them by its lag, if a voter is down.
+
+## A regression: silences restarted the timeout
+
+**Found by** an independent test of this fix (`paused_learner_is_never_promoted.py`). A successor with a round trip of 260 ms paused for 0.8 s every 20 s.
+It never became a voter, so its shards kept two live voters and `cluster drain` timed out.
+
+**Cause.** A silence of 0.6 s cleared the learner's progress, and with it the timeout of 30 s.
+
+**Fix.** A silence only suspends the timeout, until the learner is within 2,048 entries again. If the silence counted, a learner would be promoted with its whole backlog after a long outage.
+One whose outage begins just before the timeout can still be promoted with up to 2,048 entries of lag.
+
+**Test.** `TestLaggingLearnerWithPeriodicPartitionsIsPromoted` fails without the fix.

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3/tracker"
@@ -26,6 +27,8 @@ type learnerProgress struct {
 	minLagTick int64
 	// stableTick follows its last lag by minCurrentTicks.
 	stableTick int64
+	// suspensionTick is nonzero from a silence until isCaughtUp is true again. That interval does not count toward a timeout.
+	suspensionTick int64
 }
 
 // checkPromotion updates a learner's progress, and reports whether it may become a voter. It first receives the entries
@@ -34,11 +37,16 @@ func (r *Replica) checkPromotion(id uint64) bool {
 	learner, progress, tick := &r.remotes[id].learnerProgress, r.getProgress(id), r.session.tickCount
 	lag := r.commitIndex - min(progress.Match, r.commitIndex)
 	switch {
-	case progress.State == tracker.StateSnapshot, !r.session.isRecent(r.remotes[id].lastHeardTick), learner.term != r.term && !r.isCaughtUp(id):
+	case progress.State == tracker.StateSnapshot, learner.term != r.term && !r.isCaughtUp(id):
 		*learner = learnerProgress{}
 		return false
+	case !r.session.isRecent(r.remotes[id].lastHeardTick), learner.suspensionTick != 0 && !r.isCaughtUp(id):
+		learner.suspensionTick = cmp.Or(learner.suspensionTick, tick)
+		return false
 	case learner.term != r.term, lag < learner.minLag-learner.minLag/lagNoiseDivisor:
-		learner.term, learner.minLag, learner.minLagTick = r.term, lag, tick
+		learner.term, learner.minLag, learner.minLagTick, learner.suspensionTick = r.term, lag, tick, 0
+	case learner.suspensionTick != 0:
+		learner.minLagTick, learner.suspensionTick = learner.minLagTick+tick-learner.suspensionTick, 0
 	}
 	isCurrent, timeoutTicks := r.isCaughtUp(id) && (lag == 0 || r.hasRecentEntries(id)), maxLearnerStallTicks
 	if !isCurrent {

@@ -46,3 +46,28 @@ func TestLearnerWithAConstantLagIsPromoted(t *testing.T) {
 		t.Errorf("longest_write=%v, expected at most five times sync_delay=%v", longestWrite, syncDelay)
 	}
 }
+
+func TestLaggingLearnerWithPeriodicPartitionsIsPromoted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4, 3, 1)
+		c.startNodes(c.nodes...)
+		c.checkConvergence()
+		c.stopNode(c.nodes[2])
+		_, leader := c.waitForLeader(0)
+		learner := c.nodes[3]
+		learner.disk.SyncDelay.Store(int64(400 * time.Millisecond))
+		stopWrites := c.startWrites(0, 100*time.Millisecond, 64)
+		defer stopWrites()
+		c.setPlacement(0, c.nodes[0], c.nodes[1], learner)
+		for range 4 {
+			time.Sleep(15 * time.Second)
+			if slices.ContainsFunc(leader.replica.GetStatus().Members, func(m Member) bool { return m.Name == learner.Name && !m.IsLearner }) {
+				return
+			}
+			c.network.Isolate(learner.Address)
+			time.Sleep(time.Second)
+			c.network.Reconnect(learner.Address)
+		}
+		t.Errorf("node=%s is no voter after 63s:\n%s", learner.Name, c.formatStatuses())
+	})
+}
