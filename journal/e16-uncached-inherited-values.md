@@ -27,3 +27,7 @@ index build, up to five times. The fold copies values below 1 KiB, fetches their
 
 **Open.** The script still peaks at 239 to 265 MiB, above its limit of 187 MiB. A heap profile shows upload buffers, the index, its sample and garbage, because
 a heap grows by 256 MiB before a collection. With `GOGC=10` the peak fell from 345 to 143 MiB, and with 36,000 records from 992 to about 480 MiB.
+
+**Regression.** An independent test of this fix (`uncached_flush_refetches_released_blocks.py`) updated records in random order. The fold downloaded the released
+blocks again for every 1,024 operations. A block is now released only once (`TestStreamedFlushFetchesABlockAtMostTwice`, which fetched 278 MB of a
+segment of 48 MB before). Such updates therefore keep the blocks of their small values in memory again, as before the fix.

@@ -101,7 +101,7 @@ func (s *Indexed) ReadVectors(ctx context.Context, source StreamSource, firstRow
 	return stream.buffer[vectors.position-stream.position:][:vectors.length], nil
 }
 
-// iterateFetchedTextBlocks yields the blocks that FetchRows has fetched, and that hold only documents, URIs or metadata.
+// iterateFetchedTextBlocks yields the blocks that FetchRows has fetched once, and that hold only documents, URIs or metadata.
 func (s *Indexed) iterateFetchedTextBlocks() iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for _, column := range [...]Column{ColumnDocument, ColumnURI, ColumnMetadata} {
@@ -110,7 +110,7 @@ func (s *Indexed) iterateFetchedTextBlocks() iter.Seq[int] {
 			}
 			section := s.directory.columns[column].values
 			for block := countBlocks(section.position); block < (section.position+section.length)/blockSize; block++ {
-				if s.file.verifiedBlocks[block/64].Load()&(1<<(block%64)) != 0 && !yield(block) {
+				if s.file.verifiedBlocks[block/64].Load()&(1<<(block%64)) != 0 && !s.releasedBlocks[block] && !yield(block) {
 					return
 				}
 			}
@@ -127,9 +127,13 @@ func (s *Indexed) MeasureFetchedText() (sizeBytes int) {
 }
 
 // ReleaseFetchedText invalidates the documents, URIs and metadata that FetchRows has fetched. source is the segment's Source.
-// The caller must be the segment's only user.
+// The caller must be the segment's only user. A block that was fetched again stays, so none is downloaded more than twice.
 func (s *Indexed) ReleaseFetchedText(source StreamSource) {
+	if s.releasedBlocks == nil {
+		s.releasedBlocks = map[int]bool{}
+	}
 	for block := range s.iterateFetchedTextBlocks() {
+		s.releasedBlocks[block] = true
 		s.file.verifiedBlocks[block/64].And(^(uint64(1) << (block % 64)))
 		source.ReleaseRange(int64(block)*blockSize, blockSize)
 	}

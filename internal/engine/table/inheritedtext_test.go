@@ -17,7 +17,7 @@ import (
 // streamingFetcher opens files that are a segment.StreamSource, and counts the bytes that they retain.
 type streamingFetcher struct {
 	table.Fetcher
-	retainedBytes atomic.Int64
+	retainedBytes, fetchedBytes atomic.Int64
 }
 
 type streamingFile struct {
@@ -40,6 +40,7 @@ func (f streamingFile) FetchRange(ctx context.Context, position, length int64) e
 	for block := position / streamedBlockBytes; block*streamedBlockBytes < position+length; block++ {
 		if _, isFetched := f.fetchedBlocks.LoadOrStore(block, true); !isFetched {
 			f.fetcher.retainedBytes.Add(streamedBlockBytes)
+			f.fetcher.fetchedBytes.Add(streamedBlockBytes)
 		}
 	}
 	return f.File.FetchRange(ctx, position, length)
@@ -118,7 +119,7 @@ func TestStreamedFlushDoesNotRetainInheritedMetadata(t *testing.T) {
 }
 
 // requireStreamedFlush requires the output of a flush of batches with the cache, and at most maxRetainedBytes of its inputs at its end.
-func requireStreamedFlush(t *testing.T, stored *storedCollection, batches []byte, maxRetainedBytes int64) {
+func requireStreamedFlush(t *testing.T, stored *storedCollection, batches []byte, maxRetainedBytes int64) (fetchedBytes int64) {
 	t.Helper()
 	streaming, outputs, offset := &streamingFetcher{Fetcher: stored.store}, [2]bytes.Buffer{}, stored.manifest.CompactedOffset
 	for index, fetcher := range []table.Fetcher{stored.store, streaming} {
@@ -133,6 +134,7 @@ func requireStreamedFlush(t *testing.T, stored *storedCollection, batches []byte
 	if retainedBytes := streaming.retainedBytes.Load(); retainedBytes > maxRetainedBytes {
 		t.Errorf("retained_bytes=%d, expected at most %d", retainedBytes, maxRetainedBytes)
 	}
+	return streaming.fetchedBytes.Load()
 }
 
 func TestStreamedFlushDoesNotRetainInheritedVectors(t *testing.T) {
@@ -202,5 +204,24 @@ func TestFlushDoesNotCopyGrownMetadata(t *testing.T) {
 	})
 	if !bytes.HasPrefix(output.Bytes()[4:], record.AppendMetadata(nil, fields)) {
 		t.Error("the metadata after the vector differs from the merged fields")
+	}
+}
+
+func TestStreamedFlushFetchesABlockAtMostTwice(t *testing.T) {
+	const rowCount, segmentBytes = 24_000, 50 << 20
+	stored := newStoredCollection()
+	stored.config.SetMaxWholeReadBytes(1)
+	var rows, updates []record.Record
+	for index := range rowCount {
+		id := fmt.Appendf(nil, "%010d", index)
+		rows = append(rows, record.Record{ID: id, Vector: []float32{float32(index)}, Document: bytes.Repeat(id, 100), URI: bytes.Repeat(id, 99)})
+	}
+	// Every 2,048 updates touch all blocks.
+	for index := range 8192 {
+		updates = append(updates, makeOperand(string(rows[index*17%rowCount].ID), record.Field{Key: []byte("n"), Value: makeInt(index)}))
+	}
+	stored.flushIndexed(t, appendBatch(nil, record.OperationAdd, nil, rows...))
+	if fetchedBytes := requireStreamedFlush(t, stored, appendBatch(nil, record.OperationUpdate, nil, updates...), segmentBytes); fetchedBytes > 2*segmentBytes {
+		t.Errorf("fetched_bytes=%d, expected at most %d", fetchedBytes, 2*segmentBytes)
 	}
 }
