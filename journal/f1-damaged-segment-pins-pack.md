@@ -49,3 +49,16 @@ On real processes the failing merge often claimed the delta first, so every seco
 **Test.** `TestDamagedCollectionDoesNotKeepIntactPacks`.
 
 **Limits.** The move waits for up to two backoffs, about 50 s. An indexed segment that partitions share is still moved only by merges.
+
+## Fixed: a failing copy starved the later packs
+
+**Found by** an independent test of that fix, `damaged_pack_starves_intact_packs.py`. An unpartitioned, damaged collection still kept every later pack.
+
+**Cause.** Rewrites start at the oldest pack, and failures shrink a job to one task. The copy of the damaged segment took every attempt of its collection.
+
+**Fix.** A job that ends with a failing collection also moves that collection's segments out of its other due packs. Tasks fail separately. The timeout
+of 5 s applies to a copy or concatenation only beside another collection, so that a slow copy still completes in such a job.
+
+**Test.** `TestFailingCopyDoesNotStarveLaterPacks`.
+
+**Limit.** The move waits for one backoff and a handover, up to 28 s.

@@ -223,7 +223,9 @@ func (r *jobRun) buildPackSegment(ctx context.Context, plan *segmentPlan, fetche
 		return r.buildSegment(ctx, plan, fetcher, segmentCaches{}, pack)
 	}
 	taskContext := ctx
-	if len(r.job.Inputs) > 1 {
+	// The shard never separates the moves of one failing collection, so they get no timeout.
+	hasOtherCollection := slices.ContainsFunc(r.job.Inputs, func(input shard.Input) bool { return input.ID != plan.input.ID })
+	if hasOtherCollection || len(r.job.Inputs) > 1 && plan.input.Kind == shard.TaskMerge {
 		var cancel context.CancelFunc
 		taskContext, cancel = context.WithTimeout(ctx, packTaskTimeout)
 		defer cancel()

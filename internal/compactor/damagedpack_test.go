@@ -87,3 +87,32 @@ func TestDamagedCollectionDoesNotKeepIntactPacks(t *testing.T) {
 		f.expectRowCount(damaged, 320)
 	})
 }
+
+func TestFailingCopyDoesNotStarveLaterPacks(t *testing.T) {
+	config := shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay, PurgeAge: time.Minute}
+	runWithFixture(t, config, func(f *fixture) {
+		damaged, first, second := f.createCollection(0), f.createCollection(1), f.createCollection(2)
+		f.appendBatch(damaged, makeBatch(record.OperationAdd, 0, 10, "intact"))
+		f.appendBatch(first, makeBatch(record.OperationAdd, 0, 1, "first"))
+		f.startCompactor(Config{PollInterval: time.Second})
+		time.Sleep(10 * time.Second)
+		key := f.getManifest(damaged).Segments[0].Object.FormatKey() + ".000000"
+		blob, err := f.store.GetObject(f.Context(), key)
+		f.expectSuccess(err)
+		f.expectSuccess(f.store.PutObject(f.Context(), key, bytes.ReplaceAll(blob, []byte("intact"), []byte("broken"))))
+		f.expectSuccess(f.client.DeleteCollection(f.Context(), first.ID))
+		time.Sleep(2 * config.PurgeAge)
+		f.appendBatch(damaged, makeBatch(record.OperationAdd, 10, 1, "later"))
+		f.appendBatch(second, makeBatch(record.OperationAdd, 0, 1, "secret"))
+		time.Sleep(10 * time.Second)
+		if pack := f.getManifest(second).Segments[0].Object; f.getManifest(damaged).Segments[1].Object != pack {
+			f.Fatalf("the damaged collection has no delta in pack=%v", pack)
+		}
+		f.expectSuccess(f.client.DeleteCollection(f.Context(), second.ID))
+		if time.Sleep(config.PurgeAge + 30*time.Second); f.isTextStored("secret") {
+			f.Errorf("the deleted collection is stored after purge_age=%s and one backoff", config.PurgeAge)
+		}
+		f.expectSuccess(f.store.PutObject(f.Context(), key, blob))
+		f.expectRowCount(damaged, 11)
+	})
+}

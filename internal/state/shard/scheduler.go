@@ -368,10 +368,12 @@ func (p *planner) planPackMerge() {
 
 // planRewrites copies the live segments out of packs that are under half live or hold old dead rows.
 func (p *planner) planRewrites() {
+	var visitedPacks []collection.ObjectID
 	p.rewriteQueue.Ascend(func(pack *objectState) bool {
 		if pack.rewriteKey > makeQueueKey(p.now) {
 			return false
 		}
+		visitedPacks = append(visitedPacks, pack.id)
 		for _, member := range pack.members {
 			c := p.collections.getSlot(member)
 			// Polls repeat this scan while the copies run, so it skips busy small collections without decoding them.
@@ -381,11 +383,27 @@ func (p *planner) planRewrites() {
 			}
 			p.addRewrites(c, pack.id)
 			if !p.hasRoom() {
+				if c.failureCount > 0 {
+					p.addLaterRewrites(c, visitedPacks)
+				}
 				return false
 			}
 		}
 		return true
 	})
+}
+
+// addLaterRewrites moves the segments of c out of its other due packs, regardless of maxTasks. A collection has one backoff, so a
+// copy that always fails would otherwise take every attempt.
+func (p *planner) addLaterRewrites(c *collectionState, visitedPacks []collection.ObjectID) {
+	entries := c.getEntries()
+	for index, taskLimit := 0, p.getTaskLimit(entries); index < len(entries) && len(p.tasks) < taskLimit && p.byteCount < maxPackBytes; index++ {
+		pack := p.objects[entries[index].Object]
+		if pack.rewriteKey != notQueued && pack.rewriteKey <= makeQueueKey(p.now) && !slices.Contains(visitedPacks, pack.id) {
+			visitedPacks = append(visitedPacks, pack.id)
+			p.addRewrites(c, pack.id)
+		}
+	}
 }
 
 // addRewrites moves a collection's segments out of a pack. If that would copy most of a collection that
