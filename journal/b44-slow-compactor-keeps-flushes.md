@@ -13,8 +13,25 @@ releases ignore the list. The scripts then had no refused write.
 **Tests.** `TestFlushesLeaveABlockedCompactor` fails without the fix. `TestFlushThatIsSlowOnEveryCompactorCompletes` caught a first version with a fixed
 backoff of one minute between revocations: compactors that lost the race for the job revoked it again after each minute.
 
-**Cost and limits.** A flush that is slow everywhere starts again on each compactor of its shard once in 5 minutes, and suspends each but the last
+**Cost and limits.** A flush that is slow everywhere although uploads are fast starts again on each compactor of its shard once in 5 minutes, and suspends each but the last
 for 15 s. For a minute after a slow flush, a compactor acquires pack flushes 1 s later. The takeover needs this release on the leader and on the healthy
 compactor. A large merge that is blocked on a disk still keeps its lease for 2 hours, which delays its shard's deletions.
 
 **Rejected.** A timeout in the leader cannot distinguish one slow compactor from a slow object store, on which no flush would ever complete.
+
+## Regression and gap: past flushes do not show the present rate
+
+**Found by** an independent test of this fix. With four compactors and every PUT at 0.8 MB/s, they revoked each other's flushes until 30% of the writes
+got 429 (`slow_store_revocations_refuse_writes.py`). After a store outage of 15 s, the original bug recurred (`store_outage_disables_flush_takeover.py`).
+
+**Cause.** A compactor counted as fast unless it had had a slow flush within 5 minutes. An idle, slow one passed that test, and a recovered one failed it.
+
+**Fix.** Before a revocation, a compactor uploads a probe of 8 MiB below the slow job's prefix, with a timeout of 2 s. The backoff of 5 minutes starts only when
+it loses a flush, or its own takeover was slow too. A compactor that has just revoked a flush does not yield it.
+
+**Tests.** `TestIdleCompactorWithASlowStoreRevokesNoFlush` and `TestCompactorRevokesAFlushSoonAfterItsOwnSlowFlush` fail without the fix.
+`TestSlowFlushCompletesAlthoughEveryProbeIsFast` caught a first version without a backoff for the compactor that lost the flush.
+`TestRandomHistoryMatchesModel` caught probes that shared a key.
+
+**Cost and limits.** While another's flush is slow, a compactor uploads a probe about every 10 to 17 s. If that job
+commits, the orphan sweep deletes the probe. A compactor below 4 MiB/s per request takes nothing over. The probe does not measure log reads or the CPU.

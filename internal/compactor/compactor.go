@@ -135,6 +135,7 @@ type Compactor struct {
 	isProbingStore atomic.Bool
 	uploads        uploadTracker
 	shortJobs      shortJobTracker
+	uploadProbe    uploadProbe
 	// purgeAge is the time.Duration that a shard last reported, or 0.
 	purgeAge atomic.Int64
 

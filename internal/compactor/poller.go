@@ -48,6 +48,8 @@ type shardPoller struct {
 	deletionSuspension suspension
 	// lastRevocation is nil once a flush has committed.
 	lastRevocation atomic.Pointer[revocation]
+	// isRevoking is set during revokeSlowFlushes, whose probe must not delay the polls.
+	isRevoking atomic.Bool
 }
 
 func (p *shardPoller) getScope() shard.JobScope {
@@ -77,13 +79,18 @@ func (p *shardPoller) pollShard(ctx context.Context) {
 			continue
 		}
 		p.purgeAge.Store(int64(due.PurgeAge))
-		p.revokeSlowFlushes(ctx, due.SlowFlushes)
+		if len(due.SlowFlushes) > 0 && p.isRevoking.CompareAndSwap(false, true) {
+			p.goroutines.Go(func() {
+				defer p.isRevoking.Store(false)
+				p.revokeSlowFlushes(ctx, due.SlowFlushes)
+			})
+		}
 		for _, class := range due.Classes {
 			if class < shard.ClassCount && p.isAcquiring[class].CompareAndSwap(false, true) {
 				p.goroutines.Go(func() { p.acquireAndRun(ctx, class) })
 			}
 		}
-		if last := p.lastRevocation.Load(); last != nil && time.Since(last.time) < takeoverPollDuration {
+		if p.isTakingOver() {
 			due.PollDelay = min(due.PollDelay, takeoverPollDelay)
 		}
 		timer.Reset(clock.GetPollDelay(cmp.Or(p.config.PollInterval, due.PollDelay)))
@@ -116,7 +123,7 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
 	if p.shouldYieldJob(class) {
 		clock.SleepFor(ctx, yieldDelay)
 	}
-	if class == shard.ClassFlush && p.shortJobs.hasSlowFlush(slowYieldDuration) && p.hasOtherCompactor() {
+	if class == shard.ClassFlush && p.shortJobs.hasSlowFlush(slowYieldDuration) && p.hasOtherCompactor() && !p.isTakingOver() {
 		clock.SleepFor(ctx, slowYieldDelay)
 	}
 	if p.isSuspended(class) {

@@ -3,25 +3,32 @@ package compactor
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
 // A compactor with a slow link or a stalled disk still renews its leases, and its flushes retain the log of all collections. Another
-// compactor therefore revokes them, but only if its own flushes are fast. If all are slow, each keeps its jobs.
+// compactor therefore revokes them, but only after a fast probe upload. If all are slow, each keeps its jobs.
 const (
 	// slowFlushDuration is below the shard's, so that a compactor never revokes its own flush.
 	slowFlushDuration = shard.SlowFlushDuration * 4 / 5
-	// A compactor revokes nothing for slowFlushBackoff after a slow flush, so a flush that is slow everywhere moves to each at most once.
+	// A compactor that loses a flush, or starts a slow one within slowYieldDuration of its own revocation, revokes nothing until it has
+	// had no slow flush for slowFlushBackoff, so a flush that is slow everywhere moves to each at most once.
 	slowFlushBackoff = flushTimeout
 	// For slowYieldDuration after a slow flush, a compactor waits for slowYieldDelay, in which another primary can take the next one.
 	slowYieldDelay, slowYieldDuration = time.Second, time.Minute
 	// After a revocation, a secondary polls as often as a primary until the backoff of the revoked tasks has ended.
 	takeoverPollDelay, takeoverPollDuration = 250 * time.Millisecond, 3 * time.Second
+	// One part within uploadProbeTimeout is the rate of the largest pack within slowFlushDuration.
+	uploadProbeTimeout = slowFlushDuration / 4
+	// minProbeSequence exceeds the sequence of every blob of a flush. That of a probe is random, because no key is written twice.
+	minProbeSequence = 1 << 30
 )
 
 var errFlushTakenOver = errors.New("job canceled, because another compactor has revoked a slow flush of this one")
@@ -31,7 +38,8 @@ type shortJobTracker struct {
 	mutex sync.Mutex // guards the fields below
 	runs  []*jobRun
 	// slowFlushTime is when the last slow flush ended.
-	slowFlushTime time.Time
+	slowFlushTime                  time.Time
+	revocationTime, backoffEndTime time.Time
 }
 
 // isSlowFlush applies to a job of a shortJobTracker.
@@ -51,6 +59,9 @@ func (t *shortJobTracker) removeJob(run *jobRun) {
 	if index := slices.Index(t.runs, run); index >= 0 {
 		if t.runs = slices.Delete(t.runs, index, index+1); run.isSlowFlush() {
 			t.slowFlushTime = time.Now()
+			if run.startTime.Sub(t.revocationTime) < slowYieldDuration || run.startTime.Before(t.backoffEndTime) {
+				t.backoffEndTime = time.Now().Add(slowFlushBackoff)
+			}
 		}
 	}
 }
@@ -62,6 +73,49 @@ func (t *shortJobTracker) hasSlowFlush(interval time.Duration) bool {
 	return slices.ContainsFunc(t.runs, (*jobRun).isSlowFlush) || time.Since(t.slowFlushTime) < interval
 }
 
+func (t *shortJobTracker) canRevoke() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return !slices.ContainsFunc(t.runs, (*jobRun).isSlowFlush) && time.Now().After(t.backoffEndTime)
+}
+
+func (t *shortJobTracker) recordRevocation() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.revocationTime = time.Now()
+}
+
+// uploadProbe holds the last measurement of a compactor's upload rate, which its pollers share.
+type uploadProbe struct {
+	failureSuspension suspension
+	mutex             sync.Mutex // is held during a probe, and guards successTime
+	successTime       time.Time
+}
+
+// probeUploadRate reports whether the compactor uploads one part within uploadProbeTimeout. The blob has the prefix of the job
+// epoch, so that job's revocation deletes it, or else the orphan sweep.
+func (p *shardPoller) probeUploadRate(ctx context.Context, epoch collection.FencingEpoch) bool {
+	probe := &p.uploadProbe
+	if probe.failureSuspension.isActive() || !probe.mutex.TryLock() {
+		return false
+	}
+	defer probe.mutex.Unlock()
+	if time.Since(probe.successTime) < shard.SlowFlushDuration {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, uploadProbeTimeout)
+	defer cancel()
+	object := collection.ObjectID{Shard: uint32(p.shardID), Epoch: epoch, Sequence: minProbeSequence + rand.Uint32N(minProbeSequence)}
+	blob := objectstore.NewBlobWriter(ctx, p.config.Store, object.FormatKey())
+	if _, err := blob.Write(make([]byte, objectstore.PartBytes)); errors.Join(err, blob.Close(), ctx.Err()) != nil {
+		probe.failureSuspension.recordFailure(uploadProbeTimeout, maxSuspension)
+		return false
+	}
+	probe.failureSuspension.resetBackoff()
+	probe.successTime = time.Now()
+	return true
+}
+
 // handleRevocation leaves all short jobs to other compactors if the revoked job is a slow flush. The job itself may be blocked on the disk.
 func (r *jobRun) handleRevocation() {
 	r.shortJobs.mutex.Lock()
@@ -71,6 +125,7 @@ func (r *jobRun) handleRevocation() {
 		return
 	}
 	r.storeSuspension.recordFailure(maxSuspension, r.job.LeaseDuration)
+	r.shortJobs.backoffEndTime = time.Now().Add(slowFlushBackoff)
 	for _, run := range r.shortJobs.runs {
 		run.abort(errFlushTakenOver)
 	}
@@ -83,9 +138,14 @@ type revocation struct {
 	backoff time.Duration
 }
 
+func (p *shardPoller) isTakingOver() bool {
+	last := p.lastRevocation.Load()
+	return last != nil && time.Since(last.time) < takeoverPollDuration
+}
+
 // revokeSlowFlushes takes the epochs of shard.DueClasses.SlowFlushes.
 func (p *shardPoller) revokeSlowFlushes(ctx context.Context, epochs []collection.FencingEpoch) {
-	if len(epochs) == 0 || p.isSuspended(shard.ClassFlush) || p.shortJobs.hasSlowFlush(slowFlushBackoff) {
+	if len(epochs) == 0 || p.isSuspended(shard.ClassFlush) || !p.shortJobs.canRevoke() {
 		return
 	}
 	backoff := shard.SlowFlushDuration
@@ -95,12 +155,17 @@ func (p *shardPoller) revokeSlowFlushes(ctx context.Context, epochs []collection
 		}
 		backoff = min(2*last.backoff, slowFlushBackoff)
 	}
+	if !p.probeUploadRate(ctx, epochs[0]) {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	for _, epoch := range epochs {
 		// After an error, the next poll reports the job again.
 		if p.shards.RevokeJob(ctx, &shard.Job{Shard: p.shardID, Epoch: epoch}) == nil {
+			p.shortJobs.recordRevocation()
 			p.lastRevocation.Store(&revocation{time.Now(), backoff})
+			p.requestPoll()
 			p.config.Logger.Warn("revoked a slow flush of another compactor", "shard", p.shardID, "epoch", epoch)
 		}
 	}

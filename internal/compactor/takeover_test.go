@@ -2,10 +2,13 @@ package compactor
 
 import (
 	"context"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/shard"
 )
@@ -48,4 +51,67 @@ func TestFlushThatIsSlowOnEveryCompactorCompletes(t *testing.T) {
 			f.waitUntil(timeout, "the tail is flushed", func() bool { return f.describeCollection(reference).CompactedOffset == 1 })
 		})
 	}
+}
+
+// rateLimitedStore limits each upload to bytesPerSecond, at any concurrency.
+type rateLimitedStore struct {
+	objectstore.Store
+	bytesPerSecond int
+}
+
+func (s rateLimitedStore) PutObject(ctx context.Context, key string, data []byte) error {
+	if !clock.SleepFor(ctx, time.Duration(len(data))*time.Second/time.Duration(s.bytesPerSecond)) {
+		return ctx.Err()
+	}
+	return s.Store.PutObject(ctx, key, data)
+}
+
+func TestIdleCompactorWithASlowStoreRevokesNoFlush(t *testing.T) {
+	runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
+		for range 4 {
+			f.startCompactor(Config{Store: rateLimitedStore{f.store, 10_000}})
+		}
+		reference := f.createCollection(0)
+		f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 1, strings.Repeat("x", 200_000)))
+		f.waitUntil(27*time.Second, "the first upload commits", func() bool { return f.describeCollection(reference).CompactedOffset == 1 })
+	})
+}
+
+func TestCompactorRevokesAFlushSoonAfterItsOwnSlowFlush(t *testing.T) {
+	runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
+		scopes, delayOnce := Scopes{1: {Default: shard.Secondary}}, sync.OnceFunc(func() { time.Sleep(15 * time.Second) })
+		f.startCompactor(Config{GetScopes: func() Scopes { return scopes }, Store: uploadHookStore{f.store, func([]byte) { delayOnce() }}})
+		for index := range 2 {
+			reference := f.createCollection(index)
+			f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 1, "document"))
+			f.waitUntil(45*time.Second, "the tail is flushed", func() bool { return f.describeCollection(reference).CompactedOffset == 1 })
+			f.startCompactor(Config{Store: blockingStore{f.store, 100 * time.Second}})
+		}
+	})
+}
+
+// uploadHookStore calls beforeUpload with the data of each upload.
+type uploadHookStore struct {
+	objectstore.Store
+	beforeUpload func(data []byte)
+}
+
+func (s uploadHookStore) PutObject(ctx context.Context, key string, data []byte) error {
+	s.beforeUpload(data)
+	return s.Store.PutObject(ctx, key, data)
+}
+
+func TestSlowFlushCompletesAlthoughEveryProbeIsFast(t *testing.T) {
+	runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
+		for range 4 {
+			f.startCompactor(Config{Store: uploadHookStore{f.store, func(data []byte) {
+				if len(data) != objectstore.PartBytes {
+					time.Sleep(100 * time.Second)
+				}
+			}}})
+		}
+		reference := f.createCollection(0)
+		f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 1, "document"))
+		f.waitUntil(163*time.Second, "the tail is flushed", func() bool { return f.describeCollection(reference).CompactedOffset == 1 })
+	})
 }
