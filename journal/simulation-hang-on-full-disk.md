@@ -7,5 +7,6 @@ the database's mutex, and Pebble's compaction scheduler blocked on that mutex. `
 disk never emptied. With a real clock, the wait ends.
 
 **Fix.** The simulation's disks have space for the three small files that `pebble.Open` writes after it has started the scheduler. No run could ever pass a full disk at that point.
+The exemption lasts for the whole process, because a node opens the store again after it has discarded damaged state.
 
 **Test.** `TestDiskThatFillsDuringAStartDoesNotStopVirtualTime` hangs with the same stacks without the change.

@@ -88,8 +88,8 @@ func TestStreamedFlushDoesNotRetainInheritedDocuments(t *testing.T) {
 		if !bytes.Equal(outputs[0].Bytes(), outputs[1].Bytes()) {
 			t.Errorf("has_filter=%t: the streamed segment differs from the cached one", suffix != nil)
 		}
-		if retainedBytes := streaming.retainedBytes.Load(); suffix == nil && retainedBytes > maxRetainedBytes {
-			t.Errorf("retained_bytes=%d of segment_bytes=%d, expected at most %d", retainedBytes, outputs[1].Len(), maxRetainedBytes)
+		if fetchedBytes := streaming.fetchedBytes.Load(); suffix == nil && fetchedBytes > maxRetainedBytes {
+			t.Errorf("fetched_bytes=%d of segment_bytes=%d, expected at most %d", fetchedBytes, outputs[1].Len(), maxRetainedBytes)
 		}
 	}
 }
@@ -115,7 +115,9 @@ func TestStreamedFlushDoesNotRetainInheritedMetadata(t *testing.T) {
 		batches = appendBatch(batches, record.OperationUpdate, nil,
 			makeOperand(string(rows[index%24].ID), record.Field{Key: fmt.Append(nil, index/1000), Value: makeInt(index)}))
 	}
-	requireStreamedFlush(t, stored, batches, maxRetainedBytes)
+	if fetchedBytes := requireStreamedFlush(t, stored, batches, maxRetainedBytes); fetchedBytes > maxRetainedBytes {
+		t.Errorf("fetched_bytes=%d, expected at most %d", fetchedBytes, maxRetainedBytes)
+	}
 }
 
 // requireStreamedFlush requires the output of a flush of batches with the cache, and at most maxRetainedBytes of its inputs at its end.
