@@ -1,14 +1,12 @@
-"""A query node with a slow link to the log delays other nodes' writes to the same collection.
+"""A query node with a round trip just below 250 ms still delays almost every write of a healthy node to the same collection.
 
-Trigger: query-0 has a round trip of ROUND_TRIP_SECONDS to the log nodes, and 16 clients upsert
-through it. Through query-1, one client upserts and another deletes by filter. --control adds no delay.
+Trigger: query-0 has a round trip of ROUND_TRIP_SECONDS to the log nodes. --control adds no delay.
+Cause: hasSlowClient and isLongWait (lognode/deferral.go) both require more than minConfirmationTimeout.
 """
 
 import collections
 import contextlib
-import os
 import queue
-import shutil
 import socket
 import subprocess
 import sys
@@ -17,6 +15,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
+sys.dont_write_bytecode = True
 from cluster_support import Cluster, run_scenario, wait_until
 
 MAX_CONNECTION_COUNT, MAX_THREAD_COUNT = 5000, 1000
@@ -125,14 +124,11 @@ def start_thread(function: Callable, *arguments: Any) -> threading.Thread:
     return thread
 
 
-ROUND_TRIP_SECONDS = 0.6
+ROUND_TRIP_SECONDS = 0.2
 LOAD_SECONDS = 12
 
 
 def check_slow_link(port: int, is_control: bool) -> tuple[bool, str]:
-    if not shutil.which("ss"):
-        print("ss is not in PATH")
-        sys.exit(os.EX_UNAVAILABLE)
     with Cluster(
         port,
         "--query-cache-bytes 256MiB --wal-bytes 256MiB --disk-cache-bytes 256MiB --shards 3",
@@ -193,12 +189,12 @@ def check_slow_link(port: int, is_control: bool) -> tuple[bool, str]:
                 f"median={sorted(samples)[len(samples) // 2][0]:.3f} s maximum={max(samples)[0]:.3f} s"
             )
         stall_count, baseline_count = (
-            sum(latency > 0.3 for latency, _ in results[label])
+            sum(latency > 0.1 for latency, _ in results[label])
             for label in ("healthy_upsert", "baseline")
         )
         return (
-            stall_count >= 5 + 2 * baseline_count,
-            f"{stall_count} upserts through the healthy node took over 0.3 s, and {baseline_count} in another collection",
+            stall_count >= 30 + 2 * baseline_count,
+            f"{stall_count} upserts through the healthy node took over 0.1 s, and {baseline_count} in another collection",
         )
 
 

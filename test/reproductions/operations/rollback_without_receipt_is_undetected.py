@@ -1,0 +1,72 @@
+"""A rolled-back majority loses writes that no commit record or receipt covers, and reads get 200.
+
+Trigger: one log node and the object store are down during two writes. The disks of the other two log nodes
+return to copies from before them, and the query node restarts. --control keeps the object store running.
+"""
+
+import shutil
+import signal
+import subprocess
+
+from operations_support import (
+    Cluster,
+    get_binary,
+    require,
+    run_scenario,
+    start_nodes,
+    wait_until,
+)
+
+
+def run_test(directory, options):
+    cluster = Cluster(directory, options.port, get_binary())
+    log_nodes = cluster.define_founders(
+        "log", ["log-0", "log-1", "log-2"], "--shards=1"
+    )
+    cluster.set_seeds(log_nodes)
+    query_node = cluster.define_node("query", "query-0")
+    start_nodes([*log_nodes, query_node])
+    api, majority = cluster.get_api(query_node), log_nodes[:2]
+    path = api.create_collection("memories")
+
+    def write_until_acknowledged(operation, body):
+        def is_acknowledged():
+            return api.send("POST", f"{path}/{operation}", body)[0] == 200
+
+        require(wait_until(is_acknowledged, 120), f"status=200 for {operation}")
+
+    write_until_acknowledged("upsert", {"ids": ["deleted"], "embeddings": [[1, 2]]})
+    for node in log_nodes:
+        node.stop()
+    for node in majority:
+        subprocess.run(
+            ["cp", "-a", node.directory, node.directory + ".copy"], check=True
+        )
+    start_nodes(log_nodes)
+    log_nodes[2].stop()
+    if not options.control:
+        cluster.store.stop(signal.SIGKILL)
+    write_until_acknowledged("upsert", {"ids": ["added"], "embeddings": [[3, 4]]})
+    write_until_acknowledged("delete", {"ids": ["deleted"]})
+    query_node.stop(signal.SIGKILL)
+    for node in majority:
+        node.stop()  # A clean stop uploads a commit record if the store is reachable.
+        shutil.rmtree(node.directory)
+        shutil.move(node.directory + ".copy", node.directory)
+    if not options.control:
+        start_nodes([cluster.store])
+    for node in [*log_nodes, query_node]:
+        node.start()
+
+    def read_records():
+        status, reply = api.send("POST", path + "/get", {})
+        return reply if status == 200 else None
+
+    reply = wait_until(read_records, 30)
+    ids = reply["ids"] if reply else None
+    has_bug = ids not in (None, ["added"])
+    return has_bug, f"expected ids=['added'] or an error; got ids={ids}"
+
+
+if __name__ == "__main__":
+    run_scenario(run_test)
