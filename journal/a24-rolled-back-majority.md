@@ -63,9 +63,7 @@ a start continued without the records: a rollback of one disk would restore it b
 | `node_exits_before_uploading_lost_entry.py` | The node exited with the only copy of the evidence | It exits only after the upload | The same |
 | `past_clock_error_disables_receipts.py` | A term ahead of the clock repeated | It grows by a random amount below 65,536 | `TestRestartsFromATermAheadOfTheClockTakeDifferentTerms` |
 
-**Open.** In `latest_disks_do_not_recover_shard.py`, merely starting the latest disks does not recover. A replica that has followed the new history has the later term, so it wins the election and can erase the
-recovered writes. Shards that lost nothing have recorded entries that the latest disks lack, and stop. To a node, the return is a second rollback, and only the operator knows which history is meant.
-No automatic choice was tried. `docs/log.md` has the procedure.
+The return to the latest disks is [A37](a37-return-to-latest-disks.md).
 
 ## What remains undetectable
 

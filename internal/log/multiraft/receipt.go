@@ -35,6 +35,10 @@ func (r *Replica) recordTermChange(nextTerm uint64) {
 	changes := *r.termChanges.Load()
 	changes = slices.Clip(changes[max(0, len(changes)+1-maxTermChangeCount):])
 	r.termChanges.Store(new(append(changes, termChange{logPosition{r.appliedTerm, r.appliedIndex}, nextTerm})))
+	if r.appliedTerm < r.restart.confirmationTerm && r.restart.confirmationTerm <= nextTerm {
+		// checkMajorityHistory needs this commit index after a crash, and the WAL stores it only with the next entry.
+		r.session.checkpointer.wakeSignal.send()
+	}
 	r.stopIfRecordedEntryIsLost()
 	r.checkPolledReceipts()
 }

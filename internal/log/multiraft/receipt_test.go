@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/wal/waltest"
 	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -212,4 +213,41 @@ func TestRestartsFromATermAheadOfTheClockTakeDifferentTerms(t *testing.T) {
 		c.acceptDataLoss()
 		c.startNodes(c.nodes...)
 	})
+}
+
+func TestReplicaOfARolledBackHistoryDoesNotOverwriteTheLatestDisks(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(replicaCount), func(t *testing.T) {
+			runCluster(t, replicaCount, replicaCount, 1, func(_ *testing.T, c *testCluster) {
+				c.checkConvergence()
+				majority, minority := c.nodes[:replicaCount/2+1], c.nodes[replicaCount/2+1:]
+				c.cutPowerOfNodes(minority...)
+				c.writeToAllGroups(1, 64)
+				time.Sleep(2 * commitRecordInterval)
+				c.isStoreDown.Store(true)
+				restoreEarlierDisks := copyDisks(majority...)
+				c.writeToAllGroups(1, 64)
+				c.cutPowerOfNodes(majority...)
+				restoreLatestDisks := copyDisks(majority...)
+				restoreEarlierDisks()
+				c.startNodes(c.nodes...)
+				c.waitForLeader(0)
+				time.Sleep(3 * heartbeatTicks * tickInterval)
+				c.cutPowerOfNodes(c.nodes...)
+				restoreLatestDisks()
+				c.isStoreDown.Store(false)
+				for range 2 { // A start must not erase the evidence.
+					c.startNodes(c.nodes...)
+					c.checkNoWriteSucceeds()
+					c.checkWaitReason(minority[0], WaitForLostEntries)
+					c.stopAllNodes()
+				}
+				for _, n := range minority {
+					n.disk = waltest.NewDisk()
+				}
+				c.startNodes(c.nodes...)
+				c.checkConvergence()
+			})
+		})
+	}
 }

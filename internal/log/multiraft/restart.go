@@ -45,6 +45,8 @@ type restartState struct {
 	isDiverged bool
 	// isRecordedEntryLost is set if no member has the entry of the commit records, or this replica has continued without it.
 	isRecordedEntryLost bool
+	// contradictsMajority is the last result of checkMajorityHistory.
+	contradictsMajority bool
 	// confirmationTerm is the term that the replica took when it was confirmed, or 0.
 	confirmationTerm uint64
 	// voteFloor is zero once the replica's own log has reached it.
@@ -160,6 +162,9 @@ func (r *Replica) recordAnswer(name string, answer replicaSummary) {
 		return
 	}
 	r.checkRecordedEntry(round.answers)
+	if state.isUnconfirmed && r.checkMajorityHistory() {
+		return
+	}
 	if r.startRound(&result); round.previous == nil {
 		r.queuePolls()
 		return
@@ -204,6 +209,31 @@ func (r *Replica) evaluateRound() (result roundResult, silentNodes []Node, hasDa
 		result.term = generateUniqueTerm(max(result.term, r.term))
 	}
 	return result, silentNodes, hasData
+}
+
+// checkMajorityHistory reports whether a majority of the voters end in one term, with entries that this replica's committed
+// entries have replaced. They acknowledged those replacements from earlier disks, and have returned to their latest ones. This
+// replica would win the election and erase their entries, so it stays unconfirmed, and their vote floor stops the group.
+func (r *Replica) checkMajorityHistory() (contradictsMajority bool) {
+	state, round := &r.restart, r.restart.round
+	contradictsMajority = slices.ContainsFunc(round.config.Members, func(first member) bool {
+		return round.config.hasMajority(func(m member) bool {
+			answer := round.answers[m.Name]
+			return answer.ReplicaID == m.ReplicaID && answer.Config.getVersion() == round.config.getVersion() &&
+				answer.LastEntry.Term == round.answers[first.Name].LastEntry.Term && r.hasReplacedEntry(answer.LastEntry)
+		})
+	})
+	if contradictsMajority && !state.contradictsMajority {
+		r.session.logger.Error("replica has followed rolled-back disks, and would erase entries that a majority of the voters has",
+			"group", r.group, "last_entry", r.getLastEntry(), "remedy", "see docs/log.md, Returning to the latest disks")
+	}
+	state.contradictsMajority = contradictsMajority
+	return contradictsMajority
+}
+
+// hasReplacedEntry reports whether this replica has committed an entry of a later term at or below entry.Index.
+func (r *Replica) hasReplacedEntry(entry logPosition) bool {
+	return r.log.getTerm(min(entry.Index, r.commitIndex)) > entry.Term || r.hasSkippedEntry(entry)
 }
 
 func (r *Replica) confirmRestart(term uint64, floor logPosition) {

@@ -80,7 +80,7 @@ func (w WaitingReplica) FormatRemedy() string {
 func (poller *poller) listWaitingReplicas() (replicas []WaitingReplica) {
 	s := poller.session
 	for _, r := range s.replicas {
-		if r.restart.isRecordedEntryLost && !r.hasLiveLeader() {
+		if r.restart.contradictsMajority || r.restart.isRecordedEntryLost && !r.hasLiveLeader() {
 			replicas = append(replicas, WaitingReplica{Node: s.config.Node.Name, Shard: r.group, Reason: WaitForLostEntries, AwaitedNodes: []Node{s.config.Node}})
 			continue
 		}

@@ -1,0 +1,33 @@
+# A37: the return to the latest disks erased the recovered write
+
+**Found by** an independent test of [the fix of A24](a24-rolled-back-majority.md) (`latest_disks_do_not_recover_shard.py`). It is partly fixed.
+
+**Symptom.** Two of three log nodes ran on earlier disks until a receipt stopped them, and then got their latest disks back. With `--write-count 1`,
+a deleted record returned with status 200. With two writes, the shard answered 503, and the log advised emptying the two disks that had them.
+
+**Cause.** The rolled-back shard had committed an empty entry of a new term. The third replica kept it, and won the next election.
+The others refused to truncate only up to their stored commit index, which lacked the last write.
+
+**Fix.** A restarted replica stays unconfirmed if a majority of the voters end in one term, with entries that its own committed entries have replaced (`checkMajorityHistory`).
+It logs an error, and reports the reason `rollback`. Its last entry is the others' vote floor, so no leader is elected and no log changes. Every further start finds the same.
+Once its directory is emptied, the shard continues with the recovered writes. No message or format changed.
+
+That alone missed one of four runs of the script. The WAL stores a commit index only with the next entry, and checkpoints are 5 s apart.
+So the first entry of a new term after a restart also starts a checkpoint.
+
+Without a rollback the condition never holds, because a majority has every committed entry. With a rolled-back minority it needs a majority that once held an entry which was
+replaced all the same: figure 8 of the Raft paper, with a disk copy from that moment, and no entry of the intermediate term on any of them. The replica would then stay out of service.
+
+**Test.** `TestReplicaOfARolledBackHistoryDoesNotOverwriteTheLatestDisks` (3 and 5 replicas) fails without the check, and in most runs without the checkpoint.
+The script got 503 in eight of eight runs, four of them with `--write-count 1`.
+
+**Cost.** Up to one more checkpoint per shard after a start.
+
+**Open.**
+
+- The script still fails, because it expects service without the procedure of `docs/log.md`. Both histories can hold acknowledged writes, so the operator must choose.
+- With `--case record`, shards that had lost nothing stop until `commits/` is deleted. A record does not show that the entries which the latest disks lack were empty.
+- The erasure is still silent if the third replica crashed between the empty entry and that checkpoint, or runs an earlier release. Its disk then looks like that of an ordinary deposed leader.
+  The check also misses latest disks that end in different terms, and a new history that changed the configuration.
+
+**Rejected.** Protecting every entry that a majority reports in its own term. The confirmation raises the term, so only the first replica to finish its poll would see that, and only once.
