@@ -31,3 +31,17 @@ The script got 503 in eight of eight runs, four of them with `--write-count 1`.
   The check also misses latest disks that end in different terms, and a new history that changed the configuration.
 
 **Rejected.** Protecting every entry that a majority reports in its own term. The confirmation raises the term, so only the first replica to finish its poll would see that, and only once.
+
+## Intact shards deleted segments of the latest disks
+
+**Found by** an independent test of the procedure (`latest_disks_lose_merged_segments.py`). After it, collections of shards that had lost nothing answered 503, and `verify` reported missing objects.
+
+**Cause.** Those shards kept serving on the earlier disks. They merged segments, and deleted the inputs after `--deletion-delay`. The latest disks still referenced the inputs.
+
+**Fix.** A leader plans no deletion while its node reports the reason `rollback` for any shard. `Apply` is unchanged. The script then passed five of five runs.
+
+**Test.** `shard` `TestDeletionWaitsWhileTheNodeReportsARollback` fails without the fix.
+
+**Cost.** Until the operator has resolved the rollback, the store grows, and deleted data can outlast `--purge-age`.
+
+**Open.** Deletions continue before the detection, and under a leader whose node has no stopped replica. The procedure names that case, and ends with `verify`.

@@ -129,6 +129,10 @@ func (poller *poller) reportWaitingReplicas() {
 	}
 }
 
+func (h *Host) hasRollback() bool {
+	return slices.ContainsFunc(*h.waitingReplicas.Load(), func(w WaitingReplica) bool { return w.Reason == WaitForLostEntries })
+}
+
 func (s *session) handleWaitingRequest([]byte) ([]byte, error) {
 	return wire.Marshal(*s.host.waitingReplicas.Load()), nil
 }

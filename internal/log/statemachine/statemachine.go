@@ -78,6 +78,9 @@ type LogStatus struct {
 	// BudgetBytes is the local WAL budget, which Shares divides. A host without a WAL has neither.
 	BudgetBytes int64
 	Shares      *WALShares
+	// HasRollback is set while a rollback stops a replica of any shard on this node. The operator may then return to
+	// other disks, whose state references the objects that this shard has replaced since.
+	HasRollback bool
 }
 
 // Query is a read. Body is valid until its Reply is complete.

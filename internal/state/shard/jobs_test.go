@@ -209,6 +209,19 @@ func TestDeletionWaitsForDelay(t *testing.T) {
 	})
 }
 
+func TestDeletionWaitsWhileTheNodeReportsARollback(t *testing.T) {
+	runWithFixture(t, Config{FlushAge: time.Second}, func(f *fixture) {
+		reference := f.createCollection(1, "a")
+		f.flushRecords(reference, 4)
+		f.cluster.SetRollback(true)
+		f.expectCode(f.client.DeleteCollection(f.Context(), reference.ID), errcode.OK)
+		time.Sleep(11 * time.Minute)
+		f.expectNoJob(ClassDelete)
+		f.cluster.SetRollback(false)
+		f.commitJob(f.requireJob(ClassDelete))
+	})
+}
+
 func TestReclaimIndexFlushesYoungTail(t *testing.T) {
 	runWithFixture(t, Config{}, func(f *fixture) {
 		f.appendRecords(f.createCollection(1, "a"), 1)

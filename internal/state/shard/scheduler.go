@@ -56,7 +56,9 @@ func (m *machine) buildPlan(class JobClass, scope *JobScope, query *statemachine
 	case ClassLargeMerge:
 		p.visitQueue(queueLargeMerge, makeQueueKey(p.queryTime), p.planLargeMerge)
 	case ClassDelete:
-		plan.DeleteBefore = m.planDeletions(p.now)
+		if !query.Log.HasRollback {
+			plan.DeleteBefore = m.planDeletions(p.now)
+		}
 	case ClassCount:
 	}
 	plan.Tasks = p.tasks

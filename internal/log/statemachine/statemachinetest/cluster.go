@@ -134,6 +134,15 @@ func (c *Cluster) SetDiskPressure(diskUsage float64, shouldReclaim bool) {
 	}
 }
 
+// SetRollback reports statemachine.LogStatus.HasRollback to the machines.
+func (c *Cluster) SetRollback(hasRollback bool) {
+	for _, shard := range c.shards {
+		shard.mutex.Lock()
+		shard.log.HasRollback = hasRollback
+		shard.mutex.Unlock()
+	}
+}
+
 // GetEntryCount returns the number of entries that are not truncated, over all shards.
 func (c *Cluster) GetEntryCount() int {
 	entryCount := 0
