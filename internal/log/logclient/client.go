@@ -58,6 +58,9 @@ type Client struct {
 
 	mutex    sync.Mutex // guards logNodes and the fields of shards other than leader, and orders new goroutines before Close
 	logNodes []string
+
+	// probeLoopCount is the number of running probeUntil calls.
+	probeLoopCount atomic.Int64
 }
 
 var _ statemachine.Client = (*Client)(nil)

@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// probeInterval bounds the delay between an election and its discovery.
+	// probeInterval bounds the delay between an election and its discovery, for up to maxRoundsPerInterval shards.
 	probeInterval = 25 * time.Millisecond
+	// maxRoundsPerInterval bounds a client's probe rounds per probeInterval, summed over all shards. Without it,
+	// the probes for many leaderless shards consume the CPU time that their elections need.
+	maxRoundsPerInterval = 32
 	// stampRefreshAge limits how often replies replace the cached route, which allocates.
 	stampRefreshAge = time.Second
 	// maxStampAge bounds the clock drift that a deadline must allow for.
@@ -146,7 +149,10 @@ func (c *Client) probeUntil(ctx context.Context, shard statemachine.ShardID, rou
 	}
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
+	c.probeLoopCount.Add(1)
+	defer c.probeLoopCount.Add(-1)
 	for nodeIndex := rand.IntN(1 << 16); ; nodeIndex++ {
+		ticker.Reset(max(probeInterval, probeInterval*time.Duration(c.probeLoopCount.Load())/maxRoundsPerInterval))
 		for target, isOutstanding := range isProbing {
 			if !isOutstanding {
 				delete(isProbing, target)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/logproto"
@@ -163,12 +164,14 @@ func (n *Node) buildRoute(shard statemachine.ShardID, receipt logproto.Receipt) 
 		route.Replicas = append(route.Replicas, current.Members[name].Address)
 	}
 	n.addAnnouncedReplicas(shard, route)
-	for replicaShard, replica := range n.getReplicas() {
+	for _, address := range n.listMemberAddresses() {
+		if !slices.Contains(route.LogNodes, address) {
+			route.LogNodes = append(route.LogNodes, address)
+		}
+	}
+	if replica := n.getReplicas()[shard]; replica != nil {
 		for _, member := range replica.handle.GetStatus().Members {
-			if !slices.Contains(route.LogNodes, member.Address) {
-				route.LogNodes = append(route.LogNodes, member.Address)
-			}
-			if replicaShard == shard && !slices.Contains(route.Replicas, member.Address) {
+			if !slices.Contains(route.Replicas, member.Address) {
 				route.Replicas = append(route.Replicas, member.Address)
 			}
 		}
@@ -181,4 +184,28 @@ func (n *Node) buildRoute(shard statemachine.ShardID, receipt logproto.Receipt) 
 		}
 	}
 	return route
+}
+
+// memberAddressesLifetime limits how often probes visit every local replica, which is quadratic in the shard count.
+const memberAddressesLifetime = 25 * time.Millisecond
+
+type memberAddresses struct {
+	addresses  []string
+	createTime time.Time
+}
+
+// listMemberAddresses returns the distinct addresses in the Raft configurations of the local replicas. The result is immutable.
+func (n *Node) listMemberAddresses() (addresses []string) {
+	if cached := n.memberAddresses.Load(); cached != nil && time.Since(cached.createTime) < memberAddressesLifetime {
+		return cached.addresses
+	}
+	for _, replica := range n.getReplicas() {
+		for _, member := range replica.handle.GetStatus().Members {
+			if !slices.Contains(addresses, member.Address) {
+				addresses = append(addresses, member.Address)
+			}
+		}
+	}
+	n.memberAddresses.Store(&memberAddresses{addresses: addresses, createTime: time.Now()})
+	return addresses
 }

@@ -90,6 +90,8 @@ type Node struct {
 	server  *rpc.Server
 	host    *multiraft.Host
 	metrics *metrics
+	// memberAddresses caches the result of listMemberAddresses.
+	memberAddresses atomic.Pointer[memberAddresses]
 	// replicas holds the started replicas. The map is immutable; only the Raft goroutine replaces it.
 	replicas atomic.Pointer[map[statemachine.ShardID]*replica]
 	// currentMap is the latest from the system shard, or nil.
