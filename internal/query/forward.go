@@ -16,9 +16,7 @@ import (
 )
 
 const (
-	// maxNodeAttemptCount bounds the nodes that one operation tries in sequence.
-	maxNodeAttemptCount = 3
-	maxPooledBodyBytes  = 64 << 10
+	maxPooledBodyBytes = 64 << 10
 	// For restartPeriod, a read that has waited restartHedgeDelay for a local load is also sent to the standby, which served
 	// the collection while this node was down. The delay exceeds nearly every load from a healthy object store.
 	restartPeriod     = time.Minute
@@ -109,9 +107,10 @@ func (f *forwarder) forwardOperation(ctx context.Context, hedges *hedgePolicy, r
 		if !isNodeFailure(err) && !f.hasExhaustedRetries(ctx, node, op, err) || ctx.Err() != nil {
 			return answered, err
 		}
-		if node = route.SelectNode(askedNodes...); node == nil || len(askedNodes) == maxNodeAttemptCount {
+		if !route.CanFailOver(askedNodes) {
 			return answer{}, err
 		}
+		node = route.SelectNode(askedNodes...)
 		f.metrics.failoverCount.Inc()
 	}
 }

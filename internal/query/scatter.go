@@ -244,8 +244,7 @@ func (s *scatter) askNode(
 	}, func(ctx context.Context) ([]nodeAnswer, error) {
 		return s.askNodes(ctx, op, prefixes, method, excludedNodes)
 	})
-	if !isNodeFailure(err) || ctx.Err() != nil || len(excludedNodes) == maxNodeAttemptCount ||
-		s.routes[prefixes[0]].SelectNode(excludedNodes...) == nil {
+	if !isNodeFailure(err) || ctx.Err() != nil || !s.routes[prefixes[0]].CanFailOver(excludedNodes) {
 		return answers, err
 	}
 	s.forwarder.metrics.failoverCount.Inc()

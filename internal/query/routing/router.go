@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	// maxNodeAttemptCount bounds the nodes that one operation tries in sequence, apart from a last attempt on the local node.
+	maxNodeAttemptCount = 3
 	// A node is avoided for avoidDuration after slowCallThreshold consecutive calls that another node answered first.
 	slowCallThreshold = 8
 	avoidDuration     = 2 * time.Second
@@ -266,9 +268,12 @@ func (r Route) IsAssignedTo(node *Node) bool {
 }
 
 // SelectNode returns the first healthy node that is not excluded. The local node is the last resort, also
-// if it is not in the node list. The result is nil only if the local node is excluded.
+// if it is not in the node list, and follows maxNodeAttemptCount excluded nodes. The result is nil only if the local node is excluded.
 func (r Route) SelectNode(excluded ...*Node) *Node {
 	isEligible := func(node *Node) bool { return !slices.Contains(excluded, node) && r.router.isHealthy(node) }
+	if len(excluded) >= maxNodeAttemptCount && isEligible(r.router.localNode) {
+		return r.router.localNode
+	}
 	if isEligible(r.Owner) {
 		return r.Owner
 	}
@@ -281,6 +286,12 @@ func (r Route) SelectNode(excluded ...*Node) *Node {
 		return r.router.localNode
 	}
 	return nil
+}
+
+// CanFailOver reports whether an operation that failed on askedNodes may try the result of SelectNode, which is then not nil.
+func (r Route) CanFailOver(askedNodes []*Node) bool {
+	next := r.SelectNode(askedNodes...)
+	return next != nil && (next.IsLocal || len(askedNodes) < maxNodeAttemptCount)
 }
 
 func (r *Router) isHealthy(node *Node) bool {
