@@ -8,6 +8,6 @@
 
 **Fix.** Each start erases the cached blobs of the nodes that it does not run. That also covers lower node counts, and the cache of a removed server.
 
-**Test.** `TestOnlyTheCachesOfUnplannedNodesAreRemoved`.
+**Test.** `TestOnlyTheCachesOfUnplannedNodesAreRemoved` fails if `removeUnusedCaches` removes nothing. Only the script covers its call at a start.
 
 **Cost and limit.** Such a node returns with a cold cache. The log directory of a removed node is not erased.
