@@ -34,6 +34,7 @@ func (n *Node) runMembership() {
 		GetStatistics: n.collectStatistics, GetLogReport: n.collectLogReport, OnMap: n.applyMap, OnRetired: n.setFailure,
 	})
 	n.member.Store(member)
+	n.goroutines.Go(n.runQuarantineDeletion)
 	// HasRecovered must not depend on the time of the first probe.
 	for clock.SleepFor(n.ctx, membership.HeartbeatInterval) {
 		if !n.HasRecovered() && n.mayHaveLostMovingReplicas(n.host.GetReplicas()) {

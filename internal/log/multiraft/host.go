@@ -54,7 +54,7 @@ const (
 
 const (
 	stateDirectoryName = "state"
-	// quarantineDirectoryName holds discarded state for manual recovery, until a snapshot arrives.
+	// quarantineDirectoryName holds discarded state for manual recovery, until a snapshot arrives or DeleteUnneededQuarantine deletes it.
 	quarantineDirectoryName = "quarantine"
 
 	// finalCheckpointTimeout bounds Close on a stalled or full disk. The checkpoint only shortens the next replay.

@@ -91,6 +91,11 @@ func (receiver *snapshotReceiver) deleteQuarantine(header *snapshotHeader) error
 	if s.runLocked(func() { err = receiver.checkHeader(header) }); err != nil {
 		return err
 	}
+	return receiver.removeQuarantineDirectory()
+}
+
+func (receiver *snapshotReceiver) removeQuarantineDirectory() error {
+	s := receiver.session
 	receiver.quarantineMutex.Lock()
 	defer receiver.quarantineMutex.Unlock()
 	return s.config.FS.RemoveAll(s.host.getPath(quarantineDirectoryName))
