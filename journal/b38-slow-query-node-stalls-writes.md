@@ -32,3 +32,6 @@ deletes by filter and catalog changes are not deferred, because they need severa
 
 **Rejected.** Letting commands pass an unconfirmed position starves the slow node. Ordering by record ID would remove most waits of upserts, but none of a delete by
 filter, and an abandoned write could then follow a later write to its collection.
+
+**Below the threshold.** An independent test of this fix (`round_trip_below_threshold_stalls_writes.py`) gave a query node a round trip of 0.2 s. Nothing is deferred below 250 ms, so the healthy node's
+median upsert took 0.17 to 0.21 s, as before the fix, against 0.013 s without the delay. No request failed. No fix was tried.

@@ -18,3 +18,5 @@ With links of 0.25 to 1 MB/s in virtual time, 30 runs kept the leader for over 6
 **Tried without success.** Extending the pause until the last entry commits took 12 to 59 s in the slow runs.
 
 **Limit.** The detection and the pause together can slightly exceed 10 s: 17 of those 80 runs did. At 50 KB/s with a single large entry, the node's delay stayed low. That cause was not found.
+On real processes with a link of 250 kB/s (`narrow_link_delays_handover.py`), the node still led a shard after 9.7, 13.4, 15.0 and 15.4 s, in windows of 16 s.
+In two other runs at that rate it led none after about 1 s, where they stopped measuring. So it may lose its shards in elections, and get them back before it counts as slow. That was not verified.
