@@ -18,16 +18,16 @@ wrote zeros when the streamed segment was only looked up and not merged.
 The fold now only collects the patches of such metadata, and the writer merges them into the streamed value (`TestStreamedFlushDoesNotRetainInheritedMetadata`).
 The writer reads that metadata from the object store in each of its passes, at least three times.
 
-**Vectors and small values.** Updates of 12,000 records with 4,096 dimensions took 440 MiB (`uncached_flush_holds_inherited_vectors.py`). The writer now
+**Vectors.** Updates of 12,000 records with 4,096 dimensions took 440 MiB (`uncached_flush_holds_inherited_vectors.py`). The writer now
 reads inherited vectors in windows, and only their blocks (`TestStreamedFlushDoesNotRetainInheritedVectors`). It repeats that for each pass of the
-index build, up to five times. The fold copies values below 1 KiB, fetches their blocks for 1,024 operations at a time, and releases those above 32 MiB
-(`TestStreamedFlushReleasesSmallInheritedValues`).
+index build, up to five times.
 
 **Limit.** A flush with a logged filter still keeps the documents and metadata, because the filter can read them.
 
 **Open.** The script still peaks at 239 to 265 MiB, above its limit of 187 MiB. A heap profile shows upload buffers, the index, its sample and garbage, because
 a heap grows by 256 MiB before a collection. With `GOGC=10` the peak fell from 345 to 143 MiB, and with 36,000 records from 992 to about 480 MiB.
 
-**Regression.** An independent test of this fix (`uncached_flush_refetches_released_blocks.py`) updated records in random order. The fold downloaded the released
-blocks again for every 1,024 operations. A block is now released only once (`TestStreamedFlushFetchesABlockAtMostTwice`, which fetched 278 MB of a
-segment of 48 MB before). Such updates therefore keep the blocks of their small values in memory again, as before the fix.
+**Undone: the release of small values.** The fold fetched the blocks of values below 1 KiB for 1,024 operations at a time, and released them above 32 MiB. An
+independent test (`uncached_flush_refetches_released_blocks.py`) showed that updates in random order then took 83 to 129 s instead of 20 s, because the fold downloaded
+the same blocks repeatedly, in small requests. Releasing each block only once still took 74 and 90 s. A flush that exceeds its timeout never commits, which is worse
+than the memory, so those blocks stay in memory again. `TestStreamedFlushFetchesEachBlockOnce` fetched 278 MB of a segment of 48 MB with the release.

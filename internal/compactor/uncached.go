@@ -92,14 +92,6 @@ func (f *uncachedFile) FetchRange(ctx context.Context, position, length int64) e
 
 func (f *uncachedFile) DiscardRange(position, length int64) { f.setPresent(position, length, false) }
 
-// ReleaseRange keeps the memory if a page is larger than the range, because that page has other blocks too.
-func (f *uncachedFile) ReleaseRange(position, length int64) {
-	f.setPresent(position, length, false)
-	if pageBytes := int64(unix.Getpagesize()); position%pageBytes == 0 && length%pageBytes == 0 {
-		_ = unix.Madvise(f.data[position:position+length], unix.MADV_DONTNEED) // A failure only keeps the memory.
-	}
-}
-
 func (f *uncachedFile) setPresent(position, length int64, isPresent bool) {
 	for block := position / uncachedBlockBytes; block < countUncachedBlocks(position+length); block++ {
 		f.isPresent[block].Store(isPresent)

@@ -28,8 +28,6 @@ type Indexed struct {
 	rankColumnCount  atomic.Int32
 	insertionOffsets []collection.Offset
 	ids              idIndex
-	// releasedBlocks are those that ReleaseFetchedText has freed before.
-	releasedBlocks map[int]bool
 }
 
 // OpenBytes opens an indexed segment whose bytes passed Verify. The result aliases data.

@@ -2,7 +2,6 @@ package segment
 
 import (
 	"context"
-	"iter"
 	"slices"
 	"unsafe"
 )
@@ -16,8 +15,6 @@ const MaxReadPaddingBytes = 2 * blockSize
 // StreamSource is a Source that can also read a range without keeping it.
 type StreamSource interface {
 	ReadRange(ctx context.Context, position int64, destination []byte) error
-	// ReleaseRange frees the memory of a range of whole blocks, so that FetchRange reads it again.
-	ReleaseRange(position, length int64)
 }
 
 // ValueStream reads the values of a segment through one buffer, so it needs no room for their columns. Its readahead
@@ -99,42 +96,4 @@ func (s *Indexed) ReadVectors(ctx context.Context, source StreamSource, firstRow
 		return nil, err
 	}
 	return stream.buffer[vectors.position-stream.position:][:vectors.length], nil
-}
-
-// iterateFetchedTextBlocks yields the blocks that FetchRows has fetched once, and that hold only documents, URIs or metadata.
-func (s *Indexed) iterateFetchedTextBlocks() iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for _, column := range [...]Column{ColumnDocument, ColumnURI, ColumnMetadata} {
-			if s.file.source == nil || s.GetMissingColumns(column.GetMask()) == 0 {
-				continue
-			}
-			section := s.directory.columns[column].values
-			for block := countBlocks(section.position); block < (section.position+section.length)/blockSize; block++ {
-				if s.file.verifiedBlocks[block/64].Load()&(1<<(block%64)) != 0 && !s.releasedBlocks[block] && !yield(block) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// MeasureFetchedText returns the number of bytes that ReleaseFetchedText would free.
-func (s *Indexed) MeasureFetchedText() (sizeBytes int) {
-	for range s.iterateFetchedTextBlocks() {
-		sizeBytes += blockSize
-	}
-	return sizeBytes
-}
-
-// ReleaseFetchedText invalidates the documents, URIs and metadata that FetchRows has fetched. source is the segment's Source.
-// The caller must be the segment's only user. A block that was fetched again stays, so none is downloaded more than twice.
-func (s *Indexed) ReleaseFetchedText(source StreamSource) {
-	if s.releasedBlocks == nil {
-		s.releasedBlocks = map[int]bool{}
-	}
-	for block := range s.iterateFetchedTextBlocks() {
-		s.releasedBlocks[block] = true
-		s.file.verifiedBlocks[block/64].And(^(uint64(1) << (block % 64)))
-		source.ReleaseRange(int64(block)*blockSize, blockSize)
-	}
 }

@@ -122,7 +122,7 @@ func skipAppliedBatches(batches []byte, startOffset, tableOffset collection.Offs
 }
 
 // applyGroup applies a non-empty prefix of batches and returns the rest. After an error it has appended
-// nothing to the arrays that v shares, except in a compaction, which discards v.
+// nothing to the arrays that v shares.
 func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte) ([]byte, error) {
 	s := acquireScratch()
 	defer s.releaseScratch()
@@ -155,16 +155,10 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 		endOffset, batches = endOffset+batch.GetOffsetCount(), remaining
 	}
 	v.locateReplacedRows(s)
-	fetchInterval := len(s.operations)
-	if len(v.listStreamedSegments()) > 0 {
-		fetchInterval = streamedOperationCount
+	if err := v.fetchReplacedRows(ctx, s); err != nil {
+		return nil, err
 	}
 	for index := range s.operations {
-		if index%fetchInterval == 0 {
-			if err := v.fetchReplacedRows(ctx, s, s.operations[index:min(index+fetchInterval, len(s.operations))]); err != nil {
-				return nil, err
-			}
-		}
 		// With history, merges of different batches are not combined, so the group ends early to reclaim their copies.
 		if staged := &s.operations[index]; inheritedBytes >= deadByteCheckInterval && config.HistoryDuration > 0 &&
 			staged.batchOffset != s.operations[index-1].batchOffset {
@@ -232,11 +226,10 @@ func (v *version) locateReplacedRows(s *scratch) {
 	}
 }
 
-// fetchReplacedRows fetches the values that operations inherit, except those that streamedRows reads later. All earlier
-// operations must have been applied.
-func (v *version) fetchReplacedRows(ctx context.Context, s *scratch, operations []stagedOperation) error {
-	for index := range operations {
-		if staged := &operations[index]; record.GetEffect(staged.operation, staged.isInSegment) == record.EffectReplace {
+// fetchReplacedRows fetches the values that operations inherit, except those that streamedRows reads later.
+func (v *version) fetchReplacedRows(ctx context.Context, s *scratch) error {
+	for index := range s.operations {
+		if staged := &s.operations[index]; record.GetEffect(staged.operation, staged.isInSegment) == record.EffectReplace {
 			p, row := &v.parts[staged.segmentRow.partIndex], staged.segmentRow.row
 			columns := p.removeDeferredColumns(row, getInheritedColumns(&staged.operand))
 			if v.borrowsVectors && p.segment.isStreamed() {
@@ -246,7 +239,6 @@ func (v *version) fetchReplacedRows(ctx context.Context, s *scratch, operations 
 		}
 	}
 	if v.omitsStreamedText {
-		releaseCopiedText(v.listStreamedSegments())
 		if err := omitStreamedText(ctx, v.getSegmentParts(), s.requests); err != nil {
 			return err
 		}

@@ -19,9 +19,6 @@ const (
 	textWindowBytes = 16 << 20
 	// Updated rows can be far apart, so a window is read by textReaderCount concurrent streams.
 	textReaderCount = 32
-	// The fold copies smaller values. It fetches their blocks for streamedOperationCount operations at a time, and releases
-	// them above maxFetchedTextBytes.
-	streamedOperationCount, maxFetchedTextBytes = 1024, 32 << 20
 )
 
 func (s *openSegment) isStreamed() bool {
@@ -37,19 +34,6 @@ func (v *version) listStreamedSegments() (segments []*openSegment) {
 		}
 	}
 	return segments
-}
-
-// releaseCopiedText frees the blocks that earlier operations have fetched from segments, if they exceed maxFetchedTextBytes.
-func releaseCopiedText(segments []*openSegment) {
-	fetchedBytes := 0
-	for _, streamed := range segments {
-		fetchedBytes += streamed.MeasureFetchedText()
-	}
-	if fetchedBytes > maxFetchedTextBytes {
-		for _, streamed := range segments {
-			streamed.ReleaseFetchedText(streamed.file.(segment.StreamSource))
-		}
-	}
 }
 
 // hasStreamedMetadata reports whether the large metadata of row lies in a streamed segment, apart from its patches.

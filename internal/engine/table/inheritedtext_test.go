@@ -46,13 +46,6 @@ func (f streamingFile) FetchRange(ctx context.Context, position, length int64) e
 	return f.File.FetchRange(ctx, position, length)
 }
 
-func (f streamingFile) ReleaseRange(position, length int64) {
-	f.fetcher.retainedBytes.Add(-length)
-	f.fetchedBlocks.Delete(position / streamedBlockBytes)
-	clear(f.GetBytes()[position:][:length])
-	f.DiscardRange(position, length)
-}
-
 func (f streamingFile) ReadRange(ctx context.Context, position int64, destination []byte) error {
 	data, err := f.fetcher.ReadRange(ctx, f.object, f.position+position, int64(len(destination)), func([]byte) error { return nil })
 	copy(destination, data)
@@ -166,24 +159,6 @@ func TestStreamedFlushDoesNotRetainInheritedVectors(t *testing.T) {
 	}
 }
 
-func TestStreamedFlushReleasesSmallInheritedValues(t *testing.T) {
-	const rowCount = 24_000
-	stored := newStoredCollection()
-	stored.config.SetMaxWholeReadBytes(1)
-	var rows, updates []record.Record
-	for index := range rowCount {
-		id := fmt.Sprintf("%09d ", index)
-		text := bytes.Repeat([]byte(id), 100)
-		rows = append(rows, record.Record{ID: []byte(id), Vector: []float32{float32(index)}, Document: text, URI: text[1:]})
-	}
-	// The updates touch every block of 48 MB, and then the first ones again.
-	for index := range rowCount/7 + 500 {
-		updates = append(updates, makeOperand(string(rows[index*7%rowCount].ID), record.Field{Key: []byte("n"), Value: makeInt(index)}))
-	}
-	stored.flushIndexed(t, appendBatch(nil, record.OperationAdd, nil, rows...))
-	requireStreamedFlush(t, stored, appendBatch(appendBatch(nil, record.OperationUpdate, nil, updates...), record.OperationUpdate, nil, updates[:50]...), 32<<20)
-}
-
 func TestFlushDoesNotCopyGrownMetadata(t *testing.T) {
 	const valueBytes = 9 << 20
 	stored, id := newStoredCollection(), []byte("a")
@@ -209,7 +184,7 @@ func TestFlushDoesNotCopyGrownMetadata(t *testing.T) {
 	}
 }
 
-func TestStreamedFlushFetchesABlockAtMostTwice(t *testing.T) {
+func TestStreamedFlushFetchesEachBlockOnce(t *testing.T) {
 	const rowCount, segmentBytes = 24_000, 50 << 20
 	stored := newStoredCollection()
 	stored.config.SetMaxWholeReadBytes(1)
@@ -223,7 +198,7 @@ func TestStreamedFlushFetchesABlockAtMostTwice(t *testing.T) {
 		updates = append(updates, makeOperand(string(rows[index*17%rowCount].ID), record.Field{Key: []byte("n"), Value: makeInt(index)}))
 	}
 	stored.flushIndexed(t, appendBatch(nil, record.OperationAdd, nil, rows...))
-	if fetchedBytes := requireStreamedFlush(t, stored, appendBatch(nil, record.OperationUpdate, nil, updates...), segmentBytes); fetchedBytes > 2*segmentBytes {
-		t.Errorf("fetched_bytes=%d, expected at most %d", fetchedBytes, 2*segmentBytes)
+	if fetchedBytes := requireStreamedFlush(t, stored, appendBatch(nil, record.OperationUpdate, nil, updates...), segmentBytes); fetchedBytes > segmentBytes {
+		t.Errorf("fetched_bytes=%d, expected at most %d", fetchedBytes, segmentBytes)
 	}
 }
