@@ -29,3 +29,8 @@ check the results.
 
 The cost, for such tables only, is one lookup per unflushed row in each search and metadata condition. A result can wait for the object store, and must fit
 the disk cache, like one of flushed rows.
+
+**Vectors of up to 1,024 dimensions.** A third independent test (`update_of_narrow_vectors_blocks_reads.py`) updated the metadata of 5,000 records of 768 dimensions in one request.
+With a cache of 32 MiB, every read got 503 until the update was indexed. Only vectors that a memtable can alias were deferred, so the fold still fetched the others for the whole batch.
+Now vectors of any dimension are deferred, and the memtable stores zeros for those that it cannot alias. The case `unaliased_vectors` of `TestInheritedValuesMayExceedTheDiskCache` failed before, and
+`TestRandomOperationsOnDeferredUnaliasedVectorsMatchModel` checks the results. The cost above now applies to these vectors too; it was not measured.

@@ -18,7 +18,9 @@ func (m *modelCollection) updateField(ids []string, field record.Field) {
 }
 
 func TestInheritedValuesMayExceedTheDiskCache(t *testing.T) {
-	for name, size := range map[string]struct{ rowCount, dimension, metadataBytes int }{"metadata": {1100, 2, 17 << 10}, "vectors": {4100, 1025, 0}} {
+	for name, size := range map[string]struct{ rowCount, dimension, metadataBytes int }{
+		"metadata": {1100, 2, 17 << 10}, "vectors": {4100, 1025, 0}, "unaliased_vectors": {4100, 1024, 0},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runClusterTest(t, clusterOptions{diskCacheBytes: 7 << 20, shard: shard.Config{LargeBytes: 1 << 20}}, func(t *testing.T, cluster *testCluster) {
 				model, ids := cluster.createCollection("tenant", size.dimension), formatIDs(0, size.rowCount)

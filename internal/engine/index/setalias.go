@@ -8,9 +8,6 @@ import (
 // CanAliasRows reports whether each row has its own chunk, which AppendAlias requires.
 func (s *Set) CanAliasRows() bool { return s.chunkShift == 0 }
 
-// CanAliasVectors is CanAliasRows of any Set of dimension.
-func CanAliasVectors(dimension int) bool { return countRowsPerChunk(dimension) == 1 }
-
 // AppendAlias is Append without the copy. values must stay valid and unchanged while the Set is used.
 func (s *Set) AppendAlias(values []float32) uint32 {
 	row := s.rowCount.Load()

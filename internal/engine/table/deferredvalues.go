@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/filter"
-	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 )
@@ -25,7 +24,7 @@ func (p *part) findDeferredValue(row uint32, column segment.Column) largeValue {
 		return largeValue{}
 	}
 	data := p.segment.GetUnfetchedValue(row, column)
-	if len(data) < minLargeValueBytes || column == segment.ColumnVector && !index.CanAliasVectors(p.segment.GetDimension()) {
+	if len(data) < minLargeValueBytes && column != segment.ColumnVector {
 		return largeValue{}
 	}
 	return largeValue{data: data, source: p.segment, needsFetch: true, sourceRow: row}

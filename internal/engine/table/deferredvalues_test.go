@@ -14,6 +14,14 @@ import (
 )
 
 func TestRandomOperationsOnReopenedTableMatchModel(t *testing.T) {
+	runReopenedScenarios(t, 1025)
+}
+
+func TestRandomOperationsOnDeferredUnaliasedVectorsMatchModel(t *testing.T) {
+	runReopenedScenarios(t, 8)
+}
+
+func runReopenedScenarios(t *testing.T, dimension int) {
 	seedCount := 4 * *seedMultiplier
 	if isRaceEnabled() {
 		seedCount /= 2
@@ -23,7 +31,7 @@ func TestRandomOperationsOnReopenedTableMatchModel(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				s := &scenario{
-					generator:        generator{rand.New(rand.NewPCG(uint64(seed), 2)), 80, 1025, 4000},
+					generator:        generator{rand.New(rand.NewPCG(uint64(seed), 2)), 80, dimension, 4000},
 					storedCollection: newStoredCollection(), t: t, maxBatchSize: 40, log: []loggedBatch{{state: model{}}}, reopenInterval: 5,
 				}
 				s.config.Space, s.config.HistoryDuration = collection.Space(seed%3), time.Duration(seed%2)*10*time.Second

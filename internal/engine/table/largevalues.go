@@ -246,6 +246,12 @@ func (m *memtable) appendVector(values []float32, inherited inheritance) {
 		m.borrowedVectors = append(m.borrowedVectors, values)
 		return
 	}
+	if !m.vectors.CanAliasRows() && inherited.columns.HasColumn(segment.ColumnVector) {
+		if value := inherited.part.findDeferredValue(inherited.row, segment.ColumnVector); value.needsFetch {
+			m.appendLargeValue(segment.ColumnVector, value.data, inherited)
+			values = m.getZeroVector(len(values))
+		}
+	}
 	if len(m.rows) < m.vectors.GetRowCount() {
 		return // A rewrite has taken over the vector.
 	}
