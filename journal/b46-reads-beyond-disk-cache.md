@@ -20,3 +20,16 @@ Each such read still empties the view's cache files, and the view's next reads w
 
 **Remaining limits.** By reading: a view's IDs and vector codes must fit the cache, and so must the blocks of the small values that one batch of updates inherits. Seen in a test with a cache of 1 MiB:
 if one request of that fold exceeds the whole cache, no file is retired and reads fail. A request is at most 4 MiB.
+
+## Queries with many vectors
+
+An independent test of this fix found that a query with 100 vectors reaches its deadline on an uncached segment, as it did before. The vectors are searched in turn, and each waited about 0.18 s for the object store.
+
+**Fixed for a collection that fits the cache** (`batch_query_beside_idle_views_fails.py`). Idle views held so much of the cache that the download of the segments was refused, and they were evicted only once a read had filled it.
+A search of several vectors that lasts 1 s now evicts them and repeats the download. Evicting at every refusal was rejected, because cheap reads of several collections in turn would then download a collection each.
+`TestSlowSearchEvictsIdleViewsForItsDownload` failed before. The script's queries take up to 2.9 s on a shared machine. Each search of several vectors starts one timer per view, and the evicted views must load again.
+
+**Open for a collection that exceeds the cache** (`batch_query_beyond_disk_cache_fails.py`). No fix was attempted. It needs reranks that share their round trips across vectors. Requests of 20 vectors succeed.
+
+The same test measured the wait that is named under Cost (`scan_beyond_disk_cache_fails_other_reads.py`): beside concurrent scans, the slowest `count` took 2.6 to 5.9 s instead of 0.4 s.
+With eight scanning clients, two reads without a filter got 429 in one of two runs. That is also open.
