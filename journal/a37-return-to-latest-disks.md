@@ -45,3 +45,10 @@ The script got 503 in eight of eight runs, four of them with `--write-count 1`.
 **Cost.** Until the operator has resolved the rollback, the store grows, and deleted data can outlast `--purge-age`.
 
 **Open.** Deletions continue before the detection, and under a leader whose node has no stopped replica. The procedure names that case, and ends with `verify`.
+
+## Two further open cases
+
+An independent test of these fixes found both. Neither has had an attempt.
+
+- A third replica that was partitioned instead of restarted writes no checkpoint, so it still erases the latest disks' write without an error (`unrestarted_replica_erases_latest_disks.py`).
+- A restart during an object-store outage forgets the reported rollback, and deletes the segments that it had kept (`restart_resumes_deletions_during_rollback.py`).

@@ -21,6 +21,8 @@ KNOWN_ISSUES = {
     "B54": "operations/old_collections_need_catalog_after_restart.py",
     "B50": "operations/narrow_link_delays_handover.py",
     "A37": "operations/latest_disks_stop_intact_shards.py",
+    "B55": "query/batch_query_beyond_disk_cache_fails.py",
+    "B56": "query/scan_beyond_disk_cache_fails_other_reads.py",
     "A30": "clients/python_client_dot_segment_deletes_parent.py",
     "F25": "search/large_pattern_is_refused.py",
     "A1": "writes/late_request_resurrects_deleted_record.py",
