@@ -52,3 +52,36 @@ An independent test of these fixes found both. Neither has had an attempt.
 
 - A third replica that was partitioned instead of restarted writes no checkpoint, so it still erases the latest disks' write without an error (`unrestarted_replica_erases_latest_disks.py`).
 - A restart during an object-store outage forgets the reported rollback, and deletes the segments that it had kept (`restart_resumes_deletions_during_rollback.py`).
+
+## A restart during an object-store outage resumed those deletions
+
+**Found by** an independent test of the two fixes above (`restart_resumes_deletions_during_rollback.py`). After the procedure, 3 to 6 of 8 collections answered 503.
+
+**Cause.** The report of a rollback is in memory, and a start that cannot read the commit records has none. Leaders granted deletion jobs, which ran when the store returned.
+
+**Fix.** `LogStatus.HasRollback` is also set until the node has read the records. The script then passed three of three runs.
+
+**Test.** `TestLogStatusAssumesARollbackUntilTheCommitRecordsAreRead` fails without the fix.
+
+**Cost.** A log node that has not read `commits/` since its start plans no deletions, also if the compactors reach the store. It logs a warning about the failed reads.
+
+**Open.** Between that read and the next complete poll of the affected shard, the node may report no rollback. That lasts as long as a member of the shard is down.
+
+## A replica that had not restarted erased the recovered write
+
+**Found by** the same test (`unrestarted_replica_erases_latest_disks.py`). The third replica was partitioned during the lost write, and the operator omitted step 3 of the procedure.
+
+**Cause.** With `--case receipt`, that replica exited on a receipt before it had stored its commit index, because only its own restart started a checkpoint.
+
+**Fix.** An entry whose term exceeds its predecessor's by more than 8 also starts a checkpoint. The restart of a majority causes such an increase, because it takes the term from the clock.
+The case then passed nine of nine runs. The printed remedy now says that deleting `commits/` does not release a shard that `checkMajorityHistory` has stopped.
+
+**Test.** `TestReplicaThatRanDuringARollbackDoesNotOverwriteTheLatestDisks` failed two of three runs without the fix, and passed 40 of 40 with it.
+
+**Cost.** Up to one more checkpoint per shard on the other nodes after a majority has restarted. It was not measured.
+
+**Rejected.** A checkpoint at every change of the term. Each checkpoint visits all shards, so the handovers of up to 1,024 shards could run them continuously.
+
+**Open.** With `--case running`, the third replica keeps running while the others return to their latest disks, and still erases the write without an error. No fix was tried.
+`checkMajorityHistory` uses the answers to a restarted replica's polls. A running replica would need a new rule that excludes it from Raft, and an error in that rule would stop healthy shards.
+Step 1 of the procedure prevents the case. An exit before the checkpoint ends is also still missed, as is a term that grows by at most 8 because the clock is wrong.

@@ -107,6 +107,8 @@ type commitRecorder struct {
 	// entries of each record, because after a rollback the latest one does not imply the others.
 	recordedEntries map[statemachine.ShardID][]logPosition
 	hasReadFailed   bool
+	// allowsDeletions is set if the last tick had recordedEntries, and reported no WaitForLostEntries.
+	allowsDeletions atomic.Bool
 	// storedID is id once the object store has a record with it. Before the first read, it is nodeState.RecordID.
 	storedID atomic.Uint64
 	// deletedIDs has a key for each Receipt.RecordID that was not found.

@@ -12,6 +12,9 @@ import (
 // maxTermChangeCount bounds replicaState.TermChanges.
 const maxTermChangeCount = 32
 
+// maxElectionTermIncrease separates ordinary elections from the restart of a majority, which calls generateUniqueTerm.
+const maxElectionTermIncrease = 8
+
 // maxPolledReceiptCount bounds what one replica adds to a poll request.
 const maxPolledReceiptCount = 4
 
@@ -35,7 +38,8 @@ func (r *Replica) recordTermChange(nextTerm uint64) {
 	changes := *r.termChanges.Load()
 	changes = slices.Clip(changes[max(0, len(changes)+1-maxTermChangeCount):])
 	r.termChanges.Store(new(append(changes, termChange{logPosition{r.appliedTerm, r.appliedIndex}, nextTerm})))
-	if r.appliedTerm < r.restart.confirmationTerm && r.restart.confirmationTerm <= nextTerm {
+	followsOwnRestart := r.appliedTerm < r.restart.confirmationTerm && r.restart.confirmationTerm <= nextTerm
+	if followsOwnRestart || nextTerm > r.appliedTerm+maxElectionTermIncrease {
 		// checkMajorityHistory needs this commit index after a crash, and the WAL stores it only with the next entry.
 		r.session.checkpointer.wakeSignal.send()
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/wal/waltest"
@@ -250,4 +251,54 @@ func TestReplicaOfARolledBackHistoryDoesNotOverwriteTheLatestDisks(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestReplicaThatRanDuringARollbackDoesNotOverwriteTheLatestDisks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 3, 1)
+		c.adjustConfig = func(config *Config) { config.CheckpointInterval = time.Hour }
+		c.startNodes(c.nodes...)
+		c.writeToAllGroups(1, 64)
+		c.checkConvergence()
+		majority, isolated := c.nodes[:2], c.nodes[2]
+		c.network.Isolate(isolated.Address)
+		time.Sleep(4 * electionTicks * tickInterval)
+		c.writeToAllGroups(1, 64)
+		time.Sleep(2 * commitRecordInterval)
+		c.isStoreDown.Store(true)
+		restoreEarlierDisks := copyDisks(majority...)
+		c.writeToAllGroups(1, 64)
+		c.cutPowerOfNodes(majority...)
+		restoreLatestDisks := copyDisks(majority...)
+		restoreEarlierDisks()
+		c.network.Heal()
+		c.startNodes(majority...)
+		c.waitForLeader(0)
+		time.Sleep(electionTicks * tickInterval)
+		c.cutPowerOfNodes(c.nodes...)
+		restoreLatestDisks()
+		c.isStoreDown.Store(false)
+		c.acceptDataLoss() // This alone must not end the outage.
+		c.startNodes(c.nodes...)
+		c.checkNoWriteSucceeds()
+		c.checkWaitReason(isolated, WaitForLostEntries)
+		c.stopAllNodes()
+		isolated.disk = waltest.NewDisk()
+		c.startNodes(c.nodes...)
+		c.checkConvergence()
+	})
+}
+
+func TestLogStatusAssumesARollbackUntilTheCommitRecordsAreRead(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.stopAllNodes()
+		c.isStoreDown.Store(true)
+		c.startNodes(c.nodes...)
+		_, leader := c.waitForLeader(0)
+		if !leader.replica.GetLogStatus().HasRollback {
+			t.Error("HasRollback=false with unread commit records, expected true")
+		}
+		c.isStoreDown.Store(false)
+		c.waitUntil("HasRollback is false", 2*commitRecordInterval, func() bool { return !leader.replica.GetLogStatus().HasRollback })
+	})
 }

@@ -129,7 +129,7 @@ func (r *Replica) GetLogStatus() statemachine.LogStatus {
 		DiskUsage:    math.Float64frombits(r.diskUsageBits.Load()),
 		BudgetBytes:  r.session.disk.budgetBytes.Load(),
 		Shares:       &r.session.host.walShares,
-		HasRollback:  r.session.host.hasRollback(),
+		HasRollback:  !r.session.recorder.allowsDeletions.Load(),
 	}
 }
 

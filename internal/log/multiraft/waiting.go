@@ -28,7 +28,8 @@ const (
 )
 
 const rollbackRemedy = "a majority of the shard's disks has lost committed writes; return to the latest disks with the procedure in docs/log.md, or restore the cluster " +
-	"from a backup; to accept the loss instead, stop all log nodes and delete the objects below " + CommitRecordKeyPrefix
+	"from a backup; to accept the loss instead, stop all log nodes and delete the objects below " + CommitRecordKeyPrefix +
+	" (if a node logs that a replica has followed rolled-back disks, the shard stays stopped until step 3 of that procedure empties the node's data directory)"
 
 const (
 	// waitReportTicks is the age of an incomplete round from which its replica is reported as waiting.
@@ -127,10 +128,8 @@ func (poller *poller) reportWaitingReplicas() {
 			h.metrics.unconfirmedReplicas.DeleteLabelValues(labels[:]...)
 		}
 	}
-}
-
-func (h *Host) hasRollback() bool {
-	return slices.ContainsFunc(*h.waitingReplicas.Load(), func(w WaitingReplica) bool { return w.Reason == WaitForLostEntries })
+	hasRollback := slices.ContainsFunc(replicas, func(w WaitingReplica) bool { return w.Reason == WaitForLostEntries })
+	s.recorder.allowsDeletions.Store(s.recorder.recordedEntries != nil && !hasRollback)
 }
 
 func (s *session) handleWaitingRequest([]byte) ([]byte, error) {

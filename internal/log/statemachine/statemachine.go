@@ -79,7 +79,8 @@ type LogStatus struct {
 	BudgetBytes int64
 	Shares      *WALShares
 	// HasRollback is set while a rollback stops a replica of any shard on this node. The operator may then return to
-	// other disks, whose state references the objects that this shard has replaced since.
+	// other disks, whose state references the objects that this shard has replaced since. It is also set until the node
+	// has read the commit records, which may show a rollback.
 	HasRollback bool
 }
 
