@@ -35,3 +35,22 @@ it loses a flush, or its own takeover was slow too. A compactor that has just re
 
 **Cost and limits.** While another's flush is slow, a compactor uploads a probe about every 10 to 17 s. If that job
 commits, the orphan sweep deletes the probe. A compactor below 4 MiB/s per request takes nothing over. The probe does not measure log reads or the CPU.
+
+## Regression: the probe had an absolute threshold
+
+**Found by** an independent test of the probe, `slow_probe_disables_flush_takeover.py`. With every PUT at 4 MB/s and one compactor's link at 50 KB/s,
+no flush was revoked, and up to 2,496 writes got 429.
+
+**Cause.** The probe required 4 MiB/s, however slow the job's holder was.
+
+**Fix.** The required rate is now relative to the flush's duration. The probe has 8 MiB at 10 s and shrinks in inverse proportion, so a success shows that
+this compactor would already have uploaded the largest pack. A poller counts the duration from the first reply that lists the flush, so no RPC changes.
+A probe justifies only the revocation of flushes that are old enough for its size.
+
+**Tests.** `TestCompactorWithASlowStoreRevokesAMuchSlowerFlush` fails without the fix. `TestSlowFlushCompletesAlthoughEveryProbeIsFast` now recognizes
+a probe by a minimum size, so that the smaller probes are fast too.
+
+**Cost and limits.** A takeover takes at least 42 MB divided by the rate per request (42 s at 1 MB/s), plus up to 17 s between probes. A WAL that fills sooner
+still refuses writes meanwhile. A flush that takes longer than that on every compactor starts again on each once in 5 minutes, now also with a slow store.
+
+**Rejected.** A timeout that grows with the flush's duration tests the same rate, but the probes would take a growing share of a saturated link.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/state/shard"
@@ -50,6 +51,8 @@ type shardPoller struct {
 	lastRevocation atomic.Pointer[revocation]
 	// isRevoking is set during revokeSlowFlushes, whose probe must not delay the polls.
 	isRevoking atomic.Bool
+	// slowFlushTimes holds when revokeSlowFlushes first received each of its current epochs. isRevoking guards it.
+	slowFlushTimes map[collection.FencingEpoch]time.Time
 }
 
 func (p *shardPoller) getScope() shard.JobScope {

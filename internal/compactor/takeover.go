@@ -1,6 +1,7 @@
 package compactor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -14,7 +15,7 @@ import (
 )
 
 // A compactor with a slow link or a stalled disk still renews its leases, and its flushes retain the log of all collections. Another
-// compactor therefore revokes them, but only after a fast probe upload. If all are slow, each keeps its jobs.
+// compactor therefore revokes them, but only if a probe upload shows that it is faster. If all are equally slow, each keeps its jobs.
 const (
 	// slowFlushDuration is below the shard's, so that a compactor never revokes its own flush.
 	slowFlushDuration = shard.SlowFlushDuration * 4 / 5
@@ -88,32 +89,49 @@ func (t *shortJobTracker) recordRevocation() {
 // uploadProbe holds the last measurement of a compactor's upload rate, which its pollers share.
 type uploadProbe struct {
 	failureSuspension suspension
-	mutex             sync.Mutex // is held during a probe, and guards successTime
+	mutex             sync.Mutex // is held during a probe, and guards the fields below
 	successTime       time.Time
+	successBytes      int
 }
 
-// probeUploadRate reports whether the compactor uploads one part within uploadProbeTimeout. The blob has the prefix of the job
-// epoch, so that job's revocation deletes it, or else the orphan sweep.
-func (p *shardPoller) probeUploadRate(ctx context.Context, epoch collection.FencingEpoch) bool {
+// trackSlowFlushes returns the probe size in bytes that the revocation of each epoch requires. It is one part at shard.SlowFlushDuration, and
+// inversely proportional to the flush's duration: at the rate of a successful probe, the largest pack would already be uploaded.
+func (p *shardPoller) trackSlowFlushes(epochs []collection.FencingEpoch) (probeSizes []int) {
+	now, previousTimes := time.Now(), p.slowFlushTimes
+	p.slowFlushTimes = make(map[collection.FencingEpoch]time.Time, len(epochs))
+	for _, epoch := range epochs {
+		p.slowFlushTimes[epoch] = cmp.Or(previousTimes[epoch], now)
+		flushDuration := shard.SlowFlushDuration + now.Sub(p.slowFlushTimes[epoch])
+		probeSizes = append(probeSizes, int(objectstore.PartBytes*shard.SlowFlushDuration/flushDuration))
+	}
+	return probeSizes
+}
+
+// probeUploadRate returns the size of a recent probe of at least sizeBytes that completed within uploadProbeTimeout, or 0.
+// The blob has the prefix of the job epoch, so that job's revocation deletes it, or else the orphan sweep.
+func (p *shardPoller) probeUploadRate(ctx context.Context, epoch collection.FencingEpoch, sizeBytes int) int {
 	probe := &p.uploadProbe
-	if probe.failureSuspension.isActive() || !probe.mutex.TryLock() {
-		return false
+	if !probe.mutex.TryLock() {
+		return 0
 	}
 	defer probe.mutex.Unlock()
-	if time.Since(probe.successTime) < shard.SlowFlushDuration {
-		return true
+	if time.Since(probe.successTime) < shard.SlowFlushDuration && probe.successBytes >= sizeBytes {
+		return probe.successBytes
+	}
+	if probe.failureSuspension.isActive() {
+		return 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, uploadProbeTimeout)
 	defer cancel()
 	object := collection.ObjectID{Shard: uint32(p.shardID), Epoch: epoch, Sequence: minProbeSequence + rand.Uint32N(minProbeSequence)}
 	blob := objectstore.NewBlobWriter(ctx, p.config.Store, object.FormatKey())
-	if _, err := blob.Write(make([]byte, objectstore.PartBytes)); errors.Join(err, blob.Close(), ctx.Err()) != nil {
+	if _, err := blob.Write(make([]byte, sizeBytes)); errors.Join(err, blob.Close(), ctx.Err()) != nil {
 		probe.failureSuspension.recordFailure(uploadProbeTimeout, maxSuspension)
-		return false
+		return 0
 	}
 	probe.failureSuspension.resetBackoff()
-	probe.successTime = time.Now()
-	return true
+	probe.successTime, probe.successBytes = time.Now(), sizeBytes
+	return sizeBytes
 }
 
 // handleRevocation leaves all short jobs to other compactors if the revoked job is a slow flush. The job itself may be blocked on the disk.
@@ -145,6 +163,7 @@ func (p *shardPoller) isTakingOver() bool {
 
 // revokeSlowFlushes takes the epochs of shard.DueClasses.SlowFlushes.
 func (p *shardPoller) revokeSlowFlushes(ctx context.Context, epochs []collection.FencingEpoch) {
+	probeSizes := p.trackSlowFlushes(epochs)
 	if len(epochs) == 0 || p.isSuspended(shard.ClassFlush) || !p.shortJobs.canRevoke() {
 		return
 	}
@@ -155,14 +174,13 @@ func (p *shardPoller) revokeSlowFlushes(ctx context.Context, epochs []collection
 		}
 		backoff = min(2*last.backoff, slowFlushBackoff)
 	}
-	if !p.probeUploadRate(ctx, epochs[0]) {
-		return
-	}
+	oldestIndex := slices.Index(probeSizes, slices.Min(probeSizes))
+	probedBytes := p.probeUploadRate(ctx, epochs[oldestIndex], probeSizes[oldestIndex])
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	for _, epoch := range epochs {
+	for index, epoch := range epochs {
 		// After an error, the next poll reports the job again.
-		if p.shards.RevokeJob(ctx, &shard.Job{Shard: p.shardID, Epoch: epoch}) == nil {
+		if probedBytes >= probeSizes[index] && p.shards.RevokeJob(ctx, &shard.Job{Shard: p.shardID, Epoch: epoch}) == nil {
 			p.shortJobs.recordRevocation()
 			p.lastRevocation.Store(&revocation{time.Now(), backoff})
 			p.requestPoll()

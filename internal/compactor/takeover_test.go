@@ -105,7 +105,7 @@ func TestSlowFlushCompletesAlthoughEveryProbeIsFast(t *testing.T) {
 	runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
 		for range 4 {
 			f.startCompactor(Config{Store: uploadHookStore{f.store, func(data []byte) {
-				if len(data) != objectstore.PartBytes {
+				if len(data) < objectstore.PartBytes/32 {
 					time.Sleep(100 * time.Second)
 				}
 			}}})
@@ -114,4 +114,17 @@ func TestSlowFlushCompletesAlthoughEveryProbeIsFast(t *testing.T) {
 		f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 1, "document"))
 		f.waitUntil(163*time.Second, "the tail is flushed", func() bool { return f.describeCollection(reference).CompactedOffset == 1 })
 	})
+}
+
+func TestCompactorWithASlowStoreRevokesAMuchSlowerFlush(t *testing.T) {
+	for bytesPerSecond, timeout := range map[int]time.Duration{4_000_000: 25 * time.Second, 1_000_000: 55 * time.Second} {
+		runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
+			scopes := Scopes{1: {Default: shard.Secondary}}
+			f.startCompactor(Config{Store: blockingStore{f.store, 100 * time.Second}})
+			f.startCompactor(Config{GetScopes: func() Scopes { return scopes }, Store: rateLimitedStore{f.store, bytesPerSecond}})
+			reference := f.createCollection(0)
+			f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 1, "document"))
+			f.waitUntil(timeout, "the tail is flushed", func() bool { return f.describeCollection(reference).CompactedOffset == 1 })
+		})
+	}
 }
