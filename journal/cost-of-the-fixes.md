@@ -24,3 +24,18 @@ In the medians, a core serves 4% fewer queries, and creations are 30% slower. Ea
 This workload has uniform vectors, and no collection with many concurrent writers. The files of A1, A2 and A21 have the larger costs of those cases.
 
 A `$not_contains` scan of 1.1 million rows took 1.7 to 2.4 s instead of 0.9 s, in three alternating runs on shared cores. The verification of each access (A21) is the likely cause, but was not profiled.
+
+## The later fixes
+
+The same command compared `4c73e20` with `bb31620`, again alternately. No request failed, no audit found a wrong answer, and the lowest recall was 0.990.
+
+| | `4c73e20` | `bb31620` |
+|---|---|---|
+| Query p99, ms | 7.9, 10.0, 8.6 | 9.2, 7.3, 6.8 |
+| Query of a large collection, p99, ms | 9.3, 9.1, 8.8 | 8.2, 44.8, 7.7 |
+| Write p99, ms | 9.5, 105.5, 98.3 | 88.6, 7.4, 7.6 |
+| Queries per second and server core | 626, 674, 664 | 671, 649, 645 |
+| Collections created per second | 4,565, 5,482, 5,278 | 5,421, 5,464, 4,936 |
+| Records loaded per second | 123,000, 226,000, 211,000 | 240,000, 218,000, 201,000 |
+
+The medians of the rates lie within the earlier commit's range. The outliers of both commits were not examined. A36's file has the cost for concurrent reads of one large segment.
