@@ -22,9 +22,6 @@ const (
 	searchesPerCore    = 64
 	maxScanQueueLength = 2048
 	scanQueueTimeout   = 2 * time.Second
-	// Each query vector makes its own object store round trips for uncached rows. A search of several vectors
-	// that lasts resumeDownloadDelay therefore takes disk cache space from idle views.
-	resumeDownloadDelay = time.Second
 )
 
 func newScanLimiter(scheduler *overload.Scheduler) *overload.Limiter {
@@ -69,11 +66,6 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 	}
 	switch op.kind {
 	case kindSearch:
-		if len(op.vectors) > 1 {
-			for _, searched := range views {
-				defer time.AfterFunc(resumeDownloadDelay, searched.ResumeDownload).Stop()
-			}
-		}
 		answered.lists, err = tables.Search(ctx, &search)
 	case kindGet:
 		answered.lists = make([]table.Rows, 1)

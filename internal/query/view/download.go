@@ -8,7 +8,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
-	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
@@ -26,9 +25,6 @@ type download struct {
 	cancel context.CancelFunc
 	// isTableChanged is set if the table may have segments that are not downloaded.
 	isTableChanged bool
-	// isRefused is set if the disk cache had no space for the table's segments, whose size is about segmentBytes.
-	isRefused    bool
-	segmentBytes int64
 	// postponed holds the merged segments of the latest manifest whose inputs the table still uses.
 	postponed []collection.Segment
 	// finished holds those of them whose download has ended. A full disk counts too: the table then opens
@@ -77,8 +73,7 @@ func (v *View) postponeMerges(rows *table.Table, manifest *collection.Manifest) 
 // startDownload copies the table's large segments, and then the postponed ones, to the disk cache, so that
 // searches do not read the object store. It does not pin the view.
 func (v *View) startDownload(manifest *collection.Manifest, postponed []collection.Segment) {
-	segments := manifest.SelectSegments(v.key.Hashes)
-	if !hasLargeSegment(segments) {
+	if !hasLargeSegment(manifest.SelectSegments(v.key.Hashes)) {
 		return
 	}
 	v.cache.markMapped(v)
@@ -87,37 +82,11 @@ func (v *View) startDownload(manifest *collection.Manifest, postponed []collecti
 		v.download = &download{}
 	}
 	state := v.download
-	state.isTableChanged, state.postponed, state.segmentBytes = true, postponed, sumLengths(segments)
+	state.isTableChanged, state.postponed = true, postponed
 	state.finished = slices.DeleteFunc(slices.Clone(state.finished), func(entry collection.Segment) bool { return !slices.Contains(postponed, entry) })
 	if len(state.finished) > 0 {
 		v.requestManifest()
 	}
-	v.runDownloadAndUnlock(state)
-}
-
-// ResumeDownload evicts idle views and repeats a download for which the disk cache had no space.
-// It does nothing if the view alone exceeds the cache.
-func (v *View) ResumeDownload() {
-	blobs := v.cache.config.Blobs
-	_, capacityBytes := blobs.GetUsage()
-	v.mutex.Lock()
-	state := v.download
-	if state == nil || !state.isRefused || state.segmentBytes > capacityBytes {
-		v.mutex.Unlock()
-		return
-	}
-	state.isRefused = false
-	v.mutex.Unlock()
-	if blobs.GetOpenBytes() > capacityBytes {
-		v.cache.freeDiskCache()
-	}
-	v.mutex.Lock()
-	state.isTableChanged = true
-	v.runDownloadAndUnlock(state)
-}
-
-// runDownloadAndUnlock releases v.mutex, and starts the goroutine of state unless it runs.
-func (v *View) runDownloadAndUnlock(state *download) {
 	if state.cancel != nil {
 		v.mutex.Unlock()
 		return
@@ -162,9 +131,6 @@ func (v *View) runDownloadStep(ctx context.Context, state *download) bool {
 	var err error
 	if isTableChanged {
 		err = rows.Prefetch(ctx)
-		v.mutex.Lock()
-		state.isRefused = errors.Is(err, blobcache.ErrFull)
-		v.mutex.Unlock()
 	}
 	if index >= 0 {
 		entry := postponed[index]
