@@ -44,3 +44,14 @@ Each change costs one more small read. The first success in `--case client-timeo
 A longer wait would break the documented deadline of 10 s, on which draining and the history of partitions rely. A log reply without documents would answer
 that script's count, but no search after a large write of vectors. A transfer is also still repeated once if it began as a later page, or within a second of
 another large page, and once more if a follower was asked first. Continuing such a read would lose the switch to a flushed segment, or to a faster leader.
+
+## A regression: partitions waited for a flushed batch
+
+**Found by** an independent test of that change (`flushed_large_write_blocks_partition_reads.py`). At 300 KB/s, reads of a partitioned collection got 503 until 54 s
+after a write of 16 MB that had long been flushed.
+
+**Cause.** A partition's prefetch now continues without a deadline, and queries wait for it. Partitions read without a quorum round, and only reads with one repeated the small read beside the transfer.
+
+**Fix.** Both kinds repeat it, at the cost of one small read per 2 s of such a transfer. A read that starts on the bulk connection, or that a follower answers, still does not.
+
+**Test.** `TestHintReadEndsOnceItsLargeBatchIsFlushed` fails without the fix.

@@ -161,3 +161,28 @@ func TestCoordinatorDoesNotTransferALargeBatch(t *testing.T) {
 		}
 	})
 }
+
+// stalledHintLog blocks each ReadBulkHint until its context is done.
+type stalledHintLog struct{ statemachine.Client }
+
+func (stalledHintLog) ReadBulkHint(ctx context.Context, _ statemachine.Address, _ []byte) ([]byte, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestHintReadEndsOnceItsLargeBatchIsFlushed(t *testing.T) {
+	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		log := statemachinetest.NewCluster(1, shard.NewService(testShardConfig))
+		f.acquireInterceptedViewOfLog(log, func(context.Context) {})
+		f.insertLargeBatch("a")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		tail, err := shard.NewClient(stalledHintLog{log}).ReadTail(ctx, shard.TailRequest{Reference: f.reference, MaxBytes: 1, IsHint: true, OnLargeReply: func() error {
+			t.Cleanup(compactor.Start(compactor.Config{Log: log, Store: f.store, Cache: f.openDiskCache(t.TempDir()), Concurrency: 2}).Close)
+			return nil
+		}})
+		if err != nil || tail.CompactedOffset != 1 {
+			t.Errorf("compacted_offset=%d, expected 1; error = %v", tail.CompactedOffset, err)
+		}
+	})
+}

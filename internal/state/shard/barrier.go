@@ -118,8 +118,8 @@ func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error
 	// The log may delete compacted batches while it reads them. The next attempt finds them missing, and resets.
 	for range 4 {
 		switch {
-		case refusedBody != nil && !request.IsHint:
-			reply, err = c.readOversizedTail(ctx, address, body, refusedBody)
+		case refusedBody != nil:
+			reply, err = c.readOversizedTail(ctx, address, body, refusedBody, request.IsHint)
 		case request.IsHint && request.IsBulk:
 			reply, err = c.log.ReadBulkHint(ctx, address, body)
 		case request.IsHint:
