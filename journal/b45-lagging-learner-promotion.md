@@ -26,6 +26,22 @@ It never became a voter, so its shards kept two live voters and `cluster drain` 
 **Cause.** A silence of 0.6 s cleared the learner's progress, and with it the timeout of 30 s.
 
 **Fix.** A silence only suspends the timeout, until the learner is within 2,048 entries again. If the silence counted, a learner would be promoted with its whole backlog after a long outage.
-One whose outage begins just before the timeout can still be promoted with up to 2,048 entries of lag.
 
 **Test.** `TestLaggingLearnerWithPeriodicPartitionsIsPromoted` fails without the fix.
+
+## A second regression: promotion with the backlog of a silence
+
+**Found by** an independent test of that change (`paused_learner_is_promoted_with_backlog.py`). A successor paused for 25 s after its snapshot, under 1 MB/s of writes on a link
+of 1.4 MB/s. Writes then took 9.8 s, and 42 failed.
+
+**Cause.** The timeout resumed with the whole backlog left. The lag shrank, but stayed above its minimum from before the silence, so the timeout never restarted.
+
+**Fix.** The suspension lasts until the lag is as low as when the silence was detected. After a rise in the write rate that may never happen, so this wait ends after 5 minutes.
+
+**Tried and failed.** Extending the timeout at each new minimum of the lag since the silence failed that script in two of three runs. In a simulated cluster, the lag
+grew for over 10 s after a reconnection. Noise in a constant lag also delayed promotions, until `paused_learner_is_never_promoted.py` failed.
+
+**Test.** `TestBacklogOfAPartitionDelaysPromotionByMaxBacklogTicks` fails without the wait, and without its limit.
+
+**Cost.** A learner whose lag stays higher after a silence is promoted up to 5 minutes later. A backlog that remains after that limit and the timeout still delays writes, if a voter is down.
+The script's move takes about 110 s, as before the regression. In one run on busy cores, no write failed, but the move had not ended after 200 s. The cause is not known.

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3/tracker"
@@ -19,6 +18,9 @@ const (
 	lagNoiseDivisor = 16
 )
 
+// maxBacklogTicks limits the wait for suspensionLag, which is unreachable if the write rate has risen. A test lowers it.
+var maxBacklogTicks = int64(5 * time.Minute / tickInterval)
+
 // learnerProgress describes a learner since the leader of term first found isCaughtUp true.
 type learnerProgress struct {
 	term uint64
@@ -27,8 +29,10 @@ type learnerProgress struct {
 	minLagTick int64
 	// stableTick follows its last lag by minCurrentTicks.
 	stableTick int64
-	// suspensionTick is nonzero from a silence until isCaughtUp is true again. That interval does not count toward a timeout.
+	// suspensionTick is nonzero from a silence until isCaughtUp is true again and the lag has returned to suspensionLag,
+	// its value at suspensionTick. That interval does not count toward a timeout.
 	suspensionTick int64
+	suspensionLag  uint64
 }
 
 // checkPromotion updates a learner's progress, and reports whether it may become a voter. It first receives the entries
@@ -36,12 +40,15 @@ type learnerProgress struct {
 func (r *Replica) checkPromotion(id uint64) bool {
 	learner, progress, tick := &r.remotes[id].learnerProgress, r.getProgress(id), r.session.tickCount
 	lag := r.commitIndex - min(progress.Match, r.commitIndex)
+	hasBacklog := learner.term == r.term && lag > learner.suspensionLag && !r.hasRecentEntries(id) && tick-learner.suspensionTick < maxBacklogTicks
 	switch {
 	case progress.State == tracker.StateSnapshot, learner.term != r.term && !r.isCaughtUp(id):
 		*learner = learnerProgress{}
 		return false
-	case !r.session.isRecent(r.remotes[id].lastHeardTick), learner.suspensionTick != 0 && !r.isCaughtUp(id):
-		learner.suspensionTick = cmp.Or(learner.suspensionTick, tick)
+	case !r.session.isRecent(r.remotes[id].lastHeardTick), learner.suspensionTick != 0 && (hasBacklog || !r.isCaughtUp(id)):
+		if learner.suspensionTick == 0 {
+			learner.suspensionTick, learner.suspensionLag = tick, lag
+		}
 		return false
 	case learner.term != r.term, lag < learner.minLag-learner.minLag/lagNoiseDivisor:
 		learner.term, learner.minLag, learner.minLagTick, learner.suspensionTick = r.term, lag, tick, 0

@@ -71,3 +71,34 @@ func TestLaggingLearnerWithPeriodicPartitionsIsPromoted(t *testing.T) {
 		t.Errorf("node=%s is no voter after 63s:\n%s", learner.Name, c.formatStatuses())
 	})
 }
+
+func TestBacklogOfAPartitionDelaysPromotionByMaxBacklogTicks(t *testing.T) {
+	defer func(original int64) { maxBacklogTicks = original }(maxBacklogTicks)
+	maxBacklogTicks = int64(20 * time.Second / tickInterval)
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4, 3, 1)
+		c.startNodes(c.nodes...)
+		c.checkConvergence()
+		c.stopNode(c.nodes[2])
+		_, leader := c.waitForLeader(0)
+		learner := c.nodes[3]
+		learner.disk.SyncDelay.Store(int64(400 * time.Millisecond))
+		stopWrites := c.startWrites(0, 200*time.Millisecond, 64)
+		defer stopWrites()
+		c.setPlacement(0, c.nodes[0], c.nodes[1], learner)
+		time.Sleep(15 * time.Second)
+		c.network.Isolate(learner.Address)
+		time.Sleep(2 * time.Second)
+		learner.disk.SyncDelay.Store(int64(2 * time.Second))
+		stopMoreWrites := c.startWrites(0, 500*time.Millisecond, 64)
+		defer stopMoreWrites()
+		c.network.Reconnect(learner.Address)
+		reconnectionTime := time.Now()
+		c.waitUntil("the learner is a voter", time.Minute, func() bool {
+			return slices.ContainsFunc(leader.replica.GetStatus().Members, func(m Member) bool { return m.Name == learner.Name && !m.IsLearner })
+		})
+		if promotionDelay := time.Since(reconnectionTime); promotionDelay < 30*time.Second {
+			t.Errorf("promotion_delay=%v, expected at least 30s: the rest of maxBacklogTicks and of the timeout", promotionDelay)
+		}
+	})
+}
