@@ -74,7 +74,7 @@ An independent test of these fixes found both. Neither has had an attempt.
 **Cause.** With `--case receipt`, that replica exited on a receipt before it had stored its commit index, because only its own restart started a checkpoint.
 
 **Fix.** An entry whose term exceeds its predecessor's by more than 8 also starts a checkpoint. The restart of a majority causes such an increase, because it takes the term from the clock.
-The case then passed nine of nine runs. The printed remedy now says that deleting `commits/` does not release a shard that `checkMajorityHistory` has stopped.
+The case then passed 21 of 21 runs, after 5 of 12 had failed without the fix. The printed remedy now says that deleting `commits/` does not release a shard that `checkMajorityHistory` has stopped.
 
 **Test.** `TestReplicaThatRanDuringARollbackDoesNotOverwriteTheLatestDisks` failed two of three runs without the fix, and passed 40 of 40 with it.
 
