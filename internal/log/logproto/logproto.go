@@ -277,6 +277,6 @@ type Route struct {
 	HasOrdering bool `cbor:"6,keyasint,omitempty"`
 	// RelayedBytes grows while the answering node receives large replies from Leader, which it relays only when complete.
 	RelayedBytes int64 `cbor:"7,keyasint,omitempty"`
-	// Receipt accompanies Stamp, except in releases up to 4c73e20. A leader omits both if it lacks the entry of the request's Receipt.
+	// Receipt accompanies Stamp, except in earlier releases. A leader omits both if it lacks the entry of the request's Receipt.
 	Receipt Receipt `cbor:"8,keyasint,omitzero"`
 }

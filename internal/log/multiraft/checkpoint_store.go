@@ -64,7 +64,7 @@ type replicaState struct {
 	// Until AppliedIndex reaches CompleteIndex, the keys may refer to entries below RetainedIndex (adoptReleasePoint).
 	CompleteIndex uint64 `cbor:",omitempty"`
 	Config        groupConfig
-	// TermChanges holds the latest ones up to AppliedIndex. Releases up to 4c73e20 omit them.
+	// TermChanges holds the latest ones up to AppliedIndex. Earlier releases omit them.
 	TermChanges []termChange `cbor:",omitempty"`
 }
 

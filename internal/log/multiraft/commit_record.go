@@ -55,7 +55,7 @@ type commitPoints map[statemachine.ShardID]commitPoint
 type commitRecord struct {
 	Version int
 	Points  cbor.RawMessage // commitPoints
-	// ID is random, and passes to the node's later records until the operator deletes them. Releases up to 4c73e20 omit both fields.
+	// ID is random, and passes to the node's later records until the operator deletes them. Earlier releases omit both fields.
 	ID       uint64
 	Checksum uint32
 }

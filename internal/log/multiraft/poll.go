@@ -17,7 +17,7 @@ const pollTimeout = 5 * time.Second
 type pollRequest struct {
 	// Configs holds the committed configuration of each polled round.
 	Configs map[statemachine.ShardID]groupConfig
-	// Receipts holds the sender's polledReceipts. Releases up to 4c73e20 ignore it.
+	// Receipts holds the sender's polledReceipts. Earlier releases ignore it.
 	Receipts map[statemachine.ShardID][]Receipt `cbor:",omitempty"`
 }
 
@@ -41,7 +41,7 @@ type replicaSummary struct {
 	StoredConfigVersion configVersion
 	// Release is that of the stored checkpoint. Releases up to e462288 omit it.
 	Release releasePoint `cbor:",omitzero"`
-	// Releases up to 4c73e20 omit these two fields.
+	// Earlier releases omit these two fields.
 	Receipt       Receipt `cbor:",omitzero"`
 	IsUnconfirmed bool    `cbor:",omitempty"`
 }

@@ -20,7 +20,7 @@ import (
 // An entry replaces the instance's entries from its index on. The commit index has no record of its own:
 // the copy in each entry ensures that a replica with a configuration change has committed the previous one.
 // Copies have no effect until a relocation, which turns the last run of them, from its index on, into entries. Only
-// release 4c73e20 writes those two kinds. A move is the new location of one entry, and does not affect the others.
+// commit 4c73e20 writes those two kinds. A move is the new location of one entry, and does not affect the others.
 const (
 	recordEntry = iota + 1
 	recordVote
