@@ -34,7 +34,7 @@ it loses a flush, or its own takeover was slow too. A compactor that has just re
 `TestRandomHistoryMatchesModel` caught probes that shared a key.
 
 **Cost and limits.** While another's flush is slow, a compactor uploads a probe about every 10 to 17 s. If that job
-commits, the orphan sweep deletes the probe. A compactor below 4 MiB/s per request takes nothing over. The probe does not measure log reads or the CPU.
+commits, the orphan sweep deletes the probe. The probe does not measure the CPU.
 
 ## Regression: the probe had an absolute threshold
 
@@ -54,3 +54,19 @@ a probe by a minimum size, so that the smaller probes are fast too.
 still refuses writes meanwhile. A flush that takes longer than that on every compactor starts again on each once in 5 minutes, now also with a slow store.
 
 **Rejected.** A timeout that grows with the flush's duration tests the same rate, but the probes would take a growing share of a saturated link.
+
+## Regression: the probe ignored log reads
+
+**Found by** the same independent test, `slow_log_read_revocations_refuse_writes.py`. Four compactors that each received 2 MB/s from the log revoked each
+other's flushes until 30% of the writes got 429.
+
+**Cause.** The store was fast, so every probe succeeded.
+
+**Fix.** A probe first reads the slow job's own log, up to four times its upload size, within 2 s. It uses the existing reads of a job.
+
+**Tests.** `TestIdleCompactorWithSlowLogReadsRevokesNoFlush` fails without the fix. The script had no revocation and no 429 in its three complete runs.
+On overloaded cores, `slow_store_revocations_refuse_writes.py` failed one of five complete runs, after a failed upload and without a revocation.
+4c73e20 failed one of two, with a single 429. Whether the probes' reads contributed is not known.
+
+**Cost and limits.** A probe reads about 32 MiB at most from the leader, outside the memory budgets. A small job passes the probe on a slow link too, and a success
+is reused for 10 s, so equally slow compactors can still revoke flushes of mixed sizes.

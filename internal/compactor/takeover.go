@@ -28,6 +28,8 @@ const (
 	takeoverPollDelay, takeoverPollDuration = 250 * time.Millisecond, 3 * time.Second
 	// One part within uploadProbeTimeout is the rate of the largest pack within slowFlushDuration.
 	uploadProbeTimeout = slowFlushDuration / 4
+	// A probe reads up to logProbeRatio times the bytes that it uploads, because a compactor reads the packs of a shard sequentially.
+	logProbeRatio = 4
 	// minProbeSequence exceeds the sequence of every blob of a flush. That of a probe is random, because no key is written twice.
 	minProbeSequence = 1 << 30
 )
@@ -108,7 +110,7 @@ func (p *shardPoller) trackSlowFlushes(epochs []collection.FencingEpoch) (probeS
 }
 
 // probeUploadRate returns the size of a recent probe of at least sizeBytes that completed within uploadProbeTimeout, or 0.
-// The blob has the prefix of the job epoch, so that job's revocation deletes it, or else the orphan sweep.
+// A probe also fails if the compactor is slow to read the log of the job epoch.
 func (p *shardPoller) probeUploadRate(ctx context.Context, epoch collection.FencingEpoch, sizeBytes int) int {
 	probe := &p.uploadProbe
 	if !probe.mutex.TryLock() {
@@ -121,17 +123,29 @@ func (p *shardPoller) probeUploadRate(ctx context.Context, epoch collection.Fenc
 	if probe.failureSuspension.isActive() {
 		return 0
 	}
-	ctx, cancel := context.WithTimeout(ctx, uploadProbeTimeout)
-	defer cancel()
-	object := collection.ObjectID{Shard: uint32(p.shardID), Epoch: epoch, Sequence: minProbeSequence + rand.Uint32N(minProbeSequence)}
-	blob := objectstore.NewBlobWriter(ctx, p.config.Store, object.FormatKey())
-	if _, err := blob.Write(make([]byte, sizeBytes)); errors.Join(err, blob.Close(), ctx.Err()) != nil {
+	if p.readProbeLog(ctx, epoch, logProbeRatio*sizeBytes) != nil || p.uploadProbeBlob(ctx, epoch, sizeBytes) != nil {
 		probe.failureSuspension.recordFailure(uploadProbeTimeout, maxSuspension)
 		return 0
 	}
 	probe.failureSuspension.resetBackoff()
 	probe.successTime, probe.successBytes = time.Now(), sizeBytes
 	return sizeBytes
+}
+
+func (p *shardPoller) readProbeLog(ctx context.Context, epoch collection.FencingEpoch, sizeBytes int) error {
+	ctx, cancel := context.WithTimeout(ctx, uploadProbeTimeout)
+	defer cancel()
+	return errors.Join(p.shards.ProbeJobLog(ctx, shard.Job{Shard: p.shardID, Epoch: epoch, Class: shard.ClassFlush}, sizeBytes), ctx.Err())
+}
+
+// uploadProbeBlob uses the prefix of the job epoch, so that job's revocation deletes the blob, or else the orphan sweep.
+func (p *shardPoller) uploadProbeBlob(ctx context.Context, epoch collection.FencingEpoch, sizeBytes int) error {
+	ctx, cancel := context.WithTimeout(ctx, uploadProbeTimeout)
+	defer cancel()
+	object := collection.ObjectID{Shard: uint32(p.shardID), Epoch: epoch, Sequence: minProbeSequence + rand.Uint32N(minProbeSequence)}
+	blob := objectstore.NewBlobWriter(ctx, p.config.Store, object.FormatKey())
+	_, err := blob.Write(make([]byte, sizeBytes))
+	return errors.Join(err, blob.Close(), ctx.Err())
 }
 
 // handleRevocation leaves all short jobs to other compactors if the revoked job is a slow flush. The job itself may be blocked on the disk.

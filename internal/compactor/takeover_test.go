@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/shard"
@@ -127,4 +128,29 @@ func TestCompactorWithASlowStoreRevokesAMuchSlowerFlush(t *testing.T) {
 			f.waitUntil(timeout, "the tail is flushed", func() bool { return f.describeCollection(reference).CompactedOffset == 1 })
 		})
 	}
+}
+
+// rateLimitedLog limits each read of a log page to bytesPerSecond.
+type rateLimitedLog struct {
+	statemachine.Client
+	bytesPerSecond int
+}
+
+func (l rateLimitedLog) ReadBulkHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	reply, err := l.Client.ReadBulkHint(ctx, address, body)
+	if !clock.SleepFor(ctx, time.Duration(len(reply))*time.Second/time.Duration(l.bytesPerSecond)) {
+		return nil, ctx.Err()
+	}
+	return reply, err
+}
+
+func TestIdleCompactorWithSlowLogReadsRevokesNoFlush(t *testing.T) {
+	runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
+		for range 4 {
+			f.startCompactor(Config{Log: rateLimitedLog{f.cluster, 10_000}})
+		}
+		reference := f.createCollection(0)
+		f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 1, strings.Repeat("x", 200_000)))
+		f.waitUntil(27*time.Second, "the first flush commits", func() bool { return f.describeCollection(reference).CompactedOffset == 1 })
+	})
 }

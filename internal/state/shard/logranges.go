@@ -152,6 +152,20 @@ func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
 	return nil
 }
 
+// ProbeJobLog reads and discards a job's log, up to the range that reaches sizeBytes.
+func (c *Client) ProbeJobLog(ctx context.Context, job Job, sizeBytes int) error {
+	if err := c.ReadJob(ctx, &job); err != nil {
+		return err
+	}
+	for index, requested := range job.logRanges {
+		if sizeBytes -= requested.ByteCount; sizeBytes <= 0 {
+			job.logRanges = job.logRanges[:index+1]
+			break
+		}
+	}
+	return c.ReadJobLog(ctx, &job)
+}
+
 // GetLogBytes returns the size of what ReadJobLog reads. It is valid after ReadJob.
 func (j *Job) GetLogBytes() (sizeBytes int64) {
 	for _, requested := range j.logRanges {
