@@ -107,10 +107,9 @@ func (f *forwarder) forwardOperation(ctx context.Context, hedges *hedgePolicy, r
 		if !isNodeFailure(err) && !f.hasExhaustedRetries(ctx, node, op, err) || ctx.Err() != nil {
 			return answered, err
 		}
-		if !route.CanFailOver(askedNodes) {
+		if node = route.SelectNode(askedNodes...); node == nil || !route.CanFailOver(askedNodes) {
 			return answer{}, err
 		}
-		node = route.SelectNode(askedNodes...)
 		f.metrics.failoverCount.Inc()
 	}
 }

@@ -288,7 +288,7 @@ func (r Route) SelectNode(excluded ...*Node) *Node {
 	return nil
 }
 
-// CanFailOver reports whether an operation that failed on askedNodes may try the result of SelectNode, which is then not nil.
+// CanFailOver reports whether an operation that failed on askedNodes may try another node. SelectNode can still return nil, because health changes concurrently.
 func (r Route) CanFailOver(askedNodes []*Node) bool {
 	next := r.SelectNode(askedNodes...)
 	return next != nil && (next.IsLocal || len(askedNodes) < maxNodeAttemptCount)
