@@ -70,3 +70,6 @@ On overloaded cores, `slow_store_revocations_refuse_writes.py` failed one of fiv
 
 **Cost and limits.** A probe reads about 32 MiB at most from the leader, outside the memory budgets. A small job passes the probe on a slow link too, and a success
 is reused for 10 s, so equally slow compactors can still revoke flushes of mixed sizes.
+
+**Open.** An independent test of the log probe found that it delays a takeover (`log_probe_delays_flush_takeover.py`). At 4 MB/s from the log, the healthy compactor needed about 60 s instead of 22 s,
+and up to 86 writes got 429. The probe reads four times its upload, so the delay is about 168 MB divided by that rate. No fix has been tried. Indexed drain flushes are never revoked.

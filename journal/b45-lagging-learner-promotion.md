@@ -45,3 +45,6 @@ grew for over 10 s after a reconnection. Noise in a constant lag also delayed pr
 
 **Cost.** A learner whose lag stays higher after a silence is promoted up to 5 minutes later. A backlog that remains after that limit and the timeout still delays writes, if a voter is down.
 The script's move takes about 110 s, as before the regression. In one run on busy cores, no write failed, but the move had not ended after 200 s. The cause is not known.
+
+**Open.** An independent test slowed the successor's link for 20 s, without a silence (`slowed_learner_is_promoted_with_backlog.py`). The timeout then expired while the backlog shrank, and writes
+took 9.7 s, against 5.1 s in one run of `4c73e20`. None failed. No fix has been tried.

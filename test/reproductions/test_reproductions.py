@@ -8,6 +8,9 @@ import pytest
 
 # The script, with its arguments, for each ID in the README's known issues. The slowest start first.
 KNOWN_ISSUES = {
+    "F40": "network/unreadable_commit_record_stops_deletions.py",
+    "B44": "network/log_probe_delays_flush_takeover.py",
+    "B45": "network/slowed_learner_is_promoted_with_backlog.py",
     "B37": "operations/replica_moves_under_old_leader.py",
     "E16": "search/uncached_flush_holds_inherited_vectors.py",
     "B26": "operations/lost_server_overloads_zone_peer.py",
