@@ -47,4 +47,4 @@ grew for over 10 s after a reconnection. Noise in a constant lag also delayed pr
 The script's move takes about 110 s, as before the regression. In one run on busy cores, no write failed, but the move had not ended after 200 s. The cause is not known.
 
 **Open.** An independent test slowed the successor's link for 20 s, without a silence (`slowed_learner_is_promoted_with_backlog.py`). The timeout then expired while the backlog shrank, and writes
-took 9.7 s, against 5.1 s in one run of `4c73e20`. None failed. No fix has been tried.
+took 9.7 s, against 5.1 s in one run of `4c73e20`. In two of five runs, some got 503 or 429. No fix has been tried.
