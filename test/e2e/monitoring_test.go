@@ -126,12 +126,18 @@ func TestJSONLogHasRequestIDAndNoKey(t *testing.T) {
 	c := startCluster(t)
 	process, endpoint, _ := c.startQueryNode("--log-format", "json", "--log-level", "debug")
 	_, header := fetchText(t, endpoint+"/api/v2/tenants", c.AdminKey)
-	output, err := os.ReadFile(process.outputPath)
-	requireNoError(t, err)
-	isLogged := slices.ContainsFunc(strings.Split(string(output), "\n"), func(line string) bool {
-		var entry map[string]any
-		return json.Unmarshal([]byte(line), &entry) == nil && entry["request_id"] == header.Get("Chroma-Trace-Id") && entry["route"] == "list_tenants"
-	})
+	var output []byte
+	isLogged := false
+	// The node writes its log asynchronously, so the entry can follow the response.
+	for deadline := time.Now().Add(10 * time.Second); !isLogged && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		var err error
+		output, err = os.ReadFile(process.outputPath)
+		requireNoError(t, err)
+		isLogged = slices.ContainsFunc(strings.Split(string(output), "\n"), func(line string) bool {
+			var entry map[string]any
+			return json.Unmarshal([]byte(line), &entry) == nil && entry["request_id"] == header.Get("Chroma-Trace-Id") && entry["route"] == "list_tenants"
+		})
+	}
 	if !isLogged || strings.Contains(string(output), c.AdminKey) {
 		t.Errorf("expected an entry with request_id=%s, and no admin key", header.Get("Chroma-Trace-Id"))
 	}
