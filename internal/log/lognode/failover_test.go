@@ -271,6 +271,7 @@ func TestWithoutQuorumRequestsFailAndThenResume(t *testing.T) {
 }
 
 func TestRandomFaultsPreserveTheHistory(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -44,6 +44,7 @@ type frameScenario struct {
 
 // Run with -v for the figures.
 func TestRaftFramesPerStepOnASlowNetwork(t *testing.T) {
+	t.Parallel()
 	for name, scenario := range map[string]frameScenario{
 		"one cell of 18 nodes": {
 			nodeCount: 3, shardCount: 30, stepRate: 8400, batchInterval: 8 * time.Millisecond,

@@ -92,6 +92,7 @@ func (c *testCluster) checkBulkRead(sizeMiB int) {
 }
 
 func TestBulkReadTimesOutOnlyWithoutProgress(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startClusterWithLargeList(t, 24, 2<<20)
 		cluster.checkBulkRead(24)
@@ -108,6 +109,7 @@ func TestBulkReadTimesOutOnlyWithoutProgress(t *testing.T) {
 }
 
 func TestConcurrentLargeRepliesKeepTheirConnection(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const readCount, sizeMiB, mibPerSecond = 80, 4, 40
 		cluster := startClusterWithLargeList(t, sizeMiB, mibPerSecond<<20)

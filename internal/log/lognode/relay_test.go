@@ -13,6 +13,7 @@ import (
 )
 
 func TestClientThatCannotReachTheLeaderUsesARelay(t *testing.T) {
+	t.Parallel()
 	for name, blockLink := range map[string]func(c *testCluster, leader string){
 		"requests held": func(c *testCluster, leader string) { c.Network.Block("load", leader) },
 		"replies held":  func(c *testCluster, leader string) { c.Network.Block(leader, "load") },

@@ -19,6 +19,7 @@ import (
 
 // A load of 57 MB/s, or 30,000 records per second, arrives through several gateways.
 func TestBulkLoadExceedsTheBandwidthOfOneLink(t *testing.T) {
+	t.Parallel()
 	const batchCount, batchInterval, linkBytesPerSecond = 60, time.Second / 30, 50e6
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, lognodetest.Options{ShardCount: 6, Configure: func(config *lognode.Config) { config.WALBytes = 96 << 20 }})

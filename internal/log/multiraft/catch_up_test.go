@@ -31,6 +31,7 @@ func startReads(leader *testApplication) (stop func()) {
 }
 
 func TestCatchUpIsPacedOnlyWhileRequestsDoNotNeedIt(t *testing.T) {
+	t.Parallel()
 	const missedBytes, pacedDuration = 2 * minCatchUpRate, 2 * time.Second
 	for name, test := range map[string]struct{ isIdle, needsSnapshot, isNeededForQuorum, hasLateCommits, isWALFilling, isPaced bool }{
 		"appends":       {isPaced: true},

@@ -102,6 +102,7 @@ func TestSlowCheckpointReaderFailsInsteadOfRetainingTheWAL(t *testing.T) {
 }
 
 func TestAbortedSnapshotsDoNotAccumulate(t *testing.T) {
+	t.Parallel()
 	for _, retainsOtherGroup := range []bool{false, true} {
 		runCluster(t, 3, 3, 2, func(t *testing.T, c *testCluster) {
 			follower := c.nodes[2]
