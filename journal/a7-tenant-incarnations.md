@@ -62,7 +62,7 @@ each request costs that read and one of the catalog, and gets 503 while the cata
 
 ### That cost, as observed
 
-An independent test of the fix reproduced the 503 (`old_collections_need_catalog_after_restart.py`), and it is **not fixed**. The system shard's cell was down, and the
+An independent test of the fix reproduced the 503 (`old_collections_need_catalog_after_restart.py`), which [B54](b54-old-collections-need-catalog.md) fixes with the last option below. The system shard's cell was down, and the
 other cell's nodes restarted one at a time. Of the collections from `e462288` that the admin key could read, 11 of 18, 8 of 17 and 6 of 14 refused their tenant's key.
 `4c73e20` served them, until `--key-cache-timeout`. A restart resets the age of the first proof, and the catalogs of the second were in the failed cell.
 

@@ -8,6 +8,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/tenant"
 )
 
@@ -20,10 +21,10 @@ type confirmedIDs [1 << 17]atomic.Uint64
 // the collection's data shard or else the tenant's catalog can give that proof too.
 func (g *Gateway) confirmVersion4ID(ctx context.Context, e *exchange) error {
 	id := e.reference.ID
-	if uuid.UUID(id).Version() != 4 {
+	if uuid.UUID(id).Version() != 4 || g.prefetchedIDs.containsID(id) {
 		return nil
 	}
-	element, suffix := &g.confirmedIDs[binary.BigEndian.Uint32(id[:])%uint32(len(g.confirmedIDs))], binary.BigEndian.Uint64(id[8:])
+	element, suffix := &g.confirmedIDs[binary.BigEndian.Uint32(id[:])%uint32(len(g.confirmedIDs))], shard.GetIDSuffix(id)
 	if element.Load() == suffix {
 		return nil
 	}
@@ -32,7 +33,7 @@ func (g *Gateway) confirmVersion4ID(ctx context.Context, e *exchange) error {
 		if e.owner.Name == tenant.DefaultName || e.route.name == "get_collection_by_id" || e.route.name == "update_collection" {
 			return nil
 		}
-		minAge, err := g.config.Shards.GetMinVersion4Age(ctx, id)
+		minAge, err := g.config.Shards.GetMinVersion4Age(ctx, g.config.Shards.SelectShard(id))
 		if err != nil {
 			return err
 		}

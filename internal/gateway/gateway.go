@@ -78,7 +78,8 @@ type Gateway struct {
 	buffers    bufferPools
 	server     server
 
-	confirmedIDs confirmedIDs
+	confirmedIDs  confirmedIDs
+	prefetchedIDs *prefetchedIDs
 }
 
 // New returns a Gateway that is ready for Serve.
@@ -100,6 +101,7 @@ func New(config Config) (*Gateway, error) {
 		logLimiter:   rate.NewLimiter(maxLogsPerSecond, maxLogsPerSecond),
 	}
 	config.Catalog.SetScheduler(g.scheduler)
+	g.prefetchedIDs = &prefetchedIDs{shards: config.Shards, tenants: config.Tenants}
 	g.server.initialize(g)
 	g.metrics = newMetrics(g)
 	g.routes = g.createRoutes()

@@ -67,7 +67,12 @@ func (g *Gateway) Serve(listener net.Listener) error {
 		return err
 	}
 	defer func() { _ = listener.Close() }()
-	if !s.runUnlessDraining(func() { s.listeners = append(s.listeners, listener) }) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	if !s.runUnlessDraining(func() {
+		s.listeners = append(s.listeners, listener)
+		s.goroutines.Go(func() { g.prefetchedIDs.runPrefetches(ctx) })
+	}) {
 		return nil
 	}
 	for {

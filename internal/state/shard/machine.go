@@ -71,6 +71,7 @@ const (
 	// readResetSupport fails on a replica that does not know commandResetUsage.
 	readResetSupport
 	readMinVersion4Age
+	readVersion4Page
 )
 
 // NewService returns the collections service of one log node.
@@ -191,6 +192,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		return statemachine.Reply{}, nil
 	case readMinVersion4Age:
 		return readControl(query, m.getMinVersion4Age)
+	case readVersion4Page:
+		return readControl(query, m.scanVersion4IDs)
 	case readUsage:
 		return readControl(query, m.getUsage)
 	case readCollectionPage:
