@@ -209,8 +209,9 @@ func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
 	if err := pack.Close(); err != nil {
 		return fmt.Errorf("upload pack: key=%s: %w", object.FormatKey(), err)
 	}
+	err := r.moveDamagedSegments(ctx)
 	r.logTaskFailures()
-	return nil
+	return err
 }
 
 // buildPackSegment keeps one collection from delaying the others of its pack.
