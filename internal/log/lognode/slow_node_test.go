@@ -155,7 +155,6 @@ func TestSlowLeaderYieldsUntilItRecovers(t *testing.T) {
 
 // The load needs 4 MB/s from the leader, and its backlog is sent as large entries. Without it, a narrow link has a short round trip.
 func TestLeaderBehindANarrowLinkYields(t *testing.T) {
-	t.Parallel()
 	runBalancedCluster(t, 3, 1, func(c *balancedCluster) {
 		c.isOverloaded = true
 		c.setBandwidths(3_000_000, 9_000_000, 9_000_000)
@@ -170,7 +169,6 @@ func TestLeaderBehindANarrowLinkYields(t *testing.T) {
 
 // The first transfer cannot be avoided, because a saturated link looks like a narrow one. The successor may then pass on its idle shard.
 func TestShardThatSaturatesAnyLeaderMovesOnce(t *testing.T) {
-	t.Parallel()
 	runBalancedCluster(t, 3, 2, func(c *balancedCluster) {
 		c.setBandwidths(1_000_000, 1_000_000, 1_000_000)
 		var writers sync.WaitGroup
