@@ -48,4 +48,32 @@ It sends about 70% more snapshots while the cluster lacks a node, and fails the 
 dissolved cell's 30 shards needs two moves, and with even leaderships at least two need a third. Giving the cell of five fewer shards costs three moves per shard, and unbalances the leaderships.
 
 While a shard's replicas stay in distinct zones, the two remaining nodes of a zone hold half of all shards each, so 46 is the minimum for nine nodes. With six, the zone peer must hold every shard.
-The planner already gives that node fewer leaderships under load (`chargeExcessReplicas`). The bug stays open.
+The planner already gives that node fewer leaderships under load (`chargeExcessReplicas`).
+
+## Merging with a second cell
+
+**Symptom.** In `lost_server_overloads_zone_peer.py`, one of eight remaining servers held 12 replicas, against an even share of 7.1.
+
+**Cause.** The planner always formed as many cells as it could. The argument above assumed that too.
+
+**Fix.** A regrouped cell that would force more than 1.5 even shares on a node merges with another cell, and no cell is split into such a one. In the resulting cell of eight,
+both survivors keep their replicas, and two zone peers divide the lost ones. Two further changes were needed:
+
+- A new cell takes the nodes that share the most shards with it. Without that, the return of the lost node cost up to 146 moves.
+- `canShedAllLoad` also counts the shards that a receiver leads already. Without that, two slow survivors left 24 leaderships on one node, and `TestSurvivorsOfADissolvedCellDoNotOverloadOneNode` failed.
+
+In the same model, for two choices of the lost node:
+
+| Nodes before the loss | Even shares on the fullest node | With the fix | Moves | With the fix | Moves after its return | With the fix |
+|---|---|---|---|---|---|---|
+| 9 | 1.67 | 1.35 | 42 to 43 | 30 to 31 | 44 | 32 to 48 |
+| 12 | 1.70 | 1.36 | 44 to 45 | 36 to 37 | 44 to 46 | 42 to 56 |
+| 18 | 1.69 | 1.35 to 1.38 | 50 to 51 | 46 to 47 | 50 to 52 | 51 to 65 |
+
+**Test.** `TestLostNodeLeavesNoZonePeerWithMoreThanOneAndAHalfShares` fails without the fix.
+
+**Cost.** The merged cell's nodes have more peers. A second loss in another zone splits that cell, with 52 to 94 moves instead of 38 to 44.
+During a rolling upgrade, a system shard leader of an earlier release splits it into five and three again.
+
+**Limits.** No layout with distinct zones helps if the zone itself is too small: four, two and three nodes need 1.5 shares, and keep cells with 1.69.
+Founding and new nodes still form cells of five, because founders of all releases must compute the same layout.

@@ -297,13 +297,17 @@ func (d *draft) canShedAllLoad(relieved *draftNode) bool {
 		return node != relieved && node.mayBeLive() && node.backoff.Level < maxBackoffLevel
 	}
 	maxShardCount := int(math.Ceil(maxInheritedShare * float64(len(d.shards)-1) / float64(countMatches(d.nodes, func(node *draftNode) bool { return node.cellID != NoCell }))))
-	shardCounts := map[*draftNode]int{}
+	inheritedCounts, otherLeaderCounts := map[*draftNode]int{}, map[*draftNode]int{}
 	for _, shard := range d.shards {
 		if slices.Contains(shard.target, relieved) && countMatches(shard.target, isReceiver) == 1 {
-			receiver := shard.target[slices.IndexFunc(shard.target, isReceiver)]
-			if shardCounts[receiver] += shard.getWeight(); shardCounts[receiver] > maxShardCount {
-				return false
-			}
+			inheritedCounts[shard.target[slices.IndexFunc(shard.target, isReceiver)]] += shard.getWeight()
+		} else {
+			otherLeaderCounts[shard.target[0]] += shard.getWeight()
+		}
+	}
+	for receiver, inheritedCount := range inheritedCounts {
+		if inheritedCount > 0 && inheritedCount+otherLeaderCounts[receiver] > maxShardCount {
+			return false
 		}
 	}
 	return true

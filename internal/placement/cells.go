@@ -8,13 +8,20 @@ import (
 	"github.com/nerola/logvec/internal/log/statemachine"
 )
 
+// replicaShareTolerance is the factor by which a cell may exceed computeReplicaShare of the whole cluster. It keeps cells small
+// if the zones have unequal sizes.
+const replicaShareTolerance = 1.2
+
 // cellFormation groups the active nodes into cells. It changes the cell of as few nodes as it can, because such a
 // node replaces all of its replicas. Every cell can spread a shard over zones as well as the whole cluster could.
 type cellFormation struct {
 	replicationFactor, cellSize int
 	// maxZoneReplicaCount is the least number of a shard's replicas that some zone must hold.
 	maxZoneReplicaCount int
-	cells               []*draftCell
+	// maxReplicaShare limits computeReplicaShare of a regrouped cell. A cell of all nodes is within it.
+	maxReplicaShare float64
+	shards          []*draftShard
+	cells           []*draftCell
 	// unassigned holds the nodes without a cell.
 	unassigned *draftCell
 }
@@ -61,7 +68,7 @@ func (d *draft) replaceNode(predecessor, successor *draftNode) {
 
 func (d *draft) formCells(cellSize int) {
 	active := slices.DeleteFunc(slices.Clone(d.nodes), func(node *draftNode) bool { return !node.IsActive || node.isReserved })
-	f := cellFormation{replicationFactor: d.replicationFactor, cellSize: max(cellSize, d.replicationFactor), maxZoneReplicaCount: 1}
+	f := cellFormation{replicationFactor: d.replicationFactor, cellSize: max(cellSize, d.replicationFactor), maxZoneReplicaCount: 1, shards: d.shards}
 	zoneSizes := map[string]int{}
 	for _, node := range active {
 		zoneSizes[node.zone]++
@@ -80,7 +87,10 @@ func (d *draft) formCells(cellSize int) {
 	for cellCount > 1 && !hasEnoughZones(cellCount) {
 		cellCount--
 	}
-	for !f.groupNodes(active, cellCount) {
+	f.maxReplicaShare = max(maxInheritedShare, replicaShareTolerance*f.computeReplicaShare(active))
+	// A split that mergeCell has undone would only exchange nodes between cells.
+	previousCount := countCells(active)
+	for !f.groupNodes(active, cellCount) || f.mergeOverloadedCells(d.nodes) <= previousCount && cellCount > previousCount {
 		cellCount--
 	}
 	for _, node := range d.nodes {
@@ -132,6 +142,65 @@ func (f *cellFormation) groupNodes(active []*draftNode, cellCount int) bool {
 	return true
 }
 
+func countCells(nodes []*draftNode) int {
+	ids := map[CellID]bool{}
+	for _, node := range nodes {
+		ids[node.cellID] = true
+	}
+	delete(ids, NoCell)
+	return len(ids)
+}
+
+// computeReplicaShare returns the most replicas that maxZoneReplicaCount forces on one of nodes, relative to an even share, if they form a cell.
+func (f *cellFormation) computeReplicaShare(nodes []*draftNode) (maxShare float64) {
+	zoneSizes, spareCount := map[string]int{}, -f.replicationFactor
+	for _, node := range nodes {
+		if zoneSizes[node.zone]++; zoneSizes[node.zone] <= f.maxZoneReplicaCount {
+			spareCount++
+		}
+	}
+	for _, size := range zoneSizes {
+		minZoneReplicaCount := min(size, f.maxZoneReplicaCount) - spareCount
+		maxShare = max(maxShare, float64(minZoneReplicaCount*len(nodes))/float64(size*f.replicationFactor))
+	}
+	return maxShare
+}
+
+// mergeOverloadedCells returns the number of remaining cells.
+func (f *cellFormation) mergeOverloadedCells(nodes []*draftNode) int {
+	for cell := f.findOverloadedCell(nodes); cell != nil; cell = f.findOverloadedCell(nodes) {
+		f.mergeCell(cell)
+	}
+	return len(f.cells)
+}
+
+// findOverloadedCell returns a cell above maxReplicaShare that has lost one of nodes or received one from another cell, or nil.
+func (f *cellFormation) findOverloadedCell(nodes []*draftNode) *draftCell {
+	for _, cell := range f.cells {
+		hasMoved := func(node *draftNode) bool {
+			return node.cellID != NoCell && (node.cellID == cell.id) != slices.Contains(cell.nodes, node)
+		}
+		if f.computeReplicaShare(cell.nodes) > f.maxReplicaShare && slices.ContainsFunc(nodes, hasMoved) {
+			return cell
+		}
+	}
+	return nil
+}
+
+// mergeCell adds to cell the nodes of the smallest cell that brings it within maxReplicaShare, or else closest to it.
+// The shards of both keep their replicas.
+func (f *cellFormation) mergeCell(cell *draftCell) {
+	computeMergedShare := func(other *draftCell) float64 {
+		return max(f.maxReplicaShare, f.computeReplicaShare(slices.Concat(cell.nodes, other.nodes)))
+	}
+	isFormerMember := func(node *draftNode) bool { return node.cellID == cell.id }
+	other := slices.MinFunc(removeValue(slices.Clone(f.cells), cell), func(left, right *draftCell) int {
+		return cmp.Or(cmp.Compare(computeMergedShare(left), computeMergedShare(right)),
+			countMatches(right.nodes, isFormerMember)-countMatches(left.nodes, isFormerMember), len(left.nodes)-len(right.nodes))
+	})
+	cell.nodes, f.cells = append(cell.nodes, other.nodes...), removeValue(f.cells, other)
+}
+
 // keepCells keeps the cellCount most complete of the existing cells, and adds empty ones if there are fewer.
 func (f *cellFormation) keepCells(active []*draftNode, cellCount int) {
 	f.unassigned = &draftCell{}
@@ -171,14 +240,28 @@ func (f *cellFormation) countUsableNodes(cell *draftCell) (usableCount int) {
 	return usableCount
 }
 
+// countSharedShards returns, by node, the number of its data shards that have a replica in cell. The node can keep those if it joins cell.
+func (f *cellFormation) countSharedShards(cell *draftCell) map[*draftNode]int {
+	sharedCounts := map[*draftNode]int{}
+	for _, shard := range f.shards {
+		if slices.ContainsFunc(shard.target, func(node *draftNode) bool { return slices.Contains(cell.nodes, node) }) {
+			for _, node := range shard.target {
+				sharedCounts[node] += shard.getWeight()
+			}
+		}
+	}
+	return sharedCounts
+}
+
 // takeNode adds an eligible node to cell: an unassigned one, or else one that a cell of more than minSourceSize nodes
 // can spare. It reports whether there was one.
 func (f *cellFormation) takeNode(cell *draftCell, minSourceSize int, isEligible func(*draftNode) bool) bool {
 	var best *draftNode
 	var bestSource *draftCell
+	sharedCounts := f.countSharedShards(cell)
 	considerNode := func(source *draftCell, node *draftNode) {
 		if isEligible(node) && (best == nil ||
-			cmp.Or(countInZone(cell.nodes, node.zone)-countInZone(cell.nodes, best.zone), node.replicaCount-best.replicaCount) < 0) {
+			cmp.Or(countInZone(cell.nodes, node.zone)-countInZone(cell.nodes, best.zone), sharedCounts[best]-sharedCounts[node], node.replicaCount-best.replicaCount) < 0) {
 			best, bestSource = node, source
 		}
 	}
