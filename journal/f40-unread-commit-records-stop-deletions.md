@@ -6,4 +6,17 @@
 
 **Cause.** A leader plans deletions only after its node has read the records. The listing and every GET must succeed within one timeout of 3 s, and a node replaces its own record only after that.
 
-**Open.** No fix has been tried. The read in the background needs no such timeout. The change stays, because without it a restart deleted segments that a recovery needed.
+**Fix.** The 3 s now only end a restart's wait for the records. They cancel no request, because the store's client already cancels one that makes no progress.
+Uploads and the verification of receipts had the same timeout, and lose it too.
+
+A failed GET no longer discards the other records. They are applied, the node uploads its own, and the rest is read in the background. Before, one such object also disabled
+the detection of rollbacks. Deletions wait only while the unreadable records are those of a majority of a shard's voters: a majority holds each committed entry,
+and each holder records it.
+
+**Tests.** `TestCommitRecordsAreReadAndUploadedOnASlowStore`, `TestUnreadableCommitRecordsSuspendDeletionsOnlyIfTheyAreAMajority` and `TestRollbackIsDetectedBesideAnUnreadableCommitRecord` fail without the fix.
+
+**Cost.** After a store has accepted requests without answering them, the next attempt follows the client's stall timeout, which grows to 12 s, instead of 3 s.
+
+**Limit.** A node whose own record is unreadable uploads none, and logs a warning. A new record would lack the old one's ID, and replacing it would void receipts.
+
+**Rejected.** Skipping an unreadable record for good, like an undecodable one. A transient error would then hide a rollback.

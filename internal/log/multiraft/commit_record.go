@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -30,7 +31,7 @@ const (
 
 	commitRecordVersion  = 1
 	commitRecordInterval = 500 * time.Millisecond
-	// commitRecordTimeout bounds what an unreachable object store adds to a restart.
+	// commitRecordTimeout bounds what an unreachable object store adds to a restart. It cancels no request: the store does that when one stalls.
 	commitRecordTimeout = 3 * time.Second
 	// finalUploadTimeout bounds what it adds to a shutdown.
 	finalUploadTimeout = 500 * time.Millisecond
@@ -70,6 +71,12 @@ type storedRecord struct {
 	id        uint64
 	points    commitPoints
 	isMissing bool
+	// isUnreadable is set if the GET failed.
+	isUnreadable bool
+}
+
+func (r *storedRecord) getNodeName() string {
+	return path.Dir(strings.TrimPrefix(r.key, CommitRecordKeyPrefix))
 }
 
 func decodeRecord(key string, data []byte) (storedRecord, error) {
@@ -103,11 +110,13 @@ func (p commitPoints) mergePoints(other commitPoints) (isChanged bool) {
 // commitRecorder reads the records of all nodes once, and then maintains the record of this node.
 type commitRecorder struct {
 	session *session
-	// The loopLock guards these two fields. recordedEntries is nil until the records of all nodes have been read. It has the
+	// The loopLock guards these four fields. recordedEntries is nil until the records have been listed and requested. It has the
 	// entries of each record, because after a rollback the latest one does not imply the others.
 	recordedEntries map[statemachine.ShardID][]logPosition
-	hasReadFailed   bool
-	// allowsDeletions is set if the last tick had recordedEntries, and reported no WaitForLostEntries.
+	// loadedNodes has the names of the nodes whose records are in recordedEntries, and unreadNodes those of the other listed ones.
+	loadedNodes, unreadNodes map[string]bool
+	hasReadFailed            bool
+	// allowsDeletions is the negation of statemachine.LogStatus.HasRollback as of the last tick.
 	allowsDeletions atomic.Bool
 	// storedID is id once the object store has a record with it. Before the first read, it is nodeState.RecordID.
 	storedID atomic.Uint64
@@ -127,22 +136,34 @@ type commitRecorder struct {
 
 func (c *commitRecorder) runRecorder() error {
 	s := c.session
-	for failureCount := 0; ; {
-		if err := c.updateRecord(commitRecordTimeout); err == nil {
-			failureCount = 0
-		} else if failureCount++; failureCount%100 == 1 && s.ctx.Err() == nil {
-			s.logger.Warn("object store request for a commit record failed; retrying", "error", err)
-		}
-		if !clock.SleepFor(s.ctx, commitRecordInterval) {
+	s.startTask(func() error {
+		clock.SleepFor(s.ctx, commitRecordTimeout)
+		s.runLocked(func() { c.hasReadFailed = true })
+		return nil
+	})
+	for {
+		if c.retryUntilSuccess(c.updateRecord); !clock.SleepFor(s.ctx, commitRecordInterval) {
 			return nil
 		}
 	}
 }
 
-func (c *commitRecorder) updateRecord(timeout time.Duration) error {
+// retryUntilSuccess also returns when the session ends.
+func (c *commitRecorder) retryUntilSuccess(operation func(context.Context) error) {
 	s := c.session
-	ctx, cancel := context.WithTimeout(s.ctx, timeout)
-	defer cancel()
+	for failureCount := 0; ; failureCount++ {
+		err := operation(s.ctx)
+		if err != nil && failureCount%100 == 0 && s.ctx.Err() == nil {
+			s.logger.Warn("object store request for a commit record failed; retrying", "error", err)
+		}
+		if err == nil || !clock.SleepFor(s.ctx, commitRecordInterval) {
+			return
+		}
+	}
+}
+
+func (c *commitRecorder) updateRecord(ctx context.Context) error {
+	s := c.session
 	select {
 	case c.uploadLock <- struct{}{}:
 		defer c.uploadLock.release()
@@ -150,8 +171,7 @@ func (c *commitRecorder) updateRecord(timeout time.Duration) error {
 		return ctx.Err()
 	}
 	if c.ownPoints == nil {
-		if err := c.loadRecords(ctx); err != nil {
-			s.runLocked(func() { c.hasReadFailed = true })
+		if err := c.loadOwnRecords(ctx); err != nil {
 			return err
 		}
 	}
@@ -193,7 +213,7 @@ func (c *commitRecorder) readRecord(ctx context.Context, key string) (storedReco
 		if errcode.GetCode(err) == errcode.NotFound {
 			return storedRecord{key: key, isMissing: true}, nil
 		} else if err != nil {
-			return storedRecord{}, fmt.Errorf("read commit record: key=%q: %w", key, err)
+			return storedRecord{key: key, isUnreadable: true}, fmt.Errorf("read commit record: key=%q: %w", key, err)
 		}
 		record, err := decodeRecord(key, data)
 		if err == nil {
@@ -207,6 +227,7 @@ func (c *commitRecorder) readRecord(ctx context.Context, key string) (storedReco
 }
 
 // readRecords returns the records of all nodes. A listed one that is not found has moved to a new key, unless the next listing still has it.
+// The error of a GET accompanies the records. After that of the listing, they are nil.
 func (c *commitRecorder) readRecords(ctx context.Context) ([]storedRecord, error) {
 	missingKeys := map[string]bool{}
 	for {
@@ -221,7 +242,7 @@ func (c *commitRecorder) readRecords(ctx context.Context) ([]storedRecord, error
 				missingKeys[record.key], hasMoved = true, true
 			}
 		}
-		if err != nil || !hasMoved {
+		if !hasMoved {
 			return records, err
 		}
 	}
@@ -239,37 +260,81 @@ func (c *commitRecorder) readListedRecords(ctx context.Context, objects []object
 	return records, readers.Wait()
 }
 
-func (c *commitRecorder) loadRecords(ctx context.Context) error {
-	s := c.session
-	records, err := c.readRecords(ctx)
-	if err != nil {
+// loadOwnRecords sets ownPoints. Unreadable records of other nodes are loaded in the background, so that they delay no further upload.
+func (c *commitRecorder) loadOwnRecords(ctx context.Context) error {
+	records, err := c.loadRecords(ctx)
+	if records == nil {
 		return err
 	}
-	points := commitPoints{}
+	records = slices.DeleteFunc(records, func(record storedRecord) bool { return !strings.HasPrefix(record.key, c.getOwnKeyPrefix()) })
+	if slices.ContainsFunc(records, func(record storedRecord) bool { return record.isUnreadable }) {
+		return err
+	}
 	c.ownPoints, c.verifiedEntries = commitPoints{}, map[statemachine.ShardID]logPosition{}
 	for _, record := range records {
-		points.mergePoints(record.points)
-		if strings.HasPrefix(record.key, c.getOwnKeyPrefix()) {
-			c.ownPoints.mergePoints(record.points)
-			c.id, c.supersededKeys = cmp.Or(c.id, record.id), append(c.supersededKeys, record.key)
-		}
+		c.ownPoints.mergePoints(record.points)
+		c.id, c.supersededKeys = cmp.Or(c.id, record.id), append(c.supersededKeys, record.key)
 	}
 	c.storedID.Store(c.id)
 	c.id = cmp.Or(c.id, generateRandomID())
-	s.runLocked(func() {
-		c.recordedEntries = map[statemachine.ShardID][]logPosition{}
-		for _, record := range records {
-			for group, point := range record.points {
-				c.addRecordedEntry(group, point.Entry)
-				c.addRecordedEntry(group, point.LostEntry)
-			}
-		}
-		for _, r := range s.replicas {
-			s.poller.learnConfig(r.group, points[r.group].Config)
-			r.applyRecordedEntries()
+	if err != nil {
+		c.session.startTask(func() error {
+			c.retryUntilSuccess(func(ctx context.Context) error {
+				_, err := c.loadRecords(ctx)
+				return err
+			})
+			return nil
+		})
+	}
+	return nil
+}
+
+// loadRecords applies and returns the result of readRecords.
+func (c *commitRecorder) loadRecords(ctx context.Context) ([]storedRecord, error) {
+	records, err := c.readRecords(ctx)
+	c.session.runLocked(func() {
+		if c.hasReadFailed = c.hasReadFailed || err != nil; records != nil {
+			c.applyRecords(records)
 		}
 	})
-	return nil
+	return records, err
+}
+
+// applyRecords passes the records of each node to the replicas once, when all of them are readable.
+func (c *commitRecorder) applyRecords(records []storedRecord) {
+	if c.recordedEntries == nil {
+		c.recordedEntries, c.loadedNodes = map[statemachine.ShardID][]logPosition{}, map[string]bool{}
+	}
+	records = slices.DeleteFunc(slices.Clone(records), func(record storedRecord) bool { return c.loadedNodes[record.getNodeName()] })
+	c.unreadNodes = map[string]bool{}
+	for _, record := range records {
+		if record.isUnreadable {
+			c.unreadNodes[record.getNodeName()] = true
+		}
+	}
+	points := commitPoints{}
+	for _, record := range records {
+		if c.unreadNodes[record.getNodeName()] {
+			continue
+		}
+		c.loadedNodes[record.getNodeName()] = true
+		points.mergePoints(record.points)
+		for group, point := range record.points {
+			c.addRecordedEntry(group, point.Entry)
+			c.addRecordedEntry(group, point.LostEntry)
+		}
+	}
+	for _, r := range c.session.replicas {
+		if point, isRecorded := points[r.group]; isRecorded {
+			c.session.poller.learnConfig(r.group, point.Config)
+			r.applyRecordedEntries()
+		}
+	}
+}
+
+// hasUnreadMajority reports whether the unreadable records may be the only ones with a committed entry of the group.
+func (r *Replica) hasUnreadMajority() bool {
+	return r.config.hasMajority(func(m member) bool { return r.session.recorder.unreadNodes[m.Name] })
 }
 
 func (c *commitRecorder) capturePoints() commitPoints {
@@ -328,7 +393,8 @@ func (r *Replica) awaitsCommitRecords() bool {
 		answer, hasAnswered := round.answers[m.Name]
 		return hasAnswered && !m.IsLearner && answer.getNewestConfig().getVersion() == 0
 	}
-	return recorder.recordedEntries == nil && (!recorder.hasReadFailed || round != nil && slices.ContainsFunc(round.config.Members, isEmptyVoter))
+	lacksRecords := recorder.recordedEntries == nil || len(recorder.unreadNodes) > 0
+	return lacksRecords && (!recorder.hasReadFailed || round != nil && slices.ContainsFunc(round.config.Members, isEmptyVoter))
 }
 
 // checkRecordedEntry updates isRecordedEntryLost from the answers of a complete round.

@@ -110,12 +110,12 @@ func (c *commitRecorder) verifyReceipts(ctx context.Context) error {
 		return nil
 	}
 	records, err := c.readRecords(ctx)
-	if err != nil {
-		return err
-	}
 	for r, receipt := range receipts {
-		r.unverifiedReceipt.CompareAndSwap(receipt, nil)
-		if !slices.ContainsFunc(records, func(record storedRecord) bool { return record.id == receipt.RecordID }) {
+		hasRecord := slices.ContainsFunc(records, func(record storedRecord) bool { return record.id == receipt.RecordID })
+		if !hasRecord && err != nil {
+			continue
+		}
+		if r.unverifiedReceipt.CompareAndSwap(receipt, nil); !hasRecord {
 			c.deletedIDs.Store(receipt.RecordID, true)
 			continue
 		}
@@ -126,5 +126,5 @@ func (c *commitRecorder) verifyReceipts(ctx context.Context) error {
 		c.verifiedEntries[r.group] = point.Entry
 		c.needsUpload = c.ownPoints.mergePoints(commitPoints{r.group: point}) || c.needsUpload
 	}
-	return nil
+	return err
 }

@@ -191,7 +191,9 @@ func (s *session) publishReplicas() {
 // shutDown stops the Raft loop, stores a last commit record and checkpoint, and closes the session.
 func (s *session) shutDown() {
 	if s.isRunning.Swap(false) {
-		if err := s.recorder.updateRecord(finalUploadTimeout); err != nil {
+		ctx, cancel := context.WithTimeout(s.ctx, finalUploadTimeout)
+		defer cancel()
+		if err := s.recorder.updateRecord(ctx); err != nil {
 			s.logger.Warn("final upload of the commit record failed", "error", err)
 		}
 		timer := time.AfterFunc(finalCheckpointTimeout, func() { s.fail(errHostClosed) })

@@ -129,6 +129,9 @@ func (poller *poller) reportWaitingReplicas() {
 		}
 	}
 	hasRollback := slices.ContainsFunc(replicas, func(w WaitingReplica) bool { return w.Reason == WaitForLostEntries })
+	for _, r := range s.replicas {
+		hasRollback = hasRollback || r.hasUnreadMajority()
+	}
 	s.recorder.allowsDeletions.Store(s.recorder.recordedEntries != nil && !hasRollback)
 }
 

@@ -1,0 +1,91 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/objectstore"
+)
+
+func (c *testCluster) checkHasRollback(expected bool, nodes ...*testNode) {
+	c.t.Helper()
+	for _, n := range nodes {
+		if actual := n.host.GetReplicas()[0].GetLogStatus().HasRollback; actual != expected {
+			c.t.Errorf("node=%s has HasRollback=%t, expected %t", n.Name, actual, expected)
+		}
+	}
+}
+
+// failRecordReads fails each GET of the current commit records of nodes, and of no other object.
+func (c *testCluster) failRecordReads(nodes ...*testNode) {
+	failingKeys := map[string]bool{}
+	for _, object := range c.listCommitRecords() {
+		failingKeys[object.Key] = slices.ContainsFunc(nodes, func(n *testNode) bool { return strings.Contains(object.Key, n.Name) })
+	}
+	c.store.(*objectstore.Memory).SetInterceptor(func(_ context.Context, method objectstore.Method, key string, execute func() error) error {
+		if method == objectstore.MethodGet && failingKeys[key] {
+			return errors.New("injected read error")
+		}
+		return execute()
+	})
+}
+
+func TestCommitRecordsAreReadAndUploadedOnASlowStore(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		const requestDuration = commitRecordTimeout + time.Second
+		c.stopAllNodes()
+		store, initialKey := c.store.(*objectstore.Memory), c.listCommitRecords()[0].Key
+		store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, _ string, execute func() error) error {
+			if !clock.SleepFor(ctx, requestDuration) {
+				return ctx.Err()
+			}
+			return execute()
+		})
+		c.startNodes(c.nodes...)
+		c.waitUntil("a write succeeds before the records are read", commitRecordTimeout+3*time.Second, func() bool { return c.tryWrite(0, 64) == nil })
+		time.Sleep(5 * requestDuration)
+		c.checkHasRollback(false, c.nodes...)
+		if store.SetInterceptor(nil); c.listCommitRecords()[0].Key == initialKey {
+			t.Errorf("no upload has replaced key=%s", initialKey)
+		}
+	})
+}
+
+func TestUnreadableCommitRecordsSuspendDeletionsOnlyIfTheyAreAMajority(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		time.Sleep(2 * commitRecordInterval)
+		c.stopAllNodes()
+		c.failRecordReads(c.nodes[1:]...)
+		c.startNodes(c.nodes...)
+		time.Sleep(3 * time.Second)
+		c.checkHasRollback(true, c.nodes...)
+		c.failRecordReads(c.nodes[2])
+		time.Sleep(2 * commitRecordInterval)
+		c.checkHasRollback(false, c.nodes...)
+	})
+}
+
+func TestRollbackIsDetectedBesideAnUnreadableCommitRecord(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		time.Sleep(2 * commitRecordInterval)
+		c.stopAllNodes()
+		restoreDisks := copyDisks(c.nodes...)
+		c.failRecordReads(c.nodes[2])
+		c.startNodes(c.nodes...)
+		c.writeToAllGroups(1, 64)
+		time.Sleep(2 * commitRecordInterval)
+		c.stopAllNodes()
+		restoreDisks()
+		c.startNodes(c.nodes...)
+		c.checkNoWriteSucceeds()
+		c.checkHasRollback(true, c.nodes...)
+		c.stopAllNodes()
+		c.acceptDataLoss()
+		c.startNodes(c.nodes...)
+	})
+}
