@@ -1,6 +1,7 @@
 # A37: the return to the latest disks erased the recovered write
 
-**Found by** an independent test of [the fix of A24](a24-rolled-back-majority.md) (`latest_disks_do_not_recover_shard.py`). It is partly fixed.
+**Found by** an independent test of [the fix of A24](a24-rolled-back-majority.md) (`latest_disks_do_not_recover_shard.py`). The sections are in the order of the fixes.
+[One rule](#the-latest-disks-protect-themselves) has replaced the earlier checks, and [the last section](#what-remains) lists what is open today.
 
 **Symptom.** Two of three log nodes ran on earlier disks until a receipt stopped them, and then got their latest disks back. With `--write-count 1`,
 a deleted record returned with status 200. With two writes, the shard answered 503, and the log advised emptying the two disks that had them.
@@ -85,3 +86,33 @@ The case then passed 21 of 21 runs, after 5 of 12 had failed without the fix. Th
 **Open.** With `--case running`, the third replica keeps running while the others return to their latest disks, and still erases the write without an error. No fix was tried.
 `checkMajorityHistory` uses the answers to a restarted replica's polls. A running replica would need a new rule that excludes it from Raft, and an error in that rule would stop healthy shards.
 Step 1 of the procedure prevents the case. An exit before the checkpoint ends is also still missed, as is a term that grows by at most 8 because the clock is wrong.
+
+## The latest disks protect themselves
+
+**Symptom.** `--case running`, above: a deleted record returned with status 200.
+
+**Cause.** The check ran on the replica with the wrong history, and needed its restart and its stored commit index. The nodes that change their disks always restart, but checked nothing.
+
+**Fix.** A poll names the last entry of the restarted replica, and each answer says in which change of the term its log has skipped that entry, if any.
+A replica is not confirmed while one such gap has skipped the last entries of a majority that includes it (`majority_history.go`). Each member of that majority finds the same,
+so the other replica has no quorum, and needs no rule that excludes it. Both extra checkpoints and the threshold of 8 terms are deleted.
+
+- **No false alarm.** A voter counts only if its term is below the gap's next term, or if that term's first entry is committed and the voter ends before it. A majority stores a term before
+  its first entry exists, and stores that entry before it commits. So without a rollback no majority counts. Every poll repeats the check, so a stale answer has no lasting effect.
+  A rolled-back minority needs a copy with an entry that a majority held and that was replaced all the same, as in figure 8 of the Raft paper.
+- **The evidence lasts.** The design that was rejected above failed because a confirmation raises the term. Here no holder of the entry is confirmed.
+- **Any terms and configurations.** The gap covers latest disks that end in different terms. The majority is that of the holder's configuration.
+- **One latest disk.** A replica that had stored the commit index of a lost entry was excluded only when the leader sent conflicting entries. A snapshot overwrote it silently. A committed gap now excludes it too.
+
+**Tests.** These fail without the fix: `TestRunningReplicaDoesNotOverwriteTheLatestDisks` (3 and 5 replicas), `TestLatestDisksWithDifferentTermsAreNotOverwritten`,
+`TestHistoryWithAnotherConfigurationDoesNotOverwriteTheLatestDisks` and `TestSnapshotDoesNotOverwriteCommittedEntriesOfOneLatestDisk`. The two earlier tests pass without their checkpoints.
+
+**Cost.** Two optional fields in polls. Releases up to `916ecbd` ignore them, so a running replica of such a release is not detected.
+
+## What remains
+
+- **Shards stay unavailable without the procedure** (`latest_disks_stop_intact_shards.py`). That is intended: the records show commits that the latest disks lack, which is a second rollback.
+  Omitting empty entries from the records would not help. In a traced run without any client write, the system shard committed a command 0.1 s after its election on the earlier disks.
+- **Latest disks that return one at a time**, beside a serving majority, lose the entries whose commit index they have not stored: the last batch before a crash. No commit record covers those, or the earlier disks
+  would not serve. Each disk then equals that of a replica with uncommitted entries of a deposed leader, which Raft must truncate.
+- **A replica that the other history has removed** is not awaited, because its node may be gone for good. The majority may then be incomplete when the first latest disk starts.

@@ -19,6 +19,8 @@ type pollRequest struct {
 	Configs map[statemachine.ShardID]groupConfig
 	// Receipts holds the sender's polledReceipts. Earlier releases ignore it.
 	Receipts map[statemachine.ShardID][]Receipt `cbor:",omitempty"`
+	// LastEntries holds the last entry of each unconfirmed replica of the sender. Releases up to 916ecbd ignore it.
+	LastEntries map[statemachine.ShardID]logPosition `cbor:",omitempty"`
 }
 
 type pollReply struct {
@@ -44,6 +46,8 @@ type replicaSummary struct {
 	// Earlier releases omit these two fields.
 	Receipt       Receipt `cbor:",omitzero"`
 	IsUnconfirmed bool    `cbor:",omitempty"`
+	// Gap is where the log has skipped the entry in pollRequest.LastEntries.
+	Gap logGap `cbor:",omitzero"`
 }
 
 func (a *replicaSummary) getNewestConfig() groupConfig {
@@ -106,6 +110,7 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 					ReplicaID: r.id, Term: r.term, LastEntry: r.getLastEntry(), Config: r.getCommittedConfig(),
 					NewestConfig: poller.learnedConfigs[group], StoredConfigVersion: r.checkpoint.Config.getVersion(),
 					Release: r.checkpoint.getReleasePoint(), Receipt: r.captureReceipt(), IsUnconfirmed: r.restart.isUnconfirmed,
+					Gap: r.findGap(request.LastEntries[group]),
 				}
 			}
 		}
@@ -154,11 +159,17 @@ func (poller *poller) sendPolls() {
 }
 
 func (poller *poller) buildRequest(rounds map[statemachine.ShardID]*pollRound) pollRequest {
-	request := pollRequest{Configs: map[statemachine.ShardID]groupConfig{}, Receipts: map[statemachine.ShardID][]Receipt{}}
+	request := pollRequest{
+		Configs: map[statemachine.ShardID]groupConfig{}, Receipts: map[statemachine.ShardID][]Receipt{}, LastEntries: map[statemachine.ShardID]logPosition{},
+	}
 	for group, round := range rounds {
 		request.Configs[group] = round.config
-		if r := poller.session.replicas[group]; r != nil && len(r.restart.polledReceipts) > 0 {
+		r := poller.session.replicas[group]
+		if r != nil && len(r.restart.polledReceipts) > 0 {
 			request.Receipts[group] = slices.Clone(r.restart.polledReceipts)
+		}
+		if r != nil && r.restart.isUnconfirmed {
+			request.LastEntries[group] = r.getLastEntry()
 		}
 	}
 	return request

@@ -12,9 +12,6 @@ import (
 // maxTermChangeCount bounds replicaState.TermChanges.
 const maxTermChangeCount = 32
 
-// maxElectionTermIncrease separates ordinary elections from the restart of a majority, which calls generateUniqueTerm.
-const maxElectionTermIncrease = 8
-
 // maxPolledReceiptCount bounds what one replica adds to a poll request.
 const maxPolledReceiptCount = 4
 
@@ -33,16 +30,15 @@ type termChange struct {
 	NextTerm  uint64      `cbor:"2,keyasint"`
 }
 
+func (c termChange) skipsEntry(entry logPosition) bool {
+	return c.LastEntry.compareTo(entry) < 0 && entry.Term < c.NextTerm
+}
+
 // recordTermChange precedes the application of the first entry of nextTerm.
 func (r *Replica) recordTermChange(nextTerm uint64) {
 	changes := *r.termChanges.Load()
 	changes = slices.Clip(changes[max(0, len(changes)+1-maxTermChangeCount):])
 	r.termChanges.Store(new(append(changes, termChange{logPosition{r.appliedTerm, r.appliedIndex}, nextTerm})))
-	followsOwnRestart := r.appliedTerm < r.restart.confirmationTerm && r.restart.confirmationTerm <= nextTerm
-	if followsOwnRestart || nextTerm > r.appliedTerm+maxElectionTermIncrease {
-		// checkMajorityHistory needs this commit index after a crash, and the WAL stores it only with the next entry.
-		r.session.checkpointer.wakeSignal.send()
-	}
 	r.stopIfRecordedEntryIsLost()
 	r.checkPolledReceipts()
 }
@@ -67,9 +63,7 @@ func (r *Replica) checkPolledReceipts() {
 
 // hasSkippedEntry reports whether the applied entries have reached a later term without entry.
 func (r *Replica) hasSkippedEntry(entry logPosition) bool {
-	return slices.ContainsFunc(*r.termChanges.Load(), func(change termChange) bool {
-		return change.LastEntry.compareTo(entry) < 0 && entry.Term < change.NextTerm
-	})
+	return slices.ContainsFunc(*r.termChanges.Load(), func(change termChange) bool { return change.skipsEntry(entry) })
 }
 
 // GetRecordID returns the Receipt.RecordID for an entry that this replica has applied.

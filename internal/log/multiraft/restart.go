@@ -26,6 +26,7 @@ import (
 //  9. The commit records in the object store count as one more answer, for faults beyond a minority (commit_record.go).
 //  10. If a majority restarts, the term is at least the time in milliseconds. A history that continues after a rollback of that
 //     majority then repeats no lost term, so a record or a Receipt that arrives later still shows the loss.
+//  11. It stays unconfirmed while another log has skipped the last entries of a majority (majority_history.go).
 //
 // A leader that commits with a lost acknowledgement either covers the entry in its answer to round 1, or has
 // committed before round 2, in which an intact voter of its quorum reports it. The same holds for a lost vote.
@@ -172,6 +173,7 @@ func (r *Replica) recordAnswer(name string, answer replicaSummary) {
 	floor := selectLaterPosition(round.previous.lastEntry, result.lastEntry)
 	if state.isUnconfirmed {
 		r.confirmRestart(max(round.previous.term, result.term, r.term)+1, floor)
+		r.checkCommittedHistory(round.answers)
 	} else if floor.compareTo(state.voteFloor) < 0 {
 		state.voteFloor = floor // the former one was an entry that its only holder has lost
 	}
@@ -211,31 +213,6 @@ func (r *Replica) evaluateRound() (result roundResult, silentNodes []Node, hasDa
 	return result, silentNodes, hasData
 }
 
-// checkMajorityHistory reports whether a majority of the voters end in one term, with entries that this replica's committed
-// entries have replaced. They acknowledged those replacements from earlier disks, and have returned to their latest ones. This
-// replica would win the election and erase their entries, so it stays unconfirmed, and their vote floor stops the group.
-func (r *Replica) checkMajorityHistory() (contradictsMajority bool) {
-	state, round := &r.restart, r.restart.round
-	contradictsMajority = slices.ContainsFunc(round.config.Members, func(first member) bool {
-		return round.config.hasMajority(func(m member) bool {
-			answer := round.answers[m.Name]
-			return answer.ReplicaID == m.ReplicaID && answer.Config.getVersion() == round.config.getVersion() &&
-				answer.LastEntry.Term == round.answers[first.Name].LastEntry.Term && r.hasReplacedEntry(answer.LastEntry)
-		})
-	})
-	if contradictsMajority && !state.contradictsMajority {
-		r.session.logger.Error("replica has followed rolled-back disks, and would erase entries that a majority of the voters has",
-			"group", r.group, "last_entry", r.getLastEntry(), "remedy", "see docs/log.md, Returning to the latest disks")
-	}
-	state.contradictsMajority = contradictsMajority
-	return contradictsMajority
-}
-
-// hasReplacedEntry reports whether this replica has committed an entry of a later term at or below entry.Index.
-func (r *Replica) hasReplacedEntry(entry logPosition) bool {
-	return r.log.getTerm(min(entry.Index, r.commitIndex)) > entry.Term || r.hasSkippedEntry(entry)
-}
-
 func (r *Replica) confirmRestart(term uint64, floor logPosition) {
 	r.session.logger.Info("confirmed restart", "group", r.group, "term", term, "vote_floor", floor, "last_entry", r.getLastEntry())
 	r.restart.isUnconfirmed, r.restart.confirmationTerm, r.restart.voteFloor = false, term, floor
@@ -257,13 +234,18 @@ func (r *Replica) admitMessage(m *receivedMessage) bool {
 		r.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &r.id, To: &m.from, Term: &r.term})
 		return false
 	case m.messageType == raftpb.MsgApp && m.term >= r.term && r.conflictsWithCommittedEntries(m):
-		r.restart.isDiverged = true
-		r.session.logger.Error("replica has committed entries that its leader lacks, because a majority of the disks has lost data",
-			"group", r.group, "commit_index", r.commitIndex, "leader", r.getNode(m.from).Name,
-			"remedy", "save a copy of this node's data directory, which may be the only one with those entries; then see docs/log.md, When a shard waits")
+		r.markDiverged(r.getNode(m.from).Name)
 		return false
 	}
 	return true
+}
+
+// markDiverged excludes a replica whose committed entries the node otherName has replaced.
+func (r *Replica) markDiverged(otherName string) {
+	r.restart.isDiverged = true
+	r.session.logger.Error("replica has committed entries that its leader lacks, because a majority of the disks has lost data",
+		"group", r.group, "commit_index", r.commitIndex, "other_node", otherName,
+		"remedy", "save a copy of this node's data directory, which may be the only one with those entries; then see docs/log.md, When a shard waits")
 }
 
 // conflictsWithCommittedEntries compares terms, which the library omits below the commit index.

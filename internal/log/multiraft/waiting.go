@@ -29,7 +29,7 @@ const (
 
 const rollbackRemedy = "a majority of the shard's disks has lost committed writes; return to the latest disks with the procedure in docs/log.md, or restore the cluster " +
 	"from a backup; to accept the loss instead, stop all log nodes and delete the objects below " + CommitRecordKeyPrefix +
-	" (if a node logs that a replica has followed rolled-back disks, the shard stays stopped until step 3 of that procedure empties the node's data directory)"
+	" (if a node logs that a replica has followed rolled-back disks, the shard stays stopped until step 3 of that procedure empties the data directories of that message's nodes_to_empty)"
 
 const (
 	// waitReportTicks is the age of an incomplete round from which its replica is reported as waiting.
