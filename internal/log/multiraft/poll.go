@@ -46,6 +46,8 @@ type replicaSummary struct {
 	// Earlier releases omit these two fields.
 	Receipt       Receipt `cbor:",omitzero"`
 	IsUnconfirmed bool    `cbor:",omitempty"`
+	// LacksLeader is set if the replica neither leads nor hears a leader. Releases up to 916ecbd omit it.
+	LacksLeader bool `cbor:",omitempty"`
 	// Gap is where the log has skipped the entry in pollRequest.LastEntries.
 	Gap logGap `cbor:",omitzero"`
 }
@@ -110,7 +112,7 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 					ReplicaID: r.id, Term: r.term, LastEntry: r.getLastEntry(), Config: r.getCommittedConfig(),
 					NewestConfig: poller.learnedConfigs[group], StoredConfigVersion: r.checkpoint.Config.getVersion(),
 					Release: r.checkpoint.getReleasePoint(), Receipt: r.captureReceipt(), IsUnconfirmed: r.restart.isUnconfirmed,
-					Gap: r.findGap(request.LastEntries[group]),
+					LacksLeader: !r.hasLiveLeader(), Gap: r.findGap(request.LastEntries[group]),
 				}
 			}
 		}

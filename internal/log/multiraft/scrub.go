@@ -2,11 +2,14 @@ package multiraft
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // A running node reads most of its disk only to send a snapshot, which is when another replica is already lost.
@@ -66,7 +69,8 @@ func (s *session) claimRepair() (isClaimed bool) {
 		_, err := s.host.client.Call(ctx, target, methodRepairIntent)
 		isClaimed = isClaimed && (err == nil || errcode.GetCode(err) == errcode.Unavailable)
 	}
-	if s.runLocked(func() { isClaimed = isClaimed && s.isRedundant() }); !isClaimed {
+	replies := callAddresses[pollReply](ctx, s.host.client, slices.Collect(maps.Keys(targets)), methodPoll, wire.Marshal(pollRequest{}))
+	if s.runLocked(func() { isClaimed = isClaimed && s.isRedundant(replies) }); !isClaimed {
 		s.host.repairEndTime.Store(nil)
 	}
 	return isClaimed
@@ -110,15 +114,18 @@ func (s *session) verifyCheckpoint(pace func(sizeBytes int) bool) error {
 	return s.store.verifyTablesPaced(s.host.getPath(stateDirectoryName, "checkpoint"), pace)
 }
 
-// isRedundant reports whether every group has a leader, and a majority of live voters on other nodes whose disks accept writes.
-func (s *session) isRedundant() bool {
+// isRedundant reports whether every group has a leader, and a majority of voters on other nodes that hear a leader and whose disks
+// accept writes. replies is keyed by target. Frames do not suffice, because a node also sends them for replicas that take no part in Raft.
+func (s *session) isRedundant(replies map[string]pollReply) bool {
 	for _, r := range s.replicas {
 		hasQuorum := r.config.hasMajority(func(m member) bool {
 			if m.ReplicaID == r.id || r.isLost(m) {
 				return false
 			}
 			p := r.remotes[m.ReplicaID].peer
-			return s.isRecent(p.lastHeardTick) && !s.isRecent(p.lastVoteRefusalTick)
+			answer := replies[p.getTarget()].Replicas[r.group]
+			hasLeader := answer.ReplicaID == m.ReplicaID && !answer.IsUnconfirmed && !answer.LacksLeader
+			return hasLeader && s.isRecent(p.lastHeardTick) && !s.isRecent(p.lastVoteRefusalTick)
 		})
 		if (!hasQuorum || !r.hasLiveLeader()) && !r.getNewestConfig().isRemoved(r.id) {
 			return false

@@ -129,3 +129,37 @@ func TestScrubKeepsADamagedReplicaBesideAFullDisk(t *testing.T) {
 		c.checkDiscardCount(damaged, 1)
 	})
 }
+
+// The restarted node sends probes, but its replica stays unconfirmed while another member is down.
+func TestScrubKeepsADamagedReplicaBesideAnUnconfirmedOne(t *testing.T) {
+	runCluster(t, 5, 5, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		damaged, restarted, absent := c.nodes[2], c.nodes[3], c.nodes[4]
+		c.stopNode(absent)
+		c.stopNode(restarted)
+		c.startNodes(restarted)
+		damaged.disk.FlipBit(t, findFiles(damaged, ".wal")[0], 30)
+		time.Sleep(30 * time.Second)
+		c.checkWritesContinue(100 * time.Millisecond)
+		c.checkDiscardCount(damaged, 0)
+		c.startNodes(absent)
+		time.Sleep(30 * time.Second)
+		c.checkDiscardCount(damaged, 1)
+	})
+}
+
+func TestScrubKeepsADamagedReplicaBesideOneThatIsPartitionedFromTheLeader(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		leader, _ := c.waitForLeader(0)
+		damaged, partitioned := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
+		c.network.Block(leader.Address, partitioned.Address)
+		damaged.disk.FlipBit(t, findFiles(damaged, ".wal")[0], 30)
+		time.Sleep(30 * time.Second)
+		c.checkWritesContinue(100 * time.Millisecond)
+		c.checkDiscardCount(damaged, 0)
+		c.network.Heal()
+		time.Sleep(30 * time.Second)
+		c.checkDiscardCount(damaged, 1)
+	})
+}
