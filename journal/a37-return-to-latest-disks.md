@@ -109,6 +109,20 @@ so the other replica has no quorum, and needs no rule that excludes it. Both ext
 
 **Cost.** Two optional fields in polls. Releases up to `916ecbd` ignore them, so a running replica of such a release is not detected.
 
+## Deletions on other nodes, and of backups
+
+**Found by** a review of the earlier fixes, and reproduced with the tests below.
+
+| Who still deleted | Fix | Test that fails without it |
+|---|---|---|
+| A leader whose node has no stopped replica | A node that reports a rollback notifies all known log nodes every second. A notice suspends deletions for 10 minutes | `TestRollbackSuspendsDeletionsOnANodeThatSharesNoGroup` |
+| A restarted node whose poll waits for a member | Deletions wait until some answer reaches the recorded entry | `TestDeletionsWaitWhileOnlyAStoppedMemberMayHaveARecordedEntry` |
+| The sweep of backups | With `HasRollback` it only publishes manifests | `backup` `TestSweepDeletesNothingDuringARollback` |
+
+**Cost.** One new RPC, which a healthy cluster never sends. Expired backups also stay while the system shard's leader has not reached the store since its start.
+
+**Rejected.** Asking all nodes periodically, because idle traffic stays within a cell. A flag in Raft frames, which reaches only nodes that share a shard.
+
 ## What remains
 
 - **Shards stay unavailable without the procedure** (`latest_disks_stop_intact_shards.py`). That is intended: the records show commits that the latest disks lack, which is a second rollback.
@@ -116,3 +130,4 @@ so the other replica has no quorum, and needs no rule that excludes it. Both ext
 - **Latest disks that return one at a time**, beside a serving majority, lose the entries whose commit index they have not stored: the last batch before a crash. No commit record covers those, or the earlier disks
   would not serve. Each disk then equals that of a replica with uncommitted entries of a deposed leader, which Raft must truncate.
 - **A replica that the other history has removed** is not awaited, because its node may be gone for good. The majority may then be incomplete when the first latest disk starts.
+- **Deletions** continue before the detection, and on a node that no notice reaches. Waiting for an answer of every node would let one unreachable node stop all deletions.

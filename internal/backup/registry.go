@@ -78,6 +78,8 @@ type reply struct {
 	Index statemachine.RaftIndex
 	Time  statemachine.Time
 	ID    ID
+	// HasRollback is statemachine.LogStatus.HasRollback of a read.
+	HasRollback bool `cbor:",omitempty"`
 }
 
 type registryMachine struct {
@@ -132,7 +134,7 @@ func (m *registryMachine) Read(query *statemachine.Query) (statemachine.Reply, e
 		m.renewedIDs.Store(arguments.Entry.ID, nil)
 		return statemachine.Reply{Body: wire.Marshal(reply{})}, err
 	}
-	return statemachine.Reply{Body: wire.Marshal(reply{Registry: m.registry, Time: query.Time})}, nil
+	return statemachine.Reply{Body: wire.Marshal(reply{Registry: m.registry, Time: query.Time, HasRollback: query.Log.HasRollback})}, nil
 }
 
 // WriteChanges implements statemachine.Machine.

@@ -155,7 +155,7 @@ func (s *service) runSweeps(ctx context.Context, cluster Cluster) {
 		if err != nil || state.LastID == 0 {
 			continue
 		}
-		lastScheduled, version := state.getNewest(true), fmt.Sprint(state.LastID)
+		lastScheduled, version := state.getNewest(true), fmt.Sprint(state.LastID, result.HasRollback)
 		expiry.observeRegistry(state)
 		expiry.observeRenewals(&s.renewedIDs, s.LeaseDuration)
 		for _, entry := range state.Entries {
@@ -168,6 +168,9 @@ func (s *service) runSweeps(ctx context.Context, cluster Cluster) {
 			continue
 		}
 		sweptVersion, sweepTime = version, time.Now().Add(min(sweepInterval, s.MaxSweepInterval))
+		if result.HasRollback {
+			state.LastID = 0 // A registry that has issued no ID deletes nothing, and releases no hold.
+		}
 		if err := s.sweepBackups(ctx, cluster, state, expiry); err != nil && ctx.Err() == nil {
 			sweepTime = time.Now().Add(min(retryDelay, s.MaxSweepInterval))
 			s.Logger.Warn("sweep of backups failed", "error", err)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/platform/objectstore"
 )
@@ -79,6 +80,30 @@ func TestInaccessibleManifestKeepsOnlyItsBackup(t *testing.T) {
 					t.Errorf("key=%s is_stored=%t, expected only the checkpoints of backup 3", key, isStored)
 				}
 			}
+		}
+	})
+}
+
+// Unread commit records set statemachine.LogStatus.HasRollback.
+func TestSweepDeletesNothingDuringARollback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := objectstore.NewMemory()
+		store.SetInterceptor(func(_ context.Context, _ objectstore.Method, key string, execute func() error) error {
+			if key == multiraft.CommitRecordKeyPrefix {
+				return objectstore.ErrMisconfigured
+			}
+			return execute()
+		})
+		cluster := startCluster(t, store, backup.Policy{})
+		manifest := cluster.createBackup(time.Second)
+		time.Sleep(10 * time.Second)
+		cluster.requireHolds(1)
+		_, err := backup.Verify(t.Context(), store, &manifest)
+		requireNoError(t, err)
+		store.SetInterceptor(nil)
+		time.Sleep(3 * time.Second)
+		if cluster.requireHolds(); len(cluster.listKeys("backups/")) > 0 {
+			t.Errorf("keys=%v remain, expected none", cluster.listKeys("backups/"))
 		}
 	})
 }

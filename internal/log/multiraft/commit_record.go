@@ -116,6 +116,8 @@ type commitRecorder struct {
 	// loadedNodes has the names of the nodes whose records are in recordedEntries, and unreadNodes those of the other listed ones.
 	loadedNodes, unreadNodes map[string]bool
 	hasReadFailed            bool
+	// noticeEndTick is when the last notice of a rollback expires. The loopLock guards it.
+	noticeEndTick int64
 	// allowsDeletions is the negation of statemachine.LogStatus.HasRollback as of the last tick.
 	allowsDeletions atomic.Bool
 	// storedID is id once the object store has a record with it. Before the first read, it is nodeState.RecordID.
@@ -399,11 +401,16 @@ func (r *Replica) awaitsCommitRecords() bool {
 
 // checkRecordedEntry updates isRecordedEntryLost from the answers of a complete round.
 func (r *Replica) checkRecordedEntry(answers map[string]replicaSummary) {
+	r.restart.isRecordedEntryLost = !r.reachesRecordedEntry(answers) || r.findLostEntry() != logPosition{}
+}
+
+// reachesRecordedEntry reports whether this replica's log, or one of answers, ends at or after the recorded entry.
+func (r *Replica) reachesRecordedEntry(answers map[string]replicaSummary) bool {
 	lastEntry := r.getLastEntry()
 	for _, answer := range answers {
 		lastEntry = selectLaterPosition(lastEntry, answer.LastEntry)
 	}
-	r.restart.isRecordedEntryLost = lastEntry.compareTo(r.getRecordedEntry()) < 0 || r.findLostEntry() != logPosition{}
+	return lastEntry.compareTo(r.getRecordedEntry()) >= 0
 }
 
 // findLostEntry returns a recorded entry without which the replica's log has continued, or zero.

@@ -18,10 +18,13 @@ const discoveryInterval = time.Second
 
 // RunAddressDiscovery announces this node, and searches seeds and their announcements for the nodes that restarted replicas
 // wait for, until ctx ends. Frames and the placement map carry new addresses only once replicas are confirmed,
-// and a confirmation needs those addresses.
+// and a confirmation needs those addresses. It also sends the notices of a rollback.
 // hasMap reports whether the node has received a placement map.
 func (h *Host) RunAddressDiscovery(ctx context.Context, seeds []string, hasMap func() bool) {
 	for clock.SleepFor(ctx, discoveryInterval) {
+		if h.isRollbackReported() {
+			h.sendRollbackNotices(ctx, seeds)
+		}
 		awaitedAddresses := map[string]string{}
 		for _, replica := range *h.waitingReplicas.Load() {
 			for _, node := range replica.AwaitedNodes {

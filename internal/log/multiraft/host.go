@@ -50,6 +50,8 @@ const (
 	methodRepairIntent
 	methodCheckDisk
 	methodAnnounce
+	// methodRollbackNotice carries the name of a node that reports WaitForLostEntries.
+	methodRollbackNotice
 )
 
 const (
@@ -136,6 +138,7 @@ func Open(config Config) (*Host, error) {
 	config.Server.Handle(methodRepairIntent, func(call *rpc.ServerCall) { call.Reply(h.checkRepairIntent()) })
 	h.handleInSession(methodCheckDisk, func(s *session, _ []byte) ([]byte, error) { return nil, s.checkDisk() })
 	config.Server.Handle(methodAnnounce, h.announced.handleAnnouncement)
+	h.handleInSession(methodRollbackNotice, (*session).handleRollbackNotice)
 	h.handleInSession(methodWaiting, (*session).handleWaitingRequest)
 	h.handleInSession(methodSnapshot, func(s *session, body []byte) ([]byte, error) { return s.snapshots.handleSnapshotChunk(body) })
 	go h.superviseSessions(s)

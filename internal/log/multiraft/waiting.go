@@ -128,11 +128,7 @@ func (poller *poller) reportWaitingReplicas() {
 			h.metrics.unconfirmedReplicas.DeleteLabelValues(labels[:]...)
 		}
 	}
-	hasRollback := slices.ContainsFunc(replicas, func(w WaitingReplica) bool { return w.Reason == WaitForLostEntries })
-	for _, r := range s.replicas {
-		hasRollback = hasRollback || r.hasUnreadMajority()
-	}
-	s.recorder.allowsDeletions.Store(s.recorder.recordedEntries != nil && !hasRollback)
+	s.recorder.allowsDeletions.Store(!s.mayHaveRollback())
 }
 
 func (s *session) handleWaitingRequest([]byte) ([]byte, error) {

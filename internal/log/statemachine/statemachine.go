@@ -78,9 +78,9 @@ type LogStatus struct {
 	// BudgetBytes is the local WAL budget, which Shares divides. A host without a WAL has neither.
 	BudgetBytes int64
 	Shares      *WALShares
-	// HasRollback is set while a rollback stops a replica of any shard on this node. The operator may then return to
+	// HasRollback is set while a rollback stops a replica of any shard on any node. The operator may then return to
 	// other disks, whose state references the objects that this shard has replaced since. It is also set until the node
-	// has read the commit records, which may show a rollback.
+	// has compared its replicas with the commit records, which may show a rollback.
 	HasRollback bool
 }
 

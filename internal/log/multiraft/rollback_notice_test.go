@@ -1,0 +1,59 @@
+package multiraft
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// rollBackFirstGroup returns a stopped cluster in which only group 0, on the first three nodes, has lost a recorded write.
+// Group 1 has its only replica on the node with intactNodeIndex.
+func rollBackFirstGroup(t *testing.T, intactNodeIndex int) *testCluster {
+	c := newCluster(t, 4, 3, 2)
+	c.groups[1] = []Node{c.nodes[intactNodeIndex].Node}
+	c.startNodes(c.nodes...)
+	c.checkConvergence()
+	time.Sleep(2 * commitRecordInterval)
+	restoreDisks := copyDisks(c.nodes[:3]...)
+	c.writeDuring(time.Second)
+	c.stopAllNodes()
+	restoreDisks()
+	return c
+}
+
+func TestRollbackSuspendsDeletionsOnANodeThatSharesNoGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := rollBackFirstGroup(t, 3)
+		c.startNodes(c.nodes...)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*discoveryInterval)
+		defer cancel()
+		c.nodes[0].host.RunAddressDiscovery(ctx, nil, func() bool { return true })
+		c.cutPowerOfNodes(c.nodes[:3]...)
+		time.Sleep(9 * time.Minute)
+		c.checkHasRollback(true, c.nodes[3])
+		time.Sleep(time.Minute + time.Second)
+		c.checkHasRollback(false, c.nodes[3])
+	})
+}
+
+func TestDeletionsWaitWhileOnlyAStoppedMemberMayHaveARecordedEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := rollBackFirstGroup(t, 0)
+		c.startNodes(c.nodes[:2]...)
+		time.Sleep(3 * time.Second)
+		c.checkHasRollback(true, c.nodes[0])
+	})
+}
+
+func TestStoppedMemberSuspendsNoDeletionsWithoutARollback(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		c.stopNode(c.nodes[0])
+		c.writeDuring(2 * time.Second)
+		c.stopNode(c.nodes[2])
+		c.startNodes(c.nodes[0])
+		time.Sleep(time.Second)
+		c.checkHasRollback(false, c.nodes[:2]...)
+		c.startNodes(c.nodes[2])
+	})
+}
