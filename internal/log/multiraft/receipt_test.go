@@ -291,6 +291,7 @@ func TestReplicaThatRanDuringARollbackDoesNotOverwriteTheLatestDisks(t *testing.
 
 func TestLogStatusAssumesARollbackUntilTheCommitRecordsAreRead(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
 		c.stopAllNodes()
 		c.isStoreDown.Store(true)
 		c.startNodes(c.nodes...)
