@@ -109,7 +109,7 @@ func (r *meteredRead) prepareRead(rowCount int) (*filter.Filter, error) {
 	if err != nil {
 		return nil, errcode.Errorf(errcode.InvalidArgument, "decode filter: %v", err)
 	}
-	return decoded, nil
+	return decoded, decoded.CompileLargePrograms(&r.Meter)
 }
 
 // admitResult is a table.AdmitResultFunc.

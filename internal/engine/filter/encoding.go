@@ -75,7 +75,8 @@ func InspectEncoding(data []byte) (termCount int, hasRegex bool) {
 	return termCount, hasRegex
 }
 
-// EstimateRegexBytes returns the most memory that the patterns of an encoded filter take once they are decoded and used.
+// EstimateRegexBytes returns the most memory that the patterns of an encoded filter take once they are decoded and used,
+// apart from what CompileLargePrograms reserves.
 func EstimateRegexBytes(data []byte) (sizeBytes int) {
 	for kind, text := range iterateEncodedLeaves(data) {
 		if kind == KindDocumentRegex {
@@ -89,6 +90,19 @@ func EstimateRegexBytes(data []byte) (sizeBytes int) {
 func DependsOnUnicodeTables(data []byte) bool {
 	for kind, text := range iterateEncodedLeaves(data) {
 		if kind == KindDocumentRegex && unicodeDependencyPattern.Match(text) {
+			return true
+		}
+	}
+	return false
+}
+
+// HasLargeProgram reports whether an encoded filter has a pattern that earlier releases cannot decode.
+func HasLargeProgram(data []byte) bool {
+	for kind, text := range iterateEncodedLeaves(data) {
+		if kind != KindDocumentRegex {
+			continue
+		}
+		if regex, err := buildRegex(string(text)); err != nil || !regex.hasSmallProgram() {
 			return true
 		}
 	}

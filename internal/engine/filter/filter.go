@@ -9,8 +9,10 @@ package filter
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // Kind is the type of a node. The values are stored.
@@ -157,6 +159,42 @@ func newStoredRegex(pattern string) (*Filter, error) {
 		return nil, err
 	}
 	return &Filter{Kind: KindDocumentRegex, Text: []byte(pattern), needsDocument: true, regex: regex}, nil
+}
+
+// GetInstructionCount returns an upper bound on the length of the program of a KindDocumentRegex leaf, before ReleaseProgram.
+func (f *Filter) GetInstructionCount() int { return f.regex.instructionCount }
+
+// CompileLargePrograms compiles the programs that Decode has omitted, and charges their memory and time to meter.
+// Without this call, the first evaluation compiles them unmetered.
+func (f *Filter) CompileLargePrograms(meter *overload.Meter) error {
+	const instructionCost = 100 * time.Nanosecond
+	regexes, totalCount := f.appendLargeRegexes(nil), 0
+	for _, regex := range regexes {
+		totalCount += regex.instructionCount
+	}
+	if err := meter.ReserveMemory(totalCount * bytesPerInstruction); err != nil {
+		return err
+	}
+	for _, regex := range regexes {
+		if err := meter.Charge(time.Duration(regex.instructionCount) * instructionCost); err != nil {
+			return err
+		}
+		regex.ensureCompiled()
+	}
+	return nil
+}
+
+func (f *Filter) appendLargeRegexes(regexes []*documentRegex) []*documentRegex {
+	if !f.NeedsDocument() {
+		return regexes
+	}
+	if f.regex != nil && f.regex.instructionCount > maxSmallInstructionCount {
+		regexes = append(regexes, f.regex)
+	}
+	for _, child := range f.Children {
+		regexes = child.appendLargeRegexes(regexes)
+	}
+	return regexes
 }
 
 // ReleaseProgram frees the compiled pattern of a leaf that is not yet shared. The leaf can then be encoded, but not evaluated.

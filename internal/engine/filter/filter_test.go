@@ -158,7 +158,7 @@ func TestRegexHasRustSemantics(t *testing.T) {
 func TestUnsupportedRegexIsRejected(t *testing.T) {
 	for _, pattern := range []string{
 		`(`, `(?=a)`, `(a)\1`, `\12`, `\Qa\E`, `[a-z&&b]`, `[a[b]]`, `\<a`, `\b{start}`, `a\`, "\xff",
-		strings.Repeat("a", MaxPatternBytes+1), strings.Repeat("a{1000}", 11),
+		strings.Repeat("a", MaxPatternBytes+1), "(?:" + strings.Repeat("a", MaxInstructionCount/1000) + "){1000}",
 	} {
 		if _, err := NewDocumentRegex([]byte(pattern)); errcode.GetCode(err) != errcode.InvalidArgument {
 			t.Errorf("pattern=%.40q: err=%v, expected InvalidArgument", pattern, err)

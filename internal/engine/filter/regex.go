@@ -19,20 +19,32 @@ import (
 // filter must always decode, so these limits may rise but never fall.
 const (
 	// MaxPatternBytes is the greatest length of a $regex pattern.
-	MaxPatternBytes     = 2048
-	maxInstructionCount = 10_000
+	MaxPatternBytes = 2048
+	// MaxInstructionCount bounds the programs of a filter in total, and so their memory and their compilation, which cannot yield.
+	// Rust's regex crate refuses a pattern from about 328,000 states.
+	MaxInstructionCount = 500_000
+	// maxSmallInstructionCount bounds a small program. Only those are compiled before their first use, and only those
+	// may be logged: earlier releases decode no other, and a fold reserves no memory.
+	maxSmallInstructionCount = 10_000
 )
 
 // RegexCompilationCost estimates the time of NewDocumentRegex for a pattern with Unicode classes or repetitions.
 const RegexCompilationCost = 300 * time.Microsecond
 
-// regexMemoryBytes covers a program of maxInstructionCount and its lazyDFA. A class such as \pL has three bytes, and
+// regexMemoryBytes covers a small program and its lazyDFA. A class such as \pL has three bytes, and
 // ranges of up to three times classBytesPerPatternByte.
 const regexMemoryBytes, classBytesPerPatternByte = 2 << 20, 3 << 10
 
+// bytesPerInstruction covers an instruction of a large program, its node of the simplified expression, and its nfaSimulation.
+const bytesPerInstruction = 256
+
 // documentRegex is a compiled pattern with the semantics of Rust's regex crate.
 type documentRegex struct {
-	program *syntax.Prog
+	// instructionCount is an upper bound, and at most twice the length of program.
+	instructionCount int
+	// ensureCompiled sets program and prefix, once.
+	ensureCompiled func()
+	program        *syntax.Prog
 	// prefix starts every match.
 	prefix []byte
 	// idleAutomaton may be nil. A sync.Pool would retain it for two garbage collections after its request.
@@ -66,35 +78,52 @@ func buildRegex(pattern string) (*documentRegex, error) {
 	if err != nil {
 		return nil, err
 	}
-	if parsed = parsed.Simplify(); countMinInstructions(parsed) > maxInstructionCount {
-		return nil, fmt.Errorf("compiles to more than the limit of %d instructions", maxInstructionCount)
+	const fixedInstructionCount = 2 // InstFail and InstMatch
+	regex := &documentRegex{instructionCount: fixedInstructionCount + countMaxInstructions(parsed.Simplify())}
+	if regex.instructionCount > MaxInstructionCount {
+		return nil, fmt.Errorf("compiles to more than the limit of %d instructions", MaxInstructionCount)
 	}
-	program, err := syntax.Compile(parsed)
-	if err != nil {
-		return nil, err
+	// The simplified expression is not retained, because its size can be proportional to instructionCount.
+	regex.ensureCompiled = sync.OnceFunc(func() {
+		regex.program, _ = syntax.Compile(parsed.Simplify()) // Its error is always nil.
+		prefix, _ := regex.program.Prefix()
+		regex.prefix = []byte(prefix[:min(len(prefix), maxShortTextBytes)])
+	})
+	if regex.instructionCount <= maxSmallInstructionCount {
+		regex.ensureCompiled()
 	}
-	if len(program.Inst) > maxInstructionCount {
-		return nil, fmt.Errorf("compiles to %d instructions, above the limit of %d", len(program.Inst), maxInstructionCount)
-	}
-	prefix, _ := program.Prefix()
-	return &documentRegex{program: program, prefix: []byte(prefix[:min(len(prefix), maxShortTextBytes)])}, nil
+	return regex, nil
 }
 
-// countMinInstructions returns a lower bound on the instructions of a simplified expression. It stops above maxInstructionCount.
-func countMinInstructions(expression *syntax.Regexp) (count int) {
-	if expression.Op == syntax.OpLiteral {
-		return len(expression.Rune)
-	}
-	if expression.Op != syntax.OpConcat && expression.Op != syntax.OpAlternate && expression.Op != syntax.OpNoMatch {
+// countMaxInstructions returns an upper bound on the instructions of a simplified expression. It stops above MaxInstructionCount.
+func countMaxInstructions(expression *syntax.Regexp) (count int) {
+	switch expression.Op {
+	case syntax.OpLiteral:
+		count = len(expression.Rune)
+	case syntax.OpConcat:
+	case syntax.OpAlternate:
+		count = len(expression.Sub) - 1
+	case syntax.OpCapture, syntax.OpStar:
+		count = 2
+	default:
 		count = 1
 	}
-	for index := 0; index < len(expression.Sub) && count <= maxInstructionCount; index++ {
-		count += countMinInstructions(expression.Sub[index])
+	for index := 0; index < len(expression.Sub) && count <= MaxInstructionCount; index++ {
+		count += countMaxInstructions(expression.Sub[index])
 	}
-	return count
+	return max(count, 1)
+}
+
+func (r *documentRegex) hasSmallProgram() bool {
+	if r.instructionCount > 2*maxSmallInstructionCount {
+		return false
+	}
+	r.ensureCompiled()
+	return len(r.program.Inst) <= maxSmallInstructionCount
 }
 
 func (r *documentRegex) matchDocument(meter *overload.Meter, document []byte) bool {
+	r.ensureCompiled()
 	if !bytes.Contains(document, r.prefix) {
 		return false
 	}

@@ -67,6 +67,7 @@ func classifyRune(value rune) uint32 {
 }
 
 // matchDocument returns stateMatched, stateUnmatched, or stateOverflow if it needs a state beyond the limits.
+// It computes no transition once the meter has an error.
 func (d *lazyDFA) matchDocument(document []byte) dfaState {
 	state := dfaState(0)
 	for position := 0; state >= 0; {
@@ -76,6 +77,9 @@ func (d *lazyDFA) matchDocument(document []byte) dfaState {
 				break
 			}
 			state = next
+		}
+		if d.simulation.meter.GetError() != nil {
+			return stateUnmatched
 		}
 		current, width := utf8.DecodeRune(document[position:])
 		if width == 0 {

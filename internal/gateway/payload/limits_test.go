@@ -23,3 +23,15 @@ func TestRequestsAtTheDocumentedLimitsAreAccepted(t *testing.T) {
 		t.Errorf("%d records of 24 KiB: %v", AdvertisedBatchSize, err)
 	}
 }
+
+func TestInstructionLimitAppliesToAllPatternsOfAFilter(t *testing.T) {
+	var parser Parser
+	condition := `{"$regex":"(?:` + strings.Repeat("a", 327) + `){1000}"}` // the largest of this form that Chroma accepts
+	if err := parseByRoute(&parser, "get", `{"where_document":`+condition+`}`); err != nil {
+		t.Errorf("pattern_count=1: %v", err)
+	}
+	err := parseByRoute(&parser, "get", `{"where_document":{"$or":[`+repeatElements(condition, 2)+`]}}`)
+	if err == nil || !strings.Contains(err.Error(), "instructions in total") {
+		t.Errorf("pattern_count=2: error=%v, expected the limit on instructions", err)
+	}
+}

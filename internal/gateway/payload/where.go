@@ -6,7 +6,7 @@ import (
 )
 
 // filterSize counts the parts of where and where_document together.
-type filterSize struct{ nodeCount, valueCount, regexCount, patternBytes int }
+type filterSize struct{ nodeCount, valueCount, regexCount, patternBytes, instructionCount int }
 
 // readSingleField reads an object with exactly one key. It returns nil after a failure.
 func (p *Parser) readSingleField(readValue func(key []byte) *filter.Filter) *filter.Filter {
@@ -131,6 +131,10 @@ func (p *Parser) readDocumentOperand(operator []byte) *filter.Filter {
 		leaf, err := filter.NewDocumentRegex(pattern)
 		if err != nil {
 			p.decoder.Fail(err)
+			return nil
+		}
+		if p.filterSize.instructionCount += leaf.GetInstructionCount(); p.filterSize.instructionCount > filter.MaxInstructionCount {
+			p.decoder.Failf("the regular expressions of the filter compile to more than the limit of %d instructions in total", filter.MaxInstructionCount)
 			return nil
 		}
 		// No reservation covers the program, and the next charge may wait.

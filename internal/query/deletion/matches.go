@@ -11,12 +11,14 @@ import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // The IDs of millions of records cannot be logged within a request's deadline, so a delete logs its filter if the
 // removed records amortize the fold. For a cheap filter, whose fold is at most maxCheapTermCount linear scans, that is
 // above maxListedMatchCount records. Any other filter has just been evaluated within one deadline, and is logged if
-// its matches have more than maxListedBytes. A filter that depends on Unicode tables is never logged, because folds could disagree.
+// its matches have more than maxListedBytes. A filter that depends on Unicode tables or has a large program is never logged,
+// because folds could disagree.
 const (
 	maxCheapTermCount   = 16
 	maxListedMatchCount = 1 << 16
@@ -73,10 +75,22 @@ func isFilterCheap(encodedFilter []byte) bool {
 	return termCount <= maxCheapTermCount && !hasRegex
 }
 
+// isFilterPortable reports whether every release and build folds the filter alike.
+func (p *pendingDelete) isFilterPortable() (isPortable bool) {
+	if _, hasRegex := filter.InspectEncoding(p.selector.Filter); !hasRegex {
+		return true
+	}
+	// An error means that the request has ended, which the following read reports.
+	_ = overload.RunStep(p.ctx, filter.RegexCompilationCost, func() {
+		isPortable = !filter.DependsOnUnicodeTables(p.selector.Filter) && !filter.HasLargeProgram(p.selector.Filter)
+	})
+	return isPortable
+}
+
 // evaluateAll replaces matches. With a limit, it reads extraCount more.
 func (p *pendingDelete) evaluateAll(extraCount int) {
 	// After the first read the delete may have joined a group, which lists IDs.
-	limit, canLogFilter := p.limit, !p.isEvaluated && p.limit == table.NoLimit && p.selector.IDs == nil && !filter.DependsOnUnicodeTables(p.selector.Filter)
+	limit, canLogFilter := p.limit, !p.isEvaluated && p.limit == table.NoLimit && p.selector.IDs == nil && p.isFilterPortable()
 	if p.matches, p.maxInsertionOffset, p.isEvaluated = nil, noBound, true; canLogFilter {
 		p.listMatchesOrLogFilter()
 		return
