@@ -46,5 +46,22 @@ grew for over 10 s after a reconnection. Noise in a constant lag also delayed pr
 **Cost.** A learner whose lag stays higher after a silence is promoted up to 5 minutes later. A backlog that remains after that limit and the timeout still delays writes, if a voter is down.
 The script's move takes about 110 s, as before the regression. In one run on busy cores, no write failed, but the move had not ended after 200 s. The cause is not known.
 
-**Open.** An independent test slowed the successor's link for 20 s, without a silence (`slowed_learner_is_promoted_with_backlog.py`). The timeout then expired while the backlog shrank, and writes
-took 9.7 s, against 5.1 s in one run of `4c73e20`. In two of five runs, some got 503 or 429. No fix has been tried.
+## One rule instead of the timeouts
+
+An independent test slowed the successor's link for 20 s, without a silence (`slowed_learner_is_promoted_with_backlog.py`). The timeout then expired while the backlog shrank, and writes
+took 9.7 s, against 5.1 s in one run of `4c73e20`. In two of five runs, some got 503 or 429.
+
+**Cause.** "No new minimum for 30 s" does not imply a constant lag: it also holds while a lag grows, and while it shrinks again. The suspensions covered only one trigger of that.
+
+**Fix.** The minimum, the suspension and its limit are gone. The leader measures the lag in time, as the duration of rounds in which the learner receives what was committed at their start.
+A lagging learner is promoted once some period until now has lasted 13 times its longest round (less 0.2 s), and the former 5 or 30 s. No such period exists while the lag changes by more than
+1/13 s per second, whatever the cause. A constant lag, with or without silences, still ends in a promotion.
+
+**Tests.** `TestLearnerIsNotPromotedWhileTheBacklogOfASlowdownShrinks` has a write of 5.9 s without the fix. The test of the removed limit is now
+`TestHigherLagAfterAPartitionDelaysPromotion`, with the same faults and bounds.
+
+**Tried and failed.** With a factor of 16, that test's learner exceeded its minute in a tenth of the runs. With a decision only at the end of a round, the test failed 1 of 720 runs.
+Two options were rejected by reasoning. Removing the dead voter first lowers the number of voters, and earlier releases cannot decode a joint configuration.
+
+**Cost.** The script's move takes 78 s instead of 53 s. A learner that stays slower than the writes is not promoted until their rate falls, so its move or drain waits too.
+A nearly constant lag still delays writes if a voter is down, by about a thirteenth of the time that the move has waited at most.

@@ -122,7 +122,7 @@ func (r *Replica) changeExistingReplica(desired []Node) bool {
 		case r.isLost(m):
 			// Its successor goes first, because without a desired placement only a member records the node.
 			isRemovable = !isKept || r.findIntactMember(m.Name) != nil
-		case m.IsLearner && isKept && r.checkPromotion(m.ReplicaID) && !r.config.hasPredecessor(m.Name, m.ReplicaID):
+		case m.IsLearner && isKept && !r.config.hasPredecessor(m.Name, m.ReplicaID) && r.checkPromotion(m.ReplicaID):
 			r.proposeConfigChange(raftpb.ConfChangeAddNode, m.ReplicaID, r.config.promoteMember(m.ReplicaID))
 			return true
 		case !isKept:

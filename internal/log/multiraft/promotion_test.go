@@ -72,9 +72,7 @@ func TestLaggingLearnerWithPeriodicPartitionsIsPromoted(t *testing.T) {
 	})
 }
 
-func TestBacklogOfAPartitionDelaysPromotionByMaxBacklogTicks(t *testing.T) {
-	defer func(original int64) { maxBacklogTicks = original }(maxBacklogTicks)
-	maxBacklogTicks = int64(20 * time.Second / tickInterval)
+func TestHigherLagAfterAPartitionDelaysPromotion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 4, 3, 1)
 		c.startNodes(c.nodes...)
@@ -98,7 +96,23 @@ func TestBacklogOfAPartitionDelaysPromotionByMaxBacklogTicks(t *testing.T) {
 			return slices.ContainsFunc(leader.replica.GetStatus().Members, func(m Member) bool { return m.Name == learner.Name && !m.IsLearner })
 		})
 		if promotionDelay := time.Since(reconnectionTime); promotionDelay < 30*time.Second {
-			t.Errorf("promotion_delay=%v, expected at least 30s: the rest of maxBacklogTicks and of the timeout", promotionDelay)
+			t.Errorf("promotion_delay=%v, expected at least 30s", promotionDelay)
 		}
 	})
+}
+
+// The learner's delay rises to 10 s without a silence, and then falls by 0.25 s per second.
+func TestLearnerIsNotPromotedWhileTheBacklogOfASlowdownShrinks(t *testing.T) {
+	longestWrite := runReplacementTest(t, func(c *testCluster) {
+		peakTime := time.Now().Add(20 * time.Second)
+		c.network.SetDelay(func(_, to string) time.Duration {
+			if to != c.nodes[3].Name {
+				return 0
+			}
+			return max(0, 10300*time.Millisecond-max(time.Until(peakTime)/2, time.Since(peakTime)/4))
+		})
+	})
+	if longestWrite > 500*time.Millisecond {
+		t.Errorf("longest_write=%v, expected at most 500ms", longestWrite)
+	}
 }
