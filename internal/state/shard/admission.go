@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -42,8 +43,9 @@ type writerState struct {
 	// hasConditionalAppend means that the only append in flight is conditional.
 	hasConditionalAppend bool
 
-	isBlocked   bool
-	blockedTime statemachine.Time
+	isBlocked bool
+	// Blocked appends wait until these times, which are zero until one is blocked. Deletes have higher limits, and so their own.
+	waitEndTime, deleteWaitEndTime statemachine.Time
 	// exceedsBacklog means that the limit is one of the collection's own.
 	exceedsBacklog bool
 	// A waiting append calls Admit once per waitPollInterval, so the calls in one interval count the waiters.
@@ -190,15 +192,16 @@ func (a *admitter) admitAppend(command *statemachine.Command, condition *AppendC
 	}
 	limit := a.findTightestLimit(decoded.target, writer.inFlight.addSize(size), size.bytes, isDelete, log.DiskUsage)
 	if limit.getShare() > 1 {
-		return a.blockAppendLocked(id, limit, size.bytes, command.Time)
+		return a.blockAppendLocked(id, limit, size.bytes, isDelete, command.Time)
 	}
 	maxDiskUsage := statemachine.MaxWriteDiskUsage
 	if isDelete {
 		maxDiskUsage = statemachine.MaxDeleteDiskUsage
 	}
 	if usedBytes, limitBytes := log.ChargeTenant(tenant.name, len(command.Body), maxDiskUsage); usedBytes > limitBytes {
-		return a.blockAppendLocked(id, limitUsage{"tenant_wal_bytes", float64(usedBytes), float64(limitBytes)}, size.bytes, command.Time)
+		return a.blockAppendLocked(id, limitUsage{"tenant_wal_bytes", float64(usedBytes), float64(limitBytes)}, size.bytes, isDelete, command.Time)
 	}
+	writer.deleteWaitEndTime = 0
 	if writer.isBlocked && !isDelete {
 		writer.isBlocked = false
 		a.blockedCount--
@@ -235,15 +238,23 @@ func (a *admitter) getPacingDelay(recordCount uint64, share float64) time.Durati
 	return min(time.Duration(pressure*pressure*float64(delayAtLimit)), maxPacingDelay)
 }
 
-func (a *admitter) blockAppendLocked(id collection.ID, limit limitUsage, byteCount uint64, now statemachine.Time) (statemachine.Admission, error) {
+func (a *admitter) blockAppendLocked(id collection.ID, limit limitUsage, byteCount uint64, isDelete bool, now statemachine.Time) (statemachine.Admission, error) {
 	if a.blockedCount >= maxBlockedWriters {
 		a.forgetBlockedWritersLocked()
 	}
 	writer := a.writers[id]
+	if !writer.isBlocked || now-writer.intervalStart >= maxWaitTime {
+		writer.waitEndTime, writer.deleteWaitEndTime = 0, 0
+	}
 	if !writer.isBlocked {
-		writer.isBlocked, writer.blockedTime = true, now
+		writer.isBlocked = true
 		a.blockedCount++
 	}
+	waitEndTime := &writer.waitEndTime
+	if isDelete {
+		waitEndTime = &writer.deleteWaitEndTime
+	}
+	*waitEndTime = cmp.Or(*waitEndTime, now+maxWaitTime)
 	writer.exceedsBacklog = limit.name == "backlog_records" || limit.name == "backlog_bytes"
 	if now-writer.intervalStart >= statemachine.Time(waitPollInterval) {
 		writer.intervalStart, writer.waiterCount, writer.waitingBytes = now, 0, 0
@@ -251,7 +262,7 @@ func (a *admitter) blockAppendLocked(id collection.ID, limit limitUsage, byteCou
 	hasRoom := writer.waiterCount < maxWaiters && writer.waitingBytes < maxWaitingBytes
 	writer.waiterCount, writer.waitingBytes = writer.waiterCount+1, writer.waitingBytes+byteCount
 	a.writers[id] = writer
-	if hasRoom && now-writer.blockedTime < maxWaitTime {
+	if hasRoom && now < *waitEndTime {
 		return statemachine.Admission{Delay: waitPollInterval, Retry: true}, nil
 	}
 	a.metrics.refusedAppends.WithLabelValues(limit.name).Inc()

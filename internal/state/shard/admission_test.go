@@ -70,6 +70,41 @@ func TestAppendAtLimitWaitsForCommit(t *testing.T) {
 	})
 }
 
+func TestDeletesWaitAtEveryArrivalAtTheLimit(t *testing.T) {
+	runWithFixture(t, Config{MaxBacklogRecords: 100}, func(f *fixture) {
+		reference := f.createCollection(1, "a")
+		f.appendRecords(reference, 100)
+		for range 6 {
+			job, result := f.requireJob(ClassDrain), make(chan error)
+			go func() { result <- f.tryAppend(reference, record.OperationDelete, 100) }()
+			time.Sleep(2 * time.Second)
+			for ; job != nil; job = f.acquireJob(ClassDrain) {
+				f.commitJob(job)
+			}
+			f.expectCode(<-result, errcode.OK)
+		}
+	})
+}
+
+func TestWaitAtALimitRestartsOnlyAfterAnIdlePeriod(t *testing.T) {
+	runWithFixture(t, Config{MaxBacklogRecords: 100}, func(f *fixture) {
+		reference := f.createCollection(1, "a")
+		f.appendRecords(reference, 100)
+		expectRefusalAfter := func(expected time.Duration) {
+			f.Helper()
+			startTime := time.Now()
+			if f.expectCode(f.tryAppend(reference, record.OperationAdd, 1), errcode.Overloaded); time.Since(startTime).Round(time.Second) != expected {
+				f.Errorf("refused after %v, expected %v", time.Since(startTime), expected)
+			}
+		}
+		expectRefusalAfter(time.Duration(maxWaitTime))
+		f.expectCode(f.tryAppend(reference, record.OperationDelete, 1), errcode.OK)
+		expectRefusalAfter(0)
+		time.Sleep(time.Minute)
+		expectRefusalAfter(time.Duration(maxWaitTime))
+	})
+}
+
 func TestDeltaSegmentsCountAsBacklog(t *testing.T) {
 	runWithFixture(t, Config{FlushAge: time.Second, MaxBacklogRecords: 100, CompactionRate: 1000}, func(f *fixture) {
 		reference := f.createCollection(1, "a")
