@@ -11,3 +11,7 @@ in 4 of 20,004 records, and still got 422.
 
 **Cost and limits.** A tenant that stays at its quota and keeps deleting has each affected partition rewritten once per flush,
 instead of once per hour.
+
+**Follow-up.** An independent test of histories deleted records and added the same IDs within one flush (`readded_ids_stay_in_storage_quota.py`).
+Such a row is counted neither as a tombstone nor as an overwrite. A requested purge now ignores the counts
+(`TestRequestedPurgeMergesWithoutCountedDeadRows`). The partitions of a tenant that reaches its quota are thus rewritten at once instead of within an hour.

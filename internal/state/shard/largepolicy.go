@@ -20,10 +20,6 @@ const (
 	// maxFinalSegments exceeds what the live rows of a full partition need, so only dead rows reach it.
 	maxFinalSegments = 48
 
-	// After Client.RequestPurge, a partition is merged at once if it counts a dead row, because one row may hold most of its
-	// bytes. Otherwise it waits requestedPurgeIdleMultiple idle delays, an hour by default.
-	requestedPurgeIdleMultiple = 12
-
 	// A collection is loading while it gets loadRecordRate records or loadByteRate bytes per second, measured
 	// over as many as it gets in loadWindowSeconds at that rate.
 	loadRecordRate    = 5000
@@ -151,11 +147,9 @@ func (p mergePolicy) getFullMergeTime(c *collectionState, indexed []manifestEntr
 	}
 	oldestRows, changeTime := indexed[0].getShare(uint64(indexed[0].RowCount)), indexed[1].writeTime
 	purgeTime := p.getPurgeTime(changeTime)
-	if c.isPurgeRequested {
-		purgeTime = min(purgeTime, changeTime+requestedPurgeIdleMultiple*p.config.getIdleDelay())
-	}
 	switch {
-	case finalCount >= maxFinalSegments, c.isPurgeRequested && deadRows > 0:
+	// A requested purge ignores deadRows, which shows neither their size nor IDs that were deleted and inserted again.
+	case finalCount >= maxFinalSegments, c.isPurgeRequested:
 		return changeTime
 	case newerRows < oldestRows:
 		return purgeTime

@@ -143,3 +143,17 @@ func TestRequestedPurgeMergesForOneDeletedRow(t *testing.T) {
 		f.expectDueClasses(JobScope{}, ClassLargeMerge)
 	})
 }
+
+// A row that was deleted and inserted again is counted neither as a tombstone nor as an overwrite.
+func TestRequestedPurgeMergesWithoutCountedDeadRows(t *testing.T) {
+	runWithFixture(t, Config{MaxBacklogRecords: 5000, LargeBytes: 1 << 10}, func(f *fixture) {
+		reference := f.createCollection(1, "tenant")
+		for _, recordCount := range []int{3000, 1000} {
+			f.appendRecords(reference, recordCount)
+			f.commitJob(f.requireJob(ClassDrain))
+		}
+		f.expectDueClasses(JobScope{})
+		f.expectCode(f.client.RequestPurge(f.Context(), "tenant"), errcode.OK)
+		f.expectDueClasses(JobScope{}, ClassLargeMerge)
+	})
+}
