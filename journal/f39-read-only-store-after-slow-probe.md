@@ -11,3 +11,6 @@
 **Test.** `TestOpenStoreFallsBackOnlyForAStoppedObjectStore`.
 
 **Cost.** Commands that only read now also wait for a paused object store.
+
+**Follow-up.** An independent test of the fix restarted the object store as `backup create` began (`backup_fails_after_store_restart_under_up.py`),
+which again gave 405. A command that writes objects now skips the probe, and the S3 client's retries cover the restart. The test has a third case for it.

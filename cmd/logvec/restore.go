@@ -46,7 +46,7 @@ func newRestoreCommand() *cobra.Command {
 			return errors.New("set --data-dir or --s3-endpoints to the location of the new cluster")
 		}
 		ctx := command.Context()
-		sourceStore, err := source.openStore(ctx, sourceDirectory, credentialsDirectory)
+		sourceStore, err := source.openStore(ctx, sourceDirectory, credentialsDirectory, false)
 		if err != nil {
 			return err
 		}

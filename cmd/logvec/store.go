@@ -31,9 +31,9 @@ func (s *storeFlags) addFlags(flags *pflag.FlagSet, endpointsUsage string) {
 }
 
 // openStore uses the data directory of `logvec up` unless endpoints are set. The caller closes the result.
-func (s *storeFlags) openStore(ctx context.Context, dataDirectory, credentialsDirectory string) (*localcluster.Store, error) {
+func (s *storeFlags) openStore(ctx context.Context, dataDirectory, credentialsDirectory string, needsWrites bool) (*localcluster.Store, error) {
 	if len(s.Endpoints) == 0 {
-		return localcluster.OpenStore(ctx, dataDirectory)
+		return localcluster.OpenStore(ctx, dataDirectory, needsWrites)
 	}
 	store, err := s.connectToS3(credentialsDirectory)
 	return &localcluster.Store{Store: store}, err
@@ -72,7 +72,7 @@ func (d *dataFlags) runWithStore(ctx context.Context, run func(objectstore.Store
 	if len(d.seeds) > 0 && len(d.store.Endpoints) == 0 {
 		return errors.New("--s3-endpoints is required with --seeds")
 	}
-	store, err := d.store.openStore(ctx, d.dataDirectory, d.credentialsDirectory)
+	store, err := d.store.openStore(ctx, d.dataDirectory, d.credentialsDirectory, d.writesObjects)
 	if err != nil {
 		return err
 	}

@@ -62,14 +62,14 @@ func ReadRunningDescription(dataDirectory string) (Description, error) {
 }
 
 // OpenStore connects to the object store of a running cluster. Otherwise it serves the stored objects
-// from this process, read-only.
-func OpenStore(ctx context.Context, dataDirectory string) (*Store, error) {
+// from this process, read-only. With needsWrites, it also connects to a stopped object store, which `up` restarts.
+func OpenStore(ctx context.Context, dataDirectory string, needsWrites bool) (*Store, error) {
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	description, err := ReadRunningDescription(dataDirectory)
 	probeCtx, cancel := context.WithTimeout(ctx, readinessProbeTimeout)
 	defer cancel()
 	// A stopped object store refuses the connection, so a probe timeout means that it is running.
-	if err != nil || len(description.Nodes) == 0 || (!probeReadiness(probeCtx, client, description.Nodes[0]) && probeCtx.Err() == nil) {
+	if err != nil || len(description.Nodes) == 0 || (!needsWrites && !probeReadiness(probeCtx, client, description.Nodes[0]) && probeCtx.Err() == nil) {
 		return openStoredObjects(dataDirectory, true)
 	}
 	store, err := connectToStore(description)

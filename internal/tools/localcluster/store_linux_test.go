@@ -36,16 +36,16 @@ func TestOpenStoreFallsBackOnlyForAStoppedObjectStore(t *testing.T) {
 	if err := errors.Join(err, openErr, unix.FcntlFlock(lockFile.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})); err != nil {
 		t.Fatal(err)
 	}
-	for _, isStopped := range []bool{false, true} {
-		if isStopped {
+	for _, test := range []struct{ isStopped, needsWrites, isReadOnly bool }{{}, {isStopped: true, isReadOnly: true}, {isStopped: true, needsWrites: true}} {
+		if test.isStopped {
 			slowServer.Close()
 		}
-		store, err := OpenStore(t.Context(), directory)
+		store, err := OpenStore(t.Context(), directory, test.needsWrites)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if isReadOnly := len(store.closeFunctions) > 0; isReadOnly != isStopped {
-			t.Errorf("is_stopped=%t: is_read_only=%t", isStopped, isReadOnly)
+		if isReadOnly := len(store.closeFunctions) > 0; isReadOnly != test.isReadOnly {
+			t.Errorf("%+v: is_read_only=%t", test, isReadOnly)
 		}
 		if err := store.Close(); err != nil {
 			t.Error(err)
