@@ -13,3 +13,7 @@
 **Test.** `TestFurtherReaderWithAStaleViewUsesTheOwnerInAStoreOutage`.
 
 **Cost.** Those reads encode and decode their request, and start two timers. Not measured. During an outage they wait 0.5 to 1 s for the hedge.
+
+**Follow-up.** An independent test of the fix paused the owner, and resumed it during a store outage (`resumed_owner_with_stale_view_fails_in_store_outage.py`).
+Its own clients got 503, although the standby had every row. The owner's shortcut is removed, so every local read has the hedge, the failover and the cost above
+(`TestOwnerWithAStaleViewUsesTheStandbyInAStoreOutage`).

@@ -2,9 +2,7 @@ package query
 
 import (
 	"context"
-	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
@@ -12,14 +10,12 @@ import (
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/routing"
-	"github.com/nerola/logvec/internal/query/view"
 )
 
 const (
 	maxPooledBodyBytes = 64 << 10
-	// For restartPeriod, a read that has waited restartHedgeDelay for a local load is also sent to the standby, which served
-	// the collection while this node was down. The delay exceeds nearly every load from a healthy object store.
-	restartPeriod     = time.Minute
+	// A local read that has taken restartHedgeDelay is also sent to the next node, which served the collection while this
+	// one was down or paused. The delay exceeds nearly every load from a healthy object store.
 	restartHedgeDelay = 500 * time.Millisecond
 )
 
@@ -31,12 +27,9 @@ type forwarder struct {
 	executeLocally   func(context.Context, *operation) (answer, error)
 	isLocallyStalled func(context.Context, collection.Reference) bool
 	hedges           *hedgePolicy
-	// loadHedges is for local reads of a collection that another node may have in memory. restartHedges is the same
-	// policy, and nil after restartPeriod.
-	loadHedges    *hedgePolicy
-	restartHedges atomic.Pointer[hedgePolicy]
-	views         *view.Cache
-	metrics       *metrics
+	// loadHedges is for local reads, whose view may be absent, stale or partly downloaded while another node's is current.
+	loadHedges *hedgePolicy
+	metrics    *metrics
 }
 
 var bodyPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -59,23 +52,7 @@ func (f *forwarder) routeOperation(ctx context.Context, route routing.Route, op 
 	if !node.IsLocal {
 		return f.forwardOperation(ctx, f.hedges, route, node, op)
 	}
-	// Only the owner's view follows every flush. Another one may be absent, stale or partly downloaded.
-	if !route.IsAssignedTo(node) {
-		return f.forwardOperation(ctx, f.loadHedges, route, node, op)
-	}
-	if hedges := f.restartHedges.Load(); hedges != nil {
-		if barrierTime, _ := f.views.GetBarrierTime(op.key); barrierTime.IsZero() {
-			return f.forwardOperation(ctx, hedges, route, node, op)
-		}
-	}
-	answered, err := f.executeLocally(ctx, op)
-	if errors.Is(err, errDiskFull) || f.hasExhaustedRetries(ctx, node, op, err) {
-		if next := route.SelectNode(node); next != nil {
-			f.metrics.failoverCount.Inc()
-			return f.forwardOperation(ctx, f.hedges, route, next, op)
-		}
-	}
-	return answered, err
+	return f.forwardOperation(ctx, f.loadHedges, route, node, op)
 }
 
 // forwardOperation asks node, and the following nodes of route if it fails.

@@ -28,7 +28,7 @@ func TestOwnerWithAFullDiskIsFailedOver(t *testing.T) {
 				owner.stopNode()
 				cluster.startNode(owner)
 				requireNoError(t, errors.Join(os.RemoveAll(owner.cacheDirectory), os.WriteFile(owner.cacheDirectory, nil, 0o600)))
-				time.Sleep(2 * restartPeriod)
+				time.Sleep(2 * time.Minute)
 				model.checkSearch(asked, allGroups, nil, 10)
 			})
 		})

@@ -136,11 +136,8 @@ func NewService(config Config) *Service {
 	s.prefetcher = &prefetcher{router: s.router, views: s.views, poolAgent: s.poolAgent, peers: config.Peers, metrics: s.metrics}
 	s.forwarder = &forwarder{
 		peers: config.Peers, bulkPeers: cmp.Or(config.BulkPeers, config.Peers), metrics: s.metrics,
-		hedges: newHedgePolicy(config.HedgeDelay), views: s.views,
+		hedges: newHedgePolicy(config.HedgeDelay), loadHedges: newHedgePolicy(restartHedgeDelay),
 	}
-	s.forwarder.loadHedges = newHedgePolicy(restartHedgeDelay)
-	s.forwarder.restartHedges.Store(s.forwarder.loadHedges)
-	time.AfterFunc(restartPeriod, func() { s.forwarder.restartHedges.Store(nil) })
 	s.executor = &executor{
 		config: &s.config, router: s.router, views: s.views, poolAgent: s.poolAgent, forwarder: s.forwarder, prefetcher: s.prefetcher,
 		scheduler: s.scheduler, scanLimiter: newScanLimiter(scheduler), scatterLimiter: newScatterLimiter(scheduler), metrics: s.metrics,

@@ -12,7 +12,7 @@ func TestFurtherReaderWithAStaleViewUsesTheOwnerInAStoreOutage(t *testing.T) {
 	runClusterTest(t, clusterOptions{nodeCount: 3}, func(t *testing.T, cluster *testCluster) {
 		model := cluster.createCollection("tenant", 4)
 		model.insertRows(100)
-		time.Sleep(2 * restartPeriod)
+		time.Sleep(2 * time.Minute)
 		owner, other := cluster.findOwner(model)
 		checkLocalCount := func() {
 			route := other.router.RouteCollection(model.reference.ID)
@@ -30,5 +30,25 @@ func TestFurtherReaderWithAStaleViewUsesTheOwnerInAStoreOutage(t *testing.T) {
 		model.checkCount(owner)
 		cluster.interceptFetch.Store(createDelay(time.Minute))
 		checkLocalCount()
+	})
+}
+
+func TestOwnerWithAStaleViewUsesTheStandbyInAStoreOutage(t *testing.T) {
+	runClusterTest(t, clusterOptions{nodeCount: 2}, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 4)
+		model.insertRows(100)
+		time.Sleep(2 * time.Minute)
+		owner, standby := cluster.findOwner(model)
+		model.checkCount(owner)
+		model.insertRows(100)
+		cluster.truncateLog()
+		if _, err := standby.forwarder.executeLocally(t.Context(), &operation{kind: kindCount, key: view.Key{Collection: model.reference}}); err != nil {
+			t.Fatal(err)
+		}
+		cluster.interceptFetch.Store(createDelay(time.Minute))
+		startTime := time.Now()
+		if model.checkCount(owner); time.Since(startTime) > 2*time.Second {
+			t.Errorf("duration=%v, expected the standby's answer within 2s", time.Since(startTime))
+		}
 	})
 }

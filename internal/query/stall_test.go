@@ -52,7 +52,7 @@ func TestFurtherReaderOfAHotCollectionUsesTheOwnerInAStoreOutage(t *testing.T) {
 		model.insertRows(100)
 		cluster.truncateLog()
 		cluster.restartNodes()
-		time.Sleep(2 * restartPeriod)
+		time.Sleep(2 * time.Minute)
 		owner, other := cluster.findOwner(model)
 		model.checkCount(owner)
 		cluster.interceptFetch.Store(createDelay(time.Minute))

@@ -262,11 +262,6 @@ type Route struct {
 // PreferLocalNode makes this node the first of the route.
 func (r *Route) PreferLocalNode() { r.Owner = r.router.localNode }
 
-// IsAssignedTo reports whether node is the first owner, whichever node the route prefers.
-func (r Route) IsAssignedTo(node *Node) bool {
-	return len(r.owners) == 0 || r.owners[0].Address == node.Address
-}
-
 // SelectNode returns the first healthy node that is not excluded. The local node is the last resort, also
 // if it is not in the node list, and follows maxNodeAttemptCount excluded nodes. The result is nil only if the local node is excluded.
 func (r Route) SelectNode(excluded ...*Node) *Node {
