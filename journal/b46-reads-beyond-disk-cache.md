@@ -14,7 +14,7 @@ cache space as before. The vectors of a segment without an index go straight to 
 a segment on the heap; `TestBypassReadsPostingsOfASegmentOnTheHeap` keeps that case.
 
 **Cost.** One more allocation per read, not measured. The script's scans take 0.6 to 2.4 s on a shared machine. A result beyond the cache is downloaded twice, because it is measured before it is allocated.
-Each such read still empties the view's cache files, and the view's next reads wait for those that are running.
+Each such read still empties the view's cache files. The view's next reads waited for those that were running: see [B56](b56-reads-wait-for-scans.md).
 
 **Rejected.** Streaming every column whose segment cannot be downloaded whole would slow the scans that fit the cache today, and fail them in a store outage.
 
@@ -32,6 +32,3 @@ The script passed, but an independent test found a regression, so `a53e90d` was 
 A further attempt must evict only views that have long been unused, and only while the store answers.
 
 **Open for a collection that exceeds the cache** (`batch_query_beyond_disk_cache_fails.py`). No fix was attempted. It needs reranks that share their round trips across vectors. Requests of 20 vectors succeed.
-
-The same test measured the wait that is named under Cost (`scan_beyond_disk_cache_fails_other_reads.py`): beside concurrent scans, the slowest `count` took 2.6 to 5.9 s instead of 0.4 s.
-With eight scanning clients, two reads without a filter got 429 in one of two runs. That is also open.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
-	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query/view"
@@ -77,7 +76,7 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 		answered.count, err = tables.Count(ctx, &selector)
 	}
 	if bypass.IsBypassing() {
-		_ = views[0].ConvertTableError(blobcache.ErrFull) // This frees cache space for later reads.
+		views[0].FreeCacheSpace()
 	}
 	if err != nil && metered.isRefused() {
 		return answer{}, err // ConvertTableError would evict a view, which does not help.

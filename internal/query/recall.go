@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/overload"
 )
@@ -42,7 +43,7 @@ func (e *executor) sampleRecall(rows *table.Table, request *table.SearchRequest)
 		sampleContext, cancel := context.WithTimeout(ctx, statemachine.RequestTimeout)
 		defer cancel()
 		var meter overload.Meter
-		meter.Start(sampleContext, e.scheduler, samplerTenant)
+		meter.Start(context.WithValue(sampleContext, blobcache.OptionalFetchKey{}, true), e.scheduler, samplerTenant)
 		startTime := time.Now()
 		if foundCount, expectedCount, err := rows.MeasureRecall(&meter, node, vector, resultCount); err == nil && expectedCount > 0 {
 			sampler.foundCount.Add(uint64(foundCount))

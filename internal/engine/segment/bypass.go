@@ -32,11 +32,9 @@ type BypassContext struct {
 	reservedBytes int
 }
 
-type bypassKey struct{}
-
 // Value implements context.Context.
 func (c *BypassContext) Value(key any) any {
-	if key == (bypassKey{}) {
+	if key == (blobcache.OptionalFetchKey{}) {
 		return c
 	}
 	return c.Context.Value(key)
@@ -46,7 +44,7 @@ func (c *BypassContext) Value(key any) any {
 func (c *BypassContext) IsBypassing() bool { return c.isBypassing.Load() }
 
 func getBypassContext(ctx context.Context) *BypassContext {
-	c, _ := ctx.Value(bypassKey{}).(*BypassContext)
+	c, _ := ctx.Value(blobcache.OptionalFetchKey{}).(*BypassContext)
 	return c
 }
 

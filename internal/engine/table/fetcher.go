@@ -82,6 +82,8 @@ type openSegment struct {
 	entry          collection.Segment
 	file           File
 	referenceCount atomic.Int64
+	// replacedCount, if not nil, is decremented after the last reference. It is set while a reference is held.
+	replacedCount *atomic.Int32
 	// vectors is set if the segment was opened for search and has rows.
 	vectors           index.Part
 	vectorMemoryBytes int64
@@ -139,8 +141,14 @@ func (s *openSegment) retainReference() bool {
 }
 
 func (s *openSegment) releaseReference() {
-	if s.referenceCount.Add(-1) == 0 && s.file != nil {
+	if s.referenceCount.Add(-1) != 0 {
+		return
+	}
+	if s.file != nil {
 		_ = s.file.Close() // The file is a read-only cache entry: a failure loses nothing.
+	}
+	if s.replacedCount != nil {
+		s.replacedCount.Add(-1)
 	}
 }
 

@@ -2,9 +2,12 @@ package table
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/pagefault"
 )
@@ -18,7 +21,13 @@ const (
 // ReopenSegments closes the files of the segments and opens them again, which frees the retired ones. The folded rows
 // stay, so a log whose updates read more blocks than the disk cache holds is folded in several steps. Other calls
 // return ErrClosed meanwhile, and after an error. It must not overlap ApplyManifest.
+//
+// Running reads finish on the replaced files. It waits for them only if the new files do not fit beside those, and for the reads
+// that precede the previous call, so that a table has at most two sets of files.
 func (t *Table) ReopenSegments(ctx context.Context) (err error) {
+	if err := waitForZero(ctx, &t.replacedSegmentCount); err != nil {
+		return err
+	}
 	locked, err := t.lockWriter(ctx)
 	if err != nil {
 		return err
@@ -30,22 +39,41 @@ func (t *Table) ReopenSegments(ctx context.Context) (err error) {
 		<-t.writerSlot
 	}()
 	defer pagefault.Recover(pagefault.Enable(), &err)
-	next := locked.cloneVersion()
+	for _, p := range locked.getSegmentParts() {
+		p.segment.replacedCount = &t.replacedSegmentCount
+		t.replacedSegmentCount.Add(1)
+	}
 	t.releaseVersion(locked)
 	if !t.current.CompareAndSwap(locked, nil) {
 		return ErrClosed
 	}
 	releaseSegments(locked.getSegmentParts())
-	for t.userCount.Load() > 0 {
-		if !clock.SleepFor(ctx, userPollInterval) {
-			return ctx.Err()
-		}
-	}
 	if t.config.groupDivisor == 0 || t.reopenOffset == locked.offset {
 		t.config.groupDivisor = min(groupShrinkFactor*max(1, t.config.groupDivisor), maxGroupOperationCount)
 	}
 	t.reopenOffset, t.hasFilledDiskCache = locked.offset, true
 
+	hasRunningReads := t.userCount.Load() > 0
+	if err := t.publishReopenedVersion(ctx, locked.cloneVersion()); !hasRunningReads || !errors.Is(err, blobcache.ErrFull) {
+		return err
+	}
+	if err := waitForZero(ctx, &t.userCount); err != nil {
+		return err
+	}
+	return t.publishReopenedVersion(ctx, locked.cloneVersion())
+}
+
+func waitForZero(ctx context.Context, counter *atomic.Int32) error {
+	for counter.Load() > 0 {
+		if !clock.SleepFor(ctx, userPollInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// publishReopenedVersion replaces the segments of next, which may be closed, and makes it the current version.
+func (t *Table) publishReopenedVersion(ctx context.Context, next *version) error {
 	load := segmentLoad{parts: make([]part, next.segmentCount)}
 	defer releaseSegments(load.parts)
 	for _, p := range next.getSegmentParts() {

@@ -5,12 +5,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/blobcache"
 )
 
 func TestReopenedTableFetchesInheritedDocumentsOnlyForAReadOfThem(t *testing.T) {
@@ -61,4 +66,65 @@ func TestReopenedTableFetchesInheritedDocumentsOnlyForAReadOfThem(t *testing.T) 
 			t.Errorf("id=%s has result_bytes=%d and error = %v after its deletion, expected no row", first.ID, len(rows), err)
 		}
 	})
+}
+
+// limitedFetcher has space for maxFileCount open files.
+type limitedFetcher struct {
+	table.Fetcher
+	maxFileCount int32
+	fileCount    atomic.Int32
+}
+
+type countedFile struct {
+	table.File
+	fileCount *atomic.Int32
+}
+
+func (f *limitedFetcher) OpenFile(object collection.ObjectID, position, length int64) (table.File, error) {
+	if f.fileCount.Load() == f.maxFileCount {
+		return nil, blobcache.ErrFull
+	}
+	f.fileCount.Add(1)
+	file, err := f.Fetcher.OpenFile(object, position, length)
+	return countedFile{file, &f.fileCount}, err
+}
+
+func (f countedFile) Close() error {
+	f.fileCount.Add(-1)
+	return f.File.Close()
+}
+
+func TestReopenSegmentsWaitsOnlyForSpaceOrForAThirdSetOfFiles(t *testing.T) {
+	const readDuration = time.Second
+	for maxFileCount, expectedDurations := range map[int32][]time.Duration{1: {readDuration, 0}, 3: {0, readDuration}} {
+		synctest.Test(t, func(t *testing.T) {
+			c, ctx := newMappedCollection(t, 20, 1536, 2<<10), t.Context()
+			c.config.Fetcher = &limitedFetcher{Fetcher: c.config.Fetcher, maxFileCount: maxFileCount}
+			loaded, request := c.loadTable(t), table.GetRequest{Limit: table.NoLimit, Include: includeAll}
+			requireNoError(t, loaded.ApplyBatches(ctx, loaded.GetOffset(), c.makeUpdates()))
+			expected, err := loaded.Get(ctx, &request)
+			requireNoError(t, err)
+			request.AdmitResult = func(int) error {
+				time.Sleep(readDuration)
+				return nil
+			}
+			checkRows := func() {
+				if rows, err := loaded.Get(ctx, &request); err != nil || !bytes.Equal(rows, expected) {
+					t.Errorf("max_file_count=%d: the rows differ after ReopenSegments; error = %v", maxFileCount, err)
+				}
+			}
+			var reader sync.WaitGroup
+			reader.Go(checkRows)
+			synctest.Wait()
+			for callIndex, expectedDuration := range expectedDurations {
+				startTime := time.Now()
+				requireNoError(t, loaded.ReopenSegments(ctx))
+				if duration := time.Since(startTime).Round(readDuration); duration != expectedDuration {
+					t.Errorf("max_file_count=%d call_index=%d: duration=%v, expected %v", maxFileCount, callIndex, duration, expectedDuration)
+				}
+			}
+			reader.Wait()
+			checkRows()
+		})
+	}
 }

@@ -67,6 +67,8 @@ type Table struct {
 	isClosed atomic.Bool
 	// reopenOffset is the offset at the last ReopenSegments. Only the writer uses it.
 	reopenOffset collection.Offset
+	// replacedSegmentCount counts the segments that ReopenSegments has replaced, and that running calls still use.
+	replacedSegmentCount atomic.Int32
 	// hasFilledDiskCache makes all large inherited values deferred. It is never cleared. Only the writer uses it.
 	hasFilledDiskCache bool
 	// writerEpoch is the epoch at the last lockWriter. Only the writer uses it.

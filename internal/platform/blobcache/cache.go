@@ -87,6 +87,8 @@ type Cache struct {
 
 	mutex                    sync.Mutex // guards the fields below, and the accounting fields of sharedFile
 	usedBytes, overflowBytes int64
+	// retiredFileCount counts the retired files that are still open.
+	retiredFileCount int
 	// capacityBytes is at most config.CapacityBytes.
 	capacityBytes int64
 	hasShrunk     bool

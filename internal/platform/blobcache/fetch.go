@@ -183,7 +183,7 @@ func (m *mapping) fetchRun(ctx context.Context, run *blockRun, priority priority
 			blockData := data[stored.position-bounds.position:][:stored.length]
 			err := m.storeRange(blockData, stored.position)
 			if err != nil && priority == priorityForeground {
-				if err = m.storeInMemory(blockData, stored.position, err); err != nil {
+				if err = m.storeInMemory(ctx, blockData, stored.position, err); err != nil {
 					m.cache.recordStoreError(err)
 				}
 			}

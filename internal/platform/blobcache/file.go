@@ -167,6 +167,9 @@ func (c *Cache) releaseFile(shared *sharedFile, isSparse bool) bool {
 	}
 	shared.mapping, shared.closedAt = nil, time.Now()
 	c.releaseOverflowLocked(shared)
+	if shared.isRetired {
+		c.retiredFileCount--
+	}
 	switch {
 	case c.directory == "":
 		delete(c.files, shared.key)

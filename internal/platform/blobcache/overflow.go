@@ -3,7 +3,8 @@ package blobcache
 // Blocks of an open file cannot be evicted, because readers use them without a lock. When the disk has no space for
 // a block that a reader needs, the block is mapped from anonymous memory instead. When maxOverflowBytes is used
 // up too, readers get ErrFull. They can then retire the files that overflow and open the segments again, which starts
-// empty files. A retired file is freed with its last reference.
+// empty files. A retired file is freed with its last reference. Until then the overflow memory is reserved for
+// loads and folds, so that they need not wait for the readers of that file.
 
 import (
 	"context"
@@ -13,6 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
+
+// OptionalFetchKey has a non-nil value in the context of a reader that does not depend on its blocks being cached.
+type OptionalFetchKey struct{}
 
 // CanFetchAll reports whether the cache has space for FetchAll.
 func (m *mapping) CanFetchAll() bool { return m.file == nil || m.cache.hasBackgroundSpace(m.shared) }
@@ -40,8 +44,9 @@ func (m *mapping) mapAnonymous(position, length int64) error {
 }
 
 // storeInMemory returns diskErr, the reason for the call, if there is no overflow memory either.
-func (m *mapping) storeInMemory(data []byte, position int64, diskErr error) error {
-	if !m.cache.reserveOverflow(m.shared, int64(len(data))) || m.mapAnonymous(position, int64(len(data))) != nil {
+func (m *mapping) storeInMemory(ctx context.Context, data []byte, position int64, diskErr error) error {
+	isOptional := ctx.Value(OptionalFetchKey{}) != nil
+	if !m.cache.reserveOverflow(m.shared, int64(len(data)), isOptional) || m.mapAnonymous(position, int64(len(data))) != nil {
 		return diskErr
 	}
 	copy(m.data[position:], data)
@@ -49,15 +54,22 @@ func (m *mapping) storeInMemory(data []byte, position int64, diskErr error) erro
 	return nil
 }
 
-func (c *Cache) reserveOverflow(file *sharedFile, byteCount int64) bool {
+func (c *Cache) reserveOverflow(file *sharedFile, byteCount int64, isOptional bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if file.isRetired || c.overflowBytes+byteCount > min(maxOverflowBytes, c.config.CapacityBytes) {
+	if file.isRetired || isOptional && c.retiredFileCount > 0 || c.overflowBytes+byteCount > min(maxOverflowBytes, c.config.CapacityBytes) {
 		return false
 	}
 	c.overflowBytes += byteCount
 	file.overflowBytes += byteCount
 	return true
+}
+
+// HasRetiredFiles reports whether a retired file is still open.
+func (c *Cache) HasRetiredFiles() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.retiredFileCount > 0
 }
 
 // RetireOverflowingFiles reports whether there was one. A retired file counts as deleted.
@@ -91,6 +103,7 @@ func (c *Cache) retireUnreadableFile(file *sharedFile) {
 // retireFileLocked takes an open file. Its disk blocks stay charged until it is closed.
 func (c *Cache) retireFileLocked(file *sharedFile) {
 	file.isRetired, file.isObsolete, file.isDeleted = true, true, true
+	c.retiredFileCount++
 	c.releaseOverflowLocked(file)
 	delete(c.files, file.key)
 	delete(c.secondaryFiles, file.key)

@@ -297,10 +297,27 @@ func (v *View) wakeWaitersLocked() {
 	}
 }
 
+// FreeCacheSpace follows a read that has bypassed the full disk cache. It retires no file while reads still use retired
+// ones, because a second reopening would wait for those reads.
+func (v *View) FreeCacheSpace() {
+	switch {
+	case v.cache.freeDiskCache():
+	case v.cache.config.Blobs.HasRetiredFiles():
+		v.requestReopening()
+	default:
+		v.retireFiles()
+	}
+}
+
 // retireFiles makes every view whose files overflow the disk cache reopen them, and reports whether there is one.
 func (v *View) retireFiles() bool {
+	hasRetired := v.cache.config.Blobs.RetireOverflowingFiles()
+	return v.requestReopening() || hasRetired
+}
+
+// requestReopening makes every view that has retired files reopen them, and reports whether there is one.
+func (v *View) requestReopening() (hasRetired bool) {
 	c := v.cache
-	hasRetired := c.config.Blobs.RetireOverflowingFiles()
 	c.mutex.Lock()
 	views := slices.AppendSeq([]*View{v}, maps.Keys(c.mappedViews))
 	c.mutex.Unlock()
