@@ -71,5 +71,41 @@ On overloaded cores, `slow_store_revocations_refuse_writes.py` failed one of fiv
 **Cost and limits.** A probe reads about 32 MiB at most from the leader, outside the memory budgets. A small job passes the probe on a slow link too, and a success
 is reused for 10 s, so equally slow compactors can still revoke flushes of mixed sizes.
 
-**Open.** An independent test of the log probe found that it delays a takeover (`log_probe_delays_flush_takeover.py`). At 4 MB/s from the log, the healthy compactor needed about 60 s instead of 22 s,
-and up to 86 writes got 429. The probe reads four times its upload, so the delay is about 168 MB divided by that rate. No fix has been tried. Indexed drain flushes are never revoked.
+## Regression: the log probe delayed a takeover
+
+**Found by** an independent test of the log probe (`log_probe_delays_flush_takeover.py`). At 4 MB/s from the log, the healthy compactor needed about 60 s instead of 22 s,
+and up to 86 writes got 429. The probe reads four times its upload, so the delay is about 168 MB divided by that rate.
+
+**Cause.** A flush was acquired first, and then waited for its shard's read slot. Its duration therefore did not bound its compactor's rate, and the factor of four
+compensated for that. The probe also shared the link with the prober's own flush.
+
+**Fix.** A flush is acquired only with the slot, the probe holds the slot too, and the factor is removed. One rule now covers reads and uploads: a compactor revokes a flush
+if it would already have transferred the largest pack. Without the slot for the probe, the script's tails were 35 s; with it, 23 to 33 s, and no write got 429.
+
+**Tests.** `TestCompactorWithSlowLogReadsRevokesAMuchSlowerFlush` and `TestCompactorAcquiresNoFlushWhileItReadsAnother` fail without the fix.
+
+**Cost.** A probe delays the prober's next flush of that shard by up to 2 s. An acquisition no longer overlaps the previous flush's read.
+
+**Rejected.** A second compactor could run the same job without a revocation, and the first commit would win. That needs no probe, but two writers would share
+one epoch's keys, and it doubles the load on a saturated store.
+
+## A merge on a stalled disk kept its lease
+
+**Found by** reading the code, and shown by `stalled_disk_keeps_merge_lease.py`: another collection's deleted record was still stored after 100 s at `--purge-age 15s`.
+
+**Cause.** The renewals need no disk, and a running drain or merge delays all deletions of its shard.
+
+**Fix.** Such a job probes its disk cache every 10 s. A probe that blocks for 20 s ends the renewals, and stops the acquisition of drains and merges until it returns.
+The script's record is now purged after 25 to 42 s. The probe does not sync, because a merge's own writes could then abort it on every attempt. It therefore
+detects a hung device only once the file system blocks.
+
+**Test.** `TestMergesLeaveACompactorOnlyIfItsDiskIsStalled` fails without the fix.
+
+**Open.** A slow link does not move an indexed flush or a merge. Their duration is mostly CPU time, so a transfer probe cannot show that another compactor is faster,
+and a revocation would discard the work of a healthy bulk load. The leader still revokes an indexed flush that retains a WAL that is 70% full, so
+`slow_compactor_keeps_indexed_flush.py` has no refused write, but its tail exceeds `--flush-age`.
+
+## An intermittent test failure
+
+`TestJobsLeaveAPrimaryThatFailsThem` failed 16 of 600 runs with a leaked probe. Its faulty compactor had a separate, empty store, so it listed nothing below a
+revoked job's prefix and reported the deletion as done. It now lists the shared store.

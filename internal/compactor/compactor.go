@@ -91,6 +91,8 @@ type Config struct {
 	SweepInterval time.Duration
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
+	// ProbeDisk is for tests. The default is Cache.ProbeDisk.
+	ProbeDisk func()
 	// OnStep is for tests. While it blocks, the job does not renew its lease, like a paused process.
 	OnStep func(Step, *shard.Job)
 }
@@ -118,7 +120,8 @@ type Compactor struct {
 	slots [shard.ClassCount]chan struct{}
 	// packReadSlots has one semaphore per shard. A busy log node paces reads, and jobs that shared its rate
 	// would all finish reading, and start building, at the same time.
-	packReadSlots []chan struct{}
+	// A flush is acquired only with the slot, so its duration includes no wait for other flushes.
+	packReadSlots []*semaphore.Weighted
 	// mergeSpace has mergeSpaceBytes units: the part of the disk cache that the inputs of large merges may fill.
 	mergeSpace      *semaphore.Weighted
 	mergeSpaceBytes int64
@@ -136,6 +139,8 @@ type Compactor struct {
 	uploads        uploadTracker
 	shortJobs      shortJobTracker
 	uploadProbe    uploadProbe
+	// stalledProbeCount counts the disk probes that are running after their timeout.
+	stalledProbeCount atomic.Int64
 	// purgeAge is the time.Duration that a shard last reported, or 0.
 	purgeAge atomic.Int64
 
@@ -167,6 +172,9 @@ func Start(config Config) *Compactor {
 	config.FlushMemoryBytes = cmp.Or(config.FlushMemoryBytes, flushMemoryBytesPerSlot*int64(getSlotCount(shard.ClassDrain, &config)))
 	config.SweepInterval = cmp.Or(config.SweepInterval, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.ProbeDisk == nil {
+		config.ProbeDisk = config.Cache.ProbeDisk
+	}
 	if config.GetScopes == nil {
 		scopes := newFullScopes(config.Log.GetShardCount())
 		config.GetScopes = func() Scopes { return scopes }
@@ -182,7 +190,7 @@ func Start(config Config) *Compactor {
 	c.mergeSpace, c.uncachedBuilds = semaphore.NewWeighted(c.mergeSpaceBytes), semaphore.NewWeighted(maxUncachedBuildCount)
 	c.flushMemory, c.mergePacer = semaphore.NewWeighted(config.FlushMemoryBytes), newMergePacer(&config)
 	for range config.Log.GetShardCount() {
-		c.packReadSlots = append(c.packReadSlots, make(chan struct{}, 1))
+		c.packReadSlots = append(c.packReadSlots, semaphore.NewWeighted(1))
 	}
 	c.goroutines.Go(func() { c.followScopes(ctx) })
 	c.goroutines.Go(func() { c.sweepOrphans(ctx) })

@@ -31,13 +31,26 @@ func failAfterTimeout(methods ...objectstore.Method) objectstore.Interceptor {
 
 var allMethods = []objectstore.Method{objectstore.MethodPut, objectstore.MethodDelete, objectstore.MethodGet, objectstore.MethodList}
 
+// sharedListingStore lists the objects of shared, so that it does not report the deletion of a prefix that still has objects there.
+type sharedListingStore struct {
+	objectstore.Store
+	shared objectstore.Store
+}
+
+func (s sharedListingStore) ListObjects(ctx context.Context, prefix, startAfter string, limit int) ([]objectstore.Object, error) {
+	if _, err := s.Store.ListObjects(ctx, prefix, startAfter, limit); err != nil {
+		return nil, err
+	}
+	return s.shared.ListObjects(ctx, prefix, startAfter, limit)
+}
+
 func TestJobsLeaveAPrimaryThatFailsThem(t *testing.T) {
 	for _, methods := range [][]objectstore.Method{allMethods, allMethods[:2]} {
 		t.Run(fmt.Sprint("methods=", methods), func(t *testing.T) {
 			runWithFixture(t, shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay}, func(f *fixture) {
 				faulty, scopes := objectstore.NewMemory(), Scopes{1: {Default: shard.Secondary}}
 				faulty.SetInterceptor(failAfterTimeout(methods...))
-				f.startCompactor(Config{Store: faulty})
+				f.startCompactor(Config{Store: sharedListingStore{faulty, f.store}})
 				f.startCompactor(Config{GetScopes: func() Scopes { return scopes }})
 				reference := f.createCollection(0)
 				for round := range 10 {

@@ -34,6 +34,8 @@ type jobRun struct {
 	startTime, stepTime    time.Time
 	abort                  context.CancelCauseFunc
 	isPaused, isCommitting atomic.Bool
+	// releaseReadSlot frees the element of packReadSlots, if the job holds one.
+	releaseReadSlot func()
 	// recordProgress restarts the job's timeout.
 	recordProgress  func()
 	hasUploadFailed atomic.Bool
@@ -51,7 +53,7 @@ type jobRun struct {
 }
 
 // runJob reports whether the job committed.
-func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
+func (c *Compactor) runJob(parent context.Context, job *shard.Job, releaseReadSlot func()) bool {
 	startTime, timeout := time.Now(), mergeTimeout
 	if job.Class == shard.ClassFlush || job.Class == shard.ClassDrain {
 		timeout = flushTimeout
@@ -59,7 +61,13 @@ func (c *Compactor) runJob(parent context.Context, job *shard.Job) bool {
 	ctx, abort := context.WithCancelCause(parent)
 	stallTimer := time.AfterFunc(timeout, func() { abort(fmt.Errorf("the job completed no upload within timeout=%s", timeout)) })
 	defer stallTimer.Stop()
-	run := &jobRun{Compactor: c, job: job, abort: abort, startTime: startTime, stepTime: startTime, recordProgress: func() { stallTimer.Reset(timeout) }}
+	run := &jobRun{
+		Compactor: c, job: job, abort: abort, startTime: startTime, stepTime: startTime,
+		releaseReadSlot: releaseReadSlot, recordProgress: func() { stallTimer.Reset(timeout) },
+	}
+	if requiresDisk(job.Class) {
+		c.goroutines.Go(func() { run.watchDisk(ctx) })
+	}
 	if job.Class == shard.ClassFlush || job.Class == shard.ClassPackMerge {
 		c.shortJobs.addJob(run)
 	}
@@ -158,6 +166,7 @@ func (r *jobRun) writeLargeMerge(ctx context.Context, fetcher *jobFetcher) error
 }
 
 func (r *jobRun) readInputs(ctx context.Context) error {
+	defer r.releaseReadSlot()
 	if err := r.shards.ReadJob(ctx, r.job); err != nil {
 		return err
 	}
@@ -166,15 +175,6 @@ func (r *jobRun) readInputs(ctx context.Context) error {
 	}
 	if r.job.Class == shard.ClassDrain && r.job.Inputs[0].Kind == shard.TaskFlushDelta {
 		r.shortJobs.addJob(r)
-	}
-	if r.job.Class == shard.ClassFlush {
-		slot := r.packReadSlots[r.job.Shard-1]
-		select {
-		case slot <- struct{}{}:
-			defer func() { <-slot }()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
 	}
 	return r.shards.ReadJobLog(ctx, r.job)
 }

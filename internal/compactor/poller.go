@@ -3,6 +3,7 @@ package compactor
 import (
 	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -129,6 +130,14 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
 	if class == shard.ClassFlush && p.shortJobs.hasSlowFlush(slowYieldDuration) && p.hasOtherCompactor() && !p.isTakingOver() {
 		clock.SleepFor(ctx, slowYieldDelay)
 	}
+	releaseReadSlot := func() {}
+	if class == shard.ClassFlush {
+		if p.packReadSlots[p.shardID-1].Acquire(ctx, 1) != nil {
+			return
+		}
+		releaseReadSlot = sync.OnceFunc(func() { p.packReadSlots[p.shardID-1].Release(1) })
+		defer releaseReadSlot()
+	}
 	if p.isSuspended(class) {
 		p.isAcquiring[class].Store(false)
 		return
@@ -143,7 +152,7 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
 		return
 	}
 	p.requestPoll()
-	isCommitted := p.runJob(ctx, job)
+	isCommitted := p.runJob(ctx, job, releaseReadSlot)
 	if class == shard.ClassDelete {
 		p.recordDeletionOutcome(job, isCommitted)
 	} else if isCommitted && (class == shard.ClassFlush || class == shard.ClassDrain) {
@@ -161,7 +170,7 @@ func (p *shardPoller) isSuspended(class shard.JobClass) bool {
 	if class == shard.ClassDelete {
 		return p.isProbingStore.Load() || p.deletionSuspension.isActive()
 	}
-	return p.isProbingStore.Load() || p.storeSuspension.isActive()
+	return p.isProbingStore.Load() || p.storeSuspension.isActive() || requiresDisk(class) && p.stalledProbeCount.Load() > 0
 }
 
 func (p *shardPoller) recordDeletionOutcome(job *shard.Job, isCommitted bool) {

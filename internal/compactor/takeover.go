@@ -28,8 +28,6 @@ const (
 	takeoverPollDelay, takeoverPollDuration = 250 * time.Millisecond, 3 * time.Second
 	// One part within uploadProbeTimeout is the rate of the largest pack within slowFlushDuration.
 	uploadProbeTimeout = slowFlushDuration / 4
-	// A probe reads up to logProbeRatio times the bytes that it uploads, because a compactor reads the packs of a shard sequentially.
-	logProbeRatio = 4
 	// minProbeSequence exceeds the sequence of every blob of a flush. That of a probe is random, because no key is written twice.
 	minProbeSequence = 1 << 30
 )
@@ -123,7 +121,7 @@ func (p *shardPoller) probeUploadRate(ctx context.Context, epoch collection.Fenc
 	if probe.failureSuspension.isActive() {
 		return 0
 	}
-	if p.readProbeLog(ctx, epoch, logProbeRatio*sizeBytes) != nil || p.uploadProbeBlob(ctx, epoch, sizeBytes) != nil {
+	if p.readProbeLog(ctx, epoch, sizeBytes) != nil || p.uploadProbeBlob(ctx, epoch, sizeBytes) != nil {
 		probe.failureSuspension.recordFailure(uploadProbeTimeout, maxSuspension)
 		return 0
 	}
@@ -132,7 +130,12 @@ func (p *shardPoller) probeUploadRate(ctx context.Context, epoch collection.Fenc
 	return sizeBytes
 }
 
+// readProbeLog holds the shard's read slot, so it measures the rate that a flush would have.
 func (p *shardPoller) readProbeLog(ctx context.Context, epoch collection.FencingEpoch, sizeBytes int) error {
+	if err := p.packReadSlots[p.shardID-1].Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.packReadSlots[p.shardID-1].Release(1)
 	ctx, cancel := context.WithTimeout(ctx, uploadProbeTimeout)
 	defer cancel()
 	return errors.Join(p.shards.ProbeJobLog(ctx, shard.Job{Shard: p.shardID, Epoch: epoch, Class: shard.ClassFlush}, sizeBytes), ctx.Err())

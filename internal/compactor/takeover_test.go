@@ -4,9 +4,13 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -153,4 +157,87 @@ func TestIdleCompactorWithSlowLogReadsRevokesNoFlush(t *testing.T) {
 		f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 1, strings.Repeat("x", 200_000)))
 		f.waitUntil(27*time.Second, "the first flush commits", func() bool { return f.describeCollection(reference).CompactedOffset == 1 })
 	})
+}
+
+// sharedLinkLog limits all reads of log pages together to bytesPerSecond.
+type sharedLinkLog struct {
+	rateLimitedLog
+	link *semaphore.Weighted
+}
+
+func newSharedLinkLog(f *fixture, bytesPerSecond int) sharedLinkLog {
+	return sharedLinkLog{rateLimitedLog{f.cluster, bytesPerSecond}, semaphore.NewWeighted(1)}
+}
+
+func (l sharedLinkLog) ReadBulkHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	if err := l.link.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer l.link.Release(1)
+	return l.rateLimitedLog.ReadBulkHint(ctx, address, body)
+}
+
+func TestCompactorWithSlowLogReadsRevokesAMuchSlowerFlush(t *testing.T) {
+	runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
+		var reference collection.Reference
+		for index := range 20 {
+			reference = f.createCollection(index)
+			f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 1, strings.Repeat("x", 800_000)))
+		}
+		scopes := Scopes{1: {Default: shard.Secondary}}
+		f.startCompactor(Config{Log: newSharedLinkLog(f, 50_000)})
+		f.startCompactor(Config{Log: newSharedLinkLog(f, 4_000_000), GetScopes: func() Scopes { return scopes }})
+		f.waitUntil(35*time.Second, "the tails are flushed", func() bool { return f.describeCollection(reference).CompactedOffset == 1 })
+	})
+}
+
+func TestCompactorAcquiresNoFlushWhileItReadsAnother(t *testing.T) {
+	runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
+		f.startCompactor(Config{Log: newSharedLinkLog(f, 1000)})
+		f.appendBatch(f.createCollection(0), makeBatch(record.OperationAdd, 0, 1, strings.Repeat("x", 200_000)))
+		time.Sleep(2 * time.Second)
+		reference := f.createCollection(1)
+		f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 1, "document"))
+		time.Sleep(2 * time.Second)
+		f.startCompactor(Config{})
+		f.waitUntil(2*time.Second, "the second tail is flushed", func() bool { return f.describeCollection(reference).CompactedOffset == 1 })
+	})
+}
+
+func TestMergesLeaveACompactorOnlyIfItsDiskIsStalled(t *testing.T) {
+	const stallDuration = 3 * time.Minute
+	for _, isStalled := range []bool{false, true} {
+		runWithFixture(t, shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay}, func(f *fixture) {
+			var mergeCount atomic.Int64
+			endTime := time.Now().Add(stallDuration)
+			waitForDisk := func(shouldWait bool) {
+				if shouldWait {
+					time.Sleep(time.Until(endTime))
+				}
+			}
+			scopes := Scopes{1: {Default: shard.Secondary}}
+			f.startCompactor(Config{GetScopes: func() Scopes { return scopes }})
+			f.startCompactor(Config{
+				Store:     uploadHookStore{f.store, func([]byte) { waitForDisk(mergeCount.Load() > 0) }},
+				ProbeDisk: func() { waitForDisk(isStalled) },
+				OnStep: func(step Step, job *shard.Job) {
+					if step == StepAcquired && job.Class == shard.ClassPackMerge {
+						mergeCount.Add(1)
+					}
+				},
+			})
+			reference := f.createCollection(0)
+			f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 1, "secret"))
+			f.waitUntilIndexed(5*time.Second, reference)
+			f.appendBatch(reference, makeBatch(record.OperationUpsert, 0, 1, "document"))
+			if time.Sleep(90 * time.Second); f.isTextStored("secret") == isStalled || mergeCount.Load() != 1 {
+				f.Errorf("is_stalled=%t: is_purged=%t merge_count=%d, expected %[1]t and 1", isStalled, !f.isTextStored("secret"), mergeCount.Load())
+			}
+			waitForDisk(true)
+			f.appendBatch(reference, makeBatch(record.OperationUpsert, 0, 1, "document"))
+			if f.waitUntilIndexed(time.Minute, reference); mergeCount.Load() != 2 {
+				f.Errorf("is_stalled=%t: merge_count=%d after the stall, expected 2", isStalled, mergeCount.Load())
+			}
+		})
+	}
 }
