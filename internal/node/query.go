@@ -53,6 +53,9 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	if err != nil {
 		return node.abortStart(err)
 	}
+	if config.Directory != "" {
+		node.persistReceipts(client, config.Directory, config.Logger)
+	}
 	listener, err := config.Network.Listen(config.ListenAddress)
 	if err != nil {
 		return node.abortStart(fmt.Errorf("listen on address=%s: %w", config.ListenAddress, err))

@@ -28,3 +28,19 @@ func (c *Client) recordReceipt(routing *shardRouting, receipt logproto.Receipt, 
 		routing.receipt = receipt
 	}
 }
+
+// GetReceipts returns the latest receipts, indexed by shard.
+func (c *Client) GetReceipts() []logproto.Receipt {
+	receipts := make([]logproto.Receipt, len(c.shards))
+	for shard := range c.shards {
+		receipts[shard] = c.shards[shard].getReceipt()
+	}
+	return receipts
+}
+
+// RestoreReceipts takes the result of GetReceipts in an earlier process. It must precede all requests, so that each leader checks its receipt.
+func (c *Client) RestoreReceipts(receipts []logproto.Receipt) {
+	for shard := range min(len(receipts), len(c.shards)) {
+		c.recordReceipt(&c.shards[shard], receipts[shard], true)
+	}
+}
