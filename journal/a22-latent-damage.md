@@ -24,5 +24,6 @@ The check after [a read error](b25-read-error-at-start.md) had the same mistake,
 with a new RPC that earlier releases pass (`lognode` `TestReadErrorKeepsTheStateBesideAFullDisk`). A node with a permanent read error therefore exits while any log disk is full.
 
 **A third regression.** A review of the code suspected that an unconfirmed replica counts as a live voter. It did, because any frame of its node counted, and so did a replica that was partitioned from its leader.
-The discard then ended the quorum until the other fault was over. The damaged node now polls its peers, and counts only replicas that hear a leader. Of `916ecbd`, it can only exclude unconfirmed ones.
+The discard then ended the quorum until the other fault was over. The damaged node now polls its peers, and counts only replicas that hear a leader. Earlier releases do not report that, and still count.
+With five processes, a read got 503 before the fix, and 200 in three of three runs after it.
 `TestScrubKeepsADamagedReplicaBesideAnUnconfirmedOne` and `TestScrubKeepsADamagedReplicaBesideOneThatIsPartitionedFromTheLeader` fail without that. It costs one poll per peer and pass on a damaged node.

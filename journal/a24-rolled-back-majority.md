@@ -65,11 +65,34 @@ a start continued without the records: a rollback of one disk would restore it b
 
 The return to the latest disks is [A37](a37-return-to-latest-disks.md).
 
+## Receipts ended with the query node
+
+**Found by** a review of the argument below, which had assumed that a query node stores nothing. With the store down, a rollback after a restart of the query node returned a deleted record with status 200.
+
+**Fix.** A query node writes its receipts to `receipts.json` every 0.5 s and at a clean stop, and loads them at its start. That equals a process that was paused, so it adds no false alarm, and the deletion
+of `commits/` voids them as before. No request waits for the file.
+
+**Test.** `node` `TestRestartedQueryNodeDetectsTheRollbackOfItsWrite` fails without the fix. `rollback_without_receipt_is_undetected.py` still fails, because it kills the query node right after the write.
+Copies of it that stop the node cleanly, or kill it 1 s later, failed before and passed three of three runs each.
+
+**Cost.** Up to two file replacements per second on a query node with writes. One took 1.6 to 2.1 ms with 1,024 shards, on a shared machine.
+
 ## What remains undetectable
 
-Let a majority acknowledge a write and return to copies from just before it. Let no upload that covers it have reached the store, and every process that knew of it have ended.
-All disks, the store and all memory then hold exactly what a power loss before the write would have left, and after that the cluster must resume. Only an upload before each
-acknowledgement would separate the two, which puts the store on the path of a write.
+A write is lost without an error if all of these hold:
+
+1. Every disk that has it returns to a copy from before it.
+2. No commit record that covers it has reached the store: the log nodes crashed within 0.5 s, or the store was down until they stopped.
+3. No process that has its receipt runs, and none has stored it: its query node crashed within 0.5 s, lost the file in a power loss, or lost its directory. In a server, the same rollback can take that directory.
+
+All disks, the store and all memory then hold exactly what a power loss before the write would have left, and after that the cluster must resume. No check at a start can separate the two.
+Only evidence that is stored outside the log's disks before each acknowledgement would, and there are three locations for it:
+
+| Location | Why not |
+|---|---|
+| The object store | Every write would wait for a PUT, and fail during an outage |
+| The remaining replicas | One stopped node would stop all writes, and a rollback of all disks would still be missed |
+| The query node's disk | Every write would wait for a disk that the cache saturates, and fail while that is full or stalled. The disk is disposable, and a server shares it with its log |
 
 By the same argument a shard must serve while the evidence is unreachable, or a power loss would need the store and every query node. So requests can see the loss until the store returns,
 or until the holder of the receipt next uses the shard.

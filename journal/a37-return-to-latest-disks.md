@@ -107,7 +107,8 @@ so the other replica has no quorum, and needs no rule that excludes it. Both ext
 **Tests.** These fail without the fix: `TestRunningReplicaDoesNotOverwriteTheLatestDisks` (3 and 5 replicas), `TestLatestDisksWithDifferentTermsAreNotOverwritten`,
 `TestHistoryWithAnotherConfigurationDoesNotOverwriteTheLatestDisks` and `TestSnapshotDoesNotOverwriteCommittedEntriesOfOneLatestDisk`. The two earlier tests pass without their checkpoints.
 
-**Cost.** Two optional fields in polls. Releases up to `916ecbd` ignore them, so a running replica of such a release is not detected.
+**Cost.** Two optional fields in polls. Earlier releases ignore them, so a replica of such a release is not detected.
+Latest disks that run an earlier release are protected only by a restarted replica that has stored its commit index.
 
 ## Deletions on other nodes, and of backups
 

@@ -19,7 +19,7 @@ type pollRequest struct {
 	Configs map[statemachine.ShardID]groupConfig
 	// Receipts holds the sender's polledReceipts. Earlier releases ignore it.
 	Receipts map[statemachine.ShardID][]Receipt `cbor:",omitempty"`
-	// LastEntries holds the last entry of each unconfirmed replica of the sender. Releases up to 916ecbd ignore it.
+	// LastEntries holds the last entry of each unconfirmed replica of the sender. Earlier releases ignore it.
 	LastEntries map[statemachine.ShardID]logPosition `cbor:",omitempty"`
 }
 
@@ -46,7 +46,7 @@ type replicaSummary struct {
 	// Earlier releases omit these two fields.
 	Receipt       Receipt `cbor:",omitzero"`
 	IsUnconfirmed bool    `cbor:",omitempty"`
-	// LacksLeader is set if the replica neither leads nor hears a leader. Releases up to 916ecbd omit it.
+	// LacksLeader is set if the replica neither leads nor hears a leader. Earlier releases omit it.
 	LacksLeader bool `cbor:",omitempty"`
 	// Gap is where the log has skipped the entry in pollRequest.LastEntries.
 	Gap logGap `cbor:",omitzero"`

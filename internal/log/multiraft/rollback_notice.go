@@ -18,7 +18,7 @@ func (h *Host) isRollbackReported() bool {
 	return slices.ContainsFunc(*h.waitingReplicas.Load(), func(w WaitingReplica) bool { return w.Reason == WaitForLostEntries })
 }
 
-// sendRollbackNotices calls seeds and all known nodes, on temporary connections. Releases up to 916ecbd ignore the notice.
+// sendRollbackNotices calls seeds and all known nodes, on temporary connections. Earlier releases ignore the notice.
 func (h *Host) sendRollbackNotices(ctx context.Context, seeds []string) {
 	s, addresses := h.session.Load(), slices.Clone(seeds)
 	s.runLocked(func() {
