@@ -33,5 +33,25 @@ deletes by filter and catalog changes are not deferred, because they need severa
 **Rejected.** Letting commands pass an unconfirmed position starves the slow node. Ordering by record ID would remove most waits of upserts, but none of a delete by
 filter, and an abandoned write could then follow a later write to its collection.
 
-**Below the threshold.** An independent test of this fix (`round_trip_below_threshold_stalls_writes.py`) gave a query node a round trip of 0.2 s. Nothing is deferred below 250 ms, so the healthy node's
-median upsert took 0.17 to 0.21 s, as before the fix, against 0.013 s without the delay. No request failed. No fix was tried.
+## Round trips below 250 ms
+
+**Found by** an independent test of this fix (`round_trip_below_threshold_stalls_writes.py`), with a round trip of 0.2 s.
+
+**Cause.** A fixed 250 ms defined both a slow client and a long wait.
+
+**Fix.** Both are relative to the waiting command: four of its own round trips, within 25 to 250 ms. A deferral covers the commands whose round trip exceeds that, and also
+half of the wait and of the blocker's round trip, or else 250 ms. So a scheduling delay on a healthy node cannot put its write into the long deferral of a much slower one.
+
+| The script, on an overloaded machine | Before, one run | After, three runs |
+|---|---|---|
+| Healthy node: upserts; those over 0.1 s | 115; 43 | 399 to 541; 9 to 12 |
+| Healthy node: median delete by filter | 0.36 s | 0.02 to 0.03 s |
+| Slow node: upserts; median | 509; 0.42 s | 218 to 236; 1.5 to 1.6 s |
+
+**Tests.** `TestClientBelowTheConfirmationTimeoutBlocksItsKeyForAFractionOfTheTime` measured 3.0 and 4.5 of 6 s without the fix. `TestClientsWithSimilarRoundTripsAreNotDeferred` bounds its scope.
+
+**Cost.** The last row. Without a slow link, 128 writers of one collection made 2,230 to 2,980 upserts per second with a p99 of 98 to 126 ms, against 2,110 to 3,190 and 86 to 130 ms before
+(three alternating runs on eight shared cores). On two cores the p99 was 139 to 183 ms, against 142 to 165.
+Upserts of 6 MB beside small ones had a median of 244 to 307 ms, against 264 to 388.
+
+The one or two waits per deferral remain, as shown above to be necessary.

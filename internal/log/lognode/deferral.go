@@ -10,9 +10,14 @@ import (
 // hold such positions all the time. After a long wait, the leader therefore defers the admission of the key's slow
 // commands, and then admits them together, so that their confirmations overlap.
 //
+// Slowness is relative to the client that waited, so clients with similar links do not defer each other.
+//
 // A deferred command has neither an admission nor a position, as if it were still in the network. So a wrong estimate of
 // a round trip affects only latency.
 const (
+	// A client tolerates a wait of toleratedRoundTripCount of its own round trips. minToleratedWait covers scheduling delays.
+	toleratedRoundTripCount = 4
+	minToleratedWait        = 25 * time.Millisecond
 	// deferralMultiple is the length of a deferral relative to the wait that caused it.
 	deferralMultiple = 7
 	maxDeferral      = 4 * time.Second
@@ -27,6 +32,8 @@ const (
 // deferral is the period in which the slow commands of one key are not admitted.
 type deferral struct {
 	maxEndTime, lastUseTime statemachine.Time
+	// maxRoundTrip is the longest round trip of a command that is not deferred.
+	maxRoundTrip time.Duration
 }
 
 func (d *deferral) getEndTime() statemachine.Time {
@@ -39,32 +46,35 @@ func (p *proposal) estimateRoundTrip() time.Duration {
 	return time.Duration(p.arrivalTime - p.envelope.FirstAttemptTime)
 }
 
-func (p *proposal) hasSlowClient() bool {
-	return p.envelope.Order.ExpiryCount > 0 || p.estimateRoundTrip() > minConfirmationTimeout
+func (p *proposal) exceedsRoundTrip(maxRoundTrip time.Duration) bool {
+	return p.envelope.Order.ExpiryCount > 0 || p.estimateRoundTrip() > maxRoundTrip
 }
 
-// measureSlowWait returns how long waiter has been behind the position of blocker, or 0 unless blocker has a slow client.
-func (l *leadership) measureSlowWait(waiter, blocker *proposal) time.Duration {
-	if !blocker.hasSlowClient() {
-		return 0
-	}
-	return time.Duration(l.getTime() - max(waiter.arrivalTime, blocker.positionTime))
-}
-
-// updateDeferralLocked is called when pending, which has an order key, joins the queue after waitDuration behind a slow client.
-func (l *leadership) updateDeferralLocked(pending *proposal, waitDuration time.Duration) {
-	key, isLongWait := pending.envelope.Order.Key, waitDuration > minConfirmationTimeout
-	current := l.order.deferrals[key]
-	if current == nil && !isLongWait || pending.hasSlowClient() {
+// recordWaitLocked starts or extends a deferral if waiter has been behind the position of a slower blocker for too long.
+func (l *leadership) recordWaitLocked(waiter, blocker *proposal) {
+	now := l.getTime()
+	waitDuration := time.Duration(now - max(waiter.arrivalTime, blocker.positionTime))
+	toleratedWait := min(max(toleratedRoundTripCount*waiter.estimateRoundTrip(), minToleratedWait), minConfirmationTimeout)
+	if waitDuration <= toleratedWait || !blocker.exceedsRoundTrip(toleratedWait) || waiter.exceedsRoundTrip(toleratedWait) {
 		return
 	}
+	key := waiter.envelope.Order.Key
+	current := l.order.deferrals[key]
 	if current == nil {
 		current = &deferral{}
 		l.order.deferrals[key] = current
 		l.scheduleDeferralRemoval(key)
 	}
-	if current.lastUseTime = l.getTime(); isLongWait {
-		current.maxEndTime = max(current.maxEndTime, current.lastUseTime+statemachine.Time(min(deferralMultiple*waitDuration, maxDeferral)))
+	if endTime := now + statemachine.Time(min(deferralMultiple*waitDuration, maxDeferral)); endTime > current.maxEndTime {
+		// A command that is much faster than the blocker would not cause such a wait.
+		current.maxEndTime, current.maxRoundTrip = endTime, min(max(toleratedWait, waitDuration/2, blocker.estimateRoundTrip()/2), minConfirmationTimeout)
+	}
+}
+
+// updateDeferralLocked is called when pending, which has an order key, joins the queue.
+func (l *leadership) updateDeferralLocked(pending *proposal) {
+	if current := l.order.deferrals[pending.envelope.Order.Key]; current != nil && !pending.exceedsRoundTrip(current.maxRoundTrip) {
+		current.lastUseTime = l.getTime()
 	}
 }
 
@@ -82,7 +92,7 @@ func (l *leadership) scheduleDeferralRemoval(key statemachine.OrderKey) {
 
 // deferAdmission returns true if it has scheduled the admission of pending for later.
 func (l *leadership) deferAdmission(pending *proposal) bool {
-	if pending.envelope.Order.Key == 0 || !pending.hasSlowClient() || l.replica.node.commandBytes.used.Load() > maxDeferringBytes {
+	if pending.envelope.Order.Key == 0 || !pending.exceedsRoundTrip(minToleratedWait) || l.replica.node.commandBytes.used.Load() > maxDeferringBytes {
 		return false
 	}
 	if deferrer, isDeferrer := l.replica.machines[pending.service].(statemachine.Deferrer); !isDeferrer || !deferrer.IsDeferrable(pending.command.Kind) {
@@ -91,7 +101,7 @@ func (l *leadership) deferAdmission(pending *proposal) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	current := l.order.deferrals[pending.envelope.Order.Key]
-	if current == nil {
+	if current == nil || !pending.exceedsRoundTrip(current.maxRoundTrip) {
 		return false
 	}
 	delay := time.Duration(min(current.getEndTime(), pending.envelope.Deadline.Time-statemachine.Time(deferralDeadlineMargin)) - l.getTime())

@@ -60,7 +60,7 @@ func (l *leadership) orderProposalLocked(pending *proposal) {
 	*latestArrivalTime = max(*latestArrivalTime, pending.arrivalTime)
 	waiting := l.order.waiting[order.Key]
 	if !needsConfirmation && len(waiting) == 0 {
-		l.updateDeferralLocked(pending, 0)
+		l.updateDeferralLocked(pending)
 		l.enqueueProposalLocked(pending)
 		return
 	}
@@ -106,7 +106,8 @@ func (l *leadership) endConfirmationLocked(pending *proposal) {
 	waiting, readyCount := l.order.waiting[key], 0
 	for ; readyCount < len(waiting) && waiting[readyCount].confirmationTimer == nil; readyCount++ {
 		if ready := waiting[readyCount]; !ready.isFinished {
-			l.updateDeferralLocked(ready, l.measureSlowWait(ready, pending))
+			l.recordWaitLocked(ready, pending)
+			l.updateDeferralLocked(ready)
 			l.enqueueProposalLocked(ready)
 		}
 	}
