@@ -10,7 +10,8 @@ That cost is quadratic in the shard count. `buildRoute` had 70% of the CPU sampl
 **Fix.** Above 32 concurrent discoveries, a client's probe interval grows in proportion. A node collects the addresses in its replicas' configurations
 once in 25 ms. Those are only hints: the leader, its stamp and the receipt check are not cached.
 
-**Test.** `TestProbeRateIsBoundedForManyLeaderlessShards` counts 10,274 probes in a second without the limit, and allows 2,000. Only the script covers the cache.
+**Test.** `TestProbeRateIsBoundedForManyLeaderlessShards` counts 10,274 probes in a second without the limit, and allows 2,000.
+`TestProbesShareTheMemberAddresses` counts 1,000 scans of the replicas for 1,000 probes without the cache, and expects about 40.
 On four cores of an overloaded machine, the script failed 4 of 4 runs with `4c73e20` (3.8 to 4.0 busy cores), and passed 4 of 4 with the fix (1.3 to 1.9), run alternately.
 
 **Tried.** The rate limit alone failed the script twice, beside other load.

@@ -14,4 +14,4 @@ A route has three owners and then the local node, but a read made at most three 
 **Cost.** A read that fails on every node makes up to four attempts instead of three, and the fourth can load the collection on a node that does not own it.
 
 **A race.** An independent reading of this fix found that `forwardOperation` selected the next node twice, and used the second result without a check for nil. It now checks the result that it uses.
-The race was not reproduced, and has no test.
+`TestFailoverReturnsTheLastErrorIfTheNextNodeBecomesUnreachable` changes the reachability between the two selections, and fails without the check.

@@ -1,5 +1,10 @@
 package lognode
 
+import (
+	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/log/statemachine"
+)
+
 // SetPacedBytesLimit lowers the limit of an idle node, so that a test reaches it with small commands.
 func (n *Node) SetPacedBytesLimit(limit int64) { n.pacedBytes.limit = limit }
 
@@ -10,3 +15,9 @@ func (n *Node) GetBytesInFlight() int64 {
 
 // GetStagedBytes returns the size of the staged bodies.
 func (n *Node) GetStagedBytes() int { return n.stagedBodies.GetSizeBytes() }
+
+// ProbeSystemShard answers a probe. It returns the route's log nodes, and the cache entry of the member addresses.
+func (n *Node) ProbeSystemShard() (logNodes []string, cacheEntry any) {
+	route := n.buildRoute(statemachine.SystemShard, logproto.Receipt{})
+	return route.LogNodes, n.memberAddresses.Load()
+}
