@@ -21,14 +21,4 @@ Each such read still empties the view's cache files. The view's next reads waite
 **Remaining limits.** By reading: a view's IDs and vector codes must fit the cache, and so must the blocks of the small values that one batch of updates inherits. Seen in a test with a cache of 1 MiB:
 if one request of that fold exceeds the whole cache, no file is retired and reads fail. A request is at most 4 MiB.
 
-## Queries with many vectors
-
-An independent test of this fix found that a query with 100 vectors reaches its deadline on an uncached segment, as it did before. The vectors are searched in turn, and each waited about 0.18 s for the object store.
-
-**Tried and undone for a collection that fits the cache** (`batch_query_beside_idle_views_fails.py`). Idle views held so much of the cache that the download of the segments was refused, and they were evicted only once a read had filled it.
-A search of several vectors that lasted 1 s evicted them and repeated the download. Evicting at every refusal was rejected, because cheap reads of several collections in turn would then download a collection each.
-The script passed, but an independent test found a regression, so `a53e90d` was reverted. In a store outage the search evicted a view that was still answering
-(`batch_query_in_store_outage_evicts_cached_views.py`). It probably also evicted a busy view without a fault, but the control of `batch_query_evicts_busy_view.py` is sometimes slow too.
-A further attempt must evict only views that have long been unused, and only while the store answers.
-
-**Open for a collection that exceeds the cache** (`batch_query_beyond_disk_cache_fails.py`). No fix was attempted. It needs reranks that share their round trips across vectors. Requests of 20 vectors succeed.
+Queries with many vectors still reached their deadline: see [B55](b55-queries-with-many-vectors.md).

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -43,6 +45,7 @@ type executor struct {
 	prefetcher                  *prefetcher
 	scheduler                   *overload.Scheduler
 	scanLimiter, scatterLimiter *overload.Limiter
+	searchWorkerSlots           *semaphore.Weighted
 	fillPacer                   *cachesync.Pacer
 	recall                      recallSampler
 	distances                   distanceHistory

@@ -21,6 +21,8 @@ const (
 	searchesPerCore    = 64
 	maxScanQueueLength = 2048
 	scanQueueTimeout   = 2 * time.Second
+	// searchWorkerSlotCount reranks add at most two rounds of fetches to the queue in which other tenants' reads wait.
+	searchWorkerSlotCount = 32
 )
 
 func newScanLimiter(scheduler *overload.Scheduler) *overload.Limiter {
@@ -61,7 +63,7 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 	search := table.SearchRequest{
 		Selector: selector, Vectors: op.vectors, ResultCount: op.limit, Include: op.include,
 		MaxResultBytes: maxResultBytes, AdmitResult: metered.admitResult,
-		MergeHints: op.mergeHints,
+		MergeHints: op.mergeHints, WorkerSlots: e.searchWorkerSlots,
 	}
 	switch op.kind {
 	case kindSearch:

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/index"
@@ -140,7 +141,8 @@ func NewService(config Config) *Service {
 	}
 	s.executor = &executor{
 		config: &s.config, router: s.router, views: s.views, poolAgent: s.poolAgent, forwarder: s.forwarder, prefetcher: s.prefetcher,
-		scheduler: s.scheduler, scanLimiter: newScanLimiter(scheduler), scatterLimiter: newScatterLimiter(scheduler), metrics: s.metrics,
+		scheduler: s.scheduler, searchWorkerSlots: semaphore.NewWeighted(searchWorkerSlotCount),
+		scanLimiter: newScanLimiter(scheduler), scatterLimiter: newScatterLimiter(scheduler), metrics: s.metrics,
 		fillPacer: cachesync.NewPacer(cmp.Or(config.FillRate, int64(runtime.GOMAXPROCS(0))*32<<20)),
 	}
 	s.forwarder.executeLocally, s.forwarder.isLocallyStalled = s.executor.executeOperation, s.executor.isStalled

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -27,6 +28,8 @@ var _ cachedSource = (*blobcache.File)(nil)
 // BypassContext is the context of one read that continues without the disk cache once that is full.
 type BypassContext struct {
 	context.Context
+	// root, if not nil, holds isBypassing.
+	root        *BypassContext
 	isBypassing atomic.Bool
 	// reservedBytes is the memory that the read has reserved for windows. Only the goroutine of its Meter uses it.
 	reservedBytes int
@@ -41,7 +44,15 @@ func (c *BypassContext) Value(key any) any {
 }
 
 // IsBypassing reports whether the read has found the disk cache full.
-func (c *BypassContext) IsBypassing() bool { return c.isBypassing.Load() }
+func (c *BypassContext) IsBypassing() bool { return cmp.Or(c.root, c).isBypassing.Load() }
+
+// ForkBypassContext returns the context for one of several goroutines of a read. Each reserves its own window.
+func ForkBypassContext(ctx context.Context) context.Context {
+	if c := getBypassContext(ctx); c != nil {
+		return &BypassContext{Context: ctx, root: cmp.Or(c.root, c)}
+	}
+	return ctx
+}
 
 func getBypassContext(ctx context.Context) *BypassContext {
 	c, _ := ctx.Value(blobcache.OptionalFetchKey{}).(*BypassContext)
@@ -58,7 +69,7 @@ func FetchOrBypass(ctx context.Context, fetch func() error) (isBypassing bool, e
 	if err := fetch(); c == nil || !errors.Is(err, blobcache.ErrFull) {
 		return false, err
 	}
-	c.isBypassing.Store(true)
+	cmp.Or(c.root, c).isBypassing.Store(true)
 	return true, nil
 }
 

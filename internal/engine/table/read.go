@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/segment"
@@ -41,6 +43,8 @@ type SearchRequest struct {
 	MaxResultBytes int
 	// AdmitResult may be nil.
 	AdmitResult AdmitResultFunc
+	// WorkerSlots, if not nil, bounds the vectors that all requests search concurrently, beyond one per request.
+	WorkerSlots *semaphore.Weighted
 }
 
 // GetRequest asks for one page of the selected rows.
@@ -112,7 +116,7 @@ func (g Group) Get(ctx context.Context, request *GetRequest) (_ Rows, err error)
 		return nil, err
 	}
 	encoder := resultEncoder{columns: segment.Columns(request.Include), admitResult: request.AdmitResult, maxBytes: request.MaxResultBytes}
-	if err := encoder.addList(ctx, v, s, nil); err != nil {
+	if err := encoder.addList(ctx, v, s); err != nil {
 		return nil, err
 	}
 	var lists [1]Rows

@@ -50,8 +50,25 @@ func (p *part) appendResidentRequest(requests []segment.RowRequest, row uint32, 
 	return append(requests, segment.RowRequest{Segment: p.segment.Indexed, Row: row, Columns: columns})
 }
 
-// addList fetches and measures the rows at s.locations. searchResults is nil, or has the distance of each.
-func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch, searchResults []index.Result) error {
+// addList fetches and measures the rows at s.locations, as one list without distances.
+func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch) error {
+	s.resultListEnds = append(s.resultListEnds, len(s.resultLocations)+len(s.locations))
+	return e.addRows(ctx, v, s)
+}
+
+// addSearchLists fetches and measures the rows of all lists together. partIndexes comes from prepareSearchParts.
+func (e *resultEncoder) addSearchLists(ctx context.Context, v *version, s *scratch, partIndexes []uint32, lists ...[]index.Result) error {
+	for _, results := range lists {
+		for _, result := range results {
+			s.resultDistances = append(s.resultDistances, result.Distance)
+		}
+		s.resultListEnds = append(s.resultListEnds, len(s.resultDistances))
+	}
+	s.setLocations(partIndexes, lists...)
+	return e.addRows(ctx, v, s)
+}
+
+func (e *resultEncoder) addRows(ctx context.Context, v *version, s *scratch) error {
 	meter := overload.GetMeter(ctx)
 	for _, location := range s.locations {
 		if m := v.parts[location.partIndex].memtable; m != nil {
@@ -95,10 +112,6 @@ func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch, sea
 		}
 	}
 	s.resultLocations = append(s.resultLocations, s.locations...)
-	s.resultListEnds = append(s.resultListEnds, len(s.resultLocations))
-	for _, result := range searchResults {
-		s.resultDistances = append(s.resultDistances, result.Distance)
-	}
 	return nil
 }
 
@@ -121,7 +134,7 @@ func (e *resultEncoder) checkSize(sizeBytes, rowIndex, rowCount int) error {
 	return nil
 }
 
-// encodeLists sets one element of lists for each call of addList.
+// encodeLists sets one element of lists for each added list.
 func (e *resultEncoder) encodeLists(ctx context.Context, v *version, s *scratch, lists []Rows) error {
 	if e.admitResult != nil {
 		if err := e.admitResult(e.sizeBytes); err != nil {
@@ -148,19 +161,17 @@ func (e *resultEncoder) encodeLists(ctx context.Context, v *version, s *scratch,
 }
 
 func (e *resultEncoder) encodeUnfetchedLists(ctx context.Context, v *version, s *scratch, lists []Rows) error {
-	output, startIndex := make(Rows, 0, e.sizeBytes), 0
-	for listIndex, endIndex := range s.resultListEnds {
-		if err := visitUnfetchedRecords(ctx, v.iterateLocations(s.resultLocations[startIndex:endIndex]), e.columns, func(index int, source partRow, stored *record.Record) error {
-			row := Row{Record: *stored, InsertionOffset: source.part.getInsertionOffset(source.row)}
-			if len(s.resultDistances) > 0 {
-				row.Distance = s.resultDistances[startIndex+index]
-			}
-			output = AppendRow(output, &row)
-			return nil
-		}); err != nil {
-			return err
+	output, listIndex, listPosition := make(Rows, 0, e.sizeBytes), 0, 0
+	return visitUnfetchedRecords(ctx, v.iterateLocations(s.resultLocations), e.columns, func(rowIndex int, source partRow, stored *record.Record) error {
+		for rowIndex == s.resultListEnds[listIndex] {
+			listIndex, listPosition = listIndex+1, len(output)
 		}
-		lists[listIndex], output, startIndex = slices.Clip(output), output[len(output):], endIndex
-	}
-	return nil
+		row := Row{Record: *stored, InsertionOffset: source.part.getInsertionOffset(source.row)}
+		if len(s.resultDistances) > 0 {
+			row.Distance = s.resultDistances[rowIndex]
+		}
+		output = AppendRow(output, &row)
+		lists[listIndex] = slices.Clip(output[listPosition:])
+		return nil
+	})
 }

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/nerola/logvec/internal/engine/index"
@@ -60,30 +61,24 @@ func (v *version) searchSelection(ctx context.Context, config *Config, request *
 		return nil, err
 	}
 	partIndexes := v.prepareSearchParts(s, selections)
-	results := make([]Rows, len(request.Vectors))
 	if len(partIndexes) == 0 {
-		return results, nil
+		return make([]Rows, len(request.Vectors)), nil
 	}
-	encoder, prefetch := request.makeEncoder(), v.makeVectorPrefetch(s, partIndexes)
-	for _, vector := range request.Vectors {
+	return v.searchLists(ctx, config, s, request, partIndexes, func(ctx context.Context, s *scratch, vector []float32) (_ []index.Result, err error) {
 		query := index.Query{
-			Space: config.Space, Vector: vector, Count: request.ResultCount, Exact: request.IsExact, Prefetch: prefetch, MergeHints: request.MergeHints,
+			Space: config.Space, Vector: vector, Count: request.ResultCount, Exact: request.IsExact,
+			Prefetch: v.makeVectorPrefetch(s, partIndexes), MergeHints: request.MergeHints,
 		}
-		if s.results, err = config.Searcher.Search(ctx, query, s.searchParts, s.results[:0]); err != nil {
-			return nil, err
+		if s.results, err = config.Searcher.Search(ctx, query, s.searchParts, s.results[:0]); err != nil || !allowsSuperset {
+			return s.results, err
 		}
 		s.setLocations(partIndexes, s.results)
-		if allowsSuperset {
-			matchCount := 0
-			if err := v.matchLocations(ctx, s, request.Filter, s.locations, func(int) { matchCount++ }); err != nil || matchCount < len(s.locations) {
-				return nil, err
-			}
+		matchCount := 0
+		if err := v.matchLocations(ctx, s, request.Filter, s.locations, func(int) { matchCount++ }); err != nil || matchCount < len(s.locations) {
+			return nil, cmp.Or(err, errNeedsExactSelection)
 		}
-		if err := encoder.addList(ctx, v, s, s.results); err != nil {
-			return nil, err
-		}
-	}
-	return results, encoder.encodeLists(ctx, v, s, results)
+		return s.results, nil
+	})
 }
 
 // makeVectorPrefetch returns the index.Query.Prefetch that reads the vectors of all segments in one round.
@@ -102,11 +97,13 @@ func (v *version) makeVectorPrefetch(s *scratch, partIndexes []uint32) func(cont
 	}
 }
 
-// setLocations sets s.locations to the rows of results. partIndexes comes from prepareSearchParts.
-func (s *scratch) setLocations(partIndexes []uint32, results []index.Result) {
+// setLocations sets s.locations to the rows of lists. partIndexes comes from prepareSearchParts.
+func (s *scratch) setLocations(partIndexes []uint32, lists ...[]index.Result) {
 	s.locations = s.locations[:0]
-	for _, result := range results {
-		s.locations = append(s.locations, rowLocation{partIndexes[result.PartIndex], s.getResultRow(result)})
+	for _, results := range lists {
+		for _, result := range results {
+			s.locations = append(s.locations, rowLocation{partIndexes[result.PartIndex], s.getResultRow(result)})
+		}
 	}
 }
 

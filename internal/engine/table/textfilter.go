@@ -114,13 +114,15 @@ func (v *version) probeNearestRows(ctx context.Context, config *Config, request 
 		return nil, err
 	}
 	maxProbeCount := min(countSelectedRows(selections)/textProbeRatio/max(1, len(request.Vectors)), maxNearestProbeCount)
-	partIndexes, results := v.prepareSearchParts(s, selections), make([]Rows, len(request.Vectors))
-	encoder := request.makeEncoder()
-	for _, vector := range request.Vectors {
+	if request.ResultCount*textProbeGrowth/2 > maxProbeCount {
+		return nil, nil
+	}
+	partIndexes := v.prepareSearchParts(s, selections)
+	return v.searchLists(ctx, config, s, request, partIndexes, func(ctx context.Context, s *scratch, vector []float32) (_ []index.Result, err error) {
 		var matches []index.Result
 		for probeCount := request.ResultCount * textProbeGrowth / 2; len(matches) < request.ResultCount; probeCount *= textProbeGrowth {
 			if probeCount > maxProbeCount {
-				return nil, nil
+				return nil, errNeedsExactSelection
 			}
 			query := index.Query{Space: config.Space, Vector: vector, Count: probeCount}
 			if s.results, err = config.Searcher.Search(ctx, query, s.searchParts, s.results[:0]); err != nil {
@@ -132,10 +134,6 @@ func (v *version) probeNearestRows(ctx context.Context, config *Config, request 
 				return nil, err
 			}
 		}
-		s.setLocations(partIndexes, matches[:request.ResultCount])
-		if err := encoder.addList(ctx, v, s, matches[:request.ResultCount]); err != nil {
-			return nil, err
-		}
-	}
-	return results, encoder.encodeLists(ctx, v, s, results)
+		return matches[:request.ResultCount], nil
+	})
 }

@@ -1,11 +1,14 @@
 package overload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -154,7 +157,7 @@ func (m *Meter) yieldSlot() {
 		m.err = m.renewSlot(m.Context, deadline)
 	}
 	if errors.Is(m.err, errTimeout) {
-		m.err = newOverloadedError("the request reached its deadline after cpu_time=%v; use a cheaper filter, or send fewer expensive requests of tenant %q at once",
+		m.err = newOverloadedError("the request reached its deadline after cpu_time=%v; split it into smaller or more selective requests, or send fewer expensive requests of tenant %q at once",
 			m.GetUsedTime().Round(time.Millisecond), m.tenant)
 	}
 }
@@ -208,4 +211,35 @@ func RunStep(ctx context.Context, estimate time.Duration, step func()) error {
 	}
 	step()
 	return nil
+}
+
+// RunWorkers calls work on workerCount goroutines, waits for all, and returns the first error. Each has its own Meter, with a
+// share of the time limit. The Meter of ctx, which must be the caller's, receives their times and errors.
+func RunWorkers(ctx context.Context, workerCount int, work func(context.Context) error) error {
+	parent, meters := GetMeter(ctx), make([]Meter, workerCount)
+	_ = ctx.Done() // This frees the caller's slot for the workers.
+	var workers errgroup.Group
+	for index := range meters {
+		workers.Go(func() error {
+			if parent == nil {
+				return work(ctx)
+			}
+			meter := &meters[index]
+			*meter = Meter{Context: ctx, pool: parent.pool, tenant: parent.tenant, isUninterruptible: parent.isUninterruptible, pendingWork: quantum}
+			if parent.maxTime > 0 {
+				meter.maxTime = max(1, (parent.maxTime-parent.GetUsedTime())/time.Duration(workerCount))
+			}
+			defer meter.Stop()
+			return work(meter)
+		})
+	}
+	err := workers.Wait()
+	if parent != nil {
+		parent.pool.mutex.Lock()
+		defer parent.pool.mutex.Unlock()
+		for index := range meters {
+			parent.usedTime, parent.err = parent.usedTime+meters[index].usedTime, cmp.Or(parent.err, meters[index].err)
+		}
+	}
+	return err
 }
