@@ -1,7 +1,9 @@
 package query
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/table"
@@ -11,8 +13,8 @@ import (
 // pageSlackRowCount is how many rows outside a page the partitions may send, per end of the page.
 const pageSlackRowCount = 256
 
-// maxUnlocatedIDCount is the limit up to which every node sends its first IDs for a filter, because locatePage evaluates
-// the filter once per probe. It covers the first read of a delete by filter.
+// maxUnlocatedIDCount is the end of a page up to which every node sends its first IDs for a filter, because locatePage evaluates
+// the filter several times. It covers the first read of a delete by filter.
 const maxUnlocatedIDCount = 1<<16 + 1
 
 // rankedOffset is an insertion offset and the number of matching rows inserted before it.
@@ -23,10 +25,10 @@ type rankedOffset struct {
 
 // getPage returns the one list of the get op.
 func (s *scatter) getPage(ctx context.Context, op *operation) ([]table.Rows, error) {
-	if len(op.Filter) > 0 && op.include == 0 && op.skipCount == 0 && op.limit > pageSlackRowCount && op.limit <= maxUnlocatedIDCount {
+	if len(op.Filter) > 0 && op.needsLocation() && op.limit != NoLimit && op.limit <= maxUnlocatedIDCount-op.skipCount {
 		// After errcode.TooLarge, a node's part of the located page may still fit.
-		if answers, err := s.gatherAnswers(ctx, op); errcode.GetCode(err) != errcode.TooLarge {
-			return mergeAnswers(ctx, op, answers, 0, err)
+		if lists, err := s.getPageByIDs(ctx, op); errcode.GetCode(err) != errcode.TooLarge {
+			return lists, err
 		}
 	}
 	offsets, skipCount, err := s.locatePage(ctx, op)
@@ -41,17 +43,41 @@ func (s *scatter) getPage(ctx context.Context, op *operation) ([]table.Rows, err
 	return mergeAnswers(ctx, op, answers, skipCount, err)
 }
 
+// needsLocation reports whether the nodes would send many rows outside the page of the get op.
+func (op *operation) needsLocation() bool {
+	return op.IDs == nil && max(op.skipCount, op.limit) > pageSlackRowCount
+}
+
+// getPageByIDs evaluates the filter once, for the IDs up to the end of the page, and then reads the fields of the page.
+func (s *scatter) getPageByIDs(ctx context.Context, op *operation) ([]table.Rows, error) {
+	firstIDs := *op
+	firstIDs.include, firstIDs.skipCount, firstIDs.limit = 0, 0, op.skipCount+op.limit
+	answers, err := s.gatherAnswers(ctx, &firstIDs)
+	lists, err := mergeAnswers(ctx, op, answers, op.skipCount, err)
+	if err == nil && op.include != 0 && len(lists[0]) > 0 {
+		lists[0], err = s.readFields(ctx, op, lists[0])
+	}
+	return lists, err
+}
+
 // locatePage returns a range of insertion offsets that holds the page of the get op and few other rows, and
 // the number of rows to skip within it. Only counts cross the network, however deep the page is.
 func (s *scatter) locatePage(ctx context.Context, op *operation) (offsets collection.OffsetRange, skipCount int, err error) {
-	if op.IDs != nil || (op.skipCount <= pageSlackRowCount && op.limit <= pageSlackRowCount) || s.state.HeadOffset == 0 {
+	if !op.needsLocation() || s.state.HeadOffset == 0 {
 		return collection.OffsetRange{}, op.skipCount, nil
 	}
+	// Each count starts from the nearest known rank, so the probes of one search together cover at most all offsets.
+	knownRanks := []rankedOffset{{}}
 	countRows := func(end collection.Offset) (int, error) {
+		getDistance := func(known rankedOffset) collection.Offset { return max(known.offset, end) - min(known.offset, end) }
+		nearest := slices.MinFunc(knownRanks, func(left, right rankedOffset) int { return cmp.Compare(getDistance(left), getDistance(right)) })
 		answers, err := s.gatherAnswers(ctx, &operation{
-			kind: kindCount, key: op.key, Selector: op.Selector, insertionOffsets: collection.OffsetRange{End: end},
+			kind: kindCount, key: op.key, Selector: op.Selector,
+			insertionOffsets: collection.OffsetRange{Start: min(nearest.offset, end), End: max(nearest.offset, end)},
 		})
-		return sumCounts(answers), err
+		rank := nearest.rank + cmp.Compare(end, nearest.offset)*sumCounts(answers)
+		knownRanks = append(knownRanks, rankedOffset{end, rank})
+		return rank, err
 	}
 	end := rankedOffset{offset: s.state.HeadOffset}
 	if end.rank, err = countRows(end.offset); err != nil {

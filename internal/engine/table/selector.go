@@ -25,7 +25,7 @@ type Selector struct {
 	InsertionOffsets collection.OffsetRange
 }
 
-// selectRows returns the selected rows of each part. It disregards InsertionOffsets.
+// selectRows returns the selected rows of each part. They may include rows outside InsertionOffsets.
 func (v *version) selectRows(ctx context.Context, s *scratch, selector *Selector) ([]rowSet, error) {
 	readOffset := v.offset
 	if selector.HasOffset {
@@ -65,6 +65,8 @@ func (v *version) selectRows(ctx context.Context, s *scratch, selector *Selector
 				return nil, err
 			}
 			p.selectIDs(s, selection, selector.IDs, hashes)
+		} else if selector.Filter != nil && selector.InsertionOffsets.End != 0 {
+			p.selectInsertionRange(s, selection, selector.InsertionOffsets)
 		}
 		if selector.Filter != nil {
 			if err := p.applyFilter(ctx, s, selection, selector.Filter); err != nil {
@@ -78,6 +80,21 @@ func (v *version) selectRows(ctx context.Context, s *scratch, selector *Selector
 		}
 	}
 	return s.selections, nil
+}
+
+// selectInsertionRange reduces a full selection to a superset of the rows in offsets, so that a filter skips the others.
+func (p *part) selectInsertionRange(s *scratch, selection *rowSet, offsets collection.OffsetRange) {
+	if p.memtable != nil {
+		selection.removeRows(s, func(row uint32) bool {
+			offset := p.getInsertionOffset(row)
+			return offset < offsets.Start || offset >= offsets.End
+		})
+		return
+	}
+	allRows := cursor{part: p, end: selection.rowCount}
+	selection.convertToBitmap(s)
+	clear(selection.bitmap[:allRows.findPosition(offsets.Start)/64])
+	clear(selection.bitmap[(allRows.findPosition(offsets.End)+63)/64:])
 }
 
 // selectIDs sets selection to the rows of ids, whose hashes are s.hashes. The part has no live row outside hashes.
