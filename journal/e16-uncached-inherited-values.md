@@ -31,3 +31,20 @@ a heap grows by 256 MiB before a collection. With `GOGC=10` the peak fell from 3
 independent test (`uncached_flush_refetches_released_blocks.py`) showed that updates in random order then took 83 to 129 s instead of 20 s, because the fold downloaded
 the same blocks repeatedly, in small requests. Releasing each block only once still took 74 and 90 s. A flush that exceeds its timeout never commits, which is worse
 than the memory, so those blocks stay in memory again. `TestStreamedFlushFetchesEachBlockOnce` fetched 278 MB of a segment of 48 MB with the release.
+
+**Small values, second fix.** Before the fold, the compaction now collects every small value that its records can inherit, and copies them in one ascending pass with
+the existing `ValueReader`. It downloads each block once, in any order of updates, and retains none. The fold still fetches a value that the pass has not read, so the
+output does not depend on it. In `uncached_flush_refetches_released_blocks.py`, three runs each on a shared machine, the peak fell from 728 to 818 MiB to 374 to 405 MiB,
+and the time from 20 to 41 s to 8 to 30 s. `TestStreamedFlushDoesNotRetainTheBlocksOfSmallValues` fails without the pass. Each partition parses the flush's batches once more.
+
+**Tried for the rest.** In `uncached_flush_holds_inherited_vectors.py` the flush's live heap is 75 to 90 MiB, of which the index has 30. A merge that follows at once has
+up to 204 MiB. No setting met the limit of 187 MiB, in three runs each, so none was kept:
+
+| Change | Peak, MiB |
+|---|---|
+| A minimum heap growth of 48 MiB instead of 256 | 202 to 328 |
+| Also a readahead of 16 MiB instead of 64 | 203 to 254 |
+| Only `GOMEMLIMIT=150MiB` | 208 to 232 |
+
+Only the index grows with the vectors, at 5/32 of their size. Streaming it would need further passes over the object store, because its header and its order depend on
+all rows. That was not attempted.

@@ -87,6 +87,12 @@ func reserveWindow(ctx context.Context, windowBytes int) error {
 // copyBlocks fills destination with the verified blocks, and adds nothing to the disk cache.
 func (r blockRange) copyBlocks(ctx context.Context, destination []byte) error {
 	file, e := r.file, r.getExtent()
+	if stream, isStreamed := file.source.(StreamSource); isStreamed {
+		if err := stream.ReadRange(ctx, int64(e.position), destination); err != nil {
+			return err
+		}
+		return r.verifyCopy(destination)
+	}
 	source, isCached := file.source.(cachedSource)
 	if !isCached {
 		return blobcache.ErrFull

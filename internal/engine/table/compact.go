@@ -114,13 +114,19 @@ func resolveCompaction(ctx context.Context, config *Config, compaction *Compacti
 	}
 	// A lookup by ID stops at the newest segment that names the ID. Only a filter sees the shadowed rows of the others.
 	firstScanned := load.lookupOnlyCount
-	if slices.ContainsFunc(slices.Concat(load.deltaBatches, compaction.EarlierBatches, [][]byte{compaction.Batches}), record.ContainsFilter) {
+	batchLists := slices.Concat(load.deltaBatches, compaction.EarlierBatches, [][]byte{compaction.Batches})
+	if slices.ContainsFunc(batchLists, record.ContainsFilter) {
 		firstScanned = 0
 	} else {
 		v.omitsStreamedText = true
 	}
 	for partIndex := firstScanned; partIndex < len(v.parts); partIndex++ {
 		v.parts[partIndex].removeShadowedRows(v.parts[partIndex+1:], config.Hashes, 0)
+	}
+	if v.omitsStreamedText {
+		if err := v.preloadSmallValues(ctx, config.Hashes, batchLists); err != nil {
+			return nil, err
+		}
 	}
 	for _, batches := range load.deltaBatches {
 		if err := v.applyAllGroups(ctx, config, batches); err != nil {

@@ -45,7 +45,7 @@ func (p *part) hasStreamedMetadata(row uint32) bool {
 	return source != nil && source.isStreamed()
 }
 
-// omitStreamedText removes the values that streamedRows reads later from requests.
+// omitStreamedText removes from requests the values that are preloaded, or that streamedRows reads later.
 func omitStreamedText(ctx context.Context, parts []part, requests []segment.RowRequest) error {
 	for _, p := range parts {
 		isRequested := func(request segment.RowRequest) bool { return request.Segment == p.segment.Indexed }
@@ -57,7 +57,8 @@ func omitStreamedText(ctx context.Context, parts []part, requests []segment.RowR
 		}
 		for index, request := range requests {
 			for _, column := range valueColumns {
-				if isRequested(request) && len(p.getValue(request.Row, column)) >= minLargeValueBytes {
+				_, isPreloaded := p.smallValues[valueKey{request.Row, column}]
+				if isRequested(request) && (isPreloaded || len(p.getValue(request.Row, column)) >= minLargeValueBytes) {
 					requests[index].Columns &^= column.GetMask()
 				}
 			}

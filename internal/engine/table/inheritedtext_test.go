@@ -17,7 +17,7 @@ import (
 // streamingFetcher opens files that are a segment.StreamSource, and counts the bytes that they retain.
 type streamingFetcher struct {
 	table.Fetcher
-	retainedBytes, fetchedBytes atomic.Int64
+	retainedBytes, fetchedBytes, streamedBytes atomic.Int64
 }
 
 type streamingFile struct {
@@ -48,6 +48,7 @@ func (f streamingFile) FetchRange(ctx context.Context, position, length int64) e
 
 func (f streamingFile) ReadRange(ctx context.Context, position int64, destination []byte) error {
 	data, err := f.fetcher.ReadRange(ctx, f.object, f.position+position, int64(len(destination)), func([]byte) error { return nil })
+	f.fetcher.streamedBytes.Add(int64(len(data)))
 	copy(destination, data)
 	return err
 }
@@ -108,13 +109,13 @@ func TestStreamedFlushDoesNotRetainInheritedMetadata(t *testing.T) {
 		batches = appendBatch(batches, record.OperationUpdate, nil,
 			makeOperand(string(rows[index%24].ID), record.Field{Key: fmt.Append(nil, index/1000), Value: makeInt(index)}))
 	}
-	if fetchedBytes := requireStreamedFlush(t, stored, batches, maxRetainedBytes); fetchedBytes > maxRetainedBytes {
+	if fetchedBytes, _ := requireStreamedFlush(t, stored, batches, maxRetainedBytes); fetchedBytes > maxRetainedBytes {
 		t.Errorf("fetched_bytes=%d, expected at most %d", fetchedBytes, maxRetainedBytes)
 	}
 }
 
 // requireStreamedFlush requires the output of a flush of batches with the cache, and at most maxRetainedBytes of its inputs at its end.
-func requireStreamedFlush(t *testing.T, stored *storedCollection, batches []byte, maxRetainedBytes int64) (fetchedBytes int64) {
+func requireStreamedFlush(t *testing.T, stored *storedCollection, batches []byte, maxRetainedBytes int64) (fetchedBytes, streamedBytes int64) {
 	t.Helper()
 	streaming, outputs, offset := &streamingFetcher{Fetcher: stored.store}, [2]bytes.Buffer{}, stored.manifest.CompactedOffset
 	for index, fetcher := range []table.Fetcher{stored.store, streaming} {
@@ -129,7 +130,7 @@ func requireStreamedFlush(t *testing.T, stored *storedCollection, batches []byte
 	if retainedBytes := streaming.retainedBytes.Load(); retainedBytes > maxRetainedBytes {
 		t.Errorf("retained_bytes=%d, expected at most %d", retainedBytes, maxRetainedBytes)
 	}
-	return streaming.fetchedBytes.Load()
+	return streaming.fetchedBytes.Load(), streaming.streamedBytes.Load()
 }
 
 func TestStreamedFlushDoesNotRetainInheritedVectors(t *testing.T) {
@@ -198,7 +199,39 @@ func TestStreamedFlushFetchesEachBlockOnce(t *testing.T) {
 		updates = append(updates, makeOperand(string(rows[index*17%rowCount].ID), record.Field{Key: []byte("n"), Value: makeInt(index)}))
 	}
 	stored.flushIndexed(t, appendBatch(nil, record.OperationAdd, nil, rows...))
-	if fetchedBytes := requireStreamedFlush(t, stored, appendBatch(nil, record.OperationUpdate, nil, updates...), segmentBytes); fetchedBytes > segmentBytes {
-		t.Errorf("fetched_bytes=%d, expected at most %d", fetchedBytes, segmentBytes)
+	fetchedBytes, streamedBytes := requireStreamedFlush(t, stored, appendBatch(nil, record.OperationUpdate, nil, updates...), segmentBytes)
+	if fetchedBytes+streamedBytes > segmentBytes {
+		t.Errorf("fetched_bytes=%d streamed_bytes=%d, expected at most %d together", fetchedBytes, streamedBytes, segmentBytes)
 	}
+}
+
+func TestStreamedFlushDoesNotRetainTheBlocksOfSmallValues(t *testing.T) {
+	const rowCount = 6000
+	stored := newStoredCollection()
+	stored.config.SetMaxWholeReadBytes(1)
+	var rows []record.Record
+	for index := range rowCount {
+		id := fmt.Sprintf("%010d", index)
+		text := bytes.Repeat([]byte(id), 90+index%14)
+		row := makeOperand(id, record.Field{Key: []byte("text"), Value: record.AppendStringValue(nil, text)})
+		row.Vector, row.Document, row.URI = []float32{1}, text, [][]byte{nil, {}, text[:20]}[index%3]
+		rows = append(rows, row)
+	}
+	stored.flushIndexed(t, appendBatch(nil, record.OperationAdd, nil, rows[:rowCount/2]...))
+	stored.flushIndexed(t, appendBatch(nil, record.OperationUpsert, nil, rows[rowCount/3:]...))
+	// These span several groups, each of which touches all blocks.
+	var batches []byte
+	operations := []record.Operation{record.OperationUpdate, record.OperationUpsert, record.OperationUpdate, record.OperationDelete, record.OperationAdd}
+	for index := range 20_000 {
+		operand := makeOperand(string(rows[index*17%rowCount].ID), record.Field{Key: []byte("n"), Value: makeInt(index)})
+		if operand.Vector = []float32{2}; index%7 == 0 {
+			operand.Document = []byte("replaced")
+		}
+		operation := operations[index%11%len(operations)]
+		if operation == record.OperationDelete {
+			operand = record.Record{ID: operand.ID}
+		}
+		batches = appendBatch(batches, operation, nil, operand)
+	}
+	requireStreamedFlush(t, stored, batches, 1<<20)
 }

@@ -24,6 +24,8 @@ type part struct {
 	uncheckedDeadBytes int
 	// defersLargeValues is set for a segment from which merges inherit large values without a fetch. Its value locations are fetched.
 	defersLargeValues bool
+	// smallValues holds values of a streamed segment that are readable without a fetch.
+	smallValues map[valueKey][]byte
 }
 
 // rowRemoval records that the operation at offset replaced or deleted row.
@@ -45,6 +47,11 @@ func (p *part) forkPart() part {
 func (p *part) getValue(row uint32, column segment.Column) []byte {
 	if p.memtable != nil {
 		return p.memtable.getValue(row, column)
+	}
+	if p.smallValues != nil {
+		if value, isPreloaded := p.smallValues[valueKey{row, column}]; isPreloaded {
+			return value
+		}
 	}
 	return p.segment.GetValue(row, column)
 }
