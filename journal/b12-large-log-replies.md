@@ -42,8 +42,7 @@ Each change costs one more small read. The first success in `--case client-timeo
 
 **Still open.** `large_write_on_slow_link_fails_reads.py` expects the first read to succeed, although the write that it must reflect takes 16 s to arrive.
 A longer wait would break the documented deadline of 10 s, on which draining and the history of partitions rely. A log reply without documents would answer
-that script's count, but no search after a large write of vectors. A transfer is also still repeated once if it began as a later page, or within a second of
-another large page, and once more if a follower was asked first. Continuing such a read would lose the switch to a flushed segment, or to a faster leader.
+that script's count, but no search after a large write of vectors.
 
 ## A regression: partitions waited for a flushed batch
 
@@ -52,6 +51,23 @@ after a write of 16 MB that had long been flushed.
 
 **Cause.** A partition's prefetch now continues without a deadline, and queries wait for it. Partitions read without a quorum round, and only reads with one repeated the small read beside the transfer.
 
-**Fix.** Both kinds repeat it, at the cost of one small read per 2 s of such a transfer. A read that starts on the bulk connection, or that a follower answers, still does not.
+**Fix.** Both kinds repeat it, at the cost of one small read per 2 s of such a transfer.
 
 **Test.** `TestHintReadEndsOnceItsLargeBatchIsFlushed` fails without the fix.
+
+## A large write after another page
+
+**Symptom.** At 1 MB/s, a write of 16 MB that followed 1.2 MB of writes was first read after 33 s (`large_write_after_a_page_is_transferred_again.py`).
+
+**Cause.** The background barrier, and the small read that notices a flush, both start when the log refuses a reply for its size. A later page, and a read within a second of a large page, set no such limit.
+Their transfer began under the request's deadline, and was repeated.
+
+**Fix.** Each read of a view from the leader now sets the limit first, on either connection. A later page that is refused is repeated with the size of a first page,
+so that the read beside the transfer stays small. The flag in the request already existed.
+
+**Test.** `TestLargeBatchAfterAPageIsTransferredOnce` failed before. The script's first read now succeeds after 18 s with one log node, and 19 s with three.
+
+**Cost.** Up to four more refused reads and one more barrier, before a reply of the leader that exceeds its page size by 4 MiB. Their effect on a bulk load was not measured.
+
+**What remains.** A later page of up to 12 MiB is not refused, so it is transferred twice if it outlasts the deadline. A follower that is asked first still starts a transfer that is abandoned after 1 s.
+A limit on followers' replies was rejected, by reading: it would move every bulk load with batches above 5 MiB to the leader's link, also on a fast network.

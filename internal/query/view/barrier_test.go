@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -185,4 +186,69 @@ func TestHintReadEndsOnceItsLargeBatchIsFlushed(t *testing.T) {
 			t.Errorf("compacted_offset=%d, expected 1; error = %v", tail.CompactedOffset, err)
 		}
 	})
+}
+
+// slowLinkLog takes transferDuration for each bulk reply above bulkPageBytes, and counts those.
+type slowLinkLog struct {
+	statemachine.Client
+	transferDuration time.Duration
+	transferCount    atomic.Int32
+}
+
+func (l *slowLinkLog) transferReply(ctx context.Context, reply []byte, err error) ([]byte, error) {
+	if len(reply) > bulkPageBytes {
+		if l.transferCount.Add(1); !clock.SleepFor(ctx, l.transferDuration) {
+			return nil, ctx.Err()
+		}
+	}
+	return reply, err
+}
+
+func (l *slowLinkLog) ReadBulk(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	reply, err := l.Client.ReadBulk(ctx, address, body)
+	return l.transferReply(ctx, reply, err)
+}
+
+func (l *slowLinkLog) ReadBulkHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	reply, err := l.Client.ReadBulkHint(ctx, address, body)
+	return l.transferReply(ctx, reply, err)
+}
+
+func TestLargeBatchAfterAPageIsTransferredOnce(t *testing.T) {
+	for name, testCase := range map[string]struct{ isPageFolded, isFlushed bool }{
+		"later_page": {}, "next_barrier": {isPageFolded: true}, "flushed": {isFlushed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+				log := statemachinetest.NewCluster(1, shard.NewService(testShardConfig))
+				view, link := f.acquireInterceptedViewOfLog(log, nil), &slowLinkLog{Client: log, transferDuration: 16 * time.Second}
+				view.cache.config.Shards = shard.NewClient(link)
+				synchronizeView := func() (State, error) {
+					ctx, cancel := statemachine.LimitDeadline(t.Context())
+					defer cancel()
+					return view.Synchronize(ctx)
+				}
+				f.appendRecords(record.OperationUpsert, record.Record{ID: []byte("a"), Vector: []float32{1, 2}, Document: make([]byte, firstPageBytes)})
+				if testCase.isPageFolded {
+					_, err := synchronizeView()
+					f.requireNoError(err)
+				}
+				if testCase.isFlushed {
+					link.transferDuration = time.Hour
+				}
+				f.appendRecords(record.OperationUpsert, record.Record{ID: []byte("b"), Vector: []float32{1, 2}, Document: make([]byte, 13<<20)})
+				if _, err := synchronizeView(); err == nil {
+					t.Fatal("the first request succeeded, expected a timeout")
+				}
+				if testCase.isFlushed {
+					t.Cleanup(compactor.Start(compactor.Config{Log: log, Store: f.store, Cache: f.openDiskCache(t.TempDir()), Concurrency: 2}).Close)
+				}
+				state, err := synchronizeView()
+				f.requireNoError(err)
+				if f.requireIDs(table.Group{state.Table}, "a", "b"); link.transferCount.Load() != 1 {
+					t.Errorf("transfer_count=%d, expected 1", link.transferCount.Load())
+				}
+			})
+		})
+	}
 }

@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +31,8 @@ const (
 	largePageBytes   = 128 << 10
 )
 
+var errPageTooLarge = errors.New("a page of the log ends with an oversized batch")
+
 // readLog sends a barrier and folds the log up to its head. previous is the result of the previous barrier.
 func (v *View) readLog(ctx context.Context, previous *State, priority loadPriority) (_ State, err error) {
 	defer panics.Recover(&err)
@@ -41,10 +44,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 	request := shard.TailRequest{Reference: v.key.Collection, Hashes: v.key.Hashes, MaxBytes: firstPageBytes << v.key.Hashes.Bits}
 	request.OnLargeReply = func() error {
 		v.hasUnfoldedRecords = true
-		if _, hasDeadline := ctx.Deadline(); hasDeadline {
-			return errNeedsBackgroundBarrier
-		}
-		return nil
+		return checkLargeTransfer(ctx)
 	}
 	rows := v.table.Load()
 	if rows != nil {
@@ -111,6 +111,14 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 		v.updateCharge(0)
 		request.Cursor, tail = cursor, *nextTail
 	}
+}
+
+// checkLargeTransfer allows the transfer of an oversized batch only to a background barrier.
+func checkLargeTransfer(ctx context.Context) error {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return errNeedsBackgroundBarrier
+	}
+	return nil
 }
 
 // readFirstPage is the barrier of a root view. A partition answers at the offset of its coordinator's barrier,
@@ -183,11 +191,18 @@ func (v *View) foldPage(
 	var read errgroup.Group
 	read.Go(func() (err error) {
 		defer panics.Recover(&err)
-		nextTail, err = v.readCommittedPage(ctx, headOffset, tail.Version, shard.TailRequest{
+		request := shard.TailRequest{
 			Reference: v.key.Collection, Hashes: v.key.Hashes, Cursor: cursor, IsBulk: true, PrefersFollower: time.Since(v.lastLargePageTime) < largePageTimeout,
 			MaxBytes: pageBytes << v.key.Hashes.Bits, IsBackground: priority == priorityAssigned,
 			KnownVersion: collection.ManifestVersion(v.knownVersion.Load()),
-		})
+			OnLargeReply: func() error { return errPageTooLarge },
+		}
+		if nextTail, err = v.readCommittedPage(ctx, headOffset, tail.Version, request); errors.Is(err, errPageTooLarge) {
+			// The read that notices a flush during the transfer shares its connection with barriers, so it must be small.
+			request.MaxBytes, request.PrefersFollower = firstPageBytes<<v.key.Hashes.Bits, false
+			request.OnLargeReply = func() error { return checkLargeTransfer(ctx) }
+			nextTail, err = v.readCommittedPage(ctx, headOffset, tail.Version, request)
+		}
 		return err
 	})
 	err := v.ConvertTableError(rows.ApplyBatches(ctx, tail.Offsets.Start, tail.Batches))

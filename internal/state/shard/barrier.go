@@ -39,7 +39,7 @@ type TailRequest struct {
 	EndOffset collection.Offset
 	// IsBulk uses the connection for large replies.
 	IsBulk bool
-	// OnLargeReply, if not nil, is called before a read is repeated with IsBulk because of its size. Its error ends the read.
+	// OnLargeReply, if not nil, is called before the leader transfers a reply that far exceeds MaxBytes, also with IsBulk. Its error ends the read.
 	OnLargeReply func() error
 	// IsHint skips the quorum round. The records are committed, but the head may be stale: it is not a barrier.
 	IsHint bool
@@ -113,6 +113,12 @@ func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error
 			return decodeTail(reply)
 		}
 	}
+	isSizeLimited := !request.IsBulk || request.OnLargeReply != nil
+	if request.IsBulk && isSizeLimited {
+		limited := request
+		limited.IsBulk = false
+		body = encodeTailRequest(&limited)
+	}
 	var reply, refusedBody []byte
 	var err error
 	// The log may delete compacted batches while it reads them. The next attempt finds them missing, and resets.
@@ -129,7 +135,7 @@ func (c *Client) ReadTail(ctx context.Context, request TailRequest) (Tail, error
 		default:
 			reply, err = c.log.Read(ctx, address, body)
 		}
-		if code := errcode.GetCode(err); code == errcode.TooLarge && !request.IsBulk {
+		if code := errcode.GetCode(err); code == errcode.TooLarge && isSizeLimited && refusedBody == nil {
 			if request.IsBulk = true; request.OnLargeReply != nil {
 				if err := request.OnLargeReply(); err != nil {
 					return Tail{}, err
