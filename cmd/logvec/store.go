@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/spf13/pflag"
@@ -36,6 +37,11 @@ func (s *storeFlags) openStore(ctx context.Context, dataDirectory, credentialsDi
 		return localcluster.OpenStore(ctx, dataDirectory, needsWrites)
 	}
 	store, err := s.connectToS3(credentialsDirectory)
+	if err == nil && len(s.Endpoints) > 1 {
+		if err = identity.CheckEndpointOrder(ctx, store); err != nil {
+			err = fmt.Errorf("check --%ss3-endpoints: %w", s.flagPrefix, err)
+		}
+	}
 	return &localcluster.Store{Store: store}, err
 }
 

@@ -111,23 +111,28 @@ func putRecord(ctx context.Context, endpoint objectstore.Store, record prefixRec
 
 // claimPrefix writes the first record, which decides between concurrent claims. The loser gets errcode.Fenced.
 func claimPrefix(ctx context.Context, store objectstore.Store, record prefixRecord) error {
-	// The objects of a restore or of an earlier release are the only evidence of the endpoints' order.
-	err := visitEndpoints(store, func(index int, endpoint objectstore.Store) error {
+	if err := CheckEndpointOrder(ctx, store); err != nil {
+		return err
+	}
+	return putRecord(ctx, objectstore.GetStripes(store)[0], record, "")
+}
+
+// CheckEndpointOrder requires that sampled keys are on the endpoints that they select. It needs no identity record,
+// which the objects of a restore or of an earlier release lack.
+func CheckEndpointOrder(ctx context.Context, store objectstore.Store) error {
+	endpointCount := len(objectstore.GetStripes(store))
+	return visitEndpoints(store, func(index int, endpoint objectstore.Store) error {
 		objects, err := endpoint.ListObjects(ctx, "", "", sampleKeyCount)
 		if err != nil {
 			return err
 		}
 		for _, object := range objects {
-			if expectedIndex := objectstore.SelectStripe(object.Key, record.EndpointCount); expectedIndex != index && isDataKey(object.Key) {
+			if expectedIndex := objectstore.SelectStripe(object.Key, endpointCount); expectedIndex != index && isDataKey(object.Key) {
 				return checkSharedBucket(ctx, objectstore.GetStripes(store), object.Key, index, expectedIndex)
 			}
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return putRecord(ctx, objectstore.GetStripes(store)[0], record, "")
 }
 
 // isDataKey excludes the keys of a cluster whose prefix extends this one's.

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/platform/objectstore/server"
+)
+
+func TestCommandsWithoutAClusterRefuseReorderedEndpoints(t *testing.T) {
+	key := strings.Repeat("0123456789abcdef", 2)
+	config := objectstore.S3Config{Bucket: defaultBucket, AccessKey: key, SecretKey: key}
+	for range 2 {
+		handler, err := server.Open(server.Config{DataDirectory: t.TempDir(), Bucket: defaultBucket, AccessKey: key, SecretKey: key})
+		if err != nil {
+			t.Fatal(err)
+		}
+		endpoint := httptest.NewServer(handler)
+		t.Cleanup(func() {
+			endpoint.Close()
+			_ = handler.Close()
+		})
+		config.Endpoints = append(config.Endpoints, endpoint.URL)
+	}
+	store, err := objectstore.NewS3(config)
+	for index := 0; index < 8 && err == nil; index++ {
+		err = store.PutObject(t.Context(), fmt.Sprintf("segments/%d/blob", index), []byte("data"))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("LOGVEC_S3_ACCESS_KEY", key)
+	t.Setenv("LOGVEC_S3_SECRET_KEY", key)
+	if _, err := executeCommand(t, "backup", "list", "--s3-endpoints", strings.Join(config.Endpoints, ",")); err != nil {
+		t.Errorf("original order: %v", err)
+	}
+	reordered := config.Endpoints[1] + "," + config.Endpoints[0]
+	for _, arguments := range [][]string{
+		{"backup", "list", "--s3-endpoints", reordered},
+		{"restore", "--backup", "latest", "--from-s3-endpoints", reordered, "--data-dir", t.TempDir()},
+	} {
+		if _, err := executeCommand(t, arguments...); !strings.Contains(fmt.Sprint(err), "is reordered") {
+			t.Errorf("arguments=%q: error=%v, expected a refusal of the order", arguments, err)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# A38: with reordered endpoints, `restore --backup latest` restored an older backup
+
+**Found by** an independent test of operator tools (`reordered_endpoints_hide_backups.py`).
+
+**Symptom.** Two of `--from-s3-endpoints` were swapped. The restore took the second newest backup, and exited with 0. `backup list` omitted backups too.
+
+**Cause.** A listing covers every endpoint, but a GET goes to the one that the key selects. A listed manifest that is not found counts as expired.
+Only nodes, and commands that connect to the log, checked the order.
+
+**Fix.** Every command that opens several endpoints first checks that sampled keys are where they belong. It does not use the identity records,
+so a damaged record cannot prevent a restore.
+
+**Test.** `TestCommandsWithoutAClusterRefuseReorderedEndpoints`.
+
+**Cost.** One listing per endpoint and command.
