@@ -11,6 +11,7 @@ import (
 )
 
 // sharedFetchTimeout bounds a fetch, which outlives a canceled caller because others may have joined it.
+// A later deadline of the caller extends the fetch, but its result is then not cached, because of deletionMemory.
 const sharedFetchTimeout = 30 * time.Second
 
 // maxDeferredStoreBytes of fetched ranges may wait for the disk. Further ones are not cached.
@@ -29,14 +30,16 @@ func (c *Cache) ReadRange(ctx context.Context, object collection.ObjectID, posit
 	}
 	results := c.rangeFetches.DoChan(formatFileName(key), func() (any, error) {
 		c.reads.WithLabelValues("object_store").Inc()
-		fetchContext, cancel := context.WithTimeout(c.ctx, sharedFetchTimeout)
+		startTime := time.Now()
+		callerDeadline, _ := ctx.Deadline()
+		fetchContext, cancel := context.WithTimeout(c.ctx, max(sharedFetchTimeout, time.Until(callerDeadline)))
 		defer cancel()
 		defer c.scheduler.beginLoad(length)()
 		data, err := c.fetcher.fetchRange(fetchContext, key)
 		if err == nil {
 			err = verify(data)
 		}
-		if err == nil {
+		if err == nil && time.Since(startTime) <= sharedFetchTimeout {
 			c.storeFetchedRange(key, data)
 		}
 		return data, err
