@@ -27,3 +27,17 @@ func (c Cluster) AddRegistryEntries(ctx context.Context, entryCount int) (err er
 	}
 	return err
 }
+
+// WriteCheckpointAfterMoves is WriteCheckpoint with a status in which every replica is at formerAddress.
+func (h Hold) WriteCheckpointAfterMoves(ctx context.Context, formerAddress string) error {
+	replicas, err := h.cluster.connectToReplicas(ctx)
+	if err != nil {
+		return err
+	}
+	defer replicas.Close()
+	for index := range replicas.status.Nodes {
+		replicas.status.Nodes[index].Address = formerAddress
+	}
+	_, err = replicas.requestCheckpoint(ctx, h.request)
+	return err
+}

@@ -24,6 +24,7 @@ const (
 // replicaClient calls methods that any replica of a shard serves.
 type replicaClient struct {
 	*rpc.Client
+	log    statemachine.Client
 	status *membership.Status
 	// slowAddresses holds the nodes that have exceeded hedgeDelay.
 	slowAddresses *sync.Map
@@ -35,11 +36,28 @@ func (c Cluster) connectToReplicas(ctx context.Context) (replicaClient, error) {
 	if err != nil {
 		return replicaClient{}, err
 	}
-	return replicaClient{rpc.NewClient(c.Network, rpc.ClientOptions{SilenceTimeout: replicaSilenceTimeout}), status, &sync.Map{}}, nil
+	return replicaClient{rpc.NewClient(c.Network, rpc.ClientOptions{SilenceTimeout: replicaSilenceTimeout}), c.Log, status, &sync.Map{}}, nil
 }
 
-// callAnyReplica returns the first successful reply, and cancels the other calls.
+// callAnyReplica returns the first successful reply. If all replicas fail, it asks those to which the shard has moved.
 func (c replicaClient) callAnyReplica(ctx context.Context, shardID statemachine.ShardID, method rpc.Method, body []byte) ([]byte, error) {
+	var askedAddresses []string
+	isUnasked := func(address string) bool { return !slices.Contains(askedAddresses, address) }
+	for {
+		reply, err := c.callListedReplicas(ctx, shardID, method, body)
+		if err == nil {
+			return reply, nil
+		}
+		askedAddresses = append(askedAddresses, c.listAddresses(shardID)...)
+		var statusErr error
+		if c.status, statusErr = membership.NewClient(c.log).GetStatus(ctx); statusErr != nil || !slices.ContainsFunc(c.listAddresses(shardID), isUnasked) {
+			return nil, err
+		}
+	}
+}
+
+// callListedReplicas returns the first successful reply of the replicas in c.status, and cancels the other calls.
+func (c replicaClient) callListedReplicas(ctx context.Context, shardID statemachine.ShardID, method rpc.Method, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type callResult struct {

@@ -244,3 +244,14 @@ func TestManualBackupsLeaveEntriesForExports(t *testing.T) {
 		cluster.startExport(time.Hour)
 	})
 }
+
+func TestCheckpointRequestFollowsMovedReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, objectstore.NewMemory(), backup.Policy{})
+		release, err := cluster.backups.HoldShard(t.Context(), 1, time.Hour, func(hold backup.Hold) error {
+			return hold.WriteCheckpointAfterMoves(t.Context(), "former-node:7000")
+		})
+		release()
+		requireNoError(t, err)
+	})
+}
