@@ -80,6 +80,18 @@ type eagerFetcher struct {
 	segments []collection.Segment
 	// verifications is parallel to segments. The partitions of a split open the same file.
 	verifications []sync.Once
+	// rangeReads has one function per range, because every partition reads every delta segment.
+	rangeReads *sync.Map
+}
+
+func (f eagerFetcher) ReadRange(ctx context.Context, object collection.ObjectID, position, length int64, verify func([]byte) error) ([]byte, error) {
+	type rangeKey struct {
+		object           collection.ObjectID
+		position, length int64
+	}
+	read, _ := f.rangeReads.LoadOrStore(rangeKey{object, position, length},
+		sync.OnceValues(func() ([]byte, error) { return f.Fetcher.ReadRange(ctx, object, position, length, verify) }))
+	return read.(func() ([]byte, error))()
 }
 
 func (f eagerFetcher) OpenFile(object collection.ObjectID, position, length int64) (table.File, error) {
@@ -187,7 +199,9 @@ func (s *Snapshot) loadPartitions(ctx context.Context, fetcher table.Fetcher, ba
 	s.partitions = make([]*table.Table, 1<<barrier.PartitionBits)
 	loads, ctx := errgroup.WithContext(ctx)
 	loads.SetLimit(partitionConcurrency)
-	fetcher = eagerFetcher{fetcher, ctx, barrier.Manifest.Segments, make([]sync.Once, len(barrier.Manifest.Segments))}
+	var rangeReads sync.Map
+	defer rangeReads.Clear()
+	fetcher = eagerFetcher{fetcher, ctx, barrier.Manifest.Segments, make([]sync.Once, len(barrier.Manifest.Segments)), &rangeReads}
 	for index := range s.partitions {
 		loads.Go(func() (err error) {
 			hashes := collection.HashRange{Prefix: uint32(index), Bits: barrier.PartitionBits}
