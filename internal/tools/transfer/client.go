@@ -11,9 +11,9 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
@@ -42,8 +42,8 @@ type Client struct {
 	// ReportRetry may be nil, and is called concurrently.
 	ReportRetry func(cause error, delay time.Duration)
 
-	attemptCount atomic.Uint64
-	collection   struct {
+	selector   endpointSelector
+	collection struct {
 		ID            string
 		Dimension     int
 		Configuration struct{ HNSW struct{ Space string } } `json:"configuration_json"`
@@ -61,9 +61,9 @@ func (c *Client) OpenCollection(ctx context.Context, name, space string) error {
 		return err
 	}
 	// A wrong address fails at once, instead of after RetryTimeout.
-	for range c.Endpoints {
+	for _, endpoint := range c.Endpoints {
 		var attempt attemptResult
-		if attempt, err = c.sendAttempt(ctx, "", body); attempt.isRetryable && attempt.response != nil {
+		if attempt, err = c.sendAttempt(ctx, endpoint, "", body); attempt.isRetryable && attempt.response != nil {
 			attempt.response, err = c.sendRequest(ctx, "", body)
 		}
 		if err == nil {
@@ -93,10 +93,18 @@ func (c *Client) UpsertRecords(ctx context.Context, body []byte) error {
 
 func (c *Client) sendRequest(ctx context.Context, path string, body []byte) ([]byte, error) {
 	deadline := time.Now().Add(c.RetryTimeout)
+	var candidates []string
 	for backoff := minRetryDelay; ; backoff = min(2*backoff, maxRetryDelay) {
-		attempt, err := c.sendAttempt(ctx, path, body)
+		if len(candidates) == 0 {
+			candidates = slices.Clone(c.Endpoints)
+		}
+		endpoint := c.selector.selectEndpoint(candidates)
+		attempt, err := c.sendAttempt(ctx, endpoint, path, body)
 		if !attempt.isRetryable || ctx.Err() != nil {
 			return attempt.response, err
+		}
+		if !attempt.isThrottled {
+			candidates = slices.DeleteFunc(candidates, func(candidate string) bool { return candidate == endpoint })
 		}
 		if time.Now().After(deadline) {
 			return nil, fmt.Errorf("still failing after --retry-timeout=%s: %w", c.RetryTimeout, err)
@@ -115,15 +123,16 @@ type attemptResult struct {
 	// response is nil if none arrived.
 	response    []byte
 	isRetryable bool
+	isThrottled bool
 	minDelay    time.Duration
 }
 
 // sendAttempt posts to a path below the database's collections.
-func (c *Client) sendAttempt(ctx context.Context, path string, body []byte) (result attemptResult, _ error) {
+func (c *Client) sendAttempt(ctx context.Context, endpoint, path string, body []byte) (result attemptResult, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	endpoint := strings.TrimSuffix(c.Endpoints[c.attemptCount.Add(1)%uint64(len(c.Endpoints))], "/")
-	address := fmt.Sprintf("%s/api/v2/tenants/%s/databases/%s/collections%s", endpoint, url.PathEscape(c.Tenant), url.PathEscape(c.Database), path)
+	startTime := time.Now()
+	address := fmt.Sprintf("%s/api/v2/tenants/%s/databases/%s/collections%s", strings.TrimSuffix(endpoint, "/"), url.PathEscape(c.Tenant), url.PathEscape(c.Database), path)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
 	if err != nil {
 		return result, err
@@ -139,6 +148,7 @@ func (c *Client) sendAttempt(ctx context.Context, path string, body []byte) (res
 		if failure, isNetwork := errors.AsType[*net.OpError](err); !isNetwork || failure.Op != "dial" {
 			result.minDelay = abandonedRequestDelay
 		}
+		c.selector.recordFailure(endpoint, time.Since(startTime)+result.minDelay)
 		return attemptResult{isRetryable: true, minDelay: result.minDelay}, err
 	}
 	status := response.StatusCode
@@ -148,9 +158,13 @@ func (c *Client) sendAttempt(ctx context.Context, path string, body []byte) (res
 	var failure struct{ Message string }
 	_ = json.Unmarshal(result.response, &failure) // A proxy's response is quoted instead.
 	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
-	result.isRetryable = status == http.StatusTooManyRequests || (status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout)
-	if result.minDelay = time.Duration(seconds) * time.Second; failure.Message == "" && status != http.StatusTooManyRequests {
+	result.isThrottled = status == http.StatusTooManyRequests
+	result.isRetryable = result.isThrottled || (status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout)
+	if result.minDelay = time.Duration(seconds) * time.Second; failure.Message == "" && !result.isThrottled {
 		result.minDelay = abandonedRequestDelay
+	}
+	if result.isRetryable && !result.isThrottled {
+		c.selector.recordFailure(endpoint, time.Since(startTime)+result.minDelay)
 	}
 	return result, fmt.Errorf("HTTP status %d: %.500s", status, cmp.Or(failure.Message, string(result.response)))
 }

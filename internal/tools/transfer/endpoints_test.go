@@ -1,0 +1,40 @@
+package transfer
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// hostTransport answers with the status of the request's host, and never for the status 0.
+type hostTransport map[string]int
+
+func (h hostTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	status := h[request.Host]
+	if status == 0 {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
+	response := httptest.NewRecorder()
+	response.WriteHeader(status)
+	_, err := response.WriteString(`{"message":"scripted"}`)
+	return response.Result(), err
+}
+
+func TestClientAvoidsASilentEndpointWhileAnotherWorks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := hostTransport{"a": http.StatusOK, "b": 0, "c": http.StatusOK}
+		client := Client{HTTPClient: &http.Client{Transport: transport}, Endpoints: []string{"http://a", "http://b", "http://c"}, RetryTimeout: 5 * time.Minute}
+		startTime := time.Now()
+		for range 20 {
+			requireNoError(t, client.UpsertRecords(t.Context(), nil))
+		}
+		if duration, expected := time.Since(startTime), attemptTimeout+abandonedRequestDelay; duration != expected {
+			t.Errorf("duration=%v, expected %v for one attempt without a response", duration, expected)
+		}
+		transport["a"], transport["b"], transport["c"] = http.StatusServiceUnavailable, http.StatusOK, http.StatusServiceUnavailable
+		requireNoError(t, client.UpsertRecords(t.Context(), nil))
+	})
+}
