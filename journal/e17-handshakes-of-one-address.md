@@ -16,3 +16,4 @@ follows before the next slot waits for the oldest end, which then moves 16 times
 | Refuse handshakes above a queue length | The other clients are refused instead of delayed, and the flood reconnects sooner than they do |
 | Refuse a repeated `ClientHello`, or ask for a second one | It stops only this script. A client with a TLS library sends new ones |
 | More handshake slots | It divides the wait by at most 4, and takes the processors from established connections |
+| Prefer resumed sessions of clients that have presented a key | Python's client resumes none: `httpcore` passes no session to `wrap_socket` |

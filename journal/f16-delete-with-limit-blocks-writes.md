@@ -10,8 +10,6 @@
 
 **Test.** `TestScanForFurtherMatchesBlocksNoWrite`.
 
-**Not covered.** A delete whose concurrent writes the log no longer serves still scans under the reservation.
-
 **Cost.** One more log entry for such a scan.
 
 **A regression.** An independent test of this fix showed that encoding 900,000 IDs also took 20 ms, so such a delete lost every reservation and got 503 (`large_delete_starves_beside_writes.py`,
@@ -41,3 +39,26 @@ In 18 runs on three shared cores, every delete succeeded. In all 13 that were tr
 
 **What remains.** Above the memory bound, about 3 million UUIDs, or without time for the list, the delete counts under the reservation. Correcting a count without
 the IDs needs the earlier version of each changed record. A view keeps those only briefly, and no RPC reads a whole collection at an earlier offset.
+
+In nine traced runs of `logged_filter_blocks_writes.py` on an overloaded machine, the one failure was that case: 7 s remained, and the estimates left no time for the list.
+Ending the reservation after 20 ms of such a count was tried. Each write then invalidates the count, and two cases of `TestLargeDeleteSucceedsBesideWrites` reached their deadline.
+Appending the filter without a condition would block nothing, but report a wrong count.
+
+## Beside a bulk load
+
+**Found by** an independent test of histories (`delete_by_filter_in_bulk_load_blocks_writes.py`).
+
+**Symptom.** Beside 30,000 records per second, a delete of 10 records with a scan of seconds blocked writes for 2 s, or got 429.
+
+**Cause.** It read the concurrent writes only after its scan, under the reservation, and at most 64 MiB of them, vectors included. Beyond that it scanned again, twice.
+
+**Fix.** While a node has deletes in a collection, it reads the IDs of that collection's writes every 100 ms. After its scan, a delete evaluates those records without a reservation,
+and repeats that while their number halves. The reservation covers only the rest. The feed is a cache of the same log reads, and the condition of the append is unchanged.
+
+**Result.** In three runs, 8 of 9 deletes succeeded, and no write took over 0.2 s beside them. The other used 9 s of CPU time in one read, and got 429. Before, all 4 deletes beside the full load got 429 or blocked writes for 2 s.
+
+**Tests.** `TestDeleteDuringABulkLoadScansOnceAndBlocksNoWrite` fails without the fix. `TestCollectedChangesIncludeTheGapsOfTheFeed` covers the merge.
+
+**Cost.** Such a node receives the collection's log once more, also if the delete then matches nothing.
+
+**What remains.** A delete still scans again beside another delete that logs its filter, or if a large write is flushed before the feed has read it.

@@ -15,3 +15,5 @@ Reading the name between the two commands cannot exclude that: the lock does not
 | Create the tenant without the reset, as `e462288` does | Its usage is wrong for good, which is worse than a 503 that ends with the upgrade |
 | Send the reset anyway | Replicas diverge, and the count depends on the leader |
 | Store an offset in the tenant's record | An old replica of the system shard drops the field |
+| Create the tenant, delete it, and create it again, since the deletion of `e462288` clears the count | A concurrent creator gets 409 and can use the first tenant, whose deletion then loses acknowledged keys or records. That release deletes no name without a tenant |
+| Subtract the old count after the upgrade | It must be stored until then, and cannot be derived: deleted collections of the new tenant count too |

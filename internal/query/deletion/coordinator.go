@@ -11,6 +11,7 @@
 package deletion
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -58,14 +59,15 @@ type Coordinator struct {
 	shards *shard.Client
 	reader Reader
 
-	mutex sync.Mutex // guards queues
+	mutex sync.Mutex // guards feeds and queues
+	feeds map[collection.Reference]*changeFeed
 	// queues has a key for each collection with a running group, and holds the deletes that wait for the next one.
 	queues map[collection.Reference][]*pendingDelete
 }
 
 // NewCoordinator returns a Coordinator that reads through reader and appends through shards.
 func NewCoordinator(shards *shard.Client, reader Reader) *Coordinator {
-	return &Coordinator{shards: shards, reader: reader, queues: map[collection.Reference][]*pendingDelete{}}
+	return &Coordinator{shards: shards, reader: reader, feeds: map[collection.Reference]*changeFeed{}, queues: map[collection.Reference][]*pendingDelete{}}
 }
 
 // DeleteMatches removes the first limit matches of selector, and returns their count. limit may be table.NoLimit.
@@ -82,21 +84,34 @@ func (c *Coordinator) DeleteMatches(ctx context.Context, reference collection.Re
 		ctx: ctx, reader: c.reader, reference: reference, selector: selector, limit: limit, validOffset: headOffset, isDone: make(chan struct{}),
 		isFilterCheap: isFilterCheap(selector.Filter),
 	}
+	unsubscribe := c.subscribeToChanges(pending)
+	defer unsubscribe()
 	if pending.evaluateAll(0); pending.isFilterLogged && !pending.isCounted && !c.canSkipFirstCount(pending) {
 		pending.countLoggedMatches()
 	}
 	if pending.err != nil || len(pending.matches) == 0 && !pending.isFilterLogged {
 		return 0, pending.err
 	}
-	if pending.isFilterLogged || pending.sumIDBytes() > maxMemberBytes {
+	if pending.isFilterLogged {
 		c.commitGroup(reference, []*pendingDelete{pending})
-	} else if !c.tryCommutingAppend(pending) {
-		c.waitForGroup(pending)
+	} else if pending.sumIDBytes() > maxMemberBytes || !c.tryCommutingAppend(pending) {
+		c.commitMatches(pending)
 	}
 	if pending.err != nil {
 		return 0, pending.err
 	}
 	return pending.removedCount, nil
+}
+
+// commitMatches completes a delete that logs IDs.
+func (c *Coordinator) commitMatches(pending *pendingDelete) {
+	switch c.evaluateFeed(pending); {
+	case pending.err != nil:
+	case pending.sumIDBytes() > maxMemberBytes:
+		c.commitGroup(pending.reference, []*pendingDelete{pending})
+	default:
+		c.waitForGroup(pending)
+	}
 }
 
 // tryCommutingAppend lets the log compare the delete with concurrent writes. It returns false if pending is not complete.
@@ -184,19 +199,20 @@ func (c *Coordinator) commitGroup(reference collection.Reference, group []*pendi
 
 func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collection.Reference, group []*pendingDelete) (err error) {
 	defer panics.Recover(&err)
-	condition := shard.AppendCondition{Token: rand.Uint64()}
+	condition, minReservation := shard.AppendCondition{Token: rand.Uint64()}, shard.MinReservation
 	for _, member := range group {
 		condition.HeadOffset = max(condition.HeadOffset, member.validOffset)
+		minReservation = max(minReservation, 2*member.feedEvaluationDuration)
 	}
 	for isReserved := false; ; isReserved = true {
 		startTime := time.Now()
-		c.refreshGroup(ctx, reference, group, condition.HeadOffset)
+		c.refreshGroup(ctx, group, condition.HeadOffset)
 		batch := buildBatch(group, func(scan func()) {
 			scanTime := time.Now()
 			c.scanOrRelease(ctx, reference, condition, isReserved, scan)
 			startTime = startTime.Add(time.Since(scanTime)) // The next reservation need not cover a scan.
 		})
-		reservation := max(shard.MinReservation, 2*time.Since(startTime), 2*(group[0].firstReadDuration+group[0].countDuration))
+		reservation := max(minReservation, 2*time.Since(startTime), 2*(group[0].firstReadDuration+group[0].countDuration))
 		err := c.appendBatch(statemachine.AttachCallerCheck(ctx, func() error { return checkCallers(group) }), reference, batch, condition)
 		if errcode.GetCode(err) != errcode.Fenced {
 			return err
@@ -208,7 +224,9 @@ func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collec
 			return err
 		}
 		if !isReserved {
-			group[0].trackLoggedMatches()
+			if group[0].trackLoggedMatches(); group[0].areMatchesTracked {
+				c.evaluateFeed(group[0])
+			}
 		}
 		if condition.HeadOffset, err = c.shards.ReserveAppend(ctx, reference, condition.Token, reservation); err != nil {
 			return err
@@ -262,13 +280,13 @@ func (c *Coordinator) releaseReservation(ctx context.Context, reference collecti
 }
 
 // refreshGroup advances the validOffset of every member to headOffset. The reads run in parallel, so they share barriers.
-func (c *Coordinator) refreshGroup(ctx context.Context, reference collection.Reference, group []*pendingDelete, headOffset collection.Offset) {
-	offsets := collection.OffsetRange{Start: headOffset, End: headOffset}
+func (c *Coordinator) refreshGroup(ctx context.Context, group []*pendingDelete, headOffset collection.Offset) {
 	stale := slices.DeleteFunc(slices.Clone(group), func(member *pendingDelete) bool { return member.err != nil || member.validOffset == headOffset })
-	for _, member := range stale {
-		offsets.Start = min(offsets.Start, member.validOffset)
+	if len(stale) == 0 {
+		return
 	}
-	changes := readChanges(ctx, c.shards, reference, offsets)
+	oldest := slices.MinFunc(stale, func(left, right *pendingDelete) int { return cmp.Compare(left.validOffset, right.validOffset) })
+	changes := c.collectChanges(ctx, oldest, collection.OffsetRange{Start: oldest.validOffset, End: headOffset})
 	var reads sync.WaitGroup
 	for _, member := range stale {
 		reads.Go(func() {

@@ -46,6 +46,11 @@ type pendingDelete struct {
 	limit         int
 	isFilterCheap bool
 
+	// The delete uses the entries of feed after feedStart. feedEvaluationDuration is that of the last step of evaluateFeed.
+	feed                   *changeFeed
+	feedStart              *feedEntry
+	feedEvaluationDuration time.Duration
+
 	validOffset collection.Offset
 	// matches is in insertion order, unless the filter is logged.
 	matches            []match
