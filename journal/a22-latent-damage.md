@@ -27,3 +27,7 @@ with a new RPC that earlier releases pass (`lognode` `TestReadErrorKeepsTheState
 The discard then ended the quorum until the other fault was over. The damaged node now polls its peers, and counts only replicas that hear a leader. Earlier releases do not report that, and still count.
 With five processes, a read got 503 before the fix, and 200 in three of three runs after it.
 `TestScrubKeepsADamagedReplicaBesideAnUnconfirmedOne` and `TestScrubKeepsADamagedReplicaBesideOneThatIsPartitionedFromTheLeader` fail without that. It costs one poll per peer and pass on a damaged node.
+
+**A lagging peer.** An independent test of operator tools returned a peer with a backlog on a slow link (`scrub_discards_beside_lagging_peer.py`). The damaged node discarded
+its state at once, and a third of the writes failed. A voter now counts only if it has the entries that were committed when the check began
+(`TestScrubKeepsADamagedReplicaBesideALaggingOne`). While a peer stays over a second behind, the repair waits.

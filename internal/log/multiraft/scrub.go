@@ -49,6 +49,12 @@ func (s *session) runScrubs(verify func(pace func(sizeBytes int) bool) error) er
 // claimRepair reports whether this node may discard its state. It announces that before it asks its peers, so of two
 // damaged nodes at most one proceeds. The random delay keeps them from refusing each other in every pass.
 func (s *session) claimRepair() (isClaimed bool) {
+	commitIndexes := map[*Replica]uint64{}
+	s.runLocked(func() {
+		for _, r := range s.replicas {
+			commitIndexes[r] = r.commitIndex
+		}
+	})
 	clock.SleepFor(s.ctx, rand.N(maxRepairDelay))
 	s.host.repairEndTime.Store(new(time.Now().Add(repairIntentDuration)))
 	targets := map[string]bool{}
@@ -70,7 +76,7 @@ func (s *session) claimRepair() (isClaimed bool) {
 		isClaimed = isClaimed && (err == nil || errcode.GetCode(err) == errcode.Unavailable)
 	}
 	replies := callAddresses[pollReply](ctx, s.host.client, slices.Collect(maps.Keys(targets)), methodPoll, wire.Marshal(pollRequest{}))
-	if s.runLocked(func() { isClaimed = isClaimed && s.isRedundant(replies) }); !isClaimed {
+	if s.runLocked(func() { isClaimed = isClaimed && s.isRedundant(replies, commitIndexes) }); !isClaimed {
 		s.host.repairEndTime.Store(nil)
 	}
 	return isClaimed
@@ -116,7 +122,8 @@ func (s *session) verifyCheckpoint(pace func(sizeBytes int) bool) error {
 
 // isRedundant reports whether every group has a leader, and a majority of voters on other nodes that hear a leader and whose disks
 // accept writes. replies is keyed by target. Frames do not suffice, because a node also sends them for replicas that take no part in Raft.
-func (s *session) isRedundant(replies map[string]pollReply) bool {
+// A voter also needs the entries up to commitIndexes, because writes would otherwise wait for its backlog.
+func (s *session) isRedundant(replies map[string]pollReply, commitIndexes map[*Replica]uint64) bool {
 	for _, r := range s.replicas {
 		hasQuorum := r.config.hasMajority(func(m member) bool {
 			if m.ReplicaID == r.id || r.isLost(m) {
@@ -125,7 +132,7 @@ func (s *session) isRedundant(replies map[string]pollReply) bool {
 			p := r.remotes[m.ReplicaID].peer
 			answer := replies[p.getTarget()].Replicas[r.group]
 			hasLeader := answer.ReplicaID == m.ReplicaID && !answer.IsUnconfirmed && !answer.LacksLeader
-			return hasLeader && s.isRecent(p.lastHeardTick) && !s.isRecent(p.lastVoteRefusalTick)
+			return hasLeader && answer.LastEntry.Index >= commitIndexes[r] && s.isRecent(p.lastHeardTick) && !s.isRecent(p.lastVoteRefusalTick)
 		})
 		if (!hasQuorum || !r.hasLiveLeader()) && !r.getNewestConfig().isRemoved(r.id) {
 			return false

@@ -163,3 +163,21 @@ func TestScrubKeepsADamagedReplicaBesideOneThatIsPartitionedFromTheLeader(t *tes
 		c.checkDiscardCount(damaged, 1)
 	})
 }
+
+func TestScrubKeepsADamagedReplicaBesideALaggingOne(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		leader, _ := c.waitForLeader(0)
+		damaged, lagging := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
+		c.stopNode(lagging)
+		c.writeToAllGroups(100, 8<<10)
+		c.network.SetBandwidth(leader.Address, 20_000)
+		c.startNodes(lagging)
+		damaged.disk.FlipBit(t, findFiles(damaged, ".wal")[0], 30)
+		time.Sleep(25 * time.Second)
+		c.checkDiscardCount(damaged, 0)
+		c.network.SetBandwidth(leader.Address, 0)
+		time.Sleep(30 * time.Second)
+		c.checkDiscardCount(damaged, 1)
+	})
+}
