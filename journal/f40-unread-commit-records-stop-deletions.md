@@ -20,3 +20,10 @@ and each holder records it.
 **Limit.** A node whose own record is unreadable uploads none, and logs a warning. A new record would lack the old one's ID, and replacing it would void receipts.
 
 **Rejected.** Skipping an unreadable record for good, like an undecodable one. A transient error would then hide a rollback.
+
+**Follow-up.** An independent test of the fix found two cases in which a deleted record returned after a rollback:
+
+- A regression (`failed_deletions_delay_commit_records.py`): without the timeout, each failing DELETE of a superseded record delayed the next upload by 10 s.
+  A separate task now deletes them (`TestRollbackIsDetectedBesideStalledDeletions`).
+- One GET that got 500 hid the readable records for its 10 s of retries (`unreadable_record_hides_readable_records.py`).
+  Each node's records now count when they arrive (`TestRollbackIsDetectedBesideAStalledRead`).

@@ -124,6 +124,8 @@ type commitRecorder struct {
 	storedID atomic.Uint64
 	// deletedIDs has a key for each Receipt.RecordID that was not found.
 	deletedIDs sync.Map
+	// deletionQueue passes supersededKeys to runDeletions.
+	deletionQueue chan []string
 
 	uploadLock      semaphore // guards the fields below
 	id              uint64
@@ -138,6 +140,7 @@ type commitRecorder struct {
 
 func (c *commitRecorder) runRecorder() error {
 	s := c.session
+	s.startTask(c.runDeletions)
 	s.startTask(func() error {
 		clock.SleepFor(s.ctx, commitRecordTimeout)
 		s.runLocked(func() { c.hasReadFailed = true })
@@ -145,6 +148,20 @@ func (c *commitRecorder) runRecorder() error {
 	})
 	for {
 		if c.retryUntilSuccess(c.updateRecord); !clock.SleepFor(s.ctx, commitRecordInterval) {
+			return nil
+		}
+	}
+}
+
+// runDeletions deletes superseded records, so that no upload waits for that. The next upload makes it repeat a failed deletion.
+func (c *commitRecorder) runDeletions() error {
+	s := c.session
+	var remainingKeys []string
+	for {
+		select {
+		case keys := <-c.deletionQueue:
+			remainingKeys = slices.DeleteFunc(append(remainingKeys, keys...), func(key string) bool { return s.config.Store.DeleteObject(s.ctx, key) == nil })
+		case <-s.ctx.Done():
 			return nil
 		}
 	}
@@ -229,15 +246,16 @@ func (c *commitRecorder) readRecord(ctx context.Context, key string) (storedReco
 }
 
 // readRecords returns the records of all nodes. A listed one that is not found has moved to a new key, unless the next listing still has it.
-// The error of a GET accompanies the records. After that of the listing, they are nil.
-func (c *commitRecorder) readRecords(ctx context.Context) ([]storedRecord, error) {
+// The error of a GET accompanies the records. After that of the listing, they are nil. After each GET, reportProgress gets
+// the listed records, with isUnreadable set for those that are pending or missing.
+func (c *commitRecorder) readRecords(ctx context.Context, reportProgress func([]storedRecord)) ([]storedRecord, error) {
 	missingKeys := map[string]bool{}
 	for {
 		objects, err := c.session.config.Store.ListObjects(ctx, CommitRecordKeyPrefix, "", math.MaxInt16)
 		if err != nil {
 			return nil, err
 		}
-		records, err := c.readListedRecords(ctx, objects)
+		records, err := c.readListedRecords(ctx, objects, reportProgress)
 		hasMoved := false
 		for _, record := range records {
 			if record.isMissing && !missingKeys[record.key] {
@@ -250,12 +268,21 @@ func (c *commitRecorder) readRecords(ctx context.Context) ([]storedRecord, error
 	}
 }
 
-func (c *commitRecorder) readListedRecords(ctx context.Context, objects []objectstore.Object) ([]storedRecord, error) {
-	records := make([]storedRecord, len(objects))
+func (c *commitRecorder) readListedRecords(ctx context.Context, objects []objectstore.Object, reportProgress func([]storedRecord)) ([]storedRecord, error) {
+	records, received := make([]storedRecord, len(objects)), make([]storedRecord, len(objects))
+	for i, object := range objects {
+		received[i] = storedRecord{key: object.Key, isUnreadable: true}
+	}
 	var readers errgroup.Group
+	var receivedMutex sync.Mutex
 	for i, object := range objects {
 		readers.Go(func() (err error) {
-			records[i], err = c.readRecord(ctx, object.Key)
+			if records[i], err = c.readRecord(ctx, object.Key); err == nil && !records[i].isMissing {
+				receivedMutex.Lock()
+				defer receivedMutex.Unlock()
+				received[i] = records[i]
+				reportProgress(received)
+			}
 			return err
 		})
 	}
@@ -293,7 +320,7 @@ func (c *commitRecorder) loadOwnRecords(ctx context.Context) error {
 
 // loadRecords applies and returns the result of readRecords.
 func (c *commitRecorder) loadRecords(ctx context.Context) ([]storedRecord, error) {
-	records, err := c.readRecords(ctx)
+	records, err := c.readRecords(ctx, func(received []storedRecord) { c.session.runLocked(func() { c.applyRecords(received) }) })
 	c.session.runLocked(func() {
 		if c.hasReadFailed = c.hasReadFailed || err != nil; records != nil {
 			c.applyRecords(records)
@@ -374,8 +401,11 @@ func (c *commitRecorder) uploadRecord(ctx context.Context) (err error) {
 	if c.storedID.Swap(c.id) != c.id {
 		c.session.checkpointer.wakeSignal.send()
 	}
-	// The next upload repeats a failed deletion.
-	c.supersededKeys = slices.DeleteFunc(c.supersededKeys, func(key string) bool { return store.DeleteObject(ctx, key) == nil })
+	select {
+	case c.deletionQueue <- c.supersededKeys:
+		c.supersededKeys = nil
+	default:
+	}
 	return nil
 }
 

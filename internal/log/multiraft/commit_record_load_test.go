@@ -89,3 +89,51 @@ func TestRollbackIsDetectedBesideAnUnreadableCommitRecord(t *testing.T) {
 		c.startNodes(c.nodes...)
 	})
 }
+
+// stallRequests blocks the requests with method for the current commit records of nodes.
+func (c *testCluster) stallRequests(method objectstore.Method, nodes ...*testNode) {
+	stalledKeys := map[string]bool{}
+	for _, object := range c.listCommitRecords() {
+		stalledKeys[object.Key] = slices.ContainsFunc(nodes, func(n *testNode) bool { return strings.Contains(object.Key, n.Name) })
+	}
+	c.store.(*objectstore.Memory).SetInterceptor(func(ctx context.Context, actual objectstore.Method, key string, execute func() error) error {
+		if actual == method && stalledKeys[key] && !clock.SleepFor(ctx, time.Minute) {
+			return ctx.Err()
+		}
+		return execute()
+	})
+}
+
+// checkRollbackOfNextWrite requires that all nodes stop after losing a write. beforeStart runs while they are down.
+func (c *testCluster) checkRollbackOfNextWrite(beforeStart func()) {
+	time.Sleep(2 * commitRecordInterval)
+	restoreDisks := copyDisks(c.nodes...)
+	c.writeToAllGroups(1, 64)
+	time.Sleep(2 * commitRecordInterval)
+	c.stopAllNodes()
+	restoreDisks()
+	beforeStart()
+	c.startNodes(c.nodes...)
+	c.checkNoWriteSucceeds()
+	c.stopAllNodes()
+	c.store.(*objectstore.Memory).SetInterceptor(nil)
+	c.acceptDataLoss()
+	c.startNodes(c.nodes...)
+}
+
+func TestRollbackIsDetectedBesideAStalledRead(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		c.checkRollbackOfNextWrite(func() { c.stallRequests(objectstore.MethodGet, c.nodes[2]) })
+	})
+}
+
+func TestRollbackIsDetectedBesideStalledDeletions(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		time.Sleep(2 * commitRecordInterval)
+		c.stopAllNodes()
+		c.stallRequests(objectstore.MethodDelete, c.nodes...)
+		c.startNodes(c.nodes...)
+		c.writeToAllGroups(1, 64)
+		c.checkRollbackOfNextWrite(func() {})
+	})
+}

@@ -103,7 +103,7 @@ func (c *commitRecorder) verifyReceipts(ctx context.Context) error {
 	if len(receipts) == 0 {
 		return nil
 	}
-	records, err := c.readRecords(ctx)
+	records, err := c.readRecords(ctx, func([]storedRecord) {})
 	for r, receipt := range receipts {
 		hasRecord := slices.ContainsFunc(records, func(record storedRecord) bool { return record.id == receipt.RecordID })
 		if !hasRecord && err != nil {
