@@ -118,7 +118,7 @@ now a 429, and work stops 200 ms before it instead of 100. The second run had no
 - **Flush memory.** Of a live heap of 1.7 GB, four parallel flushes held 388 MB of log, 582 MB of copies of their predecessors' log, and 210 MB
   of postings. They now reserve an estimate, so two run. The peak fell by only a tenth, with one to three more writes accepted. The rest
   was not identified; merges and delta flushes reserve nothing.
-- **Hedges** end after 50 ms of metered time. Searches on the shared workers are not metered, and still run twice.
+- **Hedges** end after 50 ms of metered time. Searches on the shared workers were not metered, and ran twice: see [B59](b59-repeated-batch-queries.md).
 
 The guess that compactors cause the latency was mostly wrong. In `integer-arrays` they were idle for the first 8 s. With `nice` 10 for them,
 `updates-of-collections` gave 197, 181 and 153 ms against 273, 230 and 245 on a busy machine. A trace there shows a log node's RPC readers and

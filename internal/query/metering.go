@@ -82,13 +82,14 @@ func (e *executor) admitAndExecuteOperation(ctx context.Context, op *operation) 
 // meteredRead charges the CPU time and the memory of one read of tables.
 type meteredRead struct {
 	overload.Meter
-	op *operation
+	op        *operation
+	startTime time.Time
 	// admissionErr is the last error of admitResult.
 	admissionErr error
 }
 
 func (e *executor) startMeteredRead(ctx context.Context, op *operation) *meteredRead {
-	read := &meteredRead{op: op}
+	read := &meteredRead{op: op, startTime: time.Now()}
 	read.Start(ctx, e.scheduler, op.key.Collection.Tenant)
 	if op.isHedge {
 		read.LimitTime(maxHedgedWork)
@@ -115,7 +116,7 @@ func (r *meteredRead) prepareRead(rowCount int) (*filter.Filter, error) {
 // admitResult is a table.AdmitResultFunc.
 func (r *meteredRead) admitResult(sizeBytes int) error {
 	op := r.op
-	if op.maxUnreservedBytes > 0 && sizeBytes > op.maxUnreservedBytes && overload.GetRequest(&r.Meter).IsForwarded() && r.GetUsedTime() < maxRepeatedWork {
+	if op.maxUnreservedBytes > 0 && sizeBytes > op.maxUnreservedBytes && overload.GetRequest(&r.Meter).IsForwarded() && r.isRepeatable() {
 		if len(op.snapshot.Partitions) > 0 {
 			sizeBytes = min(MaxResultBytes, sizeBytes<<op.snapshot.PartitionBits/len(op.snapshot.Partitions))
 		}
@@ -124,6 +125,14 @@ func (r *meteredRead) admitResult(sizeBytes int) error {
 		r.admissionErr = r.Charge(time.Duration(sizeBytes) * resultByteCost)
 	}
 	return r.admissionErr
+}
+
+// isRepeatable reports whether the read is cheap, and its deadline leaves twice the time that it took. Waits for slots
+// and memory do not count, because an overload would then exempt every result from its reservation.
+func (r *meteredRead) isRepeatable() bool {
+	duration := time.Since(r.startTime) - r.GetQueueTime()
+	deadline, hasDeadline := r.Deadline()
+	return r.GetUsedTime() < maxRepeatedWork && (!hasDeadline || duration < max(maxRepeatedWork, time.Until(deadline)/2))
 }
 
 // isRefused reports whether the read ended for a reason other than its tables.

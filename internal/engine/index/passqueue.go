@@ -40,6 +40,8 @@ type searchSchedule struct {
 	pendingUnitCount int
 	isEager          bool
 	done             chan struct{}
+	// workerTime sums the search's shares of the finished units.
+	workerTime time.Duration
 }
 
 // scanSchedule is the part of a codeScan that belongs to the passQueue.
@@ -87,6 +89,7 @@ type workUnit struct {
 	scans    []*codeScan
 	index    int
 	isShared bool
+	duration time.Duration
 }
 
 func (u *workUnit) runScans(scratch *scanScratch) (err error) {
@@ -214,6 +217,7 @@ func (q *passQueue) takeUnit(unit *workUnit) {
 // finishUnit reports whether unit was the last of a search.
 func (q *passQueue) finishUnit(unit *workUnit) (hasFinishedSearch bool) {
 	for _, scan := range unit.scans {
+		scan.search.workerTime += unit.duration / time.Duration(len(unit.scans))
 		hasFinishedSearch = q.reducePendingUnits(scan.search, 1) || hasFinishedSearch
 	}
 	clear(unit.scans)

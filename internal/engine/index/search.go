@@ -121,6 +121,9 @@ func (s *Searcher) Search(ctx context.Context, query Query, parts []Part, destin
 	if query.Count <= 0 {
 		return destination, nil
 	}
+	if err := overload.GetMeter(ctx).CheckTimeLimit(); err != nil {
+		return destination, err
+	}
 	state := searchPool.Get().(*search)
 	err := state.collectCandidates(ctx, s, query, parts, infinity)
 	if err == nil {

@@ -97,6 +97,7 @@ func (s *Searcher) submitScans(state *search, shared, unshared []*codeScan) bool
 func (s *Searcher) waitForScans(ctx context.Context, state *search) error {
 	select {
 	case <-state.done:
+		state.meter.AddDelegatedTime(state.workerTime)
 		return state.scanErr
 	case <-ctx.Done():
 	}
@@ -148,7 +149,9 @@ func (s *Searcher) runWorker() {
 		s.runningWorkerCount++
 		s.wakeWorkerLocked()
 		s.mutex.Unlock()
+		startTime := time.Now()
 		err := unit.runScans(scratch)
+		unit.duration = time.Since(startTime)
 		s.mutex.Lock()
 		if err != nil {
 			scratch = new(scanScratch)

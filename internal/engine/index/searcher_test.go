@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 var getLargeSet = sync.OnceValues(func() (*dataset, Part) {
@@ -152,4 +153,38 @@ func TestUnsharedScansFormFewUnitsInArrivalOrder(t *testing.T) {
 	if len(queue.passes) > 0 || queue.unsharedPassCount != 0 {
 		t.Errorf("pass_count=%d unshared_pass_count=%d, expected 0", len(queue.passes), queue.unsharedPassCount)
 	}
+}
+
+func TestWorkerTimeEndsALimitedMeterAtItsNextSearch(t *testing.T) {
+	data, part := getLargeSet()
+	synctest.Test(t, func(t *testing.T) {
+		searcher, query := newSearcherWithoutWorkers(), Query{Vector: data.queries[0], Count: 1}
+		var meter overload.Meter
+		meter.Start(t.Context(), overload.NewScheduler(overload.Config{}, nil), "tenant")
+		defer meter.Stop()
+		meter.LimitTime(time.Second)
+		var client sync.WaitGroup
+		client.Go(func() {
+			if results, err := searcher.Search(&meter, query, []Part{part}, nil); err != nil || len(results) != 1 {
+				t.Errorf("result_count=%d error=%v after a complete scan, expected 1", len(results), err)
+			}
+		})
+		synctest.Wait()
+		searcher.mutex.Lock()
+		for scratch := new(scanScratch); searcher.queue.getEarliestPass() != nil; {
+			var unit workUnit
+			searcher.queue.takeUnit(&unit)
+			if err := unit.runScans(scratch); err != nil {
+				t.Error(err)
+			}
+			unit.duration = time.Second
+			searcher.queue.finishUnit(&unit)
+		}
+		searcher.mutex.Unlock()
+		searcher.Close()
+		client.Wait()
+		if _, err := searcher.Search(&meter, query, []Part{part}, nil); err == nil || meter.GetUsedTime() < time.Second {
+			t.Errorf("error=%v used_time=%v, expected an error after at least 1s", err, meter.GetUsedTime())
+		}
+	})
 }

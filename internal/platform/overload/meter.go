@@ -35,6 +35,8 @@ type Meter struct {
 	// pendingWork is the estimate of the work since the last yield.
 	pendingWork time.Duration
 	err         error
+	// delegatedTime is the CPU time of goroutines without a Meter, and queueTime the wait for slots and memory.
+	delegatedTime, queueTime time.Duration
 
 	// hasSlot and the fields below change only under the pool's mutex.
 	hasSlot atomic.Bool
@@ -105,7 +107,9 @@ func (m *Meter) Charge(estimate time.Duration) error {
 // ReserveMemory precedes an allocation that lasts until the end of the Request. Its error is like that of Charge.
 func (m *Meter) ReserveMemory(sizeBytes int) error {
 	if m != nil && m.err == nil && sizeBytes > SmallAllocationBytes {
+		startTime := time.Now()
 		m.err = GetRequest(m.Context).ReserveMemory(m, sizeBytes)
+		m.queueTime += time.Since(startTime)
 	}
 	return m.GetError()
 }
@@ -118,11 +122,34 @@ func (m *Meter) GetError() error {
 	return m.err
 }
 
-// GetUsedTime returns the CPU time up to the last yield.
+// AddDelegatedTime records the CPU time that goroutines without a Meter have used for the computation. Charge
+// disregards it, so that their finished work is not discarded.
+func (m *Meter) AddDelegatedTime(duration time.Duration) {
+	if m != nil {
+		m.delegatedTime += duration
+	}
+}
+
+// CheckTimeLimit precedes work that may be delegated. Its error is like that of Charge, and also counts the delegated time.
+func (m *Meter) CheckTimeLimit() error {
+	if m != nil && m.err == nil && m.maxTime > 0 && m.GetUsedTime() >= m.maxTime {
+		m.err = m.newTimeLimitError()
+	}
+	return m.GetError()
+}
+
+func (m *Meter) newTimeLimitError() error {
+	return newOverloadedError("the computation reached max_cpu_time=%v", m.maxTime)
+}
+
+// GetQueueTime returns how long the computation has waited for slots and memory.
+func (m *Meter) GetQueueTime() time.Duration { return m.queueTime }
+
+// GetUsedTime returns the CPU time up to the last yield, and the delegated time.
 func (m *Meter) GetUsedTime() time.Duration {
 	m.pool.mutex.Lock()
 	defer m.pool.mutex.Unlock()
-	return m.usedTime
+	return m.usedTime + m.delegatedTime
 }
 
 // Stop ends the computation. A later Charge continues it, and needs another Stop.
@@ -172,14 +199,16 @@ func (m *Meter) renewSlot(ctx context.Context, deadline time.Time) error {
 	}
 	if m.returnSlotLocked(); m.maxTime > 0 && m.usedTime >= m.maxTime {
 		pool.dispatchLocked()
-		return newOverloadedError("the computation reached max_cpu_time=%v", m.maxTime)
+		return m.newTimeLimitError()
 	}
 	if pool.waiterCount > 0 || pool.tryTakeSlotLocked(m.owner) != decisionGrant {
 		request := waiter{priority: m.sequence}
 		if m.usedTime >= maxShortWork {
 			request.priority += lowPriority
 		}
-		if err := pool.waitLocked(ctx, m.owner, request, deadline); err != nil {
+		startTime := time.Now()
+		err := pool.waitLocked(ctx, m.owner, request, deadline)
+		if m.queueTime += time.Since(startTime); err != nil {
 			return err
 		}
 	}
@@ -239,6 +268,8 @@ func RunWorkers(ctx context.Context, workerCount int, work func(context.Context)
 		defer parent.pool.mutex.Unlock()
 		for index := range meters {
 			parent.usedTime, parent.err = parent.usedTime+meters[index].usedTime, cmp.Or(parent.err, meters[index].err)
+			parent.delegatedTime += meters[index].delegatedTime
+			parent.queueTime += meters[index].queueTime / time.Duration(workerCount)
 		}
 	}
 	return err

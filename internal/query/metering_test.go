@@ -1,0 +1,42 @@
+package query
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
+)
+
+func TestForwardedReadIsRepeatedOnlyIfItsDeadlineAllows(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		queueDuration, fetchDuration time.Duration
+		expectedCode                 errcode.Code
+	}{
+		"short_fetches": {0, 2 * time.Second, errcode.ReservationRequired},
+		"long_fetches":  {0, 6 * time.Second, errcode.OK},
+		"overload":      {6 * time.Second, 0, errcode.ReservationRequired},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				e := executor{scheduler: overload.NewScheduler(overload.Config{ProcessorCount: 2}, nil)}
+				ctx, cancel := statemachine.LimitDeadline(t.Context())
+				defer cancel()
+				request, err := e.scheduler.AdmitForwardedRequest(ctx, "")
+				requireNoError(t, err)
+				defer request.Close()
+				earlierRead := e.startMeteredRead(ctx, &operation{})
+				requireNoError(t, earlierRead.Charge(time.Millisecond))
+				time.AfterFunc(testCase.queueDuration, earlierRead.Stop)
+
+				read := e.startMeteredRead(request.AttachTo(ctx), &operation{maxUnreservedBytes: overload.SmallAllocationBytes})
+				defer read.Stop()
+				requireNoError(t, read.Charge(time.Millisecond))
+				requireNoError(t, (*createDelay(testCase.fetchDuration))(&read.Meter))
+				requireCode(t, read.admitResult(2*overload.SmallAllocationBytes), testCase.expectedCode)
+			})
+		})
+	}
+}
