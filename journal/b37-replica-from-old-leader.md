@@ -21,13 +21,13 @@ which was already documented as unsafe, and a snapshot that still lists the repl
 **Cost.** No further request, and no change of a format or protocol.
 
 **What remains.** The move still stalls if the upgraded node has restarted again before it gets the replica (that script without `--control`).
-These options were rejected by reasoning.
+These options were rejected, all but the third by reasoning.
 
 | Option | Why not |
 |---|---|
 | Accept such a learner in every process | A node could create the replica, acknowledge entries as a voter, be rolled back, and create it again from a stale leader's snapshot. It would then vote without those entries |
 | Claim each such replica in the object store | `49a45f1` also drops the name from an upgraded leader's entry, whose replica was created without a claim. Claiming every replica would stop all moves during an outage of the store |
-| Accept it as unconfirmed, so that it polls | The poll replies of `49a45f1` have no term and no log position, and all other members may run that release |
+| Accept it as unconfirmed, so that it polls | A poll needs every member, and so the dead node. A prototype passed `--case drain`, which fails without it, but still stalled after a kill (one run each). It was not kept, because it widens the restart rule and leaves the replacement stalled. Omitting a silent member is [unsafe in general](restart-rule.md#options) |
 | Transfer the leadership, or select another node | Here no voter of the shard is upgraded, and no other node is left |
 | Report the node as ready | The operator would restart the next node while the shard has only two running replicas |
 
