@@ -122,3 +122,32 @@ func TestLeadershipDoesNotReturnToANodeWhoseRoundTripExceedsTheElectionTimeout(t
 		c.waitUntilLeaderIs(true, c.nodes[0], 10*time.Second)
 	})
 }
+
+// Small entries share the connection of the heartbeats, so the node loses group 0 whenever it leads it. Group 1 is idle.
+func TestLeadershipDoesNotKeepReturningToANodeWithASaturatedLink(t *testing.T) {
+	runCluster(t, 3, 3, 2, func(t *testing.T, c *testCluster) {
+		node := c.nodes[0]
+		c.setPlacement(0, c.nodes...)
+		c.setPlacement(1, c.nodes...)
+		isLeadingIdleGroup := func() bool { return node.getApplication(1).replica.GetStatus().IsLeader }
+		c.checkConvergence()
+		c.waitUntil("the node leads group=1", 10*time.Second, isLeadingIdleGroup)
+		c.network.SetBandwidth(node.Address, 50_000)
+		for range 2 {
+			c.waitUntilLeaderIs(true, node, 10*time.Second)
+			if delay := node.host.GetDelay(); delay >= time.Second {
+				t.Errorf("delay=%v before the second loss, expected less than 1s", delay)
+			}
+			node.getApplication(0).submitCommand(c.lastCommandID.Add(1), 100_000)
+			c.waitUntilLeaderIs(false, node, 2*time.Second)
+		}
+		time.Sleep(time.Second)
+		expectedCount := node.getCounter("logvec_raft_elections_won_total")
+		time.Sleep(6 * time.Second)
+		if count, delay := node.getCounter("logvec_raft_elections_won_total"), node.host.GetDelay(); count != expectedCount || delay < time.Second {
+			t.Errorf("election_count=%v delay=%v, expected %v and at least 1s", count, delay, expectedCount)
+		}
+		c.network.SetBandwidth(node.Address, 0)
+		c.waitUntilLeaderIs(true, node, 10*time.Second)
+	})
+}

@@ -96,6 +96,7 @@ type latencyMonitor struct {
 	// A sample is the maximum of one probeInterval, so that the median shows a node that stalls only part of the time.
 	syncDurations, tickLatenesses latencyWindow
 	longestTickLateness           time.Duration
+	unstableEndTick               int64
 	starvationDetector
 }
 
@@ -135,6 +136,9 @@ func (l *latencyMonitor) measureLatencies() {
 		getKnownLatency(l.syncDurations.getMedian(now))/syncDivisor
 	if s.isDiskFull() {
 		delay += fullDiskDelay
+	}
+	if s.isUnstable() {
+		delay += unstableDelay
 	}
 	s.host.delay.Store(int64(delay))
 	s.host.metrics.delaySeconds.Set(delay.Seconds())

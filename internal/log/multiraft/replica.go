@@ -82,6 +82,7 @@ type Replica struct {
 	// forcedHandoverTick, if not 0, is when forceHandover is due. The replica then does not campaign until campaignPauseEndTick.
 	forcedHandoverTick, campaignPauseEndTick int64
 	lastLargeAppendTick                      int64
+	quorumLosses                             quorumLossHistory
 }
 
 func (s *session) newReplica(group statemachine.ShardID, state replicaState) *Replica {

@@ -87,6 +87,9 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		}
 		trimCommittedEntries(&m.message, r.node.BasicStatus().GetCommit())
 	case raftpb.MsgPreVote:
+		if r.leadership.IsLeader {
+			r.quorumLosses.lastTimeoutTick = s.tickCount
+		}
 		if r.contestPreVote(m) {
 			return
 		}

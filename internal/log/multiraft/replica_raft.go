@@ -87,6 +87,9 @@ func (r *Replica) tickRaft() {
 	r.recentLastIndexes[r.session.tickCount%maxSuccessorLagTicks] = r.log.getLastIndex()
 	r.recentCommittedBytes[r.session.tickCount%maxSuccessorLagTicks] = 0
 	r.isSilenced = r.leaderID == r.id && !r.hasHeardQuorum()
+	if r.isSilenced {
+		r.quorumLosses.lastTimeoutTick = r.session.tickCount
+	}
 	r.tickRestart()
 	r.repeatLostReadRound()
 	if r.leaderID != r.id {
@@ -238,6 +241,8 @@ func (r *Replica) setLeadership(leadership Leadership) {
 		r.session.logger.Info("became leader", "group", r.group, "term", r.term)
 		r.session.host.metrics.electionsWon.Inc()
 		r.configChangeIndex = r.appliedIndex
+	} else if r.leadership.IsLeader {
+		r.recordLeadershipEnd()
 	}
 	r.leadership, r.uncommittedBytes, r.handoverPauseEndTick, r.forcedHandoverTick = leadership, 0, 0, 0
 	r.publishStatus()
