@@ -22,6 +22,10 @@ const (
 	MinReservation = 500 * time.Millisecond
 	// maxReservation leaves a delayed write half of statemachine.RequestTimeout.
 	maxReservation = statemachine.RequestTimeout / 2
+	// A reservation that has waited for paced appends starts a series: the waiting reservations follow it before any
+	// append, because each would otherwise wait for another pacing delay. The series lasts at most as long as that wait,
+	// and at most maxSeriesDuration.
+	maxSeriesDuration = statemachine.Time(time.Second)
 )
 
 // AppendCondition is the precondition of AppendIfUnchanged. It ends a command: Filter, its uint32 length, and two uint64.
@@ -126,8 +130,14 @@ type reservation struct {
 	token              uint64
 	startTime, endTime statemachine.Time
 	// resumeTime is when every append that the reservation delayed has asked again. The next reservation waits
-	// for it, so that a series of reservations cannot starve the appends.
+	// for it, unless it continues a series, so that reservations cannot starve the appends.
 	resumeTime statemachine.Time
+	// handoverTime is when the waiting reservations have asked again, and at most seriesEndTime. They precede appends until then.
+	handoverTime, seriesEndTime statemachine.Time
+}
+
+func (r *reservation) delaysAppends(now statemachine.Time) bool {
+	return now < max(r.endTime, r.handoverTime)
 }
 
 // getRetryAdmission polls less often as the reservation ages.
@@ -141,14 +151,24 @@ type reservationTable map[collection.ID]reservation
 // reserveCollection delays the request until pacingEndTime, so that it follows the appends that were already admitted.
 func (t reservationTable) reserveCollection(request *prepareRequest, pacingEndTime, now statemachine.Time) statemachine.Admission {
 	id := request.Reference.ID
-	if current := t[id]; now < current.resumeTime && now >= current.endTime || now < current.endTime && current.token != request.Token {
-		return current.getRetryAdmission(now)
+	current := t[id]
+	if now < current.endTime && current.token != request.Token {
+		admission := current.getRetryAdmission(now)
+		// waitPollInterval covers a late timer.
+		current.handoverTime = max(current.handoverTime, min(now+statemachine.Time(admission.Delay+waitPollInterval), current.seriesEndTime))
+		t[id] = current
+		return admission
+	}
+	startTime := max(now, pacingEndTime)
+	if !current.delaysAppends(now) {
+		if now < current.resumeTime {
+			return current.getRetryAdmission(now)
+		}
+		current.seriesEndTime = startTime + min(startTime-now, maxSeriesDuration)
 	}
 	t.removeExpiredSample(now)
-	startTime := max(now, pacingEndTime)
-	t[id] = reservation{
-		token: request.Token, startTime: now, endTime: startTime + statemachine.Time(min(request.Reservation, maxReservation)), resumeTime: t[id].resumeTime,
-	}
+	current.token, current.startTime, current.endTime = request.Token, now, startTime+statemachine.Time(min(request.Reservation, maxReservation))
+	t[id] = current
 	return statemachine.Admission{Delay: time.Duration(startTime - now)}
 }
 
@@ -156,7 +176,7 @@ func (t reservationTable) reserveCollection(request *prepareRequest, pacingEndTi
 func (t reservationTable) removeExpiredSample(now statemachine.Time) {
 	remainingCount := 4
 	for id, sampled := range t {
-		if now >= max(sampled.endTime, sampled.resumeTime) {
+		if now >= sampled.resumeTime && !sampled.delaysAppends(now) {
 			delete(t, id)
 		}
 		if remainingCount--; remainingCount == 0 {
@@ -187,7 +207,7 @@ func (t reservationTable) checkAppend(
 		return t.checkCondition(c, writer, condition, now)
 	}
 	current, exists := t[c.id]
-	if now >= current.endTime && !writer.hasConditionalAppend && isCommuting {
+	if !current.delaysAppends(now) && !writer.hasConditionalAppend && isCommuting {
 		return statemachine.Admission{}, nil
 	}
 	if !exists {

@@ -1,0 +1,45 @@
+package shard
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/record"
+)
+
+func TestWaitingReservationsShareOnePacingDelay(t *testing.T) {
+	const deleterCount, loadDuration, maxWaitDuration = 6, 15 * time.Second, 5 * time.Second
+	// With a pause, one series serves all waiting deletes. Without one, the series must end so that appends proceed.
+	for _, pauseDuration := range []time.Duration{1500 * time.Millisecond, 0} {
+		runWithFixture(t, Config{MaxBacklogRecords: 100_000, CompactionRate: 1}, func(f *fixture) {
+			reference := f.createCollection(1, "tenant")
+			f.appendRecords(reference, 86_000)
+			endTime := time.Now().Add(loadDuration)
+			var deleters sync.WaitGroup
+			defer deleters.Wait()
+			for token := range uint64(deleterCount) {
+				deleters.Go(func() {
+					for time.Sleep(time.Millisecond); time.Now().Before(endTime); time.Sleep(pauseDuration) {
+						startTime := time.Now()
+						headOffset, err := f.client.ReserveAppend(f.Context(), reference, token+1, MinReservation)
+						if time.Sleep(20 * time.Millisecond); err == nil {
+							err = f.client.AppendIfUnchanged(f.Context(), reference, makeBatch(record.OperationDeleteWhere, 1, 0), AppendCondition{Token: token + 1, HeadOffset: headOffset})
+						}
+						if pauseDuration > 0 && (err != nil || time.Since(startTime) > maxWaitDuration) {
+							f.Errorf("delete: error=%v after %v, expected success within %v", err, time.Since(startTime), maxWaitDuration)
+						}
+					}
+				})
+			}
+			for time.Now().Before(endTime) {
+				startTime := time.Now()
+				err := f.tryAppend(reference, record.OperationUpsert, 100)
+				if elapsed := time.Since(startTime); err != nil || elapsed < maxPacingDelay || elapsed > maxWaitDuration {
+					f.Errorf("append: error=%v after %v, expected success after %v to %v", err, elapsed, maxPacingDelay, maxWaitDuration)
+					return
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,22 @@
+# B61: deletes by filter failed beside a paced bulk load
+
+**Found by** an independent test of histories (`deletes_by_filter_fail_beside_paced_load.py`).
+
+**Symptom.** With the backlog near 90% and one deleting client on each of four query nodes, a third of the deletes got 429, and the others took 6 s.
+
+**Cause.** A reservation waits up to 3 s for the paced appends. The appends that it delayed were admitted and paced before the next one, so each node's reservation cost another 3 s.
+
+**Fix.** After such a wait, the waiting reservations run in series before any append, for at most as long as that wait, and at most 1 s. Without pacing, the order is unchanged.
+Only `Admit` changed, and not its check of the head offset.
+
+**Result.** Twelve runs had no error, with a median of about 3 s per delete; four runs without the fix each had 6 to 8. Of six more runs beside compilations on the same cores, three had one or two 429s.
+
+**Test.** `TestWaitingReservationsShareOnePacingDelay` fails without the fix, and also without the bound on the series.
+
+**Cost.** A paced collection's appends can wait 1 s longer for reservations.
+
+**Tried.** Admitting appends while a reservation waits, with their pacing cut off at its start, halved the latency of the deletes. But the load then reached the backlog limit
+more often, and five of eight runs refused an `add`. It was discarded.
+
+**What remains.** The slowest `add` of a run still takes 7 to 9.6 s, against 6.8 s beside deletes by ID, so one can reach its deadline. Presumably it waits at the backlog limit and then for a reservation.
+A delete that misses a series waits for the next one.
