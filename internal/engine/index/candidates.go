@@ -29,16 +29,13 @@ type candidateSet struct {
 	minDistance float64
 	// hasFixedThreshold keeps upper bounds from lowering the threshold.
 	hasFixedThreshold bool
-	// hasDuplicates is set once the best rows were closer to each other than distinct rows are.
-	hasDuplicates atomic.Bool
 
 	// mutex guards the fields below while workers scan. A search without workers owns them.
 	mutex       sync.Mutex
 	upperBounds nearestRows
 	// rows holds lower bounds.
-	rows          []scoredRow
-	pruneLength   int
-	minUpperBound float64
+	rows        []scoredRow
+	pruneLength int
 	// deferred is indexed by part. It is nil until a row is deferred.
 	deferred []deferredRows
 }
@@ -48,8 +45,7 @@ func (c *candidateSet) reset(count int, minDistance, exactThreshold float64) {
 	c.upperBounds.reset(count)
 	c.rows, c.pruneLength, c.minDistance = c.rows[:0], minPruneLength, minDistance
 	c.threshold.Store(math.Float64bits(exactThreshold))
-	c.minUpperBound, c.deferred, c.hasFixedThreshold = infinity, nil, exactThreshold < infinity
-	c.hasDuplicates.Store(false)
+	c.deferred, c.hasFixedThreshold = nil, exactThreshold < infinity
 }
 
 func (c *candidateSet) getThreshold() float64 { return math.Float64frombits(c.threshold.Load()) }
@@ -78,10 +74,6 @@ func (c *candidateSet) addRowLocked(partIndex int, row boundedRow) {
 	c.upperBounds.addRow(scoredRow{row.upper, int32(partIndex), row.row})
 	if !c.hasFixedThreshold {
 		c.lowerThresholdLocked(c.upperBounds.limit)
-	}
-	c.minUpperBound = min(c.minUpperBound, row.upper)
-	if row.upper < infinity && c.upperBounds.limit-c.minUpperBound < getDuplicateSpread(c.upperBounds.capacity)*(row.upper-row.lower) {
-		c.hasDuplicates.Store(true)
 	}
 	if len(c.rows) >= c.pruneLength {
 		c.pruneRowsLocked()

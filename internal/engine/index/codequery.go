@@ -32,8 +32,7 @@ type codeQuery struct {
 	uncentered                    []float32
 	originProduct, uncenteredNorm float64
 	// distance = distanceScale*score
-	distanceScale        float64
-	nibbleDeviationCount float64
+	distanceScale float64
 	// distanceError bounds the rounding of an exact distance, as a score.
 	distanceError float64
 
@@ -47,7 +46,7 @@ type codeQuery struct {
 func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables bool) bool {
 	scale := getRowScale(q.space, q.inputScale, values)
 	c.isInnerProduct, c.distanceScale = q.space == collection.SpaceInnerProduct, 1
-	c.nibbleDeviationCount, c.distanceError = getNibbleDeviationCount(q.dimension), 0
+	c.distanceError = 0
 	switch q.space {
 	case collection.SpaceL2:
 		c.distanceScale = 2 / (scale * scale)
@@ -102,8 +101,8 @@ type centroidTerms struct {
 	signDeviation, minSignMargin, nibbleMargin float64
 }
 
-func (t *centroidTerms) getSignMargin(deviationCount float64) float32 {
-	return float32(max(deviationCount*t.signDeviation, t.minSignMargin))
+func (t *centroidTerms) getSignMargin() float32 {
+	return float32(max(marginDeviationCount*t.signDeviation, t.minSignMargin))
 }
 
 func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
@@ -125,7 +124,7 @@ func (c *codeQuery) deriveTerms(base, squaredDistance float64) centroidTerms {
 		roundingError: c.distanceError + relativeRoundingError*math.Abs(base) + minResidualNorm*(minResidualNorm+math.Sqrt(squaredDistance)),
 		signDeviation: computeDeviation(signErrorFactor, c.tables.GetErrorDeviation()),
 		minSignMargin: queryDeviationCount * c.tables.GetErrorDeviation(),
-		nibbleMargin:  max(c.nibbleDeviationCount*computeDeviation(nibbleErrorFactor, c.byteErrorDeviation), queryDeviationCount*c.byteErrorDeviation),
+		nibbleMargin:  max(marginDeviationCount*computeDeviation(nibbleErrorFactor, c.byteErrorDeviation), queryDeviationCount*c.byteErrorDeviation),
 	}
 }
 

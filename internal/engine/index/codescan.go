@@ -25,10 +25,8 @@ const (
 
 // scanScratch holds the buffers of one scanning goroutine.
 type scanScratch struct {
-	pipeline    scanPipeline
-	scanIndexes []int
-	// refinedCounts is parallel to the scans of the running work unit.
-	refinedCounts []int
+	pipeline      scanPipeline
+	scanIndexes   []int
 	rows          [batchRowCount]uint32
 	positions     [tileRowCount]uint32
 	products      [tileRowCount]float32
@@ -147,7 +145,6 @@ func runWholeScan(scans []*codeScan, scratch *scanScratch) {
 	case !c.prepareQuery(&scratch.query):
 		c.search.addUnboundedRows(c.partIndex, &c.filter, scratch)
 	case c.method == scanNearestLists:
-		scratch.refinedCounts = resizeSlice(scratch.refinedCounts, 1)
 		c.scanNearestLists(scratch)
 	case c.index == nil:
 		c.gatherSetRows(scratch)

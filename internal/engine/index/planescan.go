@@ -58,7 +58,7 @@ func (s *search) matchesPrediction() bool {
 		}
 	}
 	// The cosine is too low by the 4-bit margin of an upper bound, and by the distance of the least bias from the mean.
-	const tolerance = nibbleDeviationCount*nibbleErrorFactor/nibbleMagnitude + maxPlaneSpread/2
+	const tolerance = marginDeviationCount*nibbleErrorFactor/nibbleMagnitude + maxPlaneSpread/2
 	dimension := len(s.query.Vector)
 	return minCosine == infinity || s.resultShare >= 0.5 || minCosine >= computeTailCosine(share, dimension)-tolerance/math.Sqrt(float64(dimension))
 }
@@ -86,7 +86,7 @@ func (c *codeScan) preparePlaneQuery() {
 func (c *codeScan) getMismatchLimit(cosine float64) int {
 	mean, deviation := c.planeQuery.PredictMismatches(min(cosine, maxThresholdCosine))
 	unrelatedMean, unrelatedDeviation := c.planeQuery.PredictUnrelatedMismatches()
-	return int(max(mean+c.getSignDeviationCount()*deviation, unrelatedMean-unrelatedDeviationCount*unrelatedDeviation))
+	return int(max(mean+marginDeviationCount*deviation, unrelatedMean-unrelatedDeviationCount*unrelatedDeviation))
 }
 
 // scanPlaneUnit runs one work unit of a plane scan.
@@ -106,7 +106,7 @@ func (c *codeScan) scanPlaneUnit(unit int, scratch *scanScratch) {
 	scratch.planeOffsets = resizeSlice(scratch.planeOffsets, planeUnitRowCount)
 	list, passed, recordSize := c.index.getList(0), vector.ListPositions(scratch.planeOffsets, masks), c.quantizer.getRecordSize()
 	if cosine > 0 {
-		deviationCount := c.getSignDeviationCount() + windowDeviationCount
+		const deviationCount = marginDeviationCount + windowDeviationCount
 		passed = c.windowQuery.FilterRows(passed, list.records[firstRow*recordSize:], recordSize, min(cosine, maxWindowCosine), deviationCount)
 	}
 	for offsets := range slices.Chunk(passed, len(scratch.products)) {

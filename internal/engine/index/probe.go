@@ -77,5 +77,5 @@ func (c *codeScan) probeList(listIndex int, scratch *scanScratch) (allowedCount 
 		c.query.canSkipList(c.query.scoreCentroid(list.centroid), radius, threshold) {
 		return 0
 	}
-	return c.scanList(&list, 0, scratch)
+	return c.scanList(&list, scratch)
 }

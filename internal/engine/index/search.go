@@ -62,8 +62,6 @@ type Query struct {
 	// Prefetch, if not nil, is called with the rows of a rerank before their FetchFuncs run in turn, so that
 	// it can read them in parallel. Only PartIndex and Row are set.
 	Prefetch func(ctx context.Context, rows []Result) error
-	// PopulationRowCount, if positive, is the number of rows of which the allowed ones are a sample. It selects the error margins.
-	PopulationRowCount int
 	MergeHints
 }
 
@@ -98,7 +96,6 @@ type search struct {
 	isRepeated  bool
 	// scannedRowCount counts the allowed rows of the first 1-bit scans.
 	scannedRowCount atomic.Int64
-	margin          signMargin
 	scans           []*codeScan
 	searchSchedule
 
@@ -229,7 +226,6 @@ func (s *search) runScans(ctx context.Context, searcher *Searcher) error {
 			fullScanCount, allowedCount = fullScanCount+1, allowedCount+scan.filter.allowedCount
 		}
 	}
-	s.margin.reset(&s.query, max(allowedCount, s.query.PopulationRowCount))
 	shared, unshared := s.scans[:fullScanCount], s.scans[fullScanCount:]
 	if sumCosts(shared) < minSharedCost {
 		shared, unshared = nil, s.scans

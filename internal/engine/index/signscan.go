@@ -26,8 +26,8 @@ type signBatch struct {
 type batchMember struct {
 	scan  *codeScan
 	terms centroidTerms
-	// scanIndex is the index of scan in its work unit, and endIndex the end of its rows in offsets.
-	scanIndex, endIndex int
+	// endIndex is the end of its rows in offsets.
+	endIndex int
 }
 
 func (b *signBatch) addMember(member batchMember) {
@@ -42,7 +42,7 @@ func (b *signBatch) scanBlocks(firstBlock, blockCount int, nextBlocks []byte, pe
 		c, terms, masks := b.members[index].scan, &b.members[index].terms, b.masks[index][:blockCount]
 		c.fillAllowedMasks(masks, &b.list, firstBlock)
 		scans[index] = vector.SignScan{
-			Tables: &c.query.tables, Masks: masks, Margin: terms.getSignMargin(c.getSignDeviationCount()),
+			Tables: &c.query.tables, Masks: masks, Margin: terms.getSignMargin(),
 			Limit: c.query.getScoreLimit(terms, c.search.candidates.getThreshold()),
 		}
 	}
@@ -70,7 +70,6 @@ func (b *signBatch) refineRows(scratch *scanScratch) {
 		member := &b.members[index]
 		if member.endIndex > startIndex {
 			member.scan.refinePositions(&b.list, &member.terms, b.firstPosition, b.offsets[startIndex:member.endIndex], scratch)
-			scratch.refinedCounts[member.scanIndex] += member.endIndex - startIndex
 		}
 		startIndex, member.scan = member.endIndex, nil
 	}
@@ -106,7 +105,7 @@ func (p *scanPipeline) refinePendingBatch(scratch *scanScratch) {
 }
 
 // scanList scans list for one query, refines the rows that pass, and returns the number of allowed rows.
-func (c *codeScan) scanList(list *codeList, scanIndex int, scratch *scanScratch) (allowedCount int) {
+func (c *codeScan) scanList(list *codeList, scratch *scanScratch) (allowedCount int) {
 	pipeline, terms := &scratch.pipeline, c.query.computeCentroidTerms(list.centroid)
 	endBlock := list.getEndBlock()
 	for blockIndex := list.start / vector.BlockRowCount; blockIndex < endBlock; {
@@ -114,7 +113,7 @@ func (c *codeScan) scanList(list *codeList, scanIndex int, scratch *scanScratch)
 		blockCount := min(endBlock-blockIndex, 1+scannedCount/(2*vector.BlockRowCount), tileBlockCount)
 		batch := pipeline.getNextBatch()
 		batch.list = *list
-		batch.addMember(batchMember{scan: c, terms: terms, scanIndex: scanIndex})
+		batch.addMember(batchMember{scan: c, terms: terms})
 		pipeline.runNextBatch(blockIndex, blockCount, nil, scratch)
 		pipeline.refinePendingBatch(scratch)
 		if scannedCount < warmUpRowCount {
@@ -135,8 +134,6 @@ func scanUnit(scans []*codeScan, unit int, scratch *scanScratch) {
 		return
 	}
 	firstTile, endTile := unit*unitTileCount, (unit+1)*unitTileCount
-	scratch.refinedCounts = resizeSlice(scratch.refinedCounts, len(scans))
-	clear(scratch.refinedCounts)
 	for tileIndex := firstTile; tileIndex < endTile; tileIndex++ {
 		scanIndexes := scratch.scanIndexes[:0]
 		for scanIndex, c := range scans {
@@ -146,7 +143,7 @@ func scanUnit(scans []*codeScan, unit int, scratch *scanScratch) {
 				scanIndexes = append(scanIndexes, scanIndex)
 			case remainingRowCount > 0:
 				list := c.getTile(tileIndex)
-				c.scanList(&list, scanIndex, scratch)
+				c.scanList(&list, scratch)
 			}
 		}
 		if scratch.scanIndexes = scanIndexes; len(scanIndexes) == 0 {
@@ -168,16 +165,12 @@ func scanUnit(scans []*codeScan, unit int, scratch *scanScratch) {
 				if c.index == nil {
 					terms = c.query.computeCentroidTerms(list.centroid)
 				}
-				batch.addMember(batchMember{scan: c, terms: terms, scanIndex: scanIndex})
+				batch.addMember(batchMember{scan: c, terms: terms})
 			}
 			scratch.pipeline.runNextBatch(list.start/vector.BlockRowCount, tileBlockCount, getShare(nextBlocks, group, groupCount), scratch)
 		}
 	}
 	scratch.pipeline.refinePendingBatch(scratch)
-	for scanIndex, c := range scans {
-		rowCount := min(endTile*tileRowCount, c.filter.rowCount) - firstTile*tileRowCount
-		c.search.margin.recordUnit(rowCount*c.filter.allowedCount/c.filter.rowCount, scratch.refinedCounts[scanIndex])
-	}
 }
 
 // getShare returns part index of count nearly equal parts of values.

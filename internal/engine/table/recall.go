@@ -40,7 +40,7 @@ func (t *Table) MeasureRecall(ctx context.Context, node *filter.Filter, vector [
 		}
 	}
 	v.prepareSearchParts(s, selections)
-	query := index.Query{Space: t.config.Space, Vector: vector, Count: resultCount, PopulationRowCount: selectedCount}
+	query := index.Query{Space: t.config.Space, Vector: vector, Count: resultCount}
 	approximate, err := t.config.Searcher.Search(ctx, query, s.searchParts, nil)
 	if err != nil {
 		return 0, 0, err
