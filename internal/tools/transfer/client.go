@@ -60,8 +60,9 @@ func (c *Client) OpenCollection(ctx context.Context, name, space string) error {
 	if err != nil {
 		return err
 	}
-	// A wrong address fails at once, instead of after RetryTimeout.
-	for _, endpoint := range c.Endpoints {
+	// A wrong address fails at once, instead of after RetryTimeout. One attempt cannot tell it from a lost response.
+	const attemptsPerEndpoint = 3
+	for _, endpoint := range slices.Repeat(c.Endpoints, attemptsPerEndpoint) {
 		var attempt attemptResult
 		if attempt, err = c.sendAttempt(ctx, endpoint, "", body); attempt.isRetryable && attempt.response != nil {
 			attempt.response, err = c.sendRequest(ctx, "", body)

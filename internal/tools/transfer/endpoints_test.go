@@ -38,3 +38,15 @@ func TestClientAvoidsASilentEndpointWhileAnotherWorks(t *testing.T) {
 		requireNoError(t, client.UpsertRecords(t.Context(), nil))
 	})
 }
+
+func TestOpenCollectionRepeatsALostResponseWithoutWaitingForAWrongAddress(t *testing.T) {
+	for _, lastStatus := range []int{http.StatusOK, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			transport := &scriptedTransport{statuses: []int{0, lastStatus}, start: time.Now()}
+			client := Client{HTTPClient: &http.Client{Transport: transport}, Endpoints: []string{"http://a"}, RetryTimeout: time.Hour}
+			if err := client.OpenCollection(t.Context(), "notes", ""); (err == nil) != (lastStatus == http.StatusOK) || time.Since(transport.start) > 0 {
+				t.Errorf("last_status=%d: error=%v after %v", lastStatus, err, time.Since(transport.start))
+			}
+		})
+	}
+}
