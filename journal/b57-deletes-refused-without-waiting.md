@@ -12,3 +12,6 @@ A delete must not restart the wait of other writes, because it passes their limi
 **Tests.** `TestDeletesWaitAtEveryArrivalAtTheLimit` and `TestWaitAtALimitRestartsOnlyAfterAnIdlePeriod`.
 
 **Cost.** While compaction is down, a client that pauses for 7 s between writes waits 7 s for each refusal.
+
+**Follow-up.** An independent test of the fix showed that small deletes extended a large one's wait to its deadline (`large_delete_waits_until_deadline.py`).
+Only an append of at least the blocked delete's size now resets it (`TestSmallDeletesDoNotExtendTheWaitOfALargeOne`).

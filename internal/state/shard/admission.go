@@ -46,6 +46,8 @@ type writerState struct {
 	isBlocked bool
 	// Blocked appends wait until these times, which are zero until one is blocked. Deletes have higher limits, and so their own.
 	waitEndTime, deleteWaitEndTime statemachine.Time
+	// blockedDeleteBytes is the size of the last blocked delete. A smaller one that passes does not end its wait.
+	blockedDeleteBytes uint64
 	// exceedsBacklog means that the limit is one of the collection's own.
 	exceedsBacklog bool
 	// A waiting append calls Admit once per waitPollInterval, so the calls in one interval count the waiters.
@@ -201,7 +203,9 @@ func (a *admitter) admitAppend(command *statemachine.Command, condition *AppendC
 	if usedBytes, limitBytes := log.ChargeTenant(tenant.name, len(command.Body), maxDiskUsage); usedBytes > limitBytes {
 		return a.blockAppendLocked(id, limitUsage{"tenant_wal_bytes", float64(usedBytes), float64(limitBytes)}, size.bytes, isDelete, command.Time)
 	}
-	writer.deleteWaitEndTime = 0
+	if size.bytes >= writer.blockedDeleteBytes {
+		writer.deleteWaitEndTime = 0
+	}
 	if writer.isBlocked && !isDelete {
 		writer.isBlocked = false
 		a.blockedCount--
@@ -252,7 +256,7 @@ func (a *admitter) blockAppendLocked(id collection.ID, limit limitUsage, byteCou
 	}
 	waitEndTime := &writer.waitEndTime
 	if isDelete {
-		waitEndTime = &writer.deleteWaitEndTime
+		waitEndTime, writer.blockedDeleteBytes = &writer.deleteWaitEndTime, byteCount
 	}
 	*waitEndTime = cmp.Or(*waitEndTime, now+maxWaitTime)
 	writer.exceedsBacklog = limit.name == "backlog_records" || limit.name == "backlog_bytes"

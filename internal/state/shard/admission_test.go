@@ -105,6 +105,19 @@ func TestWaitAtALimitRestartsOnlyAfterAnIdlePeriod(t *testing.T) {
 	})
 }
 
+func TestSmallDeletesDoNotExtendTheWaitOfALargeOne(t *testing.T) {
+	runWithFixture(t, Config{MaxBacklogRecords: 1000}, func(f *fixture) {
+		reference := f.createCollection(1, "a")
+		f.appendRecords(reference, 1000)
+		time.AfterFunc(5*time.Second, func() { f.expectCode(f.tryAppend(reference, record.OperationDelete, 1), errcode.OK) })
+		startTime := time.Now()
+		f.expectCode(f.tryAppend(reference, record.OperationDelete, 500), errcode.Overloaded)
+		if duration := time.Since(startTime).Round(time.Second); duration != time.Duration(maxWaitTime) {
+			f.Errorf("refused after %v, expected %v", duration, time.Duration(maxWaitTime))
+		}
+	})
+}
+
 func TestDeltaSegmentsCountAsBacklog(t *testing.T) {
 	runWithFixture(t, Config{FlushAge: time.Second, MaxBacklogRecords: 100, CompactionRate: 1000}, func(f *fixture) {
 		reference := f.createCollection(1, "a")
