@@ -15,3 +15,5 @@ instead of once per hour.
 **Follow-up.** An independent test of histories deleted records and added the same IDs within one flush (`readded_ids_stay_in_storage_quota.py`).
 Such a row is counted neither as a tombstone nor as an overwrite. A requested purge now ignores the counts
 (`TestRequestedPurgeMergesWithoutCountedDeadRows`). The partitions of a tenant that reaches its quota are thus rewritten at once instead of within an hour.
+A test of that fix found that each flush then rewrote unchanged partitions too (`quota_rewrites_unchanged_partitions.py`). The merge now needs a newer row or tombstone
+(`TestRequestedPurgeSkipsAnUnchangedPartition`).

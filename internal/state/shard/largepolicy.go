@@ -149,7 +149,7 @@ func (p mergePolicy) getFullMergeTime(c *collectionState, indexed []manifestEntr
 	purgeTime := p.getPurgeTime(changeTime)
 	switch {
 	// A requested purge ignores deadRows, which shows neither their size nor IDs that were deleted and inserted again.
-	case finalCount >= maxFinalSegments, c.isPurgeRequested:
+	case finalCount >= maxFinalSegments, c.isPurgeRequested && newerRows > 0:
 		return changeTime
 	case newerRows < oldestRows:
 		return purgeTime

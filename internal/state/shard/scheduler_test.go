@@ -157,3 +157,20 @@ func TestRequestedPurgeMergesWithoutCountedDeadRows(t *testing.T) {
 		f.expectDueClasses(JobScope{}, ClassLargeMerge)
 	})
 }
+
+// The flush of a delete in another partition adds an empty segment.
+func TestRequestedPurgeSkipsAnUnchangedPartition(t *testing.T) {
+	runWithFixture(t, Config{MaxBacklogRecords: 5000, LargeBytes: 1 << 10}, func(f *fixture) {
+		reference := f.createCollection(1, "tenant")
+		f.appendRecords(reference, 3000)
+		f.commitJob(f.requireJob(ClassDrain))
+		f.appendRecords(reference, 1000)
+		job := f.requireJob(ClassDrain)
+		output := simulateOutput(job)
+		output.Segments[0][0].RowCount = 0
+		_, err := f.client.CommitJob(f.Context(), job, output)
+		f.expectCode(err, errcode.OK)
+		f.expectCode(f.client.RequestPurge(f.Context(), "tenant"), errcode.OK)
+		f.expectDueClasses(JobScope{})
+	})
+}
