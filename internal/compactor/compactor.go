@@ -117,7 +117,8 @@ type Compactor struct {
 	transferPacer objectstore.Pacer
 	openSegments  table.SegmentCache
 	// slots holds one semaphore per class, so that a long merge never delays a flush. Waiting shards are served in order.
-	slots [shard.ClassCount]chan struct{}
+	slots        [shard.ClassCount]chan struct{}
+	reservedSlot reservedSlot
 	// packReadSlots has one semaphore per shard. A busy log node paces reads, and jobs that shared its rate
 	// would all finish reading, and start building, at the same time.
 	// A flush is acquired only with the slot, so its duration includes no wait for other flushes.
@@ -181,6 +182,7 @@ func Start(config Config) *Compactor {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Compactor{config: config, shards: shard.NewClient(config.Log), metrics: newMetrics(config.Registerer), cancel: cancel}
+	c.reservedSlot.waiters = map[chan struct{}]uint64{}
 	for class := range shard.ClassCount {
 		c.slots[class] = make(chan struct{}, getSlotCount(class, &config))
 	}

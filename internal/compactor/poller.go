@@ -10,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
@@ -91,7 +92,7 @@ func (p *shardPoller) pollShard(ctx context.Context) {
 		}
 		for _, class := range due.Classes {
 			if class < shard.ClassCount && p.isAcquiring[class].CompareAndSwap(false, true) {
-				p.goroutines.Go(func() { p.acquireAndRun(ctx, class) })
+				p.goroutines.Go(func() { p.acquireAndRun(ctx, class, due.FlushBytes) })
 			}
 		}
 		if p.isTakingOver() {
@@ -117,13 +118,21 @@ func (c *Compactor) shouldYieldJob(class shard.JobClass) bool {
 	return class == shard.ClassDrain && len(c.slots[shard.ClassLargeMerge]) > 0
 }
 
-func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass) {
+func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass, flushBytes uint64) {
+	var request chan struct{}
+	if class == shard.ClassFlush && len(p.slots[class]) == cap(p.slots[class]) {
+		request = p.reservedSlot.requestSlot(flushBytes)
+		defer p.reservedSlot.releaseRequest(request)
+	}
 	select {
 	case <-ctx.Done():
 		return
 	case p.slots[class] <- struct{}{}:
+		defer func() { <-p.slots[class] }()
+		p.reservedSlot.releaseRequest(request)
+	case <-request:
+		ctx = objectstore.WithUploadPriority(ctx)
 	}
-	defer func() { <-p.slots[class] }()
 	if p.shouldYieldJob(class) {
 		clock.SleepFor(ctx, yieldDelay)
 	}

@@ -9,8 +9,10 @@ import (
 const (
 	// A smaller upload is not limited, so that it never waits behind the parts of blobs.
 	minLimitedUploadBytes = 256 << 10
-	// An upload of up to maxReservedUploadBytes can take the reserved permit.
-	maxReservedUploadBytes = PartBytes / 4
+	// MaxReservedUploadBytes is the size of the largest upload that can take the reserved permit.
+	MaxReservedUploadBytes = PartBytes / 4
+	// After an upload with priority, the reserved permit waits for the next one during a commit and an acquisition.
+	priorityHoldDuration = 2 * time.Second
 	// maxUploadLimit exceeds the parts of all jobs of a compactor.
 	minUploadLimit, initialUploadLimit, maxUploadLimit = 2, 4, 1024
 	// An upload within maxSlowdown of the baseline was limited by its connection. A third upload on a saturated link causes 1.5.
@@ -30,6 +32,8 @@ type uploadLimiter struct {
 	permits chan struct{}
 	// reservedPermit keeps small flushes running while large parts hold all permits. It is outside the limit.
 	reservedPermit chan struct{}
+	// priorityPermit is unbuffered, and passes the reserved permit to an upload with priority.
+	priorityPermit chan struct{}
 	mutex          sync.Mutex // guards the fields below
 	// The integer part of limit is the number of permits.
 	limit float64
@@ -45,7 +49,9 @@ type uploadLimiter struct {
 }
 
 func newUploadLimiter() *uploadLimiter {
-	l := &uploadLimiter{permits: make(chan struct{}, maxUploadLimit), reservedPermit: make(chan struct{}, 1), limit: initialUploadLimit}
+	l := &uploadLimiter{
+		permits: make(chan struct{}, maxUploadLimit), reservedPermit: make(chan struct{}, 1), priorityPermit: make(chan struct{}), limit: initialUploadLimit,
+	}
 	l.reservedPermit <- struct{}{}
 	for range initialUploadLimit {
 		l.permits <- struct{}{}
@@ -53,19 +59,50 @@ func newUploadLimiter() *uploadLimiter {
 	return l
 }
 
+type uploadPriorityKey struct{}
+
+// WithUploadPriority returns a context whose uploads get the reserved permit before other waiting uploads.
+func WithUploadPriority(ctx context.Context) context.Context {
+	return context.WithValue(ctx, uploadPriorityKey{}, true)
+}
+
+func (l *uploadLimiter) releaseReservedPermit(hadPriority bool) {
+	if hadPriority {
+		go func() {
+			select {
+			case l.priorityPermit <- struct{}{}:
+			case <-time.After(priorityHoldDuration):
+				l.reservedPermit <- struct{}{}
+			}
+		}()
+		return
+	}
+	select {
+	case l.priorityPermit <- struct{}{}:
+	default:
+		l.reservedPermit <- struct{}{}
+	}
+}
+
 // runUpload waits for a permit, and then calls upload, whose attempts have timeout.
 func (l *uploadLimiter) runUpload(ctx context.Context, byteCount int, timeout time.Duration, upload func() error) error {
 	if byteCount < minLimitedUploadBytes {
 		return upload()
 	}
-	var reservedPermit chan struct{}
-	if byteCount <= maxReservedUploadBytes {
+	var reservedPermit, priorityPermit chan struct{}
+	if byteCount <= MaxReservedUploadBytes {
 		reservedPermit = l.reservedPermit
+		if ctx.Value(uploadPriorityKey{}) != nil {
+			priorityPermit = l.priorityPermit
+		}
 	}
 	select {
 	case <-l.permits:
 	case <-reservedPermit:
-		defer func() { reservedPermit <- struct{}{} }()
+		defer l.releaseReservedPermit(priorityPermit != nil)
+		return upload()
+	case <-priorityPermit:
+		defer l.releaseReservedPermit(true)
 		return upload()
 	case <-ctx.Done():
 		return ctx.Err()

@@ -145,3 +145,33 @@ func TestSmallUploadDoesNotWaitBehindStalledParts(t *testing.T) {
 		}
 	})
 }
+
+func TestPriorityUploadsPassTheQueueWithoutMoreConcurrency(t *testing.T) {
+	const queuedDuration = 10 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		limiter, running := newUploadLimiter(), make(chan struct{}, initialUploadLimit+1)
+		runUpload := func(ctx context.Context, duration time.Duration) error {
+			return limiter.runUpload(ctx, MaxReservedUploadBytes, attemptTimeout, func() error {
+				if len(running) == cap(running) {
+					t.Errorf("running_count exceeds %d", cap(running))
+				}
+				running <- struct{}{}
+				time.Sleep(duration)
+				<-running
+				return nil
+			})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*queuedDuration)
+		defer cancel()
+		for range 40 {
+			go func() { _ = runUpload(ctx, queuedDuration) }()
+		}
+		for index := range 5 {
+			time.Sleep(time.Second)
+			if err := runUpload(WithUploadPriority(ctx), time.Second/2); err != nil {
+				t.Errorf("index=%d: error=%v, expected a permit within %s", index, err, 2*queuedDuration)
+			}
+		}
+		time.Sleep(3 * queuedDuration)
+	})
+}

@@ -131,6 +131,8 @@ type DueClasses struct {
 	PollDelay time.Duration
 	// PurgeAge is the leader's Config.PurgeAge, or 0 if its release does not report it.
 	PurgeAge time.Duration `cbor:",omitempty"`
+	// FlushBytes is the size of the oldest tail that ClassFlush would take, or 0 if the leader's release does not report it.
+	FlushBytes uint64 `cbor:",omitempty"`
 	// SlowFlushes are the pack flushes and delta flushes in the poll's scope that have run for SlowFlushDuration.
 	SlowFlushes []collection.FencingEpoch `cbor:",omitempty"`
 }

@@ -90,6 +90,9 @@ func (m *machine) getDueClasses(scope JobScope, query *statemachine.Query) (DueC
 	for class := range ClassCount {
 		if plan, _ := m.buildPlan(class, &scope, query, 1); !plan.isEmpty() {
 			due.Classes = append(due.Classes, class)
+			if class == ClassFlush {
+				due.FlushBytes = m.findVisible(plan.Tasks[0].ID).getTailSize(plan.Tasks[0].Offsets.Start).bytes
+			}
 		}
 	}
 	return due, nil
