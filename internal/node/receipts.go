@@ -24,6 +24,8 @@ const (
 	receiptsFileName      = "receipts.json"
 	receiptsFormatVersion = 1
 	receiptsWriteInterval = 500 * time.Millisecond
+	// finalWriteTimeout bounds what a stalled disk adds to a shutdown.
+	finalWriteTimeout = time.Second
 )
 
 // persistReceipts passes the receipts in directory to client, which must be unused. It then stores them periodically, and at the shutdown.
@@ -35,7 +37,17 @@ func (n *Node) persistReceipts(client *logclient.Client, directory string, logge
 		logger.Warn("ignoring unreadable receipts", "path", path, "error", err)
 	}
 	stored := client.GetReceipts()
-	n.startTask(func(ctx context.Context) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	n.addClose(func() {
+		cancel()
+		select {
+		case <-done:
+		case <-time.After(finalWriteTimeout):
+		}
+	})
+	go func() {
+		defer close(done)
 		for isRunning, hasFailed := true, false; isRunning; {
 			isRunning = clock.SleepFor(ctx, receiptsWriteInterval)
 			receipts := client.GetReceipts()
@@ -50,7 +62,7 @@ func (n *Node) persistReceipts(client *logclient.Client, directory string, logge
 			}
 			hasFailed = err != nil
 		}
-	})
+	}()
 }
 
 func readReceipts(path string) (receipts []logproto.Receipt, _ error) {
