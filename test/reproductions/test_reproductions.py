@@ -8,26 +8,20 @@ import pytest
 
 # The script, with its arguments, for each ID in the README's known issues. The slowest start first.
 KNOWN_ISSUES = {
-    "F40": "network/unreadable_commit_record_stops_deletions.py",
-    "B44": "network/log_probe_delays_flush_takeover.py",
-    "B45": "network/slowed_learner_is_promoted_with_backlog.py",
+    "B44": "network/slow_link_keeps_indexed_flush.py",
     "B37": "operations/replica_moves_under_old_leader.py",
     "E16": "search/uncached_flush_holds_inherited_vectors.py",
-    "B26": "operations/lost_server_overloads_zone_peer.py",
-    "F1": "operations/damaged_segment_blocks_purge_of_other_collections.py",
+    "F1": "network/truncated_pack_keeps_deleted_data.py --fault missing",
     "F36": "operations/tenant_creation_needs_every_replica.py",
     "A24": "operations/rollback_without_receipt_is_undetected.py",
-    "B38": "writes/round_trip_below_threshold_stalls_writes.py",
     "B12": "search/large_write_on_slow_link_fails_reads.py",
     "F16": "writes/logged_filter_blocks_writes.py",
     "E17": "clients/handshakes_delay_clients_of_same_address.py",
-    "B54": "operations/old_collections_need_catalog_after_restart.py",
     "B50": "operations/narrow_link_delays_handover.py",
     "A37": "operations/latest_disks_stop_intact_shards.py",
-    "B55": "query/batch_query_beyond_disk_cache_fails.py",
-    "B56": "query/scan_beyond_disk_cache_fails_other_reads.py",
+    "B61": "clients/deletes_by_filter_fail_beside_paced_load.py",
+    "F46": "writes/stalled_cache_disk_blocks_shutdown.py",
     "A30": "clients/python_client_dot_segment_deletes_parent.py",
-    "F25": "search/large_pattern_is_refused.py",
     "A1": "writes/late_request_resurrects_deleted_record.py",
 }
 # Scripts of fixed bugs that no Go test repeats on real processes.

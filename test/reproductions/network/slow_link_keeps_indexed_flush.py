@@ -1,25 +1,16 @@
-"""The log probe delays the takeover by a compactor that is 80 times faster until the WAL is full.
+"""A slow compactor keeps the indexed flush of one large write beyond --flush-age, beside an unimpaired compactor. B44 is incomplete.
 
-Trigger: compactor-0 receives --slow-rate bytes per second from the log, and holds a pack flush of 25 MB.
-compactor-1 receives --rate. Other collections get 3 MB/s of writes. --control does not limit compactor-1.
+Promise: OPS-20, ISO-25. Trigger: compactor-0 receives --slow-rate bytes per second from the log, and holds the flush of one write of 25 MB.
+Other collections get 3 MB/s of writes. --control does not limit compactor-0. --import-collection-count 20 makes it a pack flush.
 """
 
+import sys
+
+sys.dont_write_bytecode = True
 import collections
-import contextlib
-import socket
-import threading
-import time
 
 import network_support
-import numpy
-from network_support import (
-    FORK,
-    MAX_NODE_COUNT,
-    Cluster,
-    Network,
-    encode_vectors,
-    run_scenario,
-)
+from network_support import *
 
 COLLECTION_COUNT, DIMENSION, LOG_NODE_INDEXES, FIRST_COMPACTOR_INDEX = (
     12,
@@ -113,10 +104,9 @@ def run_test(directory, options):
             (options.import_row_count, DIMENSION)
         )
     )
-    (
-        cluster.network.rates[slow_compactor.index],
-        cluster.network.rates[fast_compactor.index],
-    ) = options.slow_rate, 0 if options.control else options.rate
+    cluster.network.rates[slow_compactor.index] = (
+        0 if options.control else options.slow_rate
+    )
     request_length = len(vectors) // options.import_collection_count
     for start in range(0, len(vectors), request_length):
         gateway.require_success(
@@ -159,12 +149,9 @@ def run_test(directory, options):
         tail_ages.append(
             round(
                 max(
-                    (
-                        age
-                        for node in log_nodes
-                        for age in node.read_metrics("logvec_shard_oldest_tail_seconds")
-                    ),
-                    default=0,
+                    age
+                    for node in log_nodes
+                    for age in node.read_metrics("logvec_shard_oldest_tail_seconds")
                 )
             )
         )
@@ -175,8 +162,8 @@ def run_test(directory, options):
         if "WARN" in line
     )
     print(*lines[:14], f"tail_ages={tail_ages[::2]}", sep="\n")
-    return set(status_counts) != {200}, (
-        f"expected no refused write; got status_counts={dict(status_counts)} max_tail_age={max(tail_ages)}s "
+    return set(status_counts) != {200} or max(tail_ages) > 60, (
+        f"expected no refused write and no tail above 60 s; got status_counts={dict(status_counts)} max_tail_age={max(tail_ages)}s "
         f"revocation_count={sum('revoked a slow flush of another' in line for line in lines)}"
     )
 
@@ -184,11 +171,10 @@ def run_test(directory, options):
 if __name__ == "__main__":
     run_scenario(
         run_test,
-        rate=4e6,
-        slow_rate=50e3,
+        slow_rate=200e3,
         shard_count=1,
         import_row_count=4000,
-        import_collection_count=20,
-        wal_bytes="192MiB",
+        import_collection_count=1,
+        wal_bytes="1GiB",
         duration_seconds=70,
     )
