@@ -20,3 +20,11 @@ The data sets had 6,000 to 300,000 rows in 5 to 30,000 groups, with an inner cos
 Any margin is statistical. With 4, a search fetched more vectors than `TestDistanceLimitOmitsResultsAndTheirFetches` allows.
 
 **Test.** `TestEveryQueryTopicHasItsRecallAmongSimilarRows`. The script's worst topic now has 0.998.
+
+**Cost.** CPU milliseconds per top 10 at 384 dimensions, from `BenchmarkSearch` with one client. `0fd656f` and `c051bc4` ran alternately, three times each, on an idle EPYC machine.
+
+| Vectors | 10,000 rows: before | After | 500,000 rows: before | After | Vectors read there: before | After |
+|---|---|---|---|---|---|---|
+| Clustered | 0.05 to 0.06 | 0.08 to 0.12 | 1.4 to 1.8 | 1.9 to 2.2 | 14 | 17 |
+| Weakly clustered | 0.07 to 0.11 | 0.13 to 0.21 | 2.6 to 2.9 | 5.0 to 5.6 | 20 | 29 |
+| Uniform | 0.09 to 0.12 | 0.16 to 0.27 | 1.4 to 1.6 | 6.8 to 9.0 | 35 | 64 |
