@@ -79,7 +79,7 @@ and up to 86 writes got 429. The probe reads four times its upload, so the delay
 **Cause.** A flush was acquired first, and then waited for its shard's read slot. Its duration therefore did not bound its compactor's rate, and the factor of four
 compensated for that. The probe also shared the link with the prober's own flush.
 
-**Fix.** A flush is acquired only with the slot, the probe holds the slot too, and the factor is removed. One rule now covers reads and uploads: a compactor revokes a flush
+**Fix.** A flush is acquired only with the slot, the probe holds the slot too, and the factor is removed. One rule then covered reads and uploads: a compactor revoked a flush
 if it would already have transferred the largest pack. Without the slot for the probe, the script's tails were 35 s; with it, 23 to 33 s, and no write got 429.
 
 **Tests.** `TestCompactorWithSlowLogReadsRevokesAMuchSlowerFlush` and `TestCompactorAcquiresNoFlushWhileItReadsAnother` fail without the fix.
@@ -88,6 +88,20 @@ if it would already have transferred the largest pack. Without the slot for the 
 
 **Rejected.** A second compactor could run the same job without a revocation, and the first commit would win. That needs no probe, but two writers would share
 one epoch's keys, and it doubles the load on a saturated store.
+
+## Partly undone: the flushes of several shards share a link
+
+**Found by** an independent test of that fix, `equal_compactors_revoke_flushes_of_several_shards.py`. With six shards and two compactors at 4 MB/s, 3 of 5 runs had
+revocations and 429s.
+
+**Cause.** The read slot is per shard, so a flush's duration bounds its compactor's rate only in a cluster of one shard.
+
+**Fix.** The factor is now the shard count, up to four. The script then had no revocation in 6 runs. `TestEqualCompactorRevokesNoFlushesThatShareALink` fails without it.
+
+**Rejected.** With one read slot for all shards, a shard with a slow leader would stop the flushes of the others.
+
+**Open.** From four shards on, the takeover is therefore as late as before. `log_probe_delays_flush_takeover.py` has one shard and passes, but with
+`--shard-count 4 --import-row-count 12000 --import-collection-count 60`, 161 writes got 429. A fix needs each compactor to report its own transfer rate.
 
 ## A merge on a stalled disk kept its lease
 

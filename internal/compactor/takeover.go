@@ -28,6 +28,8 @@ const (
 	takeoverPollDelay, takeoverPollDuration = 250 * time.Millisecond, 3 * time.Second
 	// One part within uploadProbeTimeout is the rate of the largest pack within slowFlushDuration.
 	uploadProbeTimeout = slowFlushDuration / 4
+	// A probe reads its size once per shard, up to maxLogProbeRatio times, because the flushes of all shards share a compactor's link.
+	maxLogProbeRatio = 4
 	// minProbeSequence exceeds the sequence of every blob of a flush. That of a probe is random, because no key is written twice.
 	minProbeSequence = 1 << 30
 )
@@ -121,7 +123,8 @@ func (p *shardPoller) probeUploadRate(ctx context.Context, epoch collection.Fenc
 	if probe.failureSuspension.isActive() {
 		return 0
 	}
-	if p.readProbeLog(ctx, epoch, sizeBytes) != nil || p.uploadProbeBlob(ctx, epoch, sizeBytes) != nil {
+	logBytes := min(len(p.packReadSlots), maxLogProbeRatio) * sizeBytes
+	if p.readProbeLog(ctx, epoch, logBytes) != nil || p.uploadProbeBlob(ctx, epoch, sizeBytes) != nil {
 		probe.failureSuspension.recordFailure(uploadProbeTimeout, maxSuspension)
 		return 0
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -13,6 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/log/statemachine/statemachinetest"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/shard"
@@ -240,4 +242,25 @@ func TestMergesLeaveACompactorOnlyIfItsDiskIsStalled(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEqualCompactorRevokesNoFlushesThatShareALink(t *testing.T) {
+	const shardCount = 4
+	synctest.Test(t, func(t *testing.T) {
+		cluster := statemachinetest.NewCluster(shardCount, shard.NewService(shard.Config{FlushAge: time.Second, CompactionRate: 1}))
+		t.Cleanup(cluster.Close)
+		f := &fixture{TB: t, cluster: cluster, client: shard.NewClient(cluster), store: objectstore.NewMemory()}
+		for index := range 64 {
+			f.appendBatch(f.createCollection(index), makeBatch(record.OperationAdd, 0, 1, strings.Repeat("x", 1_000_000)))
+		}
+		var commitCount atomic.Int64
+		f.startCompactor(Config{Log: newSharedLinkLog(f, 5_000_000), OnStep: func(step Step, job *shard.Job) {
+			if step == StepCommitted && job.Class == shard.ClassFlush {
+				commitCount.Add(1)
+			}
+		}})
+		time.Sleep(3 * time.Second)
+		f.startCompactor(Config{Log: newSharedLinkLog(f, 5_000_000)})
+		f.waitUntil(15*time.Second, "the first compactor commits its flushes", func() bool { return commitCount.Load() == shardCount })
+	})
 }
