@@ -83,10 +83,24 @@ func (l *tenantList) takeTenants() (tenants []*Tenant) {
 
 func (c *Client) runRateExchanges(ctx context.Context) {
 	clock.RunPeriodically(ctx, rateExchangeInterval, func(ctx context.Context) {
-		if tenants := c.activeTenants.takeTenants(); len(tenants) > 0 {
+		// A paused leader would add all queued reports at once when it resumes, including debt that has been repaid.
+		if tenants := c.activeTenants.takeTenants(); c.cache.getAge() >= requestBurst {
+			c.deferCharges(tenants)
+		} else if len(tenants) > 0 {
 			c.exchangeDebts(ctx, tenants)
 		}
 	})
+}
+
+// deferCharges keeps for the next exchange only the part of each unreported debt that is still outstanding on this node.
+func (c *Client) deferCharges(tenants []*Tenant) {
+	for _, tenant := range tenants {
+		used := tenant.usage
+		if debt := min(used.unreportedDebt.Swap(0), used.arrivalTime.Load()-int64(time.Since(used.creationTime))); debt > 0 {
+			used.unreportedDebt.Add(debt)
+			c.activeTenants.addTenant(tenant)
+		}
+	}
 }
 
 // exchangeDebts reports this node's charges, and adopts the cluster's debts. After a failure the local debts stay in effect.
