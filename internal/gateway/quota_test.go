@@ -91,3 +91,16 @@ func TestStorageQuotaDoesNotRefuseFromAnExpiredMeasurement(t *testing.T) {
 		s.requireResponse(owner.key, "POST", s.createCollection(owner.databasePath)+"/upsert", formatUpsert(1), 200)
 	})
 }
+
+func TestStorageQuotaRefusesTheFirstWriteOnANode(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		s.requireResponse(owner.key, "POST", owner.collectionPath+"/upsert", formatUpsert(6000), 200)
+		s.requireResponse(testAdminKey, "PUT", owner.path+"/quota", `{"max_stored_bytes":1000}`, 200)
+		s.log.SetInterceptor(func(ctx context.Context, _ statemachine.Address, _ bool, execute func() ([]byte, error)) ([]byte, error) {
+			clock.SleepFor(ctx, time.Millisecond)
+			return execute()
+		})
+		s.requireResponse(owner.key, "POST", owner.collectionPath+"/upsert", formatUpsert(1), 422)
+	})
+}

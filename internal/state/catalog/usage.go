@@ -75,23 +75,32 @@ func (c *Client) GetTenantUsage(ctx context.Context, owner *tenant.Tenant) (shar
 func (c *Client) GetStoredBytes(ctx context.Context, owner *tenant.Tenant) tenant.Measurement {
 	readContext, cancel := context.WithTimeout(ctx, measurementTimeout)
 	defer cancel()
-	parts := slices.Repeat(tenant.Measurement{tenant.UnknownBytes}, 1+c.log.GetShardCount())
-	var reads sync.WaitGroup
-	for index := 1; index < len(parts); index++ {
-		reads.Go(func() {
-			if usage, err := c.data.GetShardUsage(readContext, statemachine.ShardID(index), owner.Name); err == nil {
-				parts[index] = int64(usage.StoredBytes)
-			}
-		})
+	attributeBytes := int64(tenant.UnknownBytes)
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		if result, err := c.sendRead(readContext, readTenantCollectionCount, newRequest(owner, "")); err == nil {
+			attributeBytes = result.AttributeBytes
+		}
+	})
+	byteCounts := c.data.GetStoredBytesByShard(readContext, owner.Name)
+	calls.Wait()
+	parts := slices.Repeat(tenant.Measurement{tenant.UnknownBytes}, 1+len(byteCounts))
+	parts[0] = attributeBytes
+	for index, byteCount := range byteCounts {
+		if byteCount != nil {
+			parts[1+index] = int64(*byteCount)
+		}
 	}
-	if result, err := c.sendRead(readContext, readTenantCollectionCount, newRequest(owner, "")); err == nil {
-		parts[0] = result.AttributeBytes
-	}
-	reads.Wait()
 	if maxBytes := owner.Quota.MaxStoredBytes; maxBytes > 0 && parts.SumKnownBytes() >= maxBytes {
 		purgeContext, cancel := context.WithTimeout(ctx, measurementTimeout)
 		defer cancel()
-		_ = c.data.RequestPurge(purgeContext, owner.Name) // The next measurement repeats it.
+		for index := 1; index < len(parts); index++ {
+			if parts[index] > 0 {
+				// The next measurement repeats a failed request.
+				calls.Go(func() { _ = c.data.RequestPurge(purgeContext, statemachine.ShardID(index), owner.Name) })
+			}
+		}
+		calls.Wait()
 	}
 	return parts
 }

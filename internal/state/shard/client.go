@@ -14,7 +14,10 @@ import (
 )
 
 // Client is the typed client of the collections service. It is safe for concurrent use.
-type Client struct{ log statemachine.Client }
+type Client struct {
+	log          statemachine.Client
+	usageBatcher usageBatcher
+}
 
 // NewClient returns a Client that sends its requests through log.
 func NewClient(log statemachine.Client) *Client { return &Client{log: log} }

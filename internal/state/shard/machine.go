@@ -72,6 +72,7 @@ const (
 	readResetSupport
 	readMinVersion4Age
 	readVersion4Page
+	readStoredBytes
 )
 
 // NewService returns the collections service of one log node.
@@ -196,6 +197,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		return readControl(query, m.scanVersion4IDs)
 	case readUsage:
 		return readControl(query, m.getUsage)
+	case readStoredBytes:
+		return readControl(query, m.getStoredBytes)
 	case readCollectionPage:
 		return readControl(query, m.scanCollections)
 	case readDueClasses:

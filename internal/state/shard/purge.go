@@ -12,14 +12,12 @@ const maxPurgeVisits = 16384
 
 // RequestPurge brings forward the merges that free a tenant's deleted and overwritten rows, which count as stored
 // until then. A collection forgets the request at its next flush, so repeat it while the space is needed.
-func (c *Client) RequestPurge(ctx context.Context, tenant string) error {
-	return c.callEveryShard(func(shardID statemachine.ShardID) error {
-		ids, err := callControl[[]collection.ID](ctx, c.log.ReadHint, shardID, readPurgeCandidates, tenant)
-		if err == nil && len(ids) > 0 {
-			_, err = callControl[empty](ctx, c.log.Propose, shardID, commandRequestPurge, ids)
-		}
-		return err
-	})
+func (c *Client) RequestPurge(ctx context.Context, shardID statemachine.ShardID, tenant string) error {
+	ids, err := callControl[[]collection.ID](ctx, c.log.ReadHint, shardID, readPurgeCandidates, tenant)
+	if err == nil && len(ids) > 0 {
+		_, err = callControl[empty](ctx, c.log.Propose, shardID, commandRequestPurge, ids)
+	}
+	return err
 }
 
 // listPurgeCandidates returns collections of a tenant that wait for a merge and have no request.

@@ -139,7 +139,7 @@ func TestRequestedPurgeMergesForOneDeletedRow(t *testing.T) {
 		_, err := f.client.CommitJob(f.Context(), job, output)
 		f.expectCode(err, errcode.OK)
 		f.expectDueClasses(JobScope{})
-		f.expectCode(f.client.RequestPurge(f.Context(), "tenant"), errcode.OK)
+		f.expectCode(f.client.RequestPurge(f.Context(), 1, "tenant"), errcode.OK)
 		f.expectDueClasses(JobScope{}, ClassLargeMerge)
 	})
 }
@@ -153,7 +153,7 @@ func TestRequestedPurgeMergesWithoutCountedDeadRows(t *testing.T) {
 			f.commitJob(f.requireJob(ClassDrain))
 		}
 		f.expectDueClasses(JobScope{})
-		f.expectCode(f.client.RequestPurge(f.Context(), "tenant"), errcode.OK)
+		f.expectCode(f.client.RequestPurge(f.Context(), 1, "tenant"), errcode.OK)
 		f.expectDueClasses(JobScope{}, ClassLargeMerge)
 	})
 }
@@ -170,7 +170,7 @@ func TestRequestedPurgeSkipsAnUnchangedPartition(t *testing.T) {
 		output.Segments[0][0].RowCount = 0
 		_, err := f.client.CommitJob(f.Context(), job, output)
 		f.expectCode(err, errcode.OK)
-		f.expectCode(f.client.RequestPurge(f.Context(), "tenant"), errcode.OK)
+		f.expectCode(f.client.RequestPurge(f.Context(), 1, "tenant"), errcode.OK)
 		f.expectDueClasses(JobScope{})
 	})
 }

@@ -24,7 +24,7 @@ type Config struct {
 	Client statemachine.Client
 	// ReadPeriodically replaces Client.Read for the refreshes that no request waits for. It may be nil.
 	ReadPeriodically statemachine.ReadFunc
-	// GetStoredBytes measures a tenant. If it is nil, Quota.MaxStoredBytes is not enforced.
+	// GetStoredBytes measures a tenant. All writing tenants may be measured concurrently. If it is nil, Quota.MaxStoredBytes is not enforced.
 	GetStoredBytes func(ctx context.Context, tenant *Tenant) Measurement
 	// KeyCacheTimeout is the time for which keys are accepted without a successful refresh, and so
 	// bounds the use of a revoked key on a node that cannot reach the system shard.
@@ -35,13 +35,14 @@ type Config struct {
 // Client changes tenants through the system shard, and answers lookups from a copy of all tenants.
 // A change never reaches a later tenant with the name of its target, unless target.Incarnation is zero.
 type Client struct {
-	config           Config
-	cache            *cache
-	measurementQueue chan *Tenant
-	measurements     singleflight.Group
-	activeTenants    tenantList
-	cancel           context.CancelFunc
-	goroutines       sync.WaitGroup
+	config Config
+	cache  *cache
+	// lifetime ends at Close.
+	lifetime      context.Context
+	measurements  singleflight.Group
+	activeTenants tenantList
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
 }
 
 // NewClient starts loading the tenants in the background. The caller must call Close.
@@ -55,23 +56,18 @@ func NewClient(config Config) *Client {
 	config.KeyCacheTimeout = cmp.Or(config.KeyCacheTimeout, DefaultKeyCacheTimeout)
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{
-		config:           config,
-		cache:            newCache(config.Client, config.Logger),
-		measurementQueue: make(chan *Tenant, maxQueuedMeasurements),
-		cancel:           cancel,
+		config:   config,
+		cache:    newCache(config.Client, config.Logger),
+		lifetime: ctx,
+		cancel:   cancel,
 	}
 	client.goroutines.Go(func() { client.cache.runRefreshes(ctx) })
 	client.goroutines.Go(func() { client.cache.runPeriodicRefreshes(ctx, config.ReadPeriodically) })
 	client.goroutines.Go(func() { client.runRateExchanges(ctx) })
-	if config.GetStoredBytes != nil {
-		for range measurementConcurrency {
-			client.goroutines.Go(func() { client.runMeasurements(ctx) })
-		}
-	}
 	return client
 }
 
-// Close stops the background goroutines.
+// Close stops the background goroutines, and cancels the running measurements.
 func (c *Client) Close() {
 	c.cancel()
 	c.goroutines.Wait()

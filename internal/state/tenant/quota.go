@@ -1,7 +1,6 @@
 package tenant
 
 import (
-	"context"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -13,17 +12,12 @@ import (
 
 const (
 	// measurementInterval is the time between measurements of a writing tenant that has a storage quota.
-	// Each measurement is one read per data shard.
-	measurementInterval    = 2 * time.Second
-	measurementConcurrency = 4
-	// After slowMeasurementTime a measurement no longer counts against measurementConcurrency, so that an unavailable
-	// shard leaves a node 200 measurements per second.
-	slowMeasurementTime = 20 * time.Millisecond
+	measurementInterval = 2 * time.Second
+	// firstMeasurementTimeout bounds the time for which an unavailable shard delays a tenant's first writes on a node.
+	firstMeasurementTimeout = 500 * time.Millisecond
 	// A tenant at its quota is also measured every repeatInterval, until repeatPeriod after its last write.
 	repeatInterval = 30 * time.Second
 	repeatPeriod   = 2 * time.Hour
-	// maxQueuedMeasurements bounds the queue. When it is full, a later write requests the measurement again.
-	maxQueuedMeasurements = 4096
 )
 
 // usage is one node's view of a tenant's consumption. Times are nanoseconds since creationTime.
@@ -69,7 +63,7 @@ func (s *storageUsage) reachesQuota(quota Quota) bool {
 }
 
 // AdmitWrite checks the storage quota of a tenant that this Client returned, against the latest measurement. It waits
-// for a new one only if it would otherwise refuse because of one that is older than measurementInterval.
+// for a new one only if it has none, or if it would otherwise refuse because of one that is older than measurementInterval.
 func (c *Client) AdmitWrite(tenant *Tenant) error {
 	maxStoredBytes := tenant.Quota.MaxStoredBytes
 	if maxStoredBytes == 0 || c.config.GetStoredBytes == nil {
@@ -77,14 +71,15 @@ func (c *Client) AdmitWrite(tenant *Tenant) error {
 	}
 	now, due := int64(time.Since(tenant.usage.creationTime)), tenant.usage.nextMeasurementTime.Load()
 	isDue := now >= due && tenant.usage.nextMeasurementTime.CompareAndSwap(due, now+int64(measurementInterval))
-	storage := tenant.usage.storage.Load()
-	if storage.reachesQuota(tenant.Quota) && time.Since(storage.finishTime) >= measurementInterval {
-		<-c.startMeasurement(context.Background(), tenant)
-		storage = tenant.usage.storage.Load()
-	} else if isDue {
-		c.queueMeasurement(tenant)
+	switch storage := tenant.usage.storage.Load(); {
+	case storage == nil:
+		c.waitForFirstMeasurement(tenant)
+	case storage.reachesQuota(tenant.Quota) && time.Since(storage.finishTime) >= measurementInterval:
+		<-c.startMeasurement(tenant)
+	case isDue:
+		c.startMeasurement(tenant)
 	}
-	switch {
+	switch storage := tenant.usage.storage.Load(); {
 	case !storage.reachesQuota(tenant.Quota):
 		return nil
 	case storage.confirmedBytes < maxStoredBytes:
@@ -96,10 +91,20 @@ func (c *Client) AdmitWrite(tenant *Tenant) error {
 	}
 }
 
-// startMeasurement joins the tenant's running measurement if it has one.
-func (c *Client) startMeasurement(ctx context.Context, tenant *Tenant) <-chan singleflight.Result {
+// waitForFirstMeasurement returns at the latest firstMeasurementTimeout after the write that made the measurement due.
+func (c *Client) waitForFirstMeasurement(tenant *Tenant) {
+	dueTime := tenant.usage.creationTime.Add(time.Duration(tenant.usage.nextMeasurementTime.Load()) - measurementInterval)
+	select {
+	case <-c.startMeasurement(tenant):
+	case <-time.After(firstMeasurementTimeout - time.Since(dueTime)):
+	}
+}
+
+// startMeasurement joins the tenant's running measurement if it has one, so the tenant count bounds the concurrency.
+// A measurement never waits for that of another tenant.
+func (c *Client) startMeasurement(tenant *Tenant) <-chan singleflight.Result {
 	return c.measurements.DoChan(strconv.FormatUint(tenant.Incarnation, 10), func() (any, error) {
-		parts := c.config.GetStoredBytes(ctx, tenant)
+		parts := c.config.GetStoredBytes(c.lifetime, tenant)
 		storage := &storageUsage{finishTime: time.Now(), parts: parts, confirmedBytes: parts.SumKnownBytes()}
 		if previous := tenant.usage.storage.Load(); previous != nil {
 			for index := range min(len(parts), len(previous.parts)) {
@@ -115,29 +120,6 @@ func (c *Client) startMeasurement(ctx context.Context, tenant *Tenant) <-chan si
 	})
 }
 
-func (c *Client) runMeasurements(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case tenant := <-c.measurementQueue:
-			slotContext, releaseSlot := context.WithTimeout(ctx, slowMeasurementTime)
-			c.goroutines.Go(func() {
-				defer releaseSlot()
-				<-c.startMeasurement(ctx, tenant)
-			})
-			<-slotContext.Done()
-		}
-	}
-}
-
-func (c *Client) queueMeasurement(tenant *Tenant) {
-	select {
-	case c.measurementQueue <- tenant:
-	default:
-	}
-}
-
 // repeatMeasurementAtQuota lets a tenant that deletes and then waits succeed with its next write.
 func (c *Client) repeatMeasurementAtQuota(tenant *Tenant) {
 	u := tenant.usage
@@ -145,8 +127,8 @@ func (c *Client) repeatMeasurementAtQuota(tenant *Tenant) {
 	if u.storage.Load().reachesQuota(tenant.Quota) && idleTime < repeatPeriod && u.isRepeatScheduled.CompareAndSwap(false, true) {
 		time.AfterFunc(repeatInterval, func() {
 			u.isRepeatScheduled.Store(false)
-			if latest := c.cache.lookUpTenant(tenant.Name); latest != nil && latest.usage.storage.Load().reachesQuota(latest.Quota) {
-				c.queueMeasurement(latest)
+			if latest := c.cache.lookUpTenant(tenant.Name); c.lifetime.Err() == nil && latest != nil && latest.usage.storage.Load().reachesQuota(latest.Quota) {
+				c.startMeasurement(latest)
 			}
 		})
 	}

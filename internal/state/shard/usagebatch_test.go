@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// measureConcurrently compares callCount concurrent calls of GetStoredBytesByShard with GetShardUsage.
+func (f *fixture) measureConcurrently(callCount int) {
+	expectedBytes := make([]uint64, 7)
+	for index := 1; index < len(expectedBytes); index++ {
+		f.appendRecords(f.createCollection(index, fmt.Sprint("tenant-", index)), index)
+		usage, err := f.client.GetShardUsage(f.Context(), 1, fmt.Sprint("tenant-", index))
+		f.expectCode(err, errcode.OK)
+		expectedBytes[index] = usage.StoredBytes
+	}
+	startTime := time.Now()
+	f.client.GetStoredBytesByShard(f.Context(), "tenant-0")
+	var calls sync.WaitGroup
+	for callIndex := range callCount {
+		calls.Go(func() {
+			index := callIndex % len(expectedBytes)
+			if storedBytes := f.client.GetStoredBytesByShard(f.Context(), fmt.Sprint("tenant-", index))[0]; storedBytes == nil {
+				f.Errorf("tenant-%d has no result", index)
+			} else if *storedBytes != expectedBytes[index] {
+				f.Errorf("tenant-%d has stored_bytes=%d, expected %d", index, *storedBytes, expectedBytes[index])
+			}
+		})
+	}
+	calls.Wait()
+	if duration := time.Since(startTime); duration > usageBatchInterval {
+		f.Errorf("duration=%v, expected at most %v", duration, usageBatchInterval)
+	}
+}
+
+func TestConcurrentMeasurementsShareReads(t *testing.T) {
+	runWithFixture(t, Config{}, func(f *fixture) {
+		var readCount atomic.Int64
+		f.cluster.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+			if !isCommand && address.Kind == readStoredBytes {
+				readCount.Add(1)
+			}
+			return execute()
+		})
+		f.measureConcurrently(2*maxUsageBatchLength + 1)
+		if readCount.Load() != 4 {
+			t.Errorf("read_count=%d, expected 1 for the first call and 3 for the concurrent ones", readCount.Load())
+		}
+	})
+}
+
+func TestMeasurementsSucceedOnALeaderWithoutBatchedReads(t *testing.T) {
+	runWithFixture(t, Config{}, func(f *fixture) {
+		f.cluster.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+			if !isCommand && address.Kind == readStoredBytes {
+				return nil, errcode.Errorf(errcode.InvalidArgument, "unknown collections read: kind=%d", address.Kind)
+			}
+			return execute()
+		})
+		f.measureConcurrently(20)
+	})
+}

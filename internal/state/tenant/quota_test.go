@@ -1,0 +1,53 @@
+package tenant
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// startSlowClient returns a client whose measurements take measurementTime.
+func (f *fixture) startSlowClient(t *testing.T, measurementTime time.Duration) *Client {
+	client := NewClient(Config{Client: f.cluster, GetStoredBytes: func(ctx context.Context, _ *Tenant) Measurement {
+		clock.SleepFor(ctx, measurementTime)
+		return Measurement{f.storedBytes.Load()}
+	}})
+	t.Cleanup(client.Close)
+	return client
+}
+
+func newLimitedTenant(incarnation int) *Tenant {
+	return &Tenant{Incarnation: uint64(incarnation), Quota: Quota{MaxStoredBytes: 1000}, usage: &usage{creationTime: time.Now()}}
+}
+
+func TestMeasurementDoesNotWaitForOtherTenants(t *testing.T) {
+	const measurementTime = 30 * time.Millisecond
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		client, tenants := f.startSlowClient(t, measurementTime), make([]*Tenant, 5000)
+		f.storedBytes.Store(1000)
+		for index := range tenants {
+			tenants[index] = newLimitedTenant(index)
+			tenants[index].usage.storage.Store(&storageUsage{})
+			requireCode(t, client.AdmitWrite(tenants[index]), errcode.OK)
+		}
+		time.Sleep(2 * measurementTime)
+		for _, tenant := range tenants {
+			requireCode(t, client.AdmitWrite(tenant), errcode.QuotaExceeded)
+		}
+	})
+}
+
+func TestWritesShareOneTimeoutForTheFirstMeasurement(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		client, tenant, startTime := f.startSlowClient(t, 2*time.Second), newLimitedTenant(1), time.Now()
+		for range 3 {
+			requireCode(t, client.AdmitWrite(tenant), errcode.OK)
+		}
+		if duration := time.Since(startTime); duration != 500*time.Millisecond {
+			t.Errorf("three writes took %v, expected 500ms", duration)
+		}
+	})
+}
