@@ -599,7 +599,7 @@ components:
     Selector:
       type: object
       properties:
-        ids: {$ref: "#/components/schemas/IDs"}
+        ids: {type: array, items: {type: string}}
         where: {type: object, minProperties: 1, maxProperties: 1, description: See "Filters" in api.md}
         where_document: {type: object, minProperties: 1, maxProperties: 1, description: See "Filters" in api.md}
     Include: {type: array, items: {enum: [documents, metadatas, embeddings, uris, distances]}}

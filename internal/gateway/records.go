@@ -70,7 +70,7 @@ func (g *Gateway) deleteRecords(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
-	deletedCount := len(selection.IDs)
+	deletedCount := selection.SentIDCount
 	if len(selection.Filter) > 0 {
 		deletedCount, err = g.config.Queries.DeleteWhere(ctx,
 			&query.DeleteRequest{Collection: e.reference, Selector: selection.Selector, Limit: selection.Limit})

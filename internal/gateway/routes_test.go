@@ -84,6 +84,23 @@ func TestRecordRoutesReturnExactBodies(t *testing.T) {
 	s.requireResponse("", "GET", "/api/v1/heartbeat", "", 410)
 }
 
+func TestEmptyIDSelectsNoRecord(t *testing.T) {
+	s := startServer(t, Config{})
+	path := s.createCollection(defaultDatabasePath)
+	s.requireResponse(testAdminKey, "POST", path+"/add", `{"ids":["a","b"],"embeddings":[[1],[2]],"metadatas":[{"n":1},{"n":1}]}`, 201)
+	for _, step := range []struct{ operation, body, expected string }{
+		{"get", `{"ids":[""]}`, `{"ids":[],`},
+		{"get", `{"ids":["","a"]}`, `{"ids":["a"],`},
+		{"query", `{"ids":[""],"query_embeddings":[[1]]}`, `{"ids":[[]],`},
+		{"delete", `{"ids":[""]}`, `{"deleted":1}`},
+		{"delete", `{"ids":[""],"where":{"n":1}}`, `{"deleted":0}`},
+		{"delete", `{"ids":["","b"]}`, `{"deleted":2}`},
+		{"get", `{}`, `{"ids":["a"],`},
+	} {
+		s.requireResponse(testAdminKey, "POST", path+"/"+step.operation, step.body, 200, step.expected)
+	}
+}
+
 func TestCatalogRoutes(t *testing.T) {
 	s := startServer(t, Config{})
 	const escapedTenantPath = apiPath + "/tenants/caf%C3%A9%201"

@@ -36,7 +36,9 @@ func (i Include) GetStoredColumns() query.Include {
 // Selection is the body of a get, query or delete.
 type Selection struct {
 	query.Selector
-	Include Include
+	// SentIDCount includes the empty IDs, which IDs omits because no record has one.
+	SentIDCount int
+	Include     Include
 	// Limit is n_results for a query, and otherwise limit or query.NoLimit.
 	Limit   int
 	Offset  int
@@ -49,7 +51,7 @@ const defaultResultCount = 10
 // ParseGet decodes the body of a get.
 func (p *Parser) ParseGet(body []byte) (Selection, error) {
 	selection := Selection{Include: includeDocuments | includeMetadatas, Limit: query.NoLimit}
-	err := p.parseSelection(body, &selection.Selector, func(name []byte) bool {
+	err := p.parseSelection(body, &selection, func(name []byte) bool {
 		switch string(name) {
 		case "include":
 			selection.Include = p.readInclude()
@@ -69,7 +71,7 @@ func (p *Parser) ParseGet(body []byte) (Selection, error) {
 func (p *Parser) ParseQuery(body []byte) (Selection, error) {
 	selection := Selection{Include: includeDocuments | includeMetadatas | includeDistances, Limit: defaultResultCount}
 	hasVectors := false
-	err := p.parseSelection(body, &selection.Selector, func(name []byte) bool {
+	err := p.parseSelection(body, &selection, func(name []byte) bool {
 		switch string(name) {
 		case "include":
 			selection.Include = p.readInclude()
@@ -96,7 +98,7 @@ func (p *Parser) ParseQuery(body []byte) (Selection, error) {
 // ParseDelete decodes the body of a delete.
 func (p *Parser) ParseDelete(body []byte) (Selection, error) {
 	selection := Selection{Limit: query.NoLimit}
-	err := p.parseSelection(body, &selection.Selector, func(name []byte) bool {
+	err := p.parseSelection(body, &selection, func(name []byte) bool {
 		if string(name) == "limit" {
 			selection.Limit = p.readRowCount()
 		}
@@ -106,19 +108,19 @@ func (p *Parser) ParseDelete(body []byte) (Selection, error) {
 	case err != nil:
 	case len(selection.Filter) == 0 && selection.Limit != query.NoLimit:
 		err = newInvalidError("limit: %d requires where or where_document", selection.Limit)
-	case len(selection.Filter) == 0 && selection.IDs != nil && len(selection.IDs) == 0:
+	case len(selection.Filter) == 0 && selection.IDs != nil && selection.SentIDCount == 0:
 		err = newInvalidError("ids: the array is empty")
 	}
 	return selection, err
 }
 
-// parseSelection decodes ids, where and where_document into selector, and passes other fields to readField.
-func (p *Parser) parseSelection(body []byte, selector *query.Selector, readField func(name []byte) bool) error {
+// parseSelection decodes ids, where and where_document into selection, and passes other fields to readField.
+func (p *Parser) parseSelection(body []byte, selection *Selection, readField func(name []byte) bool) error {
 	var where, whereDocument *filter.Filter
 	err := p.parseBody(body, func(name []byte) bool {
 		switch string(name) {
 		case "ids":
-			selector.IDs = p.readSelectorIDs()
+			selection.IDs, selection.SentIDCount = p.readSelectorIDs()
 		case "where":
 			where = p.readFilter(false, 1)
 		case "where_document":
@@ -132,27 +134,30 @@ func (p *Parser) parseSelection(body []byte, selector *query.Selector, readField
 		return err
 	}
 	p.encodedFilter = filter.AppendFilter(p.encodedFilter[:0], filter.NewAnd(where, whereDocument))
-	if selector.Filter = p.encodedFilter; len(selector.Filter) > maxFilterBytes {
-		return newInvalidError("where and where_document: %d encoded bytes exceed the limit of %d", len(selector.Filter), maxFilterBytes)
+	if selection.Filter = p.encodedFilter; len(selection.Filter) > maxFilterBytes {
+		return newInvalidError("where and where_document: %d encoded bytes exceed the limit of %d", len(selection.Filter), maxFilterBytes)
 	}
 	return nil
 }
 
 // readSelectorIDs never returns nil, which would select every record.
-func (p *Parser) readSelectorIDs() [][]byte {
+func (p *Parser) readSelectorIDs() (ids [][]byte, sentCount int) {
 	sizeBytes := 0
 	for index := range p.decoder.IterateArray() {
 		if p.checkRecordIndex(index) {
-			p.ids = append(p.ids, p.readID())
-			if sizeBytes += len(p.ids[index]); sizeBytes > maxSelectorIDBytes {
+			id := p.readText(maxIDBytes)
+			if sentCount++; len(id) > 0 {
+				p.ids = append(p.ids, id)
+			}
+			if sizeBytes += len(id); sizeBytes > maxSelectorIDBytes {
 				p.decoder.Fail(errcode.Errorf(errcode.TooLarge, "the IDs exceed the limit of %d bytes in total", maxSelectorIDBytes))
 			}
 		}
 	}
 	if p.ids == nil {
-		return [][]byte{}
+		return [][]byte{}, sentCount
 	}
-	return p.ids
+	return p.ids, sentCount
 }
 
 // readRowCount reads a limit or an offset. No collection has enough rows for the clamp to matter, and
