@@ -86,6 +86,8 @@ type meteredRead struct {
 	startTime time.Time
 	// admissionErr is the last error of admitResult.
 	admissionErr error
+	// patternBytes is the memory that prepareRead has reserved for regular expressions.
+	patternBytes int
 }
 
 func (e *executor) startMeteredRead(ctx context.Context, op *operation) *meteredRead {
@@ -97,10 +99,21 @@ func (e *executor) startMeteredRead(ctx context.Context, op *operation) *metered
 	return read
 }
 
+// finishRead stops the Meter and releases the memory of the patterns, because the request may next wait for a read
+// that needs it: that of another delete, or of a partition on another node.
+func (r *meteredRead) finishRead() {
+	r.Stop()
+	if r.patternBytes > 0 {
+		overload.GetRequest(r.Context).ReleaseMemory(r.patternBytes)
+	}
+}
+
 // prepareRead charges what the operation itself determines, and decodes its filter. rowCount is that of the tables.
 func (r *meteredRead) prepareRead(rowCount int) (*filter.Filter, error) {
 	op := r.op
-	if err := r.ReserveMemory(len(op.vectors)*min(op.limit, rowCount)*searchRowBytes + filter.EstimateRegexBytes(op.Filter)); err != nil {
+	searchBytes := len(op.vectors) * min(op.limit, rowCount) * searchRowBytes
+	defer func() { r.patternBytes = max(0, r.GetReservedBytes()-searchBytes) }()
+	if err := r.ReserveMemory(searchBytes + filter.EstimateRegexBytes(op.Filter)); err != nil {
 		return nil, err
 	}
 	if err := r.Charge(time.Duration(len(op.Filter))*filterByteCost + time.Duration(len(op.IDs))*idLookupCost); err != nil {

@@ -49,7 +49,7 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 		defer release()
 	}
 	metered := e.startMeteredRead(ctx, op)
-	defer metered.Stop()
+	defer metered.finishRead()
 	bypass := &segment.BypassContext{Context: &metered.Meter}
 	ctx = bypass
 	if selector.Filter, err = metered.prepareRead(rowCount); err != nil {

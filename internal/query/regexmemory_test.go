@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/query/deletion"
 )
 
 func TestReadReservesTheMemoryOfItsPatterns(t *testing.T) {
@@ -23,4 +24,21 @@ func TestReadReservesTheMemoryOfItsPatterns(t *testing.T) {
 	if reservedBytes := e.scheduler.GetReservedBytes(); err != nil || reservedBytes < patternCount*minProgramBytes {
 		t.Errorf("error=%v reserved_bytes=%d, expected at least %d", err, reservedBytes, patternCount*minProgramBytes)
 	}
+}
+
+func TestReadReleasesTheMemoryOfItsPatterns(t *testing.T) {
+	runClusterTest(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 1)
+		model.insertRows(10)
+		selector := deletion.Selector{Filter: createLargeRegexSelector(t, 11_000).Filter}
+		for _, node := range cluster.nodes {
+			request, err := node.GetScheduler().AdmitRequest(t.Context(), "tenant")
+			requireNoError(t, err)
+			matchCount, err := matchReader{node.Service}.CountMatches(request.AttachTo(t.Context()), model.reference, selector)
+			if reservedBytes := node.GetScheduler().GetReservedBytes(); err != nil || matchCount != 10 || reservedBytes != 0 {
+				t.Errorf("match_count=%d reserved_bytes=%d error=%v, expected 10 and 0", matchCount, reservedBytes, err)
+			}
+			request.Close()
+		}
+	})
 }

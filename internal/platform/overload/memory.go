@@ -27,6 +27,14 @@ type reservation struct {
 	// owner is nil until the first reservation.
 	owner     *account
 	sizeBytes int64
+	// requestedBytes is sizeBytes without the cap of maxReservationDivisor.
+	requestedBytes int64
+	// hasPriority is set while requests that hold memory may be waiting for this one.
+	hasPriority bool
+}
+
+func (r *reservation) hasOverdraft() bool {
+	return r.owner.overdraft == r || r.owner.priorityOverdraft == r
 }
 
 func (p *memoryPool) initialize(limitBytes int64) {
@@ -34,6 +42,15 @@ func (p *memoryPool) initialize(limitBytes int64) {
 	p.fairQueue.initialize(func(owner *account, next *waiter) decision {
 		if p.tryReserveLocked(next.held, next.amount) {
 			return decisionGrant
+		}
+		if next.held.hasPriority {
+			// The holders of the share may be waiting for this request, which blockedUsage does not show.
+			if owner.priorityOverdraft == nil {
+				if owner.priorityOverdraft = next.held; p.tryReserveLocked(next.held, next.amount) {
+					return decisionGrant
+				}
+			}
+			return decisionSkip
 		}
 		// Requests that hold memory and wait for more would block each other, so one of them may exceed the share.
 		isBlockedByWaiters := p.isWithinShareLocked(owner.usage-owner.blockedUsage+next.heldAmount, next.amount)
@@ -52,7 +69,7 @@ func (p *memoryPool) isWithinShareLocked(heldBytes, addedBytes int64) bool {
 
 func (p *memoryPool) tryReserveLocked(held *reservation, addedBytes int64) (isReserved bool) {
 	isReserved = p.isWithinShareLocked(held.owner.usage, addedBytes) ||
-		(held.owner.overdraft == held && p.limitBytes-p.totalUsage-addedBytes >= p.limitBytes/minFreeDivisor)
+		(held.hasOverdraft() && p.limitBytes-p.totalUsage-addedBytes >= p.limitBytes/minFreeDivisor)
 	if isReserved {
 		p.addUsageLocked(held.owner, addedBytes)
 	}
@@ -65,18 +82,21 @@ func (p *memoryPool) growReservation(ctx context.Context, tenant string, held *r
 	defer p.mutex.Unlock()
 	addedBytes := min(sizeBytes, p.limitBytes/maxReservationDivisor-held.sizeBytes)
 	if addedBytes <= 0 {
+		held.requestedBytes += sizeBytes
 		return nil
 	}
 	if held.owner == nil {
 		held.owner = p.openAccountLocked(tenant)
 	}
 	owner := held.owner
-	mustQueue := len(owner.waiters) > 0 && addedBytes > maxUnqueuedBytes && owner.overdraft != held
+	mustQueue := len(owner.waiters) > 0 && addedBytes > maxUnqueuedBytes && !held.hasOverdraft()
 	if mustQueue || !p.tryReserveLocked(held, addedBytes) {
 		request := waiter{held: held, amount: addedBytes, heldAmount: held.sizeBytes, priority: p.takeSequenceLocked()}
 		// Requests that hold much go first, because their end frees it.
-		if owner.overdraft == held {
+		if held.hasOverdraft() {
 			request.priority -= lowPriority
+		} else if held.hasPriority {
+			request.priority -= lowPriority / 2
 		} else if held.sizeBytes <= maxUnqueuedBytes {
 			request.priority += lowPriority
 		}
@@ -88,7 +108,34 @@ func (p *memoryPool) growReservation(ctx context.Context, tenant string, held *r
 		}
 	}
 	held.sizeBytes += addedBytes
+	held.requestedBytes += sizeBytes
 	return nil
+}
+
+// releaseBytes reverses a growReservation of sizeBytes. Another one may be in progress, so the account stays open.
+func (p *memoryPool) releaseBytes(held *reservation, sizeBytes int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	owner := held.owner
+	if owner == nil {
+		return
+	}
+	held.requestedBytes = max(0, held.requestedBytes-sizeBytes)
+	releasedBytes := max(0, held.sizeBytes-held.requestedBytes)
+	held.sizeBytes -= releasedBytes
+	if p.addUsageLocked(owner, -releasedBytes); owner.overdraft == held && p.isWithinShareLocked(owner.usage, 0) {
+		owner.overdraft = nil
+	}
+	p.dispatchLocked()
+}
+
+func (p *memoryPool) setPriority(held *reservation, hasPriority bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if held.hasPriority = hasPriority; !hasPriority && held.owner != nil && held.owner.priorityOverdraft == held {
+		held.owner.priorityOverdraft = nil
+		p.dispatchLocked()
+	}
 }
 
 func (p *memoryPool) getReservedBytes(held *reservation) int64 {
@@ -105,9 +152,12 @@ func (p *memoryPool) shrinkReservation(held *reservation, sizeBytes int64) {
 		return
 	}
 	p.addUsageLocked(held.owner, sizeBytes-held.sizeBytes)
-	if held.sizeBytes = sizeBytes; sizeBytes == 0 {
+	if held.sizeBytes, held.requestedBytes = sizeBytes, sizeBytes; sizeBytes == 0 {
 		if held.owner.overdraft == held {
 			held.owner.overdraft = nil
+		}
+		if held.owner.priorityOverdraft == held {
+			held.owner.priorityOverdraft = nil
 		}
 		p.closeAccountLocked(held.owner)
 		held.owner = nil

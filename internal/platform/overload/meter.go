@@ -37,6 +37,7 @@ type Meter struct {
 	err         error
 	// delegatedTime is the CPU time of goroutines without a Meter, and queueTime the wait for slots and memory.
 	delegatedTime, queueTime time.Duration
+	reservedBytes            int
 
 	// hasSlot and the fields below change only under the pool's mutex.
 	hasSlot atomic.Bool
@@ -104,15 +105,20 @@ func (m *Meter) Charge(estimate time.Duration) error {
 	return m.err
 }
 
-// ReserveMemory precedes an allocation that lasts until the end of the Request. Its error is like that of Charge.
+// ReserveMemory precedes an allocation that the Request holds. Its error is like that of Charge.
 func (m *Meter) ReserveMemory(sizeBytes int) error {
 	if m != nil && m.err == nil && sizeBytes > SmallAllocationBytes {
 		startTime := time.Now()
-		m.err = GetRequest(m.Context).ReserveMemory(m, sizeBytes)
+		if m.err = GetRequest(m.Context).ReserveMemory(m, sizeBytes); m.err == nil {
+			m.reservedBytes += sizeBytes
+		}
 		m.queueTime += time.Since(startTime)
 	}
 	return m.GetError()
 }
+
+// GetReservedBytes returns the sum that ReserveMemory has reserved.
+func (m *Meter) GetReservedBytes() int { return m.reservedBytes }
 
 // GetError returns the error of an earlier Charge or ReserveMemory.
 func (m *Meter) GetError() error {

@@ -34,8 +34,10 @@ type account struct {
 	sequence int64
 	// blockedUsage is the part of usage that waiters hold.
 	blockedUsage int64
-	// overdraft is the one reservation of a memoryPool that may exceed the tenant's share, or nil.
+	// overdraft is a reservation of a memoryPool that may exceed the tenant's share, or nil.
 	overdraft *reservation
+	// priorityOverdraft is a second such reservation, which has priority, or nil.
+	priorityOverdraft *reservation
 	// slotCount belongs to a processorPool.
 	slotCount int
 }

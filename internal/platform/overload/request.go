@@ -66,6 +66,23 @@ func (r *Request) ReserveMemory(ctx context.Context, sizeBytes int) error {
 	return r.scheduler.memory.growReservation(ctx, r.tenant, &r.memory, int64(sizeBytes))
 }
 
+// ReleaseMemory reverses a ReserveMemory of sizeBytes. It is safe for concurrent use.
+func (r *Request) ReleaseMemory(sizeBytes int) {
+	if r != nil {
+		r.scheduler.memory.releaseBytes(&r.memory, int64(sizeBytes))
+	}
+}
+
+// RunWithMemoryPriority runs a step for which other requests wait while they hold memory. Its reservations precede
+// theirs, and one such step per tenant may exceed the share. step must not wait for another request of this node.
+func (r *Request) RunWithMemoryPriority(step func()) {
+	if r != nil {
+		r.scheduler.memory.setPriority(&r.memory, true)
+		defer r.scheduler.memory.setPriority(&r.memory, false)
+	}
+	step()
+}
+
 // ResizeMemory makes the request's reservation sizeBytes. It waits, and can fail, only if that is an increase.
 func (r *Request) ResizeMemory(ctx context.Context, sizeBytes int) error {
 	if addedBytes := sizeBytes - int(r.scheduler.memory.getReservedBytes(&r.memory)); addedBytes > 0 {

@@ -8,6 +8,7 @@
 //  1. A delete takes effect at its batch's offset, and removes exactly the first matches there. One that finds no match
 //     takes effect at that read.
 //  2. Only the conditional append changes the collection, so every other failure is a rejection.
+//  3. The reads of a group have memory priority, because the deletes and writes that wait for it hold memory.
 package deletion
 
 import (
@@ -23,6 +24,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/state/shard"
 )
@@ -291,7 +293,7 @@ func (c *Coordinator) refreshGroup(ctx context.Context, group []*pendingDelete, 
 	for _, member := range stale {
 		reads.Go(func() {
 			defer panics.Recover(&member.err)
-			member.evaluateChanges(changes, headOffset)
+			overload.GetRequest(member.ctx).RunWithMemoryPriority(func() { member.evaluateChanges(changes, headOffset) })
 		})
 	}
 	reads.Wait()

@@ -184,7 +184,9 @@ func (p *pendingDelete) selectMatches(removedIDs map[string]struct{}, runScan fu
 			return selected
 		}
 		p.spareCount = max(2*p.spareCount, minSpareMatchCount)
-		runScan(func() { p.evaluateAll(len(removedIDs) + p.spareCount) })
+		runScan(func() {
+			overload.GetRequest(p.ctx).RunWithMemoryPriority(func() { p.evaluateAll(len(removedIDs) + p.spareCount) })
+		})
 	}
 	return nil
 }

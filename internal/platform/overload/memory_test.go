@@ -1,0 +1,55 @@
+package overload
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+)
+
+// admitWithMemory returns a request that holds sizeBytes.
+func admitWithMemory(ctx context.Context, t *testing.T, s *Scheduler, sizeBytes int) *Request {
+	request, _ := s.AdmitRequest(ctx, "tenant")
+	if err := request.ReserveMemory(ctx, sizeBytes); err != nil {
+		t.Errorf("reserve size_bytes=%d: %v", sizeBytes, err)
+	}
+	return request
+}
+
+func TestOneStepWithPriorityExceedsTheShareAtATime(t *testing.T) {
+	const stepBytes = 80 << 20
+	runWithScheduler(t, Config{}, func(t *testing.T, s *Scheduler) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		for range 2 {
+			defer admitWithMemory(ctx, t, s, 250<<20).Close()
+		}
+		var steps sync.WaitGroup
+		for range 20 {
+			steps.Go(func() {
+				request := admitWithMemory(ctx, t, s, 0)
+				defer request.Close()
+				request.RunWithMemoryPriority(func() {
+					for _, sizeBytes := range []int{2 << 20, stepBytes - 2<<20} {
+						if err := request.ReserveMemory(ctx, sizeBytes); err != nil || s.GetReservedBytes() > defaultMemoryBytes/2+stepBytes {
+							t.Errorf("error = %v, reserved_bytes=%d", err, s.GetReservedBytes())
+						}
+						time.Sleep(time.Millisecond)
+					}
+					request.ReleaseMemory(stepBytes)
+				})
+			})
+		}
+		steps.Wait()
+	})
+}
+
+func TestReleaseKeepsTheRemainderOfACappedReservation(t *testing.T) {
+	runWithScheduler(t, Config{}, func(t *testing.T, s *Scheduler) {
+		request := admitWithMemory(t.Context(), t, s, 300<<20)
+		defer request.Close()
+		if request.ReleaseMemory(100 << 20); s.GetReservedBytes() != 200<<20 {
+			t.Errorf("reserved_bytes=%d, expected %d", s.GetReservedBytes(), 200<<20)
+		}
+	})
+}
