@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,8 +11,10 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query/routing"
+	"github.com/nerola/logvec/internal/query/view"
 )
 
 func TestStandbyAnswersForAStraggler(t *testing.T) {
@@ -80,4 +83,34 @@ func TestHedgeOfAnExpensiveReadEndsEarly(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestHedgeOfAPartitionedReadHasTheTimeLimit(t *testing.T) {
+	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 4)
+		cluster.growUntilSplit(model, 2, func() {})
+		time.Sleep(time.Minute)
+		cluster.waitUntilMoved(model)
+		slowNode, coordinator := cluster.findOwner(model)
+		model.checkCount(coordinator)
+		key := view.Key{Collection: model.reference}
+		for isHedge, expectedCode := range map[bool]errcode.Code{false: errcode.OK, true: errcode.Overloaded} {
+			search := operation{kind: kindSearch, key: key, vectors: slices.Repeat([][]float32{model.createVector()}, 4096), limit: 100, isHedge: isHedge}
+			_, err := coordinator.executor.executeOperation(t.Context(), &search)
+			requireCode(t, err, expectedCode)
+		}
+
+		// The node that caused the hedge can also be the first for some partitions.
+		cluster.network.SetDelay(func(from, _ string) time.Duration {
+			if strings.HasPrefix(slowNode.address, from+":") {
+				return 3 * coordinator.config.HedgeDelay
+			}
+			return 0
+		})
+		startTime := time.Now()
+		answered, err := coordinator.executor.executeOperation(t.Context(), &operation{kind: kindCount, key: key, isHedge: true})
+		if duration := time.Since(startTime); err != nil || answered.count != len(model.rows) || duration == 0 || duration > coordinator.config.HedgeDelay {
+			t.Errorf("count=%d error=%v duration=%v, expected count=%d from a standby within hedge_delay", answered.count, err, duration, len(model.rows))
+		}
+	})
 }

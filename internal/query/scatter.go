@@ -48,6 +48,9 @@ type scatter struct {
 	assignment *pool.Assignment
 	// tier is the slowest tier of any answer so far.
 	tier Tier
+	// isHedge gives every call the limits of a hedge. The calls are still hedged and fail over, because the node
+	// that delays the first coordinator's read can be the first for some partitions.
+	isHedge bool
 }
 
 // nodeAnswer is the answer of one node for partitionCount partitions.
@@ -61,7 +64,7 @@ func (e *executor) coordinateOperation(ctx context.Context, op *operation, state
 	e.metrics.scatterCount.Inc()
 	e.waitForAssignment(ctx, op.key, state.PartitionBits)
 	partitions := scatter{
-		forwarder: e.forwarder, distances: &e.distances, state: state, partitionBits: state.PartitionBits,
+		forwarder: e.forwarder, distances: &e.distances, state: state, partitionBits: state.PartitionBits, isHedge: op.isHedge,
 		routes: e.router.RoutePartitions(op.key.Collection.ID, state.PartitionBits), assignment: e.router.GetMap().Collections[op.key.Collection.ID],
 	}
 	if op.kind == kindCount {
@@ -228,8 +231,12 @@ func (s *scatter) askNode(
 		return nil, cmp.Or(stepErr, err)
 	}
 	defer releaseBody(body)
+	sentMethod := method
+	if s.isHedge {
+		sentMethod = methodHedge
+	}
 	call := func(ctx context.Context) ([]nodeAnswer, error) {
-		answered, err := s.forwarder.callNode(ctx, node, method, op, *body)
+		answered, err := s.forwarder.callNode(ctx, node, sentMethod, op, *body)
 		return []nodeAnswer{{answered, len(prefixes)}}, err
 	}
 	if method == methodHedge {
