@@ -99,9 +99,8 @@ func (s *scatter) mergeByVectors(op *operation, query []float32, answers []nodeA
 	return merged
 }
 
-// searchByReportedDistances asks each node for little more than its share of the result, and only for rows as near as the results of recent
-// searches, because a returned row costs about five random reads of the disk cache. It asks again for all rows if a node may
-// hold more of the result than it returned.
+// searchByReportedDistances asks each node for little more than its share of the result, because a returned row costs about five
+// random reads of the disk cache. It asks again for all rows of the lists of which a node may hold more than it returned.
 func (s *scatter) searchByReportedDistances(ctx context.Context, op *operation) ([]table.Rows, error) {
 	if op.IDs != nil {
 		answers, err := s.gatherAnswers(ctx, op)
@@ -109,15 +108,31 @@ func (s *scatter) searchByReportedDistances(ctx context.Context, op *operation) 
 	}
 	shared, class := *op, searchClass{op.key.Collection.ID, op.limit, len(op.Filter) > 0}
 	shared.isLimitShared = true
-	shared.mergeHints.DistanceLimit, shared.mergeHints.HasDistanceLimit = s.distances.predictLimit(class)
+	if len(op.vectors) == 1 { // A prediction can be wrong for all vectors of a batch, whose repetition could miss the deadline.
+		shared.mergeHints.DistanceLimit, shared.mergeHints.HasDistanceLimit = s.distances.predictLimit(class)
+	}
 	answers, err := s.gatherAnswers(ctx, &shared)
 	lists, err := mergeAnswers(ctx, op, answers, 0, err)
-	if err == nil && !s.isComplete(lists, answers, &shared) {
-		answers, err = s.gatherAnswers(ctx, op)
-		lists, err = mergeAnswers(ctx, op, answers, 0, err)
-	}
 	if err != nil {
 		return nil, err
+	}
+	repeated := *op
+	repeated.vectors = nil
+	var listIndexes []int
+	for listIndex, rows := range lists {
+		if !s.isComplete(rows, listIndex, answers, &shared) {
+			listIndexes, repeated.vectors = append(listIndexes, listIndex), append(repeated.vectors, op.vectors[listIndex])
+		}
+	}
+	if len(listIndexes) > 0 {
+		answers, err := s.gatherAnswers(ctx, &repeated)
+		completeLists, err := mergeAnswers(ctx, &repeated, answers, 0, err)
+		if err != nil {
+			return nil, err
+		}
+		for index, listIndex := range listIndexes {
+			lists[listIndex] = completeLists[index]
+		}
 	}
 	for _, rows := range lists {
 		s.distances.recordDistance(class, float32(getLastDistance(rows, op.limit)))
@@ -125,18 +140,15 @@ func (s *scatter) searchByReportedDistances(ctx context.Context, op *operation) 
 	return lists, nil
 }
 
-// isComplete reports whether no row that the nodes have omitted can be nearer than the last of its list.
-func (s *scatter) isComplete(lists []table.Rows, answers []nodeAnswer, op *operation) bool {
-	limit := op.limit
-	for listIndex, rows := range lists {
-		lastDistance := getLastDistance(rows, limit)
-		if op.mergeHints.HasDistanceLimit && !(lastDistance < float64(op.mergeHints.DistanceLimit)) {
+// isComplete reports whether no row that the nodes have omitted can be nearer than the last of rows, the merged list at listIndex.
+func (s *scatter) isComplete(rows table.Rows, listIndex int, answers []nodeAnswer, op *operation) bool {
+	lastDistance := getLastDistance(rows, op.limit)
+	if op.mergeHints.HasDistanceLimit && !(lastDistance < float64(op.mergeHints.DistanceLimit)) {
+		return false
+	}
+	for index := range answers {
+		if getLastDistance(answers[index].lists[listIndex], computeNodeLimit(op.limit, answers[index].partitionCount, s.partitionBits)) < lastDistance {
 			return false
-		}
-		for index := range answers {
-			if getLastDistance(answers[index].lists[listIndex], computeNodeLimit(limit, answers[index].partitionCount, s.partitionBits)) < lastDistance {
-				return false
-			}
 		}
 	}
 	return true

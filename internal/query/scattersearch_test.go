@@ -2,7 +2,10 @@ package query
 
 import (
 	"bytes"
+	"context"
+	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,6 +21,17 @@ func (m *modelCollection) upsertRecords(records []record.Record) {
 	}
 	_, err := m.shards.Append(m.t.Context(), m.reference, builder.FinishBatch())
 	requireNoError(m.t, err)
+}
+
+// moveFirstPartitionVectors gives the rows of the first of 8 partitions vectors that are distant from all others.
+func (m *modelCollection) moveFirstPartitionVectors() (nearest []record.Record) {
+	for _, id := range formatIDs(0, len(m.rows)) {
+		if collection.HashRecordID([]byte(id))>>61 == 0 {
+			nearest = append(nearest, record.Record{ID: []byte(id), Vector: []float32{1000, float32(len(nearest)), 0, 0}})
+		}
+	}
+	m.upsertRecords(nearest)
+	return nearest
 }
 
 func TestSearchTakesASecondRoundOnlyIfOneNodeHoldsTheResult(t *testing.T) {
@@ -36,13 +50,7 @@ func TestSearchTakesASecondRoundOnlyIfOneNodeHoldsTheResult(t *testing.T) {
 		}
 		requireRoundCount(1, func() { model.checkSearch(coordinator, allGroups, nil, resultCount) })
 
-		var nearest []record.Record
-		for _, id := range formatIDs(0, len(model.rows)) {
-			if collection.HashRecordID([]byte(id))>>61 == 0 {
-				nearest = append(nearest, record.Record{ID: []byte(id), Vector: []float32{1000, float32(len(nearest)), 0, 0}})
-			}
-		}
-		model.upsertRecords(nearest)
+		nearest := model.moveFirstPartitionVectors()
 		var result Result
 		requireRoundCount(2, func() {
 			request := SearchRequest{Collection: model.reference, Vectors: [][]float32{nearest[0].Vector}, ResultCount: resultCount}
@@ -106,6 +114,41 @@ func TestSearchBeyondThePredictedDistanceTakesASecondRound(t *testing.T) {
 			}
 			if first, second := search(100), search(100); first != 2 || second != 1 {
 				t.Errorf("two distant searches took %v and %v rounds, expected 2 and 1", first, second)
+			}
+		}
+	})
+}
+
+func TestSecondRoundOfABatchSearchesOnlyTheIncompleteLists(t *testing.T) {
+	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 4)
+		cluster.growUntilSplit(model, 3, func() {})
+		cluster.waitUntilMoved(model)
+		nearest := model.moveFirstPartitionVectors()
+		coordinator, _ := cluster.findOwner(model)
+		var vectorCount atomic.Int64
+		coordinator.forwarder.executeLocally = func(ctx context.Context, op *operation) (answer, error) {
+			if len(op.snapshot.Partitions) > 0 && !op.isHedge {
+				vectorCount.Add(int64(len(op.vectors)))
+			}
+			return coordinator.executor.executeOperation(ctx, op)
+		}
+		searchVectors := func(vectors ...[]float32) (result Result) {
+			vectorCount.Store(0)
+			requireNoError(t, coordinator.Search(t.Context(), &SearchRequest{Collection: model.reference, Vectors: vectors, ResultCount: 40}, &result))
+			return result
+		}
+		origin, distant := make([]float32, 4), []float32{-100, 0, 0, 0}
+		searchVectors(slices.Repeat([][]float32{origin}, minDistanceCount)...)
+
+		vectors := [][]float32{origin, nearest[0].Vector, distant, nearest[len(nearest)-1].Vector, origin}
+		batch := searchVectors(vectors...)
+		if expectedCount := int64(len(vectors) + 2); vectorCount.Load() != expectedCount {
+			t.Errorf("a node searched vector_count=%d, expected %d", vectorCount.Load(), expectedCount)
+		}
+		for index, vector := range vectors {
+			if !reflect.DeepEqual(batch.Lists[index], searchVectors(vector).Lists[0]) {
+				t.Errorf("list_index=%d differs from the result of its vector alone", index)
 			}
 		}
 	})
