@@ -31,3 +31,11 @@ With five processes, a read got 503 before the fix, and 200 in three of three ru
 **A lagging peer.** An independent test of operator tools returned a peer with a backlog on a slow link (`scrub_discards_beside_lagging_peer.py`). The damaged node discarded
 its state at once, and a third of the writes failed. A voter now counts only if it has the entries that were committed when the check began
 (`TestScrubKeepsADamagedReplicaBesideALaggingOne`). While a peer stays over a second behind, the repair waits.
+
+**Partitioned followers, and an outage of the object store.** Two independent testers suspected these from the code, and simulated clusters confirmed both.
+
+- A damaged leader counted two followers that heard it, but not each other. After its discard they could elect no leader. A poll reply now names the peers that its node does not hear,
+  and one voter must be connected to a majority without the damaged node (`TestScrubKeepsADamagedLeaderWhoseFollowersArePartitioned`). Earlier releases name none, so a partition between two of them is not seen.
+- A rejoin writes the node's marker, and answers no poll before that. A discard during an outage therefore removed a working replica until the store returned.
+  The node now first rewrites its marker unchanged, which also fails for a full bucket (`TestScrubKeepsADamagedReplicaWhileTheMarkerIsNotWritable`). That costs a damaged node one GET and one PUT per pass.
+  Damage that stops the replicas, such as a read error in a request, still causes a discard without this check.

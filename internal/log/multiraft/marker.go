@@ -18,7 +18,7 @@ const (
 	storeRetryDelay     = 250 * time.Millisecond
 )
 
-// marker is a node's object in the store, as CBOR. It is written once per disk, before that disk's first Raft
+// marker is a node's object in the store, as CBOR. It changes once per disk, before that disk's first Raft
 // message, so an empty disk without a marker has never taken part in a cluster.
 type marker struct {
 	Version     int
@@ -99,4 +99,20 @@ func (s *session) publishMarker(own incarnation) error {
 		}
 		return err
 	})
+}
+
+// rewriteMarker makes one attempt at the requests that a rejoin needs. An existing marker keeps its content.
+func (s *session) rewriteMarker() error {
+	ctx, cancel := context.WithTimeout(s.ctx, storeRequestTimeout)
+	defer cancel()
+	key := markerKeyPrefix + s.config.Node.Name
+	stored, tag, err := readMarker(ctx, s.config.Store, key)
+	if err != nil {
+		return err
+	}
+	if stored == (marker{}) {
+		stored = marker{Version: markerVersion, Incarnation: s.incarnation}
+	}
+	_, err = s.config.Store.PutObjectIfMatch(ctx, key, wire.Marshal(stored), tag)
+	return err
 }

@@ -29,6 +29,8 @@ type pollReply struct {
 	IsAccepted bool
 	// Replicas lacks the groups for which the node is empty.
 	Replicas map[statemachine.ShardID]replicaSummary
+	// SilentNodes names the peers that the node has not heard within the election timeout. Earlier releases omit it.
+	SilentNodes []string `cbor:",omitempty"`
 }
 
 // replicaSummary is a node's answer for one group. Without a replica only NewestConfig can be set.
@@ -95,6 +97,11 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 	}
 	reply := pollReply{Name: s.config.Node.Name, IsAccepted: true, Replicas: map[statemachine.ShardID]replicaSummary{}}
 	s.runLocked(func() {
+		for name, p := range s.transport.peers {
+			if !s.isRecent(p.lastHeardTick) && name != reply.Name {
+				reply.SilentNodes = append(reply.SilentNodes, name)
+			}
+		}
 		for group, config := range poller.learnedConfigs {
 			reply.Replicas[group] = replicaSummary{NewestConfig: config}
 		}

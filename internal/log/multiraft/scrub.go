@@ -49,6 +49,10 @@ func (s *session) runScrubs(verify func(pace func(sizeBytes int) bool) error) er
 // claimRepair reports whether this node may discard its state. It announces that before it asks its peers, so of two
 // damaged nodes at most one proceeds. The random delay keeps them from refusing each other in every pass.
 func (s *session) claimRepair() (isClaimed bool) {
+	if err := s.rewriteMarker(); err != nil {
+		s.logger.Warn("keeping the damaged state, because a rejoin needs to write the node marker to the object store", "error", err)
+		return false
+	}
 	commitIndexes := map[*Replica]uint64{}
 	s.runLocked(func() {
 		for _, r := range s.replicas {
@@ -123,16 +127,23 @@ func (s *session) verifyCheckpoint(pace func(sizeBytes int) bool) error {
 // isRedundant reports whether every group has a leader, and a majority of voters on other nodes that hear a leader and whose disks
 // accept writes. replies is keyed by target. Frames do not suffice, because a node also sends them for replicas that take no part in Raft.
 // A voter also needs the entries up to commitIndexes, because writes would otherwise wait for its backlog.
+// One of those voters must be connected to the rest of that majority, because the leader that they hear may be this node.
 func (s *session) isRedundant(replies map[string]pollReply, commitIndexes map[*Replica]uint64) bool {
 	for _, r := range s.replicas {
-		hasQuorum := r.config.hasMajority(func(m member) bool {
-			if m.ReplicaID == r.id || r.isLost(m) {
+		isHealthy := func(m member) bool {
+			if m.ReplicaID == r.id || m.IsLearner || r.isLost(m) {
 				return false
 			}
 			p := r.remotes[m.ReplicaID].peer
 			answer := replies[p.getTarget()].Replicas[r.group]
 			hasLeader := answer.ReplicaID == m.ReplicaID && !answer.IsUnconfirmed && !answer.LacksLeader
 			return hasLeader && answer.LastEntry.Index >= commitIndexes[r] && s.isRecent(p.lastHeardTick) && !s.isRecent(p.lastVoteRefusalTick)
+		}
+		hasHeard := func(receiver, sender member) bool {
+			return !slices.Contains(replies[r.remotes[receiver.ReplicaID].peer.getTarget()].SilentNodes, sender.Name)
+		}
+		hasQuorum := slices.ContainsFunc(r.config.Members, func(candidate member) bool {
+			return isHealthy(candidate) && r.config.hasMajority(func(m member) bool { return isHealthy(m) && hasHeard(m, candidate) && hasHeard(candidate, m) })
 		})
 		if (!hasQuorum || !r.hasLiveLeader()) && !r.getNewestConfig().isRemoved(r.id) {
 			return false

@@ -181,3 +181,37 @@ func TestScrubKeepsADamagedReplicaBesideALaggingOne(t *testing.T) {
 		c.checkDiscardCount(damaged, 1)
 	})
 }
+
+func TestScrubKeepsADamagedReplicaWhileTheMarkerIsNotWritable(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		damaged := c.nodes[1]
+		c.isStoreDown.Store(true)
+		damaged.disk.FlipBit(t, findFiles(damaged, ".wal")[0], 30)
+		time.Sleep(15 * time.Second)
+		c.checkDiscardCount(damaged, 0)
+		damaged.interceptUpload.Store(new(func(func()) error { return syscall.ENOSPC }))
+		c.isStoreDown.Store(false)
+		time.Sleep(15 * time.Second)
+		c.checkDiscardCount(damaged, 0)
+		damaged.interceptUpload.Store(nil)
+		time.Sleep(15 * time.Second)
+		c.checkDiscardCount(damaged, 1)
+	})
+}
+
+func TestScrubKeepsADamagedLeaderWhoseFollowersArePartitioned(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		damaged, _ := c.waitForLeader(0)
+		followers := c.getOtherNodes(damaged)
+		c.network.Block(followers[0].Address, followers[1].Address)
+		damaged.disk.FlipBit(t, findFiles(damaged, ".wal")[0], 30)
+		time.Sleep(15 * time.Second)
+		c.checkWritesContinue(100 * time.Millisecond)
+		c.checkDiscardCount(damaged, 0)
+		c.network.Heal()
+		time.Sleep(30 * time.Second)
+		c.checkDiscardCount(damaged, 1)
+	})
+}
