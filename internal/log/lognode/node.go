@@ -150,7 +150,7 @@ func Start(config Config) (*Node, error) {
 	}
 	node.host, err = multiraft.Open(multiraft.Config{
 		Node:      multiraft.Node{Name: config.Name, Address: config.Address},
-		Directory: config.Directory, FS: config.FS, Network: config.Network, Server: node.server, Store: config.ObjectStore,
+		Directory: config.Directory, FS: config.FS, Network: config.Network, Seeds: config.Seeds, Server: node.server, Store: config.ObjectStore,
 		InitialGroups: listDesiredNodes(node.initialMap), LoadInitialKeys: node.loadInitialKeys, StagedBodies: &node.stagedBodies, Elider: &node.elider,
 		ClaimFounding: config.ClaimFounding, IsFirstRegisteredProcess: config.IsFirstRegisteredProcess, CheckRedundancy: node.checkRedundancy,
 		NewApplication: func(handle *multiraft.Replica) multiraft.Application { return newReplica(node, handle) },
@@ -171,7 +171,7 @@ func Start(config Config) (*Node, error) {
 	}
 	node.server.Serve(listener)
 	node.goroutines.Go(node.runMembership)
-	node.goroutines.Go(func() { node.host.RunAddressDiscovery(node.ctx, config.Seeds, node.hasPublishedMap) })
+	node.goroutines.Go(func() { node.host.RunAddressDiscovery(node.ctx, node.hasPublishedMap) })
 	return node, nil
 }
 

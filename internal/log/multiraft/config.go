@@ -33,6 +33,8 @@ type Config struct {
 	// FS defaults to vfs.Default.
 	FS      vfs.FS
 	Network rpc.Network
+	// Seeds holds the addresses of other nodes, for address discovery and the notices of a rollback.
+	Seeds []string
 	// Server receives the host's handlers during Open. The caller serves and closes it.
 	Server *rpc.Server
 	// Store holds each node's marker, under nodes/NAME.

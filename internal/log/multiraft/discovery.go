@@ -16,14 +16,16 @@ import (
 // discoveryInterval separates two searches, and bounds each.
 const discoveryInterval = time.Second
 
-// RunAddressDiscovery announces this node, and searches seeds and their announcements for the nodes that restarted replicas
+// RunAddressDiscovery announces this node, and searches Config.Seeds and their announcements for the nodes that restarted replicas
 // wait for, until ctx ends. Frames and the placement map carry new addresses only once replicas are confirmed,
 // and a confirmation needs those addresses. It also sends the notices of a rollback.
 // hasMap reports whether the node has received a placement map.
-func (h *Host) RunAddressDiscovery(ctx context.Context, seeds []string, hasMap func() bool) {
+func (h *Host) RunAddressDiscovery(ctx context.Context, hasMap func() bool) {
+	seeds := h.config.Seeds
 	for clock.SleepFor(ctx, discoveryInterval) {
 		if h.isRollbackReported() {
-			h.sendRollbackNotices(ctx, seeds)
+			s := h.session.Load()
+			s.runLocked(func() { s.startRollbackNotices(s.ctx) })
 		}
 		awaitedAddresses := map[string]string{}
 		for _, replica := range *h.waitingReplicas.Load() {

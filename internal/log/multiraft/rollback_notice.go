@@ -18,14 +18,13 @@ func (h *Host) isRollbackReported() bool {
 	return slices.ContainsFunc(*h.waitingReplicas.Load(), func(w WaitingReplica) bool { return w.Reason == WaitForLostEntries })
 }
 
-// sendRollbackNotices calls seeds and all known nodes, on temporary connections. Earlier releases ignore the notice.
-func (h *Host) sendRollbackNotices(ctx context.Context, seeds []string) {
-	s, addresses := h.session.Load(), slices.Clone(seeds)
-	s.runLocked(func() {
-		for _, p := range s.transport.peers {
-			addresses = append(addresses, p.Address)
-		}
-	})
+// startRollbackNotices starts a task that calls the seeds and all known nodes on temporary connections, for at most
+// discoveryInterval. Earlier releases ignore the notice. The caller holds the loopLock.
+func (s *session) startRollbackNotices(ctx context.Context) {
+	h, addresses := s.host, slices.Clone(s.config.Seeds)
+	for _, p := range s.transport.peers {
+		addresses = append(addresses, p.Address)
+	}
 	h.desiredMutex.Lock()
 	for _, nodes := range h.desiredNodes {
 		for _, node := range nodes {
@@ -33,9 +32,12 @@ func (h *Host) sendRollbackNotices(ctx context.Context, seeds []string) {
 		}
 	}
 	h.desiredMutex.Unlock()
-	client := rpc.NewClient(h.config.Network, rpc.ClientOptions{})
-	defer client.Close()
-	callAddresses[struct{}](ctx, client, addresses, methodRollbackNotice, []byte(h.config.Node.Name))
+	s.startTask(func() error {
+		client := rpc.NewClient(h.config.Network, rpc.ClientOptions{})
+		defer client.Close()
+		callAddresses[struct{}](ctx, client, addresses, methodRollbackNotice, []byte(h.config.Node.Name))
+		return nil
+	})
 }
 
 func (s *session) handleRollbackNotice(senderName []byte) ([]byte, error) {

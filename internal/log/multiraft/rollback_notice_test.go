@@ -28,7 +28,7 @@ func TestRollbackSuspendsDeletionsOnANodeThatSharesNoGroup(t *testing.T) {
 		c.startNodes(c.nodes...)
 		ctx, cancel := context.WithTimeout(t.Context(), 3*discoveryInterval)
 		defer cancel()
-		c.nodes[0].host.RunAddressDiscovery(ctx, nil, func() bool { return true })
+		c.nodes[0].host.RunAddressDiscovery(ctx, func() bool { return true })
 		c.cutPowerOfNodes(c.nodes[:3]...)
 		time.Sleep(9 * time.Minute)
 		c.checkHasRollback(true, c.nodes[3])
@@ -55,5 +55,24 @@ func TestStoppedMemberSuspendsNoDeletionsWithoutARollback(t *testing.T) {
 		time.Sleep(time.Second)
 		c.checkHasRollback(false, c.nodes[:2]...)
 		c.startNodes(c.nodes[2])
+	})
+}
+
+func TestNodeThatExitsOnALateCommitRecordSendsARollbackNotice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := rollBackFirstGroup(t, 3)
+		c.isStoreDown.Store(true)
+		c.startNodes(c.nodes...)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*discoveryInterval)
+		defer cancel()
+		c.nodes[0].host.RunAddressDiscovery(ctx, func() bool { return true })
+		c.isStoreDown.Store(false)
+		for _, n := range c.nodes[:3] {
+			c.waitUntil("the node fails", 2*time.Second, func() bool { return len(n.fatalErrors) > 0 })
+			<-n.fatalErrors
+			c.stopNode(n)
+		}
+		time.Sleep(2 * time.Second)
+		c.checkHasRollback(true, c.nodes[3])
 	})
 }
