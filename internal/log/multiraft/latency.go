@@ -97,6 +97,7 @@ type latencyMonitor struct {
 	syncDurations, tickLatenesses latencyWindow
 	longestTickLateness           time.Duration
 	unstableEndTick               int64
+	consecutiveDistantCount       int
 	starvationDetector
 }
 
@@ -131,6 +132,7 @@ func (l *latencyMonitor) measureLatencies() {
 		// A node with a slow link is far from the quorum of every group.
 		roundTrip = min(roundTrip, r.computeQuorumRoundTrip(now))
 	}
+	l.recordDistance(now, getKnownLatency(roundTrip), usesLargeFrame)
 	s.batcher.roundTrip = getKnownLatency(roundTrip)
 	delay := getKnownLatency(roundTrip) + loopPassCount*getKnownLatency(l.tickLatenesses.getMedian(now)) +
 		getKnownLatency(l.syncDurations.getMedian(now))/syncDivisor
