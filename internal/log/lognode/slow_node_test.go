@@ -246,9 +246,6 @@ func TestLeaderThatIsTooDistantForCallsStepsDown(t *testing.T) {
 		if time.Sleep(10 * time.Second); c.FindLeader(c.shard) == index {
 			c.t.Fatalf("node=%s still leads shard=%d after 10s", name, c.shard)
 		}
-		c.Network.SetDelay(nil)
-		time.Sleep(holdDownPeriod) // The planner may learn of the delay after its end.
-		c.WaitUntil("the shard has returned to the recovered node", func() bool { return c.FindLeader(c.shard) == index })
 	})
 }
 

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,7 +70,9 @@ func TestNodeThatExitsOnALateCommitRecordSendsARollbackNotice(t *testing.T) {
 		c.isStoreDown.Store(false)
 		for _, n := range c.nodes[:3] {
 			c.waitUntil("the node fails", 2*time.Second, func() bool { return len(n.fatalErrors) > 0 })
-			<-n.fatalErrors
+			if err := <-n.fatalErrors; !strings.Contains(err.Error(), rollbackRemedy) {
+				t.Errorf("fatal error=%v, expected the remedy for a rollback", err)
+			}
 			c.stopNode(n)
 		}
 		time.Sleep(2 * time.Second)
