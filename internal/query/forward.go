@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/routing"
@@ -113,7 +114,8 @@ func (f *forwarder) callNode(ctx context.Context, node *routing.Node, method rpc
 	if original.maxUnreservedBytes == 0 || len(body) >= rpc.MinLargeMessageBytes {
 		peers = f.bulkPeers
 	}
-	reply, err := peers.Call(ctx, node.Address, method, body)
+	var reply []byte
+	overload.GetRequest(ctx).RunPeerCall(func() { reply, err = peers.Call(ctx, node.Address, method, body) })
 	if err != nil {
 		return answer{}, err
 	}

@@ -3,6 +3,7 @@ package overload
 import (
 	"context"
 	"errors"
+	"slices"
 )
 
 const (
@@ -31,6 +32,10 @@ type reservation struct {
 	requestedBytes int64
 	// hasPriority is set while requests that hold memory may be waiting for this one.
 	hasPriority bool
+	isForwarded bool
+	// peerCallBytes is the part of account.peerCallUsage, and is 0 if peerCallCount is.
+	peerCallCount int
+	peerCallBytes int64
 }
 
 func (r *reservation) hasOverdraft() bool {
@@ -59,8 +64,53 @@ func (p *memoryPool) initialize(limitBytes int64) {
 				return decisionGrant
 			}
 		}
-		return decisionSkip
+		return p.tryGrantForwardedLocked(owner)
 	})
+}
+
+// tryGrantForwardedLocked lets one forwarded request exceed the share if that is held by requests that wait for memory
+// or for other nodes. Two nodes would otherwise wait for each other.
+func (p *memoryPool) tryGrantForwardedLocked(owner *account) decision {
+	if owner.priorityOverdraft != nil || owner.peerCallUsage == 0 {
+		return decisionSkip
+	}
+	for _, next := range slices.Backward(owner.waiters) {
+		if !next.held.isForwarded {
+			continue
+		}
+		runningBytes := max(0, owner.usage-owner.blockedUsage-owner.peerCallUsage)
+		if !p.isWithinShareLocked(runningBytes+next.heldAmount, next.amount) {
+			break
+		}
+		if owner.priorityOverdraft = next.held; !p.tryReserveLocked(next.held, next.amount) {
+			owner.priorityOverdraft = nil
+			break
+		}
+		p.removeWaiterLocked(owner, next)
+		close(next.granted)
+		return decisionRepeat
+	}
+	return decisionSkip
+}
+
+// addPeerCalls changes the number of calls to other nodes that the request of held has in progress.
+func (p *memoryPool) addPeerCalls(held *reservation, callCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	held.peerCallCount += callCount
+	p.updatePeerCallUsageLocked(held)
+}
+
+func (p *memoryPool) updatePeerCallUsageLocked(held *reservation) {
+	addedBytes := -held.peerCallBytes
+	if held.peerCallCount > 0 {
+		addedBytes += held.sizeBytes
+	}
+	if addedBytes != 0 {
+		held.peerCallBytes += addedBytes
+		held.owner.peerCallUsage += addedBytes
+		p.dispatchLocked()
+	}
 }
 
 func (p *memoryPool) isWithinShareLocked(heldBytes, addedBytes int64) bool {
@@ -109,6 +159,7 @@ func (p *memoryPool) growReservation(ctx context.Context, tenant string, held *r
 	}
 	held.sizeBytes += addedBytes
 	held.requestedBytes += sizeBytes
+	p.updatePeerCallUsageLocked(held)
 	return nil
 }
 
@@ -126,6 +177,7 @@ func (p *memoryPool) releaseBytes(held *reservation, sizeBytes int64) {
 	if p.addUsageLocked(owner, -releasedBytes); owner.overdraft == held && p.isWithinShareLocked(owner.usage, 0) {
 		owner.overdraft = nil
 	}
+	p.updatePeerCallUsageLocked(held)
 	p.dispatchLocked()
 }
 
@@ -152,7 +204,8 @@ func (p *memoryPool) shrinkReservation(held *reservation, sizeBytes int64) {
 		return
 	}
 	p.addUsageLocked(held.owner, sizeBytes-held.sizeBytes)
-	if held.sizeBytes, held.requestedBytes = sizeBytes, sizeBytes; sizeBytes == 0 {
+	held.sizeBytes, held.requestedBytes = sizeBytes, sizeBytes
+	if p.updatePeerCallUsageLocked(held); sizeBytes == 0 {
 		if held.owner.overdraft == held {
 			held.owner.overdraft = nil
 		}

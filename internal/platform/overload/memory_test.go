@@ -53,3 +53,32 @@ func TestReleaseKeepsTheRemainderOfACappedReservation(t *testing.T) {
 		}
 	})
 }
+
+func TestNodesThatForwardToEachOtherDoNotDeadlock(t *testing.T) {
+	const resultBytes = 120 << 20
+	runWithScheduler(t, Config{}, func(t *testing.T, s *Scheduler) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		nodes := []*Scheduler{s, NewScheduler(Config{}, nil)}
+		var requests sync.WaitGroup
+		for index := range 40 {
+			requests.Go(func() {
+				request, peer := admitWithMemory(ctx, t, nodes[index%2], resultBytes), nodes[1-index%2]
+				defer request.Close()
+				time.Sleep(time.Millisecond)
+				request.RunPeerCall(func() {
+					forwarded, _ := peer.AdmitForwardedRequest(ctx, "tenant")
+					defer forwarded.Close()
+					if err := forwarded.ReserveMemory(ctx, resultBytes); err != nil || peer.GetReservedBytes() > defaultMemoryBytes*13/16 {
+						t.Errorf("error = %v, reserved_bytes=%d", err, peer.GetReservedBytes())
+					}
+					time.Sleep(time.Millisecond)
+				})
+				if err := request.ReserveMemory(ctx, resultBytes/3); err != nil {
+					t.Errorf("reserve the response: %v", err)
+				}
+			})
+		}
+		requests.Wait()
+	})
+}

@@ -34,9 +34,11 @@ type account struct {
 	sequence int64
 	// blockedUsage is the part of usage that waiters hold.
 	blockedUsage int64
+	// peerCallUsage is the part of usage that requests hold while they wait for other nodes.
+	peerCallUsage int64
 	// overdraft is a reservation of a memoryPool that may exceed the tenant's share, or nil.
 	overdraft *reservation
-	// priorityOverdraft is a second such reservation, which has priority, or nil.
+	// priorityOverdraft is a second such reservation, which has priority or is forwarded, or nil.
 	priorityOverdraft *reservation
 	// slotCount belongs to a processorPool.
 	slotCount int
@@ -62,6 +64,8 @@ const (
 	decisionSkip
 	// decisionStop makes the following accounts wait too.
 	decisionStop
+	// decisionRepeat means that the policy has granted another waiter of the account.
+	decisionRepeat
 )
 
 // fairQueue holds the usage and the waiters of one resource by tenant. It offers the resource to its policy in
@@ -193,6 +197,7 @@ func (q *fairQueue) dispatchLocked() {
 			index++
 		case decisionStop:
 			return
+		case decisionRepeat:
 		}
 	}
 }

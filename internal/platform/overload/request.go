@@ -6,9 +6,8 @@ import "context"
 type Request struct {
 	// Context is set by AttachTo.
 	context.Context
-	scheduler   *Scheduler
-	tenant      string
-	isForwarded bool
+	scheduler *Scheduler
+	tenant    string
 	// admitted is nil after FinishProcessing.
 	admitted *account
 	memory   reservation
@@ -32,7 +31,7 @@ func (s *Scheduler) admitRequest(ctx context.Context, tenant string, isForwarded
 	if err != nil {
 		return nil, err
 	}
-	return &Request{scheduler: s, tenant: tenant, isForwarded: isForwarded, admitted: admitted}, nil
+	return &Request{scheduler: s, tenant: tenant, admitted: admitted, memory: reservation{isForwarded: isForwarded}}, nil
 }
 
 // AttachTo returns ctx with r, for GetRequest. It may be called once.
@@ -56,7 +55,7 @@ func (r *Request) Value(key any) any {
 }
 
 // IsForwarded reports whether r comes from AdmitForwardedRequest.
-func (r *Request) IsForwarded() bool { return r != nil && r.isForwarded }
+func (r *Request) IsForwarded() bool { return r != nil && r.memory.isForwarded }
 
 // ReserveMemory waits, within ctx, until the request may allocate sizeBytes more. It is safe for concurrent use.
 func (r *Request) ReserveMemory(ctx context.Context, sizeBytes int) error {
@@ -81,6 +80,15 @@ func (r *Request) RunWithMemoryPriority(step func()) {
 		defer r.scheduler.memory.setPriority(&r.memory, false)
 	}
 	step()
+}
+
+// RunPeerCall runs a call to another node, which may need memory there that requests hold while they wait for this node.
+func (r *Request) RunPeerCall(call func()) {
+	if r != nil {
+		r.scheduler.memory.addPeerCalls(&r.memory, 1)
+		defer r.scheduler.memory.addPeerCalls(&r.memory, -1)
+	}
+	call()
 }
 
 // ResizeMemory makes the request's reservation sizeBytes. It waits, and can fail, only if that is an increase.
