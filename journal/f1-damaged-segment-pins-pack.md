@@ -25,9 +25,10 @@ stored bytes: the segment's checksum fails either way, and an ETag need not be a
 
 **Test.** `TestPurgeWaitsUntilItsPackIsReadIntact` replaces the test above, and fails with the move.
 
-## The argument that no move is safe
+**Open.** A damaged, truncated or missing segment keeps its pack's deleted data until its collection is repaired or deleted. The two original scripts,
+`truncated_pack_keeps_deleted_data.py` and `damaged_shared_delta_keeps_deleted_data.py` cover that.
 
-The last section corrects it.
+## Why no move is safe
 
 An object can only be replaced or deleted whole. Removing its dead bytes therefore destroys the only stored copy of the segment, and keeps what some
 read returned. That read failed the segment's checksum. Until a fault ends, a defect in the store's own read path and damaged stored bytes give the
@@ -62,29 +63,18 @@ of 5 s applies to a copy or concatenation only beside another collection, so tha
 
 **Limit.** The move waits for one backoff and a handover, up to 28 s.
 
-## Fixed: a move that the store's checksum confirms
+## Reverted: a move that the store's checksum confirms
 
-The argument above assumes that a digest from the upload differs whenever the segment is damaged. That is false if the object was overwritten, such as by a
-faulty migration: S3 then reports the checksum of the damaged upload. A response that matches it has the stored bytes, whatever the read path does.
+**Tried** in `c68ed2e`. When the purge was due, the compactor read the damaged segment's objects whole. If they matched the store's checksum and had no other version,
+it copied the segment's byte range to a new blob, and the pack was deleted.
 
-**Fix.** When a move out of a pack fails with corruption and the purge is due, the compactor reads the segment's objects whole, and the SDK validates the store's
-checksum. Only then does it copy the bytes, with the original segment checksum, into a blob of their own. Bytes that a truncated object lacks become zeros.
-`KEY.source` records the former location, so that a repair does not depend on logs. A key with several versions is refused, because its deletion would remove the
-intact one. The leader reports the due purge in an optional field of a read, so `Apply` is unchanged, and nothing moves with an earlier leader, compactor or stand-in.
+**Why it was reverted.** An independent test of that fix (`purge_destroys_reversibly_overwritten_pack.py`) stored a pack gzip-compressed, like a faulty migration.
+Decompressing the object repairs it. But the move kept only a byte range of the compressed object, so the loss became permanent. That is worse than a delayed purge.
 
-The stand-in stores no checksum, and now computes one from its file, which is its only copy. The scripts edit that file, so they depend on this change.
-A fault between the stand-in's disk and its process, such as in the page cache, counts as stored damage.
+- A matching checksum shows that the response equals the object. It does not show that the segment's data is within the segment's byte range.
+- A real store reports the checksum of the last upload, so an overwrite is the only damage that it confirms. Excluding overwrites would leave no case to fix.
+- The scripts of this bug passed only because that commit made the stand-in compute the checksum from the damaged file.
 
-**Tests.** `TestDamagedSegmentMovesForAPurgeAndStaysRepairable` fails without the move. `TestVerifiedReadRequiresAMatchingChecksumAndOneVersion` covers the refusals.
-`TestPurgeWaitsUntilItsPackIsReadIntact` and `TestFailingCopyDoesNotStarveLaterPacks` now use a store without checksums, on which the copy still fails.
-`corrupt_responses_become_permanent_damage.py` loses nothing, also with a fault of three purge ages.
+The revert includes the stand-in's checksum, the `KEY.source` objects and the field in the leader's reply. No release had them.
 
-**Cost.** A repair after the move copies a byte range. A cache's intact copy of the pack no longer serves reads. A damaged delta is stored once per
-partition, and counts that often toward the backlog and the tenant's stored bytes. Each failed move reads whole objects of up to 8 MiB.
-
-**Open.** These cases still keep the pack:
-
-- A store that reports no checksum, like SeaweedFS 4.18, or that serves damaged bytes with the checksum of the intact upload. There the argument above holds.
-- A missing object of a pack above 8 MiB (`truncated_pack_keeps_deleted_data.py --fault missing`). Nothing confirms that an absence is permanent, and the
-  sweep would delete an object that returned after the move.
-- An indexed segment that partitions share. A committed copy per partition counts all its rows in each, which would cause irreversible splits.
+**Open.** A damaged, truncated or missing segment keeps its pack until its collection is repaired or deleted.

@@ -209,9 +209,8 @@ func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
 	if err := pack.Close(); err != nil {
 		return fmt.Errorf("upload pack: key=%s: %w", object.FormatKey(), err)
 	}
-	err := r.moveDamagedSegments(ctx)
 	r.logTaskFailures()
-	return err
+	return nil
 }
 
 // buildPackSegment keeps one collection from delaying the others of its pack.

@@ -3,7 +3,6 @@ package compactor
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -16,81 +15,10 @@ import (
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
-// checksumlessStore cannot confirm that a response has the stored bytes.
-type checksumlessStore struct{ objectstore.Store }
-
-func (checksumlessStore) GetVerifiedObject(_ context.Context, key string) ([]byte, error) {
-	return nil, errcode.Errorf(errcode.Unavailable, "object key=%s has no checksum", key)
-}
-
-// repairMovedSegments follows docs/backup.md. intactPack is the replica of the blob packKey.
-func (f *fixture) repairMovedSegments(reference collection.Reference, packKey string, intactPack []byte) {
-	for _, entry := range f.getManifest(reference).Segments {
-		if location, err := f.store.GetObject(f.Context(), entry.Object.FormatKey()+sourceKeySuffix); err == nil {
-			var position, length int
-			_, err = fmt.Sscanf(string(location), "object="+packKey+" position=%d length=%d", &position, &length)
-			f.expectSuccess(err)
-			f.expectSuccess(f.store.PutObject(f.Context(), entry.Object.FormatKey()+".000000", intactPack[position:][:length]))
-		}
-	}
-}
-
-func TestDamagedSegmentMovesForAPurgeAndStaysRepairable(t *testing.T) {
-	overwriteBytes := func(pack []byte) []byte { return bytes.ReplaceAll(pack, []byte("intact"), []byte("broken")) }
-	for name, test := range map[string]struct {
-		earlierRowCount int
-		damagePack      func([]byte) []byte
-	}{
-		"indexed":      {0, overwriteBytes},
-		"delta":        {50, overwriteBytes},
-		"shared delta": {300, overwriteBytes},
-		"truncated":    {0, func(pack []byte) []byte { return pack[:bytes.Index(pack, []byte("intact"))] }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			config := shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay, PurgeAge: 5 * time.Minute, PartitionRows: 100}
-			runWithFixture(t, config, func(f *fixture) {
-				f.startCompactor(Config{PollInterval: time.Second})
-				deleted, neighbor, damaged := f.createCollection(0), f.createCollection(1), f.createCollection(2)
-				if test.earlierRowCount > 0 {
-					f.appendBatch(damaged, makeBatch(record.OperationAdd, 20, test.earlierRowCount, "earlier"))
-				}
-				time.Sleep(30 * time.Second)
-				f.appendBatch(deleted, makeBatch(record.OperationAdd, 0, 1, "secret"))
-				f.appendBatch(neighbor, makeBatch(record.OperationAdd, 0, 1, "neighbor"))
-				f.appendBatch(deleted, makeBatch(record.OperationAdd, 1, 90, "secret")) // The pack becomes under half live.
-				f.appendBatch(damaged, makeBatch(record.OperationAdd, 0, 20, "intact"))
-				f.waitUntilIndexed(5*time.Second, deleted)
-				packKey := f.getManifest(deleted).Segments[0].Object.FormatKey()
-				pack, err := f.store.GetObject(f.Context(), packKey+".000000")
-				f.expectSuccess(err)
-				f.expectSuccess(f.store.PutObject(f.Context(), packKey+".000000", test.damagePack(pack)))
-				f.expectSuccess(f.client.DeleteCollection(f.Context(), deleted.ID))
-				if time.Sleep(config.PurgeAge / 2); !f.isTextStored("secret") {
-					f.Error("the damaged pack was deleted before its purge was due")
-				}
-				if time.Sleep(config.PurgeAge / 2); f.isTextStored("secret") {
-					f.Errorf("the deleted collection is stored after purge_age=%s", config.PurgeAge)
-				}
-				time.Sleep(config.PurgeAge)
-				f.expectRowCount(neighbor, 1)
-				if _, err := f.loadRows(f.Context(), damaged); errcode.GetCode(err) != errcode.Corruption {
-					f.Fatalf("error=%v, expected corruption", err)
-				}
-				f.repairMovedSegments(damaged, packKey, pack)
-				f.expectRowCount(damaged, test.earlierRowCount+20)
-				f.waitUntilIndexed(time.Minute, damaged)
-				f.expectRowCount(damaged, test.earlierRowCount+20)
-				f.expectSuccess(f.client.DeleteCollection(f.Context(), damaged.ID))
-				f.waitUntilNoLeak(config.PurgeAge)
-			})
-		})
-	}
-}
-
 func TestPurgeWaitsUntilItsPackIsReadIntact(t *testing.T) {
 	config := shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay, PurgeAge: 10 * time.Minute}
 	runWithFixture(t, config, func(f *fixture) {
-		f.startCompactor(Config{PollInterval: time.Second, Store: checksumlessStore{f.store}})
+		f.startCompactor(Config{PollInterval: time.Second})
 		retained, deleted := f.createCollection(0), f.createCollection(1)
 		f.appendBatch(retained, makeBatch(record.OperationAdd, 0, 1, "intact"))
 		f.appendBatch(deleted, makeBatch(record.OperationAdd, 0, 1, "secret"))
@@ -166,7 +94,7 @@ func TestFailingCopyDoesNotStarveLaterPacks(t *testing.T) {
 		damaged, first, second := f.createCollection(0), f.createCollection(1), f.createCollection(2)
 		f.appendBatch(damaged, makeBatch(record.OperationAdd, 0, 10, "intact"))
 		f.appendBatch(first, makeBatch(record.OperationAdd, 0, 1, "first"))
-		f.startCompactor(Config{PollInterval: time.Second, Store: checksumlessStore{f.store}})
+		f.startCompactor(Config{PollInterval: time.Second})
 		time.Sleep(10 * time.Second)
 		key := f.getManifest(damaged).Segments[0].Object.FormatKey() + ".000000"
 		blob, err := f.store.GetObject(f.Context(), key)

@@ -271,10 +271,6 @@ func (s processStore) GetObject(ctx context.Context, key string) (data []byte, e
 	return data, err
 }
 
-func (s processStore) GetVerifiedObject(ctx context.Context, key string) ([]byte, error) {
-	return s.GetObject(ctx, key)
-}
-
 func (s processStore) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
 	return s.sendRead(ctx, key, func() error { return s.memory.ReadRange(ctx, key, position, destination) })
 }

@@ -125,14 +125,6 @@ func (g *GuardedStore) GetObjectWithETag(ctx context.Context, key string) ([]byt
 	return g.config.Store.GetObjectWithETag(ctx, key)
 }
 
-// GetVerifiedObject implements objectstore.Store.
-func (g *GuardedStore) GetVerifiedObject(ctx context.Context, key string) ([]byte, error) {
-	if err := g.WaitUntilVerified(ctx); err != nil {
-		return nil, err
-	}
-	return g.config.Store.GetVerifiedObject(ctx, key)
-}
-
 // PutObjectIfMatch implements objectstore.Store.
 func (g *GuardedStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected objectstore.ETag) (objectstore.ETag, error) {
 	if err := g.WaitUntilWritable(ctx); err != nil {

@@ -116,11 +116,6 @@ func (m *Memory) GetObjectWithETag(ctx context.Context, key string) ([]byte, ETa
 	return data, computeETag(data), nil
 }
 
-// GetVerifiedObject implements Store.
-func (m *Memory) GetVerifiedObject(ctx context.Context, key string) ([]byte, error) {
-	return m.GetObject(ctx, key)
-}
-
 // ReadRange implements Store.
 func (m *Memory) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
 	data, err := m.findObject(ctx, key)

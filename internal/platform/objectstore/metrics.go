@@ -57,11 +57,6 @@ func (m *measuredStore) GetObjectWithETag(ctx context.Context, key string) ([]by
 	return data, tag, m.recordRequest(MethodGet, len(data), err)
 }
 
-func (m *measuredStore) GetVerifiedObject(ctx context.Context, key string) ([]byte, error) {
-	data, err := m.store.GetVerifiedObject(ctx, key)
-	return data, m.recordRequest(MethodGet, len(data), err)
-}
-
 func (m *measuredStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected ETag) (ETag, error) {
 	tag, err := m.store.PutObjectIfMatch(ctx, key, data, expected)
 	return tag, m.recordRequest(MethodPut, len(data), err)

@@ -166,15 +166,14 @@ func (s *s3Store) GetObject(ctx context.Context, key string) ([]byte, error) {
 	return data, err
 }
 
-// sendDownload repeats readBody with each attempt. input holds the range or the checksum mode, if any.
-func (s *s3Store) sendDownload(ctx context.Context, key string, input *s3.GetObjectInput, readBody func(*s3.GetObjectOutput, io.Reader) error) error {
-	input.Bucket, input.Key = &s.bucket, aws.String(s.prefix+key)
+// sendDownload repeats readBody with each attempt. byteRange is nil for the whole object.
+func (s *s3Store) sendDownload(ctx context.Context, key string, byteRange *string, readBody func(*s3.GetObjectOutput, io.Reader) error) error {
 	var options []func(*s3.Options)
 	if getPacer(ctx) != nil {
 		options = append(options, func(options *s3.Options) { options.HTTPClient = s.pacedHTTPClient })
 	}
 	return s.runRequest(ctx, getStallTimeout, func(current attempt) error {
-		output, err := s.client.GetObject(current.ctx, input, options...)
+		output, err := s.client.GetObject(current.ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key), Range: byteRange}, options...)
 		if err != nil {
 			return err
 		}
@@ -184,7 +183,7 @@ func (s *s3Store) sendDownload(ctx context.Context, key string, input *s3.GetObj
 }
 
 func (s *s3Store) GetObjectWithETag(ctx context.Context, key string) (data []byte, tag ETag, _ error) {
-	err := s.sendDownload(ctx, key, &s3.GetObjectInput{}, func(output *s3.GetObjectOutput, body io.Reader) (err error) {
+	err := s.sendDownload(ctx, key, nil, func(output *s3.GetObjectOutput, body io.Reader) (err error) {
 		tag = ETag(aws.ToString(output.ETag))
 		data, err = io.ReadAll(body)
 		return err
@@ -197,7 +196,7 @@ func (s *s3Store) ReadRange(ctx context.Context, key string, position int64, des
 		return nil
 	}
 	byteRange := fmt.Sprintf("bytes=%d-%d", position, position+int64(len(destination))-1)
-	err := s.sendDownload(ctx, key, &s3.GetObjectInput{Range: &byteRange}, func(output *s3.GetObjectOutput, body io.Reader) error {
+	err := s.sendDownload(ctx, key, &byteRange, func(output *s3.GetObjectOutput, body io.Reader) error {
 		if aws.ToInt64(output.ContentLength) != int64(len(destination)) {
 			return createShortObjectError(key, position, len(destination))
 		}

@@ -21,8 +21,6 @@ type Store interface {
 	GetObject(ctx context.Context, key string) ([]byte, error)
 	// GetObjectWithETag is GetObject for a caller of PutObjectIfMatch.
 	GetObjectWithETag(ctx context.Context, key string) ([]byte, ETag, error)
-	// GetVerifiedObject is GetObject, but fails unless the result matches the store's checksum of the object, and key has no other version.
-	GetVerifiedObject(ctx context.Context, key string) ([]byte, error)
 	// PutObjectIfMatch is PutObject if the object has the tag expected when the write takes effect, and returns the
 	// new tag. Otherwise it returns errcode.Fenced, also if a retry finds the write of its own earlier attempt.
 	PutObjectIfMatch(ctx context.Context, key string, data []byte, expected ETag) (ETag, error)

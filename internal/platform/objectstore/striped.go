@@ -54,10 +54,6 @@ func (s stripedStore) GetObjectWithETag(ctx context.Context, key string) ([]byte
 	return s.selectStore(key).GetObjectWithETag(ctx, key)
 }
 
-func (s stripedStore) GetVerifiedObject(ctx context.Context, key string) ([]byte, error) {
-	return s.selectStore(key).GetVerifiedObject(ctx, key)
-}
-
 func (s stripedStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected ETag) (ETag, error) {
 	return s.selectStore(key).PutObjectIfMatch(ctx, key, data, expected)
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
@@ -95,8 +94,6 @@ type Input struct {
 	Manifest collection.Manifest
 	// Batches is the log range of a flush, after ReadJobLog.
 	Batches []byte
-	// IsPurgeDue is set for the move of one segment whose pack must now be deleted to meet Config.PurgeAge.
-	IsPurgeDue bool
 	// Err is set if the task cannot run, for example because its collection was deleted.
 	Err error
 }
@@ -183,7 +180,6 @@ func (c *Client) ReadJob(ctx context.Context, job *Job) error {
 		if reader.ReadBool() {
 			job.Inputs[index] = Input{
 				Task: task, Space: collection.Space(reader.ReadUint8()), Dimension: int(reader.ReadUvarint()), Manifest: readManifest(&reader),
-				IsPurgeDue: slices.Contains(reply.PurgeMoves, index),
 			}
 		} else {
 			job.Inputs[index] = Input{Task: task, Err: errcode.Errorf(errcode.Fenced, "collection_id=%s was deleted or flushed by another job", task.ID)}

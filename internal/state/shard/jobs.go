@@ -318,8 +318,6 @@ type jobReply struct {
 	LogRanges   logRangeList
 	Deletions   []Deletion
 	IsUrgent    bool `cbor:",omitempty"`
-	// PurgeMoves holds the indexes of the tasks with Input.IsPurgeDue.
-	PurgeMoves []int `cbor:",omitempty"`
 }
 
 func (m *machine) getJob(epoch collection.FencingEpoch, query *statemachine.Query) (jobReply, error) {
@@ -342,11 +340,6 @@ func (m *machine) getJob(epoch collection.FencingEpoch, query *statemachine.Quer
 		if task.IsFlush() {
 			reply.LogRanges = c.appendLogRanges(reply.LogRanges, index, task.Offsets)
 			reply.IsUrgent = query.Log.ReclaimIndex > 0
-		}
-		if (task.Kind == TaskCopy || task.Kind == TaskConcatenate) && slices.ContainsFunc(c.getEntries(), func(entry manifestEntry) bool {
-			return entry.Offsets == task.Offsets && task.claimsEntry(&entry) && m.isPurgeDue(entry.Object, query.Time)
-		}) {
-			reply.PurgeMoves = append(reply.PurgeMoves, index)
 		}
 	}
 	return reply, nil

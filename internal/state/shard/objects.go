@@ -91,11 +91,6 @@ func (t *objectTable) getPackPurgeTime(object *objectState) statemachine.Time {
 	return object.deadRowTime + statemachine.Time(t.config.PurgeAge/5*4)
 }
 
-func (t *objectTable) isPurgeDue(id collection.ObjectID, now statemachine.Time) bool {
-	object := t.objects[id]
-	return object.hasDeadBytes && t.getPackPurgeTime(object) <= now
-}
-
 func (t *objectTable) updateRewriteQueue(object *objectState) {
 	key := notQueued
 	if object.referenceCount > 0 && object.hasDeadBytes {

@@ -167,7 +167,8 @@ func (p *planner) getMergeCutoffTime(c *collectionState) statemachine.Time {
 }
 
 func (p *planner) isSharedDeltaBlockingPurge(entry manifestEntry) bool {
-	return entry.Kind == collection.SegmentDelta && entry.sharedBits > 0 && p.isPurgeDue(entry.Object, p.queryTime)
+	pack := p.objects[entry.Object]
+	return entry.Kind == collection.SegmentDelta && entry.sharedBits > 0 && pack.hasDeadBytes && p.getPackPurgeTime(pack) <= p.queryTime
 }
 
 // getPackCutoffTime returns cutoffTime, unless the tasks of c in a pack merge are handed over.

@@ -1,5 +1,5 @@
 // Package server is a durable stand-in for S3, for local clusters and tests. It serves one bucket in
-// path style: PutObject with preconditions, GetObject with ranges and checksums, HeadObject, DeleteObject and ListObjectsV2.
+// path style: PutObject with preconditions, GetObject with ranges, HeadObject, DeleteObject and ListObjectsV2.
 package server
 
 import (
@@ -172,14 +172,6 @@ func (s *Server) getObject(writer http.ResponseWriter, request *http.Request, ke
 	info, err := file.Stat()
 	if err != nil {
 		return err
-	}
-	if request.Header.Get("X-Amz-Checksum-Mode") == "ENABLED" && request.Header.Get("Range") == "" {
-		// The file is the only copy of the object, so a change to it has the effect of an overwrite in S3, which replaces the checksum.
-		checksum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
-		if _, err := io.Copy(checksum, io.NewSectionReader(file, 0, info.Size())); err != nil {
-			return err
-		}
-		writer.Header().Set("X-Amz-Checksum-Crc32c", objectstore.FormatChecksum(checksum.Sum32()))
 	}
 	firstByte, lastByte, _ := strings.Cut(strings.TrimPrefix(request.Header.Get("Range"), "bytes="), "-")
 	if position, err := strconv.ParseInt(firstByte, 10, 64); err == nil {
