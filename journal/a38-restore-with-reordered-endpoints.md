@@ -13,3 +13,6 @@ so a damaged record cannot prevent a restore.
 **Test.** `TestCommandsWithoutAClusterRefuseReorderedEndpoints`.
 
 **Cost.** One listing per endpoint and command.
+
+**Follow-up.** An independent test of the fix named only one of two endpoints, with the same result (`single_endpoint_hides_backups.py`). A readable identity record
+with a higher endpoint count is now refused too, unless the records of all endpoints are present. The test has both cases.

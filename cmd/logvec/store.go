@@ -37,8 +37,8 @@ func (s *storeFlags) openStore(ctx context.Context, dataDirectory, credentialsDi
 		return localcluster.OpenStore(ctx, dataDirectory, needsWrites)
 	}
 	store, err := s.connectToS3(credentialsDirectory)
-	if err == nil && len(s.Endpoints) > 1 {
-		if err = identity.CheckEndpointOrder(ctx, store); err != nil {
+	if err == nil {
+		if err = identity.CheckEndpoints(ctx, store); err != nil {
 			err = fmt.Errorf("check --%ss3-endpoints: %w", s.flagPrefix, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/http/httptest"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/objectstore/server"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 func TestCommandsWithoutAClusterRefuseReorderedEndpoints(t *testing.T) {
@@ -44,6 +46,17 @@ func TestCommandsWithoutAClusterRefuseReorderedEndpoints(t *testing.T) {
 	} {
 		if _, err := executeCommand(t, arguments...); !strings.Contains(fmt.Sprint(err), "is reordered") {
 			t.Errorf("arguments=%q: error=%v, expected a refusal of the order", arguments, err)
+		}
+	}
+
+	// With both identity records, the first endpoint is a copy of the whole store.
+	for index, expected := range []string{"was created with 2", "<nil>"} {
+		record, err := wire.EncodeDocument(1, map[string]any{"cluster_id": "id", "endpoint_index": index, "endpoint_count": 2})
+		if err := errors.Join(err, objectstore.GetStripes(store)[0].PutObject(t.Context(), fmt.Sprintf("identity/endpoints/%04d", index), record)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := executeCommand(t, "backup", "list", "--s3-endpoints", config.Endpoints[0]); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("record_count=%d: error=%v, expected %q", index+1, err, expected)
 		}
 	}
 }

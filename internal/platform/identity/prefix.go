@@ -93,7 +93,7 @@ func compareRecords(records []prefixRecord, id ClusterID) error {
 		case record.ClusterID != id:
 			return createRefusal("the bucket prefix belongs to cluster_id=%s, but --data-dir or --seeds belong to cluster_id=%s; %s, or those flags", record.ClusterID, id, storeRemedy)
 		case record.EndpointCount != len(records):
-			return createRefusal("--s3-endpoints has endpoint_count=%d, but the cluster was created with %d", len(records), record.EndpointCount)
+			return createCountRefusal(len(records), record.EndpointCount)
 		case record.EndpointIndex != index:
 			return createRefusal("--s3-endpoints is reordered: the endpoint at index=%d had index=%d when the cluster was created", index, record.EndpointIndex)
 		}
@@ -111,15 +111,37 @@ func putRecord(ctx context.Context, endpoint objectstore.Store, record prefixRec
 
 // claimPrefix writes the first record, which decides between concurrent claims. The loser gets errcode.Fenced.
 func claimPrefix(ctx context.Context, store objectstore.Store, record prefixRecord) error {
-	if err := CheckEndpointOrder(ctx, store); err != nil {
+	if err := checkEndpointOrder(ctx, store); err != nil {
 		return err
 	}
 	return putRecord(ctx, objectstore.GetStripes(store)[0], record, "")
 }
 
-// CheckEndpointOrder requires that sampled keys are on the endpoints that they select. It needs no identity record,
+// CheckEndpoints requires all endpoints of a prefix in their original order, or a copy of all their objects.
+// It ignores unreadable identity records, which must not prevent a restore.
+func CheckEndpoints(ctx context.Context, store objectstore.Store) error {
+	records, _ := readPrefixRecords(ctx, store)
+	for _, record := range records {
+		if record.EndpointCount <= len(records) {
+			continue
+		}
+		if objects, err := store.ListObjects(ctx, recordKeyPrefix, "", record.EndpointCount); err != nil || len(objects) < record.EndpointCount {
+			return cmp.Or(err, createCountRefusal(len(records), record.EndpointCount))
+		}
+	}
+	if len(records) == 1 {
+		return nil
+	}
+	return checkEndpointOrder(ctx, store)
+}
+
+func createCountRefusal(endpointCount, expectedCount int) error {
+	return createRefusal("--s3-endpoints has endpoint_count=%d, but the cluster was created with %d", endpointCount, expectedCount)
+}
+
+// checkEndpointOrder requires that sampled keys are on the endpoints that they select. It needs no identity record,
 // which the objects of a restore or of an earlier release lack.
-func CheckEndpointOrder(ctx context.Context, store objectstore.Store) error {
+func checkEndpointOrder(ctx context.Context, store objectstore.Store) error {
 	endpointCount := len(objectstore.GetStripes(store))
 	return visitEndpoints(store, func(index int, endpoint objectstore.Store) error {
 		objects, err := endpoint.ListObjects(ctx, "", "", sampleKeyCount)
