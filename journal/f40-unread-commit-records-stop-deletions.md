@@ -27,3 +27,6 @@ and each holder records it.
   A separate task now deletes them (`TestRollbackIsDetectedBesideStalledDeletions`).
 - One GET that got 500 hid the readable records for its 10 s of retries (`unreadable_record_hides_readable_records.py`).
   Each node's records now count when they arrive (`TestRollbackIsDetectedBesideAStalledRead`).
+
+A second test found that such a GET also delayed the other nodes' first upload (`unreadable_record_delays_other_uploads.py`). One task now reads all records, and uploads
+wait only for the node's own (`TestStalledReadOfOneRecordDelaysNoOtherUpload`).

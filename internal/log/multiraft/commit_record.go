@@ -124,6 +124,8 @@ type commitRecorder struct {
 	storedID atomic.Uint64
 	// deletedIDs has a key for each Receipt.RecordID that was not found.
 	deletedIDs sync.Map
+	// ownRecords receives the stored records of this node once.
+	ownRecords chan []storedRecord
 	// deletionQueue passes supersededKeys to runDeletions.
 	deletionQueue chan []string
 
@@ -141,6 +143,10 @@ type commitRecorder struct {
 func (c *commitRecorder) runRecorder() error {
 	s := c.session
 	s.startTask(c.runDeletions)
+	s.startTask(func() error {
+		c.retryUntilSuccess(c.loadRecords)
+		return nil
+	})
 	s.startTask(func() error {
 		clock.SleepFor(s.ctx, commitRecordTimeout)
 		s.runLocked(func() { c.hasReadFailed = true })
@@ -289,15 +295,13 @@ func (c *commitRecorder) readListedRecords(ctx context.Context, objects []object
 	return records, readers.Wait()
 }
 
-// loadOwnRecords sets ownPoints. Unreadable records of other nodes are loaded in the background, so that they delay no further upload.
+// loadOwnRecords sets ownPoints. It does not wait for the records of other nodes.
 func (c *commitRecorder) loadOwnRecords(ctx context.Context) error {
-	records, err := c.loadRecords(ctx)
-	if records == nil {
-		return err
-	}
-	records = slices.DeleteFunc(records, func(record storedRecord) bool { return !strings.HasPrefix(record.key, c.getOwnKeyPrefix()) })
-	if slices.ContainsFunc(records, func(record storedRecord) bool { return record.isUnreadable }) {
-		return err
+	var records []storedRecord
+	select {
+	case records = <-c.ownRecords:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 	c.ownPoints, c.verifiedEntries = commitPoints{}, map[statemachine.ShardID]logPosition{}
 	for _, record := range records {
@@ -306,27 +310,18 @@ func (c *commitRecorder) loadOwnRecords(ctx context.Context) error {
 	}
 	c.storedID.Store(c.id)
 	c.id = cmp.Or(c.id, generateRandomID())
-	if err != nil {
-		c.session.startTask(func() error {
-			c.retryUntilSuccess(func(ctx context.Context) error {
-				_, err := c.loadRecords(ctx)
-				return err
-			})
-			return nil
-		})
-	}
 	return nil
 }
 
-// loadRecords applies and returns the result of readRecords.
-func (c *commitRecorder) loadRecords(ctx context.Context) ([]storedRecord, error) {
+// loadRecords applies the records as readRecords receives them.
+func (c *commitRecorder) loadRecords(ctx context.Context) error {
 	records, err := c.readRecords(ctx, func(received []storedRecord) { c.session.runLocked(func() { c.applyRecords(received) }) })
 	c.session.runLocked(func() {
 		if c.hasReadFailed = c.hasReadFailed || err != nil; records != nil {
 			c.applyRecords(records)
 		}
 	})
-	return records, err
+	return err
 }
 
 // applyRecords passes the records of each node to the replicas once, when all of them are readable.
@@ -340,6 +335,10 @@ func (c *commitRecorder) applyRecords(records []storedRecord) {
 		if record.isUnreadable {
 			c.unreadNodes[record.getNodeName()] = true
 		}
+	}
+	if ownName := c.session.config.Node.Name; !c.loadedNodes[ownName] && !c.unreadNodes[ownName] {
+		c.loadedNodes[ownName] = true
+		c.ownRecords <- slices.DeleteFunc(slices.Clone(records), func(record storedRecord) bool { return record.getNodeName() != ownName })
 	}
 	points := commitPoints{}
 	for _, record := range records {

@@ -137,3 +137,14 @@ func TestRollbackIsDetectedBesideStalledDeletions(t *testing.T) {
 		c.checkRollbackOfNextWrite(func() {})
 	})
 }
+
+func TestStalledReadOfOneRecordDelaysNoOtherUpload(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		time.Sleep(2 * commitRecordInterval)
+		c.stopAllNodes()
+		c.stallRequests(objectstore.MethodGet, c.nodes[2])
+		c.startNodes(c.nodes...)
+		c.writeToAllGroups(1, 64)
+		c.checkRollbackOfNextWrite(func() {})
+	})
+}
