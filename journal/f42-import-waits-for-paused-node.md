@@ -9,3 +9,6 @@
 **Test.** `TestClientAvoidsASilentEndpointWhileAnotherWorks`.
 
 **Cost and limits.** The first requests to the paused node still take 111 s. After it resumes, the import may not use it for 19 minutes.
+
+**A regression.** An independent test of the fix found that a request never left an endpoint that answered 429 (`import_stays_on_throttled_endpoint.py`). It now tries the
+others again, from its seventh attempt also those that failed recently (`TestThrottledClientReturnsToARecoveredEndpoint`).

@@ -104,7 +104,11 @@ func (c *Client) sendRequest(ctx context.Context, path string, body []byte) ([]b
 		if !attempt.isRetryable || ctx.Err() != nil {
 			return attempt.response, err
 		}
-		if !attempt.isThrottled {
+		// A 429 usually applies to every endpoint, so only a lasting one justifies an endpoint that has failed recently.
+		if attempt.isThrottled {
+			candidates = slices.Clone(c.Endpoints)
+		}
+		if !attempt.isThrottled || backoff == maxRetryDelay {
 			candidates = slices.DeleteFunc(candidates, func(candidate string) bool { return candidate == endpoint })
 		}
 		if time.Now().After(deadline) {

@@ -3,6 +3,7 @@ package transfer
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,6 +48,21 @@ func TestOpenCollectionRepeatsALostResponseWithoutWaitingForAWrongAddress(t *tes
 			if err := client.OpenCollection(t.Context(), "notes", ""); (err == nil) != (lastStatus == http.StatusOK) || time.Since(transport.start) > 0 {
 				t.Errorf("last_status=%d: error=%v after %v", lastStatus, err, time.Since(transport.start))
 			}
+		})
+	}
+}
+
+func TestThrottledClientReturnsToARecoveredEndpoint(t *testing.T) {
+	for _, failureStatus := range []int{http.StatusServiceUnavailable, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			transport := hostTransport{"a": http.StatusTooManyRequests, "b": failureStatus}
+			client := Client{HTTPClient: &http.Client{Transport: transport}, Endpoints: []string{"http://a", "http://b"}, RetryTimeout: 3 * time.Minute}
+			client.ReportRetry = func(cause error, _ time.Duration) {
+				if !strings.Contains(cause.Error(), "status 429") {
+					transport["b"] = http.StatusOK
+				}
+			}
+			requireNoError(t, client.UpsertRecords(t.Context(), nil))
 		})
 	}
 }
