@@ -39,3 +39,6 @@ its state at once, and a third of the writes failed. A voter now counts only if 
 - A rejoin writes the node's marker, and answers no poll before that. A discard during an outage therefore removed a working replica until the store returned.
   The node now first rewrites its marker unchanged, which also fails for a full bucket (`TestScrubKeepsADamagedReplicaWhileTheMarkerIsNotWritable`). That costs a damaged node one GET and one PUT per pass.
   Damage that stops the replicas, such as a read error in a request, still causes a discard without this check.
+
+**A slow disk.** A peer also reports entries that it has not synced, so one with syncs of 0.9 s counted, and writes got 503 (`scrub_discards_beside_slow_disk.py`).
+Poll replies now have the median sync duration (`TestScrubKeepsADamagedReplicaBesideASlowDisk`).

@@ -29,6 +29,8 @@ type pollReply struct {
 	IsAccepted bool
 	// Replicas lacks the groups for which the node is empty.
 	Replicas map[statemachine.ShardID]replicaSummary
+	// SyncDuration is the recent median of the node's WAL. Earlier releases omit it.
+	SyncDuration time.Duration `cbor:",omitempty"`
 	// SilentNodes names the peers that the node has not heard within the election timeout. Earlier releases omit it.
 	SilentNodes []string `cbor:",omitempty"`
 }
@@ -102,6 +104,7 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 				reply.SilentNodes = append(reply.SilentNodes, name)
 			}
 		}
+		reply.SyncDuration = s.getSyncDuration()
 		for group, config := range poller.learnedConfigs {
 			reply.Replicas[group] = replicaSummary{NewestConfig: config}
 		}

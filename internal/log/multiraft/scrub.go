@@ -21,6 +21,8 @@ const (
 	// A pass waits for scrubStepDelay per scrubStepBytes, which limits it to 4 MiB/s.
 	scrubStepBytes, scrubStepDelay = 256 << 10, time.Second / 16
 	maxRepairDelay                 = time.Second
+	// A peer does not count for a repair if its syncs take more than slowSyncDuration, and twice as long as this node's.
+	slowSyncDuration = 200 * time.Millisecond
 	// repairIntentDuration exceeds the time until the peers know that a node has lost its replicas.
 	repairIntentDuration = 20 * time.Second
 )
@@ -124,11 +126,16 @@ func (s *session) verifyCheckpoint(pace func(sizeBytes int) bool) error {
 	return s.store.verifyTablesPaced(s.host.getPath(stateDirectoryName, "checkpoint"), pace)
 }
 
+func (s *session) getSyncDuration() time.Duration {
+	return getKnownLatency(s.latency.syncDurations.getMedian(time.Now()))
+}
+
 // isRedundant reports whether every group has a leader, and a majority of voters on other nodes that hear a leader and whose disks
 // accept writes. replies is keyed by target. Frames do not suffice, because a node also sends them for replicas that take no part in Raft.
 // A voter also needs the entries up to commitIndexes, because writes would otherwise wait for its backlog.
 // One of those voters must be connected to the rest of that majority, because the leader that they hear may be this node.
 func (s *session) isRedundant(replies map[string]pollReply, commitIndexes map[*Replica]uint64) bool {
+	maxSyncDuration := max(slowSyncDuration, 2*s.getSyncDuration())
 	for _, r := range s.replicas {
 		isHealthy := func(m member) bool {
 			if m.ReplicaID == r.id || m.IsLearner || r.isLost(m) {
@@ -137,7 +144,8 @@ func (s *session) isRedundant(replies map[string]pollReply, commitIndexes map[*R
 			p := r.remotes[m.ReplicaID].peer
 			answer := replies[p.getTarget()].Replicas[r.group]
 			hasLeader := answer.ReplicaID == m.ReplicaID && !answer.IsUnconfirmed && !answer.LacksLeader
-			return hasLeader && answer.LastEntry.Index >= commitIndexes[r] && s.isRecent(p.lastHeardTick) && !s.isRecent(p.lastVoteRefusalTick)
+			return hasLeader && replies[p.getTarget()].SyncDuration <= maxSyncDuration &&
+				answer.LastEntry.Index >= commitIndexes[r] && s.isRecent(p.lastHeardTick) && !s.isRecent(p.lastVoteRefusalTick)
 		}
 		hasHeard := func(receiver, sender member) bool {
 			return !slices.Contains(replies[r.remotes[receiver.ReplicaID].peer.getTarget()].SilentNodes, sender.Name)

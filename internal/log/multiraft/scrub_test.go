@@ -215,3 +215,21 @@ func TestScrubKeepsADamagedLeaderWhoseFollowersArePartitioned(t *testing.T) {
 		c.checkDiscardCount(damaged, 1)
 	})
 }
+
+func TestScrubKeepsADamagedReplicaBesideASlowDisk(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		leader, _ := c.waitForLeader(0)
+		damaged, slow := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
+		slow.disk.SyncDelay.Store(int64(900 * time.Millisecond))
+		damaged.disk.FlipBit(t, findFiles(damaged, ".wal")[0], 30)
+		for range 250 {
+			c.writeToAllGroups(1, 64)
+			time.Sleep(100 * time.Millisecond)
+		}
+		c.checkDiscardCount(damaged, 0)
+		slow.disk.SyncDelay.Store(0)
+		time.Sleep(30 * time.Second)
+		c.checkDiscardCount(damaged, 1)
+	})
+}
