@@ -17,4 +17,4 @@ In the script, the hedging node now uses 0.4 to 0.9 CPU seconds, and the owner 6
 
 **Rejected, by reading.** Ending a hedge right after a scan would discard the finished work of a single vector on a very large slice, for which hedges exist.
 
-**Limit.** The workers' time still does not count towards the tenant's share of the processors.
+**Limit.** The workers' time still does not count towards the tenant's share of the processors. The workers have [their own division](scan-workers-across-tenants.md).

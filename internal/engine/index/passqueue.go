@@ -20,15 +20,15 @@ const (
 	minPacedMemberCount = 2
 )
 
-// passQueue orders the work units of concurrent searches by due time. Every operation takes logarithmic time per
-// scan that it concerns. Times are measured from an arbitrary origin. It is not safe for concurrent use.
+// passQueue orders the work units of each tenant's searches by due time. Every operation is logarithmic in the number
+// of passes. Times are measured from an arbitrary origin. It is not safe for concurrent use.
 //
 // All full scans of one part form a shared pass, which visits the part's units cyclically. A scan joins at the
 // current unit and leaves after one cycle, so concurrent queries read the codes from memory once and no query waits
 // for a pass to start. The units of a scan are due at even intervals over the cycle of its search, so that a short
 // part is shared as much as a long one. Other scans form unshared passes of one unit, which are due at once.
 type passQueue struct {
-	passes                              passHeap
+	tenantQueue
 	sharedPasses                        map[*quantizer]*pass
 	unsharedPassCount, eagerSearchCount int
 }
@@ -56,6 +56,7 @@ type scanSchedule struct {
 type pass struct {
 	// key identifies the part, or is nil if the pass is not shared.
 	key      *quantizer
+	owner    *tenantPasses
 	members  []*codeScan
 	nextUnit int
 	// dueTime is the earliest of the members.
@@ -86,6 +87,7 @@ func (h *passHeap) Pop() any {
 
 // workUnit is one unit of the members of a shared pass, or all of the members of an unshared one.
 type workUnit struct {
+	owner    *tenantPasses
 	scans    []*codeScan
 	index    int
 	isShared bool
@@ -102,13 +104,6 @@ func (u *workUnit) runScans(scratch *scanScratch) (err error) {
 		runWholeScan(u.scans[index:index+1], scratch)
 	}
 	return nil
-}
-
-func (q *passQueue) getEarliestPass() *pass {
-	if len(q.passes) == 0 {
-		return nil
-	}
-	return q.passes[0]
 }
 
 // addSearch schedules at least one scan of state. The shared ones are full scans.
@@ -138,7 +133,7 @@ func (q *passQueue) addSearch(state *search, shared, unshared []*codeScan, now t
 	for index, scan := range shared {
 		current := q.sharedPasses[scan.quantizer]
 		if current == nil {
-			current = q.addPass(scan.quantizer)
+			current = q.addPass(state, scan.quantizer)
 		}
 		// The due times of a part are the same for every search, and those of different parts interleave evenly.
 		interval := cycle / time.Duration(scan.getUnitCount())
@@ -149,15 +144,15 @@ func (q *passQueue) addSearch(state *search, shared, unshared []*codeScan, now t
 	cost := 0
 	for _, scan := range unshared {
 		if cost += scan.cost; current == nil || cost > maxUnsharedCost {
-			current, cost = q.addPass(nil), scan.cost
+			current, cost = q.addPass(state, nil), scan.cost
 		}
 		q.addMember(scan, scanSchedule{pass: current, remainingUnitCount: 1, dueTime: now})
 	}
 }
 
-func (q *passQueue) addPass(key *quantizer) *pass {
-	added := &pass{key: key, dueTime: math.MaxInt64}
-	if heap.Push(&q.passes, added); key != nil {
+func (q *passQueue) addPass(state *search, key *quantizer) *pass {
+	added := &pass{key: key, owner: q.openTenant(state.meter.GetTenant()), dueTime: math.MaxInt64}
+	if heap.Push(&added.owner.passes, added); key != nil {
 		q.sharedPasses[key] = added
 	} else {
 		q.unsharedPassCount++
@@ -170,11 +165,13 @@ func (q *passQueue) addMember(scan *codeScan, schedule scanSchedule) {
 	scan.scanSchedule = schedule
 	scan.search.pendingUnitCount += schedule.remainingUnitCount
 	current.members, current.dueTime = append(current.members, scan), min(current.dueTime, schedule.dueTime)
-	heap.Fix(&q.passes, current.heapIndex)
+	heap.Fix(&current.owner.passes, current.heapIndex)
+	q.updateTenant(current.owner)
 }
 
 // updatePass removes the members that have no unit left, and the pass if it becomes empty.
 func (q *passQueue) updatePass(current *pass) {
+	defer q.updateTenant(current.owner)
 	current.dueTime = math.MaxInt64
 	for _, scan := range current.members {
 		if scan.remainingUnitCount == 0 {
@@ -184,25 +181,26 @@ func (q *passQueue) updatePass(current *pass) {
 		}
 	}
 	if current.members = slices.DeleteFunc(current.members, func(scan *codeScan) bool { return scan.pass == nil }); len(current.members) > 0 {
-		heap.Fix(&q.passes, current.heapIndex)
+		heap.Fix(&current.owner.passes, current.heapIndex)
 		return
 	}
-	if heap.Remove(&q.passes, current.heapIndex); current.key != nil {
+	if heap.Remove(&current.owner.passes, current.heapIndex); current.key != nil {
 		delete(q.sharedPasses, current.key)
 	} else {
 		q.unsharedPassCount--
 	}
 }
 
-// takeUnit sets unit to the one that is due first.
-func (q *passQueue) takeUnit(unit *workUnit) {
-	current := q.passes[0]
+// takeUnit sets unit to the earliest of the tenant that selectTenant returns.
+func (q *passQueue) takeUnit(unit *workUnit, now time.Duration) {
+	current := q.selectTenant(now).passes[0]
+	current.owner.runningUnitCount++
 	// Snapshots of a growing Set differ in length. The cycle is as long as the longest member, so each
 	// member sees each of its units once before any repeats.
 	if !slices.ContainsFunc(current.members, func(scan *codeScan) bool { return current.nextUnit < scan.getUnitCount() }) {
 		current.nextUnit = 0
 	}
-	*unit = workUnit{scans: unit.scans[:0], index: current.nextUnit, isShared: current.key != nil}
+	*unit = workUnit{owner: current.owner, scans: unit.scans[:0], index: current.nextUnit, isShared: current.key != nil}
 	current.nextUnit++
 	for _, scan := range current.members {
 		if unit.index < scan.getUnitCount() {
@@ -221,6 +219,8 @@ func (q *passQueue) finishUnit(unit *workUnit) (hasFinishedSearch bool) {
 		hasFinishedSearch = q.reducePendingUnits(scan.search, 1) || hasFinishedSearch
 	}
 	clear(unit.scans)
+	unit.owner.runningUnitCount--
+	q.removeTenantIfIdle(unit.owner)
 	return hasFinishedSearch
 }
 

@@ -93,19 +93,18 @@ func (s *Searcher) submitScans(state *search, shared, unshared []*codeScan) bool
 	return !s.isClosed
 }
 
-// waitForScans returns when no worker references state. On cancellation it withdraws the units that have not started.
+// waitForScans returns when no worker references state. After an error it withdraws the units that have not started.
 func (s *Searcher) waitForScans(ctx context.Context, state *search) error {
-	select {
-	case <-state.done:
+	err := state.meter.WaitForDelegatedWork(ctx, state.done)
+	if err == nil {
 		state.meter.AddDelegatedTime(state.workerTime)
 		return state.scanErr
-	case <-ctx.Done():
 	}
 	s.mutex.Lock()
 	s.queue.withdrawSearch(state)
 	s.mutex.Unlock()
 	<-state.done
-	return ctx.Err()
+	return err
 }
 
 // needsWorkerLocked reports whether one more worker should run, if it may be ahead of the schedule by allowedLead.
@@ -145,7 +144,7 @@ func (s *Searcher) runWorker() {
 			yieldTime = time.Now()
 			continue
 		}
-		s.queue.takeUnit(&unit)
+		s.queue.takeUnit(&unit, time.Since(s.startTime))
 		s.runningWorkerCount++
 		s.wakeWorkerLocked()
 		s.mutex.Unlock()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 )
 
@@ -43,8 +44,8 @@ func TestSharedPassVisitsEveryRowOnce(t *testing.T) {
 		}
 		searcher.mutex.Lock()
 		defer searcher.mutex.Unlock()
-		if len(searcher.queue.passes)+len(searcher.queue.sharedPasses) > 0 {
-			t.Errorf("%d passes remain after all searches returned", len(searcher.queue.passes))
+		if len(searcher.queue.tenants)+len(searcher.queue.sharedPasses) > 0 {
+			t.Errorf("%d tenants with passes remain after all searches returned", len(searcher.queue.tenants))
 		}
 	})
 }
@@ -69,13 +70,13 @@ func TestConcurrentScansShareUnitsAndCancellationWithdrawsThem(t *testing.T) {
 		}
 		searcher.mutex.Lock()
 		var unit workUnit
-		searcher.queue.takeUnit(&unit)
+		searcher.queue.takeUnit(&unit, 0)
 		searcher.queue.finishUnit(&unit)
 		searcher.mutex.Unlock()
 		cancel()
 		clients.Wait()
-		if len(unit.scans) != 3 || len(searcher.queue.passes) != 0 {
-			t.Errorf("%d scans shared the unit, expected 3; %d passes remain", len(unit.scans), len(searcher.queue.passes))
+		if len(unit.scans) != 3 || len(searcher.queue.tenants) != 0 {
+			t.Errorf("%d scans shared the unit, expected 3; %d tenants with passes remain", len(unit.scans), len(searcher.queue.tenants))
 		}
 	})
 }
@@ -145,13 +146,13 @@ func TestUnsharedScansFormFewUnitsInArrivalOrder(t *testing.T) {
 	for _, expected := range []*search{&searches[0], &searches[2]} {
 		for remainingCount := scanCount / scansPerUnit; remainingCount > 0; remainingCount-- {
 			var unit workUnit
-			if queue.takeUnit(&unit); len(unit.scans) != scansPerUnit || unit.scans[0].search != expected || queue.finishUnit(&unit) != (remainingCount == 1) {
+			if queue.takeUnit(&unit, 0); len(unit.scans) != scansPerUnit || unit.scans[0].search != expected || queue.finishUnit(&unit) != (remainingCount == 1) {
 				t.Fatalf("with remaining_count=%d, a unit has %d scans, or belongs to another search", remainingCount, len(unit.scans))
 			}
 		}
 	}
-	if len(queue.passes) > 0 || queue.unsharedPassCount != 0 {
-		t.Errorf("pass_count=%d unshared_pass_count=%d, expected 0", len(queue.passes), queue.unsharedPassCount)
+	if len(queue.tenants) > 0 || queue.unsharedPassCount != 0 {
+		t.Errorf("tenant_count=%d unshared_pass_count=%d, expected 0", len(queue.tenants), queue.unsharedPassCount)
 	}
 }
 
@@ -173,7 +174,7 @@ func TestWorkerTimeEndsALimitedMeterAtItsNextSearch(t *testing.T) {
 		searcher.mutex.Lock()
 		for scratch := new(scanScratch); searcher.queue.getEarliestPass() != nil; {
 			var unit workUnit
-			searcher.queue.takeUnit(&unit)
+			searcher.queue.takeUnit(&unit, 0)
 			if err := unit.runScans(scratch); err != nil {
 				t.Error(err)
 			}
@@ -185,6 +186,24 @@ func TestWorkerTimeEndsALimitedMeterAtItsNextSearch(t *testing.T) {
 		client.Wait()
 		if _, err := searcher.Search(&meter, query, []Part{part}, nil); err == nil || meter.GetUsedTime() < time.Second {
 			t.Errorf("error=%v used_time=%v, expected an error after at least 1s", err, meter.GetUsedTime())
+		}
+	})
+}
+
+func TestWaitForTheWorkersEndsAsOverloadedBeforeTheDeadline(t *testing.T) {
+	data, part := getLargeSet()
+	synctest.Test(t, func(t *testing.T) {
+		searcher := newSearcherWithoutWorkers()
+		defer searcher.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		var meter overload.Meter
+		meter.Start(ctx, overload.NewScheduler(overload.Config{}, nil), "tenant")
+		defer meter.Stop()
+		_, err := searcher.Search(&meter, Query{Vector: data.queries[0], Count: 1}, []Part{part}, nil)
+		if errcode.GetCode(err) != errcode.Overloaded || meter.GetError() == nil || ctx.Err() != nil || len(searcher.queue.tenants) > 0 {
+			t.Errorf("error=%v meter_error=%v context_error=%v tenant_count=%d, expected Overloaded before the deadline and an empty queue",
+				err, meter.GetError(), ctx.Err(), len(searcher.queue.tenants))
 		}
 	})
 }

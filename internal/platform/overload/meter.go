@@ -73,6 +73,14 @@ func GetMeter(ctx context.Context) *Meter {
 	return m
 }
 
+// GetTenant returns the tenant that m charges, or "" for background work.
+func (m *Meter) GetTenant() string {
+	if m == nil {
+		return ""
+	}
+	return m.tenant
+}
+
 // Value implements context.Context.
 func (m *Meter) Value(key any) any {
 	if key == (meterKey{}) {
@@ -124,6 +132,21 @@ func (m *Meter) GetReservedBytes() int { return m.reservedBytes }
 func (m *Meter) GetError() error {
 	if m == nil {
 		return nil
+	}
+	return m.err
+}
+
+// WaitForDelegatedWork waits until done is closed. ctx is m or derives from it. The error is like that of Charge.
+func (m *Meter) WaitForDelegatedWork(ctx context.Context, done <-chan struct{}) error {
+	if m == nil || m.isUninterruptible {
+		if waitForGrant(ctx, done, time.Time{}) != nil {
+			return ctx.Err()
+		}
+		return nil
+	}
+	if m.err == nil {
+		m.err = waitForGrant(ctx, done, getWorkDeadline(ctx))
+		m.convertTimeoutError()
 	}
 	return m.err
 }
@@ -189,6 +212,10 @@ func (m *Meter) yieldSlot() {
 	} else if m.err == nil {
 		m.err = m.renewSlot(m.Context, deadline)
 	}
+	m.convertTimeoutError()
+}
+
+func (m *Meter) convertTimeoutError() {
 	if errors.Is(m.err, errTimeout) {
 		m.err = newOverloadedError("the request reached its deadline after cpu_time=%v; split it into smaller or more selective requests, or send fewer expensive requests of tenant %q at once",
 			m.GetUsedTime().Round(time.Millisecond), m.tenant)
