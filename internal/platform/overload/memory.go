@@ -28,6 +28,8 @@ type reservation struct {
 	// owner is nil until the first reservation.
 	owner     *account
 	sizeBytes int64
+	// waitDone is not nil while the request has a waiter, and is closed when that wait ends.
+	waitDone chan struct{}
 	// requestedBytes is sizeBytes without the cap of maxReservationDivisor.
 	requestedBytes int64
 	// hasPriority is set while requests that hold memory may be waiting for this one.
@@ -130,6 +132,17 @@ func (p *memoryPool) tryReserveLocked(held *reservation, addedBytes int64) (isRe
 func (p *memoryPool) growReservation(ctx context.Context, tenant string, held *reservation, sizeBytes int64) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	// A request has at most one waiter. Its further ones could be queued behind a request that waits for its overdraft,
+	// and would each count its sizeBytes in blockedUsage and disregard the others for maxReservationDivisor.
+	for held.waitDone != nil {
+		waitDone, owner := held.waitDone, held.owner
+		p.mutex.Unlock()
+		err := waitForGrant(ctx, waitDone, getWorkDeadline(ctx))
+		p.mutex.Lock()
+		if err != nil {
+			return p.convertWaitErrorLocked(err, owner, sizeBytes)
+		}
+	}
 	addedBytes := min(sizeBytes, p.limitBytes/maxReservationDivisor-held.sizeBytes)
 	if addedBytes <= 0 {
 		held.requestedBytes += sizeBytes
@@ -150,17 +163,25 @@ func (p *memoryPool) growReservation(ctx context.Context, tenant string, held *r
 		} else if held.sizeBytes <= maxUnqueuedBytes {
 			request.priority += lowPriority
 		}
-		if err := p.waitLocked(ctx, owner, request, getWorkDeadline(ctx)); errors.Is(err, errTimeout) {
-			return newOverloadedError("too many bytes in flight: the request waited for %d more until its deadline, tenant %q holds %d, and %d of the node's %d are free",
-				addedBytes, tenant, owner.usage, p.limitBytes-p.totalUsage, p.limitBytes)
-		} else if err != nil {
-			return err
+		held.waitDone = make(chan struct{})
+		err := p.waitLocked(ctx, owner, request, getWorkDeadline(ctx))
+		close(held.waitDone)
+		if held.waitDone = nil; err != nil {
+			return p.convertWaitErrorLocked(err, owner, addedBytes)
 		}
 	}
 	held.sizeBytes += addedBytes
 	held.requestedBytes += sizeBytes
 	p.updatePeerCallUsageLocked(held)
 	return nil
+}
+
+func (p *memoryPool) convertWaitErrorLocked(err error, owner *account, addedBytes int64) error {
+	if !errors.Is(err, errTimeout) {
+		return err
+	}
+	return newOverloadedError("too many bytes in flight: the request waited for %d more until its deadline, tenant %q holds %d, and %d of the node's %d are free",
+		addedBytes, owner.tenant, owner.usage, p.limitBytes-p.totalUsage, p.limitBytes)
 }
 
 // releaseBytes reverses a growReservation of sizeBytes. Another one may be in progress, so the account stays open.
