@@ -11,7 +11,7 @@ KNOWN_ISSUES = {
     "B44": "network/slow_link_keeps_indexed_flush.py",
     "B37": "operations/replica_moves_under_old_leader.py",
     "E16": "search/uncached_flush_holds_inherited_vectors.py",
-    "F1": "network/truncated_pack_keeps_deleted_data.py --fault missing",
+    "F1": "operations/damaged_segment_blocks_purge_of_other_collections.py",
     "F36": "operations/tenant_creation_needs_every_replica.py",
     "A24": "operations/rollback_without_receipt_is_undetected.py",
     "B12": "search/large_write_on_slow_link_fails_reads.py",
@@ -21,6 +21,7 @@ KNOWN_ISSUES = {
     "A37": "operations/latest_disks_stop_intact_shards.py",
     "B61": "clients/deletes_by_filter_fail_beside_paced_load.py",
     "F46": "writes/stalled_cache_disk_blocks_shutdown.py",
+    "B62": "network/gradually_distant_leader_is_never_relieved.py",
     "A30": "clients/python_client_dot_segment_deletes_parent.py",
     "A1": "writes/late_request_resurrects_deleted_record.py",
 }

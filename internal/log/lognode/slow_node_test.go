@@ -228,33 +228,3 @@ func TestLeadersStayWithoutAMuchFasterFollower(t *testing.T) {
 		})
 	}
 }
-
-// A delay that grows gradually causes no election timeout. Its round trip exceeds rpc.DefaultSilenceTimeout, so the node gets no map.
-func TestLeaderThatIsTooDistantForCallsStepsDown(t *testing.T) {
-	runBalancedCluster(t, 3, 4, func(c *balancedCluster) {
-		index := (c.FindLeader(statemachine.SystemShard) + 1) % 3
-		for c.shard = 1; c.FindLeader(c.shard) != index; {
-			c.shard++
-		}
-		name, startTime := fmt.Sprint("log-", index), time.Now()
-		c.Network.SetDelay(func(from, to string) time.Duration {
-			if from != to && (from == name || to == name) {
-				return min(time.Since(startTime)/2, 550*time.Millisecond)
-			}
-			return 0
-		})
-		if time.Sleep(10 * time.Second); c.FindLeader(c.shard) == index {
-			c.t.Fatalf("node=%s still leads shard=%d after 10s", name, c.shard)
-		}
-	})
-}
-
-func TestLeadersStayIfAllNodesAreTooDistantForCalls(t *testing.T) {
-	runBalancedCluster(t, 3, 0, func(c *balancedCluster) {
-		startTime := time.Now()
-		c.Network.SetDelay(func(_, _ string) time.Duration { return min(time.Since(startTime)/4, 400*time.Millisecond) })
-		if time.Sleep(20 * time.Second); c.FindLeader(c.shard) != 0 {
-			c.t.Errorf("node 0 has lost shard=%d", c.shard)
-		}
-	})
-}

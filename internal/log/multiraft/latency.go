@@ -97,7 +97,6 @@ type latencyMonitor struct {
 	syncDurations, tickLatenesses latencyWindow
 	longestTickLateness           time.Duration
 	unstableEndTick               int64
-	consecutiveDistantCount       int
 	starvationDetector
 }
 
@@ -132,7 +131,6 @@ func (l *latencyMonitor) measureLatencies() {
 		// A node with a slow link is far from the quorum of every group.
 		roundTrip = min(roundTrip, r.computeQuorumRoundTrip(now))
 	}
-	l.recordDistance(now, getKnownLatency(roundTrip), usesLargeFrame)
 	s.batcher.roundTrip = getKnownLatency(roundTrip)
 	delay := getKnownLatency(roundTrip) + loopPassCount*getKnownLatency(l.tickLatenesses.getMedian(now)) +
 		getKnownLatency(l.syncDurations.getMedian(now))/syncDivisor

@@ -224,7 +224,9 @@ func (r *Replica) pauseForHandover(preferredID uint64) {
 	if isDue && s.host.isSlow.Load() && r.isCaughtUp(preferredID) {
 		r.handoverPauseEndTick, r.handoverID = s.tickCount+maxHandoverPauseTicks, preferredID
 	}
-	if r.mayForceHandover() && r.forcedHandoverTick == 0 && s.host.isSlow.Load() && r.isNearCommitIndex(preferredID) {
+	// A node that was elected again after a forced handover may be the only one that reaches a majority.
+	mayForce := r.campaignPauseEndTick == 0 || s.tickCount >= r.campaignPauseEndTick+handoverRetryTicks
+	if mayForce && r.forcedHandoverTick == 0 && s.host.isSlow.Load() && r.isNearCommitIndex(preferredID) {
 		r.forcedHandoverTick, r.handoverID = s.tickCount+maxHandoverPauseTicks, preferredID
 	}
 }
@@ -241,18 +243,9 @@ func (r *Replica) forceHandover(desired []Node) bool {
 	}
 	s.logger.Info("ending the leadership of a slow node", "group", r.group, "successor", r.getNode(r.handoverID).Name)
 	r.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &r.id, To: &r.handoverID, Term: &r.term})
-	r.stepDown()
-	return true
-}
-
-func (r *Replica) stepDown() {
 	r.becomeFollower(r.term + 1)
-	r.campaignPauseEndTick = r.session.tickCount + campaignPauseTicks
-}
-
-// mayForceHandover is false for a node that was elected again soon after stepDown. It may be the only one that reaches a majority.
-func (r *Replica) mayForceHandover() bool {
-	return r.campaignPauseEndTick == 0 || r.session.tickCount >= r.campaignPauseEndTick+handoverRetryTicks
+	r.campaignPauseEndTick = s.tickCount + campaignPauseTicks
+	return true
 }
 
 // probeFollowerDisk reports whether the follower has synced an entry after lastIndexBeforeStall. An earlier entry does not
@@ -272,7 +265,7 @@ func (r *Replica) transferLeadership(desired []Node) {
 	if successor := r.config.findMember(r.handoverID); successor == nil || !r.acceptsLeadership(*successor) {
 		r.handoverPauseEndTick = min(r.handoverPauseEndTick, s.tickCount)
 	}
-	if r.forceHandover(desired) || r.stepDownIfDistant() || s.tickCount < r.nextTransferTick || !r.canElectSuccessor() {
+	if r.forceHandover(desired) || s.tickCount < r.nextTransferTick || !r.canElectSuccessor() {
 		return
 	}
 	isLeaving := !isDesired(desired, s.config.Node.Name) && r.hasAllVoters(desired)
