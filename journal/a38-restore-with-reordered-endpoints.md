@@ -16,3 +16,4 @@ so a damaged record cannot prevent a restore.
 
 **Follow-up.** An independent test of the fix named only one of two endpoints, with the same result (`single_endpoint_hides_backups.py`). A readable identity record
 with a higher endpoint count is now refused too, unless the records of all endpoints are present. The test has both cases.
+It also found that 100 keys of another cluster filled the sample (`unrelated_keys_hide_reordered_endpoints.py`). The check now lists each of four data prefixes.

@@ -31,6 +31,10 @@ func TestCommandsWithoutAClusterRefuseReorderedEndpoints(t *testing.T) {
 	for index := 0; index < 8 && err == nil; index++ {
 		err = store.PutObject(t.Context(), fmt.Sprintf("segments/%d/blob", index), []byte("data"))
 	}
+	// Another cluster's keys sort first, and outnumber a sample.
+	for index := 0; index < 260 && err == nil; index++ {
+		err = store.PutObject(t.Context(), fmt.Sprint("another/", index), []byte("data"))
+	}
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -129,9 +127,6 @@ func CheckEndpoints(ctx context.Context, store objectstore.Store) error {
 			return cmp.Or(err, createCountRefusal(len(records), record.EndpointCount))
 		}
 	}
-	if len(records) == 1 {
-		return nil
-	}
 	return checkEndpointOrder(ctx, store)
 }
 
@@ -143,23 +138,24 @@ func createCountRefusal(endpointCount, expectedCount int) error {
 // which the objects of a restore or of an earlier release lack.
 func checkEndpointOrder(ctx context.Context, store objectstore.Store) error {
 	endpointCount := len(objectstore.GetStripes(store))
+	if endpointCount == 1 {
+		return nil
+	}
 	return visitEndpoints(store, func(index int, endpoint objectstore.Store) error {
-		objects, err := endpoint.ListObjects(ctx, "", "", sampleKeyCount)
-		if err != nil {
-			return err
-		}
-		for _, object := range objects {
-			if expectedIndex := objectstore.SelectStripe(object.Key, endpointCount); expectedIndex != index && isDataKey(object.Key) {
-				return checkSharedBucket(ctx, objectstore.GetStripes(store), object.Key, index, expectedIndex)
+		// These prefixes exclude the keys of a cluster whose prefix extends this one's.
+		for _, prefix := range []string{"backups/", markerKeyPrefix, "restore/", "segments/"} {
+			objects, err := endpoint.ListObjects(ctx, prefix, "", sampleKeyCount)
+			if err != nil {
+				return err
+			}
+			for _, object := range objects {
+				if expectedIndex := objectstore.SelectStripe(object.Key, endpointCount); expectedIndex != index {
+					return checkSharedBucket(ctx, objectstore.GetStripes(store), object.Key, index, expectedIndex)
+				}
 			}
 		}
 		return nil
 	})
-}
-
-// isDataKey excludes the keys of a cluster whose prefix extends this one's.
-func isDataKey(key string) bool {
-	return slices.ContainsFunc([]string{"backups/", markerKeyPrefix, "restore/", "segments/"}, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
 // checkSharedBucket requires that a key which the endpoint at index has is also at expectedIndex.
