@@ -31,7 +31,7 @@ type pollReply struct {
 	Replicas map[statemachine.ShardID]replicaSummary
 	// SyncDuration is the recent median of the node's WAL. Earlier releases omit it.
 	SyncDuration time.Duration `cbor:",omitempty"`
-	// SilentNodes names the peers that the node has not heard within the election timeout. Earlier releases omit it.
+	// SilentNodes names the peers that the node has not heard within the election timeout, or only beyond maxElectionRoundTrip. Earlier releases omit it.
 	SilentNodes []string `cbor:",omitempty"`
 }
 
@@ -100,7 +100,8 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 	reply := pollReply{Name: s.config.Node.Name, IsAccepted: true, Replicas: map[statemachine.ShardID]replicaSummary{}}
 	s.runLocked(func() {
 		for name, p := range s.transport.peers {
-			if !s.isRecent(p.lastHeardTick) && name != reply.Name {
+			isDistant := getKnownLatency(p.latency.getRoundTrip(time.Now())) > maxElectionRoundTrip
+			if (isDistant || !s.isRecent(p.lastHeardTick)) && name != reply.Name {
 				reply.SilentNodes = append(reply.SilentNodes, name)
 			}
 		}

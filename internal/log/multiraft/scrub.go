@@ -23,6 +23,8 @@ const (
 	maxRepairDelay                 = time.Second
 	// A peer does not count for a repair if its syncs take more than slowSyncDuration, and twice as long as this node's.
 	slowSyncDuration = 200 * time.Millisecond
+	// maxElectionRoundTrip fits the two round trips of an election into its timeout.
+	maxElectionRoundTrip = 300 * time.Millisecond
 	// repairIntentDuration exceeds the time until the peers know that a node has lost its replicas.
 	repairIntentDuration = 20 * time.Second
 )

@@ -233,3 +233,22 @@ func TestScrubKeepsADamagedReplicaBesideASlowDisk(t *testing.T) {
 		c.checkDiscardCount(damaged, 1)
 	})
 }
+
+func TestScrubKeepsADamagedLeaderWhoseFollowersAreTooDistantForAnElection(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		damaged, _ := c.waitForLeader(0)
+		c.network.SetDelay(func(from, to string) time.Duration {
+			if strings.HasPrefix(from, damaged.Name) || strings.HasPrefix(to, damaged.Name) {
+				return time.Millisecond
+			}
+			return 350 * time.Millisecond
+		})
+		damaged.disk.FlipBit(t, findFiles(damaged, ".wal")[0], 30)
+		time.Sleep(25 * time.Second)
+		c.checkDiscardCount(damaged, 0)
+		c.setDelays(time.Millisecond)
+		time.Sleep(30 * time.Second)
+		c.checkDiscardCount(damaged, 1)
+	})
+}
