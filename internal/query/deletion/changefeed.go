@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/panics"
@@ -15,6 +17,9 @@ import (
 // feedInterval exceeds the duration of most deletes, whose feed therefore reads nothing.
 const feedInterval = 100 * time.Millisecond
 
+// maxFeedEvaluationCount bounds the concurrent calls of evaluateFeed for one feed, each of which copies the changed IDs.
+const maxFeedEvaluationCount = 4
+
 // changeFeed reads a collection's log while this node has deletes in it. After a long scan, the log may no longer serve
 // the concurrent writes. The feed is only a cache of readChanges, and may have gaps.
 type changeFeed struct {
@@ -22,6 +27,7 @@ type changeFeed struct {
 	subscriberCount int
 	cancel          context.CancelFunc
 	lastEntry       atomic.Pointer[feedEntry]
+	evaluationSlots *semaphore.Weighted
 }
 
 // feedEntry is an element of a list in offset order. Only a subscriber retains past entries, so its deadline bounds the list.
@@ -38,7 +44,7 @@ func (c *Coordinator) subscribeToChanges(pending *pendingDelete) (unsubscribe fu
 	feed := c.feeds[pending.reference]
 	if feed == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		feed = &changeFeed{cancel: cancel}
+		feed = &changeFeed{cancel: cancel, evaluationSlots: semaphore.NewWeighted(maxFeedEvaluationCount)}
 		feed.lastEntry.Store(&feedEntry{})
 		c.feeds[pending.reference] = feed
 		go func(startOffset collection.Offset) {
@@ -105,6 +111,20 @@ func (c *Coordinator) collectChanges(ctx context.Context, pending *pendingDelete
 // evaluateFeed advances pending to the end of its feed without a reservation, which then covers only the latest writes.
 // It repeats that while the number of changed records halves.
 func (c *Coordinator) evaluateFeed(pending *pendingDelete) {
+	if pending.feedStart.next.Load() == nil {
+		return
+	}
+	// A delete whose filter can be combined does not wait for a slot, because its group evaluates the changes in one read.
+	slots := pending.feed.evaluationSlots
+	if pending.canCombineFilter() {
+		if !slots.TryAcquire(1) {
+			return
+		}
+	} else if slots.Acquire(pending.ctx, 1) != nil {
+		pending.err = newQueueTimeoutError(pending.reference)
+		return
+	}
+	defer slots.Release(1)
 	for maxChangeCount := math.MaxInt; pending.err == nil && pending.getRemainingTime() > commitMargin; {
 		startTime, offsets := time.Now(), collection.OffsetRange{Start: pending.validOffset, End: pending.feed.lastEntry.Load().offsets.End}
 		changes := c.collectChanges(pending.ctx, pending, offsets)

@@ -50,6 +50,17 @@ func (s changeSet) containsID(id []byte) bool {
 	return isChanged
 }
 
+// estimateListBytes returns the memory of listWrittenIDs(nil).
+func (s changeSet) estimateListBytes() (sizeBytes int) {
+	const sliceHeaderBytes = 24
+	for id, isWritten := range s {
+		if isWritten {
+			sizeBytes += sliceHeaderBytes + len(id)
+		}
+	}
+	return sizeBytes
+}
+
 // listWrittenIDs returns the IDs that may be present after the range. If candidates is not nil, only those among it.
 func (s changeSet) listWrittenIDs(candidates [][]byte) (ids [][]byte) {
 	if candidates == nil {

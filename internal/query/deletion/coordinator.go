@@ -19,6 +19,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
@@ -34,6 +36,9 @@ const (
 	maxGroupLength = 256
 	maxMemberBytes = 64 << 10
 )
+
+// maxGroupListBytes bounds the lists of changed IDs that the concurrent reads of a group send.
+const maxGroupListBytes = 32 << 20
 
 const maxReservedScanDuration = 20 * time.Millisecond
 
@@ -153,12 +158,16 @@ func (c *Coordinator) waitForGroup(pending *pendingDelete) {
 		defer c.mutex.Unlock()
 		if index := slices.Index(c.queues[reference], pending); index >= 0 {
 			c.queues[reference] = slices.Delete(c.queues[reference], index, index+1)
-			pending.err = errcode.Errorf(errcode.Unavailable, "delete in collection %v waited for earlier deletes by filter until its deadline", reference.ID)
+			pending.err = newQueueTimeoutError(reference)
 			close(pending.isDone)
 		}
 	})
 	defer stop()
 	<-pending.isDone
+}
+
+func newQueueTimeoutError(reference collection.Reference) error {
+	return errcode.Errorf(errcode.Unavailable, "delete in collection %v waited for earlier deletes by filter until its deadline", reference.ID)
 }
 
 func (c *Coordinator) drainQueue(reference collection.Reference) {
@@ -290,13 +299,24 @@ func (c *Coordinator) refreshGroup(ctx context.Context, group []*pendingDelete, 
 	oldest := slices.MinFunc(stale, func(left, right *pendingDelete) int { return cmp.Compare(left.validOffset, right.validOffset) })
 	changes := c.collectChanges(ctx, oldest, collection.OffsetRange{Start: oldest.validOffset, End: headOffset})
 	var reads sync.WaitGroup
-	for _, member := range stale {
-		reads.Go(func() {
-			defer panics.Recover(&member.err)
-			overload.GetRequest(member.ctx).RunWithMemoryPriority(func() { member.evaluateChanges(changes, headOffset) })
-		})
+	defer reads.Wait()
+	listMemory := semaphore.NewWeighted(maxGroupListBytes)
+	startReads := func(members []*pendingDelete, changes changeSet) {
+		listBytes := int64(min(changes.estimateListBytes(), maxGroupListBytes))
+		for _, member := range members {
+			reads.Go(func() {
+				defer panics.Recover(&member.err)
+				if member.selector.IDs == nil {
+					_ = listMemory.Acquire(context.WithoutCancel(ctx), listBytes) // The deadlines of the other reads bound this wait.
+					defer listMemory.Release(listBytes)
+				}
+				overload.GetRequest(member.ctx).RunWithMemoryPriority(func() { member.evaluateChanges(changes, headOffset) })
+			})
+		}
 	}
-	reads.Wait()
+	startReads(slices.DeleteFunc(slices.Clone(stale), (*pendingDelete).canCombineFilter), changes)
+	combined := slices.DeleteFunc(stale, func(member *pendingDelete) bool { return !member.canCombineFilter() })
+	startReads(combined, selectCandidates(ctx, combined, changes))
 }
 
 // buildBatch sets the removedCount of each member, and returns the batch that removes those records.
