@@ -135,3 +135,6 @@ kept deleting until it was restarted. It now sends one round of notices first, w
   would not serve. Each disk then equals that of a replica with uncommitted entries of a deposed leader, which Raft must truncate.
 - **A replica that the other history has removed** is not awaited, because its node may be gone for good. The majority may then be incomplete when the first latest disk starts.
 - **Deletions** continue before the detection, and on a node that no notice reaches. Waiting for an answer of every node would let one unreachable node stop all deletions.
+
+An independent test showed that the notice of an exiting node was never sent, because the process exits without closing its host (`exiting_node_sends_no_rollback_notice.py`).
+The host now reports the error after the notices. `TestNodeThatExitsOnALateCommitRecordSendsARollbackNotice` disconnects the node at that report.

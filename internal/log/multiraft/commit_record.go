@@ -462,7 +462,9 @@ func (r *Replica) stopIfRecordedEntryIsLost() {
 		r.restart.isDiverged, r.restart.isRecordedEntryLost = true, true
 		r.addPolledReceipt(Receipt{lostEntry.Term, lostEntry.Index, r.GetRecordID()}) // Running members do not read the records again.
 	default: // The replica was confirmed before the node knew of the entry. The next start excludes it.
-		r.session.startRollbackNotices(context.WithoutCancel(r.session.ctx)) // session.close waits for the task.
+		if s := r.session; s.finalNoticesSent.Load() == nil {
+			s.finalNoticesSent.Store(new(s.startRollbackNotices(context.WithoutCancel(s.ctx))))
+		}
 		r.session.fail(errcode.Errorf(errcode.Internal, "group=%d has last_entry=%+v without the committed entry=%+v: %s",
 			r.group, r.getLastEntry(), lostEntry, rollbackRemedy))
 	}

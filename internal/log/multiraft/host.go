@@ -173,6 +173,9 @@ func (h *Host) superviseSessions(s *session) {
 			discardCount = 0
 		}
 		if errcode.GetCode(err) != errcode.Corruption || discardCount >= maxRepeatedDiscardCount {
+			if sent := s.finalNoticesSent.Load(); sent != nil {
+				<-*sent // The process may exit as soon as the error is reported.
+			}
 			h.reportFatal(err)
 			s.close()
 			return

@@ -20,7 +20,7 @@ func (h *Host) isRollbackReported() bool {
 
 // startRollbackNotices starts a task that calls the seeds and all known nodes on temporary connections, for at most
 // discoveryInterval. Earlier releases ignore the notice. The caller holds the loopLock.
-func (s *session) startRollbackNotices(ctx context.Context) {
+func (s *session) startRollbackNotices(ctx context.Context) (sent chan struct{}) {
 	h, addresses := s.host, slices.Clone(s.config.Seeds)
 	for _, p := range s.transport.peers {
 		addresses = append(addresses, p.Address)
@@ -32,12 +32,15 @@ func (s *session) startRollbackNotices(ctx context.Context) {
 		}
 	}
 	h.desiredMutex.Unlock()
+	sent = make(chan struct{})
 	s.startTask(func() error {
+		defer close(sent)
 		client := rpc.NewClient(h.config.Network, rpc.ClientOptions{})
 		defer client.Close()
 		callAddresses[struct{}](ctx, client, addresses, methodRollbackNotice, []byte(h.config.Node.Name))
 		return nil
 	})
+	return sent
 }
 
 func (s *session) handleRollbackNotice(senderName []byte) ([]byte, error) {

@@ -62,6 +62,15 @@ func TestStoppedMemberSuspendsNoDeletionsWithoutARollback(t *testing.T) {
 func TestNodeThatExitsOnALateCommitRecordSendsARollbackNotice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := rollBackFirstGroup(t, 3)
+		c.setDelays(time.Millisecond)
+		// A process exits when it learns of the error, without closing its host.
+		c.adjustConfig = func(config *Config) {
+			reportFatal, address := config.OnFatal, config.Node.Address
+			config.OnFatal = func(err error) {
+				c.network.Isolate(address)
+				reportFatal(err)
+			}
+		}
 		c.isStoreDown.Store(true)
 		c.startNodes(c.nodes...)
 		ctx, cancel := context.WithTimeout(t.Context(), 3*discoveryInterval)

@@ -63,14 +63,16 @@ type session struct {
 	isRunning    atomic.Bool // from establishIdentity until the shutdown
 	lastTickTime atomic.Pointer[time.Time]
 
-	transport    transport
-	latency      latencyMonitor
-	poller       poller
-	recorder     commitRecorder
-	checkpointer checkpointer
-	snapshots    snapshotReceiver
-	retention    walRetention
-	disk         diskSpace
+	transport transport
+	latency   latencyMonitor
+	// finalNoticesSent is set before a rollback ends the session.
+	finalNoticesSent atomic.Pointer[chan struct{}]
+	poller           poller
+	recorder         commitRecorder
+	checkpointer     checkpointer
+	snapshots        snapshotReceiver
+	retention        walRetention
+	disk             diskSpace
 
 	loopLock semaphore // guards the fields below, and the Raft state of every Replica
 	loopState
