@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -61,7 +62,10 @@ func TestLearnerIsNotPromotedBesideItsPredecessor(t *testing.T) {
 			r.config = groupConfig{Members: []member{original.Members[0], predecessor, learner}, NextReplicaID: original.NextReplicaID}.addMember(silent)
 			r.getRemote(original.NextReplicaID, r.remotes[silent.ReplicaID].peer)
 			defer delete(r.remotes, original.NextReplicaID)
-			isCaughtUp, isChanged = r.isCaughtUp(learner.ReplicaID), r.changeExistingReplica(nil)
+			r.remotes[learner.ReplicaID].learnerProgress = learnerProgress{
+				term: r.term, roundStartTick: r.session.tickCount, roundTicks: slices.Repeat([]int64{1}, int(minCurrentTicks)),
+			}
+			isCaughtUp, isChanged = r.isCaughtUp(learner.ReplicaID) && r.checkPromotion(learner.ReplicaID), r.changeExistingReplica(nil)
 		})
 		if !isCaughtUp || isChanged {
 			t.Fatalf("is_caught_up=%t is_changed=%t, expected a learner that has caught up and no change", isCaughtUp, isChanged)
