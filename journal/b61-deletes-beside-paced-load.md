@@ -20,3 +20,11 @@ more often, and five of eight runs refused an `add`. It was discarded.
 
 **What remains.** The slowest `add` of a run still takes 7 to 9.6 s, against 6.8 s beside deletes by ID, so one can reach its deadline. Presumably it waits at the backlog limit and then for a reservation.
 A delete that misses a series waits for the next one.
+
+## Many deleting clients
+
+With 32 clients on four nodes (`concurrent_deletes_fail_beside_paced_load.py`), the [shared lookup](concurrent-deletes-beside-bulk-load.md) left three of nine runs with 7 to 36 refused deletes.
+Presumably a busy node exceeds its reservation of 0.5 s or misses the series, and then waits for another pacing delay.
+
+**Tried.** Queued deletes joined the running group once its reservation was granted. Two of four paired runs failed with that change, and two without it, so it was discarded.
+It also exposes more deletes to the deadline of a group's oldest member, which ends the whole group.

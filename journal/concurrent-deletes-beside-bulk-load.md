@@ -24,4 +24,4 @@
 
 **What remains.** Filters with a regular expression, over 16 terms or over 4 KiB are not combined, and a disjunction saves nothing if one member matches most of the load.
 With `$regex` in the second script, half of the deletes still fail and writes wait for 5 s; at `916ecbd`, nine tenths failed (one run each).
-The third script failed one of five runs, with seven 429s ([B61](b61-deletes-beside-paced-load.md)).
+The third script still fails in some runs ([B61](b61-deletes-beside-paced-load.md)).
