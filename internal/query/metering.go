@@ -29,6 +29,8 @@ const (
 	resultByteCost = time.Nanosecond
 
 	reservationMessage = "result_bytes=%d needs a reservation"
+	// filterErrorPrefix must equal that of earlier releases.
+	filterErrorPrefix = "decode filter: "
 )
 
 // GetScheduler returns the accounting of this node's requests.
@@ -121,7 +123,7 @@ func (r *meteredRead) prepareRead(rowCount int) (*filter.Filter, error) {
 	}
 	decoded, err := filter.Decode(op.Filter)
 	if err != nil {
-		return nil, errcode.Errorf(errcode.InvalidArgument, "decode filter: %v", err)
+		return nil, errcode.Errorf(errcode.InvalidArgument, filterErrorPrefix+"%v", err)
 	}
 	return decoded, decoded.CompileLargePrograms(&r.Meter)
 }

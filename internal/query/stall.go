@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
@@ -100,8 +101,11 @@ func callAroundStall[T any](
 // isAnswer reports whether every working node would return err for the same read.
 func isAnswer(err error) bool {
 	switch errcode.GetCode(err) {
-	case errcode.OK, errcode.NotFound, errcode.InvalidArgument, errcode.ReservationRequired:
+	case errcode.OK, errcode.NotFound, errcode.ReservationRequired:
 		return true
+	case errcode.InvalidArgument:
+		// The node that received the read has validated its filter. An earlier release has lower limits on patterns.
+		return !strings.Contains(err.Error(), filterErrorPrefix)
 	default:
 		return false
 	}

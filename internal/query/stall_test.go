@@ -66,3 +66,16 @@ func TestFurtherReaderOfAHotCollectionUsesTheOwnerInAStoreOutage(t *testing.T) {
 		}
 	})
 }
+
+func TestHedgeThatCannotDecodeTheFilterDoesNotEndTheRead(t *testing.T) {
+	for message, expectedCode := range map[string]errcode.Code{"decode filter: the pattern is too large": errcode.OK, "dimension mismatch": errcode.InvalidArgument} {
+		synctest.Test(t, func(t *testing.T) {
+			_, err := callWithHedge(t.Context(), newHedgePolicy(time.Millisecond), nil, new(routing.Node),
+				func(ctx context.Context) (bool, error) { return clock.SleepFor(ctx, time.Second), ctx.Err() },
+				func(context.Context) (bool, error) {
+					return false, errcode.Errorf(errcode.InvalidArgument, "%s", message)
+				})
+			requireCode(t, err, expectedCode)
+		})
+	}
+}
