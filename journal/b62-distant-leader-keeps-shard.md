@@ -15,3 +15,4 @@ An independent test then showed a worse bug (`distant_leader_steps_down_without_
 Shards that had committed every write answered 503 for as long as the delay lasted. A safe rule needs a follower's report that a majority is near it.
 
 A longer timeout for calls was rejected, because it delays the failover from a paused node.
+The rule also missed two nodes behind one slow link, whose shards answered 503 or 504 at a round trip of 1.6 s (`distant_zone_keeps_leaderships.py`).
