@@ -19,3 +19,16 @@ whose next read waited for memory. The overdraft did not apply, because it only 
 **Cost.** A tenant can exceed its share by two requests instead of one. The node's limit, and the sixteenth of it that no overdraft takes, are unchanged.
 
 **What remains.** Each read compiles a large program again, also under the collection's reservation. Beside 8 such deleting clients, the median upsert took 0.1 s (one run, shared machine).
+
+## Two regressions
+
+An independent test of these fixes found both.
+
+- In `deletes_deadlock_on_feed_slots.py`, deletes that waited for a [slot of the change feed](concurrent-deletes-beside-bulk-load.md) held the memory that the slots' holders needed.
+  Those reads now have priority too. Test: `TestFeedEvaluationGetsMemoryBeyondTheShare`.
+- In `limited_deletes_fill_node_memory.py`, each member of a group took the overdraft in turn and kept its result, up to 960 MiB, and another tenant waited for 5 to 7.5 s.
+  A read now gets that overdraft only while its tenant is within 64 MiB of its share, apart from the other overdraft. One run then peaked at 661 MiB, and the other tenant waited for at most 0.42 s.
+  Test: `TestStepsWithPriorityThatKeepTheirMemoryDoNotFillTheNode`.
+
+**Not fixed.** That script's own deletes still deadlock. A delete with `limit` lists every changed match, and holds that result until its group ends, so
+the group's results alone can exceed the share. Reading only the first `limit + spareCount` changed matches should bound them, and was not tried.

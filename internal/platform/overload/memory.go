@@ -52,7 +52,7 @@ func (p *memoryPool) initialize(limitBytes int64) {
 		}
 		if next.held.hasPriority {
 			// The holders of the share may be waiting for this request, which blockedUsage does not show.
-			if owner.priorityOverdraft == nil {
+			if owner.priorityOverdraft == nil && p.isNearShareLocked(owner) {
 				if owner.priorityOverdraft = next.held; p.tryReserveLocked(next.held, next.amount) {
 					return decisionGrant
 				}
@@ -113,6 +113,16 @@ func (p *memoryPool) updatePeerCallUsageLocked(held *reservation) {
 		held.owner.peerCallUsage += addedBytes
 		p.dispatchLocked()
 	}
+}
+
+// isNearShareLocked reports whether owner, apart from its overdraft, exceeds its share by at most a sixteenth of the limit.
+// That bounds the memory that successive steps with priority keep.
+func (p *memoryPool) isNearShareLocked(owner *account) bool {
+	exemptBytes := p.limitBytes / minFreeDivisor
+	if owner.overdraft != nil {
+		exemptBytes += owner.overdraft.sizeBytes
+	}
+	return p.isWithinShareLocked(owner.usage, -exemptBytes)
 }
 
 func (p *memoryPool) isWithinShareLocked(heldBytes, addedBytes int64) bool {

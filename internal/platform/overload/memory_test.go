@@ -82,3 +82,18 @@ func TestNodesThatForwardToEachOtherDoNotDeadlock(t *testing.T) {
 		requests.Wait()
 	})
 }
+
+func TestStepsWithPriorityThatKeepTheirMemoryDoNotFillTheNode(t *testing.T) {
+	runWithScheduler(t, Config{}, func(t *testing.T, s *Scheduler) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		for range 100 {
+			request := admitWithMemory(t.Context(), t, s, 0)
+			defer request.Close()
+			request.RunWithMemoryPriority(func() { _ = request.ReserveMemory(ctx, 10<<20) })
+		}
+		if maxBytes := int64(defaultMemoryBytes * 5 / 8); s.GetReservedBytes() > maxBytes {
+			t.Errorf("reserved_bytes=%d, expected at most %d", s.GetReservedBytes(), maxBytes)
+		}
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // lookupReader matches the IDs that equal the text of a leaf, and counts its lookups.
@@ -113,4 +114,26 @@ func TestFewDeletesEvaluateTheFeedAtOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The deletes that wait for an evaluation slot may hold the whole share.
+func TestFeedEvaluationGetsMemoryBeyondTheShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		scheduler := overload.NewScheduler(overload.Config{MemoryBytes: 1 << 30}, nil)
+		var request *overload.Request
+		for range 4 {
+			request, _ = scheduler.AdmitRequest(ctx, reference.Tenant)
+			defer request.Close()
+			if err := request.ReserveMemory(ctx, 128<<20); err != nil {
+				t.Fatal(err)
+			}
+		}
+		reader := &reservingReader{resultBytes: 1 << 20}
+		pending := createStaleDeletes(request.AttachTo(ctx), reader, 100, 8, false)[0]
+		if NewCoordinator(nil, reader).evaluateFeed(pending); pending.err != nil || pending.validOffset != 1 {
+			t.Errorf("valid_offset=%d error=%v, expected 1", pending.validOffset, pending.err)
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/state/shard"
 )
@@ -131,7 +132,8 @@ func (c *Coordinator) evaluateFeed(pending *pendingDelete) {
 		if len(changes) == 0 || len(changes) > maxChangeCount {
 			return
 		}
-		pending.evaluateChanges(changes, offsets.End)
+		// The deletes that wait for a slot hold memory.
+		overload.GetRequest(pending.ctx).RunWithMemoryPriority(func() { pending.evaluateChanges(changes, offsets.End) })
 		maxChangeCount, pending.feedEvaluationDuration = len(changes)/2, time.Since(startTime)
 	}
 }
