@@ -8,6 +8,9 @@ import pytest
 
 # The script, with its arguments, for each ID in the README's known issues. The slowest start first.
 KNOWN_ISSUES = {
+    "B64": "search/saturated_link_stops_small_flushes.py",
+    "B41": "network/stalled_upload_cancels_other_flushes.py",
+    "B62": "network/gradually_distant_leader_is_never_relieved.py",
     "B44": "network/slow_link_keeps_indexed_flush.py",
     "B37": "operations/replica_moves_under_old_leader.py",
     "E16": "search/uncached_flush_holds_inherited_vectors.py",
@@ -21,7 +24,6 @@ KNOWN_ISSUES = {
     "A37": "operations/latest_disks_stop_intact_shards.py",
     "B61": "clients/deletes_by_filter_fail_beside_paced_load.py",
     "F46": "writes/stalled_cache_disk_blocks_shutdown.py",
-    "B62": "network/gradually_distant_leader_is_never_relieved.py",
     "A30": "clients/python_client_dot_segment_deletes_parent.py",
     "A1": "writes/late_request_resurrects_deleted_record.py",
 }
