@@ -119,8 +119,8 @@ detects a hung device only once the file system blocks.
 and a revocation would discard the work of a healthy bulk load. The leader still revokes an indexed flush that retains a WAL that is 70% full, so
 `slow_compactor_keeps_indexed_flush.py` has no refused write, but its tail exceeds `--flush-age`.
 
-Since [B64](b64-saturated-link-stops-medium-flushes.md), a compactor with slow uploads releases each task once. That rule was considered for slow reads, and not implemented.
-Such uploads failed before, but slow reads complete today. Equally slow compactors would each discard their reads and pause, which caused the 429s of the regressions above.
+A rule that releases each slow task once was [tried for uploads](b64-saturated-link-stops-medium-flushes.md), and not for reads.
+Slow reads complete today. Equally slow compactors would each discard their reads and pause, which caused the 429s of the regressions above.
 
 ## An intermittent test failure
 

@@ -138,7 +138,6 @@ type Compactor struct {
 	// isProbingStore is set from a failed upload until the object store answers, and stops all acquisitions.
 	isProbingStore atomic.Bool
 	uploads        uploadTracker
-	releasedTasks  releasedTasks
 	shortJobs      shortJobTracker
 	uploadProbe    uploadProbe
 	// stalledProbeCount counts the disk probes that are running after their timeout.
@@ -184,7 +183,6 @@ func Start(config Config) *Compactor {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Compactor{config: config, shards: shard.NewClient(config.Log), metrics: newMetrics(config.Registerer), cancel: cancel}
 	c.reservedSlot.waiters = map[chan struct{}]uint64{}
-	c.releasedTasks.releaseTimes = map[taskIdentity]time.Time{}
 	for class := range shard.ClassCount {
 		c.slots[class] = make(chan struct{}, getSlotCount(class, &config))
 	}

@@ -39,8 +39,6 @@ type jobRun struct {
 	// recordProgress restarts the job's timeout.
 	recordProgress  func()
 	hasUploadFailed atomic.Bool
-	// releaseDecision keeps a long job running after its entry in releasedTasks has expired.
-	releaseDecision sync.Once
 	// ownRange, earlierBatches and reservedBytes of flushMemory are set for a large indexed flush.
 	reservedBytes  int64
 	ownRange       *heldRange

@@ -87,13 +87,8 @@ type uploadObserver struct {
 // PutObject implements objectstore.Store.
 func (o uploadObserver) PutObject(ctx context.Context, key string, data []byte) error {
 	tracker := &o.run.uploads
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
 	uploadContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if len(data) > objectstore.MaxReservedUploadBytes {
-		watcher.Go(func() { o.run.watchUploadRate(uploadContext) })
-	}
 	if class := o.run.job.Class; class == shard.ClassFlush || class == shard.ClassDrain {
 		tracker.flushUploads.Store(uploadContext, flushUpload{len(data), cancel})
 		defer tracker.flushUploads.Delete(uploadContext)

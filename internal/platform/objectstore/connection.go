@@ -4,25 +4,9 @@ import (
 	"io"
 	"net"
 	"sync"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
-const (
-	uploadBufferBytes = 256 << 10
-	// maxUnsentBytes excludes the bytes in flight, so it does not limit the TCP window.
-	maxUnsentBytes = 64 << 10
-)
-
-// limitUnsentBytes makes writes block until the link has taken the earlier bytes, so that the stall timeout observes an upload's
-// progress. By default the kernel accepts megabytes at once, and still sends them after the attempt was canceled.
-func limitUnsentBytes(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(descriptor uintptr) {
-		// Without the option, only slow uploads time out, so an error must not fail the connection.
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-	})
-}
+const uploadBufferBytes = 256 << 10
 
 var uploadBufferPool = sync.Pool{New: func() any { return new([uploadBufferBytes]byte) }}
 

@@ -93,7 +93,7 @@ func NewS3(config S3Config) (Store, error) {
 func newHTTPClient(receiveBufferBytes int) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			connection, err := (&net.Dialer{Timeout: dialTimeout, Control: limitUnsentBytes}).DialContext(ctx, network, address)
+			connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
 			if socket, isTCP := connection.(*net.TCPConn); isTCP && receiveBufferBytes > 0 {
 				_ = socket.SetReadBuffer(receiveBufferBytes) // A larger buffer only allows longer bursts.
 			}
