@@ -30,5 +30,4 @@ An independent test of these fixes found both.
   A read now gets that overdraft only while its tenant is within 64 MiB of its share, apart from the other overdraft. One run then peaked at 661 MiB, and the other tenant waited for at most 0.42 s.
   Test: `TestStepsWithPriorityThatKeepTheirMemoryDoNotFillTheNode`.
 
-**Not fixed.** That script's own deletes still deadlock. A delete with `limit` lists every changed match, and holds that result until its group ends, so
-the group's results alone can exceed the share. Reading only the first `limit + spareCount` changed matches should bound them, and was not tried.
+That script's own deletes had [another cause](b63-limited-deletes-deadlock-on-results.md).

@@ -20,21 +20,23 @@ func (p *pendingDelete) canCombineFilter() bool {
 	return p.isFilterCheap && p.selector.IDs == nil && len(p.selector.Filter) <= maxCombinedFilterBytes
 }
 
-// selectCandidates returns changes with only those IDs marked as written that match the filter of some member. One read
-// then looks up all written IDs, instead of one per member. It returns changes itself if that saves little, or fails.
-func selectCandidates(ctx context.Context, members []*pendingDelete, changes changeSet) changeSet {
+// candidateSet has the written records that match the filter of some member of a group.
+type candidateSet struct{ rows table.Rows }
+
+// selectCandidates looks up all written IDs in one read, instead of one per member. It returns nil if that saves little, or fails.
+func selectCandidates(ctx context.Context, members []*pendingDelete, changes changeSet) *candidateSet {
 	if len(members) < 2 {
-		return changes
+		return nil
 	}
 	ids := changes.listWrittenIDs(nil)
 	if (len(members)-1)*len(ids) < minSavedLookupCount {
-		return changes
+		return nil
 	}
 	var err error
 	filters := make([]*filter.Filter, len(members))
 	for index, member := range members {
 		if filters[index], err = filter.Decode(member.selector.Filter); err != nil {
-			return changes
+			return nil
 		}
 	}
 	var rows table.Rows
@@ -43,14 +45,29 @@ func selectCandidates(ctx context.Context, members []*pendingDelete, changes cha
 		rows, err = members[0].reader.ListMatches(ctx, members[0].reference, selector, table.NoLimit)
 	})
 	if err != nil {
-		return changes
+		return nil
 	}
-	candidates := make(changeSet, len(changes))
-	for id := range changes {
-		candidates[id] = false
+	return &candidateSet{rows}
+}
+
+// listLookupIDs returns the IDs in changes that may belong in matches. candidates may be nil.
+func (p *pendingDelete) listLookupIDs(changes changeSet, candidates *candidateSet) (ids [][]byte) {
+	if candidates == nil || p.selector.IDs != nil {
+		return changes.listWrittenIDs(p.selector.IDs)
 	}
-	for row := range rows.IterateRows() {
-		candidates[string(row.ID)] = true
+	for row := range candidates.rows.IterateRows() {
+		if row.InsertionOffset > p.maxInsertionOffset {
+			break // The rows are in insertion order, so addMatches would discard the remaining ones too.
+		}
+		ids = append(ids, row.ID)
 	}
-	return candidates
+	return ids
+}
+
+// estimateLookupBytes estimates the largest result of listLookupIDs.
+func estimateLookupBytes(changes changeSet, candidates *candidateSet) int {
+	if candidates == nil {
+		return changes.estimateListBytes()
+	}
+	return len(candidates.rows) + sliceHeaderBytes*candidates.rows.CountRows()
 }

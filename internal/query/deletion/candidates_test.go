@@ -137,3 +137,42 @@ func TestFeedEvaluationGetsMemoryBeyondTheShare(t *testing.T) {
 		}
 	})
 }
+
+func TestGroupSkipsCandidatesAfterTheLastMatchOfAMember(t *testing.T) {
+	const recordCount, firstMatchIndex = 2000, 3
+	reader := &orderedReader{isMatching: make([]bool, recordCount)}
+	reader.updateRecords(firstMatchIndex, firstMatchIndex+1, true)
+	group := createStaleDeletes(t.Context(), reader, recordCount, 1, true)
+	for index, member := range group {
+		if index > 0 {
+			member.limit = 1
+		}
+		member.evaluateAll(0)
+	}
+	reader.updateRecords(0, recordCount, true)
+	if NewCoordinator(nil, reader).refreshGroup(t.Context(), group, 1); reader.lookupCount > 3*recordCount {
+		t.Errorf("lookup_count=%d, expected at most %d", reader.lookupCount, 3*recordCount)
+	}
+	for _, member := range group {
+		expectedCount := firstMatchIndex + 1
+		if member.limit == table.NoLimit {
+			expectedCount = recordCount
+		}
+		if member.err != nil || len(member.matches) != expectedCount {
+			t.Errorf("limit=%d: match_count=%d error=%v, expected %d", member.limit, len(member.matches), member.err, expectedCount)
+		}
+	}
+}
+
+func TestGroupStartsNoReadAfterItsDeadline(t *testing.T) {
+	reader := &lookupReader{}
+	group := createStaleDeletes(t.Context(), reader, 100, 8, false)
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	if NewCoordinator(nil, reader).refreshGroup(ctx, group, 1); reader.lookupCount != 0 {
+		t.Errorf("lookup_count=%d, expected 0", reader.lookupCount)
+	}
+	if index := slices.IndexFunc(group, func(member *pendingDelete) bool { return member.err == nil }); index >= 0 {
+		t.Errorf("member %d has stale matches and no error", index)
+	}
+}

@@ -133,7 +133,7 @@ func (c *Coordinator) evaluateFeed(pending *pendingDelete) {
 			return
 		}
 		// The deletes that wait for a slot hold memory.
-		overload.GetRequest(pending.ctx).RunWithMemoryPriority(func() { pending.evaluateChanges(changes, offsets.End) })
+		overload.GetRequest(pending.ctx).RunWithMemoryPriority(func() { pending.evaluateChanges(changes, nil, offsets.End) })
 		maxChangeCount, pending.feedEvaluationDuration = len(changes)/2, time.Since(startTime)
 	}
 }

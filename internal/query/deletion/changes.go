@@ -11,6 +11,8 @@ import (
 // maxChangeBytes bounds the log that is read for one changeSet. A link carries it in about a second.
 const maxChangeBytes = 64 << 20
 
+const sliceHeaderBytes = 24
+
 // changeSet maps each ID that a range of the log names to whether its last operation there is a write, not a delete.
 type changeSet map[string]bool
 
@@ -52,7 +54,6 @@ func (s changeSet) containsID(id []byte) bool {
 
 // estimateListBytes returns the memory of listWrittenIDs(nil).
 func (s changeSet) estimateListBytes() (sizeBytes int) {
-	const sliceHeaderBytes = 24
 	for id, isWritten := range s {
 		if isWritten {
 			sizeBytes += sliceHeaderBytes + len(id)

@@ -301,8 +301,8 @@ func (c *Coordinator) refreshGroup(ctx context.Context, group []*pendingDelete, 
 	var reads sync.WaitGroup
 	defer reads.Wait()
 	listMemory := semaphore.NewWeighted(maxGroupListBytes)
-	startReads := func(members []*pendingDelete, changes changeSet) {
-		listBytes := int64(min(changes.estimateListBytes(), maxGroupListBytes))
+	startReads := func(members []*pendingDelete, candidates *candidateSet) {
+		listBytes := int64(min(estimateLookupBytes(changes, candidates), maxGroupListBytes))
 		for _, member := range members {
 			reads.Go(func() {
 				defer panics.Recover(&member.err)
@@ -310,11 +310,15 @@ func (c *Coordinator) refreshGroup(ctx context.Context, group []*pendingDelete, 
 					_ = listMemory.Acquire(context.WithoutCancel(ctx), listBytes) // The deadlines of the other reads bound this wait.
 					defer listMemory.Release(listBytes)
 				}
-				overload.GetRequest(member.ctx).RunWithMemoryPriority(func() { member.evaluateChanges(changes, headOffset) })
+				if ctx.Err() != nil {
+					member.err = newQueueTimeoutError(member.reference) // The group can no longer append.
+					return
+				}
+				overload.GetRequest(member.ctx).RunWithMemoryPriority(func() { member.evaluateChanges(changes, candidates, headOffset) })
 			})
 		}
 	}
-	startReads(slices.DeleteFunc(slices.Clone(stale), (*pendingDelete).canCombineFilter), changes)
+	startReads(slices.DeleteFunc(slices.Clone(stale), (*pendingDelete).canCombineFilter), nil)
 	combined := slices.DeleteFunc(stale, func(member *pendingDelete) bool { return !member.canCombineFilter() })
 	startReads(combined, selectCandidates(ctx, combined, changes))
 }

@@ -139,6 +139,20 @@ func (p *pendingDelete) readMatches(selector Selector, limit int) {
 	p.addMatches(rows)
 }
 
+// readChangedMatches appends the matches among ids. The request holds each result's memory until its group ends, so a
+// delete with a limit reads only the first ones, and lowers maxInsertionOffset if the result may be truncated below it.
+// It then keeps more than previousCount matches, the number before the changes, so that updates force no further scan.
+func (p *pendingDelete) readChangedMatches(ids [][]byte, previousCount int) {
+	unchangedCount, limit := len(p.matches), table.NoLimit
+	if p.limit != table.NoLimit {
+		limit = max(p.limit, previousCount) + minSpareMatchCount
+	}
+	if p.readMatches(Selector{IDs: ids, Filter: p.selector.Filter}, limit); len(p.matches)-unchangedCount == limit {
+		p.maxInsertionOffset = p.matches[len(p.matches)-1].insertionOffset
+		p.matches = slices.DeleteFunc(p.matches, func(row match) bool { return row.insertionOffset > p.maxInsertionOffset })
+	}
+}
+
 func (p *pendingDelete) addMatches(rows table.Rows) {
 	for row := range rows.IterateRows() {
 		if row.InsertionOffset <= p.maxInsertionOffset {
@@ -148,7 +162,8 @@ func (p *pendingDelete) addMatches(rows table.Rows) {
 }
 
 // evaluateChanges advances validOffset to headOffset. changes covers the offsets between them, or is nil.
-func (p *pendingDelete) evaluateChanges(changes changeSet, headOffset collection.Offset) {
+// candidates is nil, or has the written records of changes that may match.
+func (p *pendingDelete) evaluateChanges(changes changeSet, candidates *candidateSet, headOffset collection.Offset) {
 	p.validOffset = headOffset
 	switch {
 	case p.isFilterLogged && (changes == nil || !p.areMatchesTracked):
@@ -157,9 +172,10 @@ func (p *pendingDelete) evaluateChanges(changes changeSet, headOffset collection
 	case changes == nil:
 		p.evaluateAll(0)
 	default:
+		previousCount := len(p.matches)
 		p.matches = slices.DeleteFunc(p.matches, func(row match) bool { return changes.containsID(row.id) })
-		if ids := changes.listWrittenIDs(p.selector.IDs); len(ids) > 0 {
-			p.readMatches(Selector{IDs: ids, Filter: p.selector.Filter}, table.NoLimit)
+		if ids := p.listLookupIDs(changes, candidates); len(ids) > 0 {
+			p.readChangedMatches(ids, previousCount)
 			if !p.isFilterLogged {
 				slices.SortFunc(p.matches, func(left, right match) int { return cmp.Compare(left.insertionOffset, right.insertionOffset) })
 			}
