@@ -19,7 +19,7 @@ in an optional field of the poll's reply; with an earlier leader the slot is unu
 **Cost and limits.** A busy compactor can run one more flush, and the reserved permit is idle for up to 2 s after that flush. A small tail that shares a pack with a larger one
 still waits with it. The upload limit still grows slowly, so the medium flushes remain late.
 
-**Later fixed as [B64](b64-saturated-link-stops-medium-flushes.md).** With 30 flushes of 1.8 MB on a saturated link of 1.1 MB/s or less, at most 3 completed within 90 s before this fix, which does not address that.
+**Open as [B64](b64-saturated-link-stops-medium-flushes.md).** With 30 flushes of 1.8 MB on a saturated link of 1.1 MB/s or less, at most 3 completed within 90 s before this fix, which does not address that.
 At 650 KB/s, `e462288` also completed none.
 
 **Rejected.** Shortest-first order in all slots would starve large tails, which retain the WAL. More slots would only raise the number of medium flushes that trigger the delay.
