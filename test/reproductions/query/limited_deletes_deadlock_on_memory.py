@@ -13,6 +13,7 @@ import os
 import re
 import threading
 import time
+from pathlib import Path
 
 import numpy
 from query_support import COLLECTIONS_PATH, Cluster, run_script
@@ -25,7 +26,7 @@ FLAGS = "--log-nodes 1 --compactors 1 --shards 1 --query-nodes 1 --wal-bytes 512
 
 
 def read_cpu_seconds(node):
-    fields = open(f"/proc/{node['pid']}/stat").read().rsplit(")", 1)[1].split()
+    fields = Path(f"/proc/{node['pid']}/stat").read_text().rsplit(")", 1)[1].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
