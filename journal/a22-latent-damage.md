@@ -32,7 +32,7 @@ With five processes, a read got 503 before the fix, and 200 in three of three ru
 its state at once, and a third of the writes failed. A voter now counts only if it has the entries that were committed when the check began
 (`TestScrubKeepsADamagedReplicaBesideALaggingOne`). While a peer stays over a second behind, the repair waits.
 
-**Partitioned followers, and an outage of the object store.** Two independent testers suspected these from the code, and simulated clusters confirmed both.
+**Partitioned followers, and an outage of the object store.** Two independent tests suspected these from the code, and simulated clusters confirmed both.
 
 - A damaged leader counted two followers that heard it, but not each other. After its discard they could elect no leader. A poll reply now names the peers that its node does not hear,
   and one voter must be connected to a majority without the damaged node (`TestScrubKeepsADamagedLeaderWhoseFollowersArePartitioned`). Earlier releases name none, so a partition between two of them is not seen.

@@ -124,7 +124,7 @@ Latest disks that run an earlier release are protected only by a restarted repli
 
 **Rejected.** Asking all nodes periodically, because idle traffic stays within a cell. A flag in Raft frames, which reaches only nodes that share a shard.
 
-**A node that exits.** An independent tester saw in the code that only a waiting replica caused notices. A node whose replica was confirmed before the evidence arrived exits instead, so the other nodes
+**A node that exits.** An independent review saw in the code that only a waiting replica caused notices. A node whose replica was confirmed before the evidence arrived exits instead, so the other nodes
 kept deleting until it was restarted. It now sends one round of notices first, which delays its exit by at most 1 s. `TestNodeThatExitsOnALateCommitRecordSendsARollbackNotice` fails without that.
 
 ## What remains

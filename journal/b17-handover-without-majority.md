@@ -14,3 +14,4 @@ A leader whose own disk has just filled waits 0.3 s, so that it hears of disks t
 **Cost.** A new frame flag, which the released binaries ignore. The handover from a full disk takes 0.3 s longer.
 
 **Limit.** A majority that fills during an election, or loses its leader while full, has no leader until there is space.
+An independent test of histories met that in 2 of 24 such faults, during voluntary transfers. It is open. `disk_fills_during_transfer_stops_reads.py` needs a race, and often passes.

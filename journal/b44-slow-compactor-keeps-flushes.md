@@ -126,3 +126,5 @@ Slow reads complete today. Equally slow compactors would each discard their read
 
 `TestJobsLeaveAPrimaryThatFailsThem` failed 16 of 600 runs with a leaked probe. Its faulty compactor had a separate, empty store, so it listed nothing below a
 revoked job's prefix and reported the deletion as done. It now lists the shared store.
+
+**Two shards.** An independent test saw the 429s with two shards too, in 4 of 9 runs (`late_takeover_refuses_writes_with_two_shards.py`). They did not occur in three runs before `accb95b`, which may have made this case worse.

@@ -258,8 +258,8 @@ def enter_mount_namespace() -> None:
         not shutil.which("unshare")
         or subprocess.run(["unshare", "-rm", "true"]).returncode  # noqa: PLW1510
     ):
-        print("harness error: `unshare -rm` is unavailable, so no tmpfs can be mounted")
-        sys.exit(2)
+        print("`unshare -rm` is unavailable, so no tmpfs can be mounted")
+        sys.exit(os.EX_UNAVAILABLE)
     os.execvpe(
         "unshare",
         ["unshare", "-rm", sys.executable, *sys.argv],
