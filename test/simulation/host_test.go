@@ -3,7 +3,10 @@ package simulation
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -27,6 +30,7 @@ const (
 	dataDirectory   = "data"
 	discardsMetric  = "logvec_raft_state_discards_total"
 	shutdownTimeout = 5 * time.Second
+	receiptsName    = "receipts.json"
 )
 
 // countedMetrics are added to the run's counters when a process ends.
@@ -79,6 +83,8 @@ type process struct {
 	disk     *waltest.Disk
 	registry *prometheus.Registry
 	node     atomic.Pointer[node.Node]
+	// cacheDirectory is on the real file system. It is empty without a disk cache.
+	cacheDirectory string
 	// ctx ends when an outage is set.
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -87,6 +93,8 @@ type process struct {
 	mutex    sync.Mutex // guards the fields below
 	outage   *outage
 	nextDisk *waltest.Disk
+	// restoreReceipts is set by a crash.
+	restoreReceipts func() error
 }
 
 func newHost(c *cluster, role membership.Role, index int) *host {
@@ -106,6 +114,9 @@ func (h *host) createProcess(disk *waltest.Disk) {
 	disk.SyncDelay.Store(int64(drawDuration(h.cluster.noise, h.cluster.SyncLatency)))
 	disk.ReservesStartupFiles.Store(true)
 	p := &process{host: h, disk: disk, nextDisk: disk, registry: prometheus.NewRegistry()}
+	if h.cluster.DiskCacheBytes > 0 {
+		p.cacheDirectory = filepath.Join(h.cluster.cacheDirectory, fmt.Sprint(h.name, "-", h.cacheGeneration.Load()))
+	}
 	p.ctx, p.cancel = context.WithCancel(h.lifetime)
 	h.process.Store(p)
 }
@@ -136,6 +147,9 @@ func (h *host) stopProcess(ended outage) bool {
 	p.outage = &ended
 	if !ended.isGraceful {
 		p.isCrashed.Store(true)
+		if p.cacheDirectory != "" {
+			p.restoreReceipts = snapshotFile(filepath.Join(p.cacheDirectory, receiptsName))
+		}
 		if ended.isKill {
 			p.nextDisk = h.cluster.cloneAfterKill(p.disk)
 		} else {
@@ -145,6 +159,17 @@ func (h *host) stopProcess(ended outage) bool {
 	}
 	p.cancel()
 	return true
+}
+
+// snapshotFile returns a function that undoes all later writes to path.
+func snapshotFile(path string) (restore func() error) {
+	contents, err := os.ReadFile(path)
+	return func() error {
+		if errors.Is(err, fs.ErrNotExist) {
+			return os.RemoveAll(path)
+		}
+		return errors.Join(err, os.WriteFile(path, contents, 0o600))
+	}
 }
 
 // saveImage copies the synced data of a running process.
@@ -193,6 +218,12 @@ func (p *process) runUntilOutage() outage {
 			c.reportViolation("shutdown of node=%s: %v", h.name, err)
 		}
 	}
+	// The roles of a crashed server call each other until here, so its gateway can store the receipt of an entry that nextDisk lacks.
+	if p.restoreReceipts != nil {
+		if err := p.restoreReceipts(); err != nil {
+			c.reportViolation("restore the receipts of node=%s: %v", h.name, err)
+		}
+	}
 	for name, value := range p.sumMetrics(slices.Concat(countedMetrics, bulkMetrics)...) {
 		c.counters.addCount(name, int(value))
 		// Replication hides a needless discard, until it happens on a majority at once.
@@ -208,10 +239,7 @@ func (p *process) startNode() (*node.Node, error) {
 	common := node.Config{
 		Name: h.name, Zone: h.name, Address: h.name + rpcPort, Seeds: c.seeds,
 		Network: processNetwork{c.network.GetHost(h.name), p}, Store: processStore{c.store, p}, Logger: c.logger.With("node", h.name),
-		Registerer: p.registry,
-	}
-	if c.DiskCacheBytes > 0 {
-		common.Directory = filepath.Join(c.cacheDirectory, fmt.Sprint(h.name, "-", h.cacheGeneration.Load()))
+		Registerer: p.registry, Directory: p.cacheDirectory,
 	}
 	logConfig := node.LogConfig{Config: common}
 	if h.role == membership.RoleLog {
