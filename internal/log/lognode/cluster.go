@@ -37,9 +37,8 @@ func (n *Node) runMembership() {
 	n.goroutines.Go(n.runQuarantineDeletion)
 	// HasRecovered must not depend on the time of the first probe.
 	for clock.SleepFor(n.ctx, membership.HeartbeatInterval) {
-		if !n.HasRecovered() && n.mayHaveLostMovingReplicas(n.host.GetReplicas()) {
-			status, err := membership.NewClient(client).GetStatus(n.ctx)
-			n.isPlacementComplete.Store(err == nil && status.IsReplicatedWithout(n.config.Name))
+		if !n.HasRecovered() {
+			n.checkOtherShards()
 		}
 		n.announceToSilentNodes()
 	}
@@ -79,7 +78,7 @@ func (n *Node) loadInitialKeys(ctx context.Context, shard statemachine.ShardID, 
 }
 
 // IsReady reports whether the node is registered and is a recovered voter, with a known leader, of every shard placed on it.
-// A shard that is placed elsewhere may still need the node's vote, so that replica must have recovered too.
+// A shard that is placed elsewhere may still need the node's vote, so that replica must have recovered too, or have been replaced.
 func (n *Node) IsReady() bool {
 	current, bootID, replicas := n.currentMap.Load(), n.host.GetBootID(), n.host.GetReplicas()
 	isRecovering := func(replica *multiraft.Replica) bool { return replica.GetStatus().IsRecovering }
@@ -90,23 +89,38 @@ func (n *Node) IsReady() bool {
 		return false
 	}
 	for shard, assignment := range current.Assignments {
-		if !slices.Contains(assignment.Replicas, n.config.Name) {
-			continue
-		}
-		replica := n.getReplicas()[shard]
-		if replica == nil {
-			return false
-		}
-		status := replica.handle.GetStatus()
-		isVoter := slices.ContainsFunc(status.Members, func(member multiraft.Member) bool {
-			return member.ReplicaID == status.ReplicaID && !member.IsLearner
-		})
-		if !isVoter || status.IsRecovering || status.Leader.Name == "" {
+		isExempt := !slices.Contains(assignment.Replicas, n.config.Name) && (n.readyBootID.Load() == bootID || n.replicatedBootID.Load() == bootID)
+		if !isExempt && !n.isRecoveredVoter(shard) {
 			return false
 		}
 	}
 	n.readyBootID.Store(bootID)
 	return true
+}
+
+func (n *Node) isRecoveredVoter(shard statemachine.ShardID) bool {
+	replica := n.getReplicas()[shard]
+	if replica == nil {
+		return false
+	}
+	status := replica.handle.GetStatus()
+	isVoter := slices.ContainsFunc(status.Members, func(member multiraft.Member) bool {
+		return member.ReplicaID == status.ReplicaID && !member.IsLearner
+	})
+	return isVoter && !status.IsRecovering && status.Leader.Name != ""
+}
+
+// checkOtherShards uses the leaders' reports, because the placement omits a replica that was moving away when its disk was lost.
+func (n *Node) checkOtherShards() {
+	bootID, mayHaveLostDisk := n.host.GetBootID(), n.host.MayHaveLostDisk()
+	status, err := membership.NewClient(n.client).GetStatus(n.ctx)
+	n.isPlacementComplete.Store(err == nil && status.IsReplicatedWithout(n.config.Name))
+	if err != nil || slices.ContainsFunc(status.Shards, func(shard membership.ShardStatus) bool {
+		return !n.isRecoveredVoter(shard.Shard) && status.MayLackReplica(shard, n.config.Name, mayHaveLostDisk)
+	}) {
+		bootID = 0
+	}
+	n.replicatedBootID.Store(bootID)
 }
 
 // mayHaveLostMovingReplicas is true for a draining or replaced node with an empty disk. Its former shards lack a

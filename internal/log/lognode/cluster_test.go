@@ -174,3 +174,38 @@ func TestDrainedNodeIsReadyAfterARestartBesideAnUnfinishedDrain(t *testing.T) {
 		cluster.WaitUntilReady()
 	})
 }
+
+func TestNodeWithAnEmptyDiskIsNotReadyUntilItsFormerShardHasMoved(t *testing.T) {
+	for _, restartsAgain := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := startCluster(t, lognodetest.Options{ShardCount: 6})
+			// log-3 shares the zone of log-0, and takes only its replicas. It sends heartbeats, but no snapshot reaches it.
+			cluster.Network.RefuseConnections("log-3")
+			cluster.AddNode()
+			findShard := func(isExpected func(membership.ShardStatus) bool) bool {
+				status, err := membership.NewClient(cluster.Client).GetStatus(t.Context())
+				return err == nil && slices.ContainsFunc(status.Shards, isExpected)
+			}
+			cluster.WaitUntil("a shard moves away from log-0", func() bool {
+				return findShard(func(shard membership.ShardStatus) bool { return !slices.Contains(shard.Target, "log-0") })
+			})
+			cluster.ShutDownNode(0)
+			cluster.EraseDisk(0)
+			if cluster.StartNode(0); restartsAgain {
+				time.Sleep(10 * time.Second)
+				cluster.ShutDownNode(0)
+				cluster.StartNode(0)
+			}
+			time.Sleep(15 * time.Second)
+			lacksVoter := func(shard membership.ShardStatus) bool { return len(shard.Replicas) == 2 }
+			if hasTwoVoters, isReady := findShard(lacksVoter), cluster.GetNode(0).IsReady(); !hasTwoVoters || isReady {
+				t.Fatalf("has_two_voters=%t and is_ready=%t, expected true and false", hasTwoVoters, isReady)
+			}
+			cluster.Network.Heal()
+			cluster.WaitUntil("log-0 is ready", cluster.GetNode(0).IsReady)
+			if findShard(lacksVoter) {
+				t.Error("log-0 is ready, although a shard has two voters")
+			}
+		})
+	}
+}

@@ -105,6 +105,8 @@ type Node struct {
 	reportRequests chan struct{}
 	// readyBootID is the host's boot ID at the last time that IsReady was true.
 	readyBootID atomic.Uint64
+	// replicatedBootID is the host's boot ID if, at the last check, no shard lacked a replica that this node may have lost.
+	replicatedBootID atomic.Uint64
 	// isPlacementComplete is set if no move was pending at the last check. Only a node without a cell or replicas checks.
 	isPlacementComplete atomic.Bool
 	// shardCount is zero until known.

@@ -42,6 +42,12 @@ func (s *session) getIdentity() nodeIdentity {
 	return nodeIdentity{Incarnation: s.incarnation, BootID: s.bootID, StartSequence: math.MaxInt64}
 }
 
+// MayHaveLostDisk is true until the replicas have started, and stays true if this start has replaced a lost disk.
+func (h *Host) MayHaveLostDisk() bool {
+	s := h.session.Load()
+	return !s.isRunning.Load() || h.rejoinBootID.Load() == s.bootID
+}
+
 // GetBootID returns a number that changes when the host discards its state.
 func (h *Host) GetBootID() uint64 { return h.session.Load().bootID }
 
@@ -108,6 +114,9 @@ func (s *session) createIncarnation() error {
 		s.logger.Warn("the disk of this node was lost; replicas rejoin as learners", "incarnation", s.checkpointer.state.Incarnation>>32)
 	} else if err := s.createFirstIncarnation(); err != nil {
 		return err
+	}
+	if s.checkpointer.state.Incarnation != initialIncarnation {
+		s.host.rejoinBootID.Store(s.bootID)
 	}
 	s.runLocked(func() { s.incarnation, s.snapshots.isIncarnationNew = s.checkpointer.state.Incarnation, true })
 	return s.store.commitBatch(s.store.newBatch(), &s.checkpointer.state)

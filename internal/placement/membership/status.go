@@ -115,6 +115,14 @@ func (s *Status) IsReplicatedWithout(name string) bool {
 	return !s.mayUseNode(name) && !slices.ContainsFunc(s.Shards, ShardStatus.differsFromTarget)
 }
 
+// MayLackReplica reports whether shard may be missing a voter of the named node, which has none. A node with its earlier disk may
+// also have lost one, before another restart or by a rollback. It does not wait for a shard without a leader or with a dead target.
+func (s *Status) MayLackReplica(shard ShardStatus, name string, hasLostDisk bool) bool {
+	isDeadTarget := func(node NodeStatus) bool { return !node.IsLive && slices.Contains(shard.Target, node.Name) }
+	return slices.Contains(shard.Replicas, name) ||
+		len(shard.Replicas) < len(shard.Target) && (hasLostDisk || shard.Leader != "" && !slices.ContainsFunc(s.Nodes, isDeadTarget))
+}
+
 func (s ShardStatus) differsFromTarget() bool {
 	return len(s.Replicas) != len(s.Target) || slices.ContainsFunc(s.Target, func(name string) bool { return !slices.Contains(s.Replicas, name) })
 }

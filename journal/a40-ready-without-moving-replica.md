@@ -1,0 +1,20 @@
+# A40: a server with a new disk was ready although a shard lacked its replica
+
+**Found by** an independent test of operator tools (`emptied_server_is_ready_during_a_move.py`, `replaced_server_returns_empty_and_is_ready.py`).
+
+**Symptom.** While a shard moved to a fourth server, two disks were replaced one at a time, each with `/readyz` at 200 on all servers. That shard lost its majority for good.
+If the first replacement outlasted `--replacement-delay`, all shards did.
+
+**Cause.** Readiness covered the node's replicas and the shards placed on it. A replica that was moving away when its disk was lost is in neither set.
+[The fix of A4](a4-readiness.md) handled that only for a node without a cell. The receiving server stays ready on purpose.
+
+**Fix.** Before it is first ready, a node checks the leaders' reports of each shard in which it is no voter. It waits while one names it as a voter, or has fewer voters than its target.
+A start with the earlier disk checks that too, because it may follow the start with the empty one. It skips shards without a leader or with a dead target, so that
+an outage of one cell keeps no restarted server of another out of the load balancer.
+
+**Test.** `lognode` `TestNodeWithAnEmptyDiskIsNotReadyUntilItsFormerShardHasMoved` fails without the fix. Both scripts failed before it, and pass with it.
+
+**Cost.** A node that lacks a replica of some shard is ready up to two heartbeats later, and later still while another node's lost disk is refilled.
+A node with a new disk is not ready while any shard has no leader.
+
+**Rejected.** Keeping the lost voter in the configuration until its successor votes. The target can still change after that voter's removal, and leaders of earlier releases remove it.
