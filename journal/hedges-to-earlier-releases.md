@@ -12,3 +12,6 @@ Other `InvalidArgument` errors still count: otherwise a wrong dimension would ge
 **Test.** `TestHedgeThatCannotDecodeTheFilterDoesNotEndTheRead` fails without the fix.
 
 **Limit.** Such a pattern still gets 400 while its owner is not upgraded.
+
+**The same mistake in failovers.** An independent test of clients paused the upgraded owner for 0.4 s. For the next 2 s, reads went to a standby with `e462288`, and got its 400
+(`large_pattern_fails_beside_earlier_release.py`). That error now causes a failover too, and the test checks it.

@@ -93,10 +93,10 @@ func (f *forwarder) forwardOperation(ctx context.Context, hedges *hedgePolicy, r
 }
 
 // isNodeFailure reports whether another node may succeed: after a transport error, which has no code, or
-// if the node cannot reach the log or the object store.
+// if the node cannot reach the log or the object store, or cannot decode the filter.
 func isNodeFailure(err error) bool {
 	code := errcode.GetCode(err)
-	return code == errcode.Internal || code == errcode.Unavailable
+	return code == errcode.Internal || code == errcode.Unavailable || code == errcode.InvalidArgument && !isAnswer(err)
 }
 
 // callNode sends body, which encodes original or a part of it. It does not use body after it returns.

@@ -77,5 +77,8 @@ func TestHedgeThatCannotDecodeTheFilterDoesNotEndTheRead(t *testing.T) {
 				})
 			requireCode(t, err, expectedCode)
 		})
+		if failsOver := isNodeFailure(errcode.Errorf(errcode.InvalidArgument, "%s", message)); failsOver != (expectedCode == errcode.OK) {
+			t.Errorf("message=%q has fails_over=%t", message, failsOver)
+		}
 	}
 }
