@@ -35,6 +35,12 @@ func TestCommandsWithoutAClusterRefuseReorderedEndpoints(t *testing.T) {
 	for index := 0; index < 260 && err == nil; index++ {
 		err = store.PutObject(t.Context(), fmt.Sprint("another/", index), []byte("data"))
 	}
+	// A cluster with a nested prefix selects its endpoints by shorter keys.
+	for index := 0; index < 8 && err == nil; index++ {
+		for _, prefix := range []string{"backups/drill/", "restore/drill/"} {
+			err = errors.Join(err, objectstore.GetStripes(store)[0].PutObject(t.Context(), fmt.Sprint(prefix, "segments/", index), []byte("data")))
+		}
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -61,6 +67,13 @@ func TestCommandsWithoutAClusterRefuseReorderedEndpoints(t *testing.T) {
 		}
 		if _, err := executeCommand(t, "backup", "list", "--s3-endpoints", config.Endpoints[0]); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("record_count=%d: error=%v, expected %q", index+1, err, expected)
+		}
+		_, err = executeCommand(t, "backup", "list", "--s3-endpoints", config.Endpoints[0]+","+config.Endpoints[0])
+		if expected := []string{"is repeated", "<nil>"}[index]; !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("record_count=%d with a repeated endpoint: error=%v, expected %q", index+1, err, expected)
+		}
+		if _, err := executeCommand(t, "backup", "list", "--s3-endpoints", strings.Join(config.Endpoints, ",")); err != nil {
+			t.Errorf("the second endpoint lacks only its identity record: %v", err)
 		}
 	}
 }

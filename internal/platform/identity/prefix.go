@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -127,7 +128,37 @@ func CheckEndpoints(ctx context.Context, store objectstore.Store) error {
 			return cmp.Or(err, createCountRefusal(len(records), record.EndpointCount))
 		}
 	}
-	return checkEndpointOrder(ctx, store)
+	if err := checkEndpointOrder(ctx, store); err != nil {
+		return err
+	}
+	if len(records) == 1 || !slices.ContainsFunc(records, func(record prefixRecord) bool { return record.EndpointCount == len(records) }) {
+		return nil
+	}
+	// A repeated or empty endpoint has no misplaced key. One that has only lost its record has other keys that select it.
+	return visitEndpoints(store, func(index int, endpoint objectstore.Store) error {
+		if exists, err := hasKeyWithPrefix(ctx, endpoint, formatRecordKey(index)); exists || err != nil {
+			return err
+		}
+		keys, err := sampleKeys(ctx, endpoint)
+		if err != nil || slices.ContainsFunc(keys, func(key string) bool { return objectstore.SelectStripe(key, len(records)) == index }) {
+			return err
+		}
+		return createRefusal("the endpoint at index=%d is repeated or not the cluster's: it lacks key=%s and the objects of that index; %s", index, formatRecordKey(index), storeRemedy)
+	})
+}
+
+// sampleKeys returns the first keys of each kind. The prefixes exclude the keys of a cluster whose prefix extends this one's.
+func sampleKeys(ctx context.Context, endpoint objectstore.Store) (keys []string, _ error) {
+	for _, prefix := range []string{"backups/checkpoints/", "backups/manifests/", markerKeyPrefix, "restore/keys/", "restore/markers/", "segments/"} {
+		objects, err := endpoint.ListObjects(ctx, prefix, "", sampleKeyCount)
+		if err != nil {
+			return nil, err
+		}
+		for _, object := range objects {
+			keys = append(keys, object.Key)
+		}
+	}
+	return keys, nil
 }
 
 func createCountRefusal(endpointCount, expectedCount int) error {
@@ -142,19 +173,13 @@ func checkEndpointOrder(ctx context.Context, store objectstore.Store) error {
 		return nil
 	}
 	return visitEndpoints(store, func(index int, endpoint objectstore.Store) error {
-		// These prefixes exclude the keys of a cluster whose prefix extends this one's.
-		for _, prefix := range []string{"backups/", markerKeyPrefix, "restore/", "segments/"} {
-			objects, err := endpoint.ListObjects(ctx, prefix, "", sampleKeyCount)
-			if err != nil {
-				return err
-			}
-			for _, object := range objects {
-				if expectedIndex := objectstore.SelectStripe(object.Key, endpointCount); expectedIndex != index {
-					return checkSharedBucket(ctx, objectstore.GetStripes(store), object.Key, index, expectedIndex)
-				}
+		keys, err := sampleKeys(ctx, endpoint)
+		for _, key := range keys {
+			if expectedIndex := objectstore.SelectStripe(key, endpointCount); expectedIndex != index {
+				return checkSharedBucket(ctx, objectstore.GetStripes(store), key, index, expectedIndex)
 			}
 		}
-		return nil
+		return err
 	})
 }
 
