@@ -1,11 +1,24 @@
-# B65: a failed creation stops the listings of its database while disks are full
+# B65: a failed creation stopped the listings of its database while disks were full
 
-It is open, and no fix has been tried.
+It is fixed for creations, and open for deletions.
 
 **Found by** an independent test of histories (`failed_creation_stops_listings.py`).
 
 **Symptom.** With two of four log disks full, a creation failed after the catalog had committed it. Every listing of that database then got 503 until there was space.
 
-**Cause.** `describeCollections` completes unfinished creations, which writes to their data shards.
+**Cause.** A listing had to complete unfinished creations, which writes to their data shards. Otherwise a listed ID would have got 404.
 
-A fix must keep listings, counts and reads by ID consistent. A listed collection that its data shard lacks would give 404.
+**Fix.** A listing tries that for 1 s, and then lists the collection anyway. The catalog's command remains the linearization point, so the listing agrees with the count
+and with the 409 of another creation. In return, a request by collection ID gets 404 only after the catalog has confirmed the absence, and otherwise 503.
+A lookup of the unfinished collection still gets 503. In the script, 8 of 16 listings failed before the fix, and none after it.
+
+Omitting the collection was rejected: counts, offsets and name conflicts would then all depend on the data shards.
+
+**Tests.** `gateway` `TestListedCollectionWithUnfinishedCreationIsNeverReportedMissing` and `catalog` `TestListingWaitsOnceForDataShardsThatCannotCommit` fail without the fix.
+
+**Cost.** A 404 for a collection ID takes one more read, and becomes 503 while the tenant's catalog has no leader. Requests for existing collections are unchanged.
+During a rolling upgrade, a query node of an earlier release answers 404 for such a listed ID until the creation is finished.
+
+**What remains.** A deletion whose disks become full between its lock and its last step still stops the listings. `interrupted_deletion_stops_listings.py` showed that in 4 of 4 runs.
+A deletion that starts on full disks takes no lock, and is harmless. No fix was tried. The catalog has dropped the collection's metadata, so it cannot list it.
+Omitting it would contradict reads by ID, which ignore locks and still return its records.

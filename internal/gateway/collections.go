@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/nerola/logvec/internal/gateway/payload"
@@ -52,6 +53,14 @@ func (g *Gateway) getCollectionByID(ctx context.Context, e *exchange) error {
 		g.setCollectionResponse(e, &entry)
 	}
 	return err
+}
+
+// confirmMissingCollection returns err, unless that reports a collection ID as missing whose creation may be unfinished.
+func (g *Gateway) confirmMissingCollection(ctx context.Context, e *exchange, err error) error {
+	if !e.route.hasCollectionID || errcode.GetCode(err) != errcode.NotFound {
+		return err
+	}
+	return cmp.Or(g.config.Catalog.ConfirmAbsence(ctx, e.owner, e.reference.Database, e.reference.ID), err)
 }
 
 // setCollectionResponse also sends the prefetch hint, unless the collection never had a record.

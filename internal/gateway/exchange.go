@@ -159,7 +159,7 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		}
 		ctx = e.admitted.AttachTo(ctx)
 	}
-	return g.confirmMissingTenant(ctx, e, e.route.handleRequest(ctx, e))
+	return g.confirmMissingTenant(ctx, e, g.confirmMissingCollection(ctx, e, e.route.handleRequest(ctx, e)))
 }
 
 // readBody reserves memory for the request body and what is decoded from it, and then reads it.

@@ -26,7 +26,7 @@ KNOWN_ISSUES = {
     "A37": "operations/latest_disks_stop_intact_shards.py",
     "B61": "clients/deletes_by_filter_fail_beside_paced_load.py",
     "F46": "writes/stalled_cache_disk_blocks_shutdown.py",
-    "B65": "writes/failed_creation_stops_listings.py",
+    "B65": "writes/interrupted_deletion_stops_listings.py",
     "A30": "clients/python_client_dot_segment_deletes_parent.py",
     "A1": "writes/late_request_resurrects_deleted_record.py",
 }

@@ -77,7 +77,7 @@ func (c *Client) CreateCollection(ctx context.Context, owner *tenant.Tenant, dat
 	}
 	if len(result.Collections) > 0 {
 		// A concurrent request created the collection first.
-		_, err := c.describeCollections(ctx, arguments, &result)
+		_, err := c.completeCollections(ctx, arguments, &result)
 		return result.Collections[0], err
 	}
 	// If the collection is already deleted, this creation still succeeded: it precedes that deletion.
@@ -107,7 +107,7 @@ func (c *Client) findCollection(ctx context.Context, owner *tenant.Tenant, datab
 			return Collection{}, err
 		}
 		// After a concurrent deletion the name may already belong to another collection: read again.
-		if isAnyDeleted, err := c.describeCollections(ctx, arguments, &result); err != nil || !isAnyDeleted {
+		if isAnyDeleted, err := c.completeCollections(ctx, arguments, &result); err != nil || !isAnyDeleted {
 			return result.Collections[0], err
 		}
 	}
@@ -176,9 +176,29 @@ func (c *Client) Reset(ctx context.Context, tenants *tenant.Client) error {
 	return errcode.Errorf(errcode.UnknownOutcome, "reset is incomplete: %v", err)
 }
 
-// describeCollections sets the dimensions of result.Collections, and executes their unfinished creations.
-// It reports whether one of them was deleted after the catalog was read.
-func (c *Client) describeCollections(ctx context.Context, arguments *request, result *reply) (isAnyDeleted bool, err error) {
+// ConfirmAbsence returns nil if the catalog lacks a collection that its data shard has not found. Otherwise it returns
+// errcode.Unavailable, because a listing may have revealed the ID of that unfinished creation.
+func (c *Client) ConfirmAbsence(ctx context.Context, owner *tenant.Tenant, database string, id collection.ID) error {
+	arguments := newRequest(owner, database)
+	arguments.Collection.ID, arguments.MaxReplyBytes = id, 1 // The reply needs no attributes.
+	result, err := sendRequest(ctx, c.log.Read, c.selectShard(owner.Name), readCollection, arguments)
+	if err != nil || result.ErrorCode == errcode.NotFound {
+		return err
+	}
+	return errcode.Errorf(errcode.Unavailable, "the creation of collection [%s] has not reached shard=%d yet; retry the request", id, c.data.SelectShard(id))
+}
+
+// completeCollections is describeCollections and then finishCreations.
+func (c *Client) completeCollections(ctx context.Context, arguments *request, result *reply) (isAnyDeleted bool, err error) {
+	missing, err := c.describeCollections(ctx, arguments, result)
+	if err != nil {
+		return false, err
+	}
+	return c.finishCreations(ctx, arguments, result, missing)
+}
+
+// describeCollections sets the dimensions of result.Collections, and returns those that their data shards lack.
+func (c *Client) describeCollections(ctx context.Context, arguments *request, result *reply) (missing []*Collection, err error) {
 	var uncached []*Collection
 	var references []collection.Reference
 	for index := range result.Collections {
@@ -189,24 +209,33 @@ func (c *Client) describeCollections(ctx context.Context, arguments *request, re
 		}
 	}
 	if len(uncached) == 0 {
-		return false, nil
+		return nil, nil
 	}
 	descriptions, err := c.data.DescribeCollections(ctx, references)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	for index, description := range descriptions {
 		described := uncached[index]
 		described.Dimension = description.Dimension
 		c.dimensions.storeDimension(described.ID, described.Dimension)
 		if !description.Exists {
-			database := Database{ID: result.DatabaseID, Name: arguments.Database}
-			exists, err := c.createInDataShard(ctx, arguments.Tenant, database, described.ID, described.Space, result.NextIntent)
-			if err != nil {
-				return false, newIncompleteError(false, err)
-			}
-			isAnyDeleted = isAnyDeleted || !exists
+			missing = append(missing, described)
 		}
+	}
+	return missing, nil
+}
+
+// finishCreations creates the missing elements of result.Collections in their data shards.
+// It reports whether one of them was deleted after the catalog was read.
+func (c *Client) finishCreations(ctx context.Context, arguments *request, result *reply, missing []*Collection) (isAnyDeleted bool, err error) {
+	database := Database{ID: result.DatabaseID, Name: arguments.Database}
+	for _, created := range missing {
+		exists, err := c.createInDataShard(ctx, arguments.Tenant, database, created.ID, created.Space, result.NextIntent)
+		if err != nil {
+			return false, newIncompleteError(false, err)
+		}
+		isAnyDeleted = isAnyDeleted || !exists
 	}
 	return isAnyDeleted, nil
 }

@@ -26,6 +26,8 @@ const (
 	minPageTimeout = time.Second
 	// replyCopyCount counts a reply and its decoded form, which has more bytes per element.
 	replyCopyCount = 3
+	// listedCreationTimeout bounds a page's wait for unfinished creations, which a shard with full disks cannot commit.
+	listedCreationTimeout = time.Second
 )
 
 // SetScheduler makes large requests take turns by tenant. It precedes the first request for a collection or a listing.
@@ -74,7 +76,7 @@ func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, data
 			continue
 		}
 		if err == nil {
-			_, err = c.describeCollections(ctx, &pages.next, &result)
+			err = c.describePage(ctx, &pages, &result)
 		}
 		if deadline, hasDeadline := ctx.Deadline(); err != nil && len(collections) > 0 && hasDeadline && deadline.Sub(pageTime) < minPageTimeout {
 			return nil, errcode.Errorf(errcode.Overloaded,
@@ -94,12 +96,27 @@ func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, data
 	}
 }
 
+// describePage is completeCollections, except that a collection stays in the page if its creation cannot be finished now.
+// The catalog has committed it, so it is counted and its name is in use. See ConfirmAbsence.
+func (c *Client) describePage(ctx context.Context, pages *listing, page *reply) error {
+	missing, err := c.describeCollections(ctx, &pages.next, page)
+	if len(missing) > 0 && !pages.hasCreationFailed {
+		ctx, cancel := context.WithTimeout(ctx, listedCreationTimeout)
+		defer cancel()
+		_, creationErr := c.finishCreations(ctx, &pages.next, page, missing)
+		pages.hasCreationFailed = creationErr != nil
+	}
+	return err
+}
+
 // listing is the cursor of a series of pages.
 type listing struct {
 	first, next             request
 	elementCount, sizeBytes int
 	// versions is the OrderVersion and the ChangeVersion of the pages so far.
 	versions [2]uint64
+	// hasCreationFailed leaves the unfinished creations of later pages to the catalog's leader.
+	hasCreationFailed bool
 }
 
 func newListing(arguments *request, offset, limit int) listing {
@@ -116,7 +133,7 @@ func (l *listing) restartAfterChange(page *reply) bool {
 		return false
 	}
 	l.first.MaxReplyBytes = min(pageGrowthFactor*l.first.MaxReplyBytes, maxListingBytes)
-	*l = listing{first: l.first, next: l.first}
+	*l = listing{first: l.first, next: l.first, hasCreationFailed: l.hasCreationFailed}
 	return true
 }
 

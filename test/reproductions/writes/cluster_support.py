@@ -11,9 +11,11 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlparse
@@ -158,6 +160,15 @@ class Cluster:
         self.mount_paths.append(path)
         shutil.copytree(path + ".copy", path, dirs_exist_ok=True)
 
+    def restart_on_tmpfs(self, names: list[str], size_mib: int) -> None:
+        """Apply move_to_tmpfs to running nodes, in a rolling restart."""
+        wait_until(lambda: all(map(self.is_ready, names)), f"{names} are ready")
+        for name in names:
+            self.kill_node(name)
+            self.move_to_tmpfs(name, size_mib)
+            self.start_node(name)
+            wait_until(lambda: all(map(self.is_ready, names)), f"{name} is ready")
+
     def get_log_path(self, name: str) -> Path:
         return self.data_directory / f"logs/{name}.log"
 
@@ -248,6 +259,28 @@ def send_http_request(
         return NO_RESPONSE, repr(error)
     finally:
         connection.close()
+
+
+@contextmanager
+def keep_disk_full(path: str) -> Iterator[None]:
+    """Act as another program that takes all free space of the disk of path."""
+
+    def append_until_stopped() -> None:
+        with tempfile.TemporaryFile(dir=path, buffering=0) as file:
+            while not is_stopped.is_set():
+                try:
+                    file.write(bytes(1 << 20))
+                except OSError:
+                    is_stopped.wait(0.02)
+
+    is_stopped = threading.Event()
+    thread = threading.Thread(target=append_until_stopped)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_stopped.set()
+        thread.join()
 
 
 def enter_mount_namespace() -> None:
