@@ -13,5 +13,27 @@ A leader whose own disk has just filled waits 0.3 s, so that it hears of disks t
 
 **Cost.** A new frame flag, which the released binaries ignore. The handover from a full disk takes 0.3 s longer.
 
-**Limit.** A majority that fills during an election, or loses its leader while full, has no leader until there is space.
-An independent test of histories met that in 2 of 24 such faults, during voluntary transfers. It is open. `disk_fills_during_transfer_stops_reads.py` needs a race, and often passes.
+## Elections on full disks
+
+**Partly fixed.**
+
+**Found by** an independent test of histories, in 2 of 24 faults in which a majority filled during a voluntary transfer. A script that waited for that race never showed it.
+Filling two of three disks and then killing the third node does: `lagging_full_disk_stops_election.py --control` got 503 for 20 or 21 of 30 reads in each of 4 runs, and for none with the fix.
+
+| Cause | Fix |
+|---|---|
+| Another program can take the free space that entries leave for votes. The WAL then blocked | The WAL allocates a reserve of 16 unlinked files. After `ENOSPC` it closes one, allocates that space to its active file, and continues. The disk counts as full meanwhile |
+| A leader serves reads only after it has committed an entry of its term, and full followers dropped every append | If no majority has space, a new leader marks its appends until that commit. A full follower accepts them, with entries of up to half of the remaining reserve |
+
+Votes and entries take the same path through the WAL as before, and count only after their sync.
+
+**Tests.** `multiraft` `TestDisksThatFillDuringATransferElectALeader` and `TestFullFollowersReplaceAStoppedLeader` fail without either fix.
+`TestLaggingGroupLeavesTheReserveForOtherElections` fails without the limit on the entries.
+On real processes with two full tmpfs disks and a write load, all reads succeeded and had every acknowledged write after 3 kills and 24 pauses of a node. No other file system was filled.
+
+**Cost.** 16 MiB per log node, or 1/128 of a disk below 2 GiB, which `df` shows and `du` does not, and 16 file descriptors.
+The mark is the `Context` of an append, which the releases ignore. A leader of a release sets none.
+
+**What remains.** The election fails if it needs a full follower that lacks more entries than its reserve takes, or entries that the leader has deleted. The latter can happen on an idle cluster
+whose disks fill seconds apart, because a full node deletes released files at once. `lagging_full_disk_stops_election.py` showed the bug in 3 of 3 runs.
+The reserve can also be exhausted: by writes in flight when the disk fills, or by a program that takes a released file's space before the WAL does. A file system without `fallocate` has none.

@@ -8,7 +8,6 @@ import pytest
 
 # The script, with its arguments, for each ID in the README's known issues. The slowest start first.
 KNOWN_ISSUES = {
-    "B17": "writes/disk_fills_during_transfer_stops_reads.py",
     "B64": "search/saturated_link_stops_small_flushes.py",
     "B41": "network/stalled_upload_cancels_other_flushes.py",
     "B62": "network/gradually_distant_leader_is_never_relieved.py",
@@ -26,6 +25,7 @@ KNOWN_ISSUES = {
     "A37": "operations/latest_disks_stop_intact_shards.py",
     "B61": "clients/deletes_by_filter_fail_beside_paced_load.py",
     "F46": "writes/stalled_cache_disk_blocks_shutdown.py",
+    "B17": "writes/lagging_full_disk_stops_election.py",
     "B65": "writes/interrupted_deletion_stops_listings.py",
     "A30": "clients/python_client_dot_segment_deletes_parent.py",
     "A1": "writes/late_request_resurrects_deleted_record.py",

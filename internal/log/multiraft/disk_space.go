@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// Entries never use the last maxReserveBytes of a disk, or 1/reserveDivisor of a small one, because releasing a WAL file needs
+	// New entries never use the last maxReserveBytes of a disk, or 1/reserveDivisor of a small one, because releasing a WAL file needs
 	// a checkpoint, and so does a start. The budget ends at twice that distance, which leaves room for the commands that free the log.
 	maxReserveBytes = 32 << 20
 	reserveDivisor  = 64
@@ -24,12 +24,16 @@ type diskSpace struct {
 	// entryBytes is what further entries may use until the next measurement. It is negative once the reserve is reached.
 	entryBytes atomic.Int64
 	// appendedBytes counts the entries since the last selectChunk.
-	appendedBytes  atomic.Int64
+	appendedBytes atomic.Int64
+	// electionBytes counts the entries that admitAppend has accepted since the disk became full.
+	electionBytes  atomic.Int64
 	availableBytes int64
 	hasWarned      bool
 }
 
-func (s *session) isDiskFull() bool { return s.wal.IsFull() || s.disk.entryBytes.Load() < 0 }
+func (s *session) isDiskFull() bool {
+	return s.wal.IsFull() || s.wal.IsUsingReserve() || s.disk.entryBytes.Load() < 0
+}
 
 func (s *session) measureSpace(files []wal.FileInfo) {
 	d, fileBytes, pendingBytes := &s.disk, s.config.getWALFileBytes(), s.wal.GetPendingBytes()
@@ -42,6 +46,12 @@ func (s *session) measureSpace(files []wal.FileInfo) {
 	budgetBytes := max(1, min(s.config.WALBytes, sumFileBytes(files, 0)+pendingBytes+unusedBytes))
 	d.budgetBytes.Store(budgetBytes)
 	d.entryBytes.Store(d.availableBytes - reserveBytes)
+	if d.availableBytes >= reserveBytes {
+		s.wal.RefillReserve(reserveBytes/2, d.availableBytes-2*reserveBytes)
+	}
+	if !s.isDiskFull() {
+		d.electionBytes.Store(0)
+	}
 	isReduced := budgetBytes < s.config.WALBytes
 	s.wal.SetLowOnSpace(isReduced && budgetBytes < minBudgetFileCount*fileBytes || unusedBytes < (wal.MaxSpareCount+1)*fileBytes)
 	if isReduced && !d.hasWarned {

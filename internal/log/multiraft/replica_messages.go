@@ -82,7 +82,7 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 			return
 		}
 	case raftpb.MsgApp:
-		if s.isWALBlocked() {
+		if !s.admitAppend(&m.message) {
 			return
 		}
 		trimCommittedEntries(&m.message, r.node.BasicStatus().GetCommit())
@@ -161,6 +161,7 @@ func (r *Replica) sendAppend(remote *remoteReplica, m *raftpb.Message) {
 	if !r.selectConnection(remote, m) {
 		return
 	}
+	r.markElectionAppend(m)
 	if s.isRecent(remote.lastLargeAppendTick) {
 		r.queueToLargeFrame(remote, m)
 		return

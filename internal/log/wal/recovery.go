@@ -30,6 +30,7 @@ func Open(config Config, visit Visitor) (*Log, error) {
 	l := &Log{
 		config: config, directory: directory, appendFile: 1,
 		writeSignal: make(chan struct{}, 1), spareSignal: make(chan struct{}, 1),
+		reserve: reserve{files: make(chan vfs.File, reserveFileCount)},
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	if err := l.recoverFiles(visit); err != nil {

@@ -27,7 +27,9 @@ func (l *Log) SetLowOnSpace(isLow bool) {
 	}
 }
 
-func (l *Log) canKeepSpares() bool { return !l.IsFull() && !l.isLowOnSpace.Load() }
+func (l *Log) canKeepSpares() bool {
+	return !l.IsFull() && !l.IsUsingReserve() && !l.isLowOnSpace.Load()
+}
 
 func (l *Log) addSpare(spare *file) {
 	l.mutex.Lock()

@@ -82,6 +82,7 @@ type Log struct {
 	syncedSequence, syncedEnd atomic.Uint64 // syncedEnd is the file number << 32 | offset
 	pendingBytes              atomic.Int64
 	isFull, isLowOnSpace      atomic.Bool
+	reserve                   reserve
 
 	mutex        sync.Mutex // guards the fields below
 	lastSequence Sequence
@@ -239,6 +240,9 @@ func (l *Log) Close() {
 	l.mutex.Unlock()
 	for _, f := range files {
 		f.close()
+	}
+	for len(l.reserve.files) > 0 {
+		l.reserve.releaseFile()
 	}
 	_ = l.directory.Close() // nothing is buffered
 }

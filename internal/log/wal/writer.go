@@ -19,7 +19,7 @@ const fullDiskRetryInterval = 100 * time.Millisecond
 func RetryWhileFull(ctx context.Context, operation func() error, onFull func()) error {
 	for {
 		err := operation()
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		if !isFullDiskError(err) {
 			return err
 		}
 		onFull()
@@ -27,6 +27,10 @@ func RetryWhileFull(ctx context.Context, operation func() error, onFull func()) 
 			return err
 		}
 	}
+}
+
+func isFullDiskError(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func (l *Log) runWriter() {
@@ -87,7 +91,14 @@ func (l *Log) takeBatch() *batch {
 
 func (l *Log) retryWhileFull(operation func() error) error {
 	defer l.isFull.Store(false)
-	return RetryWhileFull(l.ctx, operation, func() {
+	return RetryWhileFull(l.ctx, func() error {
+		err := operation()
+		for isFullDiskError(err) && l.reserve.releaseFile() {
+			l.deleteSpares()
+			err = operation()
+		}
+		return err
+	}, func() {
 		l.isFull.Store(true)
 		l.deleteSpares()
 	})
@@ -95,6 +106,10 @@ func (l *Log) retryWhileFull(operation func() error) error {
 
 func (l *Log) writeData(f *file, data []byte, offset int) error {
 	return l.retryWhileFull(func() error {
+		if l.IsUsingReserve() {
+			// This keeps the released space for the next batches. WriteAt reports a lack of space.
+			_ = f.handle.Preallocate(int64(offset), l.reserve.fileBytes.Load())
+		}
 		_, err := f.handle.WriteAt(data, int64(offset))
 		return err
 	})

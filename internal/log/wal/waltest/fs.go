@@ -29,10 +29,14 @@ type Disk struct {
 	ReservesStartupFiles atomic.Bool
 	// CapacityBytes, if not 0, is the size that GetDiskUsage reports. The disk is full while its files have that size.
 	CapacityBytes atomic.Int64
+	// ForeignBytes is the part of CapacityBytes that other programs use.
+	ForeignBytes atomic.Int64
 	// FailsSync fails every fdatasync of a WAL file with EIO.
 	FailsSync atomic.Bool
 	// SyncDelay is the time.Duration that every fdatasync of a WAL file takes.
 	SyncDelay atomic.Int64
+	// unlinkedBytes is the space that Preallocate has given to open files without a name.
+	unlinkedBytes atomic.Int64
 }
 
 // NewDisk returns an empty disk.
@@ -62,7 +66,7 @@ func (d *Disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if capacityBytes == 0 {
 		return vfs.DiskUsage{}, vfs.ErrUnsupported
 	}
-	usedBytes := min(d.measureBytes("/"), capacityBytes)
+	usedBytes := min(d.measureBytes("/")+d.unlinkedBytes.Load()+d.ForeignBytes.Load(), capacityBytes)
 	return vfs.DiskUsage{AvailBytes: uint64(capacityBytes - usedBytes), TotalBytes: uint64(capacityBytes), UsedBytes: uint64(usedBytes)}, nil
 }
 
@@ -83,15 +87,35 @@ func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, option
 	if err != nil {
 		return nil, err
 	}
-	return walFile{File: file, disk: d}, nil
+	return &walFile{File: file, disk: d, path: name}, nil
 }
 
 type walFile struct {
 	vfs.File
-	disk *Disk
+	disk          *Disk
+	path          string
+	unlinkedBytes atomic.Int64
 }
 
-func (f walFile) SyncData() error {
+// Preallocate uses space only for a file that was removed.
+func (f *walFile) Preallocate(_, length int64) error {
+	if _, err := f.disk.memory.Stat(f.path); err == nil {
+		return nil
+	}
+	if usage, err := f.disk.GetDiskUsage(""); f.disk.IsFull.Load() || err == nil && int64(usage.AvailBytes) < length {
+		return syscall.ENOSPC
+	}
+	f.unlinkedBytes.Add(length)
+	f.disk.unlinkedBytes.Add(length)
+	return nil
+}
+
+func (f *walFile) Close() error {
+	f.disk.unlinkedBytes.Add(-f.unlinkedBytes.Swap(0))
+	return f.File.Close()
+}
+
+func (f *walFile) SyncData() error {
 	time.Sleep(time.Duration(f.disk.SyncDelay.Load()))
 	if f.disk.FailsSync.Load() {
 		return syscall.EIO
