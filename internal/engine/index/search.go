@@ -185,7 +185,6 @@ func (s *search) release() {
 
 // collectCandidates scans parts. exactThreshold is as in candidateSet.reset.
 func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, query Query, parts []Part, exactThreshold float64) error {
-	defer s.candidates.pruneRowsLocked()
 	s.clearPlan()
 	queryNorm, minDistance := vector.ComputeNorm(query.Vector), 0.0
 	if query.Space != collection.SpaceL2 && queryNorm == 0 {
@@ -214,7 +213,11 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 			return err
 		}
 	}
-	return s.runScans(ctx, searcher)
+	if err := s.runScans(ctx, searcher); err != nil {
+		return err // Pruning can sort for milliseconds, and a failed search has no processor slot.
+	}
+	s.candidates.pruneRowsLocked()
+	return nil
 }
 
 // runScans divides the scans between the calling goroutine and the workers of searcher.
@@ -276,8 +279,11 @@ func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64)
 	} else {
 		storage := part.Set.storage.Load()
 		if storage.byteRecords != nil && minByteCodedNorm <= queryNorm && queryNorm <= maxByteCodedNorm {
+			if err := s.chargeWork(ctx, byteCostRatio*target.filter.allowedCount); err != nil {
+				return err
+			}
 			s.scanByteRecords(partIndex, &target.filter, storage, queryNorm)
-			return s.chargeWork(ctx, byteCostRatio*target.filter.allowedCount)
+			return nil
 		}
 		target.quantizer, target.tiles = storage.quantizer, storage.tiles
 	}

@@ -2,7 +2,9 @@ package segment
 
 import (
 	"sync/atomic"
+	"time"
 
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
@@ -20,6 +22,9 @@ func StartEpoch() Epoch { return Epoch(currentEpoch.Add(1)) }
 
 // groupBlockCount blocks, or 2 MiB, cost VerifyUsedBlocks one load if none of them was accessed.
 const groupBlockCount = 128
+
+// blockVerificationCost estimates the CPU time of one block's checksum.
+const blockVerificationCost = time.Microsecond
 
 // blockGroup holds the epochs of groupBlockCount consecutive blocks.
 type blockGroup struct {
@@ -45,9 +50,14 @@ func (f *blockFile) recordAccess(block int) {
 // VerifyUsedBlocks verifies the blocks of a mapped file that were accessed at or after startEpoch. A damaged
 // block is raised like an unreadable page, so the caller needs pagefault.Recover.
 func (s *Indexed) VerifyUsedBlocks(startEpoch Epoch) {
+	_ = s.VerifyUsedBlocksWithMeter(startEpoch, nil) // A nil Meter never fails.
+}
+
+// VerifyUsedBlocksWithMeter is VerifyUsedBlocks as a computation of meter. After an error of meter, blocks remain unverified.
+func (s *Indexed) VerifyUsedBlocksWithMeter(startEpoch Epoch, meter *overload.Meter) error {
 	f := &s.file
 	if f.blockGroups == nil {
-		return
+		return nil
 	}
 	endEpoch := StartEpoch()
 	for groupIndex := range f.blockGroups {
@@ -59,6 +69,9 @@ func (s *Indexed) VerifyUsedBlocks(startEpoch Epoch) {
 			if Epoch(group.accessEpochs[index].Load()) < startEpoch || Epoch(group.verificationEpochs[index].Load()) >= endEpoch {
 				continue
 			}
+			if err := meter.Charge(blockVerificationCost); err != nil {
+				return err
+			}
 			block, epoch := groupIndex*groupBlockCount+index, currentEpoch.Load()
 			if verifyBlocks(&f.entry, f.body, f.trailer, block, block+1) != nil {
 				pagefault.RaiseFault(f.body[block*blockSize:])
@@ -66,4 +79,5 @@ func (s *Indexed) VerifyUsedBlocks(startEpoch Epoch) {
 			storeMaximum(&group.verificationEpochs[index], epoch)
 		}
 	}
+	return nil
 }

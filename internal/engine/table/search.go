@@ -23,7 +23,7 @@ func (g Group) Search(ctx context.Context, request *SearchRequest) (_ []Rows, er
 		return nil, err
 	}
 	defer g.releaseVersion(v)
-	defer verifyUsedBlocks(v.getSegmentParts(), segment.StartEpoch())
+	defer v.verifyRead(ctx, segment.StartEpoch(), &err)
 	if err := v.validateDimensions(request.Vectors); err != nil {
 		return nil, err
 	}

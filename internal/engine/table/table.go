@@ -12,6 +12,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -190,11 +191,24 @@ func (t *Table) unlockWriter(locked *version) {
 // verifyUsedBlocks is segment.Indexed.VerifyUsedBlocks for the opened segments of parts. If it is deferred, its fault also
 // replaces any error or panic that the damage has caused.
 func verifyUsedBlocks(parts []part, startEpoch segment.Epoch) {
+	_ = verifyUsedBlocksWithMeter(parts, startEpoch, nil) // A nil Meter never fails.
+}
+
+func verifyUsedBlocksWithMeter(parts []part, startEpoch segment.Epoch, meter *overload.Meter) error {
 	for partIndex := range parts {
 		if s := parts[partIndex].segment; s != nil {
-			s.VerifyUsedBlocks(startEpoch)
+			if err := s.VerifyUsedBlocksWithMeter(startEpoch, meter); err != nil {
+				return err
+			}
 		}
 	}
+	return nil
+}
+
+// verifyRead is the deferred verifyUsedBlocks of a read, charged to the Meter of ctx. If that Meter has failed or fails, the
+// verification stops, and the Meter's error replaces the unverified result or error.
+func (v *version) verifyRead(ctx context.Context, startEpoch segment.Epoch, readErr *error) {
+	*readErr = cmp.Or(verifyUsedBlocksWithMeter(v.getSegmentParts(), startEpoch, overload.GetMeter(ctx)), *readErr)
 }
 
 // publishVersion replaces previous with next, which must not be modified afterwards. The caller is the writer.
