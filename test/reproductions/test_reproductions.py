@@ -28,6 +28,7 @@ KNOWN_ISSUES = {
     "B17": "writes/lagging_full_disk_stops_election.py",
     "B65": "writes/interrupted_deletion_stops_listings.py",
     "A30": "clients/python_client_dot_segment_deletes_parent.py",
+    "F47": "clients/javascript_large_floats_are_refused.py",
     "A1": "writes/late_request_resurrects_deleted_record.py",
 }
 # Scripts of fixed bugs that no Go test repeats on real processes.
