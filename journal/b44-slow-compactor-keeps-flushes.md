@@ -127,4 +127,14 @@ Slow reads complete today. Equally slow compactors would each discard their read
 `TestJobsLeaveAPrimaryThatFailsThem` failed 16 of 600 runs with a leaked probe. Its faulty compactor had a separate, empty store, so it listed nothing below a
 revoked job's prefix and reported the deletion as done. It now lists the shared store.
 
-**Two shards.** An independent test saw the 429s with two shards too, in 4 of 9 runs (`late_takeover_refuses_writes_with_two_shards.py`). They did not occur in three runs before `accb95b`, which may have made this case worse.
+## Two shards: no regression was found
+
+An independent test saw the 429s with two shards too, in 4 of 9 runs (`late_takeover_refuses_writes_with_two_shards.py`). They did not occur in three runs before `accb95b`.
+That script was not kept, so the comparison used `log_probe_delays_flush_takeover.py` of `48421bf` with `--shard-count 2`. Runs with a 429:
+
+| Import | Parent of `accb95b` | `accb95b` | `4e66623` |
+|---|---|---|---|
+| 8,000 rows in 40 collections | 3 of 4 | 0 of 4 | 1 of 4 |
+| 4,000 rows in 20 collections | 2 of 6 | Not run | 0 of 6 |
+
+The parent fails more often, so nothing was undone. `accb95b` itself has the smaller probe that caused revocations between equal compactors.
