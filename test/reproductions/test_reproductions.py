@@ -8,7 +8,7 @@ import pytest
 
 # The script, with its arguments, for each ID in the README's known issues. The slowest start first.
 KNOWN_ISSUES = {
-    "B64": "search/saturated_link_stops_small_flushes.py",
+    "B64": "search/saturated_link_stops_large_flushes.py",
     "B41": "network/stalled_upload_cancels_other_flushes.py",
     "B62": "network/gradually_distant_leader_is_never_relieved.py",
     "B63": "query/limited_deletes_deadlock_on_memory.py",

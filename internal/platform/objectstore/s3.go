@@ -94,8 +94,12 @@ func newHTTPClient(receiveBufferBytes int) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
-			if socket, isTCP := connection.(*net.TCPConn); isTCP && receiveBufferBytes > 0 {
-				_ = socket.SetReadBuffer(receiveBufferBytes) // A larger buffer only allows longer bursts.
+			if socket, isTCP := connection.(*net.TCPConn); isTCP {
+				// Close must discard the unsent bytes of a canceled upload, which would share the link with its retry.
+				_ = socket.SetLinger(0)
+				if receiveBufferBytes > 0 {
+					_ = socket.SetReadBuffer(receiveBufferBytes) // A larger buffer only allows longer bursts.
+				}
 			}
 			if err != nil {
 				return nil, err

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A smaller upload is not limited, so that it never waits behind the parts of blobs.
+	// A smaller upload is outside uploadLimiter.limit, so that it never waits behind the parts of blobs.
 	minLimitedUploadBytes = 256 << 10
 	// MaxReservedUploadBytes is the size of the largest upload that can take the reserved permit.
 	MaxReservedUploadBytes = PartBytes / 4
@@ -28,6 +28,7 @@ const (
 // uploadLimiter adapts the number of concurrent uploads, so that each takes a third of its timeout, or as long as at the
 // minimum limit. On a saturated link, more would all time out while their bytes are in buffers, where the sender sees no progress.
 type uploadLimiter struct {
+	window congestionWindow
 	// permits has one element per upload that may start. Waiting uploads start in order.
 	permits chan struct{}
 	// reservedPermit keeps small flushes running while large parts hold all permits. It is outside the limit.
@@ -86,6 +87,14 @@ func (l *uploadLimiter) releaseReservedPermit(hadPriority bool) {
 
 // runUpload waits for a permit, and then calls upload, whose attempts have timeout.
 func (l *uploadLimiter) runUpload(ctx context.Context, byteCount int, timeout time.Duration, upload func() error) error {
+	runLimited := func() error { return l.runWithinLimit(ctx, byteCount, timeout, upload) }
+	if byteCount < minWindowUploadBytes || byteCount > MaxReservedUploadBytes {
+		return runLimited()
+	}
+	return l.window.runUpload(ctx, timeout, runLimited)
+}
+
+func (l *uploadLimiter) runWithinLimit(ctx context.Context, byteCount int, timeout time.Duration, upload func() error) error {
 	if byteCount < minLimitedUploadBytes {
 		return upload()
 	}

@@ -1,6 +1,6 @@
-"""B64: on a saturated link to the object store, almost no small flush completes.
+"""B64: on a saturated link to the object store, flushes above 2 MiB time out repeatedly.
 
-Promise: accepted writes are flushed. Trigger: 30 collections of 230 KB, and a link of 300 KB/s that all connections of the compactor share.
+Promise: accepted writes are flushed. Trigger: 5 collections of 2.2 MB, and a link of 300 KB/s that all connections of the compactor share.
 The bug is present if the tails are not flushed within twice their transfer time plus 30 s, or not indexed within twice that timeout.
 --control uses a link of 5 MB/s.
 """
@@ -16,8 +16,8 @@ DIMENSION = 1536
 def run_scenario(arguments):
     bytes_per_second = 5e6 if arguments.control else 300e3
     row_count, collection_count = (
-        38,
-        30,
+        360,
+        5,
     )
     transfer_seconds = collection_count * row_count * DIMENSION * 4 / bytes_per_second
     flags = (
