@@ -21,8 +21,4 @@ In one run on a shared machine, all 5,634 deletes then succeeded, and reservatio
 
 **Tried.** The first rule alone ended the deadlock, but 208 of 240 deletes failed, after up to 37 s. Every member still looked up every changed ID.
 
-**What remains.** Both cases failed before too.
-
-- 200 clients with `limit: 100` and IDs of 200 bytes still deadlock; `limit: 10`, or 16 clients, pass. From the code: each member's scan lists the matches of all
-  earlier members again, so a group's memory is quadratic in its length. Members with equal selectors could share a scan; that was not tried.
-- Deletes by `$regex` share no lookup. With 200 clients they no longer wait for memory, but nearly all reach their deadline.
+Larger limits had [a further cause](b63-unbounded-groups-of-deletes.md).

@@ -207,7 +207,7 @@ func (l *leadership) confirmRejection(pending *proposal) {
 
 func (l *leadership) delayProposalLocked(pending *proposal, delay time.Duration, needsAdmission bool) {
 	if l.getTime()+statemachine.Time(delay) >= pending.envelope.Deadline.Time {
-		l.rejectProposalLocked(pending, createOverloadedError("the write backlog did not shrink before the request's deadline; retry at a lower rate"))
+		l.rejectProposalLocked(pending, createOverloadedError("the wait for the write backlog or for other writes and deletes exceeds the request's deadline; retry at a lower rate"))
 		return
 	}
 	if node := l.replica.node; pending.delayTimer == nil && !node.pacedBytes.reserveForTenant(pending.tenant, pending.call) {

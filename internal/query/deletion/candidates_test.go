@@ -172,7 +172,10 @@ func TestGroupStartsNoReadAfterItsDeadline(t *testing.T) {
 	if NewCoordinator(nil, reader).refreshGroup(ctx, group, 1); reader.lookupCount != 0 {
 		t.Errorf("lookup_count=%d, expected 0", reader.lookupCount)
 	}
-	if index := slices.IndexFunc(group, func(member *pendingDelete) bool { return member.err == nil }); index >= 0 {
-		t.Errorf("member %d has stale matches and no error", index)
+	if batch, _, err := record.ReadBatch(buildBatch(group, 1, nil)); err != nil || batch.RecordCount != 0 {
+		t.Errorf("record_count=%d error=%v, expected no stale match in the batch", batch.RecordCount, err)
+	}
+	if index := slices.IndexFunc(group, func(member *pendingDelete) bool { return !member.isDeferred }); index >= 0 {
+		t.Errorf("member %d has stale matches and is not deferred", index)
 	}
 }

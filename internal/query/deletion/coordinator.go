@@ -8,7 +8,8 @@
 //  1. A delete takes effect at its batch's offset, and removes exactly the first matches there. One that finds no match
 //     takes effect at that read.
 //  2. Only the conditional append changes the collection, so every other failure is a rejection.
-//  3. The reads of a group have memory priority, because the deletes and writes that wait for it hold memory.
+//  3. A batch has only the members whose matches are valid at the offset of its condition.
+//  4. The reads of a group have memory priority, because the deletes and writes that wait for it hold memory.
 package deletion
 
 import (
@@ -17,6 +18,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -31,14 +33,21 @@ import (
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
-// A group's batch has at most 16 MiB of IDs. A delete with more than maxMemberBytes of them commits alone.
-const (
-	maxGroupLength = 256
-	maxMemberBytes = 64 << 10
-)
+const maxGroupLength = 256
 
-// maxGroupListBytes bounds the lists of changed IDs that the concurrent reads of a group send.
-const maxGroupListBytes = 32 << 20
+// maxCommutingIDBytes bounds the IDs of a delete that the log compares with concurrent writes.
+const maxCommutingIDBytes = 64 << 10
+
+// A batch takes no further member once the matches of its members exceed maxBatchMatchBytes. Members may list the same
+// records, and hold that memory until they complete. Queued deletes may hold their tenant's whole share, so the reads
+// of one batch must fit into the 64 MiB by which reads with priority can exceed it.
+const maxBatchMatchBytes = 4 << 20
+
+// After a rejected batch, the members whose deadline is more than minRetryExtension after the earliest one try again.
+const minRetryExtension = time.Second
+
+// maxGroupListBytes bounds the lists of changed IDs that the concurrent reads of a group send, and thereby their results.
+const maxGroupListBytes = 8 << 20
 
 const maxReservedScanDuration = 20 * time.Millisecond
 
@@ -101,7 +110,7 @@ func (c *Coordinator) DeleteMatches(ctx context.Context, reference collection.Re
 	}
 	if pending.isFilterLogged {
 		c.commitGroup(reference, []*pendingDelete{pending})
-	} else if pending.sumIDBytes() > maxMemberBytes || !c.tryCommutingAppend(pending) {
+	} else if pending.sumIDBytes() > maxCommutingIDBytes || !c.tryCommutingAppend(pending) {
 		c.commitMatches(pending)
 	}
 	if pending.err != nil {
@@ -114,7 +123,7 @@ func (c *Coordinator) DeleteMatches(ctx context.Context, reference collection.Re
 func (c *Coordinator) commitMatches(pending *pendingDelete) {
 	switch c.evaluateFeed(pending); {
 	case pending.err != nil:
-	case pending.sumIDBytes() > maxMemberBytes:
+	case pending.estimateMatchBytes() > maxBatchMatchBytes:
 		c.commitGroup(pending.reference, []*pendingDelete{pending})
 	default:
 		c.waitForGroup(pending)
@@ -126,7 +135,7 @@ func (c *Coordinator) tryCommutingAppend(pending *pendingDelete) (isComplete boo
 	if len(pending.selector.Filter) > shard.MaxConditionFilterBytes || !pending.isFilterCheap {
 		return false
 	}
-	batch := buildBatch([]*pendingDelete{pending}, func(scan func()) { scan() })
+	batch := buildBatch([]*pendingDelete{pending}, pending.validOffset, func(scan func()) { scan() })
 	condition := shard.AppendCondition{Token: rand.Uint64(), HeadOffset: pending.validOffset, Filter: pending.selector.Filter}
 	err := c.appendBatch(pending.ctx, pending.reference, batch, condition)
 	if isComplete = errcode.GetCode(err) != errcode.Fenced; isComplete {
@@ -188,26 +197,43 @@ func (c *Coordinator) takeGroup(reference collection.Reference) []*pendingDelete
 	return queue[:groupLength]
 }
 
-// commitGroup logs group as one batch, in which its members take effect in order, and then completes them.
+// commitGroup completes all members of group.
 func (c *Coordinator) commitGroup(reference collection.Reference, group []*pendingDelete) {
-	deadline, _ := group[0].ctx.Deadline()
+	for len(group) > 0 {
+		group = c.commitBatch(reference, group)
+	}
+}
+
+// commitBatch logs members of group as one batch, within the earliest deadline of group. It completes at least one
+// member, and returns the others, which have had no effect.
+func (c *Coordinator) commitBatch(reference collection.Reference, group []*pendingDelete) (remaining []*pendingDelete) {
+	deadline := group[0].getDeadline()
 	for _, member := range group {
-		if memberDeadline, _ := member.ctx.Deadline(); memberDeadline.Before(deadline) {
-			deadline = memberDeadline
+		if member.isDeferred = false; member.getDeadline().Before(deadline) {
+			deadline = member.getDeadline()
 		}
 	}
 	ctx, cancel := context.WithDeadline(context.WithoutCancel(group[0].ctx), deadline)
 	defer cancel()
 	// The reservations serve all members, so they do not depend on the caller of the first.
 	err := c.appendUntilUnchanged(statemachine.AttachCallerCheck(ctx, func() error { return nil }), reference, group)
+	isRejected := errcode.GetCode(err) == errcode.Unavailable || errcode.GetCode(err) == errcode.Overloaded
 	for _, member := range group {
-		if member.err == nil {
-			member.err = err
+		isRemaining := member.isDeferred
+		if isRejected {
+			isRemaining = member.getDeadline().Sub(deadline) > minRetryExtension
 		}
+		if member.err == nil && isRemaining {
+			remaining = append(remaining, member)
+			continue
+		}
+		member.err = cmp.Or(member.err, err)
 		close(member.isDone)
 	}
+	return remaining
 }
 
+// appendUntilUnchanged returns the outcome of the members that it has not deferred.
 func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collection.Reference, group []*pendingDelete) (err error) {
 	defer panics.Recover(&err)
 	condition, minReservation := shard.AppendCondition{Token: rand.Uint64()}, shard.MinReservation
@@ -218,11 +244,15 @@ func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collec
 	for isReserved := false; ; isReserved = true {
 		startTime := time.Now()
 		c.refreshGroup(ctx, group, condition.HeadOffset)
-		batch := buildBatch(group, func(scan func()) {
+		batch := buildBatch(group, condition.HeadOffset, func(scan func()) {
 			scanTime := time.Now()
 			c.scanOrRelease(ctx, reference, condition, isReserved, scan)
 			startTime = startTime.Add(time.Since(scanTime)) // The next reservation need not cover a scan.
 		})
+		if ctx.Err() != nil {
+			return errcode.Errorf(errcode.Unavailable, "deletes by filter in collection %v read their matches until their deadline", reference.ID)
+		}
+		group = slices.DeleteFunc(slices.Clone(group), func(member *pendingDelete) bool { return member.isDeferred })
 		reservation := max(minReservation, 2*time.Since(startTime), 2*(group[0].firstReadDuration+group[0].countDuration))
 		err := c.appendBatch(statemachine.AttachCallerCheck(ctx, func() error { return checkCallers(group) }), reference, batch, condition)
 		if errcode.GetCode(err) != errcode.Fenced {
@@ -290,7 +320,8 @@ func (c *Coordinator) releaseReservation(ctx context.Context, reference collecti
 	_ = c.shards.AppendIfUnchanged(ctx, reference, builder.FinishBatch(), condition) // Otherwise the reservation expires.
 }
 
-// refreshGroup advances the validOffset of every member to headOffset. The reads run in parallel, so they share barriers.
+// refreshGroup advances the validOffset of members to headOffset, until their matches fill a batch or ctx ends.
+// The reads run in parallel, so they share barriers.
 func (c *Coordinator) refreshGroup(ctx context.Context, group []*pendingDelete, headOffset collection.Offset) {
 	stale := slices.DeleteFunc(slices.Clone(group), func(member *pendingDelete) bool { return member.err != nil || member.validOffset == headOffset })
 	if len(stale) == 0 {
@@ -300,6 +331,7 @@ func (c *Coordinator) refreshGroup(ctx context.Context, group []*pendingDelete, 
 	changes := c.collectChanges(ctx, oldest, collection.OffsetRange{Start: oldest.validOffset, End: headOffset})
 	var reads sync.WaitGroup
 	defer reads.Wait()
+	var listedBytes atomic.Int64
 	listMemory := semaphore.NewWeighted(maxGroupListBytes)
 	startReads := func(members []*pendingDelete, candidates *candidateSet) {
 		listBytes := int64(min(estimateLookupBytes(changes, candidates), maxGroupListBytes))
@@ -310,11 +342,11 @@ func (c *Coordinator) refreshGroup(ctx context.Context, group []*pendingDelete, 
 					_ = listMemory.Acquire(context.WithoutCancel(ctx), listBytes) // The deadlines of the other reads bound this wait.
 					defer listMemory.Release(listBytes)
 				}
-				if ctx.Err() != nil {
-					member.err = newQueueTimeoutError(member.reference) // The group can no longer append.
+				if ctx.Err() != nil || listedBytes.Load() > maxBatchMatchBytes {
 					return
 				}
 				overload.GetRequest(member.ctx).RunWithMemoryPriority(func() { member.evaluateChanges(changes, candidates, headOffset) })
+				listedBytes.Add(int64(member.estimateMatchBytes()))
 			})
 		}
 	}
@@ -323,16 +355,21 @@ func (c *Coordinator) refreshGroup(ctx context.Context, group []*pendingDelete, 
 	startReads(combined, selectCandidates(ctx, combined, changes))
 }
 
-// buildBatch sets the removedCount of each member, and returns the batch that removes those records.
-func buildBatch(group []*pendingDelete, runScan func(scan func())) []byte {
+// buildBatch sets the removedCount of each member, and returns the batch that removes those records at headOffset.
+// It defers the members whose matches are not valid there, or do not fit.
+func buildBatch(group []*pendingDelete, headOffset collection.Offset, runScan func(scan func())) []byte {
 	if first := group[0]; first.isFilterLogged && first.err == nil {
 		builder := record.StartBatch(nil, record.OperationDeleteWhere, first.selector.Filter)
 		return builder.FinishBatch()
 	}
 	builder := record.StartBatch(nil, record.OperationDeleteWhere, nil)
-	removedIDs, totalCount := map[string]struct{}{}, 0
+	removedIDs, totalCount, listedBytes := map[string]struct{}{}, 0, 0
 	for index, member := range group {
+		if member.isDeferred = member.err == nil && (member.validOffset != headOffset || listedBytes > maxBatchMatchBytes); member.isDeferred {
+			continue
+		}
 		selected := member.selectMatches(removedIDs, runScan)
+		listedBytes += member.estimateMatchBytes()
 		member.removedCount, totalCount = len(selected), totalCount+len(selected)
 		for _, row := range selected {
 			if builder.AddRecord(&record.Record{ID: row.id}); index < len(group)-1 {

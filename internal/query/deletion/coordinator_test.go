@@ -15,6 +15,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/log/statemachine/statemachinetest"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
@@ -102,4 +104,68 @@ func TestScanForFurtherMatchesBlocksNoWrite(t *testing.T) {
 			reader.firstMatch.Add(1)
 		}
 	})
+}
+
+// runGroup commits one delete per context as a group. changeRecords runs between their first reads and the commit.
+func runGroup(t *testing.T, coordinator *Coordinator, contexts []context.Context, selector Selector, limit int, changeRecords func()) (group []*pendingDelete) {
+	for _, ctx := range contexts {
+		member := &pendingDelete{
+			ctx: ctx, reader: coordinator.reader, reference: reference, selector: selector, limit: limit, isDone: make(chan struct{}),
+			isFilterCheap: isFilterCheap(selector.Filter),
+		}
+		defer coordinator.subscribeToChanges(member)()
+		if member.evaluateAll(0); member.err != nil {
+			t.Fatal(member.err)
+		}
+		if request := overload.GetRequest(ctx); request != nil {
+			go func() {
+				<-member.isDone
+				request.Close()
+			}()
+		}
+		group = append(group, member)
+	}
+	changeRecords()
+	coordinator.commitGroup(reference, group)
+	return group
+}
+
+func TestEarliestDeadlineFailsNoOtherMemberUnlessTheOutcomeIsUnknown(t *testing.T) {
+	for code, expectedCode := range map[errcode.Code]errcode.Code{
+		errcode.Overloaded: errcode.OK, errcode.Unavailable: errcode.OK, errcode.UnknownOutcome: errcode.UnknownOutcome,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			log := statemachinetest.NewCluster(1, shard.NewService(shard.Config{}))
+			defer log.Close()
+			shards := shard.NewClient(log)
+			if err := shards.CreateCollection(t.Context(), shard.CollectionSpec{Reference: reference}); err != nil {
+				t.Fatal(err)
+			}
+			var contexts []context.Context
+			for _, timeout := range []time.Duration{10 * time.Second, time.Second, 9 * time.Second} {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				contexts = append(contexts, ctx)
+			}
+			group := runGroup(t, NewCoordinator(shards, &prefixReader{matchCount: 10}), contexts, containsSelector, 1, func() {
+				log.SetInterceptor(func(ctx context.Context, _ statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+					if !isCommand {
+						return execute()
+					}
+					<-ctx.Done()
+					log.SetInterceptor(nil)
+					return nil, errcode.Errorf(code, "the command reached its deadline")
+				})
+			})
+			for index, expected := range []errcode.Code{expectedCode, code, expectedCode} {
+				if member := group[index]; errcode.GetCode(member.err) != expected || member.err == nil && member.removedCount != 1 {
+					t.Errorf("code=%v member=%d: removed_count=%d error=%v, expected code=%v", code, index, member.removedCount, member.err, expected)
+				}
+			}
+			if headOffset, err := shards.WaitForEarlierWrites(t.Context(), reference); err != nil || expectedCode == errcode.OK &&
+				len(readChanges(t.Context(), shards, reference, collection.OffsetRange{End: headOffset})) != 2 {
+				t.Errorf("code=%v: head_offset=%d error=%v, expected 2 deleted IDs", code, headOffset, err)
+			}
+		})
+	}
 }

@@ -23,10 +23,12 @@ const (
 	commitMargin = 750 * time.Millisecond
 )
 
-func (p *pendingDelete) getRemainingTime() time.Duration {
+func (p *pendingDelete) getDeadline() time.Time {
 	deadline, _ := p.ctx.Deadline()
-	return time.Until(deadline)
+	return deadline
 }
+
+func (p *pendingDelete) getRemainingTime() time.Duration { return time.Until(p.getDeadline()) }
 
 func (p *pendingDelete) countLoggedMatches() {
 	startTime := time.Now()

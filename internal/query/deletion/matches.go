@@ -69,6 +69,8 @@ type pendingDelete struct {
 	meanRowBytes int
 	listedRows   table.Rows
 
+	// isDeferred excludes the delete from its group's current batch. It joins a later one.
+	isDeferred bool
 	// removedCount and err are final when isDone is closed. A delete with an error is left out of its group's batch.
 	removedCount int
 	err          error
@@ -213,3 +215,5 @@ func (p *pendingDelete) sumIDBytes() (byteCount int) {
 	}
 	return byteCount
 }
+
+func (p *pendingDelete) estimateMatchBytes() int { return p.sumIDBytes() + matchBytes*len(p.matches) }

@@ -93,3 +93,46 @@ func TestDeleteWithLimitSelectsTheFirstMatchesAfterChanges(t *testing.T) {
 		}
 	}
 }
+
+// Each read also sees the write that follows its headOffset.
+func TestTruncatedMatchesKeepTheirInvariant(t *testing.T) {
+	const recordCount = 1000
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		reader := &orderedReader{isMatching: make([]bool, recordCount)}
+		writeRecords := func() changeSet {
+			startIndex := random.IntN(recordCount)
+			return reader.updateRecords(startIndex, min(recordCount, startIndex+random.IntN(600)), random.IntN(3) > 0)
+		}
+		for range random.IntN(10) {
+			reader.isMatching[random.IntN(recordCount)] = true
+		}
+		pending := &pendingDelete{ctx: t.Context(), reader: reader, limit: 1 + random.IntN(10)}
+		changes := writeRecords()
+		pending.evaluateAll(0)
+		for offset := range collection.Offset(4) {
+			var candidates *candidateSet
+			if random.IntN(2) == 0 {
+				rows, _ := reader.ListMatches(t.Context(), reference, Selector{IDs: append([][]byte{}, changes.listWrittenIDs(nil)...)}, table.NoLimit)
+				candidates = &candidateSet{rows}
+			}
+			laterChanges := writeRecords()
+			pending.evaluateChanges(changes, candidates, offset+1)
+			changes = laterChanges
+			var actual, expected []string
+			for _, row := range pending.matches {
+				if !changes.containsID(row.id) {
+					actual = append(actual, string(row.id))
+				}
+			}
+			for index, isMatching := range reader.isMatching {
+				if id := strconv.Itoa(index); isMatching && !changes[id] && collection.Offset(index) <= pending.maxInsertionOffset {
+					expected = append(expected, id)
+				}
+			}
+			if !slices.Equal(actual, expected) {
+				t.Fatalf("seed=%d offset=%d max_insertion_offset=%d: ids=%v, expected %v", seed, offset, pending.maxInsertionOffset, actual, expected)
+			}
+		}
+	}
+}

@@ -2,12 +2,15 @@ package deletion
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/overload"
@@ -65,4 +68,84 @@ func runDeletesWithFullShare(t *testing.T, operation record.Operation, changed *
 			t.Error(err)
 		}
 	})
+}
+
+var containsSelector = Selector{Filter: filter.AppendFilter(nil, filter.NewDocumentContains([]byte("a")))}
+
+func formatLongID(index int) []byte { return fmt.Appendf(make([]byte, 992, 1000), "%08d", index) }
+
+// prefixReader matches the first matchCount records, except those in deletedIDs. It reserves memory like a query node.
+type prefixReader struct {
+	Reader
+	matchCount int
+	deletedIDs changeSet
+	onWrite    func()
+}
+
+func (r *prefixReader) NotifyWrite(collection.Reference, int) {
+	if r.onWrite != nil {
+		r.onWrite()
+	}
+}
+
+func (r *prefixReader) ListMatches(ctx context.Context, _ collection.Reference, _ Selector, limit int) (rows table.Rows, _ error) {
+	for index := 0; index < r.matchCount && limit != 0; index++ {
+		if id := formatLongID(index); !r.deletedIDs.containsID(id) {
+			rows = table.AppendRow(rows, &table.Row{Record: record.Record{ID: id}, InsertionOffset: collection.Offset(index)})
+			limit--
+		}
+	}
+	time.Sleep(time.Microsecond)
+	return rows, overload.GetRequest(ctx).ReserveMemory(ctx, 3*len(rows))
+}
+
+func TestMembersWithEqualMatchesCommitWhileTheShareIsFull(t *testing.T) {
+	const memberCount, matchCount = 40, 1200
+	for name, limit := range map[string]int{"further matches": matchCount / memberCount, "changed matches": table.NoLimit} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, shards, _ := startShard(t)
+				scheduler := overload.NewScheduler(overload.Config{MemoryBytes: 1 << 30}, nil)
+				var contexts []context.Context
+				for range memberCount {
+					request, _ := scheduler.AdmitRequest(ctx, reference.Tenant)
+					contexts = append(contexts, request.AttachTo(ctx))
+				}
+				reader := &prefixReader{}
+				reader.onWrite = func() {
+					headOffset, _ := shards.WaitForEarlierWrites(ctx, reference)
+					reader.deletedIDs = readChanges(ctx, shards, reference, collection.OffsetRange{End: headOffset})
+					maps.DeleteFunc(reader.deletedIDs, func(_ string, isWritten bool) bool { return isWritten })
+				}
+				if limit != table.NoLimit {
+					reader.matchCount = matchCount
+				}
+				group := runGroup(t, NewCoordinator(shards, reader), contexts, containsSelector, limit, func() {
+					for range 4 {
+						queued, _ := scheduler.AdmitRequest(ctx, reference.Tenant)
+						t.Cleanup(queued.Close)
+						if err := queued.ReserveMemory(ctx, 127<<20); err != nil {
+							t.Fatal(err)
+						}
+					}
+					builder := record.StartBatch(nil, record.OperationUpsert, nil)
+					for ; reader.matchCount < matchCount; reader.matchCount++ {
+						builder.AddRecord(&record.Record{ID: formatLongID(reader.matchCount), Vector: []float32{1}})
+					}
+					if _, err := shards.Append(ctx, reference, builder.FinishBatch()); err != nil {
+						t.Fatal(err)
+					}
+				})
+				removedCount := 0
+				for index, member := range group {
+					if removedCount += member.removedCount; member.err != nil {
+						t.Fatalf("member=%d: error=%v", index, member.err)
+					}
+				}
+				if removedCount != matchCount || len(reader.deletedIDs) != matchCount {
+					t.Errorf("removed_count=%d deleted_id_count=%d, expected %d", removedCount, len(reader.deletedIDs), matchCount)
+				}
+			})
+		})
+	}
 }

@@ -1,15 +1,22 @@
-"""A delete by filter with more than 1,048,576 matches blocks writes while it counts them.
+"""Deletes by filter block the collection's writes. Either of two cases shows the bug.
 
-Trigger: 1,100,000 records match, beside one writer of an unrelated record. --control matches
+Logged filter: 1,100,000 records match, beside one writer of an unrelated record. --control matches
 60,000, so its filter is not logged. The limit is relative to the time of one scan.
+
+Patterns: DELETER_COUNT clients each delete one record per request by $regex, beside a load of
+RECORD_RATE records per second. --control deletes by $contains, so the deletes share one lookup.
 """
 
+import collections
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from cluster_support import Cluster, run_scenario, wait_until
 
 ROW_COUNT, CONTROL_MATCH_COUNT, BATCH_SIZE = 1_100_000, 60_000, 5000
+DELETER_COUNT, DELETES_PER_CLIENT, RECORD_RATE = 128, 200, 30_000
+DURATION_SECONDS, MAX_WRITE_SECONDS = 15, 2
 
 
 def check_logged_filter(port: int, is_control: bool) -> tuple[bool, str]:
@@ -86,5 +93,61 @@ def check_logged_filter(port: int, is_control: bool) -> tuple[bool, str]:
         )
 
 
+def check_patterns(port: int, is_control: bool) -> tuple[bool, str]:
+    with Cluster(
+        port,
+        "--query-cache-bytes 1GiB --wal-bytes 512MiB --disk-cache-bytes 512MiB --log-nodes 1 --compactors 1 --shards 1 --query-nodes 1",
+    ) as cluster:
+        path = cluster.create_collection("memories")
+
+        def upsert_records(ids: list[str]) -> int:
+            body = {"ids": ids, "embeddings": [[1, 0]] * len(ids), "documents": ids}
+            return cluster.send_request(0, "POST", path + "/upsert", body)[0]
+
+        job_ids = [
+            f"job-{index:05d}" for index in range(DELETER_COUNT * DELETES_PER_CLIENT)
+        ]
+        wait_until(lambda: upsert_records(job_ids) == 200, "the upsert succeeds")
+        end_time = time.monotonic() + DURATION_SECONDS
+        statuses: list[int] = []
+        latencies: list[float] = []
+
+        def delete_records(client_index: int) -> None:
+            for job_id in job_ids[client_index::DELETER_COUNT]:
+                if time.monotonic() > end_time:
+                    return
+                condition = (
+                    {"$contains": job_id} if is_control else {"$regex": f"{job_id}$"}
+                )
+                body = {"where_document": condition}
+                statuses.append(
+                    cluster.send_request(0, "POST", path + "/delete", body)[0]
+                )
+
+        with ThreadPoolExecutor(DELETER_COUNT) as executor:
+            results = executor.map(delete_records, range(DELETER_COUNT))
+            while (start_time := time.monotonic()) < end_time:
+                ids = [f"{len(latencies)}-{index:032d}" for index in range(BATCH_SIZE)]
+                statuses.append(upsert_records(ids))
+                latencies.append(time.monotonic() - start_time)
+                time.sleep(max(0, BATCH_SIZE / RECORD_RATE - latencies[-1]))
+            list(results)
+        return (
+            max(latencies) > MAX_WRITE_SECONDS or set(statuses) != {200},
+            f"longest upsert {max(latencies):.3f} s beside {DELETER_COUNT=}; statuses={dict(collections.Counter(statuses))}",
+        )
+
+
+def check_both_cases(port: int, is_control: bool) -> tuple[bool, str]:
+    results = [
+        check_logged_filter(port, is_control),
+        check_patterns(port + 100, is_control),
+    ]
+    return (
+        any(has_bug for has_bug, _ in results),
+        " | ".join(f"{has_bug=}: {message}" for has_bug, message in results),
+    )
+
+
 if __name__ == "__main__":
-    run_scenario(__doc__, check_logged_filter)
+    run_scenario(__doc__, check_both_cases)
