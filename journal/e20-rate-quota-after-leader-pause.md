@@ -23,3 +23,14 @@ still refuse a tenant whose quota per second is about the number of nodes that i
 a leader each node enforces the whole quota, and a new leader starts without debts. With two query nodes and one election, the script counts
 27 extra requests before the fix. That is the documented behavior. The narrow link was only modeled, in virtual time: in 30 s, three nodes admitted
 3 to 45 extra requests with answers delayed by up to 0.9 s, and three quotas at 1.5 s. The fix changes those counts by at most 4.
+
+**A slow server, measured.** For 30 s, 24 clients exceeded a quota of 20 per second on three servers. For 20 s of them, one server ran only 30 ms between pauses.
+The table has the requests above the 620 that the quota allows, from one run each. Without a fault there were 3.
+
+| Pauses | A follower of the system shard | Its leader |
+|---|--:|--:|
+| 0.15, 0.4, 0.7 or 0.9 s | 1 to 4 | 30 to 48 |
+| 1.5 s | 36 | 110 |
+
+The slow leader lost its leadership each time, and each new leader grants one more burst. Restoring the debts from the query nodes was rejected, by reading:
+a report that waited for the election would add repaid debt, and refuse a tenant below its quota again.

@@ -19,4 +19,8 @@ The query now takes 1.4 s. Each figure is from one run on a shared machine.
 **Limits.** A unit is not preempted, and a shared one lasts longer the more searches share it. With one worker (two processors), the order is still that of the due times.
 A tenant that is alone uses all workers, which are more than half of the processors.
 
+**Tried: half of the processors as workers.** One node with 5 processors served 256 clients on 400,000 uniform rows. With 2 workers instead of 4, it used 3.3 cores instead of 3.6 to 3.7,
+because reranks have their own slots. Another tenant's p99 was 31 ms instead of 26 to 33. The limit was not kept: it would also take up to half of the scan workers of a pool node.
+The high p99 beside such scans had [another cause](unmetered-block-verification.md).
+
 **Checked by reading.** The number of running workers follows the measured lag, and the limit of a hedge the measured time, so neither needs a new estimate.
