@@ -43,3 +43,6 @@ its state at once, and a third of the writes failed. A voter now counts only if 
 **A slow disk.** A peer also reports entries that it has not synced, so one with syncs of 0.9 s counted, and writes got 503 (`scrub_discards_beside_slow_disk.py`).
 Poll replies now have the median sync duration (`TestScrubKeepsADamagedReplicaBesideASlowDisk`).
 Two voters with a round trip of 700 ms also counted, and then elected no leader (`scrub_discards_beside_distant_peer.py`). The limit is now 300 ms (`TestScrubKeepsADamagedLeaderWhoseFollowersAreTooDistantForAnElection`).
+
+An independent test of operator tools showed that the median of an idle node is 0 (`scrub_discards_beside_idle_slow_disk.py`). The damaged node now has each peer time the sync
+of a WAL record without effect, which every release ignores. `TestScrubKeepsADamagedReplicaBesideAnIdleSlowDisk` fails without that. It costs one RPC and one sync per peer and pass, only after damage.

@@ -36,6 +36,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 const (
@@ -52,6 +53,7 @@ const (
 	methodAnnounce
 	// methodRollbackNotice carries the name of a node that reports WaitForLostEntries.
 	methodRollbackNotice
+	methodProbeSync
 )
 
 const (
@@ -138,6 +140,7 @@ func Open(config Config) (*Host, error) {
 	h.handleInSession(methodPoll, func(s *session, body []byte) ([]byte, error) { return s.poller.handlePoll(body) })
 	config.Server.Handle(methodRepairIntent, func(call *rpc.ServerCall) { call.Reply(h.checkRepairIntent()) })
 	h.handleInSession(methodCheckDisk, func(s *session, _ []byte) ([]byte, error) { return nil, s.checkDisk() })
+	h.handleInSession(methodProbeSync, func(s *session, _ []byte) ([]byte, error) { return wire.Marshal(s.probeSync()), nil })
 	config.Server.Handle(methodAnnounce, h.announced.handleAnnouncement)
 	h.handleInSession(methodRollbackNotice, (*session).handleRollbackNotice)
 	h.handleInSession(methodWaiting, (*session).handleWaitingRequest)

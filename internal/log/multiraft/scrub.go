@@ -83,11 +83,30 @@ func (s *session) claimRepair() (isClaimed bool) {
 		_, err := s.host.client.Call(ctx, target, methodRepairIntent)
 		isClaimed = isClaimed && (err == nil || errcode.GetCode(err) == errcode.Unavailable)
 	}
-	replies := callAddresses[pollReply](ctx, s.host.client, slices.Collect(maps.Keys(targets)), methodPoll, wire.Marshal(pollRequest{}))
-	if s.runLocked(func() { isClaimed = isClaimed && s.isRedundant(replies, commitIndexes) }); !isClaimed {
+	addresses := slices.Collect(maps.Keys(targets))
+	ownSyncDuration, syncDurations := s.probeSync(), callAddresses[time.Duration](ctx, s.host.client, addresses, methodProbeSync, nil)
+	replies := callAddresses[pollReply](ctx, s.host.client, addresses, methodPoll, wire.Marshal(pollRequest{}))
+	for target, reply := range replies {
+		reply.SyncDuration = max(reply.SyncDuration, syncDurations[target])
+		replies[target] = reply
+	}
+	if s.runLocked(func() { isClaimed = isClaimed && s.isRedundant(replies, commitIndexes, ownSyncDuration) }); !isClaimed {
 		s.host.repairEndTime.Store(nil)
 	}
 	return isClaimed
+}
+
+// probeSync times the sync of a record without effect, up to twice slowSyncDuration. An idle node has no other sample.
+func (s *session) probeSync() time.Duration {
+	if !s.isRunning.Load() {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, 2*slowSyncDuration)
+	defer cancel()
+	startTime, record := time.Now(), walRecord{kind: recordGeneration}
+	s.wal.Append(record.appendPrefix(nil), nil)
+	_, _ = s.wal.Sync(ctx) // A failed sync ends the session.
+	return time.Since(startTime)
 }
 
 func (h *Host) checkRepairIntent() error {
@@ -136,8 +155,8 @@ func (s *session) getSyncDuration() time.Duration {
 // accept writes. replies is keyed by target. Frames do not suffice, because a node also sends them for replicas that take no part in Raft.
 // A voter also needs the entries up to commitIndexes, because writes would otherwise wait for its backlog.
 // One of those voters must be connected to the rest of that majority, because the leader that they hear may be this node.
-func (s *session) isRedundant(replies map[string]pollReply, commitIndexes map[*Replica]uint64) bool {
-	maxSyncDuration := max(slowSyncDuration, 2*s.getSyncDuration())
+func (s *session) isRedundant(replies map[string]pollReply, commitIndexes map[*Replica]uint64, ownSyncDuration time.Duration) bool {
+	maxSyncDuration := max(slowSyncDuration, 2*max(ownSyncDuration, s.getSyncDuration()))
 	for _, r := range s.replicas {
 		isHealthy := func(m member) bool {
 			if m.ReplicaID == r.id || m.IsLearner || r.isLost(m) {

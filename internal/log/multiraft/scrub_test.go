@@ -216,7 +216,13 @@ func TestScrubKeepsADamagedLeaderWhoseFollowersArePartitioned(t *testing.T) {
 	})
 }
 
-func TestScrubKeepsADamagedReplicaBesideASlowDisk(t *testing.T) {
+func TestScrubKeepsADamagedReplicaBesideASlowDisk(t *testing.T) { checkScrubBesideSlowDisk(t, true) }
+
+func TestScrubKeepsADamagedReplicaBesideAnIdleSlowDisk(t *testing.T) {
+	checkScrubBesideSlowDisk(t, false)
+}
+
+func checkScrubBesideSlowDisk(t *testing.T, hasWrites bool) {
 	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
 		c.checkConvergence()
 		leader, _ := c.waitForLeader(0)
@@ -224,7 +230,9 @@ func TestScrubKeepsADamagedReplicaBesideASlowDisk(t *testing.T) {
 		slow.disk.SyncDelay.Store(int64(900 * time.Millisecond))
 		damaged.disk.FlipBit(t, findFiles(damaged, ".wal")[0], 30)
 		for range 250 {
-			c.writeToAllGroups(1, 64)
+			if hasWrites {
+				c.writeToAllGroups(1, 64)
+			}
 			time.Sleep(100 * time.Millisecond)
 		}
 		c.checkDiscardCount(damaged, 0)
