@@ -11,7 +11,6 @@ KNOWN_ISSUES = {
     "B64": "search/saturated_link_stops_large_flushes.py",
     "B41": "network/stalled_upload_cancels_other_flushes.py",
     "B62": "network/gradually_distant_leader_is_never_relieved.py",
-    "B63": "query/limited_deletes_deadlock_on_memory.py",
     "B44": "network/slow_link_keeps_indexed_flush.py",
     "B37": "operations/replica_moves_under_old_leader.py",
     "E16": "search/uncached_flush_holds_inherited_vectors.py",
