@@ -22,6 +22,8 @@ KNOWN_ISSUES = {
     "E17": "clients/handshakes_delay_clients_of_same_address.py",
     "B50": "operations/narrow_link_delays_handover.py",
     "A37": "operations/latest_disks_stop_intact_shards.py",
+    "A43": "operations/two_damaged_checkpoints.py",
+    "A42": "operations/accepted_rollback_damages_backup.py",
     "B61": "clients/deletes_by_filter_fail_beside_paced_load.py",
     "F46": "writes/stalled_cache_disk_blocks_shutdown.py",
     "B17": "writes/lagging_full_disk_stops_election.py",

@@ -75,7 +75,12 @@ type checkpointStore struct {
 	fs  *checkpointFS
 	// hasChanged is set by each commit, and cleared by a purge.
 	hasChanged atomic.Bool
+	// corruption is the damage that a read has found. The reader gets an error, and the scrub decides when the node rejoins.
+	corruption atomic.Pointer[error]
 }
+
+// isDamaged reports whether a read has found corruption. Such a node should not lead, because its snapshots can fail.
+func (c *checkpointStore) isDamaged() bool { return c.corruption.Load() != nil }
 
 // pebbleLogger ends the session where Pebble would exit the process.
 type pebbleLogger struct {
@@ -100,7 +105,7 @@ func openCheckpointStore(ctx context.Context, baseFS vfs.FS, path string, logger
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { fail(classifyStoreError(err)) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				fail(errcode.Errorf(errcode.Corruption, "checkpoint store: path=%q: %v", info.Path, info.Details))
+				store.corruption.Store(new(error(errcode.Errorf(errcode.Corruption, "checkpoint store: path=%q: %v", info.Path, info.Details))))
 			},
 		},
 	})

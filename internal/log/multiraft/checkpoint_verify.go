@@ -21,6 +21,9 @@ func (c *checkpointStore) verifyTables(directory string) error {
 
 // verifyTablesPaced passes the size of each table to pace, and stops if that returns false.
 func (c *checkpointStore) verifyTablesPaced(directory string, pace func(sizeBytes int) bool) error {
+	if err := c.corruption.Load(); err != nil {
+		return *err
+	}
 	levels, err := c.db.SSTables()
 	if err != nil {
 		return classifyStoreError(err)

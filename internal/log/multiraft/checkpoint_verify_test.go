@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -63,5 +64,22 @@ func TestStartVerifiesTablesThatNoLoadReads(t *testing.T) {
 		if count := n.getCounter("logvec_raft_state_discards_total"); count != 1 {
 			t.Errorf("discard_count=%v, expected 1", count)
 		}
+	})
+}
+
+func TestLeaderWithADamagedCheckpointKeepsItsStateBesideAnEmptyDisk(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		damaged, emptied := c.nodes[0], c.nodes[1]
+		time.Sleep(6 * time.Second)
+		c.stopNode(emptied)
+		for _, path := range findFiles(damaged, ".sst") {
+			damaged.disk.FlipBit(t, path, 10)
+		}
+		emptied.disk = waltest.NewDisk()
+		c.startNodes(emptied)
+		time.Sleep(time.Minute)
+		c.checkRejoined(emptied)
+		c.checkDiscardCount(damaged, 1)
+		c.checkRejoined(damaged)
 	})
 }

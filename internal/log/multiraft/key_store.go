@@ -25,6 +25,9 @@ func (r *Replica) ReadValue(key []byte) ([]byte, error) {
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	}
+	if pebble.IsCorruptionError(err) {
+		s.fail(classifyStoreError(err)) // The Application has no copy of the value in memory.
+	}
 	if err != nil {
 		return nil, classifyStoreError(err)
 	}

@@ -112,7 +112,7 @@ func (t *transport) sendFrames() {
 	var flags uint8
 	if !s.canStoreVote() {
 		flags = flagRefusesLeadership | flagCannotStoreVote
-	} else if s.host.isDraining.Load() || s.latency.isStarved || s.isUnstable() {
+	} else if s.host.isDraining.Load() || s.latency.isStarved || s.isUnstable() || s.store.isDamaged() {
 		flags = flagRefusesLeadership
 	}
 	for _, p := range t.outputPeers {

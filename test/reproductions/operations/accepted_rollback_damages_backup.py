@@ -1,0 +1,95 @@
+"""After an operator accepts a rollback, the cluster damages a backup of the discarded history.
+
+Trigger: three log nodes return to copies from before the backup, report the rollback, and start after the deletion of commits/.
+--case overwrite: a flush reuses the key of a segment of the backup.
+--case deletion: a collection is deleted, and its shard lacks the hold of the backup.
+--case manifest: the next backup reuses the ID. --control restarts the nodes on their latest disks.
+"""
+
+import argparse
+import os
+import shutil
+import signal
+import time
+
+from operations_support import (
+    Cluster,
+    get_binary,
+    require,
+    run_scenario,
+    start_nodes,
+    wait_until,
+)
+
+
+def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
+    cluster = Cluster(directory, options.port, get_binary())
+    flags = ["--shards=1", "--flush-age=1s", "--deletion-delay=1s"]
+    log_nodes = cluster.define_founders("log", ["log-0", "log-1", "log-2"], *flags)
+    cluster.set_seeds(log_nodes)
+    query_node = cluster.define_node("query", "query-0")
+    nodes = [cluster.define_node("compactor", "compactor-0"), query_node, *log_nodes]
+    api = cluster.get_api(query_node)
+
+    def flush_record(record_id: str) -> None:
+        api.call("POST", path + "/add", {"ids": [record_id], "embeddings": [[1, 2]]})
+        api.wait_until_indexed(path)
+
+    def kill_nodes() -> None:
+        for node in nodes:
+            node.stop(signal.SIGKILL)
+
+    def is_rollback_reported() -> bool:
+        return any("rollback" in node.read_log() for node in log_nodes)
+
+    def find_backup_damage() -> str:
+        if backup_row not in cluster.run_command("backup", "list")[1]:
+            return f"the listing lacks {backup_row!r}"
+        status, output = cluster.run_command("verify", "--backup=1")
+        return "" if status == 0 else f"status={status} output={output!r}"
+
+    start_nodes(nodes)
+    path = api.create_collection("memories")
+    if options.case == "deletion":
+        flush_record("before-copy")
+    kill_nodes()
+    for node in log_nodes:
+        shutil.copytree(node.directory, node.directory + ".copy")
+    start_nodes(nodes)
+    if options.case != "deletion":
+        flush_record("before-backup")
+    require(cluster.run_command("backup", "create")[0] == 0, "a verified backup")
+    backup_row = cluster.run_command("backup", "list")[1].splitlines()[-1]
+    time.sleep(1)  # Two upload intervals of commit records.
+    kill_nodes()
+    if not options.control:
+        for node in log_nodes:
+            shutil.rmtree(node.directory)
+            os.rename(node.directory + ".copy", node.directory)
+            node.start()
+        require(wait_until(is_rollback_reported, 60), "a reported rollback")
+        kill_nodes()
+        cluster.store.stop()
+        record_paths = list(cluster.objects_directory.glob("kcommits*"))
+        for record_path in require(record_paths, "stored commit records"):
+            record_path.unlink()
+        start_nodes([cluster.store])
+    start_nodes(nodes)
+    require(not find_backup_damage(), "an intact backup after the restart")
+    if options.case == "overwrite":
+        flush_record("after-the-last-restart")
+    elif options.case == "deletion":
+        api.call("DELETE", "/collections/memories")
+    else:
+        require(cluster.run_command("backup", "create")[0] == 0, "a second backup")
+    damage = wait_until(find_backup_damage, 10, interval=0.5)
+    return bool(damage), f"expected backup 1 to stay intact; got damage={damage}"
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    cases = ["overwrite", "deletion", "manifest"]
+    parser.add_argument("--case", choices=cases, default="overwrite")
+
+
+if __name__ == "__main__":
+    run_scenario(run_test, add_arguments)
