@@ -12,6 +12,9 @@ import (
 // maxTermChangeCount bounds replicaState.TermChanges.
 const maxTermChangeCount = 32
 
+// An election raises the term by less than minRestartTermIncrease, unless a majority has restarted (generateUniqueTerm).
+const minRestartTermIncrease = 100
+
 // maxPolledReceiptCount bounds what one replica adds to a poll request.
 const maxPolledReceiptCount = 4
 
@@ -34,11 +37,21 @@ func (c termChange) skipsEntry(entry logPosition) bool {
 	return c.LastEntry.compareTo(entry) < 0 && entry.Term < c.NextTerm
 }
 
+// appendTermChange returns a new slice. At maxTermChangeCount it drops a change of the older half, if possible not
+// the restart of a majority, because that is where a rollback skips entries.
+func appendTermChange(changes []termChange, added termChange) []termChange {
+	changes = append(slices.Clip(changes), added)
+	if len(changes) <= maxTermChangeCount {
+		return changes
+	}
+	isElection := func(c termChange) bool { return c.NextTerm-c.LastEntry.Term < minRestartTermIncrease }
+	index := max(0, slices.IndexFunc(changes[:maxTermChangeCount/2], isElection))
+	return slices.Delete(changes, index, index+1)
+}
+
 // recordTermChange precedes the application of the first entry of nextTerm.
 func (r *Replica) recordTermChange(nextTerm uint64) {
-	changes := *r.termChanges.Load()
-	changes = slices.Clip(changes[max(0, len(changes)+1-maxTermChangeCount):])
-	r.termChanges.Store(new(append(changes, termChange{logPosition{r.appliedTerm, r.appliedIndex}, nextTerm})))
+	r.termChanges.Store(new(appendTermChange(*r.termChanges.Load(), termChange{logPosition{r.appliedTerm, r.appliedIndex}, nextTerm})))
 	r.stopIfRecordedEntryIsLost()
 	r.checkPolledReceipts()
 }

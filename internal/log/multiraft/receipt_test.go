@@ -303,3 +303,24 @@ func TestLogStatusAssumesARollbackUntilTheCommitRecordsAreRead(t *testing.T) {
 		c.waitUntil("HasRollback is false", 2*commitRecordInterval, func() bool { return !leader.replica.GetLogStatus().HasRollback })
 	})
 }
+
+func TestLateCommitRecordShowsARollbackAfterManyElections(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		c.checkConvergence()
+		restoreDisks := copyDisks(c.nodes...)
+		c.writeToAllGroups(1, 64)
+		c.stopAllNodes()
+		restoreDisks()
+		c.isStoreDown.Store(true)
+		c.startNodes(c.nodes...)
+		for range maxTermChangeCount + 1 {
+			c.writeToAllGroups(2, 40<<10)
+			c.releasePayloads()
+			_, leader := c.waitForLeader(0)
+			leader.replica.session.runLocked(func() { leader.replica.becomeFollower(leader.replica.term + 1) })
+			time.Sleep(time.Second)
+		}
+		c.isStoreDown.Store(false)
+		c.checkRollbackFailure(c.nodes...)
+	})
+}
