@@ -77,13 +77,36 @@ Copies of it that stop the node cleanly, or kill it 1 s later, failed before and
 
 **Cost.** Up to two file replacements per second on a query node with writes. One took 1.6 to 2.1 ms with 1,024 shards, on a shared machine.
 
+## A killed query node lost its last receipts
+
+**Found by** the script above, which returned a deleted record in five of five runs.
+
+**Fix.** The file `receipts` has one checksummed slot per shard. One goroutine overwrites the changed slots, and a write is answered after that, so the page cache has its receipt when the process is killed.
+An error does not fail the write. Once a write of the file takes over 2 ms, no request waits until another has been faster. A background `fdatasync` follows every 0.5 s, because an overwrite could otherwise stay in memory for 30 s.
+
+**Tests.** `TestRestartedQueryNodeDetectsTheRollbackOfItsWrite` now crashes at the reply, and fails with periodic writes. `TestDamagedReceiptSlotIsIgnored` covers the format. The unchanged script got errors in five of five runs.
+It now also empties the query node's directory, which shows what remains.
+
+**Cost.** One client sent single upserts, in three alternating runs on four cores of a shared machine. The median was 0.88 to 1.13 ms before, and 0.85 to 1.21 ms after. The query node's CPU time per write rose from 180 to 209 µs to 247 to 320 µs.
+Concurrent writes share a batch, which was not measured. With a file whose opening failed, blocked, or took up to 8 ms, no write failed, and the median was 1.05, 1.13 and 1.17 ms.
+
+**Rejected.** A mapped file needs no system call, but a page fault on a stalled disk would block the garbage collector, and so the process.
+
+## Elections displaced the evidence
+
+**Found by** a review of the limits below. A replica kept its last 32 changes of the term, so 32 elections and a truncation hid a rollback from a late record, receipt or latest disk.
+
+**Fix.** Among the older 16 changes, a replica drops ordinary elections before restarts of a majority. Each change is evidence by itself, so the selection adds no false alarm.
+
+**Test.** `TestLateCommitRecordShowsARollbackAfterManyElections` fails without the fix. The case was not run on real processes.
+
 ## What remains undetectable
 
 A write is lost without an error if all of these hold:
 
 1. Every disk that has it returns to a copy from before it.
 2. No commit record that covers it has reached the store: the log nodes crashed within 0.5 s, or the store was down until they stopped.
-3. No process that has its receipt runs, and none has stored it: its query node crashed within 0.5 s, lost the file in a power loss, or lost its directory. In a server, the same rollback can take that directory.
+3. No process that has its receipt runs, and none has stored it: its query node lost power before the sync, crashed while its file was slow or failing, or lost its directory. In a server, the same rollback can take that directory.
 
 All disks, the store and all memory then hold exactly what a power loss before the write would have left, and after that the cluster must resume. No check at a start can separate the two.
 Only evidence that is stored outside the log's disks before each acknowledgement would, and there are three locations for it:
@@ -92,10 +115,10 @@ Only evidence that is stored outside the log's disks before each acknowledgement
 |---|---|
 | The object store | Every write would wait for a PUT, and fail during an outage |
 | The remaining replicas | One stopped node would stop all writes, and a rollback of all disks would still be missed |
-| The query node's disk | Every write would wait for a disk that the cache saturates, and fail while that is full or stalled. The disk is disposable, and a server shares it with its log |
+| A sync of the query node's disk | Every write would wait for a disk that the cache saturates, and fail while that is full or stalled. The disk is disposable, and a server shares it with its log |
 
 By the same argument a shard must serve while the evidence is unreachable, or a power loss would need the store and every query node. So requests can see the loss until the store returns,
 or until the holder of the receipt next uses the shard.
 
-Three limits are not inherent. Evidence is missed if it arrives after 32 further terms and the truncation of its index. Nodes of earlier releases issue and keep no receipts.
+Three limits are not inherent. Evidence is missed if it arrives after the truncation of its index and 16 or more further restarts of a majority, or 32 further terms if the disks were rolled back one at a time. Nodes of earlier releases issue and keep no receipts.
 A restarted learner has no receipt, so it reports its diverged log and leaves service, but does not stop the shard.

@@ -5,38 +5,62 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
-// During an object-store outage, a gateway's receipts are the only evidence of its writes outside the log's disks.
-// A file keeps them across a restart. No request waits for it, and a node also works without it.
+// During an object-store outage, a gateway's receipts are the only evidence of its writes outside the log's disks. A write is
+// answered once its receipt is in the page cache, which outlasts the process. A node also works with a slow or failing file.
+//
+// The file has one slot per shard, which is overwritten in place and crosses no sector. Integers are little-endian.
+//
+//	slot = version:u32 term:u64 index:u64 recordID:u64 checksum:u32, or zeros
 
 const (
-	// receiptsFileName is a wire document with one logproto.Receipt per shard.
-	receiptsFileName      = "receipts.json"
+	receiptsFileName      = "receipts"
 	receiptsFormatVersion = 1
-	receiptsWriteInterval = 500 * time.Millisecond
+	receiptSlotBytes      = 4 + logproto.ReceiptBytes + 4
+	receiptsSyncInterval  = 500 * time.Millisecond
+	// After a write of the file has exceeded receiptsWriteTimeout, no request waits until another write has been faster.
+	receiptsWriteTimeout = 2 * time.Millisecond
 	// finalWriteTimeout bounds what a stalled disk adds to a shutdown.
 	finalWriteTimeout = time.Second
 )
 
-// persistReceipts passes the receipts in directory to client, which must be unused. It then stores them periodically, and at the shutdown.
+// receiptFile writes the receipts of client in batches. A stalled disk blocks only its own goroutines.
+type receiptFile struct {
+	path       string
+	client     *logclient.Client
+	logger     *slog.Logger
+	wakeSignal chan struct{}
+	needsSync  atomic.Bool
+
+	mutex         sync.Mutex // guards the fields below
+	pendingShards map[statemachine.ShardID]struct{}
+	// batchDone is closed when pendingShards has been written. It is nil while no request may wait.
+	batchDone chan struct{}
+}
+
+// persistReceipts passes the receipts in directory to client, which must be unused, and then stores its new ones.
 func (n *Node) persistReceipts(client *logclient.Client, directory string, logger *slog.Logger) {
-	path := filepath.Join(directory, receiptsFileName)
-	if receipts, err := readReceipts(path); err == nil {
-		client.RestoreReceipts(receipts)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		logger.Warn("ignoring unreadable receipts", "path", path, "error", err)
+	file := &receiptFile{
+		path: filepath.Join(directory, receiptsFileName), client: client, logger: logger, wakeSignal: make(chan struct{}, 1),
+		pendingShards: map[statemachine.ShardID]struct{}{}, batchDone: make(chan struct{}),
 	}
-	stored := client.GetReceipts()
+	client.RestoreReceipts(file.readReceipts(), file.storeReceipt)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	n.addClose(func() {
@@ -48,39 +72,136 @@ func (n *Node) persistReceipts(client *logclient.Client, directory string, logge
 	})
 	go func() {
 		defer close(done)
-		for isRunning, hasFailed := true, false; isRunning; {
-			isRunning = clock.SleepFor(ctx, receiptsWriteInterval)
-			receipts := client.GetReceipts()
-			if slices.Equal(receipts, stored) {
-				continue
-			}
-			err := writeReceipts(path, receipts)
-			if err == nil {
-				stored = receipts
-			} else if !hasFailed {
-				logger.Warn("writing the receipts failed; retrying", "path", path, "error", err)
-			}
-			hasFailed = err != nil
+		var writer sync.WaitGroup
+		writer.Go(func() { file.runWrites(ctx) })
+		for clock.SleepFor(ctx, receiptsSyncInterval) {
+			file.syncSlots()
+			file.wakeWriter() // It repeats a failed write.
 		}
+		writer.Wait()
+		file.syncSlots()
 	}()
 }
 
-func readReceipts(path string) (receipts []logproto.Receipt, _ error) {
-	data, err := os.ReadFile(path)
-	if err == nil {
-		err = wire.DecodeDocument(data, receiptsFormatVersion, &receipts)
-	}
-	return receipts, err
+func encodeReceiptSlot(receipt logproto.Receipt) []byte {
+	slot := logproto.AppendReceipt(wire.AppendUint32(make([]byte, 0, receiptSlotBytes), receiptsFormatVersion), receipt)
+	return wire.AppendUint32(slot, wire.ComputeChecksum(slot))
 }
 
-// writeReceipts does not sync, unlike atomicfile, because a log's WAL may share the disk.
-func writeReceipts(path string, receipts []logproto.Receipt) error {
-	data, err := wire.EncodeDocument(receiptsFormatVersion, receipts)
+// readReceipts returns the receipts by shard, with zero for an empty or invalid slot.
+func (f *receiptFile) readReceipts() (receipts []logproto.Receipt) {
+	data, err := os.ReadFile(f.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.logger.Warn("ignoring unreadable receipts", "path", f.path, "error", err)
+	}
+	for slot := range slices.Chunk(data, receiptSlotBytes) {
+		reader := wire.NewReader(slot)
+		version, receipt := reader.ReadUint32(), logproto.ReadReceipt(&reader)
+		if receipt != (logproto.Receipt{}) && !slices.Equal(slot, encodeReceiptSlot(receipt)) {
+			f.logger.Warn("ignoring a receipt with a wrong checksum or version", "path", f.path, "shard", len(receipts), "version", version)
+			receipt = logproto.Receipt{}
+		}
+		receipts = append(receipts, receipt)
+	}
+	return receipts
+}
+
+// storeReceipt returns when the write of the client's receipt for shard has ended, or a write has exceeded receiptsWriteTimeout.
+func (f *receiptFile) storeReceipt(shard statemachine.ShardID) {
+	f.mutex.Lock()
+	f.pendingShards[shard] = struct{}{}
+	batchDone := f.batchDone
+	f.mutex.Unlock()
+	if f.wakeWriter(); batchDone != nil {
+		<-batchDone
+	}
+}
+
+func (f *receiptFile) wakeWriter() {
+	select {
+	case f.wakeSignal <- struct{}{}:
+	default:
+	}
+}
+
+// setWaitEnabled makes storeReceipt wait, or releases the callers that wait for the next batch.
+func (f *receiptFile) setWaitEnabled(isEnabled bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if isEnabled && f.batchDone == nil {
+		f.batchDone = make(chan struct{})
+	} else if !isEnabled && f.batchDone != nil {
+		close(f.batchDone)
+		f.batchDone = nil
+	}
+}
+
+// takeBatch returns the pending shards, and the channel to close after their write.
+func (f *receiptFile) takeBatch() (shards map[statemachine.ShardID]struct{}, done chan struct{}) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	shards, f.pendingShards, done = f.pendingShards, map[statemachine.ShardID]struct{}{}, make(chan struct{})
+	if f.batchDone != nil {
+		done, f.batchDone = f.batchDone, done
+	}
+	return shards, done
+}
+
+func (f *receiptFile) runWrites(ctx context.Context) {
+	defer f.setWaitEnabled(false)
+	var failedShards map[statemachine.ShardID]struct{}
+	for isRunning := true; isRunning; {
+		select {
+		case <-f.wakeSignal:
+		case <-ctx.Done():
+			isRunning = false
+		}
+		shards, done := f.takeBatch()
+		maps.Copy(shards, failedShards)
+		if len(shards) == 0 {
+			continue
+		}
+		timeout := time.AfterFunc(receiptsWriteTimeout, func() {
+			f.setWaitEnabled(false)
+			close(done)
+		})
+		err := f.writeSlots(shards)
+		if timeout.Stop() {
+			f.setWaitEnabled(true)
+			close(done)
+		}
+		<-done
+		if err != nil && failedShards == nil {
+			f.logger.Warn("writing the receipts failed; retrying", "path", f.path, "error", err)
+		}
+		if failedShards = nil; err != nil {
+			failedShards = shards
+		}
+	}
+}
+
+// writeSlots opens the file each time, because the cache directory may be emptied while the node runs.
+func (f *receiptFile) writeSlots(shards map[statemachine.ShardID]struct{}) error {
+	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".tmp", data, 0o600); err != nil {
-		return err
+	for shard := range shards {
+		if _, err = file.WriteAt(encodeReceiptSlot(f.client.GetReceipt(shard)), int64(shard)*receiptSlotBytes); err != nil {
+			break
+		}
 	}
-	return os.Rename(path+".tmp", path)
+	f.needsSync.Store(true)
+	return errors.Join(err, file.Close())
+}
+
+// syncSlots bounds what a power loss takes. It omits the metadata, whose sync would delay a WAL on the same file system.
+// It ignores errors, because a second sync does not repeat a failed writeback.
+func (f *receiptFile) syncSlots() {
+	if !f.needsSync.Swap(false) {
+		return
+	}
+	if file, err := vfs.Default.Open(f.path); err == nil {
+		_, _ = file.SyncData(), file.Close()
+	}
 }

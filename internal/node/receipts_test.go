@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"os"
@@ -36,8 +37,7 @@ func TestRestartedQueryNodeDetectsTheRollbackOfItsWrite(t *testing.T) {
 				earlierDisk := disk.CrashClone(vfs.CrashCloneCfg{})
 				api.RequireSuccess(t, http.MethodPost, path+"/add", map[string]any{"ids": []string{"lost"}, "embeddings": [][]float32{{1, 2}}}, nil)
 				if isCrash {
-					// The next start gets the directory as it was before the shutdown.
-					time.Sleep(time.Second)
+					// The next start gets the directory as it was at the reply.
 					source := os.DirFS(directory)
 					directory = t.TempDir()
 					synctest.Wait()
@@ -74,7 +74,7 @@ func TestRestartedQueryNodeDetectsTheRollbackOfItsWrite(t *testing.T) {
 func TestQueryNodeStartsWithDamagedReceipts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory := t.TempDir()
-		if err := os.WriteFile(filepath.Join(directory, "receipts.json"), nil, 0o600); err != nil {
+		if err := os.WriteFile(filepath.Join(directory, "receipts"), bytes.Repeat([]byte{1}, 100), 0o600); err != nil {
 			t.Fatal(err)
 		}
 		cluster := nodetest.Start(t, nodetest.Options{

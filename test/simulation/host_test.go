@@ -30,7 +30,7 @@ const (
 	dataDirectory   = "data"
 	discardsMetric  = "logvec_raft_state_discards_total"
 	shutdownTimeout = 5 * time.Second
-	receiptsName    = "receipts.json"
+	receiptsName    = "receipts"
 )
 
 // countedMetrics are added to the run's counters when a process ends.

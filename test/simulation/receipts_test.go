@@ -2,10 +2,12 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/placement/membership"
@@ -23,15 +25,27 @@ func TestCrashedProcessStoresNoReceipt(t *testing.T) {
 			}
 			return contents
 		}
-		time.Sleep(time.Second)
+		synctest.Wait()
+		// A directory at the path of the file makes its next write fail, so that the shutdown repeats it.
+		var restoreFiles []func()
+		for _, h := range hosts {
+			path := filepath.Join(h.process.Load().cacheDirectory, receiptsName)
+			restoreFile := snapshotFile(path)
+			requireNoError(c.t, errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o700)))
+			restoreFiles = append(restoreFiles, func() { requireNoError(c.t, errors.Join(os.Remove(path), restoreFile())) })
+		}
 		c.waitUntil(model.writeRandomBatch)
+		synctest.Wait()
+		for _, restoreFile := range restoreFiles {
+			restoreFile()
+		}
 		expected := readReceipts()
 		for _, h := range hosts {
 			h.stopProcess(outage{duration: 2 * time.Second})
 		}
 		time.Sleep(time.Second)
 		if actual := readReceipts(); len(actual) == 0 || !bytes.Equal(actual, expected) {
-			c.t.Errorf("receipts=%s, expected those that were stored before the crash: %s", actual, expected)
+			c.t.Errorf("receipts=%x, expected those that were stored before the crash: %x", actual, expected)
 		}
 	}, func(s *scenario) { s.DiskCacheBytes = 64 << 20 })
 }

@@ -100,7 +100,7 @@ func (c *Client) probeSuccessors(shard statemachine.ShardID, presumed *leaderRou
 			current := routing.leader.Load()
 			if probe.err == nil && probe.route.Stamp.Term > cmp.Or(current, presumed).stamp.Term && c.isOwnCluster(&probe.route) {
 				if routing.leader.CompareAndSwap(current, probe.createLeaderRoute()) {
-					c.recordReceipt(routing, probe.route.Receipt, true)
+					c.recordReceipt(shard, probe.route.Receipt, true)
 				}
 			}
 		})

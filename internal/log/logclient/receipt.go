@@ -2,6 +2,7 @@ package logclient
 
 import (
 	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/log/statemachine"
 )
 
 func (r *shardRouting) getReceipt() logproto.Receipt {
@@ -12,7 +13,7 @@ func (r *shardRouting) getReceipt() logproto.Receipt {
 
 // recordReceipt keeps the later receipt of one term. Only a leader that has checked the current receipt, which isChecked
 // says, replaces it with one of another term.
-func (c *Client) recordReceipt(routing *shardRouting, receipt logproto.Receipt, isChecked bool) {
+func (c *Client) recordReceipt(shard statemachine.ShardID, receipt logproto.Receipt, isChecked bool) {
 	if receipt.Term == 0 {
 		return
 	}
@@ -22,25 +23,27 @@ func (c *Client) recordReceipt(routing *shardRouting, receipt logproto.Receipt, 
 	} else if isChecked || lastID == 0 {
 		c.lastRecordID.Store(receipt.RecordID)
 	}
+	routing := &c.shards[shard]
 	routing.receiptMutex.Lock()
-	defer routing.receiptMutex.Unlock()
 	if isSameTerm := receipt.Term == routing.receipt.Term; isSameTerm && receipt.Index >= routing.receipt.Index || !isSameTerm && isChecked {
 		routing.receipt = receipt
 	}
-}
-
-// GetReceipts returns the latest receipts, indexed by shard.
-func (c *Client) GetReceipts() []logproto.Receipt {
-	receipts := make([]logproto.Receipt, len(c.shards))
-	for shard := range c.shards {
-		receipts[shard] = c.shards[shard].getReceipt()
+	routing.receiptMutex.Unlock()
+	if c.storeReceipt != nil {
+		c.storeReceipt(shard)
 	}
-	return receipts
 }
 
-// RestoreReceipts takes the result of GetReceipts in an earlier process. It must precede all requests, so that each leader checks its receipt.
-func (c *Client) RestoreReceipts(receipts []logproto.Receipt) {
+// GetReceipt returns the latest receipt of shard.
+func (c *Client) GetReceipt(shard statemachine.ShardID) logproto.Receipt {
+	return c.shards[shard].getReceipt()
+}
+
+// RestoreReceipts takes the receipts of an earlier process, indexed by shard. It must precede all requests, so that each leader checks
+// its receipt. The client then calls storeReceipt after each new receipt of a shard, before it returns the result of that command.
+func (c *Client) RestoreReceipts(receipts []logproto.Receipt, storeReceipt func(statemachine.ShardID)) {
 	for shard := range min(len(receipts), len(c.shards)) {
-		c.recordReceipt(&c.shards[shard], receipts[shard], true)
+		c.recordReceipt(statemachine.ShardID(shard), receipts[shard], true)
 	}
+	c.storeReceipt = storeReceipt
 }

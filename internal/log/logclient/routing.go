@@ -96,7 +96,7 @@ func (c *Client) startDiscovery(shard statemachine.ShardID) <-chan struct{} {
 		defer cancel()
 		if probe, isFound := c.probeUntil(ctx, shard, routing, func(route *logproto.Route) bool { return route.Stamp.Term != 0 && c.isOwnCluster(route) }); isFound {
 			c.logger.Debug("found shard leader", "shard", shard, "address", probe.address, "relay_address", probe.relayAddress, "term", probe.route.Stamp.Term)
-			c.recordReceipt(routing, probe.route.Receipt, true)
+			c.recordReceipt(shard, probe.route.Receipt, true)
 			routing.leader.Store(probe.createLeaderRoute())
 		}
 		c.mutex.Lock()
@@ -246,7 +246,7 @@ func (c *Client) decodeReply(shard statemachine.ShardID, leader *leaderRoute, re
 		leader.advanceLatestTime(header.Stamp.Time)
 	}
 	if header.Status == logproto.StatusApplied {
-		c.recordReceipt(&c.shards[shard], logproto.ReadReceipt(&reader), false)
+		c.recordReceipt(shard, logproto.ReadReceipt(&reader), false)
 		header.Status = logproto.Status(reader.ReadUint8())
 	}
 	return header.Status, reader

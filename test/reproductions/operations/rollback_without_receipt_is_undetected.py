@@ -1,7 +1,7 @@
 """A rolled-back majority loses writes that no commit record or receipt covers, and reads get 200.
 
 Trigger: one log node and the object store are down during two writes. The disks of the other two log nodes
-return to copies from before them, and the query node restarts. --control keeps the object store running.
+return to copies from before them, and the query node restarts with an empty directory. --control keeps the object store running.
 """
 
 import shutil
@@ -49,6 +49,7 @@ def run_test(directory, options):
     write_until_acknowledged("upsert", {"ids": ["added"], "embeddings": [[3, 4]]})
     write_until_acknowledged("delete", {"ids": ["deleted"]})
     query_node.stop(signal.SIGKILL)
+    shutil.rmtree(query_node.directory)
     for node in majority:
         node.stop()  # A clean stop uploads a commit record if the store is reachable.
         shutil.rmtree(node.directory)
