@@ -127,14 +127,44 @@ Latest disks that run an earlier release are protected only by a restarted repli
 **A node that exits.** An independent review saw in the code that only a waiting replica caused notices. A node whose replica was confirmed before the evidence arrived exits instead, so the other nodes
 kept deleting until it was restarted. It now sends one round of notices first, which delays its exit by at most 1 s. `TestNodeThatExitsOnALateCommitRecordSendsARollbackNotice` fails without that.
 
-## What remains
-
-- **Shards stay unavailable without the procedure** (`latest_disks_stop_intact_shards.py`). That is intended: the records show commits that the latest disks lack, which is a second rollback.
-  Omitting empty entries from the records would not help. In a traced run without any client write, the system shard committed a command 0.1 s after its election on the earlier disks.
-- **Latest disks that return one at a time**, beside a serving majority, lose the entries whose commit index they have not stored: the last batch before a crash. No commit record covers those, or the earlier disks
-  would not serve. Each disk then equals that of a replica with uncommitted entries of a deposed leader, which Raft must truncate.
-- **A replica that the other history has removed** is not awaited, because its node may be gone for good. The majority may then be incomplete when the first latest disk starts.
-- **Deletions** continue before the detection, and on a node that no notice reaches. Waiting for an answer of every node would let one unreachable node stop all deletions.
-
 An independent test showed that the notice of an exiting node was never sent, because the process exits without closing its host (`exiting_node_sends_no_rollback_notice.py`).
 The host now reports the error after the notices. `TestNodeThatExitsOnALateCommitRecordSendsARollbackNotice` disconnects the node at that report.
+
+## Disks that return one at a time, or after a move
+
+**Found by** a review of the rule above, and shown on real processes with `latest_disks_lose_last_write.py`. In the cases `sequential`, `moved-first` and `moved-last`, and in one of two runs of
+`moved-together`, a deleted record stayed back, all nodes were ready, and `cluster status` reported nothing.
+
+**Cause.** The rule needed a majority of the latest disks in one poll. A single one equals the disk of a deposed leader, so each was truncated in turn. A removed replica destroyed itself before any check,
+even if it had stored the commit index of a lost entry.
+
+**Fix** (`skip_record.go`). A restarted replica whose last entry a leader of a later term than its own has skipped stores a *skip record*: its ID and that term. It starts its poll again, which passes the record to the members.
+A replica whose record completes a majority keeps its log, takes no part in Raft, and reports the reason `rollback`, which also suspends deletions. It is neither destroyed nor replaced by a snapshot.
+An acknowledged write is on a majority, so at least its last holder to return keeps it.
+
+- **No false alarm.** A record says that the disk had not voted in a term whose leader was already elected. That cannot hold for a majority. A rolled-back voter adds a false record only from a disk whose log ends later than
+  at its vote. A false alarm would exclude the restarted replica, and no running one.
+- **The shard keeps serving the other history,** as it does beside any diverged replica. Passing the entry on as a receipt would stop it, but would let one false record make healthy nodes exit.
+- **The first disk cannot be kept.** Until a second one returns, all disks hold what a deposed leader and two restores of its disk alone would leave, and such a node must rejoin.
+
+**Tests.** `TestLastOfTheLatestDisksKeepsTheLostWrite` fails without each part of the fix. `TestSkippedEntriesOfDeposedLeadersExcludeNoReplica` fails if records of different terms count together. The four cases of the script pass.
+With a panic in `markDiverged`, 1,000 seeds of the simulation passed, but created only 14 records. So 1,000 schedules of a temporary test crashed isolated leaders, and restored one node's earlier images in any order,
+among the faults of `TestRandomFaults`. They created 10,417 records, and excluded no replica.
+
+**Recovery.** In the case `sequential`, the reporting node's disk and the earlier copies of the others brought the delete back. After a move they did not: the node had stored the other history's configurations, and waited for its new member.
+That needs copies of the latest disks from before their start.
+
+**Cost.** One more poll and one checkpoint per member when a deposed leader restarts with uncommitted entries. Up to 32 records per shard in the checkpoint, in a field that earlier releases ignore.
+A diverged replica now suspends deletions until its directory is emptied.
+
+## What remains
+
+- **Shards stay unavailable without the procedure.** That is intended: the records show commits that the latest disks lack, which is a second rollback.
+  Omitting empty entries from the records would not help. In a traced run without any client write, the system shard committed a command 0.1 s after its election on the earlier disks.
+- **Fewer than a majority of the latest disks return.** They lose the entries whose commit index they have not stored. No fix is possible, by the argument about the first disk above.
+- **A node has rejoined with an empty disk meanwhile** (`--case emptied`, four of four runs). Its latest disk is superseded, so it logs that error, discards the disk, and does not count toward the majority.
+  No fix was tried. It would have to delay the discard until a poll completes, for every old disk that returns.
+- **The evidence is gone.** A gap [expires](a24-rolled-back-majority.md#elections-displaced-the-evidence) after 16 or more further restarts of a majority, or after 32 terms if the disks were also rolled back one at a time.
+  A skip record expires after 32 later ones. It is also lost if its node crashes before the checkpoint that the record starts, and each other member does so too or changes its disk. Earlier releases keep neither.
+- **A node whose replica was moved away and back** accepts a snapshot for the new replica until its poll has an answer. Refusing that to every unconfirmed replica would block the replacement of a dead voter. No run showed this race.
+- **Deletions** continue before the detection, and on a node that no notice reaches. Waiting for an answer of every node would let one unreachable node stop all deletions.

@@ -21,7 +21,7 @@ KNOWN_ISSUES = {
     "F16": "writes/logged_filter_blocks_writes.py",
     "E17": "clients/handshakes_delay_clients_of_same_address.py",
     "B50": "operations/narrow_link_delays_handover.py",
-    "A37": "operations/latest_disks_stop_intact_shards.py",
+    "A37": "operations/latest_disks_lose_last_write.py",
     "A43": "operations/two_damaged_checkpoints.py",
     "A42": "operations/accepted_rollback_damages_backup.py",
     "B61": "clients/deletes_by_filter_fail_beside_paced_load.py",

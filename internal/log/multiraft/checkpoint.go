@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/statemachine"
@@ -81,6 +82,9 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 			batch.deleteInstance(instance)
 		}
 		c.state.Peers, c.obsoleteInstances = peers, nil
+		if !maps.EqualFunc(s.poller.skipRecords, c.state.SkipRecords, slices.Equal) {
+			c.state.SkipRecords, isChanged = maps.Clone(s.poller.skipRecords), true
+		}
 	})
 	if recordID := s.recorder.storedID.Load(); recordID != c.state.RecordID {
 		c.state.RecordID, isChanged = recordID, true

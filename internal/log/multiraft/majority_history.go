@@ -74,13 +74,22 @@ func (r *Replica) checkMajorityHistory() bool {
 	return r.restart.contradictsMajority
 }
 
-// checkCommittedHistory excludes a replica that returns to its latest disk alone, if it has committed a skipped entry.
-// conflictsWithCommittedEntries misses that if the leader sends a snapshot instead of entries.
+// checkCommittedHistory excludes a replica that returns to its latest disk alone, if it has committed a skipped entry or
+// isInSkippedMajority. conflictsWithCommittedEntries misses the former if the leader sends a snapshot instead of entries.
 func (r *Replica) checkCommittedHistory(answers map[string]replicaSummary) {
 	for name, answer := range answers {
-		if answer.Gap.IsCommitted && answer.Gap.Change.skipsEntry(logPosition{r.log.getTerm(r.commitIndex), r.commitIndex}) {
+		skipsCommittedEntry := answer.Gap.IsCommitted && answer.Gap.Change.skipsEntry(logPosition{r.log.getTerm(r.commitIndex), r.commitIndex})
+		if skipsCommittedEntry || r.isInSkippedMajority(answer) {
 			r.markDiverged(name)
 			return
 		}
 	}
+}
+
+// checkRemovedHistory reports whether a removed replica must keep its log, because the history that removed it has lost entries.
+// It needs no complete round, because a snapshot for a later replica of this node does not wait for one.
+func (r *Replica) checkRemovedHistory() bool {
+	r.checkCommittedHistory(r.restart.round.answers)
+	isOtherNode := func(name string) bool { return name != r.session.config.Node.Name }
+	return r.restart.holdsLostEntries || slices.ContainsFunc(r.listContradictingNodes(), isOtherNode)
 }

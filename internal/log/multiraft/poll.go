@@ -21,6 +21,8 @@ type pollRequest struct {
 	Receipts map[statemachine.ShardID][]Receipt `cbor:",omitempty"`
 	// LastEntries holds the last entry of each unconfirmed replica of the sender. Earlier releases ignore it.
 	LastEntries map[statemachine.ShardID]logPosition `cbor:",omitempty"`
+	// SkipRecords holds the ownSkips of those replicas. Earlier releases ignore it.
+	SkipRecords map[statemachine.ShardID][]skipRecord `cbor:",omitempty"`
 }
 
 type pollReply struct {
@@ -54,6 +56,8 @@ type replicaSummary struct {
 	LacksLeader bool `cbor:",omitempty"`
 	// Gap is where the log has skipped the entry in pollRequest.LastEntries.
 	Gap logGap `cbor:",omitzero"`
+	// SkipRecords accompanies Gap.
+	SkipRecords []skipRecord `cbor:",omitempty"`
 }
 
 func (a *replicaSummary) getNewestConfig() groupConfig {
@@ -75,6 +79,8 @@ type poller struct {
 	session *session
 	// learnedConfigs holds the newest committed configurations that polls have brought, also of destroyed replicas.
 	learnedConfigs map[statemachine.ShardID]groupConfig
+	// skipRecords also outlasts a replica. Its slices are immutable.
+	skipRecords map[statemachine.ShardID][]skipRecord
 }
 
 // learnConfig records a committed configuration of a group of which this node has a replica.
@@ -119,12 +125,17 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 				for _, receipt := range request.Receipts[group] {
 					r.addPolledReceipt(receipt)
 				}
-				reply.Replicas[group] = replicaSummary{
+				poller.addSkipRecords(group, request.SkipRecords[group]...)
+				summary := replicaSummary{
 					ReplicaID: r.id, Term: r.term, LastEntry: r.getLastEntry(), Config: r.getCommittedConfig(),
 					NewestConfig: poller.learnedConfigs[group], StoredConfigVersion: r.checkpoint.Config.getVersion(),
 					Release: r.checkpoint.getReleasePoint(), Receipt: r.captureReceipt(), IsUnconfirmed: r.restart.isUnconfirmed,
 					LacksLeader: !r.hasLiveLeader(), Gap: r.findGap(request.LastEntries[group]),
 				}
+				if summary.Gap != (logGap{}) {
+					summary.SkipRecords = poller.skipRecords[group]
+				}
+				reply.Replicas[group] = summary
 			}
 		}
 	})
@@ -174,6 +185,7 @@ func (poller *poller) sendPolls() {
 func (poller *poller) buildRequest(rounds map[statemachine.ShardID]*pollRound) pollRequest {
 	request := pollRequest{
 		Configs: map[statemachine.ShardID]groupConfig{}, Receipts: map[statemachine.ShardID][]Receipt{}, LastEntries: map[statemachine.ShardID]logPosition{},
+		SkipRecords: map[statemachine.ShardID][]skipRecord{},
 	}
 	for group, round := range rounds {
 		request.Configs[group] = round.config
@@ -183,6 +195,9 @@ func (poller *poller) buildRequest(rounds map[statemachine.ShardID]*pollRound) p
 		}
 		if r != nil && r.restart.isUnconfirmed {
 			request.LastEntries[group] = r.getLastEntry()
+			if len(r.restart.ownSkips) > 0 {
+				request.SkipRecords[group] = r.restart.ownSkips
+			}
 		}
 	}
 	return request

@@ -53,6 +53,7 @@ func (s *session) recoverState() (err error) {
 		s.transport.peers[name] = &peer{name: name, peerRecord: record}
 	}
 	maps.Copy(s.poller.learnedConfigs, s.checkpointer.state.LearnedConfigs)
+	maps.Copy(s.poller.skipRecords, s.checkpointer.state.SkipRecords)
 	for _, name := range []string{"witness", "unchecked-start"} { // files of release 49a45f1
 		if err := s.config.FS.RemoveAll(s.host.getPath(stateDirectoryName, name)); err != nil {
 			return err

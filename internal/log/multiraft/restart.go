@@ -27,6 +27,7 @@ import (
 //  10. If a majority restarts, the term is at least the time in milliseconds. A history that continues after a rollback of that
 //     majority then repeats no lost term, so a record or a Receipt that arrives later still shows the loss.
 //  11. It stays unconfirmed while another log has skipped the last entries of a majority (majority_history.go).
+//     If the others of that majority have discarded theirs already, it keeps its log and takes no part in Raft (skip_record.go).
 //
 // A leader that commits with a lost acknowledgement either covers the entry in its answer to round 1, or has
 // committed before round 2, in which an intact voter of its quorum reports it. The same holds for a lost vote.
@@ -44,6 +45,8 @@ type restartState struct {
 	isUnconfirmed bool
 	// isDiverged marks a replica that has committed entries which its leader lacks. It takes no part in Raft.
 	isDiverged bool
+	// holdsLostEntries marks a diverged replica that may be the last one with those entries. It outlasts its removal.
+	holdsLostEntries bool
 	// isRecordedEntryLost is set if no member has the entry of the commit records, or this replica has continued without it.
 	isRecordedEntryLost bool
 	// contradictsMajority is the last result of checkMajorityHistory.
@@ -54,6 +57,8 @@ type restartState struct {
 	voteFloor logPosition
 	// polledReceipts come from the answers to an unconfirmed replica, whose requests pass them to the other members.
 	polledReceipts []Receipt
+	// ownSkips holds this replica's records since the start, which its requests also pass on. The slice is immutable.
+	ownSkips []skipRecord
 	// round is nil while the replica does not poll.
 	round *pollRound
 }
@@ -146,12 +151,12 @@ func (r *Replica) recordAnswer(name string, answer replicaSummary) {
 		r.addPolledReceipt(answer.Receipt)
 	}
 	s.poller.learnConfig(r.group, answer.getNewestConfig())
-	if r.getNewestConfig().getVersion() > round.config.getVersion() {
+	if r.recordOwnSkip(answer.Gap) || r.getNewestConfig().getVersion() > round.config.getVersion() {
 		r.startRound(nil)
 		r.queuePolls()
 		return
 	}
-	if round.config.isRemoved(r.id) && round.isStoredByAllVoters() {
+	if round.config.isRemoved(r.id) && !r.checkRemovedHistory() && round.isStoredByAllVoters() {
 		r.isRemoved = true
 		s.checkpointer.wakeSignal.send()
 	}
@@ -242,7 +247,10 @@ func (r *Replica) admitMessage(m *receivedMessage) bool {
 
 // markDiverged excludes a replica whose committed entries the node otherName has replaced.
 func (r *Replica) markDiverged(otherName string) {
-	r.restart.isDiverged = true
+	if r.restart.holdsLostEntries {
+		return
+	}
+	r.restart.isDiverged, r.restart.holdsLostEntries = true, true
 	r.session.logger.Error("replica has committed entries that its leader lacks, because a majority of the disks has lost data",
 		"group", r.group, "commit_index", r.commitIndex, "other_node", otherName,
 		"remedy", "save a copy of this node's data directory, which may be the only one with those entries; then see docs/log.md, When a shard waits")

@@ -94,7 +94,7 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 	}
 	s.transport = transport{session: s, peers: map[string]*peer{}}
 	s.latency = latencyMonitor{session: s, probeEpoch: time.Now()}
-	s.poller = poller{session: s, learnedConfigs: map[statemachine.ShardID]groupConfig{}}
+	s.poller = poller{session: s, learnedConfigs: map[statemachine.ShardID]groupConfig{}, skipRecords: map[statemachine.ShardID][]skipRecord{}}
 	s.recorder = commitRecorder{session: s, uploadLock: make(semaphore, 1), ownRecords: make(chan []storedRecord, 1), deletionQueue: make(chan []string, 1)}
 	s.checkpointer = checkpointer{session: s, wakeSignal: make(signal, 1), storageLock: make(semaphore, 1)}
 	s.snapshots = snapshotReceiver{session: s, stagedSnapshots: map[instanceID]*stagedSnapshot{}}

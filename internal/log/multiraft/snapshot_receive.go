@@ -149,6 +149,8 @@ func (receiver *snapshotReceiver) checkHeader(header *snapshotHeader) error {
 		reason = "an earlier process may have created the replica"
 	case !isExisting && current != nil && !state.Config.isRemoved(current.id):
 		reason = "the node's previous replica is still a member"
+	case current != nil && current.restart.holdsLostEntries:
+		reason = "the node's replica has committed entries that the leader lacks"
 	case isExisting && state.Term < current.term:
 		reason = "the replica has a later term"
 	case isExisting && current.restart.isExcludedFromRaft():

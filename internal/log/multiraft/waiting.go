@@ -21,7 +21,8 @@ const (
 	WaitForMembers WaitReason = "member"
 	// WaitForData means that every other member has answered from an empty disk.
 	WaitForData WaitReason = "data"
-	// WaitForLostEntries means that no member has an entry that the commit records show as committed.
+	// WaitForLostEntries means that no member has an entry that the commit records show as committed,
+	// or that another member has continued without committed entries.
 	WaitForLostEntries WaitReason = "rollback"
 	// WaitForStore means that the node has not read the commit records (awaitsCommitRecords).
 	WaitForStore WaitReason = "store"
@@ -29,7 +30,8 @@ const (
 
 const rollbackRemedy = "a majority of the shard's disks has lost committed writes; return to the latest disks with the procedure in docs/log.md, or restore the cluster " +
 	"from a backup; to accept the loss instead, stop all log nodes and delete the objects below " + CommitRecordKeyPrefix +
-	" (if a node logs that a replica has followed rolled-back disks, the shard stays stopped until step 3 of that procedure empties the data directories of that message's nodes_to_empty)"
+	" (if a node logs that a replica has followed rolled-back disks, the shard stays stopped until step 3 of that procedure empties the data directories of that message's nodes_to_empty" +
+	"; if it logs that a replica has committed entries that its leader lacks, save a copy of its data directory, and see docs/log.md, When a shard waits)"
 
 const (
 	// waitReportTicks is the age of an incomplete round from which its replica is reported as waiting.
@@ -81,7 +83,7 @@ func (w WaitingReplica) FormatRemedy() string {
 func (poller *poller) listWaitingReplicas() (replicas []WaitingReplica) {
 	s := poller.session
 	for _, r := range s.replicas {
-		if r.restart.contradictsMajority || r.restart.isRecordedEntryLost && !r.hasLiveLeader() {
+		if r.restart.contradictsMajority || r.restart.holdsLostEntries || r.restart.isRecordedEntryLost && !r.hasLiveLeader() {
 			replicas = append(replicas, WaitingReplica{Node: s.config.Node.Name, Shard: r.group, Reason: WaitForLostEntries, AwaitedNodes: []Node{s.config.Node}})
 			continue
 		}

@@ -1,0 +1,133 @@
+package multiraft
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// loseUnrecordedWrite lets the first holderCount nodes acknowledge a write, and all nodes continue on disks from before it.
+// The results restore the latest disk of each holder, and the earlier disk of each node.
+func (c *testCluster) loseUnrecordedWrite(holderCount int) (restoreLatestDisk, restoreEarlierDisk []func()) {
+	c.adjustConfig = func(config *Config) { config.CheckpointInterval = time.Hour }
+	c.startNodes(c.nodes...)
+	c.checkConvergence()
+	c.cutPowerOfNodes(c.nodes[holderCount:]...)
+	c.writeToAllGroups(1, 64)
+	time.Sleep(2 * commitRecordInterval)
+	c.isStoreDown.Store(true)
+	rollBackDisks := copyDisks(c.nodes...)
+	for _, n := range c.nodes {
+		restoreEarlierDisk = append(restoreEarlierDisk, copyDisks(n))
+	}
+	c.writeToAllGroups(1, 64)
+	time.Sleep(tickInterval)
+	c.cutPowerOfNodes(c.nodes...)
+	for _, n := range c.nodes[:holderCount] {
+		restoreLatestDisk = append(restoreLatestDisk, copyDisks(n))
+	}
+	rollBackDisks()
+	c.isStoreDown.Store(false)
+	c.startNodes(c.nodes...)
+	c.waitUntil("the earlier disks converge", time.Minute, func() bool { return c.isConverged(0) })
+	return restoreLatestDisk, restoreEarlierDisk
+}
+
+func TestLastOfTheLatestDisksKeepsTheLostWrite(t *testing.T) {
+	for name, test := range map[string]struct {
+		replicaCount int
+		// placements follow the rollback. Both fields hold indexes of nodes.
+		placements  [][]int
+		returnOrder []int
+	}{
+		"three replicas":        {3, nil, []int{0, 1}},
+		"five replicas":         {5, nil, []int{2, 0, 1}},
+		"first replica moved":   {3, [][]int{{1, 2, 3}}, []int{0, 1}},
+		"last replica moved":    {3, [][]int{{0, 2, 3}}, []int{0, 1}},
+		"both replicas moved":   {3, [][]int{{2, 3, 4}}, []int{0, 1}},
+		"last replica returned": {3, [][]int{{0, 2, 3}, {0, 1, 2}}, []int{0, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, 5, test.replicaCount, 1)
+				restoreLatestDisk, restoreEarlierDisk := c.loseUnrecordedWrite(len(test.returnOrder))
+				for _, placement := range test.placements {
+					var nodes []*testNode
+					for _, index := range placement {
+						nodes = append(nodes, c.nodes[index])
+					}
+					c.setPlacement(0, nodes...)
+					c.waitUntil("the move ends", time.Minute, func() bool { return c.isConverged(0) })
+				}
+				var holder *testNode
+				for _, index := range test.returnOrder {
+					// The records must outlast a power loss, and the node of a removed replica.
+					c.cutPowerOfNodes(c.nodes...)
+					holder = c.nodes[index]
+					restoreLatestDisk[index]()
+					for _, n := range c.nodes {
+						if n == holder || slices.Contains(c.groups[0], n.Node) {
+							c.restartNode(n)
+						}
+					}
+					time.Sleep(10 * time.Second)
+				}
+				c.checkWaitReason(holder, WaitForLostEntries)
+				c.cutPowerOfNodes(holder)
+				c.restartNode(holder)
+				time.Sleep(10 * time.Second)
+				c.checkWaitReason(holder, WaitForLostEntries)
+
+				// Beside the earlier disks of the others, the holder's disk restores the write.
+				c.cutPowerOfNodes(c.nodes...)
+				for index, n := range c.nodes {
+					if n != holder {
+						restoreEarlierDisk[index]()
+					}
+				}
+				acknowledgedIDs := c.acknowledgedIDs[0]
+				c.acceptDataLoss()
+				c.acknowledgedIDs[0] = acknowledgedIDs
+				c.setPlacement(0, c.nodes[:test.replicaCount]...)
+				c.startNodes(c.nodes[:test.replicaCount]...)
+				c.checkConvergence()
+			})
+		})
+	}
+}
+
+// Each voter in turn is deposed with an uncommitted entry, and later returns to its disk from that time.
+func TestSkippedEntriesOfDeposedLeadersExcludeNoReplica(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		var restoreDisk []func()
+		for _, n := range c.nodes {
+			c.setPlacement(0, append([]*testNode{n}, c.getOtherNodes(n)...)...)
+			c.waitUntil("the preferred node leads", time.Minute, func() bool {
+				leader, _ := c.findLeader(0)
+				return leader == n
+			})
+			c.network.Isolate(n.Address)
+			if c.tryCommand(n.getApplication(0), c.lastCommandID.Add(1), 64) == nil {
+				t.Fatalf("isolated node=%s has committed a command", n.Name)
+			}
+			c.cutPowerOfNodes(n)
+			restoreDisk = append(restoreDisk, copyDisks(n))
+			c.network.Heal()
+			c.restartNode(n)
+			c.checkConvergence()
+		}
+		for index, n := range c.nodes {
+			s := n.host.session.Load()
+			s.runLocked(func() {
+				if records := s.poller.skipRecords[0]; len(records) != len(c.nodes) {
+					t.Errorf("node=%s has skip_records=%v, expected one per voter", n.Name, records)
+				}
+			})
+			c.cutPowerOfNodes(n)
+			restoreDisk[index]()
+			c.restartNode(n)
+			c.checkConvergence()
+		}
+	})
+}
