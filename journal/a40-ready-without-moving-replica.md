@@ -9,7 +9,7 @@ If the first replacement outlasted `--replacement-delay`, all shards did.
 [The fix of A4](a4-readiness.md) handled that only for a node without a cell. The receiving server stays ready on purpose.
 
 **Fix.** Before it is first ready, a node checks the leaders' reports of each shard in which it is no voter. It waits while one names it as a voter, or has fewer voters than its target.
-A start with the earlier disk checks that too, because it may follow the start with the empty one. It skips shards without a leader or with a dead target, so that
+A start with the earlier disk checks that too, because the disk may be an earlier copy. It skips shards without a leader or with a dead target, so that
 an outage of one cell keeps no restarted server of another out of the load balancer.
 
 **Test.** `lognode` `TestNodeWithAnEmptyDiskIsNotReadyUntilItsFormerShardHasMoved` fails without the fix. Both scripts failed before it, and pass with it.
@@ -18,3 +18,7 @@ an outage of one cell keeps no restarted server of another out of the load balan
 A node with a new disk is not ready while any shard has no leader.
 
 **Rejected.** Keeping the lost voter in the configuration until its successor votes. The target can still change after that voter's removal, and leaders of earlier releases remove it.
+
+**A second restart.** An independent test of the fix restarted the emptied server and then paused a leader, which ended the wait (`restarted_emptied_server_is_ready_after_election.py`).
+The checkpoint now records the loss until the node is first ready, in an optional field. A node that has begun to wait for a shard also continues through an election.
+The test fails without that field. A rolled-back disk whose very first check meets an election or a dead target is still missed, by reading.

@@ -38,3 +38,6 @@ of 0.8 s. The store sees a reset also when an idle connection closes. On a satur
 
 **Open.** Two uploads above 2 MiB always run together (`saturated_link_stops_large_flushes.py`, which replaces the script with 230 KB). They are outside the window,
 because small flushes would wait behind stalled parts again ([B41](b41-stalled-upload-delays-small-flushes.md)).
+
+**Cost after an outage.** An independent test stalled PUTs for 30 s, and then gave them a fixed latency (`congestion_window_delays_flushes_after_outage.py`). With 1.3 s, the median time until a flush was 18 s
+instead of 10 s. With 5 s, 49 of 120 collections were flushed after 90 s, instead of all. The window stays, because flushes on a saturated link made almost no progress without it.

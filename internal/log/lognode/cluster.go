@@ -36,9 +36,9 @@ func (n *Node) runMembership() {
 	n.member.Store(member)
 	n.goroutines.Go(n.runQuarantineDeletion)
 	// HasRecovered must not depend on the time of the first probe.
-	for clock.SleepFor(n.ctx, membership.HeartbeatInterval) {
+	for awaitedShards := map[statemachine.ShardID]bool{}; clock.SleepFor(n.ctx, membership.HeartbeatInterval); {
 		if !n.HasRecovered() {
-			n.checkOtherShards()
+			n.checkOtherShards(awaitedShards)
 		}
 		n.announceToSilentNodes()
 	}
@@ -95,6 +95,7 @@ func (n *Node) IsReady() bool {
 		}
 	}
 	n.readyBootID.Store(bootID)
+	n.host.FinishRejoin(bootID)
 	return true
 }
 
@@ -111,14 +112,20 @@ func (n *Node) isRecoveredVoter(shard statemachine.ShardID) bool {
 }
 
 // checkOtherShards uses the leaders' reports, because the placement omits a replica that was moving away when its disk was lost.
-func (n *Node) checkOtherShards() {
+// It updates awaitedShards, so that an election does not end the wait for a shard.
+func (n *Node) checkOtherShards(awaitedShards map[statemachine.ShardID]bool) {
 	bootID, mayHaveLostDisk := n.host.GetBootID(), n.host.MayHaveLostDisk()
 	status, err := membership.NewClient(n.client).GetStatus(n.ctx)
 	n.isPlacementComplete.Store(err == nil && status.IsReplicatedWithout(n.config.Name))
-	if err != nil || slices.ContainsFunc(status.Shards, func(shard membership.ShardStatus) bool {
-		return !n.isRecoveredVoter(shard.Shard) && status.MayLackReplica(shard, n.config.Name, mayHaveLostDisk)
-	}) {
-		bootID = 0
+	if err != nil {
+		n.replicatedBootID.Store(0)
+		return
+	}
+	for _, shard := range status.Shards {
+		isAwaited := !n.isRecoveredVoter(shard.Shard) && status.MayLackReplica(shard, n.config.Name, mayHaveLostDisk || awaitedShards[shard.Shard])
+		if awaitedShards[shard.Shard] = isAwaited; isAwaited {
+			bootID = 0
+		}
 	}
 	n.replicatedBootID.Store(bootID)
 }

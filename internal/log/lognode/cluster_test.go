@@ -194,6 +194,9 @@ func TestNodeWithAnEmptyDiskIsNotReadyUntilItsFormerShardHasMoved(t *testing.T) 
 			if cluster.StartNode(0); restartsAgain {
 				time.Sleep(10 * time.Second)
 				cluster.ShutDownNode(0)
+				// A dead target does not end the wait.
+				cluster.Network.Isolate("log-3")
+				time.Sleep(10 * time.Second)
 				cluster.StartNode(0)
 			}
 			time.Sleep(15 * time.Second)

@@ -86,6 +86,9 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 			c.state.SkipRecords, isChanged = maps.Clone(s.poller.skipRecords), true
 		}
 	})
+	if isRejoining := s.host.isRejoining.Load(); isRejoining != c.state.IsRejoining {
+		c.state.IsRejoining, isChanged = isRejoining, true
+	}
 	if recordID := s.recorder.storedID.Load(); recordID != c.state.RecordID {
 		c.state.RecordID, isChanged = recordID, true
 	}

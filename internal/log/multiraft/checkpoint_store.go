@@ -51,6 +51,8 @@ type nodeState struct {
 	LearnedConfigs map[statemachine.ShardID]groupConfig `cbor:",omitempty"`
 	// RecordID is the last commitRecorder.storedID, for the receipts of a start without the object store.
 	RecordID uint64 `cbor:",omitempty"`
+	// IsRejoining is Host.isRejoining. Earlier releases omit it.
+	IsRejoining bool `cbor:",omitempty"`
 	// SkipRecords is poller.skipRecords. Earlier releases omit it.
 	SkipRecords map[statemachine.ShardID][]skipRecord `cbor:",omitempty"`
 }

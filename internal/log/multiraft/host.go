@@ -81,7 +81,7 @@ type Host struct {
 
 	delay                               atomic.Int64 // a time.Duration
 	isSlow                              atomic.Bool
-	rejoinBootID                        atomic.Uint64 // of the session that has replaced a lost disk
+	isRejoining                         atomic.Bool // from the loss of the disk until FinishRejoin
 	config                              Config
 	metrics                             *metrics
 	directoryLock                       io.Closer

@@ -42,10 +42,16 @@ func (s *session) getIdentity() nodeIdentity {
 	return nodeIdentity{Incarnation: s.incarnation, BootID: s.bootID, StartSequence: math.MaxInt64}
 }
 
-// MayHaveLostDisk is true until the replicas have started, and stays true if this start has replaced a lost disk.
+// MayHaveLostDisk is true until the replicas have started, and from the loss of a disk until FinishRejoin, also across restarts.
 func (h *Host) MayHaveLostDisk() bool {
-	s := h.session.Load()
-	return !s.isRunning.Load() || h.rejoinBootID.Load() == s.bootID
+	return !h.session.Load().isRunning.Load() || h.isRejoining.Load()
+}
+
+// FinishRejoin records that the session with bootID has seen all replicas of its lost disk replaced.
+func (h *Host) FinishRejoin(bootID uint64) {
+	if s := h.session.Load(); s.bootID == bootID && s.isRunning.Load() && h.isRejoining.Swap(false) {
+		s.checkpointer.wakeSignal.send()
+	}
 }
 
 // GetBootID returns a number that changes when the host discards its state.
@@ -115,9 +121,8 @@ func (s *session) createIncarnation() error {
 	} else if err := s.createFirstIncarnation(); err != nil {
 		return err
 	}
-	if s.checkpointer.state.Incarnation != initialIncarnation {
-		s.host.rejoinBootID.Store(s.bootID)
-	}
+	s.checkpointer.state.IsRejoining = s.checkpointer.state.Incarnation != initialIncarnation
+	s.host.isRejoining.Store(s.checkpointer.state.IsRejoining)
 	s.runLocked(func() { s.incarnation, s.snapshots.isIncarnationNew = s.checkpointer.state.Incarnation, true })
 	return s.store.commitBatch(s.store.newBatch(), &s.checkpointer.state)
 }

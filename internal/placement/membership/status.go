@@ -115,8 +115,8 @@ func (s *Status) IsReplicatedWithout(name string) bool {
 	return !s.mayUseNode(name) && !slices.ContainsFunc(s.Shards, ShardStatus.differsFromTarget)
 }
 
-// MayLackReplica reports whether shard may be missing a voter of the named node, which has none. A node with its earlier disk may
-// also have lost one, before another restart or by a rollback. It does not wait for a shard without a leader or with a dead target.
+// MayLackReplica reports whether shard may be missing a voter of the named node, which has none. Any start may
+// follow a rollback. A shard without a leader or with a dead target counts only with hasLostDisk.
 func (s *Status) MayLackReplica(shard ShardStatus, name string, hasLostDisk bool) bool {
 	isDeadTarget := func(node NodeStatus) bool { return !node.IsLive && slices.Contains(shard.Target, node.Name) }
 	return slices.Contains(shard.Replicas, name) ||
