@@ -33,8 +33,10 @@ type codeQuery struct {
 	originProduct, uncenteredNorm float64
 	// distance = distanceScale*score
 	distanceScale float64
-	// distanceError bounds the rounding of an exact distance, as a score.
+	// distanceError bounds the rounding error of a score that remains if its terms cancel.
 	distanceError float64
+	// transformError bounds the norm of the error of query - row in the code space, for a row near the query.
+	transformError float64
 
 	tables vector.SignTables
 	bytes  []int8
@@ -61,12 +63,16 @@ func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables boo
 	if scale == 0 || !q.transformVector(c.transformed, c.uncentered, values, scale) {
 		return false
 	}
+	c.transformError = minResidualNorm + relativeRoundingError*vector.ComputeNorm(c.transformed)
 	if c.isInnerProduct {
 		for index, value := range c.transformed {
 			c.uncentered[index] = value + q.origin[index]
 		}
 		c.originProduct = float64(vector.ComputeDotProduct(c.uncentered, q.origin))
 		c.uncenteredNorm = vector.ComputeNorm(c.uncentered)
+		// The error of a dot product is relative to the norms of its operands, also if the product is 0.
+		operandNorm := c.uncenteredNorm + vector.ComputeNorm(q.origin)
+		c.distanceError = relativeRoundingError * operandNorm * operandNorm
 	}
 	if needsTables {
 		c.tables.Build(c.transformed)
@@ -121,7 +127,7 @@ func (c *codeQuery) deriveTerms(base, squaredDistance float64) centroidTerms {
 	}
 	return centroidTerms{
 		base:          base,
-		roundingError: c.distanceError + relativeRoundingError*math.Abs(base) + minResidualNorm*(minResidualNorm+math.Sqrt(squaredDistance)),
+		roundingError: c.distanceError + relativeRoundingError*math.Abs(base) + c.transformError*(c.transformError+math.Sqrt(squaredDistance)),
 		signDeviation: computeDeviation(signErrorFactor, c.tables.GetErrorDeviation()),
 		minSignMargin: queryDeviationCount * c.tables.GetErrorDeviation(),
 		nibbleMargin:  max(marginDeviationCount*computeDeviation(nibbleErrorFactor, c.byteErrorDeviation), queryDeviationCount*c.byteErrorDeviation),

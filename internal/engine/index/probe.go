@@ -35,7 +35,7 @@ func (x *Index) computeListRadii() {
 func (c *codeQuery) canSkipList(centroidScore, radius, threshold float64) bool {
 	minScore := centroidScore - c.uncenteredNorm*radius
 	if !c.isInnerProduct {
-		minDistance := max(math.Sqrt(2*max(centroidScore, 0))-radius, 0)
+		minDistance := max(math.Sqrt(2*max(centroidScore, 0))-radius-c.transformError, 0)
 		minScore = minDistance * minDistance / 2
 	}
 	return minScore-c.distanceError-relativeRoundingError*math.Abs(centroidScore) > c.convertToScore(threshold)
