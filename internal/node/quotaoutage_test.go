@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,7 +21,7 @@ func TestNodeWithoutSystemShardCreatesNoCollection(t *testing.T) {
 		api := c.getServerAPI(current.LogNodes[slices.IndexFunc(current.LogNodes, isInOtherCell)].Name)
 		existing := nodetest.Object{"name": "existing", "get_or_create": true}
 		var paths []string
-		for index := range 8 {
+		for index := range 24 {
 			name := fmt.Sprint("tenant-", index)
 			paths = append(paths, "/tenants/"+name+"/databases/main/collections")
 			api.RequireSuccess(c.t, http.MethodPost, "/tenants", nodetest.Object{"name": name}, nil)
@@ -29,17 +31,22 @@ func TestNodeWithoutSystemShardCreatesNoCollection(t *testing.T) {
 		for _, member := range slices.DeleteFunc(slices.Clone(current.LogNodes), isInOtherCell) {
 			c.Network.Isolate(member.Name)
 		}
-		availableCount := 0
+		// The requests are concurrent, because their timeouts would add up to the expiry of the key cache.
+		var availableCount atomic.Int64
+		var clients sync.WaitGroup
 		for _, path := range paths {
-			if status, _ := api.SendRequest(c.t.Context(), http.MethodPost, path, existing, nil); status != http.StatusOK {
-				continue // This tenant's catalog is in the system shard's cell.
-			}
-			availableCount++
-			if status, err := api.SendRequest(c.t.Context(), http.MethodPost, path, nodetest.Object{"name": "refused"}, nil); status != http.StatusServiceUnavailable {
-				c.t.Errorf("path=%s: status=%d, expected 503: %v", path, status, err)
-			}
+			clients.Go(func() {
+				if status, _ := api.SendRequest(c.t.Context(), http.MethodPost, path, existing, nil); status != http.StatusOK {
+					return // This tenant's catalog is in the system shard's cell.
+				}
+				availableCount.Add(1)
+				if status, err := api.SendRequest(c.t.Context(), http.MethodPost, path, nodetest.Object{"name": "refused"}, nil); status != http.StatusServiceUnavailable {
+					c.t.Errorf("path=%s: status=%d, expected 503: %v", path, status, err)
+				}
+			})
 		}
-		if availableCount == 0 {
+		clients.Wait()
+		if availableCount.Load() == 0 {
 			c.t.Error("get_or_create of an existing collection failed for every tenant")
 		}
 		c.Network.Heal()
