@@ -8,6 +8,6 @@ No client saw that write. The next process read the receipt as evidence of a rol
 
 To confirm it, the shutdown of a crashed process was delayed by 30 ms. Seed 2110 then failed with the same error in 12 of 250 runs, and with the fix in none of 250.
 
-**Fix.** The next process gets `receipts.json` as it was at the crash. That is also stricter: a crash no longer stores the last receipts, as only a shutdown does.
+**Fix.** The next process gets the receipts file as it was at the crash. That is also stricter: a crash no longer stores the last receipts, as only a shutdown does.
 
 **Test.** `TestCrashedProcessStoresNoReceipt` fails without the change.

@@ -31,7 +31,7 @@ func TestNodeWithoutSystemShardCreatesNoCollection(t *testing.T) {
 		for _, member := range slices.DeleteFunc(slices.Clone(current.LogNodes), isInOtherCell) {
 			c.Network.Isolate(member.Name)
 		}
-		// The requests are concurrent, because their timeouts would add up to the expiry of the key cache.
+		// A catalog's shard is random, so it takes many tenants to get one in the reachable cell.
 		var availableCount atomic.Int64
 		var clients sync.WaitGroup
 		for _, path := range paths {
