@@ -40,14 +40,15 @@ The same command compared `4c73e20` with `bb31620`, again alternately. No reques
 
 The medians of the rates lie within the earlier commit's range. The outliers of both commits were not examined. A36's file has the cost for concurrent reads of one large segment.
 
-## With the wider search margin
+## All fixes
 
-The same command compared `e462288` with `4e66623`. No request failed, and no audit found a wrong answer. The lowest recall was 0.993 before, and 0.999 after.
+The same command compared `e462288` with `a27f06b`, on a host with some contention. No request failed, and no audit found a wrong answer. The lowest recall was 0.989 before, and 0.999 after.
 
-| | `e462288` | `4e66623` |
+| | `e462288` | `a27f06b` |
 |---|---|---|
-| Query p99, ms | 8.8, 9.0, 7.6 | 7.6, 10.4, 7.5 |
-| Query of a large collection, p50, ms | 2.9, 3.2, 3.1 | 3.7, 4.6, 3.7 |
-| Write p99, ms | 7.9, 113.2, 7.5 | 7.8, 87.0, 8.0 |
-| Queries per second and server core | 641, 670, 657 | 636, 596, 630 |
-| Collections created per second | 6,307, 7,712, 7,110 | 5,462, 4,952, 5,226 |
+| Query p99, ms | 12.5, 11.4, 8.1 | 12.7, 7.1, 10.6 |
+| Query of a large collection, p50, ms | 3.3, 3.2, 3.2 | 4.6, 4.0, 4.7 |
+| Write p50, ms | 3.0, 2.9, 2.9 | 4.3, 3.0, 4.0 |
+| Write p99, ms | 15.6, 67.1, 8.4 | 125.4, 8.3, 94.7 |
+| Queries per second and server core | 607, 644, 628 | 604, 611, 591 |
+| Collections created per second | 5,963, 6,984, 7,066 | 4,923, 5,087, 4,678 |

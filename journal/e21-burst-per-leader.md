@@ -6,3 +6,6 @@
 Beside a slow or paused leader, 30 to 110 requests passed a quota of 20 per second.
 
 **Cause.** The ledger of debts is only in the leader's memory. Until the new ledger has reached the query nodes' own debts, each node admits the whole quota.
+
+**Tried.** In a prototype, query nodes restored confirmed debts to a new leader. The script then admitted 324 to 328 requests instead of 363, where 320 are allowed.
+With pauses of 1.5 s, the excess fell only from 110 to 67, in one run each. It was not merged, because it was neither reviewed nor tested in a rolling upgrade.

@@ -31,13 +31,13 @@ func TestNodeWithoutSystemShardCreatesNoCollection(t *testing.T) {
 		for _, member := range slices.DeleteFunc(slices.Clone(current.LogNodes), isInOtherCell) {
 			c.Network.Isolate(member.Name)
 		}
-		// A catalog's shard is random, so it takes many tenants to get one in the reachable cell.
+		// A collection's shard is random, so it takes many tenants to get one that needs only the reachable cell.
 		var availableCount atomic.Int64
 		var clients sync.WaitGroup
 		for _, path := range paths {
 			clients.Go(func() {
 				if status, _ := api.SendRequest(c.t.Context(), http.MethodPost, path, existing, nil); status != http.StatusOK {
-					return // This tenant's catalog is in the system shard's cell.
+					return // This tenant's catalog or collection is in the system shard's cell.
 				}
 				availableCount.Add(1)
 				if status, err := api.SendRequest(c.t.Context(), http.MethodPost, path, nodetest.Object{"name": "refused"}, nil); status != http.StatusServiceUnavailable {
