@@ -13,12 +13,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nerola/logvec/internal/backup"
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/atomicfile"
-	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/storage/blobcache"
 	"github.com/nerola/logvec/internal/tools/transfer"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nerola/logvec/internal/platform/objectstore/server"
+	"github.com/nerola/logvec/internal/storage/objectstore/server"
 	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/platform/credentials"
-	"github.com/nerola/logvec/internal/platform/identity"
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/storage/identity"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nerola/logvec/internal/platform/objectstore"
-	"github.com/nerola/logvec/internal/platform/objectstore/server"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/storage/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore/server"
 )
 
 func TestCommandsWithoutAClusterRefuseReorderedEndpoints(t *testing.T) {

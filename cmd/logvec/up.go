@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nerola/logvec/internal/node"
-	"github.com/nerola/logvec/internal/platform/objectstore/server"
 	"github.com/nerola/logvec/internal/platform/process"
+	"github.com/nerola/logvec/internal/storage/objectstore/server"
 	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 

@@ -10,11 +10,11 @@ import (
 
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/backup/verify"
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -20,13 +20,13 @@ import (
 
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/backup/verify"
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/log/logclient"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 type object = nodetest.Object

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/backup/verify"
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // copyLiveSegments writes a blob of size bytes that has segments, and zeros elsewhere. So it needs no other byte of

@@ -10,11 +10,11 @@ import (
 
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/multiraft"
-	"github.com/nerola/logvec/internal/log/statemachine"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // methodWriteCheckpoint takes a checkpointRequest and returns a Checkpoint. Any replica of the shard serves it.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 func TestDeniedDeletionKeepsOnlyItsCheckpoint(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"io"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // A key file is a blob of pairs in ascending key order. The File that refers to it has its checksum.

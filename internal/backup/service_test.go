@@ -13,8 +13,8 @@ import (
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 func (c *testCluster) listBackupIDs() (ids []backup.ID) {

@@ -3,9 +3,9 @@ package backup
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // Hold is the open hold of an export on one shard.

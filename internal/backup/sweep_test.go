@@ -9,7 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/node"
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 func TestUndeletableManifestKeepsOnlyItsBackup(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/backup"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // interceptedLog calls beforeProposal before each command.

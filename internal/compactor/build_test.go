@@ -5,10 +5,10 @@ import (
 	"context"
 	"testing"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 

@@ -4,12 +4,12 @@ import (
 	"context"
 	"slices"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
-	"github.com/nerola/logvec/internal/platform/blobcache"
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/storage/blobcache"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // outputBlob uploads a blob, and copies the segments that Config.ShouldCacheOutput selects to the disk cache.

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
-	"github.com/nerola/logvec/internal/platform/blobcache"
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/storage/blobcache"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 func (f *fixture) startCachingCompactor(onStep func(Step, *shard.Job)) *blobcache.Cache {

@@ -3,7 +3,7 @@ package compactor
 import (
 	"sync"
 
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // reservedSlot is one flush slot beside Compactor.slots. Those serve shards in order, so that no flush starves. This one serves the

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // A compactor with a slow link or a stalled disk still renews its leases, and its flushes retain the log of all collections. Another

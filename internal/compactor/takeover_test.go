@@ -11,13 +11,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
-	"github.com/nerola/logvec/internal/log/statemachine"
-	"github.com/nerola/logvec/internal/log/statemachine/statemachinetest"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // blockingStore delays each upload and ignores its context meanwhile, like a write to a stalled disk.

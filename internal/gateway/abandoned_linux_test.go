@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // openSocket returns a new connection to the server.

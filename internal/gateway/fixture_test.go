@@ -10,13 +10,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nerola/logvec/internal/log/statemachine/statemachinetest"
-	"github.com/nerola/logvec/internal/platform/blobcache"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
+	"github.com/nerola/logvec/internal/storage/blobcache"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 const (

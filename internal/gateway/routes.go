@@ -11,9 +11,9 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement/routetable"
 	"github.com/nerola/logvec/internal/platform/errcode"
 )

@@ -10,7 +10,7 @@ import (
 
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 func TestMovedFoundersReturnFromAPowerLoss(t *testing.T) {

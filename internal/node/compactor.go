@@ -4,13 +4,13 @@ import (
 	"context"
 
 	"github.com/nerola/logvec/internal/compactor"
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement/membership"
-	"github.com/nerola/logvec/internal/platform/blobcache"
-	"github.com/nerola/logvec/internal/platform/identity"
 	"github.com/nerola/logvec/internal/query/cachesync"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/storage/blobcache"
+	"github.com/nerola/logvec/internal/storage/identity"
 )
 
 // CompactorConfig configures a compactor.

@@ -14,9 +14,9 @@ import (
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/objectstore"
-	"github.com/nerola/logvec/internal/platform/objectstore/objectstoretest"
 	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
+	"github.com/nerola/logvec/internal/storage/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore/objectstoretest"
 )
 
 // unreliableStore delays each read, and may lose the reply to the first write of a registration.

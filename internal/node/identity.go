@@ -11,11 +11,11 @@ import (
 
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/log/logproto"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement/membership"
-	"github.com/nerola/logvec/internal/platform/identity"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/identity"
 )
 
 // clusterBinding is a cluster's ID, and the network and object store that reach only that cluster.

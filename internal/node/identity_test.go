@@ -14,8 +14,8 @@ import (
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/platform/atomicfile"
-	"github.com/nerola/logvec/internal/platform/identity"
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/storage/identity"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 const logIdentityPath = "data/log-identity.json"

@@ -10,13 +10,13 @@ import (
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/multiraft"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement/membership"
-	"github.com/nerola/logvec/internal/platform/identity"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/identity"
 )
 
 // writableStoreTimeout exceeds the confirmation of a registration on a healthy object store.

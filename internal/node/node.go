@@ -21,10 +21,10 @@ import (
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/placement/pool"
-	"github.com/nerola/logvec/internal/platform/blobcache"
-	"github.com/nerola/logvec/internal/platform/identity"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/storage/blobcache"
+	"github.com/nerola/logvec/internal/storage/identity"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // leaveTimeout bounds deregistration. Without it the node is removed after a few seconds of silence.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // requireReadiness requires isExpected from both ports of each server, throughout duration.

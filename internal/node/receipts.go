@@ -17,9 +17,9 @@ import (
 
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/logproto"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // During an object-store outage, a gateway's receipts are the only evidence of its writes outside the log's disks. A write is

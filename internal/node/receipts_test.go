@@ -15,8 +15,8 @@ import (
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
-	"github.com/nerola/logvec/internal/platform/objectstore"
-	"github.com/nerola/logvec/internal/platform/objectstore/objectstoretest"
+	"github.com/nerola/logvec/internal/storage/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore/objectstoretest"
 )
 
 func TestRestartedQueryNodeDetectsTheRollbackOfItsWrite(t *testing.T) {

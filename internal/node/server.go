@@ -7,8 +7,8 @@ import (
 
 	"github.com/nerola/logvec/internal/compactor"
 	"github.com/nerola/logvec/internal/log/lognode"
-	"github.com/nerola/logvec/internal/platform/identity"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/storage/identity"
 )
 
 // The names of a server's query node and compactor are its own with these suffixes.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
-	"github.com/nerola/logvec/internal/platform/identity"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/storage/identity"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 func TestUpgradeNeedsNoPeerWithTheClusterID(t *testing.T) {

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement/membership"
-	"github.com/nerola/logvec/internal/platform/identity"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/identity"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // upgradeCheckTimeout leaves the caller time to ask the replicas during an outage of the object store.

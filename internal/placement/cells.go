@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // replicaShareTolerance is the factor by which a cell may exceed computeReplicaShare of the whole cluster. It keeps cells small

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // A handover moves a shard's leadership, and with it the shard's views and routes. The successor first becomes the

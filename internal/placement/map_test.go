@@ -8,10 +8,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/placementtest"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func describeMachines(machineCount int) (nodes []placement.Node) {

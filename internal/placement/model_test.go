@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 const planInterval = 500 * time.Millisecond

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // A shard that changes its cell costs a snapshot per replica and a cold disk cache, so it does so only to end a lasting saturation.

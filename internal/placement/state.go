@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement/pool"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // State is the transmitted form of a Map. It is immutable.

@@ -12,19 +12,19 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/compactor"
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
-	"github.com/nerola/logvec/internal/log/statemachine/statemachinetest"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/placementtest"
-	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
+	"github.com/nerola/logvec/internal/storage/blobcache"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 type clusterOptions struct {

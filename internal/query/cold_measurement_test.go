@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 var coldRowCount = flag.Int("cold-rows", 0, "the rows of TestColdLargeCollectionOnAModelledLink, which is skipped by default")

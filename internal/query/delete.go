@@ -3,11 +3,11 @@ package query
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/table"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/query/deletion"
 	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // DeleteWhere removes the matching records with one logged operation, and returns how many it removed. This node

@@ -5,7 +5,7 @@ import (
 	"math"
 	"sync"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 const (

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nerola/logvec/internal/engine/table"
-	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
@@ -19,6 +18,7 @@ import (
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
 const (

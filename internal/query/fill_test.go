@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/state/shard"

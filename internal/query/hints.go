@@ -4,13 +4,13 @@ import (
 	"context"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/poolagent"
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // maxHintShareBits makes a write of 1 MiB urgent for every partition, however many there are.

@@ -9,9 +9,9 @@ import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
-	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
 type slowFetchKey struct{}

@@ -3,7 +3,7 @@ package query
 import (
 	"testing"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/query/view"
 )
 

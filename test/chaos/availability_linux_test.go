@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 const (

@@ -19,11 +19,11 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/compactor"
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 	roles "github.com/nerola/logvec/internal/node"
-	"github.com/nerola/logvec/internal/platform/objectstore"
-	"github.com/nerola/logvec/internal/platform/objectstore/server"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/storage/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore/server"
 	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 

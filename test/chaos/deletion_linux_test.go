@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // TestDeletionsDuringPartialOutages pauses two of four log nodes for longer than a request lasts. Some shards then

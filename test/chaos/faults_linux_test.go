@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/placement/membership"
-	"github.com/nerola/logvec/internal/platform/objectstore/server"
+	"github.com/nerola/logvec/internal/storage/objectstore/server"
 )
 
 // injection is the context of one fault. The two faults of a round have different targets.

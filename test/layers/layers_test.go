@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -16,20 +17,16 @@ const (
 	importPrefix    = "github.com/nerola/logvec/internal/"
 )
 
-// layers lists directories from the bottom up, as docs/architecture.md does from the top down. The longest match decides.
+// layers lists the directories below internal from the bottom up, as docs/architecture.md does from the top down.
 var layers = []string{
-	"platform", "engine/collection", "platform/blobcache", "engine", "log/statemachine", "placement", "log", "state", "backup", "compactor", "query", "gateway", "node", "tools",
+	"platform", "model", "storage", "engine", "statemachine", "placement", "log",
+	"state", "backup", "compactor", "query", "gateway", "node", "tools",
 }
 
 // findLayer returns an index in layers, or -1.
 func findLayer(packagePath string) int {
-	found := -1
-	for index, directory := range layers {
-		if strings.HasPrefix(packagePath+"/", directory+"/") && (found < 0 || len(directory) > len(layers[found])) {
-			found = index
-		}
-	}
-	return found
+	directory, _, _ := strings.Cut(packagePath, "/")
+	return slices.Index(layers, directory)
 }
 
 func TestImportsPointDown(t *testing.T) {

@@ -80,7 +80,7 @@ def s3_url(tmp_path):
 def test_contract(s3_url):
     arguments = ["-count=1", "-v", "-run=^Test(Contract|External.*)$/external"]
     result = subprocess.run(
-        ["go", "test", "./internal/platform/objectstore", *arguments],
+        ["go", "test", "./internal/storage/objectstore", *arguments],
         cwd=REPOSITORY,
         env=os.environ | {"LOGVEC_TEST_S3_ENDPOINT": s3_url},
         capture_output=True,

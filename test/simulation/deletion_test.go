@@ -4,8 +4,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // deletionTransport reports the next deletion of a collection, database or tenant to a waiting fault.

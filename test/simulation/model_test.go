@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 const groupCount = 8

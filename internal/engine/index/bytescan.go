@@ -1,8 +1,8 @@
 package index
 
 import (
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/vector"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // byteRoundingError covers the float32 arithmetic of the exact distance and of its bounds.

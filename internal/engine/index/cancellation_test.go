@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // The rotation spreads the float32 rounding error of one large component over all components.

@@ -3,8 +3,8 @@ package index
 import (
 	"math"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/vector"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // The error model. For a Gaussian residual, the standard deviation of the estimated score is the row's

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/vector"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 var (

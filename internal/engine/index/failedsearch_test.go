@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 func TestFailedSearchNeitherScansNorPrunes(t *testing.T) {

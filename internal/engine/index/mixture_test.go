@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // promisedRecall is the recall that every collection must reach, whatever its vectors are.

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 var getPlaneDataset = sync.OnceValue(func() *dataset { return newDataset("uniform", minPlaneRowCount+77, 256, 20) })

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/vector"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // generateTopics returns rowCount unit vectors around 100 topics whose radii range from 0.1 to 1.5.

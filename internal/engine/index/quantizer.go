@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/vector"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // drawGroupMember returns vectors around one of groupCount centers from firstGroup on. Two of a group have about innerCosine.

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
 // The disk cache evicts no block of an open file, and one read may need more blocks than the cache holds. Once the

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
 func TestBypassReadsPostingsOfASegmentOnTheHeap(t *testing.T) {

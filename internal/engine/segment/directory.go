@@ -3,7 +3,7 @@ package segment
 import (
 	"math"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 

@@ -11,7 +11,7 @@ import (
 	"io"
 	"sync"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 )

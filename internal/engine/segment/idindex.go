@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // minBucketedEntryCount is the size from which a bucket table beats a binary search.

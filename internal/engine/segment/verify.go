@@ -1,6 +1,6 @@
 package segment
 
-import "github.com/nerola/logvec/internal/engine/collection"
+import "github.com/nerola/logvec/internal/model/collection"
 
 // verifyChunkSize is the memory of VerifyRanges, beside the trailer.
 const verifyChunkSize = 2048 * blockSize

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // cursor visits selected rows of one part in ascending insertion offset. A position is an index into

@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/segment"
-	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/pagefault"
+	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
 // Fetcher reads segment bytes. It is called from several goroutines.

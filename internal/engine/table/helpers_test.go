@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/engine/table/tabletest"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 const includeAll = table.IncludeVector | table.IncludeDocument | table.IncludeURI | table.IncludeMetadata

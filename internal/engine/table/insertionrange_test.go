@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 func TestTextFilterReadsOnlyTheRowsInItsInsertionRange(t *testing.T) {

@@ -3,7 +3,7 @@ package table
 import (
 	"slices"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // Each merge copies its row's vector and metadata, so a stream of tiny updates leaves dead copies that no limit on

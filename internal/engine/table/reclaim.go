@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // minReclaimedRowCount is the number of unreadable rows below which no rewrite is worth its allocations.

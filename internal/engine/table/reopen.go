@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/segment"
-	"github.com/nerola/logvec/internal/platform/blobcache"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/pagefault"
+	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
 const (

@@ -11,11 +11,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
-	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
 func TestReopenedTableFetchesInheritedDocumentsOnlyForAReadOfThem(t *testing.T) {

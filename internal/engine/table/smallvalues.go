@@ -6,9 +6,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // The fold copies inherited values below minLargeValueBytes. A streamed segment would keep a whole block in memory for each,

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // setting is a field of configuration.hnsw. Only the space has an effect; the others are stored and returned.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 const (

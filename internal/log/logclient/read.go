@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // Read implements statemachine.Client.

@@ -2,7 +2,7 @@ package logclient
 
 import (
 	"github.com/nerola/logvec/internal/log/logproto"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func (r *shardRouting) getReceipt() logproto.Receipt {

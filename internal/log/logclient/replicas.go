@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/nerola/logvec/internal/log/logproto"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // ReadEveryReplica returns an error unless each replica of the shard answers the read.

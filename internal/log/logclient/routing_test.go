@@ -6,10 +6,10 @@ import (
 	"testing/synctest"
 
 	"github.com/nerola/logvec/internal/log/logproto"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func TestProbeRateIsBoundedForManyLeaderlessShards(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/log/logproto"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // maxAnnouncementCount bounds the connections of one call of announceToSilentNodes.

@@ -13,11 +13,11 @@ import (
 
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/lognode"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/credentials"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // emptyMachine has no state, so a benchmark measures only the log.

@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"github.com/nerola/logvec/internal/log/multiraft"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // ReadCheckpoint is multiraft.Replica.ReadCheckpoint for this node's replica of shard.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // waitUntilSettled waits until every shard has reached its target and isExpected accepts the nodes, by name.

@@ -3,7 +3,7 @@ package lognode
 import (
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // The commands behind an unconfirmed position wait for its client's round trip, and a client with a slow link could

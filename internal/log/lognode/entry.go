@@ -5,9 +5,9 @@ import (
 
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/log/multiraft"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // A Raft entry is a shardHeader followed by commands. The WAL supplies its length and checksum.

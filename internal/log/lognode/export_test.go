@@ -2,7 +2,7 @@ package lognode
 
 import (
 	"github.com/nerola/logvec/internal/log/logproto"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // SetPacedBytesLimit lowers the limit of an idle node, so that a test reaches it with small commands.

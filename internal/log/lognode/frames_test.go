@@ -14,8 +14,8 @@ import (
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/log/wal/waltest"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func sumCounter(t *testing.T, registries []*prometheus.Registry, name string) (sum float64) {

@@ -1,6 +1,6 @@
 package lognode
 
-import "github.com/nerola/logvec/internal/log/statemachine"
+import "github.com/nerola/logvec/internal/statemachine"
 
 // serviceKeyStore is the part of a replica's checkpoint that belongs to one service.
 type serviceKeyStore struct {

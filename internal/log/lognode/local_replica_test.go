@@ -8,9 +8,9 @@ import (
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func TestFollowerReadBesideAReplicaUsesNoLink(t *testing.T) {

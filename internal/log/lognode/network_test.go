@@ -13,8 +13,8 @@ import (
 
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // blockingOutput blocks the Raft loop in its log line about a transfer of leadership, while isBlocking is set.

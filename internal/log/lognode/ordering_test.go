@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // testCaller is the connection of a user's write.

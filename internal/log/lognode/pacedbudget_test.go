@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func TestDelayedCommandsOfOtherTenantsLeaveRoomForASingleClient(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/log/multiraft"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // getRemoteLeader returns the leader that the local replica of shard follows, or the zero value.

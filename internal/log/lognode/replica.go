@@ -7,9 +7,9 @@ import (
 
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/log/multiraft"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // The first byte of a checkpoint key is a statemachine.ServiceID, followed by that machine's key, or one of these.

@@ -11,10 +11,10 @@ import (
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
 	"github.com/nerola/logvec/internal/log/multiraft"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/objectstore"
-	"github.com/nerola/logvec/internal/platform/objectstore/objectstoretest"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore/objectstoretest"
 )
 
 // loseUnrecordedWrite returns a stopped cluster whose disks and commit records lack the last write of its Client.

@@ -12,9 +12,9 @@ import (
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
 	"github.com/nerola/logvec/internal/log/logproto"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // A load of 57 MB/s, or 30,000 records per second, arrives through several gateways.

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // systemAnnouncementLifetime is several rounds of announcements.

@@ -1,8 +1,8 @@
 package multiraft
 
 import (
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // MaxEntryBytes is the largest result of BuildProposal.

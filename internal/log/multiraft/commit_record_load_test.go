@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 func (c *testCluster) checkHasRollback(expected bool, nodes ...*testNode) {

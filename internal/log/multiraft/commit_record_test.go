@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/wal/waltest"
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 func (c *testCluster) listCommitRecords() []objectstore.Object {

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/log/wal/waltest"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 var faultSeedCount = flag.Uint64("fault-seeds", 4, "number of seeds for TestRandomFaults")

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // slowLeaderTimeout is the time within which a slow node must have lost its groups.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func (c *testCluster) setPlacement(group statemachine.ShardID, nodes ...*testNode) {

@@ -3,8 +3,8 @@ package multiraft
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // A frame carries the messages of all groups from one node to another. Fields without a type are uvarints.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // One call carries the polls of all groups (restart.go) from one node to another. A reply belongs to its call,

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/wal/waltest"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // checkRollbackFailure requires that nodes fail with the remedy for a rollback, and that a restart of the cluster does not end the outage.

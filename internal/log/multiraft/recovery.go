@@ -9,10 +9,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/atomicfile"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // openSession loads the checkpoint and the WAL. It returns errcode.Corruption if they are damaged or do

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/log/wal/waltest"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // Group 1 releases its entries only when LogStatus.ReclaimIndex asks for that.

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/log/wal"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // semaphore is a lock that may be held across I/O.

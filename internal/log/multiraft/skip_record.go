@@ -3,7 +3,7 @@ package multiraft
 import (
 	"slices"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // checkMajorityHistory needs the latest disks of a majority in one round. A disk that returns alone equals that of a deposed leader,

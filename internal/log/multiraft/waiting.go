@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // WaitReason says what a restarted replica lacks.

@@ -21,9 +21,9 @@ import (
 	"github.com/nerola/logvec/internal/gateway"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/placement/membership"
-	"github.com/nerola/logvec/internal/platform/objectstore"
-	"github.com/nerola/logvec/internal/platform/objectstore/objectstoretest"
 	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
+	"github.com/nerola/logvec/internal/storage/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore/objectstoretest"
 )
 
 const (

@@ -17,8 +17,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // readTimeout exceeds a leader change, and is below the page's refresh interval.

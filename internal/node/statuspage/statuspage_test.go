@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func requirePage(t *testing.T, status *membership.Status, statusErr error, expectedParts ...string) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement/pool"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // planCollectionsLocked returns the changes to the assignments of large collections.

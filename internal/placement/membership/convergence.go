@@ -3,7 +3,7 @@ package membership
 import (
 	"math/rand/v2"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // A replica of an earlier release drops the fields that it does not know, and lacks them after its upgrade. So the leader

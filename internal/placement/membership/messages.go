@@ -3,11 +3,11 @@ package membership
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // Bodies are encoded by wire.Marshal. Command kinds and their field names are stored.

@@ -3,8 +3,8 @@ package membership
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // minReportedSilence is two missed heartbeats.

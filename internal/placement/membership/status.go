@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // Status describes the cluster as the system shard's leader sees it. Liveness and replicas lag by up to HeartbeatInterval.

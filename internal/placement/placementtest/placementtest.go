@@ -2,8 +2,8 @@
 package placementtest
 
 import (
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // NewMap returns the map of a new cluster with up to three replicas. nodes need not contain a log node.

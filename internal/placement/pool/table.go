@@ -10,7 +10,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // MinRowCount is the size from which an unpartitioned collection moves to the pool nodes. It returns below half of that.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // bypassPeriod is how long a node reads the system shard directly after a failure in the tree.

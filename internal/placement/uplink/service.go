@@ -4,10 +4,10 @@ import (
 	"context"
 	"sync"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 var errStateless = errcode.Errorf(errcode.InvalidArgument, "the uplink service has no commands and no keys")

@@ -12,8 +12,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // MaxChildCount gives 421 cells two levels below the root.

@@ -23,13 +23,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/segment"
-	"github.com/nerola/logvec/internal/log/statemachine"
-	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // The fill skips a segment whose rows are in memory for at most deferralMultiple times the shard's merge delay: ten minutes

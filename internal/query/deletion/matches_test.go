@@ -8,9 +8,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // orderedReader has one record per element of isMatching, whose index is the record's ID and insertion offset.

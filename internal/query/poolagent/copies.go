@@ -5,11 +5,11 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/segment"
-	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
 // diskCopy is the part of a collection that this node keeps on its disk.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/state/shard"

@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 func TestFullBufferKeepsTheNewestBatches(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // GetShardOwnership returns a value that changes with the ranges of a shard that this node owns. It is 0 if the node

@@ -5,10 +5,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/pool"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // fallbackNodeCount is the number of nodes that follow a slice's owner and standby in its route.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // reorderTimeout is how long a partition waits for the records of a snapshot that another has overtaken, before it reads the log.

@@ -3,7 +3,7 @@ package view
 import (
 	"strings"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 

@@ -3,8 +3,8 @@ package view
 import (
 	"sync"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // PartialSnapshot is a Snapshot whose Batches hold only the records of Partitions. It says nothing about the records of

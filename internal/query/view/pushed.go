@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/query/push"
 	"github.com/nerola/logvec/internal/state/shard"
 )

@@ -15,14 +15,14 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
-	"github.com/nerola/logvec/internal/log/statemachine/statemachinetest"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
 // usageDelay covers the time for which data shards still count the unreachable collections of a deleted database.

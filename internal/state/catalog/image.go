@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // skippedIntentCount exceeds the intents that a catalog records during one backup.

@@ -1,10 +1,10 @@
 package catalog
 
 import (
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // Commands. The values are stored in the Raft log. Each takes a CBOR request and returns a CBOR reply.

@@ -3,11 +3,11 @@ package catalog
 import (
 	"slices"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/slab"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // Read implements statemachine.Machine.

@@ -1,9 +1,9 @@
 package catalog
 
 import (
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // ConvertResult implements statemachine.ResultConverter. Release 49a45f1 reports errcode.QuotaExceeded as an internal error.

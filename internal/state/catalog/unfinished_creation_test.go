@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func TestListingWaitsOnceForDataShardsThatCannotCommit(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // measurementTimeout bounds the wait for an unavailable shard in each of the two steps of GetStoredBytes.

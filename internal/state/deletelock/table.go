@@ -23,9 +23,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // A participant passes these kinds to its Table. They are stored, and lie above the kinds of every service.

@@ -3,7 +3,7 @@ package shard
 import (
 	"maps"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // activeIndex holds the collections that have an activityState. Its size follows the traffic, so idle collections add

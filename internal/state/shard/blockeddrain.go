@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // listBacklogBlocked returns the collections in which a recent write did not fit below the backlog limit.

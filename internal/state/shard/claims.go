@@ -3,7 +3,7 @@ package shard
 import (
 	"slices"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // MaxParallelFlushes bounds the flushes of one collection. They run on one compactor.

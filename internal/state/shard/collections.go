@@ -6,9 +6,9 @@ import (
 
 	"github.com/google/btree"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/slab"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 const btreeDegree = 32

@@ -6,8 +6,8 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func TestDeleteConflictsOnlyWithAppendsThatCanChangeItsMatches(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func TestConditionalAppendRequiresItsHeadOffset(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // A fast load splits its collection before its first large flush, which would otherwise be rewritten while one query node

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // appendBatches appends batches of 1,000 records and 1.5 MB, and calls advance after each.

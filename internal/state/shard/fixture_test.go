@@ -6,10 +6,10 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
-	"github.com/nerola/logvec/internal/log/statemachine/statemachinetest"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
 // fixture is one data shard in virtual time. Its jobs commit manifest entries without uploading anything.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // A hold is a reference (I6) to every blob that a manifest referred to at any time between OpenHold and

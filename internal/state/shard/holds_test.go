@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func TestHoldKeepsExactlyTheBlobsThatWereLiveWhileItWasOpen(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // When the indexed segments of a large collection are merged, and when it splits. A bulk load writes each row

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func TestDeletionLocksUseOnlyTheirTenantsShareOfTheWAL(t *testing.T) {

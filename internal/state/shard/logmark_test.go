@@ -3,7 +3,7 @@ package shard
 import (
 	"testing"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // A checkpoint of 49a45f1 stores no fingerprint of the last compacted batch.

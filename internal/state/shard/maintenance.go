@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // These bound the time for which one maintenance command holds the machine's lock.

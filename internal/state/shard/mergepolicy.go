@@ -3,8 +3,8 @@ package shard
 import (
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // maxSmallSegments is the segment count of a small collection, or the delta count of a partition, above which

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 const gaugeCount = 7

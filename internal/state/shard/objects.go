@@ -5,8 +5,8 @@ import (
 
 	"github.com/google/btree"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // objectTable follows each blob from its commit to its deletion: its references, holds, rewrite and deletion queue.

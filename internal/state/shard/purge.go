@@ -3,8 +3,8 @@ package shard
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // maxPurgeVisits bounds the time for which listPurgeCandidates holds the machine's lock to about a millisecond.

@@ -3,7 +3,7 @@ package shard
 import (
 	"github.com/google/btree"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // queueID names an ordered set of collections. A collection enters one only through a command that changes it.

@@ -3,11 +3,11 @@ package shard
 import (
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/slab"
 	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // registry holds a shard's tenants, databases and collections, and what has been deleted. It knows no job and no blob.

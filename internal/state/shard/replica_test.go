@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
-	"github.com/nerola/logvec/internal/log/statemachine"
-	"github.com/nerola/logvec/internal/log/statemachine/statemachinetest"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
 type storedKeys map[string][]byte

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // Responsibility says when a compactor takes a job. The values are transmitted.

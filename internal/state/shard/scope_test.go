@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/collection"
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func (f *fixture) expectDueClasses(scope JobScope, expected ...JobClass) {

@@ -3,7 +3,7 @@ package shard
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // GetStatistics returns the gauges of one data shard by metric name, from its presumed leader.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // deletedTenantName owns the deleted databases of all deleted tenants. It is not a valid name.

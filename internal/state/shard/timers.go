@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // A new leader continues the shard's clock from the last entry. While work waits for that clock, the leader logs an entry

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // createMachineWithCollection also returns an append to the collection of makeSpec(1, "tenant").

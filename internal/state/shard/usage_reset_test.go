@@ -4,8 +4,8 @@ import (
 	"context"
 	"testing"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 type logWithOldReplica struct{ statemachine.Client }

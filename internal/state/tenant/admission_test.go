@@ -3,8 +3,8 @@ package tenant
 import (
 	"testing"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func TestEachTenantHasOneUpdateInFlight(t *testing.T) {

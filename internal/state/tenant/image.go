@@ -3,8 +3,8 @@ package tenant
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // Image is a checkpoint of the tenants, loaded outside a cluster by a restore.

@@ -8,10 +8,10 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // maxRecentChanges bounds the change history. A cache that is further behind loads all tenants.

@@ -1,8 +1,8 @@
 package tenant
 
 import (
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // Commands. The values are stored in the Raft log; each body is a CBOR request.

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // The rate quota is the generic cell rate algorithm. An admitted request adds 1 s / RequestsPerSecond to

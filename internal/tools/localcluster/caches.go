@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/node"
-	"github.com/nerola/logvec/internal/platform/blobcache"
+	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
 var nodeNamePattern = regexp.MustCompile(`^(log|pool|query|compactor)-\d+$`)

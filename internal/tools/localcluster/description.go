@@ -10,8 +10,8 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/atomicfile"
 	"github.com/nerola/logvec/internal/platform/credentials"
-	"github.com/nerola/logvec/internal/platform/objectstore"
 	"github.com/nerola/logvec/internal/platform/process"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // DescriptionFile is in the data directory while the cluster is ready. Outside scripts read it.

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nerola/logvec/internal/platform/credentials"
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 func TestOpenStoreFallsBackOnlyForAStoppedObjectStore(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nerola/logvec/internal/platform/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 func TestIncompleteRestoreHasNoValidLayout(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/nerola/logvec/internal/engine/collection"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // maxChunkBytes ends a chunk early. The request body is at most about three times as large, beside its last record.

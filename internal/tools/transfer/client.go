@@ -16,8 +16,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 const twoLines = `{"id":"a","embedding":[1.0]}` + "\n" + `{"id":"b","embedding":[2.0]}` + "\n"

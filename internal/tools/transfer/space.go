@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/nerola/logvec/internal/engine/collection"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // spaceKey names an export's distance function. In Parquet it is key-value metadata. In JSON Lines it is a field of

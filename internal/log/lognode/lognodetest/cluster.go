@@ -15,11 +15,11 @@ import (
 
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/lognode"
-	"github.com/nerola/logvec/internal/log/statemachine"
 	"github.com/nerola/logvec/internal/placement/membership"
-	"github.com/nerola/logvec/internal/platform/objectstore"
-	"github.com/nerola/logvec/internal/platform/objectstore/objectstoretest"
 	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/objectstore"
+	"github.com/nerola/logvec/internal/storage/objectstore/objectstoretest"
 )
 
 const (
