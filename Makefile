@@ -4,8 +4,9 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(abspath $(TOOLS))/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 SEAWEEDFS_VERSION := 4.18
 SEAWEEDFS := $(abspath $(TOOLS))/seaweedfs-$(SEAWEEDFS_VERSION)
+LATEST_RELEASE := 52382ff
 # A shallow clone or an archive lacks these commits.
-RELEASES := $(foreach commit,49a45f1 e462288,$(shell git cat-file -e $(commit) 2>/dev/null && echo $(commit)))
+RELEASES := $(foreach commit,49a45f1 e462288 $(LATEST_RELEASE),$(shell git cat-file -e $(commit) 2>/dev/null && echo $(commit)))
 RELEASE_PREFIX := $(abspath $(TOOLS))/logvec-
 PYTHON_BIN := $(abspath $(TOOLS))/python/bin
 PYTHON_READY := $(TOOLS)/python/installed
@@ -60,12 +61,12 @@ test-real-time:
 	$(GO_TEST) $(addprefix ./,$(REAL_TIME_PACKAGES))
 
 test-upgrades: $(addprefix test-upgrade-,$(RELEASES))
-	$(if $(word 2,$(RELEASES)),,@echo "Upgrade tests are skipped: the Git history lacks a released commit.")
+	$(if $(word 3,$(RELEASES)),,@echo "Upgrade tests are skipped: the Git history lacks a released commit.")
 
-# Only 49a45f1 has an older index format, which TestUpgradeOrderKeepsEveryIndexReadable needs.
+# Releases before the latest are upgraded with the cluster stopped.
 .PRECIOUS: $(RELEASE_PREFIX)%
 test-upgrade-%: $(RELEASE_PREFIX)%
-	go test -count=1 -timeout 20m ./test/chaos -run Upgrade $(if $(filter-out 49a45f1,$*),-skip UpgradeOrder) -chaos.previous-binary $<
+	go test -count=1 -timeout 20m ./test/chaos -run $(if $(filter $(LATEST_RELEASE),$*),Upgrade,UpgradeAfterACrash) -chaos.previous-binary $<
 
 # The race detector makes a seed about eight times slower, so test-go runs only a few.
 SEED_COUNT ?= 400
@@ -76,8 +77,8 @@ test-simulation:
 test-mutations:
 	go test -count=1 -timeout 0 -parallel 5 -v ./test/simulation -run 'MutationsAreDetected$$' -mutations $(MUTATION_FLAGS)
 
-test-reproductions: build $(PYTHON_READY) $(addprefix $(RELEASE_PREFIX),$(RELEASES))
-	LOGVEC_RELEASE_PREFIX=$(RELEASE_PREFIX) $(PYTEST) test/reproductions
+test-reproductions: build $(PYTHON_READY)
+	$(PYTEST) test/reproductions
 
 test-clients: build $(PYTHON_READY)
 	$(PYTEST) test/conformance test/backpressure

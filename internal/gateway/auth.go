@@ -89,9 +89,6 @@ func (g *Gateway) confirmKey(ctx context.Context, e *exchange) error {
 	if e.principal.Tenant == nil {
 		return nil
 	}
-	if err := g.confirmVersion4ID(ctx, e); err != nil {
-		return err
-	}
 	principal, err := g.config.Tenants.RenewPrincipal(ctx, e.principal, catalog.NamesOtherIncarnation(e.reference.ID, e.owner))
 	if err == nil {
 		e.principal, e.owner = principal, principal.Tenant

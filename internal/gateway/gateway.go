@@ -77,9 +77,6 @@ type Gateway struct {
 	deadlines  sharedDeadlines
 	buffers    bufferPools
 	server     server
-
-	confirmedIDs  confirmedIDs
-	prefetchedIDs *prefetchedIDs
 }
 
 // New returns a Gateway that is ready for Serve.
@@ -101,7 +98,6 @@ func New(config Config) (*Gateway, error) {
 		logLimiter:   rate.NewLimiter(maxLogsPerSecond, maxLogsPerSecond),
 	}
 	config.Catalog.SetScheduler(g.scheduler)
-	g.prefetchedIDs = &prefetchedIDs{shards: config.Shards, tenants: config.Tenants}
 	g.server.initialize(g)
 	g.metrics = newMetrics(g)
 	g.routes = g.createRoutes()

@@ -67,12 +67,7 @@ func (g *Gateway) Serve(listener net.Listener) error {
 		return err
 	}
 	defer func() { _ = listener.Close() }()
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	if !s.runUnlessDraining(func() {
-		s.listeners = append(s.listeners, listener)
-		s.goroutines.Go(func() { g.prefetchedIDs.runPrefetches(ctx) })
-	}) {
+	if !s.runUnlessDraining(func() { s.listeners = append(s.listeners, listener) }) {
 		return nil
 	}
 	for {

@@ -88,7 +88,6 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	node.addClose(server.Close)
 
 	collections := catalog.NewClient(client)
-	collections.SetUpgradeCheck(createUpgradeCheck(client, config.Store))
 	tenants := tenant.NewClient(tenant.Config{
 		Client: client, ReadPeriodically: member.GetUplink().Read, KeyCacheTimeout: config.KeyCacheTimeout, Logger: config.Logger,
 		GetStoredBytes: collections.GetStoredBytes,

@@ -29,8 +29,6 @@ const (
 	resultByteCost = time.Nanosecond
 
 	reservationMessage = "result_bytes=%d needs a reservation"
-	// filterErrorPrefix must equal that of earlier releases.
-	filterErrorPrefix = "decode filter: "
 )
 
 // GetScheduler returns the accounting of this node's requests.
@@ -123,7 +121,7 @@ func (r *meteredRead) prepareRead(rowCount int) (*filter.Filter, error) {
 	}
 	decoded, err := filter.Decode(op.Filter)
 	if err != nil {
-		return nil, errcode.Errorf(errcode.InvalidArgument, filterErrorPrefix+"%v", err)
+		return nil, errcode.Errorf(errcode.InvalidArgument, "decode filter: %v", err)
 	}
 	return decoded, decoded.CompileLargePrograms(&r.Meter)
 }

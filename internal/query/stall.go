@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
@@ -101,11 +100,8 @@ func callAroundStall[T any](
 // isAnswer reports whether every working node would return err for the same read.
 func isAnswer(err error) bool {
 	switch errcode.GetCode(err) {
-	case errcode.OK, errcode.NotFound, errcode.ReservationRequired:
+	case errcode.OK, errcode.NotFound, errcode.InvalidArgument, errcode.ReservationRequired:
 		return true
-	case errcode.InvalidArgument:
-		// The node that received the read has validated its filter. An earlier release has lower limits on patterns.
-		return !strings.Contains(err.Error(), filterErrorPrefix)
 	default:
 		return false
 	}

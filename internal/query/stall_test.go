@@ -67,18 +67,15 @@ func TestFurtherReaderOfAHotCollectionUsesTheOwnerInAStoreOutage(t *testing.T) {
 	})
 }
 
-func TestHedgeThatCannotDecodeTheFilterDoesNotEndTheRead(t *testing.T) {
-	for message, expectedCode := range map[string]errcode.Code{"decode filter: the pattern is too large": errcode.OK, "dimension mismatch": errcode.InvalidArgument} {
-		synctest.Test(t, func(t *testing.T) {
-			_, err := callWithHedge(t.Context(), newHedgePolicy(time.Millisecond), nil, new(routing.Node),
-				func(ctx context.Context) (bool, error) { return clock.SleepFor(ctx, time.Second), ctx.Err() },
-				func(context.Context) (bool, error) {
-					return false, errcode.Errorf(errcode.InvalidArgument, "%s", message)
-				})
-			requireCode(t, err, expectedCode)
-		})
-		if failsOver := isNodeFailure(errcode.Errorf(errcode.InvalidArgument, "%s", message)); failsOver != (expectedCode == errcode.OK) {
-			t.Errorf("message=%q has fails_over=%t", message, failsOver)
-		}
+func TestInvalidArgumentFromAHedgeEndsTheRead(t *testing.T) {
+	invalidArgument := errcode.Errorf(errcode.InvalidArgument, "dimension mismatch")
+	synctest.Test(t, func(t *testing.T) {
+		_, err := callWithHedge(t.Context(), newHedgePolicy(time.Millisecond), nil, new(routing.Node),
+			func(ctx context.Context) (bool, error) { return clock.SleepFor(ctx, time.Second), ctx.Err() },
+			func(context.Context) (bool, error) { return false, invalidArgument })
+		requireCode(t, err, errcode.InvalidArgument)
+	})
+	if isNodeFailure(invalidArgument) {
+		t.Error("errcode.InvalidArgument causes a failover")
 	}
 }

@@ -1,15 +1,9 @@
 package chaos
 
 import (
-	"fmt"
-	"math/rand/v2"
-	"net/http"
 	"slices"
 	"syscall"
 	"testing"
-
-	"github.com/nerola/logvec/internal/node/nodetest"
-	"github.com/nerola/logvec/internal/state/shard"
 )
 
 func startPreviousCluster(t *testing.T, compactorCount int, logFlags ...string) *cluster {
@@ -76,65 +70,6 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 		clients.upgradeNode(target, paths)
 	}
 	clients.finishUpgrade()
-}
-
-// addIndexedCollection returns once one flush has made a segment that is large enough for sign planes, the latest index format.
-// The returned function searches it from empty caches through every query node.
-func (c *cluster) addIndexedCollection(name string) (search func() error) {
-	const rowCount, batchSize, dimension = 20_000, 5000, 128
-	api, random := c.getAPI(c.queryNodes[0]), rand.New(rand.NewPCG(*seedFlag, 0))
-	path := api.GetOrCreateCollection(c.t, name)
-	ids, vectors := createRecords(0, rowCount)
-	for index := range vectors {
-		vectors[index] = make([]int, dimension)
-		for component := range dimension {
-			vectors[index][component] = 2*random.IntN(2) - 1 // Sign planes need equal norms.
-		}
-	}
-	restart := killNodes(c.compactors...)
-	for start := 0; start < rowCount; start += batchSize {
-		api.RequireSuccess(c.t, http.MethodPost, path+"/add", nodetest.Object{"ids": ids[start:][:batchSize], "embeddings": vectors[start:][:batchSize]}, nil)
-	}
-	restart()
-	c.waitUntil("every log is flushed", func() error {
-		infos, err := c.scanCollections()
-		if slices.ContainsFunc(infos, func(info shard.CollectionInfo) bool { return info.Manifest.CompactedOffset < info.HeadOffset }) {
-			return fmt.Errorf("collections=%+v", infos)
-		}
-		return err
-	})
-	return func() error {
-		c.emptyQueryCaches()
-		for _, queryNode := range c.queryNodes {
-			c.waitUntil(queryNode.name+" is ready", queryNode.checkReadiness)
-		}
-		for _, queryNode := range c.queryNodes {
-			var answer struct{ IDs [1][1]string }
-			_, err := c.getAPI(queryNode).SendRequest(c.t.Context(), http.MethodPost, path+"/query", nodetest.Object{"query_embeddings": vectors[:1], "n_results": 1}, &answer)
-			if err != nil {
-				return err
-			}
-			if answer.IDs[0][0] != ids[0] {
-				c.t.Fatalf("nearest id=%q through %s, expected %q", answer.IDs[0][0], queryNode, ids[0])
-			}
-		}
-		return nil
-	}
-}
-
-// TestUpgradeOrderKeepsEveryIndexReadable upgrades the compactor last, because 49a45f1 cannot open its indexes.
-func TestUpgradeOrderKeepsEveryIndexReadable(t *testing.T) {
-	c := startPreviousCluster(t, 1, "--flush-age=300ms", "--large-collection-bytes=128KiB")
-	var search func() error
-	for _, target := range slices.Concat(c.logNodes, c.queryNodes, c.compactors) {
-		if c.restartWithBinary(target, logvecPath); target == c.queryNodes[0] || target == c.compactors[0] {
-			search = c.addIndexedCollection("after-" + target.name)
-			requireNoError(t, search())
-		}
-	}
-	if c.restartWithBinary(c.queryNodes[0], *previousFlag); search() == nil {
-		t.Error("the previous release has searched the last segment, so that does not have the latest format")
-	}
 }
 
 func TestUpgradeAfterACrashLosesNoWrite(t *testing.T) {

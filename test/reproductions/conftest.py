@@ -2,8 +2,7 @@
 
 A script exits with 1 if it shows its bug, with 0 if the promise holds, and with 2 after a
 harness error. EX_UNAVAILABLE skips its test, with the last line of output as the reason.
-It takes the binary from LOGVEC_BINARY, that of a release from LOGVEC_RELEASE_PREFIX followed by
-the commit, and its first port from --port. --control omits the trigger.
+It takes the binary from LOGVEC_BINARY, and its first port from --port. --control omits the trigger.
 """
 
 import concurrent.futures

@@ -104,8 +104,6 @@ func (p *pendingCommand) prepareOrder(leader *leaderRoute, action logproto.Actio
 	}
 	if p.callerErr != nil {
 		order.Action = logproto.ActionWithdraw
-	} else if !leader.hasOrdering {
-		order.Key = 0
 	}
 }
 

@@ -33,8 +33,6 @@ type leaderRoute struct {
 	stamp logproto.Stamp
 	// receiveTime is a local time at which the leader's clock had reached stamp.Time.
 	receiveTime time.Time
-	// hasOrdering is logproto.Route.HasOrdering.
-	hasOrdering bool
 	// hasReceipts says that the leader has checked the client's receipt in stamp.Term, and issues new ones.
 	hasReceipts bool
 	// latestTime is the statemachine.Time of the latest reply in stamp.Term, or zero.
@@ -114,7 +112,7 @@ type probeResult struct {
 }
 
 func (p *probeResult) createLeaderRoute() *leaderRoute {
-	return &leaderRoute{path: p.path, stamp: p.route.Stamp, receiveTime: time.Now(), hasOrdering: p.route.HasOrdering, hasReceipts: p.route.Receipt.Term != 0}
+	return &leaderRoute{path: p.path, stamp: p.route.Stamp, receiveTime: time.Now(), hasReceipts: p.route.Receipt.Term != 0}
 }
 
 // probeUntil asks for the route of shard until a reply satisfies isAccepted or ctx ends. Each round
@@ -236,7 +234,7 @@ func (c *Client) decodeReply(shard statemachine.ShardID, leader *leaderRoute, re
 			header.Status = logproto.StatusNotLeader
 		}
 	case header.Status == logproto.StatusStaleEnvelope || time.Duration(header.Stamp.Time-leader.stamp.Time) > stampRefreshAge:
-		refreshed := &leaderRoute{path: leader.path, stamp: header.Stamp, receiveTime: time.Now(), hasOrdering: leader.hasOrdering, hasReceipts: leader.hasReceipts}
+		refreshed := &leaderRoute{path: leader.path, stamp: header.Stamp, receiveTime: time.Now(), hasReceipts: leader.hasReceipts}
 		if leader.relayAddress != "" && c.transport.IsReachable(leader.address) {
 			refreshed.relayAddress = ""
 		}

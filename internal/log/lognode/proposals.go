@@ -37,8 +37,6 @@ type proposal struct {
 	// stagedBody is nil, or command.Body as the followers at the rpc targets holders have it.
 	stagedBody *staging.Body
 	holders    []string
-	// converter is nil unless the client runs release 49a45f1, which sends no cluster ID as its ALPN protocol.
-	converter statemachine.ResultConverter
 
 	// leadership.mutex guards the fields below.
 
@@ -63,9 +61,6 @@ func (l *leadership) createReceipt(index statemachine.RaftIndex) logproto.Receip
 
 // sendResult is sendReply with the receipt, if the client has asked for it.
 func (p *proposal) sendResult(call *rpc.ServerCall, header logproto.ReplyHeader, payload []byte) {
-	if p.converter != nil && header.Status == logproto.StatusSucceeded {
-		payload = p.converter.ConvertResult(p.command.Kind, payload)
-	}
 	if !p.envelope.NeedsReceipt || p.receipt.Term == 0 {
 		sendReply(call, header, payload)
 		return
@@ -77,9 +72,6 @@ func (p *proposal) sendResult(call *rpc.ServerCall, header logproto.ReplyHeader,
 
 // submitProposal deduplicates an attempt, and starts the admission of a new command.
 func (l *leadership) submitProposal(attempt *proposal) {
-	if attempt.call.LacksProtocol() {
-		attempt.converter, _ = l.replica.getMachine(attempt.service).(statemachine.ResultConverter)
-	}
 	// The read lock spans both lookups: Apply records a result before the proposal leaves l.proposals.
 	l.replica.stateMutex.RLock()
 	recorded, isApplied := l.replica.results.findResult(getBucketNumber(attempt.envelope.FirstAttemptTime), attempt.envelope.ID)

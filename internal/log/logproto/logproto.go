@@ -137,7 +137,7 @@ type Envelope struct {
 	Deadline Stamp
 	// FirstAttemptTime selects the deduplication bucket. It is equal in all attempts that can have been appended.
 	FirstAttemptTime statemachine.Time
-	// Order is sent only if its Key is set, and only to a leader whose Route has HasOrdering.
+	// Order is sent only if its Key is set.
 	Order Order
 	// NeedsReceipt asks for StatusApplied. It is sent only to a leader whose Route has a Receipt.
 	NeedsReceipt bool
@@ -273,7 +273,7 @@ type Route struct {
 	LogNodes []string `cbor:"4,keyasint"`
 	// Leader is the address of the leader that the answering node follows, if any.
 	Leader string `cbor:"5,keyasint,omitempty"`
-	// HasOrdering says that the answering node implements Envelope.Order.
+	// HasOrdering is always true. A client of release 52382ff sends Envelope.Order only if it is.
 	HasOrdering bool `cbor:"6,keyasint,omitempty"`
 	// RelayedBytes grows while the answering node receives large replies from Leader, which it relays only when complete.
 	RelayedBytes int64 `cbor:"7,keyasint,omitempty"`

@@ -3,7 +3,6 @@ package rpc
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -35,9 +34,6 @@ type ServerCall struct {
 	hasContext    bool
 	reservedBytes int
 }
-
-// LacksProtocol reports whether the call arrived on a TLS connection without an ALPN protocol.
-func (c *ServerCall) LacksProtocol() bool { return c.connection != nil && c.connection.lacksProtocol }
 
 // StartContext returns a context that ends with the caller's deadline, cancellation or connection. The handler may
 // call it once, before it returns, and Reply must follow. It is not for one-way messages.
@@ -86,8 +82,6 @@ func (c *ServerCall) sendReply(mode sendMode, err error, parts ...[]byte) {
 
 type serverConnection struct {
 	queue *sendQueue
-	// lacksProtocol is set after a TLS handshake that negotiated no ALPN protocol.
-	lacksProtocol bool
 	// blockingCallCount is the number of running handlers of HandleBlocking.
 	blockingCallCount atomic.Int32
 	cancellations     cancellationTable
@@ -238,9 +232,6 @@ func (s *Server) serveConnection(socket net.Conn) {
 	})
 	if exchangePreambles(socket, time.Now().Add(handshakeTimeout)) != nil {
 		return
-	}
-	if secured, isTLS := socket.(interface{ ConnectionState() tls.ConnectionState }); isTLS {
-		connection.lacksProtocol = secured.ConnectionState().NegotiatedProtocol == ""
 	}
 	s.goroutines.Go(func() {
 		defer cancel()

@@ -20,8 +20,6 @@ type Client struct {
 	log      statemachine.Client
 	data     *shard.Client
 	deferred deferredIntents
-	// isUpgraded may be nil.
-	isUpgraded shard.UpgradeCheck
 	// These are nil in a client that only executes intents.
 	dimensions    *dimensionCache
 	largeRequests *overload.LimiterSet

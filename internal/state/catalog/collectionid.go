@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"context"
 	"encoding/binary"
 
 	"github.com/google/uuid"
@@ -25,14 +24,4 @@ func generateCollectionID(owner *tenant.Tenant) collection.ID {
 // which names no incarnation.
 func NamesOtherIncarnation(id collection.ID, owner *tenant.Tenant) bool {
 	return uuid.UUID(id).Version() == collectionIDVersion && binary.BigEndian.Uint32(id[12:])^binary.BigEndian.Uint32(id[:]) != uint32(owner.Incarnation)
-}
-
-// CheckIncarnation returns errcode.NotFound if the catalog has deleted owner, which precedes the reuse of its name.
-// It needs no other shard.
-func (c *Client) CheckIncarnation(ctx context.Context, owner *tenant.Tenant) error {
-	result, err := sendRequest(ctx, c.log.Read, c.selectShard(owner.Name), readTenantCollectionCount, newRequest(owner, ""))
-	if err != nil {
-		return err
-	}
-	return result.getError()
 }

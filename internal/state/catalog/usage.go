@@ -40,9 +40,6 @@ func (r *UpdateRequest) AddsStoredBytes(current *Collection) (_ bool, err error)
 	return updatedBytes > countAttributeBytes(len(current.Metadata), len(current.Configuration)), err
 }
 
-// SetUpgradeCheck lets CreateTenant reset a count while a replica is down. It precedes every other call.
-func (c *Client) SetUpgradeCheck(isUpgraded shard.UpgradeCheck) { c.isUpgraded = isUpgraded }
-
 // CreateTenant creates a tenant that inherits no usage from an earlier one of that name.
 func (c *Client) CreateTenant(ctx context.Context, tenants *tenant.Client, name string) error {
 	ctx, cancel := statemachine.LimitDeadline(ctx)
@@ -52,7 +49,7 @@ func (c *Client) CreateTenant(ctx context.Context, tenants *tenant.Client, name 
 			return false, err
 		}
 		return true, nil
-	}, c.isUpgraded)
+	})
 	if err != nil {
 		return errcode.Errorf(errcode.Unavailable, "the tenant was not created, because the usage under its name could not be read or reset: %v", err)
 	}

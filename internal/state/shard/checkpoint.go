@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -367,7 +366,6 @@ func (t *objectTable) loadDeletion(value []byte) error {
 
 // FinishLoad implements statemachine.Machine.
 func (m *machine) FinishLoad() error {
-	m.version4CreationTime = time.Now()
 	for _, object := range m.objects {
 		m.updateRewriteQueue(object)
 	}

@@ -68,10 +68,10 @@ const (
 	readHolds
 	readDueClassesInScope
 	readPurgeCandidates
-	// readResetSupport fails on a replica that does not know commandResetUsage.
+	// readResetSupport does nothing. Release 52382ff requires its success before it proposes commandResetUsage.
 	readResetSupport
-	readMinVersion4Age
-	readVersion4Page
+	_ // reserved: release 52382ff sends it, and tolerates errcode.InvalidArgument
+	_ // reserved likewise
 	readStoredBytes
 )
 
@@ -191,10 +191,6 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		return readControl(query, m.listPurgeCandidates)
 	case readResetSupport:
 		return statemachine.Reply{}, nil
-	case readMinVersion4Age:
-		return readControl(query, m.getMinVersion4Age)
-	case readVersion4Page:
-		return readControl(query, m.scanVersion4IDs)
 	case readUsage:
 		return readControl(query, m.getUsage)
 	case readStoredBytes:

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/slab"
@@ -20,9 +18,6 @@ type registry struct {
 	deletedDatabases map[collection.DatabaseID]struct{}
 	// locks holds the collections, databases and tenants whose deletion may be committed.
 	locks deletelock.Table
-	// version4CreationTime is when this replica last loaded a checkpoint or created a collection with an ID of version 4.
-	// It is not replicated, and no command reads it.
-	version4CreationTime time.Time
 	// logBytes is the size of all tails.
 	logBytes uint64
 	changes  *changeSet
@@ -125,7 +120,6 @@ func (r *registry) createCollection(spec CollectionSpec, _ statemachine.Time) (e
 	}
 	c := r.collections.insertCollection(reference.ID, database)
 	c.space = spec.Space
-	r.recordCreationTime(reference.ID)
 	r.markCollection(c)
 	return empty{}, nil
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -56,12 +55,9 @@ func (r *registry) resetUsage(request usageReset, _ statemachine.Time) (empty, e
 	return empty{}, nil
 }
 
-// UpgradeCheck reports whether every replica of a shard, running or not, is known to have commandResetUsage.
-type UpgradeCheck func(context.Context, statemachine.ShardID) bool
-
 // ResetOrphanedUsage removes the count of written records that a deletion or a restore by an earlier release has left
-// under tenantName. isNameFree must be a linearizable read that waits for an unfinished deletion. isUpgraded may be nil.
-func (c *Client) ResetOrphanedUsage(ctx context.Context, tenantName string, isNameFree func() (bool, error), isUpgraded UpgradeCheck) error {
+// under tenantName. isNameFree must be a linearizable read that waits for an unfinished deletion.
+func (c *Client) ResetOrphanedUsage(ctx context.Context, tenantName string, isNameFree func() (bool, error)) error {
 	return c.callEveryShard(func(shardID statemachine.ShardID) error {
 		// The first count may be that of a tenant whose deletion ends before isNameFree returns.
 		var usage Usage
@@ -74,17 +70,7 @@ func (c *Client) ResetOrphanedUsage(ctx context.Context, tenantName string, isNa
 				return err
 			}
 		}
-		// A replica of an earlier release would ignore the command, and diverge.
-		if reader, hasReplicas := c.log.(replicaReader); hasReplicas && (isUpgraded == nil || !isUpgraded(ctx, shardID)) {
-			if err := reader.ReadEveryReplica(ctx, getAddress(shardID, readResetSupport), nil); err != nil {
-				return fmt.Errorf("every replica of shard=%d must be upgraded: %w", shardID, err)
-			}
-		}
 		_, err := callControl[empty](ctx, c.log.Propose, shardID, commandResetUsage, usageReset{tenantName, usage.RecordsWritten})
 		return err
 	})
-}
-
-type replicaReader interface {
-	ReadEveryReplica(ctx context.Context, address statemachine.Address, body []byte) error
 }

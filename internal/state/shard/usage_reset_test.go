@@ -8,30 +8,13 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-type logWithOldReplica struct{ statemachine.Client }
-
-func (logWithOldReplica) ReadEveryReplica(context.Context, statemachine.Address, []byte) error {
-	return errcode.Errorf(errcode.InvalidArgument, "unknown collections read")
-}
-
-func TestUsageIsNotResetBesideAnOldReplica(t *testing.T) {
-	runWithFixture(t, Config{}, func(f *fixture) {
-		f.appendRecords(f.createCollection(1, "acme"), 1)
-		entryCount := f.cluster.GetEntryCount()
-		err := NewClient(logWithOldReplica{f.cluster}).ResetOrphanedUsage(f.Context(), "acme", func() (bool, error) { return true, nil }, nil)
-		if err == nil || f.cluster.GetEntryCount() != entryCount {
-			f.Errorf("error = %v with new_entry_count=%d, expected an error and no entry", err, f.cluster.GetEntryCount()-entryCount)
-		}
-	})
-}
-
-func TestCreationThatRacesDeletionNeedsNoUpgradedReplica(t *testing.T) {
+func TestCreationThatRacesDeletionSucceeds(t *testing.T) {
 	runWithFixture(t, Config{}, func(f *fixture) {
 		f.appendRecords(f.createCollection(1, "acme"), 1)
 		finishDeletion := func() (bool, error) {
-			return true, NewClient(f.cluster).ResetOrphanedUsage(f.Context(), "acme", func() (bool, error) { return true, nil }, nil)
+			return true, NewClient(f.cluster).ResetOrphanedUsage(f.Context(), "acme", func() (bool, error) { return true, nil })
 		}
-		if err := NewClient(logWithOldReplica{f.cluster}).ResetOrphanedUsage(f.Context(), "acme", finishDeletion, nil); err != nil {
+		if err := NewClient(f.cluster).ResetOrphanedUsage(f.Context(), "acme", finishDeletion); err != nil {
 			f.Errorf("error = %v, expected none", err)
 		}
 	})
@@ -49,7 +32,7 @@ func (l unreadableLog) ReadHint(ctx context.Context, address statemachine.Addres
 
 func TestUnreadableUsageDoesNotCountAsZero(t *testing.T) {
 	runWithFixture(t, Config{}, func(f *fixture) {
-		if NewClient(unreadableLog{f.cluster}).ResetOrphanedUsage(f.Context(), "acme", func() (bool, error) { return true, nil }, nil) == nil {
+		if NewClient(unreadableLog{f.cluster}).ResetOrphanedUsage(f.Context(), "acme", func() (bool, error) { return true, nil }) == nil {
 			f.Errorf("expected the error of the unavailable shard")
 		}
 	})

@@ -5,10 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -17,8 +14,6 @@ const (
 	usageBatchInterval = 50 * time.Millisecond
 	// maxUsageBatchLength bounds a request at about 128 KiB of tenant names.
 	maxUsageBatchLength = 256
-	// maxSingleUsageReads bounds the concurrent reads per shard whose leader lacks readStoredBytes.
-	maxSingleUsageReads = 4
 )
 
 // usageBatcher groups the concurrent calls of GetStoredBytesByShard. The zero value is ready.
@@ -27,8 +22,7 @@ type usageBatcher struct {
 	// openBatch has not been sent, and is not full. It may be nil.
 	openBatch *usageBatch
 	// sendTime belongs to the newest batch.
-	sendTime        time.Time
-	singleReadSlots []*semaphore.Weighted // by shard ID - 1
+	sendTime time.Time
 }
 
 type usageBatch struct {
@@ -91,34 +85,11 @@ func (b *usageBatcher) closeBatch(batch *usageBatch) {
 	}
 }
 
-func (b *usageBatcher) getSingleReadSlots(shardID statemachine.ShardID) *semaphore.Weighted {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for len(b.singleReadSlots) < int(shardID) {
-		b.singleReadSlots = append(b.singleReadSlots, semaphore.NewWeighted(maxSingleUsageReads))
-	}
-	return b.singleReadSlots[shardID-1]
-}
-
-// readShardBytes returns the stored bytes of tenantNames, up to the first that could not be read.
-func (c *Client) readShardBytes(ctx context.Context, shardID statemachine.ShardID, tenantNames []string) (byteCounts []uint64) {
-	if results, err := callControl[[]uint64](ctx, c.log.Read, shardID, readStoredBytes, tenantNames); err == nil {
-		return results
-	} else if errcode.GetCode(err) != errcode.InvalidArgument {
+// readShardBytes returns the stored bytes of tenantNames, or nil if the shard did not answer.
+func (c *Client) readShardBytes(ctx context.Context, shardID statemachine.ShardID, tenantNames []string) []uint64 {
+	byteCounts, err := callControl[[]uint64](ctx, c.log.Read, shardID, readStoredBytes, tenantNames)
+	if err != nil {
 		return nil
-	}
-	// The leader runs a release without readStoredBytes.
-	slots := c.usageBatcher.getSingleReadSlots(shardID)
-	if slots.Acquire(ctx, 1) != nil {
-		return nil
-	}
-	defer slots.Release(1)
-	for _, tenantName := range tenantNames {
-		usage, err := c.GetShardUsage(ctx, shardID, tenantName)
-		if err != nil {
-			break
-		}
-		byteCounts = append(byteCounts, usage.StoredBytes)
 	}
 	return byteCounts
 }

@@ -55,15 +55,3 @@ func TestConcurrentMeasurementsShareReads(t *testing.T) {
 		}
 	})
 }
-
-func TestMeasurementsSucceedOnALeaderWithoutBatchedReads(t *testing.T) {
-	runWithFixture(t, Config{}, func(f *fixture) {
-		f.cluster.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
-			if !isCommand && address.Kind == readStoredBytes {
-				return nil, errcode.Errorf(errcode.InvalidArgument, "unknown collections read: kind=%d", address.Kind)
-			}
-			return execute()
-		})
-		f.measureConcurrently(20)
-	})
-}

@@ -32,16 +32,6 @@ def get_binary():
     return os.environ["LOGVEC_BINARY"]
 
 
-def get_release_binary(commit):
-    """Returns the binary of a released commit, or skips the script."""
-    path = os.environ.get("LOGVEC_RELEASE_PREFIX", "logvec-") + commit
-    if not (binary := shutil.which(path)):
-        raise MissingPrerequisiteError(
-            f"the release binary {path} is missing; `make test-reproductions` builds it from the Git history"
-        )
-    return binary
-
-
 def create_environment(**variables):
     environment = {
         key: value for key, value in os.environ.items() if not key.startswith("LOGVEC_")
