@@ -19,7 +19,7 @@ JOBS ?= $(shell expr $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) / 8 + 1)
 OUTPUT_SYNC := $(if $(filter output-sync,$(.FEATURES)),--output-sync=target)
 # Go disables cgo, which the race detector needs, if it finds no C compiler.
 RACE ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
-# Go 1.26's race detector crashes when two threads fire timers of one synctest bubble (journal/simulation.md).
+# Go 1.26's race detector crashes when two threads fire timers of one synctest bubble (journal/decisions/simulation.md).
 RACE_TOOLCHAIN ?= go1.27.3
 # The real-time stages have wall-clock timeouts, so they run after the stages that saturate every core. In each
 # list, the longest stages come first.

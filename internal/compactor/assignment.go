@@ -45,7 +45,7 @@ func FollowMap(name string, shardCount int, getMap func() *placement.Map) func()
 	}
 }
 
-// assignScopes returns nil if m does not list the compactor name. See journal/compaction-placement.md.
+// assignScopes returns nil if m does not list the compactor name. See journal/decisions/compaction-placement.md.
 //
 //   - The compactor on a shard's leading machine runs its jobs, and the one on the next replica's machine takes overdue ones.
 //     Without either, a few compactors share the shard.

@@ -83,7 +83,7 @@ type Config struct {
 	// alone. The default is flushMemoryBytesPerSlot for each job that may run.
 	FlushMemoryBytes int64
 	// MergeRate, if not 0, limits the output of pack merges to this many bytes per second. It is off because SharesMachine
-	// derives a rate from the load, and a compactor with its own cores should use them (journal/compaction-placement.md).
+	// derives a rate from the load, and a compactor with its own cores should use them (journal/decisions/compaction-placement.md).
 	MergeRate int64
 	// PollInterval overrides the poll interval that each shard suggests.
 	PollInterval time.Duration

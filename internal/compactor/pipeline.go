@@ -14,7 +14,7 @@ import (
 
 // Indexed flushes of consecutive ranges build in parallel, so each must resolve its operations against the
 // uncommitted ranges before it. A shard gives such a flush only to the compactor that holds those ranges
-// in memory, and the log is therefore read once (journal/bulk-flushes.md).
+// in memory, and the log is therefore read once (journal/decisions/bulk-flushes.md).
 
 const (
 	// flushMemoryBytesPerSlot holds a flush of mostly vectors at a fifth of the default backlog limit.

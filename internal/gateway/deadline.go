@@ -7,7 +7,7 @@ import (
 )
 
 // deadlineDivisor makes a deadline at most a thousandth of its timeout early. In return, requests share
-// timers: creating and stopping three per request took 2% of a busy cluster's CPU (journal/hot-path.md).
+// timers: creating and stopping three per request took 2% of a busy cluster's CPU (journal/decisions/hot-path.md).
 const deadlineDivisor = 1000
 
 // sharedDeadlines gives the requests that start at nearly the same time one context.

@@ -9,7 +9,7 @@ import (
 
 // processorsPerHandshake limits TLS handshakes to a quarter of the processors. A handshake precedes
 // authentication, so no quota covers it, and it costs as much CPU as many queries. Without the limit, requests
-// on established connections wait in the scheduler behind a burst of handshakes (journal/tenant-limits.md).
+// on established connections wait in the scheduler behind a burst of handshakes (journal/decisions/tenant-limits.md).
 const processorsPerHandshake = 4
 
 // handshakeSocket holds a handshake slot from the end of a read until the next read or write, so a client

@@ -10,7 +10,7 @@ import (
 // handshakeQueue is a semaphore whose order keeps one client's burst of connections from delaying the others'.
 // No tenant is known before a handshake, so it serves source addresses round-robin. Within a source, which may be
 // a load balancer, handshakes in progress come first. New ones are taken alternately from both ends: a connection
-// that follows a burst does not wait for it, and none starves (journal/tenant-limits.md).
+// that follows a burst does not wait for it, and none starves (journal/decisions/tenant-limits.md).
 //
 // A connection has at most one waiter, so MaxConnections bounds the queue.
 type handshakeQueue struct {

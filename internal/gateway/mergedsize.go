@@ -12,7 +12,7 @@ import (
 
 // checkMergedSizes rejects an upsert or update that would change a record's metadata, and leave it above
 // record.MaxMetadataBytes without shrinking it. It reads the records, so the shard requires it only for a
-// collection in which compaction has found such a record. See journal/record-growth.md.
+// collection in which compaction has found such a record. See journal/decisions/record-growth.md.
 func (g *Gateway) checkMergedSizes(ctx context.Context, reference collection.Reference, encodedBatch []byte) error {
 	batch, _, err := record.ReadBatch(encodedBatch)
 	if err != nil {

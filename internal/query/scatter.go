@@ -22,7 +22,7 @@ import (
 
 const (
 	// A coordinator runs scatterCapacity searches. Partitions then rarely refuse one for a full scan queue, which
-	// under overload would discard the work of all other partitions (journal/full-load.md).
+	// under overload would discard the work of all other partitions (journal/measurements/full-load.md).
 	scatterCapacity       = 256
 	maxScatterQueueLength = 256
 	// assignmentTimeout covers a measurement, a heartbeat and a plan.

@@ -59,7 +59,7 @@ type Config struct {
 	Scheduling overload.Config
 	// MaxLoadCount bounds the concurrent loads of small collections from the object store, and separately
 	// from the disk cache. The default, 24 per core, sustains about 600 loads per second and core at the latency of
-	// S3, and leaves most of the CPU and the network to warm queries (journal/cold-loads.md).
+	// S3, and leaves most of the CPU and the network to warm queries (journal/decisions/cold-loads.md).
 	MaxLoadCount int
 	// PrefetchRate bounds the views loaded per second because of hints. The default is 2,000.
 	PrefetchRate int
@@ -67,7 +67,7 @@ type Config struct {
 	// takes about a tenth of the CPU.
 	FillRate int64
 	// DisableFill caches only the segments that queries have read. It saves the fill's GETs and CPU, and is off because every
-	// first query is then cold. Use it for a disk cache much smaller than the data (journal/cache-fill.md).
+	// first query is then cold. Use it for a disk cache much smaller than the data (journal/decisions/cache-fill.md).
 	DisableFill bool
 	// HotReadRate is the reads per second of one collection above which it spreads to another node. The default is 2,000.
 	HotReadRate int

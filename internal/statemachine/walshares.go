@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// The thresholds are values of LogStatus.DiskUsage. See journal/backpressure.md.
+// The thresholds are values of LogStatus.DiskUsage. See journal/decisions/backpressure.md.
 const (
 	// From SharedDiskUsage on, a tenant may write a share of the free space per shareInterval.
 	SharedDiskUsage = 0.7

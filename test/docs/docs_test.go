@@ -18,7 +18,7 @@ var (
 	linkPattern        = regexp.MustCompile(`\]\(([^):\s]+)\)`)
 	headingPattern     = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	punctuationPattern = regexp.MustCompile(`[^\w -]`)
-	pagePathPattern    = regexp.MustCompile(`\b(?:docs|journal)/[\w-]+\.md\b`)
+	pagePathPattern    = regexp.MustCompile(`\b(?:docs|journal)/[\w/-]+\.md\b`)
 	testNamePattern    = regexp.MustCompile(`(?:\b[a-z0-9]+\.)?\b(?:Test|Fuzz|Benchmark)[A-Z]\w*`)
 	testFuncPattern    = regexp.MustCompile(`(?m)^func ((?:Test|Fuzz|Benchmark)\w+)\(`)
 	makeTargetPattern  = regexp.MustCompile("(?m)(?:^|`)make ([a-z][\\w-]*)")
@@ -69,6 +69,16 @@ func TestRelativeLinksResolve(t *testing.T) {
 			} else if anchor != "" && !slices.Contains(listAnchors(pages[targetPath]), anchor) {
 				t.Errorf("%s: link=%s names no heading", pagePath, match[1])
 			}
+		}
+	}
+}
+
+func TestJournalIndexListsEveryEntry(t *testing.T) {
+	pages := readFiles(t, ".md")
+	for pagePath := range pages {
+		entryPath, isEntry := strings.CutPrefix(pagePath, "journal/")
+		if isEntry && entryPath != "README.md" && !strings.Contains(pages["journal/README.md"], "]("+entryPath+")") {
+			t.Errorf("journal/README.md has no link to %s", entryPath)
 		}
 	}
 }

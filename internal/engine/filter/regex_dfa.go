@@ -29,7 +29,7 @@ const (
 const endOfText rune = -1
 
 // lazyDFA caches the steps of an nfaSimulation, so that most bytes cost one table lookup
-// (journal/route-timings.md). It is not safe for concurrent use.
+// (journal/measurements/route-timings.md). It is not safe for concurrent use.
 type lazyDFA struct {
 	simulation nfaSimulation
 	// A key is the class of the previous rune, followed by the ascending instruction indexes.

@@ -22,7 +22,7 @@ const (
 	minPartitionedRowCount = 16384
 	// maxPartitionedNormRatio: an inner-product index has one list if a sampled norm exceeds the median by
 	// this factor. The few longest rows answer most queries, and a centroid among them is so far from
-	// every query that one row's quantization error would hide it from all (journal/search-ivf.md).
+	// every query that one row's quantization error would hide it from all (journal/decisions/search-ivf.md).
 	maxPartitionedNormRatio = 3
 	// maxListCount bounds the assignment cost, which is about 6 ns per row and list at 384 dimensions.
 	maxListCount           = 1024

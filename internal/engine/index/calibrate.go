@@ -8,7 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/vector"
 )
 
-// See journal/search-ivf.md for the measurements behind these constants.
+// See journal/decisions/search-ivf.md for the measurements behind these constants.
 const (
 	calibrationQueryCount = 256
 	// calibratedListRecall is the share of true neighbours that must lie in the probed lists.

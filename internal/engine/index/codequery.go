@@ -8,7 +8,7 @@ import (
 )
 
 // The error model. For a Gaussian residual, the standard deviation of the estimated score is the row's
-// scale times |query - centroid| times one of the first two constants. See journal/search-cascade.md.
+// scale times |query - centroid| times one of the first two constants. See journal/decisions/search-cascade.md.
 const (
 	signErrorFactor   = 0.603
 	nibbleErrorFactor = 0.323

@@ -8,7 +8,7 @@ import (
 )
 
 // The rows of an index with sign planes have nearly equal norms and biases, so a threshold on the distance is one on the
-// cosine of the query and the residual. See journal/sign-planes.md.
+// cosine of the query and the residual. See journal/decisions/sign-planes.md.
 const (
 	// planeUnitRowCount rows form a work unit of about 60 us, which reads 8 KiB of each plane.
 	planeUnitRowCount = 1 << 16

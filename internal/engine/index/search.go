@@ -57,7 +57,7 @@ type Query struct {
 	// Count is the number of results.
 	Count int
 	// Exact computes the float32 distance of every allowed row. It gives recall 1 at 8 or more times the
-	// cost on a large part, so it is meant for measuring recall (journal/search-cascade.md).
+	// cost on a large part, so it is meant for measuring recall (journal/decisions/search-cascade.md).
 	Exact bool
 	// Prefetch, if not nil, is called with the rows of a rerank before their FetchFuncs run in turn, so that
 	// it can read them in parallel. Only PartIndex and Row are set.

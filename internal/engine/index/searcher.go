@@ -27,7 +27,7 @@ type SearcherConfig struct {
 // for a fixed pool of workers. A nil or closed Searcher runs everything on the calling goroutine.
 //
 // Only as many workers run as keep the units on schedule. More would finish sooner, but with fewer queries
-// per pass, and so at a higher cost per query (journal/scan-scheduler.md).
+// per pass, and so at a higher cost per query (journal/decisions/scan-scheduler.md).
 type Searcher struct {
 	workers   sync.WaitGroup
 	startTime time.Time

@@ -6,7 +6,7 @@ import (
 )
 
 // slotAllocator lets a Set reuse the storage of dead rows, so that an overwrite allocates nothing and a rewrite
-// copies no vector (journal/small-views.md).
+// copies no vector (journal/decisions/small-views.md).
 //
 // Invariant: each slot below slotCount belongs to exactly one unreleased row, or is in freeSlots or in retiredSlots.
 type slotAllocator struct {

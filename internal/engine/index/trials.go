@@ -11,7 +11,7 @@ const (
 )
 
 // TrialHistory remembers that IVF lists did not prune the recent segments of one collection. The k-means trial is a fifth of
-// the cost of compacting such vectors, and a skipped one costs only search time (journal/bulk-flushes.md). The zero value is
+// the cost of compacting such vectors, and a skipped one costs only search time (journal/decisions/bulk-flushes.md). The zero value is
 // empty, and nil remembers nothing. It is safe for concurrent use.
 type TrialHistory struct {
 	mutex sync.Mutex // guards the fields below

@@ -9,7 +9,7 @@ import (
 
 // minCombinedRowBytes is the inherited size from which consecutive merges into one row are combined. Each
 // merge copies the row, so without this a small request that repeats one ID would cost its record count
-// times the size of the row. For a smaller row, they are combined once the group has written it. See journal/record-growth.md.
+// times the size of the row. For a smaller row, they are combined once the group has written it. See journal/decisions/record-growth.md.
 const minCombinedRowBytes = 4 << 10
 
 // maxCombinedMetadataBytes bounds the metadata that a compaction combines at once. It shares each operand, so a

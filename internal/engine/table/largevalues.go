@@ -18,7 +18,7 @@ import (
 
 // A value of minLargeValueBytes or more lies outside its memtable's arena. A merge that inherits it shares it, and so
 // does one that inherits a wide vector from a segment. The memory of an update is therefore its own size plus a bounded
-// amount per row. See journal/record-growth.md.
+// amount per row. See journal/decisions/record-growth.md.
 const minLargeValueBytes = 1 << 10
 
 // largeValue is one value of one memtable row.

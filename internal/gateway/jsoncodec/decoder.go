@@ -2,7 +2,7 @@
 //
 // The decoder accepts exactly RFC 8259 with valid UTF-8 and paired surrogates. Its errors name the
 // path of the offending value. General tokenizers spend most of a query's CPU budget on its vector:
-// see journal/http-and-json.md.
+// see journal/decisions/http-and-json.md.
 package jsoncodec
 
 import (

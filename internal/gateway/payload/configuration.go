@@ -129,7 +129,7 @@ func (s *indexSettings) hasOnlyDefaults() bool {
 // combineSettings returns the settings of a new collection. fromSchema is nil without a schema.
 //
 // The Python client adds the space l2 and its default embedding function to the configuration by itself, so
-// neither may override a value that the caller chose elsewhere (journal/collection-settings.md).
+// neither may override a value that the caller chose elsewhere (journal/decisions/collection-settings.md).
 func combineSettings(fromMetadata, fromConfiguration, fromSchema *indexSettings) (settings indexSettings, err error) {
 	settings = defaultSettings
 	settings.applyOverrides(fromMetadata)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// followerConnectionCount connections carried twice as much as one between two VMs (journal/bulk-load-latency.md).
+	// followerConnectionCount connections carried twice as much as one between two VMs (journal/measurements/bulk-load-latency.md).
 	followerConnectionCount = 4
 	// followerTimeout is what a paused follower adds to a read, once per silentFollowerDelay.
 	followerTimeout     = time.Second

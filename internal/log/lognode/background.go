@@ -22,7 +22,7 @@ const (
 
 // backgroundPacer spreads the log reads of compactors over time. Busy collections become due together,
 // and reading them at full speed takes the CPU of this node, the compactors and the object store for
-// seconds, which sets the p99 of all requests (journal/hot-path.md).
+// seconds, which sets the p99 of all requests (journal/decisions/hot-path.md).
 type backgroundPacer struct {
 	requestCount, commandBytes atomic.Int64 // since windowStartTime
 

@@ -41,7 +41,7 @@ import (
 const handoverTimeout = 3 * time.Second
 
 // DefaultBatchInterval trades latency for fewer frames and syncs. Twice as much saved a tenth of the CPU at the full rate, and added
-// 4 ms to the median (journal/cells-on-separate-machines.md).
+// 4 ms to the median (journal/measurements/cells-on-separate-machines.md).
 const DefaultBatchInterval = 4 * time.Millisecond
 
 // Config configures a Node. Name, Address, Directory, Network, ObjectStore and either InitialCluster or Seeds are required.

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A frame or a sync costs far more CPU than the entries in it (journal/raft-batching.md). So a node has one batch in
+// A frame or a sync costs far more CPU than the entries in it (journal/decisions/raft-batching.md). So a node has one batch in
 // flight, with the proposals and read rounds of all its groups, and the next batch takes whatever queued meanwhile. A
 // request on an idle node never waits, and batches grow with the latency of the network, the disks and the scheduler.
 

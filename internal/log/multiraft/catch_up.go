@@ -10,7 +10,7 @@ import (
 )
 
 // No request waits for a snapshot, or for an append of committed entries. At the speed of the link they would fill its
-// queue for seconds, so a busy node paces them (journal/transport.md).
+// queue for seconds, so a busy node paces them (journal/decisions/transport.md).
 
 const (
 	// They get minCatchUpRate bytes per second plus catchUpShare of what the node proposes. A lagging follower also gets

@@ -103,7 +103,7 @@ func openCheckpointStore(ctx context.Context, baseFS vfs.FS, path string, logger
 		FS: store.fs, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
 		MemTableSize: 16 << 20, CacheSize: 4 << 20, DisableTableStats: true,
 		// Every checkpoint adds a sublevel, and each compaction of level 0 rewrites the level below it. The store is
-		// only scanned, at a start or for a snapshot, so many sublevels cost little (journal/many-collections-memory.md).
+		// only scanned, at a start or for a snapshot, so many sublevels cost little (journal/decisions/many-collections-memory.md).
 		L0CompactionThreshold: 48, L0StopWritesThreshold: 1000,
 		Logger: pebbleLogger{libraryLogger{logger}, fail},
 		EventListener: &pebble.EventListener{

@@ -8,7 +8,7 @@ import (
 )
 
 // The rules in this file only drop messages or start pre-votes, so they cannot violate Raft's safety.
-// They make an election succeed in its first round (journal/raft-failover.md).
+// They make an election succeed in its first round (journal/decisions/raft-failover.md).
 
 // preVoteRetryTicks is short, because a pre-vote changes no state and waits for no sync.
 const preVoteRetryTicks = 2 * heartbeatTicks

@@ -11,7 +11,7 @@ import (
 
 // A rollback to some instant cannot be told from a crash at that instant, so every start assumes that the disk
 // has lost acknowledgements and votes. This file is the rule that makes such a replica safe
-// (journal/restart-rule.md). It holds while at most a minority of each configuration has damaged disks.
+// (journal/decisions/restart-rule.md). It holds while at most a minority of each configuration has damaged disks.
 //
 //  1. A replica that is loaded from disk is unconfirmed: it neither sends nor handles Raft messages.
 //  2. It polls every other member, learners too, of the newest committed configuration that it hears of.

@@ -2,7 +2,7 @@
 //
 // A client first stages a body in the memory of every replica, and then proposes it by reference. The Raft entry holds
 // the whole body as usual, but the message that carries it to a follower omits the bytes that the follower has. The
-// follower restores the message before Raft sees it. See journal/bulk-load-links.md.
+// follower restores the message before Raft sees it. See journal/measurements/bulk-load-links.md.
 //
 // Invariant: a message arrives with exactly the bytes that were sent, or is lost. Raft repeats a lost one, and a
 // body is omitted at most once per follower, so the repetition is complete.

@@ -19,7 +19,7 @@ const (
 	// enough to zero a spare file.
 	preallocationBatchCount = 64
 	// maxPreallocationBatchBytes is the mean batch size above which zeroing a file costs more CPU than growing it, besides
-	// doubling the bytes written (journal/wal-and-recovery.md).
+	// doubling the bytes written (journal/decisions/wal-and-recovery.md).
 	maxPreallocationBatchBytes = 256 << 10
 	// MaxSpareCount bounds the files that wait for reuse. They are not listed by GetFiles.
 	MaxSpareCount = 2

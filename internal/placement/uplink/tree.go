@@ -1,5 +1,5 @@
 // Package uplink carries the periodic reads of the system shard through a tree of cells, so that no node's connections
-// or messages grow with the cluster (journal/uplink-tree.md).
+// or messages grow with the cluster (journal/decisions/uplink-tree.md).
 //
 // The leader of a cell's lowest shard aggregates the requests of that cell and of its child cells. Requests are addressed
 // to that shard, so elections replace a failed aggregator. The root is the system shard. A parent has a lower shard

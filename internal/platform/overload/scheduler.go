@@ -4,7 +4,7 @@
 // tenant that has the least. A Request holds its admission and its memory. A Meter charges the CPU time of
 // one computation, and a Limiter counts work that runs elsewhere.
 // The only signal of overload is the delay of runnable goroutines, so waiting for a disk or a
-// network never causes a refusal. See journal/tenant-scheduling.md.
+// network never causes a refusal. See journal/decisions/tenant-scheduling.md.
 //
 // Invariants:
 //  1. Computations longer than one quantum yield after every quantum. One tenant's occupy at most half of the

@@ -9,10 +9,10 @@ import (
 
 const (
 	// minHeapGrowthBytes is the least allocation between two collections. With Go's default, a node with
-	// a small heap collects after every few MiB. See journal/runtime-settings.md.
+	// a small heap collects after every few MiB. See journal/decisions/runtime-settings.md.
 	minHeapGrowthBytes = 256 << 20
 	// A collection's cost follows the part of the heap that has pointers. A heap of mostly vectors therefore grows only
-	// by growthPerPointerByte times that part, and at least by minGrowthPercent (journal/query-memory.md).
+	// by growthPerPointerByte times that part, and at least by minGrowthPercent (journal/decisions/query-memory.md).
 	growthPerPointerByte = 20
 	minGrowthPercent     = 10
 	// runtimeMinHeapBytes is the heap size from which the runtime derives its smallest goal.

@@ -15,7 +15,7 @@ const hugePageModePath = "/sys/kernel/mm/transparent_hugepage/enabled"
 // adviseHugePages makes the first heapBytes of the Go heap use transparent huge pages, on a kernel that
 // gives them only on request. The runtime never requests them, and maps new arenas without the flag, so
 // this maps the address range once, without touching it, and frees it. The allocator prefers low
-// addresses, and releasing memory keeps the flag. See journal/hot-path.md.
+// addresses, and releasing memory keeps the flag. See journal/decisions/hot-path.md.
 func adviseHugePages(heapBytes int64) {
 	mode, _ := os.ReadFile(hugePageModePath) // An unreadable file selects no mode.
 	if !strings.Contains(string(mode), "[madvise]") || !canMapBytes(heapBytes+heapBytes/4) {

@@ -18,7 +18,7 @@ import (
 )
 
 // poller reports the readiness of its sockets in batches. The runtime's poller wakes a thread for every arriving
-// packet, which on a node with idle cores costs more than the request (journal/hot-path.md).
+// packet, which on a node with idle cores costs more than the request (journal/decisions/hot-path.md).
 //
 // The sockets are in an epoll instance that the runtime does not see. The runtime waits for a second instance, in which
 // either the first one or a timer is enabled.

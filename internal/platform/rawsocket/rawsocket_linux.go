@@ -15,7 +15,7 @@ import (
 const maxCallBytes = 256 << 10
 
 // minAcknowledgedBurstBytes is the size from which a reader acknowledges at once when it has emptied the socket. The
-// sender of a large message may be waiting for that, and the kernel delays it by 40 ms (journal/bulk-load-latency.md).
+// sender of a large message may be waiting for that, and the kernel delays it by 40 ms (journal/measurements/bulk-load-latency.md).
 const minAcknowledgedBurstBytes = 16 << 10
 
 // Wrap returns a connection with the behavior of socket. It returns socket itself unless that is TCP.

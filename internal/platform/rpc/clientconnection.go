@@ -19,7 +19,7 @@ import (
 const silentCheckLimit = 5
 
 // A connection with busyCallCount unanswered calls writes once per busyWriteInterval. Each write costs about
-// 25 µs of CPU in the two kernels and schedulers, whatever it carries (journal/hot-path.md).
+// 25 µs of CPU in the two kernels and schedulers, whatever it carries (journal/decisions/hot-path.md).
 const (
 	busyCallCount     = 8
 	busyWriteInterval = time.Millisecond

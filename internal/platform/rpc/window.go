@@ -3,7 +3,7 @@ package rpc
 import "io"
 
 // TCP sends a large message as one burst, which queues in the network in front of the small messages of all other
-// connections. A client for large messages therefore bounds its bytes in flight (journal/transfer-pacing.md).
+// connections. A client for large messages therefore bounds its bytes in flight (journal/decisions/transfer-pacing.md).
 const (
 	// minSendBufferBytes, which Linux doubles, carries 130 MB/s at a round trip of 1 ms.
 	minSendBufferBytes = 64 << 10

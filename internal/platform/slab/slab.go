@@ -1,5 +1,5 @@
 // Package slab stores millions of short byte strings in a few large allocations, and names them by handles
-// without pointers. The garbage collector's work then does not grow with their number (journal/many-collections-memory.md).
+// without pointers. The garbage collector's work then does not grow with their number (journal/decisions/many-collections-memory.md).
 package slab
 
 import "bytes"

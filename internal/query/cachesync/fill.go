@@ -18,7 +18,7 @@ import (
 
 const (
 	// windowBytes bounds the bytes in flight, so that the fill slows down on a congested network instead of queueing
-	// in front of barriers. It sustains about 100 MiB/s with the latency of S3 (journal/cache-fill.md).
+	// in front of barriers. It sustains about 100 MiB/s with the latency of S3 (journal/decisions/cache-fill.md).
 	windowBytes = 2 * collection.MaxRunBytes
 	// maxGapBytes is read and discarded instead of starting another GET. It is small, because the gaps belong to
 	// other nodes, which read them too.

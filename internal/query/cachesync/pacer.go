@@ -25,7 +25,7 @@ const (
 )
 
 // Pacer limits the byte rate of the fill, and lowers it while warm queries are slow. Their latency is the one signal that
-// covers a saturated CPU, network and disk (journal/cache-fill.md). It is safe for concurrent use.
+// covers a saturated CPU, network and disk (journal/decisions/cache-fill.md). It is safe for concurrent use.
 type Pacer struct {
 	maxRate               rate.Limit
 	limiter               *rate.Limiter

@@ -2,7 +2,7 @@
 //
 // A delete reads its matches, and appends them on the condition that no write since then can have changed them. After
 // a conflict it reserves the collection, evaluates the filter on the records that changed, and appends again. Conflicting
-// deletes of one collection on one node share those steps. See journal/delete-by-filter.md.
+// deletes of one collection on one node share those steps. See journal/decisions/delete-by-filter.md.
 //
 // Invariants:
 //  1. A delete takes effect at its batch's offset, and removes exactly the first matches there. One that finds no match

@@ -1,5 +1,5 @@
 // Package push carries the batches of a bulk load from the gateways directly to the nodes that search them. Otherwise those
-// nodes read every batch from the shard's replicas, whose links the load already fills (journal/large-collection-pool.md).
+// nodes read every batch from the shard's replicas, whose links the load already fills (journal/decisions/large-collection-pool.md).
 //
 // A gateway sends a batch before it appends it, and its offsets once the append is acknowledged. Only a batch with offsets
 // is used. Either message may be lost: the receiver then reads the log.

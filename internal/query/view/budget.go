@@ -6,7 +6,7 @@ const (
 	// minBudgetDivisor keeps a share of Config.MemoryBytes for views, however large the rest of the heap is.
 	minBudgetDivisor = 8
 	// The budget follows the lowest measurement of the last one or two heapWindows. If it followed a burst of
-	// requests, evictions would cause loads, and those more requests in flight (journal/query-memory.md).
+	// requests, evictions would cause loads, and those more requests in flight (journal/decisions/query-memory.md).
 	heapWindow = 10 * time.Second
 )
 

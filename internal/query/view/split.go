@@ -12,7 +12,7 @@ import (
 )
 
 // A split is local to a node. The parent view keeps answering from the log alone, while the node opens the
-// new partitions from its own disk. No query waits for a download (journal/bulk-load-latency.md).
+// new partitions from its own disk. No query waits for a download (journal/measurements/bulk-load-latency.md).
 
 const (
 	// The parent cannot use new segments, so its mutable rows grow. It is released after splitTimeout, or

@@ -13,7 +13,7 @@ import (
 )
 
 // Metadata and configurations above maxSmallAttributeBytes stay in memory only up to maxResidentBytes: per tenant for
-// metadata, and per shard for configurations. Others are read from the stored checkpoint. See journal/catalog.md.
+// metadata, and per shard for configurations. Others are read from the stored checkpoint. See journal/decisions/catalog.md.
 const (
 	maxSmallAttributeBytes = 512
 	maxResidentBytes       = maxListingBytes

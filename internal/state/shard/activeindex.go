@@ -7,7 +7,7 @@ import (
 )
 
 // activeIndex holds the collections that have an activityState. Its size follows the traffic, so idle collections add
-// no cache miss to a lookup in it (journal/many-collections-memory.md).
+// no cache miss to a lookup in it (journal/decisions/many-collections-memory.md).
 type activeIndex struct {
 	byID      map[collection.ID]*collectionState
 	peakCount int

@@ -13,7 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// The numbers are explained in journal/backpressure.md.
+// The numbers are explained in journal/decisions/backpressure.md.
 const (
 	// pacingThreshold is the share of a limit above which appends are delayed.
 	pacingThreshold = 0.8

@@ -16,7 +16,7 @@ import (
 // admits no other until that is released. Replicas of any release therefore apply it alike.
 //
 // For progress, a sender reserves the collection: the leader then delays other appends until the conditional one
-// arrives. Losing a reservation costs only a retry. See journal/delete-by-filter.md.
+// arrives. Losing a reservation costs only a retry. See journal/decisions/delete-by-filter.md.
 const (
 	// MinReservation is how long the writes of a collection wait after its reservation's holder has crashed.
 	MinReservation = 500 * time.Millisecond

@@ -26,7 +26,7 @@ type Config struct {
 	// LeaseDuration is how long a job may go without a renewal. The default is five seconds.
 	LeaseDuration time.Duration
 	// CompactionRate caps the records per second indexed for one collection. It gains nothing, and is off
-	// by default: it reproduces a slow compactor (journal/backpressure.md).
+	// by default: it reproduces a slow compactor (journal/decisions/backpressure.md).
 	CompactionRate int
 	// MaxBacklogRecords limits a collection's tail plus delta segments. The default is 250,000.
 	MaxBacklogRecords int
@@ -42,7 +42,7 @@ type Config struct {
 	// share of a pack. The default is 16 MiB.
 	LargeBytes int64
 	// MaxPackCollections bounds the collections of one pack, and so the time for which its commit holds the
-	// shard: 4 to 6 ms at the default of 1,024 (journal/many-collections-memory.md).
+	// shard: 4 to 6 ms at the default of 1,024 (journal/decisions/many-collections-memory.md).
 	MaxPackCollections int
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
@@ -108,7 +108,7 @@ func (c *Config) getIndexingTime(recordCount uint64) statemachine.Time {
 func (c *Config) getIdleDelay() statemachine.Time { return statemachine.Time(5 * c.FlushAge) }
 
 // getSmallIdleDelay returns the idle time after which a small collection is rewritten: one hour by default, because it saves
-// only parallel GETs (journal/merge-policy.md). A FlushAge of seconds asks for prompt compaction, and gets getIdleDelay.
+// only parallel GETs (journal/decisions/merge-policy.md). A FlushAge of seconds asks for prompt compaction, and gets getIdleDelay.
 func (c *Config) getSmallIdleDelay() statemachine.Time {
 	return statemachine.Time(min(max(c.FlushAge/(5*time.Second), 1), 12)) * c.getIdleDelay()
 }

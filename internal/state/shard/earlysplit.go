@@ -8,7 +8,7 @@ import (
 )
 
 // A fast load splits its collection before its first large flush, which would otherwise be rewritten while one query node
-// folds the whole log. Only a commit can split, so a flush of a few records comes first (journal/large-collection-pool.md).
+// folds the whole log. Only a commit can split, so a flush of a few records comes first (journal/decisions/large-collection-pool.md).
 const (
 	// A load is fast if its tail has minFastLoadBytes, and has grown by fastLoadByteRate per second.
 	minFastLoadBytes = 64 << 20

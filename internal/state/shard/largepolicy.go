@@ -9,7 +9,7 @@ import (
 )
 
 // When the indexed segments of a large collection are merged, and when it splits. A bulk load writes each row
-// about twice: in its flush, and in one merge. The numbers are compared in journal/merge-policy.md.
+// about twice: in its flush, and in one merge. The numbers are compared in journal/decisions/merge-policy.md.
 const (
 	// tierRatio is how many times larger than its largest input a tiered merge's total input must be.
 	tierRatio = 6
@@ -62,7 +62,7 @@ func (p mergePolicy) getRowLimit(entries []manifestEntry, backlog logSize) int {
 
 // getPartitionRows returns the jobPlan.PartitionRows of a job on one large collection. A split rewrites every row,
 // and one query node gets the whole log until then. So a loading collection splits early, and into enough partitions
-// for 100 times its size (journal/large-collection-pool.md).
+// for 100 times its size (journal/decisions/large-collection-pool.md).
 func (p mergePolicy) getPartitionRows(c *collectionState) int {
 	entries := c.getEntries()
 	rowCount, partitionRows := int(estimateRowCount(entries)), p.getRowLimit(entries, c.getBacklog())

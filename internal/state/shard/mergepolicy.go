@@ -8,7 +8,7 @@ import (
 )
 
 // maxSmallSegments is the segment count of a small collection, or the delta count of a partition, above which
-// a merge is due at once. A cold load is one round of about that many GETs (journal/merge-policy.md).
+// a merge is due at once. A cold load is one round of about that many GETs (journal/decisions/merge-policy.md).
 const maxSmallSegments = 8
 
 // mergePolicy decides from one collection's state which merges it needs, and when it splits.

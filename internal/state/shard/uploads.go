@@ -15,7 +15,7 @@ import (
 // A batch above maxChunkBytes is logged as an upload: one command per chunk, each sent after the previous one
 // was applied. The last chunk appends the whole batch, so it alone decides the outcome and the order of the
 // write. An upload retains its chunks in the log until the batch is flushed, or until it expires unfinished.
-// See journal/large-writes.md.
+// See journal/decisions/large-writes.md.
 const (
 	// maxChunkBytes keeps an entry from delaying the heartbeats and commands behind it.
 	maxChunkBytes = 4 << 20

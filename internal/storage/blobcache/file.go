@@ -182,7 +182,7 @@ func (c *Cache) releaseFile(shared *sharedFile, isSparse bool) bool {
 }
 
 // FetchFile copies a range to the disk, from which a later OpenFile reads it, at about 110 MB/s from S3. More
-// connections would take the network from the log reads that queries wait for (journal/bulk-load-latency.md).
+// connections would take the network from the log reads that queries wait for (journal/measurements/bulk-load-latency.md).
 func (c *Cache) FetchFile(ctx context.Context, object collection.ObjectID, position, length int64) error {
 	file, err := c.OpenFile(object, position, length)
 	if err != nil {

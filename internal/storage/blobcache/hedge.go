@@ -17,7 +17,7 @@ const (
 	// median), that repeats about 3% of the requests.
 	hedgeMedianPercent = 250
 	// A read that is still pending after twice that delay indicates a queue or throttling at the store, which a hedge
-	// makes worse. It suspends all hedges for hedgeSuspension (journal/cold-bursts.md).
+	// makes worse. It suspends all hedges for hedgeSuspension (journal/decisions/cold-bursts.md).
 	hedgeSuspension = 2 * time.Second
 	minHedgeDelay   = 5 * time.Millisecond
 	initialMedian   = 25 * time.Millisecond

@@ -35,7 +35,7 @@ const (
 	maxPacedYieldDelay = 15 * time.Second
 )
 
-// transferScheduler makes background fetches yield the link to readers (journal/cold-loads.md).
+// transferScheduler makes background fetches yield the link to readers (journal/decisions/cold-loads.md).
 type transferScheduler struct {
 	// Paced requests have their own window, which they hold for much longer.
 	window, pacedWindow *semaphore.Weighted

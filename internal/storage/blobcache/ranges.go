@@ -57,7 +57,7 @@ func (c *Cache) ReadRange(ctx context.Context, object collection.ObjectID, posit
 }
 
 // storeFetchedRange waits for the disk for at most maxStoreWait. A write to a full cache also erases what it evicts, which
-// can take most of a second on a busy file system (journal/cold-bursts.md).
+// can take most of a second on a busy file system (journal/decisions/cold-bursts.md).
 func (c *Cache) storeFetchedRange(key rangeKey, data []byte) {
 	done := make(chan struct{})
 	c.mutex.Lock()

@@ -8,7 +8,7 @@ import (
 )
 
 // The kernel writes seconds of dirty pages in one burst, and the syncs of a log on the same disk wait behind it. The
-// cache therefore writes its pages itself, in short steps (journal/cache-fill.md). If it falls behind, the kernel takes over.
+// cache therefore writes its pages itself, in short steps (journal/decisions/cache-fill.md). If it falls behind, the kernel takes over.
 const (
 	// writebackDelay is below the kernel's 30 s. Most segments of a bulk load are removed sooner, and never reach the disk.
 	writebackDelay = 10 * time.Second

@@ -27,7 +27,7 @@ const (
 )
 
 // Pacer spreads background transfers evenly over time. At the rate of the link, each would queue in front of the
-// requests and the replication of the same machine (journal/transfer-pacing.md). The zero value is ready, and safe for concurrent use.
+// requests and the replication of the same machine (journal/decisions/transfer-pacing.md). The zero value is ready, and safe for concurrent use.
 type Pacer struct {
 	mutex sync.Mutex // guards the fields below
 	// meanRate is in bytes per second, as of nextTime.

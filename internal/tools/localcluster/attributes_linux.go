@@ -14,7 +14,7 @@ func createProcessAttributes() *syscall.SysProcAttr {
 
 // setBatchScheduling applies SCHED_BATCH to the calling thread and the processes that it starts. The nodes
 // share their cores, so the receiver of a message would otherwise preempt its sender in the middle of a
-// batch (journal/hot-path.md). Their share of the CPU does not change.
+// batch (journal/decisions/hot-path.md). Their share of the CPU does not change.
 func setBatchScheduling() {
 	if attributes, err := unix.SchedGetAttr(0, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
 		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: attributes.Nice}, 0) // A refusal costs only speed.

@@ -138,7 +138,7 @@ func (c *Cluster) startChildren(ctx context.Context) error {
 		return err
 	}
 	// The Go runtime can miss a goroutine that enters a blocking system call, here the wait for a child, while it
-	// stops the world. It looks again at the next timer, or after a minute if there is none (journal/test-stages.md).
+	// stops the world. It looks again at the next timer, or after a minute if there is none (journal/decisions/test-stages.md).
 	timerContext, stopTimer := context.WithCancel(ctx)
 	defer stopTimer()
 	go func() {

@@ -69,7 +69,7 @@ func createPlan(options *Options, resolved layout, retiredNames map[string]bool)
 }
 
 // A machine with minLowLatencyCoreCount cores has idle ones, so its nodes spend a quarter more CPU for less than half
-// of the latency (journal/hot-path.md).
+// of the latency (journal/decisions/hot-path.md).
 const (
 	minLowLatencyCoreCount  = 16
 	lowLatencyBatchInterval = time.Millisecond
@@ -160,7 +160,7 @@ func (p *plan) createNode(command, name string, metricsOffset int, arguments []s
 }
 
 // computeProcessorCount divides the cores among the nodes. A node with idle processors wakes a thread
-// for each request instead of batching, which takes CPU from the others (journal/hot-path.md).
+// for each request instead of batching, which takes CPU from the others (journal/decisions/hot-path.md).
 func (p *plan) computeProcessorCount(role string) int {
 	coreCount := runtime.GOMAXPROCS(0)
 	share := coreCount / 4

@@ -32,7 +32,7 @@ type ImportOptions struct {
 	// BatchSize bounds the records of one request.
 	BatchSize int
 	// Concurrency bounds the requests in flight. It is 1 by default, because only then is the insertion order
-	// that of the file. Raise it for a distant cluster; journal/import-export.md has the gain.
+	// that of the file. Raise it for a distant cluster; journal/decisions/import-export.md has the gain.
 	Concurrency int
 	// Progress may be nil. Calls do not overlap.
 	Progress Progress

@@ -1,0 +1,319 @@
+# Journal
+
+Each file records one design decision, bug or measurement, with the options that lost and their figures. It describes the code at the time of writing;
+[the manual](../README.md#documentation) describes the current code.
+
+## Backup, import and export
+
+- Decision: [Backups: what is kept, and how a restore starts](decisions/backup.md)
+- Decision: [Import and export](decisions/import-export.md)
+- Bug: [A9: a Parquet import stored other values than the file has](bugs/a9-import-changes-values.md)
+- Bug: [A10: a wall-clock step deleted backups and stopped the schedule](bugs/a10-wall-clock-deletes-backups.md)
+- Bug: [A15: a restore re-created deleted collections without a name](bugs/a15-restored-deleted-collections.md)
+- Bug: [A18: overlapping exports published a corrupt file](bugs/a18-overlapping-exports.md)
+- Bug: [A38: with reordered endpoints, `restore --backup latest` restored an older backup](bugs/a38-restore-with-reordered-endpoints.md)
+- Bug: [A42: an accepted rollback damages the backups of the discarded history (open)](bugs/a42-accepted-rollback-damages-backups.md)
+- Bug: [B9: one faulty log node stopped all backups](bugs/b9-backups-stop-on-one-node.md)
+- Bug: [B32: a backup failed if the previous one expired meanwhile](bugs/b32-backup-base-expires.md)
+- Bug: [F4: an export to a closed pipe left its hold and a copy of the data](bugs/f4-export-to-closed-pipe.md)
+- Bug: [F6: import refused logvec's own export of a merged record](bugs/f6-import-of-merged-record.md)
+- Bug: [F7: backups and exports stopped at 1,024 retained backups](bugs/f7-backup-limit.md)
+- Bug: [F8: a late PUT marked a finished restore as incomplete](bugs/f8-late-put-undoes-restore.md)
+- Bug: [F11: deleting the collection, or `backup delete`, failed a running export](bugs/f11-export-fails-on-deletion.md)
+- Bug: [F12: a restore failed on a read-only source](bugs/f12-read-only-source.md)
+- Bug: [F13: Parquet files that pyarrow and logvec could not exchange](bugs/f13-parquet-interoperability.md)
+- Bug: [F32: an export kept the deleted data of other tenants](bugs/f32-export-holds-shard.md)
+- Bug: [F41: an export failed if its backlog took over 30 s to download](bugs/f41-export-of-backlog-on-slow-link.md)
+- Bug: [F42: beside a paused query node, every batch of an import took 111 s](bugs/f42-import-waits-for-paused-node.md)
+- Bug: [F43: a backup failed while a cell was added](bugs/f43-backup-beside-moving-shards.md)
+- Bug: [F44: an export of a partitioned collection took 15 times its backlog in heap](bugs/f44-export-heap-per-partition.md)
+- Bug: [F45: an import did not repeat its first request](bugs/f45-import-first-request.md)
+
+## Compaction and segments
+
+- Decision: [Backpressure for clients that never retry](decisions/backpressure.md)
+- Decision: [Draining a bulk load](decisions/bulk-flushes.md)
+- Decision: [Commit, fencing and log garbage collection](decisions/commit-and-fencing.md)
+- Decision: [Where compaction runs](decisions/compaction-placement.md)
+- Decision: [Removing deleted data and its tombstones](decisions/deleted-data.md)
+- Decision: [When to merge](decisions/merge-policy.md)
+- Decision: [Packs against one object per collection](decisions/packs.md)
+- Decision: [Records that grow, and merges that copy](decisions/record-growth.md)
+- Decision: [One segment format from 1 row to millions](decisions/segment-format.md)
+- Decision: [Immutable table versions](decisions/table-versions.md)
+- Measurement: [Query latency during a bulk load, and at 20 million rows](measurements/bulk-load-latency.md)
+- Measurement: [A bulk load on slow links](measurements/bulk-load-links.md)
+- Bug: [A35: a compaction copied damage that appeared during its upload](bugs/a35-compaction-copies-damaged-cache.md)
+- Bug: [B5: a server without the object store kept its flushes](bugs/b5-failing-compactor-keeps-jobs.md)
+- Bug: [B29: a write below the backlog limit was refused until the idle merge](bugs/b29-blocked-write-small-backlog.md)
+- Bug: [B36: a drain of more than five minutes never committed](bugs/b36-long-drain-never-commits.md)
+- Bug: [B41: a stalled upload delayed small flushes](bugs/b41-stalled-upload-delays-small-flushes.md)
+- Bug: [B44: one slow compactor stopped all writes](bugs/b44-slow-compactor-keeps-flushes.md)
+- Bug: [B60: small flushes waited behind all medium ones](bugs/b60-small-flushes-wait-behind-medium-ones.md)
+- Bug: [B64: a saturated link stopped medium flushes](bugs/b64-saturated-link-stops-medium-flushes.md)
+- Bug: [A panic in a job ended each compactor in turn](bugs/compactor-job-panics.md)
+- Bug: [E16: a flush without the disk cache held all updated rows in memory](bugs/e16-uncached-inherited-values.md)
+- Bug: [F1: a damaged segment kept its pack's deleted data](bugs/f1-damaged-segment-pins-pack.md)
+- Bug: [F28: a few large deleted records stayed in the storage quota](bugs/f28-large-deleted-records.md)
+
+## Filters and deletes
+
+- Decision: [Delete by filter](decisions/delete-by-filter.md)
+- Decision: [The order of filter terms](decisions/filter-planning.md)
+- Decision: [Filter semantics](decisions/filter-semantics.md)
+- Decision: [Filtering rows in memory](decisions/memtable-filters.md)
+- Bug: [A6: patterns had another meaning than in Rust](bugs/a6-regex-read-as-text.md)
+- Bug: [A32: a delete by `chroma:document` removed every record](bugs/a32-reserved-filter-keys.md)
+- Bug: [B57: a client that only deleted got 429 without waiting](bugs/b57-deletes-refused-without-waiting.md)
+- Bug: [B58: a filtered page of a partitioned collection got 429](bugs/b58-filtered-page-repeats-scan.md)
+- Bug: [B61: deletes by filter failed beside a paced bulk load](bugs/b61-deletes-beside-paced-load.md)
+- Bug: [B63: concurrent deletes by `$regex` deadlocked on their tenant's memory](bugs/b63-deletes-deadlock-on-memory.md)
+- Bug: [B63: deletes with `limit` deadlocked on their own results](bugs/b63-limited-deletes-deadlock-on-results.md)
+- Bug: [B63: the results of one group of deletes had no bound](bugs/b63-unbounded-groups-of-deletes.md)
+- Bug: [Concurrent deletes by filter failed beside a bulk load, and exceeded the memory budget](bugs/concurrent-deletes-beside-bulk-load.md)
+- Bug: [An empty ID in `get` or `delete` got 400](bugs/empty-id-in-a-selection.md)
+- Bug: [F15: valid Rust patterns got 400](bugs/f15-refused-patterns.md)
+- Bug: [F16: a conflicting delete with a limit blocked writes for a whole scan](bugs/f16-delete-with-limit-blocks-writes.md)
+
+## HTTP API and catalog
+
+- Decision: [The catalog and the tenant cache](decisions/catalog.md)
+- Decision: [Which setting decides the distance function](decisions/collection-settings.md)
+- Decision: [Deletions that got 504](decisions/deletion-locks.md)
+- Decision: [HTTP server and JSON codec](decisions/http-and-json.md)
+- Decision: [Large writes and decoded requests](decisions/large-writes.md)
+- Decision: [Garbage collection settings](decisions/runtime-settings.md)
+- Measurement: [Timing every route, and requests above the limits](measurements/route-timings.md)
+- Bug: [A1: an abandoned write brought a deleted record back](bugs/a1-abandoned-writes.md)
+- Bug: [A5: integers outside int64 were rounded](bugs/a5-rounded-integers.md)
+- Bug: [A8: a revoked key deleted records by sending its body late](bugs/a8-late-body.md)
+- Bug: [A28: a large listing starved, or showed a state that never existed](bugs/a28-listing-snapshot.md)
+- Bug: [A30: deleting the name `..` deleted its parent](bugs/a30-shortened-deletion-paths.md)
+- Bug: [A31: an update of the nil UUID changed another collection](bugs/a31-nil-uuid-update.md)
+- Bug: [B54: collections of earlier releases needed their catalog after a restart](bugs/b54-old-collections-need-catalog.md)
+- Bug: [B65: a failed creation stopped the listings of its database while disks were full](bugs/b65-failed-creation-stops-listings.md)
+- Bug: [E11: one cell's outage failed the listings of other cells](bugs/e11-catalog-slots-per-shard.md)
+- Bug: [F14: `schema=Schema()` got 400 with a cosine embedding function](bugs/f14-default-schema.md)
+- Bug: [F20: the public port did not answer during the start](bugs/f20-public-port-at-start.md)
+- Bug: [F23: one float tuning value broke the Rust client's listings](bugs/f23-float-tuning-values.md)
+- Bug: [F24: a returned schema lost the embedding function](bugs/f24-schema-embedding-function.md)
+- Bug: [F25: requests within the documented limits were refused](bugs/f25-requests-within-limits.md)
+- Bug: [F26: `*` was not the only database for a key of `default_tenant`](bugs/f26-wildcard-database.md)
+- Bug: [F27: `configuration: {embeddingFunction}` of the JavaScript client got 400](bugs/f27-javascript-embedding-function.md)
+- Bug: [F30: the first byte restarted the timeout of a connection's first header](bugs/f30-first-header-timeout.md)
+- Bug: [F31: pipelined requests over TLS were not paced](bugs/f31-tls-pipelining.md)
+- Bug: [F47: the JavaScript client gets 400 for most floats from 2^63 to 1e21](bugs/f47-javascript-large-floats.md)
+- Bug: [N1: the first count after a large write timed out on a busy machine](bugs/n1-first-count-after-large-writes.md)
+
+## Log and replication
+
+- Decision: [Aligning the batches of a cell](decisions/aligned-batches.md)
+- Decision: [At-most-once retries without clocks](decisions/deduplication.md)
+- Decision: [Batching proposals and read barriers](decisions/log-batching.md)
+- Decision: [Three million collections on a log node](decisions/many-collections-memory.md)
+- Decision: [CPU per proposal and per read](decisions/raft-batching.md)
+- Decision: [Elections in one round](decisions/raft-failover.md)
+- Decision: [Alternatives to the read barrier, and the shard count](decisions/read-barrier-alternatives.md)
+- Decision: [A restart rule that tolerates any rollback of a minority](decisions/restart-rule.md)
+- Decision: [Rollbacks during an object-store outage](decisions/rollback-witnesses.md)
+- Decision: [Slow and unreachable leaders](decisions/slow-leaders.md)
+- Decision: [Transport between nodes](decisions/transport.md)
+- Decision: [The shared WAL, checkpoints and lost disks](decisions/wal-and-recovery.md)
+- Bug: [A3: added servers founded a second log](bugs/a3-second-log.md)
+- Bug: [A11: copies of log disks acted before they were refused](bugs/a11-disk-copies.md)
+- Bug: [A14: later backups shared a damaged checkpoint](bugs/a14-shared-damaged-checkpoint.md)
+- Bug: [A17: founders started empty on a restored destination](bugs/a17-founders-start-empty.md)
+- Bug: [A19: former members revived an old configuration](bugs/a19-revived-configuration.md)
+- Bug: [A20: a damaged last batch was taken for a torn write](bugs/a20-damaged-last-batch.md)
+- Bug: [A22: nothing noticed damage on a running node](bugs/a22-latent-damage.md)
+- Bug: [A24: a rolled-back majority lost writes with status 200](bugs/a24-rolled-back-majority.md)
+- Bug: [A40: a server with a new disk was ready although a shard lacked its replica](bugs/a40-ready-without-moving-replica.md)
+- Bug: [A43: two nodes with damaged checkpoints both discard their state (partly fixed)](bugs/a43-two-damaged-checkpoints.md)
+- Bug: [B2: aborted snapshots filled a follower's disk](bugs/b2-aborted-snapshots.md)
+- Bug: [B3: a removed replica retained the whole WAL](bugs/b3-removed-replica.md)
+- Bug: [B4: a snapshot to a slow follower stopped all writes](bugs/b4-slow-snapshot.md)
+- Bug: [B6: a blocked log line stopped a node's shards](bugs/b6-blocked-log-output.md)
+- Bug: [B12: large log replies never arrived](bugs/b12-large-log-replies.md)
+- Bug: [B14: a leader without new connections stopped its shards](bugs/b14-no-new-connections.md)
+- Bug: [B15: nearly empty files exhausted the WAL budget](bugs/b15-empty-wal-files.md)
+- Bug: [B16: a WAL that filled the disks never drained](bugs/b16-wal-fills-disk.md)
+- Bug: [B17: with two full disks, leaders handed over to nobody](bugs/b17-handover-without-majority.md)
+- Bug: [B18: a leader with a stalled disk kept its quiet shards](bugs/b18-stalled-leader.md)
+- Bug: [B25: a read error at a start caused a crash loop](bugs/b25-read-error-at-start.md)
+- Bug: [B37: a leader of `49a45f1` could not add a replica on an upgraded node](bugs/b37-replica-from-old-leader.md)
+- Bug: [B45: the replacement of a dead log node stalled writes](bugs/b45-lagging-learner-promotion.md)
+- Bug: [B50: a leader behind a saturated link kept its shards](bugs/b50-forced-handover.md)
+- Bug: [B51: with 1,024 shards, leader discovery saturated idle servers](bugs/b51-probes-for-many-shards.md)
+- Bug: [B53: the system shard kept returning to a slow node](bugs/b53-leadership-returns-to-distant-node.md)
+- Bug: [B62: a leader that no placement map reaches keeps its shard](bugs/b62-distant-leader-keeps-shard.md)
+- Bug: [F5: elections postponed an idle shard's flush, purge and first backup](bugs/f5-elections-postpone-timers.md)
+- Bug: [F17: one stalled client made a server skip its handover](bugs/f17-stalled-client-skips-handover.md)
+- Bug: [F22: compaction resumed 36 s after a silent outage](bugs/f22-late-resumption.md)
+- Bug: [F40: unread commit records stop all deletions](bugs/f40-unread-commit-records-stop-deletions.md)
+- Bug: [F46: a query node with a stalled cache disk does not exit](bugs/f46-stalled-disk-delays-exit.md)
+- Bug: [A leader behind a narrow link handed over late, never, or with a second election](bugs/narrow-link-handover.md)
+
+## Object store and disk cache
+
+- Decision: [Filling and cleaning the disk cache](decisions/cache-fill.md)
+- Decision: [Blobs, the S3 client and the disk cache](decisions/object-layout.md)
+- Decision: [Faults of the object store and the disk cache](decisions/object-store-faults.md)
+- Decision: [Pacing background transfers](decisions/transfer-pacing.md)
+- Bug: [A13: a replica of the bucket was accepted](bugs/a13-bucket-replica.md)
+- Bug: [A21: a bit that changed in a verified cache file was served, and compacted](bugs/a21-damage-after-verification.md)
+- Bug: [A33: one corrupt response made a restore omit an intact collection](bugs/a33-corrupt-response-reported-as-damage.md)
+- Bug: [A36: damage between a block's verification and its use lasted in a view](bugs/a36-damage-between-verification-and-use.md)
+- Bug: [B8: an unreadable cache page ended a node, closed a view or blocked loads](bugs/b8-unreadable-cache-page.md)
+- Bug: [B11: a saturated link to the object store stopped all flushes](bugs/b11-saturated-store.md)
+- Bug: [B20: reads that fit the disk cache got 503](bugs/b20-full-disk-cache.md)
+- Bug: [B21: a cache file that could not be opened was never fetched again](bugs/b21-unopenable-cache-file.md)
+- Bug: [B23: dead pooled connections outlasted a store fault](bugs/b23-stale-store-connections.md)
+- Bug: [B24: a node gave up its only complete copy during a store outage](bugs/b24-cached-collections-in-a-store-outage.md)
+- Bug: [B31: slow DNS prevented every new connection](bugs/b31-slow-dns.md)
+- Bug: [B35: a prefix that the store normalizes hid all backups](bugs/b35-normalized-prefix.md)
+- Bug: [B40: the upload limit stayed at 2 after one outage](bugs/b40-upload-limit-after-outage.md)
+- Bug: [B48: a split or a move gave up a complete view after a failed download](bugs/b48-failed-download-counted-as-loaded.md)
+- Bug: [F2: one undeletable object stopped its shard's purge](bugs/f2-undeletable-object.md)
+- Bug: [F3: orphans outlived the purge age](bugs/f3-hidden-versions-and-late-uploads.md)
+- Bug: [F10: temporary credentials failed requests at their expiry](bugs/f10-expired-credentials.md)
+- Bug: [F37: `logvec up` kept deleted records in the caches of its earlier mode](bugs/f37-unused-caches-of-up.md)
+- Bug: [F39: a slow object store of `logvec up` was opened read-only](bugs/f39-read-only-store-after-slow-probe.md)
+
+## Placement and operations
+
+- Decision: [Cells and the placement map](decisions/cells.md)
+- Decision: [Cluster identity](decisions/cluster-identity.md)
+- Decision: [Assigning large collections to a pool](decisions/large-collection-pool.md)
+- Decision: [Membership: heartbeats as soft state](decisions/membership.md)
+- Decision: [Routing unmodified clients](decisions/routing.md)
+- Decision: [Status page and deployment checks](decisions/status-page.md)
+- Decision: [Background traffic of the system shard](decisions/uplink-tree.md)
+- Measurement: [Cells on separate machines](measurements/cells-on-separate-machines.md)
+- Bug: [A4: a node was ready without its replicas](bugs/a4-readiness.md)
+- Bug: [A12: a copied `logvec up` directory destroyed its original](bugs/a12-copied-up-directory.md)
+- Bug: [A16: a command acted on another cluster than `--data-dir` named](bugs/a16-command-uses-other-cluster.md)
+- Bug: [A34: the system shard's replicas differed after an upgrade](bugs/a34-diverged-membership.md)
+- Bug: [B7: a saturated pool node divided by zero](bugs/b7-division-by-zero-in-the-pool.md)
+- Bug: [B10: the upgrade hung, or locked nodes out of their directories](bugs/b10-upgrade-identity.md)
+- Bug: [B19: a cluster with changed addresses did not return from a restart](bugs/b19-changed-addresses.md)
+- Bug: [B26: relieving slow nodes overloaded the others](bugs/b26-relief-overloads-receivers.md)
+- Bug: [B27: a drain beside a destroyed node left shards with two voters](bugs/b27-drain-beside-dead-node.md)
+- Bug: [B30: `logvec up` could not reopen its directory after a removal](bugs/b30-up-after-removal.md)
+- Bug: [B42: founders did not find the system shard after a restart](bugs/b42-system-shard-outside-the-seeds.md)
+- Bug: [B43: two added nodes did not find each other at new addresses](bugs/b43-moved-added-nodes.md)
+- Bug: [B49: a drained node was never ready after a restart](bugs/b49-drained-node-never-ready.md)
+- Bug: [C22: each leader change of the system shard restarted the replacement delay](bugs/c22-replacement-delay-restarts.md)
+- Bug: [F9: the upgrade from `49a45f1` failed requests](bugs/f9-upgrade-failures.md)
+- Bug: [F18: `cluster add` returned early, or never](bugs/f18-cluster-add-returns-early.md)
+- Bug: [F19: a successor got other replicas than the dead node's](bugs/f19-early-successor.md)
+- Bug: [F34: the source's nodes logged no error after a restore](bugs/f34-foreign-seeds.md)
+- Bug: [F35 and N2: founders that never became ready, and failed starts of `logvec up`](bugs/f35-start-failures.md)
+- Bug: [F38: a node without replicas kept deleted data in its quarantine](bugs/f38-quarantine-of-a-drained-node.md)
+- Bug: [`cluster remove` refused a drained node after a leader change](bugs/remove-after-leader-change.md)
+
+## Queries and views
+
+- Decision: [The tail of cold queries](decisions/cold-bursts.md)
+- Decision: [Limiting cold loads](decisions/cold-loads.md)
+- Decision: [A query node's memory budget](decisions/query-memory.md)
+- Decision: [Partitioned queries and bulk loads](decisions/query-partitions.md)
+- Decision: [Views: barriers, memory and prefetch](decisions/query-views.md)
+- Decision: [The fold and the search of a small view](decisions/small-views.md)
+- Decision: [A view that is not a prefix of the log](decisions/view-lineage.md)
+- Measurement: [The latency of a partitioned query](measurements/partitioned-query-latency.md)
+- Bug: [A23: a view kept a history that the log had lost](bugs/a23-view-after-log-rollback.md)
+- Bug: [A29: a read by IDs returned records twice during a split](bugs/a29-duplicate-rows-in-a-split.md)
+- Bug: [B13: a query node without the log or the store failed reads of healthy nodes](bugs/b13-query-node-without-log-or-store.md)
+- Bug: [B22: one revoked job counted as a failure per partition](bugs/b22-failure-per-partition.md)
+- Bug: [B28: a collection with 1,024 partitions stalled every shard](bugs/b28-many-partitions.md)
+- Bug: [B33: a warm collection got 503 in a store outage once it became hot](bugs/b33-hot-collection-in-a-store-outage.md)
+- Bug: [B34: a partitioned collection beyond the disk cache stopped answering small reads](bugs/b34-partitions-beyond-the-disk-cache.md)
+- Bug: [B38: a query node with a slow link stalled other nodes' writes](bugs/b38-slow-query-node-stalls-writes.md)
+- Bug: [B46: a read that needed more blocks than the disk cache holds always failed](bugs/b46-reads-beyond-disk-cache.md)
+- Bug: [B47: a hot collection got 503 in a store outage on nodes with a stale view](bugs/b47-stale-view-of-hot-collection.md)
+- Bug: [B55: a query with many vectors reached its deadline on uncached segments](bugs/b55-queries-with-many-vectors.md)
+- Bug: [B56: reads waited for scans that exceed the disk cache](bugs/b56-reads-wait-for-scans.md)
+- Bug: [B59: a forwarded batch query ran four times, and missed its deadline](bugs/b59-repeated-batch-queries.md)
+- Bug: [B63 between nodes: forwarded reads deadlocked on their tenant's memory](bugs/b63-forwarded-reads-deadlock-on-memory.md)
+- Bug: [Batch queries deadlocked on their tenant's memory](bugs/batch-queries-deadlock-on-memory.md)
+- Bug: [Reads failed while their owner's disk was full](bugs/full-disk-owner-not-failed-over.md)
+- Bug: [The hedge of a partitioned read repeated the whole read](bugs/hedges-of-partitioned-reads.md)
+- Bug: [An earlier release's refusal of a pattern could win a hedge](bugs/hedges-to-earlier-releases.md)
+- Bug: [A read got 503 if its three owners had just stopped](bugs/read-fails-on-three-stopped-owners.md)
+- Bug: [A panic in one read ended each node that took it](bugs/recovered-panics.md)
+- Bug: [One distant vector repeated a whole batch query](bugs/second-round-of-batch-queries.md)
+
+## Tenants and overload
+
+- Decision: [Limits that span nodes: keys, request rate and connections](decisions/tenant-limits.md)
+- Decision: [Charging work to the tenant that causes it](decisions/tenant-scheduling.md)
+- Bug: [A7: a deleted tenant's key reached the next tenant of that name](bugs/a7-tenant-incarnations.md)
+- Bug: [A25: a tenant appeared after its deletion got 404](bugs/a25-tenant-after-deletion.md)
+- Bug: [A27: a re-created tenant inherited `records_written`](bugs/a27-inherited-usage.md)
+- Bug: [B1: an election made the rate quota refuse every request](bugs/b1-rate-quota-after-election.md)
+- Bug: [E1: updates that repeat one ID exhausted memory](bugs/e1-repeated-id-updates.md)
+- Bug: [E2: IDs with one hash stopped the indexing of other tenants](bugs/e2-colliding-ids.md)
+- Bug: [E3: a long `$contains` held every CPU slot](bugs/e3-long-contains.md)
+- Bug: [E4: compiled patterns were not reserved](bugs/e4-unreserved-patterns.md)
+- Bug: [E5: combining updates exhausted a compactor's memory](bugs/e5-combined-metadata.md)
+- Bug: [E6: each update copied a grown record several times](bugs/e6-grown-record-copies.md)
+- Bug: [E7: canceled reads stayed queued on log nodes](bugs/e7-canceled-log-reads.md)
+- Bug: [E8: one tenant's delayed writes got another tenant's refused](bugs/e8-delayed-write-shares.md)
+- Bug: [E9: overlong names in a path filled the log nodes' memory](bugs/e9-long-path-names.md)
+- Bug: [E10: deleting empty databases filled the WAL](bugs/e10-deletion-wal-shares.md)
+- Bug: [E12: one slow tenant deletion stopped all others](bugs/e12-concurrent-tenant-deletions.md)
+- Bug: [E13: `max_stored_bytes` was skipped on two routes, and during an outage](bugs/e13-storage-quota-gaps.md)
+- Bug: [E14: other nodes followed a stale `max_collections`](bugs/e14-stale-quota.md)
+- Bug: [E15: a paused server delayed a key's revocation on healthy ones](bugs/e15-paused-aggregator.md)
+- Bug: [E17: a flood of TLS handshakes delays other clients of its address](bugs/e17-handshakes-of-one-address.md)
+- Bug: [E18: with many writing tenants, `max_stored_bytes` was enforced late](bugs/e18-storage-quota-with-many-tenants.md)
+- Bug: [E19: each restarted query node admitted a write above the storage quota](bugs/e19-first-write-above-storage-quota.md)
+- Bug: [E20: a tenant below its rate quota got 429 after a pause of the system shard's leader](bugs/e20-rate-quota-after-leader-pause.md)
+- Bug: [E21: each new leader of the system shard grants another burst](bugs/e21-burst-per-leader.md)
+- Bug: [E22: a tenant's work exceeds its half of the processors](bugs/e22-cpu-outside-tenant-share.md)
+- Bug: [F21: a tenant's update was not logged](bugs/f21-unlogged-tenant-update.md)
+- Bug: [F29: a tenant without data got 422 from an old measurement](bugs/f29-expired-storage-measurement.md)
+- Bug: [F36: a name with a leftover count cannot be created during a rolling upgrade](bugs/f36-tenant-creation-in-upgrade.md)
+- Bug: [S2: a flood of TLS handshakes stalled new connections from every address](bugs/s2-evicted-handshakes.md)
+- Bug: [One tenant's large searches made another's miss their deadlines](bugs/scan-workers-across-tenants.md)
+- Bug: [T8: redials sustained an overload](bugs/t8-repeated-handshakes.md)
+- Bug: [The final verification of a read delayed other tenants](bugs/unmetered-block-verification.md)
+
+## Tests
+
+- Decision: [Whole-cluster simulation](decisions/simulation.md)
+- Decision: [Stages of the test suite](decisions/test-stages.md)
+- Measurement: [Faults that the tests had excluded](measurements/fault-coverage.md)
+- Measurement: [The independent check](measurements/independent-check.md)
+- Measurement: [Mutation checks](measurements/mutation-checks.md)
+- Measurement: [Faults on separate machines](measurements/separate-machine-faults.md)
+- Bug: [A37: the return to the latest disks erased the recovered write](bugs/a37-return-to-latest-disks.md)
+- Bug: [F33: an older backup's damaged manifest failed `--backup latest`](bugs/f33-damaged-manifest-blocks-latest.md)
+- Bug: [A follower at its WAL budget did not converge in the random fault test](bugs/reclaim-index-in-fault-test.md)
+- Bug: [A simulation run sometimes never ended](bugs/simulation-hang-on-full-disk.md)
+- Bug: [A simulation run reported a lost entry that was never acknowledged](bugs/simulation-receipt-after-crash.md)
+- Bug: [The test of a system shard outage sometimes failed](bugs/system-shard-outage-test.md)
+- Bug: [U1: an audit of 20 million rows reported one wrong answer](bugs/u1-audit-beside-a-second-writer.md)
+
+## Vector search
+
+- Decision: [Bounds on the candidates of a search](decisions/candidate-bounds.md)
+- Decision: [Scheduling scans, and the memory that they read](decisions/scan-scheduler.md)
+- Decision: [The search cascade](decisions/search-cascade.md)
+- Decision: [IVF lists and their calibration](decisions/search-ivf.md)
+- Decision: [Sign planes: a full scan that reads a third of the bits](decisions/sign-planes.md)
+- Bug: [A2: IVF probes missed the nearest rows](bugs/a2-ivf-recall.md)
+- Bug: [A26: rounded distances decided the ranking](bugs/a26-rounded-distances.md)
+- Bug: [A39: all queries about one topic had a low recall](bugs/a39-low-recall-of-one-topic.md)
+- Bug: [A41: one very large component lowered recall](bugs/a41-large-component.md)
+- Bug: [Unflushed metadata updates made every search about 18 times slower](bugs/aliased-vectors-slow-searches.md)
+
+## Whole system
+
+- Decision: [The hot path: one write and one query](decisions/hot-path.md)
+- Measurement: [Baseline](measurements/baseline.md)
+- Measurement: [What the correctness fixes cost together](measurements/cost-of-the-fixes.md)
+- Measurement: [The full load on separate machines](measurements/full-load.md)
+- Measurement: [The full data set on cells](measurements/full-size-runs.md)
+- Measurement: [Large collections before the pool](measurements/large-collection-baseline.md)
+- Measurement: [Separate machines at `49a45f1`](measurements/separate-machines-baseline.md)
