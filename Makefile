@@ -32,15 +32,27 @@ STAGE_FLAGS := --no-print-directory --jobs=$(JOBS) $(if $(filter-out 1,$(JOBS)),
 REAL_TIME_PACKAGES := test/chaos test/e2e test/isolation
 GO_TEST := $(if $(RACE),GOTOOLCHAIN=$(RACE_TOOLCHAIN)) go test $(RACE) -timeout 60m
 
-.PHONY: build test lint test-mutations fuzz $(STAGES)
+.PHONY: build test check lint test-known-issues test-mutations fuzz $(STAGES)
 
 build:
 	CGO_ENABLED=0 go build -ldflags "-X main.commit=$$(git describe --always --dirty --abbrev=40 --exclude '*' 2>/dev/null)" -o bin/logvec ./cmd/logvec
 
 test:
 	@echo "Running $(STAGES), $(JOBS) at a time."
-	@$(MAKE) $(STAGE_FLAGS) $(CPU_BOUND_STAGES); status=$$?; $(MAKE) $(STAGE_FLAGS) $(REAL_TIME_STAGES) || status=1; \
-		$(MAKE) $(STAGE_FLAGS) $(FINAL_STAGES) && exit $$status
+	@$(MAKE) $(STAGE_FLAGS) $(CPU_BOUND_STAGES:%=time-%); status=$$?; $(MAKE) $(STAGE_FLAGS) $(REAL_TIME_STAGES:%=time-%) || status=1; \
+		$(MAKE) $(STAGE_FLAGS) $(FINAL_STAGES:%=time-%) && exit $$status
+
+time-%:
+	@start=$$(date +%s); $(MAKE) --no-print-directory --assume-old=build $*; status=$$?; \
+		echo "Stage $* ended with status $$status after $$(($$(date +%s) - start)) s."; exit $$status
+
+# These stages run in separate make processes, which must not build a shared prerequisite concurrently.
+time-test-clients time-test-examples time-test-s3 time-test-reproductions: build $(PYTHON_READY)
+
+BASE ?= main
+check: $(GOLANGCI_LINT) lint-python
+	tools/check.sh $(BASE) $(GOLANGCI_LINT) $(REAL_TIME_PACKAGES) test/simulation
+	go test ./test/simulation -run '^TestSimulation$$|Mutation' -seed-count 20
 
 lint: lint-go lint-python
 
@@ -78,7 +90,10 @@ test-mutations:
 	go test -count=1 -timeout 0 -parallel 5 -v ./test/simulation -run 'MutationsAreDetected$$' -mutations $(MUTATION_FLAGS)
 
 test-reproductions: build $(PYTHON_READY)
-	$(PYTEST) test/reproductions
+	$(PYTEST) test/reproductions -k "not test_known_issue"
+
+test-known-issues: build $(PYTHON_READY)
+	$(PYTEST) test/reproductions -k test_known_issue -rxX
 
 test-clients: build $(PYTHON_READY)
 	$(PYTEST) test/conformance test/backpressure

@@ -71,15 +71,18 @@ def mark_known_issue(issue_id):
     return pytest.param(KNOWN_ISSUES[issue_id], marks=mark, id=issue_id)
 
 
-@pytest.mark.parametrize(
-    "command", [*map(mark_known_issue, KNOWN_ISSUES), *FIXED_COMMANDS]
-)
+@pytest.mark.parametrize("command", [*map(mark_known_issue, KNOWN_ISSUES)])
+def test_known_issue(script_results, command):
+    require_promise(script_results, command)
+
+
+@pytest.mark.parametrize("command", FIXED_COMMANDS)
 def test_promise_holds(script_results, command):
     require_promise(script_results, command)
 
 
 def test_every_known_issue_has_a_script():
     readme = (Path(__file__).parents[2] / "README.md").read_text()
-    assert set(re.findall(r"^\| ([A-F]\d+) \|", readme, re.MULTILINE)) == set(
+    assert set(re.findall(r"^\| ([A-Z]\d+) \|", readme, re.MULTILINE)) == set(
         KNOWN_ISSUES
     )
