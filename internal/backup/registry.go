@@ -137,6 +137,9 @@ func (m *registryMachine) Read(query *statemachine.Query) (statemachine.Reply, e
 	return statemachine.Reply{Body: wire.Marshal(reply{Registry: m.registry, Time: query.Time, HasRollback: query.Log.HasRollback})}, nil
 }
 
+// MarkAllKeysChanged implements statemachine.Machine.
+func (m *registryMachine) MarkAllKeysChanged() { m.isDirty = true }
+
 // WriteChanges implements statemachine.Machine.
 func (m *registryMachine) WriteChanges(writer statemachine.ChangeWriter) {
 	if m.isDirty {
@@ -153,8 +156,11 @@ func (m *registryMachine) LoadKey(key, value []byte) error {
 	return nil
 }
 
-// FinishLoad implements statemachine.Machine.
-func (*registryMachine) FinishLoad() error { return nil }
+// FinishLoad implements statemachine.Machine. Every checkpoint has the key, as a rebuilt one does.
+func (m *registryMachine) FinishLoad() error {
+	m.isDirty = true
+	return nil
+}
 
 // callRegistry sends a request through one of the methods of statemachine.Client.
 func callRegistry(

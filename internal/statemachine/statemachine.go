@@ -132,6 +132,8 @@ type Machine interface {
 	// WriteChanges writes the keys changed since its previous call. The host stores them atomically with
 	// the applied index. All stored keys together are the snapshot.
 	WriteChanges(writer ChangeWriter)
+	// MarkAllKeysChanged makes the next WriteChanges write every key, from which the host rebuilds a damaged checkpoint.
+	MarkAllKeysChanged()
 	// LoadKey restores one stored key into a new machine. Keys arrive in ascending order, and the
 	// arguments are valid only during the call.
 	LoadKey(key, value []byte) error

@@ -24,6 +24,7 @@ import (
 type emptyMachine struct{}
 
 func (emptyMachine) Apply(*statemachine.Command) ([]byte, error) { return []byte("offset"), nil }
+func (emptyMachine) MarkAllKeysChanged()                         {}
 func (emptyMachine) WriteChanges(statemachine.ChangeWriter)      {}
 func (emptyMachine) LoadKey(_, _ []byte) error                   { return nil }
 func (emptyMachine) FinishLoad() error                           { return nil }

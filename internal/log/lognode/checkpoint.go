@@ -24,7 +24,7 @@ func (n *Node) ReadCheckpoint(
 // a machine is its statemachine.ServiceID followed by the machine's own key.
 const HeaderKey = string(rune(keyPrefixHeader))
 
-// RestoreIDKey is the checkpoint key of logproto.Stamp.RestoreID, as a uint64. Only a restore writes it.
+// RestoreIDKey is the checkpoint key of logproto.Stamp.RestoreID, as a uint64. Only a restore sets it.
 const RestoreIDKey = "\xfe"
 
 // ReadHeaderTime returns the shard time in the value of HeaderKey.

@@ -113,12 +113,16 @@ func (t *deduplicationTable) expireBuckets(now statemachine.Time) {
 	t.firstLiveBucket = firstLiveBucket
 	for number, bucket := range t.buckets {
 		if number < firstLiveBucket {
-			for _, position := range bucket.chunkPositions {
-				t.expiredKeys = append(t.expiredKeys, encodeChunkKey(number, position))
-			}
+			t.deleteChunks(number, bucket)
 			t.resultCount -= len(bucket.positions)
 			delete(t.buckets, number)
 		}
+	}
+}
+
+func (t *deduplicationTable) deleteChunks(number bucketNumber, bucket *resultBucket) {
+	for _, position := range bucket.chunkPositions {
+		t.expiredKeys = append(t.expiredKeys, encodeChunkKey(number, position))
 	}
 }
 

@@ -117,6 +117,8 @@ func (m *listMachine) GetRetainedIndex() (statemachine.RaftIndex, bool) {
 	return m.locations[0].Index, true
 }
 
+func (*listMachine) MarkAllKeysChanged() {}
+
 func (m *listMachine) WriteChanges(writer statemachine.ChangeWriter) {
 	writer.SetKey([]byte("list"), wire.Marshal(m.locations))
 }

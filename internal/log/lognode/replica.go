@@ -209,6 +209,9 @@ func (r *replica) WriteChanges(writer statemachine.ChangeWriter) {
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
 	writer.SetKey([]byte{keyPrefixHeader}, appendShardHeader(nil, r.header))
+	if r.restoreID != 0 {
+		writer.SetKey([]byte(RestoreIDKey), wire.AppendUint64(nil, r.restoreID))
+	}
 	r.results.writeChanges(&prefixWriter{writer: writer, key: []byte{keyPrefixDeduplication}})
 	for service, machine := range r.machines {
 		if machine != nil {

@@ -68,6 +68,7 @@ type machine struct {
 func newMachine(replacementDelay time.Duration) *machine {
 	return &machine{
 		replacementDelay: replacementDelay,
+		isDirty:          true, // Every checkpoint has the key, as a rebuilt one does.
 		state:            newReplicatedState(),
 		observations:     observations{heartbeats: map[string]receivedHeartbeat{}},
 	}
@@ -328,6 +329,8 @@ func (s *replicatedState) listNodes(role Role) []Node {
 	slices.SortFunc(nodes, placement.CompareNames)
 	return nodes
 }
+
+func (m *machine) MarkAllKeysChanged() { m.isDirty = true }
 
 func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
 	if m.isDirty {

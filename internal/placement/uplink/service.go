@@ -52,5 +52,6 @@ func (m machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 
 func (machine) Apply(*statemachine.Command) ([]byte, error) { return nil, errStateless }
 func (machine) LoadKey(_, _ []byte) error                   { return errStateless }
+func (machine) MarkAllKeysChanged()                         {}
 func (machine) WriteChanges(statemachine.ChangeWriter)      {}
 func (machine) FinishLoad() error                           { return nil }

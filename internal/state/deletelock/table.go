@@ -159,6 +159,9 @@ func (t *Table) listLocks() []Lock {
 	})
 }
 
+// MarkChanged makes the next WriteChanges store the table.
+func (t *Table) MarkChanged() { t.isDirty = true }
+
 // WriteChanges stores all locks under key, as valuePrefix and a CBOR array. An empty table has no key.
 func (t *Table) WriteChanges(writer statemachine.ChangeWriter, key []byte, valuePrefix ...byte) {
 	switch {

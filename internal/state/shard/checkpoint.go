@@ -366,6 +366,7 @@ func (t *objectTable) loadDeletion(value []byte) error {
 
 // FinishLoad implements statemachine.Machine.
 func (m *machine) FinishLoad() error {
+	m.changes.markFixedKeys()
 	for _, object := range m.objects {
 		m.updateRewriteQueue(object)
 	}

@@ -107,6 +107,9 @@ func TestReplicasAgreeDespiteConfigAndRestarts(t *testing.T) {
 			if random.IntN(20) == 0 {
 				replica.WriteChanges(replicaKeys)
 				if random.IntN(2) == 0 {
+					if err := statemachinetest.CheckAllKeys(replica, replicaKeys); err != nil {
+						t.Fatalf("seed=%d: %v", seed, err)
+					}
 					replica, err = loadMachine(Config{CompactionRate: random.IntN(2)}, replicaKeys)
 				}
 			}

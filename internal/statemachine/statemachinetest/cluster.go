@@ -86,6 +86,9 @@ func (c *Cluster) Restart() {
 	c.visitServices(func(shardID statemachine.ShardID, shard *shardState, service statemachine.Service) {
 		if previous := shard.machines[service.ID]; previous != nil {
 			previous.WriteChanges(shard.checkpoints[service.ID])
+			if err := CheckAllKeys(previous, shard.checkpoints[service.ID]); err != nil {
+				panic(fmt.Sprintf("check keys of service=%d: %v", service.ID, err))
+			}
 		} else {
 			shard.checkpoints[service.ID] = storedKeys{}
 		}

@@ -1,0 +1,25 @@
+package catalog
+
+// MarkAllKeysChanged implements statemachine.Machine.
+func (m *machine) MarkAllKeysChanged() {
+	m.locks.MarkChanged()
+	m.dirtyKeys[checkpointKey{keyHeader}] = struct{}{}
+	for hash := range m.configurations {
+		m.markDirty(keyConfiguration, hash)
+	}
+	for id := range m.databases {
+		m.markDirty(keyDatabase, id)
+	}
+	for id := range m.entries {
+		m.markDirty(keyEntry, id)
+	}
+	for _, sequence := range m.intents.Keys() {
+		m.markDirty(keyIntent, encodeKeyNumber(sequence))
+	}
+	for incarnation := range m.deletedTenants {
+		m.markDirty(keyDeletedTenant, encodeKeyNumber(incarnation))
+	}
+	for incarnation := range m.deletionEpochs {
+		m.markDirty(keyDeletionEpoch, encodeKeyNumber(incarnation))
+	}
+}

@@ -1,0 +1,11 @@
+package tenant
+
+// MarkAllKeysChanged implements statemachine.Machine. The default tenant always exists, so the header is written too.
+func (m *machine) MarkAllKeysChanged() {
+	for _, name := range m.live.Keys() {
+		m.dirtyNames[name] = struct{}{}
+	}
+	for name := range m.deleting {
+		m.dirtyNames[name] = struct{}{}
+	}
+}
