@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import pytest
+from extension_support import client, collection, database, http_client  # noqa: F401
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[1] / "bin" / "logvec"
 FLAG_SETS = {"default": [], "flush-age-50ms": ["--flush-age", "50ms"]}

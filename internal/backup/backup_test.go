@@ -215,6 +215,9 @@ func TestQueryNodeOfTheSourceRefusesTheRestoredCluster(t *testing.T) {
 		c.StartNodes(c.Names[:3]...)
 		for _, route := range []string{"/upsert", "/get"} {
 			body := object{"ids": []string{"a", "b", "c", "d"}, "embeddings": [][]int{{1, 1}, {1, 1}, {1, 1}, {1, 1}}}
+			if route == "/get" {
+				delete(body, "embeddings")
+			}
 			if status, err := c.api.SendRequest(t.Context(), http.MethodPost, collectionPath+route, body, nil); status != http.StatusServiceUnavailable {
 				t.Fatalf("%s on the old query node: status=%d, error = %v", route, status, err)
 			}

@@ -126,15 +126,21 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 	if err := cmp.Or(g.authorizeRequest(ctx, e), err); err != nil {
 		return err
 	}
+	if err := e.validateQueryParameters(); err != nil {
+		return err
+	}
 	if e.route.hasTenant && e.route.access != accessAdmin {
 		if e.admitted, err = g.scheduler.AdmitRequest(ctx, e.reference.Tenant); err != nil {
 			return err
 		}
 	}
 	if e.route.hasBody {
-		if err := g.readBody(ctx, e); err != nil {
-			return err
-		}
+		err = g.readBody(ctx, e)
+	} else if e.contentLength != 0 {
+		err = g.checkUnexpectedBody(ctx, e)
+	}
+	if err != nil {
+		return err
 	}
 	if len(e.requestBody) > largeBodyBytes {
 		var cancel context.CancelFunc
@@ -160,6 +166,18 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		ctx = e.admitted.AttachTo(ctx)
 	}
 	return g.confirmMissingTenant(ctx, e, g.confirmMissingCollection(ctx, e, e.route.handleRequest(ctx, e)))
+}
+
+// checkUnexpectedBody refuses the fields of a GET or DELETE, such as a filter, which the route would ignore.
+func (g *Gateway) checkUnexpectedBody(ctx context.Context, e *exchange) error {
+	// No memory budget covers a request that has neither a tenant nor admin access.
+	if e.route.method == anyMethod || (!e.route.hasTenant && e.route.access != accessAdmin) {
+		return nil
+	}
+	if err := g.readBody(ctx, e); err != nil {
+		return err
+	}
+	return e.parser.ParseEmpty(e.requestBody)
 }
 
 // readBody reserves memory for the request body and what is decoded from it, and then reads it.

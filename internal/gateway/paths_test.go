@@ -48,11 +48,15 @@ func TestTenantNameWithURLSyntaxIsRefused(t *testing.T) {
 func TestNilUUIDNamesNoCollection(t *testing.T) {
 	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
 		owner := s.createTenant("acme")
-		const body = `{"new_name":"notes","new_metadata":{"a":1},"ids":["a"],"embeddings":[[1]],"query_embeddings":[[1]]}`
+		const writeBody = `{"ids":["a"],"embeddings":[[1]]}`
+		bodiesByRoute := map[string]string{
+			"add": writeBody, "upsert": writeBody, "update": writeBody, "get": `{"ids":["a"]}`, "delete": `{"ids":["a"]}`,
+			"query": `{"query_embeddings":[[1]]}`, "update_collection": `{"new_name":"notes","new_metadata":{"a":1}}`,
+		}
 		parameters := strings.NewReplacer("{tenant}", owner.name, "{database}", "main", "{collection_id}", uuid.Nil.String())
 		for index := range s.gateway.routes {
 			if r := &s.gateway.routes[index]; r.hasCollectionID && r.method != anyMethod {
-				s.requireResponse(owner.key, r.method, parameters.Replace(r.pattern), body, 404, uuid.Nil.String())
+				s.requireResponse(owner.key, r.method, parameters.Replace(r.pattern), bodiesByRoute[r.name], 404, uuid.Nil.String())
 			}
 		}
 		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections/notes", "", 200, `"metadata":null`)

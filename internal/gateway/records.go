@@ -89,6 +89,10 @@ func (g *Gateway) queryRecords(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
+	if limit := e.getQueryParameter("limit"); limit != "" && limit != strconv.Itoa(selection.Limit) {
+		return errcode.Errorf(errcode.InvalidArgument,
+			"the query parameter limit=%.40q differs from n_results=%d; set only n_results", limit, selection.Limit)
+	}
 	if len(selection.Vectors) == 0 {
 		_, err = g.describeCollection(ctx, e.reference)
 	} else {

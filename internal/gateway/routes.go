@@ -3,10 +3,8 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"math"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 
 	"github.com/google/uuid"
@@ -40,6 +38,8 @@ type route struct {
 
 	segments                            []string
 	hasTenant, hasCollectionID, hasBody bool
+	// parameterNames are the valid query parameters.
+	parameterNames []string
 	// isAudited says that each request that succeeds or has an unknown outcome is logged.
 	isAudited bool
 	metrics   routeMetrics
@@ -55,7 +55,7 @@ func (g *Gateway) createRoutes() []route {
 			hasTenant: strings.HasPrefix(pattern, tenantPath), hasCollectionID: strings.Contains(pattern, "{collection_id}"),
 			hasBody:   method == http.MethodPost || method == http.MethodPut || method == http.MethodPatch,
 			isAudited: method == http.MethodDelete || ((required == accessAdmin || pattern == tenantPath) && method != http.MethodGet),
-			metrics:   g.metrics.createRouteMetrics(name),
+			metrics:   g.metrics.createRouteMetrics(name), parameterNames: parameterNamesByRoute[name],
 		})
 	}
 	addRoute("POST", collectionPath+"/query", "query", accessRead, g.queryRecords)
@@ -201,29 +201,4 @@ func parseCollectionID(text string) (collection.ID, error) {
 		return collection.ID{}, errcode.Errorf(errcode.InvalidArgument, "collection ID %.60q is not a valid UUID", text)
 	}
 	return collection.ID(id), nil
-}
-
-// getQueryParameter returns the first value of name in the query string, or "".
-func (e *exchange) getQueryParameter(name string) string {
-	for pair := range strings.SplitSeq(e.rawQuery, "&") {
-		if key, value, _ := strings.Cut(pair, "="); key == name {
-			return value
-		}
-	}
-	return ""
-}
-
-// parsePage returns the offset and limit parameters of a listing. An absent limit is -1.
-func (e *exchange) parsePage() (offset, limit int, err error) {
-	values := [...]int{0, -1}
-	for index, name := range [...]string{"offset", "limit"} {
-		if text := e.getQueryParameter(name); text != "" {
-			value, err := strconv.ParseUint(text, 10, 64)
-			if err != nil {
-				return 0, 0, errcode.Errorf(errcode.InvalidArgument, "%s: expected an integer that is not negative, got %.40q", name, text)
-			}
-			values[index] = int(min(value, math.MaxInt32))
-		}
-	}
-	return values[0], values[1], nil
 }

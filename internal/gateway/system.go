@@ -32,6 +32,9 @@ func (g *Gateway) checkReadiness(_ context.Context, e *exchange) error {
 }
 
 func (g *Gateway) resetCluster(ctx context.Context, e *exchange) error {
+	if err := e.parser.ParseEmpty(e.requestBody); err != nil {
+		return err
+	}
 	if !g.config.AllowReset {
 		return errcode.Errorf(errcode.PermissionDenied, "reset is disabled; start the server with --allow-reset")
 	}

@@ -93,6 +93,9 @@ func (g *Gateway) listKeys(ctx context.Context, e *exchange) error {
 }
 
 func (g *Gateway) rotateKey(ctx context.Context, e *exchange) error {
+	if err := e.parser.ParseEmpty(e.requestBody); err != nil {
+		return err
+	}
 	key, secret, err := g.config.Tenants.RotateKey(ctx, e.owner, e.resourceName)
 	if err != nil {
 		return err

@@ -17,7 +17,8 @@ func (p *Parser) ParseCreateCollection(body []byte) (catalog.CreateRequest, erro
 	var metadata record.Metadata
 	var fromConfiguration indexSettings
 	var fromSchema *indexSettings
-	err := p.parseSettings(body, func(name []byte) bool {
+	validNames := []string{"name", "get_or_create", "metadata", "configuration", "schema"}
+	err := p.parseSettings(body, validNames, func(name []byte) bool {
 		switch string(name) {
 		case "name":
 			request.Name = p.readName()
@@ -61,7 +62,8 @@ func (p *Parser) ParseUpdateCollection(body []byte) (catalog.UpdateRequest, erro
 	var changes indexSettings
 	var metadataSpace string
 	hasConfiguration := false
-	err := p.parseSettings(body, func(name []byte) bool {
+	validNames := []string{"new_name", "new_metadata", "new_configuration"}
+	err := p.parseSettings(body, validNames, func(name []byte) bool {
 		switch string(name) {
 		case "new_name":
 			request.Name = p.readName()

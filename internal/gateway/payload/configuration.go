@@ -71,6 +71,8 @@ func convertSetting(index int, text string) (string, error) {
 type functionSummary struct {
 	functionType, name string
 	hasConfig          bool
+	// unknownField is the last field other than type, name and config, or empty.
+	unknownField string
 }
 
 func inspectEmbeddingFunction(text []byte) (summary functionSummary) {
@@ -82,8 +84,11 @@ func inspectEmbeddingFunction(text []byte) (summary functionSummary) {
 			summary.functionType = string(decoder.ReadString())
 		case isString && string(name) == "name":
 			summary.name = string(decoder.ReadString())
-		default:
-			summary.hasConfig = summary.hasConfig || string(name) == "config"
+		case string(name) == "config":
+			summary.hasConfig = true
+			decoder.SkipValue()
+		case !decoder.SkipNull():
+			summary.unknownField = string(name)
 			decoder.SkipValue()
 		}
 	}
@@ -223,12 +228,7 @@ func (p *Parser) readConfiguration(settings *indexSettings) {
 		case string(name) == "space":
 			p.readSetting(name, settings)
 		case string(name) == "embedding_function":
-			if p.decoder.PeekKind() != jsoncodec.KindObject {
-				p.decoder.FailExpected("an object")
-			}
-			text, err := convertEmbeddingFunction(p.decoder.SkipValue())
-			p.rejectSetting(err)
-			settings.embeddingFunction = text
+			settings.embeddingFunction = p.readEmbeddingFunction()
 		case string(name) == "embeddingFunction":
 			// The JavaScript client sends its caller's object beside embedding_function. It can hold an API key.
 			p.decoder.SkipValue()
@@ -240,6 +240,20 @@ func (p *Parser) readConfiguration(settings *indexSettings) {
 			p.decoder.Failf("unknown field; expected hnsw, spann or embedding_function")
 		}
 	}
+}
+
+// readEmbeddingFunction returns the JSON text to store. It refuses an unknown field that may be a misspelled config.
+func (p *Parser) readEmbeddingFunction() string {
+	if p.decoder.PeekKind() != jsoncodec.KindObject {
+		p.decoder.FailExpected("an object")
+	}
+	text := p.decoder.SkipValue()
+	converted, err := convertEmbeddingFunction(text)
+	p.rejectSetting(err)
+	if summary := inspectEmbeddingFunction(text); summary.isChosen() && !summary.hasConfig && summary.unknownField != "" {
+		p.rejectSetting(newInvalidError("unknown field %.40q; expected type, name or config", summary.unknownField))
+	}
+	return converted
 }
 
 // readSetting ignores an unknown tuning field, because each Chroma release adds some. Those are numbers or booleans,

@@ -24,7 +24,7 @@ var lineMetadataRules = metadataRules{allowsNull: true, allowsArray: true, isEmp
 // the metadata may be that of several upserts.
 // visitOther receives each other field that is not null, with its JSON text, and may reject it.
 func (p *Parser) ParseLine(line []byte, fields *LineFields, visitOther func(name, value []byte) error) (parsed record.Record, _ error) {
-	err := p.parseBody(line, func(name []byte) bool {
+	err := p.parseBody(line, fields[:], func(name []byte) bool {
 		switch writeColumn(slices.Index(fields[:], string(name))) {
 		case columnIDs:
 			parsed.ID = p.readLineID()

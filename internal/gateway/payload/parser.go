@@ -6,6 +6,7 @@ package payload
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
@@ -48,8 +49,8 @@ type Parser struct {
 const maxFieldCount = 64
 
 // parseBody calls readField for each top-level field that is not null. readField consumes the value,
-// or returns false for an unknown field, which is ignored.
-func (p *Parser) parseBody(body []byte, readField func(name []byte) bool) error {
+// or returns false for an unknown field, which is an error that lists validNames.
+func (p *Parser) parseBody(body []byte, validNames []string, readField func(name []byte) bool) error {
 	p.decoder.Reset(body)
 	p.fieldNames, p.records, p.ids, p.vectors = p.fieldNames[:0], p.records[:0], p.ids[:0], p.vectors[:0]
 	p.values, p.encodedFilter, p.batch, p.filterSize = p.values[:0], p.encodedFilter[:0], p.batch[:0], filterSize{}
@@ -62,11 +63,23 @@ func (p *Parser) parseBody(body []byte, readField func(name []byte) bool) error 
 		case len(p.fieldNames) == maxFieldCount:
 			p.decoder.Failf("the request has more than %d fields", maxFieldCount)
 		case !p.decoder.SkipNull() && !readField(name):
-			p.decoder.SkipValue()
+			p.decoder.Failf("unknown field; expected %s", FormatAlternatives(validNames))
 		}
 		p.fieldNames = append(p.fieldNames, name)
 	}
 	return p.decoder.Finish()
+}
+
+// FormatAlternatives lists names for an error message, as in "a, b or c".
+func FormatAlternatives(names []string) string {
+	switch lastIndex := len(names) - 1; lastIndex {
+	case -1:
+		return "none"
+	case 0:
+		return names[0]
+	default:
+		return strings.Join(names[:lastIndex], ", ") + " or " + names[lastIndex]
+	}
 }
 
 // These estimate the time to decode and encode each element of a request.

@@ -89,11 +89,11 @@ var invalidRequests = [][3]string{
 	{"create", `{"name":"abc","schema":{"cmek":{"gcp":"projects/p"}}}`, "schema.cmek: customer-managed encryption keys are not supported"},
 	{"create", `{"name":"abc","schema":{"other":1}}`, "schema.other: unknown field"},
 	{"create", `{"name":"abc","schema":{"keys":{"k":{"sparse_vector":{"sparse_vector_index":{"config":{},"enabled":true}}}}}}`,
-		"schema.keys.k.sparse_vector.sparse_vector_index.enabled: the index is not supported"},
+		"schema.keys.k.sparse_vector.sparse_vector_index: the index is not supported"},
 	{"create", `{"name":"abc","schema":{"defaults":{"sparse_vector":{"sparse_vector_index":{"enabled":true}}}}}`,
-		"schema.defaults.sparse_vector.sparse_vector_index.enabled: the index is not supported"},
+		"schema.defaults.sparse_vector.sparse_vector_index: the index is not supported"},
 	{"create", `{"name":"abc","schema":{"keys":{"k":{"float_list":{"vector_index":{"enabled":true}}}}}}`,
-		"schema.keys.k.float_list.vector_index.enabled: the index is not supported"},
+		"schema.keys.k.float_list.vector_index: the index is not supported"},
 	{"create", `{"name":"abc",` + formatSchema(`"source_key":"title"`) + `}`, "schema.keys.#embedding.float_list.vector_index.config.source_key: expected"},
 	{"create", `{"name":"abc",` + formatSchema(customFunction) + `,"configuration":{"embedding_function":{"type":"known","name":"other"}}}`,
 		"schema: its embedding function differs"},
@@ -177,7 +177,7 @@ func decodeRows(t *testing.T, data []byte) []query.Row {
 	return rows
 }
 
-const sampleWrite = `{"unknown":{"a":[1]},"metadatas":[{"z":[2,0.5],"big":9223372036854775808,"max":9223372036854775807,"d":1,"d":"é\"","f":1e0,` +
+const sampleWrite = `{"unknown":null,"metadatas":[{"z":[2,0.5],"big":9223372036854775808,"max":9223372036854775807,"d":1,"d":"é\"","f":1e0,` +
 	`"b":[true,false]},null],"embeddings":["AACAPw==",[-0.0]],"ids":["a","\u0000"],"documents":[null,""],"uris":null}`
 
 func TestWriteRoundTripsWithoutAllocating(t *testing.T) {

@@ -45,15 +45,21 @@ func (p *Parser) readIndexes(vectorSettings *indexSettings) {
 		for indexName := range p.iterateNonNullFields() {
 			isVectorIndex := vectorSettings != nil && string(indexName) == "vector_index"
 			isSupported := isVectorIndex || slices.Contains(filterIndexNames, string(indexName))
+			isEnabled := true
 			for name := range p.iterateNonNullFields() {
 				switch {
 				case string(name) == "config" && isVectorIndex:
 					p.readConfiguration(vectorSettings)
-				case string(name) != "enabled":
+				case string(name) == "config":
 					p.decoder.SkipValue()
-				case p.decoder.ReadBool() && !isSupported:
-					p.decoder.Failf("the index is not supported; a collection has one dense vector index, on #embedding")
+				case string(name) == "enabled":
+					isEnabled = p.decoder.ReadBool()
+				default:
+					p.decoder.Failf("unknown field; expected enabled or config")
 				}
+			}
+			if isEnabled && !isSupported {
+				p.decoder.Failf("the index is not supported; a collection has one dense vector_index, on #embedding")
 			}
 		}
 	}

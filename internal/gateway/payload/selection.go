@@ -48,10 +48,16 @@ type Selection struct {
 // defaultResultCount is the n_results of a query that has none.
 const defaultResultCount = 10
 
+var (
+	getFieldNames    = []string{"ids", "where", "where_document", "include", "limit", "offset"}
+	queryFieldNames  = []string{"query_embeddings", "n_results", "ids", "where", "where_document", "include"}
+	deleteFieldNames = []string{"ids", "where", "where_document", "limit"}
+)
+
 // ParseGet decodes the body of a get.
 func (p *Parser) ParseGet(body []byte) (Selection, error) {
 	selection := Selection{Include: includeDocuments | includeMetadatas, Limit: query.NoLimit}
-	err := p.parseSelection(body, &selection, func(name []byte) bool {
+	err := p.parseSelection(body, &selection, getFieldNames, func(name []byte) bool {
 		switch string(name) {
 		case "include":
 			selection.Include = p.readInclude()
@@ -71,7 +77,7 @@ func (p *Parser) ParseGet(body []byte) (Selection, error) {
 func (p *Parser) ParseQuery(body []byte) (Selection, error) {
 	selection := Selection{Include: includeDocuments | includeMetadatas | includeDistances, Limit: defaultResultCount}
 	hasVectors := false
-	err := p.parseSelection(body, &selection, func(name []byte) bool {
+	err := p.parseSelection(body, &selection, queryFieldNames, func(name []byte) bool {
 		switch string(name) {
 		case "include":
 			selection.Include = p.readInclude()
@@ -98,7 +104,7 @@ func (p *Parser) ParseQuery(body []byte) (Selection, error) {
 // ParseDelete decodes the body of a delete.
 func (p *Parser) ParseDelete(body []byte) (Selection, error) {
 	selection := Selection{Limit: query.NoLimit}
-	err := p.parseSelection(body, &selection, func(name []byte) bool {
+	err := p.parseSelection(body, &selection, deleteFieldNames, func(name []byte) bool {
 		if string(name) == "limit" {
 			selection.Limit = p.readRowCount()
 		}
@@ -115,9 +121,11 @@ func (p *Parser) ParseDelete(body []byte) (Selection, error) {
 }
 
 // parseSelection decodes ids, where and where_document into selection, and passes other fields to readField.
-func (p *Parser) parseSelection(body []byte, selection *Selection, readField func(name []byte) bool) error {
+func (p *Parser) parseSelection(
+	body []byte, selection *Selection, validNames []string, readField func(name []byte) bool,
+) error {
 	var where, whereDocument *filter.Filter
-	err := p.parseBody(body, func(name []byte) bool {
+	err := p.parseBody(body, validNames, func(name []byte) bool {
 		switch string(name) {
 		case "ids":
 			selection.IDs, selection.SentIDCount = p.readSelectorIDs()

@@ -13,18 +13,26 @@ import (
 )
 
 // parseSettings is parseBody for a request without records.
-func (p *Parser) parseSettings(body []byte, readField func(name []byte) bool) error {
+func (p *Parser) parseSettings(body []byte, validNames []string, readField func(name []byte) bool) error {
 	if len(body) > maxSettingsBytes {
 		return errcode.Errorf(errcode.TooLarge, "the request body of %d bytes exceeds the limit of %d", len(body), maxSettingsBytes)
 	}
-	return p.parseBody(body, readField)
+	return p.parseBody(body, validNames, readField)
+}
+
+// ParseEmpty checks the optional body of a route that has no request fields.
+func (p *Parser) ParseEmpty(body []byte) error {
+	if len(body) == 0 || string(body) == "null" {
+		return nil
+	}
+	return p.parseSettings(body, nil, func([]byte) bool { return false })
 }
 
 // parseRequiredField decodes a body whose only known field is fieldName.
 func (p *Parser) parseRequiredField(body []byte, fieldName string, readValue func() string) (string, error) {
 	var value string
 	isPresent := false
-	err := p.parseSettings(body, func(name []byte) bool {
+	err := p.parseSettings(body, []string{fieldName}, func(name []byte) bool {
 		if string(name) == fieldName {
 			value, isPresent = readValue(), true
 		}
@@ -90,15 +98,14 @@ func isValidName(name string) bool {
 	return len(name) >= minNameLength && !strings.Contains(name, "..") && addressErr != nil
 }
 
-// ParseKeyOptions decodes the optional body that creates an API key. An unknown field is an error,
-// because a misspelled read_only would otherwise grant write access.
+// ParseKeyOptions decodes the optional body that creates an API key.
 func (p *Parser) ParseKeyOptions(body []byte) (isReadOnly bool, err error) {
 	if len(body) == 0 {
 		return false, nil
 	}
-	err = p.parseSettings(body, func(name []byte) bool {
+	err = p.parseSettings(body, []string{"read_only"}, func(name []byte) bool {
 		if string(name) != "read_only" {
-			p.decoder.Failf("unknown field; expected read_only")
+			return false
 		}
 		isReadOnly = p.decoder.ReadBool()
 		return true
@@ -106,11 +113,12 @@ func (p *Parser) ParseKeyOptions(body []byte) (isReadOnly bool, err error) {
 	return isReadOnly, err
 }
 
-// ParseQuota decodes the body that replaces a tenant's quota. An unknown field is an error, because
-// a misspelled one would otherwise remove a limit.
+var quotaFieldNames = []string{"requests_per_second", "max_collections", "max_stored_bytes"}
+
+// ParseQuota decodes the body that replaces a tenant's quota.
 func (p *Parser) ParseQuota(body []byte) (tenant.Quota, error) {
 	var quota tenant.Quota
-	err := p.parseSettings(body, func(name []byte) bool {
+	err := p.parseSettings(body, quotaFieldNames, func(name []byte) bool {
 		switch string(name) {
 		case "requests_per_second":
 			quota.RequestsPerSecond = int64(p.decoder.ReadCount(math.MaxInt32))
@@ -119,7 +127,7 @@ func (p *Parser) ParseQuota(body []byte) (tenant.Quota, error) {
 		case "max_stored_bytes":
 			quota.MaxStoredBytes = int64(p.decoder.ReadCount(math.MaxInt))
 		default:
-			p.decoder.Failf("unknown field; expected requests_per_second, max_collections or max_stored_bytes")
+			return false
 		}
 		return true
 	})

@@ -26,7 +26,7 @@ func (p *Parser) ParseWrite(body []byte, operation record.Operation, spareCapaci
 	const absent = -1
 	lengths := [len(columnNames)]int{absent, absent, absent, absent, absent}
 	dimension := 0
-	err := p.parseBody(body, func(name []byte) bool {
+	err := p.parseBody(body, columnNames[:], func(name []byte) bool {
 		column := slices.Index(columnNames[:], string(name))
 		if column >= 0 {
 			lengths[column] = p.readColumn(writeColumn(column), operation, &dimension)
