@@ -299,6 +299,7 @@ Each file records one design decision, bug or measurement, with the options that
 
 - Decision: [Bounds on the candidates of a search](decisions/candidate-bounds.md)
 - Decision: [Scheduling scans, and the memory that they read](decisions/scan-scheduler.md)
+- Decision: [Ranking in float64, with ties in insertion order](decisions/ranking-order.md)
 - Decision: [The search cascade](decisions/search-cascade.md)
 - Decision: [IVF lists and their calibration](decisions/search-ivf.md)
 - Decision: [Sign planes: a full scan that reads a third of the bits](decisions/sign-planes.md)

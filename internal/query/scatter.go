@@ -48,6 +48,8 @@ type scatter struct {
 	assignment *pool.Assignment
 	// tier is the slowest tier of any answer so far.
 	tier Tier
+	// hasRoundedDistances is set once a list of a search lacked ranking distances.
+	hasRoundedDistances bool
 	// isHedge gives every call the limits of a hedge. The calls are still hedged and fail over, because the node
 	// that delays the first coordinator's read can be the first for some partitions.
 	isHedge bool
@@ -165,6 +167,9 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]nodeAnswe
 			return nil, errcode.Errorf(errcode.Internal, "a node returned %d lists, expected %d", listCount, op.getListCount())
 		}
 		s.tier = max(s.tier, answered.tier)
+		if op.kind == kindSearch && slices.ContainsFunc(answered.lists, lacksRankingDistances) {
+			s.hasRoundedDistances = true
+		}
 	}
 	return answers, nil
 }

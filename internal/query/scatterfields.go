@@ -52,8 +52,8 @@ func (s *scatter) readFields(ctx context.Context, op *operation, rows table.Rows
 		if !isFound {
 			return nil, errcode.Errorf(errcode.Internal, "id=%q is missing from a second read at offset=%d", row.ID, s.state.HeadOffset)
 		}
-		found.Distance = row.Distance
-		completed = table.AppendRow(completed, &found)
+		row.Record = found.Record
+		completed = table.AppendRow(completed, &row)
 	}
 	return completed, nil
 }

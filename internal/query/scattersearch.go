@@ -1,16 +1,11 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"math"
-	"slices"
-	"time"
 
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/table"
-	"github.com/nerola/logvec/internal/engine/vector"
-	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // computeNodeLimit returns a row count that partitionCount partitions rarely contribute to a result of limit rows.
@@ -31,72 +26,15 @@ func computeMeanShare(limit, partitionCount int, partitionBits uint8) float64 {
 	return float64(limit) * float64(partitionCount) / float64(int(1)<<partitionBits)
 }
 
-// getLastDistance returns the distance of row limit, or +Inf if rows is shorter.
-func getLastDistance(rows table.Rows, limit int) float64 {
+// getLastRow returns row number limit, counted from 1, or a row at the distance +Inf if rows is shorter.
+func getLastRow(rows table.Rows, limit int) table.Row {
 	for row := range rows.IterateRows() {
-		if limit--; limit == 0 {
-			return float64(row.Distance)
+		limit--
+		if limit == 0 {
+			return row
 		}
 	}
-	return math.Inf(1)
-}
-
-// searchPartitions returns the lists of the search op. If the reported distances cannot order the rows of different
-// nodes, it asks again for the rows with their vectors.
-func (s *scatter) searchPartitions(ctx context.Context, op *operation) ([]table.Rows, error) {
-	lists, err := s.searchByReportedDistances(ctx, op)
-	if err != nil {
-		return nil, err
-	}
-	var listIndexes []int
-	for listIndex, rows := range lists {
-		if vector.HasLostPrecision(s.state.Space, getLastDistance(rows, rows.CountRows())) {
-			listIndexes = append(listIndexes, listIndex)
-		}
-	}
-	for len(listIndexes) > 0 && err == nil {
-		withVectors := *op
-		withVectors.include, withVectors.vectors = op.include|IncludeVector, nil
-		for vectorBytes := 0; len(withVectors.vectors) < len(listIndexes) && vectorBytes < rankingRoundBytes; {
-			listIndex := listIndexes[len(withVectors.vectors)]
-			withVectors.vectors = append(withVectors.vectors, op.vectors[listIndex])
-			vectorBytes += 4 * len(op.vectors[listIndex]) * lists[listIndex].CountRows()
-		}
-		var answers []nodeAnswer
-		answers, err = s.gatherAnswers(ctx, &withVectors)
-		for index := 0; index < len(withVectors.vectors) && err == nil; index++ {
-			err = overload.RunStep(ctx, time.Duration(sumAnswerBytes(answers)/len(withVectors.vectors))*resultByteCost, func() {
-				lists[listIndexes[index]] = s.mergeByVectors(op, withVectors.vectors[index], answers, index)
-			})
-		}
-		listIndexes = listIndexes[len(withVectors.vectors):]
-	}
-	return lists, err
-}
-
-// rankingRoundBytes ends a round of lists whose vectors are read, because those count against MaxResultBytes.
-const rankingRoundBytes = 8 << 20
-
-// mergeByVectors returns the list of op for query, from answers that include vectors.
-func (s *scatter) mergeByVectors(op *operation, query []float32, answers []nodeAnswer, listIndex int) (merged table.Rows) {
-	type rankedRow struct {
-		row      *table.Row
-		distance float64
-	}
-	var rows []rankedRow
-	for index := range answers {
-		for row := range answers[index].lists[listIndex].IterateRows() {
-			rows = append(rows, rankedRow{&row, vector.ComputeRankingDistance(s.state.Space, query, row.Vector)})
-		}
-	}
-	slices.SortStableFunc(rows, func(left, right rankedRow) int { return cmp.Compare(left.distance, right.distance) })
-	for _, ranked := range rows[:min(len(rows), op.limit)] {
-		if ranked.row.Distance = vector.RoundRankingDistance(s.state.Space, ranked.distance); op.include&IncludeVector == 0 {
-			ranked.row.Vector = nil
-		}
-		merged = table.AppendRow(merged, ranked.row)
-	}
-	return merged
+	return table.Row{Distance: float32(math.Inf(1))}
 }
 
 // searchByReportedDistances asks each node for little more than its share of the result, because a returned row costs about five
@@ -135,19 +73,21 @@ func (s *scatter) searchByReportedDistances(ctx context.Context, op *operation) 
 		}
 	}
 	for _, rows := range lists {
-		s.distances.recordDistance(class, float32(getLastDistance(rows, op.limit)))
+		s.distances.recordDistance(class, getLastRow(rows, op.limit).Distance)
 	}
 	return lists, nil
 }
 
-// isComplete reports whether no row that the nodes have omitted can be nearer than the last of rows, the merged list at listIndex.
+// isComplete reports whether no row that the nodes have omitted can precede the last of rows, the merged list at listIndex.
 func (s *scatter) isComplete(rows table.Rows, listIndex int, answers []nodeAnswer, op *operation) bool {
-	lastDistance := getLastDistance(rows, op.limit)
-	if op.mergeHints.HasDistanceLimit && !(lastDistance < float64(op.mergeHints.DistanceLimit)) {
+	lastRow := getLastRow(rows, op.limit)
+	if op.mergeHints.HasDistanceLimit && !(lastRow.Distance < op.mergeHints.DistanceLimit) {
 		return false
 	}
 	for index := range answers {
-		if getLastDistance(answers[index].lists[listIndex], computeNodeLimit(op.limit, answers[index].partitionCount, s.partitionBits)) < lastDistance {
+		nodeLimit := computeNodeLimit(op.limit, answers[index].partitionCount, s.partitionBits)
+		nodeLastRow := getLastRow(answers[index].lists[listIndex], nodeLimit)
+		if table.CompareByDistance(&nodeLastRow, &lastRow) < 0 {
 			return false
 		}
 	}

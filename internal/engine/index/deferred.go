@@ -32,7 +32,7 @@ func (s *search) rerankDeferredRows(ctx context.Context) error {
 	for partIndex, deferred := range s.candidates.deferred {
 		scanIndex := slices.IndexFunc(s.scans, func(scan *codeScan) bool { return scan.partIndex == partIndex })
 		filter, buffer := rowFilter{rowCount: s.filters[partIndex].rowCount, bitmap: deferred.bitmap}, make([]uint32, batchRowCount)
-		for cursor := 0; max(deferred.minDistance, s.candidates.minDistance) < s.nearest.limit; {
+		for cursor := 0; max(deferred.minDistance, s.candidates.minDistance) <= s.nearest.limit; {
 			batch := rowFilter{rowCount: filter.rowCount, rows: filter.readBatch(&cursor, buffer)}
 			if len(batch.rows) == 0 {
 				break

@@ -33,6 +33,18 @@ type Part struct {
 	// IsExcluded, if not nil, removes rows from the allowed ones. A scan calls it only for its best rows, so it
 	// is cheaper than a bitmap if it excludes a small share. It is called concurrently.
 	IsExcluded func(row uint32) bool
+	// Insertions orders rows at equal distance. If it is nil, as it must then be in all parts, they are in the order
+	// of the parts and their rows.
+	Insertions InsertionOrder
+}
+
+// InsertionOrder describes the order in which the rows of a part were inserted. Search calls it on the calling
+// goroutine, and only for rows whose distances may be equal.
+type InsertionOrder interface {
+	// GetInsertionOffset returns a value that no other allowed row of any part has.
+	GetInsertionOffset(row uint32) collection.Offset
+	// IsInInsertionOrder reports whether that value ascends with the row.
+	IsInInsertionOrder() bool
 }
 
 func (p *Part) validateQuery(query *Query) error {

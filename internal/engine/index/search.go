@@ -14,11 +14,12 @@
 // Invariants:
 //   - A search returns exactly min(k, allowed rows) distinct allowed rows, with exact distances, except for those
 //     beyond MergeHints.DistanceLimit.
+//   - Results are ordered by ranking distance and then by insertion, which also decides a tie with the last result.
 //   - A scanned row is rejected only if its lower bound exceeds the exact distance of the last result. No size
 //     bound rejects a row.
 //   - For l2 and cosine, the lower bound of a row for its own vector is at most 0, the threshold is at
 //     least 0, and the row's IVF list is probed. A query for a stored vector therefore returns it, unless
-//     k other rows are at distance 0.
+//     k earlier rows are at distance 0.
 package index
 
 import (
@@ -56,7 +57,7 @@ type Query struct {
 	Vector []float32
 	// Count is the number of results.
 	Count int
-	// Exact computes the float32 distance of every allowed row. It gives recall 1 at 8 or more times the
+	// Exact computes the exact distance of every allowed row. It gives recall 1 at 8 or more times the
 	// cost on a large part, so it is meant for measuring recall (journal/decisions/search-cascade.md).
 	Exact bool
 	// Prefetch, if not nil, is called with the rows of a rerank before their FetchFuncs run in turn, so that
@@ -80,11 +81,14 @@ type Result struct {
 	Row       uint32
 	// Distance equals vector.ComputeDistance of the query and the row.
 	Distance float32
+	// RankingDistance equals vector.ComputeRankingDistance.
+	RankingDistance float64
 }
 
 // search is the state of one query. It is pooled, so a query on the calling goroutine does not allocate.
 type search struct {
 	query        Query
+	ranking      vector.RankingQuery
 	meter        *overload.Meter
 	parts        []Part
 	filters      []rowFilter
@@ -131,9 +135,12 @@ func (s *Searcher) Search(ctx context.Context, query Query, parts []Part, destin
 	if err != nil {
 		return destination, err
 	}
-	slices.SortFunc(state.nearest.rows, compareDistances)
+	slices.SortFunc(state.nearest.rows, state.nearest.compareRows)
 	for _, row := range state.nearest.rows {
-		destination = append(destination, Result{PartIndex: int(row.partIndex), Row: row.row, Distance: vector.RoundRankingDistance(query.Space, row.distance)})
+		destination = append(destination, Result{
+			PartIndex: int(row.partIndex), Row: row.row,
+			Distance: vector.RoundRankingDistance(query.Space, row.distance), RankingDistance: row.distance,
+		})
 	}
 	return destination, nil
 }
@@ -177,6 +184,7 @@ func (s *search) clearPlan() {
 func (s *search) release() {
 	s.clearPlan()
 	clear(s.parts)
+	s.ranking = vector.RankingQuery{}
 	s.query, s.meter, s.done, s.candidates.deferred, s.isRepeated = Query{}, nil, nil, nil, false
 	if max(cap(s.candidates.rows), cap(s.nearest.rows)) <= maxPooledRowCount {
 		searchPool.Put(s)
@@ -195,7 +203,9 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 	// No search has 2^31 rows; the bound keeps arithmetic on the count from overflowing.
 	query.Count = min(query.Count, math.MaxInt32)
 	s.query, s.meter, s.parts = query, overload.GetMeter(ctx), append(s.parts[:0], parts...)
-	if s.nearest.reset(query.Count); query.HasDistanceLimit {
+	s.ranking, s.nearest.parts = vector.NewRankingQuery(query.Space, query.Vector), s.parts
+	s.nearest.reset(query.Count)
+	if query.HasDistanceLimit {
 		s.nearest.limit = float64(query.DistanceLimit) - vector.GetDistanceOffset(query.Space)
 	}
 	s.candidates.reset(query.Count, minDistance, exactThreshold)
@@ -320,11 +330,25 @@ func (s *search) addUnboundedRows(partIndex int, filter *rowFilter, scratch *sca
 	}
 }
 
+// canImproveResult reports whether a row whose distance is at least bound.distance can precede the last result.
+func (s *search) canImproveResult(bound scoredRow) bool {
+	bound.distance = max(bound.distance, s.candidates.minDistance)
+	return s.nearest.acceptsRow(bound)
+}
+
 func (s *search) scanExactly(ctx context.Context, partIndex int, filter *rowFilter) error {
-	for cursor := 0; s.nearest.limit > s.candidates.minDistance; {
+	for cursor, isLastBatch := 0, false; !isLastBatch; {
 		rows := filter.readBatch(&cursor, s.scratch.rows[:])
 		if len(rows) == 0 {
 			break
+		}
+		if s.nearest.limit <= s.candidates.minDistance {
+			// No row is nearer than the last result, so only the vectors of earlier rows are read.
+			batchLength, insertions := len(rows), s.parts[partIndex].Insertions
+			rows = slices.DeleteFunc(append(s.scratch.rows[:0], rows...), func(row uint32) bool {
+				return !s.canImproveResult(scoredRow{-infinity, int32(partIndex), row})
+			})
+			isLastBatch = len(rows) < batchLength && (insertions == nil || insertions.IsInInsertionOrder())
 		}
 		if err := s.computeExactDistances(ctx, partIndex, rows); err != nil {
 			return err
@@ -343,19 +367,18 @@ func (s *search) rerankCandidates(ctx context.Context) error {
 	slices.SortFunc(candidates, compareDistances)
 	// The first batch holds most of the result, and its last distance excludes most other candidates.
 	maxBatchLength := min(s.query.Count+s.query.Count/4+1, batchRowCount)
-	for s.nearest.limit > s.candidates.minDistance {
-		length := 0
-		for length < min(len(candidates), maxBatchLength) && candidates[length].distance < s.nearest.limit {
-			length++
+	for ; ; maxBatchLength = batchRowCount {
+		batch := candidates[:0]
+		for len(candidates) > 0 && len(batch) < maxBatchLength && candidates[0].distance <= s.nearest.limit {
+			if s.canImproveResult(candidates[0]) {
+				batch = append(batch, candidates[0])
+			}
+			candidates = candidates[1:]
 		}
-		if length == 0 {
+		if len(batch) == 0 {
 			break
 		}
-		batch := candidates[:length]
-		candidates, maxBatchLength = candidates[length:], batchRowCount
-		slices.SortFunc(batch, func(a, b scoredRow) int {
-			return cmp.Compare(int64(a.partIndex)<<32|int64(a.row), int64(b.partIndex)<<32|int64(b.row))
-		})
+		slices.SortFunc(batch, compareLocations)
 		if s.query.Prefetch != nil {
 			s.prefetched = s.prefetched[:0]
 			for _, row := range batch {
@@ -380,7 +403,7 @@ func (s *search) rerankCandidates(ctx context.Context) error {
 
 // computeExactDistances offers the ascending rows of one part to the result.
 func (s *search) computeExactDistances(ctx context.Context, partIndex int, rows []uint32) error {
-	if err := s.chargeWork(ctx, exactCostRatio*len(rows)); err != nil {
+	if err := s.chargeWork(ctx, exactCostRatio*len(rows)); err != nil || len(rows) == 0 {
 		return err
 	}
 	part, dimension := &s.parts[partIndex], len(s.query.Vector)
@@ -404,7 +427,7 @@ func (s *search) computeExactDistances(ctx context.Context, partIndex int, rows 
 			}
 			values = part.Set.GetVector(row)
 		}
-		s.nearest.addRow(scoredRow{vector.ComputeRankingDistance(s.query.Space, s.query.Vector, values), int32(partIndex), row})
+		s.nearest.addRow(scoredRow{s.ranking.ComputeDistance(values), int32(partIndex), row})
 	}
 	return nil
 }

@@ -127,6 +127,9 @@ func (s *Indexed) GetInsertionOffset(row uint32) collection.Offset {
 	return reverifyValues(&s.file, s.insertionOffsets[row:row+1])[0]
 }
 
+// IsInInsertionOrder implements index.InsertionOrder.
+func (s *Indexed) IsInInsertionOrder() bool { return true }
+
 // GetMemoryBytes returns the size of the bytes that every lookup or search reads: all of them for a
 // segment on the heap.
 func (s *Indexed) GetMemoryBytes() int64 {
@@ -151,7 +154,7 @@ func (s *Indexed) OpenVectors(ctx context.Context) (part index.Part, memoryBytes
 		if memoryBytes = set.GetMemorySize(); s.file.source == nil {
 			memoryBytes -= int64(len(vectors))
 		}
-		return index.Part{Set: set, RowCount: d.rowCount}, memoryBytes, nil
+		return index.Part{Set: set, RowCount: d.rowCount, Insertions: s}, memoryBytes, nil
 	}
 	// With the positions of the values, a result of a segment that is not on the disk takes one round of fetches.
 	if err := s.file.fetchExtents(ctx, d.vectorIndex, d.columns[ColumnDocument].ends, d.columns[ColumnMetadata].ends); err != nil {
@@ -169,7 +172,7 @@ func (s *Indexed) OpenVectors(ctx context.Context) (part index.Part, memoryBytes
 		return index.Part{}, 0, newCorruptionError(&s.file.entry, "vector index has row_count=%d dimension=%d, expected %d and %d",
 			vectorIndex.GetRowCount(), vectorIndex.GetDimension(), d.rowCount, d.dimension)
 	}
-	return index.Part{Index: vectorIndex, Fetch: s.copyVectors}, vectorIndex.GetMemorySize(), nil
+	return index.Part{Index: vectorIndex, Fetch: s.copyVectors, Insertions: s}, vectorIndex.GetMemorySize(), nil
 }
 
 // readAllVectors returns the vector column. That of a mapped file is copied, because a search does not verify what it

@@ -183,3 +183,11 @@ func (m *memtable) getMemoryBytes() int64 {
 	return m.vectors.GetMemorySize() + int64(int(unsafe.Sizeof(*m))+cap(m.rows)*int(unsafe.Sizeof(memtableRow{}))+
 		24*cap(m.arena)+m.arenaSize+cap(m.largeValues)*int(unsafe.Sizeof(largeValue{}))+m.largeValueBytes+m.ids.getMemoryBytes()+m.keyColumns.getMemoryBytes())
 }
+
+// GetInsertionOffset implements index.InsertionOrder.
+func (m *memtable) GetInsertionOffset(row uint32) collection.Offset {
+	return m.rows[row].insertionOffset
+}
+
+// IsInInsertionOrder implements index.InsertionOrder. An overwrite appends a row with an earlier insertion offset.
+func (m *memtable) IsInInsertionOrder() bool { return false }

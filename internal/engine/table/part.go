@@ -76,7 +76,7 @@ func (p *part) getRecord(row uint32, columns segment.Columns) record.Record {
 
 func (p *part) getInsertionOffset(row uint32) collection.Offset {
 	if p.memtable != nil {
-		return p.memtable.rows[row].insertionOffset
+		return p.memtable.GetInsertionOffset(row)
 	}
 	return p.segment.GetInsertionOffset(row)
 }

@@ -283,6 +283,7 @@ func (s *scenario) checkSearch(state model, selector table.Selector) {
 	var distances []float32
 	for _, row := range state.selectRows(s.config.Hashes, &selector) {
 		row.Distance = vector.ComputeDistance(s.config.Space, query, row.Vector)
+		row.RankingDistance, row.HasRankingDistance = vector.ComputeRankingDistance(s.config.Space, query, row.Vector), true
 		selected[string(row.ID)], distances = row, append(distances, row.Distance)
 	}
 	slices.Sort(distances)

@@ -59,10 +59,9 @@ func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch) err
 // addSearchLists fetches and measures the rows of all lists together. partIndexes comes from prepareSearchParts.
 func (e *resultEncoder) addSearchLists(ctx context.Context, v *version, s *scratch, partIndexes []uint32, lists ...[]index.Result) error {
 	for _, results := range lists {
-		for _, result := range results {
-			s.resultDistances = append(s.resultDistances, result.Distance)
-		}
-		s.resultListEnds = append(s.resultListEnds, len(s.resultDistances))
+		s.searchResults = append(s.searchResults, results...)
+		e.sizeBytes += rankingDistanceBytes * len(results)
+		s.resultListEnds = append(s.resultListEnds, len(s.searchResults))
 	}
 	s.setLocations(partIndexes, lists...)
 	return e.addRows(ctx, v, s)
@@ -150,9 +149,7 @@ func (e *resultEncoder) encodeLists(ctx context.Context, v *version, s *scratch,
 			location := s.resultLocations[rowIndex]
 			p := &v.parts[location.partIndex]
 			row := Row{Record: p.getRecord(location.row, e.columns), InsertionOffset: p.getInsertionOffset(location.row)}
-			if len(s.resultDistances) > 0 {
-				row.Distance = s.resultDistances[rowIndex]
-			}
+			s.setDistances(&row, rowIndex)
 			output = AppendRow(output, &row)
 		}
 		lists[listIndex], output = slices.Clip(output), output[len(output):]
@@ -167,11 +164,17 @@ func (e *resultEncoder) encodeUnfetchedLists(ctx context.Context, v *version, s 
 			listIndex, listPosition = listIndex+1, len(output)
 		}
 		row := Row{Record: *stored, InsertionOffset: source.part.getInsertionOffset(source.row)}
-		if len(s.resultDistances) > 0 {
-			row.Distance = s.resultDistances[rowIndex]
-		}
+		s.setDistances(&row, rowIndex)
 		output = AppendRow(output, &row)
 		lists[listIndex] = slices.Clip(output[listPosition:])
 		return nil
 	})
+}
+
+// setDistances completes the row at rowIndex of all lists, if they are those of a search.
+func (s *scratch) setDistances(row *Row, rowIndex int) {
+	if len(s.searchResults) > 0 {
+		result := &s.searchResults[rowIndex]
+		row.Distance, row.RankingDistance, row.HasRankingDistance = result.Distance, result.RankingDistance, true
+	}
 }

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"math"
@@ -16,15 +17,28 @@ import (
 //	uint64  insertion offset
 //	float32 distance; 0 for Get
 //	        the record, as record.AppendRecord writes it
+//	float64 ranking distance; absent for Get, and from release 52382ff, which ignores it
 type Rows []byte
 
-const rowHeaderBytes = 4 + 8 + 4
+const rowHeaderBytes, rankingDistanceBytes = 4 + 8 + 4, 8
 
 // Row is a decoded row. It aliases its Rows, and fields that were not included are nil.
 type Row struct {
 	record.Record
 	InsertionOffset collection.Offset
 	Distance        float32
+	// RankingDistance, if HasRankingDistance is set, is the value from which vector.RoundRankingDistance gave Distance.
+	HasRankingDistance bool
+	RankingDistance    float64
+}
+
+// CompareByDistance defines the order of search results: by unrounded distance, and then by insertion.
+func CompareByDistance(left, right *Row) int {
+	order := cmp.Compare(left.Distance, right.Distance)
+	if left.HasRankingDistance && right.HasRankingDistance {
+		order = cmp.Compare(left.RankingDistance, right.RankingDistance)
+	}
+	return cmp.Or(order, cmp.Compare(left.InsertionOffset, right.InsertionOffset))
 }
 
 // AppendRow appends the encoding of row.
@@ -32,24 +46,38 @@ func AppendRow(destination Rows, row *Row) Rows {
 	startIndex := len(destination)
 	destination = wire.AppendUint64(wire.AppendUint32(destination, 0), uint64(row.InsertionOffset))
 	destination = record.AppendRecord(wire.AppendUint32(destination, math.Float32bits(row.Distance)), &row.Record)
+	if row.HasRankingDistance {
+		destination = wire.AppendUint64(destination, math.Float64bits(row.RankingDistance))
+	}
 	binary.LittleEndian.PutUint32(destination[startIndex:], uint32(len(destination)-startIndex-4))
 	return destination
 }
 
-// readRow returns the first row without its record, a reader at that record, and the following rows.
-func (r Rows) readRow() (Row, wire.Reader, Rows) {
+// splitFirstRow returns the first row without its length, and the following rows.
+func (r Rows) splitFirstRow() (encoded []byte, following Rows) {
 	reader := wire.NewReader(r)
-	rowReader := wire.NewReader(reader.ReadFixed(int(reader.ReadUint32())))
-	row := Row{InsertionOffset: collection.Offset(rowReader.ReadUint64()), Distance: math.Float32frombits(rowReader.ReadUint32())}
-	return row, rowReader, reader.PeekRemaining()
+	return reader.ReadFixed(int(reader.ReadUint32())), reader.PeekRemaining()
+}
+
+// decodeFirstRow sets row, and returns the following rows.
+func (r Rows) decodeFirstRow(row *Row) Rows {
+	encoded, following := r.splitFirstRow()
+	reader := wire.NewReader(encoded)
+	row.InsertionOffset, row.Distance = collection.Offset(reader.ReadUint64()), math.Float32frombits(reader.ReadUint32())
+	row.Record = record.ReadRecord(&reader)
+	row.HasRankingDistance, row.RankingDistance = reader.Len() >= rankingDistanceBytes, 0
+	if row.HasRankingDistance {
+		row.RankingDistance = math.Float64frombits(reader.ReadUint64())
+	}
+	return following
 }
 
 // IterateRows yields the rows in order.
 func (r Rows) IterateRows() iter.Seq[Row] {
 	return func(yield func(Row) bool) {
+		var row Row
 		for remaining := r; len(remaining) > 0; {
-			row, recordReader, following := remaining.readRow()
-			row.Record, remaining = record.ReadRecord(&recordReader), following
+			remaining = remaining.decodeFirstRow(&row)
 			if !yield(row) {
 				return
 			}
@@ -61,14 +89,14 @@ func (r Rows) IterateRows() iter.Seq[Row] {
 func (r Rows) CountRows() int {
 	rowCount := 0
 	for ; len(r) > 0; rowCount++ {
-		_, _, r = r.readRow()
+		_, r = r.splitFirstRow()
 	}
 	return rowCount
 }
 
 // MergeByDistance returns the resultCount nearest rows of search results.
 func MergeByDistance(results []Rows, resultCount int) Rows {
-	return mergeRows(results, 0, resultCount, func(left, right *Row) bool { return left.Distance < right.Distance })
+	return mergeRows(results, 0, resultCount, func(left, right *Row) bool { return CompareByDistance(left, right) < 0 })
 }
 
 // MergeByInsertion returns one page of the union of get results. limit may be NoLimit.
@@ -84,7 +112,7 @@ func mergeRows(results []Rows, skipCount, limit int, isBefore func(left, right *
 	inputs := make([]input, len(results))
 	for index, result := range results {
 		inputs[index].remaining = result
-		inputs[index].row, _, inputs[index].following = result.readRow()
+		inputs[index].following = result.decodeFirstRow(&inputs[index].row)
 	}
 	var merged Rows
 	for limit != 0 {
@@ -104,7 +132,7 @@ func mergeRows(results []Rows, skipCount, limit int, isBefore func(left, right *
 			limit--
 		}
 		first.remaining = first.following
-		first.row, _, first.following = first.remaining.readRow()
+		first.following = first.remaining.decodeFirstRow(&first.row)
 	}
 	return merged
 }

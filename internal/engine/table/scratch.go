@@ -35,7 +35,7 @@ type scratch struct {
 	defersDeadRows bool
 	// These hold the lists that a resultEncoder has measured.
 	resultLocations []rowLocation
-	resultDistances []float32
+	searchResults   []index.Result
 	resultListEnds  []int
 }
 
@@ -54,7 +54,7 @@ func (s *scratch) releaseScratch() {
 	s.selections, s.meter, s.requests = resetSlice(s.selections), nil, resetSlice(s.requests)
 	s.operations, s.cursors, s.searchParts = resetSlice(s.operations), resetSlice(s.cursors), resetSlice(s.searchParts)
 	s.hashes, s.locations, s.results = s.hashes[:0], s.locations[:0], s.results[:0]
-	s.resultLocations, s.resultDistances, s.resultListEnds = s.resultLocations[:0], s.resultDistances[:0], s.resultListEnds[:0]
+	s.resultLocations, s.searchResults, s.resultListEnds = s.resultLocations[:0], s.searchResults[:0], s.resultListEnds[:0]
 	if cap(s.metadata) > maxArenaBlockSize {
 		s.metadata = nil
 	}

@@ -141,7 +141,7 @@ func (v *version) prepareSearchParts(s *scratch, selections []rowSet) []uint32 {
 func (p *part) makeSearchPart(s *scratch, selection *rowSet, selectedCount int) index.Part {
 	var searchPart index.Part
 	if p.memtable != nil {
-		searchPart = index.Part{Set: p.memtable.vectors, RowCount: selection.rowCount}
+		searchPart = index.Part{Set: p.memtable.vectors, RowCount: selection.rowCount, Insertions: p.memtable}
 		if len(p.memtable.largeValues) > 0 && p.memtable.vectors.CanAliasRows() {
 			searchPart.VerifyVector = p.memtable.reverifyVector
 		}

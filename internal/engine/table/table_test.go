@@ -226,7 +226,8 @@ func TestSearchThroughDiskCache(t *testing.T) {
 	results, err := loaded.Search(t.Context(), &table.SearchRequest{Vectors: [][]float32{records[1234].Vector}, ResultCount: 1, Include: includeAll})
 	requireNoError(t, err)
 	loaded.Close()
-	if expected := table.AppendRow(nil, &table.Row{Record: records[1234], InsertionOffset: 1234}); !bytes.Equal(results[0], expected) {
+	expected := table.AppendRow(nil, &table.Row{Record: records[1234], InsertionOffset: 1234, HasRankingDistance: true})
+	if !bytes.Equal(results[0], expected) {
 		t.Error("the search for a stored vector did not return its record")
 	}
 }

@@ -31,6 +31,41 @@ func generateValues(random *rand.Rand, count int) []float32 {
 	return values
 }
 
+// computeDistanceInFloat64 returns a ranking distance by the textbook formulas.
+func computeDistanceInFloat64(space collection.Space, a, b []float32) float64 {
+	var ab, aa, bb, squaredDistance float64
+	for index := range a {
+		x, y := float64(a[index]), float64(b[index])
+		ab, aa, bb, squaredDistance = ab+x*y, aa+x*x, bb+y*y, squaredDistance+(x-y)*(x-y)
+	}
+	return [...]float64{squaredDistance, 1 - ab/math.Sqrt(aa*bb), -ab}[space]
+}
+
+func TestRankingDistanceIsIdenticalOnAllInstructionSets(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for dimension := 1; dimension < 2000; dimension += 1 + dimension/100*37 {
+		a, b := generateValues(random, dimension), generateValues(random, dimension)
+		for _, space := range allSpaces {
+			expected := ComputeRankingDistance(space, a, b)
+			runWithInstructionSets(func(name string) {
+				if actual := ComputeRankingDistance(space, a, b); actual != expected {
+					t.Errorf("%s: space=%d dimension=%d: distance=%v, expected %v", name, space, dimension, actual, expected)
+				}
+			})
+		}
+	}
+}
+
+func TestIntegerMultiplesOfAVectorHaveEqualCosineDistances(t *testing.T) {
+	query := NewRankingQuery(collection.SpaceCosine, []float32{3, 1, 2})
+	expected := query.ComputeDistance([]float32{1, 2, 5})
+	for factor := float32(2); factor < 1000; factor++ {
+		if actual := query.ComputeDistance([]float32{factor, 2 * factor, 5 * factor}); actual != expected {
+			t.Fatalf("factor=%v: distance=%v, expected %v", factor, actual, expected)
+		}
+	}
+}
+
 func TestComputeDistanceMatchesFloat64(t *testing.T) {
 	runWithInstructionSets(func(name string) {
 		random := rand.New(rand.NewPCG(1, 1))

@@ -9,7 +9,13 @@ func computeDotProductAVX2(a *float32, b *float32, count int) (product float32)
 func computeSquaredDistanceAVX2(a *float32, b *float32, count int) (distance float32)
 
 //go:noescape
-func computeCosineTermsAVX2(a *float32, b *float32, count int) (ab float32, aa float32, bb float32)
+func sumProductsAVX2(a *float32, b *float32, count int) (sum float64)
+
+//go:noescape
+func sumSquaredDifferencesAVX2(a *float32, b *float32, count int) (sum float64)
+
+//go:noescape
+func sumCosineTermsAVX2(a *float32, b *float32, count int) (ab float64, bb float64)
 
 //go:noescape
 func computeByteBoundsAVX2(bounds *float32, query *int16, weights *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)
@@ -27,7 +33,13 @@ func computeDotProductAVX512(a *float32, b *float32, count int) (product float32
 func computeSquaredDistanceAVX512(a *float32, b *float32, count int) (distance float32)
 
 //go:noescape
-func computeCosineTermsAVX512(a *float32, b *float32, count int) (ab float32, aa float32, bb float32)
+func sumProductsAVX512(a *float32, b *float32, count int) (sum float64)
+
+//go:noescape
+func sumSquaredDifferencesAVX512(a *float32, b *float32, count int) (sum float64)
+
+//go:noescape
+func sumCosineTermsAVX512(a *float32, b *float32, count int) (ab float64, bb float64)
 
 //go:noescape
 func computeByteBoundsAVX512(bounds *float32, query *int16, weights *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)

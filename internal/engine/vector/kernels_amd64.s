@@ -177,9 +177,105 @@ registers1_end:
 	VZEROUPPER
 	RET
 
-// func computeCosineTermsAVX2(a *float32, b *float32, count int) (ab float32, aa float32, bb float32)
+// func sumProductsAVX2(a *float32, b *float32, count int) (sum float64)
 // Requires: AVX, FMA3
-TEXT ·computeCosineTermsAVX2(SB), NOSPLIT, $0-36
+TEXT ·sumProductsAVX2(SB), NOSPLIT, $0-32
+	MOVQ   a+0(FP), AX
+	MOVQ   b+8(FP), CX
+	MOVQ   count+16(FP), DX
+	VXORPS Y0, Y0, Y0
+	VXORPS Y1, Y1, Y1
+	VXORPS Y2, Y2, Y2
+	VXORPS Y3, Y3, Y3
+	CMPQ   DX, $0x00000010
+	JL     lanes_end
+
+lanes:
+	VCVTPS2PD   (AX), Y4
+	VCVTPS2PD   (CX), Y5
+	VFMADD231PD Y4, Y5, Y0
+	VCVTPS2PD   16(AX), Y4
+	VCVTPS2PD   16(CX), Y5
+	VFMADD231PD Y4, Y5, Y1
+	VCVTPS2PD   32(AX), Y4
+	VCVTPS2PD   32(CX), Y5
+	VFMADD231PD Y4, Y5, Y2
+	VCVTPS2PD   48(AX), Y4
+	VCVTPS2PD   48(CX), Y5
+	VFMADD231PD Y4, Y5, Y3
+	ADDQ        $0x00000040, AX
+	ADDQ        $0x00000040, CX
+	SUBQ        $0x00000010, DX
+	CMPQ        DX, $0x00000010
+	JGE         lanes
+
+lanes_end:
+	VADDPD       Y2, Y0, Y0
+	VADDPD       Y3, Y1, Y1
+	VADDPD       Y1, Y0, Y0
+	VEXTRACTF128 $0x01, Y0, X1
+	VADDPD       X1, X0, X0
+	VPERMILPD    $0x01, X0, X1
+	VADDSD       X1, X0, X0
+	VMOVSD       X0, sum+24(FP)
+	VZEROUPPER
+	RET
+
+// func sumSquaredDifferencesAVX2(a *float32, b *float32, count int) (sum float64)
+// Requires: AVX
+TEXT ·sumSquaredDifferencesAVX2(SB), NOSPLIT, $0-32
+	MOVQ   a+0(FP), AX
+	MOVQ   b+8(FP), CX
+	MOVQ   count+16(FP), DX
+	VXORPS Y0, Y0, Y0
+	VXORPS Y1, Y1, Y1
+	VXORPS Y2, Y2, Y2
+	VXORPS Y3, Y3, Y3
+	CMPQ   DX, $0x00000010
+	JL     lanes_end
+
+lanes:
+	VCVTPS2PD (AX), Y4
+	VCVTPS2PD (CX), Y5
+	VSUBPD    Y5, Y4, Y4
+	VMULPD    Y4, Y4, Y4
+	VADDPD    Y4, Y0, Y0
+	VCVTPS2PD 16(AX), Y4
+	VCVTPS2PD 16(CX), Y5
+	VSUBPD    Y5, Y4, Y4
+	VMULPD    Y4, Y4, Y4
+	VADDPD    Y4, Y1, Y1
+	VCVTPS2PD 32(AX), Y4
+	VCVTPS2PD 32(CX), Y5
+	VSUBPD    Y5, Y4, Y4
+	VMULPD    Y4, Y4, Y4
+	VADDPD    Y4, Y2, Y2
+	VCVTPS2PD 48(AX), Y4
+	VCVTPS2PD 48(CX), Y5
+	VSUBPD    Y5, Y4, Y4
+	VMULPD    Y4, Y4, Y4
+	VADDPD    Y4, Y3, Y3
+	ADDQ      $0x00000040, AX
+	ADDQ      $0x00000040, CX
+	SUBQ      $0x00000010, DX
+	CMPQ      DX, $0x00000010
+	JGE       lanes
+
+lanes_end:
+	VADDPD       Y2, Y0, Y0
+	VADDPD       Y3, Y1, Y1
+	VADDPD       Y1, Y0, Y0
+	VEXTRACTF128 $0x01, Y0, X1
+	VADDPD       X1, X0, X0
+	VPERMILPD    $0x01, X0, X1
+	VADDSD       X1, X0, X0
+	VMOVSD       X0, sum+24(FP)
+	VZEROUPPER
+	RET
+
+// func sumCosineTermsAVX2(a *float32, b *float32, count int) (ab float64, bb float64)
+// Requires: AVX, FMA3
+TEXT ·sumCosineTermsAVX2(SB), NOSPLIT, $0-40
 	MOVQ   a+0(FP), AX
 	MOVQ   b+8(FP), CX
 	MOVQ   count+16(FP), DX
@@ -191,87 +287,49 @@ TEXT ·computeCosineTermsAVX2(SB), NOSPLIT, $0-36
 	VXORPS Y5, Y5, Y5
 	VXORPS Y6, Y6, Y6
 	VXORPS Y7, Y7, Y7
-	VXORPS Y8, Y8, Y8
-	VXORPS Y9, Y9, Y9
-	VXORPS Y10, Y10, Y10
-	VXORPS Y11, Y11, Y11
-	CMPQ   DX, $0x00000020
-	JL     registers4_end
+	CMPQ   DX, $0x00000010
+	JL     lanes_end
 
-registers4:
-	VMOVUPS     (AX), Y12
-	VMOVUPS     (CX), Y13
-	VFMADD231PS Y12, Y13, Y0
-	VFMADD231PS Y12, Y12, Y1
-	VFMADD231PS Y13, Y13, Y2
-	VMOVUPS     32(AX), Y12
-	VMOVUPS     32(CX), Y13
-	VFMADD231PS Y12, Y13, Y3
-	VFMADD231PS Y12, Y12, Y4
-	VFMADD231PS Y13, Y13, Y5
-	VMOVUPS     64(AX), Y12
-	VMOVUPS     64(CX), Y13
-	VFMADD231PS Y12, Y13, Y6
-	VFMADD231PS Y12, Y12, Y7
-	VFMADD231PS Y13, Y13, Y8
-	VMOVUPS     96(AX), Y12
-	VMOVUPS     96(CX), Y13
-	VFMADD231PS Y12, Y13, Y9
-	VFMADD231PS Y12, Y12, Y10
-	VFMADD231PS Y13, Y13, Y11
-	ADDQ        $0x00000080, AX
-	ADDQ        $0x00000080, CX
-	SUBQ        $0x00000020, DX
-	CMPQ        DX, $0x00000020
-	JGE         registers4
+lanes:
+	VCVTPS2PD   (AX), Y8
+	VCVTPS2PD   (CX), Y9
+	VFMADD231PD Y8, Y9, Y0
+	VFMADD231PD Y9, Y9, Y1
+	VCVTPS2PD   16(AX), Y8
+	VCVTPS2PD   16(CX), Y9
+	VFMADD231PD Y8, Y9, Y2
+	VFMADD231PD Y9, Y9, Y3
+	VCVTPS2PD   32(AX), Y8
+	VCVTPS2PD   32(CX), Y9
+	VFMADD231PD Y8, Y9, Y4
+	VFMADD231PD Y9, Y9, Y5
+	VCVTPS2PD   48(AX), Y8
+	VCVTPS2PD   48(CX), Y9
+	VFMADD231PD Y8, Y9, Y6
+	VFMADD231PD Y9, Y9, Y7
+	ADDQ        $0x00000040, AX
+	ADDQ        $0x00000040, CX
+	SUBQ        $0x00000010, DX
+	CMPQ        DX, $0x00000010
+	JGE         lanes
 
-registers4_end:
-	CMPQ DX, $0x00000008
-	JL   registers1_end
-
-registers1:
-	VMOVUPS     (AX), Y12
-	VMOVUPS     (CX), Y13
-	VFMADD231PS Y12, Y13, Y0
-	VFMADD231PS Y12, Y12, Y1
-	VFMADD231PS Y13, Y13, Y2
-	ADDQ        $0x00000020, AX
-	ADDQ        $0x00000020, CX
-	SUBQ        $0x00000008, DX
-	CMPQ        DX, $0x00000008
-	JGE         registers1
-
-registers1_end:
-	VADDPS       Y3, Y0, Y0
-	VADDPS       Y6, Y0, Y0
-	VADDPS       Y9, Y0, Y0
-	VEXTRACTF128 $0x01, Y0, X3
-	VADDPS       X3, X0, X0
-	VPERMILPS    $0x4e, X0, X3
-	VADDPS       X3, X0, X0
-	VPERMILPS    $0xb1, X0, X3
-	VADDPS       X3, X0, X0
-	VMOVSS       X0, ab+24(FP)
-	VADDPS       Y4, Y1, Y1
-	VADDPS       Y7, Y1, Y1
-	VADDPS       Y10, Y1, Y1
+lanes_end:
+	VADDPD       Y4, Y0, Y0
+	VADDPD       Y6, Y2, Y2
+	VADDPD       Y2, Y0, Y0
+	VEXTRACTF128 $0x01, Y0, X2
+	VADDPD       X2, X0, X0
+	VPERMILPD    $0x01, X0, X2
+	VADDSD       X2, X0, X0
+	VMOVSD       X0, ab+24(FP)
+	VADDPD       Y5, Y1, Y1
+	VADDPD       Y7, Y3, Y3
+	VADDPD       Y3, Y1, Y1
 	VEXTRACTF128 $0x01, Y1, X0
-	VADDPS       X0, X1, X1
-	VPERMILPS    $0x4e, X1, X0
-	VADDPS       X0, X1, X1
-	VPERMILPS    $0xb1, X1, X0
-	VADDPS       X0, X1, X1
-	VMOVSS       X1, aa+28(FP)
-	VADDPS       Y5, Y2, Y2
-	VADDPS       Y8, Y2, Y2
-	VADDPS       Y11, Y2, Y2
-	VEXTRACTF128 $0x01, Y2, X0
-	VADDPS       X0, X2, X2
-	VPERMILPS    $0x4e, X2, X0
-	VADDPS       X0, X2, X2
-	VPERMILPS    $0xb1, X2, X0
-	VADDPS       X0, X2, X2
-	VMOVSS       X2, bb+32(FP)
+	VADDPD       X0, X1, X1
+	VPERMILPD    $0x01, X1, X0
+	VADDSD       X0, X1, X1
+	VMOVSD       X1, bb+32(FP)
 	VZEROUPPER
 	RET
 
@@ -1103,9 +1161,85 @@ registers1_end:
 	VZEROUPPER
 	RET
 
-// func computeCosineTermsAVX512(a *float32, b *float32, count int) (ab float32, aa float32, bb float32)
+// func sumProductsAVX512(a *float32, b *float32, count int) (sum float64)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512VL
-TEXT ·computeCosineTermsAVX512(SB), NOSPLIT, $0-36
+TEXT ·sumProductsAVX512(SB), NOSPLIT, $0-32
+	MOVQ   a+0(FP), AX
+	MOVQ   b+8(FP), CX
+	MOVQ   count+16(FP), DX
+	VXORPS Z0, Z0, Z0
+	VXORPS Z1, Z1, Z1
+	CMPQ   DX, $0x00000010
+	JL     lanes_end
+
+lanes:
+	VCVTPS2PD   (AX), Z2
+	VCVTPS2PD   (CX), Z3
+	VFMADD231PD Z2, Z3, Z0
+	VCVTPS2PD   32(AX), Z2
+	VCVTPS2PD   32(CX), Z3
+	VFMADD231PD Z2, Z3, Z1
+	ADDQ        $0x00000040, AX
+	ADDQ        $0x00000040, CX
+	SUBQ        $0x00000010, DX
+	CMPQ        DX, $0x00000010
+	JGE         lanes
+
+lanes_end:
+	VADDPD        Z1, Z0, Z0
+	VEXTRACTF64X4 $0x01, Z0, Y1
+	VADDPD        Y1, Y0, Y0
+	VEXTRACTF32X4 $0x01, Y0, X1
+	VADDPD        X1, X0, X0
+	VPERMILPD     $0x01, X0, X1
+	VADDSD        X1, X0, X0
+	VMOVSD        X0, sum+24(FP)
+	VZEROUPPER
+	RET
+
+// func sumSquaredDifferencesAVX512(a *float32, b *float32, count int) (sum float64)
+// Requires: AVX, AVX512DQ, AVX512F, AVX512VL
+TEXT ·sumSquaredDifferencesAVX512(SB), NOSPLIT, $0-32
+	MOVQ   a+0(FP), AX
+	MOVQ   b+8(FP), CX
+	MOVQ   count+16(FP), DX
+	VXORPS Z0, Z0, Z0
+	VXORPS Z1, Z1, Z1
+	CMPQ   DX, $0x00000010
+	JL     lanes_end
+
+lanes:
+	VCVTPS2PD (AX), Z2
+	VCVTPS2PD (CX), Z3
+	VSUBPD    Z3, Z2, Z2
+	VMULPD    Z2, Z2, Z2
+	VADDPD    Z2, Z0, Z0
+	VCVTPS2PD 32(AX), Z2
+	VCVTPS2PD 32(CX), Z3
+	VSUBPD    Z3, Z2, Z2
+	VMULPD    Z2, Z2, Z2
+	VADDPD    Z2, Z1, Z1
+	ADDQ      $0x00000040, AX
+	ADDQ      $0x00000040, CX
+	SUBQ      $0x00000010, DX
+	CMPQ      DX, $0x00000010
+	JGE       lanes
+
+lanes_end:
+	VADDPD        Z1, Z0, Z0
+	VEXTRACTF64X4 $0x01, Z0, Y1
+	VADDPD        Y1, Y0, Y0
+	VEXTRACTF32X4 $0x01, Y0, X1
+	VADDPD        X1, X0, X0
+	VPERMILPD     $0x01, X0, X1
+	VADDSD        X1, X0, X0
+	VMOVSD        X0, sum+24(FP)
+	VZEROUPPER
+	RET
+
+// func sumCosineTermsAVX512(a *float32, b *float32, count int) (ab float64, bb float64)
+// Requires: AVX, AVX512DQ, AVX512F, AVX512VL
+TEXT ·sumCosineTermsAVX512(SB), NOSPLIT, $0-40
 	MOVQ   a+0(FP), AX
 	MOVQ   b+8(FP), CX
 	MOVQ   count+16(FP), DX
@@ -1113,97 +1247,41 @@ TEXT ·computeCosineTermsAVX512(SB), NOSPLIT, $0-36
 	VXORPS Z1, Z1, Z1
 	VXORPS Z2, Z2, Z2
 	VXORPS Z3, Z3, Z3
-	VXORPS Z4, Z4, Z4
-	VXORPS Z5, Z5, Z5
-	VXORPS Z6, Z6, Z6
-	VXORPS Z7, Z7, Z7
-	VXORPS Z8, Z8, Z8
-	VXORPS Z9, Z9, Z9
-	VXORPS Z10, Z10, Z10
-	VXORPS Z11, Z11, Z11
-	CMPQ   DX, $0x00000040
-	JL     registers4_end
+	CMPQ   DX, $0x00000010
+	JL     lanes_end
 
-registers4:
-	VMOVUPS     (AX), Z12
-	VMOVUPS     (CX), Z13
-	VFMADD231PS Z12, Z13, Z0
-	VFMADD231PS Z12, Z12, Z1
-	VFMADD231PS Z13, Z13, Z2
-	VMOVUPS     64(AX), Z12
-	VMOVUPS     64(CX), Z13
-	VFMADD231PS Z12, Z13, Z3
-	VFMADD231PS Z12, Z12, Z4
-	VFMADD231PS Z13, Z13, Z5
-	VMOVUPS     128(AX), Z12
-	VMOVUPS     128(CX), Z13
-	VFMADD231PS Z12, Z13, Z6
-	VFMADD231PS Z12, Z12, Z7
-	VFMADD231PS Z13, Z13, Z8
-	VMOVUPS     192(AX), Z12
-	VMOVUPS     192(CX), Z13
-	VFMADD231PS Z12, Z13, Z9
-	VFMADD231PS Z12, Z12, Z10
-	VFMADD231PS Z13, Z13, Z11
-	ADDQ        $0x00000100, AX
-	ADDQ        $0x00000100, CX
-	SUBQ        $0x00000040, DX
-	CMPQ        DX, $0x00000040
-	JGE         registers4
-
-registers4_end:
-	CMPQ DX, $0x00000010
-	JL   registers1_end
-
-registers1:
-	VMOVUPS     (AX), Z12
-	VMOVUPS     (CX), Z13
-	VFMADD231PS Z12, Z13, Z0
-	VFMADD231PS Z12, Z12, Z1
-	VFMADD231PS Z13, Z13, Z2
+lanes:
+	VCVTPS2PD   (AX), Z4
+	VCVTPS2PD   (CX), Z5
+	VFMADD231PD Z4, Z5, Z0
+	VFMADD231PD Z5, Z5, Z1
+	VCVTPS2PD   32(AX), Z4
+	VCVTPS2PD   32(CX), Z5
+	VFMADD231PD Z4, Z5, Z2
+	VFMADD231PD Z5, Z5, Z3
 	ADDQ        $0x00000040, AX
 	ADDQ        $0x00000040, CX
 	SUBQ        $0x00000010, DX
 	CMPQ        DX, $0x00000010
-	JGE         registers1
+	JGE         lanes
 
-registers1_end:
-	VADDPS        Z3, Z0, Z0
-	VADDPS        Z6, Z0, Z0
-	VADDPS        Z9, Z0, Z0
-	VEXTRACTF64X4 $0x01, Z0, Y3
-	VADDPS        Y3, Y0, Y0
-	VEXTRACTF32X4 $0x01, Y0, X3
-	VADDPS        X3, X0, X0
-	VPERMILPS     $0x4e, X0, X3
-	VADDPS        X3, X0, X0
-	VPERMILPS     $0xb1, X0, X3
-	VADDPS        X3, X0, X0
-	VMOVSS        X0, ab+24(FP)
-	VADDPS        Z4, Z1, Z1
-	VADDPS        Z7, Z1, Z1
-	VADDPS        Z10, Z1, Z1
+lanes_end:
+	VADDPD        Z2, Z0, Z0
+	VEXTRACTF64X4 $0x01, Z0, Y2
+	VADDPD        Y2, Y0, Y0
+	VEXTRACTF32X4 $0x01, Y0, X2
+	VADDPD        X2, X0, X0
+	VPERMILPD     $0x01, X0, X2
+	VADDSD        X2, X0, X0
+	VMOVSD        X0, ab+24(FP)
+	VADDPD        Z3, Z1, Z1
 	VEXTRACTF64X4 $0x01, Z1, Y0
-	VADDPS        Y0, Y1, Y1
+	VADDPD        Y0, Y1, Y1
 	VEXTRACTF32X4 $0x01, Y1, X0
-	VADDPS        X0, X1, X1
-	VPERMILPS     $0x4e, X1, X0
-	VADDPS        X0, X1, X1
-	VPERMILPS     $0xb1, X1, X0
-	VADDPS        X0, X1, X1
-	VMOVSS        X1, aa+28(FP)
-	VADDPS        Z5, Z2, Z2
-	VADDPS        Z8, Z2, Z2
-	VADDPS        Z11, Z2, Z2
-	VEXTRACTF64X4 $0x01, Z2, Y0
-	VADDPS        Y0, Y2, Y2
-	VEXTRACTF32X4 $0x01, Y2, X0
-	VADDPS        X0, X2, X2
-	VPERMILPS     $0x4e, X2, X0
-	VADDPS        X0, X2, X2
-	VPERMILPS     $0xb1, X2, X0
-	VADDPS        X0, X2, X2
-	VMOVSS        X2, bb+32(FP)
+	VADDPD        X0, X1, X1
+	VPERMILPD     $0x01, X1, X0
+	VADDSD        X0, X1, X1
+	VMOVSD        X1, bb+32(FP)
 	VZEROUPPER
 	RET
 

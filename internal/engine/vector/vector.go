@@ -4,7 +4,7 @@
 // Each kernel has a portable implementation, which is its specification, and amd64 assembly that is
 // selected at run time. Inputs may have any alignment. Exported functions check slice lengths and
 // panic on a mismatch, so the assembly never reads or writes out of bounds. Floating-point results
-// of different instruction sets differ in rounding only.
+// of different instruction sets differ in rounding only, and ranking distances do not differ.
 package vector
 
 import "unsafe"

@@ -26,6 +26,7 @@ var (
 func main() {
 	for _, set := range []instructionSet{avx2, avx512} {
 		generateDistanceKernels(set)
+		generateRankingKernels(set)
 		generateByteBounds(set)
 		generatePanelSearch(set)
 		generatePlaneAdder(set)

@@ -1,0 +1,41 @@
+# Ranking in float64, with ties in insertion order
+
+**Problem.** Two wrong answers had one cause: results had no total order.
+
+- G2: the rerank summed in float32. With a year in one component, recall@10 in `ip` was 0.09 on 1,000 rows. Partitions were merged by the rounded distance.
+- G4: rows at equal distance came in the order of a heap, so pages of a growing `n_results` repeated and omitted rows.
+
+**Decision.** The order is (float64 distance, insertion offset), in the heap of a search, in the merge of nodes, and in the test of whether a node
+may hold more rows than it returned. Recall in that case is now 1.000.
+
+| Option | Assessment |
+|---|---|
+| Float32, then float64 for rows within its error of a neighbour | Not built. It needs an error bound per space, and a second read of vectors that may be on a disk. A node cannot know which of its rows nearly tie with another node's, so every returned row needs float64 anyway |
+| Scalar float64 | 300 to 2,000 ns per row of 384 dimensions |
+| **Float64 in AVX2 and AVX-512 for every reranked row** | 60 to 150 ns per row, against 25 to 60 in float32. One pass, and no bound |
+
+The sum has 16 lanes in a fixed order and no inexact fused operation, so all instruction sets give identical bits. Otherwise copies of one vector on two
+kinds of CPU would not tie. Cosine divides before its square root, so that integer multiples of a vector tie too.
+
+A search used to stop once k rows were at distance 0. It now compares the insertion offsets of the remaining candidates, and reads only the vectors of earlier
+ones. Offsets are read only at a tie. A zero query in `cosine` or `ip`, for which all rows tie, reads one or two batches per segment.
+
+**Messages.** The float64 value follows the record inside each encoded row, where `52382ff` ignores it. Rows of such a node are compared by their
+rounded distance. The second round with vectors, which that release takes if rounding loses most digits, now runs only for such nodes
+(`query/scatterrounded.go`). The order is total once all query nodes are upgraded.
+
+**Cost.** `BenchmarkSmallTables`, µs per search, old and new alternately on a busy shared machine:
+
+| Search | Before | After |
+|---|---|---|
+| 100 rows | 16.5, 15.9, 17.5 | 22.2, 19.2, 19.0 |
+| 100 rows, one user | 12.4, 11.1, 12.7 | 12.8, 13.6, 13.6 |
+| 1,000 rows | 34.5, 36.1, 39.4 | 34.2, 38.5, 39.7 |
+| 1,000 rows, one user | 27.7, 25.4, 30.3 | 32.7, 31.9, 37.4 |
+
+The mean difference is 3 µs, of the 480 µs that one write and one query cost through HTTP. A profile at 100 rows attributes 0.5 µs to the kernel, and 0.5 µs to the heap and the sort.
+
+**Tests.** `TestSearchRanksRowsThatFloat32CannotDistinguish` and `TestEqualDistancesAreInInsertionOrder` cover three spaces, four sizes and four layouts; 47 of their 48
+cases failed before. `TestDeferredCandidatesAreInInsertionOrder` has 70,000 duplicates, and `TestMergeOfNodesOrdersByUnroundedDistanceAndThenByInsertion` 8 partitions.
+
+**Limit.** Components near 1e9 beside others near 1 exceed float64 too.
