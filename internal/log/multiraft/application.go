@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"github.com/nerola/logvec/internal/log/raftgroup"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -12,7 +13,7 @@ const MaxEntryBytes = 48 << 20
 var ErrNotLeader error = errcode.Errorf(errcode.Unavailable, "replica is not the leader")
 
 // Node is a log node. Address is where its rpc.Server listens.
-type Node struct{ Name, Address string }
+type Node = raftgroup.Node
 
 // Entry is a committed entry. Data is immutable, and PayloadLocation.Position is relative to its start.
 // It is empty for a new leader's first entry and for configuration changes.

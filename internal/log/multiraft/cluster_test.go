@@ -111,7 +111,7 @@ func newCluster(t testing.TB, nodeCount, replicaCount, groupCount int) *testClus
 	}
 	for i := range nodeCount {
 		name := fmt.Sprint("log", i)
-		c.nodes = append(c.nodes, &testNode{Node: Node{name, name + ":1"}, disk: waltest.NewDisk(), fatalErrors: make(chan error, 1)})
+		c.nodes = append(c.nodes, &testNode{Node: Node{Name: name, Address: name + ":1"}, disk: waltest.NewDisk(), fatalErrors: make(chan error, 1)})
 	}
 	for group := range statemachine.ShardID(groupCount) {
 		for i := range replicaCount {

@@ -15,6 +15,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nerola/logvec/internal/log/raftgroup"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -99,8 +100,8 @@ func decodeRecord(key string, data []byte) (storedRecord, error) {
 func (p commitPoints) mergePoints(other commitPoints) (isChanged bool) {
 	for group, point := range other {
 		own := p[group]
-		merged := commitPoint{selectLaterPosition(own.Entry, point.Entry), selectNewerConfig(own.Config, point.Config), cmp.Or(own.LostEntry, point.LostEntry)}
-		if merged.Entry != own.Entry || merged.Config.getVersion() != own.Config.getVersion() || merged.LostEntry != own.LostEntry {
+		merged := commitPoint{raftgroup.SelectLaterPosition(own.Entry, point.Entry), raftgroup.SelectNewerConfig(own.Config, point.Config), cmp.Or(own.LostEntry, point.LostEntry)}
+		if merged.Entry != own.Entry || merged.Config.GetVersion() != own.Config.GetVersion() || merged.LostEntry != own.LostEntry {
 			p[group], isChanged = merged, true
 		}
 	}
@@ -362,7 +363,7 @@ func (c *commitRecorder) applyRecords(records []storedRecord) {
 
 // hasUnreadMajority reports whether the unreadable records may be the only ones with a committed entry of the group.
 func (r *Replica) hasUnreadMajority() bool {
-	return r.config.hasMajority(func(m member) bool { return r.session.recorder.unreadNodes[m.Name] })
+	return r.config.HasMajority(func(m member) bool { return r.session.recorder.unreadNodes[m.Name] })
 }
 
 func (c *commitRecorder) capturePoints() commitPoints {
@@ -411,7 +412,7 @@ func (c *commitRecorder) uploadRecord(ctx context.Context) (err error) {
 // getRecordedEntry returns the last entry that the records and the verified receipts show as committed, or zero.
 func (r *Replica) getRecordedEntry() (last logPosition) {
 	for _, entry := range r.session.recorder.recordedEntries[r.group] {
-		last = selectLaterPosition(last, entry)
+		last = raftgroup.SelectLaterPosition(last, entry)
 	}
 	return last
 }
@@ -422,7 +423,7 @@ func (r *Replica) awaitsCommitRecords() bool {
 	recorder, round := &r.session.recorder, r.restart.round
 	isEmptyVoter := func(m member) bool {
 		answer, hasAnswered := round.answers[m.Name]
-		return hasAnswered && !m.IsLearner && answer.getNewestConfig().getVersion() == 0
+		return hasAnswered && !m.IsLearner && answer.getNewestConfig().GetVersion() == 0
 	}
 	lacksRecords := recorder.recordedEntries == nil || len(recorder.unreadNodes) > 0
 	return lacksRecords && (!recorder.hasReadFailed || round != nil && slices.ContainsFunc(round.config.Members, isEmptyVoter))
@@ -437,9 +438,9 @@ func (r *Replica) checkRecordedEntry(answers map[string]replicaSummary) {
 func (r *Replica) reachesRecordedEntry(answers map[string]replicaSummary) bool {
 	lastEntry := r.getLastEntry()
 	for _, answer := range answers {
-		lastEntry = selectLaterPosition(lastEntry, answer.LastEntry)
+		lastEntry = raftgroup.SelectLaterPosition(lastEntry, answer.LastEntry)
 	}
-	return lastEntry.compareTo(r.getRecordedEntry()) >= 0
+	return lastEntry.CompareTo(r.getRecordedEntry()) >= 0
 }
 
 // findLostEntry returns a recorded entry without which the replica's log has continued, or zero.
@@ -477,7 +478,7 @@ func (r *Replica) applyRecordedEntries() {
 	if r.restart.isExcludedFromRaft() || r.getLastEntry().Term >= recorded.Term {
 		return
 	}
-	r.restart.voteFloor, r.restart.round = selectLaterPosition(r.restart.voteFloor, recorded), nil
+	r.restart.voteFloor, r.restart.round = raftgroup.SelectLaterPosition(r.restart.voteFloor, recorded), nil
 	if r.term < recorded.Term {
 		r.becomeFollower(recorded.Term)
 	}

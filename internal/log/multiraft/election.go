@@ -23,7 +23,7 @@ const minDisconnectedTickCount = 2
 // canVoteFor is false while the replica cannot store a vote or takes no part in Raft, and for a candidate whose
 // last entry is below the vote floor.
 func (r *Replica) canVoteFor(lastEntry logPosition) bool {
-	return !r.session.wal.IsFull() && !r.restart.isExcludedFromRaft() && lastEntry.compareTo(r.restart.voteFloor) >= 0
+	return !r.session.wal.IsFull() && !r.restart.isExcludedFromRaft() && lastEntry.CompareTo(r.restart.voteFloor) >= 0
 }
 
 func (r *Replica) canCampaign() bool {
@@ -39,7 +39,7 @@ func (r *Replica) becomeFollower(term uint64) {
 
 func (r *Replica) getLastEntry() logPosition {
 	lastIndex := r.log.getLastIndex()
-	return logPosition{r.log.getTerm(lastIndex), lastIndex}
+	return logPosition{Term: r.log.getTerm(lastIndex), Index: lastIndex}
 }
 
 func (r *Replica) hasLiveLeader() bool {
@@ -64,7 +64,7 @@ func (r *Replica) hasHeardQuorum() bool {
 
 // hasQuorum reports whether this replica and those that satisfy isCounted are a majority of the voters.
 func (r *Replica) hasQuorum(isCounted func(*remoteReplica) bool) bool {
-	return r.config.hasMajority(func(m member) bool {
+	return r.config.HasMajority(func(m member) bool {
 		remote := r.remotes[m.ReplicaID]
 		return m.ReplicaID == r.id || remote != nil && isCounted(remote)
 	})
@@ -89,7 +89,7 @@ func (r *Replica) tickElection() {
 	}
 	// A new group and an only replica need no timeout.
 	isFirst := r.deferredCount == 0 && (len(r.config.Members) == 1 || r.term == 1 && r.id == r.config.Members[0].ReplicaID)
-	if r.config.isVoter(r.id) && r.canCampaign() && (isFirst || s.tickCount >= r.nextCampaignTick) {
+	if r.config.IsVoter(r.id) && r.canCampaign() && (isFirst || s.tickCount >= r.nextCampaignTick) {
 		if r.postponeCampaign(preVoteRetryTicks); s.tickCount == r.leaderLossTick+1 {
 			r.nextCampaignTick = s.tickCount + 1 // The first successor repeats an ignored pre-vote before the second one starts.
 		}
@@ -123,7 +123,7 @@ func (r *Replica) contestPreVote(m *receivedMessage) (isDropped bool) {
 		return false
 	}
 	isCampaigning := r.lastPreVoteTick != 0 && r.session.tickCount-r.lastPreVoteTick < heartbeatTicks
-	logOrder := r.getLastEntry().compareTo(logPosition{m.logTerm, m.index})
+	logOrder := r.getLastEntry().CompareTo(logPosition{Term: m.logTerm, Index: m.index})
 	if logOrder > 0 && !isCampaigning && !r.isCampaignPaused() {
 		_ = r.node.Campaign() // a learner ignores it
 	}

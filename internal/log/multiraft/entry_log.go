@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"sort"
@@ -22,20 +21,6 @@ type slot struct {
 	term      uint64
 	location  wal.Location
 	entryType raftpb.EntryType
-}
-
-// logPosition is ordered by term, then by index.
-type logPosition struct{ Term, Index uint64 }
-
-func (p logPosition) compareTo(other logPosition) int {
-	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
-}
-
-func selectLaterPosition(left, right logPosition) logPosition {
-	if left.compareTo(right) < 0 {
-		return right
-	}
-	return left
 }
 
 // entryLog indexes one replica's entries. An entry that the WAL has not synced is always cached.

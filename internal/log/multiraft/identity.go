@@ -9,14 +9,10 @@ import (
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
-// incarnation numbers the disks of a node. The high half counts them, and the low half is random, so that
-// two disks that succeed the same marker do not share a number.
-type incarnation uint64
-
 // initialIncarnation is fixed, so that the nodes of a new cluster compute equal configurations.
 const initialIncarnation incarnation = 1 << 32
 
-func (i incarnation) generateSuccessor() incarnation {
+func generateSuccessor(i incarnation) incarnation {
 	return (i>>32+1)<<32 | incarnation(uint32(generateRandomID()))
 }
 
@@ -116,7 +112,7 @@ func (s *session) createIncarnation() error {
 		return err
 	}
 	if previous := max(stored.Incarnation, s.lostIncarnation); previous != 0 {
-		s.checkpointer.state.Incarnation = previous.generateSuccessor()
+		s.checkpointer.state.Incarnation = generateSuccessor(previous)
 		s.logger.Warn("the disk of this node was lost; replicas rejoin as learners", "incarnation", s.checkpointer.state.Incarnation>>32)
 	} else if err := s.createFirstIncarnation(); err != nil {
 		return err
@@ -137,7 +133,7 @@ func (s *session) createFirstIncarnation() error {
 		if !isFounder {
 			s.logger.Warn("the log exists already; this node joins it without initial replicas")
 			// A group that has this node as an initial member replaces that member as lost.
-			s.checkpointer.state.Incarnation = initialIncarnation.generateSuccessor()
+			s.checkpointer.state.Incarnation = generateSuccessor(initialIncarnation)
 			return nil
 		}
 	}

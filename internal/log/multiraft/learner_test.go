@@ -18,7 +18,7 @@ func TestOnlyTheProcessThatALearnerNamesCreatesItsReplica(t *testing.T) {
 		s.runLocked(func() {
 			for _, bootID := range []uint64{s.bootID, s.bootID + 1} {
 				learner := member{Node: c.nodes[3].Node, Incarnation: s.incarnation, BootID: bootID, IsLearner: true}
-				header.State = replicaState{ReplicaID: config.NextReplicaID, Config: config.addMember(learner)}
+				header.State = replicaState{ReplicaID: config.NextReplicaID, Config: config.AddMember(learner)}
 				if err := s.snapshots.checkSnapshot(&header); (err == nil) != (bootID == s.bootID) {
 					t.Errorf("a snapshot for boot_id=%d has error=%v in the process with boot_id=%d", bootID, err, s.bootID)
 				}
@@ -59,7 +59,7 @@ func TestLearnerIsNotPromotedBesideItsPredecessor(t *testing.T) {
 			defer func() { r.config = original }()
 			predecessor, learner, silent := original.Members[1], original.Members[2], original.Members[1]
 			predecessor.Node, learner.IsLearner, learner.BootID = learner.Node, true, r.remotes[learner.ReplicaID].peer.bootID
-			r.config = groupConfig{Members: []member{original.Members[0], predecessor, learner}, NextReplicaID: original.NextReplicaID}.addMember(silent)
+			r.config = groupConfig{Members: []member{original.Members[0], predecessor, learner}, NextReplicaID: original.NextReplicaID}.AddMember(silent)
 			r.getRemote(original.NextReplicaID, r.remotes[silent.ReplicaID].peer)
 			defer delete(r.remotes, original.NextReplicaID)
 			r.remotes[learner.ReplicaID].learnerProgress = learnerProgress{

@@ -33,7 +33,7 @@ func (r *Replica) findGap(entry logPosition) logGap {
 		}
 	}
 	index := r.log.firstIndex + uint64(sort.Search(len(r.log.slots), func(i int) bool { return r.log.slots[i].term > entry.Term }))
-	change := termChange{logPosition{r.log.getTerm(index - 1), index - 1}, r.log.getTerm(index)}
+	change := termChange{logPosition{Term: r.log.getTerm(index - 1), Index: index - 1}, r.log.getTerm(index)}
 	if change.LastEntry.Term == 0 || !change.skipsEntry(entry) {
 		return logGap{}
 	}
@@ -47,7 +47,7 @@ func (r *Replica) listContradictingNodes() (names []string) {
 	answers[ownName] = replicaSummary{ReplicaID: r.id, Term: r.term, LastEntry: r.getLastEntry(), Config: r.getCommittedConfig()}
 	// The voters are those that holder knows, because the other history may have changed the configuration.
 	contradictsMajority := func(gap logGap, holder replicaSummary) bool {
-		return gap.contradictsVoter(holder) && holder.Config.hasMajority(func(m member) bool {
+		return gap.contradictsVoter(holder) && holder.Config.HasMajority(func(m member) bool {
 			return answers[m.Name].ReplicaID == m.ReplicaID && gap.contradictsVoter(answers[m.Name])
 		})
 	}
@@ -78,7 +78,7 @@ func (r *Replica) checkMajorityHistory() bool {
 // isInSkippedMajority. conflictsWithCommittedEntries misses the former if the leader sends a snapshot instead of entries.
 func (r *Replica) checkCommittedHistory(answers map[string]replicaSummary) {
 	for name, answer := range answers {
-		skipsCommittedEntry := answer.Gap.IsCommitted && answer.Gap.Change.skipsEntry(logPosition{r.log.getTerm(r.commitIndex), r.commitIndex})
+		skipsCommittedEntry := answer.Gap.IsCommitted && answer.Gap.Change.skipsEntry(logPosition{Term: r.log.getTerm(r.commitIndex), Index: r.commitIndex})
 		if skipsCommittedEntry || r.isInSkippedMajority(answer) {
 			r.markDiverged(name)
 			return

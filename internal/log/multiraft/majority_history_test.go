@@ -129,10 +129,10 @@ func TestUncommittedGapStopsOnlyVotersThatLackItsTerm(t *testing.T) {
 		isCommitted, isConfirmed bool
 	}{{1, false, false}, {4, false, true}, {4, true, false}} {
 		runScriptedGroup(t, func(_ *testing.T, g *scriptedGroup) {
-			gap := logGap{termChange{logPosition{1, 0}, 3}, test.isCommitted}
-			g.setSummaries(1, replicaSummary{ReplicaID: 2, Term: test.voterTerm, LastEntry: logPosition{1, 1}, Config: g.configs[0]})
-			g.setSummaries(2, replicaSummary{ReplicaID: 3, Term: 3, LastEntry: logPosition{3, 1}, Config: g.configs[0], Gap: gap})
-			g.checkVote(test.isConfirmed, 2, 9, logPosition{3, 1})
+			gap := logGap{termChange{logPosition{Term: 1, Index: 0}, 3}, test.isCommitted}
+			g.setSummaries(1, replicaSummary{ReplicaID: 2, Term: test.voterTerm, LastEntry: logPosition{Term: 1, Index: 1}, Config: g.configs[0]})
+			g.setSummaries(2, replicaSummary{ReplicaID: 3, Term: 3, LastEntry: logPosition{Term: 3, Index: 1}, Config: g.configs[0], Gap: gap})
+			g.checkVote(test.isConfirmed, 2, 9, logPosition{Term: 3, Index: 1})
 		})
 	}
 }

@@ -78,7 +78,7 @@ func (r *Replica) isLost(m member) bool {
 	remote := r.remotes[m.ReplicaID]
 	hasRestarted := r.session.isRecent(remote.peer.lastHeardTick) && remote.peer.bootID != m.BootID
 	return remote.peer.Incarnation > m.Incarnation || remote.isMissing || (m.IsLearner && hasRestarted) ||
-		r.config.hasSuccessor(m.Name, m.ReplicaID)
+		r.config.HasSuccessor(m.Name, m.ReplicaID)
 }
 
 func (r *Replica) findIntactMember(name string) *member {
@@ -103,7 +103,7 @@ func (r *Replica) addMissingReplica(desired []Node) bool {
 			return false
 		}
 		r.proposeConfigChange(raftpb.ConfChangeAddLearnerNode, r.config.NextReplicaID,
-			r.config.addMember(member{Node: p.getNode(), Incarnation: p.Incarnation, BootID: p.bootID, IsLearner: true}))
+			r.config.AddMember(member{Node: p.getNode(), Incarnation: p.Incarnation, BootID: p.bootID, IsLearner: true}))
 		return true
 	}
 	if len(desired) == 0 {
@@ -122,14 +122,14 @@ func (r *Replica) changeExistingReplica(desired []Node) bool {
 		case r.isLost(m):
 			// Its successor goes first, because without a desired placement only a member records the node.
 			isRemovable = !isKept || r.findIntactMember(m.Name) != nil
-		case m.IsLearner && isKept && !r.config.hasPredecessor(m.Name, m.ReplicaID) && r.checkPromotion(m.ReplicaID):
-			r.proposeConfigChange(raftpb.ConfChangeAddNode, m.ReplicaID, r.config.promoteMember(m.ReplicaID))
+		case m.IsLearner && isKept && !r.config.HasPredecessor(m.Name, m.ReplicaID) && r.checkPromotion(m.ReplicaID):
+			r.proposeConfigChange(raftpb.ConfChangeAddNode, m.ReplicaID, r.config.PromoteMember(m.ReplicaID))
 			return true
 		case !isKept:
 			isRemovable = m.IsLearner || r.hasAllVoters(desired)
 		}
 		if isRemovable && r.hasLiveQuorumWithout(m.ReplicaID) {
-			r.proposeConfigChange(raftpb.ConfChangeRemoveNode, m.ReplicaID, r.config.removeMember(m.ReplicaID))
+			r.proposeConfigChange(raftpb.ConfChangeRemoveNode, m.ReplicaID, r.config.RemoveMember(m.ReplicaID))
 			return true
 		}
 	}
@@ -208,7 +208,7 @@ func (r *Replica) canElectSuccessor() bool {
 	if s.isDiskFull() && s.tickCount-s.lastFreeSpaceTick < fullDiskDelayTicks {
 		return false
 	}
-	return r.config.hasMajority(func(m member) bool {
+	return r.config.HasMajority(func(m member) bool {
 		if m.ReplicaID == r.id {
 			return !s.isRecent(s.lastVoteRefusalTick)
 		}
@@ -238,7 +238,7 @@ func (r *Replica) forceHandover(desired []Node) bool {
 	if !s.host.isSlow.Load() || len(desired) == 0 || desired[0].Name == s.config.Node.Name {
 		r.forcedHandoverTick = 0
 	}
-	if r.forcedHandoverTick == 0 || s.tickCount < r.forcedHandoverTick || !r.config.hasMajority(r.acceptsLeadership) {
+	if r.forcedHandoverTick == 0 || s.tickCount < r.forcedHandoverTick || !r.config.HasMajority(r.acceptsLeadership) {
 		return false
 	}
 	s.logger.Info("ending the leadership of a slow node", "group", r.group, "successor", r.getNode(r.handoverID).Name)
@@ -262,7 +262,7 @@ func (r *Replica) probeFollowerDisk(followerID uint64) (hasSynced bool) {
 // transferLeadership leaves a node that should not lead, or moves to the preferred one.
 func (r *Replica) transferLeadership(desired []Node) {
 	s := r.session
-	if successor := r.config.findMember(r.handoverID); successor == nil || !r.acceptsLeadership(*successor) {
+	if successor := r.config.FindMember(r.handoverID); successor == nil || !r.acceptsLeadership(*successor) {
 		r.handoverPauseEndTick = min(r.handoverPauseEndTick, s.tickCount)
 	}
 	if r.forceHandover(desired) || s.tickCount < r.nextTransferTick || !r.canElectSuccessor() {
@@ -270,7 +270,7 @@ func (r *Replica) transferLeadership(desired []Node) {
 	}
 	isLeaving := !isDesired(desired, s.config.Node.Name) && r.hasAllVoters(desired)
 	mustTransfer := isLeaving || s.host.isDraining.Load() || s.isDiskFull() || s.store.isDamaged() ||
-		r.shouldYieldForStarvation() || r.config.hasSuccessor(s.config.Node.Name, r.id)
+		r.shouldYieldForStarvation() || r.config.HasSuccessor(s.config.Node.Name, r.id)
 	// A transfer aborts the snapshot. That also retains the WAL, so a handover for disk usage would repeat on each successor.
 	if !mustTransfer && !s.host.isSlow.Load() && !s.isWALStalled() && r.isSendingSnapshot() {
 		return

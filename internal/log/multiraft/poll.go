@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/raftgroup"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -61,13 +62,13 @@ type replicaSummary struct {
 }
 
 func (a *replicaSummary) getNewestConfig() groupConfig {
-	return selectNewerConfig(a.Config, a.NewestConfig)
+	return raftgroup.SelectNewerConfig(a.Config, a.NewestConfig)
 }
 
 // getSenderName returns the node that gave the reply, or "" if that is unknown.
 func (reply *pollReply) getSenderName() string {
 	for _, summary := range reply.Replicas {
-		if own := summary.Config.findMember(summary.ReplicaID); own != nil {
+		if own := summary.Config.FindMember(summary.ReplicaID); own != nil {
 			return own.Name
 		}
 	}
@@ -85,11 +86,11 @@ type poller struct {
 
 // learnConfig records a committed configuration of a group of which this node has a replica.
 func (poller *poller) learnConfig(group statemachine.ShardID, config groupConfig) {
-	poller.learnedConfigs[group] = selectNewerConfig(poller.learnedConfigs[group], config)
+	poller.learnedConfigs[group] = raftgroup.SelectNewerConfig(poller.learnedConfigs[group], config)
 }
 
 func (r *Replica) getNewestConfig() groupConfig {
-	return selectNewerConfig(r.getCommittedConfig(), r.session.poller.learnedConfigs[r.group])
+	return raftgroup.SelectNewerConfig(r.getCommittedConfig(), r.session.poller.learnedConfigs[r.group])
 }
 
 // handlePoll also answers for unconfirmed replicas and from an empty disk, so that a whole cluster can restart.
@@ -128,7 +129,7 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 				poller.addSkipRecords(group, request.SkipRecords[group]...)
 				summary := replicaSummary{
 					ReplicaID: r.id, Term: r.term, LastEntry: r.getLastEntry(), Config: r.getCommittedConfig(),
-					NewestConfig: poller.learnedConfigs[group], StoredConfigVersion: r.checkpoint.Config.getVersion(),
+					NewestConfig: poller.learnedConfigs[group], StoredConfigVersion: r.checkpoint.Config.GetVersion(),
 					Release: r.checkpoint.getReleasePoint(), Receipt: r.captureReceipt(), IsUnconfirmed: r.restart.isUnconfirmed,
 					LacksLeader: !r.hasLiveLeader(), Gap: r.findGap(request.LastEntries[group]),
 				}

@@ -32,11 +32,11 @@ func runScriptedGroup(t *testing.T, test func(t *testing.T, g *scriptedGroup)) {
 		g := &scriptedGroup{testCluster: newCluster(t, 4, 3, 1), answers: map[int][]replicaSummary{}}
 		g.configs[0].NextReplicaID = 1
 		for _, node := range g.groups[0] {
-			g.configs[0] = g.configs[0].addMember(member{Node: node, Incarnation: initialIncarnation})
+			g.configs[0] = g.configs[0].AddMember(member{Node: node, Incarnation: initialIncarnation})
 		}
-		g.configs[1] = g.configs[0].addMember(member{Node: g.nodes[3].Node, Incarnation: initialIncarnation, IsLearner: true})
-		g.configs[2] = g.configs[1].promoteMember(4)
-		g.configs[3] = g.configs[2].removeMember(3)
+		g.configs[1] = g.configs[0].AddMember(member{Node: g.nodes[3].Node, Incarnation: initialIncarnation, IsLearner: true})
+		g.configs[2] = g.configs[1].PromoteMember(4)
+		g.configs[3] = g.configs[2].RemoveMember(3)
 		g.startNodes(g.nodes[0])
 		time.Sleep(time.Second)
 		g.restartReplica()
@@ -89,7 +89,7 @@ func (g *scriptedGroup) setAnswers(nodeIndex int, config groupConfig, lastEntrie
 	var answers []replicaSummary
 	for _, lastEntry := range lastEntries {
 		answers = append(answers, replicaSummary{
-			ReplicaID: uint64(nodeIndex + 1), Term: lastEntry.Term, LastEntry: lastEntry, Config: config, StoredConfigVersion: config.getVersion(),
+			ReplicaID: uint64(nodeIndex + 1), Term: lastEntry.Term, LastEntry: lastEntry, Config: config, StoredConfigVersion: config.GetVersion(),
 		})
 	}
 	g.setSummaries(nodeIndex, answers...)
@@ -137,22 +137,22 @@ func (g *scriptedGroup) pollReplica(config groupConfig) replicaSummary {
 
 func TestUnconfirmedReplicaSendsNoRaftMessage(t *testing.T) {
 	runScriptedGroup(t, func(t *testing.T, g *scriptedGroup) {
-		g.setAnswers(1, g.configs[0], logPosition{1, 1})
+		g.setAnswers(1, g.configs[0], logPosition{Term: 1, Index: 1})
 		if messages := g.takeMessages(); len(messages) > 0 {
 			t.Errorf("the replica sent type=%v", messages[0].messageType)
 		}
-		g.checkVote(false, 1, 9, logPosition{8, 99})
+		g.checkVote(false, 1, 9, logPosition{Term: 8, Index: 99})
 	})
 }
 
 func TestBothRoundsRaiseTheTermAndTheVoteFloor(t *testing.T) {
-	earlier, later := logPosition{2, 5}, logPosition{7, 9}
+	earlier, later := logPosition{Term: 2, Index: 5}, logPosition{Term: 7, Index: 9}
 	for _, lastEntries := range [][]logPosition{{earlier, later}, {later, earlier, later}} {
 		runScriptedGroup(t, func(_ *testing.T, g *scriptedGroup) {
 			g.setAnswers(1, g.configs[0], earlier)
 			g.setAnswers(2, g.configs[0], lastEntries...)
 			g.checkVote(false, 2, 8, later)
-			g.checkVote(false, 1, 9, logPosition{7, 8})
+			g.checkVote(false, 1, 9, logPosition{Term: 7, Index: 8})
 			g.checkVote(true, 2, 9, later)
 		})
 	}
@@ -160,11 +160,11 @@ func TestBothRoundsRaiseTheTermAndTheVoteFloor(t *testing.T) {
 
 func TestVoteFloorFallsWhenItsOnlyHolderLosesTheEntry(t *testing.T) {
 	runScriptedGroup(t, func(_ *testing.T, g *scriptedGroup) {
-		g.setAnswers(1, g.configs[0], logPosition{2, 5})
-		g.setAnswers(2, g.configs[0], logPosition{2, 6})
-		g.checkVote(false, 1, 9, logPosition{2, 5})
-		g.setAnswers(2, g.configs[0], logPosition{2, 5})
-		g.checkVote(true, 1, 9, logPosition{2, 5})
+		g.setAnswers(1, g.configs[0], logPosition{Term: 2, Index: 5})
+		g.setAnswers(2, g.configs[0], logPosition{Term: 2, Index: 6})
+		g.checkVote(false, 1, 9, logPosition{Term: 2, Index: 5})
+		g.setAnswers(2, g.configs[0], logPosition{Term: 2, Index: 5})
+		g.checkVote(true, 1, 9, logPosition{Term: 2, Index: 5})
 	})
 }
 
@@ -172,7 +172,7 @@ func TestEmptyAnswersDoNotConfirmARestart(t *testing.T) {
 	runScriptedGroup(t, func(t *testing.T, g *scriptedGroup) {
 		g.setSummaries(1, replicaSummary{})
 		g.setSummaries(2, replicaSummary{})
-		g.checkVote(false, 1, 9, logPosition{8, 99})
+		g.checkVote(false, 1, 9, logPosition{Term: 8, Index: 99})
 		if series := g.nodes[0].listUnconfirmedSeries(); !slices.Equal(series, []string{"log1,log2 data 1"}) {
 			t.Errorf("unconfirmed_replicas has series=%q, expected the reason data", series)
 		}
@@ -183,46 +183,46 @@ func TestLearnerMustAnswerAndDoesNotRaiseTheVoteFloor(t *testing.T) {
 	// In the second configuration the learner has not applied its promotion.
 	for _, configIndex := range []int{1, 2} {
 		runScriptedGroup(t, func(_ *testing.T, g *scriptedGroup) {
-			g.setAnswers(1, g.configs[configIndex], logPosition{2, 5})
-			g.setAnswers(2, g.configs[0], logPosition{2, 5})
-			g.checkVote(false, 1, 9, logPosition{2, 5})
-			g.setAnswers(3, g.configs[1], logPosition{2, 6})
-			g.checkVote(true, 1, 9, logPosition{2, 5})
+			g.setAnswers(1, g.configs[configIndex], logPosition{Term: 2, Index: 5})
+			g.setAnswers(2, g.configs[0], logPosition{Term: 2, Index: 5})
+			g.checkVote(false, 1, 9, logPosition{Term: 2, Index: 5})
+			g.setAnswers(3, g.configs[1], logPosition{Term: 2, Index: 6})
+			g.checkVote(true, 1, 9, logPosition{Term: 2, Index: 5})
 		})
 	}
 }
 
 func TestRemovedMemberIsNotAwaited(t *testing.T) {
 	runScriptedGroup(t, func(_ *testing.T, g *scriptedGroup) {
-		g.setAnswers(1, g.configs[3], logPosition{2, 5})
-		g.setAnswers(3, g.configs[3], logPosition{2, 5})
-		g.checkVote(true, 1, 9, logPosition{2, 5})
+		g.setAnswers(1, g.configs[3], logPosition{Term: 2, Index: 5})
+		g.setAnswers(3, g.configs[3], logPosition{Term: 2, Index: 5})
+		g.checkVote(true, 1, 9, logPosition{Term: 2, Index: 5})
 	})
 }
 
 func TestPolledReplicaRefusesVotesToRemovedReplicas(t *testing.T) {
 	runScriptedGroup(t, func(_ *testing.T, g *scriptedGroup) {
-		g.setAnswers(1, g.configs[0], logPosition{2, 5})
-		g.setAnswers(2, g.configs[0], logPosition{2, 5})
-		g.checkVote(true, 2, 8, logPosition{2, 5})
+		g.setAnswers(1, g.configs[0], logPosition{Term: 2, Index: 5})
+		g.setAnswers(2, g.configs[0], logPosition{Term: 2, Index: 5})
+		g.checkVote(true, 2, 8, logPosition{Term: 2, Index: 5})
 		g.pollReplica(g.configs[3])
-		g.checkVote(false, 2, 9, logPosition{2, 5})
+		g.checkVote(false, 2, 9, logPosition{Term: 2, Index: 5})
 	})
 }
 
 func TestRemovedReplicaWaitsForAllVotersAndKeepsTheConfiguration(t *testing.T) {
 	runScriptedGroup(t, func(t *testing.T, g *scriptedGroup) {
-		removal := g.configs[2].removeMember(1)
-		g.setAnswers(1, removal, logPosition{2, 5})
-		g.setAnswers(2, removal, logPosition{2, 5})
-		g.setAnswers(3, g.configs[2], logPosition{2, 5})
+		removal := g.configs[2].RemoveMember(1)
+		g.setAnswers(1, removal, logPosition{Term: 2, Index: 5})
+		g.setAnswers(2, removal, logPosition{Term: 2, Index: 5})
+		g.setAnswers(3, g.configs[2], logPosition{Term: 2, Index: 5})
 		if g.nodes[0].getApplication(0) == nil {
 			t.Error("the replica was destroyed before every voter had stored its removal")
 		}
-		g.setAnswers(3, removal, logPosition{2, 5})
+		g.setAnswers(3, removal, logPosition{Term: 2, Index: 5})
 		g.restartReplica()
 		g.checkNoReplicas(g.nodes[0])
-		if answer := g.pollReplica(g.configs[0]); answer.getNewestConfig().getVersion() != removal.getVersion() {
+		if answer := g.pollReplica(g.configs[0]); answer.getNewestConfig().GetVersion() != removal.GetVersion() {
 			t.Errorf("answer=%+v, expected config=%+v", answer, removal)
 		}
 	})

@@ -9,7 +9,7 @@ import (
 type raftStorage struct{ *Replica }
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.commitIndex)}, s.config.getConfState(), nil
+	return &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.commitIndex)}, s.config.GetConfState(), nil
 }
 
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
@@ -54,6 +54,6 @@ func (s raftStorage) FirstIndex() (uint64, error) {
 // Snapshot returns only metadata: the resulting MsgSnap starts a transfer of this or a later checkpoint.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		ConfState: s.checkpoint.Config.getConfState(), Index: new(s.checkpoint.AppliedIndex), Term: new(s.checkpoint.AppliedTerm),
+		ConfState: s.checkpoint.Config.GetConfState(), Index: new(s.checkpoint.AppliedIndex), Term: new(s.checkpoint.AppliedTerm),
 	}}, nil
 }

@@ -25,7 +25,7 @@ type Receipt struct {
 	RecordID uint64
 }
 
-func (r Receipt) getEntry() logPosition { return logPosition{r.Term, r.Index} }
+func (r Receipt) getEntry() logPosition { return logPosition{Term: r.Term, Index: r.Index} }
 
 // termChange says that the committed entry after LastEntry has NextTerm. It outlasts the truncation of both entries.
 type termChange struct {
@@ -34,7 +34,7 @@ type termChange struct {
 }
 
 func (c termChange) skipsEntry(entry logPosition) bool {
-	return c.LastEntry.compareTo(entry) < 0 && entry.Term < c.NextTerm
+	return c.LastEntry.CompareTo(entry) < 0 && entry.Term < c.NextTerm
 }
 
 // appendTermChange returns a new slice. At maxTermChangeCount it drops a change of the older half, if possible not
@@ -51,7 +51,7 @@ func appendTermChange(changes []termChange, added termChange) []termChange {
 
 // recordTermChange precedes the application of the first entry of nextTerm.
 func (r *Replica) recordTermChange(nextTerm uint64) {
-	r.termChanges.Store(new(appendTermChange(*r.termChanges.Load(), termChange{logPosition{r.appliedTerm, r.appliedIndex}, nextTerm})))
+	r.termChanges.Store(new(appendTermChange(*r.termChanges.Load(), termChange{logPosition{Term: r.appliedTerm, Index: r.appliedIndex}, nextTerm})))
 	r.stopIfRecordedEntryIsLost()
 	r.checkPolledReceipts()
 }

@@ -41,7 +41,7 @@ func (s *session) recoverState() (err error) {
 		return err
 	}
 	for _, state := range s.checkpointer.state.Replicas {
-		if own := state.Config.findMember(state.ReplicaID); own != nil && own.Name != s.config.Node.Name {
+		if own := state.Config.FindMember(state.ReplicaID); own != nil && own.Name != s.config.Node.Name {
 			return errcode.Errorf(errcode.InvalidArgument, "the directory belongs to node=%s, but --name=%s; correct --data-dir or --name, or use an empty directory",
 				own.Name, s.config.Node.Name)
 		}
@@ -172,7 +172,7 @@ func (s *session) createInitialReplicas() (map[statemachine.ShardID]*Replica, er
 		state := replicaState{Instance: instanceID(generateRandomID()), Term: 1, AppliedIndex: 1, AppliedTerm: 1, RetainedIndex: 2}
 		state.Config.NextReplicaID = 1
 		for _, node := range nodes {
-			state.Config = state.Config.addMember(member{Node: node, Incarnation: initialIncarnation})
+			state.Config = state.Config.AddMember(member{Node: node, Incarnation: initialIncarnation})
 			if node.Name == s.config.Node.Name {
 				state.ReplicaID = state.Config.NextReplicaID - 1
 			}

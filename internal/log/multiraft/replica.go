@@ -189,7 +189,7 @@ func (r *Replica) updateMembers() {
 		r.members[i] = Member{Node: r.getNode(m.ReplicaID), ReplicaID: m.ReplicaID, IsLearner: m.IsLearner}
 	}
 	for id := range r.remotes {
-		if r.config.isRemoved(id) {
+		if r.config.IsRemoved(id) {
 			delete(r.remotes, id)
 		}
 	}

@@ -57,7 +57,7 @@ func (r *Replica) getRemote(id uint64, p *peer) *remoteReplica {
 
 func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 	s := r.session
-	sender := r.config.findMember(m.from)
+	sender := r.config.FindMember(m.from)
 	if sender != nil && (sender.Name != p.name || sender.Incarnation != p.Incarnation) {
 		return
 	}

@@ -209,7 +209,7 @@ func FuzzFrameRoundTrip(f *testing.F) {
 	encodeFrame := func(m *raftpb.Message) []byte {
 		var builder frameBuilder
 		builder.appendMessage(7, m, replicaReport{})
-		return bytes.Join(builder.finishFrame(appendFrameHeader(nil, 0, 0, Node{"log0", "log0:1"}, nodeIdentity{})), nil)
+		return bytes.Join(builder.finishFrame(appendFrameHeader(nil, 0, 0, Node{Name: "log0", Address: "log0:1"}, nodeIdentity{})), nil)
 	}
 	f.Add(encodeFrame(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(uint64(3)), Context: []byte("context")}))
 	f.Add(encodeFrame(&raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{

@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nerola/logvec/internal/log/raftgroup"
 )
 
 // A rollback to some instant cannot be told from a crash at that instant, so every start assumes that the disk
@@ -83,7 +85,7 @@ func (r *restartState) isExcludedFromRaft() bool { return r.isUnconfirmed || r.i
 func (r *restartState) needsRounds() bool { return r.isUnconfirmed || r.voteFloor != logPosition{} }
 
 func (r *Replica) isOnlyMember() bool {
-	return len(r.getNewestConfig().Members) == 1 && r.getNewestConfig().isVoter(r.id)
+	return len(r.getNewestConfig().Members) == 1 && r.getNewestConfig().IsVoter(r.id)
 }
 
 // generateUniqueTerm returns at least minTerm. The result is random if an earlier clock error has put minTerm ahead of the clock.
@@ -99,7 +101,7 @@ func generateUniqueTerm(minTerm uint64) uint64 {
 // tickRestart repeats the requests to all nodes, because one that has answered may have a newer configuration by now.
 func (r *Replica) tickRestart() {
 	state := &r.restart
-	if r.getLastEntry().compareTo(state.voteFloor) >= 0 {
+	if r.getLastEntry().CompareTo(state.voteFloor) >= 0 {
 		state.voteFloor = logPosition{}
 	}
 	if r.session.tickCount%electionTicks == 0 && !state.isExcludedFromRaft() {
@@ -151,12 +153,12 @@ func (r *Replica) recordAnswer(name string, answer replicaSummary) {
 		r.addPolledReceipt(answer.Receipt)
 	}
 	s.poller.learnConfig(r.group, answer.getNewestConfig())
-	if r.recordOwnSkip(answer.Gap) || r.getNewestConfig().getVersion() > round.config.getVersion() {
+	if r.recordOwnSkip(answer.Gap) || r.getNewestConfig().GetVersion() > round.config.GetVersion() {
 		r.startRound(nil)
 		r.queuePolls()
 		return
 	}
-	if round.config.isRemoved(r.id) && !r.checkRemovedHistory() && round.isStoredByAllVoters() {
+	if round.config.IsRemoved(r.id) && !r.checkRemovedHistory() && round.isStoredByAllVoters() {
 		r.isRemoved = true
 		s.checkpointer.wakeSignal.send()
 	}
@@ -175,18 +177,18 @@ func (r *Replica) recordAnswer(name string, answer replicaSummary) {
 		r.queuePolls()
 		return
 	}
-	floor := selectLaterPosition(round.previous.lastEntry, result.lastEntry)
+	floor := raftgroup.SelectLaterPosition(round.previous.lastEntry, result.lastEntry)
 	if state.isUnconfirmed {
 		r.confirmRestart(max(round.previous.term, result.term, r.term)+1, floor)
 		r.checkCommittedHistory(round.answers)
-	} else if floor.compareTo(state.voteFloor) < 0 {
+	} else if floor.CompareTo(state.voteFloor) < 0 {
 		state.voteFloor = floor // the former one was an entry that its only holder has lost
 	}
 }
 
 func (round *pollRound) isStoredByAllVoters() bool {
 	return !slices.ContainsFunc(round.config.Members, func(m member) bool {
-		return !m.IsLearner && round.answers[m.Name].StoredConfigVersion < round.config.getVersion()
+		return !m.IsLearner && round.answers[m.Name].StoredConfigVersion < round.config.GetVersion()
 	})
 }
 
@@ -195,24 +197,24 @@ func (r *Replica) evaluateRound() (result roundResult, silentNodes []Node, hasDa
 	s, round := r.session, r.restart.round
 	result = roundResult{term: r.getRecordedEntry().Term, lastEntry: r.getRecordedEntry()}
 	// An only voter is not a minority, and its learners may have no replica yet.
-	hasData = slices.Equal(round.config.getConfState().Voters, []uint64{r.id})
+	hasData = slices.Equal(round.config.GetConfState().Voters, []uint64{r.id})
 	for _, m := range round.config.Members {
 		answer, hasAnswered := round.answers[m.Name]
 		if !hasAnswered && m.Name != s.config.Node.Name && !containsNode(silentNodes, m.Name) {
 			silentNodes = append(silentNodes, s.transport.getPeer(m.Node).getNode())
 		}
-		hasData = hasData || answer.getNewestConfig().getVersion() > 0
+		hasData = hasData || answer.getNewestConfig().GetVersion() > 0
 		result.term = max(result.term, answer.Term)
 		// A replica that does not know that it is a voter cannot campaign, so nobody could reach its floor.
-		if answer.ReplicaID == m.ReplicaID && !m.IsLearner && answer.Config.isVoter(m.ReplicaID) {
-			result.lastEntry = selectLaterPosition(result.lastEntry, answer.LastEntry)
+		if answer.ReplicaID == m.ReplicaID && !m.IsLearner && answer.Config.IsVoter(m.ReplicaID) {
+			result.lastEntry = raftgroup.SelectLaterPosition(result.lastEntry, answer.LastEntry)
 		}
 	}
 	hasRestarted := func(m member) bool {
 		answer := round.answers[m.Name] // This replica has none.
 		return answer.IsUnconfirmed || answer.ReplicaID != m.ReplicaID
 	}
-	if round.config.hasMajority(hasRestarted) {
+	if round.config.HasMajority(hasRestarted) {
 		result.term = generateUniqueTerm(max(result.term, r.term))
 	}
 	return result, silentNodes, hasData
@@ -231,7 +233,7 @@ func (r *Replica) admitMessage(m *receivedMessage) bool {
 	case r.restart.isExcludedFromRaft():
 		return false
 	case m.messageType == raftpb.MsgPreVote || m.messageType == raftpb.MsgVote:
-		return r.canVoteFor(logPosition{m.logTerm, m.index}) && !r.getNewestConfig().isRemoved(m.from)
+		return r.canVoteFor(logPosition{Term: m.logTerm, Index: m.index}) && !r.getNewestConfig().IsRemoved(m.from)
 	case m.messageType == raftpb.MsgTimeoutNow:
 		return r.canCampaign()
 	case isFromLeader(m.messageType) && m.term < r.term && r.term == r.restart.confirmationTerm && r.leaderID == raft.None:

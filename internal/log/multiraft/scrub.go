@@ -172,9 +172,9 @@ func (s *session) isRedundant(replies map[string]pollReply, commitIndexes map[*R
 			return !slices.Contains(replies[r.remotes[receiver.ReplicaID].peer.getTarget()].SilentNodes, sender.Name)
 		}
 		hasQuorum := slices.ContainsFunc(r.config.Members, func(candidate member) bool {
-			return isHealthy(candidate) && r.config.hasMajority(func(m member) bool { return isHealthy(m) && hasHeard(m, candidate) && hasHeard(candidate, m) })
+			return isHealthy(candidate) && r.config.HasMajority(func(m member) bool { return isHealthy(m) && hasHeard(m, candidate) && hasHeard(candidate, m) })
 		})
-		if (!hasQuorum || !r.hasLiveLeader()) && !r.getNewestConfig().isRemoved(r.id) {
+		if (!hasQuorum || !r.hasLiveLeader()) && !r.getNewestConfig().IsRemoved(r.id) {
 			return false
 		}
 	}

@@ -45,5 +45,5 @@ func (r *Replica) isInSkippedMajority(answer replicaSummary) bool {
 		return slices.Contains(answer.SkipRecords, record) || slices.Contains(r.session.poller.skipRecords[r.group], record)
 	}
 	return answer.Gap.Change.skipsEntry(r.getLastEntry()) && isSkipped(r.id) &&
-		r.getCommittedConfig().hasMajority(func(m member) bool { return isSkipped(m.ReplicaID) })
+		r.getCommittedConfig().HasMajority(func(m member) bool { return isSkipped(m.ReplicaID) })
 }

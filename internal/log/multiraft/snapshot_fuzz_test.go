@@ -49,7 +49,7 @@ func receiveSnapshot(t *testing.T, input snapshotInput) (err error) {
 				return newApplication(r)
 			}
 		}
-		receiver, sender := c.nodes[0], Node{"sender", "sender:1"}
+		receiver, sender := c.nodes[0], Node{Name: "sender", Address: "sender:1"}
 		c.startNodes(receiver)
 		c.writeToAllGroups(1, 64)
 		s := receiver.host.session.Load()

@@ -111,7 +111,7 @@ func (h *snapshotHeader) validateState() error {
 	hasVoter := false
 	for i := range config.Members {
 		m := &config.Members[i]
-		isValid = isValid && isInRange(m.ReplicaID, config.NextReplicaID-1) && config.findMember(m.ReplicaID) == m
+		isValid = isValid && isInRange(m.ReplicaID, config.NextReplicaID-1) && config.FindMember(m.ReplicaID) == m
 		hasVoter = hasVoter || !m.IsLearner
 	}
 	if !isValid || !hasVoter {
@@ -132,7 +132,7 @@ func (receiver *snapshotReceiver) checkSnapshot(header *snapshotHeader) error {
 func (receiver *snapshotReceiver) checkHeader(header *snapshotHeader) error {
 	s := receiver.session
 	state, current := &header.State, s.replicas[header.Group]
-	own := state.Config.findMember(state.ReplicaID)
+	own := state.Config.FindMember(state.ReplicaID)
 	isExisting := current != nil && current.id == state.ReplicaID
 	staged := receiver.stagedSnapshots[state.Instance]
 	var reason string
@@ -147,7 +147,7 @@ func (receiver *snapshotReceiver) checkHeader(header *snapshotHeader) error {
 		reason = "the replica was removed"
 	case !isExisting && own.BootID != s.bootID && !receiver.mayCreateUnnamedLearner(own):
 		reason = "an earlier process may have created the replica"
-	case !isExisting && current != nil && !state.Config.isRemoved(current.id):
+	case !isExisting && current != nil && !state.Config.IsRemoved(current.id):
 		reason = "the node's previous replica is still a member"
 	case current != nil && current.restart.holdsLostEntries:
 		reason = "the node's replica has committed entries that the leader lacks"

@@ -31,5 +31,5 @@ func (d *starvationDetector) recordTick(now time.Time) {
 // shouldYieldForStarvation is false if every quorum includes a starved node, whichever leads. A handover would then
 // only put the load of both survivors of a cell on one of them.
 func (r *Replica) shouldYieldForStarvation() bool {
-	return r.session.latency.isStarved && r.config.hasMajority(r.acceptsLeadership)
+	return r.session.latency.isStarved && r.config.HasMajority(r.acceptsLeadership)
 }

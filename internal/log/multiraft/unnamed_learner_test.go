@@ -19,7 +19,7 @@ func TestOnlyAFirstSessionCreatesALearnerWithoutABootID(t *testing.T) {
 				s.config.IsFirstRegisteredProcess = isFirstRegisteredProcess
 				for _, isLearner := range []bool{true, false} {
 					added := member{Node: spare.Node, Incarnation: s.incarnation, IsLearner: isLearner}
-					header.State = replicaState{ReplicaID: config.NextReplicaID, Config: config.addMember(added)}
+					header.State = replicaState{ReplicaID: config.NextReplicaID, Config: config.AddMember(added)}
 					if err := s.snapshots.checkSnapshot(&header); (err == nil) != (isExpected && isLearner) {
 						t.Errorf("is_first_registered_process=%t is_learner=%t: error=%v, expected is_accepted=%t",
 							isFirstRegisteredProcess, isLearner, err, isExpected && isLearner)
