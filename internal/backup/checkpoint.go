@@ -69,7 +69,7 @@ func isBackupKey(shardID statemachine.ShardID, key []byte) bool {
 	case statemachine.ServiceCatalog, statemachine.ServiceTenants:
 		return true
 	default:
-		return string(key) == lognode.HeaderKey && shardID != statemachine.SystemShard
+		return string(key) == lognode.VersionKey || string(key) == lognode.HeaderKey && shardID != statemachine.SystemShard
 	}
 }
 

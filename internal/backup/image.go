@@ -15,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -28,7 +29,8 @@ const loadConcurrency = 8
 // shardImage is one shard's checkpoint in memory.
 type shardImage struct {
 	// keys is the checkpoint as it was loaded, until visitKeys adds the edits.
-	keys map[string][]byte
+	keys     map[string][]byte
+	versions *statemachine.VersionMachine
 	// The system shard has only tenants, and a data shard has the other two.
 	tenants     *tenant.Image
 	catalog     *catalog.Image
@@ -37,7 +39,7 @@ type shardImage struct {
 }
 
 func loadShardImage(ctx context.Context, store objectstore.Store, shardID statemachine.ShardID, file File) (*shardImage, error) {
-	image := &shardImage{keys: map[string][]byte{}}
+	image := &shardImage{keys: map[string][]byte{}, versions: statemachine.NewVersionMachine(version.Binary)}
 	if shardID == statemachine.SystemShard {
 		image.tenants = tenant.NewImage()
 		image.machines = map[statemachine.ServiceID]statemachine.Machine{statemachine.ServiceTenants: image.tenants}
@@ -51,8 +53,11 @@ func loadShardImage(ctx context.Context, store objectstore.Store, shardID statem
 			}
 			return err
 		}
+		if string(key) == lognode.VersionKey {
+			return image.versions.LoadKey(key[1:], value)
+		}
 		if len(key) == 0 || image.machines[statemachine.ServiceID(key[0])] == nil {
-			return errcode.Errorf(errcode.Corruption, "key=%x belongs to no service", key)
+			return errcode.Errorf(errcode.NewerFormat, "key=%x belongs to no known service; use a newer release", key)
 		}
 		return image.machines[statemachine.ServiceID(key[0])].LoadKey(key[1:], value)
 	})
@@ -82,7 +87,7 @@ func (w serviceWriter) DeleteKey(key []byte)     { delete(w.keys, w.prefix+strin
 // visitKeys passes the edited checkpoint in ascending order.
 func (s *shardImage) visitKeys(visit visitFunc) error {
 	for service, machine := range s.machines {
-		machine.WriteChanges(serviceWriter{s.keys, string([]byte{byte(service)})})
+		statemachine.WriteCheckedChanges(machine, s.versions.GetVersion(), serviceWriter{s.keys, string([]byte{byte(service)})})
 	}
 	for _, key := range slices.Sorted(maps.Keys(s.keys)) {
 		if err := visit([]byte(key), s.keys[key]); err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -83,47 +84,69 @@ type reply struct {
 }
 
 type registryMachine struct {
+	statemachine.Registry
 	registry
 	isDirty bool
 	// renewedIDs is not replicated. It has the ID of each readRenewLease since the leader's last poll.
 	renewedIDs *sync.Map
 }
 
-// Apply implements statemachine.Machine.
-func (m *registryMachine) Apply(command *statemachine.Command) ([]byte, error) {
-	var arguments request
-	if err := wire.Unmarshal(command.Body, &arguments); err != nil {
-		return nil, err
+func newRegistryMachine(renewedIDs *sync.Map) *registryMachine {
+	m := &registryMachine{renewedIDs: renewedIDs}
+	m.addEntryCommand(commandBegin, version.Base, m.beginEntry)
+	m.addEntryCommand(commandMark, version.Base, func(*request) error { return nil })
+	m.addEntryCommand(commandCommit, version.Base, m.commitEntry)
+	m.addEntryCommand(commandDrop, version.Base, m.dropEntry)
+	m.AddKeyType(registryKey[0], version.Base, m.writeRegistry, m.loadRegistry)
+	return m
+}
+
+// addEntryCommand registers a command whose reply has its index, and the ID that apply leaves in the request.
+func (m *registryMachine) addEntryCommand(kind statemachine.Kind, minVersion version.Version, apply func(*request) error) {
+	applyRequest := func(arguments request, command *statemachine.Command) (reply, error) {
+		if err := apply(&arguments); err != nil {
+			return reply{}, err
+		}
+		m.isDirty = true
+		return reply{ID: arguments.Entry.ID, Index: command.Location.Index}, nil
 	}
-	entry, index := arguments.Entry, m.findEntry(arguments.Entry.ID)
-	switch command.Kind {
-	case commandBegin:
-		if len(m.Entries) >= maxRegistryEntries {
-			return nil, errcode.Errorf(errcode.Overloaded, "the cluster has the maximum of %d backups and exports; delete a backup first", maxRegistryEntries)
-		}
-		if entry.IsScheduled {
-			// This fences the backup of an earlier leader.
-			m.Entries = slices.DeleteFunc(m.Entries, func(other registryEntry) bool { return other.IsScheduled && other.Manifest == nil })
-		}
-		m.LastID++
-		entry.ID = m.LastID
-		m.Entries = append(m.Entries, entry)
-	case commandMark:
-	case commandCommit:
-		if index < 0 || (arguments.BaseID != 0 && m.findEntry(arguments.BaseID) < 0) {
-			return nil, errcode.Errorf(errcode.Fenced, "backup_id=%d or its base_id=%d was dropped", entry.ID, arguments.BaseID)
-		}
-		m.Entries[index] = entry
-	case commandDrop:
-		// A decision about an incomplete backup must not drop it after its commit.
-		if index >= 0 && m.Entries[index].ExpireTime.Equal(entry.ExpireTime) {
-			m.Entries = slices.Delete(m.Entries, index, index+1)
-		}
-	default:
-		return nil, errcode.Errorf(errcode.InvalidArgument, "unknown backup command: kind=%d", command.Kind)
+	m.AddCommand(kind, minVersion, statemachine.HandleControl(applyRequest))
+}
+
+func (m *registryMachine) beginEntry(arguments *request) error {
+	if len(m.Entries) >= maxRegistryEntries {
+		return errcode.Errorf(errcode.Overloaded,
+			"the cluster has the maximum of %d backups and exports; delete a backup first", maxRegistryEntries)
 	}
-	m.isDirty = true
-	return wire.Marshal(reply{ID: entry.ID, Index: command.Location.Index}), nil
+	if arguments.Entry.IsScheduled {
+		// This fences the backup of an earlier leader.
+		m.Entries = slices.DeleteFunc(m.Entries, func(other registryEntry) bool {
+			return other.IsScheduled && other.Manifest == nil
+		})
+	}
+	m.LastID++
+	arguments.Entry.ID = m.LastID
+	m.Entries = append(m.Entries, arguments.Entry)
+	return nil
+}
+
+func (m *registryMachine) commitEntry(arguments *request) error {
+	index := m.findEntry(arguments.Entry.ID)
+	if index < 0 || (arguments.BaseID != 0 && m.findEntry(arguments.BaseID) < 0) {
+		return errcode.Errorf(errcode.Fenced,
+			"backup_id=%d or its base_id=%d was dropped", arguments.Entry.ID, arguments.BaseID)
+	}
+	m.Entries[index] = arguments.Entry
+	return nil
+}
+
+func (m *registryMachine) dropEntry(arguments *request) error {
+	index := m.findEntry(arguments.Entry.ID)
+	// A decision about an incomplete backup must not drop it after its commit.
+	if index >= 0 && m.Entries[index].ExpireTime.Equal(arguments.Entry.ExpireTime) {
+		m.Entries = slices.Delete(m.Entries, index, index+1)
+	}
+	return nil
 }
 
 // Read implements statemachine.Machine.
@@ -140,18 +163,20 @@ func (m *registryMachine) Read(query *statemachine.Query) (statemachine.Reply, e
 // MarkAllKeysChanged implements statemachine.Machine.
 func (m *registryMachine) MarkAllKeysChanged() { m.isDirty = true }
 
-// WriteChanges implements statemachine.Machine.
-func (m *registryMachine) WriteChanges(writer statemachine.ChangeWriter) {
+func (m *registryMachine) writeRegistry(writer statemachine.ChangeWriter) {
 	if m.isDirty {
 		writer.SetKey([]byte(registryKey), append([]byte{registryFormatVersion}, wire.Marshal(m.registry)...))
 		m.isDirty = false
 	}
 }
 
-// LoadKey implements statemachine.Machine.
-func (m *registryMachine) LoadKey(key, value []byte) error {
-	if string(key) != registryKey || len(value) == 0 || value[0] != registryFormatVersion || wire.Unmarshal(value[1:], &m.registry) != nil {
-		return errcode.Errorf(errcode.Corruption, "backup registry key=%x is malformed, or its format version is not %d", key, registryFormatVersion)
+func (m *registryMachine) loadRegistry(key, value []byte) error {
+	reader := wire.NewReader(value)
+	if err := version.CheckFormat("backup registry", reader.ReadUint8(), registryFormatVersion); err != nil {
+		return err
+	}
+	if string(key) != registryKey || wire.Unmarshal(reader.PeekRemaining(), &m.registry) != nil {
+		return errcode.Errorf(errcode.Corruption, "backup registry key=%x is malformed", key)
 	}
 	return nil
 }

@@ -80,7 +80,7 @@ func NewService(config ServiceConfig) statemachine.Service {
 	}
 	return statemachine.Service{
 		ID: statemachine.ServiceBackups, IsSystem: true,
-		NewMachine: func(statemachine.ShardID) statemachine.Machine { return &registryMachine{renewedIDs: &s.renewedIDs} },
+		NewMachine: func(statemachine.ShardID) statemachine.Machine { return newRegistryMachine(&s.renewedIDs) },
 		RunLeader: func(ctx context.Context, _ statemachine.ShardID, log statemachine.Client) {
 			cluster := Cluster{Log: log, Network: config.Network, Store: config.Store}
 			var schedule sync.WaitGroup

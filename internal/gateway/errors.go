@@ -32,6 +32,7 @@ var statusesByCode = map[errcode.Code]int{
 	errcode.TooLarge:         http.StatusRequestEntityTooLarge,
 	errcode.QuotaExceeded:    http.StatusUnprocessableEntity,
 	errcode.Overloaded:       http.StatusTooManyRequests,
+	errcode.VersionNotActive: http.StatusNotImplemented,
 	errcode.Unavailable:      http.StatusServiceUnavailable,
 	errcode.UnknownOutcome:   http.StatusGatewayTimeout,
 }

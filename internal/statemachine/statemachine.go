@@ -9,6 +9,8 @@ import (
 	"context"
 	"math/bits"
 	"time"
+
+	"github.com/nerola/logvec/internal/platform/version"
 )
 
 // ShardID identifies a Raft group: SystemShard, or a data shard from 1 to the shard count.
@@ -39,6 +41,8 @@ const (
 	ServiceBackups
 	// ServiceUplink forwards periodic reads to the system shard. It runs on every shard, and has no state.
 	ServiceUplink
+	// ServiceVersion holds the shard's version, on every shard. Release 52382ff stops at its first command.
+	ServiceVersion
 )
 
 // Kind selects a command or a read within a service. Command kinds are stored.
@@ -63,6 +67,9 @@ type Command struct {
 	Kind Kind
 	Body []byte
 	Time Time
+	// Version is the shard's version. Below the version of a change, Apply must behave exactly as it did before that
+	// change. The value in Apply may be higher than it was in Admit.
+	Version version.Version
 	// Location is where Body can be read again while GetRetainedIndex <= Location.Index. It is set only for Apply.
 	Location PayloadLocation
 }
@@ -89,6 +96,8 @@ type Query struct {
 	Kind Kind
 	Body []byte
 	Time Time
+	// Version is the shard's version.
+	Version version.Version
 	// UnloggedDuration is the part of Time since the last entry, which the next leader would lose.
 	UnloggedDuration time.Duration
 	Log              LogStatus
@@ -125,7 +134,7 @@ type ChangeWriter interface {
 // Admit; every other method has exclusive access.
 type Machine interface {
 	// Apply executes a committed command. An error must leave the state unchanged. The host records the
-	// result or error, and returns it to every retry of the request.
+	// result or error, and returns it to every retry of the request. errcode.NewerFormat stops the node instead.
 	Apply(command *Command) ([]byte, error)
 	// Read answers a query without changing replicated state.
 	Read(query *Query) (Reply, error)
@@ -135,7 +144,7 @@ type Machine interface {
 	// MarkAllKeysChanged makes the next WriteChanges write every key, from which the host rebuilds a damaged checkpoint.
 	MarkAllKeysChanged()
 	// LoadKey restores one stored key into a new machine. Keys arrive in ascending order, and the
-	// arguments are valid only during the call.
+	// arguments are valid only during the call. An unknown key or format is errcode.NewerFormat.
 	LoadKey(key, value []byte) error
 	// FinishLoad is called once on every new machine, after its last LoadKey.
 	FinishLoad() error

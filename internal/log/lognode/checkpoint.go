@@ -24,6 +24,10 @@ func (n *Node) ReadCheckpoint(
 // a machine is its statemachine.ServiceID followed by the machine's own key.
 const HeaderKey = string(rune(keyPrefixHeader))
 
+// VersionKey is the checkpoint key of the shard's version. It sorts before the machines' keys, so a binary below that
+// version stops at it. Release 52382ff would discard its state at an unknown key of a machine.
+const VersionKey = HeaderKey + statemachine.VersionKey
+
 // RestoreIDKey is the checkpoint key of logproto.Stamp.RestoreID, as a uint64. Only a restore sets it.
 const RestoreIDKey = "\xfe"
 

@@ -16,6 +16,18 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
+func (n *Node) newMembershipService() statemachine.Service {
+	c := &n.config
+	return membership.NewService(membership.ServiceConfig{
+		InitialCluster: c.InitialCluster, ReplacementDelay: c.ReplacementDelay, Build: c.Build, Logger: c.Logger,
+		RetireNode: func(ctx context.Context, name string) error { return multiraft.RetireNode(ctx, c.ObjectStore, name) },
+		IsRestored: func() bool {
+			system := n.getReplicas()[statemachine.SystemShard]
+			return system != nil && system.restoreID != 0
+		},
+	})
+}
+
 // runMembership connects the node's own client, and keeps the node registered until it closes.
 func (n *Node) runMembership() {
 	client, err := logclient.Connect(n.ctx, logclient.Config{Seeds: n.config.Seeds, Network: n.config.Network, Logger: n.config.Logger})

@@ -5,7 +5,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/log/multiraft"
-	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -44,8 +44,8 @@ func appendShardHeader(destination []byte, header shardHeader) []byte {
 }
 
 func readShardHeader(reader *wire.Reader) (shardHeader, error) {
-	if version := reader.ReadUint8(); version != formatVersion {
-		return shardHeader{}, errcode.Errorf(errcode.Corruption, "shard header has format version=%d, expected %d", version, formatVersion)
+	if err := version.CheckFormat("shard header", reader.ReadUint8(), formatVersion); err != nil {
+		return shardHeader{}, err
 	}
 	header := shardHeader{time: statemachine.Time(reader.ReadUint64()), shardCount: int(reader.ReadUvarint())}
 	return header, reader.Err()

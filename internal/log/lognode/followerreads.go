@@ -49,7 +49,7 @@ func (r *replica) serveFollowerRead(ctx context.Context, call *rpc.ServerCall, s
 	var reply statemachine.Reply
 	for attempt := 0; ; attempt++ {
 		r.stateMutex.RLock()
-		query.Time, query.Log = r.header.time, r.handle.GetLogStatus()
+		query.Time, query.Version, query.Log = r.header.time, r.versions.GetVersion(), r.handle.GetLogStatus()
 		var err error
 		reply, err = r.machines[service].Read(&query)
 		r.stateMutex.RUnlock()

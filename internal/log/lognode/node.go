@@ -33,6 +33,7 @@ import (
 	"github.com/nerola/logvec/internal/placement/uplink"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -78,6 +79,8 @@ type Config struct {
 	ReplacementDelay time.Duration
 	// BatchInterval is passed to multiraft.Config. The default is DefaultBatchInterval.
 	BatchInterval time.Duration
+	// Build defaults to version.GetBuild. Tests set it to simulate an older binary.
+	Build version.Build
 	// GetStatistics returns values that the node's heartbeats add to the cluster status.
 	GetStatistics func() map[string]float64
 	Logger        *slog.Logger
@@ -146,6 +149,7 @@ func Start(config Config) (*Node, error) {
 		return nil, fmt.Errorf("listen on address=%s: %w", config.ListenAddress, err)
 	}
 	node := newNode(config)
+	node.config.Services = append(slices.Clone(config.Services), node.newMembershipService())
 	node.config.Services = append(node.config.Services, uplink.NewServices(node.getMap)...)
 	if len(config.InitialCluster.LogNodes) > 0 {
 		node.shardCount.Store(int64(requiredShardCount))
@@ -181,6 +185,7 @@ func (c *Config) applyDefaults() error {
 	if c.Name == "" || c.Address == "" || c.Directory == "" || c.Network == nil {
 		return errcode.Errorf(errcode.InvalidArgument, "log node needs name=%q, address=%q, directory=%q and a network", c.Name, c.Address, c.Directory)
 	}
+	c.Build = cmp.Or(c.Build, version.GetBuild())
 	c.ListenAddress = cmp.Or(c.ListenAddress, c.Address)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if len(c.InitialCluster.LogNodes) > 0 {
@@ -195,10 +200,6 @@ func (c *Config) applyDefaults() error {
 	for _, founder := range c.InitialCluster.LogNodes {
 		c.Seeds = append(c.Seeds, founder.Address)
 	}
-	c.Services = append(slices.Clone(c.Services), membership.NewService(membership.ServiceConfig{
-		InitialCluster: c.InitialCluster, ReplacementDelay: c.ReplacementDelay, Logger: c.Logger,
-		RetireNode: func(ctx context.Context, name string) error { return multiraft.RetireNode(ctx, c.ObjectStore, name) },
-	}))
 	return nil
 }
 

@@ -134,13 +134,15 @@ func (l *leadership) requestAdmission(pending *proposal) (statemachine.Admission
 	if err := l.replica.handle.CheckWritable(); err != nil {
 		return statemachine.Admission{}, err
 	}
-	admitter, isAdmitter := l.replica.machines[pending.service].(statemachine.Admitter)
-	if !isAdmitter {
-		return statemachine.Admission{}, nil
-	}
 	l.replica.stateMutex.RLock()
 	defer l.replica.stateMutex.RUnlock()
-	pending.command.Time = l.getTime()
+	machine := l.replica.machines[pending.service]
+	pending.command.Time, pending.command.Version = l.getTime(), l.replica.versions.GetVersion()
+	err := statemachine.CheckCommand(machine, pending.command.Kind, pending.command.Version)
+	admitter, isAdmitter := machine.(statemachine.Admitter)
+	if err != nil || !isAdmitter {
+		return statemachine.Admission{}, err
+	}
 	return admitter.Admit(&pending.command, l.replica.handle.GetLogStatus())
 }
 

@@ -121,6 +121,7 @@ func (l *leadership) executeRead(ready *read) {
 	replica, node := l.replica, l.replica.node
 	replica.stateMutex.RLock()
 	ready.query.Time, ready.query.Log = l.getTime(), replica.handle.GetLogStatus()
+	ready.query.Version = replica.versions.GetVersion()
 	ready.query.UnloggedDuration = time.Duration(ready.query.Time - replica.header.time)
 	reply, err := replica.machines[ready.service].Read(&ready.query)
 	replica.stateMutex.RUnlock()

@@ -8,6 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -26,6 +27,8 @@ type replica struct {
 	handle *multiraft.Replica
 	// machines is indexed by ServiceID, and has nil for a service that the shard does not host.
 	machines []statemachine.Machine
+	// versions is the machine of statemachine.ServiceVersion.
+	versions *statemachine.VersionMachine
 	// restoreID is the value of RestoreIDKey. It never changes after the load.
 	restoreID uint64
 	// leadership is nil unless this replica leads.
@@ -49,6 +52,8 @@ type appliedCommand struct {
 
 func newReplica(node *Node, handle *multiraft.Replica) *replica {
 	created := &replica{node: node, handle: handle, results: newDeduplicationTable()}
+	created.versions = statemachine.NewVersionMachine(node.config.Build.BinaryVersion)
+	created.machines = []statemachine.Machine{statemachine.ServiceVersion: created.versions}
 	for _, service := range created.listServices() {
 		for len(created.machines) <= int(service.ID) {
 			created.machines = append(created.machines, nil)
@@ -160,7 +165,7 @@ func (r *replica) applyEntryLocked(entry multiraft.Entry) error {
 		}
 		machine := r.getMachine(logged.service)
 		if machine == nil {
-			return fmt.Errorf("service=%d is not configured", logged.service)
+			return errcode.Errorf(errcode.NewerFormat, "service=%d is unknown; use a newer release", logged.service)
 		}
 		recorded, isDuplicate := r.results.findResult(logged.bucket, logged.id)
 		switch {
@@ -171,12 +176,29 @@ func (r *replica) applyEntryLocked(entry multiraft.Entry) error {
 			r.command = statemachine.Command{Kind: logged.kind, Body: logged.body, Time: r.header.time, Location: statemachine.PayloadLocation{
 				Index: entry.Index, Position: uint32(len(entry.Data) - reader.Len() - len(logged.body)), Length: uint32(len(logged.body)),
 			}}
-			payload, err := machine.Apply(&r.command)
+			payload, err := r.applyCommandLocked(machine)
+			if errcode.GetCode(err) == errcode.NewerFormat {
+				return fmt.Errorf("service=%d: %w", logged.service, err)
+			}
 			recorded = r.results.recordResult(logged.bucket, logged.id, payload, err)
 		}
 		r.applied = append(r.applied, appliedCommand{id: logged.id, result: recorded})
 	}
 	return nil
+}
+
+// applyCommandLocked passes r.command to machine, unless it is unknown or above the shard's version (I14).
+func (r *replica) applyCommandLocked(machine statemachine.Machine) ([]byte, error) {
+	r.command.Version = r.versions.GetVersion()
+	err := statemachine.CheckCommand(machine, r.command.Kind, r.command.Version)
+	switch {
+	case err == nil:
+		return machine.Apply(&r.command)
+	case r.command.Version == version.Base && errcode.GetCode(err) == errcode.NewerFormat:
+		// A leader of release 52382ff logs any kind, and no replica of any release applies it at this version.
+		return nil, errcode.Errorf(errcode.InvalidArgument, "%v", err)
+	}
+	return nil, err
 }
 
 func (r *replica) advanceHeaderLocked(header shardHeader) {
@@ -214,8 +236,12 @@ func (r *replica) WriteChanges(writer statemachine.ChangeWriter) {
 	}
 	r.results.writeChanges(&prefixWriter{writer: writer, key: []byte{keyPrefixDeduplication}})
 	for service, machine := range r.machines {
+		prefix := byte(service)
+		if statemachine.ServiceID(service) == statemachine.ServiceVersion {
+			prefix = VersionKey[0]
+		}
 		if machine != nil {
-			machine.WriteChanges(&prefixWriter{writer: writer, key: []byte{byte(service)}})
+			statemachine.WriteCheckedChanges(machine, r.versions.GetVersion(), &prefixWriter{writer: writer, key: []byte{prefix}})
 		}
 	}
 }
@@ -244,6 +270,8 @@ func (r *replica) LoadKey(key, value []byte) error {
 			r.advanceHeaderLocked(header)
 		}
 		return err
+	case string(key) == VersionKey:
+		return r.versions.LoadKey(key[1:], value)
 	case string(key) == RestoreIDKey:
 		reader := wire.NewReader(value)
 		r.restoreID = reader.ReadUint64()
@@ -253,7 +281,8 @@ func (r *replica) LoadKey(key, value []byte) error {
 	case len(key) > 0 && r.getMachine(statemachine.ServiceID(key[0])) != nil:
 		return r.machines[key[0]].LoadKey(key[1:], value)
 	}
-	return errcode.Errorf(errcode.Internal, "checkpoint key=%x of shard=%d belongs to no configured service", key, r.handle.GetGroup())
+	return errcode.Errorf(errcode.NewerFormat,
+		"checkpoint key=%x of shard=%d belongs to no known service; use a newer release", key, r.handle.GetGroup())
 }
 
 func (r *replica) FinishLoad() error {

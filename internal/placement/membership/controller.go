@@ -13,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -36,12 +37,17 @@ type ServiceConfig struct {
 	ReplacementDelay time.Duration
 	// RetireNode, if not nil, records a removed log node's name where a node with an empty disk finds it without a quorum.
 	RetireNode func(ctx context.Context, name string) error
+	// Build defaults to version.GetBuild. A new cluster starts at its version.
+	Build version.Build
+	// IsRestored, if not nil, reports whether the shards come from a backup, whose version the cluster then keeps.
+	IsRestored func() bool
 	Logger     *slog.Logger
 }
 
 // NewService returns the membership service. Its leader task creates the cluster, expires silent nodes and runs the planner.
 func NewService(config ServiceConfig) statemachine.Service {
 	config.ReplacementDelay = cmp.Or(config.ReplacementDelay, DefaultReplacementDelay)
+	config.Build = cmp.Or(config.Build, version.GetBuild())
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return statemachine.Service{
 		ID: statemachine.ServiceMembership, IsSystem: true,
@@ -137,6 +143,9 @@ func (c *controller) createCluster(ctx context.Context) error {
 	cluster.ShardCount = c.client.GetShardCount()
 	cluster, err := cluster.ApplyDefaults()
 	if err != nil {
+		return err
+	}
+	if err := c.activateFoundingVersion(ctx); err != nil {
 		return err
 	}
 	return proposeCommand(ctx, c.client, commandCreate, createCommand{

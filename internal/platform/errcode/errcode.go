@@ -48,6 +48,10 @@ const (
 	QuotaExceeded
 	// ReservationRequired means that a read's result was not sent: reserve memory for it, and repeat the read.
 	ReservationRequired
+	// NewerFormat is intact data, or a command, that only a newer release understands. The data must be kept.
+	NewerFormat
+	// VersionNotActive is a rejection that lasts until the cluster's upgrade is finalized. Nothing was applied (501).
+	VersionNotActive
 )
 
 // Error is an error with a Code. Message is safe to show to the client that caused it.

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -44,7 +46,17 @@ type shardState struct {
 }
 
 // NewCluster starts the services, including their RunLeader tasks, on the system shard and shardCount data shards.
+// Every shard has version.Binary.
 func NewCluster(shardCount int, services ...statemachine.Service) *Cluster {
+	return NewClusterAtVersion(version.Binary, shardCount, services...)
+}
+
+// NewClusterAtVersion is NewCluster with every shard at initial. statemachine.RaiseVersion raises one shard.
+func NewClusterAtVersion(initial version.Version, shardCount int, services ...statemachine.Service) *Cluster {
+	newMachine := func(statemachine.ShardID) statemachine.Machine { return statemachine.NewVersionMachine(version.Binary) }
+	services = append(slices.Clone(services),
+		statemachine.Service{ID: statemachine.ServiceVersion, NewMachine: newMachine},
+		statemachine.Service{ID: statemachine.ServiceVersion, NewMachine: newMachine, IsSystem: true})
 	ctx, cancel := context.WithCancel(context.Background())
 	cluster := &Cluster{services: services, startTime: time.Now(), cancel: cancel}
 	for range shardCount + 1 {
@@ -55,12 +67,31 @@ func NewCluster(shardCount int, services ...statemachine.Service) *Cluster {
 		})
 	}
 	cluster.Restart()
+	cluster.RaiseVersion(initial)
 	cluster.visitServices(func(shardID statemachine.ShardID, _ *shardState, service statemachine.Service) {
 		if service.RunLeader != nil {
 			cluster.goroutines.Go(func() { service.RunLeader(ctx, shardID, cluster) })
 		}
 	})
 	return cluster
+}
+
+// RaiseVersion raises every shard to target, without a log entry.
+func (c *Cluster) RaiseVersion(target version.Version) {
+	for _, shard := range c.shards {
+		shard.mutex.Lock()
+		key, value := []byte(statemachine.VersionKey), wire.Marshal(max(target, shard.getVersionLocked()))
+		shard.checkpoints[statemachine.ServiceVersion].SetKey(key, value)
+		err := shard.machines[statemachine.ServiceVersion].LoadKey(key, value)
+		shard.mutex.Unlock()
+		if err != nil {
+			panic(fmt.Sprintf("raise to version=%d: %v", target, err))
+		}
+	}
+}
+
+func (s *shardState) getVersionLocked() version.Version {
+	return s.machines[statemachine.ServiceVersion].(*statemachine.VersionMachine).GetVersion()
 }
 
 // Close stops the RunLeader tasks.
@@ -85,7 +116,7 @@ func (c *Cluster) visitServices(visit func(statemachine.ShardID, *shardState, st
 func (c *Cluster) Restart() {
 	c.visitServices(func(shardID statemachine.ShardID, shard *shardState, service statemachine.Service) {
 		if previous := shard.machines[service.ID]; previous != nil {
-			previous.WriteChanges(shard.checkpoints[service.ID])
+			statemachine.WriteCheckedChanges(previous, shard.getVersionLocked(), shard.checkpoints[service.ID])
 			if err := CheckAllKeys(previous, shard.checkpoints[service.ID]); err != nil {
 				panic(fmt.Sprintf("check keys of service=%d: %v", service.ID, err))
 			}
@@ -203,7 +234,7 @@ func (c *Cluster) Propose(ctx context.Context, address statemachine.Address, bod
 		shard := c.shards[address.Shard]
 		shard.mutex.Lock()
 		defer shard.mutex.Unlock()
-		command.Time = c.getTime()
+		command.Time, command.Version = c.getTime(), shard.getVersionLocked()
 		command.Location = statemachine.PayloadLocation{Index: shard.getNextIndexLocked(), Length: uint32(len(body))}
 		shard.entries = append(shard.entries, bytes.Clone(body))
 		result, err := shard.machines[address.Service].Apply(&command)
@@ -216,10 +247,10 @@ func (c *Cluster) admitCommand(ctx context.Context, address statemachine.Address
 	defer cancel()
 	for shard := c.shards[address.Shard]; ; {
 		var admission statemachine.Admission
-		var err error
 		shard.mutex.RLock()
-		if admitter, ok := shard.machines[address.Service].(statemachine.Admitter); ok {
-			command.Time = c.getTime()
+		command.Time, command.Version = c.getTime(), shard.getVersionLocked()
+		err := statemachine.CheckCommand(shard.machines[address.Service], command.Kind, command.Version)
+		if admitter, ok := shard.machines[address.Service].(statemachine.Admitter); ok && err == nil {
 			admission, err = admitter.Admit(command, shard.log)
 		}
 		shard.mutex.RUnlock()
@@ -241,7 +272,9 @@ func (c *Cluster) Read(ctx context.Context, address statemachine.Address, body [
 	return c.interceptRequest(ctx, address, false, func() ([]byte, error) {
 		shard := c.shards[address.Shard]
 		shard.mutex.RLock()
-		reply, err := shard.machines[address.Service].Read(&statemachine.Query{Kind: address.Kind, Body: body, Time: c.getTime(), Log: shard.log})
+		reply, err := shard.machines[address.Service].Read(&statemachine.Query{
+			Kind: address.Kind, Body: body, Time: c.getTime(), Version: shard.getVersionLocked(), Log: shard.log,
+		})
 		shard.mutex.RUnlock()
 		if err == nil && reply.Await != nil {
 			reply.Body = reply.Await(ctx)

@@ -1,0 +1,45 @@
+// Package version numbers the changes to replicated commands and stored formats. A binary uses a change only after
+// the cluster has activated its Version (I14). docs/formats.md says how to add one.
+package version
+
+import "github.com/nerola/logvec/internal/platform/errcode"
+
+// Version is a set of commands, key types and formats. It includes those of every lower Version. The values are stored.
+type Version uint16
+
+// Add a constant above endOfList for each change. Never reorder them, and never extend one that has been released.
+const (
+	// Base is everything up to release 52382ff, which stores and reports no version.
+	Base Version = iota
+	// JoinCheck makes the cluster refuse a node whose binary is below the cluster's version.
+	JoinCheck
+
+	endOfList
+)
+
+// Binary is the highest Version that this binary supports.
+const Binary = endOfList - 1
+
+// CheckActive returns errcode.VersionNotActive if active is below required. feature is the subject of the message,
+// which HTTP clients receive, such as "the Idempotency-Key header".
+func CheckActive(active, required Version, feature string) error {
+	if active >= required {
+		return nil
+	}
+	return errcode.Errorf(errcode.VersionNotActive,
+		"%s needs cluster_version=%d, but version %d is active; upgrade every node and run 'logvec cluster finalize'",
+		feature, required, active)
+}
+
+// CheckFormat checks the format number of stored data whose checksum is valid. It accepts 1 to newest, and returns
+// errcode.NewerFormat above that and errcode.Corruption below.
+func CheckFormat[Number ~uint8 | ~uint16 | ~uint32 | ~int](subject string, found, newest Number) error {
+	switch {
+	case found > newest:
+		return errcode.Errorf(errcode.NewerFormat,
+			"%s has format version=%d, but this binary reads only up to version %d; use a newer release", subject, found, newest)
+	case found < 1:
+		return errcode.Errorf(errcode.Corruption, "%s has the invalid format version=%d", subject, found)
+	}
+	return nil
+}
