@@ -35,7 +35,7 @@ GO_TEST := $(if $(RACE),GOTOOLCHAIN=$(RACE_TOOLCHAIN)) go test $(RACE) -timeout 
 .PHONY: build test check lint test-known-issues test-mutations fuzz $(STAGES)
 
 build:
-	CGO_ENABLED=0 go build -ldflags "-X main.commit=$$(git describe --always --dirty --abbrev=40 --exclude '*' 2>/dev/null)" -o bin/logvec ./cmd/logvec
+	CGO_ENABLED=0 go build -ldflags "-X github.com/nerola/logvec/internal/platform/version.Commit=$$(git describe --always --dirty --abbrev=40 --exclude '*' 2>/dev/null)" -o bin/logvec ./cmd/logvec
 
 test:
 	@echo "Running $(STAGES), $(JOBS) at a time."

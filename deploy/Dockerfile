@@ -6,7 +6,7 @@ RUN go mod download
 COPY cmd cmd
 COPY internal internal
 ARG COMMIT
-RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X main.commit=$COMMIT" -o /image/logvec ./cmd/logvec \
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/nerola/logvec/internal/platform/version.Commit=$COMMIT" -o /image/logvec ./cmd/logvec \
     && install -D -m 644 /etc/ssl/certs/ca-certificates.crt /image/etc/ssl/certs/ca-certificates.crt \
     && mkdir -p /writable/var/lib/logvec /writable/tmp
 

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/nerola/logvec/internal/platform/version"
 )
 
 func executeCommand(t *testing.T, arguments ...string) (string, error) {
@@ -29,8 +31,8 @@ func TestMisspelledSubcommandIsAnError(t *testing.T) {
 }
 
 func TestVersionNamesTheCommit(t *testing.T) {
-	commit = "0123abc"
-	defer func() { commit = "" }()
+	version.Commit = "0123abc"
+	defer func() { version.Commit = "" }()
 	if output, err := executeCommand(t, "--version"); err != nil || !strings.Contains(output, "commit 0123abc") {
 		t.Errorf("output = %q, error = %v", output, err)
 	}

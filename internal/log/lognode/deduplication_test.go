@@ -10,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -73,7 +74,8 @@ func (m *countingMachine) Apply(*statemachine.Command) ([]byte, error) {
 }
 
 func createDetachedReplica(machine statemachine.Machine) *replica {
-	return &replica{node: newNode(Config{}), machines: []statemachine.Machine{1: machine}, results: newDeduplicationTable()}
+	return &replica{node: newNode(Config{}), machines: []statemachine.Machine{1: machine}, results: newDeduplicationTable(),
+		versions: statemachine.NewVersionMachine(version.Binary)}
 }
 
 func encodeEntry(now time.Duration, id logproto.RequestID) []byte {

@@ -1,33 +1,40 @@
 package version
 
 import (
+	"cmp"
 	"runtime/debug"
-	"sync"
 )
 
 // Build describes the binary of a node. It is zero for release 52382ff, which reports none.
 type Build struct {
-	// Release is the abbreviated Git commit, with "+modified" if the working tree differed from it, or "development".
+	// Release is the abbreviated result of GetCommit.
 	Release string `json:"release"`
 	// BinaryVersion is the binary's value of Binary.
 	BinaryVersion Version `json:"binary_version"`
 }
 
-// GetBuild returns the Build of this process.
-func GetBuild() Build { return Build{Release: getRelease(), BinaryVersion: Binary} }
+// Commit is set by the linker, because the go command records none in a container build or a linked Git worktree.
+var Commit string
 
-var getRelease = sync.OnceValue(func() string {
-	const commitLength = 7
-	release, suffix := "development", ""
+// GetCommit returns the Git commit of this binary, possibly with the suffix "-dirty", or "unknown".
+func GetCommit() string {
+	revision := Commit
 	if info, hasInfo := debug.ReadBuildInfo(); hasInfo {
 		for _, setting := range info.Settings {
-			switch {
-			case setting.Key == "vcs.revision" && len(setting.Value) >= commitLength:
-				release = setting.Value[:commitLength]
-			case setting.Key == "vcs.modified" && setting.Value == "true":
-				suffix = "+modified"
+			if setting.Key == "vcs.revision" {
+				revision = cmp.Or(revision, setting.Value)
 			}
 		}
 	}
-	return release + suffix
-})
+	return cmp.Or(revision, "unknown")
+}
+
+// GetBuild returns the Build of this process.
+func GetBuild() Build {
+	const abbreviatedLength, hashLength = 7, 40
+	release := GetCommit()
+	if len(release) >= hashLength {
+		release = release[:abbreviatedLength] + release[hashLength:]
+	}
+	return Build{Release: release, BinaryVersion: Binary}
+}
