@@ -12,7 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/backup/verify"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/catalog"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -52,7 +52,7 @@ func verifyCluster(ctx context.Context, cluster backup.Cluster, tenantName strin
 			return err
 		}
 	}
-	report, err := verify.CheckCluster(ctx, shard.NewClient(cluster.Log), cluster.Store,
+	report, err := verify.CheckCluster(ctx, shardclient.NewClient(cluster.Log), cluster.Store,
 		func(reference collection.Reference) bool { return tenantName == "" || reference.Tenant == tenantName })
 	for index, damage := range report.Damages {
 		// The ID identifies the collection if its name cannot be read.

@@ -26,6 +26,7 @@ import (
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -127,7 +128,7 @@ func (c *testCluster) restoreBackup(id backup.ID) *testCluster {
 }
 
 func (c *testCluster) checkCluster(store objectstore.Store) verify.Report {
-	report, err := verify.CheckCluster(c.t.Context(), shard.NewClient(c.backups.Log), store, func(collection.Reference) bool { return true })
+	report, err := verify.CheckCluster(c.t.Context(), shardclient.NewClient(c.backups.Log), store, func(collection.Reference) bool { return true })
 	requireNoError(c.t, err)
 	return report
 }
@@ -290,7 +291,7 @@ func TestRestoreReconcilesCheckpointsOfDifferentTimes(t *testing.T) {
 				actual, exists := contents[name]
 				var id collection.ID
 				requireNoError(t, (*uuid.UUID)(&id).UnmarshalText([]byte(records["collection_id"].(string))))
-				if strings.HasPrefix(name, "deleted-") && exists && int(shard.SelectShard(id, 3)) != earlyShard {
+				if strings.HasPrefix(name, "deleted-") && exists && int(shardclient.SelectShard(id, 3)) != earlyShard {
 					t.Errorf("early shard=%d: collection=%s reappeared although a checkpoint has deleted it", earlyShard, name)
 				} else if (exists || strings.HasPrefix(name, "kept-")) && !reflect.DeepEqual(actual, records) {
 					t.Errorf("early shard=%d: collection=%s is %v, expected %v", earlyShard, name, actual, records)

@@ -12,7 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/checkpoint"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -65,7 +65,7 @@ func RegisterHandler(node *lognode.Node, server *rpc.Server, store objectstore.S
 func isBackupKey(shardID statemachine.ShardID, key []byte) bool {
 	switch statemachine.ServiceID(key[0]) {
 	case statemachine.ServiceCollections:
-		return !shard.IsHoldKey(key[1:])
+		return !checkpoint.IsHoldKey(key[1:])
 	case statemachine.ServiceCatalog, statemachine.ServiceTenants:
 		return true
 	default:

@@ -20,7 +20,8 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -147,19 +148,19 @@ func (c Cluster) writeCheckpoints(ctx context.Context, manifest *Manifest) error
 		return err
 	}
 
-	shards := shard.NewClient(c.Log)
+	shards := shardclient.NewClient(c.Log)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(shardConcurrency)
 	for shardID := statemachine.ShardID(1); int(shardID) < len(manifest.Checkpoints); shardID++ {
 		group.Go(func() error {
-			minIndex, err := shards.OpenHold(groupContext, shardID, shard.HoldID(manifest.ID))
+			minIndex, err := shards.OpenHold(groupContext, shardID, shardproto.HoldID(manifest.ID))
 			if err == nil {
 				err = requestCheckpoint(groupContext, shardID, minIndex)
 			}
 			if err != nil {
 				return err
 			}
-			return shards.SealHold(groupContext, shardID, shard.HoldID(manifest.ID))
+			return shards.SealHold(groupContext, shardID, shardproto.HoldID(manifest.ID))
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -190,13 +191,13 @@ func (c Cluster) HoldShard(
 	if err != nil {
 		return release, err
 	}
-	shards := shard.NewClient(c.Log)
-	minIndex, err := shards.OpenHold(ctx, shardID, shard.HoldID(id))
+	shards := shardclient.NewClient(c.Log)
+	minIndex, err := shards.OpenHold(ctx, shardID, shardproto.HoldID(id))
 	if err != nil {
 		return release, err
 	}
 	if err := readManifests(Hold{c, checkpointRequest{BackupID: id, Shard: shardID, MinIndex: minIndex, IsExport: true}}); err != nil {
 		return release, err
 	}
-	return release, shards.SealHold(ctx, shardID, shard.HoldID(id))
+	return release, shards.SealHold(ctx, shardID, shardproto.HoldID(id))
 }

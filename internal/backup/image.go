@@ -17,7 +17,9 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/catalog"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardimage"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -34,7 +36,7 @@ type shardImage struct {
 	// The system shard has only tenants, and a data shard has the other two.
 	tenants     *tenant.Image
 	catalog     *catalog.Image
-	collections *shard.Image
+	collections *shardimage.Image
 	machines    map[statemachine.ServiceID]statemachine.Machine
 }
 
@@ -47,7 +49,7 @@ func loadShardImage(ctx context.Context, store objectstore.Store, shardID statem
 	err := file.readPairs(ctx, store, func(key, value []byte) error {
 		if image.keys[string(key)] = value; string(key) == lognode.HeaderKey {
 			now, err := lognode.ReadHeaderTime(value)
-			image.catalog, image.collections = catalog.NewImage(), shard.NewImage(shardID, now)
+			image.catalog, image.collections = catalog.NewImage(), shardimage.New(shardID, now)
 			image.machines = map[statemachine.ServiceID]statemachine.Machine{
 				statemachine.ServiceCatalog: image.catalog, statemachine.ServiceCollections: image.collections,
 			}
@@ -169,13 +171,13 @@ func (s *shardImage) retainUsage(tenantNames, newTenantNames map[string]bool) {
 }
 
 func (c *clusterImage) applyDeletions() (err error) {
-	specs := make([]map[collection.ID]shard.CollectionSpec, len(c.shards))
+	specs := make([]map[collection.ID]shardproto.CollectionSpec, len(c.shards))
 	for index := range specs {
-		specs[index] = map[collection.ID]shard.CollectionSpec{}
+		specs[index] = map[collection.ID]shardproto.CollectionSpec{}
 	}
 	for index, dataShard := range c.shards[1:] {
 		for _, spec := range dataShard.catalog.ApplyDeletions(statemachine.ShardID(index+1), c) {
-			specs[shard.SelectShard(spec.Reference.ID, len(c.shards)-1)][spec.Reference.ID] = spec
+			specs[shardclient.SelectShard(spec.Reference.ID, len(c.shards)-1)][spec.Reference.ID] = spec
 		}
 	}
 	for index, dataShard := range c.shards[1:] {
@@ -207,6 +209,6 @@ func (c *clusterImage) IsDatabaseDeleted(id collection.DatabaseID) bool {
 	return slices.ContainsFunc(c.shards[1:], func(image *shardImage) bool { return image.collections.IsDatabaseDeleted(id) })
 }
 
-func (c *clusterImage) IsCollectionDeleted(spec *shard.CollectionSpec) bool {
-	return c.omitted[spec.Reference.ID] || c.shards[shard.SelectShard(spec.Reference.ID, len(c.shards)-1)].collections.IsCollectionDeleted(spec)
+func (c *clusterImage) IsCollectionDeleted(spec *shardproto.CollectionSpec) bool {
+	return c.omitted[spec.Reference.ID] || c.shards[shardclient.SelectShard(spec.Reference.ID, len(c.shards)-1)].collections.IsCollectionDeleted(spec)
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -162,7 +162,7 @@ func (p *PinnedCheckpoint) Close(ctx context.Context) {
 }
 
 // ReadCopy is Hold.ReadCopy for the pinned checkpoint. It may be called once.
-func (p *PinnedCheckpoint) ReadCopy(ctx context.Context, read func(*shard.Client) error) error {
+func (p *PinnedCheckpoint) ReadCopy(ctx context.Context, read func(*shardclient.Client) error) error {
 	spool, err := createEntrySpool()
 	if err != nil {
 		return err

@@ -20,7 +20,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/deletelock"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -48,7 +48,7 @@ func TestRestoreExecutesNoCreateIntentOfDeletedCollection(t *testing.T) {
 		early := source.createBackup(time.Hour)
 		// At most one of two data shards also has the catalog.
 		for testedShards := map[statemachine.ShardID]bool{}; len(testedShards) < 2; {
-			shardID := shard.SelectShard(collection.ID(uuid.MustParse(path.Base(source.api.GetOrCreateCollection(t, "notes")))), 3)
+			shardID := shardclient.SelectShard(collection.ID(uuid.MustParse(path.Base(source.api.GetOrCreateCollection(t, "notes")))), 3)
 			// Another client's deletion leaves the create intent unfinished.
 			requireNoError(t, catalog.NewClient(source.backups.Log).DeleteCollection(t.Context(), owner, catalog.DefaultDatabaseName, "notes"))
 			if testedShards[shardID] {
@@ -75,7 +75,7 @@ func (c *testCluster) createTenantWithRecord(name string) {
 
 func (c *testCluster) requireRecordsWritten(tenantName string, expected uint64) {
 	c.t.Helper()
-	if usage, err := shard.NewClient(c.backups.Log).GetTenantUsage(c.t.Context(), tenantName); err != nil || usage.RecordsWritten != expected {
+	if usage, err := shardclient.NewClient(c.backups.Log).GetTenantUsage(c.t.Context(), tenantName); err != nil || usage.RecordsWritten != expected {
 		c.t.Errorf("tenant=%s has records_written=%d, expected %d; error = %v", tenantName, usage.RecordsWritten, expected, err)
 	}
 }

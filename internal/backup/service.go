@@ -15,7 +15,8 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/rpc"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -187,18 +188,18 @@ func (s *service) sweepBackups(ctx context.Context, cluster Cluster, state *regi
 	if newest := state.getNewest(false); newest != nil && err == nil {
 		s.newestTime.Set(float64(newest.StartTime.Unix()))
 	}
-	return errors.Join(err, s.sweepHolds(ctx, shard.NewClient(cluster.Log), expiry, isReleased))
+	return errors.Join(err, s.sweepHolds(ctx, shardclient.NewClient(cluster.Log), expiry, isReleased))
 }
 
 // sweepHolds reports the age of every hold to expiry, and releases those that isReleased selects.
-func (s *service) sweepHolds(ctx context.Context, shards *shard.Client, expiry expiryTracker, isReleased func(ID) bool) (err error) {
+func (s *service) sweepHolds(ctx context.Context, shards *shardclient.Client, expiry expiryTracker, isReleased func(ID) bool) (err error) {
 	var heldBytes uint64
 	for shardID := statemachine.ShardID(1); int(shardID) <= shards.GetShardCount() && ctx.Err() == nil; shardID++ {
 		holds, shardErr := shards.ListHolds(ctx, shardID)
 		for id, age := range holds.Ages {
 			expiry.observeHold(ID(id), age)
 		}
-		if released := slices.DeleteFunc(holds.IDs, func(id shard.HoldID) bool { return !isReleased(ID(id)) }); len(released) > 0 {
+		if released := slices.DeleteFunc(holds.IDs, func(id shardproto.HoldID) bool { return !isReleased(ID(id)) }); len(released) > 0 {
 			if shardErr = shards.ReleaseHolds(ctx, shardID, released...); shardErr == nil {
 				holds, shardErr = shards.ListHolds(ctx, shardID)
 			}

@@ -13,7 +13,8 @@ import (
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -26,9 +27,9 @@ func (c *testCluster) listBackupIDs() (ids []backup.ID) {
 	return ids
 }
 
-func (c *testCluster) requireHolds(expected ...shard.HoldID) {
+func (c *testCluster) requireHolds(expected ...shardproto.HoldID) {
 	c.t.Helper()
-	if holds, err := shard.NewClient(c.backups.Log).ListHolds(c.t.Context(), 1); err != nil || !slices.Equal(holds.IDs, expected) {
+	if holds, err := shardclient.NewClient(c.backups.Log).ListHolds(c.t.Context(), 1); err != nil || !slices.Equal(holds.IDs, expected) {
 		c.t.Fatalf("holds=%v, expected %v; error = %v", holds.IDs, expected, err)
 	}
 }
@@ -154,7 +155,7 @@ func TestBackupSucceedsIfItsBaseExpires(t *testing.T) {
 		time.AfterFunc(time.Second, func() { _ = cluster.backups.DeleteBackup(t.Context(), base.ID) })
 		manifest := cluster.createBackup(time.Hour)
 		time.Sleep(30 * time.Second)
-		cluster.requireHolds(shard.HoldID(manifest.ID))
+		cluster.requireHolds(shardproto.HoldID(manifest.ID))
 		_, err := backup.Verify(t.Context(), cluster.Store, &manifest)
 		requireNoError(t, err)
 	})
@@ -192,8 +193,8 @@ func TestBackupsArePublishedAndReleasedWhileAnyNodeLacksTheStore(t *testing.T) {
 			earlierID := slices.Max(cluster.listBackupIDs())
 			faultyName.Store(name)
 			time.Sleep(15 * time.Second)
-			holds, err := shard.NewClient(cluster.backups.Log).ListHolds(t.Context(), 1)
-			if ids := cluster.listBackupIDs(); err != nil || slices.Min(ids) <= earlierID || slices.Min(holds.IDs) <= shard.HoldID(earlierID) {
+			holds, err := shardclient.NewClient(cluster.backups.Log).ListHolds(t.Context(), 1)
+			if ids := cluster.listBackupIDs(); err != nil || slices.Min(ids) <= earlierID || slices.Min(holds.IDs) <= shardproto.HoldID(earlierID) {
 				t.Fatalf("node=%s: ids=%v and holds=%v, expected only IDs above %d; error = %v", name, ids, holds.IDs, earlierID, err)
 			}
 		}

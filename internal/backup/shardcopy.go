@@ -3,7 +3,7 @@ package backup
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -25,18 +25,18 @@ func (h Hold) WriteCheckpoint(ctx context.Context) (Checkpoint, error) {
 }
 
 // ReadCopy passes a client of the result of WriteCheckpoint. The client supports only ReadTail with IsBulk.
-func (h Hold) ReadCopy(ctx context.Context, checkpoint Checkpoint, read func(*shard.Client) error) error {
+func (h Hold) ReadCopy(ctx context.Context, checkpoint Checkpoint, read func(*shardclient.Client) error) error {
 	return checkpoint.Entries.readPayloads(ctx, h.cluster.Store, func(payloads statemachine.PayloadReader) error {
 		return h.readImage(ctx, h.cluster.Store, checkpoint.Keys, payloads, read)
 	})
 }
 
-func (h Hold) readImage(ctx context.Context, store objectstore.Store, keys File, payloads statemachine.PayloadReader, read func(*shard.Client) error) error {
+func (h Hold) readImage(ctx context.Context, store objectstore.Store, keys File, payloads statemachine.PayloadReader, read func(*shardclient.Client) error) error {
 	image, err := loadShardImage(ctx, store, h.request.Shard, keys)
 	if err != nil {
 		return err
 	}
-	return read(shard.NewClient(checkpointLog{Client: h.cluster.Log, machine: image.collections, payloads: payloads}))
+	return read(shardclient.NewClient(checkpointLog{Client: h.cluster.Log, machine: image.collections, payloads: payloads}))
 }
 
 // checkpointLog answers ReadBulk from a loaded checkpoint.

@@ -9,7 +9,8 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -73,7 +74,7 @@ func assignScopes(name string, m *placement.Map) Scopes {
 	}
 	largeByShard := map[statemachine.ShardID][]collection.ID{}
 	for id := range m.Collections {
-		shardID := shard.SelectShard(id, m.GetShardCount())
+		shardID := shardclient.SelectShard(id, m.GetShardCount())
 		largeByShard[shardID] = append(largeByShard[shardID], id)
 	}
 	scopes := Scopes{}
@@ -90,8 +91,8 @@ func assignScopes(name string, m *placement.Map) Scopes {
 		if len(pool) > 0 && len(largeByShard[shardID]) > 0 {
 			large = workers{selectShare(pool, index, m.GetShardCount(), estimateSliceTraffic(m, pool, largeByShard[shardID])), owners.primary}
 		}
-		scope := &shard.JobScope{Default: owners.getResponsibility(name), Large: large.getResponsibility(name), LargeCollections: largeByShard[shardID]}
-		if scope.Default != shard.Excluded || scope.HasPrimary() {
+		scope := &shardproto.JobScope{Default: owners.getResponsibility(name), Large: large.getResponsibility(name), LargeCollections: largeByShard[shardID]}
+		if scope.Default != shardproto.Excluded || scope.HasPrimary() {
 			scopes[shardID] = scope
 		}
 	}
@@ -101,14 +102,14 @@ func assignScopes(name string, m *placement.Map) Scopes {
 // workers names the compactors of one kind of job in one shard.
 type workers struct{ primary, secondary []string }
 
-func (w workers) getResponsibility(name string) shard.Responsibility {
+func (w workers) getResponsibility(name string) shardproto.Responsibility {
 	switch {
 	case slices.Contains(w.primary, name):
-		return shard.Primary
+		return shardproto.Primary
 	case slices.Contains(w.secondary, name):
-		return shard.Secondary
+		return shardproto.Secondary
 	default:
-		return shard.Excluded
+		return shardproto.Excluded
 	}
 }
 

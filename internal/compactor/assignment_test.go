@@ -11,7 +11,8 @@ import (
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/placementtest"
 	"github.com/nerola/logvec/internal/placement/pool"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -36,10 +37,10 @@ func makeMap(machineCount, standaloneCount, poolCount int) *placement.Map {
 func listPrimaries(m *placement.Map, shardID statemachine.ShardID) (ordinary, large []*placement.Member) {
 	for _, member := range m.Compactors {
 		scope := assignScopes(member.Name, m)[shardID]
-		if scope != nil && scope.Default == shard.Primary {
+		if scope != nil && scope.Default == shardproto.Primary {
 			ordinary = append(ordinary, member)
 		}
-		if scope != nil && scope.Large == shard.Primary && len(scope.LargeCollections) > 0 {
+		if scope != nil && scope.Large == shardproto.Primary && len(scope.LargeCollections) > 0 {
 			large = append(large, member)
 		}
 	}
@@ -59,7 +60,7 @@ func TestEveryJobHasACompactorInEveryDeployment(t *testing.T) {
 			isMisplaced := func(member *placement.Member) bool {
 				return member.IsPool != (counts[2] > 0) || counts[0] > 1 && member == ordinary[0]
 			}
-			if (len(large) > 0) != (shardID == shard.SelectShard(largeID, assignedShardCount)) || slices.ContainsFunc(large, isMisplaced) {
+			if (len(large) > 0) != (shardID == shardclient.SelectShard(largeID, assignedShardCount)) || slices.ContainsFunc(large, isMisplaced) {
 				t.Fatalf("counts=%v shard=%d: compactors of the large collection=%v", counts, shardID, large)
 			}
 		}
@@ -84,7 +85,7 @@ func TestLargeJobsAvoidTheMachinesThatServeTheCollection(t *testing.T) {
 		"de":  {{Owner: "a-query", Standby: "d-query"}, {Owner: "b-query"}, {Owner: "c-query"}, {Owner: "c-query"}},
 	} {
 		m.Collections = pool.Table{id: {Slices: assigned}}
-		_, large := listPrimaries(m, shard.SelectShard(id, assignedShardCount))
+		_, large := listPrimaries(m, shardclient.SelectShard(id, assignedShardCount))
 		if !slices.EqualFunc(large, []byte(expected), func(member *placement.Member, name byte) bool { return member.Name == string(name) }) {
 			t.Errorf("slices=%v: compactors=%v, expected %s", assigned, large, expected)
 		}

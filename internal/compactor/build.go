@@ -18,7 +18,8 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/panics"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // maxSplitConcurrency bounds the partitions that one merge job builds at once, each with about 0.2 GB of memory.
@@ -29,7 +30,7 @@ const packTaskTimeout = 5 * time.Second
 
 // segmentPlan is one output segment of a task.
 type segmentPlan struct {
-	input      *shard.Input
+	input      *shardclient.Input
 	inputIndex int
 	hashes     collection.HashRange
 	// earlierBatches is the log between the compacted offset and the start of a flush.
@@ -70,7 +71,7 @@ func (r *jobRun) planSegments() []segmentPlan {
 		input := &r.job.Inputs[inputIndex]
 		switch {
 		case input.Err != nil:
-		case input.Kind == shard.TaskFlushDelta || input.Kind == shard.TaskCopy:
+		case input.Kind == shardproto.TaskFlushDelta || input.Kind == shardproto.TaskCopy:
 			plans = append(plans, segmentPlan{input: input, inputIndex: inputIndex, hashes: input.Hashes})
 		default:
 			extraBits := input.Manifest.PartitionBits - input.Hashes.Bits
@@ -90,7 +91,7 @@ func (p *segmentPlan) selectSegments() (segments []collection.Segment, firstRepl
 	segments = slices.DeleteFunc(input.Manifest.SelectSegments(p.hashes), func(entry collection.Segment) bool {
 		return entry.Offsets.End > input.Offsets.End
 	})
-	replacesDeltas := input.Kind == shard.TaskFlushIndexed && input.Offsets.Start == input.Manifest.CompactedOffset
+	replacesDeltas := input.Kind == shardproto.TaskFlushIndexed && input.Offsets.Start == input.Manifest.CompactedOffset
 	for index, entry := range segments {
 		if entry.Offsets.Start >= input.Offsets.Start || (replacesDeltas && entry.Kind == collection.SegmentDelta) {
 			return segments, index
@@ -123,17 +124,17 @@ func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, c
 		return entry, errcode.Errorf(errcode.Internal, "collection_id=%s has no segment in offsets=%v", input.ID, input.Offsets)
 	}
 	switch input.Kind {
-	case shard.TaskFlushDelta:
+	case shardproto.TaskFlushDelta:
 		entry, err = segment.WriteDelta(output, startOffset, input.Batches)
-	case shard.TaskFlushIndexed, shard.TaskMerge:
+	case shardproto.TaskFlushIndexed, shardproto.TaskMerge:
 		entry, err = table.Compact(ctx, &table.Compaction{
 			Config:   table.Config{Space: input.Space, Dimension: input.Dimension, Hashes: p.hashes, Fetcher: fetcher},
 			Segments: segments, EarlierBatches: p.earlierBatches, Batches: input.Batches, IndexedBatches: p.indexedBatches,
 			BatchOffset: input.Manifest.CompactedOffset, StartOffset: startOffset, Cache: caches.lookups, InputCache: caches.inputs, Trials: caches.trials,
 		}, output)
-	case shard.TaskConcatenate:
+	case shardproto.TaskConcatenate:
 		entry, err = concatenateDeltas(ctx, fetcher, replaced, p.hashes, output)
-	case shard.TaskCopy:
+	case shardproto.TaskCopy:
 		var data []byte
 		entry = replaced[0]
 		if data, err = readSegment(ctx, fetcher, &entry); err == nil {
@@ -200,7 +201,7 @@ func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
 			*segments, plan.input.Err = nil, err
 		}
 	}
-	if r.job.Class == shard.ClassFlush {
+	if r.job.Class == shardproto.ClassFlush {
 		r.mergePacer.recordFlush(pack.GetSize())
 	}
 	if pack.GetSize() > 0 {
@@ -215,17 +216,17 @@ func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
 
 // buildPackSegment keeps one collection from delaying the others of its pack.
 func (r *jobRun) buildPackSegment(ctx context.Context, plan *segmentPlan, fetcher table.Fetcher, pack *outputBlob) (collection.Segment, error) {
-	if r.job.Class == shard.ClassFlush {
+	if r.job.Class == shardproto.ClassFlush {
 		// Only a logged filter makes a first flush cost more than its size.
-		if plan.input.Kind == shard.TaskFlushIndexed && record.ContainsFilter(plan.input.Batches) {
-			plan.input.Kind = shard.TaskFlushDelta
+		if plan.input.Kind == shardproto.TaskFlushIndexed && record.ContainsFilter(plan.input.Batches) {
+			plan.input.Kind = shardproto.TaskFlushDelta
 		}
 		return r.buildSegment(ctx, plan, fetcher, segmentCaches{}, pack)
 	}
 	taskContext := ctx
 	// The shard never separates the moves of one failing collection, so they get no timeout.
-	hasOtherCollection := slices.ContainsFunc(r.job.Inputs, func(input shard.Input) bool { return input.ID != plan.input.ID })
-	if hasOtherCollection || len(r.job.Inputs) > 1 && plan.input.Kind == shard.TaskMerge {
+	hasOtherCollection := slices.ContainsFunc(r.job.Inputs, func(input shardclient.Input) bool { return input.ID != plan.input.ID })
+	if hasOtherCollection || len(r.job.Inputs) > 1 && plan.input.Kind == shardproto.TaskMerge {
 		var cancel context.CancelFunc
 		taskContext, cancel = context.WithTimeout(ctx, packTaskTimeout)
 		defer cancel()
@@ -245,7 +246,7 @@ func (r *jobRun) writeBlobs(ctx context.Context, fetcher table.Fetcher) error {
 	// A segment also waits for its upload, so twice the cores keeps them busy.
 	group.SetLimit(2 * r.config.Concurrency)
 	caches := segmentCaches{lookups: &r.openSegments, trials: r.getTrialHistory(r.job.Inputs[0].ID)}
-	if r.job.Class == shard.ClassLargeMerge && len(plans) > 1 && !r.exceedsCache {
+	if r.job.Class == shardproto.ClassLargeMerge && len(plans) > 1 && !r.exceedsCache {
 		// After a split the partitions share their inputs, which are fetched and verified once.
 		caches.inputs = new(table.SegmentCache)
 		defer caches.inputs.Close()

@@ -25,7 +25,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -48,12 +49,12 @@ const (
 )
 
 // Scopes holds the shards that a compactor asks for jobs. It and its elements are immutable.
-type Scopes map[statemachine.ShardID]*shard.JobScope
+type Scopes map[statemachine.ShardID]*shardproto.JobScope
 
 func newFullScopes(shardCount int) Scopes {
 	scopes := Scopes{}
 	for index := range shardCount {
-		scopes[statemachine.ShardID(index+1)] = &shard.JobScope{}
+		scopes[statemachine.ShardID(index+1)] = &shardproto.JobScope{}
 	}
 	return scopes
 }
@@ -94,7 +95,7 @@ type Config struct {
 	// ProbeDisk is for tests. The default is Cache.ProbeDisk.
 	ProbeDisk func()
 	// OnStep is for tests. While it blocks, the job does not renew its lease, like a paused process.
-	OnStep func(Step, *shard.Job)
+	OnStep func(Step, *shardclient.Job)
 }
 
 const (
@@ -111,13 +112,13 @@ const (
 // Compactor pulls and runs jobs until it is closed.
 type Compactor struct {
 	config        Config
-	shards        *shard.Client
+	shards        *shardclient.Client
 	metrics       *metrics
 	held          heldRanges
 	transferPacer objectstore.Pacer
 	openSegments  table.SegmentCache
 	// slots holds one semaphore per class, so that a long merge never delays a flush. Waiting shards are served in order.
-	slots        [shard.ClassCount]chan struct{}
+	slots        [shardproto.ClassCount]chan struct{}
 	reservedSlot reservedSlot
 	// packReadSlots has one semaphore per shard. A busy log node paces reads, and jobs that shared its rate
 	// would all finish reading, and start building, at the same time.
@@ -151,16 +152,16 @@ type Compactor struct {
 
 // getSlotCount bounds the jobs of a class, and so the memory: a pack job holds up to 64 MiB, and a drain
 // job a fifth of the backlog limit. Pack jobs mostly wait for the network, so they exceed the cores.
-func getSlotCount(class shard.JobClass, config *Config) int {
+func getSlotCount(class shardproto.JobClass, config *Config) int {
 	switch concurrency := config.Concurrency; class {
-	case shard.ClassFlush, shard.ClassPackMerge:
-		if config.SharesMachine || config.MergeRate > 0 && class == shard.ClassPackMerge {
+	case shardproto.ClassFlush, shardproto.ClassPackMerge:
+		if config.SharesMachine || config.MergeRate > 0 && class == shardproto.ClassPackMerge {
 			return 4
 		}
 		return min(2+2*concurrency, 12)
-	case shard.ClassDrain:
+	case shardproto.ClassDrain:
 		return min(3+concurrency/2, 8)
-	case shard.ClassLargeMerge:
+	case shardproto.ClassLargeMerge:
 		return min(1+concurrency/2, 8)
 	default:
 		return 4
@@ -170,7 +171,7 @@ func getSlotCount(class shard.JobClass, config *Config) int {
 // Start starts a compactor.
 func Start(config Config) *Compactor {
 	config.Concurrency = cmp.Or(config.Concurrency, runtime.GOMAXPROCS(0))
-	config.FlushMemoryBytes = cmp.Or(config.FlushMemoryBytes, flushMemoryBytesPerSlot*int64(getSlotCount(shard.ClassDrain, &config)))
+	config.FlushMemoryBytes = cmp.Or(config.FlushMemoryBytes, flushMemoryBytesPerSlot*int64(getSlotCount(shardproto.ClassDrain, &config)))
 	config.SweepInterval = cmp.Or(config.SweepInterval, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.ProbeDisk == nil {
@@ -181,9 +182,9 @@ func Start(config Config) *Compactor {
 		config.GetScopes = func() Scopes { return scopes }
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Compactor{config: config, shards: shard.NewClient(config.Log), metrics: newMetrics(config.Registerer), cancel: cancel}
+	c := &Compactor{config: config, shards: shardclient.NewClient(config.Log), metrics: newMetrics(config.Registerer), cancel: cancel}
 	c.reservedSlot.waiters = map[chan struct{}]uint64{}
-	for class := range shard.ClassCount {
+	for class := range shardproto.ClassCount {
 		c.slots[class] = make(chan struct{}, getSlotCount(class, &config))
 	}
 	// The rest of the cache holds the ID sections against which flushes resolve their operations.

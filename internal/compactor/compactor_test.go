@@ -13,13 +13,15 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // A compactor pauses for 60 s. Its replacement commits later versions, the log is truncated and objects are
 // deleted. The stale compactor then changes nothing, and leaks nothing.
 func TestStaleCompactorIsFenced(t *testing.T) {
-	for _, class := range []shard.JobClass{shard.ClassFlush, shard.ClassPackMerge, shard.ClassDelete} {
+	for _, class := range []shardproto.JobClass{shardproto.ClassFlush, shardproto.ClassPackMerge, shardproto.ClassDelete} {
 		for pauseStep := StepAcquired; pauseStep <= StepCommitted; pauseStep++ {
 			t.Run(fmt.Sprintf("class=%s/step=%d", class, pauseStep), func(t *testing.T) {
 				runWithFixture(t, shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay}, func(f *fixture) {
@@ -30,10 +32,10 @@ func TestStaleCompactorIsFenced(t *testing.T) {
 	}
 }
 
-func runStaleCompactor(f *fixture, class shard.JobClass, pauseStep Step) {
+func runStaleCompactor(f *fixture, class shardproto.JobClass, pauseStep Step) {
 	var staleEpoch atomic.Uint64
 	var didCommit atomic.Bool
-	f.startCompactor(Config{SweepInterval: time.Hour, OnStep: func(step Step, job *shard.Job) {
+	f.startCompactor(Config{SweepInterval: time.Hour, OnStep: func(step Step, job *shardclient.Job) {
 		if step == pauseStep && job.Class == class && staleEpoch.CompareAndSwap(0, uint64(job.Epoch)) {
 			time.Sleep(time.Minute)
 		}
@@ -92,7 +94,7 @@ func TestFailedUploadsAdvanceNothing(t *testing.T) {
 func TestCorruptCollectionRetainsNeitherLogNorOtherCollections(t *testing.T) {
 	runWithFixture(t, shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay, MaxBacklogRecords: 1000}, func(f *fixture) {
 		var jobCount atomic.Int64
-		f.startCompactor(Config{OnStep: func(step Step, _ *shard.Job) {
+		f.startCompactor(Config{OnStep: func(step Step, _ *shardclient.Job) {
 			if step == StepAcquired {
 				jobCount.Add(1)
 			}
@@ -215,8 +217,8 @@ func TestSweepDeletesOnlyBlobsOfEndedJobs(t *testing.T) {
 	runWithFixture(t, shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay, LeaseDuration: time.Hour}, func(f *fixture) {
 		reference := f.createCollection(0)
 		f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 10, "document"))
-		f.startCompactor(Config{SweepInterval: 100 * time.Millisecond, OnStep: func(step Step, job *shard.Job) {
-			if step == StepUploaded && job.Class == shard.ClassFlush {
+		f.startCompactor(Config{SweepInterval: 100 * time.Millisecond, OnStep: func(step Step, job *shardclient.Job) {
+			if step == StepUploaded && job.Class == shardproto.ClassFlush {
 				time.Sleep(10 * time.Second) // Sweeps see the upload before its commit.
 			}
 		}})
@@ -268,7 +270,7 @@ func TestParallelFlushesResolveAgainstUncommittedRanges(t *testing.T) {
 		deleteSecond := record.StartBatch(nil, record.OperationDeleteWhere, filter.AppendFilter(nil, filter.NewDocumentContains([]byte("second"))))
 		f.appendBatch(reference, deleteSecond.FinishBatch())
 		var uploadCount atomic.Int64
-		f.startCompactor(Config{OnStep: func(step Step, _ *shard.Job) {
+		f.startCompactor(Config{OnStep: func(step Step, _ *shardclient.Job) {
 			if step == StepUploaded {
 				uploadCount.Add(1)
 				time.Sleep(time.Second)

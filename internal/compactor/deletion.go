@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -15,7 +15,7 @@ const deletionConcurrency = 16
 // commit the shard no longer knows that blob, and each sweep queues it again as an orphan.
 func (r *jobRun) deleteObjects(ctx context.Context) error {
 	// A deletion job uploads nothing, so this blob does not exist.
-	probe := shard.Deletion{Key: r.getObjectID(0).FormatKey(), Size: 1}
+	probe := shardproto.Deletion{Key: r.getObjectID(0).FormatKey(), Size: 1}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(deletionConcurrency)
 	for _, deletion := range r.job.Deletions {
@@ -32,7 +32,7 @@ func (r *jobRun) deleteObjects(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (r *jobRun) executeDeletion(ctx context.Context, deletion shard.Deletion) error {
+func (r *jobRun) executeDeletion(ctx context.Context, deletion shardproto.Deletion) error {
 	if deletion.IsPrefix {
 		return objectstore.DeletePrefix(ctx, r.config.Store, deletion.Key)
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // Invariant: a compactor holds the lease of a drain or a merge only while its disk responds. Such a job claims segments, and
@@ -15,8 +15,8 @@ const diskProbeInterval, diskProbeTimeout = 10 * time.Second, 20 * time.Second
 
 var errDiskStalled = fmt.Errorf("the disk cache did not respond within timeout=%s", diskProbeTimeout)
 
-func requiresDisk(class shard.JobClass) bool {
-	return class != shard.ClassFlush && class != shard.ClassDelete
+func requiresDisk(class shardproto.JobClass) bool {
+	return class != shardproto.ClassFlush && class != shardproto.ClassDelete
 }
 
 // watchDisk aborts the job, which stops its renewals even if it is blocked in a system call.

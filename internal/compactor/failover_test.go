@@ -10,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -21,10 +22,10 @@ func TestCompactionSurvivesLogFailover(t *testing.T) {
 			FlushAge: 200 * time.Millisecond, DeletionDelay: shard.NoDelay, MaxBacklogRecords: 1000, PartitionRows: 500, LargeBytes: 16 << 10,
 		})
 		cluster := lognodetest.Start(t, lognodetest.Options{ShardCount: 1, Services: []statemachine.Service{service}})
-		f := &fixture{TB: t, client: shard.NewClient(cluster.Client), store: objectstore.NewMemory()}
+		f := &fixture{TB: t, client: shardclient.NewClient(cluster.Client), store: objectstore.NewMemory()}
 		f.startCompactor(Config{
 			Log: cluster.NewClient("compactor"), SweepInterval: time.Second,
-			OnStep: func(Step, *shard.Job) { time.Sleep(20 * time.Millisecond) },
+			OnStep: func(Step, *shardclient.Job) { time.Sleep(20 * time.Millisecond) },
 		})
 		reference, rowCount := f.createCollection(0), 0
 		for range 5 {

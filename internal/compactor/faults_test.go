@@ -15,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -48,7 +49,7 @@ func TestJobsLeaveAPrimaryThatFailsThem(t *testing.T) {
 	for _, methods := range [][]objectstore.Method{allMethods, allMethods[:2]} {
 		t.Run(fmt.Sprint("methods=", methods), func(t *testing.T) {
 			runWithFixture(t, shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay}, func(f *fixture) {
-				faulty, scopes := objectstore.NewMemory(), Scopes{1: {Default: shard.Secondary}}
+				faulty, scopes := objectstore.NewMemory(), Scopes{1: {Default: shardproto.Secondary}}
 				faulty.SetInterceptor(failAfterTimeout(methods...))
 				f.startCompactor(Config{Store: sharedListingStore{faulty, f.store}})
 				f.startCompactor(Config{GetScopes: func() Scopes { return scopes }})

@@ -18,6 +18,8 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 	"github.com/nerola/logvec/internal/storage/blobcache"
@@ -28,7 +30,7 @@ import (
 type fixture struct {
 	testing.TB
 	cluster *statemachinetest.Cluster
-	client  *shard.Client
+	client  *shardclient.Client
 	store   *objectstore.Memory
 }
 
@@ -36,7 +38,7 @@ func runWithFixture(t *testing.T, config shard.Config, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := statemachinetest.NewCluster(1, shard.NewService(config))
 		t.Cleanup(cluster.Close)
-		test(&fixture{TB: t, cluster: cluster, client: shard.NewClient(cluster), store: objectstore.NewMemory()})
+		test(&fixture{TB: t, cluster: cluster, client: shardclient.NewClient(cluster), store: objectstore.NewMemory()})
 	})
 }
 
@@ -69,7 +71,7 @@ func (f *fixture) startCompactor(config Config) {
 func (f *fixture) createCollection(number int) collection.Reference {
 	reference := collection.Reference{Tenant: "tenant", Database: "database"}
 	binary.BigEndian.PutUint64(reference.ID[8:], uint64(number+1))
-	f.expectSuccess(f.client.CreateCollection(f.Context(), shard.CollectionSpec{Reference: reference}))
+	f.expectSuccess(f.client.CreateCollection(f.Context(), shardproto.CollectionSpec{Reference: reference}))
 	return reference
 }
 
@@ -92,14 +94,14 @@ func (f *fixture) appendBatch(reference collection.Reference, batch []byte) {
 	f.expectSuccess(err)
 }
 
-func (f *fixture) describeCollection(reference collection.Reference) shard.Description {
+func (f *fixture) describeCollection(reference collection.Reference) shardproto.Description {
 	descriptions, err := f.client.DescribeCollections(f.Context(), []collection.Reference{reference})
 	f.expectSuccess(err)
 	return descriptions[0]
 }
 
 func (f *fixture) getManifest(reference collection.Reference) *collection.Manifest {
-	tail, err := f.client.ReadTail(f.Context(), shard.TailRequest{Reference: reference, OmitBatches: true})
+	tail, err := f.client.ReadTail(f.Context(), shardproto.TailRequest{Reference: reference, OmitBatches: true})
 	f.expectSuccess(err)
 	return tail.Manifest
 }
@@ -122,7 +124,7 @@ func (f *fixture) readRows(reference collection.Reference) []table.Row {
 func (f *fixture) loadRows(ctx context.Context, reference collection.Reference) (table.Rows, error) {
 	cache := f.openCache(f.store)
 	defer func() { f.expectSuccess(cache.Close()) }()
-	tail, err := f.client.ReadTail(ctx, shard.TailRequest{Reference: reference, StartAtManifest: true, MaxBytes: math.MaxInt32})
+	tail, err := f.client.ReadTail(ctx, shardproto.TailRequest{Reference: reference, StartAtManifest: true, MaxBytes: math.MaxInt32})
 	if err != nil {
 		return nil, err
 	}

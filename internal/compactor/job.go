@@ -11,7 +11,8 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/panics"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 const (
@@ -29,8 +30,8 @@ const (
 // jobRun is the state of one running job.
 type jobRun struct {
 	*Compactor
-	job                    *shard.Job
-	output                 shard.JobOutput
+	job                    *shardclient.Job
+	output                 shardclient.JobOutput
 	startTime, stepTime    time.Time
 	abort                  context.CancelCauseFunc
 	isPaused, isCommitting atomic.Bool
@@ -53,9 +54,9 @@ type jobRun struct {
 }
 
 // runJob reports whether the job committed.
-func (c *Compactor) runJob(parent context.Context, job *shard.Job, releaseReadSlot func()) bool {
+func (c *Compactor) runJob(parent context.Context, job *shardclient.Job, releaseReadSlot func()) bool {
 	startTime, timeout := time.Now(), mergeTimeout
-	if job.Class == shard.ClassFlush || job.Class == shard.ClassDrain {
+	if job.Class == shardproto.ClassFlush || job.Class == shardproto.ClassDrain {
 		timeout = flushTimeout
 	}
 	ctx, abort := context.WithCancelCause(parent)
@@ -68,7 +69,7 @@ func (c *Compactor) runJob(parent context.Context, job *shard.Job, releaseReadSl
 	if requiresDisk(job.Class) {
 		c.goroutines.Go(func() { run.watchDisk(ctx) })
 	}
-	if job.Class == shard.ClassFlush || job.Class == shard.ClassPackMerge {
+	if job.Class == shardproto.ClassFlush || job.Class == shardproto.ClassPackMerge {
 		c.shortJobs.addJob(run)
 	}
 	var renewal sync.WaitGroup
@@ -120,28 +121,28 @@ func (r *jobRun) renewLease(ctx context.Context, abort context.CancelCauseFunc) 
 	}
 }
 
-func (r *jobRun) executeSteps(ctx context.Context) (_ shard.CommitResult, err error) {
+func (r *jobRun) executeSteps(ctx context.Context) (_ shardproto.CommitResult, err error) {
 	defer panics.Recover(&err)
 	r.reachStep(StepAcquired)
 	if err := r.readInputs(ctx); err != nil {
-		return shard.CommitResult{}, fmt.Errorf("read inputs: %w", err)
+		return shardproto.CommitResult{}, fmt.Errorf("read inputs: %w", err)
 	}
 	fetcher := r.prefetchSegments(ctx)
 	r.reachStep(StepRead)
 
 	r.output.Segments = make([][]collection.Segment, len(r.job.Inputs))
 	switch r.job.Class {
-	case shard.ClassFlush, shard.ClassPackMerge:
+	case shardproto.ClassFlush, shardproto.ClassPackMerge:
 		err = r.writePack(ctx, fetcher)
-	case shard.ClassDelete:
+	case shardproto.ClassDelete:
 		err = r.deleteObjects(ctx)
-	case shard.ClassLargeMerge:
+	case shardproto.ClassLargeMerge:
 		err = r.writeLargeMerge(ctx, fetcher)
 	default:
 		err = r.writeBlobs(ctx, fetcher)
 	}
 	if err != nil {
-		return shard.CommitResult{}, err
+		return shardproto.CommitResult{}, err
 	}
 	r.reachStep(StepUploaded)
 
@@ -170,17 +171,17 @@ func (r *jobRun) readInputs(ctx context.Context) error {
 	if err := r.shards.ReadJob(ctx, r.job); err != nil {
 		return err
 	}
-	if r.job.Class == shard.ClassDrain && r.job.Inputs[0].Kind == shard.TaskFlushIndexed && r.job.Inputs[0].Err == nil {
+	if r.job.Class == shardproto.ClassDrain && r.job.Inputs[0].Kind == shardproto.TaskFlushIndexed && r.job.Inputs[0].Err == nil {
 		return r.readPipelinedFlush(ctx)
 	}
-	if r.job.Class == shard.ClassDrain && r.job.Inputs[0].Kind == shard.TaskFlushDelta {
+	if r.job.Class == shardproto.ClassDrain && r.job.Inputs[0].Kind == shardproto.TaskFlushDelta {
 		r.shortJobs.addJob(r)
 	}
 	return r.shards.ReadJobLog(ctx, r.job)
 }
 
 // commitJob repeats the commit until its outcome is known. The shard returns the first result to a repetition.
-func (r *jobRun) commitJob(ctx context.Context) (shard.CommitResult, error) {
+func (r *jobRun) commitJob(ctx context.Context) (shardproto.CommitResult, error) {
 	for delay := maxCommitRetryDelay / 16; ; delay = min(2*delay, maxCommitRetryDelay) {
 		r.reachStep(StepBeforeCommit)
 		result, err := r.shards.CommitJob(ctx, r.job, &r.output)

@@ -16,6 +16,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -193,7 +194,7 @@ func BenchmarkBulkLoad(b *testing.B) {
 	const batchLength, writerCount = 1000, 8
 	cluster := statemachinetest.NewCluster(1, shard.NewService(shard.Config{DeletionDelay: shard.NoDelay}))
 	b.Cleanup(cluster.Close)
-	f := &fixture{TB: b, cluster: cluster, client: shard.NewClient(cluster), store: objectstore.NewMemory()}
+	f := &fixture{TB: b, cluster: cluster, client: shardclient.NewClient(cluster), store: objectstore.NewMemory()}
 	store := &countingStore{Store: f.store, hasLatency: true}
 	for range 2 {
 		f.startCompactor(Config{Store: store, Concurrency: 16})

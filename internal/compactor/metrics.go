@@ -7,7 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 type metrics struct {
@@ -46,7 +47,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 	}
 	// Prometheus cannot see the first increment of a series that does not start at zero.
-	for class := range shard.ClassCount {
+	for class := range shardproto.ClassCount {
 		for _, outcome := range []string{"committed", "fenced", "failed"} {
 			created.jobs.WithLabelValues(class.String(), outcome)
 		}
@@ -62,7 +63,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return created
 }
 
-func (m *metrics) recordJob(job *shard.Job, output *shard.JobOutput, result shard.CommitResult, err error, duration time.Duration) {
+func (m *metrics) recordJob(job *shardclient.Job, output *shardclient.JobOutput, result shardproto.CommitResult, err error, duration time.Duration) {
 	class := job.Class.String()
 	switch {
 	case errcode.GetCode(err) == errcode.Fenced:
@@ -87,6 +88,6 @@ func (m *metrics) recordJob(job *shard.Job, output *shard.JobOutput, result shar
 // phaseNames is indexed by the Step that ends a phase.
 var phaseNames = [...]string{StepAcquired: "read", StepRead: "read", StepUploaded: "build", StepBeforeCommit: "commit", StepCommitted: "commit"}
 
-func (m *metrics) recordStep(class shard.JobClass, step Step, duration time.Duration) {
+func (m *metrics) recordStep(class shardproto.JobClass, step Step, duration time.Duration) {
 	m.phaseSeconds.WithLabelValues(class.String(), phaseNames[step]).Add(duration.Seconds())
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -149,7 +150,7 @@ func (i *faultInjector) drawFault(oneIn int) bool {
 	return i.isEnabled.Load() && i.drawNumber(oneIn) == 0
 }
 
-func (i *faultInjector) pauseJob(Step, *shard.Job) {
+func (i *faultInjector) pauseJob(Step, *shardclient.Job) {
 	if i.drawFault(60) {
 		time.Sleep(time.Duration(i.drawNumber(4000)) * time.Millisecond)
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -24,7 +24,7 @@ func (r *jobRun) withPacer(ctx context.Context) context.Context {
 	// A limited compaction rate makes the jobs of a bulk load as small as 3,906 records.
 	const minBulkRecordCount = 3500
 	if !r.config.SharesMachine || r.job.IsUrgent || r.isFirstSplit() ||
-		(r.job.Class == shard.ClassDrain && r.job.Inputs[0].Offsets.End-r.job.Inputs[0].Offsets.Start >= minBulkRecordCount) {
+		(r.job.Class == shardproto.ClassDrain && r.job.Inputs[0].Offsets.End-r.job.Inputs[0].Offsets.Start >= minBulkRecordCount) {
 		return ctx
 	}
 	return objectstore.WithPacer(ctx, &r.transferPacer)
@@ -35,7 +35,7 @@ func (r *jobRun) withPacer(ctx context.Context) context.Context {
 func (r *jobRun) isFirstSplit() bool {
 	const maxRecordCount = 1_000_000
 	inputs := r.job.Inputs
-	return r.job.Class == shard.ClassLargeMerge && inputs[0].Offsets.End <= maxRecordCount && len(segment.FindSharedObjects(inputs[0].Manifest.Segments)) > 0
+	return r.job.Class == shardproto.ClassLargeMerge && inputs[0].Offsets.End <= maxRecordCount && len(segment.FindSharedObjects(inputs[0].Manifest.Segments)) > 0
 }
 
 func (r *jobRun) createOutputBlob(ctx context.Context, object collection.ObjectID) *outputBlob {
@@ -57,7 +57,7 @@ func (r *jobRun) shouldCacheSegment(plan *segmentPlan) bool {
 	if r.config.ShouldCacheOutput == nil || plan.hashes.Bits > 0 || !r.config.ShouldCacheOutput(plan.input.ID) {
 		return false
 	}
-	if plan.input.Kind != shard.TaskCopy {
+	if plan.input.Kind != shardproto.TaskCopy {
 		return true
 	}
 	segments, firstReplaced := plan.selectSegments()

@@ -10,11 +10,13 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
-func (f *fixture) startCachingCompactor(onStep func(Step, *shard.Job)) *blobcache.Cache {
+func (f *fixture) startCachingCompactor(onStep func(Step, *shardclient.Job)) *blobcache.Cache {
 	cache, err := blobcache.Open(blobcache.Config{Store: f.store, Directory: f.TempDir()})
 	f.expectSuccess(err)
 	f.startCompactor(Config{Cache: cache, OnStep: onStep, ShouldCacheOutput: func(collection.ID) bool { return true }})
@@ -59,7 +61,7 @@ func TestMergesOfCachedOutputSendNoGet(t *testing.T) {
 func TestRevokedJobLeavesNothingInTheCache(t *testing.T) {
 	runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
 		var isPaused atomic.Bool
-		cache := f.startCachingCompactor(func(step Step, _ *shard.Job) {
+		cache := f.startCachingCompactor(func(step Step, _ *shardclient.Job) {
 			if step == StepUploaded && !isPaused.Swap(true) {
 				time.Sleep(time.Minute)
 			}
@@ -84,7 +86,7 @@ func TestFlushIsPacedUnlessTheLogNeedsSpace(t *testing.T) {
 			f.cluster.SetDiskPressure(0.55, shouldReclaim)
 			time.Sleep(2 * time.Second)
 			ctx := f.Context()
-			job, err := f.client.AcquireJob(ctx, f.client.SelectShard(reference.ID), shard.ClassFlush, shard.JobScope{Default: shard.Primary})
+			job, err := f.client.AcquireJob(ctx, f.client.SelectShard(reference.ID), shardproto.ClassFlush, shardproto.JobScope{Default: shardproto.Primary})
 			f.expectSuccess(err)
 			f.expectSuccess(f.client.ReadJob(ctx, job))
 			run := jobRun{Compactor: &Compactor{config: Config{SharesMachine: true}}, job: job}

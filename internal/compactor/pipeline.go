@@ -9,7 +9,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // Indexed flushes of consecutive ranges build in parallel, so each must resolve its operations against the
@@ -46,7 +47,7 @@ type heldRanges struct {
 	spareBuffer []byte
 }
 
-func (h *heldRanges) addRange(task *shard.Task) (held *heldRange, spareBuffer []byte) {
+func (h *heldRanges) addRange(task *shardproto.Task) (held *heldRange, spareBuffer []byte) {
 	held = &heldRange{id: task.ID, offsets: task.Offsets, isRead: make(chan struct{}), userCount: 1}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -79,18 +80,18 @@ func (h *heldRanges) releaseRanges(ranges ...*heldRange) {
 	}
 }
 
-func (h *heldRanges) listEnds() []shard.HeldLog {
+func (h *heldRanges) listEnds() []shardproto.HeldLog {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	var ends []shard.HeldLog
+	var ends []shardproto.HeldLog
 	for _, held := range h.ranges {
-		ends = append(ends, shard.HeldLog{ID: held.id, EndOffset: held.offsets.End})
+		ends = append(ends, shardproto.HeldLog{ID: held.id, EndOffset: held.offsets.End})
 	}
 	return ends
 }
 
 // findPredecessors returns the ranges from the compacted offset to the start of a flush, oldest first. The caller releases them.
-func (h *heldRanges) findPredecessors(input *shard.Input) ([]*heldRange, error) {
+func (h *heldRanges) findPredecessors(input *shardclient.Input) ([]*heldRange, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	var chain []*heldRange
@@ -114,7 +115,7 @@ func (h *heldRanges) findPredecessors(input *shard.Input) ([]*heldRange, error) 
 func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 	predecessors, err := r.held.findPredecessors(&r.job.Inputs[0])
 	// A predecessor that has just committed is in the next manifest.
-	for attempt := 1; err != nil && attempt < shard.MaxParallelFlushes; attempt++ {
+	for attempt := 1; err != nil && attempt < shardproto.MaxParallelFlushes; attempt++ {
 		if err := r.shards.ReadJob(ctx, r.job); err != nil || r.job.Inputs[0].Err != nil {
 			return err
 		}

@@ -11,6 +11,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // indexDeletions returns a log with one delete per element of batchIDs, each of whose bytes is an ID.
@@ -51,7 +53,7 @@ func TestIndexedFlushesStayWithinTheMemoryBudget(t *testing.T) {
 				f.appendBatch(reference, makeBatch(record.OperationAdd, index*recordCount, recordCount, strings.Repeat("x", documentBytes)))
 			}
 			var readCount atomic.Int64
-			f.startCompactor(Config{FlushMemoryBytes: budgetBytes, OnStep: func(step Step, _ *shard.Job) {
+			f.startCompactor(Config{FlushMemoryBytes: budgetBytes, OnStep: func(step Step, _ *shardclient.Job) {
 				if step == StepRead {
 					readCount.Add(1)
 					time.Sleep(time.Second)
@@ -96,8 +98,8 @@ func TestAliasedLogIsNotReusedByALaterFlush(t *testing.T) {
 		f.appendBatch(reference, updates.FinishBatch())
 		// The flush of the updates folds its log after the first flush has ended, and the third has read its own.
 		delays := map[collection.Offset]time.Duration{0: time.Second / 2, recordCount: 3 * time.Second}
-		f.startCompactor(Config{OnStep: func(step Step, job *shard.Job) {
-			if step == StepRead && job.Class == shard.ClassDrain {
+		f.startCompactor(Config{OnStep: func(step Step, job *shardclient.Job) {
+			if step == StepRead && job.Class == shardproto.ClassDrain {
 				time.Sleep(delays[job.Inputs[0].Offsets.Start])
 			}
 		}})

@@ -9,7 +9,8 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -44,9 +45,9 @@ type shardPoller struct {
 	*Compactor
 	shardID statemachine.ShardID
 	// isAcquiring is set while a goroutine waits for a slot or a job of that class.
-	isAcquiring       [shard.ClassCount]atomic.Bool
+	isAcquiring       [shardproto.ClassCount]atomic.Bool
 	wakeup, isStopped chan struct{}
-	scope             atomic.Pointer[shard.JobScope]
+	scope             atomic.Pointer[shardproto.JobScope]
 	// deletionSuspension follows a failed deletion job, for which the shard has no backoff.
 	deletionSuspension suspension
 	// lastRevocation is nil once a flush has committed.
@@ -57,7 +58,7 @@ type shardPoller struct {
 	slowFlushTimes map[collection.FencingEpoch]time.Time
 }
 
-func (p *shardPoller) getScope() shard.JobScope {
+func (p *shardPoller) getScope() shardproto.JobScope {
 	scope := *p.scope.Load()
 	scope.Held = p.held.listEnds()
 	return scope
@@ -91,7 +92,7 @@ func (p *shardPoller) pollShard(ctx context.Context) {
 			})
 		}
 		for _, class := range due.Classes {
-			if class < shard.ClassCount && p.isAcquiring[class].CompareAndSwap(false, true) {
+			if class < shardproto.ClassCount && p.isAcquiring[class].CompareAndSwap(false, true) {
 				p.goroutines.Go(func() { p.acquireAndRun(ctx, class, due.FlushBytes) })
 			}
 		}
@@ -111,16 +112,16 @@ func (p *shardPoller) requestPoll() {
 
 // shouldYieldJob keeps the flushes of a bulk load and large merges on different compactors if there are several.
 // A merge moves gigabytes over the network, and a flush that it delays makes the backlog grow.
-func (c *Compactor) shouldYieldJob(class shard.JobClass) bool {
+func (c *Compactor) shouldYieldJob(class shardproto.JobClass) bool {
 	if len(c.held.listEnds()) > 0 {
-		return class == shard.ClassLargeMerge
+		return class == shardproto.ClassLargeMerge
 	}
-	return class == shard.ClassDrain && len(c.slots[shard.ClassLargeMerge]) > 0
+	return class == shardproto.ClassDrain && len(c.slots[shardproto.ClassLargeMerge]) > 0
 }
 
-func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass, flushBytes uint64) {
+func (p *shardPoller) acquireAndRun(ctx context.Context, class shardproto.JobClass, flushBytes uint64) {
 	var request chan struct{}
-	if class == shard.ClassFlush && len(p.slots[class]) == cap(p.slots[class]) {
+	if class == shardproto.ClassFlush && len(p.slots[class]) == cap(p.slots[class]) {
 		request = p.reservedSlot.requestSlot(flushBytes)
 		defer p.reservedSlot.releaseRequest(request)
 	}
@@ -136,11 +137,11 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass, f
 	if p.shouldYieldJob(class) {
 		clock.SleepFor(ctx, yieldDelay)
 	}
-	if class == shard.ClassFlush && p.shortJobs.hasSlowFlush(slowYieldDuration) && p.hasOtherCompactor() && !p.isTakingOver() {
+	if class == shardproto.ClassFlush && p.shortJobs.hasSlowFlush(slowYieldDuration) && p.hasOtherCompactor() && !p.isTakingOver() {
 		clock.SleepFor(ctx, slowYieldDelay)
 	}
 	releaseReadSlot := func() {}
-	if class == shard.ClassFlush {
+	if class == shardproto.ClassFlush {
 		if p.packReadSlots[p.shardID-1].Acquire(ctx, 1) != nil {
 			return
 		}
@@ -162,9 +163,9 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass, f
 	}
 	p.requestPoll()
 	isCommitted := p.runJob(ctx, job, releaseReadSlot)
-	if class == shard.ClassDelete {
+	if class == shardproto.ClassDelete {
 		p.recordDeletionOutcome(job, isCommitted)
-	} else if isCommitted && (class == shard.ClassFlush || class == shard.ClassDrain) {
+	} else if isCommitted && (class == shardproto.ClassFlush || class == shardproto.ClassDrain) {
 		p.lastRevocation.Store(nil)
 	}
 	if isCommitted {
@@ -175,14 +176,14 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shard.JobClass, f
 }
 
 // isSuspended exempts deletions from the backoff of uploads, because they free a bucket that is at its quota.
-func (p *shardPoller) isSuspended(class shard.JobClass) bool {
-	if class == shard.ClassDelete {
+func (p *shardPoller) isSuspended(class shardproto.JobClass) bool {
+	if class == shardproto.ClassDelete {
 		return p.isProbingStore.Load() || p.deletionSuspension.isActive()
 	}
 	return p.isProbingStore.Load() || p.storeSuspension.isActive() || requiresDisk(class) && p.stalledProbeCount.Load() > 0
 }
 
-func (p *shardPoller) recordDeletionOutcome(job *shard.Job, isCommitted bool) {
+func (p *shardPoller) recordDeletionOutcome(job *shardclient.Job, isCommitted bool) {
 	if isCommitted {
 		p.deletionSuspension.resetBackoff()
 	} else {

@@ -11,6 +11,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -30,7 +32,7 @@ func TestCompactorAsksOnlyTheShardsOfItsScopes(t *testing.T) {
 		scopes.Store(&Scopes{1: {}})
 		log, reference := &pollCountingLog{Client: f.cluster}, f.createCollection(0)
 		f.startCompactor(Config{Log: log, GetScopes: func() Scopes { return *scopes.Load() }})
-		for round, assigned := range []Scopes{{}, {1: {}}, {}, {1: {Default: shard.Secondary}}} {
+		for round, assigned := range []Scopes{{}, {1: {}}, {}, {1: {Default: shardproto.Secondary}}} {
 			scopes.Store(&assigned)
 			time.Sleep(2 * scopeInterval)
 			log.pollCount.Store(0)
@@ -65,10 +67,10 @@ func TestMergeRateSpreadsAPackMerge(t *testing.T) {
 	runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
 		var startTime time.Time
 		var duration atomic.Int64
-		f.startCompactor(Config{MergeRate: 2 * documentBytes, OnStep: func(step Step, job *shard.Job) {
-			if job.Class == shard.ClassPackMerge && step == StepRead {
+		f.startCompactor(Config{MergeRate: 2 * documentBytes, OnStep: func(step Step, job *shardclient.Job) {
+			if job.Class == shardproto.ClassPackMerge && step == StepRead {
 				startTime = time.Now()
-			} else if job.Class == shard.ClassPackMerge && step == StepUploaded {
+			} else if job.Class == shardproto.ClassPackMerge && step == StepUploaded {
 				duration.Store(int64(time.Since(startTime)))
 			}
 		}})

@@ -9,7 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -64,7 +64,7 @@ func (r *jobRun) prefetchSegments(ctx context.Context) *jobFetcher {
 	for _, plan := range r.planSegments() {
 		segments, firstReplaced := plan.selectSegments()
 		for _, entry := range segments[firstReplaced:] {
-			if isSmall := segment.IsSmall(&entry); (isSmall && !r.isCached(entry)) || (!isSmall && plan.input.Kind == shard.TaskCopy) {
+			if isSmall := segment.IsSmall(&entry); (isSmall && !r.isCached(entry)) || (!isSmall && plan.input.Kind == shardproto.TaskCopy) {
 				fetcher.segments[getLocation(&entry)] = &prefetchedSegment{}
 				pending = append(pending, entry)
 			}

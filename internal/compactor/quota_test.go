@@ -10,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -22,7 +23,7 @@ func TestTenantAboveItsQuotaWritesAgainSoonAfterDeleting(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				log := statemachinetest.NewCluster(1, shard.NewService(shard.Config{LargeBytes: largeBytes}), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData))
 				t.Cleanup(log.Close)
-				f := &fixture{TB: t, cluster: log, client: shard.NewClient(log), store: objectstore.NewMemory()}
+				f := &fixture{TB: t, cluster: log, client: shardclient.NewClient(log), store: objectstore.NewMemory()}
 				tenants := tenant.NewClient(tenant.Config{Client: log, GetStoredBytes: catalog.NewClient(log).GetStoredBytes})
 				defer tenants.Close()
 				f.startCompactor(Config{})

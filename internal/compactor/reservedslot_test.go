@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -19,11 +20,11 @@ func TestSmallFlushesDoNotWaitForAQueueOfLargerOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := statemachinetest.NewCluster(shardCount, shard.NewService(shard.Config{FlushAge: time.Second}))
 		t.Cleanup(cluster.Close)
-		f := &fixture{TB: t, cluster: cluster, client: shard.NewClient(cluster), store: objectstore.NewMemory()}
+		f := &fixture{TB: t, cluster: cluster, client: shardclient.NewClient(cluster), store: objectstore.NewMemory()}
 		references := map[statemachine.ShardID]collection.Reference{}
 		for number := 0; len(references) < shardCount; number++ {
 			reference := f.createCollection(number)
-			references[shard.SelectShard(reference.ID, shardCount)] = reference
+			references[shardclient.SelectShard(reference.ID, shardCount)] = reference
 		}
 		// Four slots take 100 s for the large flushes.
 		f.startCompactor(Config{Store: rateLimitedStore{f.store, 2000}, Concurrency: 1, PollInterval: time.Second})

@@ -9,7 +9,7 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -89,7 +89,7 @@ func (o uploadObserver) PutObject(ctx context.Context, key string, data []byte) 
 	tracker := &o.run.uploads
 	uploadContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if class := o.run.job.Class; class == shard.ClassFlush || class == shard.ClassDrain {
+	if class := o.run.job.Class; class == shardproto.ClassFlush || class == shardproto.ClassDrain {
 		tracker.flushUploads.Store(uploadContext, flushUpload{len(data), cancel})
 		defer tracker.flushUploads.Delete(uploadContext)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -49,7 +50,7 @@ func TestLongLeaseDoesNotExtendSuspension(t *testing.T) {
 
 func TestStalledUploadReleasesQueuedFlushes(t *testing.T) {
 	runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
-		faulty, scopes, permits := objectstore.NewMemory(), Scopes{1: {Default: shard.Secondary}}, make(chan struct{}, 1)
+		faulty, scopes, permits := objectstore.NewMemory(), Scopes{1: {Default: shardproto.Secondary}}, make(chan struct{}, 1)
 		faulty.SetInterceptor(func(ctx context.Context, method objectstore.Method, key string, execute func() error) error {
 			if method != objectstore.MethodPut {
 				return execute()

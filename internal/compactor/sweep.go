@@ -9,7 +9,7 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -38,7 +38,7 @@ func (c *Compactor) sweepOrphans(ctx context.Context) {
 			c.config.Logger.Warn("sweep could not detect bucket versioning", "error", err)
 		}
 		for shardID, scope := range c.config.GetScopes() {
-			if scope.Default == shard.Primary {
+			if scope.Default == shardproto.Primary {
 				c.sweepShard(ctx, shardID)
 			}
 		}

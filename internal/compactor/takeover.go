@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -18,7 +19,7 @@ import (
 // compactor therefore revokes them, but only if a probe upload shows that it is faster. If all are equally slow, each keeps its jobs.
 const (
 	// slowFlushDuration is below the shard's, so that a compactor never revokes its own flush.
-	slowFlushDuration = shard.SlowFlushDuration * 4 / 5
+	slowFlushDuration = shardproto.SlowFlushDuration * 4 / 5
 	// A compactor that loses a flush, or starts a slow one within slowYieldDuration of its own revocation, revokes nothing until it has
 	// had no slow flush for slowFlushBackoff, so a flush that is slow everywhere moves to each at most once.
 	slowFlushBackoff = flushTimeout
@@ -47,7 +48,7 @@ type shortJobTracker struct {
 
 // isSlowFlush applies to a job of a shortJobTracker.
 func (r *jobRun) isSlowFlush() bool {
-	return r.job.Class != shard.ClassPackMerge && time.Since(r.startTime) >= slowFlushDuration
+	return r.job.Class != shardproto.ClassPackMerge && time.Since(r.startTime) >= slowFlushDuration
 }
 
 func (t *shortJobTracker) addJob(run *jobRun) {
@@ -96,15 +97,15 @@ type uploadProbe struct {
 	successBytes      int
 }
 
-// trackSlowFlushes returns the probe size in bytes that the revocation of each epoch requires. It is one part at shard.SlowFlushDuration, and
+// trackSlowFlushes returns the probe size in bytes that the revocation of each epoch requires. It is one part at shardproto.SlowFlushDuration, and
 // inversely proportional to the flush's duration: at the rate of a successful probe, the largest pack would already be uploaded.
 func (p *shardPoller) trackSlowFlushes(epochs []collection.FencingEpoch) (probeSizes []int) {
 	now, previousTimes := time.Now(), p.slowFlushTimes
 	p.slowFlushTimes = make(map[collection.FencingEpoch]time.Time, len(epochs))
 	for _, epoch := range epochs {
 		p.slowFlushTimes[epoch] = cmp.Or(previousTimes[epoch], now)
-		flushDuration := shard.SlowFlushDuration + now.Sub(p.slowFlushTimes[epoch])
-		probeSizes = append(probeSizes, int(objectstore.PartBytes*shard.SlowFlushDuration/flushDuration))
+		flushDuration := shardproto.SlowFlushDuration + now.Sub(p.slowFlushTimes[epoch])
+		probeSizes = append(probeSizes, int(objectstore.PartBytes*shardproto.SlowFlushDuration/flushDuration))
 	}
 	return probeSizes
 }
@@ -117,7 +118,7 @@ func (p *shardPoller) probeUploadRate(ctx context.Context, epoch collection.Fenc
 		return 0
 	}
 	defer probe.mutex.Unlock()
-	if time.Since(probe.successTime) < shard.SlowFlushDuration && probe.successBytes >= sizeBytes {
+	if time.Since(probe.successTime) < shardproto.SlowFlushDuration && probe.successBytes >= sizeBytes {
 		return probe.successBytes
 	}
 	if probe.failureSuspension.isActive() {
@@ -141,7 +142,7 @@ func (p *shardPoller) readProbeLog(ctx context.Context, epoch collection.Fencing
 	defer p.packReadSlots[p.shardID-1].Release(1)
 	ctx, cancel := context.WithTimeout(ctx, uploadProbeTimeout)
 	defer cancel()
-	return errors.Join(p.shards.ProbeJobLog(ctx, shard.Job{Shard: p.shardID, Epoch: epoch, Class: shard.ClassFlush}, sizeBytes), ctx.Err())
+	return errors.Join(p.shards.ProbeJobLog(ctx, shardclient.Job{Shard: p.shardID, Epoch: epoch, Class: shardproto.ClassFlush}, sizeBytes), ctx.Err())
 }
 
 // uploadProbeBlob uses the prefix of the job epoch, so that job's revocation deletes the blob, or else the orphan sweep.
@@ -181,13 +182,13 @@ func (p *shardPoller) isTakingOver() bool {
 	return last != nil && time.Since(last.time) < takeoverPollDuration
 }
 
-// revokeSlowFlushes takes the epochs of shard.DueClasses.SlowFlushes.
+// revokeSlowFlushes takes the epochs of shardproto.DueClasses.SlowFlushes.
 func (p *shardPoller) revokeSlowFlushes(ctx context.Context, epochs []collection.FencingEpoch) {
 	probeSizes := p.trackSlowFlushes(epochs)
-	if len(epochs) == 0 || p.isSuspended(shard.ClassFlush) || !p.shortJobs.canRevoke() {
+	if len(epochs) == 0 || p.isSuspended(shardproto.ClassFlush) || !p.shortJobs.canRevoke() {
 		return
 	}
-	backoff := shard.SlowFlushDuration
+	backoff := shardproto.SlowFlushDuration
 	if last := p.lastRevocation.Load(); last != nil && time.Since(last.time) < 2*slowFlushBackoff {
 		if time.Since(last.time) < last.backoff {
 			return
@@ -200,7 +201,7 @@ func (p *shardPoller) revokeSlowFlushes(ctx context.Context, epochs []collection
 	defer cancel()
 	for index, epoch := range epochs {
 		// After an error, the next poll reports the job again.
-		if probedBytes >= probeSizes[index] && p.shards.RevokeJob(ctx, &shard.Job{Shard: p.shardID, Epoch: epoch}) == nil {
+		if probedBytes >= probeSizes[index] && p.shards.RevokeJob(ctx, &shardclient.Job{Shard: p.shardID, Epoch: epoch}) == nil {
 			p.shortJobs.recordRevocation()
 			p.lastRevocation.Store(&revocation{time.Now(), backoff})
 			p.requestPoll()

@@ -15,6 +15,8 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -33,7 +35,7 @@ func (s blockingStore) PutObject(ctx context.Context, key string, data []byte) e
 
 func TestFlushesLeaveABlockedCompactor(t *testing.T) {
 	runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
-		scopes := Scopes{1: {Default: shard.Secondary}}
+		scopes := Scopes{1: {Default: shardproto.Secondary}}
 		f.startCompactor(Config{Store: blockingStore{f.store, 100 * time.Second}})
 		f.startCompactor(Config{GetScopes: func() Scopes { return scopes }})
 		reference := f.createCollection(0)
@@ -86,7 +88,7 @@ func TestIdleCompactorWithASlowStoreRevokesNoFlush(t *testing.T) {
 
 func TestCompactorRevokesAFlushSoonAfterItsOwnSlowFlush(t *testing.T) {
 	runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
-		scopes, delayOnce := Scopes{1: {Default: shard.Secondary}}, sync.OnceFunc(func() { time.Sleep(15 * time.Second) })
+		scopes, delayOnce := Scopes{1: {Default: shardproto.Secondary}}, sync.OnceFunc(func() { time.Sleep(15 * time.Second) })
 		f.startCompactor(Config{GetScopes: func() Scopes { return scopes }, Store: uploadHookStore{f.store, func([]byte) { delayOnce() }}})
 		for index := range 2 {
 			reference := f.createCollection(index)
@@ -126,7 +128,7 @@ func TestSlowFlushCompletesAlthoughEveryProbeIsFast(t *testing.T) {
 func TestCompactorWithASlowStoreRevokesAMuchSlowerFlush(t *testing.T) {
 	for bytesPerSecond, timeout := range map[int]time.Duration{4_000_000: 25 * time.Second, 1_000_000: 55 * time.Second} {
 		runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
-			scopes := Scopes{1: {Default: shard.Secondary}}
+			scopes := Scopes{1: {Default: shardproto.Secondary}}
 			f.startCompactor(Config{Store: blockingStore{f.store, 100 * time.Second}})
 			f.startCompactor(Config{GetScopes: func() Scopes { return scopes }, Store: rateLimitedStore{f.store, bytesPerSecond}})
 			reference := f.createCollection(0)
@@ -186,7 +188,7 @@ func TestCompactorWithSlowLogReadsRevokesAMuchSlowerFlush(t *testing.T) {
 			reference = f.createCollection(index)
 			f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 1, strings.Repeat("x", 800_000)))
 		}
-		scopes := Scopes{1: {Default: shard.Secondary}}
+		scopes := Scopes{1: {Default: shardproto.Secondary}}
 		f.startCompactor(Config{Log: newSharedLinkLog(f, 50_000)})
 		f.startCompactor(Config{Log: newSharedLinkLog(f, 4_000_000), GetScopes: func() Scopes { return scopes }})
 		f.waitUntil(35*time.Second, "the tails are flushed", func() bool { return f.describeCollection(reference).CompactedOffset == 1 })
@@ -217,13 +219,13 @@ func TestMergesLeaveACompactorOnlyIfItsDiskIsStalled(t *testing.T) {
 					time.Sleep(time.Until(endTime))
 				}
 			}
-			scopes := Scopes{1: {Default: shard.Secondary}}
+			scopes := Scopes{1: {Default: shardproto.Secondary}}
 			f.startCompactor(Config{GetScopes: func() Scopes { return scopes }})
 			f.startCompactor(Config{
 				Store:     uploadHookStore{f.store, func([]byte) { waitForDisk(mergeCount.Load() > 0) }},
 				ProbeDisk: func() { waitForDisk(isStalled) },
-				OnStep: func(step Step, job *shard.Job) {
-					if step == StepAcquired && job.Class == shard.ClassPackMerge {
+				OnStep: func(step Step, job *shardclient.Job) {
+					if step == StepAcquired && job.Class == shardproto.ClassPackMerge {
 						mergeCount.Add(1)
 					}
 				},
@@ -249,13 +251,13 @@ func TestEqualCompactorRevokesNoFlushesThatShareALink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := statemachinetest.NewCluster(shardCount, shard.NewService(shard.Config{FlushAge: time.Second, CompactionRate: 1}))
 		t.Cleanup(cluster.Close)
-		f := &fixture{TB: t, cluster: cluster, client: shard.NewClient(cluster), store: objectstore.NewMemory()}
+		f := &fixture{TB: t, cluster: cluster, client: shardclient.NewClient(cluster), store: objectstore.NewMemory()}
 		for index := range 64 {
 			f.appendBatch(f.createCollection(index), makeBatch(record.OperationAdd, 0, 1, strings.Repeat("x", 1_000_000)))
 		}
 		var commitCount atomic.Int64
-		f.startCompactor(Config{Log: newSharedLinkLog(f, 5_000_000), OnStep: func(step Step, job *shard.Job) {
-			if step == StepCommitted && job.Class == shard.ClassFlush {
+		f.startCompactor(Config{Log: newSharedLinkLog(f, 5_000_000), OnStep: func(step Step, job *shardclient.Job) {
+			if step == StepCommitted && job.Class == shardproto.ClassFlush {
 				commitCount.Add(1)
 			}
 		}})

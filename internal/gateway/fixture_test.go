@@ -13,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 	"github.com/nerola/logvec/internal/storage/blobcache"
@@ -60,7 +61,7 @@ func startServerOn(t testing.TB, config Config, listener net.Listener, transport
 	log := statemachinetest.NewCluster(2, shard.NewService(shard.Config{}), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData))
 	blobs, err := blobcache.Open(blobcache.Config{Store: objectstore.NewMemory()})
 	requireNoError(t, err)
-	config.AdminKey, config.Shards, config.Catalog = testAdminKey, shard.NewClient(log), catalog.NewClient(log)
+	config.AdminKey, config.Shards, config.Catalog = testAdminKey, shardclient.NewClient(log), catalog.NewClient(log)
 	config.Tenants = tenant.NewClient(tenant.Config{Client: log, GetStoredBytes: config.Catalog.GetStoredBytes})
 	config.Queries = query.NewService(query.Config{Shards: config.Shards, Blobs: blobs})
 	if config.Logger == nil {

@@ -20,7 +20,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/state/catalog"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -36,7 +36,7 @@ const (
 type Config struct {
 	Tenants *tenant.Client
 	Catalog *catalog.Client
-	Shards  *shard.Client
+	Shards  *shardclient.Client
 	Queries *query.Service
 
 	// AdminKey may act for any tenant. It is required unless NoAuth is set.

@@ -9,7 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // cacheTierNames are the values of the x-logvec-cache header.
@@ -24,7 +24,7 @@ func (g *Gateway) createWriteHandler(operation record.Operation, successStatus i
 			return err
 		}
 		batch, err := decodeBody(ctx, g, e, func(body []byte) ([]byte, error) {
-			return e.parser.ParseWrite(body, operation, shard.GetAppendOverhead(e.reference))
+			return e.parser.ParseWrite(body, operation, shardproto.GetAppendOverhead(e.reference))
 		})
 		if err != nil {
 			return err
@@ -54,13 +54,13 @@ func (g *Gateway) appendBatch(ctx context.Context, reference collection.Referenc
 	return nil
 }
 
-func (g *Gateway) describeCollection(ctx context.Context, reference collection.Reference) (shard.Description, error) {
+func (g *Gateway) describeCollection(ctx context.Context, reference collection.Reference) (shardproto.Description, error) {
 	descriptions, err := g.config.Shards.DescribeCollections(ctx, []collection.Reference{reference})
 	if err != nil {
-		return shard.Description{}, err
+		return shardproto.Description{}, err
 	}
 	if !descriptions[0].Exists {
-		return shard.Description{}, shard.NewNotFoundError(reference.ID)
+		return shardproto.Description{}, shardproto.NewNotFoundError(reference.ID)
 	}
 	return descriptions[0], nil
 }
@@ -76,7 +76,7 @@ func (g *Gateway) deleteRecords(ctx context.Context, e *exchange) error {
 			&query.DeleteRequest{Collection: e.reference, Selector: selection.Selector, Limit: selection.Limit})
 	} else {
 		var batch []byte
-		if batch, err = e.parser.EncodeDelete(selection.IDs, shard.GetAppendOverhead(e.reference)); err == nil {
+		if batch, err = e.parser.EncodeDelete(selection.IDs, shardproto.GetAppendOverhead(e.reference)); err == nil {
 			err = g.appendBatch(ctx, e.reference, batch)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -38,7 +38,7 @@ func TestVersion4IDDoesNotRequireTheSystemShard(t *testing.T) {
 // createVersion4Collection creates a collection in its data shard with an ID of an earlier release, and returns its path.
 func (s *testServer) createVersion4Collection(owner testTenant) string {
 	id := uuid.New()
-	requireNoError(s.t, s.gateway.config.Shards.CreateCollection(s.t.Context(), shard.CollectionSpec{
+	requireNoError(s.t, s.gateway.config.Shards.CreateCollection(s.t.Context(), shardproto.CollectionSpec{
 		Reference: collection.Reference{Tenant: owner.name, Database: "main", ID: collection.ID(id)}, DatabaseID: collection.DatabaseID(uuid.New()),
 	}))
 	return owner.databasePath + "/collections/" + id.String()

@@ -8,7 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/query/cachesync"
 	"github.com/nerola/logvec/internal/query/routing"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 	"github.com/nerola/logvec/internal/storage/identity"
 )
@@ -59,7 +59,7 @@ func StartCompactor(ctx context.Context, config CompactorConfig) (*Node, error) 
 	} else {
 		node.startTask(func(ctx context.Context) {
 			cachesync.RunSynchronization(ctx, cachesync.Config{
-				Shards: shard.NewClient(client), Blobs: cache, Logger: config.Logger, Registerer: config.Registerer,
+				Shards: shardclient.NewClient(client), Blobs: cache, Logger: config.Logger, Registerer: config.Registerer,
 			})
 		})
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/state/catalog"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 	"github.com/nerola/logvec/internal/storage/identity"
@@ -72,7 +72,7 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 		}
 		return nil
 	})
-	shards, server, peers := shard.NewClient(client), rpc.NewServer(), rpc.NewClient(config.Network, rpc.ClientOptions{})
+	shards, server, peers := shardclient.NewClient(client), rpc.NewServer(), rpc.NewClient(config.Network, rpc.ClientOptions{})
 	server.SetIdentity(config.Name, config.Address)
 	node.store.RegisterNonceHandler(server)
 	node.addClose(peers.Close)

@@ -21,6 +21,8 @@ import (
 	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 	"github.com/nerola/logvec/internal/storage/blobcache"
@@ -47,7 +49,7 @@ type testCluster struct {
 	options   clusterOptions
 	directory string
 	log       *statemachinetest.Cluster
-	shards    *shard.Client
+	shards    *shardclient.Client
 	store     *objectstore.Memory
 	// queryStore, unless nil, replaces store for the query nodes.
 	queryStore objectstore.Store
@@ -168,7 +170,7 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 		t: t, options: options, directory: t.TempDir(), store: objectstore.NewMemory(), network: rpctest.NewNetwork(),
 		log: statemachinetest.NewCluster(2, shard.NewService(options.shard)),
 	}
-	cluster.shards = shard.NewClient(cluster.log)
+	cluster.shards = shardclient.NewClient(cluster.log)
 	cluster.publishNodes(nil)
 	blobs, err := blobcache.Open(blobcache.Config{Store: cluster.store})
 	requireNoError(t, err)
@@ -223,7 +225,7 @@ func (c *testCluster) startNode(node *testNode) {
 	listener, err := host.Listen(node.address)
 	requireNoError(c.t, err)
 	config := c.options.query
-	config.Address, config.GetMap, config.Shards = node.address, c.currentMap.Load, shard.NewClient(interceptedLog{c.log, c, node})
+	config.Address, config.GetMap, config.Shards = node.address, c.currentMap.Load, shardclient.NewClient(interceptedLog{c.log, c, node})
 	config.Server, config.Peers = rpc.NewServer(), rpc.NewClient(host, rpc.ClientOptions{})
 	config.Blobs, err = blobcache.Open(blobcache.Config{
 		Store: interceptedStore{cmp.Or[objectstore.Store](c.queryStore, c.store), c, node}, Directory: node.cacheDirectory, CapacityBytes: c.options.diskCacheBytes,
@@ -283,7 +285,7 @@ func (c *testCluster) countHolders(model *modelCollection, hashes collection.Has
 }
 
 func (c *testCluster) getManifest(model *modelCollection) *collection.Manifest {
-	tail, err := c.shards.ReadTail(context.Background(), shard.TailRequest{Reference: model.reference, OmitBatches: true})
+	tail, err := c.shards.ReadTail(context.Background(), shardproto.TailRequest{Reference: model.reference, OmitBatches: true})
 	requireNoError(c.t, err)
 	return tail.Manifest
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 func newGroupDelete(model *modelCollection, group, limit int) *DeleteRequest {
@@ -29,7 +29,7 @@ func (c *testCluster) runAfterNextBarrier(action func()) {
 }
 
 func (c *testCluster) readLastBatch(model *modelCollection) (batch record.Batch) {
-	tail, err := c.shards.ReadTail(context.Background(), shard.TailRequest{Reference: model.reference, IsBulk: true, MaxBytes: 32 << 20})
+	tail, err := c.shards.ReadTail(context.Background(), shardproto.TailRequest{Reference: model.reference, IsBulk: true, MaxBytes: 32 << 20})
 	for batches := tail.Batches; err == nil && len(batches) > 0; {
 		batch, batches, err = record.ReadBatch(batches)
 	}

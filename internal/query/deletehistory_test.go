@@ -17,6 +17,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -123,7 +124,7 @@ func (c *testCluster) recordLog(reference collection.Reference) (takeBatches fun
 	var batches []loggedBatch
 	readBatches := func() {
 		for {
-			tail, err := c.shards.ReadTail(context.Background(), shard.TailRequest{Reference: reference, Cursor: cursor, OmitManifest: true, IsBulk: true, MaxBytes: 32 << 20})
+			tail, err := c.shards.ReadTail(context.Background(), shardproto.TailRequest{Reference: reference, Cursor: cursor, OmitManifest: true, IsBulk: true, MaxBytes: 32 << 20})
 			if err != nil || tail.IsReset {
 				c.t.Errorf("read the log at cursor=%d: is_reset=%t error=%v", cursor, tail.IsReset, err)
 			}

@@ -13,7 +13,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/vector"
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 const (
@@ -31,7 +32,7 @@ type modelRow struct {
 // modelCollection writes to a collection, and keeps its expected content in a map.
 type modelCollection struct {
 	t            testing.TB
-	shards       *shard.Client
+	shards       *shardclient.Client
 	reference    collection.Reference
 	dimension    int
 	random       *rand.Rand
@@ -48,7 +49,7 @@ func (c *testCluster) createCollection(tenant string, dimension int) *modelColle
 		random: rand.New(rand.NewPCG(1, uint64(c.collectionCount))), rows: map[string]modelRow{},
 	}
 	binary.LittleEndian.PutUint64(model.reference.ID[:], uint64(c.collectionCount))
-	spec := shard.CollectionSpec{Reference: model.reference}
+	spec := shardproto.CollectionSpec{Reference: model.reference}
 	copy(spec.DatabaseID[:], tenant)
 	requireNoError(c.t, c.shards.CreateCollection(context.Background(), spec))
 	return model

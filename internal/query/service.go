@@ -32,7 +32,7 @@ import (
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 )
@@ -43,7 +43,7 @@ type Config struct {
 	Address string
 	// GetMap is nil for a node that owns everything. Such a node needs neither Server nor Peers.
 	GetMap func() *placement.Map
-	Shards *shard.Client
+	Shards *shardclient.Client
 	Blobs  *blobcache.Cache
 	// Server receives the query methods. Peers calls them on other nodes; close it after the Service.
 	Server *rpc.Server

@@ -9,7 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/query/routing"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // A node without the log or the object store still answers pings, and would keep a read until its deadline. A hedge does
@@ -27,7 +27,7 @@ func (e *executor) isStalled(ctx context.Context, reference collection.Reference
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	_, err := e.config.Shards.ReadTail(ctx, shard.TailRequest{Reference: reference, OmitManifest: true, OmitBatches: true})
+	_, err := e.config.Shards.ReadTail(ctx, shardproto.TailRequest{Reference: reference, OmitManifest: true, OmitBatches: true})
 	return isNodeFailure(err)
 }
 

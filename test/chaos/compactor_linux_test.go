@@ -21,7 +21,8 @@ import (
 	"github.com/nerola/logvec/internal/compactor"
 	"github.com/nerola/logvec/internal/model/collection"
 	roles "github.com/nerola/logvec/internal/node"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 	"github.com/nerola/logvec/internal/storage/objectstore/server"
 	"github.com/nerola/logvec/internal/tools/localcluster"
@@ -32,7 +33,7 @@ const compactorVariable = "CHAOS_COMPACTOR"
 
 type pausePoint struct {
 	Step  compactor.Step
-	Class shard.JobClass
+	Class shardproto.JobClass
 	// IsInUpload pauses inside the first PUT instead. That PUT completes after the pause and the process then
 	// stops again, so only the orphan sweep can find the object.
 	IsInUpload bool
@@ -95,7 +96,7 @@ func runTestCompactor(encoded string) error {
 		store = &lateUploadStore{Store: store}
 	} else if pause != nil {
 		var once sync.Once
-		settings.OnStep = func(step compactor.Step, job *shard.Job) {
+		settings.OnStep = func(step compactor.Step, job *shardclient.Job) {
 			if step == pause.Step && job.Class == pause.Class {
 				once.Do(func() { pauseOwnProcess(fmt.Sprintf("paused shard=%d epoch=%d ", job.Shard, job.Epoch)) })
 			}
@@ -114,8 +115,8 @@ func runTestCompactor(encoded string) error {
 func listPausePoints() []pausePoint {
 	points := []pausePoint{{IsInUpload: true}}
 	for step := range compactor.StepCommitted + 1 {
-		for class := range shard.ClassCount {
-			if *pauseFlag > 0 || int(class) == (int(step)+int(*seedFlag))%int(shard.ClassCount) {
+		for class := range shardproto.ClassCount {
+			if *pauseFlag > 0 || int(class) == (int(step)+int(*seedFlag))%int(shardproto.ClassCount) {
 				points = append(points, pausePoint{Step: step, Class: class})
 			}
 		}
@@ -187,7 +188,7 @@ func (c *cluster) recordCompactionState() (waitForReplacement func()) {
 		}
 		walPaths = append(walPaths, paths...)
 	}
-	var oldInfos []shard.CollectionInfo
+	var oldInfos []shardproto.CollectionInfo
 	var oldBlobs map[string]uint64
 	c.waitUntil("the state is read", func() error {
 		var scanErr, listErr error

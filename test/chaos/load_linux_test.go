@@ -16,7 +16,8 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/tools/history"
 )
@@ -100,10 +101,10 @@ func (c *cluster) emptyQueryCaches() {
 	}
 }
 
-func (c *cluster) scanCollections() (infos []shard.CollectionInfo, err error) {
+func (c *cluster) scanCollections() (infos []shardproto.CollectionInfo, err error) {
 	for index := range shardCount {
 		for after := (collection.ID{}); ; after = infos[len(infos)-1].Reference.ID {
-			page, err := shard.NewClient(c.log).ScanCollections(c.t.Context(), statemachine.ShardID(index+1), after, 1000)
+			page, err := shardclient.NewClient(c.log).ScanCollections(c.t.Context(), statemachine.ShardID(index+1), after, 1000)
 			if err != nil {
 				return nil, err
 			}
@@ -160,7 +161,7 @@ func (c *cluster) requireExactBucket() {
 }
 
 // checkCoverage verifies that the segments of each partition cover the compacted offsets without gap or overlap.
-func checkCoverage(info *shard.CollectionInfo) error {
+func checkCoverage(info *shardproto.CollectionInfo) error {
 	manifest := &info.Manifest
 	for prefix := range uint32(1) << manifest.PartitionBits {
 		end, isContiguous := collection.Offset(0), true

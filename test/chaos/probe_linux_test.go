@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/node/nodetest"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 const (
@@ -42,7 +42,7 @@ func (c *cluster) splitCollection(path string) {
 		c.getAPI(c.queryNodes[0]).RequireSuccess(c.t, http.MethodPost, path+"/add", nodetest.Object{"ids": ids, "embeddings": vectors}, nil)
 		rowCount += batchSize
 		infos, err := c.scanCollections()
-		if slices.ContainsFunc(infos, func(info shard.CollectionInfo) bool { return info.Manifest.PartitionBits >= 2 }) {
+		if slices.ContainsFunc(infos, func(info shardproto.CollectionInfo) bool { return info.Manifest.PartitionBits >= 2 }) {
 			return nil
 		}
 		return errors.Join(err, fmt.Errorf("no collection has 4 partitions at row_count=%d", rowCount))

@@ -15,7 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -60,11 +60,11 @@ func (c *cluster) checkReplication() error {
 }
 
 // scanCollections reads every manifest, and requires that its objects existed when the scan began.
-func (c *cluster) scanCollections() ([]shard.CollectionInfo, error) {
+func (c *cluster) scanCollections() ([]shardproto.CollectionInfo, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
 	defer cancel()
 	startTime := time.Now()
-	var infos []shard.CollectionInfo
+	var infos []shardproto.CollectionInfo
 	for index := range c.ShardCount {
 		for after := (collection.ID{}); ; after = infos[len(infos)-1].Reference.ID {
 			page, err := c.shards.ScanCollections(ctx, statemachine.ShardID(index+1), after, 100)
@@ -99,7 +99,7 @@ func (c *cluster) startManifestMonitor() (stop func()) {
 
 // monitorManifests checks, until ctx ends, that offsets, versions and partition counts only grow.
 func (c *cluster) monitorManifests(ctx context.Context) {
-	latest := map[collection.ID]shard.CollectionInfo{}
+	latest := map[collection.ID]shardproto.CollectionInfo{}
 	for clock.SleepFor(ctx, pollInterval) {
 		infos, _ := c.scanCollections() // A shard may have no quorum.
 		for _, info := range infos {
@@ -154,7 +154,7 @@ func (c *cluster) checkCompaction() error {
 }
 
 // checkCatalog requires that the catalog names exactly the collections that the data shards hold.
-func (c *cluster) checkCatalog(infos []shard.CollectionInfo) error {
+func (c *cluster) checkCatalog(infos []shardproto.CollectionInfo) error {
 	namedIDs, storedIDs := map[string]bool{}, map[string]bool{}
 	if err := c.collectNamedIDs(namedIDs, "/tenants", "databases", "collections"); err != nil {
 		return err

@@ -20,7 +20,7 @@ import (
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 )
 
 const (
@@ -53,7 +53,7 @@ type cluster struct {
 	transport *http.Transport
 	// deletionSignal, if not nil, is closed when the history clients send their next deletion.
 	deletionSignal atomic.Pointer[chan struct{}]
-	shards         *shard.Client
+	shards         *shardclient.Client
 	membership     *membership.Client
 
 	// slowLinks holds an additional delay for what some hosts send.
@@ -107,7 +107,7 @@ func runCluster(t *testing.T, random *rand.Rand, totals *counters, run func(*clu
 			t.Fatal(err)
 		}
 		defer client.Close()
-		c.shards, c.membership = shard.NewClient(client), membership.NewClient(client)
+		c.shards, c.membership = shardclient.NewClient(client), membership.NewClient(client)
 		run(c)
 	})
 }

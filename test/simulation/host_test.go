@@ -23,7 +23,7 @@ import (
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/query"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 )
 
 const (
@@ -297,7 +297,7 @@ type jobPause struct {
 	duration time.Duration
 }
 
-func (p *process) reachJobStep(step compactor.Step, job *shard.Job) {
+func (p *process) reachJobStep(step compactor.Step, job *shardclient.Job) {
 	c := p.host.cluster
 	if step == compactor.StepCommitted {
 		c.counters.addCount(fmt.Sprint("commit of ", job.Class), 1)

@@ -24,15 +24,17 @@ type mutation struct {
 var mutations = []mutation{
 	// The map is shared by the replicas, so that the mutation does not make them diverge.
 	{"epoch_check", "state/shard/jobs.go", []string{
-		`"slices"`, `"slices"; "sync"`,
-		"type jobState struct {", "var revokedJobs sync.Map\ntype jobState struct {",
-		"\tdelete(m.jobs, epoch)\n", `if job.Plan.Class != ClassDelete { revokedJobs.Store([2]uint64{uint64(m.shardID), uint64(epoch)}, *job) }
-			delete(m.jobs, epoch)` + "\n",
-		"\tjob, err := m.findJob(request.Epoch)\n", `job, err := m.findJob(request.Epoch)
+		`"time"`, `"time"; "sync"; "github.com/nerola/logvec/internal/state/shard/jobs"`,
+		"\nfunc (m *Machine) revokeJob(", "\nvar revokedJobs sync.Map\nfunc (m *Machine) revokeJob(",
+		"\tm.jobs.EndJob(epoch)\n", `if job.Plan.Class != shardproto.ClassDelete {
+				revokedJobs.Store([2]uint64{uint64(m.shardID), uint64(epoch)}, *job)
+			}
+			m.jobs.EndJob(epoch)` + "\n",
+		"\tjob, err := m.jobs.RequireJob(request.Epoch)\n", `job, err := m.jobs.RequireJob(request.Epoch)
 			if revoked, exists := revokedJobs.Load([2]uint64{uint64(m.shardID), uint64(request.Epoch)}); exists && err != nil {
-				job, err = new(revoked.(jobState)), nil
+				job, err = new(revoked.(jobs.Job)), nil
 			}` + "\n",
-		"\tc.activity.tasks = slices.DeleteFunc(", "c.ensureActivity()\nc.activity.tasks = slices.DeleteFunc(",
+		"\tc.RemoveTask(task)", "c.AddTask(task)\nc.RemoveTask(task)",
 	}},
 	{"fsync", "log/wal/writer.go", []string{"err = f.handle.SyncData()", "err = nil"}},
 	{"read_barrier", "log/lognode/reads.go", []string{"if !needsBarrier {", "if true {"}},
@@ -48,7 +50,7 @@ var mutations = []mutation{
 	{"sync_during_recovery", "log/wal/recovery.go", []string{"if err := handle.SyncData(); err != nil {", "if err := error(nil); err != nil {"}},
 	{"new_incarnation", "log/multiraft/identity.go", []string{"previous := max(stored.Incarnation, s.lostIncarnation); previous != 0", "previous := stored.Incarnation; false"}},
 	{"barrier_after_arrival", "query/view/view.go", []string{"(ctx, v.sentNumber, sufficientOffset)", "(ctx, v.finishedNumber, sufficientOffset)"}},
-	{"orphan_of_ended_job", "state/shard/objects.go", []string{".jobs[id.Epoch] == nil", ".jobs != nil"}},
+	{"orphan_of_ended_job", "state/shard/blobs/deletions.go", []string{".jobs.FindJob(id.Epoch) == nil", ".jobs != nil"}},
 	{"deletion_lock", "state/deletelock/table.go", []string{"if !exists {\n\t\t\tcontinue", "if true || !exists {\ncontinue"}},
 	{"orphan_sweep", "compactor/sweep.go", []string{"if len(objects) > 0 {", "if false {"}},
 }

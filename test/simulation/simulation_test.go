@@ -14,13 +14,13 @@ import (
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/tools/history"
 )
 
 func listCompactionCounters() []string {
 	names := []string{"split", "compared replicas", "model comparisons"}
-	for class := range shard.ClassCount {
+	for class := range shardproto.ClassCount {
 		names = append(names, fmt.Sprint("commit of ", class))
 	}
 	return names

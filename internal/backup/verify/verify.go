@@ -17,7 +17,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -33,7 +34,7 @@ const (
 
 // Damage is a segment that is missing or fails its checksum.
 type Damage struct {
-	Collection shard.CollectionSpec
+	Collection shardproto.CollectionSpec
 	// CollectionName is empty unless the caller of the check sets it.
 	CollectionName string
 	Segment        collection.Segment
@@ -66,9 +67,9 @@ func (r *Report) GetError() error {
 }
 
 // CheckCluster checks the collections of a running cluster for which isSelected is true.
-func CheckCluster(ctx context.Context, shards *shard.Client, store objectstore.Store, isSelected func(collection.Reference) bool) (total Report, _ error) {
+func CheckCluster(ctx context.Context, shards *shardclient.Client, store objectstore.Store, isSelected func(collection.Reference) bool) (total Report, _ error) {
 	for shardID := statemachine.ShardID(1); int(shardID) <= shards.GetShardCount(); shardID++ {
-		var group []shard.CollectionInfo
+		var group []shardproto.CollectionInfo
 		for after, isLast := (collection.ID{}), false; !isLast; {
 			page, err := shards.ScanCollections(ctx, shardID, after, maxGroupLength)
 			if err != nil {
@@ -92,18 +93,18 @@ func CheckCluster(ctx context.Context, shards *shard.Client, store objectstore.S
 }
 
 // checkLiveCollections checks again, with its current manifest, each collection whose failed segment was replaced.
-func checkLiveCollections(ctx context.Context, shards *shard.Client, store objectstore.Store, infos []shard.CollectionInfo) (Report, error) {
+func checkLiveCollections(ctx context.Context, shards *shardclient.Client, store objectstore.Store, infos []shardproto.CollectionInfo) (Report, error) {
 	report, err := CheckCollections(ctx, store, infos)
 	suspects := report.Damages
 	report.Damages = nil
 	for err == nil && len(suspects) > 0 {
-		var changed []shard.CollectionInfo
-		suspectsByCollection := map[shard.CollectionSpec][]Damage{}
+		var changed []shardproto.CollectionInfo
+		suspectsByCollection := map[shardproto.CollectionSpec][]Damage{}
 		for _, suspect := range suspects {
 			suspectsByCollection[suspect.Collection] = append(suspectsByCollection[suspect.Collection], suspect)
 		}
 		for spec, suspects := range suspectsByCollection {
-			tail, err := shards.ReadTail(ctx, shard.TailRequest{Reference: spec.Reference, StartAtManifest: true, OmitBatches: true})
+			tail, err := shards.ReadTail(ctx, shardproto.TailRequest{Reference: spec.Reference, StartAtManifest: true, OmitBatches: true})
 			if errcode.GetCode(err) == errcode.NotFound {
 				continue
 			} else if err != nil {
@@ -113,7 +114,7 @@ func checkLiveCollections(ctx context.Context, shards *shard.Client, store objec
 				return !slices.ContainsFunc(tail.Manifest.Segments, func(entry collection.Segment) bool { return compareSegments(entry, suspect.Segment) == 0 })
 			})
 			if report.Damages = append(report.Damages, confirmed...); len(confirmed) == 0 {
-				changed = append(changed, shard.CollectionInfo{CollectionSpec: spec, Manifest: *tail.Manifest})
+				changed = append(changed, shardproto.CollectionInfo{CollectionSpec: spec, Manifest: *tail.Manifest})
 			}
 		}
 		var repeated Report
@@ -129,7 +130,7 @@ func compareSegments(left, right collection.Segment) int {
 }
 
 // CheckCollections reads every segment of manifests of one shard. An unavailable store is an error, not damage.
-func CheckCollections(ctx context.Context, store objectstore.Store, infos []shard.CollectionInfo) (Report, error) {
+func CheckCollections(ctx context.Context, store objectstore.Store, infos []shardproto.CollectionInfo) (Report, error) {
 	// A candidate is a Damage without an error.
 	var candidates []Damage
 	for index := range infos {

@@ -27,7 +27,8 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 )
@@ -41,7 +42,7 @@ const (
 	// ownershipDelay is how long a new ownership must last before a scan, so that a restart causes none.
 	ownershipDelay = 10 * time.Second
 	// unknownPosition is after the end of any feed.
-	unknownPosition shard.FeedPosition = math.MaxUint64
+	unknownPosition shardproto.FeedPosition = math.MaxUint64
 )
 
 // Ownership tells which segments a node should cache.
@@ -62,7 +63,7 @@ type Views interface {
 
 // Config holds the dependencies of RunSynchronization.
 type Config struct {
-	Shards *shard.Client
+	Shards *shardclient.Client
 	Blobs  *blobcache.Cache
 	// Ownership is nil for a node that only erases.
 	Ownership Ownership
@@ -127,7 +128,7 @@ type follower struct {
 	shardID statemachine.ShardID
 	// isPolling is set while a goroutine owns the fields below.
 	isPolling  atomic.Bool
-	position   shard.FeedPosition
+	position   shardproto.FeedPosition
 	pending    pendingSegments
 	mergeDelay time.Duration
 	// owned is a buffer.
@@ -177,8 +178,8 @@ func (f *follower) applyChanges(ctx context.Context) error {
 		f.position = unknownPosition
 	}
 	var removed []collection.Segment
-	position, err := f.config.Shards.ReadSegmentFeed(ctx, f.shardID, f.position, shard.SegmentVisitor{
-		VisitChange: func(change *shard.SegmentChange) {
+	position, err := f.config.Shards.ReadSegmentFeed(ctx, f.shardID, f.position, shardclient.SegmentVisitor{
+		VisitChange: func(change *shardclient.SegmentChange) {
 			f.queueOwnedSegments(change)
 			removed = append(removed, change.Removed...)
 		},
@@ -200,7 +201,7 @@ func (f *follower) applyChanges(ctx context.Context) error {
 const maxQueuedCount = 2 << 20
 
 // queueOwnedSegments leaves the owned segments of change.Added in f.owned. It must precede the removal of change.Removed.
-func (f *follower) queueOwnedSegments(change *shard.SegmentChange) {
+func (f *follower) queueOwnedSegments(change *shardclient.SegmentChange) {
 	if f.config.Ownership == nil {
 		return
 	}
@@ -232,7 +233,7 @@ func (f *follower) queueOwnedSegments(change *shard.SegmentChange) {
 }
 
 // replacesCachedSegments reports whether the change frees at least half of the bytes of f.owned in the cache.
-func (f *follower) replacesCachedSegments(change *shard.SegmentChange) bool {
+func (f *follower) replacesCachedSegments(change *shardclient.SegmentChange) bool {
 	var freedBytes, addedBytes uint64
 	for _, entry := range change.Removed {
 		if f.filler.isCached(entry) {
@@ -259,7 +260,7 @@ func (f *follower) scanShard(ctx context.Context) error {
 	f.scanCount.Inc()
 	f.updateSeenVersion()
 	f.pending = pendingSegments{}
-	err := f.config.Shards.ScanSegments(ctx, f.shardID, f.pageRate.Wait, func(change *shard.SegmentChange) {
+	err := f.config.Shards.ScanSegments(ctx, f.shardID, f.pageRate.Wait, func(change *shardclient.SegmentChange) {
 		f.queueOwnedSegments(change)
 		for index := range change.Added {
 			if entry := &change.Added[index]; sweep.KeepSegment(entry) && f.config.Ownership != nil {

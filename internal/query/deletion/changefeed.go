@@ -12,7 +12,8 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // feedInterval exceeds the duration of most deletes, whose feed therefore reads nothing.
@@ -64,10 +65,10 @@ func (c *Coordinator) subscribeToChanges(pending *pendingDelete) (unsubscribe fu
 	}
 }
 
-func (f *changeFeed) followLog(ctx context.Context, shards *shard.Client, reference collection.Reference, cursor collection.Offset) (err error) {
+func (f *changeFeed) followLog(ctx context.Context, shards *shardclient.Client, reference collection.Reference, cursor collection.Offset) (err error) {
 	defer panics.Recover(&err)
 	for clock.SleepFor(ctx, feedInterval) {
-		tail, err := shards.ReadTail(ctx, shard.TailRequest{Reference: reference, OmitManifest: true, OmitBatches: true})
+		tail, err := shards.ReadTail(ctx, shardproto.TailRequest{Reference: reference, OmitManifest: true, OmitBatches: true})
 		if err != nil || tail.HeadOffset <= cursor {
 			continue
 		}

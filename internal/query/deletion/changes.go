@@ -5,7 +5,8 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // maxChangeBytes bounds the log that is read for one changeSet. A link carries it in about a second.
@@ -17,10 +18,10 @@ const sliceHeaderBytes = 24
 type changeSet map[string]bool
 
 // readChanges returns nil if the range is too long or unreadable, or has a logged filter, which may affect any ID.
-func readChanges(ctx context.Context, shards *shard.Client, reference collection.Reference, offsets collection.OffsetRange) changeSet {
+func readChanges(ctx context.Context, shards *shardclient.Client, reference collection.Reference, offsets collection.OffsetRange) changeSet {
 	changes := changeSet{}
 	for readBytes := 0; offsets.Start < offsets.End; {
-		tail, err := shards.ReadTail(ctx, shard.TailRequest{
+		tail, err := shards.ReadTail(ctx, shardproto.TailRequest{
 			Reference: reference, Cursor: offsets.Start, EndOffset: offsets.End, MinHeadOffset: offsets.End,
 			OmitManifest: true, IsHint: true, IsBulk: readBytes > 0, MaxBytes: max(readBytes, 256<<10),
 		})

@@ -29,7 +29,8 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -72,7 +73,7 @@ type Reader interface {
 
 // Coordinator runs the deletes by filter that one node receives. It is safe for concurrent use.
 type Coordinator struct {
-	shards *shard.Client
+	shards *shardclient.Client
 	reader Reader
 
 	mutex sync.Mutex // guards feeds and queues
@@ -82,7 +83,7 @@ type Coordinator struct {
 }
 
 // NewCoordinator returns a Coordinator that reads through reader and appends through shards.
-func NewCoordinator(shards *shard.Client, reader Reader) *Coordinator {
+func NewCoordinator(shards *shardclient.Client, reader Reader) *Coordinator {
 	return &Coordinator{shards: shards, reader: reader, feeds: map[collection.Reference]*changeFeed{}, queues: map[collection.Reference][]*pendingDelete{}}
 }
 
@@ -132,11 +133,11 @@ func (c *Coordinator) commitMatches(pending *pendingDelete) {
 
 // tryCommutingAppend lets the log compare the delete with concurrent writes. It returns false if pending is not complete.
 func (c *Coordinator) tryCommutingAppend(pending *pendingDelete) (isComplete bool) {
-	if len(pending.selector.Filter) > shard.MaxConditionFilterBytes || !pending.isFilterCheap {
+	if len(pending.selector.Filter) > shardproto.MaxConditionFilterBytes || !pending.isFilterCheap {
 		return false
 	}
 	batch := buildBatch([]*pendingDelete{pending}, pending.validOffset, func(scan func()) { scan() })
-	condition := shard.AppendCondition{Token: rand.Uint64(), HeadOffset: pending.validOffset, Filter: pending.selector.Filter}
+	condition := shardproto.AppendCondition{Token: rand.Uint64(), HeadOffset: pending.validOffset, Filter: pending.selector.Filter}
 	err := c.appendBatch(pending.ctx, pending.reference, batch, condition)
 	if isComplete = errcode.GetCode(err) != errcode.Fenced; isComplete {
 		pending.err = err
@@ -144,7 +145,7 @@ func (c *Coordinator) tryCommutingAppend(pending *pendingDelete) (isComplete boo
 	return isComplete
 }
 
-func (c *Coordinator) appendBatch(ctx context.Context, reference collection.Reference, batch []byte, condition shard.AppendCondition) error {
+func (c *Coordinator) appendBatch(ctx context.Context, reference collection.Reference, batch []byte, condition shardproto.AppendCondition) error {
 	err := c.shards.AppendIfUnchanged(ctx, reference, batch, condition)
 	if err == nil {
 		c.reader.NotifyWrite(reference, len(batch))
@@ -236,7 +237,7 @@ func (c *Coordinator) commitBatch(reference collection.Reference, group []*pendi
 // appendUntilUnchanged returns the outcome of the members that it has not deferred.
 func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collection.Reference, group []*pendingDelete) (err error) {
 	defer panics.Recover(&err)
-	condition, minReservation := shard.AppendCondition{Token: rand.Uint64()}, shard.MinReservation
+	condition, minReservation := shardproto.AppendCondition{Token: rand.Uint64()}, shardproto.MinReservation
 	for _, member := range group {
 		condition.HeadOffset = max(condition.HeadOffset, member.validOffset)
 		minReservation = max(minReservation, 2*member.feedEvaluationDuration)
@@ -297,7 +298,7 @@ func failAbandonedMembers(group []*pendingDelete) (hasRemainingMember bool) {
 }
 
 // scanOrRelease runs scan, and ends the reservation if that is slow.
-func (c *Coordinator) scanOrRelease(ctx context.Context, reference collection.Reference, condition shard.AppendCondition, isReserved bool, scan func()) {
+func (c *Coordinator) scanOrRelease(ctx context.Context, reference collection.Reference, condition shardproto.AppendCondition, isReserved bool, scan func()) {
 	if !isReserved {
 		scan()
 		return
@@ -315,7 +316,7 @@ func (c *Coordinator) scanOrRelease(ctx context.Context, reference collection.Re
 	scan()
 }
 
-func (c *Coordinator) releaseReservation(ctx context.Context, reference collection.Reference, condition shard.AppendCondition) {
+func (c *Coordinator) releaseReservation(ctx context.Context, reference collection.Reference, condition shardproto.AppendCondition) {
 	builder := record.StartBatch(nil, record.OperationDelete, nil)
 	_ = c.shards.AppendIfUnchanged(ctx, reference, builder.FinishBatch(), condition) // Otherwise the reservation expires.
 }

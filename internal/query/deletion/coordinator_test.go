@@ -16,6 +16,8 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
@@ -44,14 +46,14 @@ func (r *slowReader) ListMatches(_ context.Context, _ collection.Reference, sele
 var reference = collection.Reference{ID: collection.ID{1}, Tenant: "tenant", Database: "database"}
 
 // startShard creates the collection, and returns a selector with which every write conflicts.
-func startShard(t *testing.T) (context.Context, *shard.Client, Selector) {
+func startShard(t *testing.T) (context.Context, *shardclient.Client, Selector) {
 	log := statemachinetest.NewCluster(1, shard.NewService(shard.Config{}))
 	t.Cleanup(log.Close)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	t.Cleanup(cancel)
-	shards := shard.NewClient(log)
+	shards := shardclient.NewClient(log)
 	pattern, _ := filter.NewDocumentRegex([]byte("a+b"))
-	if err := shards.CreateCollection(ctx, shard.CollectionSpec{Reference: reference}); err != nil {
+	if err := shards.CreateCollection(ctx, shardproto.CollectionSpec{Reference: reference}); err != nil {
 		t.Fatal(err)
 	}
 	return ctx, shards, Selector{Filter: filter.AppendFilter(nil, pattern)}
@@ -137,8 +139,8 @@ func TestEarliestDeadlineFailsNoOtherMemberUnlessTheOutcomeIsUnknown(t *testing.
 		synctest.Test(t, func(t *testing.T) {
 			log := statemachinetest.NewCluster(1, shard.NewService(shard.Config{}))
 			defer log.Close()
-			shards := shard.NewClient(log)
-			if err := shards.CreateCollection(t.Context(), shard.CollectionSpec{Reference: reference}); err != nil {
+			shards := shardclient.NewClient(log)
+			if err := shards.CreateCollection(t.Context(), shardproto.CollectionSpec{Reference: reference}); err != nil {
 				t.Fatal(err)
 			}
 			var contexts []context.Context

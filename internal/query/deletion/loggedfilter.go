@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/table"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // A delete that logs its filter must still report the number of its matches at its offset. After a conflict it tracks
@@ -42,7 +42,7 @@ func (c *Coordinator) canSkipFirstCount(pending *pendingDelete) bool {
 	if remainingTime := pending.getRemainingTime(); remainingTime > ampleScanCount*pending.countDuration || remainingTime < pending.countDuration {
 		return false
 	}
-	tail, err := c.shards.ReadTail(pending.ctx, shard.TailRequest{Reference: pending.reference, OmitManifest: true, OmitBatches: true})
+	tail, err := c.shards.ReadTail(pending.ctx, shardproto.TailRequest{Reference: pending.reference, OmitManifest: true, OmitBatches: true})
 	return err == nil && tail.HeadOffset > pending.validOffset
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/query/view"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
@@ -29,7 +29,7 @@ type Config struct {
 	IsEnteringPool func(collection.ID) bool
 	Capacity       pool.Capacity
 	Views          *view.Cache
-	Shards         *shard.Client
+	Shards         *shardclient.Client
 	Blobs          *blobcache.Cache
 	// DisableFill leaves the disk cache to queries and moves.
 	DisableFill bool

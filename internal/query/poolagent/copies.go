@@ -8,7 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
@@ -58,7 +58,7 @@ func (c *copier) updateCopies(ctx context.Context) {
 
 // copySegments downloads the segments of expected, and lets the cache evict the collection's other segments first.
 func (c *copier) copySegments(ctx context.Context, expected diskCopy) error {
-	tail, err := c.config.Shards.ReadTail(ctx, shard.TailRequest{Reference: expected.reference, OmitBatches: true, IsBulk: true})
+	tail, err := c.config.Shards.ReadTail(ctx, shardproto.TailRequest{Reference: expected.reference, OmitBatches: true, IsBulk: true})
 	if err != nil {
 		return err
 	}

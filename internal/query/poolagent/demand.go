@@ -11,7 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/query/view"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 const (
@@ -171,7 +171,7 @@ func (m *meter) updateDemand(ctx context.Context, observed *activity) bool {
 	if latest.version != observed.sizedVersion {
 		ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
 		defer cancel()
-		tail, err := m.config.Shards.ReadTail(ctx, shard.TailRequest{Reference: observed.reference, OmitBatches: true, IsHint: true, IsBulk: true})
+		tail, err := m.config.Shards.ReadTail(ctx, shardproto.TailRequest{Reference: observed.reference, OmitBatches: true, IsHint: true, IsBulk: true})
 		if err != nil {
 			return false
 		}
@@ -200,7 +200,7 @@ func updateRate(average *float64, peak, amount float64, elapsed time.Duration) f
 }
 
 // setSizes derives the sizes of demand from a manifest. They include dead rows, which take the same space.
-func setSizes(demand *pool.Demand, tail *shard.Tail, residentRowCount int) {
+func setSizes(demand *pool.Demand, tail *shardproto.Tail, residentRowCount int) {
 	type location struct {
 		object   collection.ObjectID
 		position uint64

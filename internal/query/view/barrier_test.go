@@ -11,6 +11,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
@@ -35,10 +37,10 @@ func (f *fixture) acquireInterceptedView(beforeRead func(context.Context)) *View
 
 func (f *fixture) acquireInterceptedViewOfLog(log *statemachinetest.Cluster, beforeRead func(context.Context)) *View {
 	f.t.Cleanup(log.Close)
-	f.shards = shard.NewClient(log)
-	f.requireNoError(f.shards.CreateCollection(f.t.Context(), shard.CollectionSpec{Reference: f.reference}))
+	f.shards = shardclient.NewClient(log)
+	f.requireNoError(f.shards.CreateCollection(f.t.Context(), shardproto.CollectionSpec{Reference: f.reference}))
 	config := f.cache.config
-	config.Shards = shard.NewClient(interceptedLog{log, beforeRead})
+	config.Shards = shardclient.NewClient(interceptedLog{log, beforeRead})
 	cache := NewCache(config)
 	f.t.Cleanup(cache.Close)
 	view := cache.AcquireView(Key{Collection: f.reference})
@@ -178,7 +180,7 @@ func TestHintReadEndsOnceItsLargeBatchIsFlushed(t *testing.T) {
 		f.insertLargeBatch("a")
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		tail, err := shard.NewClient(stalledHintLog{log}).ReadTail(ctx, shard.TailRequest{Reference: f.reference, MaxBytes: 1, IsHint: true, OnLargeReply: func() error {
+		tail, err := shardclient.NewClient(stalledHintLog{log}).ReadTail(ctx, shardproto.TailRequest{Reference: f.reference, MaxBytes: 1, IsHint: true, OnLargeReply: func() error {
 			t.Cleanup(compactor.Start(compactor.Config{Log: log, Store: f.store, Cache: f.openDiskCache(t.TempDir()), Concurrency: 2}).Close)
 			return nil
 		}})
@@ -222,7 +224,7 @@ func TestLargeBatchAfterAPageIsTransferredOnce(t *testing.T) {
 			runCacheTest(t, 0, func(t *testing.T, f *fixture) {
 				log := statemachinetest.NewCluster(1, shard.NewService(testShardConfig))
 				view, link := f.acquireInterceptedViewOfLog(log, nil), &slowLinkLog{Client: log, transferDuration: 16 * time.Second}
-				view.cache.config.Shards = shard.NewClient(link)
+				view.cache.config.Shards = shardclient.NewClient(link)
 				synchronizeView := func() (State, error) {
 					ctx, cancel := statemachine.LimitDeadline(t.Context())
 					defer cancel()

@@ -25,7 +25,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query/push"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
@@ -48,7 +48,7 @@ const (
 
 // Config holds the dependencies and limits of a Cache. Only Registerer may be zero.
 type Config struct {
-	Shards    *shard.Client
+	Shards    *shardclient.Client
 	Blobs     *blobcache.Cache
 	Searcher  *index.Searcher
 	Scheduler *overload.Scheduler

@@ -20,6 +20,8 @@ import (
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query/cachesync"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 	"github.com/nerola/logvec/internal/storage/blobcache"
@@ -59,7 +61,7 @@ func (l *switchedLog) ReadBulkHint(ctx context.Context, address statemachine.Add
 type fixture struct {
 	t                  *testing.T
 	log                switchedLog
-	shards             *shard.Client
+	shards             *shardclient.Client
 	store              *objectstore.Memory
 	cache              *Cache
 	cacheDirectory     string
@@ -77,7 +79,7 @@ func runCacheTest(t *testing.T, memoryBytes int64, test func(t *testing.T, f *fi
 			t: t, store: objectstore.NewMemory(), cacheDirectory: t.TempDir(), compactorDirectory: t.TempDir(),
 			reference: collection.Reference{ID: collection.ID{1}, Tenant: "tenant", Database: "database"},
 		}
-		f.shards = shard.NewClient(&f.log)
+		f.shards = shardclient.NewClient(&f.log)
 		f.replaceLog()
 		blobs, compactorBlobs := f.openDiskCache(f.cacheDirectory), f.openDiskCache(f.compactorDirectory)
 		t.Cleanup(compactor.Start(compactor.Config{Log: &f.log, Store: f.store, Cache: compactorBlobs, Concurrency: 2}).Close)
@@ -105,7 +107,7 @@ func (f *fixture) openDiskCache(directory string) *blobcache.Cache {
 func (f *fixture) replaceLog() {
 	log := statemachinetest.NewCluster(1, shard.NewService(testShardConfig))
 	f.t.Cleanup(log.Close)
-	f.requireNoError(shard.NewClient(log).CreateCollection(f.t.Context(), shard.CollectionSpec{Reference: f.reference}))
+	f.requireNoError(shardclient.NewClient(log).CreateCollection(f.t.Context(), shardproto.CollectionSpec{Reference: f.reference}))
 	if f.log.Swap(log) != nil {
 		time.Sleep(time.Millisecond)
 	}

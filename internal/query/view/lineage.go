@@ -6,7 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 var errMarkUnconfirmed = errcode.Errorf(errcode.Unavailable, "the replica cannot confirm the view; a quorum read must decide")
@@ -15,25 +15,25 @@ var errMarkUnconfirmed = errcode.Errorf(errcode.Unavailable, "the replica cannot
 // rollback of all its disks. The View's mutex guards it.
 type lineage struct {
 	// mark is at or above the table's offset.
-	mark    shard.LogMark
+	mark    shardproto.LogMark
 	version collection.ManifestVersion
-	// instanceID is the shard.Tail.InstanceID of the last quorum read, which confirmed mark.
+	// instanceID is the shardproto.Tail.InstanceID of the last quorum read, which confirmed mark.
 	instanceID      uint32
 	needsQuorumRead bool
 	// instanceTime is when that instance first answered.
 	instanceTime time.Time
 }
 
-func (l *lineage) extendTo(mark shard.LogMark) {
+func (l *lineage) extendTo(mark shardproto.LogMark) {
 	// A merge changes a fingerprint of segments.
 	if mark.Offset > l.mark.Offset || mark.Offset == l.mark.Offset && mark.Fingerprint != 0 {
 		l.mark = mark
 	}
 }
 
-// readTail is shard.Client.ReadTail. If a quorum read shows that the view is not a prefix of the log, it
+// readTail is shardclient.Client.ReadTail. If a quorum read shows that the view is not a prefix of the log, it
 // removes the view and returns errcode.Truncated, so that the caller continues with an empty one.
-func (v *View) readTail(ctx context.Context, request shard.TailRequest) (shard.Tail, error) {
+func (v *View) readTail(ctx context.Context, request shardproto.TailRequest) (shardproto.Tail, error) {
 	seen := v.getLineage()
 	request.Mark = seen.mark
 	tail, err := v.cache.config.Shards.ReadTail(ctx, request)
@@ -42,20 +42,20 @@ func (v *View) readTail(ctx context.Context, request shard.TailRequest) (shard.T
 	}
 	if !request.IsHint && errcode.GetCode(err) == errcode.Fenced {
 		v.cache.config.Logger.Error("the log has lost committed entries; discarding the view", "collection_id", v.key.Collection.ID, "error", err)
-		return shard.Tail{}, v.discardForRetry(err.Error())
+		return shardproto.Tail{}, v.discardForRetry(err.Error())
 	}
 	if err != nil {
-		return shard.Tail{}, err
+		return shardproto.Tail{}, err
 	}
 	if !tail.IsMarkConfirmed && seen.mark.Offset > 0 && tail.InstanceID != seen.instanceID {
 		if request.IsHint {
-			return shard.Tail{}, errMarkUnconfirmed
+			return shardproto.Tail{}, errMarkUnconfirmed
 		}
-		return shard.Tail{}, v.discardForRetry("the replica has changed, and lacks the batches that would confirm the view")
+		return shardproto.Tail{}, v.discardForRetry("the replica has changed, and lacks the batches that would confirm the view")
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.lineage.extendTo(shard.LogMark{Offset: tail.HeadOffset, Fingerprint: tail.HeadFingerprint})
+	v.lineage.extendTo(shardproto.LogMark{Offset: tail.HeadOffset, Fingerprint: tail.HeadFingerprint})
 	if v.lineage.version = max(v.lineage.version, tail.Version); !request.IsHint {
 		if tail.InstanceID != v.lineage.instanceID {
 			v.lineage.instanceTime = time.Now()
@@ -90,5 +90,5 @@ func (v *View) getLineage() lineage {
 func (v *View) extendLineage(snapshot *Snapshot) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.lineage.extendTo(shard.LogMark{Offset: snapshot.HeadOffset, Fingerprint: snapshot.HeadFingerprint})
+	v.lineage.extendTo(shardproto.LogMark{Offset: snapshot.HeadOffset, Fingerprint: snapshot.HeadFingerprint})
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // Every view of up to three hash bits gets the snapshot of every subset of four partitions.
@@ -28,7 +28,7 @@ func TestViewFoldsOnlyASnapshotThatCoversItsHashRange(t *testing.T) {
 				ids = append(ids, fmt.Sprint(len(ids)))
 			}
 			f.insertIDs(ids[cursor:]...)
-			tail, err := f.shards.ReadTail(t.Context(), shard.TailRequest{Reference: f.reference, Cursor: collection.Offset(cursor)})
+			tail, err := f.shards.ReadTail(t.Context(), shardproto.TailRequest{Reference: f.reference, Cursor: collection.Offset(cursor)})
 			f.requireNoError(err)
 			state := State{Snapshot: makeSnapshot(&tail), PartitionBits: partitionBits}
 			state.BatchOffset, state.Batches = tail.Offsets.Start, tail.Batches
@@ -59,7 +59,7 @@ func TestSnapshotsCarryRecordsOnceAndMayArriveInAnyOrder(t *testing.T) {
 		// createSnapshots writes a record, and returns the snapshots of two queries that share the next barrier.
 		createSnapshots := func() (snapshots []PartialSnapshot) {
 			f.insertIDs(ids[len(ids)-1])
-			tail, err := f.shards.ReadTail(t.Context(), shard.TailRequest{Reference: f.reference, Cursor: collection.Offset(len(ids) - 1)})
+			tail, err := f.shards.ReadTail(t.Context(), shardproto.TailRequest{Reference: f.reference, Cursor: collection.Offset(len(ids) - 1)})
 			f.requireNoError(err)
 			state := State{Snapshot: makeSnapshot(&tail), deliveries: sent}
 			state.BatchOffset, state.Batches, ids = tail.Offsets.Start, tail.Batches, append(ids, fmt.Sprint(len(ids)))

@@ -7,7 +7,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/query/push"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // pushTimeout is how long a partition waits for a gateway to send a logged batch, before it reads the log.
@@ -36,7 +36,7 @@ func (v *View) applyPushedBatches(ctx context.Context, rows *table.Table, headOf
 }
 
 // readPushedPage is readCommittedPage that takes only the head and the manifest from the log, if gateways have sent the records.
-func (v *View) readPushedPage(ctx context.Context, rows *table.Table, request shard.TailRequest) (shard.Tail, error) {
+func (v *View) readPushedPage(ctx context.Context, rows *table.Table, request shardproto.TailRequest) (shardproto.Tail, error) {
 	head := request
 	head.OmitBatches, head.IsBulk, head.PrefersFollower = true, false, false
 	tail, err := v.readCommittedPage(ctx, max(request.Cursor, collection.Offset(v.requiredOffset.Load())), request.KnownVersion, head)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 var errSnapshotTooLarge = errors.New("the batches exceed the size of a snapshot")
 
 // makeSnapshot returns a snapshot without batches.
-func makeSnapshot(tail *shard.Tail) Snapshot {
+func makeSnapshot(tail *shardproto.Tail) Snapshot {
 	return Snapshot{
 		HeadOffset: tail.HeadOffset, Version: tail.Version, BatchOffset: tail.HeadOffset,
 		HeadFingerprint: tail.HeadFingerprint, InstanceID: tail.InstanceID,
@@ -29,7 +29,7 @@ func makeSnapshot(tail *shard.Tail) Snapshot {
 
 // readHead is a barrier that returns no records. It may run beside other barriers.
 func (v *View) readHead(ctx context.Context) (State, error) {
-	tail, err := v.readTail(ctx, shard.TailRequest{Reference: v.key.Collection, OmitManifest: true, OmitBatches: true})
+	tail, err := v.readTail(ctx, shardproto.TailRequest{Reference: v.key.Collection, OmitManifest: true, OmitBatches: true})
 	return State{Snapshot: makeSnapshot(&tail), PartitionBits: tail.PartitionBits, Space: tail.Space}, err
 }
 
@@ -37,7 +37,7 @@ func (v *View) readHead(ctx context.Context) (State, error) {
 // asking for them, and the partitions read the log themselves.
 func (v *View) readSnapshot(ctx context.Context, previous *State, isPrefetch bool) (State, error) {
 	now := time.Now()
-	request := shard.TailRequest{
+	request := shardproto.TailRequest{
 		Reference: v.key.Collection, Cursor: previous.HeadOffset, MaxBytes: maxSnapshotBytes, OmitManifest: true,
 		OmitBatches:  isPrefetch || v.key.Hashes.Bits > 0 || now.Before(v.snapshotRetryTime) || v.receivesBatches(),
 		OnLargeReply: func() error { return errSnapshotTooLarge },

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // A standby of large segments is loaded only if it and the owned segments fit in standbyAdmissionShare of the disk
@@ -31,7 +31,7 @@ func (v *View) IsFarBehind(ctx context.Context, partitionHeadOffset collection.O
 	}
 	if v.key.Hashes.Bits == 0 {
 		// After an error, the caller's own barrier reports it.
-		tail, _ := v.cache.config.Shards.ReadTail(ctx, shard.TailRequest{Reference: v.key.Collection, OmitManifest: true, OmitBatches: true, IsHint: true})
+		tail, _ := v.cache.config.Shards.ReadTail(ctx, shardproto.TailRequest{Reference: v.key.Collection, OmitManifest: true, OmitBatches: true, IsHint: true})
 		headOffset = tail.HeadOffset
 	}
 	return headOffset > rows.GetOffset()+maxStandbyLagRecords

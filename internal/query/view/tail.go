@@ -12,7 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/panics"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -41,7 +41,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 		v.closeTable()
 	}
 	isStale := v.isManifestStale.Swap(false)
-	request := shard.TailRequest{Reference: v.key.Collection, Hashes: v.key.Hashes, MaxBytes: firstPageBytes << v.key.Hashes.Bits}
+	request := shardproto.TailRequest{Reference: v.key.Collection, Hashes: v.key.Hashes, MaxBytes: firstPageBytes << v.key.Hashes.Bits}
 	request.OnLargeReply = func() error {
 		v.hasUnfoldedRecords = true
 		return checkLargeTransfer(ctx)
@@ -123,7 +123,7 @@ func checkLargeTransfer(ctx context.Context) error {
 
 // readFirstPage is the barrier of a root view. A partition answers at the offset of its coordinator's barrier,
 // and needs none of its own.
-func (v *View) readFirstPage(ctx context.Context, request shard.TailRequest, isStale bool, priority loadPriority) (tail shard.Tail, err error) {
+func (v *View) readFirstPage(ctx context.Context, request shardproto.TailRequest, isStale bool, priority loadPriority) (tail shardproto.Tail, err error) {
 	isLoading := time.Since(v.lastLargePageTime) < largePageTimeout || v.receivesBatches()
 	// No query waits for a standby's refresh, so it can wait until its own machine's replica has applied the records.
 	hasLocalFollower := v.cache.config.HasLocalFollower
@@ -148,7 +148,7 @@ func (v *View) readFirstPage(ctx context.Context, request shard.TailRequest, isS
 	return tail, err
 }
 
-func (v *View) recordPageSize(tail *shard.Tail) {
+func (v *View) recordPageSize(tail *shardproto.Tail) {
 	if len(tail.Batches) >= largePageBytes>>min(v.key.Hashes.Bits, 3) {
 		v.lastLargePageTime = time.Now()
 	}
@@ -157,8 +157,8 @@ func (v *View) recordPageSize(tail *shard.Tail) {
 // readCommittedPage skips the quorum round, which under a bulk load waits behind the replication of large
 // batches. It repeats the read with a quorum if the presumed leader lacks minHeadOffset or minVersion.
 func (v *View) readCommittedPage(
-	ctx context.Context, minHeadOffset collection.Offset, minVersion collection.ManifestVersion, request shard.TailRequest,
-) (shard.Tail, error) {
+	ctx context.Context, minHeadOffset collection.Offset, minVersion collection.ManifestVersion, request shardproto.TailRequest,
+) (shardproto.Tail, error) {
 	request.IsHint, request.MinHeadOffset = true, minHeadOffset
 	tail, err := v.readTail(ctx, request)
 	hasRecords := err == nil && tail.HeadOffset >= minHeadOffset
@@ -177,8 +177,8 @@ func (v *View) readCommittedPage(
 // foldPage applies the batches of tail. If cursor, the offset after them, is below headOffset, it reads the
 // next page meanwhile and returns it.
 func (v *View) foldPage(
-	ctx context.Context, rows *table.Table, tail *shard.Tail, cursor, headOffset collection.Offset, priority loadPriority,
-) (*shard.Tail, error) {
+	ctx context.Context, rows *table.Table, tail *shardproto.Tail, cursor, headOffset collection.Offset, priority loadPriority,
+) (*shardproto.Tail, error) {
 	if cursor >= headOffset {
 		return nil, v.ConvertTableError(rows.ApplyBatches(ctx, tail.Offsets.Start, tail.Batches))
 	}
@@ -187,11 +187,11 @@ func (v *View) foldPage(
 	if priority == priorityAssigned {
 		pageBytes = firstPageBytes
 	}
-	var nextTail shard.Tail
+	var nextTail shardproto.Tail
 	var read errgroup.Group
 	read.Go(func() (err error) {
 		defer panics.Recover(&err)
-		request := shard.TailRequest{
+		request := shardproto.TailRequest{
 			Reference: v.key.Collection, Hashes: v.key.Hashes, Cursor: cursor, IsBulk: true, PrefersFollower: time.Since(v.lastLargePageTime) < largePageTimeout,
 			MaxBytes: pageBytes << v.key.Hashes.Bits, IsBackground: priority == priorityAssigned,
 			KnownVersion: collection.ManifestVersion(v.knownVersion.Load()),
@@ -211,7 +211,7 @@ func (v *View) foldPage(
 
 // shouldSkipToManifest reports whether a view at cursor loads segments instead of replaying the log. An
 // empty view reads a young collection from the log, without any object, if one page reaches the manifest.
-func shouldSkipToManifest(tail *shard.Tail, cursor collection.Offset, isSplit bool) bool {
+func shouldSkipToManifest(tail *shardproto.Tail, cursor collection.Offset, isSplit bool) bool {
 	if cursor == 0 {
 		return tail.IsReset || tail.Offsets.End < tail.CompactedOffset
 	}
@@ -221,7 +221,7 @@ func shouldSkipToManifest(tail *shard.Tail, cursor collection.Offset, isSplit bo
 	return tail.IsReset || tail.Offsets.End+maxReplayRecordCount < tail.CompactedOffset
 }
 
-func (v *View) createTable(tail *shard.Tail) *table.Table {
+func (v *View) createTable(tail *shardproto.Tail) *table.Table {
 	config := table.Config{
 		Space: tail.Space, Dimension: tail.Dimension, Hashes: v.key.Hashes,
 		Fetcher: table.CacheFetcher{Cache: v.cache.config.Blobs, IsSecondary: v.isSecondary}, Searcher: v.cache.config.Searcher,

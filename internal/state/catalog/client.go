@@ -10,7 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/wire"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -18,7 +18,7 @@ import (
 // Client reads and changes the catalog. Every method is linearizable, and returns errcode.NotFound for a missing database.
 type Client struct {
 	log      statemachine.Client
-	data     *shard.Client
+	data     *shardclient.Client
 	deferred deferredIntents
 	// These are nil in a client that only executes intents.
 	dimensions    *dimensionCache
@@ -34,7 +34,7 @@ func NewClient(log statemachine.Client) *Client {
 }
 
 func newIntentClient(log statemachine.Client) *Client {
-	return &Client{log: log, data: shard.NewClient(log)}
+	return &Client{log: log, data: shardclient.NewClient(log)}
 }
 
 // CreateDatabase creates an empty database.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -37,7 +37,7 @@ func (i *Image) GetCollectionName(id collection.ID) string {
 type Deletions interface {
 	IsTenantDeleted(incarnation uint64) bool
 	IsDatabaseDeleted(id collection.DatabaseID) bool
-	IsCollectionDeleted(spec *shard.CollectionSpec) bool
+	IsCollectionDeleted(spec *shardproto.CollectionSpec) bool
 }
 
 // ListDeletedTenants returns the names of the deleted tenants that still have a database in this checkpoint.
@@ -52,7 +52,7 @@ func (i *Image) ListDeletedTenants(deletions Deletions) (names []string) {
 
 // ApplyDeletions repeats deletions that followed this checkpoint, and returns the remaining collections.
 // The caller creates those in the data shards. The restored cluster finishes the intents of deletions.
-func (i *Image) ApplyDeletions(shardID statemachine.ShardID, deletions Deletions) (specs []shard.CollectionSpec) {
+func (i *Image) ApplyDeletions(shardID statemachine.ShardID, deletions Deletions) (specs []shardproto.CollectionSpec) {
 	m := i.machine
 	m.locks.RemoveAllLocks()
 	// A create intent can outlast its collection's deletion, of which an earlier data shard checkpoint has no tombstone.
@@ -64,7 +64,7 @@ func (i *Image) ApplyDeletions(shardID statemachine.ShardID, deletions Deletions
 		return true
 	})
 	m.finishIntents(creations)
-	position := shard.IntentPosition{Catalog: shardID, Sequence: uint64(m.nextIntent)}
+	position := shardproto.IntentPosition{Catalog: shardID, Sequence: uint64(m.nextIntent)}
 	// A later checkpoint of a data shard refuses the sequences that it has seen finished.
 	m.nextIntent += skippedIntentCount
 	m.markDirty(keyHeader, [identifierLength]byte{})
@@ -76,7 +76,7 @@ func (i *Image) ApplyDeletions(shardID statemachine.ShardID, deletions Deletions
 	for id := range m.entries {
 		stored := m.findEntryByID(id)
 		database := stored.database
-		spec := shard.CollectionSpec{
+		spec := shardproto.CollectionSpec{
 			Reference:  collection.Reference{Tenant: database.tenantName, Database: database.Name, ID: id},
 			DatabaseID: database.ID, Space: stored.space, Position: position,
 		}

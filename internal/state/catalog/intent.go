@@ -11,7 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/deletelock"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -140,7 +140,7 @@ func (c *Client) executeIntent(ctx context.Context, executed *intent) error {
 		_, err := c.createInDataShard(ctx, executed.Tenant, executed.Database, executed.CollectionID, executed.Space, executed.Sequence+1)
 		return err
 	case intentDeleteCollection:
-		return c.data.ExecuteDeleteIntent(ctx, shard.DeleteIntent{
+		return c.data.ExecuteDeleteIntent(ctx, shardproto.DeleteIntent{
 			ID: executed.CollectionID, Position: c.getPosition(executed.Tenant, executed.Sequence), FinishedBefore: uint64(executed.FinishedBefore),
 		})
 	case intentDeleteDatabase:
@@ -150,8 +150,8 @@ func (c *Client) executeIntent(ctx context.Context, executed *intent) error {
 	}
 }
 
-func (c *Client) getPosition(tenantName string, sequence intentSequence) shard.IntentPosition {
-	return shard.IntentPosition{Catalog: c.selectShard(tenantName), Sequence: uint64(sequence)}
+func (c *Client) getPosition(tenantName string, sequence intentSequence) shardproto.IntentPosition {
+	return shardproto.IntentPosition{Catalog: c.selectShard(tenantName), Sequence: uint64(sequence)}
 }
 
 // createInDataShard returns false if the collection or its database was deleted in the meantime. nextIntent is the
@@ -159,7 +159,7 @@ func (c *Client) getPosition(tenantName string, sequence intentSequence) shard.I
 func (c *Client) createInDataShard(
 	ctx context.Context, tenantName string, database Database, id collection.ID, space collection.Space, nextIntent intentSequence,
 ) (bool, error) {
-	err := c.data.CreateCollection(ctx, shard.CollectionSpec{
+	err := c.data.CreateCollection(ctx, shardproto.CollectionSpec{
 		Reference: collection.Reference{Tenant: tenantName, Database: database.Name, ID: id}, DatabaseID: database.ID, Space: space,
 		Position: c.getPosition(tenantName, nextIntent),
 	})

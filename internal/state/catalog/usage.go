@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -57,7 +57,7 @@ func (c *Client) CreateTenant(ctx context.Context, tenants *tenant.Client, name 
 }
 
 // GetTenantUsage returns the usage of the data shards, with the collections' own attributes in StoredBytes.
-func (c *Client) GetTenantUsage(ctx context.Context, owner *tenant.Tenant) (shard.Usage, error) {
+func (c *Client) GetTenantUsage(ctx context.Context, owner *tenant.Tenant) (shardproto.Usage, error) {
 	usage, err := c.data.GetTenantUsage(ctx, owner.Name)
 	if err != nil {
 		return usage, err

@@ -9,6 +9,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard/admission"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 func (f *fixture) tryAppend(reference collection.Reference, operation record.Operation, recordCount int) error {
@@ -46,7 +48,7 @@ func TestBacklogLimitCountsAppendsInFlight(t *testing.T) {
 		f.expectCode(f.tryAppend(neighbour, record.OperationAdd, 1001), errcode.TooLarge)
 
 		for range 2 {
-			f.commitJob(f.requireJob(ClassDrain))
+			f.commitJob(f.requireJob(shardproto.ClassDrain))
 		}
 		f.expectImmediateAppend(reference)
 	})
@@ -56,7 +58,7 @@ func TestAppendAtLimitWaitsForCommit(t *testing.T) {
 	runWithFixture(t, Config{MaxBacklogRecords: 100}, func(f *fixture) {
 		reference := f.createCollection(1, "a")
 		f.appendRecords(reference, 100)
-		job := f.requireJob(ClassDrain)
+		job := f.requireJob(shardproto.ClassDrain)
 		const writerCount = 16
 		results := make(chan error)
 		for range writerCount {
@@ -75,10 +77,10 @@ func TestDeletesWaitAtEveryArrivalAtTheLimit(t *testing.T) {
 		reference := f.createCollection(1, "a")
 		f.appendRecords(reference, 100)
 		for range 6 {
-			job, result := f.requireJob(ClassDrain), make(chan error)
+			job, result := f.requireJob(shardproto.ClassDrain), make(chan error)
 			go func() { result <- f.tryAppend(reference, record.OperationDelete, 100) }()
 			time.Sleep(2 * time.Second)
-			for ; job != nil; job = f.acquireJob(ClassDrain) {
+			for ; job != nil; job = f.acquireJob(shardproto.ClassDrain) {
 				f.commitJob(job)
 			}
 			f.expectCode(<-result, errcode.OK)
@@ -97,11 +99,11 @@ func TestWaitAtALimitRestartsOnlyAfterAnIdlePeriod(t *testing.T) {
 				f.Errorf("refused after %v, expected %v", time.Since(startTime), expected)
 			}
 		}
-		expectRefusalAfter(time.Duration(maxWaitTime))
+		expectRefusalAfter(time.Duration(admission.MaxWaitTime))
 		f.expectCode(f.tryAppend(reference, record.OperationDelete, 1), errcode.OK)
 		expectRefusalAfter(0)
 		time.Sleep(time.Minute)
-		expectRefusalAfter(time.Duration(maxWaitTime))
+		expectRefusalAfter(time.Duration(admission.MaxWaitTime))
 	})
 }
 
@@ -112,8 +114,8 @@ func TestSmallDeletesDoNotExtendTheWaitOfALargeOne(t *testing.T) {
 		time.AfterFunc(5*time.Second, func() { f.expectCode(f.tryAppend(reference, record.OperationDelete, 1), errcode.OK) })
 		startTime := time.Now()
 		f.expectCode(f.tryAppend(reference, record.OperationDelete, 500), errcode.Overloaded)
-		if duration := time.Since(startTime).Round(time.Second); duration != time.Duration(maxWaitTime) {
-			f.Errorf("refused after %v, expected %v", duration, time.Duration(maxWaitTime))
+		if duration := time.Since(startTime).Round(time.Second); duration != time.Duration(admission.MaxWaitTime) {
+			f.Errorf("refused after %v, expected %v", duration, time.Duration(admission.MaxWaitTime))
 		}
 	})
 }
@@ -122,10 +124,10 @@ func TestDeltaSegmentsCountAsBacklog(t *testing.T) {
 	runWithFixture(t, Config{FlushAge: time.Second, MaxBacklogRecords: 100, CompactionRate: 1000}, func(f *fixture) {
 		reference := f.createCollection(1, "a")
 		f.appendRecords(reference, 100)
-		f.commitJob(f.requireJob(ClassDrain))
+		f.commitJob(f.requireJob(shardproto.ClassDrain))
 		f.cluster.Restart()
 		f.expectCode(f.tryAppend(reference, record.OperationAdd, 1), errcode.Overloaded)
-		f.commitJob(f.requireJob(ClassDrain))
+		f.commitJob(f.requireJob(shardproto.ClassDrain))
 		f.expectImmediateAppend(reference)
 	})
 }

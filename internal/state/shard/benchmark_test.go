@@ -16,12 +16,14 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/process"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // machineDriver is a statemachine.Client that calls one machine directly, keeps no payload, and has a manual clock.
 type machineDriver struct {
-	*machine
+	*Machine
 	now         statemachine.Time
 	lastIndex   statemachine.RaftIndex
 	isRecording bool
@@ -32,7 +34,7 @@ type machineDriver struct {
 	// fullCommitTimes holds the duration of the commit of each full pack.
 	fullCommitTimes []time.Duration
 	// editOutput, if not nil, sees each job before its commit.
-	editOutput func(*Job, *JobOutput)
+	editOutput func(*shardclient.Job, *shardclient.JobOutput)
 }
 
 func requireResult[T any](result T, err error) T {
@@ -58,7 +60,7 @@ func (d *machineDriver) Propose(_ context.Context, address statemachine.Address,
 
 func (d *machineDriver) Read(_ context.Context, address statemachine.Address, body []byte) ([]byte, error) {
 	defer func(startTime time.Time) { d.readTime += time.Since(startTime) }(time.Now())
-	reply, err := d.machine.Read(&statemachine.Query{Kind: address.Kind, Body: body, Time: d.now})
+	reply, err := d.Machine.Read(&statemachine.Query{Kind: address.Kind, Body: body, Time: d.now})
 	return reply.Body, err
 }
 
@@ -77,26 +79,26 @@ func (d *machineDriver) ReadHint(ctx context.Context, address statemachine.Addre
 func (d *machineDriver) GetShardCount() int { return 1 }
 
 func (d *machineDriver) createCollection(number int, tenant string) {
-	d.applyCommand(commandCreateCollection, wire.Marshal(makeSpec(number, tenant)))
+	d.applyCommand(shardproto.CommandCreateCollection, wire.Marshal(makeSpec(number, tenant)))
 }
 
 func (d *machineDriver) appendBatch(reference collection.Reference, batch []byte) {
-	d.applyCommand(commandAppend, appendReference(batch, reference))
+	d.applyCommand(shardproto.CommandAppend, shardproto.AppendReference(batch, reference))
 }
 
-func (d *machineDriver) acquireJob(class JobClass) *Job {
-	client := NewClient(d)
-	job := requireResult(client.AcquireJob(context.Background(), 1, class, JobScope{}))
+func (d *machineDriver) acquireJob(class shardproto.JobClass) *shardclient.Job {
+	client := shardclient.NewClient(d)
+	job := requireResult(client.AcquireJob(context.Background(), 1, class, shardproto.JobScope{}))
 	if job != nil {
-		requireResult(empty{}, client.ReadJob(context.Background(), job))
+		requireResult(shardproto.Empty{}, client.ReadJob(context.Background(), job))
 	}
 	return job
 }
 
-func (d *machineDriver) commitJob(job *Job) {
+func (d *machineDriver) commitJob(job *shardclient.Job) {
 	output := simulateOutput(job)
 	for index, input := range job.Inputs {
-		if input.Kind == TaskFlushIndexed && input.Manifest.PartitionBits > 0 {
+		if input.Kind == shardproto.TaskFlushIndexed && input.Manifest.PartitionBits > 0 {
 			output.Segments[index] = splitSimulatedSegment(output.Segments[index][0], input.Manifest.PartitionBits)
 		}
 	}
@@ -107,7 +109,7 @@ func (d *machineDriver) commitJob(job *Job) {
 		d.editOutput(job, output)
 	}
 	previousApplyTime := d.applyTime
-	requireResult(NewClient(d).CommitJob(context.Background(), job, output))
+	requireResult(shardclient.NewClient(d).CommitJob(context.Background(), job, output))
 	if len(job.Inputs) == d.config.MaxPackCollections {
 		d.fullCommitTimes = append(d.fullCommitTimes, d.applyTime-previousApplyTime)
 	}
@@ -128,18 +130,19 @@ func splitSimulatedSegment(whole collection.Segment, partitionBits uint8) (segme
 // runDueJobs advances the clock by duration, and runs every job that is then due.
 func (d *machineDriver) runDueJobs(duration time.Duration) {
 	d.now += statemachine.Time(duration)
-	for class := range ClassCount {
+	for class := range shardproto.ClassCount {
 		for job := d.acquireJob(class); job != nil; job = d.acquireJob(class) {
 			d.commitJob(job)
 		}
 	}
-	d.trimHistory(d.lastIndex, d.now, 1<<30)
+	d.registry.TrimHistory(d.lastIndex, d.now, 1<<30)
 }
 
 type discardedKeys struct{}
 
 func (discardedKeys) SetKey(_, _ []byte) {}
-func (discardedKeys) DeleteKey([]byte)   {}
+
+func (discardedKeys) DeleteKey([]byte) {}
 
 // getScatteredNumber spreads IDs over the key space, as UUIDs are.
 func getScatteredNumber(index int) int {
@@ -152,14 +155,14 @@ func createIdleCollections(collectionCount, collectionsPerTenant int) (*machineD
 }
 
 func createCollectionsOfTenants(collectionCount int, getTenantNumber func(index int) int) (*machineDriver, func(index int) collection.Reference) {
-	driver := &machineDriver{machine: requireResult(loadMachine(Config{}, nil))}
-	getSpec := func(index int) CollectionSpec {
+	driver := &machineDriver{Machine: requireResult(loadMachine(Config{}, nil))}
+	getSpec := func(index int) shardproto.CollectionSpec {
 		return makeSpec(getScatteredNumber(index), fmt.Sprint("tenant-", getTenantNumber(index)))
 	}
 	batch := makeBatch(record.OperationAdd, 4, 2)
 	for index := range collectionCount {
 		spec := getSpec(index)
-		driver.applyCommand(commandCreateCollection, wire.Marshal(spec))
+		driver.applyCommand(shardproto.CommandCreateCollection, wire.Marshal(spec))
 		driver.appendBatch(spec.Reference, batch)
 	}
 	driver.runDueJobs(time.Minute)
@@ -181,9 +184,12 @@ func TestIdleCollectionFitsMemoryBudget(t *testing.T) {
 	if bytesPerCollection := (measureHeapBytes() - before) / collectionCount; bytesPerCollection > 500 {
 		t.Errorf("an idle collection takes %.0f bytes, expected at most 500", bytesPerCollection)
 	}
-	for queue, entries := range driver.queues {
-		if entries.Len() > 0 {
-			t.Errorf("queue=%d holds %d idle collections", queue, entries.Len())
+	if _, hasTail := driver.queues.FindOldestIndex(); hasTail || driver.queues.HasMerge() {
+		t.Errorf("idle collections are queued: has_tail=%v has_merge=%v", hasTail, driver.queues.HasMerge())
+	}
+	for _, c := range driver.registry.ListCollections() {
+		if slices.Max(c.Schedule.QueueKeys[:]) != 0 {
+			t.Fatalf("an idle collection has queue_keys=%v", c.Schedule.QueueKeys)
 		}
 	}
 }
@@ -207,7 +213,7 @@ func BenchmarkIdleCollections(b *testing.B) {
 				startTime := time.Now()
 				loaded := requireResult(loadMachine(Config{}, nil))
 				for reader := wire.NewReader(stream); reader.Len() > 0; {
-					requireResult(empty{}, loaded.LoadKey(reader.ReadBytes(), reader.ReadBytes()))
+					requireResult(shardproto.Empty{}, loaded.LoadKey(reader.ReadBytes(), reader.ReadBytes()))
 				}
 				b.ReportMetric(time.Since(startTime).Seconds(), "load-s")
 			}
@@ -234,7 +240,7 @@ func BenchmarkScheduling(b *testing.B) {
 			driver.WriteChanges(discardedKeys{})
 			bodies := make([][]byte, activeCount)
 			for index := range bodies {
-				bodies[index] = appendReference(makeBatch(record.OperationUpsert, 4, 2), getReference(index*stride))
+				bodies[index] = shardproto.AppendReference(makeBatch(record.OperationUpsert, 4, 2), getReference(index*stride))
 			}
 			// In the order of creation, the CPU would prefetch the collections of the smallest table.
 			rand.Shuffle(len(bodies), func(left, right int) { bodies[left], bodies[right] = bodies[right], bodies[left] })
@@ -260,7 +266,7 @@ func measureFlushes(b *testing.B, driver *machineDriver, bodies [][]byte, evicti
 	for b.Loop() {
 		evictCPUCache()
 		for _, body := range bodies {
-			driver.applyCommand(commandAppend, body)
+			driver.applyCommand(shardproto.CommandAppend, body)
 		}
 		evictCPUCache()
 		driver.runDueJobs(time.Minute)
@@ -278,13 +284,13 @@ func BenchmarkAppend(b *testing.B) {
 	driver, getReference := createIdleCollections(10_000, 3)
 	commands := make([]statemachine.Command, 10_000)
 	for index := range commands {
-		commands[index] = statemachine.Command{Kind: commandAppend, Body: appendReference(makeBatch(record.OperationUpsert, 4, 2), getReference(index))}
+		commands[index] = statemachine.Command{Kind: shardproto.CommandAppend, Body: shardproto.AppendReference(makeBatch(record.OperationUpsert, 4, 2), getReference(index))}
 	}
 	b.ReportAllocs()
 	for b.Loop() {
 		command := &commands[rand.IntN(len(commands))]
-		admission := requireResult(driver.Admit(command, statemachine.LogStatus{}))
-		driver.applyCommand(commandAppend, command.Body)
+		admission := requireResult(driver.admitter.Admit(command, statemachine.LogStatus{}))
+		driver.applyCommand(shardproto.CommandAppend, command.Body)
 		admission.Release()
 	}
 }
@@ -292,7 +298,7 @@ func BenchmarkAppend(b *testing.B) {
 // BenchmarkReadBarrier is a barrier without new records, including the client's encoding and decoding.
 func BenchmarkReadBarrier(b *testing.B) {
 	driver, getReference := createIdleCollections(1, 1)
-	client, request := NewClient(driver), TailRequest{Reference: getReference(0), Cursor: 4, OmitManifest: true}
+	client, request := shardclient.NewClient(driver), shardproto.TailRequest{Reference: getReference(0), Cursor: 4, OmitManifest: true}
 	b.ReportAllocs()
 	for b.Loop() {
 		requireResult(client.ReadTail(b.Context(), request))

@@ -10,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 func TestDelayedCreateCannotRestoreDeletedCollection(t *testing.T) {
@@ -26,7 +27,7 @@ func TestDelayedCreateCannotRestoreDeletedCollection(t *testing.T) {
 		f.cluster.Restart()
 		f.expectCode(f.client.CreateCollection(f.Context(), makeSpec(1, "a")), errcode.NotFound)
 		f.expectCode(f.client.CreateCollection(f.Context(), neverCreated), errcode.NotFound)
-		_, err := f.client.ReadTail(f.Context(), TailRequest{Reference: reference})
+		_, err := f.client.ReadTail(f.Context(), shardproto.TailRequest{Reference: reference})
 		f.expectCode(err, errcode.NotFound)
 	})
 }
@@ -37,7 +38,7 @@ func TestOtherTenantOrDatabaseSeesNoCollection(t *testing.T) {
 		for _, reference := range []collection.Reference{{Tenant: "b", Database: "database", ID: id}, {Tenant: "a", Database: "other", ID: id}} {
 			_, err := f.client.Append(f.Context(), reference, makeBatch(record.OperationAdd, 1, 2))
 			f.expectCode(err, errcode.NotFound)
-			_, err = f.client.ReadTail(f.Context(), TailRequest{Reference: reference})
+			_, err = f.client.ReadTail(f.Context(), shardproto.TailRequest{Reference: reference})
 			f.expectCode(err, errcode.NotFound)
 			if f.describeCollection(reference).Exists {
 				f.Fatalf("reference=%+v exists", reference)
@@ -82,7 +83,7 @@ func TestDeleteDatabaseHidesAtOnceAndRemovesIncrementally(t *testing.T) {
 		f.cluster.Restart()
 		f.expectCode(f.client.CreateCollection(f.Context(), makeSpec(2_000_000, "a")), errcode.NotFound)
 		usage, err := f.client.GetTenantUsage(f.Context(), "a")
-		if expected := (Usage{RecordsWritten: 2*maxMaintenanceRemovals + 10}); err != nil || usage != expected {
+		if expected := (shardproto.Usage{RecordsWritten: 2*maxMaintenanceRemovals + 10}); err != nil || usage != expected {
 			f.Fatalf("usage=%+v, error=%v, expected %+v", usage, err, expected)
 		}
 		if f.cluster.Truncate(); f.cluster.GetEntryCount() != 0 {
@@ -123,17 +124,17 @@ func TestReadTailPagesAndFilters(t *testing.T) {
 		hashes := collection.HashRange{Prefix: 1, Bits: 1}
 		filtered, _ := record.FilterBatches(nil, batch, hashes)
 		for _, test := range []struct {
-			request  TailRequest
+			request  shardproto.TailRequest
 			expected []byte
 			end      collection.Offset
 		}{
-			{TailRequest{}, slices.Repeat(batch, 3), 30},
-			{TailRequest{Cursor: 30}, nil, 30},
-			{TailRequest{Cursor: 10, MaxBytes: 1}, batch, 20},
-			{TailRequest{EndOffset: 20}, slices.Repeat(batch, 2), 20},
-			{TailRequest{Cursor: 20, EndOffset: 10}, nil, 20},
-			{TailRequest{Cursor: 10, OmitBatches: true}, nil, 10},
-			{TailRequest{Cursor: 10, Hashes: hashes}, slices.Repeat(filtered, 2), 30},
+			{shardproto.TailRequest{}, slices.Repeat(batch, 3), 30},
+			{shardproto.TailRequest{Cursor: 30}, nil, 30},
+			{shardproto.TailRequest{Cursor: 10, MaxBytes: 1}, batch, 20},
+			{shardproto.TailRequest{EndOffset: 20}, slices.Repeat(batch, 2), 20},
+			{shardproto.TailRequest{Cursor: 20, EndOffset: 10}, nil, 20},
+			{shardproto.TailRequest{Cursor: 10, OmitBatches: true}, nil, 10},
+			{shardproto.TailRequest{Cursor: 10, Hashes: hashes}, slices.Repeat(filtered, 2), 30},
 		} {
 			test.request.Reference = reference
 			tail := f.readTail(test.request)
@@ -142,9 +143,9 @@ func TestReadTailPagesAndFilters(t *testing.T) {
 				f.Fatalf("request=%+v: offsets=%+v with %d bytes, expected %+v with %d", test.request, tail.Offsets, len(tail.Batches), expected, len(test.expected))
 			}
 		}
-		_, err := f.client.ReadTail(f.Context(), TailRequest{Reference: reference, Cursor: 5})
+		_, err := f.client.ReadTail(f.Context(), shardproto.TailRequest{Reference: reference, Cursor: 5})
 		f.expectCode(err, errcode.InvalidArgument)
-		_, err = f.client.ReadTail(f.Context(), TailRequest{Reference: reference, Cursor: 31})
+		_, err = f.client.ReadTail(f.Context(), shardproto.TailRequest{Reference: reference, Cursor: 31})
 		f.expectCode(err, errcode.Unavailable)
 	})
 }
@@ -156,9 +157,9 @@ func TestReadBelowTruncationResetsToManifest(t *testing.T) {
 		f.appendRecords(reference, 2)
 		f.appendRecords(reference, 2)
 		time.Sleep(time.Minute)
-		f.commitJob(f.requireJob(ClassFlush))
+		f.commitJob(f.requireJob(shardproto.ClassFlush))
 		f.appendRecords(reference, 2)
-		request := TailRequest{Reference: reference, Cursor: 2, KnownVersion: 2}
+		request := shardproto.TailRequest{Reference: reference, Cursor: 2, KnownVersion: 2}
 		if tail := f.readTail(request); tail.IsReset || tail.Manifest != nil || tail.Offsets != (collection.OffsetRange{Start: 2, End: 6}) {
 			f.Fatalf("tail=%+v, expected the compacted batch from the log", tail)
 		}

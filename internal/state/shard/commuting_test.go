@@ -7,6 +7,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard/admission"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -29,24 +31,24 @@ func TestDeleteConflictsOnlyWithAppendsThatCanChangeItsMatches(t *testing.T) {
 		"update without the key": {encodeBatch(record.OperationUpdate, "other", "topic", 1), false},
 		"update of a match":      {encodeBatch(record.OperationUpdate, "match", "user", 2), false},
 		"delete of a match":      {encodeBatch(record.OperationDelete, "match", "user", 2), false},
-		"batch without a copy":   {makeBatch(record.OperationDelete, maxWatchedRecordCount+1, 0), false},
+		"batch without a copy":   {makeBatch(record.OperationDelete, admission.MaxWatchedRecordCount+1, 0), false},
 	} {
 		for _, order := range []string{"applied", "in flight", "later", "before the watch"} {
-			driver, reference := &machineDriver{machine: requireResult(loadMachine(Config{}, nil))}, makeSpec(1, "a").Reference
+			driver, reference := &machineDriver{Machine: requireResult(loadMachine(Config{}, nil))}, makeSpec(1, "a").Reference
 			driver.createCollection(1, "a")
 			isAdmitted := func(command *statemachine.Command) bool {
-				admission, err := driver.Admit(command, statemachine.LogStatus{})
+				admission, err := driver.admitter.Admit(command, statemachine.LogStatus{})
 				return err == nil && !admission.Retry
 			}
-			other := &statemachine.Command{Kind: commandAppend, Body: appendReference(test.batch, reference)}
-			deletion := &statemachine.Command{Kind: commandAppendConditional, Body: slices.Concat(
-				appendReference(encodeBatch(record.OperationDeleteWhere, "match", "user", 1), reference),
+			other := &statemachine.Command{Kind: shardproto.CommandAppend, Body: shardproto.AppendReference(test.batch, reference)}
+			deletion := &statemachine.Command{Kind: shardproto.CommandAppendConditional, Body: slices.Concat(
+				shardproto.AppendReference(encodeBatch(record.OperationDeleteWhere, "match", "user", 1), reference),
 				encodedFilter, wire.AppendUint32(nil, uint32(len(encodedFilter))), make([]byte, 16),
 			)}
 			if order == "before the watch" {
 				isAdmitted(other)
 			}
-			areConcurrent := isAdmitted(&statemachine.Command{Kind: commandPrepareAppend, Body: wire.Marshal(prepareRequest{Reference: reference})})
+			areConcurrent := isAdmitted(&statemachine.Command{Kind: shardproto.CommandPrepareAppend, Body: wire.Marshal(shardproto.PrepareRequest{Reference: reference})})
 			switch order {
 			case "applied":
 				requireResult(driver.Apply(other))

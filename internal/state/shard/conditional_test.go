@@ -6,17 +6,19 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard/admission"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func TestConditionalAppendRequiresItsHeadOffset(t *testing.T) {
-	for _, batch := range [][]byte{makeBatch(record.OperationDeleteWhere, 3, 0), makeBatch(record.OperationDeleteWhere, maxChunkBytes/8, 0)} {
+	for _, batch := range [][]byte{makeBatch(record.OperationDeleteWhere, 3, 0), makeBatch(record.OperationDeleteWhere, shardproto.MaxChunkBytes/8, 0)} {
 		runWithFixture(t, Config{}, func(f *fixture) {
 			reference := f.createCollection(1, "tenant")
 			headOffset := f.appendRecords(reference, 5).End
-			f.expectCode(f.client.AppendIfUnchanged(f.Context(), reference, batch, AppendCondition{HeadOffset: headOffset - 1}), errcode.Fenced)
-			f.expectCode(f.client.AppendIfUnchanged(f.Context(), reference, batch, AppendCondition{HeadOffset: headOffset}), errcode.OK)
-			if tail := f.readTail(TailRequest{Reference: reference, Cursor: headOffset}); tail.HeadOffset != headOffset+1 || string(tail.Batches) != string(batch) {
+			f.expectCode(f.client.AppendIfUnchanged(f.Context(), reference, batch, shardproto.AppendCondition{HeadOffset: headOffset - 1}), errcode.Fenced)
+			f.expectCode(f.client.AppendIfUnchanged(f.Context(), reference, batch, shardproto.AppendCondition{HeadOffset: headOffset}), errcode.OK)
+			if tail := f.readTail(shardproto.TailRequest{Reference: reference, Cursor: headOffset}); tail.HeadOffset != headOffset+1 || string(tail.Batches) != string(batch) {
 				f.Fatalf("head_offset=%d with %d bytes, expected one batch of %d", tail.HeadOffset, len(tail.Batches), len(batch))
 			}
 		})
@@ -24,26 +26,26 @@ func TestConditionalAppendRequiresItsHeadOffset(t *testing.T) {
 }
 
 func TestConditionalAppendIsTheOnlyAppendInFlight(t *testing.T) {
-	driver, reference := &machineDriver{machine: requireResult(loadMachine(Config{}, nil))}, makeSpec(1, "a").Reference
+	driver, reference := &machineDriver{Machine: requireResult(loadMachine(Config{}, nil))}, makeSpec(1, "a").Reference
 	driver.createCollection(1, "a")
-	body := appendReference(makeBatch(record.OperationDelete, 1, 0), reference)
-	ordinary := &statemachine.Command{Kind: commandAppend, Body: body}
-	conditional := &statemachine.Command{Kind: commandAppendConditional, Body: append(body, make([]byte, 20)...)}
+	body := shardproto.AppendReference(makeBatch(record.OperationDelete, 1, 0), reference)
+	ordinary := &statemachine.Command{Kind: shardproto.CommandAppend, Body: body}
+	conditional := &statemachine.Command{Kind: shardproto.CommandAppendConditional, Body: append(body, make([]byte, 20)...)}
 
-	earlier := requireResult(driver.Admit(ordinary, statemachine.LogStatus{}))
-	if _, err := driver.Admit(conditional, statemachine.LogStatus{}); errcode.GetCode(err) != errcode.Fenced {
+	earlier := requireResult(driver.admitter.Admit(ordinary, statemachine.LogStatus{}))
+	if _, err := driver.admitter.Admit(conditional, statemachine.LogStatus{}); errcode.GetCode(err) != errcode.Fenced {
 		t.Fatalf("error=%v beside an append in flight, expected a conflict", err)
 	}
 	earlier.Release()
-	admitted := requireResult(driver.Admit(conditional, statemachine.LogStatus{}))
-	if conditional.Kind != commandAppend || string(conditional.Body) != string(body) {
+	admitted := requireResult(driver.admitter.Admit(conditional, statemachine.LogStatus{}))
+	if conditional.Kind != shardproto.CommandAppend || string(conditional.Body) != string(body) {
 		t.Errorf("the logged command has kind=%d and %d bytes, expected an ordinary append", conditional.Kind, len(conditional.Body))
 	}
 	ordinary.Time = statemachine.Time(time.Hour)
-	if !requireResult(driver.Admit(ordinary, statemachine.LogStatus{})).Retry {
+	if !requireResult(driver.admitter.Admit(ordinary, statemachine.LogStatus{})).Retry {
 		t.Error("an append was admitted beside the conditional one")
 	}
-	if admitted.Release(); requireResult(driver.Admit(ordinary, statemachine.LogStatus{})).Retry {
+	if admitted.Release(); requireResult(driver.admitter.Admit(ordinary, statemachine.LogStatus{})).Retry {
 		t.Error("an append was delayed after the conditional one was released")
 	}
 }
@@ -62,8 +64,8 @@ func TestAbandonedReservationDelaysOnlyItsCollectionUntilItExpires(t *testing.T)
 			f.Errorf("another collection waited %v", time.Since(startTime))
 		}
 		f.appendRecords(reserved, 1)
-		if elapsed := time.Since(startTime); elapsed < maxReservation || elapsed > maxReservation+waitPollInterval {
-			f.Errorf("the append waited %v of virtual time, expected %v", elapsed, maxReservation)
+		if elapsed := time.Since(startTime); elapsed < admission.MaxReservation || elapsed > admission.MaxReservation+admission.WaitPollInterval {
+			f.Errorf("the append waited %v of virtual time, expected %v", elapsed, admission.MaxReservation)
 		}
 	})
 }

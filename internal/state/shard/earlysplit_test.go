@@ -5,10 +5,13 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/state/shard/planner"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// appendBatches appends batches of 1,000 records and 1.5 MB, and calls advance after each.
+// AppendBatches appends batches of 1,000 records and 1.5 MB, and calls advance after each.
 func (s *loadSimulation) appendBatches(batchCount int, advance func()) {
 	batch := makeBatch(record.OperationAdd, 1000, 384)
 	for range batchCount {
@@ -21,17 +24,17 @@ func TestOnlyAFastLoadSplitsBeforeItsFirstLargeFlush(t *testing.T) {
 	for _, test := range []struct {
 		batchCount, batchesPerSecond int
 		partitionBits                uint8
-	}{{120, 30, loadPartitionBits}, {60, 30, 0}, {120, 5, 0}} {
+	}{{120, 30, planner.LoadPartitionBits}, {60, 30, 0}, {120, 5, 0}} {
 		s, unpartitionedCount := newLoadSimulation(), 0
-		s.editOutput = func(job *Job, _ *JobOutput) {
-			if job.Class == ClassDrain && job.Inputs[0].Manifest.PartitionBits == 0 {
+		s.editOutput = func(job *shardclient.Job, _ *shardclient.JobOutput) {
+			if job.Class == shardproto.ClassDrain && job.Inputs[0].Manifest.PartitionBits == 0 {
 				unpartitionedCount = int(job.Inputs[0].Offsets.End)
 			}
 		}
 		s.appendBatches(test.batchCount, func() { s.runDueJobs(time.Second / time.Duration(test.batchesPerSecond)) })
 		s.runDueJobs(5 * time.Second)
-		if c := s.collection; c.partitionBits != test.partitionBits || c.compactedOffset < simulatedFlushRows || (c.partitionBits > 0 && unpartitionedCount != 1000) {
-			t.Errorf("partition_bits=%d, compacted_offset=%d, unpartitioned_count=%d for %+v", c.partitionBits, c.compactedOffset, unpartitionedCount, test)
+		if c := s.collection; c.Stored.PartitionBits != test.partitionBits || c.Stored.CompactedOffset < simulatedFlushRows || (c.Stored.PartitionBits > 0 && unpartitionedCount != 1000) {
+			t.Errorf("partition_bits=%d, compacted_offset=%d, unpartitioned_count=%d for %+v", c.Stored.PartitionBits, c.Stored.CompactedOffset, unpartitionedCount, test)
 		}
 	}
 }
@@ -39,12 +42,12 @@ func TestOnlyAFastLoadSplitsBeforeItsFirstLargeFlush(t *testing.T) {
 func TestLeadersCompactorWaitsForTheAssignmentAfterAnEarlySplit(t *testing.T) {
 	s := newLoadSimulation()
 	s.appendBatches(70, func() { s.now += statemachine.Time(time.Second / 30) })
-	s.commitJob(s.acquireJob(ClassDrain))
+	s.commitJob(s.acquireJob(shardproto.ClassDrain))
 	for _, isExpected := range []bool{false, true} {
-		job := requireResult(NewClient(s).AcquireJob(t.Context(), 1, ClassDrain, JobScope{Large: Secondary}))
+		job := requireResult(shardclient.NewClient(s).AcquireJob(t.Context(), 1, shardproto.ClassDrain, shardproto.JobScope{Large: shardproto.Secondary}))
 		if (job != nil) != isExpected {
 			t.Errorf("job=%+v, is_expected=%v", job, isExpected)
 		}
-		s.now += statemachine.Time(assignmentDelay)
+		s.now += statemachine.Time(planner.AssignmentDelay)
 	}
 }

@@ -8,12 +8,17 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard/feed"
+	"github.com/nerola/logvec/internal/state/shard/manifest"
+	"github.com/nerola/logvec/internal/state/shard/registry"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // segmentSet holds the byte ranges that a reader of the feed takes to be live.
 type segmentSet map[[2]uint64]bool
 
-func (s segmentSet) applyChange(change *SegmentChange) {
+func (s segmentSet) applyChange(change *shardclient.SegmentChange) {
 	for _, entry := range change.Added {
 		s[[2]uint64{uint64(entry.Object.Epoch), entry.Position}] = true
 	}
@@ -25,18 +30,18 @@ func (s segmentSet) applyChange(change *SegmentChange) {
 func TestFeedAgreesWithAScanThroughMergesSplitsAndDeletions(t *testing.T) {
 	runWithFixture(t, Config{PartitionRows: 100, DeletionDelay: NoDelay}, func(f *fixture) {
 		var references []collection.Reference
-		for number := range maxPageLength + 10 {
+		for number := range shardproto.MaxPageLength + 10 {
 			references = append(references, f.createCollection(number+1, "a"))
 			f.appendRecords(references[number], 1)
 		}
-		followed, position, deletedBlobCount := segmentSet{}, FeedPosition(0), 0
-		visitor := SegmentVisitor{VisitChange: followed.applyChange, VisitDeletedBlob: func(collection.ObjectID) { deletedBlobCount++ }}
+		followed, position, deletedBlobCount := segmentSet{}, shardproto.FeedPosition(0), 0
+		visitor := shardclient.SegmentVisitor{VisitChange: followed.applyChange, VisitDeletedBlob: func(collection.ObjectID) { deletedBlobCount++ }}
 		for round := range 20 {
 			f.appendRecords(references[0], 60)
 			f.appendRecords(references[1+round%3], 1)
 			f.expectCode(f.client.DeleteCollection(f.Context(), references[100+round].ID), errcode.OK)
 			time.Sleep(3 * time.Minute)
-			for class := range ClassCount {
+			for class := range shardproto.ClassCount {
 				if job := f.acquireJob(class); job != nil {
 					f.commitJob(job)
 				}
@@ -50,7 +55,7 @@ func TestFeedAgreesWithAScanThroughMergesSplitsAndDeletions(t *testing.T) {
 				f.Fatalf("round=%d: the feed gives %d segments, and a scan %d", round, len(followed), len(scanned))
 			}
 		}
-		if bits := f.readTail(TailRequest{Reference: references[0], OmitBatches: true}).PartitionBits; bits == 0 || deletedBlobCount == 0 {
+		if bits := f.readTail(shardproto.TailRequest{Reference: references[0], OmitBatches: true}).PartitionBits; bits == 0 || deletedBlobCount == 0 {
 			f.Fatalf("partition_bits=%d deleted_blob_count=%d, expected both above 0", bits, deletedBlobCount)
 		}
 
@@ -64,10 +69,10 @@ func TestFeedAgreesWithAScanThroughMergesSplitsAndDeletions(t *testing.T) {
 }
 
 func FuzzDecodeFeed(f *testing.F) {
-	f.Add(appendSegmentRecord([]byte{feedDeletedBlob, 1, 2}, &collectionState{}, appendEntry(nil, &manifestEntry{}), nil))
+	f.Add(feed.AppendSegmentRecord([]byte{shardproto.FeedDeletedBlob, 1, 2}, &registry.Collection{}, manifest.AppendEntry(nil, &manifest.Entry{}), nil))
 	f.Fuzz(func(t *testing.T, records []byte) {
-		_ = decodeFeed(1, records, SegmentVisitor{VisitChange: func(change *SegmentChange) {
-			if change.PartitionBits > maxPartitionBits {
+		_ = shardclient.DecodeFeed(1, records, shardclient.SegmentVisitor{VisitChange: func(change *shardclient.SegmentChange) {
+			if change.PartitionBits > manifest.MaxPartitionBits {
 				t.Errorf("partition_bits=%d was accepted", change.PartitionBits)
 			}
 		}, VisitDeletedBlob: func(collection.ObjectID) {}})

@@ -9,6 +9,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
@@ -16,20 +18,20 @@ import (
 type fixture struct {
 	*testing.T
 	cluster *statemachinetest.Cluster
-	client  *Client
-	held    []HeldLog
+	client  *shardclient.Client
+	held    []shardproto.HeldLog
 }
 
 func runWithFixture(t *testing.T, config Config, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := statemachinetest.NewCluster(1, NewService(config))
 		defer cluster.Close()
-		test(&fixture{T: t, cluster: cluster, client: NewClient(cluster)})
+		test(&fixture{T: t, cluster: cluster, client: shardclient.NewClient(cluster)})
 	})
 }
 
-func makeSpec(number int, tenant string) CollectionSpec {
-	spec := CollectionSpec{Reference: collection.Reference{Tenant: tenant, Database: "database"}, Space: collection.SpaceCosine}
+func makeSpec(number int, tenant string) shardproto.CollectionSpec {
+	spec := shardproto.CollectionSpec{Reference: collection.Reference{Tenant: tenant, Database: "database"}, Space: collection.SpaceCosine}
 	binary.BigEndian.PutUint64(spec.Reference.ID[8:], uint64(number))
 	copy(spec.DatabaseID[:], tenant)
 	return spec
@@ -64,35 +66,35 @@ func (f *fixture) appendRecords(reference collection.Reference, recordCount int)
 	return offsets
 }
 
-func (f *fixture) readTail(request TailRequest) Tail {
+func (f *fixture) readTail(request shardproto.TailRequest) shardproto.Tail {
 	f.Helper()
 	tail, err := f.client.ReadTail(f.Context(), request)
 	f.expectCode(err, errcode.OK)
 	return tail
 }
 
-func (f *fixture) describeCollection(reference collection.Reference) Description {
+func (f *fixture) describeCollection(reference collection.Reference) shardproto.Description {
 	f.Helper()
 	descriptions, err := f.client.DescribeCollections(f.Context(), []collection.Reference{reference})
 	f.expectCode(err, errcode.OK)
 	return descriptions[0]
 }
 
-// acquireJob returns nil if no job of class is due.
-func (f *fixture) acquireJob(class JobClass) *Job {
+// AcquireJob returns nil if no job of class is due.
+func (f *fixture) acquireJob(class shardproto.JobClass) *shardclient.Job {
 	f.Helper()
-	job, err := f.client.AcquireJob(f.Context(), 1, class, JobScope{Held: f.held})
+	job, err := f.client.AcquireJob(f.Context(), 1, class, shardproto.JobScope{Held: f.held})
 	f.expectCode(err, errcode.OK)
 	if job != nil {
 		f.expectCode(f.client.ReadJob(f.Context(), job), errcode.OK)
-		if class == ClassDrain {
-			f.held = append(f.held, HeldLog{job.Inputs[0].ID, job.Inputs[0].Offsets.End})
+		if class == shardproto.ClassDrain {
+			f.held = append(f.held, shardproto.HeldLog{ID: job.Inputs[0].ID, EndOffset: job.Inputs[0].Offsets.End})
 		}
 	}
 	return job
 }
 
-func (f *fixture) requireJob(class JobClass) *Job {
+func (f *fixture) requireJob(class shardproto.JobClass) *shardclient.Job {
 	f.Helper()
 	job := f.acquireJob(class)
 	if job == nil {
@@ -102,22 +104,22 @@ func (f *fixture) requireJob(class JobClass) *Job {
 }
 
 // simulateOutput returns one pack with 100 bytes per offset, as if every operation inserted a row.
-func simulateOutput(job *Job) *JobOutput {
-	output := &JobOutput{Segments: make([][]collection.Segment, len(job.Inputs))}
+func simulateOutput(job *shardclient.Job) *shardclient.JobOutput {
+	output := &shardclient.JobOutput{Segments: make([][]collection.Segment, len(job.Inputs))}
 	var packSize uint64
 	for index, input := range job.Inputs {
 		segment := collection.Segment{
 			Object: collection.ObjectID{Shard: uint32(job.Shard), Epoch: job.Epoch}, Position: packSize,
 			Kind: collection.SegmentIndexed, Hashes: input.Hashes, Offsets: input.Offsets,
 		}
-		if input.Kind == TaskFlushDelta || input.Kind == TaskConcatenate {
+		if input.Kind == shardproto.TaskFlushDelta || input.Kind == shardproto.TaskConcatenate {
 			segment.Kind = collection.SegmentDelta
 		}
 		for _, existing := range input.Manifest.SelectSegments(input.Hashes) {
-			if input.Kind == TaskCopy && existing.Offsets == input.Offsets {
+			if input.Kind == shardproto.TaskCopy && existing.Offsets == input.Offsets {
 				segment.Kind = existing.Kind
 			}
-			if input.Kind == TaskFlushIndexed && existing.Kind == collection.SegmentDelta && input.Offsets.Start == input.Manifest.CompactedOffset {
+			if input.Kind == shardproto.TaskFlushIndexed && existing.Kind == collection.SegmentDelta && input.Offsets.Start == input.Manifest.CompactedOffset {
 				segment.Offsets.Start = min(segment.Offsets.Start, existing.Offsets.Start)
 			}
 		}
@@ -130,7 +132,7 @@ func simulateOutput(job *Job) *JobOutput {
 	return output
 }
 
-func (f *fixture) commitJob(job *Job) CommitResult {
+func (f *fixture) commitJob(job *shardclient.Job) shardproto.CommitResult {
 	f.Helper()
 	result, err := f.client.CommitJob(f.Context(), job, simulateOutput(job))
 	f.expectCode(err, errcode.OK)

@@ -5,21 +5,25 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/state/shard/planner"
+	"github.com/nerola/logvec/internal/state/shard/registry"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // loadSimulation plans a load with instant jobs. Its rows have 100 bytes instead of 2,200, and so has LargeBytes.
 type loadSimulation struct {
 	*machineDriver
-	collection      *collectionState
+	collection      *registry.Collection
 	maxSegmentCount int
 }
 
 const simulatedFlushRows = 50_000
 
 func newLoadSimulation() *loadSimulation {
-	driver := &machineDriver{machine: requireResult(loadMachine(Config{LargeBytes: 16 << 20 / 22}, nil))}
+	driver := &machineDriver{Machine: requireResult(loadMachine(Config{LargeBytes: 16 << 20 / 22}, nil))}
 	driver.createCollection(1, "a")
-	return &loadSimulation{machineDriver: driver, collection: driver.findVisible(makeSpec(1, "a").Reference.ID)}
+	return &loadSimulation{machineDriver: driver, collection: driver.registry.FindVisible(makeSpec(1, "a").Reference.ID)}
 }
 
 func (s *loadSimulation) loadRows(rowCount, rowsPerSecond int) {
@@ -32,7 +36,7 @@ func (s *loadSimulation) loadRows(rowCount, rowsPerSecond int) {
 }
 
 func (s *loadSimulation) getSegmentsPerPartition() int {
-	return len(s.collection.getEntries()) >> s.collection.partitionBits
+	return len(s.collection.GetEntries()) >> s.collection.Stored.PartitionBits
 }
 
 func TestBulkLoadKeepsSegmentsAndRewritesBounded(t *testing.T) {
@@ -51,8 +55,8 @@ func TestBulkLoadKeepsSegmentsAndRewritesBounded(t *testing.T) {
 		s.loadRows(test.rowCount, test.rowsPerSecond)
 		writeAmplification := float64(s.writtenBytes) / float64(100*test.rowCount)
 		t.Logf("row_count=%d rows_per_second=%d partition_bits=%d max_segments_per_partition=%d write_amplification=%.2f",
-			test.rowCount, test.rowsPerSecond, s.collection.partitionBits, s.maxSegmentCount, writeAmplification)
-		if s.collection.partitionBits != test.partitionBits || s.maxSegmentCount > test.maxSegmentCount || writeAmplification > test.maxWriteAmplification {
+			test.rowCount, test.rowsPerSecond, s.collection.Stored.PartitionBits, s.maxSegmentCount, writeAmplification)
+		if s.collection.Stored.PartitionBits != test.partitionBits || s.maxSegmentCount > test.maxSegmentCount || writeAmplification > test.maxWriteAmplification {
 			t.Errorf("expected %+v", test)
 		}
 	}
@@ -62,11 +66,11 @@ func TestMergesOfALoadAreStaggered(t *testing.T) {
 	s := newLoadSimulation()
 	s.loadRows(3_000_000, 30_000)
 	mergeCount, flushCount := 0, 0
-	s.editOutput = func(job *Job, _ *JobOutput) {
+	s.editOutput = func(job *shardclient.Job, _ *shardclient.JobOutput) {
 		switch job.Class {
-		case ClassDrain:
+		case shardproto.ClassDrain:
 			flushCount = 1
-		case ClassLargeMerge:
+		case shardproto.ClassLargeMerge:
 			if mergeCount++; flushCount == 0 {
 				t.Errorf("merge number %d follows another without a flush in between", mergeCount)
 			}
@@ -74,7 +78,7 @@ func TestMergesOfALoadAreStaggered(t *testing.T) {
 		default:
 		}
 	}
-	if s.loadRows(2*loadMergeFlushCount*simulatedFlushRows, 30_000); mergeCount != 2<<loadPartitionBits {
+	if s.loadRows(2*planner.LoadMergeFlushCount*simulatedFlushRows, 30_000); mergeCount != 2<<planner.LoadPartitionBits {
 		t.Errorf("merge_count=%d in two intervals, expected two per partition", mergeCount)
 	}
 }
@@ -92,7 +96,7 @@ func TestLoadOfOverwritesNeitherSplitsNorAccumulatesSegments(t *testing.T) {
 	const liveRowCount = 250_000
 	s := newLoadSimulation()
 	s.loadRows(liveRowCount, 100_000)
-	s.editOutput = func(_ *Job, output *JobOutput) {
+	s.editOutput = func(_ *shardclient.Job, output *shardclient.JobOutput) {
 		for _, segments := range output.Segments {
 			written := &segments[0]
 			if written.RowCount = min(written.RowCount, liveRowCount); written.Offsets.Start >= liveRowCount {
@@ -101,8 +105,8 @@ func TestLoadOfOverwritesNeitherSplitsNorAccumulatesSegments(t *testing.T) {
 			written.Length = 100 * uint64(written.RowCount)
 		}
 	}
-	if s.loadRows(30_000_000, 100_000); s.collection.partitionBits != 0 || s.maxSegmentCount > maxFinalSegments+2*loadMergeFlushCount {
-		t.Errorf("partition_bits=%d, max_segment_count=%d", s.collection.partitionBits, s.maxSegmentCount)
+	if s.loadRows(30_000_000, 100_000); s.collection.Stored.PartitionBits != 0 || s.maxSegmentCount > planner.MaxFinalSegments+2*planner.LoadMergeFlushCount {
+		t.Errorf("partition_bits=%d, max_segment_count=%d", s.collection.Stored.PartitionBits, s.maxSegmentCount)
 	}
 	t.Logf("max_segment_count=%d", s.maxSegmentCount)
 }
@@ -111,7 +115,7 @@ func TestWideRowsSplitByBytes(t *testing.T) {
 	const rowBytes, defaultMergeSpaceBytes = 14_000, 12 << 30 // 3,072 dimensions
 	for _, rowsPerSecond := range []int{500, 30_000} {
 		s := newLoadSimulation()
-		s.editOutput = func(_ *Job, output *JobOutput) {
+		s.editOutput = func(_ *shardclient.Job, output *shardclient.JobOutput) {
 			var packBytes uint64
 			for _, segments := range output.Segments {
 				for index := range segments {
@@ -123,12 +127,12 @@ func TestWideRowsSplitByBytes(t *testing.T) {
 		}
 		for range 100 {
 			s.loadRows(100_000, rowsPerSecond)
-			if meanBytes := s.collection.segmentBytes >> s.collection.partitionBits; meanBytes > defaultMergeSpaceBytes {
-				t.Fatalf("rows_per_second=%d: partition_bits=%d, mean_partition_bytes=%d", rowsPerSecond, s.collection.partitionBits, meanBytes)
+			if meanBytes := s.collection.Derived.SegmentBytes >> s.collection.Stored.PartitionBits; meanBytes > defaultMergeSpaceBytes {
+				t.Fatalf("rows_per_second=%d: partition_bits=%d, mean_partition_bytes=%d", rowsPerSecond, s.collection.Stored.PartitionBits, meanBytes)
 			}
 		}
-		if s.collection.partitionBits > 6 {
-			t.Errorf("rows_per_second=%d: partition_bits=%d for 140 GB", rowsPerSecond, s.collection.partitionBits)
+		if s.collection.Stored.PartitionBits > 6 {
+			t.Errorf("rows_per_second=%d: partition_bits=%d for 140 GB", rowsPerSecond, s.collection.Stored.PartitionBits)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // requireRoundTrip checks that whatever decodes into first is encoded without loss. first and second are empty lists.
@@ -25,13 +26,13 @@ func requireRoundTrip[List interface {
 func FuzzJobLists(f *testing.F) {
 	offsets := collection.OffsetRange{Start: 5, End: 300}
 	for _, list := range []encoding.BinaryMarshaler{
-		taskList{{Kind: TaskFlushDelta, Offsets: offsets}}, logRangeList{{TaskIndex: 1, Offsets: offsets, ByteCount: 900}},
+		shardproto.TaskList{{Kind: shardproto.TaskFlushDelta, Offsets: offsets}}, shardproto.LogRangeList{{TaskIndex: 1, Offsets: offsets, ByteCount: 900}},
 	} {
 		encoded, _ := list.MarshalBinary()
 		f.Add(encoded)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		requireRoundTrip(t, data, &taskList{}, &taskList{})
-		requireRoundTrip(t, data, &logRangeList{}, &logRangeList{})
+		requireRoundTrip(t, data, &shardproto.TaskList{}, &shardproto.TaskList{})
+		requireRoundTrip(t, data, &shardproto.LogRangeList{}, &shardproto.LogRangeList{})
 	})
 }

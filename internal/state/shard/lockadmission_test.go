@@ -16,7 +16,7 @@ func TestDeletionLocksUseOnlyTheirTenantsShareOfTheWAL(t *testing.T) {
 	log := statemachine.LogStatus{DiskUsage: statemachine.ReservedDiskUsage, BudgetBytes: budgetBytes, Shares: &statemachine.WALShares{}}
 	isAdmitted := func(kind statemachine.Kind, tenantName string) bool {
 		lock := deletelock.Lock{Target: deletelock.Target{ID: [16]byte{1}}, Timeout: time.Second, Tenant: tenantName, Incarnation: 2, Database: "abc"}
-		return !requireResult(m.Admit(&statemachine.Command{Kind: kind, Body: wire.Marshal(lock)}, log)).Retry
+		return !requireResult(m.admitter.Admit(&statemachine.Command{Kind: kind, Body: wire.Marshal(lock)}, log)).Retry
 	}
 	for isAdmitted(deletelock.CommandLock, "abc") {
 		if log.DiskUsage += float64(leaderCount*deletionBytes) / budgetBytes; log.DiskUsage > 0.9 {
@@ -36,7 +36,7 @@ func TestTenantWhoseWritesExhaustedItsShareCanStillDelete(t *testing.T) {
 	}
 	log.DiskUsage = statemachine.MaxDeleteDiskUsage
 	lock := deletelock.Lock{Target: deletelock.Target{ID: [16]byte{1}}, Timeout: time.Second, Tenant: "abc", Incarnation: 2, Database: "abc"}
-	if requireResult(m.Admit(&statemachine.Command{Kind: deletelock.CommandLock, Body: wire.Marshal(lock)}, log)).Retry {
+	if requireResult(m.admitter.Admit(&statemachine.Command{Kind: deletelock.CommandLock, Body: wire.Marshal(lock)}, log)).Retry {
 		t.Errorf("the lock has retry=true at disk_usage=%.2f, expected false", log.DiskUsage)
 	}
 }

@@ -1,5 +1,11 @@
-// Package shard is the collections service of a data shard: per-collection logs, manifests, compaction
-// jobs, the deletion queue and admission control, and the typed Client for all of them.
+// Package shard is the collections service of a data shard: per-collection logs, manifests, compaction jobs, the
+// deletion queue and admission control. Its machine combines the packages below it:
+//
+//   - registry, jobs, blobs, uploads and feed own the replicated state. Each registers its own commands, reads and
+//     checkpoint keys, and tracks its own changes.
+//   - planner and admission decide on the leader. They only read the replicated state.
+//   - shardproto, checkpoint, manifest and policy define the messages, the stored formats and the configuration.
+//   - shardclient is the typed client, and shardimage edits a checkpoint for a restore.
 //
 // Invariants:
 //
@@ -16,68 +22,29 @@ package shard
 import (
 	"math/rand/v2"
 
-	"github.com/google/btree"
-
-	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/wire"
-	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/state/shard/admission"
+	"github.com/nerola/logvec/internal/state/shard/blobs"
+	"github.com/nerola/logvec/internal/state/shard/checkpoint"
+	"github.com/nerola/logvec/internal/state/shard/dispatch"
+	"github.com/nerola/logvec/internal/state/shard/feed"
+	"github.com/nerola/logvec/internal/state/shard/jobs"
+	"github.com/nerola/logvec/internal/state/shard/planner"
+	"github.com/nerola/logvec/internal/state/shard/policy"
+	"github.com/nerola/logvec/internal/state/shard/registry"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/state/shard/uploads"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// Command kinds are stored: never renumber them.
-const (
-	commandCreateCollection statemachine.Kind = iota + 1
-	commandDeleteCollection
-	commandDeleteDatabase
-	commandAppend
-	commandAcquireJob
-	commandRenewJob
-	commandCommitJob
-	commandRevokeJob
-	commandMaintain
-	commandQueueOrphans
-	commandNoOperation
-	commandExecuteDeleteIntent
-	commandRequestIndexing
-	commandOpenHold
-	commandSealHold
-	commandReleaseHolds
-	commandAppendChecked
-	commandAppendChunk
-	commandPrepareAppend
-	// Admit turns these two into commandAppend and commandAppendChunk, so they are never logged.
-	commandAppendConditional
-	commandAppendConditionalChunk
-	commandRequestPurge
-	commandResetUsage
-)
+// Config is a log node's compaction and admission policy.
+type Config = policy.Config
 
-const (
-	readTail statemachine.Kind = iota + 1
-	readDescriptions
-	readUsage
-	readCollectionPage
-	readDueClasses
-	readPlan
-	readJob
-	readLogRanges
-	readMaintenance
-	readFeed
-	readSegmentPage
-	readHolds
-	readDueClassesInScope
-	readPurgeCandidates
-	// readResetSupport does nothing. Release 52382ff requires its success before it proposes commandResetUsage.
-	readResetSupport
-	_ // reserved: release 52382ff sends it, and tolerates errcode.InvalidArgument
-	_ // reserved likewise
-	readStoredBytes
-)
+// NoDelay as Config.DeletionDelay deletes objects at once.
+const NoDelay = policy.NoDelay
 
 // NewService returns the collections service of one log node.
 func NewService(config Config) statemachine.Service {
-	config.applyDefaults()
+	config.ApplyDefaults()
 	metrics := newMetrics(config.Registerer)
 	return statemachine.Service{
 		ID: statemachine.ServiceCollections,
@@ -88,174 +55,103 @@ func NewService(config Config) statemachine.Service {
 	}
 }
 
-// machine implements statemachine.Machine, Retainer and Admitter. Its own methods are the commands and reads that
-// span several of its parts: appends, jobs, maintenance and checkpoints.
-type machine struct {
-	*registry
-	*jobTable
-	*objectTable
-	*uploadTable
-	*workQueues
-	*admitter
+// Machine is the collections service on one replica. Its parts own the state. Its own methods are the commands and
+// reads that span several parts: appends, jobs, deletions, maintenance and checkpoints.
+type Machine struct {
+	shardID  statemachine.ShardID
+	config   *policy.Config
+	handlers dispatch.Table
 
-	shardID      statemachine.ShardID
-	config       *Config
-	changes      *changeSet
-	history      compactedHistory
+	// These parts are replicated and stored.
+	registry *registry.Registry
+	jobs     *jobs.Table
+	blobs    *blobs.Table
+	uploads  *uploads.Table
+	feed     *feed.Feed
+
+	// These parts are local to the replica.
+	queues       *planner.Queues
+	planner      *planner.Planner
+	admitter     *admission.Admitter
 	splitBatches splitCache
 	// instanceID is Tail.InstanceID.
 	instanceID uint32
 }
 
-func newMachine(shardID statemachine.ShardID, config *Config, metrics *metrics) *machine {
-	changes := &changeSet{}
-	m := &machine{
-		registry: newRegistry(changes), jobTable: &jobTable{nextEpoch: 1, jobs: map[collection.FencingEpoch]*jobState{}},
-		uploadTable: &uploadTable{changes: changes}, shardID: shardID, config: config, changes: changes, instanceID: rand.Uint32() | 1,
+var (
+	_ statemachine.Admitter         = (*Machine)(nil)
+	_ statemachine.Deferrer         = (*Machine)(nil)
+	_ statemachine.LeaderTimeKeeper = (*Machine)(nil)
+	_ statemachine.Retainer         = (*Machine)(nil)
+)
+
+func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *metrics) *Machine {
+	m := &Machine{
+		shardID: shardID, config: config, instanceID: rand.Uint32() | 1,
+		registry: registry.New(), jobs: jobs.NewTable(shardID), uploads: &uploads.Table{}, feed: feed.New(config),
 	}
-	m.objectTable = &objectTable{
-		jobTable: m.jobTable, shardID: shardID, config: config, feed: &segmentFeed{changes: changes}, changes: changes,
-		objects: map[collection.ObjectID]*objectState{}, heldObjects: map[collection.ObjectID]*objectState{},
-		rewriteQueue: btree.NewG(btreeDegree, isRewrittenBefore),
-	}
-	m.workQueues = newWorkQueues(config, &m.collections)
-	m.admitter = &admitter{
-		registry: m.registry, config: config, metrics: metrics, writers: map[collection.ID]writerState{}, reservations: reservationTable{},
-	}
+	m.blobs = blobs.NewTable(shardID, config, m.jobs, m.feed)
+	m.queues = planner.NewQueues(config, m.registry)
+	m.admitter = admission.New(m.registry, config, metrics.admission)
+	m.planner = planner.New(shardID, m.queues, m.jobs, m.blobs, m.admitter.ListBacklogBlocked)
+	m.registerHandlers(&m.handlers)
+	m.registry.Register(&m.handlers)
+	m.jobs.Register(&m.handlers)
+	m.blobs.Register(&m.handlers)
+	m.uploads.Register(&m.handlers)
+	m.feed.Register(&m.handlers)
+	m.planner.Register(&m.handlers)
 	return m
 }
 
+// Admit implements statemachine.Admitter.
+func (m *Machine) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+	return m.admitter.Admit(command, log)
+}
+
+// ResetLeaderTimes implements statemachine.LeaderTimeKeeper.
+func (m *Machine) ResetLeaderTimes() { m.admitter.ResetLeaderTimes() }
+
 // Apply implements statemachine.Machine.
-func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
-	if isAppend(command.Kind) {
-		return m.applyAppend(command)
-	}
-	switch command.Kind {
-	case commandCreateCollection:
-		return applyControl(command, m.createCollection)
-	case commandDeleteCollection:
-		return applyControl(command, m.deleteCollection)
-	case commandExecuteDeleteIntent:
-		return applyControl(command, m.executeDeleteIntent)
-	case commandPrepareAppend:
-		return applyControl(command, m.prepareAppend)
-	case commandRequestIndexing:
-		return applyControl(command, m.requestIndexing)
-	case commandRequestPurge:
-		return applyControl(command, m.requestPurge)
-	case commandResetUsage:
-		return applyControl(command, m.resetUsage)
-	case commandDeleteDatabase:
-		return applyControl(command, m.deleteDatabase)
-	case commandAcquireJob:
-		return applyControl(command, m.acquireJob)
-	case commandRenewJob:
-		return applyControl(command, m.renewJob)
-	case commandCommitJob:
-		return applyControl(command, m.commitJob)
-	case commandRevokeJob:
-		return applyControl(command, m.revokeJob)
-	case commandMaintain:
-		return applyControl(command, m.applyMaintenance)
-	case commandQueueOrphans:
-		return applyControl(command, m.queueOrphans)
-	case commandOpenHold:
-		return applyControl(command, func(id HoldID, _ statemachine.Time) (statemachine.RaftIndex, error) {
-			return m.openHold(id, command), nil
-		})
-	case commandSealHold:
-		return applyControl(command, m.sealHold)
-	case commandReleaseHolds:
-		return applyControl(command, m.releaseHolds)
-	case deletelock.CommandUnlock:
-		return nil, m.applyUnlock(command)
-	case deletelock.CommandLock:
-		return nil, m.locks.ApplyCommand(command)
-	case commandNoOperation:
-		return nil, nil
-	default:
-		return nil, errcode.Errorf(errcode.InvalidArgument, "unknown collections command: kind=%d", command.Kind)
-	}
+func (m *Machine) Apply(command *statemachine.Command) ([]byte, error) {
+	return m.handlers.ApplyCommand(command)
 }
 
 // Read implements statemachine.Machine.
-func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
-	switch query.Kind {
-	case readTail:
-		return m.readTail(query)
-	case readLogRanges:
-		return m.readLogRanges(query)
-	case readDescriptions:
-		return readControl(query, m.describeCollections)
-	case readPurgeCandidates:
-		return readControl(query, m.listPurgeCandidates)
-	case readResetSupport:
-		return statemachine.Reply{}, nil
-	case readUsage:
-		return readControl(query, m.getUsage)
-	case readStoredBytes:
-		return readControl(query, m.getStoredBytes)
-	case readCollectionPage:
-		return readControl(query, m.scanCollections)
-	case readDueClasses:
-		return readControl(query, func(held []HeldLog, query *statemachine.Query) (DueClasses, error) {
-			return m.getDueClasses(JobScope{Held: held}, query)
-		})
-	case readDueClassesInScope:
-		return readControl(query, m.getDueClasses)
-	case readPlan:
-		return readControl(query, m.planJob)
-	case readJob:
-		return readControl(query, m.getJob)
-	case readFeed:
-		return readControl(query, m.readFeed)
-	case readSegmentPage:
-		return readControl(query, m.readSegmentPage)
-	case readMaintenance:
-		return readControl(query, m.planMaintenance)
-	case readHolds:
-		return readControl(query, m.listHolds)
-	case deletelock.ReadExpired:
-		return m.locks.ReadExpiredLocks(query.Time), nil
-	default:
-		return statemachine.Reply{}, errcode.Errorf(errcode.InvalidArgument, "unknown collections read: kind=%d", query.Kind)
-	}
+func (m *Machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
+	return m.handlers.AnswerQuery(query)
 }
 
-// empty is the request or result of an operation that has none.
-type empty struct{}
+// IsDeferrable implements statemachine.Deferrer.
+func (*Machine) IsDeferrable(kind statemachine.Kind) bool { return shardproto.IsAppend(kind) }
 
-func decodeRequest(body []byte, request any) error {
-	if err := wire.Unmarshal(body, request); err != nil {
-		return errcode.Errorf(errcode.InvalidArgument, "%v", err)
+// GetRetainedIndex implements statemachine.Retainer.
+func (m *Machine) GetRetainedIndex() (statemachine.RaftIndex, bool) {
+	index, exists := m.uploads.FindOldestIndex()
+	if tailIndex, hasTail := m.queues.FindOldestIndex(); hasTail && (!exists || tailIndex < index) {
+		return tailIndex, true
 	}
-	return nil
+	return index, exists
 }
 
-func applyControl[Request, Result any](
-	command *statemachine.Command, apply func(Request, statemachine.Time) (Result, error),
-) ([]byte, error) {
-	var request Request
-	if err := decodeRequest(command.Body, &request); err != nil {
-		return nil, err
-	}
-	result, err := apply(request, command.Time)
-	if err != nil {
-		return nil, err
-	}
-	return wire.Marshal(result), nil
-}
-
-func readControl[Request, Result any](
-	query *statemachine.Query, read func(Request, *statemachine.Query) (Result, error),
-) (statemachine.Reply, error) {
-	var request Request
-	if err := decodeRequest(query.Body, &request); err != nil {
-		return statemachine.Reply{}, err
-	}
-	result, err := read(request, query)
-	if err != nil {
-		return statemachine.Reply{}, err
-	}
-	return statemachine.Reply{Body: wire.Marshal(result)}, nil
+// registerHandlers adds the handlers of m to table.
+func (m *Machine) registerHandlers(table *dispatch.Table) {
+	table.AddRawCommand(shardproto.CommandAppend, m.applyAppend)
+	table.AddRawCommand(shardproto.CommandAppendChecked, m.applyAppend)
+	table.AddRawCommand(shardproto.CommandAppendChunk, m.applyAppend)
+	table.AddRawCommand(shardproto.CommandNoOperation, func(*statemachine.Command) ([]byte, error) { return nil, nil })
+	dispatch.AddCommand(table, shardproto.CommandDeleteCollection, m.DeleteCollection)
+	dispatch.AddCommand(table, shardproto.CommandExecuteDeleteIntent, m.executeDeleteIntent)
+	dispatch.AddCommand(table, shardproto.CommandAcquireJob, m.AcquireJob)
+	dispatch.AddCommand(table, shardproto.CommandCommitJob, m.CommitJob)
+	dispatch.AddCommand(table, shardproto.CommandRevokeJob, m.revokeJob)
+	dispatch.AddCommand(table, shardproto.CommandMaintain, m.applyMaintenance)
+	table.AddRawRead(shardproto.ReadTail, m.readTail)
+	table.AddRawRead(shardproto.ReadLogRanges, m.readLogRanges)
+	dispatch.AddRead(table, shardproto.ReadJob, m.getJob)
+	dispatch.AddRead(table, shardproto.ReadSegmentPage, m.readSegmentPage)
+	dispatch.AddRead(table, shardproto.ReadMaintenance, m.planMaintenance)
+	table.AddKeyType(checkpoint.KeyHeader, 0, m.loadHeader)
+	table.AddKeyType(checkpoint.KeyCollection, 16, m.loadCollection)
+	table.AddKeyType(checkpoint.KeyJob, 8, m.loadJob)
 }

@@ -6,8 +6,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/state/shard/policy"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -17,79 +18,41 @@ const (
 	maxMaintenanceTrims    = 8192
 )
 
-// maintenance is the work that the leader does without a compactor.
-type maintenance struct {
-	// ExpiredJobs are revoked.
-	ExpiredJobs []collection.FencingEpoch
-	// Removals are collections of deleted databases.
-	Removals []collection.ID
-	// FirstIndex is the oldest entry in the leader's log. Compacted history before it is freed.
-	FirstIndex statemachine.RaftIndex
-}
-
-type maintenanceReply struct {
-	Maintenance maintenance
-	IsDue       bool
-	Gauges      [gaugeCount]float64
-}
-
-func (m *machine) planMaintenance(_ empty, query *statemachine.Query) (maintenanceReply, error) {
-	work := maintenance{FirstIndex: query.Log.FirstIndex}
-	for epoch, job := range m.jobs {
-		if query.Time-job.RenewTime > statemachine.Time(job.Plan.LeaseDuration) || m.isFlushBlockingLog(job, query) {
+func (m *Machine) planMaintenance(_ shardproto.Empty, query *statemachine.Query) (shardproto.MaintenanceReply, error) {
+	work := shardproto.Maintenance{FirstIndex: query.Log.FirstIndex}
+	for epoch, job := range m.jobs.IterateJobs() {
+		if query.Time-job.RenewTime > statemachine.Time(job.Plan.LeaseDuration) || m.planner.IsFlushBlockingLog(job, query) {
 			work.ExpiredJobs = append(work.ExpiredJobs, epoch)
 		}
 	}
 	slices.Sort(work.ExpiredJobs)
-	for _, database := range m.collections.drainingDatabases {
-		for index := database.firstSlot; index != 0 && len(work.Removals) < maxMaintenanceRemovals; {
-			c := m.collections.getSlot(index)
-			work.Removals, index = append(work.Removals, c.id), c.nextSlot
-		}
-		if len(work.Removals) == maxMaintenanceRemovals {
-			break
-		}
-	}
-	return maintenanceReply{
+	work.Removals = m.registry.ListHiddenCollections(maxMaintenanceRemovals)
+	return shardproto.MaintenanceReply{
 		Maintenance: work,
-		IsDue: len(work.ExpiredJobs) > 0 || len(work.Removals) > 0 || m.history.isOldestExpired(work.FirstIndex, query.Time) ||
-			slices.ContainsFunc(m.uploads, func(u upload) bool { return u.isExpired(query.Time) }) || m.isClockEntryDue(query),
+		IsDue: len(work.ExpiredJobs) > 0 || len(work.Removals) > 0 || m.registry.HasExpiredHistory(work.FirstIndex, query.Time) ||
+			m.uploads.HasExpiredUpload(query.Time) ||
+			m.planner.IsClockEntryDue(query),
 		Gauges: m.readGauges(query.Time),
 	}, nil
 }
 
-// isFlushBlockingLog reports whether job is a slow indexed flush that retains a nearly full WAL. Once it is revoked,
-// its collection is flushed as deltas.
-func (m *machine) isFlushBlockingLog(job *jobState, query *statemachine.Query) bool {
-	if job.Plan.Class != ClassDrain || job.Plan.Tasks[0].Kind != TaskFlushIndexed || query.Time-job.startTime < maxIndexingDelay {
-		return false
-	}
-	c := m.findVisible(job.Plan.Tasks[0].ID)
-	if c == nil {
-		return false
-	}
-	tail, _ := c.findBatches(c.compactedOffset)
-	return len(tail) > 0 && retainsFullLog(&tail[0], query.Log)
-}
-
-func (m *machine) applyMaintenance(work maintenance, now statemachine.Time) (empty, error) {
+func (m *Machine) applyMaintenance(work shardproto.Maintenance, now statemachine.Time) (shardproto.Empty, error) {
 	for _, epoch := range work.ExpiredJobs {
 		_, _ = m.revokeJob(epoch, now) // It cannot fail.
 	}
 	for _, id := range work.Removals {
-		if c := m.collections.findCollection(id); c != nil && !c.isVisible() {
+		if c := m.registry.FindCollection(id); c != nil && !c.IsVisible() {
 			// The tombstone of the database refuses a delayed creation.
 			m.removeCollection(c, now)
-			m.changes.removedCollections = append(m.changes.removedCollections, id)
 		}
 	}
-	m.removeUploads(func(u upload) bool { return u.isExpired(now) })
-	m.trimHistory(work.FirstIndex, now, maxMaintenanceTrims)
-	return empty{}, nil
+	m.uploads.RemoveExpiredUploads(now)
+	m.registry.TrimHistory(work.FirstIndex, now, maxMaintenanceTrims)
+	return shardproto.Empty{}, nil
 }
 
 type maintainer struct {
-	config  *Config
+	config  *policy.Config
 	metrics *metrics
 }
 
@@ -99,12 +62,24 @@ func (r *maintainer) runLeader(ctx context.Context, shardID statemachine.ShardID
 	defer r.metrics.deleteGauges(label)
 	for ctx.Err() == nil {
 		// An error means that leadership is in doubt. The next poll, here or on the new leader, finds the same work.
-		reply, err := callControl[maintenanceReply](ctx, client.ReadHint, shardID, readMaintenance, empty{})
+		reply, err := shardproto.CallControl[shardproto.MaintenanceReply](
+			ctx,
+			client.ReadHint,
+			shardID,
+			shardproto.ReadMaintenance,
+			shardproto.Empty{},
+		)
 		if err == nil {
 			r.metrics.setGauges(label, reply.Gauges)
 		}
 		if err == nil && reply.IsDue {
-			if _, err = callControl[empty](ctx, client.Propose, shardID, commandMaintain, reply.Maintenance); err == nil {
+			if _, err = shardproto.CallControl[shardproto.Empty](
+				ctx,
+				client.Propose,
+				shardID,
+				shardproto.CommandMaintain,
+				reply.Maintenance,
+			); err == nil {
 				continue
 			}
 		}

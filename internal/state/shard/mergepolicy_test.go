@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 func TestBurstsWithinAnHourShareOneMerge(t *testing.T) {
 	driver, getReference := createIdleCollections(1, 1)
 	mergeCount := 0
-	driver.editOutput = func(job *Job, _ *JobOutput) {
-		if job.Class == ClassPackMerge {
+	driver.editOutput = func(job *shardclient.Job, _ *shardclient.JobOutput) {
+		if job.Class == shardproto.ClassPackMerge {
 			mergeCount++
 		}
 	}
@@ -22,7 +24,7 @@ func TestBurstsWithinAnHourShareOneMerge(t *testing.T) {
 	}
 	earlyMergeCount := mergeCount
 	driver.runDueJobs(time.Minute)
-	if segmentCount := len(driver.findVisible(getReference(0).ID).getEntries()); earlyMergeCount != 0 || mergeCount != 1 || segmentCount != 1 {
+	if segmentCount := len(driver.registry.FindVisible(getReference(0).ID).GetEntries()); earlyMergeCount != 0 || mergeCount != 1 || segmentCount != 1 {
 		t.Errorf("early_merge_count=%d merge_count=%d segment_count=%d, expected 0, 1 and 1", earlyMergeCount, mergeCount, segmentCount)
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
@@ -21,10 +23,11 @@ import (
 type storedKeys map[string][]byte
 
 func (keys storedKeys) SetKey(key, value []byte) { keys[string(key)] = bytes.Clone(value) }
-func (keys storedKeys) DeleteKey(key []byte)     { delete(keys, string(key)) }
 
-func loadMachine(config Config, keys storedKeys) (*machine, error) {
-	config.applyDefaults()
+func (keys storedKeys) DeleteKey(key []byte) { delete(keys, string(key)) }
+
+func loadMachine(config Config, keys storedKeys) (*Machine, error) {
+	config.ApplyDefaults()
 	m := newMachine(1, &config, newMetrics(nil))
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		if err := m.LoadKey([]byte(key), keys[key]); err != nil {
@@ -38,7 +41,7 @@ func formatResult(result []byte, err error) string { return fmt.Sprintf("%x %v",
 
 // commandRecorder is a machine that records what it applies.
 type commandRecorder struct {
-	*machine
+	*Machine
 	commands []statemachine.Command
 	results  []string
 }
@@ -46,7 +49,7 @@ type commandRecorder struct {
 func (r *commandRecorder) Apply(command *statemachine.Command) ([]byte, error) {
 	recorded := *command
 	recorded.Body = bytes.Clone(command.Body)
-	result, err := r.machine.Apply(command)
+	result, err := r.Machine.Apply(command)
 	r.commands, r.results = append(r.commands, recorded), append(r.results, formatResult(result, err))
 	return result, err
 }
@@ -55,14 +58,14 @@ func (r *commandRecorder) Apply(command *statemachine.Command) ([]byte, error) {
 func recordRandomHistory(t *testing.T, seed uint64, stepCount int) *commandRecorder {
 	config := Config{FlushAge: time.Second, DeletionDelay: time.Second, PurgeAge: time.Minute, MaxBacklogRecords: 500, PartitionRows: 500, LargeBytes: 20_000}
 	leader, _ := loadMachine(config, nil)
-	recorder, service := &commandRecorder{machine: leader}, NewService(config)
+	recorder, service := &commandRecorder{Machine: leader}, NewService(config)
 	service.NewMachine = func(statemachine.ShardID) statemachine.Machine { return recorder }
 	synctest.Test(t, func(t *testing.T) {
 		cluster := statemachinetest.NewCluster(1, service)
 		defer cluster.Close()
-		f := &fixture{T: t, cluster: cluster, client: NewClient(cluster)}
+		f := &fixture{T: t, cluster: cluster, client: shardclient.NewClient(cluster)}
 		random := rand.New(rand.NewPCG(seed, 0))
-		var jobs []*Job
+		var jobs []*shardclient.Job
 		for step := range stepCount {
 			number := 1 + step/200 + random.IntN(6)
 			spec := makeSpec(number, fmt.Sprint("tenant-", number/3))
@@ -72,7 +75,7 @@ func recordRandomHistory(t *testing.T, seed uint64, stepCount int) *commandRecor
 				_ = f.client.CreateCollection(f.Context(), spec)
 				_ = f.tryAppend(spec.Reference, record.OperationUpsert, 1+random.IntN(1<<random.IntN(7)))
 			case draw < 700:
-				if job := f.acquireJob(JobClass(random.IntN(int(ClassCount)))); job != nil {
+				if job := f.acquireJob(shardproto.JobClass(random.IntN(int(shardproto.ClassCount)))); job != nil {
 					jobs = append(jobs, job)
 				}
 			case draw < 900 && len(jobs) > 0:
@@ -124,18 +127,26 @@ func TestReplicasAgreeDespiteConfigAndRestarts(t *testing.T) {
 		if !maps.EqualFunc(leaderKeys, replicaKeys, bytes.Equal) {
 			t.Fatalf("seed=%d: the replica's %d keys differ from the leader's %d", seed, len(replicaKeys), len(leaderKeys))
 		}
-		for name, tenant := range leader.tenants {
-			if other := replica.ensureTenant(name); tenant.usage != other.usage || tenant.logBytes != other.logBytes {
-				t.Fatalf("seed=%d, tenant=%s: usage=%+v, expected %+v", seed, name, other.usage, tenant.usage)
+		for number := range 10 {
+			name := fmt.Sprint("tenant-", number)
+			usage, expected := requireResult(replica.registry.GetUsage(name, nil)), requireResult(leader.registry.GetUsage(name, nil))
+			if usage != expected {
+				t.Fatalf("seed=%d, tenant=%s: usage=%+v, expected %+v", seed, name, usage, expected)
+			}
+		}
+		for _, c := range leader.registry.ListCollections() {
+			tenant, expected := replica.registry.FindCollection(c.ID).GetDatabase().Tenant, c.GetDatabase().Tenant
+			if tenant.LogBytes != expected.LogBytes {
+				t.Fatalf("seed=%d, tenant=%s: log_bytes=%d, expected %d", seed, tenant.Name, tenant.LogBytes, expected.LogBytes)
 			}
 		}
 	}
 }
 
 // buildSampleMachine returns a machine with segments, a tail, a running job and a queued deletion, and the commands that made it.
-func buildSampleMachine() (*machine, []statemachine.Command) {
+func buildSampleMachine() (*Machine, []statemachine.Command) {
 	m, _ := loadMachine(Config{}, nil)
-	driver := &machineDriver{machine: m, isRecording: true}
+	driver := &machineDriver{Machine: m, isRecording: true}
 	for number := 1; number <= 3; number++ {
 		driver.createCollection(number, "a")
 	}
@@ -144,8 +155,8 @@ func buildSampleMachine() (*machine, []statemachine.Command) {
 			driver.appendBatch(makeSpec(number, "a").Reference, makeBatch(record.OperationAdd, 2, 2))
 		}
 		driver.now += statemachine.Time(time.Minute)
-		if job := driver.acquireJob(ClassFlush); round == 0 {
-			driver.applyCommand(commandRevokeJob, wire.Marshal(job.Epoch))
+		if job := driver.acquireJob(shardproto.ClassFlush); round == 0 {
+			driver.applyCommand(shardproto.CommandRevokeJob, wire.Marshal(job.Epoch))
 		} else if round < 3 {
 			driver.commitJob(job)
 		}
@@ -159,8 +170,8 @@ func FuzzApply(f *testing.F) {
 		f.Add(uint8(command.Kind), command.Body)
 	}
 	for _, batchLength := range []byte{1, 2} {
-		header := append(wire.AppendUint64(appendReference(nil, makeSpec(1, "a").Reference), 7), 0, byte(record.OperationAdd))
-		f.Add(uint8(commandAppendChunk), append(header, 1, 0, 0, 0, 2, 0, 0, 0, batchLength, 0, 0, 0, 0, 0, 0, 0, 'x'))
+		header := append(wire.AppendUint64(shardproto.AppendReference(nil, makeSpec(1, "a").Reference), 7), 0, byte(record.OperationAdd))
+		f.Add(uint8(shardproto.CommandAppendChunk), append(header, 1, 0, 0, 0, 2, 0, 0, 0, batchLength, 0, 0, 0, 0, 0, 0, 0, 'x'))
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {
 		m, _ := buildSampleMachine()
@@ -200,14 +211,14 @@ func FuzzLoadKey(f *testing.F) {
 
 func FuzzDecodeTail(f *testing.F) {
 	m, _ := buildSampleMachine()
-	request := append(appendReference(nil, makeSpec(1, "a").Reference), 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0)
-	reply, err := m.Read(&statemachine.Query{Kind: readTail, Body: request})
+	request := append(shardproto.AppendReference(nil, makeSpec(1, "a").Reference), 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0)
+	reply, err := m.Read(&statemachine.Query{Kind: shardproto.ReadTail, Body: request})
 	if err != nil {
 		f.Fatal(err)
 	}
 	f.Add(reply.Body)
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if tail, err := decodeTail(body); err == nil && !bytes.HasSuffix(body, tail.Batches) {
+		if tail, err := shardproto.DecodeTail(body); err == nil && !bytes.HasSuffix(body, tail.Batches) {
 			t.Fatalf("batches=%x are not the end of the reply", tail.Batches)
 		}
 	})

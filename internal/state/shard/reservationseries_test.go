@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/state/shard/admission"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 func TestWaitingReservationsShareOnePacingDelay(t *testing.T) {
@@ -22,9 +24,9 @@ func TestWaitingReservationsShareOnePacingDelay(t *testing.T) {
 				deleters.Go(func() {
 					for time.Sleep(time.Millisecond); time.Now().Before(endTime); time.Sleep(pauseDuration) {
 						startTime := time.Now()
-						headOffset, err := f.client.ReserveAppend(f.Context(), reference, token+1, MinReservation)
+						headOffset, err := f.client.ReserveAppend(f.Context(), reference, token+1, shardproto.MinReservation)
 						if time.Sleep(20 * time.Millisecond); err == nil {
-							err = f.client.AppendIfUnchanged(f.Context(), reference, makeBatch(record.OperationDeleteWhere, 1, 0), AppendCondition{Token: token + 1, HeadOffset: headOffset})
+							err = f.client.AppendIfUnchanged(f.Context(), reference, makeBatch(record.OperationDeleteWhere, 1, 0), shardproto.AppendCondition{Token: token + 1, HeadOffset: headOffset})
 						}
 						if pauseDuration > 0 && (err != nil || time.Since(startTime) > maxWaitDuration) {
 							f.Errorf("delete: error=%v after %v, expected success within %v", err, time.Since(startTime), maxWaitDuration)
@@ -35,8 +37,8 @@ func TestWaitingReservationsShareOnePacingDelay(t *testing.T) {
 			for time.Now().Before(endTime) {
 				startTime := time.Now()
 				err := f.tryAppend(reference, record.OperationUpsert, 100)
-				if elapsed := time.Since(startTime); err != nil || elapsed < maxPacingDelay || elapsed > maxWaitDuration {
-					f.Errorf("append: error=%v after %v, expected success after %v to %v", err, elapsed, maxPacingDelay, maxWaitDuration)
+				if elapsed := time.Since(startTime); err != nil || elapsed < admission.MaxPacingDelay || elapsed > maxWaitDuration {
+					f.Errorf("append: error=%v after %v, expected success after %v to %v", err, elapsed, admission.MaxPacingDelay, maxWaitDuration)
 					return
 				}
 			}

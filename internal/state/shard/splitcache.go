@@ -7,6 +7,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard/manifest"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -41,9 +42,13 @@ type splitBatch struct {
 
 // appendFilteredBatch appends the records in hashes of the batch at location.
 func (c *splitCache) appendFilteredBatch(
-	destination []byte, payloads statemachine.PayloadReader, location statemachine.PayloadLocation, hashes collection.HashRange,
+	destination []byte,
+	payloads statemachine.PayloadReader,
+	location statemachine.PayloadLocation,
+	hashes collection.HashRange,
 ) ([]byte, error) {
-	if location.Length >= minSplitBatchBytes && hashes.Bits <= maxPartitionBits && hashes.Prefix < 1<<hashes.Bits {
+	if location.Length >= minSplitBatchBytes && hashes.Bits <= manifest.MaxPartitionBits &&
+		hashes.Prefix < 1<<hashes.Bits {
 		split, isNew := c.findOrAddBatch(location, hashes.Bits)
 		if isNew {
 			var batch []byte
@@ -63,7 +68,10 @@ func (c *splitCache) appendFilteredBatch(
 	return record.FilterBatches(destination, batch, hashes)
 }
 
-func (c *splitCache) findOrAddBatch(location statemachine.PayloadLocation, partitionBits uint8) (split *splitBatch, isNew bool) {
+func (c *splitCache) findOrAddBatch(
+	location statemachine.PayloadLocation,
+	partitionBits uint8,
+) (split *splitBatch, isNew bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index := range c.entries {

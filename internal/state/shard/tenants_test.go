@@ -6,12 +6,13 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func TestFinishedTenantDeletionResetsUsageOnce(t *testing.T) {
 	runWithFixture(t, Config{}, func(f *fixture) {
-		requireUsage := func(expected Usage) {
+		requireUsage := func(expected shardproto.Usage) {
 			f.Helper()
 			usage, err := f.client.GetTenantUsage(f.Context(), "a")
 			if usage.StoredBytes = min(usage.StoredBytes, 1); err != nil || usage != expected {
@@ -26,9 +27,9 @@ func TestFinishedTenantDeletionResetsUsageOnce(t *testing.T) {
 		f.expectCode(f.client.DeleteDatabase(f.Context(), makeSpec(1, "a").DatabaseID), errcode.OK)
 		lock.IsFinished = true
 		f.expectCode(deletelock.ReleaseLocks(f.Context(), f.cluster, participants, lock), errcode.OK)
-		requireUsage(Usage{})
+		requireUsage(shardproto.Usage{})
 		f.cluster.Restart()
-		requireUsage(Usage{})
+		requireUsage(shardproto.Usage{})
 
 		recreated := makeSpec(2, "a")
 		recreated.DatabaseID[15]++
@@ -37,6 +38,6 @@ func TestFinishedTenantDeletionResetsUsageOnce(t *testing.T) {
 		f.expectCode(deletelock.ReleaseLocks(f.Context(), f.cluster, participants, lock), errcode.OK)
 		time.Sleep(5 * time.Second)
 		f.cluster.Restart()
-		requireUsage(Usage{CollectionCount: 1, StoredBytes: 1, RecordsWritten: 3})
+		requireUsage(shardproto.Usage{CollectionCount: 1, StoredBytes: 1, RecordsWritten: 3})
 	})
 }

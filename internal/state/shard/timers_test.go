@@ -6,30 +6,31 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // createMachineWithCollection also returns an append to the collection of makeSpec(1, "tenant").
-func createMachineWithCollection(t *testing.T) (*machine, *statemachine.Command) {
-	m, spec := NewService(Config{}).NewMachine(1).(*machine), makeSpec(1, "tenant")
-	if _, err := m.createCollection(spec, 0); err != nil {
+func createMachineWithCollection(t *testing.T) (*Machine, *statemachine.Command) {
+	m, spec := NewService(Config{}).NewMachine(1).(*Machine), makeSpec(1, "tenant")
+	if _, err := m.registry.CreateCollection(spec, 0); err != nil {
 		t.Fatal(err)
 	}
-	body := appendReference(makeBatch(record.OperationUpsert, 1, 2), spec.Reference)
-	return m, &statemachine.Command{Kind: commandAppend, Body: body, Location: statemachine.PayloadLocation{Index: 1, Length: uint32(len(body))}}
+	body := shardproto.AppendReference(makeBatch(record.OperationUpsert, 1, 2), spec.Reference)
+	return m, &statemachine.Command{Kind: shardproto.CommandAppend, Body: body, Location: statemachine.PayloadLocation{Index: 1, Length: uint32(len(body))}}
 }
 
 func TestReservationEndsWithItsLeadership(t *testing.T) {
 	m, appended := createMachineWithCollection(t)
-	reservation := wire.Marshal(prepareRequest{Reference: makeSpec(1, "tenant").Reference, Token: 1, Reservation: MinReservation})
-	if _, err := m.Admit(&statemachine.Command{Kind: commandPrepareAppend, Body: reservation, Time: statemachine.Time(time.Hour)}, statemachine.LogStatus{}); err != nil {
+	reservation := wire.Marshal(shardproto.PrepareRequest{Reference: makeSpec(1, "tenant").Reference, Token: 1, Reservation: shardproto.MinReservation})
+	if _, err := m.admitter.Admit(&statemachine.Command{Kind: shardproto.CommandPrepareAppend, Body: reservation, Time: statemachine.Time(time.Hour)}, statemachine.LogStatus{}); err != nil {
 		t.Fatal(err)
 	}
-	if admission, err := m.Admit(appended, statemachine.LogStatus{}); err != nil || !admission.Retry || admission.Tenant != "tenant" {
+	if admission, err := m.admitter.Admit(appended, statemachine.LogStatus{}); err != nil || !admission.Retry || admission.Tenant != "tenant" {
 		t.Fatalf("admission=%+v error=%v, expected a delay that is charged to the tenant", admission, err)
 	}
 	statemachine.LeaderTimeKeeper(m).ResetLeaderTimes()
-	if admission, err := m.Admit(appended, statemachine.LogStatus{}); err != nil || admission.Retry {
+	if admission, err := m.admitter.Admit(appended, statemachine.LogStatus{}); err != nil || admission.Retry {
 		t.Errorf("admission=%+v error=%v, expected no delay", admission, err)
 	}
 }
@@ -37,7 +38,7 @@ func TestReservationEndsWithItsLeadership(t *testing.T) {
 func TestClockEntriesNeedAPendingTimer(t *testing.T) {
 	m, appended := createMachineWithCollection(t)
 	isEntryDue := func(loggedTime time.Duration) bool {
-		return m.isClockEntryDue(&statemachine.Query{Time: statemachine.Time(loggedTime + time.Hour), UnloggedDuration: time.Hour})
+		return m.planner.IsClockEntryDue(&statemachine.Query{Time: statemachine.Time(loggedTime + time.Hour), UnloggedDuration: time.Hour})
 	}
 	if isEntryDue(0) {
 		t.Error("an entry is due without a timer")

@@ -10,18 +10,22 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/state/shard/uploads"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
 // makeChunkedBatch returns a batch of three chunks.
-func makeChunkedBatch() []byte { return makeBatch(record.OperationUpsert, 5*maxChunkBytes/2/20, 2) }
+func makeChunkedBatch() []byte {
+	return makeBatch(record.OperationUpsert, 5*shardproto.MaxChunkBytes/2/20, 2)
+}
 
 // interceptChunks replaces the execution of each chunk command, and numbers them from 0.
 func (f *fixture) interceptChunks(intercept func(chunkIndex int, execute func() ([]byte, error)) ([]byte, error)) {
 	chunkCount := 0
 	f.cluster.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
-		if !isCommand || address.Kind != commandAppendChunk {
+		if !isCommand || address.Kind != shardproto.CommandAppendChunk {
 			return execute()
 		}
 		chunkCount++
@@ -45,23 +49,23 @@ func TestUploadIsAtomicAndRetainedUntilFlushed(t *testing.T) {
 		f.expectCode(err, errcode.OK)
 		f.cluster.Truncate()
 		f.cluster.Restart()
-		tail := f.readTail(TailRequest{Reference: reference})
+		tail := f.readTail(shardproto.TailRequest{Reference: reference})
 		if offsets.Start != 3 || tail.Offsets.End != offsets.End || !bytes.Equal(tail.Batches, slices.Concat(small, small, small, large)) {
 			f.Fatalf("offsets=%v, tail_offsets=%v, tail_bytes=%d", offsets, tail.Offsets, len(tail.Batches))
 		}
 		hashes := collection.HashRange{Bits: 1}
 		expected, _ := record.FilterBatches(nil, large, hashes)
-		if !bytes.Equal(f.readTail(TailRequest{Reference: reference, Cursor: 3, Hashes: hashes}).Batches, expected) {
+		if !bytes.Equal(f.readTail(shardproto.TailRequest{Reference: reference, Cursor: 3, Hashes: hashes}).Batches, expected) {
 			f.Fatal("a partition's share of the upload differs from that of the batch")
 		}
 
 		time.Sleep(2 * time.Minute)
-		job := f.acquireJob(ClassFlush)
+		job := f.acquireJob(shardproto.ClassFlush)
 		if job == nil {
-			job = f.requireJob(ClassDrain)
+			job = f.requireJob(shardproto.ClassDrain)
 		}
 		f.commitJob(job)
-		if tail = f.readTail(TailRequest{Reference: reference}); !tail.IsReset || tail.CompactedOffset != offsets.End {
+		if tail = f.readTail(shardproto.TailRequest{Reference: reference}); !tail.IsReset || tail.CompactedOffset != offsets.End {
 			f.Fatalf("is_reset=%t, compacted_offset=%d after the flush, expected a reset at %d", tail.IsReset, tail.CompactedOffset, offsets.End)
 		}
 		requireEmptyLog(f.T, f.cluster)
@@ -94,7 +98,7 @@ func TestOnlyTheLastChunkHasAnUnknownOutcome(t *testing.T) {
 			if isApplied {
 				f.expectCode(f.client.DeleteCollection(f.Context(), reference.ID), errcode.OK)
 			} else {
-				time.Sleep(time.Duration(uploadTimeout) + time.Second)
+				time.Sleep(time.Duration(uploads.UploadTimeout) + time.Second)
 			}
 			requireEmptyLog(f.T, f.cluster)
 		})
@@ -106,7 +110,7 @@ func TestChunkOfAnExpiredUploadIsRefused(t *testing.T) {
 		reference := f.createCollection(1, "a")
 		f.interceptChunks(func(chunkIndex int, execute func() ([]byte, error)) ([]byte, error) {
 			if chunkIndex == 1 {
-				defer time.Sleep(time.Duration(uploadTimeout) + time.Second)
+				defer time.Sleep(time.Duration(uploads.UploadTimeout) + time.Second)
 			}
 			return execute()
 		})

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -12,9 +13,9 @@ func TestCreationThatRacesDeletionSucceeds(t *testing.T) {
 	runWithFixture(t, Config{}, func(f *fixture) {
 		f.appendRecords(f.createCollection(1, "acme"), 1)
 		finishDeletion := func() (bool, error) {
-			return true, NewClient(f.cluster).ResetOrphanedUsage(f.Context(), "acme", func() (bool, error) { return true, nil })
+			return true, shardclient.NewClient(f.cluster).ResetOrphanedUsage(f.Context(), "acme", func() (bool, error) { return true, nil })
 		}
-		if err := NewClient(f.cluster).ResetOrphanedUsage(f.Context(), "acme", finishDeletion); err != nil {
+		if err := shardclient.NewClient(f.cluster).ResetOrphanedUsage(f.Context(), "acme", finishDeletion); err != nil {
 			f.Errorf("error = %v, expected none", err)
 		}
 	})
@@ -32,7 +33,7 @@ func (l unreadableLog) ReadHint(ctx context.Context, address statemachine.Addres
 
 func TestUnreadableUsageDoesNotCountAsZero(t *testing.T) {
 	runWithFixture(t, Config{}, func(f *fixture) {
-		if NewClient(unreadableLog{f.cluster}).ResetOrphanedUsage(f.Context(), "acme", func() (bool, error) { return true, nil }) == nil {
+		if shardclient.NewClient(unreadableLog{f.cluster}).ResetOrphanedUsage(f.Context(), "acme", func() (bool, error) { return true, nil }) == nil {
 			f.Errorf("expected the error of the unavailable shard")
 		}
 	})

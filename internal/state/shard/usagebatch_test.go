@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -35,8 +37,8 @@ func (f *fixture) measureConcurrently(callCount int) {
 		})
 	}
 	calls.Wait()
-	if duration := time.Since(startTime); duration > usageBatchInterval {
-		f.Errorf("duration=%v, expected at most %v", duration, usageBatchInterval)
+	if duration := time.Since(startTime); duration > shardclient.UsageBatchInterval {
+		f.Errorf("duration=%v, expected at most %v", duration, shardclient.UsageBatchInterval)
 	}
 }
 
@@ -44,12 +46,12 @@ func TestConcurrentMeasurementsShareReads(t *testing.T) {
 	runWithFixture(t, Config{}, func(f *fixture) {
 		var readCount atomic.Int64
 		f.cluster.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
-			if !isCommand && address.Kind == readStoredBytes {
+			if !isCommand && address.Kind == shardproto.ReadStoredBytes {
 				readCount.Add(1)
 			}
 			return execute()
 		})
-		f.measureConcurrently(2*maxUsageBatchLength + 1)
+		f.measureConcurrently(2*shardclient.MaxUsageBatchLength + 1)
 		if readCount.Load() != 4 {
 			t.Errorf("read_count=%d, expected 1 for the first call and 3 for the concurrent ones", readCount.Load())
 		}

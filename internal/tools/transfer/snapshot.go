@@ -14,7 +14,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 const (
@@ -59,8 +60,8 @@ func OpenSnapshot(ctx context.Context, cluster backup.Cluster, fetcher table.Fet
 func (s *Snapshot) downloadCollection(
 	ctx context.Context, cluster backup.Cluster, fetcher table.Fetcher, reference collection.Reference, timeout time.Duration,
 ) (hold backup.Hold, err error) {
-	shards := shard.NewClient(cluster.Log)
-	var tails []shard.Tail
+	shards := shardclient.NewClient(cluster.Log)
+	var tails []shardproto.Tail
 	s.releaseHold, err = cluster.HoldShard(ctx, shards.SelectShard(reference.ID), timeout, func(opened backup.Hold) (err error) {
 		hold = opened
 		tails, err = readLog(ctx, shards, hold, reference)
@@ -130,12 +131,12 @@ func (f eagerFetcher) OpenFile(object collection.ObjectID, position, length int6
 var tailPageBytes = 32 << 20
 
 // readLog returns the pages from a manifest to the head. The first is the barrier.
-func readLog(ctx context.Context, shards *shard.Client, hold backup.Hold, reference collection.Reference) (pages []shard.Tail, err error) {
+func readLog(ctx context.Context, shards *shardclient.Client, hold backup.Hold, reference collection.Reference) (pages []shardproto.Tail, err error) {
 	// The first read has no records, so that no transfer precedes the pin. It is the barrier only of an empty tail.
-	request := shard.TailRequest{Reference: reference, StartAtManifest: true, OmitManifest: true, OmitBatches: true}
+	request := shardproto.TailRequest{Reference: reference, StartAtManifest: true, OmitManifest: true, OmitBatches: true}
 	barrier, err := shards.ReadTail(ctx, request)
 	if err != nil || barrier.Offsets.End >= barrier.HeadOffset {
-		return []shard.Tail{barrier}, err
+		return []shardproto.Tail{barrier}, err
 	}
 	// A hold keeps only blobs, so a deletion can remove the tail between two reads. A replica's pinned checkpoint then has it.
 	// A concurrent upload of a checkpoint covers a pin that ends early, and replicas of earlier releases.
@@ -158,7 +159,7 @@ func readLog(ctx context.Context, shards *shard.Client, hold backup.Hold, refere
 			return pages, nil
 		}
 	}
-	readCopiedPages := func(copied *shard.Client) error {
+	readCopiedPages := func(copied *shardclient.Client) error {
 		barrier, err := copied.ReadTail(ctx, request)
 		if err == nil {
 			pages, err = readRemainingPages(ctx, copied, request, barrier)
@@ -179,8 +180,8 @@ func readLog(ctx context.Context, shards *shard.Client, hold backup.Hold, refere
 
 // readRemainingPages returns barrier and the pages up to its head. If the log has meanwhile dropped a page, that reply
 // is a later barrier, and the read starts again from it.
-func readRemainingPages(ctx context.Context, shards *shard.Client, request shard.TailRequest, barrier shard.Tail) ([]shard.Tail, error) {
-	pages := []shard.Tail{barrier}
+func readRemainingPages(ctx context.Context, shards *shardclient.Client, request shardproto.TailRequest, barrier shardproto.Tail) ([]shardproto.Tail, error) {
+	pages := []shardproto.Tail{barrier}
 	for pages[len(pages)-1].Offsets.End < pages[0].HeadOffset {
 		request.StartAtManifest, request.Cursor, request.EndOffset = false, pages[len(pages)-1].Offsets.End, pages[0].HeadOffset
 		page, err := shards.ReadTail(ctx, request)
@@ -195,7 +196,7 @@ func readRemainingPages(ctx context.Context, shards *shard.Client, request shard
 	return pages, nil
 }
 
-func (s *Snapshot) loadPartitions(ctx context.Context, fetcher table.Fetcher, barrier *shard.Tail, tails []shard.Tail) error {
+func (s *Snapshot) loadPartitions(ctx context.Context, fetcher table.Fetcher, barrier *shardproto.Tail, tails []shardproto.Tail) error {
 	s.partitions = make([]*table.Table, 1<<barrier.PartitionBits)
 	loads, ctx := errgroup.WithContext(ctx)
 	loads.SetLimit(partitionConcurrency)

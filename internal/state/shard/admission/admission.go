@@ -1,0 +1,389 @@
+// Package admission delays, orders or refuses the commands of a shard on its leader. Its state is not replicated.
+package admission
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/state/shard/policy"
+	"github.com/nerola/logvec/internal/state/shard/registry"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// The numbers are explained in journal/decisions/backpressure.md.
+const (
+	// pacingThreshold is the share of a limit above which appends are delayed.
+	pacingThreshold = 0.8
+	// pacedRecordDelay is the delay per record at the limit. It falls quadratically to zero at pacingThreshold.
+	pacedRecordDelay = 200 * time.Microsecond
+	// MaxPacingDelay leaves most of statemachine.RequestTimeout for the append itself.
+	MaxPacingDelay = 3 * time.Second
+	// deleteHeadroom lets deletes pass a collection or tenant limit that refuses other writes.
+	deleteHeadroom = 1.1
+
+	// At a limit, maxWaiters appends of a collection wait for room, for at most MaxWaitTime, which outlasts the
+	// replacement of a failed compactor. Others are refused at once, and so are those beyond maxWaitingBytes.
+	maxWaiters        = 32
+	maxWaitingBytes   = 64 << 20
+	MaxWaitTime       = statemachine.Time(7 * time.Second)
+	WaitPollInterval  = 50 * time.Millisecond
+	refusalRetryAfter = time.Second
+	// maxBlockedWriters bounds the collections that are remembered as being at a limit.
+	maxBlockedWriters = 1 << 14
+)
+
+// writerState exists while a collection has appends in flight or is at a limit.
+type writerState struct {
+	inFlight collection.LogSize
+	// pacingEndTime is when the last of the appends in flight is proposed.
+	pacingEndTime statemachine.Time
+	// hasConditionalAppend means that the only append in flight is conditional.
+	hasConditionalAppend bool
+
+	isBlocked bool
+	// Blocked appends wait until these times, which are zero until one is blocked. Deletes have higher limits, and so their own.
+	waitEndTime, deleteWaitEndTime statemachine.Time
+	// blockedDeleteBytes is the size of the last blocked delete. A smaller one that passes does not end its wait.
+	blockedDeleteBytes uint64
+	// exceedsBacklog means that the limit is one of the collection's own.
+	exceedsBacklog bool
+	// A waiting append calls Admit once per WaitPollInterval, so the calls in one interval count the waiters.
+	intervalStart statemachine.Time
+	waiterCount   int
+	waitingBytes  uint64
+}
+
+// Admitter implements statemachine.Admitter. It only reads the registry, and its own state is not replicated.
+type Admitter struct {
+	registry *registry.Registry
+	config   *policy.Config
+	metrics  *Metrics
+
+	mutex   sync.Mutex // guards the fields below
+	writers map[collection.ID]writerState
+	// blockedCount counts the writers with isBlocked.
+	blockedCount int
+	reservations reservationTable
+	watchTable   watchTable
+}
+
+// New returns an admitter for the members of collections.
+func New(collections *registry.Registry, config *policy.Config, metrics *Metrics) *Admitter {
+	return &Admitter{
+		registry: collections, config: config, metrics: metrics,
+		writers: map[collection.ID]writerState{}, reservations: reservationTable{},
+	}
+}
+
+// limitUsage is the share of one limit that an append would bring into use.
+type limitUsage struct {
+	name       string
+	used, size float64
+}
+
+func (u limitUsage) getShare() float64 { return u.used / u.size }
+
+// findTightestLimit returns the limit of the collection or tenant that is closest to being exceeded.
+func (a *Admitter) findTightestLimit(
+	c *registry.Collection,
+	pending collection.LogSize,
+	requestBytes uint64,
+	isDelete bool,
+	diskUsage float64,
+) limitUsage {
+	headroom := 1.0
+	if isDelete {
+		headroom = deleteHeadroom
+	}
+	backlog, tenant := c.GetBacklog().AddSize(pending), c.GetDatabase().Tenant
+	tenantBytes := tenant.LogBytes + uint64(tenant.InFlightBytes.Load()) + requestBytes
+	tightest := limitUsage{"backlog_records", float64(backlog.Records), headroom * float64(a.config.MaxBacklogRecords)}
+	disk := limitUsage{"wal_usage", diskUsage, statemachine.MaxWriteDiskUsage}
+	switch {
+	case isDelete:
+		disk.size = statemachine.MaxDeleteDiskUsage
+	case 4*tenant.LogBytes >= a.registry.GetLogBytes() && tenant.LogBytes >= uint64(a.config.LargeBytes):
+		disk.size = statemachine.ReservedDiskUsage // A tenant with a quarter of the shard's tail is the offender.
+	}
+	if disk.size != statemachine.ReservedDiskUsage && disk.used <= disk.size {
+		disk.used = 0 // Only the offender is paced.
+	}
+	for _, usage := range [...]limitUsage{
+		{"backlog_bytes", float64(backlog.Bytes), headroom * float64(a.config.MaxBacklogBytes)},
+		{"tenant_log_bytes", float64(tenantBytes), headroom * float64(a.config.MaxTenantLogBytes)},
+		disk,
+	} {
+		if usage.getShare() > tightest.getShare() {
+			tightest = usage
+		}
+	}
+	return tightest
+}
+
+// checkLocks stops a write to a collection whose deletion may be committed. c may be nil.
+func (a *Admitter) checkLocks(c *registry.Collection, now statemachine.Time) (statemachine.Admission, error) {
+	if a.registry.Locks.IsEmpty() || c == nil {
+		return statemachine.Admission{}, nil
+	}
+	database := c.GetDatabase()
+	admission, err := a.registry.Locks.AdmitWrite(
+		now,
+		deletelock.Target{ID: c.ID},
+		deletelock.Target{ID: database.ID},
+		deletelock.Target{Tenant: database.Tenant.Name},
+	)
+	admission.Tenant = database.Tenant.Name
+	return admission, err
+}
+
+// admitLock charges a tenant for the whole deletion, because the commands that end a lock must not wait.
+func admitLock(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+	const laterCommandCount = 2 // The deletion itself, or an abort and an unlock.
+	var lock deletelock.Lock
+	// Only the admin key deletes a tenant.
+	if err := shardproto.DecodeRequest(command.Body, &lock); err != nil || lock.Target.Tenant != "" {
+		return statemachine.Admission{}, err
+	}
+	sizeBytes := len(command.Body) + laterCommandCount*(len(command.Body)+statemachine.CommandOverheadBytes)
+	return log.AdmitTenantWrite(lock.Tenant, sizeBytes, statemachine.MaxCatalogDeletionDiskUsage), nil
+}
+
+// Admit implements statemachine.Admitter. Only appends and deletion locks are limited.
+func (a *Admitter) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+	switch kind := command.Kind; {
+	case shardproto.IsAppend(kind):
+		return a.admitAppend(command, nil, log)
+	case kind == shardproto.CommandAppendConditional || kind == shardproto.CommandAppendConditionalChunk:
+		return a.admitConditionalAppend(command, log)
+	case kind == shardproto.CommandAcquireJob || kind == shardproto.CommandRenewJob || kind == shardproto.CommandCommitJob:
+		// Behind the queued appends, leases would expire while the log most needs their jobs.
+		return statemachine.Admission{IsUrgent: true}, nil
+	case kind == deletelock.CommandLock:
+		return admitLock(command, log)
+	case kind == shardproto.CommandPrepareAppend:
+		return a.admitPreparation(command, log)
+	case kind == shardproto.CommandNoOperation && len(command.Body) == len(collection.ID{}):
+		return a.checkLocks(a.registry.FindVisible(collection.ID(command.Body)), command.Time)
+	default:
+		return statemachine.Admission{}, nil
+	}
+}
+
+// admitAppend gets a nil condition for an unconditional append.
+func (a *Admitter) admitAppend(
+	command *statemachine.Command,
+	condition *shardproto.AppendCondition,
+	log statemachine.LogStatus,
+) (result statemachine.Admission, _ error) {
+	decoded, err := a.registry.DecodeAppend(command)
+	if err != nil {
+		return statemachine.Admission{}, err
+	}
+	defer func() { result.Tenant = decoded.Target.GetDatabase().Tenant.Name }()
+	if admission, err := a.checkLocks(decoded.Target, command.Time); admission.Retry || err != nil {
+		return admission, err
+	}
+	// The first chunk of an upload is checked like the whole batch, so that a refused write uses no log space.
+	if !decoded.IsFinal() && decoded.Chunk.Position > 0 && log.DiskUsage <= statemachine.MaxWriteDiskUsage &&
+		condition == nil {
+		return log.AdmitTenantWrite(
+			decoded.Target.GetDatabase().Tenant.Name,
+			len(command.Body),
+			statemachine.MaxWriteDiskUsage,
+		), nil
+	}
+	size := collection.LogSize{Records: uint64(decoded.Batch.GetOffsetCount()), Bytes: uint64(decoded.BatchLength)}
+	if maxBytes := min(
+		a.config.MaxBacklogBytes,
+		a.config.MaxTenantLogBytes,
+	); size.Records > uint64(a.config.MaxBacklogRecords) ||
+		size.Bytes > uint64(maxBytes) {
+		return statemachine.Admission{}, errcode.Errorf(errcode.TooLarge,
+			"a write of %d records and %d bytes exceeds the backlog limit of %d records and %d bytes",
+			size.Records, size.Bytes, a.config.MaxBacklogRecords, maxBytes)
+	}
+	if decoded.Target.Derived.HasOversizedMetadata && !decoded.IsChecked &&
+		record.GetEffect(decoded.Batch.Operation, true) == record.EffectReplace {
+		return statemachine.Admission{}, errcode.Errorf(errcode.CheckRequired,
+			"collection_id=%s has a record with more than %d bytes of metadata", decoded.Target.ID, record.MaxMetadataBytes)
+	}
+	isDelete := decoded.Batch.Operation == record.OperationDelete || decoded.Batch.Operation == record.OperationDeleteWhere
+	id, tenant := decoded.Target.ID, decoded.Target.GetDatabase().Tenant
+
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	writer := a.writers[id]
+	copied, admission, err := a.orderAppendLocked(&decoded, &condition, &writer, command.Time)
+	if admission.Retry || err != nil {
+		return admission, err
+	}
+	limit := a.findTightestLimit(decoded.Target, writer.inFlight.AddSize(size), size.Bytes, isDelete, log.DiskUsage)
+	if limit.getShare() > 1 {
+		return a.blockAppendLocked(id, limit, size.Bytes, isDelete, command.Time)
+	}
+	maxDiskUsage := statemachine.MaxWriteDiskUsage
+	if isDelete {
+		maxDiskUsage = statemachine.MaxDeleteDiskUsage
+	}
+	if usedBytes, limitBytes := log.ChargeTenant(tenant.Name, len(command.Body), maxDiskUsage); usedBytes > limitBytes {
+		return a.blockAppendLocked(
+			id,
+			limitUsage{"tenant_wal_bytes", float64(usedBytes), float64(limitBytes)},
+			size.Bytes,
+			isDelete,
+			command.Time,
+		)
+	}
+	if size.Bytes >= writer.blockedDeleteBytes {
+		writer.deleteWaitEndTime = 0
+	}
+	if writer.isBlocked && !isDelete {
+		writer.isBlocked = false
+		a.blockedCount--
+	}
+	writer.inFlight = writer.inFlight.AddSize(size)
+	tenant.InFlightBytes.Add(int64(size.Bytes))
+	var delay time.Duration
+	if decoded.IsFinal() {
+		delay = a.getPacingDelay(writer.inFlight.Records, limit.getShare())
+	}
+	if delay > 0 {
+		a.metrics.pacingSeconds.Add(delay.Seconds())
+		writer.pacingEndTime = max(writer.pacingEndTime, command.Time+statemachine.Time(delay+time.Millisecond))
+	}
+	if writer.hasConditionalAppend = condition != nil; condition != nil {
+		a.reservations.recordAdmission(&decoded, condition, command.Time)
+	}
+	a.storeWriterLocked(id, writer)
+	release := func() { a.releaseAppend(id, tenant, size) }
+	if copied != nil {
+		release = a.holdCopyLocked(a.watchTable.watches[id], copied, release)
+	}
+	return statemachine.Admission{Delay: delay, Release: release}, nil
+}
+
+// getPacingDelay is a proportional controller: a writer settles at the share where it matches the drain rate.
+// recordCount includes the other appends in flight, so the resulting rate does not depend on the number of writers.
+func (a *Admitter) getPacingDelay(recordCount uint64, share float64) time.Duration {
+	if share <= pacingThreshold {
+		return 0
+	}
+	pressure := (share - pacingThreshold) / (1 - pacingThreshold)
+	delayAtLimit := max(
+		time.Duration(recordCount)*pacedRecordDelay,
+		2*time.Duration(a.config.GetIndexingTime(recordCount)),
+	)
+	return min(time.Duration(pressure*pressure*float64(delayAtLimit)), MaxPacingDelay)
+}
+
+func (a *Admitter) blockAppendLocked(
+	id collection.ID,
+	limit limitUsage,
+	byteCount uint64,
+	isDelete bool,
+	now statemachine.Time,
+) (statemachine.Admission, error) {
+	if a.blockedCount >= maxBlockedWriters {
+		a.forgetBlockedWritersLocked()
+	}
+	writer := a.writers[id]
+	if !writer.isBlocked || now-writer.intervalStart >= MaxWaitTime {
+		writer.waitEndTime, writer.deleteWaitEndTime = 0, 0
+	}
+	if !writer.isBlocked {
+		writer.isBlocked = true
+		a.blockedCount++
+	}
+	waitEndTime := &writer.waitEndTime
+	if isDelete {
+		waitEndTime, writer.blockedDeleteBytes = &writer.deleteWaitEndTime, byteCount
+	}
+	*waitEndTime = cmp.Or(*waitEndTime, now+MaxWaitTime)
+	writer.exceedsBacklog = limit.name == "backlog_records" || limit.name == "backlog_bytes"
+	if now-writer.intervalStart >= statemachine.Time(WaitPollInterval) {
+		writer.intervalStart, writer.waiterCount, writer.waitingBytes = now, 0, 0
+	}
+	hasRoom := writer.waiterCount < maxWaiters && writer.waitingBytes < maxWaitingBytes
+	writer.waiterCount, writer.waitingBytes = writer.waiterCount+1, writer.waitingBytes+byteCount
+	a.writers[id] = writer
+	if hasRoom && now < *waitEndTime {
+		return statemachine.Admission{Delay: WaitPollInterval, Retry: true}, nil
+	}
+	a.metrics.refusedAppends.WithLabelValues(limit.name).Inc()
+	return statemachine.Admission{}, &errcode.Error{
+		Code:       errcode.Overloaded,
+		RetryAfter: refusalRetryAfter,
+		Message: fmt.Sprintf(
+			"Collection [%s] is waiting for compaction: this write would bring %s to %.10g, above the limit of %.10g",
+			id,
+			limit.name,
+			limit.used,
+			limit.size,
+		),
+	}
+}
+
+func (a *Admitter) forgetBlockedWritersLocked() {
+	for id, writer := range a.writers {
+		writer.isBlocked = false
+		a.storeWriterLocked(id, writer)
+	}
+	a.blockedCount = 0
+}
+
+func (a *Admitter) storeWriterLocked(id collection.ID, writer writerState) {
+	if writer.isBlocked || writer.inFlight.Bytes > 0 {
+		a.writers[id] = writer
+	} else {
+		delete(a.writers, id)
+	}
+}
+
+func (a *Admitter) releaseAppend(id collection.ID, tenant *registry.Tenant, size collection.LogSize) {
+	tenant.InFlightBytes.Add(-int64(size.Bytes))
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	writer := a.writers[id]
+	writer.inFlight = collection.LogSize{
+		Records: writer.inFlight.Records - size.Records,
+		Bytes:   writer.inFlight.Bytes - size.Bytes,
+	}
+	writer.hasConditionalAppend = false
+	a.storeWriterLocked(id, writer)
+}
+
+// ListBacklogBlocked returns the collections in which a recent write did not fit below the backlog limit.
+func (a *Admitter) ListBacklogBlocked(now statemachine.Time) (ids []collection.ID) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for id, writer := range a.writers {
+		if writer.isBlocked && writer.exceedsBacklog && now-writer.intervalStart < MaxWaitTime {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortFunc(ids, func(left, right collection.ID) int { return bytes.Compare(left[:], right[:]) })
+	return ids
+}
+
+// ResetLeaderTimes implements statemachine.LeaderTimeKeeper.
+func (a *Admitter) ResetLeaderTimes() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	clear(a.reservations)
+	for id, writer := range a.writers {
+		a.storeWriterLocked(id, writerState{inFlight: writer.inFlight, hasConditionalAppend: writer.hasConditionalAppend})
+	}
+	a.blockedCount = 0
+	for _, watched := range a.watchTable.watches {
+		watched.endTime, watched.resumeTime = 0, 0
+	}
+}

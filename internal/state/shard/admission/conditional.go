@@ -1,0 +1,215 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard/registry"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// A conditional append is applied only at the head offset that its sender expects, so the sender can compute a batch
+// from a read. The leader compares the offset while the collection has no append in flight, logs an ordinary append, and
+// admits no other until that is released. Replicas of any release therefore apply it alike.
+//
+// For progress, a sender reserves the collection: the leader then delays other appends until the conditional one
+// arrives. Losing a reservation costs only a retry. See journal/decisions/delete-by-filter.md.
+const (
+	// MaxReservation leaves a delayed write half of statemachine.RequestTimeout.
+	MaxReservation = statemachine.RequestTimeout / 2
+	// A reservation that has waited for paced appends starts a series: the waiting reservations follow it before any
+	// append, because each would otherwise wait for another pacing delay. The series lasts at most as long as that wait,
+	// and at most maxSeriesDuration.
+	maxSeriesDuration = statemachine.Time(time.Second)
+)
+
+func (a *Admitter) admitConditionalAppend(
+	command *statemachine.Command,
+	log statemachine.LogStatus,
+) (statemachine.Admission, error) {
+	const conditionBytes = 20
+	reader := wire.NewReader(command.Body)
+	ordinary := statemachine.Command{
+		Kind: shardproto.CommandAppend,
+		Body: reader.ReadFixed(max(0, len(command.Body)-conditionBytes)),
+		Time: command.Time,
+	}
+	if command.Kind == shardproto.CommandAppendConditionalChunk {
+		ordinary.Kind = shardproto.CommandAppendChunk
+	}
+	filterIndex := max(0, len(ordinary.Body)-int(reader.ReadUint32()))
+	condition := shardproto.AppendCondition{
+		Token:      reader.ReadUint64(),
+		HeadOffset: collection.Offset(reader.ReadUint64()),
+		Filter:     ordinary.Body[filterIndex:],
+	}
+	ordinary.Body = ordinary.Body[:filterIndex]
+	admission, err := a.admitAppend(&ordinary, &condition, log)
+	if err == nil && !admission.Retry {
+		*command = ordinary
+	}
+	return admission, err
+}
+
+func (a *Admitter) admitPreparation(
+	command *statemachine.Command,
+	log statemachine.LogStatus,
+) (statemachine.Admission, error) {
+	var request shardproto.PrepareRequest
+	if err := shardproto.DecodeRequest(command.Body, &request); err != nil {
+		return statemachine.Admission{}, err
+	}
+	c, err := a.registry.ResolvePrepareRequest(&request)
+	if err != nil {
+		return statemachine.Admission{}, err
+	}
+	if admission, err := a.checkLocks(c, command.Time); admission.Retry || err != nil {
+		return admission, err
+	}
+	if admission := log.AdmitTenantWrite(
+		request.Reference.Tenant,
+		len(command.Body),
+		statemachine.MaxDeleteDiskUsage,
+	); admission.Retry {
+		return admission, nil
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if request.Reservation <= 0 {
+		a.watchTable.startWatch(c, command.Time)
+		return statemachine.Admission{}, nil
+	}
+	return a.reservations.reserveCollection(&request, a.writers[c.ID].pacingEndTime, command.Time), nil
+}
+
+type reservation struct {
+	token              uint64
+	startTime, endTime statemachine.Time
+	// resumeTime is when every append that the reservation delayed has asked again. The next reservation waits
+	// for it, unless it continues a series, so that reservations cannot starve the appends.
+	resumeTime statemachine.Time
+	// handoverTime is when the waiting reservations have asked again, and at most seriesEndTime. They precede appends until then.
+	handoverTime, seriesEndTime statemachine.Time
+}
+
+func (r *reservation) delaysAppends(now statemachine.Time) bool {
+	return now < max(r.endTime, r.handoverTime)
+}
+
+// getRetryAdmission polls less often as the reservation ages.
+func (r *reservation) getRetryAdmission(now statemachine.Time) statemachine.Admission {
+	return statemachine.Admission{
+		Delay: min(max(time.Duration(now-r.startTime)/8, time.Millisecond), WaitPollInterval),
+		Retry: true,
+	}
+}
+
+// reservationTable is guarded by admissionState.mutex.
+type reservationTable map[collection.ID]reservation
+
+// reserveCollection delays the request until pacingEndTime, so that it follows the appends that were already admitted.
+func (t reservationTable) reserveCollection(
+	request *shardproto.PrepareRequest,
+	pacingEndTime, now statemachine.Time,
+) statemachine.Admission {
+	id := request.Reference.ID
+	current := t[id]
+	if now < current.endTime && current.token != request.Token {
+		admission := current.getRetryAdmission(now)
+		// WaitPollInterval covers a late timer.
+		current.handoverTime = max(
+			current.handoverTime,
+			min(now+statemachine.Time(admission.Delay+WaitPollInterval), current.seriesEndTime),
+		)
+		t[id] = current
+		return admission
+	}
+	startTime := max(now, pacingEndTime)
+	if !current.delaysAppends(now) {
+		if now < current.resumeTime {
+			return current.getRetryAdmission(now)
+		}
+		current.seriesEndTime = startTime + min(startTime-now, maxSeriesDuration)
+	}
+	t.removeExpiredSample(now)
+	current.token, current.startTime, current.endTime = request.Token, now, startTime+statemachine.Time(
+		min(request.Reservation, MaxReservation),
+	)
+	t[id] = current
+	return statemachine.Admission{Delay: time.Duration(startTime - now)}
+}
+
+// removeExpiredSample visits more entries than one call of reserveCollection adds, which bounds the table.
+func (t reservationTable) removeExpiredSample(now statemachine.Time) {
+	remainingCount := 4
+	for id, sampled := range t {
+		if now >= sampled.resumeTime && !sampled.delaysAppends(now) {
+			delete(t, id)
+		}
+		if remainingCount--; remainingCount == 0 {
+			return
+		}
+	}
+}
+
+// checkCondition accepts a conditional append only if it will be applied at condition.HeadOffset.
+func (t reservationTable) checkCondition(
+	c *registry.Collection,
+	writer *writerState,
+	condition *shardproto.AppendCondition,
+	now statemachine.Time,
+) (statemachine.Admission, error) {
+	current, exists := t[c.ID]
+	isHolder, isIdle := exists && current.token == condition.Token, writer.inFlight.Bytes == 0
+	if c.Stored.HeadOffset != condition.HeadOffset ||
+		!isHolder && (!isIdle || now < max(current.endTime, current.resumeTime)) {
+		return statemachine.Admission{}, errcode.Errorf(errcode.Fenced,
+			"append: collection_id=%s has other writes after expected_head_offset=%d", c.ID, condition.HeadOffset)
+	}
+	if !isIdle {
+		return current.getRetryAdmission(now), nil
+	}
+	return statemachine.Admission{}, nil
+}
+
+// checkAppend delays an append during a reservation, or beside a conditional append with which it does not commute. condition may be nil.
+func (t reservationTable) checkAppend(
+	c *registry.Collection,
+	writer *writerState,
+	condition *shardproto.AppendCondition,
+	isCommuting bool,
+	now statemachine.Time,
+) (statemachine.Admission, error) {
+	if condition != nil {
+		return t.checkCondition(c, writer, condition, now)
+	}
+	current, exists := t[c.ID]
+	if !current.delaysAppends(now) && !writer.hasConditionalAppend && isCommuting {
+		return statemachine.Admission{}, nil
+	}
+	if !exists {
+		t.removeExpiredSample(now)
+		current.startTime = now
+	}
+	admission := current.getRetryAdmission(now)
+	current.resumeTime = max(current.resumeTime, now+statemachine.Time(admission.Delay+time.Millisecond))
+	t[c.ID] = current
+	return admission, nil
+}
+
+// recordAdmission ends the reservation of an admitted conditional append. A chunk before the last one extends it.
+func (t reservationTable) recordAdmission(
+	decoded *registry.Append,
+	condition *shardproto.AppendCondition,
+	now statemachine.Time,
+) {
+	if current, exists := t[decoded.Target.ID]; exists && current.token == condition.Token {
+		if current.endTime = now; !decoded.IsFinal() {
+			current.endTime += statemachine.Time(shardproto.MinReservation)
+		}
+		t[decoded.Target.ID] = current
+	}
+}

@@ -1,0 +1,69 @@
+// Package checkpoint defines the key types and the common encoding of the collections service's checkpoint.
+package checkpoint
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+)
+
+const FormatVersion = 1
+
+// A key is a type byte and an identifier, with big-endian integers. A type sorts after the types that it
+// refers to. A value is the format version and then CBOR, except that a collection's value continues:
+//
+//	16 bytes  database ID
+//	uint8     space, partition bits
+//	uvarint   dimension, with the fingerprint of the last compacted batch in the upper 32 bits, which 49a45f1 ignores
+//	uvarint   manifest version, compacted offset, time of the last flush
+//	bytes     manifest entries, length-prefixed
+//	          per batch of the tail, as uvarints: Raft index and time (each minus that of the previous
+//	          batch), position, length, offset count
+const (
+	KeyHeader              = iota + 1 // Header
+	KeyTenant                         // name: records written
+	KeyDatabaseTombstone              // database ID: empty
+	KeyDatabase                       // database ID: databaseRecord
+	KeyCollectionTombstone            // collection ID: IntentPosition
+	KeyObject                         // epoch, sequence: objectRecord
+	KeyCollection                     // collection ID
+	KeyJob                            // epoch: Job
+	KeyDeletion                       // sequence number: deletionEntry
+	KeyCatalog                        // shard: the sequence below which that catalog has executed every intent
+	KeyHolds                          // holdRecords
+	KeyLocks                          // deletelock.Table
+	KeyUploads                        // uploads
+
+)
+
+type Header struct {
+	NextEpoch             collection.FencingEpoch
+	FirstDeletionSequence uint64
+	RecentCommits         []CommitRecord
+	FeedPosition          shardproto.FeedPosition
+}
+
+func MakeKey(keyType byte, identifier []byte) []byte { return append([]byte{keyType}, identifier...) }
+
+func MakeNumberKey(keyType byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{keyType}, number)
+}
+
+func EncodeRecord(stored any) []byte {
+	return append([]byte{FormatVersion}, wire.Marshal(stored)...)
+}
+
+var ErrInconsistentKey = errors.New("malformed, or inconsistent with earlier keys")
+
+// IsHoldKey reports whether a checkpoint key stores the holds, which are not part of a backup.
+func IsHoldKey(key []byte) bool { return bytes.Equal(key, []byte{KeyHolds}) }
+
+type CommitRecord struct {
+	_                            struct{} `cbor:",toarray"`
+	Epoch                        collection.FencingEpoch
+	AcceptedCount, RejectedCount int
+}

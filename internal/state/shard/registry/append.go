@@ -1,0 +1,131 @@
+package registry
+
+import (
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+func (r *Registry) ResolvePrepareRequest(request *shardproto.PrepareRequest) (*Collection, error) {
+	reference := &request.Reference
+	return r.ResolveReference(
+		&shardproto.EncodedReference{
+			ID:       reference.ID,
+			Tenant:   []byte(reference.Tenant),
+			Database: []byte(reference.Database),
+		},
+	)
+}
+
+func (r *Registry) prepareAppend(request shardproto.PrepareRequest, _ statemachine.Time) (collection.Offset, error) {
+	c, err := r.ResolvePrepareRequest(&request)
+	if err != nil {
+		return 0, err
+	}
+	return c.Stored.HeadOffset, nil
+}
+
+// AppendBatch adds a batch with at least one offset to the tail of c, and counts it for the tenant.
+func (r *Registry) AppendBatch(
+	c *Collection, batch *record.Batch, location statemachine.PayloadLocation, now statemachine.Time,
+) {
+	if c.Stored.Dimension == 0 {
+		c.Stored.Dimension = uint32(batch.Dimension)
+	}
+	tenant, offsetCount := c.GetDatabase().Tenant, batch.GetOffsetCount()
+	r.addBatch(c, location, offsetCount, now)
+	tenant.usage.RecordsWritten += uint64(offsetCount)
+	r.markTenant(tenant)
+	r.MarkCollection(c)
+}
+
+// Append is one record batch followed by a reference. The batch comes first, so that the client
+// adds the reference without moving it.
+type Append struct {
+	Target      *Collection
+	Batch       record.Batch
+	BatchLength int
+	IsChecked   bool
+	// Chunk is nil unless the command is part of an upload. batch then has no filter and no records.
+	Chunk *shardproto.ChunkHeader
+}
+
+// decodeWholeBatch returns an Append without its target.
+func decodeWholeBatch(command *statemachine.Command) (Append, shardproto.EncodedReference, error) {
+	batch, trailer, err := record.ReadBatch(command.Body)
+	if err != nil {
+		return Append{}, shardproto.EncodedReference{}, errcode.Errorf(errcode.InvalidArgument, "append: %v", err)
+	}
+	reader := wire.NewReader(trailer)
+	reference := shardproto.ReadReference(&reader)
+	if reader.Err() != nil || reader.Len() > 0 {
+		return Append{}, reference, errcode.Errorf(
+			errcode.InvalidArgument,
+			"append: the %d bytes after the batch are not a reference",
+			len(trailer),
+		)
+	}
+	return Append{
+		Batch:       batch,
+		BatchLength: len(command.Body) - len(trailer),
+		IsChecked:   command.Kind == shardproto.CommandAppendChecked,
+	}, reference, nil
+}
+
+func (r *Registry) DecodeAppend(command *statemachine.Command) (decoded Append, err error) {
+	var reference shardproto.EncodedReference
+	if command.Kind == shardproto.CommandAppendChunk {
+		decoded, reference, err = decodeChunk(command.Body)
+	} else {
+		decoded, reference, err = decodeWholeBatch(command)
+	}
+	if err != nil {
+		return Append{}, err
+	}
+	batch := &decoded.Batch
+	c, err := r.ResolveReference(&reference)
+	if err != nil {
+		return Append{}, err
+	}
+	if c.Stored.Dimension != 0 && batch.Dimension != 0 && batch.Dimension != int(c.Stored.Dimension) {
+		return Append{}, errcode.Errorf(
+			errcode.InvalidArgument,
+			"Collection expecting embedding with dimension of %d, got %d (dimension mismatch)",
+			c.Stored.Dimension,
+			batch.Dimension,
+		)
+	}
+	decoded.Target = c
+	return decoded, nil
+}
+
+// decodeChunk returns an Append without its target.
+func decodeChunk(body []byte) (Append, shardproto.EncodedReference, error) {
+	reader := wire.NewReader(body)
+	reference := shardproto.ReadReference(&reader)
+	decoded := Append{Chunk: &shardproto.ChunkHeader{UploadID: reader.ReadUint64()}, IsChecked: reader.ReadBool()}
+	decoded.Batch = record.Batch{
+		Operation:   record.Operation(reader.ReadUint8()),
+		RecordCount: int(reader.ReadUint32()),
+		Dimension:   int(reader.ReadUint32()),
+	}
+	decoded.BatchLength, decoded.Chunk.Position = int(reader.ReadUint32()), int(reader.ReadUint32())
+	decoded.Chunk.Length = reader.Len()
+	if reader.Err() != nil || reader.Len() == 0 || decoded.Chunk.Position+reader.Len() > decoded.BatchLength ||
+		decoded.Batch.GetOffsetCount() == 0 {
+		return Append{}, reference, errcode.Errorf(
+			errcode.InvalidArgument,
+			"append: malformed chunk command of %d bytes",
+			len(body),
+		)
+	}
+	return decoded, reference, nil
+}
+
+// IsFinal reports whether the command appends its batch.
+func (a *Append) IsFinal() bool {
+	return a.Chunk == nil || a.Chunk.Position+a.Chunk.Length == a.BatchLength
+}

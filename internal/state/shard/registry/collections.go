@@ -1,0 +1,204 @@
+package registry
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/google/btree"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/slab"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+const BtreeDegree = 32
+
+type Tenant struct {
+	Name     string
+	usage    shardproto.Usage
+	LogBytes uint64
+	isDirty  bool
+	// InFlightBytes belongs to admission.
+	InFlightBytes atomic.Int64
+}
+
+type Database struct {
+	ID     collection.DatabaseID
+	name   string
+	Tenant *Tenant
+	// firstSlot heads the list of the database's collections, whose order differs between replicas.
+	firstSlot Slot
+	isDeleted bool
+	// index is the position in collectionTable.databases.
+	index uint32
+}
+
+// Slot is the index of a collection in its collectionTable. Zero is no collection.
+type Slot uint32
+
+// Collection is all that an idle collection costs, beside its encoded manifest entries. While idle it
+// points to nothing but the table, so that the garbage collector takes no cache miss for it.
+type Collection struct {
+	table    *collectionTable // nil in a free slot
+	Activity *Activity        // nil while idle
+
+	ID       collection.ID
+	Stored   StoredState
+	Derived  DerivedState
+	Schedule ScheduleState
+
+	Slot, previousSlot, nextSlot Slot
+	isDirty                      bool
+}
+
+// StoredState is the part of a collection that its checkpoint key determines. It is equal on all replicas, and a
+// change requires MarkCollection.
+type StoredState struct {
+	Entries                  slab.Handle
+	HeadOffset               collection.Offset
+	CompactedOffset          collection.Offset
+	Version                  collection.ManifestVersion
+	LastFlushTime            statemachine.Time
+	databaseIndex, Dimension uint32
+	Space                    collection.Space
+	PartitionBits            uint8
+}
+
+// DerivedState caches functions of the manifest entries and of the log.
+type DerivedState struct {
+	SegmentBytes uint64
+	DeltaSize    collection.LogSize
+	// trimmedFingerprint is that of the batch before the known ones, or 0 if a restore or 49a45f1 compacted it.
+	trimmedFingerprint   uint32
+	HasOversizedMetadata bool
+}
+
+// ScheduleState decides only when the planner proposes a job. It is not stored and differs between replicas, so no
+// result of Apply may depend on it.
+type ScheduleState struct {
+	QueueKeys [queueKeyCount]uint64
+	RetryTime statemachine.Time
+	// IndexedUntil is the time up to which Config.CompactionRate has been spent.
+	IndexedUntil                          statemachine.Time
+	FailureCount                          uint8
+	IsIndexingRequested, IsPurgeRequested bool
+}
+
+// queueKeyCount is the number of the planner's queues.
+const queueKeyCount = 6
+
+// IsVisible is false from the deletion of the collection or of its database. It reads the database, which costs three
+// cache misses, only while one is being deleted.
+func (c *Collection) IsVisible() bool {
+	return c.table != nil && (len(c.table.drainingDatabases) == 0 || !c.GetDatabase().isDeleted)
+}
+
+func (c *Collection) GetDatabase() *Database {
+	return c.table.databases[c.Stored.databaseIndex]
+}
+
+// GetSpec returns the immutable part of c, without Position.
+func (c *Collection) GetSpec() shardproto.CollectionSpec {
+	database := c.GetDatabase()
+	reference := collection.Reference{Tenant: database.Tenant.Name, Database: database.name, ID: c.ID}
+	return shardproto.CollectionSpec{Reference: reference, DatabaseID: database.ID, Space: c.Stored.Space}
+}
+
+// GetEncodedEntries returns bytes that are valid until the next change of the machine.
+func (c *Collection) GetEncodedEntries() []byte {
+	return c.table.entries.GetBytes(c.Stored.Entries)
+}
+
+func (c *Collection) setEncodedEntries(encoded []byte) {
+	c.table.entries.RemoveBytes(c.Stored.Entries)
+	c.Stored.Entries = c.table.entries.AddBytes(encoded)
+}
+
+func (c *Collection) GetBacklog() collection.LogSize {
+	return c.GetTailSize(c.Stored.CompactedOffset).AddSize(c.Derived.DeltaSize)
+}
+
+const slotsPerChunk = 256
+
+// collectionTable stores collections in chunks, so that the garbage collector marks one object per
+// slotsPerChunk collections, and both indexes are free of pointers.
+type collectionTable struct {
+	// chunks holds slices, because the nil check of an array pointer would miss the cache at the start of the chunk.
+	chunks              [][]Collection
+	slotCount           Slot
+	freeSlots           []Slot
+	byID                map[collection.ID]Slot
+	active              activeIndex
+	ordered             *btree.BTreeG[collection.ID]
+	entries             slab.Store
+	databases           []*Database
+	freeDatabaseIndexes []uint32
+	// drainingDatabases are deleted, and still have collections to remove.
+	drainingDatabases map[collection.DatabaseID]*Database
+}
+
+func (t *collectionTable) initialize() {
+	t.slotCount = 1
+	t.drainingDatabases = map[collection.DatabaseID]*Database{}
+	t.byID = map[collection.ID]Slot{}
+	t.ordered = btree.NewG(
+		BtreeDegree,
+		func(left, right collection.ID) bool { return bytes.Compare(left[:], right[:]) < 0 },
+	)
+}
+
+func (t *collectionTable) getSlot(index Slot) *Collection {
+	return &t.chunks[index/slotsPerChunk][index%slotsPerChunk]
+}
+
+// FindCollection returns nil for an unknown ID.
+func (t *collectionTable) findCollection(id collection.ID) *Collection {
+	if c := t.active.byID[id]; c != nil {
+		return c
+	}
+	if index, exists := t.byID[id]; exists {
+		return t.getSlot(index)
+	}
+	return nil
+}
+
+func (t *collectionTable) insertCollection(id collection.ID, database *Database) *Collection {
+	index := t.slotCount
+	if last := len(t.freeSlots) - 1; last >= 0 {
+		index, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
+	} else {
+		if int(index/slotsPerChunk) == len(t.chunks) {
+			t.chunks = append(t.chunks, make([]Collection, slotsPerChunk))
+		}
+		t.slotCount++
+	}
+	c := t.getSlot(index)
+	*c = Collection{ID: id, Slot: index, table: t, nextSlot: database.firstSlot}
+	c.Stored.databaseIndex, c.Stored.Version = database.index, 1
+	if c.nextSlot != 0 {
+		t.getSlot(c.nextSlot).previousSlot = index
+	}
+	database.firstSlot = index
+	database.Tenant.usage.CollectionCount++
+	t.byID[id] = index
+	t.ordered.ReplaceOrInsert(id)
+	return c
+}
+
+func (t *collectionTable) removeCollection(c *Collection) {
+	if c.previousSlot != 0 {
+		t.getSlot(c.previousSlot).nextSlot = c.nextSlot
+	} else {
+		c.GetDatabase().firstSlot = c.nextSlot
+	}
+	if c.nextSlot != 0 {
+		t.getSlot(c.nextSlot).previousSlot = c.previousSlot
+	}
+	c.GetDatabase().Tenant.usage.CollectionCount--
+	delete(t.byID, c.ID)
+	t.active.removeCollection(c.ID)
+	t.ordered.Delete(c.ID)
+	t.freeSlots = append(t.freeSlots, c.Slot)
+	*c = Collection{}
+}

@@ -1,0 +1,296 @@
+// Package registry holds a shard's tenants, databases and collections, with their tails, manifests and tombstones.
+package registry
+
+import (
+	"iter"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/slab"
+	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// Registry holds a shard's tenants, databases and collections, and what has been deleted. It knows no job and no blob.
+type Registry struct {
+	collections collectionTable
+	tenants     map[string]*Tenant
+	databases   map[collection.DatabaseID]*Database
+	tombstones  tombstoneTable
+	// The tombstones of databases never expire, because a create may be delayed for any time.
+	deletedDatabases map[collection.DatabaseID]struct{}
+	// Locks holds the collections, databases and tenants whose deletion may be committed.
+	Locks deletelock.Table
+	// LogBytes is the size of all tails.
+	logBytes uint64
+	history  compactedHistory
+	changes  changeSet
+	// With many shards, nearly every collection has its own Tenant and Database.
+	tenantBlocks               slab.Blocks[Tenant]
+	databaseBlocks             slab.Blocks[Database]
+	tenantNames, databaseNames slab.StringBlocks
+}
+
+// New returns an empty registry.
+func New() *Registry {
+	r := &Registry{
+		tenants: map[string]*Tenant{}, databases: map[collection.DatabaseID]*Database{},
+		tombstones: newTombstoneTable(), deletedDatabases: map[collection.DatabaseID]struct{}{},
+	}
+	r.collections.initialize()
+	return r
+}
+
+func (r *Registry) newDatabase(id collection.DatabaseID, tenantName, name string) *Database {
+	database := r.databaseBlocks.AllocateValue()
+	*database = Database{ID: id, name: r.databaseNames.CopyString(name), Tenant: r.ensureTenant(tenantName)}
+	return database
+}
+
+func (r *Registry) insertDatabase(database *Database) {
+	t := &r.collections
+	if last := len(t.freeDatabaseIndexes) - 1; last >= 0 {
+		database.index, t.freeDatabaseIndexes = t.freeDatabaseIndexes[last], t.freeDatabaseIndexes[:last]
+	} else {
+		database.index, t.databases = uint32(len(t.databases)), append(t.databases, nil)
+	}
+	t.databases[database.index], r.databases[database.ID] = database, database
+}
+
+func (r *Registry) removeDatabase(database *Database) {
+	t := &r.collections
+	t.databases[database.index], t.freeDatabaseIndexes = nil, append(t.freeDatabaseIndexes, database.index)
+	delete(r.databases, database.ID)
+}
+
+// FindCollection also returns a hidden collection. It returns nil for an unknown ID.
+func (r *Registry) FindCollection(id collection.ID) *Collection {
+	return r.collections.findCollection(id)
+}
+
+// GetSlot returns the collection at index, which is not visible if the slot is free.
+func (r *Registry) GetSlot(index Slot) *Collection { return r.collections.getSlot(index) }
+
+// GetCollectionCount includes the hidden collections.
+func (r *Registry) GetCollectionCount() int { return len(r.collections.byID) }
+
+// GetLogBytes returns the size of all tails.
+func (r *Registry) GetLogBytes() uint64 { return r.logBytes }
+
+// ListCollections returns every collection in ID order, also the hidden ones.
+func (r *Registry) ListCollections() []*Collection {
+	listed := make([]*Collection, 0, r.collections.ordered.Len())
+	r.collections.ordered.Ascend(func(id collection.ID) bool {
+		listed = append(listed, r.FindCollection(id))
+		return true
+	})
+	return listed
+}
+
+// ListHiddenCollections returns at most maxCount collections of deleted databases.
+func (r *Registry) ListHiddenCollections(maxCount int) (ids []collection.ID) {
+	for _, database := range r.collections.drainingDatabases {
+		for c := range r.iterateDatabase(database) {
+			if len(ids) == maxCount {
+				return ids
+			}
+			ids = append(ids, c.ID)
+		}
+	}
+	return ids
+}
+
+func (r *Registry) iterateDatabase(database *Database) iter.Seq[*Collection] {
+	return func(yield func(*Collection) bool) {
+		for index := database.firstSlot; index != 0 && yield(r.GetSlot(index)); {
+			index = r.GetSlot(index).nextSlot
+		}
+	}
+}
+
+// IterateTenant yields the collections of a tenant, also the hidden ones, in an unspecified order.
+func (r *Registry) IterateTenant(tenantName string) iter.Seq[*Collection] {
+	return func(yield func(*Collection) bool) {
+		tenant := r.tenants[tenantName]
+		if tenant == nil {
+			return
+		}
+		for _, database := range r.databases {
+			if database.Tenant != tenant {
+				continue
+			}
+			for c := range r.iterateDatabase(database) {
+				if !yield(c) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// IsCollectionDeleted reports whether a tombstone would refuse the creation of spec.
+func (r *Registry) IsCollectionDeleted(spec *shardproto.CollectionSpec) bool {
+	return r.FindCollection(spec.Reference.ID) == nil && r.tombstones.isDeleted(spec)
+}
+
+// IsDatabaseDeleted reports whether the shard has a tombstone for id.
+func (r *Registry) IsDatabaseDeleted(id collection.DatabaseID) bool {
+	_, isDeleted := r.deletedDatabases[id]
+	return isDeleted
+}
+
+// RemoveCollection frees the slot of c. The caller has removed its manifest entries and its queue keys.
+func (r *Registry) RemoveCollection(c *Collection) {
+	database := c.GetDatabase()
+	r.changes.removedCollections = append(r.changes.removedCollections, c.ID)
+	r.addLogBytes(c, -int64(c.GetTailSize(c.Stored.CompactedOffset).Bytes))
+	r.collections.removeCollection(c)
+	r.releaseDatabase(database)
+}
+
+// FindVisible returns nil for an unknown ID and for a hidden collection, whose database is deleted.
+func (r *Registry) FindVisible(id collection.ID) *Collection {
+	if c := r.collections.findCollection(id); c != nil && c.IsVisible() {
+		return c
+	}
+	return nil
+}
+
+func (r *Registry) ResolveReference(reference *shardproto.EncodedReference) (*Collection, error) {
+	c := r.FindVisible(reference.ID)
+	if c == nil || c.GetDatabase().name != string(reference.Database) ||
+		c.GetDatabase().Tenant.Name != string(reference.Tenant) {
+		return nil, shardproto.NewNotFoundError(reference.ID)
+	}
+	return c, nil
+}
+
+func (r *Registry) ensureTenant(name string) *Tenant {
+	tenant := r.tenants[name]
+	if tenant == nil {
+		tenant = r.tenantBlocks.AllocateValue()
+		tenant.Name = r.tenantNames.CopyString(name)
+		r.tenants[tenant.Name] = tenant
+	}
+	return tenant
+}
+
+func (r *Registry) CreateCollection(spec shardproto.CollectionSpec, _ statemachine.Time) (shardproto.Empty, error) {
+	reference := spec.Reference
+	if r.IsCollectionDeleted(&spec) {
+		return shardproto.Empty{}, shardproto.NewNotFoundError(reference.ID)
+	}
+	if r.IsDatabaseDeleted(spec.DatabaseID) {
+		return shardproto.Empty{}, errcode.Errorf(errcode.NotFound, "Database [%s] does not exist", reference.Database)
+	}
+	database := r.databases[spec.DatabaseID]
+	if database != nil && (database.name != reference.Database || database.Tenant.Name != reference.Tenant) {
+		return shardproto.Empty{}, errcode.Errorf(
+			errcode.InvalidArgument,
+			"create collection: database_id=%s is not database=%q of tenant=%q",
+			spec.DatabaseID,
+			reference.Database,
+			reference.Tenant,
+		)
+	}
+	if c := r.collections.findCollection(reference.ID); c != nil {
+		if c.GetDatabase() != database {
+			return shardproto.Empty{}, errcode.Errorf(errcode.AlreadyExists, "Collection [%s] already exists", reference.ID)
+		}
+		return shardproto.Empty{}, nil
+	}
+	if database == nil {
+		database = r.newDatabase(spec.DatabaseID, reference.Tenant, reference.Database)
+		r.insertDatabase(database)
+		r.changes.databases = append(r.changes.databases, database.ID)
+	}
+	c := r.collections.insertCollection(reference.ID, database)
+	c.Stored.Space = spec.Space
+	r.MarkCollection(c)
+	return shardproto.Empty{}, nil
+}
+
+// deleteDatabase hides the collections of a database in constant time. Maintenance removes them.
+func (r *Registry) deleteDatabase(id collection.DatabaseID, _ statemachine.Time) (shardproto.Empty, error) {
+	r.deletedDatabases[id] = struct{}{}
+	r.Locks.RemoveLock(deletelock.Target{ID: id})
+	r.changes.databases = append(r.changes.databases, id)
+	if database := r.databases[id]; database != nil {
+		database.isDeleted = true
+		r.collections.drainingDatabases[id] = database
+		r.releaseDatabase(database)
+	}
+	return shardproto.Empty{}, nil
+}
+
+func (r *Registry) releaseDatabase(database *Database) {
+	if database.isDeleted && database.firstSlot == 0 {
+		r.removeDatabase(database)
+		delete(r.collections.drainingDatabases, database.ID)
+		r.changes.databases = append(r.changes.databases, database.ID)
+	}
+}
+
+func (r *Registry) describeCollections(
+	references []collection.Reference,
+	_ *statemachine.Query,
+) ([]shardproto.Description, error) {
+	descriptions := make([]shardproto.Description, len(references))
+	for index, reference := range references {
+		c, err := r.ResolveReference(
+			&shardproto.EncodedReference{
+				ID:       reference.ID,
+				Tenant:   []byte(reference.Tenant),
+				Database: []byte(reference.Database),
+			},
+		)
+		if err == nil {
+			descriptions[index] = shardproto.Description{
+				Exists: true, Space: c.Stored.Space, Dimension: int(c.Stored.Dimension), Version: c.Stored.Version,
+				HeadOffset: c.Stored.HeadOffset, CompactedOffset: c.Stored.CompactedOffset, BacklogRecords: c.GetBacklog().Records,
+				StoredBytes:        c.Derived.SegmentBytes + c.GetTailSize(c.Stored.CompactedOffset).Bytes,
+				CanRequestIndexing: c.Derived.DeltaSize.Records > 0 && !c.Schedule.IsIndexingRequested,
+			}
+		}
+	}
+	return descriptions, nil
+}
+
+func (r *Registry) GetUsage(tenantName string, _ *statemachine.Query) (shardproto.Usage, error) {
+	if tenant := r.tenants[tenantName]; tenant != nil {
+		return tenant.usage, nil
+	}
+	return shardproto.Usage{}, nil
+}
+
+func (r *Registry) scanCollections(
+	request shardproto.PageRequest,
+	_ *statemachine.Query,
+) ([]shardproto.PageEntry, error) {
+	var page []shardproto.PageEntry
+	r.collections.ordered.AscendGreaterOrEqual(request.After, func(id collection.ID) bool {
+		if c := r.FindVisible(id); c != nil && id != request.After {
+			page = append(page, shardproto.PageEntry{
+				Spec:      c.GetSpec(),
+				Dimension: int(c.Stored.Dimension), HeadOffset: c.Stored.HeadOffset, Manifest: c.AppendManifest(nil),
+			})
+		}
+		return len(page) < min(request.Limit, shardproto.MaxPageLength)
+	})
+	return page, nil
+}
+
+// VisitIDsFrom calls visit for the collection IDs from firstID on, in order, until it returns false.
+func (r *Registry) VisitIDsFrom(firstID collection.ID, visit func(collection.ID) bool) {
+	r.collections.ordered.AscendGreaterOrEqual(firstID, visit)
+}
+
+func (r *Registry) getStoredBytes(tenantNames []string, query *statemachine.Query) ([]uint64, error) {
+	byteCounts := make([]uint64, len(tenantNames))
+	for index, tenantName := range tenantNames {
+		usage, _ := r.GetUsage(tenantName, query) // It cannot fail.
+		byteCounts[index] = usage.StoredBytes
+	}
+	return byteCounts, nil
+}

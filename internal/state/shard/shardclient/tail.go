@@ -1,0 +1,98 @@
+package shardclient
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+const smallReadRetryInterval = 2 * time.Second
+
+// readOversizedTail sends bulkBody after the log has refused smallBody as too large. It repeats smallBody meanwhile and
+// returns the first reply, because a flush can replace the batch with a manifest long before a slow transfer ends.
+func (c *Client) readOversizedTail(
+	ctx context.Context,
+	address statemachine.Address,
+	bulkBody, smallBody []byte,
+	isHint bool,
+) ([]byte, error) {
+	readSmall, readBulk := c.log.Read, c.log.ReadBulk
+	if isHint {
+		readSmall, readBulk = c.log.ReadHint, c.log.ReadBulkHint
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var smallReply []byte
+	var retries sync.WaitGroup
+	retries.Go(func() {
+		for smallReply == nil && clock.SleepFor(ctx, smallReadRetryInterval) {
+			if reply, err := readSmall(ctx, address, smallBody); err == nil {
+				smallReply = reply
+				cancel()
+			}
+		}
+	})
+	reply, err := readBulk(ctx, address, bulkBody)
+	cancel()
+	if retries.Wait(); err != nil && smallReply != nil {
+		return smallReply, nil
+	}
+	return reply, err
+}
+
+// ReadTail is the linearizable read barrier. The manifest and the batches of a reply never leave a gap.
+func (c *Client) ReadTail(ctx context.Context, request shardproto.TailRequest) (shardproto.Tail, error) {
+	body := shardproto.EncodeTailRequest(&request)
+	address := shardproto.GetAddress(c.SelectShard(request.Reference.ID), shardproto.ReadTail)
+	if request.IsHint && request.PrefersFollower {
+		if reply, isRead := c.readFollower(
+			ctx,
+			address,
+			body,
+			statemachine.FollowerOptions{Selector: int(request.Hashes.Prefix), IsBackground: request.IsBackground},
+		); isRead {
+			return shardproto.DecodeTail(reply)
+		}
+	}
+	isSizeLimited := !request.IsBulk || request.OnLargeReply != nil
+	if request.IsBulk && isSizeLimited {
+		limited := request
+		limited.IsBulk = false
+		body = shardproto.EncodeTailRequest(&limited)
+	}
+	var reply, refusedBody []byte
+	var err error
+	// The log may delete compacted batches while it reads them. The next attempt finds them missing, and resets.
+	for range 4 {
+		switch {
+		case refusedBody != nil:
+			reply, err = c.readOversizedTail(ctx, address, body, refusedBody, request.IsHint)
+		case request.IsHint && request.IsBulk:
+			reply, err = c.log.ReadBulkHint(ctx, address, body)
+		case request.IsHint:
+			reply, err = c.log.ReadHint(ctx, address, body)
+		case request.IsBulk:
+			reply, err = c.log.ReadBulk(ctx, address, body)
+		default:
+			reply, err = c.log.Read(ctx, address, body)
+		}
+		if code := errcode.GetCode(err); code == errcode.TooLarge && isSizeLimited && refusedBody == nil {
+			if request.IsBulk = true; request.OnLargeReply != nil {
+				if err := request.OnLargeReply(); err != nil {
+					return shardproto.Tail{}, err
+				}
+			}
+			refusedBody, body = body, shardproto.EncodeTailRequest(&request)
+		} else if code != errcode.Truncated {
+			break
+		}
+	}
+	if err != nil {
+		return shardproto.Tail{}, err
+	}
+	return shardproto.DecodeTail(reply)
+}

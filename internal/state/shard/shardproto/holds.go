@@ -1,0 +1,17 @@
+package shardproto
+
+import (
+	"time"
+)
+
+// HoldID identifies a hold. The caller never reuses one.
+type HoldID uint64
+
+// Holds describes the holds of one shard.
+type Holds struct {
+	IDs []HoldID
+	// Ages is the shard time since each hold was opened. A leader of an earlier release omits it.
+	Ages map[HoldID]time.Duration
+	// HeldBytes is the size of the blobs that only holds refer to.
+	HeldBytes uint64
+}

@@ -1,0 +1,37 @@
+package shardproto
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// Maintenance is the work that the leader does without a compactor.
+type Maintenance struct {
+	// ExpiredJobs are revoked.
+	ExpiredJobs []collection.FencingEpoch
+	// Removals are collections of deleted databases.
+	Removals []collection.ID
+	// FirstIndex is the oldest entry in the leader's log. Compacted history before it is freed.
+	FirstIndex statemachine.RaftIndex
+}
+
+type MaintenanceReply struct {
+	Maintenance Maintenance
+	IsDue       bool
+	Gauges      [GaugeCount]float64
+}
+
+const GaugeCount = 7
+
+// GaugeOptions is in the order of readGauges. Only a shard's leader exports them, so they can be summed.
+var GaugeOptions = [GaugeCount]prometheus.GaugeOpts{
+	{Name: "logvec_shard_collections", Help: "Collections in the shard."},
+	{Name: "logvec_shard_tail_bytes", Help: "Bytes of log records that are not yet in a segment."},
+	{Name: "logvec_shard_oldest_tail_seconds", Help: "Age of the oldest record that is not yet in a segment."},
+	{Name: "logvec_shard_merge_lag_seconds", Help: "Time for which the most overdue merge has waited."},
+	{Name: "logvec_shard_running_jobs", Help: "Compaction jobs that hold a fencing epoch."},
+	{Name: "logvec_shard_blobs", Help: "Committed packs and segment blobs that are not yet deleted."},
+	{Name: "logvec_shard_queued_deletions", Help: "Entries in the deletion queue."},
+}
