@@ -1,14 +1,12 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +17,7 @@ import (
 
 func newBenchCommand() *cobra.Command {
 	var options bench.Options
-	var cluster localcluster.Options
+	var cluster temporaryClusterFlags
 	var clusterDirectory, jsonPath string
 	var metricsURLs []string
 	command := &cobra.Command{
@@ -64,11 +62,9 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&clusterDirectory, "cluster-dir", "", "data directory of a running `logvec up`, instead of --endpoint, --admin-key and --metrics")
 	markAlternatives(flags, "cluster-dir", "endpoint", "metrics")
 	flags.StringVar(&jsonPath, "json", "-", "file for the JSON report; - is standard output, with the table on standard error")
-	flags.StringArrayVar(&cluster.LogArguments, "log-flag", []string{"--flush-age=20s", "--deletion-delay=20s"}, "flag for the temporary cluster's log nodes")
-	flags.StringArrayVar(&cluster.QueryArguments, "query-flag", nil, "flag for the temporary cluster's query nodes")
-	flags.IntVar(&cluster.QueryNodeCount, "query-nodes", 2, "query nodes of the temporary cluster")
-	addServerFlags(flags, &cluster)
-	flags.StringVar(&cluster.ObjectLatency, "object-latency", "s3", "latency of the temporary cluster's object store: s3, express or none")
+	cluster.addFlags(flags)
+	addScenarioFlags(flags, &options)
+	command.MarkFlagsMutuallyExclusive("scenario", "duration")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		options.Workload, options.Progress = append(arguments, bench.WorkloadAgents)[0], command.ErrOrStderr()
@@ -88,15 +84,23 @@ func newBenchCommand() *cobra.Command {
 		}
 		var report *bench.Report
 		switch {
+		case (len(options.Endpoints) > 0 || clusterDirectory != "") && cluster.serverCores+cluster.haproxyDirectory != "":
+			err = errors.New("--server-cores and --haproxy apply to a temporary cluster, not to --endpoint or --cluster-dir")
 		case len(options.Endpoints) > 0:
 			report, err = bench.Run(command.Context(), &options)
 		case clusterDirectory != "":
 			var description localcluster.Description
 			if description, err = localcluster.ReadRunningDescription(clusterDirectory); err == nil {
-				report, err = runBenchOnCluster(command.Context(), &options, description)
+				setBenchTarget(&options, description)
+				report, err = bench.Run(command.Context(), &options)
 			}
 		default:
-			report, err = runBenchOnTemporaryCluster(command.Context(), &options, cluster)
+			if options.Scenario != nil {
+				err = cluster.applyScenarioDefaults(flags)
+			}
+			if err == nil {
+				report, err = cluster.runBench(command.Context(), &options)
+			}
 		}
 		if err != nil {
 			return err
@@ -107,40 +111,13 @@ func newBenchCommand() *cobra.Command {
 	return command
 }
 
-func runBenchOnCluster(ctx context.Context, options *bench.Options, description localcluster.Description) (*bench.Report, error) {
+func setBenchTarget(options *bench.Options, description localcluster.Description) {
 	options.Endpoints, options.AdminKey = description.Endpoints, description.AdminKey
 	for _, node := range description.Nodes {
 		if command := node.Command[1]; !slices.Contains(options.MetricsURLs[command], node.MetricsURL) {
 			options.MetricsURLs[command] = append(options.MetricsURLs[command], node.MetricsURL)
 		}
 	}
-	return bench.Run(ctx, options)
-}
-
-func runBenchOnTemporaryCluster(ctx context.Context, options *bench.Options, clusterOptions localcluster.Options) (report *bench.Report, err error) {
-	if clusterOptions.DataDirectory, err = os.MkdirTemp("", "logvec-bench-"); err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(clusterOptions.DataDirectory)) }()
-	cluster, err := localcluster.Start(ctx, clusterOptions)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, cluster.Close()) }()
-	options.ClearCaches = func() error { return clearQueryCaches(ctx, cluster) }
-	return runBenchOnCluster(ctx, options, cluster.GetDescription())
-}
-
-// clearQueryCaches makes the supervisor restart every query node with an empty data directory.
-func clearQueryCaches(ctx context.Context, cluster *localcluster.Cluster) error {
-	for _, node := range cluster.GetDescription().Nodes {
-		if node.Role == localcluster.RoleQuery {
-			if err := errors.Join(syscall.Kill(node.PID, syscall.SIGSTOP), os.RemoveAll(node.DataDirectory), syscall.Kill(node.PID, syscall.SIGKILL)); err != nil {
-				return fmt.Errorf("clear the cache of %s: %w", node.Name, err)
-			}
-		}
-	}
-	return cluster.WaitUntilReady(ctx)
 }
 
 func writeBenchReport(command *cobra.Command, report *bench.Report, jsonPath string) error {

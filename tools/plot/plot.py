@@ -2,6 +2,7 @@
 """Draws the JSON reports of `logvec bench` as SVG on standard output, with the standard library only.
 
 plot.py timeline REPORT.json [--series query,bulk_query] [--gauges NAME,...] > timeline.svg
+plot.py scenario REPORT.json [--series query,write,answered] > scenario.svg
 plot.py load REPORT.json... [--series query,write] > load.svg
 """
 
@@ -104,8 +105,15 @@ def draw_panel(
         legend_x += 7 * len(name) + 20
 
 
-def draw_figure(panels: list[tuple[str, Lines, bool]], x_label: str) -> Iterator[str]:
-    """`panels` holds (title, lines, is_latency). Lines and panels without points are omitted."""
+def draw_figure(
+    panels: list[tuple[str, Lines, bool]],
+    x_label: str,
+    events: Sequence[tuple[float, str]] = (),
+) -> Iterator[str]:
+    """`panels` holds (title, lines, is_latency). Lines and panels without points are omitted.
+
+    `events` holds (x, label) of vertical lines.
+    """
     panels = [
         (title, {name: line for name, line in lines.items() if line}, flag)
         for title, lines, flag in panels
@@ -125,6 +133,13 @@ def draw_figure(panels: list[tuple[str, Lines, bool]], x_label: str) -> Iterator
         yield f'<g transform="translate(0 {index * PANEL_HEIGHT})">'
         yield from draw_panel(title, lines, x_ticks, is_latency)
         yield "</g>"
+    for index, (event_x, label) in enumerate(events):
+        x = LEFT + (WIDTH - LEFT - RIGHT) * event_x / x_ticks[-1]
+        yield format_line(
+            [(x, TOP), (x, height - 16 - BOTTOM)],
+            'stroke="#888" stroke-dasharray="1 3"',
+        )
+        yield format_text(x + 3, TOP + 12 * (1 + index % 3), label, color="#555")
     yield format_text(WIDTH / 2, height - 6, x_label, "middle")
     yield "</svg>"
 
@@ -161,6 +176,36 @@ def draw_timeline(
     return draw_figure(panels, "seconds")
 
 
+def draw_scenario(report: Report, series_names: list[str]) -> Iterator[str]:
+    latencies: Lines = {name: [] for name in series_names}
+    rates: Lines = {name: [] for name in ("offered", "goodput", "refused", "failed")}
+    cores: Lines = {}
+    leaders: Lines = {}
+    for interval in report["intervals"]:
+        x = (interval["start_second"] + interval["end_second"]) / 2
+        for name in latencies.keys() & interval["latency"].keys():
+            latencies[name].append((x, interval["latency"][name]["p99_ms"]))
+        for name, line in rates.items():
+            line.append((x, interval[f"{name}_per_second"]))
+        for node, values in interval.get("nodes", {}).items():
+            cores.setdefault(node, []).append(
+                (x, values.get("process_cpu_seconds_total", 0))
+            )
+            leaders.setdefault(node, []).append(
+                (x, values.get("logvec_raft_leaders", 0))
+            )
+    panels = [
+        ("p99 latency, ms", latencies, True),
+        ("Requests per second", rates, False),
+        ("Cores in use", cores, False),
+        ("Shard leaders", leaders, False),
+    ]
+    events = [
+        (phase["start_second"], phase["name"]) for phase in report.get("phases", [])[1:]
+    ]
+    return draw_figure(panels, "seconds", events)
+
+
 def draw_load(reports: list[Report], series_names: list[str]) -> Iterator[str]:
     def collect_line(name: str, percentile: str) -> list[Point]:
         return sorted(
@@ -187,7 +232,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("kind", choices=["timeline", "load"])
+    parser.add_argument("kind", choices=["timeline", "scenario", "load"])
     parser.add_argument("reports", nargs="+", type=Path)
     parser.add_argument(
         "--series",
@@ -205,6 +250,8 @@ def main() -> None:
             *draw_timeline(reports[0], series_names, arguments.gauges.split(",")),
             sep="\n",
         )
+    elif arguments.kind == "scenario":
+        print(*draw_scenario(reports[0], series_names), sep="\n")
     else:
         print(*draw_load(reports, series_names), sep="\n")
 

@@ -3,12 +3,9 @@ package routetable
 import (
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -17,6 +14,8 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+
+	"github.com/nerola/logvec/internal/tools/haproxy"
 )
 
 const (
@@ -69,35 +68,14 @@ func (c *mockCluster) startHAProxy(t *testing.T) (url string) {
 	if _, err := exec.LookPath("haproxy"); err != nil {
 		t.Skip("haproxy is not in PATH")
 	}
-	directory := t.TempDir()
-	requireNoError(t, os.CopyFS(directory, os.DirFS("../../../deploy/haproxy")))
-	configuration, err := os.ReadFile(filepath.Join(directory, "haproxy.cfg"))
-	requireNoError(t, err)
-	edited, _, hasServers := strings.Cut(string(configuration), "    server server-a")
-	if !hasServers {
-		t.Fatal("haproxy.cfg does not end with the example's servers")
-	}
+	options := haproxy.Options{ConfigurationDirectory: "../../../deploy/haproxy", AdminKey: testAdminKey, Output: t.Output()}
 	for index, server := range c.servers {
-		edited += fmt.Sprintln("    server", c.names[index], server.Listener.Addr())
+		options.Servers = append(options.Servers, haproxy.Server{Name: c.names[index], Address: server.Listener.Addr().String()})
 	}
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "haproxy.cfg"), []byte(edited), 0o600))
-	var listeners [2]net.Listener
-	for index := range listeners {
-		listeners[index], err = net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
-	}
-	for _, listener := range listeners {
-		requireNoError(t, listener.Close())
-	}
-	command := exec.CommandContext(t.Context(), "haproxy", "-f", "haproxy.cfg", "-n", "100")
-	command.Dir, command.Stderr = directory, t.Output()
-	command.Env = []string{
-		"LOGVEC_ADMIN_KEY=" + testAdminKey,
-		fmt.Sprint("LOGVEC_PROXY_LISTEN=", listeners[0].Addr()), fmt.Sprint("LOGVEC_PROXY_ROUTES_LISTEN=", listeners[1].Addr()),
-	}
-	requireNoError(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() })
-	return fmt.Sprint("http://", listeners[0].Addr())
+	proxy, err := haproxy.Start(t.Context(), options)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, proxy.Close()) })
+	return proxy.URL
 }
 
 func requireNoError(t *testing.T, err error) {

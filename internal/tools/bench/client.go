@@ -152,7 +152,8 @@ func (c *apiClient) sendRequest(call *apiRequest, response *fasthttp.Response) (
 			return nil
 		}
 		selected.downUntil.Store(time.Now().Add(endpointRetryDelay).UnixNano())
-		if !errors.Is(err, errNotSent) && (!call.isRepeatable || errors.Is(err, fasthttp.ErrTimeout)) {
+		canRepeat := call.isRepeatable && len(c.endpoints) > 1 && !errors.Is(err, fasthttp.ErrTimeout)
+		if !errors.Is(err, errNotSent) && !canRepeat {
 			break
 		}
 	}

@@ -6,10 +6,13 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"time"
+
+	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 // Workload names.
@@ -64,6 +67,8 @@ type Options struct {
 	ResultCount   int
 
 	Warmup, Duration time.Duration
+	// IntervalSeconds is the length of each of Report.Intervals.
+	IntervalSeconds int
 	// BulkRecordCount records are loaded into one more collection during the measurement, at BulkRate per
 	// second, or as fast as possible at zero.
 	BulkRecordCount int
@@ -71,6 +76,18 @@ type Options struct {
 	BulkQueryRate   float64
 	// WakeFactor multiplies the number of collections that the wake workload queries.
 	WakeFactor float64
+
+	// Scenario, if not nil, changes the load, injects faults, and replaces Duration.
+	Scenario *Scenario
+	// Servers holds the temporary cluster's servers by index. Those below FounderCount run initially.
+	Servers      map[int]localcluster.Server
+	FounderCount int
+	// StallDuration is the length of each pause of a stalling server, and of the time between two.
+	StallDuration time.Duration
+	// SampledMetrics are recorded for each of Servers, beside defaultSampledMetrics.
+	SampledMetrics []string
+	// OutputDirectory receives profiles.
+	OutputDirectory string
 
 	CopyIndex, CopyCount int
 	// LoadConcurrency is the number of requests in flight while loading and auditing.
@@ -105,6 +122,12 @@ func (o *Options) validateOptions() error {
 		return fmt.Errorf("copy=%d is not between 0 and copies=%d - 1", o.CopyIndex, o.CopyCount)
 	case min(o.Scale, o.LargeScale, o.Rate, o.BulkRate, o.BulkQueryRate, o.WakeFactor, float64(o.BulkRecordCount)) < 0:
 		return fmt.Errorf("scale=%g, large-scale=%g, rate=%g and the bulk and wake settings must not be negative", o.Scale, o.LargeScale, o.Rate)
+	case o.IntervalSeconds < 1 || o.StallDuration <= 0:
+		return fmt.Errorf("interval-seconds=%d and stall-duration=%s must be positive", o.IntervalSeconds, o.StallDuration)
+	case o.Scenario != nil && o.Workload == WorkloadCatalog:
+		return errors.New("the workload catalog takes no scenario")
+	case o.Scenario != nil && o.Servers == nil && slices.ContainsFunc(o.Scenario.events, event.isFault):
+		return errors.New("a scenario that acts on servers needs a temporary cluster: omit --endpoint and --cluster-dir")
 	case o.Duration <= 0 || o.MeanSize < 1 || o.ResultCount < 1 || o.LoadConcurrency < 1:
 		return fmt.Errorf("duration=%s must be positive, and mean-size=%g, results=%d and load-concurrency=%d at least 1",
 			o.Duration, o.MeanSize, o.ResultCount, o.LoadConcurrency)

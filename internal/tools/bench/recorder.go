@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/nerola/logvec/internal/platform/clock"
 )
 
 // Names of latency series. A request can belong to several.
@@ -22,6 +25,8 @@ const (
 	seriesLookup          = "get_or_create"
 	seriesBulkQuery       = "bulk_query"
 	seriesBulkWrite       = "bulk_write"
+	seriesHotQuery        = "hot_query"
+	seriesHotWrite        = "hot_write"
 	// seriesRefusal holds the time until each 429 arrived. The other series count that request as late.
 	seriesRefusal   = "refusal"
 	seriesWakeQuery = "wake_query"
@@ -48,6 +53,13 @@ func newSeries() *Series {
 // getPercentile returns a latency in milliseconds.
 func (s *Series) getPercentile(percentile float64) float64 {
 	return float64(s.histogram.ValueAtPercentile(percentile)) / 1000
+}
+
+func (s *Series) addRequest(latency time.Duration, err error) {
+	_ = s.histogram.RecordValue(latency.Microseconds()) // The recorder clamps latency to the histogram's range.
+	if err != nil {
+		s.Failures[describeFailure(err)]++
+	}
 }
 
 func (s *Series) mergeSeries(other *Series) {
@@ -104,19 +116,26 @@ func (set seriesSet) getSeries(name string) *Series {
 	return set[name]
 }
 
-// recorder collects latencies for the whole measurement and for the current progress interval.
+// recorder collects latencies for the whole measurement, for each of its seconds, and for the current progress interval.
 type recorder struct {
 	// Only requests scheduled from startTime on are part of the measurement.
 	startTime time.Time
 
 	mutex           sync.Mutex // guards the fields below
 	total, interval seriesSet
-	recordCounts    map[string]int64
-	firstFailure    error
+	// seconds is indexed by the scheduled time.
+	seconds      []*Period
+	recordCounts map[string]int64
+	firstFailure error
 }
 
 func newRecorder(startTime time.Time) *recorder {
 	return &recorder{startTime: startTime, total: seriesSet{}, interval: seriesSet{}, recordCounts: map[string]int64{}}
+}
+
+// sleepUntilSecond returns false if ctx ends first.
+func (r *recorder) sleepUntilSecond(ctx context.Context, second int) bool {
+	return clock.SleepUntil(ctx, r.startTime.Add(time.Duration(second)*time.Second))
 }
 
 func describeFailure(err error) string {
@@ -140,6 +159,8 @@ func (r *recorder) recordLatency(scheduledTime time.Time, err error, names ...st
 	sets := []seriesSet{r.interval, r.total}
 	if scheduledTime.Before(r.startTime) {
 		sets = sets[:1]
+	} else {
+		r.getSecondLocked(int(scheduledTime.Sub(r.startTime)/time.Second)).addRequest(names[0], latency, err)
 	}
 	if r.firstFailure == nil {
 		r.firstFailure = err
@@ -149,12 +170,7 @@ func (r *recorder) recordLatency(scheduledTime time.Time, err error, names ...st
 			_ = set.getSeries(seriesRefusal).histogram.RecordValue(elapsed.Microseconds())
 		}
 		for _, name := range names {
-			series := set.getSeries(name)
-			// The latency was clamped to the histogram's range.
-			_ = series.histogram.RecordValue(latency.Microseconds())
-			if err != nil {
-				series.Failures[describeFailure(err)]++
-			}
+			set.getSeries(name).addRequest(latency, err)
 		}
 	}
 }

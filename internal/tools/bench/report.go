@@ -55,6 +55,12 @@ type Report struct {
 	GeneratorCores float64              `json:"generator_cores"`
 	Servers        map[string]RoleUsage `json:"servers"`
 	Timeline       []TimelinePoint      `json:"timeline"`
+	Intervals      []*Period            `json:"intervals"`
+	// The fields below belong to a scenario. Each of its events starts a phase.
+	Phases      []*Period    `json:"phases,omitempty"`
+	Completions []Completion `json:"completions,omitempty"`
+	// CapacityRate is the highest Options.Rate at which the capacity search met the latency target.
+	CapacityRate float64 `json:"capacity_rate,omitempty"`
 }
 
 // MergeReport adds another copy's results. The timeline stays that of the receiver, except for its bulk queries,
@@ -72,6 +78,8 @@ func (r *Report) MergeReport(other *Report) {
 			point.P99[seriesBulkQuery] = point.BulkQueries.getPercentile(99)
 		}
 	}
+	mergePeriods(r.Intervals, other.Intervals)
+	mergePeriods(r.Phases, other.Phases)
 	for name, score := range other.Recall {
 		r.Recall[name] = RecallScore{r.Recall[name].FoundCount + score.FoundCount, r.Recall[name].ExpectedCount + score.ExpectedCount}
 	}
@@ -120,6 +128,10 @@ func (r *Report) WriteTable(destination io.Writer) error {
 		text.WriteString("\n")
 	}
 	r.writeUsage(&text)
+	writePhases(&text, r.Phases)
+	if r.CapacityRate > 0 {
+		fmt.Fprintf(&text, "capacity: --rate %.4f, or %.0f queries/s\n", r.CapacityRate, r.CapacityRate*queriesPerSecond)
+	}
 	fmt.Fprintf(&text, "\nper second: %s\n", formatSorted(r.Rates, func(rate float64) string { return fmt.Sprintf("%.0f", rate) }))
 	fmt.Fprintf(&text, "recall: %s\n", formatSorted(r.Recall, func(score RecallScore) string { return fmt.Sprintf("%.3f", score.getRecall()) }))
 	fmt.Fprintf(&text, "audited keys: %d, wrong answers: %d\n", r.AuditedKeyCount, r.ViolationCount)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,11 +26,12 @@ type runner struct {
 	data     *dataset
 	recorder *recorder
 	requests errgroup.Group
+	loads    loadFactors
 
 	loadedRecordCount, auditedKeyCount atomic.Int64
-	// violationMutex guards the violation fields of report.
-	violationMutex sync.Mutex
-	report         *Report
+	// reportMutex guards the violations and completions of report.
+	reportMutex sync.Mutex
+	report      *Report
 }
 
 // Run loads the data, sends the traffic and audits the result. Wrong answers are in the report, not in the error.
@@ -75,8 +77,8 @@ func (r *runner) reportViolation(model *collectionModel, violation error) {
 	if violation == nil {
 		return
 	}
-	r.violationMutex.Lock()
-	defer r.violationMutex.Unlock()
+	r.reportMutex.Lock()
+	defer r.reportMutex.Unlock()
 	if r.report.ViolationCount++; r.report.ViolationCount <= maxListedViolations {
 		r.report.Violations = append(r.report.Violations, fmt.Sprintf("%s: %v", model.Path, violation))
 		r.printProgress("WRONG ANSWER: %s: %v", model.Path, violation)
@@ -178,11 +180,13 @@ func getProcessCPU() time.Duration {
 func (r *runner) runTraffic(ctx context.Context) error {
 	startTime := time.Now().Add(r.options.Warmup)
 	r.recorder = newRecorder(startTime)
-	trafficContext, cancel := context.WithDeadline(ctx, startTime.Add(r.options.Duration))
+	r.loads.setInitialValues(r.options.Scenario)
+	trafficContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var generators sync.WaitGroup
 	generators.Go(func() { r.runRankedTraffic(trafficContext) })
 	generators.Go(func() { r.runLargeTraffic(trafficContext) })
+	r.startHotTraffic(trafficContext, &generators)
 
 	stopProgress := runPeriodically(func() { r.recordInterval(nil) })
 	clock.SleepUntil(ctx, startTime)
@@ -195,21 +199,29 @@ func (r *runner) runTraffic(ctx context.Context) error {
 	if r.options.Workload == WorkloadWake {
 		generators.Go(func() { r.runWakeBurst(trafficContext) })
 	}
-	monitor, startCPU := newServerMonitor(r.options.MetricsURLs, r.options.Duration), getProcessCPU()
+	monitor, startCPU := newServerMonitor(r.options.MetricsURLs), getProcessCPU()
 	monitor.sampleServers(ctx)
 	stopProgress = runPeriodically(func() { r.recordInterval(monitor.sampleServers(ctx)) })
-	<-trafficContext.Done()
+	scenario := &scenarioRun{runner: r}
+	duration, err := scenario.runUntilEnd(ctx)
+	cancel()
 	stopProgress()
 	monitor.sampleServers(ctx)
-	r.report.GeneratorCores = (getProcessCPU() - startCPU).Seconds() / r.options.Duration.Seconds()
+	r.report.GeneratorCores = (getProcessCPU() - startCPU).Seconds() / duration.Seconds()
 	generators.Wait()
 	_ = r.requests.Wait()
-
-	r.report.Latency, r.report.Servers = r.recorder.total, monitor.usage
-	for name, recordCount := range r.recorder.recordCounts {
-		r.report.Rates[name+"_records"] = float64(recordCount) / r.options.Duration.Seconds()
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return err
 	}
-	return ctx.Err()
+
+	r.report.Latency, r.report.Servers = r.recorder.total, monitor.finishUsage(duration)
+	r.report.DurationSeconds = duration.Seconds()
+	r.report.Intervals = r.recorder.summarizeIntervals(int(duration/time.Second), r.options.IntervalSeconds)
+	scenario.reportPhases()
+	for name, recordCount := range r.recorder.recordCounts {
+		r.report.Rates[name+"_records"] = float64(recordCount) / duration.Seconds()
+	}
+	return nil
 }
 
 func (r *runner) recordInterval(gauges map[string]float64) {

@@ -31,7 +31,6 @@ type RoleUsage struct {
 // serverMonitor samples the nodes' Prometheus endpoints.
 type serverMonitor struct {
 	metricsURLs map[string][]string
-	duration    time.Duration
 
 	mutex sync.Mutex // guards the fields below
 	usage map[string]RoleUsage
@@ -40,8 +39,8 @@ type serverMonitor struct {
 	sampleCount  int
 }
 
-func newServerMonitor(metricsURLs map[string][]string, duration time.Duration) *serverMonitor {
-	monitor := &serverMonitor{metricsURLs: metricsURLs, duration: duration, usage: map[string]RoleUsage{}, lastCounters: map[[2]string]float64{}}
+func newServerMonitor(metricsURLs map[string][]string) *serverMonitor {
+	monitor := &serverMonitor{metricsURLs: metricsURLs, usage: map[string]RoleUsage{}, lastCounters: map[[2]string]float64{}}
 	for role := range metricsURLs {
 		monitor.usage[role] = RoleUsage{CounterRates: map[string]float64{}, GaugeMaxima: map[string]float64{}}
 	}
@@ -82,6 +81,16 @@ func (m *serverMonitor) sampleServers(ctx context.Context) map[string]float64 {
 	return gauges
 }
 
+// finishUsage converts the counters' increases to rates. No sample may follow.
+func (m *serverMonitor) finishUsage(duration time.Duration) map[string]RoleUsage {
+	for _, usage := range m.usage {
+		for name := range usage.CounterRates {
+			usage.CounterRates[name] /= duration.Seconds()
+		}
+	}
+	return m.usage
+}
+
 func (m *serverMonitor) addSample(role, url string, families map[string]*clientmodel.MetricFamily, gauges map[string]float64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -106,7 +115,7 @@ func (m *serverMonitor) addSample(role, url string, families map[string]*clientm
 					increase = value
 				}
 				if m.lastCounters[[2]string{url, name}] = value; m.sampleCount > 0 {
-					usage.CounterRates[name] += increase / m.duration.Seconds()
+					usage.CounterRates[name] += increase
 				}
 			}
 		}

@@ -17,6 +17,8 @@ import (
 const (
 	// maxRequestsInFlight bounds the generator's memory. An arrival beyond it counts as a failed request.
 	maxRequestsInFlight = 20_000
+	// ratePollInterval is how often a stream without arrivals reads its rate.
+	ratePollInterval = 10 * time.Millisecond
 	// burstRequestGap is the mean time between two requests of one burst.
 	burstRequestGap                    = 100 * time.Millisecond
 	minBurstLength, maxBurstLength     = 10, 100
@@ -31,7 +33,20 @@ var errGeneratorFull = errors.New("the generator's limit on requests in flight w
 
 // generateArrivals calls start at Poisson times, with the scheduled time, until ctx ends. It catches up after a delay.
 func generateArrivals(ctx context.Context, random *rand.Rand, perSecond float64, start func(scheduledTime time.Time)) {
-	for scheduledTime := time.Now(); perSecond > 0; {
+	if perSecond > 0 {
+		generateVariableArrivals(ctx, random, func() float64 { return perSecond }, start)
+	}
+}
+
+// generateVariableArrivals reads the arrivals per second from getRate before each arrival.
+func generateVariableArrivals(ctx context.Context, random *rand.Rand, getRate func() float64, start func(time.Time)) {
+	for scheduledTime := time.Now(); ctx.Err() == nil; {
+		perSecond := getRate()
+		if perSecond == 0 {
+			clock.SleepFor(ctx, ratePollInterval)
+			scheduledTime = time.Now()
+			continue
+		}
 		scheduledTime = scheduledTime.Add(time.Duration(random.ExpFloat64() / perSecond * float64(time.Second)))
 		if !clock.SleepUntil(ctx, scheduledTime) {
 			return
@@ -81,16 +96,20 @@ func (r *runner) createRandom(stream uint64) *rand.Rand {
 // arrivalsPerSecond counts writes and queries at rate 1, except the queries that follow a write.
 const arrivalsPerSecond = writesPerSecond + queriesPerSecond - followUpShare*writesPerSecond
 
-func (r *runner) startAgentRequest(random *rand.Rand, model *collectionModel, scheduledTime time.Time) {
+// startAgentRequest starts a query or a write. series is that of a write.
+func (r *runner) startAgentRequest(random *rand.Rand, model *collectionModel, scheduledTime time.Time, series string) {
 	if random.Float64() >= writesPerSecond/arrivalsPerSecond {
-		r.startSearch(random, model, scheduledTime, getQuerySeries(model)...)
+		r.startSearch(random, model, scheduledTime, getQuerySeries(model, series)...)
 		return
 	}
 	kind, recordCount, hasFollowUp := sampleWriteKind(random), sampleBatchSize(random), random.Float64() < followUpShare
-	r.startRequest(scheduledTime, seriesWrite, func() { r.runWrite(model, kind, recordCount, hasFollowUp, scheduledTime, seriesWrite) })
+	r.startRequest(scheduledTime, series, func() { r.runWrite(model, kind, recordCount, hasFollowUp, scheduledTime, series) })
 }
 
-func getQuerySeries(model *collectionModel) []string {
+func getQuerySeries(model *collectionModel, writeSeries string) []string {
+	if writeSeries == seriesHotWrite {
+		return []string{seriesHotQuery}
+	}
 	switch model.Class {
 	case classBulk:
 		return []string{seriesBulkQuery}
@@ -142,7 +161,7 @@ func (r *runner) runWrite(model *collectionModel, kind writeKind, recordCount in
 	}
 	r.recorder.recordWrittenRecords(scheduledTime, series, len(records))
 	if hasFollowUp {
-		r.runFollowUp(model, kind, records[rand.IntN(len(records))], endpointIndex)
+		r.runFollowUp(model, kind, records[rand.IntN(len(records))], endpointIndex, series)
 	}
 	if kind != writeInsert {
 		return 0
@@ -152,9 +171,9 @@ func (r *runner) runWrite(model *collectionModel, kind writeKind, recordCount in
 
 // runFollowUp queries another endpoint for the vector just written, or just deleted. With routing, only
 // misroutedFollowUpShare of these queries avoid the endpoint of the write.
-func (r *runner) runFollowUp(model *collectionModel, kind writeKind, written keyVersion, writeEndpoint int) {
+func (r *runner) runFollowUp(model *collectionModel, kind writeKind, written keyVersion, endpoint int, series string) {
 	key, scheduledTime := model.getKey(written.slotIndex), time.Now()
-	search := &searchRequest{model: model, user: r.sampleUser(rand.Float64(), model.getUser(key)), avoidedEndpoint: writeEndpoint}
+	search := &searchRequest{model: model, user: r.sampleUser(rand.Float64(), model.getUser(key)), avoidedEndpoint: endpoint}
 	if r.options.IsRouted && rand.Float64() >= misroutedFollowUpShare {
 		search.avoidedEndpoint = -1
 	}
@@ -163,7 +182,7 @@ func (r *runner) runFollowUp(model *collectionModel, kind writeKind, written key
 		vectorVersion--
 	}
 	r.content.fillEmbedding(&search.vector, r.content.hashRecord(model.Index, key, vectorVersion))
-	answer, err := r.runSearch(search, scheduledTime, getQuerySeries(model))
+	answer, err := r.runSearch(search, scheduledTime, getQuerySeries(model, series))
 	if err != nil || kind == writeDelete {
 		return
 	}
@@ -197,13 +216,18 @@ func (r *runner) runRankedTraffic(ctx context.Context) {
 	if len(r.data.Large) > 0 {
 		perSecond *= 1 - largeCollectionShare
 	}
-	bursts := make([]struct {
+	type activeBurst struct {
 		model          *collectionModel
 		remainingCount int
-	}, int(perSecond*burstRequestGap.Seconds())+1)
-	random := r.createRandom(1)
-	generateArrivals(ctx, random, perSecond, func(scheduledTime time.Time) {
-		burst := &bursts[random.IntN(len(bursts))]
+	}
+	var bursts []activeBurst
+	random, getRate := r.createRandom(1), func() float64 { return perSecond * r.loads.agents.getValue() }
+	generateVariableArrivals(ctx, random, getRate, func(scheduledTime time.Time) {
+		burstCount := int(getRate()*burstRequestGap.Seconds()) + 1
+		for len(bursts) < burstCount {
+			bursts = append(bursts, activeBurst{})
+		}
+		burst := &bursts[random.IntN(burstCount)]
 		if burst.remainingCount == 0 {
 			model := r.data.Ranked[weights.sampleIndex(random.Float64())]
 			burst.model, burst.remainingCount = model, minBurstLength+random.IntN(maxBurstLength-minBurstLength+1)
@@ -213,7 +237,7 @@ func (r *runner) runRankedTraffic(ctx context.Context) {
 			}
 		}
 		burst.remainingCount--
-		r.startAgentRequest(random, burst.model, scheduledTime)
+		r.startAgentRequest(random, burst.model, scheduledTime, seriesWrite)
 	})
 }
 
@@ -231,8 +255,9 @@ func (r *runner) runLargeTraffic(ctx context.Context) {
 	}
 	random := r.createRandom(2)
 	perSecond := arrivalsPerSecond * largeCollectionShare * r.options.Rate * r.options.getBackgroundShare() / float64(r.options.CopyCount)
-	generateArrivals(ctx, random, perSecond, func(scheduledTime time.Time) {
-		r.startAgentRequest(random, r.data.Large[weights.sampleIndex(random.Float64())], scheduledTime)
+	getRate := func() float64 { return perSecond * r.loads.agents.getValue() }
+	generateVariableArrivals(ctx, random, getRate, func(scheduledTime time.Time) {
+		r.startAgentRequest(random, r.data.Large[weights.sampleIndex(random.Float64())], scheduledTime, seriesWrite)
 	})
 }
 

@@ -20,3 +20,12 @@ func setBatchScheduling() {
 		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: attributes.Nice}, 0) // A refusal costs only speed.
 	}
 }
+
+// setThreadAffinity pins the calling thread, and the processes that it starts, to cores.
+func setThreadAffinity(cores []int) error {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	return unix.SchedSetaffinity(0, &set)
+}

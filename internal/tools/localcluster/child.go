@@ -41,19 +41,22 @@ type child struct {
 	exitErr atomic.Pointer[error]
 
 	mutex sync.Mutex // serializes startProcess and stopProcess, and guards the fields below
-	// cancel and stopped belong to the latest superviseProcess.
+	// cancel and stopped belong to the latest superviseProcess. cancel is nil after stopProcess.
 	cancel  context.CancelFunc
 	stopped chan struct{}
 }
 
 func newChild(cluster *Cluster, node Node) *child {
-	return &child{cluster: cluster, node: node, logPath: filepath.Join(cluster.options.DataDirectory, logDirectoryName, node.Name+".log")}
+	return &child{cluster: cluster, node: node, logPath: filepath.Join(cluster.options.LogDirectory, node.Name+".log")}
 }
 
 // startProcess starts the node, and supervises it until stopProcess.
 func (c *child) startProcess() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.cancel != nil {
+		return fmt.Errorf("node %s is already running", c.node.Name)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped, started := make(chan struct{}), make(chan error, 1)
 	c.cancel, c.stopped = cancel, stopped
@@ -64,7 +67,12 @@ func (c *child) startProcess() error {
 		// It ends with this goroutine, and with it its timer slack and scheduling policy.
 		runtime.LockOSThread()
 		process.SetThreadTimerSlack()
-		setBatchScheduling()
+		if c.node.cores == nil {
+			setBatchScheduling()
+		} else if err := setThreadAffinity(c.node.cores); err != nil {
+			started <- fmt.Errorf("pin node %s to cores=%v: %w", c.node.Name, c.node.cores, err)
+			return
+		}
 		command, err := c.spawnProcess(ctx)
 		if started <- err; err == nil {
 			c.superviseProcess(ctx, command)
@@ -136,6 +144,7 @@ func (c *child) stopProcess(timeout time.Duration) {
 		return
 	}
 	c.cancel()
+	c.cancel = nil
 	select {
 	case <-c.stopped:
 	case <-time.After(timeout):

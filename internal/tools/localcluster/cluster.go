@@ -46,6 +46,8 @@ type Options struct {
 	// Binary is the logvec executable. The default is the running one.
 	Binary        string
 	DataDirectory string
+	// LogDirectory replaces logs/ of the data directory.
+	LogDirectory string
 	// Port is the first of PortCount ports. Zero selects a free range.
 	Port int
 
@@ -54,6 +56,8 @@ type Options struct {
 	// ServerCount above zero runs that many servers, instead of the log nodes, query nodes and compactors. Each server
 	// has the name and the directory of a log node, so a data directory opens either way.
 	ServerCount int
+	// ServerCores, unless empty, pins server i to ServerCores[i%len(ServerCores)]. It needs Linux.
+	ServerCores [][]int
 	// PoolCount is the number of servers for large collections.
 	PoolCount int
 	// NoCompactors starts no compactor, so that the backlog only grows.
@@ -87,8 +91,10 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(filepath.Join(options.DataDirectory, logDirectoryName), 0o700); err != nil {
-		return nil, err
+	for _, directory := range []string{options.DataDirectory, options.LogDirectory} {
+		if err := os.MkdirAll(directory, 0o700); err != nil {
+			return nil, err
+		}
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(options.DataDirectory, "lock"))
 	if err != nil {
@@ -130,6 +136,7 @@ func (o *Options) applyDefaults() (err error) {
 		return err
 	}
 	o.DataDirectory, err = filepath.Abs(o.DataDirectory)
+	o.LogDirectory = cmp.Or(o.LogDirectory, filepath.Join(o.DataDirectory, logDirectoryName))
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/platform/atomicfile"
 	"github.com/nerola/logvec/internal/platform/credentials"
 	"github.com/nerola/logvec/internal/platform/process"
@@ -50,6 +51,8 @@ type Node struct {
 	// Command starts the node from any working directory, and needs no environment.
 	Command    []string `json:"command"`
 	MetricsURL string   `json:"metrics_url"`
+	// cores is nil unless the process is pinned.
+	cores []int
 }
 
 func (n Node) sharesProcess(other Node) bool { return n.MetricsURL == other.MetricsURL }
@@ -58,6 +61,16 @@ func (n Node) sharesProcess(other Node) bool { return n.MetricsURL == other.Metr
 func (d Description) GetStatusURL() string {
 	node := d.Nodes[slices.IndexFunc(d.Nodes, func(node Node) bool { return node.Role == RoleQuery })]
 	return strings.TrimSuffix(node.MetricsURL, process.MetricsPath) + process.StatusPath
+}
+
+// ListMachineNames returns, for each endpoint, its name in the routing table.
+func (d Description) ListMachineNames() (names []string) {
+	for _, described := range d.Nodes {
+		if described.Role == RoleQuery {
+			names = append(names, strings.TrimSuffix(described.Name, node.QuerySuffix))
+		}
+	}
+	return names
 }
 
 // ReadDescription returns the description of the cluster that runs in dataDirectory.

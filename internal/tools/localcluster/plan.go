@@ -100,7 +100,7 @@ func (p *plan) addLogNodes(storeArgument string) {
 			arguments = append(arguments, "--seeds="+strings.Join(p.description.Seeds, ","))
 		}
 		arguments = append(arguments, addDefaultArgument(p.options.LogArguments, "--wal-bytes", defaultWALBytes)...)
-		if runtime.GOMAXPROCS(0) >= minLowLatencyCoreCount {
+		if runtime.GOMAXPROCS(0) >= minLowLatencyCoreCount && len(p.options.ServerCores) == 0 {
 			arguments = addDefaultArgument(arguments, "--batch-interval", lowLatencyBatchInterval)
 		}
 		if p.options.ServerCount == 0 {
@@ -108,7 +108,11 @@ func (p *plan) addLogNodes(storeArgument string) {
 			continue
 		}
 		server := p.createNode(CommandServer, formatNodeName(RoleLog, index), logMetricsOffset+index, append(arguments, p.reserveQueryRole("--query-listen=")...))
-		server.Role = RoleLog
+		server.Role, server.cores = RoleLog, p.options.getServerCores(index)
+		if server.cores != nil {
+			// The last value of a flag applies. Zero selects the number of cores, as on a machine of that size.
+			server.Command = append(server.Command, "--processors=0")
+		}
 		p.description.Nodes = append(p.description.Nodes, server)
 		p.addServerRoles(server)
 	}

@@ -1,0 +1,134 @@
+// Package haproxy runs HAProxy on loopback with the configuration of deploy/haproxy, for benchmarks and tests.
+package haproxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+const (
+	configurationFile = "haproxy.cfg"
+	// exampleServerLine starts the lines of the configuration that an operator replaces.
+	exampleServerLine = "    server server-a"
+	startPollInterval = 10 * time.Millisecond
+)
+
+// Server is one line of the configuration.
+type Server struct {
+	// Name is that of the routing table.
+	Name, Address string
+}
+
+// Options configures a Proxy.
+type Options struct {
+	// ConfigurationDirectory has the files of deploy/haproxy. It is not modified.
+	ConfigurationDirectory string
+	Servers                []Server
+	AdminKey               string
+	// Port is the first of two ports. Zero selects free ones.
+	Port int
+	// Environment holds further NAME=VALUE pairs.
+	Environment []string
+	// Output receives HAProxy's messages.
+	Output io.Writer
+}
+
+// Proxy is a running HAProxy.
+type Proxy struct {
+	// URL is the base URL for clients.
+	URL       string
+	directory string
+	cancel    context.CancelFunc
+	exited    chan struct{}
+}
+
+// Start returns when HAProxy accepts connections. The process runs until Close, or until ctx ends.
+func Start(ctx context.Context, options Options) (*Proxy, error) {
+	addresses, err := selectAddresses(options.Port)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := os.MkdirTemp("", "logvec-haproxy-")
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	command := exec.CommandContext(ctx, "haproxy", "-f", configurationFile)
+	command.Dir, command.Stderr = directory, options.Output
+	command.Env = append(append(os.Environ(), options.Environment...), "LOGVEC_ADMIN_KEY="+options.AdminKey,
+		"LOGVEC_PROXY_LISTEN="+addresses[0], "LOGVEC_PROXY_ROUTES_LISTEN="+addresses[1])
+	err = writeConfiguration(directory, options)
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		cancel()
+		return nil, errors.Join(fmt.Errorf("start HAProxy: %w", err), os.RemoveAll(directory))
+	}
+	proxy := &Proxy{URL: "http://" + addresses[0], directory: directory, cancel: cancel, exited: make(chan struct{})}
+	go func() {
+		defer close(proxy.exited)
+		_ = command.Wait() // ProcessState holds the result.
+	}()
+	for {
+		connection, err := net.Dial("tcp", addresses[0])
+		if err == nil {
+			return proxy, connection.Close()
+		}
+		select {
+		case <-proxy.exited:
+			return nil, errors.Join(fmt.Errorf("HAProxy ended with %s", command.ProcessState), proxy.Close())
+		case <-time.After(startPollInterval):
+		}
+	}
+}
+
+func selectAddresses(firstPort int) (addresses [2]string, _ error) {
+	for index := range addresses {
+		port := 0
+		if firstPort != 0 {
+			port = firstPort + index
+		}
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+		if err != nil {
+			return addresses, err
+		}
+		defer func() { _ = listener.Close() }()
+		addresses[index] = listener.Addr().String()
+	}
+	return addresses, nil
+}
+
+func writeConfiguration(directory string, options Options) error {
+	path := filepath.Join(options.ConfigurationDirectory, configurationFile)
+	configuration, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	edited, _, hasServers := strings.Cut(string(configuration), exampleServerLine)
+	if !hasServers {
+		return fmt.Errorf("%s lacks the example's line %q", path, exampleServerLine)
+	}
+	for _, server := range options.Servers {
+		edited += fmt.Sprintln("    server", server.Name, server.Address)
+	}
+	if err := os.CopyFS(directory, os.DirFS(options.ConfigurationDirectory)); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(directory, configurationFile), []byte(edited), 0o600)
+}
+
+// Close kills the process and removes its files.
+func (p *Proxy) Close() error {
+	p.cancel()
+	<-p.exited
+	return os.RemoveAll(p.directory)
+}
