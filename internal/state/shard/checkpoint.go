@@ -2,9 +2,9 @@ package shard
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/checkpoint"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -34,17 +34,8 @@ func (m *Machine) loadHeader(_, value []byte) error {
 
 // LoadKey implements statemachine.Machine.
 func (m *Machine) LoadKey(key, value []byte) error {
-	if len(key) == 0 || len(value) == 0 || value[0] != checkpoint.FormatVersion {
-		return errcode.Errorf(
-			errcode.Corruption,
-			"load shard=%d key=%x: the format version is not %d",
-			m.shardID,
-			key,
-			checkpoint.FormatVersion,
-		)
-	}
-	if err := m.handlers.LoadValue(key[0], key[1:], value[1:]); err != nil {
-		return errcode.Errorf(errcode.Corruption, "load shard=%d key=%x: %v", m.shardID, key, err)
+	if err := m.handlers.LoadKey(key, value); err != nil {
+		return fmt.Errorf("load shard=%d key=%x: %w", m.shardID, key, err)
 	}
 	return nil
 }

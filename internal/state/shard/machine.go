@@ -22,6 +22,8 @@ package shard
 import (
 	"math/rand/v2"
 
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/admission"
 	"github.com/nerola/logvec/internal/state/shard/blobs"
 	"github.com/nerola/logvec/internal/state/shard/checkpoint"
@@ -58,6 +60,8 @@ func NewService(config Config) statemachine.Service {
 // Machine is the collections service on one replica. Its parts own the state. Its own methods are the commands and
 // reads that span several parts: appends, jobs, deletions, maintenance and checkpoints.
 type Machine struct {
+	// Registry is that of handlers, and provides Apply.
+	*statemachine.Registry
 	shardID  statemachine.ShardID
 	config   *policy.Config
 	handlers dispatch.Table
@@ -94,6 +98,7 @@ func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *me
 	m.queues = planner.NewQueues(config, m.registry)
 	m.admitter = admission.New(m.registry, config, metrics.admission)
 	m.planner = planner.New(shardID, m.queues, m.jobs, m.blobs, m.admitter.ListBacklogBlocked)
+	m.Registry = &m.handlers.Registry
 	m.registerHandlers(&m.handlers)
 	m.registry.Register(&m.handlers)
 	m.jobs.Register(&m.handlers)
@@ -112,9 +117,9 @@ func (m *Machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 // ResetLeaderTimes implements statemachine.LeaderTimeKeeper.
 func (m *Machine) ResetLeaderTimes() { m.admitter.ResetLeaderTimes() }
 
-// Apply implements statemachine.Machine.
-func (m *Machine) Apply(command *statemachine.Command) ([]byte, error) {
-	return m.handlers.ApplyCommand(command)
+// rejectConditionalAppend handles the kinds that Admit replaces, which are therefore never logged.
+func rejectConditionalAppend(command *statemachine.Command) ([]byte, error) {
+	return nil, errcode.Errorf(errcode.InvalidArgument, "unknown collections command: kind=%d", command.Kind)
 }
 
 // Read implements statemachine.Machine.
@@ -136,22 +141,26 @@ func (m *Machine) GetRetainedIndex() (statemachine.RaftIndex, bool) {
 
 // registerHandlers adds the handlers of m to table.
 func (m *Machine) registerHandlers(table *dispatch.Table) {
-	table.AddRawCommand(shardproto.CommandAppend, m.applyAppend)
-	table.AddRawCommand(shardproto.CommandAppendChecked, m.applyAppend)
-	table.AddRawCommand(shardproto.CommandAppendChunk, m.applyAppend)
-	table.AddRawCommand(shardproto.CommandNoOperation, func(*statemachine.Command) ([]byte, error) { return nil, nil })
-	dispatch.AddCommand(table, shardproto.CommandDeleteCollection, m.DeleteCollection)
-	dispatch.AddCommand(table, shardproto.CommandExecuteDeleteIntent, m.executeDeleteIntent)
-	dispatch.AddCommand(table, shardproto.CommandAcquireJob, m.AcquireJob)
-	dispatch.AddCommand(table, shardproto.CommandCommitJob, m.CommitJob)
-	dispatch.AddCommand(table, shardproto.CommandRevokeJob, m.revokeJob)
-	dispatch.AddCommand(table, shardproto.CommandMaintain, m.applyMaintenance)
+	table.AddCommand(shardproto.CommandAppend, version.Base, m.applyAppend)
+	table.AddCommand(shardproto.CommandAppendChecked, version.Base, m.applyAppend)
+	table.AddCommand(shardproto.CommandAppendChunk, version.Base, m.applyAppend)
+	table.AddCommand(shardproto.CommandAppendConditional, version.Base, rejectConditionalAppend)
+	table.AddCommand(shardproto.CommandAppendConditionalChunk, version.Base, rejectConditionalAppend)
+	table.AddCommand(shardproto.CommandNoOperation, version.Base, func(*statemachine.Command) ([]byte, error) {
+		return nil, nil
+	})
+	dispatch.AddCommand(table, shardproto.CommandDeleteCollection, version.Base, m.DeleteCollection)
+	dispatch.AddCommand(table, shardproto.CommandExecuteDeleteIntent, version.Base, m.executeDeleteIntent)
+	dispatch.AddCommand(table, shardproto.CommandAcquireJob, version.Base, m.AcquireJob)
+	dispatch.AddCommand(table, shardproto.CommandCommitJob, version.Base, m.CommitJob)
+	dispatch.AddCommand(table, shardproto.CommandRevokeJob, version.Base, m.revokeJob)
+	dispatch.AddCommand(table, shardproto.CommandMaintain, version.Base, m.applyMaintenance)
 	table.AddRawRead(shardproto.ReadTail, m.readTail)
 	table.AddRawRead(shardproto.ReadLogRanges, m.readLogRanges)
 	dispatch.AddRead(table, shardproto.ReadJob, m.getJob)
 	dispatch.AddRead(table, shardproto.ReadSegmentPage, m.readSegmentPage)
 	dispatch.AddRead(table, shardproto.ReadMaintenance, m.planMaintenance)
-	table.AddKeyType(checkpoint.KeyHeader, 0, m.loadHeader)
-	table.AddKeyType(checkpoint.KeyCollection, 16, m.loadCollection)
-	table.AddKeyType(checkpoint.KeyJob, 8, m.loadJob)
+	table.AddLoader(checkpoint.KeyHeader, version.Base, 0, m.loadHeader)
+	table.AddLoader(checkpoint.KeyCollection, version.Base, 16, m.loadCollection)
+	table.AddLoader(checkpoint.KeyJob, version.Base, 8, m.loadJob)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -179,6 +180,9 @@ func FuzzApply(f *testing.F) {
 		m.WriteChanges(keys)
 		before := maps.Clone(keys)
 		_, _ = m.Read(&statemachine.Query{Kind: statemachine.Kind(kind), Body: body, Time: statemachine.Time(time.Hour)})
+		if statemachine.CheckCommand(m, statemachine.Kind(kind), version.Binary) != nil {
+			return
+		}
 		_, err := m.Apply(&statemachine.Command{
 			Kind: statemachine.Kind(kind), Body: body, Time: statemachine.Time(time.Hour), Location: statemachine.PayloadLocation{Index: 1000},
 		})

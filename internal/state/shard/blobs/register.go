@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/checkpoint"
 	"github.com/nerola/logvec/internal/state/shard/dispatch"
@@ -10,16 +11,14 @@ import (
 
 // Register adds the handlers of t to table.
 func (t *Table) Register(table *dispatch.Table) {
-	dispatch.AddCommand(table, shardproto.CommandQueueOrphans, t.queueOrphans)
-	dispatch.AddCommand(table, shardproto.CommandSealHold, t.sealHold)
-	dispatch.AddCommand(table, shardproto.CommandReleaseHolds, t.releaseHolds)
-	table.AddRawCommand(shardproto.CommandOpenHold, func(command *statemachine.Command) ([]byte, error) {
-		return dispatch.CallHandler(t.openHold, command.Body, command)
-	})
+	dispatch.AddCommand(table, shardproto.CommandQueueOrphans, version.Base, t.queueOrphans)
+	dispatch.AddCommand(table, shardproto.CommandSealHold, version.Base, t.sealHold)
+	dispatch.AddCommand(table, shardproto.CommandReleaseHolds, version.Base, t.releaseHolds)
+	table.AddCommand(shardproto.CommandOpenHold, version.Base, statemachine.HandleControl(t.openHold))
 	dispatch.AddRead(table, shardproto.ReadHolds, t.listHolds)
-	table.AddKeyType(checkpoint.KeyObject, 12, t.loadObject)
-	table.AddKeyType(checkpoint.KeyDeletion, 8, t.loadDeletion)
-	table.AddKeyType(checkpoint.KeyHolds, 0, func(_, value []byte) error {
+	table.AddLoader(checkpoint.KeyObject, version.Base, 12, t.loadObject)
+	table.AddLoader(checkpoint.KeyDeletion, version.Base, 8, t.loadDeletion)
+	table.AddLoader(checkpoint.KeyHolds, version.Base, 0, func(_, value []byte) error {
 		return wire.Unmarshal(value, &t.holds)
 	})
 }

@@ -4,8 +4,10 @@ package dispatch
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/checkpoint"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -15,53 +17,20 @@ import (
 // AnyLength is the identifier length of a key type whose identifiers vary in length.
 const AnyLength = -1
 
-type (
-	applyFunc = func(*statemachine.Command) ([]byte, error)
-	readFunc  = func(*statemachine.Query) (statemachine.Reply, error)
-	loadFunc  = func(identifier, value []byte) error
-)
-
 // Table belongs to one machine. The zero value is empty. Registering a number twice panics.
 type Table struct {
-	commands [256]applyFunc
-	reads    [256]readFunc
-	keyTypes [256]loadFunc
+	statemachine.Registry
+	reads [math.MaxUint8 + 1]func(*statemachine.Query) (statemachine.Reply, error)
 }
 
-func setHandler[Handler applyFunc | readFunc | loadFunc](handlers *[256]Handler, number uint8, handler Handler) {
-	if handlers[number] != nil {
-		panic(fmt.Sprintf("dispatch: number=%d already has a handler of type=%T", number, handler))
-	}
-	handlers[number] = handler
-}
-
-// AddRawCommand registers a command that has its own encoding.
-func (t *Table) AddRawCommand(kind statemachine.Kind, apply applyFunc) {
-	setHandler(&t.commands, uint8(kind), apply)
-}
-
-// AddRawRead registers a read that has its own encoding.
-func (t *Table) AddRawRead(kind statemachine.Kind, read readFunc) {
-	setHandler(&t.reads, uint8(kind), read)
-}
-
-// AddKeyType registers the loader of the keys that consist of keyType and identifierLength further bytes.
-func (t *Table) AddKeyType(keyType byte, identifierLength int, load loadFunc) {
-	setHandler(&t.keyTypes, keyType, func(identifier, value []byte) error {
-		if identifierLength != AnyLength && len(identifier) != identifierLength {
-			return checkpoint.ErrInconsistentKey
-		}
-		return load(identifier, value)
-	})
-}
-
-// AddCommand registers a command whose request and result are CBOR.
+// AddCommand registers a command whose request and result are CBOR, and which needs only the shard time.
 func AddCommand[Request, Result any](
-	t *Table, kind statemachine.Kind, apply func(Request, statemachine.Time) (Result, error),
+	t *Table, kind statemachine.Kind, minVersion version.Version, apply func(Request, statemachine.Time) (Result, error),
 ) {
-	t.AddRawCommand(kind, func(command *statemachine.Command) ([]byte, error) {
-		return CallHandler(apply, command.Body, command.Time)
-	})
+	handle := func(request Request, command *statemachine.Command) (Result, error) {
+		return apply(request, command.Time)
+	}
+	t.AddCommand(kind, minVersion, statemachine.HandleControl(handle))
 }
 
 // AddRead registers a read whose request and result are CBOR.
@@ -69,32 +38,43 @@ func AddRead[Request, Result any](
 	t *Table, kind statemachine.Kind, read func(Request, *statemachine.Query) (Result, error),
 ) {
 	t.AddRawRead(kind, func(query *statemachine.Query) (statemachine.Reply, error) {
-		body, err := CallHandler(read, query.Body, query)
-		return statemachine.Reply{Body: body}, err
+		var request Request
+		if err := shardproto.DecodeRequest(query.Body, &request); err != nil {
+			return statemachine.Reply{}, err
+		}
+		result, err := read(request, query)
+		if err != nil {
+			return statemachine.Reply{}, err
+		}
+		return statemachine.Reply{Body: wire.Marshal(result)}, nil
 	})
 }
 
-// CallHandler decodes body as CBOR, calls handle, and encodes its result.
-func CallHandler[Request, Argument, Result any](
-	handle func(Request, Argument) (Result, error), body []byte, argument Argument,
-) ([]byte, error) {
-	var request Request
-	if err := shardproto.DecodeRequest(body, &request); err != nil {
-		return nil, err
+// AddRawRead registers a read that has its own encoding.
+func (t *Table) AddRawRead(kind statemachine.Kind, read func(*statemachine.Query) (statemachine.Reply, error)) {
+	if t.reads[kind] != nil {
+		panic(fmt.Sprintf("read kind=%d is registered twice", kind))
 	}
-	result, err := handle(request, argument)
-	if err != nil {
-		return nil, err
-	}
-	return wire.Marshal(result), nil
+	t.reads[kind] = read
 }
 
-// ApplyCommand calls the handler of command.Kind.
-func (t *Table) ApplyCommand(command *statemachine.Command) ([]byte, error) {
-	if apply := t.commands[command.Kind]; apply != nil {
-		return apply(command)
-	}
-	return nil, errcode.Errorf(errcode.InvalidArgument, "unknown collections command: kind=%d", command.Kind)
+// AddLoader registers the keys that consist of keyType and identifierLength further bytes. load receives a value without
+// its format version, and its error is reported as errcode.Corruption.
+func (t *Table) AddLoader(
+	keyType byte, minVersion version.Version, identifierLength int, load func(identifier, value []byte) error,
+) {
+	t.AddKeyType(keyType, minVersion, nil, func(key, value []byte) error {
+		if len(value) == 0 || identifierLength != AnyLength && len(key) != 1+identifierLength {
+			return errcode.Errorf(errcode.Corruption, "key_length=%d or value_length=%d is invalid", len(key), len(value))
+		}
+		if err := version.CheckFormat("the value", value[0], checkpoint.FormatVersion); err != nil {
+			return err
+		}
+		if err := load(key[1:], value[1:]); err != nil {
+			return errcode.Errorf(errcode.Corruption, "%v", err)
+		}
+		return nil
+	})
 }
 
 // AnswerQuery calls the handler of query.Kind.
@@ -104,12 +84,4 @@ func (t *Table) AnswerQuery(query *statemachine.Query) (statemachine.Reply, erro
 	}
 	err := errcode.Errorf(errcode.InvalidArgument, "unknown collections read: kind=%d", query.Kind)
 	return statemachine.Reply{}, err
-}
-
-// LoadValue calls the loader of keyType.
-func (t *Table) LoadValue(keyType byte, identifier, value []byte) error {
-	if load := t.keyTypes[keyType]; load != nil {
-		return load(identifier, value)
-	}
-	return checkpoint.ErrInconsistentKey
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/checkpoint"
 	"github.com/nerola/logvec/internal/state/shard/dispatch"
@@ -141,7 +142,7 @@ func (t *Table) LoadJob(epoch collection.FencingEpoch, value []byte) (*Job, erro
 
 // Register adds the handlers of t to table.
 func (t *Table) Register(table *dispatch.Table) {
-	dispatch.AddCommand(table, shardproto.CommandRenewJob, t.renewJob)
+	dispatch.AddCommand(table, shardproto.CommandRenewJob, version.Base, t.renewJob)
 }
 
 // MarkAllKeysChanged makes the next WriteChanges write every key.

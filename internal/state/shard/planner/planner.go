@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/blobs"
 	"github.com/nerola/logvec/internal/state/shard/dispatch"
 	"github.com/nerola/logvec/internal/state/shard/jobs"
@@ -518,8 +519,8 @@ func (p *planBuilder) addRewrites(c *registry.Collection, pack collection.Object
 
 // Register adds the handlers of p to table.
 func (p *Planner) Register(table *dispatch.Table) {
-	dispatch.AddCommand(table, shardproto.CommandRequestIndexing, p.queues.requestIndexing)
-	dispatch.AddCommand(table, shardproto.CommandRequestPurge, p.queues.requestPurge)
+	dispatch.AddCommand(table, shardproto.CommandRequestIndexing, version.Base, p.queues.requestIndexing)
+	dispatch.AddCommand(table, shardproto.CommandRequestPurge, version.Base, p.queues.requestPurge)
 	dispatch.AddRead(table, shardproto.ReadPurgeCandidates, p.queues.listPurgeCandidates)
 	dispatch.AddRead(table, shardproto.ReadPlan, p.planJob)
 	dispatch.AddRead(table, shardproto.ReadDueClassesInScope, p.getDueClasses)

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard/checkpoint"
 	"github.com/nerola/logvec/internal/state/shard/dispatch"
@@ -10,14 +11,14 @@ import (
 
 // Register adds the handlers of r to table.
 func (r *Registry) Register(table *dispatch.Table) {
-	dispatch.AddCommand(table, shardproto.CommandCreateCollection, r.CreateCollection)
-	dispatch.AddCommand(table, shardproto.CommandDeleteDatabase, r.deleteDatabase)
-	dispatch.AddCommand(table, shardproto.CommandPrepareAppend, r.prepareAppend)
-	dispatch.AddCommand(table, shardproto.CommandResetUsage, r.resetUsage)
-	table.AddRawCommand(deletelock.CommandLock, func(command *statemachine.Command) ([]byte, error) {
+	dispatch.AddCommand(table, shardproto.CommandCreateCollection, version.Base, r.CreateCollection)
+	dispatch.AddCommand(table, shardproto.CommandDeleteDatabase, version.Base, r.deleteDatabase)
+	dispatch.AddCommand(table, shardproto.CommandPrepareAppend, version.Base, r.prepareAppend)
+	dispatch.AddCommand(table, shardproto.CommandResetUsage, version.Base, r.resetUsage)
+	table.AddCommand(deletelock.CommandLock, version.Base, func(command *statemachine.Command) ([]byte, error) {
 		return nil, r.Locks.ApplyCommand(command)
 	})
-	table.AddRawCommand(deletelock.CommandUnlock, func(command *statemachine.Command) ([]byte, error) {
+	table.AddCommand(deletelock.CommandUnlock, version.Base, func(command *statemachine.Command) ([]byte, error) {
 		return nil, r.applyUnlock(command)
 	})
 	dispatch.AddRead(table, shardproto.ReadDescriptions, r.describeCollections)
@@ -30,12 +31,12 @@ func (r *Registry) Register(table *dispatch.Table) {
 	table.AddRawRead(deletelock.ReadExpired, func(query *statemachine.Query) (statemachine.Reply, error) {
 		return r.Locks.ReadExpiredLocks(query.Time), nil
 	})
-	table.AddKeyType(checkpoint.KeyTenant, dispatch.AnyLength, r.loadTenant)
-	table.AddKeyType(checkpoint.KeyDatabaseTombstone, 16, r.loadDatabaseTombstone)
-	table.AddKeyType(checkpoint.KeyDatabase, 16, r.loadDatabase)
-	table.AddKeyType(checkpoint.KeyCollectionTombstone, 16, r.loadCollectionTombstone)
-	table.AddKeyType(checkpoint.KeyCatalog, 8, r.loadCatalog)
-	table.AddKeyType(checkpoint.KeyLocks, 0, func(_, value []byte) error {
+	table.AddLoader(checkpoint.KeyTenant, version.Base, dispatch.AnyLength, r.loadTenant)
+	table.AddLoader(checkpoint.KeyDatabaseTombstone, version.Base, 16, r.loadDatabaseTombstone)
+	table.AddLoader(checkpoint.KeyDatabase, version.Base, 16, r.loadDatabase)
+	table.AddLoader(checkpoint.KeyCollectionTombstone, version.Base, 16, r.loadCollectionTombstone)
+	table.AddLoader(checkpoint.KeyCatalog, version.Base, 8, r.loadCatalog)
+	table.AddLoader(checkpoint.KeyLocks, version.Base, 0, func(_, value []byte) error {
 		return r.Locks.LoadLocks(value)
 	})
 }

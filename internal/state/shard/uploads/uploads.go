@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/checkpoint"
 	"github.com/nerola/logvec/internal/state/shard/dispatch"
@@ -195,7 +196,7 @@ func (t *Table) loadUploads(_, value []byte) error {
 
 // Register adds the handlers of t to table.
 func (t *Table) Register(table *dispatch.Table) {
-	table.AddKeyType(checkpoint.KeyUploads, 0, t.loadUploads)
+	table.AddLoader(checkpoint.KeyUploads, version.Base, 0, t.loadUploads)
 }
 
 // MarkAllKeysChanged makes the next WriteChanges write every key.
