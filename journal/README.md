@@ -272,6 +272,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [E21: each new leader of the system shard grants another burst](bugs/e21-burst-per-leader.md)
 - Bug: [E22: a tenant's work exceeds its half of the processors](bugs/e22-cpu-outside-tenant-share.md)
 - Bug: [F21: a tenant's update was not logged](bugs/f21-unlogged-tenant-update.md)
+- Bug: [G3, G5, G6 and G7: ignored input, lost settings, and names in logs](bugs/g3-g5-g6-g7-ignored-input.md)
 - Bug: [F29: a tenant without data got 422 from an old measurement](bugs/f29-expired-storage-measurement.md)
 - Bug: [F36: a name with a leftover count cannot be created during a rolling upgrade](bugs/f36-tenant-creation-in-upgrade.md)
 - Bug: [S2: a flood of TLS handshakes stalled new connections from every address](bugs/s2-evicted-handshakes.md)

@@ -138,5 +138,9 @@ func runWithSnapshot(ctx context.Context, cluster backup.Cluster, target *transf
 		return err
 	}
 	defer snapshot.Close()
+	snapshot.SettingsText, err = transfer.EncodeSettings(&found)
+	if err != nil {
+		return err
+	}
 	return run(snapshot)
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"net/http"
 	"os"
 	"slices"
@@ -77,11 +79,20 @@ func newImportCommand() *cobra.Command {
 		case len(slices.Compact(slices.Sorted(slices.Values(options.Fields[:])))) < len(options.Fields):
 			return fmt.Errorf("the field names %q are not distinct", options.Fields)
 		}
+		for index, name := range payload.DefaultLineFields {
+			if flags.Changed(name+"-field") || options.Fields[index] != name {
+				options.NamedFields = append(options.NamedFields, options.Fields[index])
+			}
+		}
 		source, file, err := openSource(path, target.format, &options)
 		if err != nil {
 			return err
 		}
 		defer func() { _ = file.Close() }() // It was only read.
+		settings, err := source.GetSettings(space)
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
 		bar := newProgressBar(command.ErrOrStderr())
 		destination, verb := transfer.Destination(discardDestination{}), "Validated"
 		if options.Progress = bar.reportProgress; !isDryRun {
@@ -96,7 +107,7 @@ func newImportCommand() *cobra.Command {
 				Proxy: http.ProxyFromEnvironment, DialContext: transfer.DialWithoutLinger, MaxIdleConnsPerHost: options.Concurrency,
 			}}
 			client.Tenant, client.Database, client.ReportRetry = target.tenant, target.database, bar.reportRetry
-			if err := client.OpenCollection(ctx, target.collection, cmp.Or(space, source.Space)); err != nil {
+			if err := client.OpenCollection(ctx, target.collection, settings); err != nil {
 				return err
 			}
 			destination, verb = &client, "Imported"
@@ -111,8 +122,8 @@ func newImportCommand() *cobra.Command {
 	return command
 }
 
-// openSource returns the file too, which the caller closes.
-func openSource(path, formatName string, options *transfer.ImportOptions) (*transfer.Source, *os.File, error) {
+// openSource returns its input too, which the caller closes.
+func openSource(path, formatName string, options *transfer.ImportOptions) (*transfer.Source, io.Closer, error) {
 	format, err := transfer.SelectFormat(formatName, path)
 	file, size := os.Stdin, int64(-1)
 	if err == nil && path != "-" {
@@ -125,7 +136,11 @@ func openSource(path, formatName string, options *transfer.ImportOptions) (*tran
 		size = info.Size()
 	}
 	if format == transfer.FormatJSONLines {
-		return transfer.OpenJSONLines(file, size), file, nil
+		input, err := checkNamedFields(file, size >= 0, options)
+		if err != nil {
+			return nil, nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+		}
+		return transfer.OpenJSONLines(input, size), input, nil
 	}
 	var source *transfer.Source
 	if err = errors.New("a Parquet source must be one regular file, because its index is at its end"); size >= 0 {
@@ -135,4 +150,32 @@ func openSource(path, formatName string, options *transfer.ImportOptions) (*tran
 		return nil, nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
 	return source, file, nil
+}
+
+// spooledInput is a stream whose first bytes are read again from a temporary file.
+type spooledInput struct {
+	io.Reader
+	spool, stream *os.File
+}
+
+func (s spooledInput) Close() error { return errors.Join(s.spool.Close(), s.stream.Close()) }
+
+// checkNamedFields runs transfer.CheckNamedFields, and returns the whole content of file, also what the check has read.
+func checkNamedFields(file *os.File, isRegular bool, options *transfer.ImportOptions) (io.ReadCloser, error) {
+	if len(options.NamedFields) == 0 {
+		return file, nil
+	}
+	if isRegular {
+		return file, transfer.CheckNamedFields(io.NewSectionReader(file, 0, math.MaxInt64), options)
+	}
+	spool, err := os.CreateTemp("", "logvec-import-")
+	if err != nil {
+		return nil, err
+	}
+	// The open file outlasts its name, so no copy remains after a kill.
+	err = errors.Join(os.Remove(spool.Name()), transfer.CheckNamedFields(io.TeeReader(file, spool), options))
+	if err != nil {
+		return nil, errors.Join(err, spool.Close())
+	}
+	return spooledInput{io.MultiReader(io.NewSectionReader(spool, 0, math.MaxInt64), file), spool, file}, nil
 }

@@ -180,6 +180,9 @@ func (s *indexSettings) encodeConfiguration() []byte {
 	return append(text, '}')
 }
 
+// EncodeDefaultConfiguration returns the configuration_json of a collection that was created without settings.
+func EncodeDefaultConfiguration() []byte { return defaultSettings.encodeConfiguration() }
+
 // decodeStoredConfiguration returns the settings of configuration, which may be empty.
 func decodeStoredConfiguration(configuration []byte) (indexSettings, error) {
 	settings := defaultSettings

@@ -116,8 +116,11 @@ func (c *chunk) parseRecord(line []byte, source *Source, options *ImportOptions)
 	}
 	c.otherFields = c.otherFields[:0]
 	parsed, err := c.parser.ParseLine(line, &options.Fields, func(name, value []byte) error {
-		if string(name) == spaceKey {
+		switch string(name) {
+		case spaceKey:
 			return source.checkLineSpace(value)
+		case settingsKey:
+			return checkLineSettings(value)
 		}
 		switch options.OtherFields {
 		case RejectOtherFields:

@@ -50,13 +50,10 @@ type Client struct {
 	}
 }
 
-// OpenCollection creates the collection unless it exists. A space that is not empty must be the collection's.
-func (c *Client) OpenCollection(ctx context.Context, name, space string) error {
-	request := map[string]any{"name": name, "get_or_create": true}
-	if space != "" {
-		request["configuration"] = map[string]any{"hnsw": map[string]any{"space": space}}
-	}
-	body, err := json.Marshal(request)
+// OpenCollection creates the collection with settings unless it exists. A space that is not empty must be its own.
+func (c *Client) OpenCollection(ctx context.Context, name string, settings Settings) error {
+	space := settings.Space
+	body, err := settings.encodeCreateRequest(name)
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func TestOpenCollectionRepeatsALostResponseWithoutWaitingForAWrongAddress(t *tes
 		synctest.Test(t, func(t *testing.T) {
 			transport := &scriptedTransport{statuses: []int{0, lastStatus}, start: time.Now()}
 			client := Client{HTTPClient: &http.Client{Transport: transport}, Endpoints: []string{"http://a"}, RetryTimeout: time.Hour}
-			if err := client.OpenCollection(t.Context(), "notes", ""); (err == nil) != (lastStatus == http.StatusOK) || time.Since(transport.start) > 0 {
+			if err := client.OpenCollection(t.Context(), "notes", Settings{}); (err == nil) != (lastStatus == http.StatusOK) || time.Since(transport.start) > 0 {
 				t.Errorf("last_status=%d: error=%v after %v", lastStatus, err, time.Since(transport.start))
 			}
 		})

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"fmt"
 	"io"
 
 	"github.com/parquet-go/parquet-go"
@@ -20,29 +21,39 @@ type parquetRow struct {
 	Document  *string   `parquet:"document,optional,snappy"`
 	URI       *string   `parquet:"uri,optional,snappy"`
 	Metadata  *string   `parquet:"metadata,optional,snappy"`
+	Space     string    `parquet:"logvec.space,dict"`
+	Settings  *string   `parquet:"logvec.settings,optional,dict"`
+}
+
+// rowPage is consecutive rows of an export.
+type rowPage struct {
+	rows    []table.Row
+	isFirst bool
 }
 
 // Export writes every record. progress may be nil.
 func (s *Snapshot) Export(ctx context.Context, output io.Writer, format Format, progress Progress) error {
 	if format == FormatJSONLines {
-		spaceField := formatSpaceField(s.Space)
-		if s.RowCount == 0 && spaceField != "" {
-			_, err := io.WriteString(output, "{"+spaceField+"}\n")
+		if fields := s.formatCollectionFields(true); s.RowCount == 0 && len(fields) > 0 {
+			_, err := fmt.Fprintf(output, "{%s}\n", fields[1:])
 			return err
 		}
-		return exportPages(ctx, s, progress, func(rows []table.Row) []byte { return encodeLines(rows, spaceField) }, func(text []byte) error {
+		return exportPages(ctx, s, progress, s.encodeLines, func(text []byte) error {
 			_, err := output.Write(text)
 			return err
 		})
 	}
 	options := []parquet.WriterOption{parquet.KeyValueMetadata(spaceKey, spaceNames[s.Space]), parquet.WriteBufferSize(1 << 20)}
+	if s.SettingsText != "" {
+		options = append(options, parquet.KeyValueMetadata(settingsKey, s.SettingsText))
+	}
 	// Statistics hold whole values, and pyarrow refuses a page header above 16 MiB.
-	for _, name := range []string{"document", "uri", "metadata"} {
+	for _, name := range []string{"document", "uri", "metadata", settingsKey} {
 		options = append(options, parquet.SkipPageStatistics(name), parquet.SkipPageBounds(name))
 	}
 	writer := parquet.NewGenericWriter[parquetRow](output, options...)
 	pageCount := 0
-	if err := exportPages(ctx, s, progress, convertToParquet, func(rows []parquetRow) error {
+	if err := exportPages(ctx, s, progress, s.convertToParquet, func(rows []parquetRow) error {
 		_, err := writer.Write(rows)
 		if pageCount++; err == nil && pageCount%pagesPerRowGroup == 0 {
 			err = writer.Flush()
@@ -54,13 +65,23 @@ func (s *Snapshot) Export(ctx context.Context, output io.Writer, format Format, 
 	return writer.Close()
 }
 
-func exportPages[Page any](ctx context.Context, s *Snapshot, progress Progress, encode func([]table.Row) Page, write func(Page) error) error {
+func exportPages[Page any](
+	ctx context.Context, s *Snapshot, progress Progress, encode func(rowPage) Page, write func(Page) error,
+) error {
 	type encodedPage struct {
 		page     Page
 		rowCount int
 	}
 	var rowCount int64
-	return convertInOrder(ctx, s.readPages, func(rows []table.Row) encodedPage { return encodedPage{encode(rows), len(rows)} }, func(encoded encodedPage) error {
+	readPages := func(ctx context.Context, emit func(rowPage) error) error {
+		pageCount := 0
+		return s.readPages(ctx, func(rows []table.Row) error {
+			pageCount++
+			return emit(rowPage{rows, pageCount == 1})
+		})
+	}
+	encodePage := func(page rowPage) encodedPage { return encodedPage{encode(page), len(page.rows)} }
+	return convertInOrder(ctx, readPages, encodePage, func(encoded encodedPage) error {
 		if rowCount += int64(encoded.rowCount); progress != nil {
 			progress(rowCount, rowCount, s.RowCount)
 		}
@@ -68,29 +89,34 @@ func exportPages[Page any](ctx context.Context, s *Snapshot, progress Progress, 
 	})
 }
 
-func encodeLines(rows []table.Row, spaceField string) (text []byte) {
+func (s *Snapshot) encodeLines(page rowPage) (text []byte) {
 	const lineEnd = "}\n"
+	rows, fields := page.rows, s.formatCollectionFields(page.isFirst)
 	for index := range rows {
-		if text = payload.AppendLine(text, &rows[index].Record); spaceField != "" {
-			text = append(append(append(text[:len(text)-len(lineEnd)], ','), spaceField...), lineEnd...)
-		}
+		text = payload.AppendLine(text, &rows[index].Record)
+		text = append(append(text[:len(text)-len(lineEnd)], fields...), lineEnd...)
 		if index == 0 {
+			fields = s.formatCollectionFields(false)
 			text = append(make([]byte, 0, min(len(text)*len(rows)*9/8, 4*maxMergedBytes)), text...)
 		}
 	}
 	return text
 }
 
-func convertToParquet(rows []table.Row) []parquetRow {
+func (s *Snapshot) convertToParquet(page rowPage) []parquetRow {
 	convertText := func(text []byte) *string {
 		if text == nil {
 			return nil
 		}
 		return new(string(text))
 	}
-	converted := make([]parquetRow, len(rows))
-	for index, row := range rows {
+	converted := make([]parquetRow, len(page.rows))
+	for index, row := range page.rows {
 		converted[index] = parquetRow{ID: string(row.ID), Embedding: row.Vector, Document: convertText(row.Document), URI: convertText(row.URI)}
+		converted[index].Space = spaceNames[s.Space]
+		if settings := s.getRecordSettings(page.isFirst && index == 0); settings != "" {
+			converted[index].Settings = new(settings)
+		}
 		if len(row.Metadata) > 0 {
 			converted[index].Metadata = convertText(payload.AppendMetadata(nil, row.Metadata))
 		}

@@ -56,7 +56,7 @@ func startClusterWithPartitionRows(t *testing.T, partitionRows int, logEdits ...
 
 func (c *testCluster) openCollection(name, space string) *Client {
 	client := &Client{HTTPClient: c.HTTPClient, Endpoints: c.Endpoints, Key: nodetest.AdminKey, Tenant: tenant.DefaultName, Database: catalog.DefaultDatabaseName}
-	requireNoError(c.t, client.OpenCollection(c.t.Context(), name, space))
+	requireNoError(c.t, client.OpenCollection(c.t.Context(), name, Settings{Space: space}))
 	return client
 }
 
@@ -121,7 +121,7 @@ func TestRoundTripKeepsBitsTypesAndOrder(t *testing.T) {
 				t.Fatalf("text=%.100s: space=%q error=%v records=%.100s", text, source.Space, err, recorder.lines)
 			}
 		}
-		if err := copied.OpenCollection(t.Context(), "copied", "ip"); err == nil || !strings.Contains(err.Error(), "space=cosine") {
+		if err := copied.OpenCollection(t.Context(), "copied", Settings{Space: "ip"}); err == nil || !strings.Contains(err.Error(), "space=cosine") {
 			t.Fatalf("opening with another space returned %v", err)
 		}
 		for _, format := range []Format{FormatJSONLines, FormatParquet} {

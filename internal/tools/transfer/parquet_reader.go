@@ -59,15 +59,16 @@ func OpenParquet(input io.ReaderAt, size int64, options *ImportOptions) (_ *Sour
 	var selected []*parquet.Column
 	for _, column := range file.Root().Columns() {
 		names = append(names, column.Name())
-		if slices.Contains(options.Fields[:], column.Name()) || column.Name() == spaceKey ||
+		if slices.Contains(options.Fields[:], column.Name()) || column.Name() == spaceKey || column.Name() == settingsKey ||
 			(options.OtherFields != IgnoreOtherFields && !strings.HasPrefix(column.Name(), pandasIndexPrefix)) {
 			selected = append(selected, column)
 		}
 	}
 	embeddingName, metadataName := options.Fields[1], options.Fields[4]
-	for index, name := range options.Fields[:2] {
+	for index, name := range options.Fields {
+		isRequired := index < 2 || slices.Contains(options.NamedFields, name)
 		// An empty data frame has no columns.
-		if !slices.Contains(names, name) && file.NumRows() > 0 {
+		if isRequired && !slices.Contains(names, name) && file.NumRows() > 0 {
 			return nil, fmt.Errorf("the file has no column %q; set --%s-field to one of %q", name, payload.DefaultLineFields[index], names)
 		}
 	}
@@ -86,8 +87,11 @@ func OpenParquet(input io.ReaderAt, size int64, options *ImportOptions) (_ *Sour
 		return schema.createEncoder(column)
 	})
 	source := &Source{unit: "row", appendLine: reader.appendLine, getPosition: func() int64 { return reader.rowCount }, total: file.NumRows()}
-	if source.Space, _ = file.Lookup(spaceKey); source.Space == "" {
-		source.peekSpace() // A file that was converted from JSON Lines has it as a column.
+	source.Space, _ = file.Lookup(spaceKey)
+	source.hasSpaceColumn = slices.Contains(names, spaceKey)
+	source.peekCollectionFields()
+	if text, exists := file.Lookup(settingsKey); exists && (file.NumRows() == 0 || source.settingsText == settingsReference) {
+		source.settingsText = text
 	}
 	return source, nil
 }

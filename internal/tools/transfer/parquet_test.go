@@ -61,7 +61,7 @@ func TestParquetColumnThatEndsEarlyIsAnError(t *testing.T) {
 	var output bytes.Buffer
 	writer := parquet.NewGenericWriter[parquetRow](&output, parquet.PageBufferSize(1))
 	for _, id := range []string{"a", "b", "c"} {
-		_, err := writer.Write([]parquetRow{{ID: id, Embedding: []float32{1}, Document: &id, URI: &id, Metadata: new("{}")}})
+		_, err := writer.Write([]parquetRow{{ID: id, Embedding: []float32{1}, Document: &id, URI: &id, Metadata: new("{}"), Space: "l2"}})
 		requireNoError(t, err)
 	}
 	requireNoError(t, writer.Close())

@@ -35,6 +35,8 @@ type Snapshot struct {
 	Space    collection.Space
 	Offset   collection.Offset
 	RowCount int64
+	// SettingsText is the result of EncodeSettings. The caller sets it, because only the catalog has the settings.
+	SettingsText string
 
 	partitions  []*table.Table
 	releaseHold func()

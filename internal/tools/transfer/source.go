@@ -14,6 +14,9 @@ import (
 type Source struct {
 	// Space is the distance function that the file names, or empty.
 	Space string
+	// settingsText is the value of settingsKey, or empty.
+	settingsText   string
+	hasSpaceColumn bool
 	// unit is what an error calls a record's position: "line" or "row".
 	unit string
 	// appendLine appends the next record, or returns io.EOF.
@@ -40,7 +43,7 @@ func (r *countingReader) Read(destination []byte) (int, error) {
 }
 
 // OpenJSONLines reads UTF-8, or the encoding that a byte order mark names. size is -1 if unknown. It waits for the
-// first line that is not blank, which gives the Source its Space.
+// first line that is not blank, which gives the Source its settings.
 func OpenJSONLines(input io.Reader, size int64) *Source {
 	const bufferBytes = 1 << 20
 	counter := &countingReader{Reader: input}
@@ -56,19 +59,19 @@ func OpenJSONLines(input io.Reader, size int64) *Source {
 		}
 		return destination, fmt.Errorf("the line exceeds the limit of %d bytes; JSON Lines has one record per line", payload.MaxBodyBytes)
 	}}
-	source.peekSpace()
+	source.peekCollectionFields()
 	return source
 }
 
-// peekSpace sets Space from the first line that is not blank. appendLine then repeats what was read.
-func (s *Source) peekSpace() {
+// peekCollectionFields sets Space and settingsText from the first line that is not blank. appendLine then repeats it.
+func (s *Source) peekCollectionFields() {
 	appendNextLine, blankCount := s.appendLine, 0
 	firstLine, err := appendNextLine(nil)
 	for ; err == nil && len(bytes.TrimSpace(firstLine)) == 0; blankCount++ {
 		firstLine, err = appendNextLine(nil)
 	}
-	var isOnlyField bool
-	if s.Space, isOnlyField = parseLineSpace(firstLine); isOnlyField {
+	hasNoRecord := s.readCollectionFields(firstLine)
+	if hasNoRecord {
 		firstLine = nil
 	}
 	s.appendLine = func(destination []byte) ([]byte, error) {

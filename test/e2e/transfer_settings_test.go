@@ -1,0 +1,119 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/nerola/logvec/internal/node/nodetest"
+)
+
+// rewriteParquet copies an export without its key-value metadata, as DuckDB does, and without skippedCount rows.
+func rewriteParquet(t *testing.T, path string, skippedCount int) string {
+	rows, err := parquet.ReadFile[struct {
+		ID        string    `parquet:"id"`
+		Embedding []float32 `parquet:"embedding,list"`
+		Space     *string   `parquet:"logvec.space,optional"`
+		Settings  *string   `parquet:"logvec.settings,optional"`
+	}](path)
+	requireNoError(t, err)
+	rewrittenPath := filepath.Join(t.TempDir(), "rewritten.parquet")
+	requireNoError(t, parquet.WriteFile(rewrittenPath, rows[skippedCount:]))
+	return rewrittenPath
+}
+
+func TestExportAndImportKeepCollectionSettings(t *testing.T) {
+	t.Parallel()
+	c, copyCount := startCluster(t, "--shards=1"), 0
+	api, dataFlag := c.getAPI(0), "--data-dir="+c.dataDirectory
+	getSettings := func(name string) (settings struct {
+		Metadata      json.RawMessage
+		Configuration map[string]map[string]any `json:"configuration_json"`
+	}) {
+		api.RequireSuccess(t, http.MethodGet, nodetest.DefaultCollectionsPath+"/"+name, nil, &settings)
+		return settings
+	}
+	importCopy := func(arguments ...string) string {
+		copyCount++
+		name := fmt.Sprint("copy-", copyCount)
+		requireCommand(t, append([]string{"import", dataFlag, "--collection", name}, arguments...)...)
+		return name
+	}
+	for name, owner := range map[string]string{"empty": "ann", "small": `<"é">`, "large": strings.Repeat("x", 2000)} {
+		api.RequireSuccess(t, http.MethodPost, nodetest.DefaultCollectionsPath, nodetest.Object{
+			"name": name, "metadata": nodetest.Object{"owner": owner, "ratio": json.Number("1.0"), "hnsw:space": "cosine"},
+			"configuration": json.RawMessage(`{"hnsw":{"ef_search":7},` +
+				`"embedding_function":{"type":"known","name":"openai","config":{"model_name":"small"}}}`),
+		}, nil)
+		if name != "empty" {
+			records := nodetest.Object{"ids": []string{"a", "b"}, "embeddings": [][]int{{1}, {2}}}
+			api.RequireSuccess(t, http.MethodPost, api.GetOrCreateCollection(t, name)+"/add", records, nil)
+		}
+		paths := []string{filepath.Join(t.TempDir(), "export.parquet"), filepath.Join(t.TempDir(), "export.jsonl")}
+		for _, path := range paths {
+			requireCommand(t, "export", path, dataFlag, "--collection", name)
+		}
+		switch name {
+		case "empty":
+			requireFailure(t, "set --space", "import", "--dry-run", rewriteParquet(t, paths[0], 0))
+		case "small":
+			paths = append(paths, rewriteParquet(t, paths[0], 1))
+		case "large":
+			paths = append(paths, rewriteParquet(t, paths[0], 0))
+			requireFailure(t, "keep that record first", "import", "--dry-run", rewriteParquet(t, paths[0], 1))
+		}
+		for _, path := range paths {
+			actual, expected := getSettings(importCopy(path)), getSettings(name)
+			if !reflect.DeepEqual(actual, expected) {
+				t.Errorf("collection=%s path=%s: settings=%.200s, expected %.200s", name, path, actual, expected)
+			}
+		}
+		converted := getSettings(importCopy(paths[0], "--space=l2"))
+		if converted.Configuration["hnsw"]["space"] != "l2" || strings.Contains(string(converted.Metadata), "cosine") {
+			t.Errorf("--space=l2: settings=%.200s", converted)
+		}
+	}
+}
+
+func TestImportRefusesMissingNamedFieldBeforeWriting(t *testing.T) {
+	t.Parallel()
+	c, path := startCluster(t, "--shards=1"), filepath.Join(t.TempDir(), "notes.jsonl")
+	// The field occurs only after more than one read buffer, and more than one buffer follows it.
+	plainLines := strings.Repeat(`{"id":"a","embedding":[1],"padding":"`+strings.Repeat("x", 30_000)+"\"}\n", 100)
+	text := plainLines + `{"id":"b","embedding":[1],"Text":"tea","link":null}` + "\n" + plainLines
+	requireNoError(t, os.WriteFile(path, []byte(text), 0o600))
+	runImport := func(arguments ...string) (string, error) {
+		command := exec.CommandContext(t.Context(), binaryPath, append([]string{
+			"import", "--data-dir", c.dataDirectory, "--collection=notes", "--other-fields=ignore"}, arguments...)...)
+		command.Stdin = strings.NewReader(text)
+		output, err := command.CombinedOutput()
+		return string(output), err
+	}
+	const parquetPath = "../../internal/tools/transfer/testdata/pyarrow-float32.parquet"
+	for input, format := range map[string]string{path: "jsonl", "-": "jsonl", parquetPath: "parquet"} {
+		for _, flag := range []string{"--id-field", "--document-field", "--uri-field", "--metadata-field"} {
+			output, err := runImport(input, "--format", format, flag, "misspelled")
+			if err == nil || !strings.Contains(output, `"misspelled"; set `+flag+` to one of ["id"`) {
+				t.Errorf("input=%s flag=%s: error=%v output=%s", input, flag, err, output)
+			}
+		}
+	}
+	status, _ := c.getAPI(0).SendRequest(t.Context(), http.MethodGet, nodetest.DefaultCollectionsPath+"/notes", nil, nil)
+	if status != http.StatusNotFound {
+		t.Errorf("the collection has status=%d after refused imports, expected 404", status)
+	}
+	for _, input := range []string{path, "-"} {
+		output, err := runImport(input, "--format=jsonl", "--document-field=Text", "--uri-field=link")
+		if err != nil || !strings.Contains(output, "Imported 201 records") {
+			t.Errorf("input=%s: error=%v output=%s", input, err, output)
+		}
+	}
+}
