@@ -96,7 +96,7 @@ func (p *roleProcess) prepareEnvironment(role string) error {
 	}
 	p.logWriter = process.NewLogWriter(os.Stderr, func(lineCount int) { reportDroppedLines(p.logger, lineCount) })
 	var handler slog.Handler
-	switch options := (&slog.HandlerOptions{Level: level}); p.logFormat {
+	switch options := (&slog.HandlerOptions{Level: level, ReplaceAttr: process.RedactAttribute}); p.logFormat {
 	case "text":
 		handler = slog.NewTextHandler(p.logWriter, options)
 	case "json":

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -23,6 +24,7 @@ func TestEveryChangeOfATenantIsLoggedWithItsPath(t *testing.T) {
 	var lastLine lastLogLine
 	s := startServer(t, Config{Logger: slog.New(slog.NewTextHandler(&lastLine, nil))})
 	owner := s.createTenant("acme")
+	loggedPath := apiPath + "/tenants/" + s.gateway.hashName("acme")
 	for _, change := range [][3]string{
 		{"PATCH", "", `{"resource_name":"changed"}`},
 		{"PUT", "/quota", "{}"},
@@ -32,7 +34,7 @@ func TestEveryChangeOfATenantIsLoggedWithItsPath(t *testing.T) {
 		{"DELETE"},
 	} {
 		s.requireResponse(testAdminKey, change[0], owner.path+change[1], change[2], 200)
-		if line := lastLine.Load().(string); !strings.Contains(line, "path="+owner.path+change[1]+" ") {
+		if line := lastLine.Load().(string); !strings.Contains(line, "path="+loggedPath+change[1]+" ") {
 			t.Errorf("change=%v has last_log_line=%q", change, line)
 		}
 	}
@@ -51,8 +53,29 @@ func TestChangeWithAnUnknownOutcomeIsLoggedBeyondTheRateLimit(t *testing.T) {
 		})
 		s.gateway.logLimiter.SetBurst(0)
 		s.requireResponse(testAdminKey, "PUT", path, "{}", 504)
-		if line := lastLine.Load().(string); !strings.Contains(line, "path="+path+" ") {
-			t.Errorf("last_log_line=%q, expected path=%s", line, path)
+		loggedPath := strings.Replace(path, "acme", s.gateway.hashName("acme"), 1)
+		if line := lastLine.Load().(string); !strings.Contains(line, "path="+loggedPath+" ") {
+			t.Errorf("last_log_line=%q, expected path=%s", line, loggedPath)
 		}
 	})
+}
+
+func TestRequestLogHasNoNameAndNoContent(t *testing.T) {
+	var lastLine lastLogLine
+	s := startServer(t, Config{Logger: slog.New(slog.NewTextHandler(&lastLine, &slog.HandlerOptions{Level: slog.LevelDebug}))})
+	const marker = "private"
+	s.createTenant(marker)
+	placeholder := regexp.MustCompile(`\{\w+\}`)
+	for _, route := range s.gateway.routes {
+		path := placeholder.ReplaceAllString(route.pattern, marker)
+		for _, request := range [][2]string{{path + "/x/" + marker}, {path + "?" + marker}, {path, marker}, {path}} {
+			s.sendText(testAdminKey, strings.Replace(route.method, anyMethod, "POST", 1), request[0], request[1])
+			if line := lastLine.Load().(string); strings.Contains(line, marker) {
+				t.Errorf("request=%q has log_line=%q", request, line)
+			}
+		}
+	}
+	if s.gateway.hashName("acme") == s.gateway.hashName(marker) {
+		t.Error("two names have the same hash")
+	}
 }

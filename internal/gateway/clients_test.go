@@ -84,11 +84,13 @@ func TestAdministrativeChangesAreLogged(t *testing.T) {
 		s.requireResponse(testAdminKey, "DELETE", owner.path+"/keys/"+owner.keyID, "", 200)
 		s.requireResponse(testAdminKey, "DELETE", owner.path, "", 200)
 	})
-	output := logOutput.String()
+	output, hasher := logOutput.String(), Gateway{config: Config{AdminKey: testAdminKey}}
+	nameReplacer := strings.NewReplacer("acme", hasher.hashName("acme"), "main", hasher.hashName("main"))
 	for _, expected := range []string{
 		"route=create_key", "route=delete_database path=" + owner.databasePath + " key_id=" + owner.keyID,
 		"route=revoke_key path=" + owner.path + "/keys/" + owner.keyID, "route=delete_tenant path=" + owner.path,
 	} {
+		expected = nameReplacer.Replace(expected)
 		if !strings.Contains(output, expected) {
 			t.Errorf("the log lacks %q:\n%s", expected, output)
 		}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net/http"
 	"strings"
 	"time"
@@ -90,23 +89,4 @@ func appendErrorBody(destination []byte, status int, message string) []byte {
 	}
 	destination = append(append(append(destination, `{"error":"`...), name...), `","message":`...)
 	return append(jsoncodec.AppendString(destination, []byte(strings.ToValidUTF8(message, "?"))), '}')
-}
-
-// logExchange logs server errors as warnings, administrative changes and deletions as information, and all other requests at the debug level.
-func (g *Gateway) logExchange(e *exchange, duration time.Duration, err error) {
-	level := slog.LevelDebug
-	if e.status == http.StatusInternalServerError {
-		level = slog.LevelError
-	} else if e.status > http.StatusNotImplemented && e.route.access != accessPublic {
-		level = slog.LevelWarn
-	} else if e.route.isAudited && err == nil {
-		level = slog.LevelInfo
-	}
-	mayBeApplied := e.route.isAudited && e.status == http.StatusGatewayTimeout
-	if !g.config.Logger.Enabled(context.Background(), level) || (level > slog.LevelInfo && !mayBeApplied && !g.logLimiter.Allow()) {
-		return
-	}
-	g.config.Logger.LogAttrs(context.Background(), level, "request",
-		slog.String("request_id", string(e.requestID[:])), slog.String("route", e.route.name), slog.String("path", e.path),
-		slog.String("key_id", e.principal.KeyID), slog.Int("status", e.status), slog.Duration("duration", duration), slog.Any("error", err))
 }

@@ -133,6 +133,15 @@ func TestDeletedDataLeavesEveryDisk(t *testing.T) {
 		maps.DeleteFunc(remaining, func(name string, _ []string) bool { return strings.HasPrefix(name, "live") })
 		return len(remaining) == 0
 	})
+	for _, node := range c.Nodes {
+		logText, err := os.ReadFile(filepath.Join(c.dataDirectory, "logs", node.Name+".log"))
+		requireNoError(t, err)
+		for name, marker := range markers {
+			if containsMarker(logText, marker) {
+				t.Errorf("the log of node=%s has the %s", node.Name, name)
+			}
+		}
+	}
 	found := c.findMarkers(markers)
 	for name, storage := range expectedStorage {
 		if strings.HasPrefix(name, "live") && !slices.Contains(found[name], storage[1]) {
