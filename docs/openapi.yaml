@@ -201,7 +201,17 @@ paths:
       x-access: admin
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Quota"}}}}
       responses:
-        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        "200":
+          description: Success. removed_limits has the previous values of removed limits, and is absent without any
+          content: {application/json: {schema: {type: object, properties: {removed_limits: {$ref: "#/components/schemas/Quota"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: updateQuota
+      summary: Change the named limits, and keep the others
+      x-access: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Quota"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Quota"}}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v2/tenants/{tenant}/usage:
     parameters:
@@ -512,7 +522,7 @@ components:
         created_at: {type: string, format: date-time}
     Quota:
       type: object
-      description: Zero or absent means unlimited
+      description: Zero means unlimited, and so does an absent field in a PUT
       additionalProperties: false
       properties:
         requests_per_second: {type: integer, minimum: 0, description: Over all query nodes}

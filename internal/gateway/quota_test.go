@@ -104,3 +104,13 @@ func TestStorageQuotaRefusesTheFirstWriteOnANode(t *testing.T) {
 		s.requireResponse(owner.key, "POST", owner.collectionPath+"/upsert", formatUpsert(1), 422)
 	})
 }
+
+func TestQuotaChangeRemovesNoLimitSilently(t *testing.T) {
+	s := startServer(t, Config{})
+	path := s.createTenant("acme").path + "/quota"
+	s.requireResponse(testAdminKey, "PUT", path, `{"max_collections":5,"requests_per_second":9}`, 200, "{}")
+	s.requireResponse(testAdminKey, "PATCH", path, `{"max_stored_bytes":7,"requests_per_second":0}`, 200)
+	s.requireResponse(testAdminKey, "GET", path, "", 200,
+		`"max_collections":5`, `"max_stored_bytes":7`, `"requests_per_second":0`)
+	s.requireResponse(testAdminKey, "PUT", path, `{"max_collections":6}`, 200, `{"removed_limits":{"max_stored_bytes":7}}`)
+}

@@ -92,6 +92,7 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("DELETE", tenantPath+"/keys/{key_id}", "revoke_key", accessAdmin, g.revokeKey)
 	addRoute("GET", tenantPath+"/quota", "get_quota", accessRead, g.getQuota)
 	addRoute("PUT", tenantPath+"/quota", "set_quota", accessAdmin, g.setQuota)
+	addRoute("PATCH", tenantPath+"/quota", "update_quota", accessAdmin, g.updateQuota)
 	addRoute("GET", tenantPath+"/usage", "get_usage", accessRead, g.getUsage)
 
 	addRoute("GET", apiPath+"/heartbeat", "heartbeat", accessPublic, getHeartbeat)

@@ -107,22 +107,6 @@ func (g *Gateway) revokeKey(ctx context.Context, e *exchange) error {
 	return g.config.Tenants.RevokeKey(ctx, e.owner, e.resourceName)
 }
 
-func (g *Gateway) getQuota(ctx context.Context, e *exchange) error {
-	owner, err := g.config.Tenants.ReadLatestVersion(ctx, e.owner)
-	if err != nil {
-		return err
-	}
-	return e.setJSONResponse(owner.Quota)
-}
-
-func (g *Gateway) setQuota(ctx context.Context, e *exchange) error {
-	quota, err := e.parser.ParseQuota(e.requestBody)
-	if err != nil {
-		return err
-	}
-	return g.config.Tenants.SetQuota(ctx, e.owner, quota)
-}
-
 func (g *Gateway) getUsage(ctx context.Context, e *exchange) error {
 	usage, err := g.config.Catalog.GetTenantUsage(ctx, e.owner)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query"
+	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 func parseByRoute(p *Parser, routeName, body string) (err error) {
@@ -32,7 +33,7 @@ func parseByRoute(p *Parser, routeName, body string) (err error) {
 	case "tenant":
 		_, err = p.ParseTenantName(data)
 	case "quota":
-		_, err = p.ParseQuota(data)
+		_, err = p.ParseQuota(data, tenant.Quota{})
 	}
 	return err
 }

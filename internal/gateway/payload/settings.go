@@ -115,9 +115,8 @@ func (p *Parser) ParseKeyOptions(body []byte) (isReadOnly bool, err error) {
 
 var quotaFieldNames = []string{"requests_per_second", "max_collections", "max_stored_bytes"}
 
-// ParseQuota decodes the body that replaces a tenant's quota.
-func (p *Parser) ParseQuota(body []byte) (tenant.Quota, error) {
-	var quota tenant.Quota
+// ParseQuota decodes the body that changes a tenant's quota. An absent field keeps its value in quota.
+func (p *Parser) ParseQuota(body []byte, quota tenant.Quota) (tenant.Quota, error) {
 	err := p.parseSettings(body, quotaFieldNames, func(name []byte) bool {
 		switch string(name) {
 		case "requests_per_second":
