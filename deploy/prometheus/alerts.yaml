@@ -107,6 +107,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found its disk corrupt or superseded."
           description: "It recovers from the other replicas by itself. Check the disk."
+      - alert: LogvecCheckpointDamaged
+        expr: logvec_raft_checkpoint_repairs_total > 0 and time() - process_start_time_seconds < 3600 or increase(logvec_raft_checkpoint_repairs_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found its checkpoint store damaged."
+          description: "It repairs the store by itself, and logs any attempt that fails. Check the disk."
       - alert: LogvecReplicasUnconfirmed
         expr: logvec_raft_unconfirmed_replicas > 0
         for: 1m
@@ -116,6 +122,7 @@ groups:
           description: >-
             {{ if eq $labels.reason "data" }}The other members have empty disks. Restore the cluster from a backup.
             {{ else if eq $labels.reason "rollback" }}A majority of the disks has lost committed writes. Return to the latest disks with the procedure in docs/log.md, or restore the cluster from a backup.
+            {{ else if eq $labels.reason "checkpoint" }}No other replica has replaced the damaged checkpoint. Start all nodes, or else restore the cluster from a backup.
             {{ else if eq $labels.reason "store" }}Restore the node's access to the object store.
             {{ else }}Start {{ $labels.awaited_nodes }}. If a disk is lost, use an empty one with the same name and address, unless the waiting node's disk was restored from an older copy.
             {{ end }}logvec cluster status prints the addresses.

@@ -57,6 +57,7 @@ tests:
       - {series: 'process_start_time_seconds{instance="a"}', values: 0x50}
       # A disk is discarded before the first scrape, so the counter never increases.
       - {series: 'logvec_raft_state_discards_total{instance="a"}', values: 1x50}
+      - {series: 'logvec_raft_checkpoint_repairs_total{instance="a"}', values: 1x50}
       - {series: 'logvec_http_requests_total{route="query", status="200"}', values: 0+600x50}
       - {series: 'logvec_http_requests_total{route="add", status="504"}', values: 0+1x50}
       - {series: 'logvec_http_request_duration_seconds_bucket{route="query", le="0.05"}', values: 0+590x50}
@@ -96,6 +97,7 @@ tests:
           - {labels: '{alertname="LogvecWALNearlyFull"}', value: 1}
           - {labels: '{alertname="LogvecWALSyncSlow"}', value: 1}
           - {labels: '{alertname="LogvecStateDiscarded"}', value: 1}
+          - {labels: '{alertname="LogvecCheckpointDamaged"}', value: 1}
           - {labels: '{alertname="LogvecObjectStoreFailing"}', value: 1}
           - {labels: '{alertname="LogvecBackupFailing"}', value: 1}
   - name: A waiting replica names the silent member and the remedy

@@ -7,10 +7,14 @@ type KeyStore interface {
 	ReadValue(key []byte) ([]byte, error)
 	// DeferWrite is ChangeWriter.SetKey for a large value, and is valid only during WriteChanges. The host calls
 	// buildValue before it stores the checkpoint and onStored afterwards, both without the machine's lock.
-	DeferWrite(key []byte, buildValue func() ([]byte, error), onStored func())
+	DeferWrite(key []byte, buildValue BuildValueFunc, onStored func())
 	// RequestCheckpoint starts the next checkpoint early. It does not block.
 	RequestCheckpoint()
 }
+
+// BuildValueFunc returns the new value of a key. readStored returns its value in the latest checkpoint. If that is
+// damaged, the host calls again with the checkpoint of another replica, so the function must verify what it reads.
+type BuildValueFunc func(readStored func() ([]byte, error)) ([]byte, error)
 
 // KeyStoreUser is a Machine that uses a KeyStore.
 type KeyStoreUser interface {

@@ -105,6 +105,9 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 	if c.auditOverflow != nil {
 		c.waitUntil(c.auditOverflow)
 	}
+	if random.IntN(4) == 0 {
+		c.rebuildCheckpointStore(random)
+	}
 	c.compareReplicas()
 }
 

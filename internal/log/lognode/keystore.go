@@ -12,6 +12,6 @@ func (s serviceKeyStore) ReadValue(key []byte) ([]byte, error) {
 	return s.KeyStore.ReadValue(append([]byte{byte(s.service)}, key...))
 }
 
-func (s serviceKeyStore) DeferWrite(key []byte, buildValue func() ([]byte, error), onStored func()) {
+func (s serviceKeyStore) DeferWrite(key []byte, buildValue statemachine.BuildValueFunc, onStored func()) {
 	s.KeyStore.DeferWrite(append([]byte{byte(s.service)}, key...), buildValue, onStored)
 }

@@ -60,7 +60,7 @@ func newReplica(node *Node, handle *multiraft.Replica) *replica {
 		}
 		created.machines[service.ID] = service.NewMachine(handle.GetGroup())
 		if user, usesKeyStore := created.machines[service.ID].(statemachine.KeyStoreUser); usesKeyStore {
-			user.SetKeyStore(serviceKeyStore{handle, service.ID})
+			user.SetKeyStore(serviceKeyStore{handle.GetKeyStore(), service.ID})
 		}
 	}
 	return created

@@ -73,8 +73,10 @@ type Application interface {
 	// SetLeadership reports every change.
 	SetLeadership(leadership Leadership)
 	// WriteChanges writes the keys changed since its previous call. The host stores them atomically with
-	// the applied index. It is called only if entries were applied.
+	// the applied index. It is called only if entries were applied, or after MarkAllKeysChanged.
 	WriteChanges(writer statemachine.ChangeWriter)
+	// MarkAllKeysChanged makes the next WriteChanges write every key. It precedes a rebuild of the checkpoint store.
+	MarkAllKeysChanged()
 	// GetRetainedIndex follows WriteChanges, and returns the oldest entry that the written state needs,
 	// or false if it needs none.
 	GetRetainedIndex() (statemachine.RaftIndex, bool)

@@ -107,6 +107,8 @@ func (a *testApplication) WriteChanges(writer statemachine.ChangeWriter) {
 	}
 }
 
+func (a *testApplication) MarkAllKeysChanged() { a.writtenCount = 0 }
+
 func (a *testApplication) GetRetainedIndex() (statemachine.RaftIndex, bool) {
 	if a.releasedCount == len(a.commands) {
 		return 0, false

@@ -2,8 +2,10 @@ package multiraft
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/statemachine"
@@ -18,8 +20,13 @@ type checkpointer struct {
 
 	storageLock semaphore // serializes changes of the stored checkpoint
 	state       nodeState // what is stored
-	// deferredWrites belong to the checkpoint in progress.
-	deferredWrites []deferredWrite
+	// capturingBatch is the argument of the current call of Application.WriteChanges.
+	capturingBatch *checkpointBatch
+	// hasDroppedChanges is set if the store lacks changes that an Application has written. Only a rebuild clears it.
+	hasDroppedChanges bool
+	nextRebuildTime   time.Time
+	// hasRebuildFailed makes the node refuse leadership, because its snapshots and reads can fail.
+	hasRebuildFailed atomic.Bool
 }
 
 // runCheckpoints checkpoints periodically and on wakeSignal, and destroys removed replicas.
@@ -33,7 +40,7 @@ func (c *checkpointer) runCheckpoints() error {
 			err = c.writeCheckpoint()
 		}
 		c.storageLock.release()
-		if err != nil {
+		if err != nil && !errors.Is(err, ErrValueUnreadable) {
 			return err
 		}
 		select {
@@ -45,14 +52,18 @@ func (c *checkpointer) runCheckpoints() error {
 	}
 }
 
-// writeCheckpoint stores the changes of every replica. The caller holds the storageLock. A failure ends the
-// session, because the Applications have already handed over their changes.
+// writeCheckpoint stores the changes of every replica. The caller holds the storageLock. Any failure except
+// ErrValueUnreadable ends the session.
 //
 // A crash before the commit leaves the previous checkpoint, whose WAL files are released only after it.
 func (c *checkpointer) writeCheckpoint() (err error) {
 	s := c.session
+	storedState := c.state
+	c.state.Replicas = maps.Clone(c.state.Replicas)
 	defer func() {
-		if err != nil {
+		if errors.Is(err, ErrValueUnreadable) {
+			c.state = storedState
+		} else if err != nil {
 			s.fail(err)
 		}
 	}()
@@ -63,6 +74,10 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 	isChanged := replaySequence != c.state.ReplaySequence
 
 	batch := s.store.newBatch()
+	var image *checkpointBatch
+	if c.isRebuildDue() {
+		image, isChanged = s.store.newBatch(), true
+	}
 	replicas := *s.host.replicas.Load()
 	for _, r := range replicas {
 		// The loop runs between groups, so it waits for one group's changes at a time.
@@ -70,6 +85,9 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 			state := r.adoptReleasePoint(r.captureState(batch))
 			isChanged = isChanged || state.AppliedIndex != r.checkpoint.AppliedIndex || state.RetainedIndex != r.checkpoint.RetainedIndex
 			c.state.Replicas[r.group] = state
+			if image != nil {
+				r.captureAllKeys(image)
+			}
 		})
 	}
 	s.runLocked(func() {
@@ -97,7 +115,7 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 		if c.state.SyncedSequence, err = s.wal.Sync(s.ctx); err != nil {
 			return err
 		}
-		if err := c.commitWithDeferredWrites(batch); err != nil {
+		if err := c.commitCheckpoint(batch, image); err != nil {
 			return err
 		}
 		s.host.metrics.checkpointSeconds.Observe(time.Since(start).Seconds())
@@ -113,15 +131,41 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 	return context.Cause(s.ctx)
 }
 
+// commitCheckpoint stores batch and c.state, and then rebuilds the store from image unless that is nil. A rebuild that
+// lacks a value fails alone, so that the WAL is still released while no replica has that value.
+func (c *checkpointer) commitCheckpoint(batch, image *checkpointBatch) error {
+	if err := context.Cause(c.session.ctx); err != nil {
+		return err // The capture may have skipped replicas.
+	}
+	err := ErrValueUnreadable
+	if !c.hasDroppedChanges {
+		err = c.session.store.commitBatch(batch, &c.state)
+	}
+	if image != nil && (err == nil || errors.Is(err, ErrValueUnreadable)) {
+		rebuildErr := c.rebuildStore(image)
+		if !errors.Is(rebuildErr, ErrValueUnreadable) {
+			err = rebuildErr
+		}
+	}
+	c.hasDroppedChanges = err != nil
+	return err
+}
+
+func (r *Replica) writeChanges(batch *checkpointBatch) {
+	batch.selectInstance(r.instance)
+	r.session.checkpointer.capturingBatch = batch
+	r.application.WriteChanges(batch)
+	r.session.checkpointer.capturingBatch = nil
+}
+
 // captureState writes the Application's changes to batch, and returns the Raft state that belongs to them.
 func (r *Replica) captureState(batch *checkpointBatch) replicaState {
 	state := r.checkpoint
 	state.Term, state.Vote = r.term, r.vote
-	if r.appliedIndex == state.AppliedIndex {
+	if r.appliedIndex == state.AppliedIndex || r.restart.lacksKeys {
 		return state
 	}
-	batch.selectInstance(r.instance)
-	r.application.WriteChanges(batch)
+	r.writeChanges(batch)
 	state.AppliedIndex, state.AppliedTerm, state.Config = r.appliedIndex, r.appliedTerm, r.config
 	state.RetainedIndex, state.TermChanges = r.appliedIndex+1, *r.termChanges.Load()
 	if index, ok := r.application.GetRetainedIndex(); ok {

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -74,17 +75,33 @@ type replicaState struct {
 
 // checkpointStore runs Pebble without its own log: a commit is a flush, and the shared WAL covers the rest.
 type checkpointStore struct {
-	ctx context.Context
-	db  *pebble.DB
-	fs  *checkpointFS
+	ctx       context.Context
+	db        *pebble.DB
+	fs        *checkpointFS
+	directory string
+	scheduler *compactionScheduler
 	// hasChanged is set by each commit, and cleared by a purge.
 	hasChanged atomic.Bool
-	// corruption is the damage that a read has found. The reader gets an error, and the scrub decides when the node rejoins.
-	corruption atomic.Pointer[error]
+	// damage is what a read has found since the last rebuild. damageSignal follows each report.
+	damage       atomic.Pointer[error]
+	damageSignal signal
+	// unreadableKeys maps keys to their errors since the last commit, because Pebble searches a damaged block for a
+	// flipped bit at each read, in quadratic time.
+	unreadableKeys atomic.Pointer[sync.Map]
 }
 
-// isDamaged reports whether a read has found corruption. Such a node should not lead, because its snapshots can fail.
-func (c *checkpointStore) isDamaged() bool { return c.corruption.Load() != nil }
+func (c *checkpointStore) isDamaged() bool { return c.damage.Load() != nil }
+
+// recordDamage requests a rebuild if err has errcode.Corruption, and reports whether it has.
+func (c *checkpointStore) recordDamage(err error) bool {
+	if errcode.GetCode(err) != errcode.Corruption {
+		return false
+	}
+	if c.damage.Swap(&err) == nil {
+		c.damageSignal.send()
+	}
+	return true
+}
 
 // pebbleLogger ends the session where Pebble would exit the process.
 type pebbleLogger struct {
@@ -96,10 +113,15 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	l.fail(errcode.Errorf(errcode.Internal, "checkpoint store: "+format, arguments...))
 }
 
-func openCheckpointStore(ctx context.Context, baseFS vfs.FS, path string, logger *slog.Logger, fail func(error)) (*checkpointStore, error) {
-	store := &checkpointStore{ctx: ctx, fs: &checkpointFS{FS: baseFS, ctx: ctx, logger: logger}}
-	var err error
-	store.db, err = pebble.Open(path, &pebble.Options{
+func openCheckpointStore(
+	ctx context.Context, baseFS vfs.FS, path string, logger *slog.Logger, fail func(error), damageSignal signal,
+) (*checkpointStore, error) {
+	store := &checkpointStore{
+		ctx: ctx, fs: &checkpointFS{FS: baseFS, ctx: ctx, logger: logger}, directory: path, damageSignal: damageSignal,
+	}
+	store.unreadableKeys.Store(new(sync.Map))
+	store.scheduler = newCompactionScheduler(store.isDamaged)
+	options := &pebble.Options{
 		FS: store.fs, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
 		MemTableSize: 16 << 20, CacheSize: 4 << 20, DisableTableStats: true,
 		// Every checkpoint adds a sublevel, and each compaction of level 0 rewrites the level below it. The store is
@@ -107,12 +129,21 @@ func openCheckpointStore(ctx context.Context, baseFS vfs.FS, path string, logger
 		L0CompactionThreshold: 48, L0StopWritesThreshold: 1000,
 		Logger: pebbleLogger{libraryLogger{logger}, fail},
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { fail(classifyStoreError(err)) },
+			BackgroundError: func(err error) {
+				if !store.recordDamage(classifyStoreError(err)) {
+					fail(classifyStoreError(err))
+				}
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				store.corruption.Store(new(error(errcode.Errorf(errcode.Corruption, "checkpoint store: path=%q: %v", info.Path, info.Details))))
+				store.recordDamage(errcode.Errorf(errcode.Corruption, "checkpoint store: path=%q: %v", info.Path, info.Details))
 			},
 		},
-	})
+	}
+	options.Experimental.CompactionScheduler = store.scheduler
+	// Such an ingestion would be durable only with Pebble's own log.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	var err error
+	store.db, err = pebble.Open(path, options)
 	if err != nil {
 		if isReadError(err) {
 			return nil, classifyStoreError(err)
@@ -148,16 +179,25 @@ func (c *checkpointStore) close() {
 	_ = c.db.Close() // every commit was flushed
 }
 
+func newNodeState() nodeState {
+	return nodeState{Version: nodeStateVersion, Replicas: map[statemachine.ShardID]replicaState{}}
+}
+
 func (c *checkpointStore) loadNodeState() (nodeState, error) {
-	state := nodeState{Version: nodeStateVersion, Replicas: map[statemachine.ShardID]replicaState{}}
 	value, closer, err := c.db.Get([]byte(nodeStateKey))
 	if errors.Is(err, pebble.ErrNotFound) {
-		return state, nil
+		return newNodeState(), nil
 	}
 	if err != nil {
-		return state, classifyStoreError(err)
+		return nodeState{}, classifyStoreError(err)
 	}
-	if err := cmp.Or(wire.Unmarshal(value, &state), closer.Close()); err != nil {
+	state, err := decodeNodeState(value)
+	return state, cmp.Or(err, closer.Close())
+}
+
+func decodeNodeState(value []byte) (nodeState, error) {
+	state := newNodeState()
+	if err := wire.Unmarshal(value, &state); err != nil {
 		return state, err
 	}
 	if state.Version != nodeStateVersion {
@@ -192,8 +232,9 @@ func (c *checkpointStore) deleteOrphanKeys(instances map[instanceID]*Replica) er
 
 // checkpointBatch collects changes. As a statemachine.ChangeWriter it writes to the selected instance.
 type checkpointBatch struct {
-	batch     *pebble.Batch
-	keyBuffer []byte
+	batch          *pebble.Batch
+	keyBuffer      []byte
+	deferredWrites []keyWrite
 }
 
 func (c *checkpointStore) newBatch() *checkpointBatch {
@@ -229,7 +270,11 @@ func (c *checkpointStore) stageBatch(b *checkpointBatch) error {
 
 // commitBatch stores batch and state atomically and durably.
 func (c *checkpointStore) commitBatch(b *checkpointBatch, state *nodeState) error {
-	_ = b.batch.Set([]byte(nodeStateKey), wire.Marshal(state), nil)
+	if err := b.buildDeferredValues(); err != nil {
+		return err
+	}
+	encodedState := wire.Marshal(state)
+	_ = b.batch.Set([]byte(nodeStateKey), encodedState, nil)
 	if err := c.stageBatch(b); err != nil {
 		return err
 	}
@@ -237,8 +282,13 @@ func (c *checkpointStore) commitBatch(b *checkpointBatch, state *nodeState) erro
 	if err != nil {
 		return classifyStoreError(err)
 	}
+	if err := c.writeNodeStateCopy(encodedState); err != nil {
+		return err
+	}
 	select {
 	case <-flushed:
+		c.unreadableKeys.Store(new(sync.Map))
+		b.reportStored()
 		c.hasChanged.Store(true)
 	case <-c.ctx.Done():
 	}
@@ -246,11 +296,14 @@ func (c *checkpointStore) commitBatch(b *checkpointBatch, state *nodeState) erro
 }
 
 // keyIterator reads the keys that an instance had when the iterator was created.
-type keyIterator struct{ iterator *pebble.Iterator }
+type keyIterator struct {
+	iterator *pebble.Iterator
+	store    *checkpointStore
+}
 
 func (c *checkpointStore) newKeyIterator(instance instanceID) (keyIterator, error) {
 	iterator, err := c.db.NewIter(&pebble.IterOptions{LowerBound: getInstancePrefix(instance), UpperBound: getInstanceLimit(instance)})
-	return keyIterator{iterator}, classifyStoreError(err)
+	return keyIterator{iterator, c}, classifyStoreError(err)
 }
 
 func (k keyIterator) visitAndClose(visit func(key, value []byte) error) error {
@@ -259,13 +312,16 @@ func (k keyIterator) visitAndClose(visit func(key, value []byte) error) error {
 }
 
 func (k keyIterator) visitKeys(visit func(key, value []byte) error) error {
-	var err error
+	var readErr, err error
 	for ok := k.iterator.First(); ok && err == nil; ok = k.iterator.Next() {
 		var value []byte
-		value, err = k.iterator.ValueAndErr()
-		if err = classifyStoreError(err); err == nil {
-			err = visit(k.iterator.Key()[instancePrefixBytes:], value)
+		value, readErr = k.iterator.ValueAndErr()
+		if readErr != nil {
+			break
 		}
+		err = visit(k.iterator.Key()[instancePrefixBytes:], value)
 	}
-	return cmp.Or(classifyStoreError(k.iterator.Error()), err)
+	readErr = classifyStoreError(cmp.Or(k.iterator.Error(), readErr))
+	k.store.recordDamage(readErr)
+	return cmp.Or(readErr, err)
 }

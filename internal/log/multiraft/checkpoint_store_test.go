@@ -16,7 +16,7 @@ import (
 func TestCheckpointSurvivesPowerLossAtEveryStepOfARestart(t *testing.T) {
 	const path, imagesPerStep = "checkpoint", 8
 	openStore := func(disk vfs.FS) *checkpointStore {
-		store, err := openCheckpointStore(t.Context(), disk, path, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+		store, err := openCheckpointStore(t.Context(), disk, path, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

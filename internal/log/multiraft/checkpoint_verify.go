@@ -13,17 +13,14 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
-// verifyTables checks every block of every table in directory. Loading the live keys skips blocks that only
+// verifyTables checks every block of every table. Loading the live keys skips blocks that only
 // a later compaction reads, and damage found that late can coincide with the loss of another replica.
-func (c *checkpointStore) verifyTables(directory string) error {
-	return c.verifyTablesPaced(directory, func(int) bool { return true })
+func (c *checkpointStore) verifyTables() error {
+	return c.verifyTablesPaced(func(int) bool { return true })
 }
 
 // verifyTablesPaced passes the size of each table to pace, and stops if that returns false.
-func (c *checkpointStore) verifyTablesPaced(directory string, pace func(sizeBytes int) bool) error {
-	if err := c.corruption.Load(); err != nil {
-		return *err
-	}
+func (c *checkpointStore) verifyTablesPaced(pace func(sizeBytes int) bool) error {
 	levels, err := c.db.SSTables()
 	if err != nil {
 		return classifyStoreError(err)
@@ -32,9 +29,9 @@ func (c *checkpointStore) verifyTablesPaced(directory string, pace func(sizeByte
 		if !pace(int(table.Size)) {
 			break
 		}
-		path := c.fs.PathJoin(directory, table.BackingSSTNum.String()+".sst")
+		path := c.fs.PathJoin(c.directory, table.BackingSSTNum.String()+".sst")
 		err := c.verifyTable(path)
-		// A table that is gone was read whole by a compaction, because opening the store has checked that it exists.
+		// A table that is gone was replaced by a compaction or a rebuild, because opening the store has checked that it exists.
 		if err == nil || errors.Is(err, fs.ErrNotExist) {
 			continue
 		}

@@ -18,7 +18,7 @@ func TestVerificationFindsDamageInTablesThatNoLoadReads(t *testing.T) {
 	const directory = "/checkpoint"
 	disk := waltest.NewDisk()
 	openStore := func() *checkpointStore {
-		store, err := openCheckpointStore(t.Context(), disk, directory, slog.New(slog.DiscardHandler), func(error) {})
+		store, err := openCheckpointStore(t.Context(), disk, directory, slog.New(slog.DiscardHandler), func(error) {}, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -31,7 +31,7 @@ func TestVerificationFindsDamageInTablesThatNoLoadReads(t *testing.T) {
 	if err := store.db.Flush(); err != nil {
 		t.Fatal(err)
 	}
-	if err := store.verifyTables(directory); err != nil {
+	if err := store.verifyTables(); err != nil {
 		t.Fatalf("intact store: %v", err)
 	}
 	store.close()
@@ -42,7 +42,7 @@ func TestVerificationFindsDamageInTablesThatNoLoadReads(t *testing.T) {
 	}
 	store = openStore()
 	defer store.close()
-	if err := store.verifyTables(directory); errcode.GetCode(err) != errcode.Corruption {
+	if err := store.verifyTables(); errcode.GetCode(err) != errcode.Corruption {
 		t.Fatalf("damaged store: error is %v, expected corruption", err)
 	}
 }
@@ -51,7 +51,7 @@ func TestStartVerifiesTablesThatNoLoadReads(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
 		n := c.nodes[0]
 		c.stopNode(n)
-		store, err := openCheckpointStore(t.Context(), n.disk, "/data/state/checkpoint", slog.New(slog.DiscardHandler), func(error) {})
+		store, err := openCheckpointStore(t.Context(), n.disk, "/data/state/checkpoint", slog.New(slog.DiscardHandler), func(error) {}, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -61,9 +61,7 @@ func TestStartVerifiesTablesThatNoLoadReads(t *testing.T) {
 		store.close()
 		n.disk.FlipBit(t, slices.Max(findFiles(n, ".sst")), 0)
 		c.startNodes(n)
-		if count := n.getCounter("logvec_raft_state_discards_total"); count != 1 {
-			t.Errorf("discard_count=%v, expected 1", count)
-		}
+		c.checkRepaired(n, false)
 	})
 }
 
@@ -79,7 +77,6 @@ func TestLeaderWithADamagedCheckpointKeepsItsStateBesideAnEmptyDisk(t *testing.T
 		c.startNodes(emptied)
 		time.Sleep(time.Minute)
 		c.checkRejoined(emptied)
-		c.checkDiscardCount(damaged, 1)
-		c.checkRejoined(damaged)
+		c.checkRepaired(damaged, false)
 	})
 }

@@ -94,7 +94,9 @@ type testCluster struct {
 	nodes       []*testNode
 	groups      map[statemachine.ShardID][]Node
 	// adjustConfig, if not nil, changes the Config of each node that starts.
-	adjustConfig  func(*Config)
+	adjustConfig func(*Config)
+	// beforeServe, if not nil, can replace the handlers of each node that starts.
+	beforeServe   func(*testNode)
 	lastCommandID atomic.Uint64
 	// obeysReclaimIndex makes checkConvergence call releaseReclaimedPayloads.
 	obeysReclaimIndex bool
@@ -170,6 +172,9 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		listener, err := config.Network.Listen(n.Address)
 		if err != nil {
 			c.t.Fatal(err)
+		}
+		if c.beforeServe != nil {
+			c.beforeServe(n)
 		}
 		n.server.Serve(listener)
 	}

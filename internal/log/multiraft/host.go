@@ -54,10 +54,13 @@ const (
 	// methodRollbackNotice carries the name of a node that reports WaitForLostEntries.
 	methodRollbackNotice
 	methodProbeSync
+	methodReadValue
+	methodRequestSnapshot
 )
 
 const (
-	stateDirectoryName = "state"
+	stateDirectoryName      = "state"
+	checkpointDirectoryName = "checkpoint"
 	// quarantineDirectoryName holds discarded state for manual recovery, until a snapshot arrives or DeleteUnneededQuarantine deletes it.
 	quarantineDirectoryName = "quarantine"
 
@@ -101,7 +104,7 @@ type Host struct {
 }
 
 // Open recovers local state, and waits for neither peers nor the object store. Replicas join their groups in
-// the background, once the other members have answered them. After disk loss or corruption the host discards
+// the background, once the other members have answered them. After disk loss or a damaged WAL the host discards
 // its state, and its replicas return as learners.
 func Open(config Config) (*Host, error) {
 	if err := config.applyDefaults(); err != nil {
@@ -127,7 +130,7 @@ func Open(config Config) (*Host, error) {
 	h.waitingReplicas.Store(new([]WaitingReplica))
 	s, err := openSession(h, 0)
 	if errcode.GetCode(err) == errcode.Corruption {
-		s, err = h.discardState(err)
+		s, err = h.openAfterDamage(err)
 	}
 	if err != nil {
 		return nil, errors.Join(err, h.releaseResources())
@@ -145,6 +148,8 @@ func Open(config Config) (*Host, error) {
 	h.handleInSession(methodRollbackNotice, (*session).handleRollbackNotice)
 	h.handleInSession(methodWaiting, (*session).handleWaitingRequest)
 	h.handleInSession(methodSnapshot, func(s *session, body []byte) ([]byte, error) { return s.snapshots.handleSnapshotChunk(body) })
+	h.handleInSession(methodReadValue, (*session).handleValueRequest)
+	h.handleInSession(methodRequestSnapshot, (*session).handleSnapshotRequest)
 	go h.superviseSessions(s)
 	return h, nil
 }
@@ -185,7 +190,7 @@ func (h *Host) superviseSessions(s *session) {
 			return
 		}
 		s.close()
-		if s, err = h.discardState(err); err != nil {
+		if s, err = h.openAfterDamage(err); err != nil {
 			h.reportFatal(err)
 			return
 		}
@@ -198,13 +203,18 @@ func (h *Host) reportFatal(err error) {
 	go h.config.OnFatal(err) // it may call Close, which waits for this goroutine
 }
 
-// discardState moves the state directory away in one atomic step, and opens an empty one.
-func (h *Host) discardState(reason error) (*session, error) {
+// checkStateIsReplaceable keeps state whose read error may be transient, unless the other nodes can replace it.
+func (h *Host) checkStateIsReplaceable(reason error) error {
 	if errors.Is(reason, wal.ErrUnreadable) && h.config.CheckRedundancy != nil {
 		if err := h.config.CheckRedundancy(h.checkPeerDisk); err != nil {
-			return nil, fmt.Errorf("%w; the state is kept, because the other nodes may be unable to replace it: %w", reason, err)
+			return fmt.Errorf("%w; the state is kept, because the other nodes may be unable to replace it: %w", reason, err)
 		}
 	}
+	return nil
+}
+
+// discardState moves the state directory away in one atomic step, and opens an empty one.
+func (h *Host) discardState(reason error) (*session, error) {
 	fs, quarantinePath := h.config.FS, h.getPath(quarantineDirectoryName)
 	if _, err := fs.Stat(quarantinePath); err == nil { // No snapshot has arrived since, so it may be the last copy.
 		quarantinePath = fs.PathJoin(quarantinePath, "later")

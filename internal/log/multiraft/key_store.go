@@ -2,64 +2,126 @@ package multiraft
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
-type deferredWrite struct {
-	instance   instanceID
-	key        []byte
+const valueRequestTimeout = 5 * time.Second
+
+// ErrValueUnreadable fails the read of a value in a damaged checkpoint store. A rebuild of the store ends that.
+var ErrValueUnreadable error = errcode.Errorf(errcode.Unavailable, "a value of the checkpoint store is unreadable")
+
+// keyWrite is one change of the store. key includes the instance. A deferred write has functions instead of value.
+type keyWrite struct {
+	key, value []byte
+	isDeletion bool
 	buildValue func() ([]byte, error)
 	onStored   func()
 }
 
-// ReadValue implements statemachine.KeyStore.
-func (r *Replica) ReadValue(key []byte) ([]byte, error) {
-	s := r.session
+// valueRequest asks a node for the stored value of an Application's key.
+type valueRequest struct {
+	Group statemachine.ShardID
+	Key   []byte
+}
+
+// keyStore implements statemachine.KeyStore.
+type keyStore struct{ replica *Replica }
+
+// GetKeyStore returns the replica's part of the stored checkpoint.
+func (r *Replica) GetKeyStore() statemachine.KeyStore { return keyStore{r} }
+
+func (k keyStore) ReadValue(key []byte) ([]byte, error) {
+	r, s := k.replica, k.replica.session
 	if !s.addTask() {
 		return nil, errHostClosed
 	}
 	defer s.tasks.Done()
-	value, closer, err := s.store.db.Get(append(getInstancePrefix(r.instance), key...))
-	if errors.Is(err, pebble.ErrNotFound) {
+	storedKey := append(getInstancePrefix(r.instance), key...)
+	unreadableKeys := s.store.unreadableKeys.Load()
+	if err, isUnreadable := unreadableKeys.Load(string(storedKey)); isUnreadable {
+		return nil, err.(error)
+	}
+	value, closer, err := s.store.db.Get(storedKey)
+	switch {
+	case err == nil:
+		return bytes.Clone(value), closer.Close()
+	case errors.Is(err, pebble.ErrNotFound):
 		return nil, nil
+	case s.store.recordDamage(classifyStoreError(err)):
+		err = fmt.Errorf("%w: group=%d key=%x", ErrValueUnreadable, r.group, key)
+		unreadableKeys.Store(string(storedKey), err)
+		return nil, err
 	}
-	if pebble.IsCorruptionError(err) {
-		s.fail(classifyStoreError(err)) // The Application has no copy of the value in memory.
-	}
-	if err != nil {
-		return nil, classifyStoreError(err)
-	}
-	return bytes.Clone(value), closer.Close()
+	return nil, classifyStoreError(err)
 }
 
-// DeferWrite implements statemachine.KeyStore.
-func (r *Replica) DeferWrite(key []byte, buildValue func() ([]byte, error), onStored func()) {
-	c := &r.session.checkpointer
-	c.deferredWrites = append(c.deferredWrites, deferredWrite{r.instance, bytes.Clone(key), buildValue, onStored})
+func (k keyStore) DeferWrite(key []byte, buildValue statemachine.BuildValueFunc, onStored func()) {
+	batch := k.replica.session.checkpointer.capturingBatch
+	storedKey := bytes.Clone(batch.formatKey(key))
+	batch.deferredWrites = append(batch.deferredWrites, keyWrite{
+		key: storedKey, onStored: onStored,
+		buildValue: func() ([]byte, error) { return k.buildFromAnyReplica(storedKey[instancePrefixBytes:], buildValue) },
+	})
 }
 
-// RequestCheckpoint implements statemachine.KeyStore.
-func (r *Replica) RequestCheckpoint() { r.session.checkpointer.wakeSignal.send() }
+func (k keyStore) RequestCheckpoint() { k.replica.session.checkpointer.wakeSignal.send() }
 
-// commitWithDeferredWrites completes batch and stores it. The caller holds the storageLock.
-func (c *checkpointer) commitWithDeferredWrites(batch *checkpointBatch) error {
-	writes := c.deferredWrites
-	c.deferredWrites = nil
-	for _, write := range writes {
+// buildFromAnyReplica passes the stored values of the other replicas to buildValue if the local one is unreadable.
+func (k keyStore) buildFromAnyReplica(key []byte, buildValue statemachine.BuildValueFunc) ([]byte, error) {
+	value, localErr := buildValue(func() ([]byte, error) { return k.ReadValue(key) })
+	if !errors.Is(localErr, ErrValueUnreadable) {
+		return value, localErr
+	}
+	s, request := k.replica.session, wire.Marshal(valueRequest{Group: k.replica.group, Key: key})
+	for _, target := range s.listLiveTargets(k.replica) {
+		value, err := buildValue(func() ([]byte, error) {
+			ctx, cancel := context.WithTimeout(s.ctx, valueRequestTimeout)
+			defer cancel()
+			return s.host.snapshotClient.Call(ctx, target, methodReadValue, request)
+		})
+		if err == nil {
+			return value, nil
+		}
+	}
+	return nil, localErr
+}
+
+func (s *session) handleValueRequest(body []byte) ([]byte, error) {
+	var request valueRequest
+	if err := wire.Unmarshal(body, &request); err != nil {
+		return nil, err
+	}
+	var r *Replica
+	s.runLocked(func() { r = s.replicas[request.Group] })
+	if r == nil {
+		return nil, errcode.Errorf(errcode.Unavailable, "node=%s lacks group=%d", s.config.Node.Name, request.Group)
+	}
+	return keyStore{r}.ReadValue(request.Key)
+}
+
+// buildDeferredValues adds the deferred writes to the Pebble batch.
+func (b *checkpointBatch) buildDeferredValues() error {
+	for _, write := range b.deferredWrites {
 		value, err := write.buildValue()
 		if err != nil {
 			return err
 		}
-		batch.selectInstance(write.instance)
-		batch.SetKey(write.key, value)
-	}
-	if err := c.session.store.commitBatch(batch, &c.state); err != nil {
-		return err
-	}
-	for _, write := range writes {
-		write.onStored()
+		_ = b.batch.Set(write.key, value, nil)
 	}
 	return nil
+}
+
+func (b *checkpointBatch) reportStored() {
+	for _, write := range b.deferredWrites {
+		write.onStored()
+	}
 }

@@ -269,7 +269,7 @@ func (r *Replica) transferLeadership(desired []Node) {
 		return
 	}
 	isLeaving := !isDesired(desired, s.config.Node.Name) && r.hasAllVoters(desired)
-	mustTransfer := isLeaving || s.host.isDraining.Load() || s.isDiskFull() || s.store.isDamaged() ||
+	mustTransfer := isLeaving || s.host.isDraining.Load() || s.isDiskFull() || s.checkpointer.hasRebuildFailed.Load() ||
 		r.shouldYieldForStarvation() || r.config.HasSuccessor(s.config.Node.Name, r.id)
 	// A transfer aborts the snapshot. That also retains the WAL, so a handover for disk usage would repeat on each successor.
 	if !mustTransfer && !s.host.isSlow.Load() && !s.isWALStalled() && r.isSendingSnapshot() {

@@ -13,6 +13,7 @@ type metrics struct {
 	syncSeconds, checkpointSeconds                          prometheus.Histogram
 	replicas, leaders, walBytes, diskUsage, delaySeconds    prometheus.Gauge
 	appliedEntries, readRounds, electionsWon, droppedFrames prometheus.Counter
+	checkpointRepairs                                       prometheus.Counter
 	elidedBytes                                             prometheus.Counter
 	unconfirmedReplicas                                     *prometheus.GaugeVec
 	sentFrames                                              prometheus.Counter
@@ -52,6 +53,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		snapshotsSent:       newCounter("logvec_raft_snapshots_sent_total", "Snapshots sent completely."),
 		snapshotsInstalled:  newCounter("logvec_raft_snapshots_installed_total", "Snapshots received and installed."),
 		stateDiscards:       newCounter("logvec_raft_state_discards_total", "Times that local state was found corrupt or superseded by a later disk."),
+		checkpointRepairs:   newCounter("logvec_raft_checkpoint_repairs_total", "Attempts to replace a damaged checkpoint store."),
 		unconfirmedReplicas: unconfirmedReplicas,
 	}
 }

@@ -18,8 +18,10 @@ func (c *checkpointer) runPurges() error {
 		if !s.store.hasChanged.Swap(false) {
 			continue
 		}
-		if err := s.store.db.Compact(s.ctx, []byte{applicationKeyTag}, []byte{applicationKeyTag + 1}, false); err != nil && s.ctx.Err() == nil {
-			return classifyStoreError(err)
+		err := classifyStoreError(s.store.db.Compact(s.ctx, []byte{applicationKeyTag}, []byte{applicationKeyTag + 1}, false))
+		// A rebuild drops the deleted values too.
+		if err != nil && s.ctx.Err() == nil && !s.store.recordDamage(err) {
+			return err
 		}
 	}
 	return nil

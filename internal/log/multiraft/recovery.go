@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"runtime"
@@ -27,18 +28,19 @@ func openSession(h *Host, lostIncarnation incarnation) (*session, error) {
 }
 
 func (s *session) recoverState() (err error) {
-	checkpointPath, walPath := s.host.getPath(stateDirectoryName, "checkpoint"), s.host.getPath(stateDirectoryName, "wal")
+	checkpointPath, walPath := s.host.getPath(stateDirectoryName, checkpointDirectoryName), s.host.getPath(stateDirectoryName, "wal")
 	if err := cmp.Or(atomicfile.CreateDirectory(s.config.FS, checkpointPath), atomicfile.CreateDirectory(s.config.FS, walPath)); err != nil {
 		return err
 	}
-	if s.store, err = openCheckpointStore(s.ctx, s.config.FS, checkpointPath, s.logger, s.fail); err != nil {
-		return err
+	s.store, err = openCheckpointStore(s.ctx, s.config.FS, checkpointPath, s.logger, s.fail, s.checkpointer.wakeSignal)
+	if err == nil {
+		err = s.store.verifyTables()
 	}
-	if err = s.store.verifyTables(checkpointPath); err != nil {
-		return err
+	if err == nil {
+		s.checkpointer.state, err = s.store.loadNodeState()
 	}
-	if s.checkpointer.state, err = s.store.loadNodeState(); err != nil {
-		return err
+	if err != nil {
+		return markCheckpointDamage(err)
 	}
 	for _, state := range s.checkpointer.state.Replicas {
 		if own := state.Config.FindMember(state.ReplicaID); own != nil && own.Name != s.config.Node.Name {
@@ -55,7 +57,8 @@ func (s *session) recoverState() (err error) {
 	}
 	maps.Copy(s.poller.learnedConfigs, s.checkpointer.state.LearnedConfigs)
 	maps.Copy(s.poller.skipRecords, s.checkpointer.state.SkipRecords)
-	for _, name := range []string{"witness", "unchecked-start"} { // files of release 49a45f1
+	// Release 49a45f1 wrote the last two files.
+	for _, name := range []string{rebuiltTableName, "witness", "unchecked-start"} {
 		if err := s.config.FS.RemoveAll(s.host.getPath(stateDirectoryName, name)); err != nil {
 			return err
 		}
@@ -106,8 +109,9 @@ func (s *session) recoverWAL(path string, instances map[instanceID]*Replica) (er
 			return err
 		}
 		if record.kind == recordGeneration && record.generation > s.checkpointer.state.Generation {
-			return errcode.Errorf(errcode.Corruption, "checkpoint has generation=%d, but the WAL has recorded generation=%d",
-				s.checkpointer.state.Generation, record.generation)
+			return markCheckpointDamage(errcode.Errorf(errcode.Corruption,
+				"checkpoint has generation=%d, but the WAL has recorded generation=%d",
+				s.checkpointer.state.Generation, record.generation))
 		}
 		if r := instances[record.instance]; r != nil && record.kind != recordGeneration {
 			return r.recoverRecord(&record, location)
@@ -118,12 +122,13 @@ func (s *session) recoverWAL(path string, instances map[instanceID]*Replica) (er
 		return err
 	}
 	firstSequence, lastSequence := s.wal.GetFirstSequence(), s.wal.GetSyncedSequence()
+	if s.checkpointer.state.Incarnation == 0 && lastSequence > 0 {
+		return markCheckpointDamage(errcode.Errorf(errcode.Corruption,
+			"WAL has sequence=%d, but there is no checkpoint", lastSequence))
+	}
 	if lastSequence < s.checkpointer.state.SyncedSequence || firstSequence > s.checkpointer.state.ReplaySequence+1 {
 		return errcode.Errorf(errcode.Corruption, "WAL has sequences %d to %d, but the checkpoint needs %d to %d",
 			firstSequence, lastSequence, s.checkpointer.state.ReplaySequence+1, s.checkpointer.state.SyncedSequence)
-	}
-	if s.checkpointer.state.Incarnation == 0 && lastSequence > 0 {
-		return errcode.Errorf(errcode.Corruption, "WAL has sequence=%d, but there is no checkpoint", lastSequence)
 	}
 	return nil
 }
@@ -153,13 +158,22 @@ func (r *Replica) loadApplication() error {
 	r.application = r.session.config.NewApplication(r)
 	iterator, err := r.session.store.newKeyIterator(r.checkpoint.Instance)
 	if err == nil {
-		err = iterator.visitAndClose(r.application.LoadKey)
+		err = iterator.visitAndClose(func(key, value []byte) error {
+			if string(key) == missingKeysMarker {
+				return errMissingKeys
+			}
+			return r.application.LoadKey(key, value)
+		})
+	}
+	if errors.Is(err, errMissingKeys) {
+		r.application, r.restart.lacksKeys = missingApplication{}, true
+		return nil
 	}
 	if err == nil {
 		err = r.application.FinishLoad()
 	}
 	if err != nil {
-		return fmt.Errorf("load checkpoint of group=%d: %w", r.group, err)
+		return markCheckpointDamage(fmt.Errorf("load checkpoint of group=%d: %w", r.group, err))
 	}
 	return nil
 }

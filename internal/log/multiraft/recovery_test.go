@@ -53,9 +53,11 @@ func TestDamagedNodeRejoinsUnderNewReplicaIDs(t *testing.T) {
 		"WAL bit flip":   func(t *testing.T, n *testNode) { n.disk.FlipBit(t, findFiles(n, ".wal")[1], 600) },
 		"no WAL":         func(t *testing.T, n *testNode) { removeFiles(t, n, "/data/state/wal") },
 		"no oldest file": func(t *testing.T, n *testNode) { removeFiles(t, n, findFiles(n, ".wal")[0]) },
-		"no checkpoint":  func(t *testing.T, n *testNode) { removeFiles(t, n, "/data/state/checkpoint") },
-		"checkpoint bit flip": func(t *testing.T, n *testNode) {
-			for _, path := range findFiles(n, ".sst") {
+		"no checkpoint and no node state": func(t *testing.T, n *testNode) {
+			removeFiles(t, n, "/data/state/checkpoint", "/data/state/node-state")
+		},
+		"checkpoint and node state bit flips": func(t *testing.T, n *testNode) {
+			for _, path := range append(findFiles(n, ".sst"), "/data/state/node-state") {
 				n.disk.FlipBit(t, path, 20)
 			}
 		},

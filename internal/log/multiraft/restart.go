@@ -47,6 +47,8 @@ type restartState struct {
 	isUnconfirmed bool
 	// isDiverged marks a replica that has committed entries which its leader lacks. It takes no part in Raft.
 	isDiverged bool
+	// lacksKeys marks a replica that waits for a snapshot (checkpoint_fetch.go). hasFetchFailed lets a leader replace it.
+	lacksKeys, hasFetchFailed bool
 	// holdsLostEntries marks a diverged replica that may be the last one with those entries. It outlasts its removal.
 	holdsLostEntries bool
 	// isRecordedEntryLost is set if no member has the entry of the commit records, or this replica has continued without it.
@@ -80,7 +82,9 @@ type roundResult struct {
 	lastEntry logPosition
 }
 
-func (r *restartState) isExcludedFromRaft() bool { return r.isUnconfirmed || r.isDiverged }
+func (r *restartState) isExcludedFromRaft() bool {
+	return r.isUnconfirmed || r.isDiverged || r.lacksKeys
+}
 
 func (r *restartState) needsRounds() bool { return r.isUnconfirmed || r.voteFloor != logPosition{} }
 

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -23,6 +22,8 @@ const (
 	maxRepairDelay                 = time.Second
 	// A peer does not count for a repair if its syncs take more than slowSyncDuration, and twice as long as this node's.
 	slowSyncDuration = 200 * time.Millisecond
+	// syncProbeTimeout is the sync duration from which a peer never counts.
+	syncProbeTimeout = 2 * slowSyncDuration
 	// maxElectionRoundTrip fits the two round trips of an election into its timeout.
 	maxElectionRoundTrip = 300 * time.Millisecond
 	// repairIntentDuration exceeds the time until the peers know that a node has lost its replicas.
@@ -65,30 +66,23 @@ func (s *session) claimRepair() (isClaimed bool) {
 	})
 	clock.SleepFor(s.ctx, rand.N(maxRepairDelay))
 	s.host.repairEndTime.Store(new(time.Now().Add(repairIntentDuration)))
-	targets := map[string]bool{}
-	s.runLocked(func() {
-		for _, r := range s.replicas {
-			for _, remote := range r.remotes {
-				if s.isRecent(remote.peer.lastHeardTick) {
-					targets[remote.peer.getTarget()] = true
-				}
-			}
-		}
-	})
+	addresses := s.listLiveTargets(s.host.GetReplicas()...)
 	ctx, cancel := context.WithTimeout(s.ctx, repairIntentDuration/4)
 	defer cancel()
 	isClaimed = true
-	for target := range targets {
-		// Earlier releases, which do not scrub, answer errcode.Unavailable.
+	for _, target := range addresses {
 		_, err := s.host.client.Call(ctx, target, methodRepairIntent)
-		isClaimed = isClaimed && (err == nil || errcode.GetCode(err) == errcode.Unavailable)
+		isClaimed = isClaimed && err == nil
 	}
-	addresses := slices.Collect(maps.Keys(targets))
 	ownSyncDuration, syncDurations := s.probeSync(), callAddresses[time.Duration](ctx, s.host.client, addresses, methodProbeSync, nil)
 	replies := callAddresses[pollReply](ctx, s.host.client, addresses, methodPoll, wire.Marshal(pollRequest{}))
 	for target, reply := range replies {
-		reply.SyncDuration = max(reply.SyncDuration, syncDurations[target])
+		syncDuration, hasAnswered := syncDurations[target]
+		reply.SyncDuration = max(reply.SyncDuration, syncDuration)
 		replies[target] = reply
+		if !hasAnswered || syncDuration >= syncProbeTimeout {
+			delete(replies, target) // Its syncs may take any time.
+		}
 	}
 	if s.runLocked(func() { isClaimed = isClaimed && s.isRedundant(replies, commitIndexes, ownSyncDuration) }); !isClaimed {
 		s.host.repairEndTime.Store(nil)
@@ -96,12 +90,12 @@ func (s *session) claimRepair() (isClaimed bool) {
 	return isClaimed
 }
 
-// probeSync times the sync of a record without effect, up to twice slowSyncDuration. An idle node has no other sample.
+// probeSync times the sync of a record without effect, up to syncProbeTimeout. An idle node has no other sample.
 func (s *session) probeSync() time.Duration {
 	if !s.isRunning.Load() {
 		return 0
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, 2*slowSyncDuration)
+	ctx, cancel := context.WithTimeout(s.ctx, syncProbeTimeout)
 	defer cancel()
 	startTime, record := time.Now(), walRecord{kind: recordGeneration}
 	s.wal.Append(record.appendPrefix(nil), nil)
@@ -126,7 +120,7 @@ func (s *session) checkDisk() (err error) {
 	return err
 }
 
-// checkPeerDisk returns the error of checkDisk at address. An unreachable node and an earlier release pass.
+// checkPeerDisk returns the error of checkDisk at address. An unreachable node passes.
 func (h *Host) checkPeerDisk(ctx context.Context, address string) error {
 	if _, err := h.client.Call(ctx, address, methodCheckDisk); errcode.GetCode(err) == errcode.Overloaded {
 		return err
@@ -143,8 +137,13 @@ func (s *session) verifyWAL(pace func(sizeBytes int) bool) error {
 	return nil
 }
 
+// verifyCheckpoint does not return damage, because a rebuild repairs it.
 func (s *session) verifyCheckpoint(pace func(sizeBytes int) bool) error {
-	return s.store.verifyTablesPaced(s.host.getPath(stateDirectoryName, "checkpoint"), pace)
+	err := s.store.verifyTablesPaced(pace)
+	if s.store.recordDamage(err) {
+		return nil
+	}
+	return err
 }
 
 func (s *session) getSyncDuration() time.Duration {

@@ -17,7 +17,7 @@ import (
 
 func (c *testCluster) checkDiscardCount(n *testNode, expected float64) {
 	c.t.Helper()
-	if count := n.getCounter("logvec_raft_state_discards_total"); count != expected {
+	if count := n.getCounter(discardCounter); count != expected {
 		c.t.Fatalf("node=%s has discard_count=%v, expected %v", n.Name, count, expected)
 	}
 }
@@ -30,8 +30,7 @@ func TestRunningNodeRepairsDamageBeforeAnotherDiskIsLost(t *testing.T) {
 				time.Sleep(6 * time.Second)
 				damaged.disk.FlipBit(t, slices.Max(findFiles(damaged, suffix)), 30)
 				time.Sleep(15 * time.Second)
-				c.checkDiscardCount(damaged, 1)
-				c.checkRejoined(damaged)
+				c.checkRepaired(damaged, suffix == ".wal")
 				c.stopNode(emptied)
 				emptied.disk = waltest.NewDisk()
 				c.startNodes(emptied)
@@ -54,7 +53,7 @@ func TestScrubKeepsADamagedReplicaThatAQuorumNeeds(t *testing.T) {
 	})
 }
 
-func TestReadErrorAtAStartMakesTheNodeRejoin(t *testing.T) {
+func TestReadErrorAtAStartIsRepaired(t *testing.T) {
 	for _, pattern := range []string{".sst", ".wal", "/MANIFEST"} {
 		t.Run(pattern, func(t *testing.T) {
 			runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
@@ -64,14 +63,14 @@ func TestReadErrorAtAStartMakesTheNodeRejoin(t *testing.T) {
 				c.adjustConfig = func(config *Config) {
 					config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 						isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
-						if isRead && operation.Path == path && n.getCounter("logvec_raft_state_discards_total") == 0 {
+						if isRead && operation.Path == path && n.getCounter(discardCounter)+n.getCounter(repairCounter) == 0 {
 							return &fs.PathError{Op: "read", Path: path, Err: syscall.EIO}
 						}
 						return nil
 					}))
 				}
 				c.startNodes(n)
-				c.checkRejoined(n)
+				c.checkRepaired(n, pattern == ".wal")
 			})
 		})
 	}
@@ -216,17 +215,24 @@ func TestScrubKeepsADamagedLeaderWhoseFollowersArePartitioned(t *testing.T) {
 	})
 }
 
-func TestScrubKeepsADamagedReplicaBesideASlowDisk(t *testing.T) { checkScrubBesideSlowDisk(t, true) }
-
-func TestScrubKeepsADamagedReplicaBesideAnIdleSlowDisk(t *testing.T) {
-	checkScrubBesideSlowDisk(t, false)
+func TestScrubKeepsADamagedReplicaBesideASlowDisk(t *testing.T) {
+	checkScrubBesideSlowDisk(t, true, 0)
 }
 
-func checkScrubBesideSlowDisk(t *testing.T, hasWrites bool) {
+func TestScrubKeepsADamagedReplicaBesideAnIdleSlowDisk(t *testing.T) {
+	checkScrubBesideSlowDisk(t, false, 0)
+}
+
+func TestScrubKeepsADamagedReplicaOnASlowDiskBesideASlowerOne(t *testing.T) {
+	checkScrubBesideSlowDisk(t, false, 250*time.Millisecond)
+}
+
+func checkScrubBesideSlowDisk(t *testing.T, hasWrites bool, ownSyncDelay time.Duration) {
 	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
 		c.checkConvergence()
 		leader, _ := c.waitForLeader(0)
 		damaged, slow := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
+		damaged.disk.SyncDelay.Store(int64(ownSyncDelay))
 		slow.disk.SyncDelay.Store(int64(900 * time.Millisecond))
 		damaged.disk.FlipBit(t, findFiles(damaged, ".wal")[0], 30)
 		for range 250 {

@@ -168,6 +168,9 @@ func (s *session) run() error {
 	s.runLocked(func() {
 		for _, r := range s.replicas {
 			r.start()
+			if r.restart.lacksKeys {
+				s.startTask(func() error { s.fetchMissingKeys(r); return nil })
+			}
 		}
 		s.publishReplicas()
 		s.isRunning.Store(true)

@@ -140,21 +140,23 @@ func (receiver *snapshotReceiver) checkHeader(header *snapshotHeader) error {
 	case !s.isRunning.Load():
 		reason = "the node is not running"
 	case staged != nil && staged.pin.isCanceled:
-		reason = "it was so slow that the WAL needed its space"
+		reason = "the WAL needed its space, or the checkpoint store was rebuilt"
 	case own == nil || own.Name != s.config.Node.Name || own.Incarnation != s.incarnation:
 		reason = "the replica belongs to another node or incarnation"
 	case state.ReplicaID <= s.destroyedReplicas[header.Group] || (current != nil && state.ReplicaID < current.id):
 		reason = "the replica was removed"
+	case header.IsRequested && (!isExisting || !current.mayFetchKeys()):
+		reason = "the replica has not requested it"
 	case !isExisting && own.BootID != s.bootID && !receiver.mayCreateUnnamedLearner(own):
 		reason = "an earlier process may have created the replica"
 	case !isExisting && current != nil && !state.Config.IsRemoved(current.id):
 		reason = "the node's previous replica is still a member"
 	case current != nil && current.restart.holdsLostEntries:
 		reason = "the node's replica has committed entries that the leader lacks"
-	case isExisting && state.Term < current.term:
+	case isExisting && !header.IsRequested && state.Term < current.term:
 		reason = "the replica has a later term"
-	case isExisting && current.restart.isExcludedFromRaft():
-		reason = "the replica is unconfirmed or diverged"
+	case isExisting && !header.IsRequested && current.restart.isExcludedFromRaft():
+		reason = "the replica is unconfirmed, diverged or without keys"
 	case current != nil && current.instance == state.Instance:
 		reason = "the snapshot is already installed"
 	case !s.transport.getPeer(header.Sender).acceptIdentity(header.Identity):
@@ -276,6 +278,13 @@ func (receiver *snapshotReceiver) installSnapshot(next *Replica, header *snapsho
 	}
 	s.checkpointer.storageLock.acquire()
 	defer s.checkpointer.storageLock.release()
+	var requester *Replica
+	s.runLocked(func() { requester = s.replicas[header.Group] })
+	if header.IsRequested && requester != nil {
+		if err := s.copyLogSuffix(requester, next); err != nil {
+			return err
+		}
+	}
 	var err error = errHostClosed
 	isNeeded := true
 	s.runLocked(func() {
@@ -285,10 +294,12 @@ func (receiver *snapshotReceiver) installSnapshot(next *Replica, header *snapsho
 		}
 		if current := s.replicas[header.Group]; current != nil && current.id == next.id {
 			// A log that has the snapshot's last entry may have acknowledged later ones, and must keep them.
-			isNeeded = current.commitIndex < state.AppliedIndex && current.log.getTerm(state.AppliedIndex) != state.AppliedTerm
+			isNeeded = header.IsRequested ||
+				current.commitIndex < state.AppliedIndex && current.log.getTerm(state.AppliedIndex) != state.AppliedTerm
 			next.restart = current.restart
-			if current.term == state.Term {
-				state.Vote, next.vote = current.vote, current.vote
+			next.restart.lacksKeys, next.restart.hasFetchFailed = false, false
+			if current.term >= state.Term {
+				state.Term, state.Vote, next.term, next.vote = current.term, current.vote, current.term, current.vote
 			}
 		}
 		if isNeeded {
@@ -304,6 +315,9 @@ func (receiver *snapshotReceiver) installSnapshot(next *Replica, header *snapsho
 		}
 		s.host.metrics.snapshotsInstalled.Inc()
 		s.logger.Info("installed snapshot", "group", header.Group, "replica_id", next.id, "index", header.State.AppliedIndex)
+	}
+	if header.IsRequested {
+		return nil
 	}
 	s.runLocked(func() {
 		// The response to this empty append is the acknowledgement.

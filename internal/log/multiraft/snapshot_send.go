@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -37,6 +38,8 @@ type snapshotHeader struct {
 	State       replicaState
 	ChunkNumber int
 	IsLast      bool
+	// IsRequested marks the answer to a snapshotRequest. LeaderID is then any replica, and Term that of its checkpoint.
+	IsRequested bool `cbor:",omitempty"`
 }
 
 // snapshotSender streams one snapshot.
@@ -48,16 +51,19 @@ type snapshotSender struct {
 	items   []byte
 }
 
+func (r *Replica) newSnapshotSender(remote *remoteReplica) *snapshotSender {
+	return &snapshotSender{replica: r, remote: remote, target: remote.peer.getTarget(), header: snapshotHeader{
+		Sender: r.session.config.Node, Identity: r.session.getIdentity(), Group: r.group, LeaderID: r.id,
+	}}
+}
+
 func (r *Replica) startSnapshotSend(id uint64, remote *remoteReplica) {
 	if remote.isReceivingSnapshot {
 		return
 	}
 	remote.isReceivingSnapshot = true
 	s := r.session
-	sender := &snapshotSender{replica: r, remote: remote, target: remote.peer.getTarget(), header: snapshotHeader{
-		Sender: s.config.Node, Identity: s.getIdentity(), Group: r.group, LeaderID: r.id,
-	}}
-	term := r.term
+	sender, term := r.newSnapshotSender(remote), r.term
 	s.startTask(func() error {
 		result := raft.SnapshotFinish
 		if err := sender.sendSnapshot(id, term); err == nil {
@@ -94,7 +100,7 @@ func (w *snapshotSender) sendSnapshot(id, term uint64) error {
 		return err
 	}
 	state := &w.header.State
-	state.Instance, state.ReplicaID, state.Term, state.Vote = instanceID(generateRandomID()), id, term, 0
+	state.Instance, state.ReplicaID, state.Term, state.Vote = instanceID(generateRandomID()), id, cmp.Or(term, state.Term), 0
 	if err := keys.visitAndClose(func(key, value []byte) error {
 		w.items = wire.AppendBytes(wire.AppendBytes(append(w.items, itemKey), key), value)
 		return w.sendFullChunk()
@@ -116,6 +122,9 @@ func (w *snapshotSender) sendSnapshot(id, term uint64) error {
 }
 
 func (w *snapshotSender) checkLeadership(term uint64) error {
+	if w.header.IsRequested {
+		return nil
+	}
 	if status := w.replica.GetStatus(); status.Term != term || status.Leader.Name != w.header.Sender.Name {
 		return ErrNotLeader
 	}

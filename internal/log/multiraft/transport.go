@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -73,6 +74,20 @@ func (t *transport) getPeer(node Node) *peer {
 	return p
 }
 
+// listLiveTargets returns the recently heard nodes that share a group with replicas. It acquires the loopLock.
+func (s *session) listLiveTargets(replicas ...*Replica) (targets []string) {
+	s.runLocked(func() {
+		for _, r := range replicas {
+			for _, remote := range r.remotes {
+				if s.isRecent(remote.peer.lastHeardTick) && !slices.Contains(targets, remote.peer.getTarget()) {
+					targets = append(targets, remote.peer.getTarget())
+				}
+			}
+		}
+	})
+	return targets
+}
+
 // isRecent reports whether tick is within the last election timeout.
 func (s *session) isRecent(tick int64) bool { return tick != 0 && s.tickCount-tick < electionTicks }
 
@@ -112,7 +127,7 @@ func (t *transport) sendFrames() {
 	var flags uint8
 	if !s.canStoreVote() {
 		flags = flagRefusesLeadership | flagCannotStoreVote
-	} else if s.host.isDraining.Load() || s.latency.isStarved || s.isUnstable() || s.store.isDamaged() {
+	} else if s.host.isDraining.Load() || s.latency.isStarved || s.isUnstable() || s.checkpointer.hasRebuildFailed.Load() {
 		flags = flagRefusesLeadership
 	}
 	for _, p := range t.outputPeers {
@@ -213,6 +228,8 @@ func (t *transport) routeMessage(p *peer, m *receivedMessage) {
 		s.latency.recordProbeReply(p, m)
 	case m.messageType == messageEpoch:
 		s.aligner.receiveEpoch(p, m.index, time.Duration(m.commitIndex))
+	case r != nil && r.id == m.to && r.restart.hasFetchFailed:
+		t.requestSnapshot(p, m)
 	case r != nil && r.id == m.to:
 		r.receiveMessage(p, m)
 	case (r == nil || r.id < m.to) && m.to > s.destroyedReplicas[m.group]:

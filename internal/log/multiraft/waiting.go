@@ -26,6 +26,8 @@ const (
 	WaitForLostEntries WaitReason = "rollback"
 	// WaitForStore means that the node has not read the commit records (awaitsCommitRecords).
 	WaitForStore WaitReason = "store"
+	// WaitForCheckpoint means that the replica has lost its keys, and no other one has sent them.
+	WaitForCheckpoint WaitReason = "checkpoint"
 )
 
 const rollbackRemedy = "a majority of the shard's disks has lost committed writes; return to the latest disks with the procedure in docs/log.md, or restore the cluster " +
@@ -71,6 +73,9 @@ func (w WaitingReplica) FormatRemedy() string {
 		return fmt.Sprintf("the disks of %s are empty, so the shard has lost its majority; restore the cluster from a backup", awaited)
 	case WaitForLostEntries:
 		return rollbackRemedy
+	case WaitForCheckpoint:
+		return fmt.Sprintf("the checkpoint of %s was damaged, and no other replica has sent one that its log continues; "+
+			"start all nodes of the shard, and restore the cluster from a backup if that does not help", w.Node)
 	case WaitForStore:
 		return fmt.Sprintf("restore the access of %s to the object store, which it needs while another voter's disk is empty", w.Node)
 	default:
@@ -85,6 +90,12 @@ func (poller *poller) listWaitingReplicas() (replicas []WaitingReplica) {
 	for _, r := range s.replicas {
 		if r.restart.contradictsMajority || r.restart.holdsLostEntries || r.restart.isRecordedEntryLost && !r.hasLiveLeader() {
 			replicas = append(replicas, WaitingReplica{Node: s.config.Node.Name, Shard: r.group, Reason: WaitForLostEntries, AwaitedNodes: []Node{s.config.Node}})
+			continue
+		}
+		if r.restart.hasFetchFailed {
+			replicas = append(replicas, WaitingReplica{
+				Node: s.config.Node.Name, Shard: r.group, Reason: WaitForCheckpoint, AwaitedNodes: []Node{s.config.Node},
+			})
 			continue
 		}
 		if round := r.restart.round; round == nil || s.tickCount-round.startTick < waitReportTicks || !r.restart.needsRounds() || r.hasLiveLeader() {

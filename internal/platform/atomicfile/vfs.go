@@ -12,6 +12,11 @@ func WriteFileInFS(fs vfs.FS, path string, data []byte) error {
 	if err := CreateDirectory(fs, fs.PathDir(path)); err != nil {
 		return err
 	}
+	return ReplaceFileInFS(fs, path, data)
+}
+
+// ReplaceFileInFS is WriteFileInFS for a directory that exists.
+func ReplaceFileInFS(fs vfs.FS, path string, data []byte) error {
 	temporaryPath := path + ".tmp"
 	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {

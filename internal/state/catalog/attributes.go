@@ -57,10 +57,14 @@ func (a *attribute) needsStore() bool { return a != nil && a.data.Load() == nil 
 
 // readBytes may read the disk. The result is read-only.
 func (a *attribute) readBytes(store statemachine.KeyStore) ([]byte, error) {
+	return a.readVerifiedBytes(func() ([]byte, error) { return store.ReadValue(a.key[:]) })
+}
+
+func (a *attribute) readVerifiedBytes(readStored func() ([]byte, error)) ([]byte, error) {
 	if data := a.data.Load(); data != nil {
 		return *data, nil
 	}
-	value, err := store.ReadValue(a.key[:])
+	value, err := readStored()
 	if value = value[max(0, len(value)-a.length):]; err == nil && xxhash.Sum64(value) != a.checksum {
 		err = errAttributeReplaced
 	}
@@ -69,8 +73,8 @@ func (a *attribute) readBytes(store statemachine.KeyStore) ([]byte, error) {
 
 // deferWrite stores prefix and the length-prefixed attribute with the current checkpoint.
 func (a *attribute) deferWrite(store statemachine.KeyStore, prefix []byte) {
-	store.DeferWrite(a.key[:], func() ([]byte, error) {
-		data, err := a.readBytes(store)
+	store.DeferWrite(a.key[:], func(readStored func() ([]byte, error)) ([]byte, error) {
+		data, err := a.readVerifiedBytes(readStored)
 		return wire.AppendBytes(prefix, data), err
 	}, func() {
 		if !a.isResident {

@@ -1,6 +1,7 @@
-"""Two running log nodes discard their state together, because Pebble compactions read their damaged checkpoint tables.
+"""Two running log nodes must keep their state when Pebble compactions read their damaged checkpoint tables.
 
 Trigger: one damaged byte in each table of two nodes. --purge-age=20s compacts the tables every 5 s. --control damages one node.
+The same nodes then start with damaged tables.
 """
 
 import argparse
@@ -34,20 +35,41 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
         node.stop()
     start_nodes(log_nodes)
     damaged_nodes = log_nodes[: 1 if options.control else 2]
-    for node in damaged_nodes:
-        for table_path in Path(node.directory).glob("state/checkpoint/*.sst"):
-            with table_path.open("r+b") as table:
-                value = os.pread(table.fileno(), 1, 10)[0]
-                os.pwrite(table.fileno(), bytes([value ^ 0xFF]), 10)
 
-    def count_discards() -> int:
-        return sum("discarding local" in node.read_log() for node in damaged_nodes)
+    def damage_tables() -> None:
+        for node in damaged_nodes:
+            for table_path in Path(node.directory).glob("state/checkpoint/*.sst"):
+                with table_path.open("r+b") as table:
+                    value = os.pread(table.fileno(), 1, 10)[0]
+                    os.pwrite(table.fileno(), bytes([value ^ 0xFF]), 10)
 
-    require(wait_until(count_discards, 60), "a discarded state")
+    def count_logs(text: str) -> int:
+        return sum(text in node.read_log() for node in damaged_nodes)
+
+    def is_damage_handled() -> bool:
+        handled_count = count_logs("discarding local") + count_logs(
+            "rebuilt the damaged"
+        )
+        return handled_count >= len(damaged_nodes)
+
+    damage_tables()
+    require(wait_until(is_damage_handled, 60), "a rebuilt or discarded state")
     time.sleep(3)
-    status = api.send("POST", path + "/upsert", record)[0]
-    is_lost = status != 200 and count_discards() == 2
-    return is_lost, f"status={status}, expected 200; discard_count={count_discards()}"
+    status = api.send("POST", path + "/upsert", {**record, "ids": ["second"]})[0]
+    if status != 200 or count_logs("discarding local"):
+        return (
+            True,
+            f"status={status}, expected 200; discard_count={count_logs('discarding local')}",
+        )
+    for node in damaged_nodes:
+        node.stop()
+    damage_tables()
+    start_nodes(damaged_nodes)
+    row_count = api.call("GET", path + "/count")
+    replaced_count = count_logs("replaced the damaged")
+    return row_count != 2 or replaced_count != len(
+        damaged_nodes
+    ), f"{row_count=}, expected 2; {replaced_count=}"
 
 
 if __name__ == "__main__":
