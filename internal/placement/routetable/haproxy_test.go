@@ -32,9 +32,18 @@ type mockCluster struct {
 
 func startMockCluster(t *testing.T, nodeCount int) *mockCluster {
 	c := &mockCluster{}
+	c.startNodes(t, nodeCount, httptest.NewServer, func(int, *http.Request) {})
+	return c
+}
+
+// startNodes starts nodes that call interceptRequest with their index before each answer.
+func (c *mockCluster) startNodes(
+	t *testing.T, nodeCount int, startServer func(http.Handler) *httptest.Server, interceptRequest func(int, *http.Request),
+) {
 	for index := range nodeCount {
 		name := fmt.Sprint("server-", index)
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		server := startServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			interceptRequest(index, request)
 			writer.Header().Set(NodeHeader, name)
 			body := []byte(name)
 			if table := c.table.Load(); request.URL.Path == Path && request.Header.Get("X-Chroma-Token") == testAdminKey {
@@ -47,7 +56,6 @@ func startMockCluster(t *testing.T, nodeCount int) *mockCluster {
 		t.Cleanup(server.Close)
 		c.names, c.endpoints, c.servers = append(c.names, name), append(c.endpoints, server.URL), append(c.servers, server)
 	}
-	return c
 }
 
 // publishTable returns paths of every kind. Each version moves every range.
@@ -64,11 +72,12 @@ func (c *mockCluster) publishTable(version, rangeCount int) (paths []string) {
 	return append(paths, collectionsPath+largeID.String()+"/query", collectionsPath+largeID.String()+"/add", collectionsPath+"by-name")
 }
 
-func (c *mockCluster) startHAProxy(t *testing.T) (url string) {
+func (c *mockCluster) startHAProxy(t *testing.T, environment ...string) (url string) {
 	if _, err := exec.LookPath("haproxy"); err != nil {
 		t.Skip("haproxy is not in PATH")
 	}
 	options := haproxy.Options{ConfigurationDirectory: "../../../deploy/haproxy", AdminKey: testAdminKey, Output: t.Output()}
+	options.Environment = environment
 	for index, server := range c.servers {
 		options.Servers = append(options.Servers, haproxy.Server{Name: c.names[index], Address: server.Listener.Addr().String()})
 	}

@@ -19,9 +19,10 @@ import (
 
 const (
 	// clientTimeout exceeds the server's 10 s deadline, so that the server's answer arrives first.
-	clientTimeout        = 15 * time.Second
-	connectTimeout       = time.Second
-	totalConnectionLimit = 8192
+	clientTimeout  = 15 * time.Second
+	connectTimeout = time.Second
+	// totalConnectionLimit is what deploy/haproxy accepts.
+	totalConnectionLimit = 8000
 	// endpointRetryDelay is how long a failed endpoint gets no requests, as behind a load balancer.
 	endpointRetryDelay = 2 * time.Second
 	setupTimeout       = 5 * time.Minute

@@ -10,16 +10,17 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"time"
 )
 
 const (
 	configurationFile = "haproxy.cfg"
-	// exampleServerLine starts the lines of the configuration that an operator replaces.
-	exampleServerLine = "    server server-a"
 	startPollInterval = 10 * time.Millisecond
 )
+
+// exampleServers matches each list of servers in the configuration that an operator replaces.
+var exampleServers = regexp.MustCompile(`(?m)(^ +server server-.*\n)+`)
 
 // Server is one line of the configuration.
 type Server struct {
@@ -113,17 +114,18 @@ func writeConfiguration(directory string, options Options) error {
 	if err != nil {
 		return err
 	}
-	edited, _, hasServers := strings.Cut(string(configuration), exampleServerLine)
-	if !hasServers {
-		return fmt.Errorf("%s lacks the example's line %q", path, exampleServerLine)
+	if !exampleServers.Match(configuration) {
+		return fmt.Errorf("%s lacks the example's servers", path)
 	}
+	var lines []byte
 	for _, server := range options.Servers {
-		edited += fmt.Sprintln("    server", server.Name, server.Address)
+		lines = fmt.Appendln(lines, "    server", server.Name, server.Address)
 	}
 	if err := os.CopyFS(directory, os.DirFS(options.ConfigurationDirectory)); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(directory, configurationFile), []byte(edited), 0o600)
+	edited := exampleServers.ReplaceAllLiteral(configuration, lines)
+	return os.WriteFile(filepath.Join(directory, configurationFile), edited, 0o600)
 }
 
 // Close kills the process and removes its files.
