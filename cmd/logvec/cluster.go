@@ -90,7 +90,16 @@ func newClusterCommand() *cobra.Command {
 	addSubcommand("add NAME", "Wait until a new log node has its replicas, or return a drained one to service", addLogNode)
 	addSubcommand("drain NAME", "Move every replica off a log node, and wait until it can be stopped", drainLogNode)
 	addSubcommand("remove NAME", "Forget a drained or replaced log node whose process has stopped", removeLogNode)
+	addSubcommand("finalize", "Activate the features of an upgrade, after which no node can be downgraded", finalizeUpgrade)
 	return cluster
+}
+
+func finalizeUpgrade(ctx context.Context, log *logclient.Client, _ string, output io.Writer) error {
+	active, err := membership.NewClient(log).Finalize(ctx)
+	if err == nil {
+		_, err = fmt.Fprintf(output, "cluster version %d is active in every shard\n", active)
+	}
+	return err
 }
 
 func addLogNode(ctx context.Context, log *logclient.Client, name string, output io.Writer) error {

@@ -73,6 +73,7 @@ func (l *logFlags) createConfig(p *roleProcess, member *memberFlags) (config nod
 		return config, err
 	}
 	config.Policy.DeletionDelay = cmp.Or(config.Policy.DeletionDelay, shard.NoDelay)
+	config.FinalizationDelay = cmp.Or(config.FinalizationDelay, membership.ManualFinalization)
 	config.Backup.Interval = cmp.Or(config.Backup.Interval, backup.NoSchedule)
 	return config, nil
 }
@@ -81,6 +82,8 @@ func addShardFlags(flags *pflag.FlagSet, shardCount, replicationFactor *int) {
 	flags.IntVar(shardCount, "shards", 0, "number of data shards, fixed at creation (default: 10 per founding log node, at most 1024)")
 	flags.IntVar(replicationFactor, "replication-factor", 0, "replicas per shard, fixed at creation: 1, 3 or 5 (default 3, or 1 with fewer than 3 log nodes)")
 }
+
+const finalizeDelayFlag = "finalize-delay"
 
 // newLogPolicyFlags returns the flags of `log` that `up` passes on.
 func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
@@ -100,6 +103,8 @@ func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
 	addSizeFlag(flags, &policy.LargeBytes, "large-collection-bytes", "size from which a collection gets its own objects instead of a share of a pack (default 16MiB)")
 	addSizeFlag(flags, &config.WALBytes, "wal-bytes", "disk budget of a log node's write-ahead log; flushes come sooner as it fills (default 2GiB)")
 	flags.DurationVar(&config.ReplacementDelay, "replacement-delay", 0, "silence after which a log node's replicas move to other nodes (default 5m)")
+	flags.DurationVar(&config.FinalizationDelay, finalizeDelayFlag, membership.DefaultFinalizationDelay,
+		"time from the upgrade of the last node until 'logvec cluster finalize' runs by itself; 0 turns that off")
 	flags.DurationVar(&config.BatchInterval, "batch-interval", lognode.DefaultBatchInterval,
 		"longest delay by which a busy node batches writes and read barriers; less lowers latency and costs CPU")
 	return flags

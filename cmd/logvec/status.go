@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -95,17 +96,19 @@ func formatShard(shard statemachine.ShardID) string {
 
 func writeStatusTables(output io.Writer, status *membership.Status) error {
 	var rows strings.Builder
-	rows.WriteString("NODE\tROLE\tADDRESS\tZONE\tSTATE\tLIVE\tREPLICAS\tLEADERS\tCELL\tDELAY\tSLOW\n")
+	rows.WriteString("NODE\tROLE\tADDRESS\tZONE\tSTATE\tLIVE\tREPLICAS\tLEADERS\tCELL\tDELAY\tSLOW\tRELEASE\tVERSION\n")
 	for _, node := range status.Nodes {
-		fmt.Fprintf(&rows, "%s\t%s\t%s\t%s\t%s\t%t\t%d\t%d\t%d\t%s\t%t\n",
+		fmt.Fprintf(&rows, "%s\t%s\t%s\t%s\t%s\t%t\t%d\t%d\t%d\t%s\t%t\t%s\t%d\n",
 			node.Name, node.Role, node.Address, node.Zone, node.State, node.IsLive, node.ReplicaCount, node.LeaderCount,
-			node.Cell, node.Delay.Round(time.Millisecond), node.IsSlow)
+			node.Cell, node.Delay.Round(time.Millisecond), node.IsSlow, cmp.Or(node.Release, "-"), node.BinaryVersion)
 	}
-	rows.WriteString("\nSHARD\tLEADER\tVOTERS\tLEARNERS\tTARGET\tCELL\n")
+	rows.WriteString("\nSHARD\tLEADER\tVOTERS\tLEARNERS\tTARGET\tCELL\tVERSION\n")
 	for _, shard := range status.Shards {
-		fmt.Fprintf(&rows, "%s\t%s\t%s\t%s\t%s\t%d\n",
-			formatShard(shard.Shard), shard.Leader, strings.Join(shard.Replicas, ","), strings.Join(shard.Learners, ","), strings.Join(shard.Target, ","), shard.Cell)
+		fmt.Fprintf(&rows, "%s\t%s\t%s\t%s\t%s\t%d\t%d\n",
+			formatShard(shard.Shard), shard.Leader, strings.Join(shard.Replicas, ","), strings.Join(shard.Learners, ","),
+			strings.Join(shard.Target, ","), shard.Cell, shard.Version)
 	}
+	fmt.Fprintf(&rows, "\n%s\n", status.DescribeVersion())
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	_, err := io.WriteString(table, rows.String())
 	return errors.Join(err, table.Flush())

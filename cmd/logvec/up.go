@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/process"
 	"github.com/nerola/logvec/internal/storage/objectstore/server"
 	"github.com/nerola/logvec/internal/tools/localcluster"
@@ -44,6 +46,7 @@ func newUpCommand() *cobra.Command {
 	logFlags, queryFlags := newLogPolicyFlags(&node.LogConfig{}), newQueryPolicyFlags(&node.QueryConfig{})
 	flags.AddFlagSet(queryFlags)
 	flags.AddFlagSet(logFlags)
+	flags.Lookup(finalizeDelayFlag).DefValue = "at the start"
 
 	for _, name := range []string{"log-nodes", "query-nodes", "compactors"} {
 		command.MarkFlagsMutuallyExclusive("servers", name)
@@ -61,6 +64,13 @@ func newUpCommand() *cobra.Command {
 		logWriter := process.NewLogWriter(command.ErrOrStderr(), func(lineCount int) { reportDroppedLines(options.Logger, lineCount) })
 		defer logWriter.FlushLines()
 		options.Logger = slog.New(slog.NewTextHandler(logWriter, nil))
+		if !flags.Changed(finalizeDelayFlag) {
+			options.OnReady = func(ctx context.Context, description localcluster.Description) {
+				if err := finalizeLocalUpgrade(ctx, description); err != nil && ctx.Err() == nil {
+					options.Logger.Warn("the features of this release are not active yet", "error", err)
+				}
+			}
+		}
 		cluster, err := localcluster.Start(command.Context(), options)
 		if err != nil {
 			if command.Context().Err() != nil {
@@ -74,6 +84,18 @@ func newUpCommand() *cobra.Command {
 		return cluster.Close()
 	}
 	return command
+}
+
+// finalizeLocalUpgrade does not wait for the finalization delay, which a local cluster may never run for.
+func finalizeLocalUpgrade(ctx context.Context, description localcluster.Description) error {
+	connection := connectionFlags{seeds: description.Seeds, credentialsDirectory: description.CredentialsDirectory}
+	log, err := connection.connectToLog(ctx)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	_, err = membership.NewClient(log).Finalize(ctx)
+	return err
 }
 
 func addServerFlags(flags *pflag.FlagSet, options *localcluster.Options) {

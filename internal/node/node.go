@@ -22,6 +22,7 @@ import (
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 	"github.com/nerola/logvec/internal/storage/identity"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -49,6 +50,8 @@ type Config struct {
 	// CreateClusterNetwork, unless nil, replaces Network once the cluster is known, with one that refuses the nodes of other clusters.
 	CreateClusterNetwork func(identity.ClusterID) rpc.Network
 	Store                objectstore.Store
+	// Build defaults to version.GetBuild. Tests set it to simulate an older binary.
+	Build version.Build
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -188,6 +191,7 @@ func (n *Node) joinCluster(
 	member := membership.StartMember(membership.MemberConfig{
 		Node:   membership.Node{Name: config.Name, Role: role, Address: config.Address, Zone: config.Zone, Machine: config.Machine, IsPool: config.IsPool},
 		Client: client, GetStatistics: getStatistics, GetPoolReport: getPoolReport, Logger: config.Logger,
+		Build: config.Build, OnRefused: n.setFailure,
 	})
 	var hasJoined atomic.Bool
 	n.addClose(func() {

@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"sync/atomic"
+
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -19,8 +21,9 @@ const VersionKey = "version"
 // An entry of the shard's own log raises it, so all replicas change their behavior at one index, also in a replay.
 type VersionMachine struct {
 	Registry
-	active, binaryVersion version.Version
-	isDirty               bool
+	active        atomic.Uint32
+	binaryVersion version.Version
+	isDirty       bool
 }
 
 // NewVersionMachine returns a machine at version.Base, which returns errcode.NewerFormat above binaryVersion.
@@ -31,8 +34,8 @@ func NewVersionMachine(binaryVersion version.Version) *VersionMachine {
 	return m
 }
 
-// GetVersion returns the shard's version.
-func (m *VersionMachine) GetVersion() version.Version { return m.active }
+// GetVersion returns the shard's version. It needs no lock.
+func (m *VersionMachine) GetVersion() version.Version { return version.Version(m.active.Load()) }
 
 func (m *VersionMachine) checkSupported(target version.Version) error {
 	if target <= m.binaryVersion {
@@ -53,18 +56,21 @@ func (m *VersionMachine) Admit(command *Command, _ LogStatus) (Admission, error)
 
 func (m *VersionMachine) raiseVersion(target version.Version, _ *Command) (version.Version, error) {
 	err := m.checkSupported(target)
-	if err == nil && target > m.active {
-		m.active, m.isDirty = target, true
+	if err == nil && target > m.GetVersion() {
+		m.active.Store(uint32(target))
+		m.isDirty = true
 	}
-	return m.active, err
+	return m.GetVersion(), err
 }
 
 // Read implements Machine.
-func (m *VersionMachine) Read(*Query) (Reply, error) { return Reply{Body: wire.Marshal(m.active)}, nil }
+func (m *VersionMachine) Read(*Query) (Reply, error) {
+	return Reply{Body: wire.Marshal(m.GetVersion())}, nil
+}
 
 func (m *VersionMachine) writeVersion(writer ChangeWriter) {
 	if m.isDirty {
-		writer.SetKey([]byte(VersionKey), wire.Marshal(m.active))
+		writer.SetKey([]byte(VersionKey), wire.Marshal(m.GetVersion()))
 		m.isDirty = false
 	}
 }
@@ -74,12 +80,12 @@ func (m *VersionMachine) loadVersion(_, value []byte) error {
 	if err != nil {
 		return err
 	}
-	m.active = stored
+	m.active.Store(uint32(stored))
 	return m.checkSupported(stored)
 }
 
 // MarkAllKeysChanged implements Machine.
-func (m *VersionMachine) MarkAllKeysChanged() { m.isDirty = m.active > version.Base }
+func (m *VersionMachine) MarkAllKeysChanged() { m.isDirty = m.GetVersion() > version.Base }
 
 // FinishLoad implements Machine.
 func (*VersionMachine) FinishLoad() error { return nil }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -189,7 +190,8 @@ func (c *Client) probeUntil(ctx context.Context, shard statemachine.ShardID, rou
 func (c *Client) probeNode(ctx context.Context, target path, shard statemachine.ShardID, routing *shardRouting) probeResult {
 	result := probeResult{path: target}
 	header := logproto.AppendRequestHeader(nil, statemachine.Address{Shard: shard})
-	reply, err := target.sendCall(ctx, c.transport, logproto.MethodGetRoute, header, logproto.AppendReceipt(nil, routing.getReceipt()))
+	body := wire.AppendUvarint(logproto.AppendReceipt(nil, routing.getReceipt()), uint64(version.Binary))
+	reply, err := target.sendCall(ctx, c.transport, logproto.MethodGetRoute, header, body)
 	if result.err = err; err == nil {
 		result.err = wire.Unmarshal(reply, &result.route)
 	}

@@ -19,7 +19,8 @@ import (
 func (n *Node) newMembershipService() statemachine.Service {
 	c := &n.config
 	return membership.NewService(membership.ServiceConfig{
-		InitialCluster: c.InitialCluster, ReplacementDelay: c.ReplacementDelay, Build: c.Build, Logger: c.Logger,
+		InitialCluster: c.InitialCluster, ReplacementDelay: c.ReplacementDelay, FinalizationDelay: c.FinalizationDelay,
+		Build: c.Build, Logger: c.Logger,
 		RetireNode: func(ctx context.Context, name string) error { return multiraft.RetireNode(ctx, c.ObjectStore, name) },
 		IsRestored: func() bool {
 			system := n.getReplicas()[statemachine.SystemShard]
@@ -41,9 +42,9 @@ func (n *Node) runMembership() {
 	n.client = client
 	close(n.connected)
 	member := membership.StartMember(membership.MemberConfig{
-		Node:   membership.Node{Name: n.config.Name, Role: membership.RoleLog, Address: n.config.Address, Zone: n.config.Zone, Machine: n.config.Machine},
-		Client: client, Logger: n.config.Logger, ReportRequests: n.reportRequests,
-		GetStatistics: n.collectStatistics, GetLogReport: n.collectLogReport, OnMap: n.applyMap, OnRetired: n.setFailure,
+		Node:  membership.Node{Name: n.config.Name, Role: membership.RoleLog, Address: n.config.Address, Zone: n.config.Zone, Machine: n.config.Machine},
+		Build: n.config.Build, Client: client, Logger: n.config.Logger, ReportRequests: n.reportRequests,
+		GetStatistics: n.collectStatistics, GetLogReport: n.collectLogReport, OnMap: n.applyMap, OnRefused: n.setFailure,
 	})
 	n.member.Store(member)
 	n.goroutines.Go(n.runQuarantineDeletion)

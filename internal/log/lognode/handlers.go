@@ -8,6 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -64,17 +65,38 @@ func (n *Node) registerHandlers() {
 	n.server.Handle(logproto.MethodReadHint, func(call *rpc.ServerCall) { n.handleRead(call, false) })
 	n.server.Handle(logproto.MethodReadFollower, n.handleFollowerRead)
 	n.server.Handle(logproto.MethodRelay, n.handleRelay)
-	n.server.Handle(logproto.MethodGetRoute, func(call *rpc.ServerCall) {
-		reader := wire.NewReader(call.Body)
-		shard := logproto.ReadRequestHeader(&reader).Shard
-		var receipt logproto.Receipt
-		if reader.Len() > 0 {
-			receipt = logproto.ReadReceipt(&reader)
-		}
-		route := n.buildRoute(shard, receipt)
-		route.HasOrdering = true
-		call.Reply(reader.Err(), wire.Marshal(route))
-	})
+	n.server.Handle(logproto.MethodGetRoute, n.handleGetRoute)
+}
+
+func (n *Node) handleGetRoute(call *rpc.ServerCall) {
+	reader := wire.NewReader(call.Body)
+	shard := logproto.ReadRequestHeader(&reader).Shard
+	var receipt logproto.Receipt
+	if reader.Len() > 0 {
+		receipt = logproto.ReadReceipt(&reader)
+	}
+	clientVersion := version.Base
+	if reader.Len() > 0 {
+		clientVersion = version.Version(reader.ReadUvarint())
+	}
+	if err := n.checkClientVersion(shard, clientVersion); err != nil {
+		call.Reply(err)
+		return
+	}
+	route := n.buildRoute(shard, receipt)
+	route.HasOrdering = true
+	call.Reply(reader.Err(), wire.Marshal(route))
+}
+
+// checkClientVersion hides a data shard from older binaries, because a query node or compactor of release 52382ff keeps
+// working while its heartbeats are refused. It needs the system shard to receive and log that refusal.
+func (n *Node) checkClientVersion(shard statemachine.ShardID, clientVersion version.Version) error {
+	replica := n.getReplicas()[shard]
+	if replica == nil || shard == statemachine.SystemShard || clientVersion >= replica.versions.GetVersion() {
+		return nil
+	}
+	return errcode.Errorf(errcode.NewerFormat, "shard=%d has version=%d, above the client's binary_version=%d",
+		shard, replica.versions.GetVersion(), clientVersion)
 }
 
 func (n *Node) handlePropose(call *rpc.ServerCall) {

@@ -77,6 +77,8 @@ type Config struct {
 	CheckpointInterval, RetentionPeriod, PurgeInterval time.Duration
 	// ReplacementDelay is the silence after which a log node's replicas move. The default is 5 minutes.
 	ReplacementDelay time.Duration
+	// FinalizationDelay is that of membership.ServiceConfig.
+	FinalizationDelay time.Duration
 	// BatchInterval is passed to multiraft.Config. The default is DefaultBatchInterval.
 	BatchInterval time.Duration
 	// Build defaults to version.GetBuild. Tests set it to simulate an older binary.

@@ -123,7 +123,7 @@ func (r *replica) BuildProposal(term uint64, _ statemachine.RaftIndex) []byte {
 	return nil
 }
 
-// Apply panics on an entry that it cannot execute, because skipping it would make the replicas diverge.
+// Apply stops the node at an entry that it cannot execute, because skipping it would make the replicas diverge.
 func (r *replica) Apply(entry multiraft.Entry) {
 	if len(entry.Data) == 0 {
 		return
@@ -132,6 +132,9 @@ func (r *replica) Apply(entry multiraft.Entry) {
 	err := r.applyEntryLocked(entry)
 	r.lastTerm, r.lastIndex = entry.Term, entry.Index
 	r.stateMutex.Unlock()
+	if errcode.GetCode(err) == errcode.NewerFormat {
+		r.handle.AbortApply(fmt.Errorf("apply index=%d of shard=%d: %w", entry.Index, r.handle.GetGroup(), err))
+	}
 	if err != nil {
 		panic(fmt.Sprintf("apply index=%d of shard=%d: %v", entry.Index, r.handle.GetGroup(), err))
 	}

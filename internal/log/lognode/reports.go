@@ -83,7 +83,7 @@ func (n *Node) collectLogReport() membership.LogReport {
 		if !status.IsLeader {
 			continue
 		}
-		report := membership.ShardReport{Shard: shard, Term: status.Term}
+		report := membership.ShardReport{Shard: shard, Term: status.Term, Version: replica.versions.GetVersion()}
 		if leadership := replica.leadership.Load(); leadership != nil {
 			report.RequestRate = leadership.requests.measureRate(time.Since(leadership.startTime))
 			if rate := leadership.commandBytes.measureRate(time.Since(leadership.startTime)); rate != nil {

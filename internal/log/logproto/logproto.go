@@ -20,7 +20,8 @@ const (
 	MethodRead
 	// MethodReadHint answers a query from the presumed leader's state.
 	MethodReadHint
-	// MethodGetRoute takes a request header and optionally a Receipt, and returns a Route. Any log node answers it, without a quorum.
+	// MethodGetRoute takes a request header, optionally a Receipt, and then optionally the client's version.Binary as a
+	// uvarint. It returns a Route. Any log node answers it, without a quorum.
 	MethodGetRoute
 	// MethodRelay takes a relay header and a request of one of the methods above, which a follower passes to its leader.
 	MethodRelay

@@ -37,8 +37,10 @@ type Config struct {
 }
 
 type page struct {
-	NodeName    string
-	Time        time.Time
+	NodeName string
+	Time     time.Time
+	// Version is empty if the system shard did not answer.
+	Version     string
 	Problems    []string
 	NodesByRole map[string][]membership.NodeStatus
 	Shards      []shardRow
@@ -81,6 +83,9 @@ func (c *Config) collectPage(ctx context.Context) page {
 		readers.Go(func() { collected.Shards[shard].Statistics, shardErrors[shard] = c.GetShardStatistics(ctx, shard) })
 	}
 	readers.Wait()
+	if status != nil {
+		collected.Version = status.DescribeVersion()
+	}
 	status = cmp.Or(status, &membership.Status{})
 	for _, node := range status.Nodes {
 		collected.NodesByRole[string(node.Role)] = append(collected.NodesByRole[string(node.Role)], node)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -45,6 +46,16 @@ func TestPageShowsStatisticsAndProblemsAsText(t *testing.T) {
 		},
 		Shards: []membership.ShardStatus{{Leader: "log<i>", Replicas: []string{"log<i>"}, Learners: []string{"new<i>"}}},
 	}, nil, "Node log&lt;i&gt; has sent no heartbeat for 7s", "No compactor", "25 ms", "97.5% (4 samples)", "12.5%", "catching up: new&lt;i&gt;")
+}
+
+func TestPageShowsReleasesAndTheClusterVersion(t *testing.T) {
+	createNode := func(name string, build version.Build) membership.NodeStatus {
+		node := membership.Node{Name: name, Role: membership.RoleCompactor}
+		return membership.NodeStatus{Member: placement.Member{Node: node}, Build: build}
+	}
+	requirePage(t, &membership.Status{Nodes: []membership.NodeStatus{
+		createNode("new", version.Build{Release: "0123abc<i>", BinaryVersion: 3}), createNode("old<i>", version.Build{}),
+	}}, nil, "0123abc&lt;i&gt; (version 3)", "Cluster version 0. Version 3 waits for old&lt;i&gt; (release not reported).")
 }
 
 func TestPageShowsDataShardsWithoutSystemShard(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -35,6 +36,9 @@ type ServiceConfig struct {
 	InitialCluster InitialCluster
 	// ReplacementDelay is the silence after which a log node's replicas move. The default is DefaultReplacementDelay.
 	ReplacementDelay time.Duration
+	// FinalizationDelay is the time from the upgrade of the last node until its version is activated, or
+	// ManualFinalization. The default is DefaultFinalizationDelay.
+	FinalizationDelay time.Duration
 	// RetireNode, if not nil, records a removed log node's name where a node with an empty disk finds it without a quorum.
 	RetireNode func(ctx context.Context, name string) error
 	// Build defaults to version.GetBuild. A new cluster starts at its version.
@@ -44,16 +48,24 @@ type ServiceConfig struct {
 	Logger     *slog.Logger
 }
 
-// NewService returns the membership service. Its leader task creates the cluster, expires silent nodes and runs the planner.
+// NewService returns the membership service. Its leader task creates the cluster, expires silent nodes, runs the
+// planner and activates versions.
 func NewService(config ServiceConfig) statemachine.Service {
 	config.ReplacementDelay = cmp.Or(config.ReplacementDelay, DefaultReplacementDelay)
 	config.Build = cmp.Or(config.Build, version.GetBuild())
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return statemachine.Service{
 		ID: statemachine.ServiceMembership, IsSystem: true,
-		NewMachine: func(statemachine.ShardID) statemachine.Machine { return newMachine(config.ReplacementDelay) },
+		NewMachine: func(statemachine.ShardID) statemachine.Machine {
+			created := newMachine(config.ReplacementDelay)
+			created.finalizationDelay = cmp.Or(config.FinalizationDelay, DefaultFinalizationDelay)
+			return created
+		},
 		RunLeader: func(ctx context.Context, _ statemachine.ShardID, client statemachine.Client) {
 			controller := controller{config: config, client: client, id: rand.Uint64()}
+			var activations sync.WaitGroup
+			defer activations.Wait()
+			activations.Go(func() { controller.runActivations(ctx) })
 			for ctx.Err() == nil {
 				if err := controller.executePlan(ctx); err != nil && ctx.Err() == nil {
 					config.Logger.Warn("membership update failed", "error", err)
@@ -175,7 +187,7 @@ func (m *machine) encodePlanLocked(now statemachine.Time) []byte {
 		}
 	}
 	if plan.isEmpty() {
-		m.planStateCopyLocked(&plan, now)
+		m.planStateCopyLocked(&plan)
 	}
 	if plan.isEmpty() {
 		return nil
@@ -189,8 +201,8 @@ func (m *machine) planNodesLocked(plan *plan, now statemachine.Time) {
 	for name, received := range m.observations.heartbeats {
 		if _, isRegistered := m.state.Nodes[name]; !isRegistered {
 			delete(m.observations.heartbeats, name)
-		} else if received.MapVersion != nil && *received.MapVersion > m.state.MapVersion {
-			plan.MinMapVersion = max(plan.MinMapVersion, *received.MapVersion)
+		} else if received.MapVersion > m.state.MapVersion {
+			plan.MinMapVersion = max(plan.MinMapVersion, received.MapVersion)
 		}
 	}
 	for name, registered := range m.state.Nodes {
@@ -237,7 +249,7 @@ func (m *machine) mayBeSuccessorLocked(node registeredNode, now statemachine.Tim
 }
 
 func (m *machine) buildObservationLocked(reports []leaderReport, now statemachine.Time) *placement.Observation {
-	observed := &placement.Observation{Time: now, CellSize: m.getCellSizeLocked()}
+	observed := &placement.Observation{Time: now, CellSize: m.state.CellSize}
 	for name, registered := range m.state.Nodes {
 		if registered.Node.Role == RoleLog {
 			observed.Nodes = append(observed.Nodes, placement.NodeObservation{

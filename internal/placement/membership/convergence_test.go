@@ -11,14 +11,14 @@ import (
 
 // replicaPair applies the same commands to a leader and a follower.
 type replicaPair struct {
-	t                *testing.T
-	leader, follower *machine
-	now              statemachine.Time
-	sequence         uint64
+	t                      *testing.T
+	leader, follower       *machine
+	now                    statemachine.Time
+	sequence, controllerID uint64
 }
 
 func newReplicaPair(t *testing.T) *replicaPair {
-	p := &replicaPair{t: t, leader: newMachine(time.Hour), follower: newMachine(time.Hour)}
+	p := &replicaPair{t: t, leader: newMachine(time.Hour), follower: newMachine(time.Hour), controllerID: 1}
 	initial := InitialCluster{LogNodes: createLogNodes(3, 3), ShardCount: 3, ReplicationFactor: 3, CellSize: 3}
 	p.applyCommand(commandCreate, wire.Marshal(createCommand{ReplicationFactor: 3, CellSize: 3, Placement: *initial.computePlacement()}))
 	return p
@@ -37,10 +37,13 @@ func (p *replicaPair) applyCommand(kind statemachine.Kind, body []byte) {
 func (p *replicaPair) readPlan() []byte {
 	p.now, p.sequence = p.now+statemachine.Time(planInterval), p.sequence+1
 	for _, node := range p.leader.state.listNodes(RoleLog) {
-		p.leader.recordHeartbeatLocked(heartbeat{Node: node, Sequence: p.sequence, MapVersion: new(uint64)}, p.now)
+		p.leader.recordHeartbeatLocked(heartbeat{Node: node, Sequence: p.sequence}, p.now)
 	}
-	p.leader.observations.recordControllerLocked(1, nil, p.now)
-	return p.leader.encodePlanLocked(p.now)
+	reply, err := p.leader.Read(&statemachine.Query{Kind: readPlan, Body: wire.Marshal(p.controllerID), Time: p.now})
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	return reply.Body
 }
 
 // dropOptionalFields gives the follower the state of a replica that has just been upgraded from release 49a45f1.
@@ -63,17 +66,13 @@ func (p *replicaPair) requireConvergence() {
 	}
 }
 
-func TestReplicasConvergeAfterAnElectionAndAfterARestart(t *testing.T) {
+func TestReplicasConvergeAfterEachElectionAtTheBaseVersion(t *testing.T) {
 	p := newReplicaPair(t)
 	p.dropOptionalFields()
 	p.requireConvergence()
 
 	p.dropOptionalFields()
-	p.sequence += 1 << 50
-	p.requireConvergence()
-
-	p.dropOptionalFields()
-	clear(p.leader.observations.heartbeats)
+	p.controllerID++
 	p.requireConvergence()
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -31,8 +32,8 @@ type replicatedState struct {
 	Collections pool.Table                            `cbor:",omitempty"`
 	// MapVersion is that of the placement map.
 	MapVersion uint64 `cbor:",omitempty"`
-	// PlacementVersion counts changes of log nodes and Layout, and QueryVersion changes of query nodes.
-	PlacementVersion, QueryVersion uint64
+	// PlacementVersion counts changes of log nodes and Layout.
+	PlacementVersion uint64
 	// RetiredNames holds the removed log nodes. A value is true once ServiceConfig.RetireNode has succeeded.
 	RetiredNames map[string]bool `cbor:",omitempty"`
 	// CopyToken is plan.CopyToken if the last command was a plan, and otherwise 0.
@@ -52,12 +53,13 @@ type leaderRecord struct {
 }
 
 func newReplicatedState() replicatedState {
-	return replicatedState{FormatVersion: stateFormatVersion, Nodes: map[string]registeredNode{}, QueryVersion: 1}
+	return replicatedState{FormatVersion: stateFormatVersion, Nodes: map[string]registeredNode{}}
 }
 
 type machine struct {
-	replacementDelay time.Duration
-	isDirty          bool
+	statemachine.Registry
+	replacementDelay, finalizationDelay time.Duration
+	isDirty                             bool
 
 	mutex        sync.Mutex // guards the fields below; reads run concurrently, and a readMap outlasts the host's lock
 	state        replicatedState
@@ -66,12 +68,27 @@ type machine struct {
 }
 
 func newMachine(replacementDelay time.Duration) *machine {
-	return &machine{
+	m := &machine{
 		replacementDelay: replacementDelay,
 		isDirty:          true, // Every checkpoint has the key, as a rebuilt one does.
 		state:            newReplicatedState(),
 		observations:     observations{heartbeats: map[string]receivedHeartbeat{}},
 	}
+	s := &m.state
+	m.AddCommand(commandCreate, version.Base, handleCommand(s.createCluster))
+	m.AddCommand(commandJoin, version.Base, func(command *statemachine.Command) ([]byte, error) {
+		return nil, handleMessage(command.Body, func(node Node) error { return s.joinNode(node, command.Time) })
+	})
+	m.AddCommand(commandLeave, version.Base, handleCommand(s.leaveNode))
+	m.AddCommand(commandSetDraining, version.Base, handleCommand(s.setDraining))
+	m.AddCommand(commandRemove, version.Base, handleCommand(s.removeLogNode))
+	m.AddCommand(commandApplyPlan, version.Base, handleCommand(m.applyPlanLocked))
+	m.AddKeyType(stateKey[0], version.Base, m.writeState, m.loadState)
+	return m
+}
+
+func handleCommand[Message any](apply func(Message) error) statemachine.ApplyFunc {
+	return func(command *statemachine.Command) ([]byte, error) { return nil, handleMessage(command.Body, apply) }
 }
 
 // Admit refuses to drain a running node if that relies on nodes that are down. Apply cannot, because liveness is not replicated.
@@ -105,7 +122,7 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 	defer m.mutex.Unlock()
 	if err := m.applyCommandLocked(command); err != nil {
 		if m.state.CopyToken != 0 { // The command may have succeeded on a replica whose state differs.
-			m.observations.scheduleStateCopyLocked(command.Time)
+			m.observations.scheduleStateCopyLocked()
 		}
 		return nil, err
 	}
@@ -119,31 +136,19 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 }
 
 func (m *machine) applyCommandLocked(command *statemachine.Command) error {
-	s := &m.state
-	if command.Kind != commandCreate && !s.isCreated() {
+	if command.Kind != commandCreate && !m.state.isCreated() {
 		return errcode.Errorf(errcode.Unavailable, "the cluster is not created yet")
 	}
-	switch command.Kind {
-	case commandCreate:
-		return handleMessage(command.Body, s.createCluster)
-	case commandJoin:
-		return handleMessage(command.Body, func(node Node) error { return s.joinNode(node, command.Time) })
-	case commandLeave:
-		return handleMessage(command.Body, s.leaveNode)
-	case commandSetDraining:
-		return handleMessage(command.Body, s.setDraining)
-	case commandRemove:
-		return handleMessage(command.Body, s.removeLogNode)
-	case commandApplyPlan:
-		return handleMessage(command.Body, func(plan plan) error {
-			if plan.State == nil {
-				return s.applyPlan(plan)
-			}
-			m.applyStateCopyLocked(plan.State)
-			return nil
-		})
+	_, err := m.Registry.Apply(command)
+	return err
+}
+
+func (m *machine) applyPlanLocked(plan plan) error {
+	if plan.State == nil {
+		return m.state.applyPlan(plan)
 	}
-	return errcode.Errorf(errcode.InvalidArgument, "unknown membership command kind=%d", command.Kind)
+	m.applyStateCopyLocked(plan.State)
+	return nil
 }
 
 func (s *replicatedState) isCreated() bool { return len(s.Targets) > 0 }
@@ -179,9 +184,6 @@ func (s *replicatedState) deleteNode(node Node) {
 func (s *replicatedState) incrementVersion(role Role) {
 	if role == RoleLog {
 		s.PlacementVersion++
-	}
-	if role == RoleQuery {
-		s.QueryVersion++
 	}
 }
 
@@ -332,24 +334,26 @@ func (s *replicatedState) listNodes(role Role) []Node {
 
 func (m *machine) MarkAllKeysChanged() { m.isDirty = true }
 
-func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
+func (m *machine) writeState(writer statemachine.ChangeWriter) {
 	if m.isDirty {
 		writer.SetKey([]byte(stateKey), wire.Marshal(&m.state))
 		m.isDirty = false
 	}
 }
 
-func (m *machine) LoadKey(key, value []byte) error {
+func (m *machine) loadState(key, value []byte) error {
 	if string(key) != stateKey {
-		return errcode.Errorf(errcode.Corruption, "unknown membership key=%q", key)
+		return errcode.Errorf(errcode.NewerFormat, "membership key=%q is unknown; use a newer release", key)
 	}
 	var state replicatedState
 	if err := wire.Unmarshal(value, &state); err != nil {
 		return fmt.Errorf("load membership state: %w", err)
 	}
-	if state.FormatVersion != stateFormatVersion || state.Nodes == nil {
-		return errcode.Errorf(errcode.Corruption, "membership state has format_version=%d and %d nodes, expected version %d",
-			state.FormatVersion, len(state.Nodes), stateFormatVersion)
+	if err := version.CheckFormat("membership state", state.FormatVersion, stateFormatVersion); err != nil {
+		return err
+	}
+	if state.Nodes == nil {
+		return errcode.Errorf(errcode.Corruption, "membership state has no node table")
 	}
 	m.state = state
 	return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/placement/uplink"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -24,12 +25,16 @@ const (
 	joinRetryInterval = 100 * time.Millisecond
 	// minRequestInterval separates two heartbeats, and two updates of the map, so that a burst of elections shares them.
 	minRequestInterval = 20 * time.Millisecond
+	// queryProtocol is the Node.QueryProtocol without which release 52382ff omits a query node from the map.
+	queryProtocol = 1
 )
 
 // MemberConfig configures a Member. The optional callbacks run on its goroutines.
 type MemberConfig struct {
 	Node   Node
 	Client statemachine.Client
+	// Build defaults to version.GetBuild.
+	Build version.Build
 	// GetStatistics returns up to 32 values for Status. A larger map is dropped.
 	GetStatistics func() map[string]float64
 	GetLogReport  func() LogReport
@@ -39,8 +44,8 @@ type MemberConfig struct {
 	OnMap func(*placement.Map)
 	// ReportRequests, if not nil, causes a heartbeat before its interval has passed.
 	ReportRequests <-chan struct{}
-	// OnRetired receives the refusal of a removed log node's name.
-	OnRetired func(error)
+	// OnRefused receives the refusal of a removed log node's name, or of a binary below the cluster's version.
+	OnRefused func(error)
 	Logger    *slog.Logger
 }
 
@@ -49,22 +54,19 @@ type Member struct {
 	config     MemberConfig
 	currentMap atomic.Pointer[placement.Map]
 	uplink     *uplink.Client
-	// watchedVersion is the version that watchMap asks to exceed. Heartbeats report it, because nodeLists reset that of currentMap.
-	watchedVersion atomic.Uint64
 	// heartbeatTime is that of the last successful heartbeat, or nil.
 	heartbeatTime atomic.Pointer[time.Time]
-	// listVersion is that of the last nodeLists, and sequence that of the last heartbeat. They belong to the goroutine that sends one.
-	listVersion, sequence uint64
-	joined                chan struct{}
-	lastError             atomic.Pointer[error]
-	cancel                context.CancelFunc
-	goroutines            sync.WaitGroup
-
-	mutex sync.Mutex // orders the changes of currentMap
+	// sequence is that of the last heartbeat. It belongs to the goroutine that sends one.
+	sequence   uint64
+	joined     chan struct{}
+	lastError  atomic.Pointer[error]
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
 }
 
 // StartMember registers the node and sends its heartbeats, in the background.
 func StartMember(config MemberConfig) *Member {
+	config.Build = cmp.Or(config.Build, version.GetBuild())
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.Node.Role == RoleQuery {
 		config.Node.QueryProtocol = queryProtocol
@@ -124,8 +126,8 @@ func (m *Member) runHeartbeats(ctx context.Context) {
 		}
 		if err != nil {
 			m.lastError.Store(&err)
-			if errcode.GetCode(err) == errcode.Fenced && m.config.OnRetired != nil {
-				m.config.OnRetired(err)
+			if errcode.GetCode(err) == errcode.Fenced && m.config.OnRefused != nil {
+				m.config.OnRefused(err)
 				return
 			}
 			if !isFailing {
@@ -178,7 +180,6 @@ func (m *Member) watchMap(ctx context.Context) {
 					known = publication{}
 				}
 				known = publication{state: known.state.ApplyDelta(&update.Delta), checksum: update.Checksum}
-				m.watchedVersion.Store(known.state.Version)
 				m.storeMap(known.state)
 				return nil
 			})
@@ -191,8 +192,6 @@ func (m *Member) watchMap(ctx context.Context) {
 }
 
 func (m *Member) storeMap(state placement.State) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	previous := m.GetMap()
 	current := placement.NewMap(state, previous)
 	m.currentMap.Store(current)
@@ -209,19 +208,15 @@ func (m *Member) sendHeartbeat(ctx context.Context, read statemachine.ReadFunc) 
 	reply, err := m.exchangeHeartbeat(ctx, read)
 	if err == nil && reply.NeedsJoin {
 		if err = proposeCommand(ctx, m.config.Client, commandJoin, m.config.Node); err == nil {
-			reply, err = m.exchangeHeartbeat(ctx, read)
+			_, err = m.exchangeHeartbeat(ctx, read)
 		}
-	}
-	if err == nil && reply.Version > m.listVersion {
-		m.listVersion = reply.Version
-		m.storeMap(reply.buildMapState(m.config.Client.GetShardCount()))
 	}
 	return err
 }
 
 func (m *Member) exchangeHeartbeat(ctx context.Context, read statemachine.ReadFunc) (heartbeatReply, error) {
 	m.sequence++
-	message := heartbeat{Node: m.config.Node, Sequence: m.sequence, MapVersion: new(m.watchedVersion.Load()), Version: m.listVersion}
+	message := heartbeat{Node: m.config.Node, Sequence: m.sequence, MapVersion: m.GetMap().Version, Build: m.config.Build}
 	if m.config.GetStatistics != nil {
 		message.Statistics = m.config.GetStatistics()
 	}

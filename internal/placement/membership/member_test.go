@@ -11,6 +11,7 @@ import (
 
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
@@ -157,7 +158,9 @@ func FuzzMachineRequests(f *testing.F) {
 		if err := fuzzed.state.createCluster(createCommand{ReplicationFactor: 3, Placement: *initial}); err != nil {
 			t.Fatal(err)
 		}
-		_, _ = fuzzed.Apply(&statemachine.Command{Kind: statemachine.Kind(kind), Body: body})
+		if statemachine.CheckCommand(fuzzed, statemachine.Kind(kind), version.Binary) == nil {
+			_, _ = fuzzed.Apply(&statemachine.Command{Kind: statemachine.Kind(kind), Body: body})
+		}
 		_, _ = fuzzed.Read(&statemachine.Query{Kind: statemachine.Kind(kind), Body: body})
 		if _, err := fuzzed.Read(&statemachine.Query{Kind: readPlan, Body: wire.Marshal(uint64(1))}); err != nil {
 			t.Fatal(err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -72,6 +73,7 @@ type ShardReport struct {
 	Shard            statemachine.ShardID
 	Term             uint64
 	Voters, Learners []string
+	Version          version.Version `cbor:",omitempty"`
 	// RequestRate is the commands and read barriers per second, or nil before a new leader has measured it.
 	RequestRate *float64 `cbor:",omitempty"`
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -26,6 +27,7 @@ const (
 	readStatus                                       // nothing -> Status
 	readMap                                          // mapRequest -> mapUpdate, or nothing after watchTimeout
 	readSilentLogNodes                               // nothing -> addresses
+	readActivation                                   // nothing -> activation, or nothing if no shard is due
 )
 
 type createCommand struct {
@@ -65,9 +67,9 @@ type heartbeat struct {
 	Node Node
 	// Sequence starts at a random value in each process, because a direct heartbeat can overtake a batched one.
 	Sequence uint64 `cbor:",omitempty"`
-	// MapVersion is that of the sender's map. It is nil if the sender needs nodeLists, and Version is that of its lists.
-	MapVersion *uint64 `cbor:",omitempty"`
-	Version    uint64
+	// MapVersion is that of the sender's map. A leader of release 52382ff needs it even if it is 0.
+	MapVersion uint64
+	Build      version.Build
 	Statistics map[string]float64 `cbor:",omitempty"`
 	LogReport
 	Pool *pool.Report `cbor:",omitempty"`
@@ -75,7 +77,6 @@ type heartbeat struct {
 
 type heartbeatReply struct {
 	NeedsJoin bool
-	nodeLists
 }
 
 // mapRequest identifies the map that a member has.

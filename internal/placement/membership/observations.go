@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -29,9 +30,9 @@ type observations struct {
 	inheritedDowntimes map[string]time.Duration
 	// absenceTimes holds since when each node of a large collection has been absent.
 	absenceTimes map[string]statemachine.Time
-	// copyToken identifies the scheduled copy of this replica's state, or is 0. The copy starts at copyTime.
+	// copyToken identifies the scheduled copy of this replica's state, or is 0.
 	copyToken uint64
-	copyTime  statemachine.Time
+	upgrade   pendingUpgrade
 }
 
 type receivedHeartbeat struct {
@@ -47,6 +48,9 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	switch {
 	case query.Kind == readPlan:
 		err = handleMessage(query.Body, func(controllerID uint64) error {
+			if controllerID != m.observations.controllerID {
+				m.observations.startLeadershipLocked(query.Version)
+			}
 			m.observations.recordControllerLocked(controllerID, m.state.Downtimes, query.Time)
 			reply.Body = m.encodePlanLocked(query.Time)
 			return nil
@@ -55,6 +59,9 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		err = errcode.Errorf(errcode.Unavailable, "the cluster is not created yet")
 	case query.Kind == readHeartbeat:
 		err = handleMessage(query.Body, func(message heartbeat) error {
+			if err := message.checkBinaryVersion(query.Version); err != nil {
+				return err
+			}
 			reply.Body = m.recordHeartbeatLocked(message, query.Time)
 			return nil
 		})
@@ -65,15 +72,17 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		})
 	case query.Kind == readSilentLogNodes:
 		reply.Body = wire.Marshal(m.listSilentLogNodesLocked(query.Time))
+	case query.Kind == readActivation:
+		reply.Body = m.encodeActivationLocked(query)
 	case query.Kind == readStatus:
-		reply.Body = wire.Marshal(m.buildStatusLocked(query.Time))
+		reply.Body = wire.Marshal(m.buildStatusLocked(query))
 	default:
 		err = errcode.Errorf(errcode.InvalidArgument, "unknown membership read kind=%d", query.Kind)
 	}
 	return reply, err
 }
 
-// recordHeartbeatLocked returns the encoded heartbeatReply, or nil if the sender is registered and up to date.
+// recordHeartbeatLocked returns the encoded heartbeatReply, or nil if the sender is registered.
 func (m *machine) recordHeartbeatLocked(message heartbeat, now statemachine.Time) []byte {
 	if registered := m.state.Nodes[message.Node.Name]; registered.Node != message.Node || registered.State == StateDead {
 		return wire.Marshal(heartbeatReply{NeedsJoin: true})
@@ -81,16 +90,18 @@ func (m *machine) recordHeartbeatLocked(message heartbeat, now statemachine.Time
 	if len(message.Statistics) > maxStatisticCount {
 		message.Statistics = nil
 	}
-	if message.Node.Role == RoleLog && m.observations.isNewProcessLocked(&message) {
-		m.observations.scheduleStateCopyLocked(now)
-	}
 	if lag := m.observations.heartbeats[message.Node.Name].Sequence - message.Sequence; lag == 0 || lag > maxOvertakingCount {
 		m.observations.heartbeats[message.Node.Name] = receivedHeartbeat{heartbeat: message, receiveTime: now}
 	}
-	if message.MapVersion == nil {
-		return m.state.encodeNodeLists(&message)
-	}
 	return nil
+}
+
+// startLeadershipLocked restarts the finalization delay, because nodes may have been downgraded under another leader.
+func (o *observations) startLeadershipLocked(active version.Version) {
+	o.upgrade = pendingUpgrade{}
+	if active == version.Base {
+		o.scheduleStateCopyLocked()
+	}
 }
 
 // recordControllerLocked restarts the measurement of silence after a leader change or a pause, during

@@ -57,9 +57,6 @@ func (s *replicatedState) buildMapState() placement.State {
 		}
 	}
 	for name, registered := range s.Nodes {
-		if isEarlierQueryNode(registered.Node) {
-			continue
-		}
 		state.Members[name] = placement.Member{
 			Node: registered.Node, Cell: s.NodeCells[name], IsSlow: s.Backoffs[name].Level > 0 || isSlowMachine[registered.Node.Machine],
 		}

@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -49,62 +48,11 @@ func TestEveryMemberLearnsOfAnElectionPromptlyFromADelta(t *testing.T) {
 	})
 }
 
-// earlierLeader behaves like a system shard's leader of the release without a map.
-type earlierLeader struct {
-	statemachine.Client
-	isUpgraded atomic.Bool
-}
-
-func (l *earlierLeader) ReadHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
-	var message heartbeat
-	switch {
-	case l.isUpgraded.Load():
-	case address.Kind == readMap:
-		return nil, errcode.Errorf(errcode.InvalidArgument, "unknown membership read kind=%d", address.Kind)
-	case wire.Unmarshal(body, &message) == nil:
-		message.MapVersion = nil
-		body = wire.Marshal(&message)
-	}
-	return l.Client.ReadHint(ctx, address, body)
-}
-
-func TestMemberUsesNodeListsUntilTheLeaderIsUpgraded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		leader := &earlierLeader{Client: startService(t)}
-		queryNode, logNode := joinMember(t, leader, "query-a", RoleQuery), joinMember(t, leader, "log-00", RoleLog)
-		if owners, replicas := queryNode.GetMap().GetRange(0).Owners, logNode.GetMap().Shards[2].Replicas; len(owners) != 1 || len(replicas) != 3 {
-			t.Fatalf("owners=%v, replicas=%v", owners, replicas)
-		}
-		leader.isUpgraded.Store(true)
-		if time.Sleep(2 * HeartbeatInterval); len(queryNode.GetMap().LogNodes) != 3 {
-			t.Errorf("members=%v, expected the log nodes too", queryNode.GetMap().Members)
-		}
-	})
-}
-
-func TestCellsFormOnlyAfterTheLastLogNodeIsUpgraded(t *testing.T) {
-	nodes, m := createLogNodes(6, 3), newMachine(time.Hour)
-	initial := InitialCluster{LogNodes: nodes, ShardCount: 6, ReplicationFactor: 3, CellSize: 6}.computePlacement()
-	initial.NodeCells, initial.ShardCells = nil, nil
-	m.state.setPlacement(initial)
-	for index, node := range nodes {
-		now := statemachine.Time(time.Duration(index) * layoutInterval)
-		m.recordHeartbeatLocked(heartbeat{Node: node, MapVersion: new(uint64)}, now)
-		var planned plan
-		if err := wire.Unmarshal(m.encodePlanLocked(now), &planned); err != nil {
-			t.Fatal(err)
-		}
-		if hasTwoCells := slices.Max(planned.ShardCells) > 1; hasTwoCells != (index == len(nodes)-1) {
-			t.Errorf("shard_cells=%v with %d upgraded nodes", planned.ShardCells, index+1)
-		}
-	}
-}
-
 func TestMapVersionOvertakesThatOfAnyMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startService(t)
 		member := joinMember(t, cluster, "query-a", RoleQuery)
-		if _, err := cluster.ReadHint(t.Context(), getAddress(readHeartbeat), wire.Marshal(heartbeat{Node: createLogNodes(3, 3)[0], MapVersion: new(uint64(1000))})); err != nil {
+		if _, err := cluster.ReadHint(t.Context(), getAddress(readHeartbeat), wire.Marshal(heartbeat{Node: createLogNodes(3, 3)[0], MapVersion: 1000})); err != nil {
 			t.Fatal(err)
 		}
 		if time.Sleep(HeartbeatInterval); member.GetMap().Version <= 1000 {
@@ -132,7 +80,7 @@ func BenchmarkSystemLeader(b *testing.B) {
 				for _, node := range []Node{logNode, {Name: logNode.Name + "-query", Role: RoleQuery}, {Name: logNode.Name + "-compactor", Role: RoleCompactor}} {
 					node.Machine = logNode.Name
 					m.state.storeNode(node, StateActive)
-					message := heartbeat{Node: node, MapVersion: new(uint64), LogReport: LogReport{Shards: reports[node.Name]}}
+					message := heartbeat{Node: node, LogReport: LogReport{Shards: reports[node.Name]}}
 					queries = append(queries, statemachine.Query{Kind: readHeartbeat, Body: wire.Marshal(&message)})
 				}
 			}
@@ -156,21 +104,4 @@ func BenchmarkSystemLeader(b *testing.B) {
 			}
 		})
 	}
-}
-
-func TestQueryNodesRouteOnlyToThoseOfTheirOwnProtocol(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster, earlier := startService(t), Node{Name: "query-earlier", Role: RoleQuery, Address: "query-earlier:1"}
-		upgraded := joinMember(t, cluster, "query-upgraded", RoleQuery)
-		if err := proposeCommand(t.Context(), cluster, commandJoin, earlier); err != nil {
-			t.Fatal(err)
-		}
-		var reply heartbeatReply
-		body, err := cluster.ReadHint(t.Context(), getAddress(readHeartbeat), wire.Marshal(heartbeat{Node: earlier}))
-		if err != nil || wire.Unmarshal(body, &reply) != nil || !slices.Equal(reply.QueryNodes.Nodes, []Node{earlier}) {
-			t.Errorf("query_nodes=%v, expected only %v; error=%v", reply.QueryNodes, earlier, err)
-		}
-		time.Sleep(HeartbeatInterval)
-		checkQueryNodes(t, upgraded, "query-upgraded")
-	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -12,6 +13,9 @@ import (
 type Status struct {
 	ShardCount        int `json:"shard_count"`
 	ReplicationFactor int `json:"replication_factor"`
+	// Version is the cluster's version. TimeUntilFinalization is set while an automatic finalization is scheduled.
+	Version               version.Version `json:"cluster_version"`
+	TimeUntilFinalization time.Duration   `json:"time_until_finalization_ns,omitempty"`
 	// Nodes holds log nodes, query nodes and compactors, in that order, each sorted by name.
 	Nodes []NodeStatus `json:"nodes"`
 	// Shards is indexed by ShardID.
@@ -25,6 +29,8 @@ type Status struct {
 // NodeStatus describes one node. The counts include the system shard.
 type NodeStatus struct {
 	placement.Member
+	// Build is zero if the leader has no report of it.
+	version.Build
 	State        NodeState          `json:"state"`
 	IsLive       bool               `json:"is_live"`
 	HeartbeatAge time.Duration      `json:"heartbeat_age_ns"`
@@ -41,19 +47,23 @@ type ShardStatus struct {
 	Leader   string               `json:"leader"`
 	Replicas []string             `json:"replicas"`
 	Learners []string             `json:"learners"`
+	Version  version.Version      `json:"version"`
 	// Target holds the desired voters, the preferred leader first. It differs from Replicas during a move.
 	Target []string `json:"target"`
 }
 
-func (m *machine) buildStatusLocked(now statemachine.Time) *Status {
+func (m *machine) buildStatusLocked(query *statemachine.Query) *Status {
+	now := query.Time
 	status := &Status{ShardCount: len(m.state.Targets) - 1, ReplicationFactor: m.state.ReplicationFactor, RetiredNames: m.state.listRetiredNames(true)}
+	status.Version = query.Version
+	status.TimeUntilFinalization, _ = m.getTimeUntilFinalizationLocked(query)
 	published := m.publishLocked().state
 	reports := m.collectReportsLocked(now)
 	status.NeedsMoves = m.state.NeedsMoves(m.buildObservationLocked(reports, now))
 	for index, report := range reports {
 		shard := statemachine.ShardID(index)
 		status.Shards = append(status.Shards, ShardStatus{
-			Shard: shard, Cell: published.Assignments[shard].Cell, Leader: report.leader,
+			Shard: shard, Cell: published.Assignments[shard].Cell, Leader: report.leader, Version: report.Version,
 			Replicas: report.Voters, Learners: report.Learners, Target: m.state.Targets[shard],
 		})
 	}
@@ -65,6 +75,7 @@ func (m *machine) buildStatusLocked(now statemachine.Time) *Status {
 				HeartbeatAge: m.observations.getSilenceLocked(registered, now), Statistics: m.observations.heartbeats[node.Name].Statistics,
 				Delay: m.observations.heartbeats[node.Name].Delay,
 			}
+			nodeStatus.Build, _ = m.observations.getBuildLocked(registered, now)
 			for _, shard := range status.Shards {
 				if slices.Contains(shard.Replicas, node.Name) || slices.Contains(shard.Learners, node.Name) {
 					nodeStatus.ReplicaCount++

@@ -78,6 +78,9 @@ func NewClusterAtVersion(initial version.Version, shardCount int, services ...st
 
 // RaiseVersion raises every shard to target, without a log entry.
 func (c *Cluster) RaiseVersion(target version.Version) {
+	if target == version.Base {
+		return // That version has no key.
+	}
 	for _, shard := range c.shards {
 		shard.mutex.Lock()
 		key, value := []byte(statemachine.VersionKey), wire.Marshal(max(target, shard.getVersionLocked()))

@@ -68,6 +68,8 @@ type Options struct {
 	LogArguments, QueryArguments []string
 	// NoRestart leaves a node that exits stopped, for fault tests.
 	NoRestart bool
+	// OnReady, unless nil, runs when every node is ready, before DescriptionFile is written.
+	OnReady func(context.Context, Description)
 	// Logger receives the supervisor's events.
 	Logger *slog.Logger
 }
@@ -165,6 +167,9 @@ func (c *Cluster) startChildren(ctx context.Context) error {
 	}
 	if err := c.startRoles(ctx, RoleLog, RoleQuery, RoleCompactor); err != nil {
 		return err
+	}
+	if c.options.OnReady != nil {
+		c.options.OnReady(ctx, c.GetDescription())
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

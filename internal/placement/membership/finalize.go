@@ -1,0 +1,91 @@
+package membership
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// maxListedNodeCount bounds the node names in a message.
+const maxListedNodeCount = 8
+
+// Finalize activates the version of the nodes' binaries in every shard, and returns it. The cluster then refuses older
+// binaries. It returns errcode.VersionNotActive, and changes nothing, unless every registered node has that version.
+func (c *Client) Finalize(ctx context.Context) (version.Version, error) {
+	target, err := c.waitForEqualBinaries(ctx)
+	if err == nil {
+		err = statemachine.RaiseVersion(ctx, c.client, statemachine.SystemShard, target)
+	}
+	if err != nil {
+		return version.Base, err
+	}
+	if err := raiseShardVersions(ctx, c.client, listDataShards(c.client), target); err != nil {
+		return target, fmt.Errorf("cluster_version=%d is active, and each shard follows once it has a leader: %w", target, err)
+	}
+	return target, nil
+}
+
+// waitForEqualBinaries gives a new leader time to receive heartbeats, and to remove stopped query nodes and compactors.
+func (c *Client) waitForEqualBinaries(ctx context.Context) (version.Version, error) {
+	for deadline := time.Now().Add(2 * LivenessTimeout); ; {
+		status, err := c.GetStatus(ctx)
+		if err != nil {
+			return version.Base, err
+		}
+		target := status.getUpgradeTarget()
+		olderNodes := status.formatNodesBelow(target)
+		if olderNodes == "" || status.Version >= target {
+			return max(target, status.Version), nil
+		}
+		if time.Now().After(deadline) || !clock.SleepFor(ctx, planInterval) {
+			return version.Base, errcode.Errorf(errcode.VersionNotActive,
+				"cannot activate cluster_version=%d before these nodes report it: %s; start them with the new binary, "+
+					"or remove a replaced log node with 'logvec cluster remove'", target, olderNodes)
+		}
+	}
+}
+
+// getUpgradeTarget returns the highest version of any node's binary. A leader of release 52382ff reports none.
+func (s *Status) getUpgradeTarget() version.Version {
+	target := version.JoinCheck
+	for _, node := range s.Nodes {
+		target = max(target, node.BinaryVersion)
+	}
+	return target
+}
+
+func (s *Status) formatNodesBelow(target version.Version) string {
+	var labels []string
+	for _, node := range s.Nodes {
+		if node.BinaryVersion < target {
+			labels = append(labels, fmt.Sprintf("%s (release %s)", node.Name, cmp.Or(node.Release, "not reported")))
+		}
+	}
+	if omittedCount := len(labels) - maxListedNodeCount; omittedCount > 0 {
+		labels = append(labels[:maxListedNodeCount], fmt.Sprintf("and %d more", omittedCount))
+	}
+	return strings.Join(labels, ", ")
+}
+
+// DescribeVersion returns the cluster's version and the state of an upgrade, as sentences for an operator.
+func (s *Status) DescribeVersion() string {
+	target := s.getUpgradeTarget()
+	prefix := fmt.Sprintf("Cluster version %d.", s.Version)
+	switch olderNodes := s.formatNodesBelow(target); {
+	case s.Version >= target:
+		return prefix
+	case olderNodes != "":
+		return fmt.Sprintf("%s Version %d waits for %s.", prefix, target, olderNodes)
+	case s.TimeUntilFinalization > 0:
+		return fmt.Sprintf("%s Version %d is activated in %s, or by 'logvec cluster finalize'.",
+			prefix, target, s.TimeUntilFinalization.Round(time.Second))
+	}
+	return fmt.Sprintf("%s Version %d waits for 'logvec cluster finalize'.", prefix, target)
+}
