@@ -1,6 +1,8 @@
 package chaos
 
 import (
+	"fmt"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -33,9 +35,10 @@ func startPreviousRelease(t *testing.T) (clients *load, probePaths []string) {
 	return clients, probePaths
 }
 
-// finishUpgrade rebuilds a replica from the upgraded state, and then checks the backup and the history.
+// finishUpgrade finalizes, rebuilds a replica from the upgraded state, and then checks the backup and the history.
 func (l *load) finishUpgrade() {
 	l.waitUntilHealthy()
+	l.finalizeUpgrade()
 	(&injection{cluster: l.cluster, logNode: l.logNodes[0]}).loseDisk()()
 	l.waitUntilHealthy()
 	l.waitForSuccesses(5000)
@@ -45,13 +48,18 @@ func (l *load) finishUpgrade() {
 	l.finishAndCheck()
 }
 
-// upgradeNode restarts target with the binary under test, and requires that no request to another query node fails.
-func (l *load) upgradeNode(target *node, probePaths []string) {
+func (l *load) replaceBinary(target *node, binaryPath string, probePaths []string) {
+	step := fmt.Sprintf("start of %s with %s", target, filepath.Base(binaryPath))
+	l.requireNoFailedRequest(step, target, probePaths, func() { l.restartWithBinary(target, binaryPath) })
+}
+
+// requireNoFailedRequest probes every query node but target, which may be nil, while runStep runs and shortly after.
+func (l *load) requireNoFailedRequest(step string, target *node, probePaths []string, runStep func()) {
 	stopProbes := l.startProbes(probePaths, target)
-	l.restartWithBinary(target, logvecPath)
+	runStep()
 	l.waitForSuccesses(2000)
 	result := stopProbes()
-	l.logEvent("upgrade of %s: successes=%d longest_gap=%s", target, result.successCount, result.longestGap)
+	l.logEvent("%s: successes=%d longest_gap=%s", step, result.successCount, result.longestGap)
 	requireNoError(l.t, result.getError())
 	if outcomes, _ := l.recorder.TakeProgress(); outcomes["429"] > 0 {
 		l.t.Fatalf("outcomes=%v, expected no refusal at a backlog limit", outcomes)
@@ -62,12 +70,12 @@ func (l *load) upgradeNode(target *node, probePaths []string) {
 func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	clients, paths := startPreviousRelease(t)
 	for _, target := range slices.Concat(clients.logNodes, clients.queryNodes, clients.compactors) {
-		clients.upgradeNode(target, paths)
+		clients.replaceBinary(target, logvecPath, paths)
 	}
 	for _, target := range clients.logNodes {
 		clients.convertToServer(target, slices.Index(clients.nodes, target))
 		requireNoError(t, clients.network.startProxy(target, serverQueryPort))
-		clients.upgradeNode(target, paths)
+		clients.replaceBinary(target, logvecPath, paths)
 	}
 	clients.finishUpgrade()
 }

@@ -52,6 +52,8 @@ type host struct {
 	wasDamaged bool
 
 	process atomic.Pointer[process]
+	// hasOldBinary selects the build of the next process.
+	hasOldBinary atomic.Bool
 	// cacheGeneration names the disk cache's directory, so incrementing it gives the next process an empty cache.
 	cacheGeneration atomic.Int64
 	// stepTrigger, if not nil, runs at a later durable step, also of a later process.
@@ -100,6 +102,7 @@ type process struct {
 func newHost(c *cluster, role membership.Role, index int) *host {
 	h := &host{cluster: c, name: fmt.Sprintf("%s-%d", role, index), role: role, isFounder: index < c.LogNodeCount, stopped: make(chan struct{})}
 	h.lifetime, h.remove = context.WithCancel(context.Background())
+	h.hasOldBinary.Store(c.HasUpgrade && c.membership == nil) // The client connects after the first hosts are ready.
 	h.createProcess(waltest.NewDisk())
 	return h
 }
@@ -239,7 +242,7 @@ func (p *process) startNode() (*node.Node, error) {
 	common := node.Config{
 		Name: h.name, Zone: h.name, Address: h.name + rpcPort, Seeds: c.seeds,
 		Network: processNetwork{c.network.GetHost(h.name), p}, Store: processStore{c.store, p}, Logger: c.logger.With("node", h.name),
-		Registerer: p.registry, Directory: p.cacheDirectory,
+		Registerer: p.registry, Directory: p.cacheDirectory, Build: h.getBuild(),
 	}
 	logConfig := node.LogConfig{Config: common}
 	if h.role == membership.RoleLog {
@@ -276,6 +279,7 @@ func (p *process) createLogConfig(common node.Config) node.LogConfig {
 	config := node.LogConfig{
 		Config: common, FS: newProcessFS(p), WALBytes: c.WALBytes, CacheBytes: c.EntryCacheBytes, CheckpointInterval: c.CheckpointInterval,
 		RetentionPeriod: c.RetentionPeriod, ReplacementDelay: c.ReplacementDelay, BatchInterval: c.BatchInterval, Policy: c.Policy,
+		FinalizationDelay: c.FinalizationDelay,
 	}
 	if p.host.isFounder {
 		config.InitialCluster = c.initial

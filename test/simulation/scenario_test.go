@@ -15,6 +15,9 @@ type scenario struct {
 	// With HasServers, each log node is a server with all roles, and PoolCount servers replace the query nodes and compactors.
 	HasServers bool
 	PoolCount  int
+	// With HasUpgrade, the first hosts start with a binary of version.Base.
+	HasUpgrade        bool
+	FinalizationDelay time.Duration
 
 	WALBytes, EntryCacheBytes                                            int64
 	CheckpointInterval, RetentionPeriod, ReplacementDelay, BatchInterval time.Duration

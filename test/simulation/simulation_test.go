@@ -39,36 +39,39 @@ func TestSimulation(t *testing.T) {
 		requiredCounters = append(requiredCounters, fmt.Sprint("job paused at step ", step))
 	}
 	runSeeds(t, 20, requiredCounters, func(t *testing.T, seed uint64, totals *counters) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		var recorder *history.Recorder
-		runCluster(t, random, totals, func(c *cluster) {
-			config := history.Config{
-				Endpoints: c.listEndpoints(), Key: nodetest.AdminKey, Transport: deletionTransport{c}, Seed: seed, Dimension: 2,
-				ClientCount: 6, CollectionCount: pickValue(random, 1, 3), ThinkTime: c.ThinkTime,
-				RecreateInterval: pickValue(random, c.FaultPeriod/2, time.Minute),
-			}
-			if config.RecreateInterval < c.FaultPeriod {
-				config.TenantCount = pickValue(random, 1, 2)
-			}
-			recorder = history.NewRecorder(config)
-			c.runSimulation(random, recorder)
-		})
-		if recorder == nil {
-			return
-		}
-		// The check runs outside the bubble, because its timeout is real time.
-		result := recorder.Check()
-		for _, violation := range result.Violations {
-			t.Errorf("violation: %s", violation)
-		}
-		totals.addCount("checked operations", result.CheckedCount)
-		for outcome, count := range result.Outcomes {
-			totals.addCount("outcome "+outcome, count)
-		}
-		for outcome, count := range result.Deletions {
-			totals.addCount("deletion of "+outcome, count)
-		}
+		checkSimulation(t, seed, rand.New(rand.NewPCG(seed, 0)), totals)
 	})
+}
+
+func checkSimulation(t *testing.T, seed uint64, random *rand.Rand, totals *counters, adjustments ...func(*scenario)) {
+	var recorder *history.Recorder
+	runCluster(t, random, totals, func(c *cluster) {
+		config := history.Config{
+			Endpoints: c.listEndpoints(), Key: nodetest.AdminKey, Transport: deletionTransport{c}, Seed: seed, Dimension: 2,
+			ClientCount: 6, CollectionCount: pickValue(random, 1, 3), ThinkTime: c.ThinkTime,
+			RecreateInterval: pickValue(random, c.FaultPeriod/2, time.Minute),
+		}
+		if config.RecreateInterval < c.FaultPeriod {
+			config.TenantCount = pickValue(random, 1, 2)
+		}
+		recorder = history.NewRecorder(config)
+		c.runSimulation(random, recorder)
+	}, adjustments...)
+	if recorder == nil {
+		return
+	}
+	// The check runs outside the bubble, because its timeout is real time.
+	result := recorder.Check()
+	for _, violation := range result.Violations {
+		t.Errorf("violation: %s", violation)
+	}
+	totals.addCount("checked operations", result.CheckedCount)
+	for outcome, count := range result.Outcomes {
+		totals.addCount("outcome "+outcome, count)
+	}
+	for outcome, count := range result.Deletions {
+		totals.addCount("deletion of "+outcome, count)
+	}
 }
 
 func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
@@ -84,12 +87,20 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 	})
 	faultContext, cancel := context.WithTimeout(ctx, c.FaultPeriod)
 	defer cancel()
+	if c.HasUpgrade {
+		upgradeRandom := deriveRandom(random)
+		clients.Go(func() { c.runUpgrade(faultContext, upgradeRandom) })
+	}
 	c.injectFaults(faultContext, deriveRandom(random))
 	time.Sleep(c.FaultPeriod / 7)
 	stopClients()
 	clients.Wait()
 
 	c.restoreAfterDestroyedNodes()
+	// A destroyed node prevents the finalization until an operator removes it.
+	if c.HasUpgrade && c.counters.getCount("destroyed log node") == 0 {
+		c.waitUntil(c.finalizeUpgrade)
+	}
 	c.waitUntil(model.compareAllRows)
 	c.waitUntil(model.writeRandomBatch)
 	c.waitForConvergence()

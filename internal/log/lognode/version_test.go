@@ -17,7 +17,7 @@ import (
 
 const (
 	kindIncrement statemachine.Kind = 1
-	keyCounter                      = 'c'
+	keyCounter    byte              = 'c'
 )
 
 // counterMachine has one command and one key, both of version.JoinCheck.

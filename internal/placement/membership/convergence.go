@@ -11,9 +11,9 @@ func (o *observations) scheduleStateCopyLocked() { o.copyToken = rand.Uint64() |
 
 // planStateCopyLocked adds the next step of a scheduled copy to an empty plan.
 func (m *machine) planStateCopyLocked(plan *plan) {
-	switch {
-	case m.observations.copyToken == 0:
-	case m.observations.copyToken == m.state.CopyToken:
+	switch m.observations.copyToken {
+	case 0:
+	case m.state.CopyToken:
 		plan.State = &m.state
 	default:
 		plan.CopyToken = m.observations.copyToken

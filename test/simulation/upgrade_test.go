@@ -1,0 +1,80 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/version"
+)
+
+// TestUpgradeUnderFaults is TestSimulation on a cluster that is founded at version.Base, and whose nodes are upgraded
+// during the faults. An activation that comes too early stops an older log node, which is a violation.
+func TestUpgradeUnderFaults(t *testing.T) {
+	requiredCounters := []string{"activation during faults", "downgraded node", "compared replicas", "checked operations"}
+	runSeeds(t, 2, requiredCounters, func(t *testing.T, seed uint64, totals *counters) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		checkSimulation(t, seed, random, totals, func(selected *scenario) {
+			selected.HasUpgrade = true
+			selected.FinalizationDelay = pickValue(random, membership.ManualFinalization, time.Millisecond)
+			// The faults must outlast the restarts, the elections after them and the first heartbeats.
+			selected.timing = pickValue(random, timing{15 * time.Second, time.Second, 250 * time.Millisecond}, longTiming)
+		})
+	})
+}
+
+func (h *host) getBuild() version.Build {
+	if h.hasOldBinary.Load() {
+		return version.Build{Release: "old", BinaryVersion: version.Base}
+	}
+	return version.GetBuild()
+}
+
+// runUpgrade upgrades every host. Until ctx ends, it also tries to finalize, from before the first upgrade on.
+func (c *cluster) runUpgrade(ctx context.Context, random *rand.Rand) {
+	var finalization sync.WaitGroup
+	defer finalization.Wait()
+	finalization.Go(func() {
+		if pollUntil(ctx, c.finalizeUpgrade) == nil && ctx.Err() == nil {
+			c.recordEvent("activation during faults")
+		}
+	})
+	f := &fault{injector: &injector{cluster: c}, random: random}
+	hosts := f.pickHosts("", allHosts)
+	replaceBinary := func(h *host, isOld bool) {
+		h.hasOldBinary.Store(isOld)
+		h.stopProcess(pickValue(random, outage{isGraceful: true}, f.drawCrash()))
+		clock.SleepFor(ctx, drawDuration(random, c.FaultPeriod/time.Duration(6*len(hosts))))
+	}
+	// The other log nodes are still old, so the cluster must accept this downgrade.
+	replaceBinary(hosts[0], false)
+	replaceBinary(hosts[0], true)
+	c.recordEvent("downgraded node", "node", hosts[0])
+	for _, h := range append(hosts[1:], hosts[0]) {
+		replaceBinary(h, false)
+	}
+}
+
+// finalizeUpgrade returns nil once every shard reports version.Binary.
+func (c *cluster) finalizeUpgrade() error {
+	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
+	defer cancel()
+	status, err := c.membership.GetStatus(ctx)
+	if err == nil && status.Version < version.Binary && c.FinalizationDelay == membership.ManualFinalization {
+		_, err = c.membership.Finalize(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	for _, shard := range status.Shards {
+		if shard.Version != version.Binary {
+			return fmt.Errorf("shard=%d has version=%d: %s", shard.Shard, shard.Version, status.DescribeVersion())
+		}
+	}
+	return nil
+}
