@@ -184,6 +184,7 @@ Each file records one design decision, bug or measurement, with the options that
 
 - Decision: [Cells and the placement map](decisions/cells.md)
 - Decision: [Cluster identity](decisions/cluster-identity.md)
+- Decision: [The cluster version](decisions/cluster-version.md)
 - Decision: [Assigning large collections to a pool](decisions/large-collection-pool.md)
 - Decision: [Membership: heartbeats as soft state](decisions/membership.md)
 - Decision: [Routing unmodified clients](decisions/routing.md)

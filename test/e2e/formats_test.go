@@ -3,6 +3,7 @@ package e2e
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -22,9 +23,14 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/version"
 )
 
-var fixtureName = flag.String("write-fixture", "", "write testdata/NAME.tar.zst with the current formats")
+var (
+	fixtureName   = flag.String("write-fixture", "", "write testdata/NAME.tar.zst")
+	fixtureBinary = flag.String("fixture-binary", "", "logvec binary that writes the fixture (default: the current source)")
+)
 
 const (
 	fixtureSuffix   = ".tar.zst"
@@ -69,6 +75,7 @@ func TestFixturesOfEarlierReleasesOpen(t *testing.T) {
 			for dataDirectory, collections := range map[string]map[string]*columns{directory: expected.Live, restoredDirectory: expected.Backup} {
 				c := &cluster{t: t, dataDirectory: dataDirectory, port: findFreePorts(t)}
 				c.startSupervisor("--compactors=0", "--wal-bytes=32MiB")
+				requireFinalizedVersion(t, dataDirectory)
 				requireCommand(t, "verify", "--data-dir", dataDirectory)
 				requireCollections(t, newAPI(c.Endpoints[0], expected.TenantKey), collections)
 				// The current compactor reads the old segments too.
@@ -82,6 +89,16 @@ func TestFixturesOfEarlierReleasesOpen(t *testing.T) {
 				c.supervisor.stopProcess(syscall.SIGTERM)
 			}
 		})
+	}
+}
+
+func requireFinalizedVersion(t *testing.T, dataDirectory string) {
+	t.Helper()
+	var status membership.Status
+	output := requireCommand(t, "cluster", "status", "--json", "--data-dir", dataDirectory)
+	requireNoError(t, json.Unmarshal([]byte(output), &status))
+	if status.Version != version.Binary {
+		t.Fatalf("%s Expected version %d.", status.DescribeVersion(), version.Binary)
 	}
 }
 
@@ -181,6 +198,8 @@ func (w *fixtureWriter) deleteRecords(name, id string, group int) {
 // writeFixture leaves records in indexed segments of two partitions, in delta segments, in checkpointed
 // tails and in entries that only the WAL has, with a backup from before the last writes.
 func writeFixture(t *testing.T, path string) {
+	defer func(original string) { binaryPath = original }(binaryPath)
+	binaryPath = cmp.Or(*fixtureBinary, binaryPath)
 	const flushAge = time.Second
 	flags := []string{"--wal-bytes=32MiB", "--deletion-delay=0s", "--partition-rows=6000", "--large-collection-bytes=512KiB", fmt.Sprint("--flush-age=", flushAge)}
 	c := startCluster(t, flags...)
@@ -225,8 +244,15 @@ func writeFixture(t *testing.T, path string) {
 	}
 	c.supervisor.stopProcess(syscall.SIGTERM)
 
-	for _, name := range []string{"credentials", "logs", "lock", "query-0", "query-1", "compactor-0", "compactor-1"} {
+	for _, name := range []string{"credentials", "logs", "lock", "compactor-0", "compactor-1"} {
 		requireNoError(t, os.RemoveAll(filepath.Join(c.dataDirectory, name)))
+	}
+	// A query node keeps its receipts and its identity, but not the directories of its cache.
+	queryPaths, _ := filepath.Glob(filepath.Join(c.dataDirectory, "query-*", "*"))
+	for _, queryPath := range queryPaths {
+		if info, err := os.Stat(queryPath); err == nil && info.IsDir() {
+			requireNoError(t, os.RemoveAll(queryPath))
+		}
 	}
 	data, err = json.Marshal(expected)
 	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(c.dataDirectory, expectationFile), data, 0o600)))

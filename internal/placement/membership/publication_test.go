@@ -52,7 +52,7 @@ func TestMapVersionOvertakesThatOfAnyMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startService(t)
 		member := joinMember(t, cluster, "query-a", RoleQuery)
-		if _, err := cluster.ReadHint(t.Context(), getAddress(readHeartbeat), wire.Marshal(heartbeat{Node: createLogNodes(3, 3)[0], MapVersion: 1000})); err != nil {
+		if _, err := cluster.ReadHint(t.Context(), getAddress(readHeartbeat), wire.Marshal(heartbeat{Node: createLogNodes(3, 3)[0], MapVersion: 1000, Build: newBuild})); err != nil {
 			t.Fatal(err)
 		}
 		if time.Sleep(HeartbeatInterval); member.GetMap().Version <= 1000 {
