@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -21,6 +23,25 @@ import (
 // Pebble's manifest. A crash before that change leaves the damaged store, which checkpoint_fetch.go handles.
 
 const rebuiltTableName = "rebuilt-checkpoint.tmp"
+
+// damageRecord holds the damage that reads have found in the store. The first one sends rebuildSignal.
+type damageRecord struct {
+	cause         atomic.Pointer[error]
+	rebuildSignal signal
+}
+
+// recordError requests a rebuild if err has errcode.Corruption, and reports whether it has.
+func (d *damageRecord) recordError(err error) bool {
+	if errcode.GetCode(err) != errcode.Corruption {
+		return false
+	}
+	if d.cause.CompareAndSwap(nil, &err) {
+		d.rebuildSignal.send()
+	}
+	return true
+}
+
+func (c *checkpointStore) isDamaged() bool { return c.damage.Load().cause.Load() != nil }
 
 // captureAllKeys writes the state of a replica to image. It follows captureState without another applied entry.
 func (r *Replica) captureAllKeys(image *checkpointBatch) {
@@ -36,7 +57,7 @@ func (c *checkpointer) isRebuildDue() bool {
 // rebuildStore replaces the content of the store with image and c.state. The caller holds the storageLock.
 func (c *checkpointer) rebuildStore(image *checkpointBatch) error {
 	s := c.session
-	damage := *s.store.damage.Load()
+	damage := *s.store.damage.Load().cause.Load()
 	c.nextRebuildTime = time.Now().Add(s.config.CheckpointInterval)
 	s.host.metrics.checkpointRepairs.Inc()
 	err := s.store.replaceContent(s.host.getPath(stateDirectoryName, rebuiltTableName), image, &c.state)
@@ -66,7 +87,7 @@ func (c *checkpointStore) replaceContent(temporaryPath string, image *checkpoint
 		return classifyStoreError(err)
 	}
 	c.unreadableKeys.Store(new(sync.Map))
-	c.damage.Store(nil)
+	c.damage.Store(&damageRecord{rebuildSignal: c.damage.Load().rebuildSignal})
 	c.scheduler.wakeSignal.send()
 	image.reportStored()
 	return c.writeNodeStateCopy(encodedState)

@@ -82,25 +82,11 @@ type checkpointStore struct {
 	scheduler *compactionScheduler
 	// hasChanged is set by each commit, and cleared by a purge.
 	hasChanged atomic.Bool
-	// damage is what a read has found since the last rebuild. damageSignal follows each report.
-	damage       atomic.Pointer[error]
-	damageSignal signal
+	// damage is replaced by each rebuild. A reader loads it first, so that it reports no table that a rebuild has dropped.
+	damage atomic.Pointer[damageRecord]
 	// unreadableKeys maps keys to their errors since the last commit, because Pebble searches a damaged block for a
 	// flipped bit at each read, in quadratic time.
 	unreadableKeys atomic.Pointer[sync.Map]
-}
-
-func (c *checkpointStore) isDamaged() bool { return c.damage.Load() != nil }
-
-// recordDamage requests a rebuild if err has errcode.Corruption, and reports whether it has.
-func (c *checkpointStore) recordDamage(err error) bool {
-	if errcode.GetCode(err) != errcode.Corruption {
-		return false
-	}
-	if c.damage.Swap(&err) == nil {
-		c.damageSignal.send()
-	}
-	return true
 }
 
 // pebbleLogger ends the session where Pebble would exit the process.
@@ -117,9 +103,10 @@ func openCheckpointStore(
 	ctx context.Context, baseFS vfs.FS, path string, logger *slog.Logger, fail func(error), damageSignal signal,
 ) (*checkpointStore, error) {
 	store := &checkpointStore{
-		ctx: ctx, fs: &checkpointFS{FS: baseFS, ctx: ctx, logger: logger}, directory: path, damageSignal: damageSignal,
+		ctx: ctx, fs: &checkpointFS{FS: baseFS, ctx: ctx, logger: logger}, directory: path,
 	}
 	store.unreadableKeys.Store(new(sync.Map))
+	store.damage.Store(&damageRecord{rebuildSignal: damageSignal})
 	store.scheduler = newCompactionScheduler(store.isDamaged)
 	options := &pebble.Options{
 		FS: store.fs, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -130,13 +117,11 @@ func openCheckpointStore(
 		Logger: pebbleLogger{libraryLogger{logger}, fail},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if !store.recordDamage(classifyStoreError(err)) {
+				if !store.damage.Load().recordError(classifyStoreError(err)) {
 					fail(classifyStoreError(err))
 				}
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				store.recordDamage(errcode.Errorf(errcode.Corruption, "checkpoint store: path=%q: %v", info.Path, info.Details))
-			},
+			DataCorruption: func(pebble.DataCorruptionInfo) {}, // The default is fatal. The reader gets the error.
 		},
 	}
 	options.Experimental.CompactionScheduler = store.scheduler
@@ -298,12 +283,13 @@ func (c *checkpointStore) commitBatch(b *checkpointBatch, state *nodeState) erro
 // keyIterator reads the keys that an instance had when the iterator was created.
 type keyIterator struct {
 	iterator *pebble.Iterator
-	store    *checkpointStore
+	damage   *damageRecord
 }
 
 func (c *checkpointStore) newKeyIterator(instance instanceID) (keyIterator, error) {
+	damage := c.damage.Load()
 	iterator, err := c.db.NewIter(&pebble.IterOptions{LowerBound: getInstancePrefix(instance), UpperBound: getInstanceLimit(instance)})
-	return keyIterator{iterator, c}, classifyStoreError(err)
+	return keyIterator{iterator, damage}, classifyStoreError(err)
 }
 
 func (k keyIterator) visitAndClose(visit func(key, value []byte) error) error {
@@ -322,6 +308,6 @@ func (k keyIterator) visitKeys(visit func(key, value []byte) error) error {
 		err = visit(k.iterator.Key()[instancePrefixBytes:], value)
 	}
 	readErr = classifyStoreError(cmp.Or(k.iterator.Error(), readErr))
-	k.store.recordDamage(readErr)
+	k.damage.recordError(readErr)
 	return cmp.Or(readErr, err)
 }

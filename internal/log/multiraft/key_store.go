@@ -46,7 +46,7 @@ func (k keyStore) ReadValue(key []byte) ([]byte, error) {
 	}
 	defer s.tasks.Done()
 	storedKey := append(getInstancePrefix(r.instance), key...)
-	unreadableKeys := s.store.unreadableKeys.Load()
+	damage, unreadableKeys := s.store.damage.Load(), s.store.unreadableKeys.Load()
 	if err, isUnreadable := unreadableKeys.Load(string(storedKey)); isUnreadable {
 		return nil, err.(error)
 	}
@@ -56,7 +56,7 @@ func (k keyStore) ReadValue(key []byte) ([]byte, error) {
 		return bytes.Clone(value), closer.Close()
 	case errors.Is(err, pebble.ErrNotFound):
 		return nil, nil
-	case s.store.recordDamage(classifyStoreError(err)):
+	case damage.recordError(classifyStoreError(err)):
 		err = fmt.Errorf("%w: group=%d key=%x", ErrValueUnreadable, r.group, key)
 		unreadableKeys.Store(string(storedKey), err)
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 // maxFirstPurgeDelay keeps a node that restarts more often than Config.PurgeInterval purging.
@@ -19,8 +20,8 @@ func (c *checkpointer) runPurges() error {
 			continue
 		}
 		err := classifyStoreError(s.store.db.Compact(s.ctx, []byte{applicationKeyTag}, []byte{applicationKeyTag + 1}, false))
-		// A rebuild drops the deleted values too.
-		if err != nil && s.ctx.Err() == nil && !s.store.recordDamage(err) {
+		// BackgroundError has recorded any damage, and the rebuild drops the deleted values too.
+		if err != nil && s.ctx.Err() == nil && errcode.GetCode(err) != errcode.Corruption {
 			return err
 		}
 	}

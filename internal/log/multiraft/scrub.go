@@ -139,8 +139,9 @@ func (s *session) verifyWAL(pace func(sizeBytes int) bool) error {
 
 // verifyCheckpoint does not return damage, because a rebuild repairs it.
 func (s *session) verifyCheckpoint(pace func(sizeBytes int) bool) error {
+	damage := s.store.damage.Load()
 	err := s.store.verifyTablesPaced(pace)
-	if s.store.recordDamage(err) {
+	if damage.recordError(err) {
 		return nil
 	}
 	return err
