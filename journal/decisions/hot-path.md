@@ -209,7 +209,7 @@ At 15,000 with a WAL of 2 GiB, latency rose after 82 s while the servers used 6.
 
 ## The connection loop and batched polls
 
-`tools/peerbench/profile.sh` divides a cell's CPU by task. The floors are the rows of the roofline above, without the hops that cells removed.
+`tools/peerbench/step_cost.py --perf` divides a cell's CPU by task. The floors are the rows of the roofline above, without the hops that cells removed.
 Both profiles are single runs on quiet machines, near saturation and with flushes.
 
 | µs per step | Floor | `27a8e3e`, 14,000/s | `53ecf43`, 16,400/s |

@@ -17,7 +17,7 @@ TASKS = {
     "fold": r"engine/table",
     "json": r"gateway/(payload|jsoncodec)",
     "view": r"query/(view|prefetch)",
-    "logclient": r"logclient|shard\.\(\*Client",
+    "logclient": r"logclient|shardclient",
     "raft": r"multiraft|lognode|state/shard",
     "rpc": r"platform/rpc",
     "query": r"internal/query",
@@ -45,8 +45,10 @@ def classify_sample(patterns: dict[str, str], sample: str) -> str:
     )
 
 
+# Type arguments are removed, because they name packages that the frame does not belong to.
 samples = Counter(
-    re.sub(r"(?m)^\s+[0-9a-f]+ ", "", text) for text in sys.stdin.read().split("\n\n")
+    re.sub(r"(?m)^\s+[0-9a-f]+ |\[.*", "", text)
+    for text in sys.stdin.read().split("\n\n")
 )
 for title, patterns in (("task", TASKS), ("kind", KINDS)):
     counts: Counter[str] = Counter()

@@ -53,7 +53,7 @@ func runBulkBenchmark(arguments []string) error {
 
 	random := rand.New(rand.NewPCG(4, 4))
 	for range 5 {
-		if _, err := database.queryNearest(ctx, 0, generateUnitVector(random)); err != nil {
+		if _, err := database.queryNearest(ctx, 0, nearestQuery{vector: generateUnitVector(random)}); err != nil {
 			return err
 		}
 	}
@@ -62,7 +62,7 @@ func runBulkBenchmark(arguments []string) error {
 	for index := range vectors {
 		vectors[index] = generateUnitVector(random)
 		queryStart := time.Now()
-		if results[index], err = database.queryNearest(ctx, 0, vectors[index]); err != nil {
+		if results[index], err = database.queryNearest(ctx, 0, nearestQuery{vector: vectors[index]}); err != nil {
 			return err
 		}
 		latencies[index] = time.Since(queryStart)

@@ -20,6 +20,15 @@ const requestTimeout = 60 * time.Second
 type searchHit struct {
 	id, version    uint32
 	documentLength int
+	// kind is set by the drivers that support -filter.
+	kind string
+}
+
+// nearestQuery selects the resultCount records that are nearest to vector.
+type nearestQuery struct {
+	vector []float32
+	// kind, if not empty, is the required value of the metadata key "kind".
+	kind string
 }
 
 // driver adapts one database. Collections are addressed by index, 0..collectionCount-1.
@@ -32,7 +41,7 @@ type driver interface {
 	upsertRecords(ctx context.Context, collectionIndex int, records []record) error
 	deleteRecords(ctx context.Context, collectionIndex int, records []record) error
 	// queryNearest returns the resultCount nearest records with documents and metadata.
-	queryNearest(ctx context.Context, collectionIndex int, vector []float32) ([]searchHit, error)
+	queryNearest(ctx context.Context, collectionIndex int, query nearestQuery) ([]searchHit, error)
 }
 
 // driverOptions holds the flags that the mixed and bulk subcommands share.

@@ -50,6 +50,8 @@ func openPostgresDriver(ctx context.Context, options *driverOptions) (driver, er
 		"delete": "DELETE FROM " + table + " WHERE collection_id = $1 AND id IN (" + strings.Join(idParameters, ", ") + ")",
 		"query": fmt.Sprintf(`SELECT id, document, metadata, embedding <#> $2 AS distance FROM %s
 			WHERE collection_id = $1 ORDER BY distance LIMIT %d`, table, resultCount),
+		"filtered_query": fmt.Sprintf(`SELECT id, document, metadata, embedding <#> $2 AS distance FROM %s
+			WHERE collection_id = $1 AND metadata ->> 'kind' = $3 ORDER BY distance LIMIT %d`, table, resultCount),
 	}
 	config, err := pgxpool.ParseConfig(options.endpoints)
 	if err != nil {
@@ -153,8 +155,12 @@ func (postgres *postgresDriver) deleteRecords(ctx context.Context, collectionInd
 	return err
 }
 
-func (postgres *postgresDriver) queryNearest(ctx context.Context, collectionIndex int, vector []float32) ([]searchHit, error) {
-	result, err := postgres.executeStatement(ctx, "query", [][]byte{encodeInt32(collectionIndex), encodePgvector(vector)})
+func (postgres *postgresDriver) queryNearest(ctx context.Context, collectionIndex int, query nearestQuery) ([]searchHit, error) {
+	statement, parameters := "query", [][]byte{encodeInt32(collectionIndex), encodePgvector(query.vector)}
+	if query.kind != "" {
+		statement, parameters = "filtered_query", append(parameters, []byte(query.kind))
+	}
+	result, err := postgres.executeStatement(ctx, statement, parameters)
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +174,7 @@ func (postgres *postgresDriver) queryNearest(ctx context.Context, collectionInde
 		if err := json.Unmarshal(row[2][1:], &metadata); err != nil {
 			return nil, fmt.Errorf("collection %d: parse metadata of id %d: %w", collectionIndex, id, err)
 		}
-		hits[index] = searchHit{uint32(id), metadata.Version, len(row[1])}
+		hits[index] = searchHit{uint32(id), metadata.Version, len(row[1]), metadata.Kind}
 	}
 	return hits, nil
 }

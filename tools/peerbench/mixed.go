@@ -26,6 +26,7 @@ type mixedBenchmark struct {
 	serverPIDs        pidList
 	models            []*collectionModel
 	cumulativeWeights []float64
+	isFiltered        bool
 	// Totals over all trials, including failed trials.
 	totalSteps, totalMisses, totalStaleHits, totalIncompleteHits int
 }
@@ -54,7 +55,11 @@ func runMixedBenchmark(arguments []string) error {
 	confirmDuration := flags.Duration("confirm-duration", 30*time.Second, "duration of one confirmation trial")
 	loadTimeout := flags.Duration("load-timeout", 4*time.Minute, "timeout of each of the create, load, first-query and recall phases")
 	loadWorkers := flags.Int("load-workers", 16, "concurrent requests in the create, load and first-query phases")
+	isFiltered := flags.Bool("filter", false, "chroma and postgres: restrict each query to one of the 4 record kinds")
 	_ = flags.Parse(arguments)
+	if *isFiltered && options.name != "chroma" && options.name != "postgres" {
+		return fmt.Errorf("-driver=%q: -filter requires chroma or postgres", options.name)
+	}
 	if *collectionCount < 1 || *startRate <= 0 || *loadWorkers < 1 {
 		return fmt.Errorf("-collections=%d, -start-rate=%g and -load-workers=%d must be positive", *collectionCount, *startRate, *loadWorkers)
 	}
@@ -62,15 +67,8 @@ func runMixedBenchmark(arguments []string) error {
 	if err != nil {
 		return err
 	}
-	benchmark := &mixedBenchmark{database: database, serverPIDs: options.serverPIDs}
-	random := rand.New(rand.NewPCG(2, 2))
-	weightSum := 0.0
-	for index := range *collectionCount {
-		size := min(maxCollectionSize, max(1, int(math.Round(100*math.Exp(random.NormFloat64())))))
-		benchmark.models = append(benchmark.models, createCollectionModel(size))
-		weightSum += math.Pow(float64(index+1), -0.99)
-		benchmark.cumulativeWeights = append(benchmark.cumulativeWeights, weightSum)
-	}
+	benchmark := createMixedBenchmark(database, options.serverPIDs, *collectionCount)
+	benchmark.isFiltered = *isFiltered
 	if err := benchmark.loadCollections(*loadWorkers, *loadTimeout); err != nil {
 		return err
 	}
@@ -82,6 +80,28 @@ func runMixedBenchmark(arguments []string) error {
 	printReport("totals", reportFields{"steps": benchmark.totalSteps, "read_your_write_misses": benchmark.totalMisses,
 		"stale_hits": benchmark.totalStaleHits, "incomplete_hits": benchmark.totalIncompleteHits})
 	return benchmark.measureRecall(500, *loadTimeout)
+}
+
+// createMixedBenchmark generates the sizes and the popularity of collectionCount collections.
+func createMixedBenchmark(database driver, serverPIDs pidList, collectionCount int) *mixedBenchmark {
+	benchmark := &mixedBenchmark{database: database, serverPIDs: serverPIDs}
+	random := rand.New(rand.NewPCG(2, 2))
+	weightSum := 0.0
+	for index := range collectionCount {
+		size := min(maxCollectionSize, max(1, int(math.Round(100*math.Exp(random.NormFloat64())))))
+		benchmark.models = append(benchmark.models, createCollectionModel(size))
+		weightSum += math.Pow(float64(index+1), -0.99)
+		benchmark.cumulativeWeights = append(benchmark.cumulativeWeights, weightSum)
+	}
+	return benchmark
+}
+
+// createQuery ignores kind without -filter.
+func (benchmark *mixedBenchmark) createQuery(vector []float32, kind string) nearestQuery {
+	if !benchmark.isFiltered {
+		kind = ""
+	}
+	return nearestQuery{vector, kind}
 }
 
 // loadCollections creates, loads and queries every collection once. Per-collection memory and
@@ -102,7 +122,7 @@ func (benchmark *mixedBenchmark) loadCollections(workerCount int, timeout time.D
 			return benchmark.database.loadRecords(ctx, index, records)
 		}},
 		{"first_query", func(index int) error {
-			_, err := benchmark.database.queryNearest(ctx, index, generateRecord(index, 0, 1).vector)
+			_, err := benchmark.database.queryNearest(ctx, index, nearestQuery{vector: generateRecord(index, 0, 1).vector})
 			return err
 		}},
 	}
@@ -236,15 +256,16 @@ func (benchmark *mixedBenchmark) runStep(collectionIndex int, scheduledAt, windo
 	}
 	err := sendWrite(ctx, collectionIndex, records)
 	defer model.releaseWrite(plan, err != nil)
+	query := benchmark.createQuery(records[0].vector, records[0].metadata.Kind)
 	var hits []searchHit
 	var queryStart time.Time
 	if err == nil {
 		model.acknowledgeWrite(plan)
 		queryStart = time.Now()
-		hits, err = benchmark.database.queryNearest(ctx, collectionIndex, records[0].vector)
+		hits, err = benchmark.database.queryNearest(ctx, collectionIndex, query)
 	}
 	queryEnd := time.Now()
-	staleCount, incompleteCount := model.countInvalidHits(hits, queryStart)
+	staleCount, incompleteCount := model.countInvalidHits(hits, query.kind, queryStart)
 	found := slices.ContainsFunc(hits, func(hit searchHit) bool {
 		return hit.id == plan.ids[0] && (plan.isDelete || hit.version == plan.versions[0])
 	})
@@ -275,7 +296,7 @@ func (benchmark *mixedBenchmark) runStep(collectionIndex int, scheduledAt, windo
 }
 
 // measureRecall compares queryCount random queries with exact search while no write is in flight.
-// It skips collections that are empty or had a failed write.
+// It skips collections that have no matching record or had a failed write.
 func (benchmark *mixedBenchmark) measureRecall(queryCount int, timeout time.Duration) error {
 	var mutex sync.Mutex
 	recallSum, sampleCount := 0.0, 0
@@ -283,15 +304,21 @@ func (benchmark *mixedBenchmark) measureRecall(queryCount int, timeout time.Dura
 		random := rand.New(rand.NewPCG(3, uint64(index)))
 		collectionIndex := benchmark.sampleCollection(random)
 		model := benchmark.models[collectionIndex]
-		if model.indeterminate || model.liveCount == 0 {
+		if model.indeterminate {
 			return nil
 		}
-		vector := generateUnitVector(random)
-		hits, err := benchmark.database.queryNearest(context.Background(), collectionIndex, vector)
+		query := benchmark.createQuery(generateUnitVector(random), recordKinds[index%len(recordKinds)])
+		records := slices.DeleteFunc(model.generateLiveRecords(collectionIndex), func(item record) bool {
+			return query.kind != "" && item.metadata.Kind != query.kind
+		})
+		if len(records) == 0 {
+			return nil
+		}
+		hits, err := benchmark.database.queryNearest(context.Background(), collectionIndex, query)
 		if err != nil {
 			return err
 		}
-		recall := computeRecall(model.generateLiveRecords(collectionIndex), vector, hits)
+		recall := computeRecall(records, query.vector, hits)
 		mutex.Lock()
 		defer mutex.Unlock()
 		recallSum += recall
