@@ -67,6 +67,7 @@ func newClusterCommand() *cobra.Command {
 	var isJSON bool
 	cluster := &cobra.Command{Use: "cluster", Short: "Show and change the membership of a running cluster"}
 	connection.addFlags(cluster.PersistentFlags())
+	cluster.AddCommand(newAcceptLossCommand(&connection), newResumeCommand(&connection))
 	cluster.PersistentFlags().DurationVar(&timeout, "timeout", time.Hour, "limit on waiting for replicas to move")
 	addSubcommand := func(use, summary string, run func(ctx context.Context, log *logclient.Client, name string, output io.Writer) error) *cobra.Command {
 		command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(strings.Count(use, "NAME"))}

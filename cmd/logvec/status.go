@@ -9,7 +9,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync"
 	"text/tabwriter"
 	"time"
 
@@ -60,18 +59,8 @@ func writeStatus(ctx context.Context, log *logclient.Client, network rpc.Network
 }
 
 func fetchWaitingShards(ctx context.Context, network rpc.Network, addresses []string) (groups []waitingShards) {
-	// The request for the status may have used up --timeout.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), waitingRequestTimeout)
-	defer cancel()
-	client := rpc.NewClient(network, rpc.ClientOptions{})
-	defer client.Close()
-	replies := make([][]multiraft.WaitingReplica, len(addresses))
-	var requests sync.WaitGroup
-	for index, address := range addresses {
-		// An unreachable node has nothing to report.
-		requests.Go(func() { replies[index], _ = multiraft.FetchWaitingReplicas(ctx, client, address) })
-	}
-	requests.Wait()
+	// An unreachable node has nothing to report.
+	replies, _ := callLogNodes(ctx, network, addresses, multiraft.FetchWaitingReplicas)
 	for _, replica := range slices.Concat(replies...) {
 		remedy := replica.FormatRemedy()
 		index := slices.IndexFunc(groups, func(group waitingShards) bool { return group.Node == replica.Node && group.Remedy == remedy })

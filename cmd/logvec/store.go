@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/platform/credentials"
 	"github.com/nerola/logvec/internal/storage/identity"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -86,6 +87,11 @@ func (d *dataFlags) runWithStore(ctx context.Context, run func(objectstore.Store
 }
 
 func (d *dataFlags) runWithCluster(ctx context.Context, run func(backup.Cluster) error) error {
+	return d.runWithLog(ctx, func(cluster backup.Cluster, _ *logclient.Client) error { return run(cluster) })
+}
+
+// runWithLog also passes backup.Cluster.Log with its concrete type.
+func (d *dataFlags) runWithLog(ctx context.Context, run func(backup.Cluster, *logclient.Client) error) error {
 	if len(d.seeds) == 0 && len(d.store.Endpoints) > 0 {
 		return errors.New("--seeds is required with --s3-endpoints")
 	}
@@ -104,6 +110,6 @@ func (d *dataFlags) runWithCluster(ctx context.Context, run func(backup.Cluster)
 				return err
 			}
 		}
-		return run(backup.Cluster{Log: log, Network: connection.network, Store: store})
+		return run(backup.Cluster{Log: log, Network: connection.network, Store: store}, log)
 	})
 }

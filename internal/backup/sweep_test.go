@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/backup"
-	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -89,7 +89,7 @@ func TestSweepDeletesNothingDuringARollback(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := objectstore.NewMemory()
 		store.SetInterceptor(func(_ context.Context, _ objectstore.Method, key string, execute func() error) error {
-			if key == multiraft.CommitRecordKeyPrefix {
+			if key == rollback.RecordKeyPrefix {
 				return objectstore.ErrMisconfigured
 			}
 			return execute()

@@ -11,9 +11,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/platform/atomicfile"
+	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/storage/identity"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -241,6 +243,17 @@ func TestStoreThatIgnoresPreconditionsIsRefused(t *testing.T) {
 	})
 }
 
+func (c *configurableCluster) resumeWithoutRecords() {
+	client := rpc.NewClient(c.Network.GetHost("operator"), rpc.ClientOptions{})
+	defer client.Close()
+	time.Sleep(2 * time.Second)
+	for _, address := range c.GetSeeds() {
+		if isResumed, err := multiraft.ResumeWithoutRecords(c.t.Context(), client, address); !isResumed {
+			c.t.Fatalf("address=%s did not wait for the object store: error=%v", address, err)
+		}
+	}
+}
+
 func TestNodesRestartDuringAStoreOutageAndCheckThePrefixAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, wrongStore := objectstore.NewMemory(), objectstore.NewMemory()
@@ -251,6 +264,7 @@ func TestNodesRestartDuringAStoreOutageAndCheckThePrefixAfterIt(t *testing.T) {
 		c.StartNodes("log-0", "log-1", "query-0")
 		c.store = wrongStore
 		c.StartNodes("log-2")
+		c.resumeWithoutRecords()
 		c.WaitUntilReady()
 		c.expectedIDs = append(c.expectedIDs, addRecord(t, c.GetAPI(0), c.collectionPath, len(c.expectedIDs)))
 

@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,7 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -55,10 +56,10 @@ func TestRestartedQueryNodeDetectsTheRollbackOfItsWrite(t *testing.T) {
 					t.Fatalf("status=%d after the rollback, expected 503", status)
 				}
 
-				// The deletion of the commit records also voids stored receipts.
+				// A new history also voids stored receipts.
 				cluster.CrashNode("log-0")
 				cluster.CrashNode("query-0")
-				if err := objectstore.DeletePrefix(t.Context(), memory, multiraft.CommitRecordKeyPrefix); err != nil {
+				if _, err := rollback.StartHistory(t.Context(), memory, slog.Default(), rollback.AcceptAllLosses); err != nil {
 					t.Fatal(err)
 				}
 				cluster.StartNodes("log-0", "query-0")

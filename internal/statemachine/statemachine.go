@@ -89,7 +89,13 @@ type LogStatus struct {
 	// other disks, whose state references the objects that this shard has replaced since. It is also set until the node
 	// has compared its replicas with the commit records, which may show a rollback.
 	HasRollback bool
+	// History is the latest that the node knows. A machine that has not started it may have lost state, so it must
+	// neither issue the keys of objects nor delete objects.
+	History HistoryNumber
 }
+
+// HistoryNumber counts the losses of committed entries that the operator has accepted (docs/rollback.md).
+type HistoryNumber uint32
 
 // Query is a read. Body is valid until its Reply is complete.
 type Query struct {

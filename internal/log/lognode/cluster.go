@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -214,7 +215,7 @@ func (n *Node) buildRoute(shard statemachine.ShardID, receipt logproto.Receipt) 
 	if replica := n.getReplicas()[shard]; replica != nil {
 		// The check follows both loads, so it covers the start of their term.
 		leadership, status := n.getLeadership(shard), replica.handle.GetStatus()
-		if replica.handle.CheckReceipt(multiraft.Receipt(receipt)) && leadership != nil && status.IsLeader && status.Term == leadership.term {
+		if replica.handle.CheckReceipt(rollback.Receipt(receipt)) && leadership != nil && status.IsLeader && status.Term == leadership.term {
 			route.Stamp, route.Receipt = leadership.getStamp(), leadership.createReceipt(status.AppliedIndex)
 		}
 	}

@@ -1,6 +1,7 @@
 package lognode_test
 
 import (
+	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -10,7 +11,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
-	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -78,14 +79,11 @@ func TestReceiptOfAClientStopsARolledBackShard(t *testing.T) {
 	})
 }
 
-func TestDeletionOfTheCommitRecordsVoidsReceipts(t *testing.T) {
+func TestNewHistoryVoidsReceipts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, store := loseUnrecordedWrite(t)
-		objects, err := store.ListObjects(t.Context(), multiraft.CommitRecordKeyPrefix, "", 100)
+		_, err := rollback.StartHistory(t.Context(), store, slog.Default(), rollback.AcceptAllLosses)
 		checkCode(t, err, errcode.OK)
-		for _, object := range objects {
-			checkCode(t, store.DeleteObject(t.Context(), object.Key), errcode.OK)
-		}
 		cluster.restartAllNodes()
 		cluster.checkValues("kept")
 		cluster.appendValue("later")

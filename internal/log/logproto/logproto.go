@@ -115,7 +115,7 @@ func readStamp(reader *wire.Reader) Stamp {
 	return Stamp{Term: reader.ReadUint64(), Time: statemachine.Time(reader.ReadUint64()), RestoreID: reader.ReadUint64()}
 }
 
-// Receipt is a multiraft.Receipt. A client shows its latest to each new leader, which exposes a rollback of the shard's disks.
+// Receipt is a rollback.Receipt. A client shows its latest to each new leader, which exposes a rollback of the shard's disks.
 type Receipt struct{ Term, Index, RecordID uint64 }
 
 // ReceiptBytes is the size of the three fields as uint64.

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wal/waltest"
 	"github.com/nerola/logvec/internal/platform/clock"
 )
@@ -88,7 +89,12 @@ func TestFollowerThatLagsInOneGroupStaysNearItsWALBudget(t *testing.T) {
 		follower := c.nodes[2]
 		replica := follower.getApplication(0).replica
 		setStalled := func(isStalled bool) {
-			replica.session.runLocked(func() { replica.restart.isDiverged = isStalled })
+			replica.session.runLocked(func() {
+				replica.restart.checker = rollback.Checker{}
+				if isStalled {
+					replica.restart.checker.ObserveReplacedEntries()
+				}
+			})
 		}
 		// In between, the follower receives up to maxInflightBytes per group at once, which exceeds this test's budget.
 		for _, isStalled := range []bool{true, false} {

@@ -107,8 +107,9 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 	if isRejoining := s.host.isRejoining.Load(); isRejoining != c.state.IsRejoining {
 		c.state.IsRejoining, isChanged = isRejoining, true
 	}
-	if recordID := s.recorder.storedID.Load(); recordID != c.state.RecordID {
-		c.state.RecordID, isChanged = recordID, true
+	guard := s.guard.Load()
+	if recordID := guard.recorder.GetRecordID(); recordID != c.state.RecordID || guard.history != c.state.History {
+		c.state.History, c.state.RecordID, isChanged = guard.history, recordID, true
 	}
 	if isChanged {
 		c.state.ReplaySequence = replaySequence

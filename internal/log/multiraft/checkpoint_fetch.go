@@ -51,7 +51,7 @@ type snapshotRequest struct {
 
 // mayFetchKeys waits for the confirmation, which compares the history of this log with those of the others.
 func (r *Replica) mayFetchKeys() bool {
-	return r.restart.lacksKeys && !r.restart.isUnconfirmed && !r.restart.isDiverged
+	return r.restart.lacksKeys && !r.restart.isUnconfirmed && !r.restart.checker.IsDiverged()
 }
 
 // fetchMissingKeys returns once r is stopped, as the installation of a snapshot does.
@@ -94,7 +94,7 @@ func (s *session) handleSnapshotRequest(body []byte) ([]byte, error) {
 	s.runLocked(func() {
 		r := s.replicas[request.Group]
 		if r != nil && r.isActive && r.remotes[request.ReplicaID] != nil && r.appliedIndex >= request.MinIndex &&
-			!r.restart.lacksKeys && !r.restart.isDiverged {
+			!r.restart.lacksKeys && !r.restart.checker.IsDiverged() {
 			sender = r.newSnapshotSender(r.remotes[request.ReplicaID])
 		}
 	})

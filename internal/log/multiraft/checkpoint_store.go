@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -50,12 +51,14 @@ type nodeState struct {
 	Peers                          map[string]peerRecord
 	// LearnedConfigs has the configuration that removed each destroyed replica. It leads a poll to the current members.
 	LearnedConfigs map[statemachine.ShardID]groupConfig `cbor:",omitempty"`
-	// RecordID is the last commitRecorder.storedID, for the receipts of a start without the object store.
+	// History is the latest that the node knows.
+	History statemachine.HistoryNumber `cbor:",omitempty"`
+	// RecordID is that of the node's commit record in History, once the object store has one.
 	RecordID uint64 `cbor:",omitempty"`
 	// IsRejoining is Host.isRejoining. Earlier releases omit it.
 	IsRejoining bool `cbor:",omitempty"`
 	// SkipRecords is poller.skipRecords. Earlier releases omit it.
-	SkipRecords map[statemachine.ShardID][]skipRecord `cbor:",omitempty"`
+	SkipRecords map[statemachine.ShardID]rollback.SkipRecords `cbor:",omitempty"`
 }
 
 // replicaState is the Raft state that belongs to a replica's stored keys.
@@ -70,7 +73,7 @@ type replicaState struct {
 	CompleteIndex uint64 `cbor:",omitempty"`
 	Config        groupConfig
 	// TermChanges holds the latest ones up to AppliedIndex. Earlier releases omit them.
-	TermChanges []termChange `cbor:",omitempty"`
+	TermChanges rollback.TermChanges `cbor:",omitempty"`
 }
 
 // checkpointStore runs Pebble without its own log: a commit is a flush, and the shared WAL covers the rest.

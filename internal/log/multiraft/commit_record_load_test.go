@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -37,7 +38,7 @@ func (c *testCluster) failRecordReads(nodes ...*testNode) {
 
 func TestCommitRecordsAreReadAndUploadedOnASlowStore(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
-		const requestDuration = commitRecordTimeout + time.Second
+		const requestDuration = rollback.ReadTimeout + time.Second
 		c.stopAllNodes()
 		store, initialKey := c.store.(*objectstore.Memory), c.listCommitRecords()[0].Key
 		store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, _ string, execute func() error) error {
@@ -46,8 +47,8 @@ func TestCommitRecordsAreReadAndUploadedOnASlowStore(t *testing.T) {
 			}
 			return execute()
 		})
-		c.startNodes(c.nodes...)
-		c.waitUntil("a write succeeds before the records are read", commitRecordTimeout+3*time.Second, func() bool { return c.tryWrite(0, 64) == nil })
+		c.startNodesWithoutRecords(c.nodes...)
+		c.waitUntil("a write succeeds before the records are read", rollback.ReadTimeout+3*time.Second, func() bool { return c.tryWrite(0, 64) == nil })
 		time.Sleep(5 * requestDuration)
 		c.checkHasRollback(false, c.nodes...)
 		if store.SetInterceptor(nil); c.listCommitRecords()[0].Key == initialKey {
@@ -58,27 +59,27 @@ func TestCommitRecordsAreReadAndUploadedOnASlowStore(t *testing.T) {
 
 func TestUnreadableCommitRecordsSuspendDeletionsOnlyIfTheyAreAMajority(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
-		time.Sleep(2 * commitRecordInterval)
+		time.Sleep(2 * rollback.UploadInterval)
 		c.stopAllNodes()
 		c.failRecordReads(c.nodes[1:]...)
 		c.startNodes(c.nodes...)
 		time.Sleep(3 * time.Second)
 		c.checkHasRollback(true, c.nodes...)
 		c.failRecordReads(c.nodes[2])
-		time.Sleep(2 * commitRecordInterval)
+		time.Sleep(2 * rollback.UploadInterval)
 		c.checkHasRollback(false, c.nodes...)
 	})
 }
 
 func TestRollbackIsDetectedBesideAnUnreadableCommitRecord(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
-		time.Sleep(2 * commitRecordInterval)
+		time.Sleep(2 * rollback.UploadInterval)
 		c.stopAllNodes()
 		restoreDisks := copyDisks(c.nodes...)
 		c.failRecordReads(c.nodes[2])
 		c.startNodes(c.nodes...)
 		c.writeToAllGroups(1, 64)
-		time.Sleep(2 * commitRecordInterval)
+		time.Sleep(2 * rollback.UploadInterval)
 		c.stopAllNodes()
 		restoreDisks()
 		c.startNodes(c.nodes...)
@@ -106,10 +107,10 @@ func (c *testCluster) stallRequests(method objectstore.Method, nodes ...*testNod
 
 // checkRollbackOfNextWrite requires that all nodes stop after losing a write. beforeStart runs while they are down.
 func (c *testCluster) checkRollbackOfNextWrite(beforeStart func()) {
-	time.Sleep(2 * commitRecordInterval)
+	time.Sleep(2 * rollback.UploadInterval)
 	restoreDisks := copyDisks(c.nodes...)
 	c.writeToAllGroups(1, 64)
-	time.Sleep(2 * commitRecordInterval)
+	time.Sleep(2 * rollback.UploadInterval)
 	c.stopAllNodes()
 	restoreDisks()
 	beforeStart()
@@ -129,7 +130,7 @@ func TestRollbackIsDetectedBesideAStalledRead(t *testing.T) {
 
 func TestRollbackIsDetectedBesideStalledDeletions(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
-		time.Sleep(2 * commitRecordInterval)
+		time.Sleep(2 * rollback.UploadInterval)
 		c.stopAllNodes()
 		c.stallRequests(objectstore.MethodDelete, c.nodes...)
 		c.startNodes(c.nodes...)
@@ -140,7 +141,7 @@ func TestRollbackIsDetectedBesideStalledDeletions(t *testing.T) {
 
 func TestStalledReadOfOneRecordDelaysNoOtherUpload(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
-		time.Sleep(2 * commitRecordInterval)
+		time.Sleep(2 * rollback.UploadInterval)
 		c.stopAllNodes()
 		c.stallRequests(objectstore.MethodGet, c.nodes[2])
 		c.startNodes(c.nodes...)

@@ -2,18 +2,20 @@ package multiraft
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wal/waltest"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 func (c *testCluster) listCommitRecords() []objectstore.Object {
 	c.t.Helper()
-	objects, err := c.store.ListObjects(c.t.Context(), CommitRecordKeyPrefix, "", 1000)
+	objects, err := c.store.ListObjects(c.t.Context(), rollback.RecordKeyPrefix, "", 1000)
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -23,10 +25,8 @@ func (c *testCluster) listCommitRecords() []objectstore.Object {
 // acceptDataLoss is the operator's step that lets stopped nodes continue from rolled-back disks.
 func (c *testCluster) acceptDataLoss() {
 	c.t.Helper()
-	for _, object := range c.listCommitRecords() {
-		if err := c.store.DeleteObject(c.t.Context(), object.Key); err != nil {
-			c.t.Fatal(err)
-		}
+	if _, err := rollback.StartHistory(c.t.Context(), c.store, slog.Default(), rollback.AcceptAllLosses); err != nil {
+		c.t.Fatal(err)
 	}
 	clear(c.acknowledgedIDs)
 }
@@ -61,7 +61,7 @@ func TestRollbackOfAMajorityStopsTheGroup(t *testing.T) {
 					c.cutPowerOfNodes(c.nodes[len(majority):]...)
 					restoreEarlierDisks := copyDisks(majority...)
 					if c.writeToAllGroups(1, 64); !isCleanStop {
-						time.Sleep(2 * commitRecordInterval)
+						time.Sleep(2 * rollback.UploadInterval)
 						c.cutPowerOfNodes(majority...)
 					}
 					c.stopAllNodes()
@@ -93,7 +93,7 @@ func TestRollbackIsDetectedWhenTheObjectStoreReturns(t *testing.T) {
 		c.stopNode(n)
 		restoreDisks()
 		c.isStoreDown.Store(true)
-		c.startNodes(n)
+		c.startNodesWithoutRecords(n)
 		c.waitForLeader(0)
 		c.isStoreDown.Store(false)
 		c.waitUntil("the node fails", time.Second, func() bool { return len(n.fatalErrors) > 0 })
@@ -122,7 +122,7 @@ func TestFormerMembersDoNotReviveAnOldConfiguration(t *testing.T) {
 				c.setPlacement(0, placement...)
 				c.checkConvergence()
 			}
-			time.Sleep(2 * commitRecordInterval)
+			time.Sleep(2 * rollback.UploadInterval)
 			c.cutPowerOfNodes(placement...)
 			restoreDisks()
 			c.nodes[1].disk = waltest.NewDisk()
@@ -139,7 +139,7 @@ func TestFormerMembersDoNotReviveAnOldConfiguration(t *testing.T) {
 
 func TestCommitRecordsMoveToNewKeysAndAnIdleNodeUploadsNone(t *testing.T) {
 	runCluster(t, 1, 1, 1, func(t *testing.T, c *testCluster) {
-		const keyLifetime = (maxUploadsPerKey + 2) * commitRecordInterval
+		const keyLifetime = (rollback.MaxUploadsPerKey + 2) * rollback.UploadInterval
 		time.Sleep(time.Second)
 		initial := c.listCommitRecords()
 		if time.Sleep(keyLifetime); !slices.Equal(c.listCommitRecords(), initial) {
@@ -151,7 +151,7 @@ func TestCommitRecordsMoveToNewKeysAndAnIdleNodeUploadsNone(t *testing.T) {
 		}
 		c.stopAllNodes()
 		c.startNodes(c.nodes...)
-		if time.Sleep(commitRecordInterval * 5 / 2); len(c.listCommitRecords()) != 1 {
+		if time.Sleep(rollback.UploadInterval * 5 / 2); len(c.listCommitRecords()) != 1 {
 			t.Errorf("a restarted node has records=%v, expected one", c.listCommitRecords())
 		}
 	})
@@ -162,7 +162,7 @@ func TestRollbackIsDetectedBesideUndecodableObjects(t *testing.T) {
 		n := c.nodes[0]
 		c.stopNode(n)
 		for key, data := range map[string]string{"other/empty": "", "other/empty-map": "\xa0", n.Name + "/damaged": "\xff"} {
-			if _, err := c.store.PutObjectIfMatch(t.Context(), CommitRecordKeyPrefix+key, []byte(data), ""); err != nil {
+			if _, err := c.store.PutObjectIfMatch(t.Context(), rollback.RecordKeyPrefix+key, []byte(data), ""); err != nil {
 				t.Fatal(err)
 			}
 		}

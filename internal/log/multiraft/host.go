@@ -56,6 +56,8 @@ const (
 	methodProbeSync
 	methodReadValue
 	methodRequestSnapshot
+	methodAnnounceHistory
+	methodResumeWithoutRecords
 )
 
 const (
@@ -145,7 +147,7 @@ func Open(config Config) (*Host, error) {
 	h.handleInSession(methodCheckDisk, func(s *session, _ []byte) ([]byte, error) { return nil, s.checkDisk() })
 	h.handleInSession(methodProbeSync, func(s *session, _ []byte) ([]byte, error) { return wire.Marshal(s.probeSync()), nil })
 	config.Server.Handle(methodAnnounce, h.announced.handleAnnouncement)
-	h.handleInSession(methodRollbackNotice, (*session).handleRollbackNotice)
+	h.registerRollbackHandlers()
 	h.handleInSession(methodWaiting, (*session).handleWaitingRequest)
 	h.handleInSession(methodSnapshot, func(s *session, body []byte) ([]byte, error) { return s.snapshots.handleSnapshotChunk(body) })
 	h.handleInSession(methodReadValue, (*session).handleValueRequest)

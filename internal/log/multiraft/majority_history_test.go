@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wal/waltest"
 )
 
@@ -24,7 +25,7 @@ func runOnEarlierDisks(t *testing.T, replicaCount int, beforeRollback, beforeRet
 		}
 		time.Sleep(4 * electionTicks * tickInterval)
 		c.writeToAllGroups(1, 64)
-		time.Sleep(2 * commitRecordInterval)
+		time.Sleep(2 * rollback.UploadInterval)
 		c.isStoreDown.Store(true)
 		restoreEarlierDisks := copyDisks(majority...)
 		c.writeToAllGroups(1, 64)
@@ -35,7 +36,7 @@ func runOnEarlierDisks(t *testing.T, replicaCount int, beforeRollback, beforeRet
 		restoreLatestDisks := copyDisks(majority...)
 		restoreEarlierDisks()
 		c.network.Heal()
-		c.startNodes(majority...)
+		c.startNodesWithoutRecords(majority...)
 		c.waitForLeader(0)
 		time.Sleep(electionTicks * tickInterval)
 		if beforeReturn != nil {
@@ -45,7 +46,7 @@ func runOnEarlierDisks(t *testing.T, replicaCount int, beforeRollback, beforeRet
 		restoreLatestDisks()
 		for range 2 { // A start must not erase the evidence.
 			c.cutPowerOfNodes(majority...)
-			c.startNodes(majority...)
+			c.startNodesWithoutRecords(majority...)
 			c.checkNoWriteSucceeds()
 			for _, n := range majority {
 				c.checkWaitReason(n, WaitForLostEntries)
@@ -103,7 +104,7 @@ func TestSnapshotDoesNotOverwriteCommittedEntriesOfOneLatestDisk(t *testing.T) {
 		restoreLatestDisk := copyDisks(n)
 		restoreEarlierDisks()
 		c.acceptDataLoss()
-		c.startNodes(c.nodes...)
+		c.startNodesWithoutRecords(c.nodes...)
 		for range 8 {
 			c.writeToAllGroups(10, 40<<10)
 			c.releasePayloads()
@@ -129,7 +130,7 @@ func TestUncommittedGapStopsOnlyVotersThatLackItsTerm(t *testing.T) {
 		isCommitted, isConfirmed bool
 	}{{1, false, false}, {4, false, true}, {4, true, false}} {
 		runScriptedGroup(t, func(_ *testing.T, g *scriptedGroup) {
-			gap := logGap{termChange{logPosition{Term: 1, Index: 0}, 3}, test.isCommitted}
+			gap := rollback.Gap{Change: rollback.TermChange{LastEntry: logPosition{Term: 1, Index: 0}, NextTerm: 3}, IsCommitted: test.isCommitted}
 			g.setSummaries(1, replicaSummary{ReplicaID: 2, Term: test.voterTerm, LastEntry: logPosition{Term: 1, Index: 1}, Config: g.configs[0]})
 			g.setSummaries(2, replicaSummary{ReplicaID: 3, Term: 3, LastEntry: logPosition{Term: 3, Index: 1}, Config: g.configs[0], Gap: gap})
 			g.checkVote(test.isConfirmed, 2, 9, logPosition{Term: 3, Index: 1})

@@ -2,10 +2,10 @@ package multiraft
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/raftgroup"
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -18,12 +18,14 @@ const pollTimeout = 5 * time.Second
 type pollRequest struct {
 	// Configs holds the committed configuration of each polled round.
 	Configs map[statemachine.ShardID]groupConfig
-	// Receipts holds the sender's polledReceipts. Earlier releases ignore it.
-	Receipts map[statemachine.ShardID][]Receipt `cbor:",omitempty"`
+	// Receipts holds the receipts that the sender's polls have brought. Earlier releases ignore it.
+	Receipts map[statemachine.ShardID][]rollback.Receipt `cbor:",omitempty"`
 	// LastEntries holds the last entry of each unconfirmed replica of the sender. Earlier releases ignore it.
 	LastEntries map[statemachine.ShardID]logPosition `cbor:",omitempty"`
-	// SkipRecords holds the ownSkips of those replicas. Earlier releases ignore it.
-	SkipRecords map[statemachine.ShardID][]skipRecord `cbor:",omitempty"`
+	// SkipRecords holds the own records of those replicas. Earlier releases ignore it.
+	SkipRecords map[statemachine.ShardID]rollback.SkipRecords `cbor:",omitempty"`
+	// History is the sender's, as in pollReply. The node with the earlier one adopts the other.
+	History statemachine.HistoryNumber `cbor:",omitempty"`
 }
 
 type pollReply struct {
@@ -35,7 +37,8 @@ type pollReply struct {
 	// SyncDuration is the recent median of the node's WAL. Earlier releases omit it.
 	SyncDuration time.Duration `cbor:",omitempty"`
 	// SilentNodes names the peers that the node has not heard within the election timeout, or only beyond maxElectionRoundTrip. Earlier releases omit it.
-	SilentNodes []string `cbor:",omitempty"`
+	SilentNodes []string                   `cbor:",omitempty"`
+	History     statemachine.HistoryNumber `cbor:",omitempty"`
 }
 
 // replicaSummary is a node's answer for one group. Without a replica only NewestConfig can be set.
@@ -51,14 +54,16 @@ type replicaSummary struct {
 	// Release is that of the stored checkpoint. Releases up to e462288 omit it.
 	Release releasePoint `cbor:",omitzero"`
 	// Earlier releases omit these two fields.
-	Receipt       Receipt `cbor:",omitzero"`
-	IsUnconfirmed bool    `cbor:",omitempty"`
+	Receipt       rollback.Receipt `cbor:",omitzero"`
+	IsUnconfirmed bool             `cbor:",omitempty"`
+	// IsBelowVoteFloor is omitted by releases up to 52382ff.
+	IsBelowVoteFloor bool `cbor:",omitempty"`
 	// LacksLeader is set if the replica neither leads nor hears a leader. Earlier releases omit it.
 	LacksLeader bool `cbor:",omitempty"`
 	// Gap is where the log has skipped the entry in pollRequest.LastEntries.
-	Gap logGap `cbor:",omitzero"`
+	Gap rollback.Gap `cbor:",omitzero"`
 	// SkipRecords accompanies Gap.
-	SkipRecords []skipRecord `cbor:",omitempty"`
+	SkipRecords rollback.SkipRecords `cbor:",omitempty"`
 }
 
 func (a *replicaSummary) getNewestConfig() groupConfig {
@@ -81,7 +86,7 @@ type poller struct {
 	// learnedConfigs holds the newest committed configurations that polls have brought, also of destroyed replicas.
 	learnedConfigs map[statemachine.ShardID]groupConfig
 	// skipRecords also outlasts a replica. Its slices are immutable.
-	skipRecords map[statemachine.ShardID][]skipRecord
+	skipRecords map[statemachine.ShardID]rollback.SkipRecords
 }
 
 // learnConfig records a committed configuration of a group of which this node has a replica.
@@ -106,6 +111,11 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 	}
 	reply := pollReply{Name: s.config.Node.Name, IsAccepted: true, Replicas: map[statemachine.ShardID]replicaSummary{}}
 	s.runLocked(func() {
+		s.adoptHistory(request.History)
+		reply.History = s.guard.Load().history
+		if request.History < reply.History {
+			request.Configs = nil // They may come from void commit records.
+		}
 		for name, p := range s.transport.peers {
 			isDistant := getKnownLatency(p.latency.getRoundTrip(time.Now())) > maxElectionRoundTrip
 			if (isDistant || !s.isRecent(p.lastHeardTick)) && name != reply.Name {
@@ -124,16 +134,17 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 				}
 				poller.learnConfig(group, request.Configs[group])
 				for _, receipt := range request.Receipts[group] {
-					r.addPolledReceipt(receipt)
+					r.restart.checker.ObserveReceipt(receipt)
 				}
-				poller.addSkipRecords(group, request.SkipRecords[group]...)
+				poller.addSkipRecords(group, request.SkipRecords[group])
 				summary := replicaSummary{
 					ReplicaID: r.id, Term: r.term, LastEntry: r.getLastEntry(), Config: r.getCommittedConfig(),
 					NewestConfig: poller.learnedConfigs[group], StoredConfigVersion: r.checkpoint.Config.GetVersion(),
 					Release: r.checkpoint.getReleasePoint(), Receipt: r.captureReceipt(), IsUnconfirmed: r.restart.isUnconfirmed,
-					LacksLeader: !r.hasLiveLeader(), Gap: r.findGap(request.LastEntries[group]),
+					LacksLeader: !r.hasLiveLeader(), Gap: r.describeLog().FindGap(request.LastEntries[group]),
+					IsBelowVoteFloor: r.getLastEntry().CompareTo(r.restart.voteFloor) < 0,
 				}
-				if summary.Gap != (logGap{}) {
+				if summary.Gap != (rollback.Gap{}) {
 					summary.SkipRecords = poller.skipRecords[group]
 				}
 				reply.Replicas[group] = summary
@@ -170,6 +181,10 @@ func (poller *poller) sendPolls() {
 				if err != nil || reply.getSenderName() != p.name {
 					return // tickRestart repeats the request
 				}
+				s.adoptHistory(reply.History)
+				if reply.History < s.guard.Load().history {
+					return // A node that knows no histories would reuse the keys of the earlier one.
+				}
 				for group, round := range rounds {
 					if r := s.replicas[group]; r != nil && r.restart.round == round {
 						r.recordAnswer(p.name, reply.Replicas[group])
@@ -185,19 +200,22 @@ func (poller *poller) sendPolls() {
 
 func (poller *poller) buildRequest(rounds map[statemachine.ShardID]*pollRound) pollRequest {
 	request := pollRequest{
-		Configs: map[statemachine.ShardID]groupConfig{}, Receipts: map[statemachine.ShardID][]Receipt{}, LastEntries: map[statemachine.ShardID]logPosition{},
-		SkipRecords: map[statemachine.ShardID][]skipRecord{},
+		Configs: map[statemachine.ShardID]groupConfig{}, Receipts: map[statemachine.ShardID][]rollback.Receipt{}, LastEntries: map[statemachine.ShardID]logPosition{},
+		SkipRecords: map[statemachine.ShardID]rollback.SkipRecords{}, History: poller.session.guard.Load().history,
 	}
 	for group, round := range rounds {
 		request.Configs[group] = round.config
-		r := poller.session.replicas[group]
-		if r != nil && len(r.restart.polledReceipts) > 0 {
-			request.Receipts[group] = slices.Clone(r.restart.polledReceipts)
+		r, exists := poller.session.replicas[group]
+		if !exists {
+			continue
 		}
-		if r != nil && r.restart.isUnconfirmed {
+		if receipts := r.restart.checker.ListReceipts(); len(receipts) > 0 {
+			request.Receipts[group] = receipts
+		}
+		if r.restart.isUnconfirmed {
 			request.LastEntries[group] = r.getLastEntry()
-			if len(r.restart.ownSkips) > 0 {
-				request.SkipRecords[group] = r.restart.ownSkips
+			if skips := r.restart.checker.GetOwnSkips(); len(skips) > 0 {
+				request.SkipRecords[group] = skips
 			}
 		}
 	}

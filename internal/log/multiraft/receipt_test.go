@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wal/waltest"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -52,7 +53,7 @@ func TestLateCommitRecordShowsARollbackAfterElectionsAndTruncation(t *testing.T)
 					c.isStoreDown.Store(true)
 					for range 2 {
 						c.stopAllNodes()
-						c.startNodes(c.nodes...)
+						c.startNodesWithoutRecords(c.nodes...)
 						for range 4 {
 							c.writeToAllGroups(10, 40<<10)
 							c.releasePayloads()
@@ -73,15 +74,15 @@ func TestLateCommitRecordOfALaterTermDeposesTheLeader(t *testing.T) {
 		runCluster(t, replicaCount, replicaCount, 1, func(t *testing.T, c *testCluster) {
 			c.checkConvergence()
 			c.stopAllNodes()
-			record := wire.Marshal(map[string]any{"Version": 1, "Points": commitPoints{0: {Entry: logPosition{Term: 1 << 50, Index: 1 << 20}}}})
-			if _, err := c.store.PutObjectIfMatch(t.Context(), CommitRecordKeyPrefix+"other/record", record, ""); err != nil {
+			record := wire.Marshal(map[string]any{"Version": 1, "Points": rollback.Points{0: {Entry: logPosition{Term: 1 << 50, Index: 1 << 20}}}})
+			if _, err := c.store.PutObjectIfMatch(t.Context(), rollback.RecordKeyPrefix+"other/record", record, ""); err != nil {
 				t.Fatal(err)
 			}
 			c.isStoreDown.Store(true)
-			c.startNodes(c.nodes...)
+			c.startNodesWithoutRecords(c.nodes...)
 			c.waitForLeader(0)
 			c.isStoreDown.Store(false)
-			time.Sleep(2 * commitRecordInterval)
+			time.Sleep(2 * rollback.UploadInterval)
 			c.checkNoWriteSucceeds()
 			c.checkWaitReason(c.nodes[0], WaitForLostEntries)
 			c.stopAllNodes()
@@ -95,7 +96,7 @@ func TestLateCommitRecordOfALaterTermDeposesTheLeader(t *testing.T) {
 func TestReceiptOfAPollShowsConsecutiveRollbacks(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
 		c.checkConvergence()
-		time.Sleep(2 * commitRecordInterval)
+		time.Sleep(2 * rollback.UploadInterval)
 		leader, _ := c.waitForLeader(0)
 		follower, absent := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
 		c.isStoreDown.Store(true)
@@ -123,7 +124,7 @@ type corruptingStore struct {
 
 func (s *corruptingStore) GetObjectWithETag(ctx context.Context, key string) ([]byte, objectstore.ETag, error) {
 	data, tag, err := s.Store.GetObjectWithETag(ctx, key)
-	if err == nil && strings.HasPrefix(key, CommitRecordKeyPrefix) && !s.hasCorrupted.Swap(true) {
+	if err == nil && strings.HasPrefix(key, rollback.RecordKeyPrefix) && !s.hasCorrupted.Swap(true) {
 		data = slices.Clone(data)
 		data[s.findByteIndex(data)] ^= 4
 	}
@@ -149,19 +150,19 @@ func TestOneCorruptResponseHidesNoRollback(t *testing.T) {
 	}
 }
 
-func (n *testNode) captureReceipt() (receipt Receipt) {
+func (n *testNode) captureReceipt() (receipt rollback.Receipt) {
 	s := n.host.session.Load()
 	s.runLocked(func() { receipt = s.replicas[0].captureReceipt() })
 	return receipt
 }
 
 // loseWriteOfAnOutage restarts an only node without the object store, and returns the receipt of a write that it then rolls back.
-func (c *testCluster) loseWriteOfAnOutage() Receipt {
-	time.Sleep(2 * commitRecordInterval)
+func (c *testCluster) loseWriteOfAnOutage() rollback.Receipt {
+	time.Sleep(2 * rollback.UploadInterval)
 	c.stopAllNodes()
 	restoreDisks := copyDisks(c.nodes...)
 	c.isStoreDown.Store(true)
-	c.startNodes(c.nodes...)
+	c.startNodesWithoutRecords(c.nodes...)
 	c.writeToAllGroups(3, 64)
 	receipt := c.nodes[0].captureReceipt()
 	c.stopAllNodes()
@@ -224,14 +225,14 @@ func TestReplicaOfARolledBackHistoryDoesNotOverwriteTheLatestDisks(t *testing.T)
 				majority, minority := c.nodes[:replicaCount/2+1], c.nodes[replicaCount/2+1:]
 				c.cutPowerOfNodes(minority...)
 				c.writeToAllGroups(1, 64)
-				time.Sleep(2 * commitRecordInterval)
+				time.Sleep(2 * rollback.UploadInterval)
 				c.isStoreDown.Store(true)
 				restoreEarlierDisks := copyDisks(majority...)
 				c.writeToAllGroups(1, 64)
 				c.cutPowerOfNodes(majority...)
 				restoreLatestDisks := copyDisks(majority...)
 				restoreEarlierDisks()
-				c.startNodes(c.nodes...)
+				c.startNodesWithoutRecords(c.nodes...)
 				c.waitForLeader(0)
 				time.Sleep(3 * heartbeatTicks * tickInterval)
 				c.cutPowerOfNodes(c.nodes...)
@@ -264,7 +265,7 @@ func TestReplicaThatRanDuringARollbackDoesNotOverwriteTheLatestDisks(t *testing.
 		c.network.Isolate(isolated.Address)
 		time.Sleep(4 * electionTicks * tickInterval)
 		c.writeToAllGroups(1, 64)
-		time.Sleep(2 * commitRecordInterval)
+		time.Sleep(2 * rollback.UploadInterval)
 		c.isStoreDown.Store(true)
 		restoreEarlierDisks := copyDisks(majority...)
 		c.writeToAllGroups(1, 64)
@@ -272,7 +273,7 @@ func TestReplicaThatRanDuringARollbackDoesNotOverwriteTheLatestDisks(t *testing.
 		restoreLatestDisks := copyDisks(majority...)
 		restoreEarlierDisks()
 		c.network.Heal()
-		c.startNodes(majority...)
+		c.startNodesWithoutRecords(majority...)
 		c.waitForLeader(0)
 		time.Sleep(electionTicks * tickInterval)
 		c.cutPowerOfNodes(c.nodes...)
@@ -294,13 +295,13 @@ func TestLogStatusAssumesARollbackUntilTheCommitRecordsAreRead(t *testing.T) {
 		c.checkConvergence()
 		c.stopAllNodes()
 		c.isStoreDown.Store(true)
-		c.startNodes(c.nodes...)
+		c.startNodesWithoutRecords(c.nodes...)
 		_, leader := c.waitForLeader(0)
 		if !leader.replica.GetLogStatus().HasRollback {
 			t.Error("HasRollback=false with unread commit records, expected true")
 		}
 		c.isStoreDown.Store(false)
-		c.waitUntil("HasRollback is false", 2*commitRecordInterval, func() bool { return !leader.replica.GetLogStatus().HasRollback })
+		c.waitUntil("HasRollback is false", 2*rollback.UploadInterval, func() bool { return !leader.replica.GetLogStatus().HasRollback })
 	})
 }
 
@@ -312,8 +313,8 @@ func TestLateCommitRecordShowsARollbackAfterManyElections(t *testing.T) {
 		c.stopAllNodes()
 		restoreDisks()
 		c.isStoreDown.Store(true)
-		c.startNodes(c.nodes...)
-		for range maxTermChangeCount + 1 {
+		c.startNodesWithoutRecords(c.nodes...)
+		for range rollback.MaxTermChangeCount + 1 {
 			c.writeToAllGroups(2, 40<<10)
 			c.releasePayloads()
 			_, leader := c.waitForLeader(0)

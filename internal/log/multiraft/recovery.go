@@ -50,7 +50,7 @@ func (s *session) recoverState() (err error) {
 	}
 	s.incarnation = s.checkpointer.state.Incarnation
 	s.host.isRejoining.Store(s.checkpointer.state.IsRejoining)
-	s.recorder.storedID.Store(s.checkpointer.state.RecordID)
+	s.setHistory(s.checkpointer.state.History, s.checkpointer.state.RecordID)
 	maps.Copy(s.destroyedReplicas, s.checkpointer.state.DestroyedReplicas)
 	for name, record := range s.checkpointer.state.Peers {
 		s.transport.peers[name] = &peer{name: name, peerRecord: record}

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -30,9 +31,7 @@ type Replica struct {
 	hasSuccessor atomic.Bool
 	status       atomic.Pointer[Status]
 	// termChanges is replicaState.TermChanges as of appliedIndex. The slice is immutable.
-	termChanges atomic.Pointer[[]termChange]
-	// unverifiedReceipt is the last one that CheckReceipt refused, until the commitRecorder has looked for its record.
-	unverifiedReceipt atomic.Pointer[Receipt]
+	termChanges atomic.Pointer[rollback.TermChanges]
 	// The published LogStatus. diskUsageBits holds a float64.
 	statusFirstIndex, statusReclaimIndex, diskUsageBits atomic.Uint64
 
@@ -130,7 +129,8 @@ func (r *Replica) GetLogStatus() statemachine.LogStatus {
 		DiskUsage:    math.Float64frombits(r.diskUsageBits.Load()),
 		BudgetBytes:  r.session.disk.budgetBytes.Load(),
 		Shares:       &r.session.host.walShares,
-		HasRollback:  !r.session.recorder.allowsDeletions.Load(),
+		HasRollback:  !r.session.allowsDeletions.Load(),
+		History:      r.session.guard.Load().history,
 	}
 }
 

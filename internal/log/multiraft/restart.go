@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nerola/logvec/internal/log/raftgroup"
+	"github.com/nerola/logvec/internal/log/rollback"
 )
 
 // A rollback to some instant cannot be told from a crash at that instant, so every start assumes that the disk
@@ -25,11 +26,12 @@ import (
 //     If the entry names none, only one session may (mayCreateUnnamedLearner).
 //  8. A leader proposes nothing during a configuration change (buildProposal), and promotes no learner beside an
 //     older member (changeExistingReplica). A removed replica keeps its log until every voter has stored the removal.
-//  9. The commit records in the object store count as one more answer, for faults beyond a minority (commit_record.go).
+//  9. The commit records in the object store count as one more answer, for faults beyond a minority (package rollback).
+//     A majority that has restarted waits for them.
 //  10. If a majority restarts, the term is at least the time in milliseconds. A history that continues after a rollback of that
-//     majority then repeats no lost term, so a record or a Receipt that arrives later still shows the loss.
-//  11. It stays unconfirmed while another log has skipped the last entries of a majority (majority_history.go).
-//     If the others of that majority have discarded theirs already, it keeps its log and takes no part in Raft (skip_record.go).
+//     majority then repeats no lost term, so a record or a receipt that arrives later still shows the loss.
+//  11. It stays unconfirmed while another log has skipped the last entries of a majority (rollback.Checker).
+//     If the others of that majority have discarded theirs already, it keeps its log and takes no part in Raft (rollback.SkipRecord).
 //
 // A leader that commits with a lost acknowledgement either covers the entry in its answer to round 1, or has
 // committed before round 2, in which an intact voter of its quorum reports it. The same holds for a lost vote.
@@ -45,24 +47,13 @@ const (
 // restartState belongs to a replica ID, so it outlasts a snapshot. It is guarded by the loopLock, and is not stored.
 type restartState struct {
 	isUnconfirmed bool
-	// isDiverged marks a replica that has committed entries which its leader lacks. It takes no part in Raft.
-	isDiverged bool
 	// lacksKeys marks a replica that waits for a snapshot (checkpoint_fetch.go). hasFetchFailed lets a leader replace it.
 	lacksKeys, hasFetchFailed bool
-	// holdsLostEntries marks a diverged replica that may be the last one with those entries. It outlasts its removal.
-	holdsLostEntries bool
-	// isRecordedEntryLost is set if no member has the entry of the commit records, or this replica has continued without it.
-	isRecordedEntryLost bool
-	// contradictsMajority is the last result of checkMajorityHistory.
-	contradictsMajority bool
+	checker                   rollback.Checker
 	// confirmationTerm is the term that the replica took when it was confirmed, or 0.
 	confirmationTerm uint64
 	// voteFloor is zero once the replica's own log has reached it.
 	voteFloor logPosition
-	// polledReceipts come from the answers to an unconfirmed replica, whose requests pass them to the other members.
-	polledReceipts []Receipt
-	// ownSkips holds this replica's records since the start, which its requests also pass on. The slice is immutable.
-	ownSkips []skipRecord
 	// round is nil while the replica does not poll.
 	round *pollRound
 }
@@ -83,7 +74,7 @@ type roundResult struct {
 }
 
 func (r *restartState) isExcludedFromRaft() bool {
-	return r.isUnconfirmed || r.isDiverged || r.lacksKeys
+	return r.isUnconfirmed || r.checker.IsDiverged() || r.lacksKeys
 }
 
 func (r *restartState) needsRounds() bool { return r.isUnconfirmed || r.voteFloor != logPosition{} }
@@ -108,6 +99,9 @@ func (r *Replica) tickRestart() {
 	if r.getLastEntry().CompareTo(state.voteFloor) >= 0 {
 		state.voteFloor = logPosition{}
 	}
+	if !state.needsRounds() {
+		state.checker.ObserveCatchUp()
+	}
 	if r.session.tickCount%electionTicks == 0 && !state.isExcludedFromRaft() {
 		r.checkPolledReceipts() // A receipt or a snapshot may arrive after the change of the term.
 	}
@@ -116,9 +110,9 @@ func (r *Replica) tickRestart() {
 		state.round = nil
 	case !state.needsRounds() && tickCount%removalPollTicks != 0:
 	case state.isUnconfirmed && r.isOnlyMember():
-		if recorded := r.getRecordedEntry(); !r.awaitsCommitRecords() {
+		if r.checkRound(r.getNewestConfig(), nil) && !r.session.isBlockedByRollback(true) {
+			recorded := r.getRecordedEntries().GetLast()
 			r.confirmRestart(generateUniqueTerm(max(r.term, recorded.Term))+1, recorded)
-			r.checkRecordedEntry(nil)
 		}
 	case state.round == nil:
 		r.startRound(nil)
@@ -153,28 +147,29 @@ func (r *Replica) recordAnswer(name string, answer replicaSummary) {
 	s, state, round := r.session, &r.restart, r.restart.round
 	round.answers[name] = answer
 	r.recordReleasePoint(answer.Release)
-	if state.isUnconfirmed {
-		r.addPolledReceipt(answer.Receipt)
-	}
+	needsNewRound := r.observeAnswer(answer)
 	s.poller.learnConfig(r.group, answer.getNewestConfig())
-	if r.recordOwnSkip(answer.Gap) || r.getNewestConfig().GetVersion() > round.config.GetVersion() {
+	if needsNewRound || r.getNewestConfig().GetVersion() > round.config.GetVersion() {
 		r.startRound(nil)
 		r.queuePolls()
 		return
 	}
-	if round.config.IsRemoved(r.id) && !r.checkRemovedHistory() && round.isStoredByAllVoters() {
+	if round.config.IsRemoved(r.id) && !r.checkRemovedHistory(round.answers) && round.isStoredByAllVoters() {
 		r.isRemoved = true
 		s.checkpointer.wakeSignal.send()
 	}
-	if !state.needsRounds() || r.awaitsCommitRecords() {
+	if !state.needsRounds() {
 		return
 	}
 	result, silentNodes, hasData := r.evaluateRound()
 	if len(silentNodes) > 0 || !hasData {
 		return
 	}
-	r.checkRecordedEntry(round.answers)
-	if state.isUnconfirmed && r.checkMajorityHistory() {
+	if !r.checkRound(round.config, round.answers) {
+		return
+	}
+	isLastRound := state.isUnconfirmed && round.previous != nil
+	if isLastRound && s.isBlockedByRollback(isMajorityRecovering(round.config, round.answers)) {
 		return
 	}
 	if r.startRound(&result); round.previous == nil {
@@ -199,7 +194,8 @@ func (round *pollRound) isStoredByAllVoters() bool {
 // evaluateRound combines the answers so far. The round is complete if it has data and no silent node.
 func (r *Replica) evaluateRound() (result roundResult, silentNodes []Node, hasData bool) {
 	s, round := r.session, r.restart.round
-	result = roundResult{term: r.getRecordedEntry().Term, lastEntry: r.getRecordedEntry()}
+	recorded := r.getRecordedEntries().GetLast()
+	result = roundResult{term: recorded.Term, lastEntry: recorded}
 	// An only voter is not a minority, and its learners may have no replica yet.
 	hasData = slices.Equal(round.config.GetConfState().Voters, []uint64{r.id})
 	for _, m := range round.config.Members {
@@ -249,17 +245,6 @@ func (r *Replica) admitMessage(m *receivedMessage) bool {
 		return false
 	}
 	return true
-}
-
-// markDiverged excludes a replica whose committed entries the node otherName has replaced.
-func (r *Replica) markDiverged(otherName string) {
-	if r.restart.holdsLostEntries {
-		return
-	}
-	r.restart.isDiverged, r.restart.holdsLostEntries = true, true
-	r.session.logger.Error("replica has committed entries that its leader lacks, because a majority of the disks has lost data",
-		"group", r.group, "commit_index", r.commitIndex, "other_node", otherName,
-		"remedy", "save a copy of this node's data directory, which may be the only one with those entries; then see docs/log.md, When a shard waits")
 }
 
 // conflictsWithCommittedEntries compares terms, which the library omits below the commit index.

@@ -114,6 +114,8 @@ func TestWritesContinueThroughStoreOutageAndSuccessiveNodeFailures(t *testing.T)
 		}
 		c.cutPowerOfNodes(c.nodes...)
 		c.startNodes(c.nodes...)
+		c.checkNoWriteSucceeds()
+		c.resumeWithoutRecords(c.nodes...)
 		c.checkWritesContinue(2 * time.Second)
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/nerola/logvec/internal/log/rollback"
 )
 
 // rollBackFirstGroup returns a stopped cluster in which only group 0, on the first three nodes, has lost a recorded write.
@@ -15,7 +17,7 @@ func rollBackFirstGroup(t *testing.T, intactNodeIndex int) *testCluster {
 	c.groups[1] = []Node{c.nodes[intactNodeIndex].Node}
 	c.startNodes(c.nodes...)
 	c.checkConvergence()
-	time.Sleep(2 * commitRecordInterval)
+	time.Sleep(2 * rollback.UploadInterval)
 	restoreDisks := copyDisks(c.nodes[:3]...)
 	c.writeDuring(time.Second)
 	c.stopAllNodes()
@@ -72,7 +74,7 @@ func TestNodeThatExitsOnALateCommitRecordSendsARollbackNotice(t *testing.T) {
 			}
 		}
 		c.isStoreDown.Store(true)
-		c.startNodes(c.nodes...)
+		c.startNodesWithoutRecords(c.nodes...)
 		ctx, cancel := context.WithTimeout(t.Context(), 3*discoveryInterval)
 		defer cancel()
 		c.nodes[0].host.RunAddressDiscovery(ctx, func() bool { return true })

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -67,12 +68,15 @@ type session struct {
 	latency   latencyMonitor
 	// finalNoticesSent is set before a rollback ends the session.
 	finalNoticesSent atomic.Pointer[chan struct{}]
-	poller           poller
-	recorder         commitRecorder
-	checkpointer     checkpointer
-	snapshots        snapshotReceiver
-	retention        walRetention
-	disk             diskSpace
+	// guard is replaced under the loopLock.
+	guard atomic.Pointer[rollbackGuard]
+	// allowsDeletions is the negation of statemachine.LogStatus.HasRollback as of the last tick.
+	allowsDeletions atomic.Bool
+	poller          poller
+	checkpointer    checkpointer
+	snapshots       snapshotReceiver
+	retention       walRetention
+	disk            diskSpace
 
 	loopLock semaphore // guards the fields below, and the Raft state of every Replica
 	loopState
@@ -94,8 +98,7 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 	}
 	s.transport = transport{session: s, peers: map[string]*peer{}}
 	s.latency = latencyMonitor{session: s, probeEpoch: time.Now()}
-	s.poller = poller{session: s, learnedConfigs: map[statemachine.ShardID]groupConfig{}, skipRecords: map[statemachine.ShardID][]skipRecord{}}
-	s.recorder = commitRecorder{session: s, uploadLock: make(semaphore, 1), ownRecords: make(chan []storedRecord, 1), deletionQueue: make(chan []string, 1)}
+	s.poller = poller{session: s, learnedConfigs: map[statemachine.ShardID]groupConfig{}, skipRecords: map[statemachine.ShardID]rollback.SkipRecords{}}
 	s.checkpointer = checkpointer{session: s, wakeSignal: make(signal, 1), storageLock: make(semaphore, 1)}
 	s.snapshots = snapshotReceiver{session: s, stagedSnapshots: map[instanceID]*stagedSnapshot{}}
 	s.retention = walRetention{session: s, pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}}
@@ -174,8 +177,8 @@ func (s *session) run() error {
 		}
 		s.publishReplicas()
 		s.isRunning.Store(true)
+		s.startTask(s.guard.Load().runRecorder)
 	})
-	s.startTask(s.recorder.runRecorder)
 	s.startTask(s.checkpointer.runCheckpoints)
 	s.startTask(s.retention.runRetention)
 	s.startTask(s.checkpointer.runPurges)
@@ -198,7 +201,7 @@ func (s *session) shutDown() {
 	if s.isRunning.Swap(false) {
 		ctx, cancel := context.WithTimeout(s.ctx, finalUploadTimeout)
 		defer cancel()
-		if err := s.recorder.updateRecord(ctx); err != nil {
+		if err := s.guard.Load().recorder.UpdateRecord(ctx); err != nil {
 			s.logger.Warn("final upload of the commit record failed", "error", err)
 		}
 		timer := time.AfterFunc(finalCheckpointTimeout, func() { s.fail(errHostClosed) })

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/nerola/logvec/internal/log/rollback"
 )
 
 // loseUnrecordedWrite lets the first holderCount nodes acknowledge a write, and all nodes continue on disks from before it.
@@ -15,7 +17,7 @@ func (c *testCluster) loseUnrecordedWrite(holderCount int) (restoreLatestDisk, r
 	c.checkConvergence()
 	c.cutPowerOfNodes(c.nodes[holderCount:]...)
 	c.writeToAllGroups(1, 64)
-	time.Sleep(2 * commitRecordInterval)
+	time.Sleep(2 * rollback.UploadInterval)
 	c.isStoreDown.Store(true)
 	rollBackDisks := copyDisks(c.nodes...)
 	for _, n := range c.nodes {

@@ -151,7 +151,7 @@ func (receiver *snapshotReceiver) checkHeader(header *snapshotHeader) error {
 		reason = "an earlier process may have created the replica"
 	case !isExisting && current != nil && !state.Config.IsRemoved(current.id):
 		reason = "the node's previous replica is still a member"
-	case current != nil && current.restart.holdsLostEntries:
+	case current != nil && current.restart.checker.HoldsLostEntries():
 		reason = "the node's replica has committed entries that the leader lacks"
 	case isExisting && !header.IsRequested && state.Term < current.term:
 		reason = "the replica has a later term"

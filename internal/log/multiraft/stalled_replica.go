@@ -33,7 +33,7 @@ func (r *Replica) needsReleasePoint() bool {
 // adoptReleasePoint raises the retained index of state toward that of the group. A diverged replica has other entries than its group.
 func (r *Replica) adoptReleasePoint(state replicaState) replicaState {
 	index := min(r.groupRelease.RetainedIndex, state.AppliedIndex+1)
-	if index > state.RetainedIndex && r.retainsOldFiles() && !r.restart.isDiverged {
+	if index > state.RetainedIndex && r.retainsOldFiles() && !r.restart.checker.IsDiverged() {
 		state.RetainedIndex, state.CompleteIndex = index, max(state.CompleteIndex, r.groupRelease.AppliedIndex)
 	}
 	return state

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nerola/logvec/internal/log/raftgroup"
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -21,19 +23,19 @@ const (
 	WaitForMembers WaitReason = "member"
 	// WaitForData means that every other member has answered from an empty disk.
 	WaitForData WaitReason = "data"
-	// WaitForLostEntries means that no member has an entry that the commit records show as committed,
-	// or that another member has continued without committed entries.
+	// WaitForLostEntries means that a shard of the node has lost committed entries, or that the commit records
+	// were deleted.
 	WaitForLostEntries WaitReason = "rollback"
-	// WaitForStore means that the node has not read the commit records (awaitsCommitRecords).
+	// WaitForStore means that the node has not read the commit records (rollback.AwaitStore).
 	WaitForStore WaitReason = "store"
 	// WaitForCheckpoint means that the replica has lost its keys, and no other one has sent them.
 	WaitForCheckpoint WaitReason = "checkpoint"
 )
 
-const rollbackRemedy = "a majority of the shard's disks has lost committed writes; return to the latest disks with the procedure in docs/log.md, or restore the cluster " +
-	"from a backup; to accept the loss instead, stop all log nodes and delete the objects below " + CommitRecordKeyPrefix +
-	" (if a node logs that a replica has followed rolled-back disks, the shard stays stopped until step 3 of that procedure empties the data directories of that message's nodes_to_empty" +
-	"; if it logs that a replica has committed entries that its leader lacks, save a copy of its data directory, and see docs/log.md, When a shard waits)"
+const rollbackRemedy = "a majority of a shard's disks has lost committed writes, or the commit records were deleted; " +
+	"restart the nodes on their latest disks, or restore the cluster from a backup, or run 'logvec cluster accept-loss'; " +
+	"if a node logs that a replica has followed rolled-back disks, or has committed entries that its leader lacks, " +
+	"follow docs/rollback.md, Returning to the latest disks"
 
 const (
 	// waitReportTicks is the age of an incomplete round from which its replica is reported as waiting.
@@ -48,6 +50,14 @@ type WaitingReplica struct {
 	Shard        statemachine.ShardID
 	Reason       WaitReason
 	AwaitedNodes []Node
+	// Loss is set if a new history would accept a loss in this shard. Releases up to 52382ff omit it.
+	Loss *Loss `cbor:",omitempty"`
+}
+
+// Loss describes the entries that a shard lacks.
+type Loss struct {
+	// LastEntry is the end of the longest log of its members.
+	LastEntry, RecordedEntry raftgroup.Position
 }
 
 // FormatAwaitedNames returns the names of the awaited nodes, sorted and separated by commas.
@@ -77,7 +87,9 @@ func (w WaitingReplica) FormatRemedy() string {
 		return fmt.Sprintf("the checkpoint of %s was damaged, and no other replica has sent one that its log continues; "+
 			"start all nodes of the shard, and restore the cluster from a backup if that does not help", w.Node)
 	case WaitForStore:
-		return fmt.Sprintf("restore the access of %s to the object store, which it needs while another voter's disk is empty", w.Node)
+		return fmt.Sprintf("restore the access of %s to the object store, which it needs after the restart of a majority "+
+			"or beside an empty voter; if no log disk was restored from a copy, "+
+			"'logvec cluster resume --without-records' also ends the wait", w.Node)
 	default:
 	}
 	return fmt.Sprintf("start %s; if a disk is lost, use an empty one with the same name and address, "+
@@ -86,10 +98,12 @@ func (w WaitingReplica) FormatRemedy() string {
 
 // listWaitingReplicas includes the confirmed replicas whose vote floor may be the reason that they have no leader.
 func (poller *poller) listWaitingReplicas() (replicas []WaitingReplica) {
-	s := poller.session
+	s, hasLoss := poller.session, poller.session.isBlockedByRollback(false)
 	for _, r := range s.replicas {
-		if r.restart.contradictsMajority || r.restart.holdsLostEntries || r.restart.isRecordedEntryLost && !r.hasLiveLeader() {
-			replicas = append(replicas, WaitingReplica{Node: s.config.Node.Name, Shard: r.group, Reason: WaitForLostEntries, AwaitedNodes: []Node{s.config.Node}})
+		if reason := r.getGateReason(hasLoss); reason != "" {
+			replicas = append(replicas, WaitingReplica{
+				Node: s.config.Node.Name, Shard: r.group, Reason: reason, AwaitedNodes: []Node{s.config.Node}, Loss: r.describeLoss(),
+			})
 			continue
 		}
 		if r.restart.hasFetchFailed {
@@ -111,18 +125,58 @@ func (poller *poller) listWaitingReplicas() (replicas []WaitingReplica) {
 				}
 			}
 		} else if len(silentNodes) == 0 {
-			waiting.Reason, waiting.AwaitedNodes = WaitForStore, []Node{s.config.Node}
+			continue // Another replica of the node still polls.
 		}
 		replicas = append(replicas, waiting)
 	}
 	return replicas
 }
 
+// getGateReason returns "" unless the replica waits for the start gate. hasLoss is set if any replica of the node has one.
+func (r *Replica) getGateReason(hasLoss bool) WaitReason {
+	state := &r.restart
+	if state.checker.HasLoss() {
+		return WaitForLostEntries
+	}
+	if !state.needsRounds() || r.hasLiveLeader() {
+		return ""
+	}
+	round := &pollRound{config: r.getNewestConfig()}
+	if !r.isOnlyMember() {
+		round = state.round
+		if round == nil {
+			return ""
+		}
+		if _, silentNodes, hasData := r.evaluateRound(); len(silentNodes) > 0 || !hasData {
+			return ""
+		}
+	}
+	switch decision := r.checkStartGate(round.config, round.answers); {
+	case state.isUnconfirmed && (hasLoss || decision == rollback.AwaitHistory):
+		return WaitForLostEntries
+	case decision == rollback.AwaitStore && r.session.tickCount-round.startTick >= waitReportTicks:
+		return WaitForStore
+	}
+	return ""
+}
+
+func (r *Replica) describeLoss() *Loss {
+	if !r.restart.checker.LacksRecordedEntry() {
+		return nil
+	}
+	recorded := r.getRecordedEntries()
+	skippedEntry, _ := r.describeLog().FindLostEntry(recorded)
+	return &Loss{
+		LastEntry:     r.restart.checker.GetLastKnownEntry(r.getLastEntry()),
+		RecordedEntry: cmp.Or(skippedEntry, recorded.GetLast()),
+	}
+}
+
 // reportWaitingReplicas publishes the waiting replicas to the log, the metrics and FetchWaitingReplicas.
 func (poller *poller) reportWaitingReplicas() {
 	s := poller.session
 	h, replicas := s.host, poller.listWaitingReplicas()
-	if s.tickCount%waitWarningTicks == 0 || len(*h.waitingReplicas.Load()) == 0 {
+	if s.tickCount%waitWarningTicks == 0 || hasNewReason(*h.waitingReplicas.Load(), replicas) {
 		for _, w := range replicas {
 			s.logger.Warn("replica waits for other nodes to confirm its restart",
 				"group", w.Shard, "reason", w.Reason, "awaited_nodes", w.FormatAwaitedNames(), "remedy", w.FormatRemedy())
@@ -141,7 +195,15 @@ func (poller *poller) reportWaitingReplicas() {
 			h.metrics.unconfirmedReplicas.DeleteLabelValues(labels[:]...)
 		}
 	}
-	s.recorder.allowsDeletions.Store(!s.mayHaveRollback())
+	s.allowsDeletions.Store(!s.mayHaveRollback())
+}
+
+func hasNewReason(previous, current []WaitingReplica) bool {
+	isKnown := map[WaitReason]bool{}
+	for _, w := range previous {
+		isKnown[w.Reason] = true
+	}
+	return slices.ContainsFunc(current, func(w WaitingReplica) bool { return !isKnown[w.Reason] })
 }
 
 func (s *session) handleWaitingRequest([]byte) ([]byte, error) {

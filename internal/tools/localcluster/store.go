@@ -76,6 +76,20 @@ func OpenStore(ctx context.Context, dataDirectory string, needsWrites bool) (*St
 	return &Store{Store: store}, err
 }
 
+// OpenStoppedStore serves the stored objects from this process, for reads and writes. It fails while `up` runs.
+func OpenStoppedStore(dataDirectory string) (*Store, error) {
+	lock, err := vfs.Default.Lock(filepath.Join(dataDirectory, "lock"))
+	if err != nil {
+		return nil, fmt.Errorf("--data-dir=%s is missing, or its 'logvec up' is running: %w", dataDirectory, err)
+	}
+	store, err := openStoredObjects(dataDirectory, false)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	store.closeFunctions = slices.Insert(store.closeFunctions, 0, lock.Close)
+	return store, nil
+}
+
 func openStoredObjects(dataDirectory string, isReadOnly bool) (*Store, error) {
 	store, config := &Store{}, objectstore.S3Config{Bucket: Bucket}
 	err := store.serveObjects(dataDirectory, isReadOnly, &config)

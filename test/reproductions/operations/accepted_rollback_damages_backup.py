@@ -1,6 +1,6 @@
 """After an operator accepts a rollback, the cluster damages a backup of the discarded history.
 
-Trigger: three log nodes return to copies from before the backup, report the rollback, and start after the deletion of commits/.
+Trigger: three log nodes return to copies from before the backup, report the rollback, and continue after `cluster accept-loss`.
 --case overwrite: a flush reuses the key of a segment of the backup.
 --case deletion: a collection is deleted, and its shard lacks the hold of the backup.
 --case manifest: the next backup reuses the ID. --control restarts the nodes on their latest disks.
@@ -40,7 +40,7 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
             node.stop(signal.SIGKILL)
 
     def is_rollback_reported() -> bool:
-        return any("rollback" in node.read_log() for node in log_nodes)
+        return all("reason=rollback" in node.read_log() for node in log_nodes)
 
     def find_backup_damage() -> str:
         if backup_row not in cluster.run_command("backup", "list")[1]:
@@ -66,15 +66,14 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
         for node in log_nodes:
             shutil.rmtree(node.directory)
             os.rename(node.directory + ".copy", node.directory)
+        for node in nodes:
             node.start()
         require(wait_until(is_rollback_reported, 60), "a reported rollback")
-        kill_nodes()
-        cluster.store.stop()
-        record_paths = list(cluster.objects_directory.glob("kcommits*"))
-        for record_path in require(record_paths, "stored commit records"):
-            record_path.unlink()
-        start_nodes([cluster.store])
-    start_nodes(nodes)
+        status, output = cluster.run_command("cluster", "accept-loss")
+        require(status == 0, f"an accepted loss, but got {output!r}")
+    else:
+        start_nodes(nodes)
+    require(wait_until(lambda: all(node.is_ready() for node in nodes), 60), "readiness")
     require(not find_backup_damage(), "an intact backup after the restart")
     if options.case == "overwrite":
         flush_record("after-the-last-restart")

@@ -1,7 +1,7 @@
 """If the log lacks a view's last batch, the query node loads the view again.
 
-Trigger: all log disks are restored from a snapshot while the query nodes keep running, and the operator accepts the loss by
-deleting the commit records (docs/log.md). The collection is then written, but not read, until its indexed segments end beyond
+Trigger: all log disks are restored from a snapshot while the query nodes keep running, and the operator accepts the loss with
+`cluster accept-loss`. The collection is then written, but not read, until its indexed segments end beyond
 the offset of the standby's view.
 
 --control restarts the log nodes on their own disks.
@@ -12,7 +12,6 @@ import shutil
 import signal
 import subprocess
 import time
-from pathlib import Path
 
 import numpy
 from query_support import Cluster, encode_vectors, run_script, wait_until
@@ -88,11 +87,6 @@ def check(arguments):
             for node in log_nodes:
                 os.kill(node["pid"], signal.SIGKILL)
             time.sleep(0.5)
-            for path in Path(cluster.data_directory).glob(
-                "objectstore-*/objects-v1/kcommits%2F*"
-            ):
-                if not arguments.control:
-                    path.unlink()
             for node in log_nodes:
                 if not arguments.control:
                     shutil.rmtree(node["data_dir"])
@@ -104,6 +98,14 @@ def check(arguments):
                     restarted.append(
                         subprocess.Popen(node["command"], stdout=output, stderr=output)
                     )
+            if not arguments.control:
+                command = [log_nodes[0]["command"][0], "cluster", "accept-loss"]
+                command += ["--data-dir", cluster.data_directory]
+                wait_until(
+                    lambda: subprocess.run(command, check=False).returncode == 0,
+                    60,
+                    "an accepted loss",
+                )
             wait_until(
                 lambda: (
                     client.call_collection(collection_id, "indexing_status")[0] == 200

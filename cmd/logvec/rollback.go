@@ -1,0 +1,200 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/log/logclient"
+	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/rollback"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/tools/localcluster"
+)
+
+// callLogNodes needs no quorum. It returns the result and the error of each address.
+func callLogNodes[Result any](
+	ctx context.Context, network rpc.Network, addresses []string,
+	call func(ctx context.Context, client *rpc.Client, address string) (Result, error),
+) ([]Result, []error) {
+	// An earlier request may have used up --timeout.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), waitingRequestTimeout)
+	defer cancel()
+	client := rpc.NewClient(network, rpc.ClientOptions{})
+	defer client.Close()
+	results, callErrors := make([]Result, len(addresses)), make([]error, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() { results[index], callErrors[index] = call(ctx, client, address) })
+	}
+	calls.Wait()
+	return results, callErrors
+}
+
+func newResumeCommand(connection *connectionFlags) *cobra.Command {
+	var skipsRecords bool
+	command := &cobra.Command{
+		Use: "resume --without-records", Args: cobra.NoArgs,
+		Short: "Let a restarted majority of log nodes serve while the object store is down",
+	}
+	command.Flags().BoolVar(&skipsRecords, "without-records", false,
+		"confirm that no log disk was restored from a copy; otherwise deleted records can return")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if !skipsRecords {
+			return errors.New("--without-records is required: it confirms that no log disk was restored from a copy")
+		}
+		ctx := command.Context()
+		log, err := connection.connectToLog(ctx)
+		if err != nil {
+			return err
+		}
+		defer log.Close()
+		addresses := log.GetLogNodeAddresses()
+		isResumed, callErrors := callLogNodes(ctx, connection.network, addresses, multiraft.ResumeWithoutRecords)
+		var lines strings.Builder
+		for index, address := range addresses {
+			if callErrors[index] != nil {
+				fmt.Fprintf(&lines, "%s did not answer: %v\n", address, callErrors[index])
+			} else if isResumed[index] {
+				fmt.Fprintf(&lines, "%s resumes without its commit records\n", address)
+			}
+		}
+		_, err = io.WriteString(command.OutOrStdout(), lines.String())
+		if !slices.Contains(isResumed, true) {
+			return errors.New("no log node waits with the reason 'store'; see 'logvec cluster status'")
+		}
+		return err
+	}
+	return command
+}
+
+func newAcceptLossCommand(connection *connectionFlags) *cobra.Command {
+	data := dataFlags{writesObjects: true}
+	var isOffline bool
+	command := &cobra.Command{
+		Use: "accept-loss", Args: cobra.NoArgs,
+		Short: "Continue from rolled-back log disks, without the writes that they lack",
+	}
+	data.store.addFlags(command.Flags(), "URLs of the object store of a multi-host cluster; needed with --seeds")
+	command.Flags().BoolVar(&isOffline, "offline", false,
+		"all log nodes are stopped: accept whatever their disks lack at their next start")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		data.connectionFlags = *connection
+		acceptance := lossAcceptance{command.OutOrStdout(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))}
+		if isOffline {
+			return acceptance.acceptAllLosses(command.Context(), data)
+		}
+		return data.runWithLog(command.Context(), func(cluster backup.Cluster, log *logclient.Client) error {
+			return acceptance.acceptReportedLosses(command.Context(), cluster, log.GetLogNodeAddresses())
+		})
+	}
+	return command
+}
+
+// lossAcceptance runs `cluster accept-loss`.
+type lossAcceptance struct {
+	output io.Writer
+	logger *slog.Logger
+}
+
+func (a lossAcceptance) printLine(format string, arguments ...any) {
+	_, _ = fmt.Fprintf(a.output, format+"\n", arguments...) // A closed output must not interrupt the recovery.
+}
+
+func (a lossAcceptance) acceptAllLosses(ctx context.Context, data dataFlags) (err error) {
+	var store *localcluster.Store
+	switch {
+	case len(data.seeds) == 0 && len(data.store.Endpoints) == 0:
+		store, err = localcluster.OpenStoppedStore(data.dataDirectory)
+	case len(data.seeds) == 0 || len(data.store.Endpoints) == 0:
+		err = errors.New("--seeds and --s3-endpoints are required together")
+	default:
+		if err = data.requireStoppedNodes(ctx); err == nil {
+			store, err = data.store.openStore(ctx, data.dataDirectory, data.credentialsDirectory, true)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	history, err := rollback.StartHistory(ctx, store.Store, a.logger, rollback.AcceptAllLosses)
+	if err == nil {
+		a.printLine("Started history %d. Start the nodes, then run 'logvec cluster finalize' and 'logvec verify'.", history)
+	}
+	return errors.Join(err, store.Close())
+}
+
+func (c *connectionFlags) requireStoppedNodes(ctx context.Context) error {
+	tlsConfig, err := loadNodeTLS(c.credentialsDirectory)
+	if err != nil {
+		return err
+	}
+	_, callErrors := callLogNodes(ctx, rpc.NewTLSNetwork(tlsConfig), c.seeds, multiraft.FetchWaitingReplicas)
+	if index := slices.Index(callErrors, nil); index >= 0 {
+		return fmt.Errorf("the log node at %s is running; stop all log nodes, or omit --offline", c.seeds[index])
+	}
+	return nil
+}
+
+func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup.Cluster, addresses []string) error {
+	losses, err := fetchLosses(ctx, cluster.Network, addresses)
+	if err != nil {
+		return err
+	}
+	for index, err := range announceHistory(ctx, cluster.Network, addresses, 0) {
+		if errors.Is(err, rpc.ErrNoHandler) {
+			return fmt.Errorf("the log node at %s runs a release without histories; upgrade it first", addresses[index])
+		}
+	}
+	isLossAccepted := func(shard statemachine.ShardID) bool { return losses[shard] != nil }
+	history, err := rollback.StartHistory(ctx, cluster.Store, a.logger, isLossAccepted)
+	if err != nil {
+		return err
+	}
+	for _, shard := range slices.Sorted(maps.Keys(losses)) {
+		last, recorded := losses[shard].LastEntry, losses[shard].RecordedEntry
+		a.printLine("Shard %s has lost entries up to index %d of term %d. It continues from index %d of term %d.",
+			formatShard(shard), recorded.Index, recorded.Term, last.Index, last.Term)
+	}
+	// A node that misses the announcement learns the history from a poll or from the object store.
+	announceHistory(ctx, cluster.Network, addresses, history)
+	a.printLine("Started history %d.", history)
+	return nil
+}
+
+// fetchLosses fails unless a log node reports a rollback. The result is empty if only the commit records are missing.
+func fetchLosses(
+	ctx context.Context, network rpc.Network, addresses []string,
+) (map[statemachine.ShardID]*multiraft.Loss, error) {
+	replies, _ := callLogNodes(ctx, network, addresses, multiraft.FetchWaitingReplicas)
+	losses, hasRollback := map[statemachine.ShardID]*multiraft.Loss{}, false
+	for _, replica := range slices.Concat(replies...) {
+		hasRollback = hasRollback || replica.Reason == multiraft.WaitForLostEntries
+		if replica.Loss != nil {
+			losses[replica.Shard] = replica.Loss
+		}
+	}
+	if !hasRollback {
+		return nil, errors.New("no log node waits with the reason 'rollback'; see 'logvec cluster status'")
+	}
+	return losses, nil
+}
+
+func announceHistory(
+	ctx context.Context, network rpc.Network, addresses []string, history statemachine.HistoryNumber,
+) []error {
+	announce := func(ctx context.Context, client *rpc.Client, address string) (struct{}, error) {
+		return struct{}{}, multiraft.AnnounceHistory(ctx, client, address, history)
+	}
+	_, callErrors := callLogNodes(ctx, network, addresses, announce)
+	return callErrors
+}

@@ -1,0 +1,154 @@
+package multiraft
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/rollback"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// finalUploadTimeout bounds what an unreachable object store adds to a shutdown.
+const finalUploadTimeout = 500 * time.Millisecond
+
+// rollbackGuard connects a session to package rollback, for one history. It implements rollback.Host.
+type rollbackGuard struct {
+	session  *session
+	history  statemachine.HistoryNumber
+	recorder *rollback.Recorder
+	// ctx ends with the session, or when a later history replaces the guard.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// The loopLock guards detector.
+	detector rollback.Detector
+}
+
+// setHistory replaces the session's guard. recordID is that of the node's record in history, or 0.
+func (s *session) setHistory(history statemachine.HistoryNumber, recordID uint64) {
+	name := s.config.Node.Name
+	g := &rollbackGuard{session: s, history: history}
+	g.detector = rollback.Detector{NodeName: name, ExpectsOwnRecord: recordID != 0}
+	g.recorder = rollback.NewRecorder(rollback.RecorderConfig{
+		NodeName: name, History: history, RecordID: recordID, Store: s.config.Store, Host: g, Logger: s.logger,
+	})
+	g.ctx, g.cancel = context.WithCancel(s.ctx)
+	s.allowsDeletions.Store(false)
+	previous := s.guard.Swap(g)
+	if previous != nil {
+		previous.cancel()
+	}
+}
+
+func (g *rollbackGuard) runRecorder() error {
+	g.recorder.Run(g.ctx)
+	return nil
+}
+
+// adoptHistory discards the evidence of the session's history if history is a later one. The caller holds the loopLock.
+func (s *session) adoptHistory(history statemachine.HistoryNumber) {
+	if history <= s.guard.Load().history {
+		return
+	}
+	s.logger.Warn("the operator has accepted a loss; earlier commit records and receipts are void", "history", history)
+	s.setHistory(history, 0)
+	s.startTask(s.guard.Load().runRecorder)
+	s.checkpointer.wakeSignal.send()
+	for group, r := range s.replicas {
+		isWaiting := r.restart.isUnconfirmed || r.restart.checker.LacksRecordedEntry()
+		r.restart.checker.ObserveHistory()
+		if !isWaiting {
+			continue
+		}
+		// The learned configuration and the vote floor may come from void records. The next rounds replace both.
+		delete(s.poller.learnedConfigs, group)
+		r.restart.round = nil
+		if r.isOnlyMember() {
+			r.restart.voteFloor = logPosition{}
+		}
+	}
+}
+
+// runLocked ignores the events of a guard that has been replaced.
+func (g *rollbackGuard) runLocked(function func()) {
+	g.session.runLocked(func() {
+		if g.ctx.Err() == nil {
+			function()
+		}
+	})
+}
+
+func (g *rollbackGuard) CapturePoints() rollback.Points {
+	points := rollback.Points{}
+	g.runLocked(func() {
+		for group, r := range g.session.replicas {
+			if receipt := r.captureReceipt(); receipt.Term != 0 {
+				points[group] = rollback.Point{Entry: receipt.GetEntry(), Config: r.config}
+			}
+		}
+	})
+	return points
+}
+
+func (g *rollbackGuard) ObserveListing(listing *rollback.Listing) {
+	g.runLocked(func() {
+		for group, point := range g.detector.ObserveListing(listing) {
+			if r := g.session.replicas[group]; r != nil {
+				g.session.poller.learnConfig(group, point.Config)
+				r.applyRecordedEntries()
+			}
+		}
+	})
+}
+
+func (g *rollbackGuard) ObserveReadFailure() { g.runLocked(g.detector.ObserveReadFailure) }
+
+func (g *rollbackGuard) ObserveHistory(history statemachine.HistoryNumber) {
+	g.runLocked(func() { g.session.adoptHistory(history) })
+}
+
+func (g *rollbackGuard) ObserveVerifiedEntry(group statemachine.ShardID, entry logPosition) {
+	g.runLocked(func() {
+		g.detector.ObserveCommittedEntry(group, entry)
+		if r := g.session.replicas[group]; r != nil {
+			r.applyRecordedEntries()
+		}
+	})
+}
+
+func (g *rollbackGuard) ObserveRecordID() { g.session.checkpointer.wakeSignal.send() }
+
+func (s *session) getDetector() *rollback.Detector { return &s.guard.Load().detector }
+
+func (h *Host) isRollbackReported() bool {
+	return slices.ContainsFunc(*h.waitingReplicas.Load(), func(w WaitingReplica) bool {
+		return w.Reason == WaitForLostEntries
+	})
+}
+
+// mayHaveRollback computes statemachine.LogStatus.HasRollback.
+func (s *session) mayHaveRollback() bool {
+	detector, now := s.getDetector(), time.Now()
+	for _, r := range s.replicas {
+		if detector.MayHaveRollback(r.config, now) || r.lacksKnownHolder() {
+			return true
+		}
+	}
+	return s.host.isRollbackReported()
+}
+
+// holderSearchTicks bounds how long a replica whose members are silent delays the other replicas of its node.
+const holderSearchTicks = int64(rollback.ReadTimeout / tickInterval)
+
+// isBlockedByRollback is the start gate of the node. If one shard has lost entries, the same disk may hold earlier
+// states of the others. Without a leader those neither merge nor delete, so the latest disks stay usable.
+// The restart of a majority also waits for the replicas that have not found the holder of a recorded entry yet.
+func (s *session) isBlockedByRollback(isMajorityRestart bool) bool {
+	for _, r := range s.replicas {
+		isPolling := r.restart.round == nil || s.tickCount-r.restart.round.startTick < holderSearchTicks
+		if r.restart.checker.HasLoss() || isMajorityRestart && isPolling && r.lacksKnownHolder() {
+			return true
+		}
+	}
+	return false
+}

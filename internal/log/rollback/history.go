@@ -1,0 +1,40 @@
+package rollback
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/objectstore"
+)
+
+// AcceptAllLosses selects every shard for StartHistory.
+func AcceptAllLosses(statemachine.ShardID) bool { return true }
+
+// StartHistory voids all commit records and receipts, and returns the number of the new history. Its object keeps the
+// recorded points of the shards that isLossAccepted does not select, so a loss in one of those is still detected.
+// Of two concurrent calls, one fails.
+func StartHistory(
+	ctx context.Context, store objectstore.Store, logger *slog.Logger, isLossAccepted func(statemachine.ShardID) bool,
+) (statemachine.HistoryNumber, error) {
+	listing, err := recordReader{store: store, logger: logger}.readRecords(ctx, func(*Listing) {})
+	if listing == nil {
+		return 0, fmt.Errorf("list the commit records: %w", err)
+	}
+	if err != nil {
+		// One object that is permanently unreadable must not prevent the recovery.
+		logger.Warn("the new history omits the points of an unreadable commit record", "error", err)
+	}
+	points := Points{}
+	for _, record := range listing.Records {
+		points.mergePoints(record.Points)
+	}
+	maps.DeleteFunc(points, func(shard statemachine.ShardID, _ Point) bool { return isLossAccepted(shard) })
+	history := listing.History + 1
+	if _, err := store.PutObjectIfMatch(ctx, formatHistoryKey(history), encodeRecord(0, points), ""); err != nil {
+		return 0, fmt.Errorf("create key=%q: %w", formatHistoryKey(history), err)
+	}
+	return history, nil
+}

@@ -1,0 +1,69 @@
+package rollback
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/objectstore"
+)
+
+// MaxUploadsPerKey moves a record to a new key, because a versioned bucket keeps every version until a deletion.
+const MaxUploadsPerKey = 120
+
+// ownRecord is the record that a node uploads.
+type ownRecord struct {
+	nodeName string
+	history  statemachine.HistoryNumber
+	// id is 0 until the first upload in history.
+	id             uint64
+	points         Points
+	needsUpload    bool
+	key            string
+	tag            objectstore.ETag
+	uploadCount    int // to key
+	supersededKeys []string
+}
+
+// newOwnRecord merges the node's stored records, so that a rolled-back disk does not erase the evidence.
+func newOwnRecord(nodeName string, listing *Listing) *ownRecord {
+	own := &ownRecord{nodeName: nodeName, history: listing.History, points: Points{}}
+	for _, record := range slices.Concat(listing.Records, listing.voidRecords) {
+		if record.NodeName == nodeName {
+			own.points.mergePoints(record.Points)
+			own.id, own.supersededKeys = cmp.Or(own.id, record.id), append(own.supersededKeys, record.key)
+		}
+	}
+	return own
+}
+
+func (o *ownRecord) addPoints(points Points) {
+	isChanged := o.points.mergePoints(points)
+	o.needsUpload = o.needsUpload || isChanged
+}
+
+// uploadPoints is conditional, so that a delayed upload cannot replace a later one.
+func (o *ownRecord) uploadPoints(ctx context.Context, store objectstore.Store) error {
+	if o.uploadCount == 0 {
+		if o.key != "" {
+			o.supersededKeys = append(o.supersededKeys, o.key)
+		}
+		o.key, o.tag, o.uploadCount = generateRecordKey(o.nodeName, o.history), "", 1
+	}
+	o.id = cmp.Or(o.id, rand.Uint64())
+	data := encodeRecord(o.id, o.points)
+	tag, err := store.PutObjectIfMatch(ctx, o.key, data, o.tag)
+	if errcode.GetCode(err) == errcode.Fenced { // The reply to an earlier upload was lost, or the record was deleted.
+		_, tag, err = store.GetObjectWithETag(ctx, o.key)
+		if err == nil || errcode.GetCode(err) == errcode.NotFound {
+			tag, err = store.PutObjectIfMatch(ctx, o.key, data, tag)
+		}
+	}
+	if err == nil {
+		o.tag, o.needsUpload, o.uploadCount = tag, false, (o.uploadCount+1)%MaxUploadsPerKey
+	}
+	return err
+}

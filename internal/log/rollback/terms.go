@@ -1,0 +1,95 @@
+package rollback
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/nerola/logvec/internal/log/raftgroup"
+)
+
+const (
+	// MaxTermChangeCount bounds TermChanges.
+	MaxTermChangeCount = 32
+	// An election raises the term by less than minRestartTermIncrease, unless a majority has restarted.
+	minRestartTermIncrease = 100
+)
+
+// TermChange says that the committed entry after LastEntry has NextTerm. It outlasts the truncation of both entries.
+type TermChange struct {
+	LastEntry raftgroup.Position `cbor:"1,keyasint"`
+	NextTerm  uint64             `cbor:"2,keyasint"`
+}
+
+func (c TermChange) skipsEntry(entry raftgroup.Position) bool {
+	return c.LastEntry.CompareTo(entry) < 0 && entry.Term < c.NextTerm
+}
+
+// TermChanges is an immutable list of the latest changes in a replica's applied entries.
+type TermChanges []TermChange
+
+// AppendChange returns a new list. At MaxTermChangeCount it drops a change of the older half, if possible not
+// the restart of a majority, because that is where a rollback skips entries.
+func (c TermChanges) AppendChange(added TermChange) TermChanges {
+	c = append(slices.Clip(c), added)
+	if len(c) <= MaxTermChangeCount {
+		return c
+	}
+	isElection := func(change TermChange) bool { return change.NextTerm-change.LastEntry.Term < minRestartTermIncrease }
+	index := max(0, slices.IndexFunc(c[:MaxTermChangeCount/2], isElection))
+	return slices.Delete(c, index, index+1)
+}
+
+// SkipsEntry reports whether the applied entries have reached a later term without entry.
+func (c TermChanges) SkipsEntry(entry raftgroup.Position) bool {
+	return slices.ContainsFunc(c, func(change TermChange) bool { return change.skipsEntry(entry) })
+}
+
+// Gap is the change of the term in which a log has skipped an entry. It is zero if there is none.
+type Gap struct {
+	Change TermChange
+	// IsCommitted describes the first entry of Change.NextTerm.
+	IsCommitted bool `cbor:",omitempty"`
+}
+
+// Log describes a replica's entries during one call.
+type Log struct {
+	FirstIndex, CommitIndex uint64
+	LastEntry               raftgroup.Position
+	TermChanges             TermChanges
+	// GetTerm returns 0 for an index whose term the replica does not have.
+	GetTerm func(index uint64) uint64
+}
+
+// FindGap returns where the log has skipped entry. It includes uncommitted entries, because a crash loses the
+// commit index.
+func (l Log) FindGap(entry raftgroup.Position) Gap {
+	for _, change := range l.TermChanges {
+		if change.skipsEntry(entry) {
+			return Gap{change, true}
+		}
+	}
+	hasLaterTerm := func(offset int) bool { return l.GetTerm(l.FirstIndex+uint64(offset)) > entry.Term }
+	index := l.FirstIndex + uint64(sort.Search(int(l.LastEntry.Index+1-l.FirstIndex), hasLaterTerm))
+	change := TermChange{l.getPosition(index - 1), l.GetTerm(index)}
+	if change.LastEntry.Term == 0 || !change.skipsEntry(entry) {
+		return Gap{}
+	}
+	return Gap{change, index <= l.CommitIndex}
+}
+
+func (l Log) getPosition(index uint64) raftgroup.Position {
+	return raftgroup.Position{Term: l.GetTerm(index), Index: index}
+}
+
+// FindLostEntry returns a recorded entry without which the log has continued.
+func (l Log) FindLostEntry(entries RecordedEntries) (_ raftgroup.Position, isFound bool) {
+	for _, entry := range entries {
+		term := l.GetTerm(entry.Index)
+		lacksEntry := l.LastEntry.Index < entry.Index || term != 0 && term != entry.Term
+		hasContinued := l.LastEntry.Term > entry.Term || l.CommitIndex >= entry.Index
+		if lacksEntry && hasContinued || l.TermChanges.SkipsEntry(entry) {
+			return entry, true
+		}
+	}
+	return raftgroup.Position{}, false
+}
