@@ -60,7 +60,7 @@ func (s *session) fetchMissingKeys(r *Replica) {
 	for clock.SleepFor(s.ctx, snapshotRetryDelay) {
 		request, isActive, mayFetch := snapshotRequest{Group: r.group, ReplicaID: r.id}, false, false
 		s.runLocked(func() {
-			isActive, mayFetch, request.MinIndex = r.isActive, r.mayFetchKeys(), r.log.getFirstIndexWithTerm()
+			isActive, mayFetch, request.MinIndex = r.isActive, r.mayFetchKeys(), r.log.firstIndex-1
 		})
 		if !isActive {
 			return
@@ -115,6 +115,9 @@ func (s *session) copyLogSuffix(current, next *Replica) error {
 		term, commitIndex = current.log.getTerm(state.AppliedIndex), current.commitIndex
 		firstIndex, lastIndex = current.log.firstIndex, current.log.getLastIndex()
 	})
+	if term == 0 && state.AppliedIndex+1 == firstIndex {
+		term = state.AppliedTerm // The WAL lacks that term, but the entry at firstIndex is committed too.
+	}
 	if term != state.AppliedTerm && state.AppliedIndex <= commitIndex {
 		return errcode.Errorf(errcode.Unavailable, "the log with entries %d to %d does not continue index=%d term=%d",
 			firstIndex, lastIndex, state.AppliedIndex, state.AppliedTerm)

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/wal/waltest"
@@ -11,6 +12,7 @@ import (
 const discardCounter, repairCounter = "logvec_raft_state_discards_total", "logvec_raft_checkpoint_repairs_total"
 
 func (c *testCluster) damageTables(nodes ...*testNode) {
+	synctest.Wait() // A table that is being written is empty.
 	for _, n := range nodes {
 		for _, path := range findFiles(n, ".sst") {
 			n.disk.FlipBit(c.t, path, 10)
@@ -103,6 +105,20 @@ func TestMajorityThatStartsWithDamagedCheckpointsLosesNoWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLogContinuesACheckpointThatEndsJustBeforeItsFirstEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 3, 1)
+		c.network.Isolate(c.nodes[2].Address)
+		c.startNodes(c.nodes...)
+		c.writeToAllGroups(3, 64)
+		c.stopNode(c.nodes[2])
+		c.stopAllNodes()
+		c.damageTables(c.nodes[:2]...)
+		c.startNodes(c.nodes...)
+		c.checkKeptReplicas(c.nodes[0])
+	})
 }
 
 func TestDamagedCheckpointAtAStartBesideAnEmptyDisk(t *testing.T) {

@@ -51,14 +51,6 @@ func (l *entryLog) getTerm(index uint64) uint64 {
 	return l.slots[index-l.firstIndex].term
 }
 
-// getFirstIndexWithTerm returns the lowest index whose term is known.
-func (l *entryLog) getFirstIndexWithTerm() uint64 {
-	if l.previousTerm == 0 {
-		return l.firstIndex
-	}
-	return l.firstIndex - 1
-}
-
 // recoverSlot replays an entry record.
 func (l *entryLog) recoverSlot(index uint64, recovered slot) error {
 	if len(l.slots) == 0 || index < l.firstIndex {
