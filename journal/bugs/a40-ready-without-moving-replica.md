@@ -21,4 +21,10 @@ A node with a new disk is not ready while any shard has no leader.
 
 **A second restart.** An independent test of the fix restarted the emptied server and then paused a leader, which ended the wait (`restarted_emptied_server_is_ready_after_election.py`).
 The checkpoint now records the loss until the node is first ready, in an optional field. A node that has begun to wait for a shard also continues through an election.
-The test fails without that field. A rolled-back disk whose very first check meets an election or a dead target is still missed, by reading.
+The test fails without that field.
+
+**A rolled-back disk.** A copy from after the first readiness has no record of a loss. Scripts did not reach that state, because the lost replica must be newer than the copy and be moving away.
+`TestRolledBackNodeIsNotReadyWhileAShardWithADeadTargetLacksItsVoter` moves replicas away, back and away again, and found the node ready beside a shard with two voters.
+Every start now also waits for a shard without a leader or with a dead target if the shard, or one of its voters, is in the node's cell, or if the node has no cell.
+That leaves a shard that is moving to another cell and has no leader, whose voters nobody reports. Its replicas poll all members every 0.6 s, and a node that finds itself as a voter
+without that replica records the loss (`TestPollOfAGroupWithoutALeaderRevealsALostVoter`). If the lost voter was removed before that, the node is ready, and `cluster status` shows the shard without a leader.

@@ -1,12 +1,15 @@
 package multiraft
 
 import (
+	"cmp"
 	"maps"
 	"math"
+	"slices"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // initialIncarnation is fixed, so that the nodes of a new cluster compute equal configurations.
@@ -38,9 +41,22 @@ func (s *session) getIdentity() nodeIdentity {
 	return nodeIdentity{Incarnation: s.incarnation, BootID: s.bootID, StartSequence: math.MaxInt64}
 }
 
-// MayHaveLostDisk is true until the replicas have started, and from the loss of a disk until FinishRejoin, also across restarts.
+// MayHaveLostDisk is true until the replicas have started, and from the loss of a disk or a voter until FinishRejoin, also across restarts.
 func (h *Host) MayHaveLostDisk() bool {
 	return !h.session.Load().isRunning.Load() || h.isRejoining.Load()
+}
+
+// detectLostVoter treats the disk as lost if a committed configuration has a voter on this node that the disk lacks. A
+// group without a leader reports its voters to nobody, but it polls them.
+func (s *session) detectLostVoter(group statemachine.ShardID, config groupConfig) {
+	highestID := s.destroyedReplicas[group]
+	if r := cmp.Or(s.replicas[group], s.replacedReplicas[group]); r != nil {
+		highestID = r.id
+	}
+	isLost := func(m member) bool { return m.Name == s.config.Node.Name && !m.IsLearner && m.ReplicaID > highestID }
+	if slices.ContainsFunc(config.Members, isLost) && !s.host.isRejoining.Swap(true) {
+		s.checkpointer.wakeSignal.send()
+	}
 }
 
 // FinishRejoin records that the session with bootID has seen all replicas of its lost disk replaced.

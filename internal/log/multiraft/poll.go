@@ -123,6 +123,9 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 			}
 		}
 		reply.SyncDuration = s.getSyncDuration()
+		for group, config := range request.Configs {
+			s.detectLostVoter(group, config)
+		}
 		for group, config := range poller.learnedConfigs {
 			reply.Replicas[group] = replicaSummary{NewestConfig: config}
 		}

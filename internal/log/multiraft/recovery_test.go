@@ -213,3 +213,26 @@ func TestNodeRejoinsIfItsQuarantineFillsTheDisk(t *testing.T) {
 		c.checkRejoined(n)
 	})
 }
+
+func TestPollOfAGroupWithoutALeaderRevealsALostVoter(t *testing.T) {
+	runCluster(t, 4, 3, 1, func(t *testing.T, c *testCluster) {
+		stopped, rolledBack := c.nodes[1], c.nodes[3]
+		time.Sleep(time.Second)
+		earlierDisk := rolledBack.disk.CloneAfterPowerLoss(nil, 0)
+		c.setPlacement(0, c.nodes[1:]...)
+		c.checkConvergence()
+		c.stopNode(stopped)
+		for _, isRolledBack := range []bool{false, true} {
+			c.stopNode(rolledBack)
+			if isRolledBack {
+				rolledBack.disk = earlierDisk
+			}
+			c.startNodes(rolledBack)
+			time.Sleep(3 * time.Second)
+			if actual := rolledBack.host.MayHaveLostDisk(); actual != isRolledBack {
+				t.Errorf("may_have_lost_disk=%t, expected %t", actual, isRolledBack)
+			}
+		}
+		c.startNodes(stopped)
+	})
+}

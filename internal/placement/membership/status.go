@@ -112,10 +112,7 @@ func (s *Status) HasItsReplicas(node NodeStatus) bool {
 
 // HasPendingMoves reports whether a shard's replicas differ from its target, or have yet to move into its cell.
 func (s *Status) HasPendingMoves() bool {
-	cells := map[string]placement.CellID{}
-	for _, node := range s.Nodes {
-		cells[node.Name] = node.Cell
-	}
+	cells := s.getCellsByName()
 	return slices.ContainsFunc(s.Shards, func(shard ShardStatus) bool {
 		return shard.differsFromTarget() || slices.ContainsFunc(shard.Target, func(name string) bool { return cells[name] != shard.Cell })
 	})
@@ -127,11 +124,30 @@ func (s *Status) IsReplicatedWithout(name string) bool {
 }
 
 // MayLackReplica reports whether shard may be missing a voter of the named node, which has none. Any start may
-// follow a rollback. A shard without a leader or with a dead target counts only with hasLostDisk.
+// follow a rollback. An outage must not keep the nodes of other cells unready, so a shard without a leader or with a
+// dead target counts only with hasLostDisk, or if it may have used the node's cell.
 func (s *Status) MayLackReplica(shard ShardStatus, name string, hasLostDisk bool) bool {
 	isDeadTarget := func(node NodeStatus) bool { return !node.IsLive && slices.Contains(shard.Target, node.Name) }
-	return slices.Contains(shard.Replicas, name) ||
-		len(shard.Replicas) < len(shard.Target) && (hasLostDisk || shard.Leader != "" && !slices.ContainsFunc(s.Nodes, isDeadTarget))
+	if slices.Contains(shard.Replicas, name) {
+		return true
+	}
+	return len(shard.Replicas) < len(shard.Target) &&
+		(hasLostDisk || s.mayShareCell(shard, name) || shard.Leader != "" && !slices.ContainsFunc(s.Nodes, isDeadTarget))
+}
+
+// mayShareCell reports whether the named node is in the cell of shard or of one of its voters, or may have left it.
+func (s *Status) mayShareCell(shard ShardStatus, name string) bool {
+	cells := s.getCellsByName()
+	isInCell := func(voter string) bool { return cells[voter] == cells[name] }
+	return cells[name] == placement.NoCell || cells[name] == shard.Cell || slices.ContainsFunc(shard.Replicas, isInCell)
+}
+
+func (s *Status) getCellsByName() map[string]placement.CellID {
+	cells := map[string]placement.CellID{}
+	for _, node := range s.Nodes {
+		cells[node.Name] = node.Cell
+	}
+	return cells
 }
 
 func (s ShardStatus) differsFromTarget() bool {
