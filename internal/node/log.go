@@ -81,10 +81,9 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		WALBytes: config.WALBytes, CacheBytes: config.CacheBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
 		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BatchInterval: config.BatchInterval,
 		Logger: config.Logger, Registerer: config.Registerer,
-		Services:                 []statemachine.Service{shard.NewService(config.Policy), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData), backups},
-		LoadInitialKeys:          restored.LoadKeys,
-		ClaimFounding:            node.store.ClaimFounding,
-		IsFirstRegisteredProcess: registration.IsFirstProcess(),
+		Services:        []statemachine.Service{shard.NewService(config.Policy), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData), backups},
+		LoadInitialKeys: restored.LoadKeys,
+		ClaimFounding:   node.store.ClaimFounding,
 		RegisterHandlers: func(logNode *lognode.Node, server *rpc.Server) {
 			backup.RegisterHandler(logNode, server, config.Store, leaseDuration)
 			registration.RegisterHandlers(server)

@@ -60,3 +60,5 @@ A new cluster on a used prefix has no such peer, and neither has one that lost a
 As for a directory with a log, the rule cannot distinguish two clusters from `49a45f1` with equal names and addresses, if one is given the other's prefix.
 
 **Rejected.** Accepting any peer that lacks the identity method, because a query node lacks it too.
+
+**Removed** with the rolling upgrade from `49a45f1`, together with both tests. A leader replaces a stored learner without a boot ID, like any whose node has restarted.

@@ -17,7 +17,7 @@ var restartMutations = []mutation{
 	{"1_confirmation", raftDirectory + "recovery.go", []string{"r.log.getLastIndex()), true", "r.log.getLastIndex()), false"}},
 	{"2_poll_of_learners", raftDirectory + "restart.go", []string{"if !hasAnswered &&", "if !hasAnswered && !m.IsLearner &&"}},
 	{"2_newest_configuration", raftDirectory + "restart.go", []string{"s.poller.learnConfig(r.group, answer.getNewestConfig())", "if !state.isUnconfirmed { s.poller.learnConfig(r.group, answer.getNewestConfig()) }"}},
-	{"2_sender_name", raftDirectory + "poll.go", []string{"p.queuedRounds, p.getTarget()", "p.queuedRounds, p.Address", " || reply.getSenderName() != p.name", ""}},
+	{"2_sender_name", raftDirectory + "poll.go", []string{"p.queuedRounds, p.getTarget()", "p.queuedRounds, p.Address", " || reply.Name != p.name", ""}},
 	{"3_answer_while_unconfirmed", raftDirectory + "poll.go", []string{"if r == nil {", "if r == nil || r.restart.isUnconfirmed {"}},
 	{"3_no_vote_for_removed_replicas", raftDirectory + "poll.go", []string{"poller.learnConfig(group, request.Configs[group])", ""}},
 	{"4_second_round", raftDirectory + "restart.go", []string{"if r.startRound(&result);", "round.previous = &result\nif r.startRound(&result);"}},

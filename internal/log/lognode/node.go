@@ -66,8 +66,6 @@ type Config struct {
 	LoadInitialKeys func(ctx context.Context, shard statemachine.ShardID, writer statemachine.ChangeWriter) error
 	// ClaimFounding is passed to multiraft.Config.
 	ClaimFounding func(ctx context.Context) (bool, error)
-	// IsFirstRegisteredProcess is passed to multiraft.Config.
-	IsFirstRegisteredProcess bool
 	// RegisterHandlers, if not nil, adds methods to the node's server before it serves.
 	RegisterHandlers func(node *Node, server *rpc.Server)
 	// ObjectStore holds the marker that lets the node tell a lost disk from a first start (I3).
@@ -160,7 +158,7 @@ func Start(config Config) (*Node, error) {
 		Node:      multiraft.Node{Name: config.Name, Address: config.Address},
 		Directory: config.Directory, FS: config.FS, Network: config.Network, Seeds: config.Seeds, Server: node.server, Store: config.ObjectStore,
 		InitialGroups: listDesiredNodes(node.initialMap), LoadInitialKeys: node.loadInitialKeys, StagedBodies: &node.stagedBodies, Elider: &node.elider,
-		ClaimFounding: config.ClaimFounding, IsFirstRegisteredProcess: config.IsFirstRegisteredProcess, CheckRedundancy: node.checkRedundancy,
+		ClaimFounding: config.ClaimFounding, CheckRedundancy: node.checkRedundancy,
 		NewApplication: func(handle *multiraft.Replica) multiraft.Application { return newReplica(node, handle) },
 		WALBytes:       config.WALBytes, CacheBytes: config.CacheBytes,
 		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,

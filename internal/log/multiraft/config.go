@@ -55,8 +55,6 @@ type Config struct {
 	// ClaimFounding, if not nil, is called before the replicas of InitialGroups are stored. If it returns false, the
 	// groups may exist with other members, and the node starts without replicas. An error is fatal.
 	ClaimFounding func(ctx context.Context) (bool, error)
-	// IsFirstRegisteredProcess says that every earlier process of this node, if there was any, ran release 49a45f1.
-	IsFirstRegisteredProcess bool
 	// NewApplication returns empty state for a replica: at startup, concurrently for different groups, and
 	// for every received snapshot, while the group's previous Application still runs. The result may be
 	// discarded without Start or Stop.

@@ -53,7 +53,7 @@ func (h *Host) RunAddressDiscovery(ctx context.Context, hasMap func() bool) {
 func (h *Host) fetchNodeNames(ctx context.Context, addresses []string) map[string]string {
 	names := map[string]string{}
 	for address, reply := range callAddresses[pollReply](ctx, h.client, addresses, methodPoll, wire.Marshal(pollRequest{})) {
-		names[address] = reply.getSenderName()
+		names[address] = reply.Name
 	}
 	return names
 }

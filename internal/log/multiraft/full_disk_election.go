@@ -10,7 +10,7 @@ import (
 // is full, the leader marks its appends, and the follower stores them in its reserve. These rules only select the appends
 // that a follower drops: it acknowledges each one after its sync, as always.
 
-// electionAppendContext is the Context of a marked append. Releases up to e462288 neither set nor read it.
+// electionAppendContext is the Context of a marked append.
 var electionAppendContext = []byte{1}
 
 func (r *Replica) markElectionAppend(m *raftpb.Message) {

@@ -44,7 +44,7 @@ const (
 	methodSnapshot
 	methodPoll
 	methodReject
-	_ // reserved: release 49a45f1 sends it
+	_ // unused
 	methodWaiting
 	// methodElidedFrame carries the output of staging.Elider.ElideMessage.
 	methodElidedFrame

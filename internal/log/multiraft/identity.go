@@ -3,7 +3,6 @@ package multiraft
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -38,7 +37,7 @@ func (p *peer) acceptIdentity(identity nodeIdentity) bool {
 }
 
 func (s *session) getIdentity() nodeIdentity {
-	return nodeIdentity{Incarnation: s.incarnation, BootID: s.bootID, StartSequence: math.MaxInt64}
+	return nodeIdentity{Incarnation: s.incarnation, BootID: s.bootID}
 }
 
 // MayHaveLostDisk is true until the replicas have started, and from the loss of a disk or a voter until FinishRejoin, also across restarts.
@@ -135,7 +134,7 @@ func (s *session) createIncarnation() error {
 	}
 	s.checkpointer.state.IsRejoining = s.checkpointer.state.Incarnation != initialIncarnation
 	s.host.isRejoining.Store(s.checkpointer.state.IsRejoining)
-	s.runLocked(func() { s.incarnation, s.snapshots.isIncarnationNew = s.checkpointer.state.Incarnation, true })
+	s.runLocked(func() { s.incarnation = s.checkpointer.state.Incarnation })
 	return s.store.commitBatch(s.store.newBatch(), &s.checkpointer.state)
 }
 

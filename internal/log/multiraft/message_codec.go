@@ -10,7 +10,7 @@ import (
 // A frame carries the messages of all groups from one node to another. Fields without a type are uvarints.
 //
 //	frame   = version:u8 flags:u8 diskUsage:u8 name:bytes address:bytes incarnation:u64 bootID:u64
-//	          startSequence reserved message*
+//	          reserved reserved message*
 //	message = type:u8 group from to term logTerm index commitIndex isRejected:u8 rejectHint context:bytes
 //	          reclaimIndex appliedIndex entryCount entry*
 //	entry   = term index type:u8 data:bytes
@@ -21,24 +21,18 @@ const (
 	flagReplyRequested = 1 << 0
 	// flagRefusesLeadership marks a node that is shutting down, or whose disk is full or stalled.
 	flagRefusesLeadership = 1 << 1
-	// Bit 2 is reserved: release 49a45f1 sets it.
-
-	// flagCannotStoreVote marks a node whose disk is full or stalled. Releases up to e462288 neither set nor read it.
+	// flagCannotStoreVote marks a node whose disk is full or stalled.
 	flagCannotStoreVote = 1 << 3
 
 	diskUsageScale = 255
-
-	// Types 100 and 101 are reserved: release 49a45f1 sends them.
 
 	// messageProbe belongs to no group. term is the sender's boot ID, index its clock, and commitIndex its
 	// median round trip to the receiver, or zero. Times are in nanoseconds.
 	messageProbe raftpb.MessageType = 102
 	// messageProbeReply returns the term and index of a probe.
 	messageProbeReply raftpb.MessageType = 103
-	// messageLatencyReport is sent by release 49a45f1, and ignored.
-	messageLatencyReport raftpb.MessageType = 104
 	// messageEpoch belongs to no group, and follows the messages of an aligned batch. index is its epoch, and commitIndex
-	// its duration in nanoseconds. Release 49a45f1 ignores it.
+	// its duration in nanoseconds.
 	messageEpoch raftpb.MessageType = 105
 
 	// minReferencedBytes is the entry size from which a frame references data instead of copying it.
@@ -49,8 +43,6 @@ const (
 type nodeIdentity struct {
 	Incarnation incarnation
 	BootID      uint64
-	// StartSequence is read only by release 49a45f1, which rejects a node that announces less than it had synced.
-	StartSequence uint64
 }
 
 type frameHeader struct {
@@ -63,7 +55,7 @@ func appendFrameHeader(destination []byte, flags, diskUsage uint8, node Node, id
 	destination = append(destination, frameVersion, flags, diskUsage)
 	destination = wire.AppendString(wire.AppendString(destination, node.Name), node.Address)
 	destination = wire.AppendUint64(wire.AppendUint64(destination, uint64(identity.Incarnation)), identity.BootID)
-	return appendUvarints(destination, identity.StartSequence, 0)
+	return append(destination, 0, 0)
 }
 
 func readFrameHeader(reader *wire.Reader) frameHeader {
@@ -74,10 +66,10 @@ func readFrameHeader(reader *wire.Reader) frameHeader {
 		flags: reader.ReadUint8(), diskUsage: reader.ReadUint8(), name: reader.ReadBytes(), address: reader.ReadBytes(),
 		nodeIdentity: nodeIdentity{
 			Incarnation: incarnation(reader.ReadUint64()), BootID: reader.ReadUint64(),
-			StartSequence: reader.ReadUvarint(),
 		},
 	}
-	reader.ReadUvarint() // reserved
+	reader.ReadUvarint() // Both reserved values are ignored.
+	reader.ReadUvarint()
 	return header
 }
 

@@ -18,25 +18,23 @@ const pollTimeout = 5 * time.Second
 type pollRequest struct {
 	// Configs holds the committed configuration of each polled round.
 	Configs map[statemachine.ShardID]groupConfig
-	// Receipts holds the receipts that the sender's polls have brought. Earlier releases ignore it.
+	// Receipts holds the receipts that the sender's polls have brought.
 	Receipts map[statemachine.ShardID][]rollback.Receipt `cbor:",omitempty"`
-	// LastEntries holds the last entry of each unconfirmed replica of the sender. Earlier releases ignore it.
+	// LastEntries holds the last entry of each unconfirmed replica of the sender.
 	LastEntries map[statemachine.ShardID]logPosition `cbor:",omitempty"`
-	// SkipRecords holds the own records of those replicas. Earlier releases ignore it.
+	// SkipRecords holds the own records of those replicas.
 	SkipRecords map[statemachine.ShardID]rollback.SkipRecords `cbor:",omitempty"`
 	// History is the sender's, as in pollReply. The node with the earlier one adopts the other.
 	History statemachine.HistoryNumber `cbor:",omitempty"`
 }
 
 type pollReply struct {
-	// Name is empty in a reply of release 49a45f1, which also needs IsAccepted to be true.
-	Name       string
-	IsAccepted bool
+	Name string
 	// Replicas lacks the groups for which the node is empty.
 	Replicas map[statemachine.ShardID]replicaSummary
-	// SyncDuration is the recent median of the node's WAL. Earlier releases omit it.
+	// SyncDuration is the recent median of the node's WAL.
 	SyncDuration time.Duration `cbor:",omitempty"`
-	// SilentNodes names the peers that the node has not heard within the election timeout, or only beyond maxElectionRoundTrip. Earlier releases omit it.
+	// SilentNodes names the peers that the node has not heard within the election timeout, or only beyond maxElectionRoundTrip.
 	SilentNodes []string                   `cbor:",omitempty"`
 	History     statemachine.HistoryNumber `cbor:",omitempty"`
 }
@@ -51,14 +49,13 @@ type replicaSummary struct {
 	// NewestConfig is a committed configuration that the node has learned from a poll.
 	NewestConfig        groupConfig `cbor:",omitzero"`
 	StoredConfigVersion configVersion
-	// Release is that of the stored checkpoint. Releases up to e462288 omit it.
-	Release releasePoint `cbor:",omitzero"`
-	// Earlier releases omit these two fields.
+	// Release is that of the stored checkpoint.
+	Release       releasePoint     `cbor:",omitzero"`
 	Receipt       rollback.Receipt `cbor:",omitzero"`
 	IsUnconfirmed bool             `cbor:",omitempty"`
 	// IsBelowVoteFloor is omitted by releases up to 52382ff.
 	IsBelowVoteFloor bool `cbor:",omitempty"`
-	// LacksLeader is set if the replica neither leads nor hears a leader. Earlier releases omit it.
+	// LacksLeader is set if the replica neither leads nor hears a leader.
 	LacksLeader bool `cbor:",omitempty"`
 	// Gap is where the log has skipped the entry in pollRequest.LastEntries.
 	Gap rollback.Gap `cbor:",omitzero"`
@@ -68,16 +65,6 @@ type replicaSummary struct {
 
 func (a *replicaSummary) getNewestConfig() groupConfig {
 	return raftgroup.SelectNewerConfig(a.Config, a.NewestConfig)
-}
-
-// getSenderName returns the node that gave the reply, or "" if that is unknown.
-func (reply *pollReply) getSenderName() string {
-	for _, summary := range reply.Replicas {
-		if own := summary.Config.FindMember(summary.ReplicaID); own != nil {
-			return own.Name
-		}
-	}
-	return reply.Name
 }
 
 // poller sends and answers polls. It is guarded by the loopLock.
@@ -109,7 +96,7 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 	if err := wire.Unmarshal(body, &request); err != nil {
 		return nil, err
 	}
-	reply := pollReply{Name: s.config.Node.Name, IsAccepted: true, Replicas: map[statemachine.ShardID]replicaSummary{}}
+	reply := pollReply{Name: s.config.Node.Name, Replicas: map[statemachine.ShardID]replicaSummary{}}
 	s.runLocked(func() {
 		s.adoptHistory(request.History)
 		reply.History = s.guard.Load().history
@@ -181,7 +168,7 @@ func (poller *poller) sendPolls() {
 			reply, err := poller.fetchAnswers(target, rounds)
 			s.runLocked(func() {
 				p.isPollInFlight = false
-				if err != nil || reply.getSenderName() != p.name {
+				if err != nil || reply.Name != p.name {
 					return // tickRestart repeats the request
 				}
 				s.adoptHistory(reply.History)

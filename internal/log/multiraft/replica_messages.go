@@ -62,10 +62,6 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		return
 	}
 	remote := r.getRemote(m.from, p)
-	if m.messageType == messageLatencyReport {
-		// It answers nothing, so it does not show that the follower hears this leader.
-		return
-	}
 	// Only requestSnapshot sends a report without an applied index.
 	if remote.isMissing = m.report.appliedIndex == 0 && sender != nil && sender.BootID != p.bootID; remote.isMissing {
 		return

@@ -23,7 +23,6 @@ import (
 //  5. It takes the highest term plus one, as already voted. That deposes the leader, whose match index is stale.
 //  6. It votes and campaigns only for a log that reaches the highest last position of a voter in those rounds.
 //  7. Only the process that a learner's entry names may create that replica (checkSnapshot, isLost).
-//     If the entry names none, only one session may (mayCreateUnnamedLearner).
 //  8. A leader proposes nothing during a configuration change (buildProposal), and promotes no learner beside an
 //     older member (changeExistingReplica). A removed replica keeps its log until every voter has stored the removal.
 //  9. The commit records in the object store count as one more answer, for faults beyond a minority (package rollback).

@@ -34,8 +34,6 @@ type snapshotReceiver struct {
 	stagedSnapshots map[instanceID]*stagedSnapshot // guarded by the loopLock
 	// quarantineMutex is not the storageLock, which a checkpoint holds while it waits for free space.
 	quarantineMutex sync.Mutex
-	// isIncarnationNew is set if this session created the node's incarnation. It is guarded by the loopLock.
-	isIncarnationNew bool
 }
 
 func (receiver *snapshotReceiver) handleSnapshotChunk(body []byte) ([]byte, error) {
@@ -147,7 +145,7 @@ func (receiver *snapshotReceiver) checkHeader(header *snapshotHeader) error {
 		reason = "the replica was removed"
 	case header.IsRequested && (!isExisting || !current.mayFetchKeys()):
 		reason = "the replica has not requested it"
-	case !isExisting && own.BootID != s.bootID && !receiver.mayCreateUnnamedLearner(own):
+	case !isExisting && own.BootID != s.bootID:
 		reason = "an earlier process may have created the replica"
 	case !isExisting && current != nil && !state.Config.IsRemoved(current.id):
 		reason = "the node's previous replica is still a member"
@@ -166,12 +164,6 @@ func (receiver *snapshotReceiver) checkHeader(header *snapshotHeader) error {
 	}
 	return errcode.Errorf(errcode.Unavailable, "refused snapshot for group=%d replica_id=%d term=%d: %s",
 		header.Group, state.ReplicaID, state.Term, reason)
-}
-
-// mayCreateUnnamedLearner reports whether own is a learner without a BootID, as a leader of release 49a45f1 adds them,
-// and this session is the only one that may create it: the first of its incarnation, or the node's first after that release.
-func (receiver *snapshotReceiver) mayCreateUnnamedLearner(own *member) bool {
-	return own.IsLearner && own.BootID == 0 && (receiver.isIncarnationNew || receiver.session.config.IsFirstRegisteredProcess)
 }
 
 func (receiver *snapshotReceiver) claimSnapshot(header *snapshotHeader) (*stagedSnapshot, error) {

@@ -79,7 +79,6 @@ type Registration struct {
 	// mayStartUnconfirmed is set while the directory has this process's location, and no registration has shown another.
 	mayStartUnconfirmed atomic.Bool
 	isLogOpen           atomic.Bool
-	isFirstProcess      atomic.Bool
 	// accepted is closed once this process may start, and confirmed once no earlier one can be running.
 	accepted, confirmed chan struct{}
 
@@ -169,9 +168,6 @@ func (r *Registration) updateRecord(ctx context.Context, mayConfirm func() bool)
 	if err != nil {
 		return err
 	}
-	if r.predecessor == nil {
-		r.isFirstProcess.Store(tag == "" && r.directory.Location == "") // A damaged registration has a tag.
-	}
 	// The predecessor's confirmation may arrive between the first read and the first write.
 	if r.predecessor == nil || !r.isWritten && stored.ProcessID == r.predecessor.ProcessID {
 		r.recordPredecessor(stored)
@@ -257,10 +253,6 @@ func (r *Registration) WaitUntilAccepted(ctx context.Context) error {
 	}
 	return cmp.Or(waitUntilClosed(ctx, r.accepted), waitUntilClosed(ctx, r.store.compared))
 }
-
-// IsFirstProcess reports whether neither the object store nor the directory had a record of an earlier process of this node.
-// Release 49a45f1 writes none. It follows WaitUntilAccepted.
-func (r *Registration) IsFirstProcess() bool { return r.isFirstProcess.Load() }
 
 // AuthorizeWrites is GuardedStore.AuthorizeWrites for a log node. listSystemReplicas returns the addresses of the
 // system shard's replicas by node name, as far as the node knows them.
