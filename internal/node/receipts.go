@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/logproto"
@@ -34,19 +35,27 @@ const (
 	receiptsFormatVersion = 1
 	receiptSlotBytes      = 4 + logproto.ReceiptBytes + 4
 	receiptsSyncInterval  = 500 * time.Millisecond
-	// After a write of the file has exceeded receiptsWriteTimeout, no request waits until another write has been faster.
-	receiptsWriteTimeout = 2 * time.Millisecond
+	// Requests wait for a write of the file in steps of receiptWaitStep. A pause of the process takes only one step.
+	receiptWaitStep = 10 * time.Millisecond
+	// Each further step takes a token. So a stalled disk delays requests once, by 0.5 s, and a slow one for at most
+	// a fifth of the time. Without a token, no request waits until a write has ended within one step.
+	maxReceiptWaitTokens, receiptWaitTokensPerSecond = 50, 10
 	// finalWriteTimeout bounds what a stalled disk adds to a shutdown.
 	finalWriteTimeout = time.Second
 )
 
 // receiptFile writes the receipts of client in batches. A stalled disk blocks only its own goroutines.
 type receiptFile struct {
-	path       string
-	client     *logclient.Client
-	logger     *slog.Logger
-	wakeSignal chan struct{}
-	needsSync  atomic.Bool
+	path            string
+	client          *logclient.Client
+	logger          *slog.Logger
+	wakeSignal      chan struct{}
+	needsSync       atomic.Bool
+	waitTokens      *rate.Limiter
+	slowDiskWarning rate.Sometimes
+	// file and fileInfo belong to runWrites. They are nil before the first write, and after an error.
+	file     *os.File
+	fileInfo fs.FileInfo
 
 	mutex         sync.Mutex // guards the fields below
 	pendingShards map[statemachine.ShardID]struct{}
@@ -54,12 +63,18 @@ type receiptFile struct {
 	batchDone chan struct{}
 }
 
-// persistReceipts passes the receipts in directory to client, which must be unused, and then stores its new ones.
-func (n *Node) persistReceipts(client *logclient.Client, directory string, logger *slog.Logger) {
-	file := &receiptFile{
+func newReceiptFile(client *logclient.Client, directory string, logger *slog.Logger) *receiptFile {
+	return &receiptFile{
 		path: filepath.Join(directory, receiptsFileName), client: client, logger: logger, wakeSignal: make(chan struct{}, 1),
 		pendingShards: map[statemachine.ShardID]struct{}{}, batchDone: make(chan struct{}),
+		waitTokens:      rate.NewLimiter(receiptWaitTokensPerSecond, maxReceiptWaitTokens),
+		slowDiskWarning: rate.Sometimes{Interval: time.Minute},
 	}
+}
+
+// persistReceipts passes the receipts in directory to client, which must be unused, and then stores its new ones.
+func (n *Node) persistReceipts(client *logclient.Client, directory string, logger *slog.Logger) {
+	file := newReceiptFile(client, directory, logger)
 	client.RestoreReceipts(file.readReceipts(), file.storeReceipt)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
@@ -106,7 +121,7 @@ func (f *receiptFile) readReceipts() (receipts []logproto.Receipt) {
 	return receipts
 }
 
-// storeReceipt returns when the write of the client's receipt for shard has ended, or a write has exceeded receiptsWriteTimeout.
+// storeReceipt returns when the write of the client's receipt for shard has ended, or limitWait has ended the wait.
 func (f *receiptFile) storeReceipt(shard statemachine.ShardID) {
 	f.mutex.Lock()
 	f.pendingShards[shard] = struct{}{}
@@ -148,6 +163,7 @@ func (f *receiptFile) takeBatch() (shards map[statemachine.ShardID]struct{}, don
 }
 
 func (f *receiptFile) runWrites(ctx context.Context) {
+	defer f.closeFile()
 	defer f.setWaitEnabled(false)
 	var failedShards map[statemachine.ShardID]struct{}
 	for isRunning := true; isRunning; {
@@ -161,16 +177,7 @@ func (f *receiptFile) runWrites(ctx context.Context) {
 		if len(shards) == 0 {
 			continue
 		}
-		timeout := time.AfterFunc(receiptsWriteTimeout, func() {
-			f.setWaitEnabled(false)
-			close(done)
-		})
-		err := f.writeSlots(shards)
-		if timeout.Stop() {
-			f.setWaitEnabled(true)
-			close(done)
-		}
-		<-done
+		err := f.limitWait(done, func() error { return f.writeSlots(shards) })
 		if err != nil && failedShards == nil {
 			f.logger.Warn("writing the receipts failed; retrying", "path", f.path, "error", err)
 		}
@@ -180,19 +187,74 @@ func (f *receiptFile) runWrites(ctx context.Context) {
 	}
 }
 
-// writeSlots opens the file each time, because the cache directory may be emptied while the node runs.
-func (f *receiptFile) writeSlots(shards map[statemachine.ShardID]struct{}) error {
-	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
+// limitWait runs write. It closes done after that, or as soon as waitTokens is empty.
+func (f *receiptFile) limitWait(done chan struct{}, write func() error) error {
+	written := make(chan struct{})
+	firstStep := time.AfterFunc(receiptWaitStep, func() {
+		defer close(done)
+		for f.waitTokens.Allow() {
+			select {
+			case <-written:
+				return
+			case <-time.After(receiptWaitStep):
+			}
+		}
+		f.setWaitEnabled(false)
+		f.slowDiskWarning.Do(func() {
+			f.logger.Warn("acknowledging writes before their receipts are stored, because the disk is slow", "path", f.path)
+		})
+	})
+	err := write()
+	close(written)
+	if firstStep.Stop() {
+		f.setWaitEnabled(true)
+		close(done)
 	}
-	for shard := range shards {
-		if _, err = file.WriteAt(encodeReceiptSlot(f.client.GetReceipt(shard)), int64(shard)*receiptSlotBytes); err != nil {
-			break
+	<-done
+	return err
+}
+
+// writeSlots writes all slots to a new file if the open one has lost its name, because the cache directory may be
+// emptied while the node runs.
+func (f *receiptFile) writeSlots(shards map[statemachine.ShardID]struct{}) (err error) {
+	defer func() {
+		if err != nil {
+			f.closeFile()
+		}
+	}()
+	info, err := os.Stat(f.path)
+	if err != nil || !os.SameFile(info, f.fileInfo) {
+		if err := f.reopenFile(); err != nil {
+			return err
+		}
+		for shard := range statemachine.ShardID(f.client.GetShardCount() + 1) {
+			if f.client.GetReceipt(shard) != (logproto.Receipt{}) {
+				shards[shard] = struct{}{}
+			}
 		}
 	}
-	f.needsSync.Store(true)
-	return errors.Join(err, file.Close())
+	defer f.needsSync.Store(true)
+	for shard := range shards {
+		slot := encodeReceiptSlot(f.client.GetReceipt(shard))
+		if _, err := f.file.WriteAt(slot, int64(shard)*receiptSlotBytes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *receiptFile) reopenFile() (err error) {
+	f.closeFile()
+	f.file, err = os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		f.fileInfo, err = f.file.Stat()
+	}
+	return err
+}
+
+func (f *receiptFile) closeFile() {
+	_ = f.file.Close() // A nil file returns an error. syncSlots does not depend on this descriptor.
+	f.file, f.fileInfo = nil, nil
 }
 
 // syncSlots bounds what a power loss takes. It omits the metadata, whose sync would delay a WAL on the same file system.

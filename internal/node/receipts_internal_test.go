@@ -5,7 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
 )
@@ -24,4 +27,50 @@ func TestDamagedReceiptSlotIsIgnored(t *testing.T) {
 			t.Errorf("position=%d: receipts=%v, expected %v", position, actual, expected)
 		}
 	}
+}
+
+// measureReceiptWait returns how long a request waits for a write of the file that takes writeDuration.
+func measureReceiptWait(file *receiptFile, writeDuration time.Duration) (waitDuration time.Duration) {
+	var request sync.WaitGroup
+	request.Go(func() {
+		startTime := time.Now()
+		file.storeReceipt(0)
+		waitDuration = time.Since(startTime)
+	})
+	synctest.Wait()
+	_, done := file.takeBatch()
+	_ = file.limitWait(done, func() error {
+		time.Sleep(writeDuration)
+		return nil
+	})
+	request.Wait()
+	return waitDuration
+}
+
+func TestRequestsWaitForTheirReceiptsUnlessTheDiskIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := newReceiptFile(nil, "", slog.New(slog.DiscardHandler))
+		for range 3 {
+			for _, duration := range []time.Duration{5 * time.Millisecond, 305 * time.Millisecond, time.Millisecond} {
+				if actual := measureReceiptWait(file, duration); actual != duration {
+					t.Errorf("a request waited for %v of a write of %v", actual, duration)
+				}
+			}
+			if actual := measureReceiptWait(file, time.Minute); actual > 600*time.Millisecond {
+				t.Errorf("a stalled write delayed a request by %v", actual)
+			}
+			if actual := measureReceiptWait(file, time.Minute); actual > 0 {
+				t.Errorf("a second stalled write delayed a request by %v", actual)
+			}
+			measureReceiptWait(file, 0)
+		}
+		var totalWait time.Duration
+		startTime := time.Now()
+		for range 200 {
+			totalWait += measureReceiptWait(file, 205*time.Millisecond) + measureReceiptWait(file, 0)
+		}
+		if totalWait > time.Since(startTime)/5 {
+			t.Errorf("requests waited for %v of %v beside slow writes", totalWait, time.Since(startTime))
+		}
+	})
 }

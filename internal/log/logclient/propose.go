@@ -139,7 +139,7 @@ func (c *Client) sendAttempts(ctx context.Context, command *pendingCommand) bool
 			command.envelope.FirstAttemptTime = leader.getMinimumTime(now)
 		}
 		command.envelope.Deadline = logproto.Stamp{Term: leader.stamp.Term, Time: leader.getMinimumTime(command.appendDeadline), RestoreID: leader.stamp.RestoreID}
-		command.envelope.NeedsReceipt = leader.hasReceipts
+		command.envelope.NeedsReceipt = true
 		if c.sendAttempt(ctx, leader, command, logproto.ActionPropose) {
 			return true
 		}

@@ -34,8 +34,6 @@ type leaderRoute struct {
 	stamp logproto.Stamp
 	// receiveTime is a local time at which the leader's clock had reached stamp.Time.
 	receiveTime time.Time
-	// hasReceipts says that the leader has checked the client's receipt in stamp.Term, and issues new ones.
-	hasReceipts bool
 	// latestTime is the statemachine.Time of the latest reply in stamp.Term, or zero.
 	latestTime atomic.Int64
 }
@@ -113,7 +111,7 @@ type probeResult struct {
 }
 
 func (p *probeResult) createLeaderRoute() *leaderRoute {
-	return &leaderRoute{path: p.path, stamp: p.route.Stamp, receiveTime: time.Now(), hasReceipts: p.route.Receipt.Term != 0}
+	return &leaderRoute{path: p.path, stamp: p.route.Stamp, receiveTime: time.Now()}
 }
 
 // probeUntil asks for the route of shard until a reply satisfies isAccepted or ctx ends. Each round
@@ -232,11 +230,14 @@ func (c *Client) decodeReply(shard statemachine.ShardID, leader *leaderRoute, re
 	case header.Stamp.Term != leader.stamp.Term:
 		// The leader of another term has not checked the receipt, so it may lack an acknowledged write. It may also
 		// have been upgraded, or be reachable without the relay.
-		if c.invalidateLeader(shard, leader); isRead {
+		c.invalidateLeader(shard, leader)
+		if isRead {
 			header.Status = logproto.StatusNotLeader
+		} else if header.Status == logproto.StatusApplied {
+			header.Status = logproto.StatusAmbiguous // The next route has a receipt that covers the command.
 		}
 	case header.Status == logproto.StatusStaleEnvelope || time.Duration(header.Stamp.Time-leader.stamp.Time) > stampRefreshAge:
-		refreshed := &leaderRoute{path: leader.path, stamp: header.Stamp, receiveTime: time.Now(), hasReceipts: leader.hasReceipts}
+		refreshed := &leaderRoute{path: leader.path, stamp: header.Stamp, receiveTime: time.Now()}
 		if leader.relayAddress != "" && c.transport.IsReachable(leader.address) {
 			refreshed.relayAddress = ""
 		}

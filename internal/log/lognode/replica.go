@@ -40,7 +40,7 @@ type replica struct {
 	stateMutex sync.RWMutex // guards the machines and the fields below; precedes leadership.mutex
 	header     shardHeader
 	results    *deduplicationTable
-	// lastTerm and lastIndex belong to the last entry with commands that was applied since the start.
+	// lastTerm and lastIndex belong to the last entry that was applied since the start.
 	lastTerm  uint64
 	lastIndex statemachine.RaftIndex
 }
@@ -126,6 +126,10 @@ func (r *replica) BuildProposal(term uint64, _ statemachine.RaftIndex) []byte {
 // Apply stops the node at an entry that it cannot execute, because skipping it would make the replicas diverge.
 func (r *replica) Apply(entry multiraft.Entry) {
 	if len(entry.Data) == 0 {
+		// The first entry of a term gives a receipt to the repeated commands of earlier terms.
+		r.stateMutex.Lock()
+		r.lastTerm, r.lastIndex = entry.Term, entry.Index
+		r.stateMutex.Unlock()
 		return
 	}
 	r.stateMutex.Lock()

@@ -140,7 +140,7 @@ type Envelope struct {
 	FirstAttemptTime statemachine.Time
 	// Order is sent only if its Key is set.
 	Order Order
-	// NeedsReceipt asks for StatusApplied. It is sent only to a leader whose Route has a Receipt.
+	// NeedsReceipt asks for StatusApplied.
 	NeedsReceipt bool
 }
 
@@ -278,6 +278,6 @@ type Route struct {
 	HasOrdering bool `cbor:"6,keyasint,omitempty"`
 	// RelayedBytes grows while the answering node receives large replies from Leader, which it relays only when complete.
 	RelayedBytes int64 `cbor:"7,keyasint,omitempty"`
-	// Receipt accompanies Stamp, except in earlier releases. A leader omits both if it lacks the entry of the request's Receipt.
+	// Receipt accompanies Stamp. A leader omits both if it lacks the entry of the request's Receipt.
 	Receipt Receipt `cbor:"8,keyasint,omitzero"`
 }
