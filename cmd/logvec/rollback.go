@@ -17,7 +17,9 @@ import (
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/log/rollback"
+	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/tools/localcluster"
 )
@@ -81,16 +83,19 @@ func newResumeCommand(connection *connectionFlags) *cobra.Command {
 func newAcceptLossCommand(connection *connectionFlags) *cobra.Command {
 	data := dataFlags{writesObjects: true}
 	var isOffline bool
+	var acceptance lossAcceptance
 	command := &cobra.Command{
 		Use: "accept-loss", Args: cobra.NoArgs,
 		Short: "Continue from rolled-back log disks, without the writes that they lack",
 	}
 	data.store.addFlags(command.Flags(), "URLs of the object store of a multi-host cluster; needed with --seeds")
+	command.Flags().BoolVar(&acceptance.skipsVerification, "no-verify", false, "do not read all segments afterwards")
 	command.Flags().BoolVar(&isOffline, "offline", false,
 		"all log nodes are stopped: accept whatever their disks lack at their next start")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		data.connectionFlags = *connection
-		acceptance := lossAcceptance{command.OutOrStdout(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))}
+		acceptance.output = command.OutOrStdout()
+		acceptance.logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 		if isOffline {
 			return acceptance.acceptAllLosses(command.Context(), data)
 		}
@@ -103,8 +108,9 @@ func newAcceptLossCommand(connection *connectionFlags) *cobra.Command {
 
 // lossAcceptance runs `cluster accept-loss`.
 type lossAcceptance struct {
-	output io.Writer
-	logger *slog.Logger
+	output            io.Writer
+	logger            *slog.Logger
+	skipsVerification bool
 }
 
 func (a lossAcceptance) printLine(format string, arguments ...any) {
@@ -168,7 +174,29 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 	// A node that misses the announcement learns the history from a poll or from the object store.
 	announceHistory(ctx, cluster.Network, addresses, history)
 	a.printLine("Started history %d.", history)
+	if err := a.finishRecovery(ctx, cluster); err != nil {
+		return fmt.Errorf("the loss is accepted, but %w", err)
+	}
 	return nil
+}
+
+// finishRecovery finalizes the cluster, because no shard runs a job before it has started the history.
+func (a lossAcceptance) finishRecovery(ctx context.Context, cluster backup.Cluster) error {
+	active, err := statemachine.ReadVersion(ctx, cluster.Log, statemachine.SystemShard)
+	if err != nil {
+		return fmt.Errorf("the cluster still waits; see 'logvec cluster status': %w", err)
+	}
+	if active < version.Histories {
+		a.printLine("Finalizing the upgrade, because a history needs cluster version %d.", version.Histories)
+		if _, err := membership.NewClient(cluster.Log).Finalize(ctx); err != nil {
+			return fmt.Errorf("compaction and backups wait for 'logvec cluster finalize': %w", err)
+		}
+	}
+	if a.skipsVerification {
+		return nil
+	}
+	a.printLine("The cluster serves again. Checking for unreadable collections; an interrupt stops only this check.")
+	return verifyCluster(ctx, cluster, "", a.output)
 }
 
 // fetchLosses fails unless a log node reports a rollback. The result is empty if only the commit records are missing.

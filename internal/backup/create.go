@@ -122,6 +122,12 @@ func (c Cluster) DeleteBackup(ctx context.Context, id ID) error {
 		return err
 	}
 	index := state.Registry.findEntry(id)
+	if index < 0 && state.Registry.isHeldByHistory(id) {
+		if _, err := ReadManifest(ctx, c.Store, id); errcode.GetCode(err) == errcode.NotFound {
+			return err
+		}
+		return c.Store.DeleteObject(ctx, formatManifestKey(id)) // Its other files expire with the hold of its history.
+	}
 	// An entry without a manifest is the hold of a running export or backup.
 	if index < 0 || state.Registry.Entries[index].Manifest == nil {
 		return errcode.Errorf(errcode.NotFound, "backup %d does not exist", id)

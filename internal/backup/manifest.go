@@ -3,7 +3,8 @@
 //
 // Invariants:
 //  1. The registry on the system shard decides which backups exist. An ID is never reused, and a dropped
-//     backup never returns, so a stale copy of the registry only delays a deletion.
+//     backup never returns, so a stale copy of the registry only delays a deletion. history.go extends that to
+//     an accepted loss.
 //  2. A backup is committed only after every data shard has a sealed hold that covers its checkpoint.
 //  3. A backup's manifest is deleted before its holds and its checkpoints.
 //  4. A restore only reads its source, and the new cluster shares no object with it.

@@ -18,6 +18,7 @@ const (
 	commandMark
 	commandCommit
 	commandDrop
+	commandStartHistory
 
 	readRegistry statemachine.Kind = 1
 	// readRenewLease takes the ID of an entry. Earlier releases answer it like readRegistry.
@@ -34,7 +35,7 @@ const (
 	reservedRegistryEntries = 24
 )
 
-// registryEntry is a backup, or the temporary hold of an export.
+// registryEntry is a backup, or the temporary hold of an export or of the earlier histories.
 type registryEntry struct {
 	ID ID
 	// ExpireTime is when the leader drops the entry. Until the commit it is the creator's deadline.
@@ -81,6 +82,8 @@ type reply struct {
 	ID    ID
 	// HasRollback is statemachine.LogStatus.HasRollback of a read.
 	HasRollback bool `cbor:",omitempty"`
+	// History is statemachine.LogStatus.History of a read.
+	History statemachine.HistoryNumber `cbor:",omitempty"`
 }
 
 type registryMachine struct {
@@ -97,6 +100,7 @@ func newRegistryMachine(renewedIDs *sync.Map) *registryMachine {
 	m.addEntryCommand(commandMark, version.Base, func(*request) error { return nil })
 	m.addEntryCommand(commandCommit, version.Base, m.commitEntry)
 	m.addEntryCommand(commandDrop, version.Base, m.dropEntry)
+	m.addEntryCommand(commandStartHistory, version.Histories, m.startHistory)
 	m.AddKeyType(registryKey[0], version.Base, m.writeRegistry, m.loadRegistry)
 	return m
 }
@@ -157,7 +161,8 @@ func (m *registryMachine) Read(query *statemachine.Query) (statemachine.Reply, e
 		m.renewedIDs.Store(arguments.Entry.ID, nil)
 		return statemachine.Reply{Body: wire.Marshal(reply{})}, err
 	}
-	return statemachine.Reply{Body: wire.Marshal(reply{Registry: m.registry, Time: query.Time, HasRollback: query.Log.HasRollback})}, nil
+	result := reply{Registry: m.registry, Time: query.Time, HasRollback: query.Log.HasRollback, History: query.Log.History}
+	return statemachine.Reply{Body: wire.Marshal(result)}, nil
 }
 
 // MarkAllKeysChanged implements statemachine.Machine.

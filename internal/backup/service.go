@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -149,10 +150,18 @@ func (s *service) runSweeps(ctx context.Context, cluster Cluster) {
 	defer s.heldBytes.Set(0)
 	var sweptVersion string
 	var sweepTime time.Time
-	expiry := expiryTracker{}
+	expiry, historyWarning := expiryTracker{}, rate.Sometimes{Interval: retryDelay}
 	for clock.SleepFor(ctx, pollInterval) {
 		result, err := callRegistry(ctx, cluster.Log.ReadHint, readRegistry, request{})
 		state := &result.Registry
+		if err == nil && result.History > state.getHistory() {
+			if retention, err := cluster.startHistory(ctx, result.History); err == nil {
+				s.Logger.Info("keeping the objects of earlier histories", "history", result.History, "duration", retention)
+			} else {
+				historyWarning.Do(func() { s.Logger.Warn("starting a history failed; retrying", "error", err) })
+			}
+			continue
+		}
 		if err != nil || state.LastID == 0 {
 			continue
 		}
@@ -188,14 +197,25 @@ func (s *service) sweepBackups(ctx context.Context, cluster Cluster, state *regi
 	if newest := state.getNewest(false); newest != nil && err == nil {
 		s.newestTime.Set(float64(newest.StartTime.Unix()))
 	}
-	return errors.Join(err, s.sweepHolds(ctx, shardclient.NewClient(cluster.Log), expiry, isReleased))
+	return errors.Join(err, s.sweepHolds(ctx, shardclient.NewClient(cluster.Log), state.getHistory(), expiry, isReleased))
 }
 
 // sweepHolds reports the age of every hold to expiry, and releases those that isReleased selects.
-func (s *service) sweepHolds(ctx context.Context, shards *shardclient.Client, expiry expiryTracker, isReleased func(ID) bool) (err error) {
+// A shard first starts history, whose hold succeeds the released ones.
+func (s *service) sweepHolds(
+	ctx context.Context, shards *shardclient.Client, history statemachine.HistoryNumber, expiry expiryTracker,
+	isReleased func(ID) bool,
+) (err error) {
 	var heldBytes uint64
 	for shardID := statemachine.ShardID(1); int(shardID) <= shards.GetShardCount() && ctx.Err() == nil; shardID++ {
 		holds, shardErr := shards.ListHolds(ctx, shardID)
+		if shardErr == nil && holds.History < history {
+			shardErr = shards.StartHistory(ctx, shardID, history)
+		}
+		if shardErr != nil {
+			err = errors.Join(err, shardErr)
+			continue
+		}
 		for id, age := range holds.Ages {
 			expiry.observeHold(ID(id), age)
 		}

@@ -46,7 +46,7 @@ func (c Cluster) delegateSweep(ctx context.Context, state *registry) error {
 // the dropped backups without a stored manifest: a backup stays whole for as long as it is listed.
 func sweepStore(ctx context.Context, store objectstore.Store, state *registry) (isReleased func(ID) bool, _ error) {
 	var retained []Manifest
-	published, err := deleteDroppedKeys(ctx, store, manifestPrefix, func(id ID, _ string) bool { return state.isDropped(id) })
+	published, err := deleteDroppedKeys(ctx, store, manifestPrefix, func(id ID, _ string) bool { return state.mayDeleteFiles(id) })
 	if err != nil {
 		var readErr error
 		if retained, readErr = readDroppedManifests(ctx, store, state); readErr != nil {
@@ -83,7 +83,7 @@ func sweepStore(ctx context.Context, store objectstore.Store, state *registry) (
 	}
 	_, deletionErr := deleteDroppedKeys(objectstore.WithDeleteMarkers(ctx), store, checkpointPrefix, func(id ID, key string) bool {
 		blobKey, _, _ := strings.Cut(key, ".")
-		return state.isDropped(id) && !usedBlobs[blobKey] &&
+		return state.mayDeleteFiles(id) && !usedBlobs[blobKey] &&
 			!slices.ContainsFunc(inferredPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 	})
 	return isReleased, errors.Join(err, deletionErr)

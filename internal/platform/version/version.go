@@ -13,6 +13,8 @@ const (
 	Base Version = iota
 	// JoinCheck makes the cluster refuse a node whose binary is below the cluster's version.
 	JoinCheck
+	// Histories adds the commands that follow an accepted loss, in the collections and in the backup registry.
+	Histories
 
 	endOfList
 )

@@ -154,6 +154,7 @@ func (m *Machine) registerHandlers(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandAcquireJob, version.Base, m.AcquireJob)
 	dispatch.AddCommand(table, shardproto.CommandCommitJob, version.Base, m.CommitJob)
 	dispatch.AddCommand(table, shardproto.CommandRevokeJob, version.Base, m.revokeJob)
+	dispatch.AddCommand(table, shardproto.CommandStartHistory, version.Histories, m.startHistory)
 	dispatch.AddCommand(table, shardproto.CommandMaintain, version.Base, m.applyMaintenance)
 	table.AddRawRead(shardproto.ReadTail, m.readTail)
 	table.AddRawRead(shardproto.ReadLogRanges, m.readLogRanges)

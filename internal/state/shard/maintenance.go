@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/state/shard/policy"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -32,7 +33,8 @@ func (m *Machine) planMaintenance(_ shardproto.Empty, query *statemachine.Query)
 		IsDue: len(work.ExpiredJobs) > 0 || len(work.Removals) > 0 || m.registry.HasExpiredHistory(work.FirstIndex, query.Time) ||
 			m.uploads.HasExpiredUpload(query.Time) ||
 			m.planner.IsClockEntryDue(query),
-		Gauges: m.readGauges(query.Time),
+		Gauges:         m.readGauges(query.Time),
+		PendingHistory: m.getPendingHistory(query),
 	}, nil
 }
 
@@ -71,6 +73,9 @@ func (r *maintainer) runLeader(ctx context.Context, shardID statemachine.ShardID
 		)
 		if err == nil {
 			r.metrics.setGauges(label, reply.Gauges)
+		}
+		if err == nil && reply.PendingHistory != 0 {
+			err = shardclient.NewClient(client).StartHistory(ctx, shardID, reply.PendingHistory)
 		}
 		if err == nil && reply.IsDue {
 			if _, err = shardproto.CallControl[shardproto.Empty](

@@ -1,9 +1,6 @@
 package shard
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard/policy"
 	"github.com/nerola/logvec/internal/state/shard/registry"
@@ -37,11 +34,10 @@ func (m *Machine) AppendBatches(
 
 // DetachFromCluster ends all jobs, holds, unfinished uploads and deletion locks, and skips the epochs below minEpoch.
 func (m *Machine) DetachFromCluster(minEpoch collection.FencingEpoch, now statemachine.Time) {
-	for _, epoch := range slices.Sorted(maps.Keys(maps.Collect(m.jobs.IterateJobs()))) {
-		_, _ = m.revokeJob(epoch, now) // It cannot fail.
-	}
+	m.revokeAllJobs(now)
 	m.uploads.RemoveUnfinishedUploads()
 	m.registry.Locks.RemoveAllLocks()
 	m.blobs.ReleaseAllHolds(now)
+	m.blobs.ResetHistory()
 	m.jobs.SkipToEpoch(minEpoch)
 }

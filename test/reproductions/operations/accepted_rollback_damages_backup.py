@@ -1,4 +1,4 @@
-"""After an operator accepts a rollback, the cluster damages a backup of the discarded history.
+"""After an operator accepts a rollback, a backup of the discarded history stays intact.
 
 Trigger: three log nodes return to copies from before the backup, report the rollback, and continue after `cluster accept-loss`.
 --case overwrite: a flush reuses the key of a segment of the backup.

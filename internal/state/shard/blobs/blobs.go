@@ -8,6 +8,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/state/shard/checkpoint"
 	"github.com/nerola/logvec/internal/state/shard/feed"
 	"github.com/nerola/logvec/internal/state/shard/jobs"
 	"github.com/nerola/logvec/internal/state/shard/manifest"
@@ -33,6 +34,7 @@ type Table struct {
 	holds        []holdRecord
 	rewriteQueue *btree.BTreeG[*Object]
 	deletions    deletionQueue
+	history      checkpoint.History
 }
 
 // NewTable returns an empty table, which publishes its deleted blobs to changeFeed.

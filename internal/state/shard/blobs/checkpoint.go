@@ -61,13 +61,13 @@ func (t *Table) WriteChanges(writer statemachine.ChangeWriter, header *checkpoin
 			writer.DeleteKey(checkpoint.MakeNumberKey(checkpoint.KeyDeletion, sequence))
 		}
 	}
-	header.FirstDeletionSequence = t.deletions.firstSequence
+	header.FirstDeletionSequence, header.History = t.deletions.firstSequence, t.history
 	return changes.isHeaderDirty
 }
 
 // LoadHeader restores the field that WriteChanges sets.
 func (t *Table) LoadHeader(header *checkpoint.Header) {
-	t.deletions.firstSequence = header.FirstDeletionSequence
+	t.deletions.firstSequence, t.history = header.FirstDeletionSequence, header.History
 }
 
 func (t *Table) loadObject(identifier, value []byte) error {

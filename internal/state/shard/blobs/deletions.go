@@ -126,7 +126,7 @@ func (t *Table) queueOrphans(objects []collection.ObjectID, now statemachine.Tim
 	for _, id := range objects {
 		if id.Shard == uint32(t.shardID) && id.Epoch < t.jobs.GetNextEpoch() && t.jobs.FindJob(id.Epoch) == nil &&
 			t.objects[id] == nil &&
-			!queued[id] {
+			!queued[id] && !t.isHeldByHistory(id) {
 			t.queueDeletion(deletionEntry{Scope: scopeOrphan, Object: id}, now)
 			queued[id] = true
 			orphanCount++

@@ -76,7 +76,7 @@ func (t *Table) releaseHolds(ids []shardproto.HoldID, now statemachine.Time) (sh
 }
 
 func (t *Table) listHolds(_ shardproto.Empty, query *statemachine.Query) (shardproto.Holds, error) {
-	holds := shardproto.Holds{Ages: map[shardproto.HoldID]time.Duration{}}
+	holds := shardproto.Holds{Ages: map[shardproto.HoldID]time.Duration{}, History: t.history.Number}
 	for _, hold := range t.holds {
 		holds.IDs, holds.Ages[hold.ID] = append(holds.IDs, hold.ID), time.Duration(query.Time-hold.OpenTime)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 const FormatVersion = 1
@@ -45,6 +46,14 @@ type Header struct {
 	FirstDeletionSequence uint64
 	RecentCommits         []CommitRecord
 	FeedPosition          shardproto.FeedPosition
+	// History needs version.Histories.
+	History History `cbor:",omitzero"`
+}
+
+// History is the latest that the shard has started.
+type History struct {
+	Number     statemachine.HistoryNumber
+	FirstEpoch collection.FencingEpoch
 }
 
 func MakeKey(keyType byte, identifier []byte) []byte { return append([]byte{keyType}, identifier...) }

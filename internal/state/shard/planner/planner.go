@@ -93,6 +93,9 @@ func (p *Planner) buildPlan(
 		maxTasks:  maxTasks,
 	}
 	plan := shardproto.JobPlan{Class: class, LeaseDuration: p.config.LeaseDuration, PartitionRows: p.config.PartitionRows}
+	if query.Log.History > p.blobs.GetHistory() {
+		return plan, 0 // The next epoch may be that of a lost job, whose blobs a backup needs.
+	}
 	switch class {
 	case shardproto.ClassFlush:
 		builder.planPackFlush()

@@ -2,6 +2,8 @@ package shardproto
 
 import (
 	"time"
+
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // HoldID identifies a hold. The caller never reuses one.
@@ -14,4 +16,6 @@ type Holds struct {
 	Ages map[HoldID]time.Duration
 	// HeldBytes is the size of the blobs that only holds refer to.
 	HeldBytes uint64
+	// History is the latest that the shard has started.
+	History statemachine.HistoryNumber `cbor:",omitempty"`
 }

@@ -21,6 +21,8 @@ type MaintenanceReply struct {
 	Maintenance Maintenance
 	IsDue       bool
 	Gauges      [GaugeCount]float64
+	// PendingHistory, if not 0, is the argument of a due CommandStartHistory.
+	PendingHistory statemachine.HistoryNumber `cbor:",omitempty"`
 }
 
 const GaugeCount = 7

@@ -1,0 +1,39 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// epochsPerHistory exceeds the number of jobs that a rollback can discard.
+const epochsPerHistory = 1 << 32
+
+// getPendingHistory returns the history that the shard can and must start, or 0.
+func (m *Machine) getPendingHistory(query *statemachine.Query) statemachine.HistoryNumber {
+	if query.Log.History > m.blobs.GetHistory() && query.Version >= version.Histories {
+		return query.Log.History
+	}
+	return 0
+}
+
+// startHistory follows an accepted loss. The lost entries may have committed the running jobs, issued further epochs and
+// opened holds, and a stored backup may depend on all of that. The planner starts no job before this command.
+func (m *Machine) startHistory(history statemachine.HistoryNumber, now statemachine.Time) (shardproto.Empty, error) {
+	if current := m.blobs.GetHistory(); history > current {
+		m.revokeAllJobs(now)
+		m.jobs.SkipToEpoch(m.jobs.GetNextEpoch() + collection.FencingEpoch(history-current)*epochsPerHistory)
+		m.blobs.StartHistory(history, now)
+	}
+	return shardproto.Empty{}, nil
+}
+
+func (m *Machine) revokeAllJobs(now statemachine.Time) {
+	for _, epoch := range slices.Sorted(maps.Keys(maps.Collect(m.jobs.IterateJobs()))) {
+		_, _ = m.revokeJob(epoch, now) // It cannot fail.
+	}
+}
