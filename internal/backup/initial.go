@@ -151,7 +151,7 @@ func (l *InitialLoader) LoadKeys(ctx context.Context, shardID statemachine.Shard
 		switch errcode.GetCode(err) {
 		case errcode.OK:
 			return nil
-		case errcode.Corruption, errcode.NotFound, errcode.InvalidArgument:
+		case errcode.Corruption, errcode.NewerFormat, errcode.NotFound, errcode.InvalidArgument:
 			// The code is dropped, because the local disk is not at fault.
 			return fmt.Errorf("load the restored state of shard=%d: %s", shardID, err.Error())
 		}

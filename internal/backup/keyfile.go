@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -96,8 +97,11 @@ func (f File) downloadContent(ctx context.Context, store objectstore.Store, outp
 // visitPairs passes each key of a downloaded file, and the position and length of its value.
 func visitPairs(input io.ReaderAt, size int64, visit func(key []byte, position, length int64) error) error {
 	var header [pairHeaderBytes]byte
-	if _, err := input.ReadAt(header[:1], 0); err != nil || header[0] != keyFileFormatVersion {
-		return errcode.Errorf(errcode.Corruption, "key file has format version=%d, expected %d", header[0], keyFileFormatVersion)
+	if _, err := input.ReadAt(header[:1], 0); err != nil {
+		return errcode.Errorf(errcode.Corruption, "key file has no format version: %v", err)
+	}
+	if err := version.CheckFormat("key file", header[0], keyFileFormatVersion); err != nil {
+		return err
 	}
 	for position := int64(1); position < size; {
 		_, err := input.ReadAt(header[:], position)
