@@ -34,6 +34,19 @@ The delay is measured in the memory of the system shard's leader, because nothin
 which errs towards waiting. A restart of another node does not: the minimum uptime of 1,000 nodes would never reach a day.
 `logvec up` finalizes before it reports readiness, because it replaces all binaries at once, and may never run for a day.
 
+## Cost and checks
+
+A plain write pays one table lookup and one atomic load at admission and in `Apply`; that was not timed. The start of `logvec up` with 30 shards did not change measurably.
+These are three alternating runs on three cores of a busy machine:
+
+| Milliseconds until ready | `52382ff` | With the version |
+|---|---|---|
+| New directory | 1,384, 1,603, 1,437 | 1,289, 1,698, 1,352 |
+| Reopened | 3,334, 3,479, 3,379 | 3,469, 3,545, 3,219 |
+
+The first form of `TestUpgradeUnderFaults` missed, in 24 seeds, a mutation that finalized automatically beside older nodes: all nodes were upgraded before a new leader had
+every heartbeat. Half of the seeds now keep one log node old for a third of the fault period.
+
 ## What stays
 
 - **The copy of the membership state**, now once per leadership at version 0 instead of after every start of a log node. Disks that went through a rolling upgrade

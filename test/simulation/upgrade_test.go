@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -45,19 +46,22 @@ func (c *cluster) runUpgrade(ctx context.Context, random *rand.Rand) {
 		}
 	})
 	f := &fault{injector: &injector{cluster: c}, random: random}
-	hosts := f.pickHosts("", allHosts)
+	// The cluster forgets a silent node of another role, and would then rightly refuse it. So a log node comes last.
+	last := f.pickLogHost()
+	hosts := slices.DeleteFunc(f.pickHosts("", allHosts), func(h *host) bool { return h == last })
 	replaceBinary := func(h *host, isOld bool) {
 		h.hasOldBinary.Store(isOld)
 		h.stopProcess(pickValue(random, outage{isGraceful: true}, f.drawCrash()))
 		clock.SleepFor(ctx, drawDuration(random, c.FaultPeriod/time.Duration(6*len(hosts))))
 	}
-	// The other log nodes are still old, so the cluster must accept this downgrade.
 	replaceBinary(hosts[0], false)
 	replaceBinary(hosts[0], true)
 	c.recordEvent("downgraded node", "node", hosts[0])
 	for _, h := range append(hosts[1:], hosts[0]) {
 		replaceBinary(h, false)
 	}
+	clock.SleepFor(ctx, pickValue(random, 0, c.FaultPeriod/3))
+	replaceBinary(last, false)
 }
 
 // finalizeUpgrade returns nil once every shard reports version.Binary.
