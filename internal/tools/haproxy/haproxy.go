@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"syscall"
 	"time"
 )
 
@@ -53,9 +54,18 @@ type Proxy struct {
 
 // Start returns when HAProxy accepts connections. The process runs until Close, or until ctx ends.
 func Start(ctx context.Context, options Options) (*Proxy, error) {
-	addresses, err := selectAddresses(options.Port)
-	if err != nil {
-		return nil, err
+	var addresses [2]string
+	for index := range addresses {
+		port := 0
+		if options.Port != 0 {
+			port = options.Port + index
+		}
+		socket, port, err := reservePort(port)
+		if err != nil {
+			return nil, fmt.Errorf("reserve port=%d for HAProxy: %w", port, err)
+		}
+		defer func() { _ = syscall.Close(socket) }()
+		addresses[index] = fmt.Sprint("127.0.0.1:", port)
 	}
 	directory, err := os.MkdirTemp("", "logvec-haproxy-")
 	if err != nil {
@@ -80,7 +90,7 @@ func Start(ctx context.Context, options Options) (*Proxy, error) {
 		_ = command.Wait() // ProcessState holds the result.
 	}()
 	for {
-		connection, err := net.Dial("tcp", addresses[0])
+		connection, err := net.Dial("tcp", addresses[1]) // HAProxy binds this one last.
 		if err == nil {
 			return proxy, connection.Close()
 		}
@@ -92,20 +102,21 @@ func Start(ctx context.Context, options Options) (*Proxy, error) {
 	}
 }
 
-func selectAddresses(firstPort int) (addresses [2]string, _ error) {
-	for index := range addresses {
-		port := 0
-		if firstPort != 0 {
-			port = firstPort + index
-		}
-		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-		if err != nil {
-			return addresses, err
-		}
-		defer func() { _ = listener.Close() }()
-		addresses[index] = listener.Addr().String()
+// reservePort binds a socket without listening. HAProxy can then listen on its port, but the kernel gives that port to
+// no other socket.
+func reservePort(port int) (socket, boundPort int, err error) {
+	socket, err = syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return 0, port, err
 	}
-	return addresses, nil
+	syscall.CloseOnExec(socket)
+	err = errors.Join(syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
+		syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}))
+	address, addressErr := syscall.Getsockname(socket)
+	if err != nil || addressErr != nil {
+		return 0, port, errors.Join(err, addressErr, syscall.Close(socket))
+	}
+	return socket, address.(*syscall.SockaddrInet4).Port, nil
 }
 
 func writeConfiguration(directory string, options Options) error {
