@@ -57,7 +57,7 @@ func (r *Replica) areRequestsWaitingFor(remote *remoteReplica) bool {
 		return r.session.isRecent(other.lastHeardTick) && r.session.tickCount-other.peer.lastRefusalTick > heartbeatTicks &&
 			len(other.pacedAppends) == 0 && !other.isReceivingSnapshot
 	}
-	return isVoter && !r.hasQuorum(isCurrent) || r.session.tickCount < r.handoverPauseEndTick && r.remotes[r.handoverID] == remote
+	return isVoter && !r.hasQuorum(isCurrent) || r.remotes[r.policy.GetAwaitedSuccessor(r.session.tickCount)] == remote
 }
 
 // tryReserveBytes reports whether r may send byteCount to remote now.

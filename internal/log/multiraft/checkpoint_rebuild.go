@@ -105,7 +105,8 @@ func (c *checkpointStore) writeTable(path string, image *checkpointBatch) error 
 	}
 	options := &pebble.Options{}
 	options.EnsureDefaults()
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(0, c.db.TableFormat()))
+	writerOptions := options.MakeWriterOptions(0, c.db.TableFormat())
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
 	for i := 0; i < len(writes) && err == nil; i++ {
 		value := writes[i].value
 		if writes[i].buildValue != nil {

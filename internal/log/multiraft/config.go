@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/nerola/logvec/internal/log/leadership"
+	"github.com/nerola/logvec/internal/log/raftgroup"
 	"github.com/nerola/logvec/internal/log/staging"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -17,10 +19,8 @@ import (
 )
 
 const (
-	tickInterval   = 50 * time.Millisecond
-	heartbeatTicks = 2
-	// electionTicks is the silence after which a follower forgets its leader.
-	electionTicks = 12
+	tickInterval, heartbeatTicks, electionTicks = raftgroup.TickInterval, raftgroup.HeartbeatTicks, raftgroup.ElectionTicks
+	maxSuccessorLagTicks, unstableTicks         = leadership.MaxSuccessorLagTicks, leadership.UnstableTicks
 )
 
 // DefaultRetentionPeriod is the default of Config.RetentionPeriod.

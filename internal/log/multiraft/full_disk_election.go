@@ -14,7 +14,7 @@ import (
 var electionAppendContext = []byte{1}
 
 func (r *Replica) markElectionAppend(m *raftpb.Message) {
-	if !r.leadership.IsLeader && !r.canElectSuccessor() {
+	if !r.leadership.IsLeader && !r.observeGroup(nil).CanElectSuccessor() {
 		m.Context = electionAppendContext
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/leadership"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -27,6 +28,8 @@ const (
 	syncDivisor = 4
 	// fullDiskDelay keeps the planner from giving load to a node that cannot lead.
 	fullDiskDelay = time.Second
+	// unstableDelay does the same during leadership.Faults.IsUnstable.
+	unstableDelay = time.Second
 )
 
 // latencyWindow holds the latest samples of one latency.
@@ -97,7 +100,7 @@ type latencyMonitor struct {
 	syncDurations, tickLatenesses latencyWindow
 	longestTickLateness           time.Duration
 	unstableEndTick               int64
-	starvationDetector
+	starvation                    leadership.StarvationDetector
 }
 
 func (l *latencyMonitor) recordSyncSeconds(seconds float64) {
@@ -111,7 +114,7 @@ func (l *latencyMonitor) recordSyncSeconds(seconds float64) {
 func (l *latencyMonitor) measureLatencies() {
 	s := l.session
 	now := time.Now()
-	l.recordTick(now)
+	l.starvation.ObserveTick(now)
 	if !l.tickDueTime.IsZero() {
 		l.longestTickLateness = max(l.longestTickLateness, now.Sub(l.tickDueTime))
 	}
@@ -206,13 +209,7 @@ func (l *latencyMonitor) recordProbeReply(p *peer, m *receivedMessage) {
 	}
 }
 
-// isTooDistantToLead reports whether the round trip to p approaches the election timeout, and is twice that to this leader's quorum.
-// Such a node would lose the leadership again at once.
-func (r *Replica) isTooDistantToLead(p *peer) bool {
-	now := time.Now()
-	roundTrip := getKnownLatency(p.latency.getRoundTrip(now))
-	return roundTrip >= electionTicks*tickInterval*3/4 && r.computeQuorumRoundTrip(now) <= roundTrip/2 && !r.session.host.isSlow.Load()
-}
+func (s *session) isUnstable() bool { return s.tickCount < s.latency.unstableEndTick }
 
 func (r *Replica) computeQuorumRoundTrip(now time.Time) time.Duration {
 	roundTrips := make([]time.Duration, 0, 8)

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nerola/logvec/internal/log/leadership"
 	"github.com/nerola/logvec/internal/log/wal"
 )
 
@@ -76,6 +77,7 @@ type loopState struct {
 	lastVoteRefusalTick, lastFreeSpaceTick int64
 
 	inputFrames [][]byte
+	observation leadership.Observation // the buffer of observeGroup
 }
 
 func (s *session) runLoop() {
@@ -168,9 +170,6 @@ func (s *session) runTick() {
 	var cacheBytes int64
 	leaderCount := 0
 	for _, r := range s.replicas {
-		if !s.isWALStalled() {
-			r.lastIndexBeforeStall = r.log.getLastIndex()
-		}
 		r.tickRaft()
 		cacheBytes += r.log.cacheBytes
 		if r.leadership.IsLeader {
@@ -197,7 +196,7 @@ func (r *Replica) IsLoopStalled() bool {
 
 func (s *session) isWALStalled() bool { return s.tickCount-s.lastWALProgress > walStallTicks }
 
-func (s *session) canStoreVote() bool { return !s.isDiskFull() && !s.isWALStalled() }
+func (s *session) canStoreVote() bool { return s.getFaults().CanStoreVote() }
 
 func (s *session) isWALBlocked() bool {
 	return s.isDiskFull() || s.wal.GetPendingBytes() > maxPendingWALBytes

@@ -105,7 +105,7 @@ func (r *Replica) sendReadRound() {
 	var context [8]byte
 	binary.LittleEndian.PutUint64(context[:], r.reads.round)
 	for i := range r.config.Members {
-		if m := &r.config.Members[i]; !m.IsLearner && m.ReplicaID != r.id && !r.isSilenced {
+		if m := &r.config.Members[i]; !m.IsLearner && m.ReplicaID != r.id && !r.lacksQuorumContact {
 			r.queueToRemote(r.remotes[m.ReplicaID], &raftpb.Message{
 				Type: raftpb.MsgHeartbeat.Enum(), From: &r.id, To: &m.ReplicaID, Term: &r.term, Context: context[:],
 			})

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/nerola/logvec/internal/log/leadership"
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -40,7 +41,7 @@ type Replica struct {
 	restart                      restartState
 	isActive, isDirty, isRemoved bool
 	isBulkLoading                bool   // its last proposal had bulkEntryBytes
-	isSilenced                   bool   // a leader without hasHeardQuorum at the last tick
+	lacksQuorumContact           bool   // a leader without hasHeardQuorum at the last tick
 	term, vote, commitIndex      uint64 // as of the last Ready
 	appliedIndex, appliedTerm    uint64
 	leaderID                     uint64
@@ -61,27 +62,16 @@ type Replica struct {
 	isYieldingWAL bool
 	// configChangeIndex is the index of the last configuration change that was proposed or applied.
 	configChangeIndex uint64
-	// lastLeaderTick is when the last append or heartbeat of a current leader arrived.
-	lastLeaderTick                                      int64
-	leaderLossTick                                      int64
-	disconnectedTickCount                               int
-	nextTransferTick, nextCampaignTick, lastPreVoteTick int64
-	// lastIndexBeforeStall is the log's last index at the last tick without isWALStalled.
-	lastIndexBeforeStall uint64
 	// recoveredCopies is the last run of recordCopy that the recovery has read.
 	recoveredCopies copyRun
 	recoveredMoves  recoveredMoves
-	// recentLastIndexes is a ring of the log's last index at each of the last ticks.
-	recentLastIndexes [maxSuccessorLagTicks]uint64
-	// recentCommittedBytes is a ring of what left uncommittedBytes in each of those ticks.
+	// recentCommittedBytes is a ring of what left uncommittedBytes in each of the last ticks.
 	recentCommittedBytes [maxSuccessorLagTicks]int
-	// handoverPauseEndTick ends the pause of proposals in which a slow leader lets replica handoverID catch up.
-	handoverPauseEndTick int64
-	handoverID           uint64
-	// forcedHandoverTick, if not 0, is when forceHandover is due. The replica then does not campaign until campaignPauseEndTick.
-	forcedHandoverTick, campaignPauseEndTick int64
-	lastLargeAppendTick                      int64
-	quorumLosses                             quorumLossHistory
+	lastLargeAppendTick  int64
+
+	policy       leadership.Policy
+	election     leadership.Election
+	quorumLosses leadership.QuorumLossDetector
 }
 
 func (s *session) newReplica(group statemachine.ShardID, state replicaState) *Replica {

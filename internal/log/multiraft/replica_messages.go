@@ -84,7 +84,7 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		trimCommittedEntries(&m.message, r.node.BasicStatus().GetCommit())
 	case raftpb.MsgPreVote:
 		if r.leadership.IsLeader {
-			r.quorumLosses.lastTimeoutTick = s.tickCount
+			r.quorumLosses.ObserveTimeout(s.tickCount)
 		}
 		if r.contestPreVote(m) {
 			return
@@ -133,12 +133,12 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 		return
 	}
 	remote := r.remotes[m.GetTo()]
-	if remote == nil || r.isSilenced && isFromLeader(m.GetType()) {
+	if remote == nil || r.lacksQuorumContact && isFromLeader(m.GetType()) {
 		return
 	}
 	switch m.GetType() {
 	case raftpb.MsgPreVote:
-		r.lastPreVoteTick = s.tickCount
+		r.election.ObserveSentPreVote(s.tickCount)
 	case raftpb.MsgSnap:
 		r.startSnapshotSend(m.GetTo(), remote)
 		return
@@ -176,7 +176,8 @@ func (r *Replica) sendAppend(remote *remoteReplica, m *raftpb.Message) {
 // overtake those that are queued on the other connection: it would be rejected, and each rejection resends all of them.
 func (r *Replica) selectConnection(remote *remoteReplica, m *raftpb.Message) bool {
 	wasLarge, isLarge := r.session.isRecent(remote.lastLargeAppendTick), sumEntryBytes(m) >= rpc.MinLargeMessageBytes
-	hasQueue := wasLarge != isLarge && (!r.hasRecentEntries(m.GetTo()) || isLarge && r.uncommittedBytes-sumEntryBytes(m) >= rpc.MinLargeMessageBytes/2)
+	hasQueue := wasLarge != isLarge && (!r.policy.HasRecentEntries(r.getProgress(m.GetTo()).Match) ||
+		isLarge && r.uncommittedBytes-sumEntryBytes(m) >= rpc.MinLargeMessageBytes/2)
 	if isLarge || hasQueue {
 		remote.lastLargeAppendTick = r.session.tickCount
 	}

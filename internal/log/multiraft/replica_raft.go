@@ -40,7 +40,7 @@ func (r *Replica) createRawNode() {
 		panic(fmt.Sprintf("start group=%d: %v", r.group, err))
 	}
 	r.node = node
-	r.postponeCampaign(electionTicks)
+	r.election.ObserveVote(r.session.tickCount)
 }
 
 func (r *Replica) start() {
@@ -77,18 +77,18 @@ func isFromLeader(messageType raftpb.MessageType) bool {
 
 func (r *Replica) stepMessage(m *raftpb.Message) {
 	if isFromLeader(m.GetType()) && m.GetTerm() >= r.term {
-		r.lastLeaderTick = r.session.tickCount
+		r.election.ObserveLeaderMessage(r.session.tickCount)
 	}
 	_ = r.node.Step(m) // fails only for a response from a replica that was removed
 	r.markDirty()
 }
 
 func (r *Replica) tickRaft() {
-	r.recentLastIndexes[r.session.tickCount%maxSuccessorLagTicks] = r.log.getLastIndex()
+	r.policy.ObserveLog(r.session.tickCount, r.log.getLastIndex(), r.session.isWALStalled())
 	r.recentCommittedBytes[r.session.tickCount%maxSuccessorLagTicks] = 0
-	r.isSilenced = r.leaderID == r.id && !r.hasHeardQuorum()
-	if r.isSilenced {
-		r.quorumLosses.lastTimeoutTick = r.session.tickCount
+	r.lacksQuorumContact = r.leaderID == r.id && !r.hasHeardQuorum()
+	if r.lacksQuorumContact {
+		r.quorumLosses.ObserveTimeout(r.session.tickCount)
 	}
 	r.tickRestart()
 	r.repeatLostReadRound()
@@ -133,7 +133,7 @@ func (r *Replica) getCommitWindowBytes() int {
 
 func (r *Replica) buildProposal() (isProposed bool) {
 	if !r.leadership.IsLeader || !r.hasProposal.Load() || r.uncommittedBytes >= r.getCommitWindowBytes() ||
-		r.session.tickCount < r.handoverPauseEndTick || r.isChangingConfig() || r.session.isWALBlocked() {
+		r.policy.GetAwaitedSuccessor(r.session.tickCount) != 0 || r.isChangingConfig() || r.session.isWALBlocked() {
 		return false
 	}
 	// A message of this iteration may have deposed the leader.
@@ -200,7 +200,7 @@ func (r *Replica) appendRecords(ready *raft.Ready) {
 		r.commitIndex = state.GetCommit()
 		if state.GetTerm() != r.term || state.GetVote() != r.vote {
 			r.writeVote(state.GetTerm(), state.GetVote())
-			r.postponeCampaign(electionTicks)
+			r.election.ObserveVote(s.tickCount)
 		}
 	}
 	for _, entry := range ready.Entries {
@@ -241,10 +241,12 @@ func (r *Replica) setLeadership(leadership Leadership) {
 		r.session.logger.Info("became leader", "group", r.group, "term", r.term)
 		r.session.host.metrics.electionsWon.Inc()
 		r.configChangeIndex = r.appliedIndex
-	} else if r.leadership.IsLeader {
-		r.recordLeadershipEnd()
+	} else if r.leadership.IsLeader && r.quorumLosses.ObserveLeadershipEnd(r.session.tickCount) {
+		r.session.logger.Warn("lost the quorum repeatedly as the leader", "group", r.group)
+		r.session.latency.unstableEndTick = r.session.tickCount + unstableTicks
 	}
-	r.leadership, r.uncommittedBytes, r.handoverPauseEndTick, r.forcedHandoverTick = leadership, 0, 0, 0
+	r.leadership, r.uncommittedBytes = leadership, 0
+	r.policy.ObserveLeaderChange()
 	r.publishStatus()
 	failedReads := r.reads.reset(leadership.IsLeader)
 	r.application.SetLeadership(leadership)

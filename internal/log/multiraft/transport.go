@@ -125,9 +125,9 @@ func (t *transport) queueAnsweredPeers() {
 func (t *transport) sendFrames() {
 	s := t.session
 	var flags uint8
-	if !s.canStoreVote() {
+	if faults := s.getFaults(); !faults.CanStoreVote() {
 		flags = flagRefusesLeadership | flagCannotStoreVote
-	} else if s.host.isDraining.Load() || s.latency.isStarved || s.isUnstable() || s.checkpointer.hasRebuildFailed.Load() {
+	} else if faults.RefusesLeadership() {
 		flags = flagRefusesLeadership
 	}
 	for _, p := range t.outputPeers {

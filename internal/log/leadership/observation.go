@@ -1,0 +1,129 @@
+// Package leadership decides which replica of a Raft group should lead. It does no I/O and reads no clock.
+//
+// At each tick, a leader passes an Observation to its Policy, and executes the Decision. A replica without a leader
+// does the same with its Election. These decisions only start transfers and campaigns, or drop messages, so none can
+// violate Raft's safety. No type is safe for concurrent use, and every zero value is ready for use.
+package leadership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/raftgroup"
+)
+
+// A rank is the index of a node in the desired placement of its group.
+const (
+	// UndesiredRank marks a node that the placement omits.
+	UndesiredRank = -1
+	// PreferredRank marks the preferred leader.
+	PreferredRank = 0
+	// standbyRank marks the node that has the busy views of the group.
+	standbyRank = 1
+	// DefaultRank is the rank of every node while the group has no placement.
+	DefaultRank = 2
+)
+
+// fullDiskDelayTicks delays the handover from a full disk, so that followers whose disks fill at the same time have
+// reported that.
+const fullDiskDelayTicks = 3 * raftgroup.HeartbeatTicks
+
+// Observation is everything that a Policy knows about a group at one tick.
+type Observation struct {
+	Tick int64
+	// HasPlacement is false while every rank is DefaultRank.
+	HasPlacement bool
+	Leader       Leader
+	// Followers holds the other voters. Of two equal candidates, the earlier one is chosen.
+	Followers []Follower
+}
+
+// Voter describes a voter and its node.
+type Voter struct {
+	Rank int
+	// MatchIndex is the last entry that it has synced.
+	MatchIndex uint64
+	// DiskUsage is the needed share of its WAL budget.
+	DiskUsage float64
+	// LastVoteRefusalTick is the last tick without Faults.CanStoreVote, or 0.
+	LastVoteRefusalTick int64
+}
+
+// Leader describes the local replica.
+type Leader struct {
+	Voter
+	Faults Faults
+	// LastFreeSpaceTick is the last tick without Faults.IsDiskFull.
+	LastFreeSpaceTick int64
+	LastIndex         uint64
+	// IsReplaced is set if the group has the replicas that it needs to remove this one.
+	IsReplaced        bool
+	IsSendingSnapshot bool
+	// QuorumRoundTrip is the round trip to the fastest majority. It is needed only beside a follower of PreferredRank.
+	QuorumRoundTrip time.Duration
+}
+
+// Follower describes another voter.
+type Follower struct {
+	Voter
+	ReplicaID uint64
+	// IsLive is set if it has answered within the election timeout, and IsLost if it must be replaced.
+	IsLive, IsLost bool
+	// LastRefusalTick is when its node last reported Faults.RefusesLeadership, or returned from silence.
+	LastRefusalTick int64
+	// IsNearCommitIndex is set if it has applied the current configuration, and has few entries left to apply.
+	IsNearCommitIndex bool
+	// AcceptsAppends is false while the leader probes for its last entry, or sends it a snapshot.
+	AcceptsAppends bool
+	// RoundTrip is 0 if it is unknown. It is needed only for PreferredRank.
+	RoundTrip time.Duration
+}
+
+func (f Follower) isCaughtUp() bool { return f.IsNearCommitIndex && f.AcceptsAppends }
+
+func (o *Observation) acceptsLeadership(f Follower) bool {
+	return f.IsLive && !f.IsLost && o.Tick-f.LastRefusalTick > 2*raftgroup.HeartbeatTicks
+}
+
+func (o *Observation) hasMajority(isLeaderCounted bool, isCounted func(Follower) bool) bool {
+	count := 0
+	if isLeaderCounted {
+		count++
+	}
+	for _, f := range o.Followers {
+		if isCounted(f) {
+			count++
+		}
+	}
+	return 2*count > len(o.Followers)+1
+}
+
+// CanElectSuccessor reports whether a majority can store a vote. Otherwise a transfer would only depose a leader that
+// still serves reads.
+func (o *Observation) CanElectSuccessor() bool {
+	if o.Leader.Faults.IsDiskFull && o.Tick-o.Leader.LastFreeSpaceTick < fullDiskDelayTicks {
+		return false
+	}
+	canVote := func(v Voter) bool { return !raftgroup.IsRecent(v.LastVoteRefusalTick, o.Tick) }
+	return o.hasMajority(canVote(o.Leader.Voter), func(f Follower) bool { return f.IsLive && canVote(f.Voter) })
+}
+
+// HasSuccessor reports whether a follower accepts leadership, and could be elected.
+func (o *Observation) HasSuccessor() bool {
+	return slices.ContainsFunc(o.Followers, o.acceptsLeadership) && o.CanElectSuccessor()
+}
+
+// mustTransfer reports whether any follower is a better leader. Starvation does not count if every quorum includes
+// the starved node: a handover would then only put the load of both survivors of a cell on one of them.
+func (o *Observation) mustTransfer() bool {
+	faults := o.Leader.Faults
+	return o.Leader.IsReplaced || faults.IsDraining || faults.IsDiskFull || faults.IsCheckpointDamaged ||
+		faults.IsStarved && o.hasMajority(false, o.acceptsLeadership)
+}
+
+// isTooDistant reports whether the round trip to f approaches the election timeout, and is twice that to the leader's
+// quorum. Such a node would lose the leadership again at once.
+func (o *Observation) isTooDistant(f Follower) bool {
+	const maxRoundTrip = raftgroup.ElectionTicks * raftgroup.TickInterval * 3 / 4
+	return f.RoundTrip >= maxRoundTrip && o.Leader.QuorumRoundTrip <= f.RoundTrip/2 && !o.Leader.Faults.IsSlow
+}
