@@ -344,6 +344,7 @@ paths:
       operationId: addRecords
       summary: Insert records, skipping present IDs
       x-access: write
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}, {$ref: "#/components/parameters/issue_time"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Insert"}}}}
       responses:
         "201": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
@@ -357,6 +358,7 @@ paths:
       operationId: upsertRecords
       summary: Insert records, merging into present IDs
       x-access: write
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}, {$ref: "#/components/parameters/issue_time"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Insert"}}}}
       responses:
         "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
@@ -370,6 +372,7 @@ paths:
       operationId: updateRecords
       summary: Merge into records, skipping absent IDs
       x-access: write
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}, {$ref: "#/components/parameters/issue_time"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Write"}}}}
       responses:
         "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
@@ -383,9 +386,36 @@ paths:
       operationId: deleteRecords
       summary: Delete the records that match every selector
       x-access: write
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}, {$ref: "#/components/parameters/issue_time"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Delete"}}}}
       responses:
         "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Deleted"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/issue_time:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    post:
+      operationId: createIssueTime
+      summary: Get an issue time for keyed writes
+      x-access: write
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/IssueTime"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/cancel:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    post:
+      operationId: cancelWrite
+      summary: Cancel the write with an idempotency key, unless it was applied
+      x-access: write
+      parameters:
+        - {name: Idempotency-Key, in: header, required: true, schema: {type: string, minLength: 1, maxLength: 128}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Cancellation"}}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/get:
     parameters:
@@ -458,6 +488,16 @@ components:
     collection: {name: collection, in: path, required: true, schema: {type: string}, description: The name for GET and DELETE; the UUID for PUT}
     collection_id: {name: collection_id, in: path, required: true, schema: {type: string, format: uuid}}
     key_id: {name: key_id, in: path, required: true, schema: {type: string}}
+    idempotency_key:
+      name: Idempotency-Key
+      in: header
+      description: A repetition returns the first response and applies nothing. Another request with the key gets 409
+      schema: {type: string, minLength: 1, maxLength: 128}
+    issue_time:
+      name: x-logvec-issue-time
+      in: header
+      description: From the issue_time route, and only with a key. Once it has expired, a new write gets 412
+      schema: {type: string}
     offset: {name: offset, in: query, schema: {type: integer, minimum: 0}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 0}}
     read_level:
@@ -483,6 +523,8 @@ components:
             properties: {error: {type: string}, message: {type: string}}
   schemas:
     Empty: {type: object, maxProperties: 0}
+    IssueTime: {type: object, properties: {issue_time: {type: string, description: Opaque}}}
+    Cancellation: {type: object, properties: {applied: {type: boolean}}}
     Heartbeat:
       type: object
       properties: {nanosecond heartbeat: {type: integer}}

@@ -77,6 +77,7 @@ Each file records one design decision, bug or measurement, with the options that
 
 ## HTTP API and catalog
 
+- Decision: [Idempotency keys with a logical issue time](decisions/idempotency-keys.md)
 - Decision: [The catalog and the tenant cache](decisions/catalog.md)
 - Decision: [Which setting decides the distance function](decisions/collection-settings.md)
 - Decision: [Deletions that got 504](decisions/deletion-locks.md)
@@ -314,6 +315,7 @@ Each file records one design decision, bug or measurement, with the options that
 
 ## Whole system
 
+- Decision: [The packages of the collections service](decisions/shard-packages.md)
 - Decision: [The hot path: one write and one query](decisions/hot-path.md)
 - Measurement: [Baseline](measurements/baseline.md)
 - Measurement: [What the correctness fixes cost together](measurements/cost-of-the-fixes.md)

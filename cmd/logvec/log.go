@@ -99,6 +99,10 @@ func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
 	flags.IntVar(&policy.MaxBacklogRecords, "max-backlog-records", 0, "unindexed records of one collection at which writes get 429 (default 250000)")
 	addSizeFlag(flags, &policy.MaxBacklogBytes, "max-backlog-bytes", "the same limit in bytes (default 1GiB)")
 	addSizeFlag(flags, &policy.MaxTenantLogBytes, "max-tenant-log-bytes", "unflushed bytes of one tenant in one shard at which writes get 429 (default 2GiB)")
+	flags.DurationVar(&policy.IdempotencyAge, "idempotency-age", 0,
+		"time for which an Idempotency-Key is kept; at most a quarter of --purge-age (default 10m)")
+	flags.IntVar(&policy.MaxTenantIdempotencyKeys, "max-tenant-idempotency-keys", 0,
+		"kept keys of one tenant in one shard at which keyed writes get 429 (default 250000)")
 	flags.IntVar(&policy.PartitionRows, "partition-rows", 0, "rows above which a collection's partitions split (default 2000000)")
 	addSizeFlag(flags, &policy.LargeBytes, "large-collection-bytes", "size from which a collection gets its own objects instead of a share of a pack (default 16MiB)")
 	addSizeFlag(flags, &config.WALBytes, "wal-bytes", "disk budget of a log node's write-ahead log; flushes come sooner as it fills (default 2GiB)")

@@ -65,7 +65,7 @@ func RegisterHandler(node *lognode.Node, server *rpc.Server, store objectstore.S
 func isBackupKey(shardID statemachine.ShardID, key []byte) bool {
 	switch statemachine.ServiceID(key[0]) {
 	case statemachine.ServiceCollections:
-		return !checkpoint.IsHoldKey(key[1:])
+		return checkpoint.IsBackupKey(key[1:])
 	case statemachine.ServiceCatalog, statemachine.ServiceTenants:
 		return true
 	default:

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -28,6 +29,7 @@ var statusesByCode = map[errcode.Code]int{
 	errcode.PermissionDenied: http.StatusForbidden,
 	errcode.NotFound:         http.StatusNotFound,
 	errcode.AlreadyExists:    http.StatusConflict,
+	errcode.Expired:          http.StatusPreconditionFailed,
 	errcode.TooLarge:         http.StatusRequestEntityTooLarge,
 	errcode.QuotaExceeded:    http.StatusUnprocessableEntity,
 	errcode.Overloaded:       http.StatusTooManyRequests,
@@ -73,7 +75,11 @@ func (e *exchange) classifyError(err error) (int, string) {
 func (e *exchange) setErrorResponse(err error) {
 	var message string
 	e.status, message = e.classifyError(err)
-	e.responseBody = appendErrorBody(e.responseBody[:0], e.status, message)
+	name := getErrorName(e.status)
+	if e.status == http.StatusConflict && errcode.GetCode(err) != errcode.AlreadyExists {
+		name = genericErrorName // Clients take a UniqueConstraintError for an existing name.
+	}
+	e.responseBody = appendErrorBody(e.responseBody[:0], name, message)
 	if e.status == http.StatusTooManyRequests || e.status == http.StatusServiceUnavailable {
 		e.retryAfter = time.Second
 		if coded, ok := errors.AsType[*errcode.Error](err); ok {
@@ -82,11 +88,11 @@ func (e *exchange) setErrorResponse(err error) {
 	}
 }
 
-func appendErrorBody(destination []byte, status int, message string) []byte {
-	name, ok := errorNamesByStatus[status]
-	if !ok {
-		name = "ChromaError"
-	}
+const genericErrorName = "ChromaError"
+
+func getErrorName(status int) string { return cmp.Or(errorNamesByStatus[status], genericErrorName) }
+
+func appendErrorBody(destination []byte, name, message string) []byte {
 	destination = append(append(append(destination, `{"error":"`...), name...), `","message":`...)
 	return append(jsoncodec.AppendString(destination, []byte(strings.ToValidUTF8(message, "?"))), '}')
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/query"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -80,6 +81,8 @@ type scope struct {
 	// principal is the zero value for the admin key.
 	principal tenant.Principal
 	owner     *tenant.Tenant
+	// writeKey is nil without an Idempotency-Key header.
+	writeKey *shardproto.WriteKey
 	// admitted is nil for a route without a tenant, and for administration.
 	admitted                  *overload.Request
 	isDisconnected            bool
@@ -128,6 +131,11 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 	}
 	if err := e.validateQueryParameters(); err != nil {
 		return err
+	}
+	if e.route.hasCollectionID && e.route.method == http.MethodPost && e.route.isWrite() {
+		if err := e.parseIdempotencyHeaders(); err != nil {
+			return err
+		}
 	}
 	if e.route.hasTenant && e.route.access != accessAdmin {
 		if e.admitted, err = g.scheduler.AdmitRequest(ctx, e.reference.Tenant); err != nil {

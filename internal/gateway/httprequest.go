@@ -120,3 +120,13 @@ func discardBody(e *exchange) bool {
 
 // aliasString returns a string that is valid while data is unchanged.
 func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+// peekHeader returns the first value of a request header, and the number of its values.
+// It must be called before the body is read.
+func (c *connection) peekHeader(name string) (value []byte, valueCount int) {
+	values := c.input.header.PeekAll(name)
+	if len(values) == 0 {
+		return nil, 0
+	}
+	return values[0], len(values)
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
@@ -19,32 +20,51 @@ var cacheTierNames = [...]string{query.TierWarm: "memory", query.TierDisk: "disk
 var readLevels = []string{"index_and_wal", "index_only", "index_and_bounded_wal"}
 
 func (g *Gateway) createWriteHandler(operation record.Operation, successStatus int) handlerFunc {
-	return func(ctx context.Context, e *exchange) error {
+	writeRecords := func(ctx context.Context, e *exchange) (int, error) {
 		if err := g.config.Tenants.AdmitWrite(e.owner); err != nil {
-			return err
+			return 0, err
 		}
 		batch, err := decodeBody(ctx, g, e, func(body []byte) ([]byte, error) {
-			return e.parser.ParseWrite(body, operation, shardproto.GetAppendOverhead(e.reference))
+			return e.parser.ParseWrite(body, operation, e.getAppendOverhead())
 		})
 		if err != nil {
-			return err
+			return 0, err
 		}
+		return 0, g.appendBatch(ctx, e.reference, batch, e.writeKey)
+	}
+	return func(ctx context.Context, e *exchange) error {
 		e.status = successStatus
-		return g.appendBatch(ctx, e.reference, batch)
+		_, err := g.writeAtMostOnce(ctx, e, writeRecords)
+		return err
 	}
 }
 
-// appendBatch logs batch. For an empty one it only checks that the collection exists.
-func (g *Gateway) appendBatch(ctx context.Context, reference collection.Reference, batch []byte) error {
+// getAppendOverhead returns the spare capacity with which appendBatch does not copy the request's batch.
+func (e *exchange) getAppendOverhead() int {
+	if e.writeKey == nil {
+		return shardproto.GetAppendOverhead(e.reference)
+	}
+	return shardproto.GetAppendOverhead(e.reference) + shardproto.KeySuffixBytes
+}
+
+// appendBatch logs batch and key, which may be nil. Without either it only checks that the collection exists.
+func (g *Gateway) appendBatch(
+	ctx context.Context, reference collection.Reference, batch []byte, key *shardproto.WriteKey,
+) error {
+	if len(batch) == 0 && key != nil {
+		return g.config.Shards.StoreKey(ctx, reference, key)
+	}
 	if len(batch) == 0 {
 		_, err := g.describeCollection(ctx, reference)
 		return err
 	}
 	write := g.config.Queries.BeginWrite(reference, batch)
-	offsets, err := g.config.Shards.Append(ctx, reference, batch)
+	options := shardclient.AppendOptions{Key: key}
+	offsets, err := g.config.Shards.AppendWithOptions(ctx, reference, batch, options)
 	if errcode.GetCode(err) == errcode.CheckRequired {
 		if err = g.checkMergedSizes(ctx, reference, batch); err == nil {
-			offsets, err = g.config.Shards.AppendChecked(ctx, reference, batch)
+			options.IsChecked = true
+			offsets, err = g.config.Shards.AppendWithOptions(ctx, reference, batch, options)
 		}
 	}
 	if err != nil {
@@ -66,22 +86,32 @@ func (g *Gateway) describeCollection(ctx context.Context, reference collection.R
 }
 
 func (g *Gateway) deleteRecords(ctx context.Context, e *exchange) error {
-	selection, err := decodeBody(ctx, g, e, e.parser.ParseDelete)
-	if err != nil {
-		return err
-	}
-	deletedCount := selection.SentIDCount
-	if len(selection.Filter) > 0 {
-		deletedCount, err = g.config.Queries.DeleteWhere(ctx,
-			&query.DeleteRequest{Collection: e.reference, Selector: selection.Selector, Limit: selection.Limit})
-	} else {
-		var batch []byte
-		if batch, err = e.parser.EncodeDelete(selection.IDs, shardproto.GetAppendOverhead(e.reference)); err == nil {
-			err = g.appendBatch(ctx, e.reference, batch)
-		}
-	}
+	deletedCount, err := g.writeAtMostOnce(ctx, e, g.applyDelete)
 	e.responseBody = append(strconv.AppendInt(append(e.responseBody, `{"deleted":`...), int64(deletedCount), 10), '}')
 	return err
+}
+
+func (g *Gateway) applyDelete(ctx context.Context, e *exchange) (deletedCount int, _ error) {
+	selection, err := decodeBody(ctx, g, e, e.parser.ParseDelete)
+	if err != nil {
+		return 0, err
+	}
+	if len(selection.Filter) > 0 {
+		if err := g.requireUnusedKey(ctx, e); err != nil {
+			return 0, err
+		}
+		return g.config.Queries.DeleteWhere(ctx, &query.DeleteRequest{
+			Collection: e.reference, Selector: selection.Selector, Limit: selection.Limit, Key: e.writeKey,
+		})
+	}
+	batch, err := e.parser.EncodeDelete(selection.IDs, e.getAppendOverhead())
+	if err != nil {
+		return 0, err
+	}
+	if e.writeKey != nil {
+		e.writeKey.RecordCount = uint64(selection.SentIDCount)
+	}
+	return selection.SentIDCount, g.appendBatch(ctx, e.reference, batch, e.writeKey)
 }
 
 func (g *Gateway) queryRecords(ctx context.Context, e *exchange) error {

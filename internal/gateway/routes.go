@@ -66,6 +66,8 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("POST", collectionPath+"/get", "get", accessRead, g.getRecords)
 	addRoute("GET", collectionPath+"/count", "count", accessRead, g.countRecords)
 	addRoute("GET", collectionPath+"/indexing_status", "indexing_status", accessRead, g.getIndexingStatus)
+	addRoute("POST", collectionPath+"/issue_time", "issue_time", accessWrite, g.createIssueTime)
+	addRoute("POST", collectionPath+"/cancel", "cancel", accessWrite, g.cancelWrite)
 
 	addRoute("POST", databasePath+"/collections", "create_collection", accessReadOrCreate, g.createCollection)
 	addRoute("GET", databasePath+"/collections", "list_collections", accessRead, g.listCollections)

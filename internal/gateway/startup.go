@@ -58,5 +58,5 @@ func writeStartupResponse(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Retry-After", "1")
 	writer.WriteHeader(http.StatusServiceUnavailable)
-	_, _ = writer.Write(appendErrorBody(nil, http.StatusServiceUnavailable, "the node is starting"))
+	_, _ = writer.Write(appendErrorBody(nil, getErrorName(http.StatusServiceUnavailable), "the node is starting"))
 }

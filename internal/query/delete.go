@@ -15,7 +15,8 @@ import (
 func (s *Service) DeleteWhere(ctx context.Context, request *DeleteRequest) (int, error) {
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
-	return s.deletions.DeleteMatches(ctx, request.Collection, deletion.Selector{IDs: request.IDs, Filter: request.Filter}, min(request.Limit, maxRowCount))
+	selector := deletion.Selector{IDs: request.IDs, Filter: request.Filter}
+	return s.deletions.DeleteMatches(ctx, request.Collection, selector, min(request.Limit, maxRowCount), request.Key)
 }
 
 // matchReader implements deletion.Reader.

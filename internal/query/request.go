@@ -6,6 +6,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/query/view"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // Include selects the columns of returned rows. IDs and distances are always returned.
@@ -70,6 +71,8 @@ type DeleteRequest struct {
 	Collection collection.Reference
 	Selector
 	Limit int
+	// Key, if not nil, is stored with the number of deleted records, also if that is 0.
+	Key *shardproto.WriteKey
 }
 
 // Row is one returned record. Columns that were not included are nil.

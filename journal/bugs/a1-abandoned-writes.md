@@ -53,6 +53,8 @@ A second review looked for a way around that argument (`late_request_resurrects_
 | HAProxy or `logvec import` adds the time of sending | It needs agreeing wall clocks, which the fault model does not assume, and a request delayed by less than the allowed age still passes |
 | They first fetch a stamp from the shard's leader, and send it as the check time | If a later write has arrived, the node must ask the sender again. That is a new protocol with a second request per write, and it does not cover the network before HAProxy |
 
+A client that can send headers avoids it with [idempotency keys](../decisions/idempotency-keys.md), as `logvec import` does.
+
 ## Rejected
 
 - A check before the handler alone leaves the wait at the leader, and any pause after the check.

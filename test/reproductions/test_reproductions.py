@@ -42,6 +42,7 @@ FIXED_COMMANDS = [
     "query/view_keeps_lost_history_after_log_rollback.py",
     "search/filter_verifies_large_metadata_per_condition.py",
     "search/second_search_round_exceeds_result_limit.py",
+    "writes/late_keyed_request_resurrects_deleted_record.py",
     # It starts last, because its delete can miss the request's deadline on saturated cores.
     "writes/large_delete_starves_beside_writes.py",
 ]

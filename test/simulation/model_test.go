@@ -45,6 +45,11 @@ type modelClient struct {
 	isUncertain    bool
 	uncertainRows  []modelRow
 	uncertaintyEnd time.Time
+
+	// keyedWrites holds every write with an idempotency key. uncertainWrite is the one that set isUncertain, or nil.
+	keyedWrites    []*keyedWrite
+	uncertainWrite *keyedWrite
+	issueTime      string
 }
 
 func (c *cluster) createModelClient(random *rand.Rand, name string, idCount int) *modelClient {
@@ -56,6 +61,10 @@ var errNoEffect = errors.New("request had no effect")
 
 func (m *modelClient) sendRequest(method, route string, body, result any) error {
 	status, err := m.cluster.getAPI(m.random).SendRequest(context.Background(), method, m.path+"/"+route, body, result)
+	return m.classifyError(status, err)
+}
+
+func (m *modelClient) classifyError(status int, err error) error {
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
 		status = http.StatusServiceUnavailable
 	}
@@ -69,6 +78,9 @@ func (m *modelClient) sendRequest(method, route string, body, result any) error 
 }
 
 func (m *modelClient) writeRandomBatch() error {
+	if m.uncertainWrite != nil {
+		return m.resolveKeyedWrite()
+	}
 	route := pickValue(m.random, "add", "add", "upsert", "upsert", "upsert", "update", "delete", "delete", "delete_where")
 	rows, body := slices.Clone(m.rows), jsonObject{}
 	if route == "delete_where" {
@@ -81,6 +93,9 @@ func (m *modelClient) writeRandomBatch() error {
 		for _, operand := range operands {
 			rows = applyOperand(rows, route, operand)
 		}
+	}
+	if m.random.IntN(2) == 0 && m.ensureIssueTime() {
+		return m.sendKeyedWrite(route, body, rows)
 	}
 	startTime := time.Now()
 	err := m.sendRequest(http.MethodPost, route, body, nil)
@@ -163,6 +178,11 @@ func (m *modelClient) getRows(body jsonObject) (rows []modelRow, err error) {
 
 // compareAllRows also decides the outcome of an uncertain write.
 func (m *modelClient) compareAllRows() error {
+	if m.uncertainWrite != nil {
+		if err := m.resolveKeyedWrite(); err != nil {
+			return err
+		}
+	}
 	if m.isUncertain {
 		if time.Now().Before(m.uncertaintyEnd) {
 			return fmt.Errorf("a write may be applied until %s", m.uncertaintyEnd)
@@ -247,6 +267,9 @@ func (m *modelClient) compareSearch() error {
 func (m *modelClient) sendRandomRequest() error {
 	if m.isUncertain {
 		return m.compareAllRows()
+	}
+	if len(m.keyedWrites) > 0 && m.random.IntN(4) == 0 {
+		m.replayKeyedWrite()
 	}
 	if m.random.IntN(2) == 0 {
 		return m.writeRandomBatch()

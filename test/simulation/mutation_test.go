@@ -24,7 +24,7 @@ type mutation struct {
 var mutations = []mutation{
 	// The map is shared by the replicas, so that the mutation does not make them diverge.
 	{"epoch_check", "state/shard/jobs.go", []string{
-		`"time"`, `"time"; "sync"; "github.com/nerola/logvec/internal/state/shard/jobs"`,
+		`"time"`, `"time"; "sync"`,
 		"\nfunc (m *Machine) revokeJob(", "\nvar revokedJobs sync.Map\nfunc (m *Machine) revokeJob(",
 		"\tm.jobs.EndJob(epoch)\n", `if job.Plan.Class != shardproto.ClassDelete {
 				revokedJobs.Store([2]uint64{uint64(m.shardID), uint64(epoch)}, *job)
@@ -51,6 +51,8 @@ var mutations = []mutation{
 	{"new_incarnation", "log/multiraft/identity.go", []string{"previous := max(stored.Incarnation, s.lostIncarnation); previous != 0", "previous := stored.Incarnation; false"}},
 	{"barrier_after_arrival", "query/view/view.go", []string{"(ctx, v.sentNumber, sufficientOffset)", "(ctx, v.finishedNumber, sufficientOffset)"}},
 	{"orphan_of_ended_job", "state/shard/blobs/deletions.go", []string{".jobs.FindJob(id.Epoch) == nil", ".jobs != nil"}},
+	{"idempotency_key", "state/shard/append.go", []string{"err == nil && key != nil", "false"}},
+	{"issue_time", "state/shard/idempotency/idempotency.go", []string{"!t.clocks[c.ID].isValid(key.IssueTime)", "false"}},
 	{"deletion_lock", "state/deletelock/table.go", []string{"if !exists {\n\t\t\tcontinue", "if true || !exists {\ncontinue"}},
 	{"orphan_sweep", "compactor/sweep.go", []string{"if len(objects) > 0 {", "if false {"}},
 }

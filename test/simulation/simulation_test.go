@@ -31,7 +31,7 @@ func TestSimulation(t *testing.T) {
 	requiredCounters := append(listCompactionCounters(), "lost store reply", "late store request", "fatal error", "checked operations")
 	requiredCounters = append(requiredCounters, "crash during creation", "outcome 503", "outcome 504")
 	requiredCounters = append(requiredCounters, "deletion of collection success", "deletion of database success", "deletion of tenant success")
-	requiredCounters = slices.Concat(requiredCounters, countedMetrics, countedMessages)
+	requiredCounters = slices.Concat(requiredCounters, countedMetrics, countedMessages, keyedWriteCounters)
 	for _, kind := range faultKinds {
 		requiredCounters = append(requiredCounters, kind.name)
 	}

@@ -20,6 +20,8 @@ type Object = map[string]any
 type API struct {
 	HTTPClient    *http.Client
 	Endpoint, Key string
+	// IdempotencyKey, if not empty, is sent with IssueTime in every request.
+	IdempotencyKey, IssueTime string
 }
 
 // SendRequest sends body, unless nil, to a path below /api/v2, and decodes a successful response into
@@ -34,6 +36,10 @@ func (a API) SendRequest(ctx context.Context, method, path string, body, result 
 	request, err := http.NewRequestWithContext(ctx, method, a.Endpoint+"/api/v2"+path, bytes.NewReader(encoded))
 	if err != nil {
 		return 0, err
+	}
+	if a.IdempotencyKey != "" {
+		request.Header.Set("Idempotency-Key", a.IdempotencyKey)
+		request.Header.Set("X-Logvec-Issue-Time", a.IssueTime)
 	}
 	request.Header.Set("Authorization", "Bearer "+a.Key)
 	request.Header.Set("Content-Type", "application/json")

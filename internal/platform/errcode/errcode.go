@@ -52,6 +52,8 @@ const (
 	NewerFormat
 	// VersionNotActive is a rejection that lasts until the cluster's upgrade is finalized. Nothing was applied (501).
 	VersionNotActive
+	// Expired is a write whose issue time is no longer valid. No attempt with that issue time will be applied (412).
+	Expired
 )
 
 // Error is an error with a Code. Message is safe to show to the client that caused it.

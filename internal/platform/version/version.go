@@ -15,6 +15,8 @@ const (
 	JoinCheck
 	// Histories adds the commands that follow an accepted loss, in the collections and in the backup registry.
 	Histories
+	// IdempotencyKeys adds keyed appends, and the table of idempotency keys in each data shard.
+	IdempotencyKeys
 
 	endOfList
 )

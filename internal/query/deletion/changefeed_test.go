@@ -49,7 +49,7 @@ func TestDeleteDuringABulkLoadScansOnceAndBlocksNoWrite(t *testing.T) {
 		reader := &modelReader{matchingIDs: map[string]bool{"unchanged": true, "10": true}}
 		var deletes sync.WaitGroup
 		deletes.Go(func() {
-			if count, err := NewCoordinator(shards, reader).DeleteMatches(ctx, reference, selector, table.NoLimit); err != nil || count != 2 || reader.scanCount != 1 {
+			if count, err := NewCoordinator(shards, reader).DeleteMatches(ctx, reference, selector, table.NoLimit, nil); err != nil || count != 2 || reader.scanCount != 1 {
 				t.Errorf("count=%d error=%v scan_count=%d, expected count=2 after one scan", count, err, reader.scanCount)
 			}
 		})

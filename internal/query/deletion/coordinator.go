@@ -88,8 +88,10 @@ func NewCoordinator(shards *shardclient.Client, reader Reader) *Coordinator {
 }
 
 // DeleteMatches removes the first limit matches of selector, and returns their count. limit may be table.NoLimit.
-// ctx must have a deadline.
-func (c *Coordinator) DeleteMatches(ctx context.Context, reference collection.Reference, selector Selector, limit int) (int, error) {
+// ctx must have a deadline. key may be nil; otherwise it is stored with the count, atomically with the removal.
+func (c *Coordinator) DeleteMatches(
+	ctx context.Context, reference collection.Reference, selector Selector, limit int, key *shardproto.WriteKey,
+) (int, error) {
 	if len(selector.Filter) == 0 {
 		return 0, errcode.Errorf(errcode.InvalidArgument, "delete by filter in collection %v has an empty filter", reference.ID)
 	}
@@ -99,7 +101,7 @@ func (c *Coordinator) DeleteMatches(ctx context.Context, reference collection.Re
 	}
 	pending := &pendingDelete{
 		ctx: ctx, reader: c.reader, reference: reference, selector: selector, limit: limit, validOffset: headOffset, isDone: make(chan struct{}),
-		isFilterCheap: isFilterCheap(selector.Filter),
+		isFilterCheap: isFilterCheap(selector.Filter), key: key,
 	}
 	unsubscribe := c.subscribeToChanges(pending)
 	defer unsubscribe()
@@ -107,6 +109,10 @@ func (c *Coordinator) DeleteMatches(ctx context.Context, reference collection.Re
 		pending.countLoggedMatches()
 	}
 	if pending.err != nil || len(pending.matches) == 0 && !pending.isFilterLogged {
+		if pending.err == nil && key != nil {
+			// A repetition must not delete the records that match later.
+			return 0, c.shards.StoreKey(ctx, reference, pending.buildKey())
+		}
 		return 0, pending.err
 	}
 	if pending.isFilterLogged {
@@ -138,15 +144,18 @@ func (c *Coordinator) tryCommutingAppend(pending *pendingDelete) (isComplete boo
 	}
 	batch := buildBatch([]*pendingDelete{pending}, pending.validOffset, func(scan func()) { scan() })
 	condition := shardproto.AppendCondition{Token: rand.Uint64(), HeadOffset: pending.validOffset, Filter: pending.selector.Filter}
-	err := c.appendBatch(pending.ctx, pending.reference, batch, condition)
+	err := c.appendBatch(pending.ctx, pending.reference, batch, condition, pending.buildKey())
 	if isComplete = errcode.GetCode(err) != errcode.Fenced; isComplete {
 		pending.err = err
 	}
 	return isComplete
 }
 
-func (c *Coordinator) appendBatch(ctx context.Context, reference collection.Reference, batch []byte, condition shardproto.AppendCondition) error {
-	err := c.shards.AppendIfUnchanged(ctx, reference, batch, condition)
+func (c *Coordinator) appendBatch(
+	ctx context.Context, reference collection.Reference, batch []byte,
+	condition shardproto.AppendCondition, key *shardproto.WriteKey,
+) error {
+	_, err := c.shards.AppendWithOptions(ctx, reference, batch, shardclient.AppendOptions{Condition: &condition, Key: key})
 	if err == nil {
 		c.reader.NotifyWrite(reference, len(batch))
 	}
@@ -192,6 +201,10 @@ func (c *Coordinator) takeGroup(reference collection.Reference) []*pendingDelete
 	defer c.mutex.Unlock()
 	queue := c.queues[reference]
 	groupLength := min(len(queue), maxGroupLength)
+	hasKey := func(member *pendingDelete) bool { return member.key != nil }
+	if keyedIndex := slices.IndexFunc(queue[:groupLength], hasKey); keyedIndex >= 0 {
+		groupLength = max(1, keyedIndex)
+	}
 	if c.queues[reference] = queue[groupLength:]; groupLength == 0 {
 		delete(c.queues, reference)
 	}
@@ -255,7 +268,15 @@ func (c *Coordinator) appendUntilUnchanged(ctx context.Context, reference collec
 		}
 		group = slices.DeleteFunc(slices.Clone(group), func(member *pendingDelete) bool { return member.isDeferred })
 		reservation := max(minReservation, 2*time.Since(startTime), 2*(group[0].firstReadDuration+group[0].countDuration))
-		err := c.appendBatch(statemachine.AttachCallerCheck(ctx, func() error { return checkCallers(group) }), reference, batch, condition)
+		checkedContext := statemachine.AttachCallerCheck(ctx, func() error { return checkCallers(group) })
+		var key *shardproto.WriteKey
+		if group[0].err == nil { // The batch of a failed delete only ends the reservation, and must not use up its key.
+			key = group[0].buildKey()
+		}
+		err := c.appendBatch(checkedContext, reference, batch, condition, key)
+		if code := errcode.GetCode(err); isReserved && (code == errcode.AlreadyExists || code == errcode.Expired) {
+			c.releaseReservation(ctx, reference, condition)
+		}
 		if errcode.GetCode(err) != errcode.Fenced {
 			return err
 		}

@@ -77,7 +77,7 @@ func TestAbandonedDeleteEndsItsReservation(t *testing.T) {
 			}
 			return nil
 		})
-		if _, err := NewCoordinator(shards, reader).DeleteMatches(callerContext, reference, selector, 10); err == nil {
+		if _, err := NewCoordinator(shards, reader).DeleteMatches(callerContext, reference, selector, 10, nil); err == nil {
 			t.Error("the abandoned delete succeeded")
 		}
 		upsertRecord()
@@ -91,7 +91,7 @@ func TestScanForFurtherMatchesBlocksNoWrite(t *testing.T) {
 		var deletes sync.WaitGroup
 		defer deletes.Wait()
 		deletes.Go(func() {
-			count, err := NewCoordinator(shards, reader).DeleteMatches(ctx, reference, selector, 10)
+			count, err := NewCoordinator(shards, reader).DeleteMatches(ctx, reference, selector, 10, nil)
 			if err != nil || count != 10 || reader.firstMatch.Load() > 15 {
 				t.Errorf("count=%d error = %v after write_count=%d, expected 10 within two scans", count, err, reader.firstMatch.Load())
 			}

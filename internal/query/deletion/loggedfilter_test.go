@@ -58,7 +58,7 @@ func TestCountOfALoggedFilterBlocksNoWrite(t *testing.T) {
 		var deletes sync.WaitGroup
 		defer deletes.Wait()
 		deletes.Go(func() {
-			if count, err := NewCoordinator(shards, reader).DeleteMatches(ctx, reference, selector, table.NoLimit); err != nil || count != reader.countAtCommit {
+			if count, err := NewCoordinator(shards, reader).DeleteMatches(ctx, reference, selector, table.NoLimit, nil); err != nil || count != reader.countAtCommit {
 				t.Errorf("count=%d error = %v, expected %d", count, err, reader.countAtCommit)
 			}
 		})
@@ -135,7 +135,7 @@ func TestLargeDeleteSucceedsBesideWrites(t *testing.T) {
 				var isFinished atomic.Bool
 				go func() {
 					defer isFinished.Store(true)
-					if count, err := NewCoordinator(shards, &testCase.reader).DeleteMatches(ctx, reference, selector, table.NoLimit); err != nil || count != testCase.reader.matchCount {
+					if count, err := NewCoordinator(shards, &testCase.reader).DeleteMatches(ctx, reference, selector, table.NoLimit, nil); err != nil || count != testCase.reader.matchCount {
 						t.Errorf("count=%d error = %v, expected %d", count, err, testCase.reader.matchCount)
 					}
 				}()

@@ -12,6 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // The IDs of millions of records cannot be logged within a request's deadline, so a delete logs its filter if the
@@ -45,6 +46,8 @@ type pendingDelete struct {
 	selector      Selector
 	limit         int
 	isFilterCheap bool
+	// key is the idempotency key, or nil. A batch has at most one, so a keyed delete is a group of its own.
+	key *shardproto.WriteKey
 
 	// The delete uses the entries of feed after feedStart. feedEvaluationDuration is that of the last step of evaluateFeed.
 	feed                   *changeFeed
@@ -217,3 +220,13 @@ func (p *pendingDelete) sumIDBytes() (byteCount int) {
 }
 
 func (p *pendingDelete) estimateMatchBytes() int { return p.sumIDBytes() + matchBytes*len(p.matches) }
+
+// buildKey returns key with the current removedCount, or nil.
+func (p *pendingDelete) buildKey() *shardproto.WriteKey {
+	if p.key == nil {
+		return nil
+	}
+	key := *p.key
+	key.RecordCount = uint64(p.removedCount)
+	return &key
+}

@@ -56,7 +56,7 @@ func runDeletesWithFullShare(t *testing.T, operation record.Operation, changed *
 				if err := request.ReserveMemory(ctx, memoryBytes/2/deleteCount-resultBytes); err != nil {
 					t.Error(err)
 				}
-				if count, err := coordinator.DeleteMatches(request.AttachTo(ctx), reference, selector, 1); err != nil || count != 1 {
+				if count, err := coordinator.DeleteMatches(request.AttachTo(ctx), reference, selector, 1, nil); err != nil || count != 1 {
 					t.Errorf("count=%d error = %v, expected 1", count, err)
 				}
 			})

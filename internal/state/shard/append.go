@@ -7,7 +7,23 @@ import (
 )
 
 func (m *Machine) applyAppend(command *statemachine.Command) ([]byte, error) {
+	return m.applyBatch(command, nil)
+}
+
+func (m *Machine) applyKeyedAppend(command *statemachine.Command) ([]byte, error) {
+	inner, key, err := shardproto.SplitKeyedAppend(command)
+	if err != nil {
+		return nil, err
+	}
+	return m.applyBatch(inner, key)
+}
+
+// applyBatch applies a batch or one of its chunks. key may be nil. Every chunk checks it, and the last one stores it.
+func (m *Machine) applyBatch(command *statemachine.Command, key *shardproto.WriteKey) ([]byte, error) {
 	decoded, err := m.registry.DecodeAppend(command)
+	if err == nil && key != nil {
+		err = m.writeKeys.CheckKey(decoded.Target, key)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -17,6 +33,9 @@ func (m *Machine) applyAppend(command *statemachine.Command) ([]byte, error) {
 		if location, err = m.uploads.AddChunk(command, &decoded); err != nil || !decoded.IsFinal() {
 			return nil, err
 		}
+	}
+	if key != nil {
+		m.writeKeys.AddKey(decoded.Target, key, command)
 	}
 	c, offsetCount := decoded.Target, decoded.Batch.GetOffsetCount()
 	result := shardproto.AppendOffsets(

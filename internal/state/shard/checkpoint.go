@@ -14,6 +14,7 @@ import (
 func (m *Machine) WriteChanges(writer statemachine.ChangeWriter) {
 	m.registry.WriteChanges(writer)
 	m.uploads.WriteChanges(writer)
+	m.writeKeys.WriteChanges(writer)
 	var header checkpoint.Header
 	hasJobChanges := m.jobs.WriteChanges(writer, &header)
 	hasBlobChanges := m.blobs.WriteChanges(writer, &header)
@@ -44,6 +45,7 @@ func (m *Machine) LoadKey(key, value []byte) error {
 func (m *Machine) MarkAllKeysChanged() {
 	m.registry.MarkAllKeysChanged()
 	m.jobs.MarkAllKeysChanged()
+	m.writeKeys.MarkAllKeysChanged()
 	m.blobs.MarkAllKeysChanged()
 	m.uploads.MarkAllKeysChanged()
 }

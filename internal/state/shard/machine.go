@@ -1,8 +1,8 @@
 // Package shard is the collections service of a data shard: per-collection logs, manifests, compaction jobs, the
 // deletion queue and admission control. Its machine combines the packages below it:
 //
-//   - registry, jobs, blobs, uploads and feed own the replicated state. Each registers its own commands, reads and
-//     checkpoint keys, and tracks its own changes.
+//   - registry, jobs, blobs, uploads, feed and idempotency own the replicated state. Each registers its own commands,
+//     reads and checkpoint keys, and tracks its own changes.
 //   - planner and admission decide on the leader. They only read the replicated state.
 //   - shardproto, checkpoint, manifest and policy define the messages, the stored formats and the configuration.
 //   - shardclient is the typed client, and shardimage edits a checkpoint for a restore.
@@ -29,6 +29,7 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/checkpoint"
 	"github.com/nerola/logvec/internal/state/shard/dispatch"
 	"github.com/nerola/logvec/internal/state/shard/feed"
+	"github.com/nerola/logvec/internal/state/shard/idempotency"
 	"github.com/nerola/logvec/internal/state/shard/jobs"
 	"github.com/nerola/logvec/internal/state/shard/planner"
 	"github.com/nerola/logvec/internal/state/shard/policy"
@@ -67,11 +68,12 @@ type Machine struct {
 	handlers dispatch.Table
 
 	// These parts are replicated and stored.
-	registry *registry.Registry
-	jobs     *jobs.Table
-	blobs    *blobs.Table
-	uploads  *uploads.Table
-	feed     *feed.Feed
+	registry  *registry.Registry
+	jobs      *jobs.Table
+	blobs     *blobs.Table
+	uploads   *uploads.Table
+	feed      *feed.Feed
+	writeKeys *idempotency.Table
 
 	// These parts are local to the replica.
 	queues       *planner.Queues
@@ -96,7 +98,8 @@ func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *me
 	}
 	m.blobs = blobs.NewTable(shardID, config, m.jobs, m.feed)
 	m.queues = planner.NewQueues(config, m.registry)
-	m.admitter = admission.New(m.registry, config, metrics.admission)
+	m.writeKeys = idempotency.NewTable(config, m.registry)
+	m.admitter = admission.New(m.registry, m.writeKeys, config, metrics.admission)
 	m.planner = planner.New(shardID, m.queues, m.jobs, m.blobs, m.admitter.ListBacklogBlocked)
 	m.Registry = &m.handlers.Registry
 	m.registerHandlers(&m.handlers)
@@ -105,6 +108,7 @@ func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *me
 	m.blobs.Register(&m.handlers)
 	m.uploads.Register(&m.handlers)
 	m.feed.Register(&m.handlers)
+	m.writeKeys.Register(&m.handlers)
 	m.planner.Register(&m.handlers)
 	return m
 }
@@ -146,6 +150,8 @@ func (m *Machine) registerHandlers(table *dispatch.Table) {
 	table.AddCommand(shardproto.CommandAppendChunk, version.Base, m.applyAppend)
 	table.AddCommand(shardproto.CommandAppendConditional, version.Base, rejectConditionalAppend)
 	table.AddCommand(shardproto.CommandAppendConditionalChunk, version.Base, rejectConditionalAppend)
+	table.AddCommand(shardproto.CommandAppendKeyed, version.IdempotencyKeys, m.applyKeyedAppend)
+	table.AddCommand(shardproto.CommandAppendKeyedConditional, version.IdempotencyKeys, rejectConditionalAppend)
 	table.AddCommand(shardproto.CommandNoOperation, version.Base, func(*statemachine.Command) ([]byte, error) {
 		return nil, nil
 	})

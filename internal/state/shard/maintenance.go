@@ -28,9 +28,12 @@ func (m *Machine) planMaintenance(_ shardproto.Empty, query *statemachine.Query)
 	}
 	slices.Sort(work.ExpiredJobs)
 	work.Removals = m.registry.ListHiddenCollections(maxMaintenanceRemovals)
+	keyCutoffTime, isKeyExpiryDue := m.writeKeys.PlanExpiry(query)
+	work.KeyCutoffTime = keyCutoffTime
 	return shardproto.MaintenanceReply{
 		Maintenance: work,
-		IsDue: len(work.ExpiredJobs) > 0 || len(work.Removals) > 0 || m.registry.HasExpiredHistory(work.FirstIndex, query.Time) ||
+		IsDue: len(work.ExpiredJobs) > 0 || len(work.Removals) > 0 || isKeyExpiryDue ||
+			m.registry.HasExpiredHistory(work.FirstIndex, query.Time) ||
 			m.uploads.HasExpiredUpload(query.Time) ||
 			m.planner.IsClockEntryDue(query),
 		Gauges:         m.readGauges(query.Time),
@@ -49,6 +52,7 @@ func (m *Machine) applyMaintenance(work shardproto.Maintenance, now statemachine
 		}
 	}
 	m.uploads.RemoveExpiredUploads(now)
+	m.writeKeys.ExpireKeys(work.KeyCutoffTime)
 	m.registry.TrimHistory(work.FirstIndex, now, maxMaintenanceTrims)
 	return shardproto.Empty{}, nil
 }

@@ -67,6 +67,7 @@ func recordRandomHistory(t *testing.T, seed uint64, stepCount int) *commandRecor
 		f := &fixture{T: t, cluster: cluster, client: shardclient.NewClient(cluster)}
 		random := rand.New(rand.NewPCG(seed, 0))
 		var jobs []*shardclient.Job
+		var issueTime shardproto.IssueTime
 		for step := range stepCount {
 			number := 1 + step/200 + random.IntN(6)
 			spec := makeSpec(number, fmt.Sprint("tenant-", number/3))
@@ -75,6 +76,10 @@ func recordRandomHistory(t *testing.T, seed uint64, stepCount int) *commandRecor
 			case draw < 350:
 				_ = f.client.CreateCollection(f.Context(), spec)
 				_ = f.tryAppend(spec.Reference, record.OperationUpsert, 1+random.IntN(1<<random.IntN(7)))
+				if step%5 == 0 {
+					issueTime, _ = f.client.CreateIssueTime(f.Context(), spec.Reference)
+				}
+				_ = f.appendWithKey(spec.Reference, fmt.Sprint(step%16), issueTime)
 			case draw < 700:
 				if job := f.acquireJob(shardproto.JobClass(random.IntN(int(shardproto.ClassCount)))); job != nil {
 					jobs = append(jobs, job)
@@ -206,8 +211,8 @@ func FuzzLoadKey(f *testing.F) {
 		changed := maps.Clone(keys)
 		changed[key] = value
 		if _, err := loadMachine(Config{}, changed); err != nil {
-			if coded, _ := errors.AsType[*errcode.Error](err); coded == nil || coded.Code != errcode.Corruption {
-				t.Fatalf("error=%v, expected Corruption", err)
+			if coded, _ := errors.AsType[*errcode.Error](err); coded == nil || coded.Code != errcode.Corruption && coded.Code != errcode.NewerFormat {
+				t.Fatalf("error=%v, expected Corruption or NewerFormat", err)
 			}
 		}
 	})

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -25,8 +26,8 @@ const (
 	maxRetryDelay = 5 * time.Second
 	// attemptTimeout covers the gateway's limits on an upload, a wait for memory and the request itself.
 	attemptTimeout = 90 * time.Second
-	// abandonedRequestDelay follows a request without a response. The gateway may still wait for memory and
-	// then apply it, which must not happen after a later write of the same ID.
+	// abandonedRequestDelay follows a request without a key and without a response. The gateway may still wait for
+	// memory and then apply it, which must not happen after a later write of the same ID.
 	abandonedRequestDelay = 2*statemachine.RequestTimeout + time.Second
 	maxResponseBytes      = 4 << 20
 )
@@ -42,7 +43,9 @@ type Client struct {
 	// ReportRetry may be nil, and is called concurrently.
 	ReportRetry func(cause error, delay time.Duration)
 
-	selector   endpointSelector
+	selector endpointSelector
+	// issueTime is nil if the server has no idempotency keys.
+	issueTime  atomic.Pointer[string]
 	collection struct {
 		ID            string
 		Dimension     int
@@ -61,8 +64,8 @@ func (c *Client) OpenCollection(ctx context.Context, name string, settings Setti
 	const attemptsPerEndpoint = 3
 	for _, endpoint := range slices.Repeat(c.Endpoints, attemptsPerEndpoint) {
 		var attempt attemptResult
-		if attempt, err = c.sendAttempt(ctx, endpoint, "", body); attempt.isRetryable && attempt.response != nil {
-			attempt.response, err = c.sendRequest(ctx, "", body)
+		if attempt, err = c.sendAttempt(ctx, endpoint, &apiRequest{body: body}); attempt.isRetryable && attempt.response != nil {
+			attempt.response, err = c.sendRequest(ctx, &apiRequest{body: body})
 		}
 		if err == nil {
 			err = json.Unmarshal(attempt.response, &c.collection)
@@ -74,6 +77,9 @@ func (c *Client) OpenCollection(ctx context.Context, name string, settings Setti
 	if actual := c.collection.Configuration.HNSW.Space; err == nil && space != "" && space != actual {
 		err = fmt.Errorf("it exists with space=%s, not %s; set --space=%s to import into it", actual, space, actual)
 	}
+	if err == nil {
+		err = c.enableKeys(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("open collection %q: %w", name, err)
 	}
@@ -83,13 +89,44 @@ func (c *Client) OpenCollection(ctx context.Context, name string, settings Setti
 // GetDimension implements Destination.
 func (c *Client) GetDimension() int { return c.collection.Dimension }
 
-// UpsertRecords implements Destination. An upsert is idempotent, so an unknown outcome is retried too.
+// UpsertRecords implements Destination. It also retries an unknown outcome.
 func (c *Client) UpsertRecords(ctx context.Context, body []byte) error {
-	_, err := c.sendRequest(ctx, "/"+c.collection.ID+"/upsert", body)
+	request := &apiRequest{path: c.formatPath("upsert"), body: body}
+	if c.issueTime.Load() != nil {
+		return c.sendKeyedWrite(ctx, request)
+	}
+	_, err := c.sendRequest(ctx, request)
 	return err
 }
 
-func (c *Client) sendRequest(ctx context.Context, path string, body []byte) ([]byte, error) {
+func (c *Client) formatPath(route string) string { return "/" + c.collection.ID + "/" + route }
+
+// apiRequest is a POST to a path below the database's collections.
+type apiRequest struct {
+	path string
+	body []byte
+	// idempotencyKey and issueTime are both set, or both empty.
+	idempotencyKey, issueTime string
+	// hasUnknownOutcome is set once an attempt may have been applied.
+	hasUnknownOutcome bool
+}
+
+// statusError is a response whose status is not 200.
+type statusError struct {
+	status  int
+	message string
+}
+
+func (e *statusError) Error() string {
+	return fmt.Sprintf("HTTP status %d: %.500s", e.status, e.message)
+}
+
+func hasStatus(err error, statuses ...int) bool {
+	failure, isResponse := errors.AsType[*statusError](err)
+	return isResponse && slices.Contains(statuses, failure.status)
+}
+
+func (c *Client) sendRequest(ctx context.Context, request *apiRequest) ([]byte, error) {
 	deadline := time.Now().Add(c.RetryTimeout)
 	var candidates []string
 	for backoff := minRetryDelay; ; backoff = min(2*backoff, maxRetryDelay) {
@@ -97,7 +134,7 @@ func (c *Client) sendRequest(ctx context.Context, path string, body []byte) ([]b
 			candidates = slices.Clone(c.Endpoints)
 		}
 		endpoint := c.selector.selectEndpoint(candidates)
-		attempt, err := c.sendAttempt(ctx, endpoint, path, body)
+		attempt, err := c.sendAttempt(ctx, endpoint, request)
 		if !attempt.isRetryable || ctx.Err() != nil {
 			return attempt.response, err
 		}
@@ -129,18 +166,23 @@ type attemptResult struct {
 	minDelay    time.Duration
 }
 
-// sendAttempt posts to a path below the database's collections.
-func (c *Client) sendAttempt(ctx context.Context, endpoint, path string, body []byte) (result attemptResult, _ error) {
+func (c *Client) sendAttempt(ctx context.Context, endpoint string, sent *apiRequest) (result attemptResult, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	startTime := time.Now()
-	address := fmt.Sprintf("%s/api/v2/tenants/%s/databases/%s/collections%s", strings.TrimSuffix(endpoint, "/"), url.PathEscape(c.Tenant), url.PathEscape(c.Database), path)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
+	address := fmt.Sprintf("%s/api/v2/tenants/%s/databases/%s/collections%s", strings.TrimSuffix(endpoint, "/"), url.PathEscape(c.Tenant), url.PathEscape(c.Database), sent.path)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(sent.body))
 	if err != nil {
 		return result, err
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("X-Chroma-Token", c.Key)
+	lostResponseDelay := abandonedRequestDelay
+	if sent.idempotencyKey != "" {
+		lostResponseDelay = 0
+		request.Header.Set("Idempotency-Key", sent.idempotencyKey)
+		request.Header.Set("X-Logvec-Issue-Time", sent.issueTime)
+	}
 	response, err := c.HTTPClient.Do(request)
 	if err == nil {
 		result.response, err = io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
@@ -148,7 +190,7 @@ func (c *Client) sendAttempt(ctx context.Context, endpoint, path string, body []
 	}
 	if err != nil {
 		if failure, isNetwork := errors.AsType[*net.OpError](err); !isNetwork || failure.Op != "dial" {
-			result.minDelay = abandonedRequestDelay
+			result.minDelay, sent.hasUnknownOutcome = lostResponseDelay, true
 		}
 		c.selector.recordFailure(endpoint, time.Since(startTime)+result.minDelay)
 		return attemptResult{isRetryable: true, minDelay: result.minDelay}, err
@@ -163,10 +205,13 @@ func (c *Client) sendAttempt(ctx context.Context, endpoint, path string, body []
 	result.isThrottled = status == http.StatusTooManyRequests
 	result.isRetryable = result.isThrottled || (status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout)
 	if result.minDelay = time.Duration(seconds) * time.Second; failure.Message == "" && !result.isThrottled {
-		result.minDelay = abandonedRequestDelay
+		result.minDelay = lostResponseDelay
+	}
+	if status >= http.StatusInternalServerError && (status != http.StatusServiceUnavailable || failure.Message == "") {
+		sent.hasUnknownOutcome = true
 	}
 	if result.isRetryable && !result.isThrottled {
 		c.selector.recordFailure(endpoint, time.Since(startTime)+result.minDelay)
 	}
-	return result, fmt.Errorf("HTTP status %d: %.500s", status, cmp.Or(failure.Message, string(result.response)))
+	return result, &statusError{status, cmp.Or(failure.Message, string(result.response))}
 }

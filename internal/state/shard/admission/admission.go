@@ -13,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/state/shard/idempotency"
 	"github.com/nerola/logvec/internal/state/shard/policy"
 	"github.com/nerola/logvec/internal/state/shard/registry"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -62,11 +63,12 @@ type writerState struct {
 	waitingBytes  uint64
 }
 
-// Admitter implements statemachine.Admitter. It only reads the registry, and its own state is not replicated.
+// Admitter implements statemachine.Admitter. It only reads replicated state, and its own is not replicated.
 type Admitter struct {
-	registry *registry.Registry
-	config   *policy.Config
-	metrics  *Metrics
+	registry  *registry.Registry
+	writeKeys *idempotency.Table
+	config    *policy.Config
+	metrics   *Metrics
 
 	mutex   sync.Mutex // guards the fields below
 	writers map[collection.ID]writerState
@@ -77,9 +79,9 @@ type Admitter struct {
 }
 
 // New returns an admitter for the members of collections.
-func New(collections *registry.Registry, config *policy.Config, metrics *Metrics) *Admitter {
+func New(collections *registry.Registry, keys *idempotency.Table, config *policy.Config, metrics *Metrics) *Admitter {
 	return &Admitter{
-		registry: collections, config: config, metrics: metrics,
+		registry: collections, writeKeys: keys, config: config, metrics: metrics,
 		writers: map[collection.ID]writerState{}, reservations: reservationTable{},
 	}
 }
@@ -162,11 +164,14 @@ func (a *Admitter) Admit(command *statemachine.Command, log statemachine.LogStat
 	switch kind := command.Kind; {
 	case shardproto.IsAppend(kind):
 		return a.admitAppend(command, nil, log)
-	case kind == shardproto.CommandAppendConditional || kind == shardproto.CommandAppendConditionalChunk:
+	case kind == shardproto.CommandAppendConditional, kind == shardproto.CommandAppendConditionalChunk,
+		kind == shardproto.CommandAppendKeyedConditional:
 		return a.admitConditionalAppend(command, log)
 	case kind == shardproto.CommandAcquireJob || kind == shardproto.CommandRenewJob || kind == shardproto.CommandCommitJob:
 		// Behind the queued appends, leases would expire while the log most needs their jobs.
 		return statemachine.Admission{IsUrgent: true}, nil
+	case kind == shardproto.CommandStoreKey:
+		return a.admitKeyRequest(command, log)
 	case kind == deletelock.CommandLock:
 		return admitLock(command, log)
 	case kind == shardproto.CommandPrepareAppend:
@@ -184,7 +189,7 @@ func (a *Admitter) admitAppend(
 	condition *shardproto.AppendCondition,
 	log statemachine.LogStatus,
 ) (result statemachine.Admission, _ error) {
-	decoded, err := a.registry.DecodeAppend(command)
+	decoded, err := a.decodeAppend(command)
 	if err != nil {
 		return statemachine.Admission{}, err
 	}

@@ -33,12 +33,16 @@ func (a *Admitter) admitConditionalAppend(
 	const conditionBytes = 20
 	reader := wire.NewReader(command.Body)
 	ordinary := statemachine.Command{
-		Kind: shardproto.CommandAppend,
-		Body: reader.ReadFixed(max(0, len(command.Body)-conditionBytes)),
-		Time: command.Time,
+		Kind:    shardproto.CommandAppend,
+		Body:    reader.ReadFixed(max(0, len(command.Body)-conditionBytes)),
+		Time:    command.Time,
+		Version: command.Version,
 	}
-	if command.Kind == shardproto.CommandAppendConditionalChunk {
+	switch command.Kind {
+	case shardproto.CommandAppendConditionalChunk:
 		ordinary.Kind = shardproto.CommandAppendChunk
+	case shardproto.CommandAppendKeyedConditional:
+		ordinary.Kind = shardproto.CommandAppendKeyed
 	}
 	filterIndex := max(0, len(ordinary.Body)-int(reader.ReadUint32()))
 	condition := shardproto.AppendCondition{
@@ -62,7 +66,7 @@ func (a *Admitter) admitPreparation(
 	if err := shardproto.DecodeRequest(command.Body, &request); err != nil {
 		return statemachine.Admission{}, err
 	}
-	c, err := a.registry.ResolvePrepareRequest(&request)
+	c, err := a.registry.RequireCollection(request.Reference)
 	if err != nil {
 		return statemachine.Admission{}, err
 	}

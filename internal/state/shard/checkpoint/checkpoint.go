@@ -68,8 +68,14 @@ func EncodeRecord(stored any) []byte {
 
 var ErrInconsistentKey = errors.New("malformed, or inconsistent with earlier keys")
 
-// IsHoldKey reports whether a checkpoint key stores the holds, which are not part of a backup.
-func IsHoldKey(key []byte) bool { return bytes.Equal(key, []byte{KeyHolds}) }
+// KeyIdempotencyPage is followed by a page number. Package idempotency specifies its value.
+const KeyIdempotencyPage = 30
+
+// IsBackupKey reports whether a checkpoint key is part of a backup. Holds belong to the running cluster, and
+// idempotency keys would outlive their retention.
+func IsBackupKey(key []byte) bool {
+	return !bytes.Equal(key, []byte{KeyHolds}) && !bytes.HasPrefix(key, []byte{KeyIdempotencyPage})
+}
 
 type CommitRecord struct {
 	_                            struct{} `cbor:",toarray"`

@@ -47,6 +47,12 @@ type Config struct {
 	// MaxPackCollections bounds the collections of one pack, and so the time for which its commit holds the
 	// shard: 4 to 6 ms at the default of 1,024 (journal/decisions/many-collections-memory.md).
 	MaxPackCollections int
+	// IdempotencyAge is the time for which an idempotency key is kept: ten minutes by default, and at most a quarter of
+	// PurgeAge, because the checkpoint and the log take up to half of that to drop it.
+	IdempotencyAge time.Duration
+	// MaxTenantIdempotencyKeys limits the stored keys of one tenant in one shard. The default is 250,000.
+	MaxTenantIdempotencyKeys int
+
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -55,6 +61,8 @@ func (c *Config) ApplyDefaults() {
 	c.FlushAge = cmp.Or(c.FlushAge, time.Minute)
 	c.DeletionDelay = max(0, cmp.Or(c.DeletionDelay, 10*time.Minute))
 	c.PurgeAge = cmp.Or(c.PurgeAge, 24*time.Hour)
+	c.IdempotencyAge = min(cmp.Or(c.IdempotencyAge, 10*time.Minute), c.PurgeAge/4)
+	c.MaxTenantIdempotencyKeys = cmp.Or(c.MaxTenantIdempotencyKeys, 250_000)
 	c.LeaseDuration = cmp.Or(c.LeaseDuration, 5*time.Second)
 	c.MaxBacklogRecords = cmp.Or(c.MaxBacklogRecords, 250_000)
 	c.MaxBacklogBytes = cmp.Or(c.MaxBacklogBytes, 1<<30)

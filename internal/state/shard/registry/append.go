@@ -9,19 +9,15 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-func (r *Registry) ResolvePrepareRequest(request *shardproto.PrepareRequest) (*Collection, error) {
-	reference := &request.Reference
-	return r.ResolveReference(
-		&shardproto.EncodedReference{
-			ID:       reference.ID,
-			Tenant:   []byte(reference.Tenant),
-			Database: []byte(reference.Database),
-		},
-	)
+// RequireCollection is ResolveReference for a decoded reference.
+func (r *Registry) RequireCollection(reference collection.Reference) (*Collection, error) {
+	return r.ResolveReference(&shardproto.EncodedReference{
+		ID: reference.ID, Tenant: []byte(reference.Tenant), Database: []byte(reference.Database),
+	})
 }
 
 func (r *Registry) prepareAppend(request shardproto.PrepareRequest, _ statemachine.Time) (collection.Offset, error) {
-	c, err := r.ResolvePrepareRequest(&request)
+	c, err := r.RequireCollection(request.Reference)
 	if err != nil {
 		return 0, err
 	}

@@ -3,7 +3,6 @@ package shardclient
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
@@ -18,37 +17,53 @@ import (
 // dimension. Append may overwrite batch[len(batch):cap(batch)], and does not retain batch.
 // An upsert or update gets errcode.CheckRequired while a segment of the collection HasOversizedMetadata.
 func (c *Client) Append(
-	ctx context.Context,
-	reference collection.Reference,
-	batch []byte,
+	ctx context.Context, reference collection.Reference, batch []byte,
 ) (collection.OffsetRange, error) {
-	return c.proposeAppend(ctx, shardproto.CommandAppend, reference, batch, nil)
+	return c.AppendWithOptions(ctx, reference, batch, AppendOptions{})
 }
 
-// AppendChecked is Append for a caller that has checked the sizes of the merged records.
-func (c *Client) AppendChecked(
-	ctx context.Context,
-	reference collection.Reference,
-	batch []byte,
-) (collection.OffsetRange, error) {
-	return c.proposeAppend(ctx, shardproto.CommandAppendChecked, reference, batch, nil)
+// AppendOptions modifies an append.
+type AppendOptions struct {
+	// IsChecked says that the caller has checked the sizes of the merged records. It excludes Condition.
+	IsChecked bool
+	// Condition, if not nil, is that of AppendIfUnchanged.
+	Condition *shardproto.AppendCondition
+	// Key, if not nil, is stored atomically with the batch.
+	Key *shardproto.WriteKey
 }
 
-// proposeAppend adds suffix to each of its commands.
-func (c *Client) proposeAppend(
-	ctx context.Context,
-	kind statemachine.Kind,
-	reference collection.Reference,
-	batch, suffix []byte,
+// encodeSuffix returns the kind that replaces that of a plain append, and the bytes that follow its body.
+func (o *AppendOptions) encodeSuffix(kind statemachine.Kind) (_ statemachine.Kind, suffix []byte) {
+	conditionalKind := shardproto.CommandAppendConditional
+	if o.Key != nil {
+		suffix = shardproto.AppendKeySuffix(make([]byte, 0, shardproto.KeySuffixBytes), o.Key, kind)
+		kind, conditionalKind = shardproto.CommandAppendKeyed, shardproto.CommandAppendKeyedConditional
+	} else if kind == shardproto.CommandAppendChunk {
+		conditionalKind = shardproto.CommandAppendConditionalChunk
+	}
+	condition := o.Condition
+	if condition == nil {
+		return kind, suffix
+	}
+	suffix = wire.AppendUint32(append(suffix, condition.Filter...), uint32(len(condition.Filter)))
+	return conditionalKind, wire.AppendUint64(wire.AppendUint64(suffix, condition.Token), uint64(condition.HeadOffset))
+}
+
+// AppendWithOptions is Append with options.
+func (c *Client) AppendWithOptions(
+	ctx context.Context, reference collection.Reference, batch []byte, options AppendOptions,
 ) (collection.OffsetRange, error) {
+	if options.Key != nil {
+		if err := c.requireKeySupport(ctx, reference); err != nil {
+			return collection.OffsetRange{}, err
+		}
+	}
 	var reply []byte
 	var err error
 	if len(batch) > shardproto.MaxChunkBytes {
-		reply, err = c.appendInChunks(ctx, kind, reference, batch, suffix)
+		reply, err = c.appendInChunks(ctx, reference, batch, &options)
 	} else {
-		address := shardproto.GetAddress(c.SelectShard(reference.ID), kind)
-		address.OrderKey = statemachine.HashOrderKey(reference.ID[:])
-		reply, err = c.log.Propose(ctx, address, append(shardproto.AppendReference(batch, reference), suffix...))
+		reply, err = c.appendWholeBatch(ctx, reference, batch, &options)
 	}
 	if err != nil {
 		return collection.OffsetRange{}, err
@@ -91,69 +106,55 @@ func (c *Client) ReserveAppend(
 // AppendIfUnchanged is Append that returns errcode.Fenced, and logs nothing, unless the batch starts at
 // condition.HeadOffset. It ends the reservation of condition.Token. A batch without offsets only checks the condition.
 func (c *Client) AppendIfUnchanged(
-	ctx context.Context,
-	reference collection.Reference,
-	batch []byte,
-	condition shardproto.AppendCondition,
+	ctx context.Context, reference collection.Reference, batch []byte, condition shardproto.AppendCondition,
 ) error {
-	suffix := wire.AppendUint32(slices.Clip(condition.Filter), uint32(len(condition.Filter)))
-	suffix = wire.AppendUint64(wire.AppendUint64(suffix, condition.Token), uint64(condition.HeadOffset))
-	_, err := c.proposeAppend(ctx, shardproto.CommandAppendConditional, reference, batch, suffix)
+	_, err := c.AppendWithOptions(ctx, reference, batch, AppendOptions{Condition: &condition})
 	return err
 }
 
-// appendInChunks is proposeAppend for a batch above MaxChunkBytes.
+func (c *Client) appendWholeBatch(
+	ctx context.Context, reference collection.Reference, batch []byte, options *AppendOptions,
+) ([]byte, error) {
+	kind := shardproto.CommandAppend
+	if options.IsChecked {
+		kind = shardproto.CommandAppendChecked
+	}
+	kind, suffix := options.encodeSuffix(kind)
+	address := shardproto.GetAddress(c.SelectShard(reference.ID), kind)
+	address.OrderKey = statemachine.HashOrderKey(reference.ID[:])
+	return c.log.Propose(ctx, address, append(shardproto.AppendReference(batch, reference), suffix...))
+}
+
+// appendInChunks logs a batch above MaxChunkBytes.
 func (c *Client) appendInChunks(
-	ctx context.Context,
-	kind statemachine.Kind,
-	reference collection.Reference,
-	encodedBatch, suffix []byte,
+	ctx context.Context, reference collection.Reference, encodedBatch []byte, options *AppendOptions,
 ) ([]byte, error) {
 	batch, _, err := record.ReadBatch(encodedBatch)
 	if err != nil {
 		return nil, errcode.Errorf(errcode.InvalidArgument, "append: %v", err)
 	}
-	header := append(
-		wire.AppendBool(
-			wire.AppendUint64(shardproto.AppendReference(nil, reference), rand.Uint64()),
-			kind == shardproto.CommandAppendChecked,
-		),
-		byte(batch.Operation),
-	)
+	header := wire.AppendUint64(shardproto.AppendReference(nil, reference), rand.Uint64())
+	header = append(wire.AppendBool(header, options.IsChecked), byte(batch.Operation))
 	for _, value := range [...]int{batch.RecordCount, batch.Dimension, len(encodedBatch)} {
 		header = wire.AppendUint32(header, uint32(value))
 	}
-	body, address := wire.GrowBytes(
-		header,
-		4+shardproto.MaxChunkBytes+len(suffix),
-	), shardproto.GetAddress(
-		c.SelectShard(reference.ID),
-		shardproto.CommandAppendChunk,
-	)
-	if kind == shardproto.CommandAppendConditional {
-		address.Kind = shardproto.CommandAppendConditionalChunk
-	}
+	kind, suffix := options.encodeSuffix(shardproto.CommandAppendChunk)
+	header = wire.GrowBytes(header, 4+shardproto.MaxChunkBytes+len(suffix))
+	address := shardproto.GetAddress(c.SelectShard(reference.ID), kind)
 	for position := 0; ; position += shardproto.MaxChunkBytes {
 		end := min(position+shardproto.MaxChunkBytes, len(encodedBatch))
 		if end == len(encodedBatch) {
 			address.OrderKey = statemachine.HashOrderKey(reference.ID[:])
 		}
-		reply, err := c.log.Propose(
-			ctx,
-			address,
-			append(append(wire.AppendUint32(body, uint32(position)), encodedBatch[position:end]...), suffix...),
-		)
+		body := append(wire.AppendUint32(header, uint32(position)), encodedBatch[position:end]...)
+		reply, err := c.log.Propose(ctx, address, append(body, suffix...))
 		switch {
 		case end == len(encodedBatch):
 			return reply, err
 		case errcode.GetCode(err) == errcode.UnknownOutcome:
-			return nil, errcode.Errorf(
-				errcode.Unavailable,
+			return nil, errcode.Errorf(errcode.Unavailable,
 				"shard=%d confirmed only %d of the write's %d bytes before the request's deadline",
-				address.Shard,
-				position,
-				len(encodedBatch),
-			)
+				address.Shard, position, len(encodedBatch))
 		case err != nil:
 			return nil, err
 		}

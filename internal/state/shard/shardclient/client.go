@@ -19,6 +19,7 @@ import (
 type Client struct {
 	log          statemachine.Client
 	usageBatcher usageBatcher
+	versions     statemachine.VersionCache
 }
 
 // NewClient returns a Client that sends its requests through log.

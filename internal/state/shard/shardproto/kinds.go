@@ -76,6 +76,18 @@ const (
 	ReadStoredBytes
 )
 
+// The commands of idempotency keys.
+const (
+	// CommandAppendKeyed is the body of another append, followed by AppendKeySuffix.
+	CommandAppendKeyed statemachine.Kind = iota + 40
+	// CommandAppendKeyedConditional also ends with an AppendCondition. Admit turns it into CommandAppendKeyed.
+	CommandAppendKeyedConditional
+	CommandStoreKey
+)
+
+// ReadKeyStatus looks up an idempotency key.
+const ReadKeyStatus statemachine.Kind = 40
+
 // Empty is the request or result of an operation that has none.
 type Empty struct{}
 
@@ -87,5 +99,5 @@ func DecodeRequest(body []byte, request any) error {
 }
 
 func IsAppend(kind statemachine.Kind) bool {
-	return kind == CommandAppend || kind == CommandAppendChecked || kind == CommandAppendChunk
+	return kind == CommandAppend || kind == CommandAppendChecked || kind == CommandAppendChunk || kind == CommandAppendKeyed
 }

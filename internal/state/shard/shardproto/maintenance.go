@@ -15,6 +15,8 @@ type Maintenance struct {
 	Removals []collection.ID
 	// FirstIndex is the oldest entry in the leader's log. Compacted history before it is freed.
 	FirstIndex statemachine.RaftIndex
+	// KeyCutoffTime expires the idempotency keys that were stored before it.
+	KeyCutoffTime statemachine.Time `cbor:",omitempty"`
 }
 
 type MaintenanceReply struct {

@@ -1,0 +1,47 @@
+package admission
+
+import (
+	"github.com/nerola/logvec/internal/state/shard/registry"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// decodeAppend also refuses a keyed append that Apply would refuse, so that a repetition uses no log space.
+func (a *Admitter) decodeAppend(command *statemachine.Command) (registry.Append, error) {
+	if command.Kind != shardproto.CommandAppendKeyed {
+		return a.registry.DecodeAppend(command)
+	}
+	inner, key, err := shardproto.SplitKeyedAppend(command)
+	if err != nil {
+		return registry.Append{}, err
+	}
+	decoded, err := a.registry.DecodeAppend(inner)
+	if err != nil {
+		return registry.Append{}, err
+	}
+	return decoded, a.writeKeys.AdmitKey(decoded.Target, key)
+}
+
+func (a *Admitter) admitKeyRequest(
+	command *statemachine.Command, log statemachine.LogStatus,
+) (statemachine.Admission, error) {
+	var request shardproto.KeyRequest
+	if err := shardproto.DecodeRequest(command.Body, &request); err != nil {
+		return statemachine.Admission{}, err
+	}
+	c, err := a.registry.RequireCollection(request.Reference)
+	switch {
+	case err != nil:
+	case request.IsCancellation:
+		err = a.writeKeys.AdmitCancellation(c, request.Key.Hash)
+	default:
+		err = a.writeKeys.AdmitKey(c, &request.Key)
+	}
+	if err != nil {
+		return statemachine.Admission{}, err
+	}
+	if admission, err := a.checkLocks(c, command.Time); admission.Retry || err != nil {
+		return admission, err
+	}
+	return log.AdmitTenantWrite(request.Reference.Tenant, len(command.Body), statemachine.MaxDeleteDiskUsage), nil
+}

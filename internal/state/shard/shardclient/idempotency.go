@@ -1,0 +1,54 @@
+package shardclient
+
+import (
+	"context"
+	"crypto/rand"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+func (c *Client) requireKeySupport(ctx context.Context, reference collection.Reference) error {
+	shardID := c.SelectShard(reference.ID)
+	return c.versions.RequireVersion(ctx, c.log, shardID, version.IdempotencyKeys, "the Idempotency-Key header")
+}
+
+func (c *Client) sendKeyRequest(
+	ctx context.Context, send statemachine.ReadFunc, kind statemachine.Kind, request shardproto.KeyRequest,
+) (shardproto.KeyStatus, error) {
+	if err := c.requireKeySupport(ctx, request.Reference); err != nil {
+		return shardproto.KeyStatus{}, err
+	}
+	return shardproto.CallControl[shardproto.KeyStatus](ctx, send, c.SelectShard(request.Reference.ID), kind, request)
+}
+
+// GetKeyStatus is a linearizable read of an idempotency key.
+func (c *Client) GetKeyStatus(
+	ctx context.Context, reference collection.Reference, hash shardproto.KeyHash,
+) (shardproto.KeyStatus, error) {
+	request := shardproto.KeyRequest{Reference: reference, Key: shardproto.WriteKey{Hash: hash}}
+	return c.sendKeyRequest(ctx, c.log.Read, shardproto.ReadKeyStatus, request)
+}
+
+// StoreKey stores the key of a write that changes no record.
+func (c *Client) StoreKey(ctx context.Context, reference collection.Reference, key *shardproto.WriteKey) error {
+	request := shardproto.KeyRequest{Reference: reference, Key: *key}
+	_, err := c.sendKeyRequest(ctx, c.log.Propose, shardproto.CommandStoreKey, request)
+	return err
+}
+
+// CancelKey stores a key as canceled unless it is stored, and returns its status.
+func (c *Client) CancelKey(
+	ctx context.Context, reference collection.Reference, hash shardproto.KeyHash,
+) (shardproto.KeyStatus, error) {
+	request := shardproto.KeyRequest{Reference: reference, Key: shardproto.WriteKey{Hash: hash}, IsCancellation: true}
+	return c.sendKeyRequest(ctx, c.log.Propose, shardproto.CommandStoreKey, request)
+}
+
+// CreateIssueTime returns an issue time that is valid for the whole retention of a key. It stores an unused key.
+func (c *Client) CreateIssueTime(ctx context.Context, reference collection.Reference) (shardproto.IssueTime, error) {
+	status, err := c.CancelKey(ctx, reference, shardproto.HashKey(reference.ID, []byte(rand.Text())))
+	return status.IssueTime, err
+}

@@ -1,0 +1,121 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+)
+
+var keyedWriteCounters = []string{"keyed write", "replay of an applied write", "replay with an expired issue time"}
+
+// keyedWrite is a write of a modelClient with an idempotency key and an issue time.
+type keyedWrite struct {
+	route          string
+	body           jsonObject
+	key, issueTime string
+	// deletedCount is the count of its response.
+	deletedCount int
+	// The cluster keeps the key at least until retentionEnd.
+	retentionEnd          time.Time
+	isApplied, isCanceled bool
+}
+
+// ensureIssueTime returns false during a fault, and before the cluster's upgrade is finalized.
+func (m *modelClient) ensureIssueTime() bool {
+	if m.issueTime != "" {
+		return true
+	}
+	var result map[string]string
+	api := m.cluster.getAPI(m.random)
+	status, err := api.SendRequest(context.Background(), http.MethodPost, m.path+"/issue_time", nil, &result)
+	m.issueTime = result["issue_time"]
+	return status != http.StatusNotImplemented && m.classifyError(status, err) == nil
+}
+
+func (m *modelClient) sendWithKey(write *keyedWrite, route string, body, result any) (int, error) {
+	api := m.cluster.getAPI(m.random)
+	api.IdempotencyKey, api.IssueTime = write.key, write.issueTime
+	return api.SendRequest(context.Background(), http.MethodPost, m.path+"/"+route, body, result)
+}
+
+func (m *modelClient) sendAttempt(write *keyedWrite) (int, error) {
+	var result struct{ Deleted int }
+	status, err := m.sendWithKey(write, write.route, write.body, &result)
+	if err == nil && result.Deleted != write.deletedCount {
+		m.cluster.reportViolation("keyed %s has deleted=%d, expected %d", write.route, result.Deleted, write.deletedCount)
+	}
+	return status, err
+}
+
+// sendKeyedWrite sends the write that produces rows.
+func (m *modelClient) sendKeyedWrite(route string, body jsonObject, rows []modelRow) error {
+	write := &keyedWrite{route: route, body: body, key: fmt.Sprint("key-", len(m.keyedWrites)), issueTime: m.issueTime}
+	if ids, hasIDs := body["ids"].([]any); !hasIDs {
+		write.deletedCount = len(m.rows) - len(rows)
+	} else if route == "delete" {
+		write.deletedCount = len(ids)
+	}
+	write.retentionEnd = time.Now().Add(min(10*time.Minute, m.cluster.Policy.PurgeAge/4))
+	m.keyedWrites = append(m.keyedWrites, write)
+	m.uncertainWrite, m.isUncertain, m.uncertainRows, m.uncertaintyEnd = write, true, rows, time.Time{}
+	if m.random.IntN(3) == 0 {
+		// This attempt is concurrent with the next one or with the cancellation, as if a proxy had delayed it.
+		api, delay := m.cluster.getAPI(m.random), drawDuration(m.random, m.cluster.NetworkLatency)
+		api.IdempotencyKey, api.IssueTime = write.key, write.issueTime
+		var attempts sync.WaitGroup
+		defer attempts.Wait()
+		attempts.Go(func() {
+			time.Sleep(delay)
+			_, _ = api.SendRequest(context.Background(), http.MethodPost, m.path+"/"+route, body, nil)
+		})
+	}
+	return m.resolveKeyedWrite()
+}
+
+// resolveKeyedWrite sends or cancels uncertainWrite. If it returns nil, rows is certain.
+func (m *modelClient) resolveKeyedWrite() error {
+	write := m.uncertainWrite
+	var status int
+	var err error
+	result := struct{ Applied bool }{true}
+	write.isCanceled = write.isCanceled || m.random.IntN(5) == 0
+	if write.isCanceled {
+		status, err = m.sendWithKey(write, "cancel", nil, &result)
+	} else {
+		status, err = m.sendAttempt(write)
+	}
+	if status == http.StatusPreconditionFailed {
+		m.issueTime, result.Applied = "", false
+	} else if err != nil {
+		return m.classifyError(status, err)
+	}
+	write.isApplied, m.uncertainWrite = result.Applied, nil
+	if write.isApplied {
+		m.cluster.counters.addCount("keyed write", 1)
+		m.rows = m.uncertainRows
+	}
+	m.isUncertain = !write.isApplied && time.Now().After(write.retentionEnd)
+	if m.isUncertain {
+		return m.compareAllRows() // An attempt may have been applied before its key expired.
+	}
+	return nil
+}
+
+// replayKeyedWrite delivers an earlier write again. The following comparisons show whether it had an effect.
+func (m *modelClient) replayKeyedWrite() {
+	write := pickValue(m.random, m.keyedWrites...)
+	status, err := m.sendAttempt(write)
+	isRefused := status == http.StatusPreconditionFailed || status == http.StatusConflict
+	switch {
+	case err == nil && !write.isApplied, isRefused && write.isApplied && time.Now().Before(write.retentionEnd):
+		m.cluster.reportViolation("the replay of a keyed write has status=%d, but is_applied=%v", status, write.isApplied)
+	case err == nil:
+		m.cluster.counters.addCount("replay of an applied write", 1)
+	case status == http.StatusPreconditionFailed:
+		m.cluster.counters.addCount("replay with an expired issue time", 1)
+	case status != http.StatusConflict || !write.isCanceled:
+		_ = m.classifyError(status, err) // Requests may fail during faults.
+	}
+}
